@@ -17,6 +17,8 @@ A new user's trial of 0.2.0 found some twenty false words and unasked actions. T
 `ui/verdict.ts` goes from no connection, through speech and video, down to the delay. `play/reception.ts` turns the node's totals into the last 10 s.
 A guest who is too far has nothing to count, since its host sends nothing that cannot be in time, and silence looks the same. So it compares its round trip with the deadline.
 
+A screenshot then showed *Clear* in Health beside a tile that said "Picture held". The node had delivered 99% of the frames, but those after a gap make no picture, so the page now counts them as missed.
+
 We expected a member's node to count the misses in every case. Then we dropped every datagram over 140 bytes on the way to a real node and a real guest, for 21 s, while somebody spoke.
 Both still said *Connected*: a miss is a gap in frame numbers, and there is none until a later frame comes. A camera never pauses, so 8 s without a frame now counts as lost.
 For speech the page can only stop being green, and say "no sound". To know, the upstream would have to tell of its newest frame's number, in a message small enough to pass.

@@ -182,7 +182,7 @@ test("in a meeting of 600", async (t) => {
     await tileOf(page, "Too far away for the deadline").getByText("Person 1").waitFor();
     await page.keyboard.press("h");
     await page.getByText("their video takes 212 ms and the deadline is 150 ms").waitFor();
-    await page.getByText("3% of their video came too late").first().waitFor();
+    await page.getByText("3% of their video could not be played").first().waitFor();
     await page.getByText("of your 20 Mbit/s cap").waitFor();
     await page.getByLabel("Upload cap").fill("2.5");
     await page.keyboard.press("Enter");

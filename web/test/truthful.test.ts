@@ -6,6 +6,7 @@ import { ADA, BEN, browserOf, button, enter, launch, openTab, tileOf } from "./h
 import { open, order } from "./harness/chairing";
 import { scratchFolder, startNode, startPair, stop, tidemesh } from "./harness/nodes";
 import { eventually } from "./harness/patience";
+import { sees } from "./harness/senses";
 import { jsonMessage, Tap } from "./harness/tap";
 
 test("a chair's clicks, and what others are told of them", async (t) => {
@@ -115,15 +116,28 @@ test("the header and Health", async (t) => {
         return jsonMessage(message[0]!, { ...notice.status, streams });
       };
       await summary.and(ben.locator('[data-tone="bad"]')).getByText("Cannot hear Ada").waitFor();
-      await health.getByText("All of their speech came too late").waitFor();
+      await health.getByText("All of their speech could not be played").waitFor();
       tap.toPage = (message) => message;
       await health.locator(".reception", { hasText: "Their voice takes" }).waitFor();
       await summary.getByText("Cannot hear").waitFor({ state: "detached" });
     },
   );
 
-  await t.test("are not green when nothing comes at all, so that not even a miss is counted", async () => {
+  await t.test("do not call a picture clear that one lost frame is holding", async () => {
     await button(ada, "Start camera").click();
+    await sees(ben, ADA);
+    tap.toPage = (message, notice) => {
+      const frame = notice?.type === "frame" && notice.frame.track !== "speech" ? notice.frame : null;
+      return frame && (frame.key || frame.number % 50 < 4) ? null : message;
+    };
+    await health.getByText(/of their video could not be played/).waitFor();
+    await health
+      .locator(".reception")
+      .getByText(/Breaking up|Not coming through/)
+      .waitFor();
+  });
+
+  await t.test("are not green when nothing comes at all, so that not even a miss is counted", async () => {
     tap.toPage = (message, notice) => {
       if (notice?.type !== "status") return notice?.type === "frame" ? null : message;
       const figures = { state: "connecting", framesPlayed: 0, framesMissed: 0 };

@@ -6,7 +6,7 @@ import { Reception, RECENT_MS } from "../src/play/reception";
 import { pixelsIn } from "../src/screen/picture_file";
 import { initialsOf, isolated, lettersOver, splitLinks } from "../src/text";
 import { describeReach } from "../src/ui/invitation";
-import { compose } from "../src/ui/layout";
+import { arrangeUpright, capacity, compose } from "../src/ui/layout";
 
 test("a link keeps what belongs to it, in any script", () => {
   for (const [text, link] of [
@@ -70,6 +70,15 @@ test("a speaker with no camera has a tile that fits, and is not alone in a meeti
   ] as const) {
     const { small } = compose(crowd(cameras), wishes, 8, 0);
     assert.deepEqual([small.length, small.at(-1)?.id], [tiles, "19"]);
+  }
+});
+
+test("any number of tiles fit an upright phone, and fill most of it", () => {
+  const [width, height] = [374, 560];
+  for (let count = 1; count <= capacity(width, height); count++) {
+    const { columns, tileWidth, shape } = arrangeUpright(count, width, height);
+    assert.ok(Math.ceil(count / columns) * (tileWidth / shape + 6) - 6 <= height, `${count} do not fit`);
+    assert.ok((count * tileWidth ** 2) / shape > 0.55 * width * height, `${count} are small`);
   }
 });
 

@@ -69,8 +69,10 @@ export class Players {
     // A decoder's chunk throws on any other timestamp.
     if (!(Math.abs(frame.capturedAt * 1000) <= Number.MAX_SAFE_INTEGER)) return;
     const source = this.sources.get(frame.source) ?? this.add(frame.source);
-    if (this.playerFor(frame, source)?.take(frame) === false)
-      this.reception.noteDrop(frame.source, performance.now());
+    const [player, now] = [this.playerFor(frame, source), performance.now()];
+    if (player?.take(frame) === false) this.reception.noteDrop(frame.source, now);
+    else if (player instanceof VideoPlayer && player.state(now) === "held")
+      this.reception.noteHeld(frame.source, now);
   }
 
   private playerFor(frame: Frame, source: SourcePlayer) {

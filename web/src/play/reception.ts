@@ -5,7 +5,7 @@ export const RECENT_MS = 10_000;
 
 export interface Tally {
   played: number;
-  /** They came too late, or never. */
+  /** They came too late, or never, or after a gap without which they make no picture. */
   missed: number;
 }
 
@@ -47,6 +47,11 @@ export class Reception {
     this.drops.push({ at: now, source });
   }
 
+  /** The node counts it as played. But one lost frame holds a picture until the next key frame. */
+  noteHeld(source: PeerId, now: number): void {
+    this.steps.push({ at: now, source, kind: "video", played: -1, missed: 1 });
+  }
+
   /** Of each source that has a stream now. */
   bySource(): Map<PeerId, Recent> {
     const all = new Map<PeerId, Recent>();
@@ -65,6 +70,8 @@ export class Reception {
       recent[kind].missed += missed;
       if (kind === "video") recent.watchedMs = Math.max(recent.watchedMs, now - at);
     }
+    // The node's count of a held frame comes up to half a second after the page's.
+    for (const { video } of all.values()) video.played = Math.max(0, video.played);
     for (const { source } of this.drops) if (all.has(source)) all.get(source)!.dropped++;
     return all;
   }

@@ -1,7 +1,17 @@
 import { type Meeting, takesPart } from "../meeting";
 import type { Person } from "../node/model";
 import { byId, setChildren, setHidden, Views } from "./dom";
-import { arrange, capacity, compose, type Scene, screenKey, type Subject, watched } from "./layout";
+import {
+  arrange,
+  arrangeUpright,
+  capacity,
+  compose,
+  type Scene,
+  screenKey,
+  type Subject,
+  watched,
+  WIDE,
+} from "./layout";
 import { Pager } from "./pager";
 import { Tile } from "./tile";
 
@@ -19,7 +29,8 @@ export class Grid {
   unseenSharers: Person[] = [];
   private box = { width: 0, height: 0 };
   private columns = 1;
-  private tileWidth = 0;
+  /** Of a small tile's whole picture, of which the tile may show the middle. */
+  private pictureWidth = 0;
   /** The grid is one stop for the Tab key, and this tile is it. */
   private current: Tile | undefined;
 
@@ -55,7 +66,7 @@ export class Grid {
     this.unseenSharers = people.filter(
       ({ id, screen }) => screen && id !== status?.id && !this.tiles.all.has(screenKey(id)),
     );
-    players.watch(document.hidden || audioOnly ? [] : watched(scene, wishes, this.tileWidth));
+    players.watch(document.hidden || audioOnly ? [] : watched(scene, wishes, this.pictureWidth));
   }
 
   /** As this user is to see them: their own camera shows even while it waits for a place. */
@@ -89,8 +100,16 @@ export class Grid {
     );
     setHidden(byId("strip"), large !== undefined && others.length === 0);
 
-    const { columns, tileWidth } = arrange(others.length, this.box.width, this.box.height);
-    [this.columns, this.tileWidth] = [columns, tileWidth];
+    const { width, height } = this.box;
+    const isUpright = !large && height > width;
+    const { columns, tileWidth, shape } = (isUpright ? arrangeUpright : arrange)(
+      others.length,
+      width,
+      height,
+    );
+    [this.columns, this.pictureWidth] = [columns, (tileWidth * WIDE) / shape];
+    this.grid.style.setProperty("--tile-shape", String(shape));
+    this.grid.classList.toggle("cropped", shape !== WIDE);
     this.grid.style.setProperty("--tile-width", `${tileWidth}px`);
     this.current = others.find((tile) => tile === (focused ?? this.current)) ?? others[0];
     for (const tile of [...main, ...others])

@@ -29,7 +29,7 @@ function describeMisses(what: string, tally: Tally): string {
   if (tally.missed === 0) return "";
   const percent = 100 * missedShare(tally);
   const share = tally.played === 0 ? "All" : percent < 1 ? "Under 1%" : `${Math.floor(percent)}%`;
-  return `${share} of their ${what} came too late, or not at all.`;
+  return `${share} of their ${what} could not be played in time.`;
 }
 
 /** How well one person is coming through. */

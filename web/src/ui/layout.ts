@@ -12,21 +12,38 @@ const MIN_TILE_PX = 140;
 // A thumbnail is 320 wide, and can be stretched a little.
 const MAX_THUMBNAIL_PX = 360;
 
-/** The columns that give `count` 16:9 tiles the most room in a box, and the width of one tile. */
-export function arrange(
-  count: number,
-  width: number,
-  height: number,
-): { columns: number; tileWidth: number } {
+/** Width over height. */
+export const WIDE = 16 / 9;
+// A squarer tile crops its camera's sides, so it must give this much more area.
+const WORTH_CROPPING = 1.25;
+
+export interface Arrangement {
+  columns: number;
+  tileWidth: number;
+  shape: number;
+}
+
+/** The columns that give `count` tiles of one shape the most room in a box, and the width of one tile. */
+export function arrange(count: number, width: number, height: number, shape = WIDE): Arrangement {
   const share = (length: number, parts: number) => (length - GAP_PX * (parts - 1)) / parts;
   const mostColumns = Math.max(1, Math.floor((width + GAP_PX) / (MIN_TILE_PX + GAP_PX)));
   let best = 0;
   for (let columns = 1; columns <= mostColumns; columns++) {
     const tallest = share(height, Math.ceil(count / columns));
-    best = Math.max(best, Math.min(share(width, columns), (tallest * 16) / 9));
+    best = Math.max(best, Math.min(share(width, columns), tallest * shape));
   }
+  if (best < MIN_TILE_PX && shape !== WIDE) return arrange(count, width, height);
   const tileWidth = Math.floor(best >= MIN_TILE_PX ? best : share(width, mostColumns));
-  return { columns: Math.max(1, Math.floor((width + GAP_PX) / (tileWidth + GAP_PX))), tileWidth };
+  return { columns: Math.max(1, Math.floor((width + GAP_PX) / (tileWidth + GAP_PX))), tileWidth, shape };
+}
+
+/** A few wide tiles would leave most of an upright phone empty, so there they may be squarer. Taller ones cut faces. */
+export function arrangeUpright(count: number, width: number, height: number): Arrangement {
+  const worth = ({ tileWidth, shape }: Arrangement) =>
+    (tileWidth ** 2 / shape) * (shape === WIDE ? WORTH_CROPPING : 1);
+  return [WIDE, 4 / 3, 1]
+    .map((shape) => arrange(count, width, height, shape))
+    .reduce((best, each) => (worth(each) > worth(best) ? each : best));
 }
 
 /** How many tiles fit in a box. */

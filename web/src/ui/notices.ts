@@ -64,7 +64,7 @@ function aboutTheUser(meeting: Meeting): Notice[] {
     warning(own.lapsed && LAPSES[own.lapsed]),
     warning(
       players.loudspeaker.blocked &&
-        "The browser is holding back the sound. Click or press any key to hear the meeting.",
+        "The browser is holding back the sound. Tap, click or press a key to hear the meeting.",
     ),
     warning(self?.muted && "A chair has muted you. Raise your hand to ask to speak."),
     warning(self?.cameraBarred && "A chair has stopped your camera and screen."),

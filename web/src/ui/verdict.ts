@@ -81,7 +81,7 @@ function judgeConnection({ status, node, people, players }: Meeting): Verdict | 
   if (status.guest?.cutOff)
     return verdict("warn", "Cut off from part of the meeting", "This page is looking for a way to the rest.");
   if (players.loudspeaker.blocked)
-    return verdict("warn", "Sound is held back", "Click or press any key, and the browser lets it play.");
+    return verdict("warn", "Sound is held back", "Tap, click or press a key, and the browser lets it play.");
   return undefined;
 }
 
