@@ -121,7 +121,15 @@ class Daemon {
 
   Result<> serve_page() {
     if (!options_.page) return {};
-    return HttpServer::start(io_, loop_.hub(), options_.page_port, folder_.page_token())
+    // The page posts {} to learn whether it can go back to the start page, and anything else to go.
+    const HttpServer::Form go_back = [this](const std::string& body, const HttpServer::Reply& reply) {
+      if (body == "{}") return reply("");
+      const Result<std::string> url = options_.reopen_start_page();
+      reply(url);
+      if (url) loop_.leave();
+    };
+    return HttpServer::start(io_, loop_.hub(), options_.page_port, folder_.page_token(),
+                             options_.reopen_start_page ? go_back : nullptr)
         .map([this](auto server) {
           page_ = std::move(server);
           show(fmt::format("Open the meeting in Chrome, Edge or Firefox on this computer:\n\n  {}\n\n",

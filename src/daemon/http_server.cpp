@@ -37,7 +37,7 @@ constexpr const char* kContentSecurityPolicy =
     "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
     "base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
-// It has a hub or a form.
+// Without a hub it is the start page.
 struct Site {
   std::string token;
   Hub* hub = nullptr;
@@ -134,7 +134,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       return response_of(http::status::method_not_allowed, "Use GET.");
     if (name == "metrics" && site_.hub)
       return response_of(http::status::ok, render_metrics(site_.hub->status()));
-    if (name == "index.html" && site_.form) name = "start.html";
+    if (name == "index.html" && !site_.hub) name = "start.html";
     if (const auto file = page_file(name)) return response_of(http::status::ok, *file, content_type(name));
     return response_of(http::status::not_found, "There is no such page.");
   }
@@ -245,13 +245,14 @@ class Listener : public HttpServer {
 }  // namespace
 
 Result<std::unique_ptr<HttpServer>> HttpServer::start(asio::io_context& io, Hub& hub,
-                                                      std::optional<uint16_t> port, std::string token) {
+                                                      std::optional<uint16_t> port, std::string token,
+                                                      Form form) {
   const int first = port.value_or(kFirstPort + Reader{hub.node().id().key}.u32() % kPortCount);
   for (int attempt = 0;; ++attempt) {
     try {
       Tcp::acceptor acceptor =
           listen_tcp(io, {asio::ip::address_v4::loopback(), static_cast<uint16_t>(first + attempt)});
-      return std::make_unique<Listener>(std::move(acceptor), Site{std::move(token), &hub});
+      return std::make_unique<Listener>(std::move(acceptor), Site{std::move(token), &hub, std::move(form)});
     } catch (const boost::system::system_error& error) {
       if (!port && attempt < kPortAttempts) continue;
       return fail("cannot serve the page on port {} ({}); choose another with --page-port", first,

@@ -19,14 +19,16 @@ class Hub;
 // Serves, on loopback and under /TOKEN/ only: the page, the local API as the WebSocket `api`, and `metrics`.
 class HttpServer {
  public:
-  // Without a port it picks one that follows from the node's id, so that an open page finds the node again
-  // after a restart. `io` and `hub` must outlive the server.
-  static Result<std::unique_ptr<HttpServer>> start(boost::asio::io_context& io, Hub& hub,
-                                                   std::optional<uint16_t> port, std::string token);
-  // Before there is a node: serves the start page instead, on any port, and hands `form` what that page
-  // posts.
   using Reply = std::function<void(const Result<std::string>&)>;
   using Form = std::function<void(const std::string& body, Reply reply)>;
+
+  // Without a port it picks one that follows from the node's id, so that an open page finds the node again
+  // after a restart. `io` and `hub` must outlive the server. `form`, if any, gets what the page posts.
+  static Result<std::unique_ptr<HttpServer>> start(boost::asio::io_context& io, Hub& hub,
+                                                   std::optional<uint16_t> port, std::string token,
+                                                   Form form = nullptr);
+  // Before there is a node: serves the start page instead, on any port, and hands `form` what that page
+  // posts.
   static Result<std::unique_ptr<HttpServer>> start(boost::asio::io_context& io, Form form, std::string token);
   // Closes every connection, and ends its session.
   virtual ~HttpServer() = default;

@@ -53,6 +53,8 @@ struct NodeOptions {
   bool page = true;
   std::optional<uint16_t> page_port;
   std::function<void(const std::string& url)> on_page;  // told its address, once the node has started
+  // Gives the start page's address. With this, the node's page may stop the node to choose another meeting.
+  std::function<Result<std::string>()> reopen_start_page;
   // --quiet keeps secrets out of logs, which is no gain to measure. Off, because a person needs both to
   // begin. Use it in a service. No journal entry covers it.
   bool quiet = false;  // print neither the invitation nor the page's address, which are secrets

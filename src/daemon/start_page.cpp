@@ -11,6 +11,7 @@
 #include "daemon/daemon.h"
 #include "daemon/http_server.h"
 #include "daemon/state_folder.h"
+#include "wire/pasted_invitation.h"
 
 namespace tidemesh {
 namespace {
@@ -25,50 +26,55 @@ void open_page(const std::string& url, const char* words) {
   show_in_browser(url);
 }
 
-// People paste the whole message that it came in.
-Result<Invitation> find_invitation(std::string_view text) {
-  const std::string_view rest = text.substr(std::min(text.rfind("tidemesh1_"), text.size()));
-  const auto end =
-      std::ranges::find_if_not(rest, [](unsigned char c) { return std::isalnum(c) || c == '_' || c == '-'; });
-  return Invitation::parse({rest.begin(), end});
-}
-
 class StartPage {
  public:
-  explicit StartPage(const NodeOptions& options)
-      : flags_(options), known_(StateFolder::known_meetings(options.state)) {}
+  explicit StartPage(const NodeOptions& options) : flags_(options) {}
 
   Result<> run() {
-    const std::string token = fmt::format("{:02x}", fmt::join(fresh_seed(), "")).substr(0, 32);
-    auto server = HttpServer::start(io_, std::bind_front(&StartPage::take, this), token);
-    if (!server) return tl::unexpected{server.error()};
-    server_ = std::move(*server);
-    open_page(server_->url(), "Tidemesh is running. Keep this window open, and go on in your browser");
+    const Result<std::string> url = serve();
+    if (!url) return tl::unexpected{url.error()};
+    open_page(*url, "Tidemesh is running. Keep this window open, and go on in your browser");
     while (true) {
       while (!chosen_) io_.run_one();
       const Result<> outcome = run_node(*std::exchange(chosen_, std::nullopt));
-      if (outcome || !reply_) return outcome;   // the node has run
-      reply_(tl::unexpected{outcome.error()});  // the user can choose again
+      if (!server_ || (outcome && reply_)) return outcome;  // the node has run, and the user is not back here
+      if (reply_) std::exchange(reply_, nullptr)(tl::unexpected{outcome.error()});
     }
   }
 
  private:
-  // The page posts {} for the titles of the meetings that are known, and then its choice.
+  // A browser that comes while a node still runs waits until that has stopped.
+  Result<std::string> serve() {
+    if (server_) return server_->url();
+    const std::string token = fmt::format("{:02x}", fmt::join(fresh_seed(), "")).substr(0, 32);
+    auto server = HttpServer::start(io_, std::bind_front(&StartPage::take, this), token);
+    if (!server) return tl::unexpected{server.error()};
+    server_ = std::move(*server);
+    known_ = StateFolder::known_meetings(flags_.state);
+    io_.restart();
+    return server_->url();
+  }
+
+  // The page posts {} for the meetings that are known, and then its choice.
   void take(const std::string& body, HttpServer::Reply reply) {
     const Json form = Json::parse(body, nullptr, /*allow_exceptions=*/false);
-    if (form == Json::object()) return reply(titles());
+    if (form == Json::object()) return reply(list_known());
     Result<NodeOptions> options = options_for(form);
     if (!options) return reply(tl::unexpected{options.error()});
     options->page = true;
     options->on_page = [this](const std::string& url) { hand_over(url); };
+    options->reopen_start_page = [this] { return serve(); };
     chosen_ = std::move(*options);
     reply_ = std::move(reply);
   }
 
-  std::string titles() const {
-    Json titles = Json::array();
-    for (const StateFolder::KnownMeeting& meeting : known_) titles.push_back(meeting.title);
-    return titles.dump(-1, ' ', false, Json::error_handler_t::replace);
+  std::string list_known() const {
+    Json list = Json::array();
+    for (const StateFolder::KnownMeeting& meeting : known_) {
+      const std::chrono::duration<double> ago = std::filesystem::file_time_type::clock::now() - meeting.used;
+      list.push_back({{"title", meeting.title}, {"hosted", meeting.hosted}, {"seconds_ago", ago.count()}});
+    }
+    return list.dump(-1, ' ', false, Json::error_handler_t::replace);
   }
 
   Result<NodeOptions> options_for(const Json& form) const {
@@ -103,7 +109,7 @@ class StartPage {
   }
 
   const NodeOptions& flags_;
-  const std::vector<StateFolder::KnownMeeting> known_;
+  std::vector<StateFolder::KnownMeeting> known_;
   asio::io_context io_{1};
   std::unique_ptr<HttpServer> server_;
   std::optional<NodeOptions> chosen_;

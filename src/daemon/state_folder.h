@@ -64,7 +64,8 @@ class StateFolder {
   struct KnownMeeting {
     Invitation invitation;
     std::string title;
-    bool hosted = false;  // the organiser's key is here, or has been
+    bool hosted = false;                   // the organiser's key is here, or has been
+    std::filesystem::file_time_type used;  // when its log, or else its link, was last written
   };
   // The latest first. Needs no lock.
   static std::vector<KnownMeeting> known_meetings(const std::filesystem::path& path);

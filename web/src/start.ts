@@ -1,7 +1,7 @@
 // The page of `tidemesh start`, on which the user chooses a meeting before there is a node.
 import { post } from "./node/form";
 import { MAX_NAME_BYTES } from "./text";
-import { button, byId } from "./ui/dom";
+import { button, byId, element, nameElement } from "./ui/dom";
 import { limit } from "./ui/text_box";
 
 const problem = byId("problem");
@@ -26,10 +26,27 @@ for (const [form, field] of Object.entries({ join: "link", host: "title" })) {
 
 limit(byId<HTMLInputElement>("title"), MAX_NAME_BYTES);
 
+interface Known {
+  title: string;
+  hosted: boolean;
+  seconds_ago: number;
+}
+
+/** Two meetings may have one title. */
+function offer({ title, hosted, seconds_ago }: Known, place: number): HTMLButtonElement {
+  const name = title || "A meeting with no title";
+  const when = new Date(Date.now() - 1000 * seconds_ago).toLocaleString(undefined, {
+    dateStyle: "medium",
+    timeStyle: "short",
+  });
+  const detail = `${hosted ? "You hosted it" : "You were invited"} · ${when}`;
+  const made = button("", () => choose({ rejoin: place }));
+  made.append(nameElement("span", name), element("small", "", detail));
+  return Object.assign(made, { ariaLabel: name, ariaDescription: detail });
+}
+
 post({}).then((json) => {
-  const titles = JSON.parse(json) as string[];
-  const rejoin = (title: string, place: number) =>
-    button(title || "A meeting with no title", () => choose({ rejoin: place }));
-  byId("known").append(...titles.map(rejoin));
-  byId("earlier").hidden = titles.length === 0;
+  const known = JSON.parse(json) as Known[];
+  byId("known").append(...known.map(offer));
+  byId("earlier").hidden = known.length === 0;
 }, complain);

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
 import { button, launch, openTab } from "./harness/browser";
-import { scratchFolder, startNode, tidemesh } from "./harness/nodes";
+import { scratchFolder, startNode, stop, tidemesh } from "./harness/nodes";
 
 test("one person starts a meeting on the start page, and another pastes its link there", async (t) => {
   const [hostState, guestState] = [scratchFolder(), scratchFolder()];
@@ -52,5 +52,30 @@ test("one person starts a meeting on the start page, and another pastes its link
     await button(hostTab, "Flood response").click();
     await lobby(hostTab);
     assert.match(await tidemesh(hostState, "chair", "export-key"), /^tidemesh-organiser1_/);
+  });
+
+  await t.test("a link that reaches nobody can be exchanged for another", async () => {
+    const goneState = scratchFolder();
+    const gone = await startNode(t, goneState, "host");
+    const deadLink = await tidemesh(goneState, "invite");
+    await stop(gone.child);
+    await guestTab.goto((await startNode(t, scratchFolder(), "start")).page);
+    await paste(deadLink);
+    await button(guestTab, "Use another link").click();
+    await paste(await tidemesh(hostState, "invite"));
+    await lobby(guestTab);
+  });
+
+  await t.test("every earlier meeting is offered, and those with one title can be told apart", async () => {
+    const state = scratchFolder();
+    await stop((await startNode(t, state, "join", await tidemesh(hostState, "invite"))).child);
+    for (let i = 0; i < 6; i++)
+      await stop((await startNode(t, state, "host", "--new", "--title", "Daily")).child);
+    await guestTab.goto((await startNode(t, state, "start")).page);
+    await button(guestTab, "Daily")
+      .nth(5)
+      .getByText(/You hosted it · .*\d:\d\d/)
+      .waitFor();
+    await guestTab.getByText("You were invited").waitFor();
   });
 });
