@@ -39,7 +39,7 @@ So a screen from Safari should take two and a half to three times as long to bec
 Sideways, 0.2.0 spent two rows on ten buttons and two lines on the header, which left a slide 140 pixels wide and 11 to 61 pixels of chat. Height is what a sideways phone lacks, so the controls
 became a rail at the edge. On 740x330 a shared screen's tile now has over 80% of the display, and the chat's messages over 60% of its height. No camera is fetched meanwhile.
 
-Upright, four wide tiles in a column used under half of the stage. They may now be 4:3 or square, and show the middle of the picture. We tried 3:4 too, which cut the face of anybody who sat off centre.
+Upright, four wide tiles in a column used about half of the stage. They may now be 4:3 or square, and show the middle of the picture. We tried 3:4 too, which cut the face of anybody who sat off centre.
 
 Controls that fade out would give the last 8%, but then nothing shows whether the microphone is on. A *Join* button that stuck to the bottom of the lobby covered the boxes under it, so on a phone it now comes before the devices.
 

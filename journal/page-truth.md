@@ -18,6 +18,7 @@ A new user's trial of 0.2.0 found some twenty false words and unasked actions. T
 A guest who is too far has nothing to count, since its host sends nothing that cannot be in time, and silence looks the same. So it compares its round trip with the deadline.
 
 A screenshot then showed *Clear* in Health beside a tile that said "Picture held". The node had delivered 99% of the frames, but those after a gap make no picture, so the page now counts them as missed.
+Judged by its worst camera, the header of a call with forty was then amber for one held tile. It now goes by all video together, and by the worst speech.
 
 We expected a member's node to count the misses in every case. Then we dropped every datagram over 140 bytes on the way to a real node and a real guest, for 21 s, while somebody spoke.
 Both still said *Connected*: a miss is a gap in frame numbers, and there is none until a later frame comes. A camera never pauses, so 8 s without a frame now counts as lost.

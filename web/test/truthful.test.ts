@@ -149,6 +149,25 @@ test("the header and Health", async (t) => {
     await summary.and(ben.locator('[data-tone="plain"]')).getByText("no sound").waitFor();
   });
 
+  await t.test("a tile says that there is no room only once that has lasted", async () => {
+    const [TARGET, note] = [6, tileOf(ben, "Ben (you)").locator(".tile-note")];
+    const target = (kbps: number) => Buffer.of(TARGET, kbps, 0, 0, 0);
+    tap.toPage = (message, notice) => (notice?.type === "target" ? null : message);
+    // As a guest's new host says at first. The page notes how long it kept that to itself.
+    const shownAfterMs = note.evaluate((note) => {
+      const since = performance.now();
+      const isShown = () => note.textContent.includes("no room");
+      return new Promise<number>((shown) =>
+        setInterval(() => isShown() && shown(performance.now() - since), 50),
+      );
+    });
+    await note.evaluate(() => {});
+    tap.tell(target(0));
+    assert.ok((await shownAfterMs) > 2000);
+    tap.tell(target(250));
+    await note.waitFor({ state: "hidden" });
+  });
+
   await t.test("a node of another version is told of", async () => {
     tap.toPage = (message, notice) =>
       notice?.type === "status"

@@ -15,7 +15,7 @@ const MAX_THUMBNAIL_PX = 360;
 /** Width over height. */
 export const WIDE = 16 / 9;
 // A squarer tile crops its camera's sides, so it must give this much more area.
-const WORTH_CROPPING = 1.25;
+const WORTH_CROPPING = 1.1;
 
 export interface Arrangement {
   columns: number;

@@ -29,6 +29,8 @@ export interface Source extends Recent {
 
 export const missedShare = ({ played, missed }: Tally): number => missed / (played + missed);
 
+const isTooBusy = (dropped: number, of: number) => dropped >= Math.max(LEAST_MISSES, NOTICEABLE_MISSES * of);
+
 function qualityOf(tally: Tally, streams: StreamStatus[]): Quality {
   if (streams.some(({ state }) => ["shed", "too_far", "unreachable"].includes(state))) return "lost";
   if (tally.missed < LEAST_MISSES) return tally.played > 0 ? "clear" : "quiet";
@@ -47,8 +49,7 @@ export function sourcesOf({ status, players }: Meeting): Source[] {
     // A camera never pauses, so one that gives nothing is lost, though no gap in its frames shows that yet.
     if (quality.video === "quiet" && of(false).length > 0 && recent.watchedMs > CAMERA_STARTS_MS)
       quality.video = "lost";
-    const played = recent.speech.played + recent.video.played;
-    const tooBusy = recent.dropped >= Math.max(LEAST_MISSES, NOTICEABLE_MISSES * played);
+    const tooBusy = isTooBusy(recent.dropped, recent.speech.played + recent.video.played);
     return { ...recent, id, streams, quality, tooBusy };
   });
 }
@@ -103,14 +104,18 @@ function judgeReception(meeting: Meeting): Verdict | undefined {
       `${count(unseen.length, "camera")} not coming through`,
       "The list below says why.",
     );
-  if (whose("video", "broken").length > 0) return verdict("warn", "Video is breaking up", late);
-  if (sources.some(({ tooBusy }) => tooBusy))
+  // Of all together. Among forty cameras one is often held, and its own tile says so.
+  const sum = (of: (source: Source) => number) => sources.reduce((all, source) => all + of(source), 0);
+  const video = { played: sum(({ video }) => video.played), missed: sum(({ video }) => video.missed) };
+  const all = video.played + video.missed + sum(({ speech }) => speech.played);
+  const dropped = sum(({ dropped }) => dropped);
+  if (isTooBusy(dropped, all))
     return verdict(
       "warn",
       "This device is too busy",
       "Close other programs, or choose Audio only under Devices.",
     );
-  return undefined;
+  return qualityOf(video, []) === "broken" ? verdict("warn", "Video is breaking up", late) : undefined;
 }
 
 function judgeDelay({ people, players }: Meeting, now: number): Verdict {
