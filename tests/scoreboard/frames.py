@@ -1,7 +1,7 @@
 """frames.py LAB NAME: the part of a scoreboard scenario that ./dev test holds it to, on its own seed.
 
 No frame may be wrong, late, misordered or missed without a report, and no node may crash. A call that played
-nothing would keep all that, so it must also play nearly as much as the table's worst seed.
+nothing would keep all that, so it must also play nearly as much as the table's worst run.
 """
 
 import sys
@@ -10,7 +10,7 @@ from pathlib import Path
 from runs import HERE, listed_scenarios, play
 from table import read_table
 
-# Far more than any harmless change of timing moves it: see journal/scoreboard.md.
+# A harmless change of timing took an own seed 0.004 under, and another seed 0.06: see journal/scoreboard.md.
 ON_TIME_ALLOWANCE = 0.1
 
 

@@ -2,6 +2,8 @@
 
 import argparse
 import json
+import os
+import re
 import subprocess
 import tempfile
 from collections.abc import Sequence
@@ -11,6 +13,9 @@ from typing import Any
 
 HERE = Path(__file__).resolve().parent
 OWN_SEED = "own"
+# "7001+10" is the seed 7001 with nodes that wake 10 microseconds later, which stands for any harmless change.
+SHAKES = ("+10", "-10")
+SEED = re.compile(rf"({OWN_SEED}|[0-9]+)([+-][0-9]+)?")
 FRAME_FAULTS = ("wrong_frames", "misordered_frames", "late_frames", "unreported_misses")
 
 Figures = dict[str, float | None]
@@ -64,14 +69,17 @@ def scenario_file(lab: Path, scenario: Scenario, scratch: Path) -> Path:
 
 
 def play(lab: Path, scenario: Scenario, seed: str = OWN_SEED, options: Sequence[str] = ()) -> Run:
-    chosen_seed = scenario.seed if seed == OWN_SEED else seed
+    plain_seed, shake = SEED.findall(seed)[0]
+    chosen_seed = scenario.seed if plain_seed == OWN_SEED else plain_seed
+    shake_us = int(shake or 0) + int(os.environ.get("TIDEMESH_SHAKE_US") or 0)
+    environment = os.environ | {"TIDEMESH_SHAKE_US": str(shake_us)}
     with tempfile.TemporaryDirectory() as scratch:
         report = Path(scratch, "report.json")
         file = scenario_file(lab, scenario, Path(scratch))
         command = [str(lab), "sim", str(file), "--threads", "1", "--json", str(report), *scenario.options, *options]
         if chosen_seed:
             command += ["--seed", chosen_seed]
-        done = subprocess.run(command, capture_output=True, text=True, errors="replace", check=False)
+        done = subprocess.run(command, env=environment, capture_output=True, text=True, errors="replace")
         if done.returncode not in (0, 1) or not report.exists():
             return Run(False, {}, [f"the lab ended with status {done.returncode}: {done.stderr[-2000:].strip()}"])
         return read_report(json.loads(report.read_text()))

@@ -6,17 +6,17 @@ It exits 1 if a figure is worse by more than its spread, or if any run breaks pr
 
 import argparse
 import os
-import re
 import shlex
 import statistics
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
-from runs import HERE, OWN_SEED, Scenario, listed_scenarios, play
-from table import COLUMNS, Table, overall_change, read_table, scenario_change, show, write_table
+from runs import HERE, OWN_SEED, SEED, SHAKES, Run, Scenario, listed_scenarios, play
+from table import COLUMNS, Key, Table, overall_change, read_table, scenario_change, show, write_table
 
 SEEDS = f"{OWN_SEED},7001,7002"
+TABLE = HERE / "table.csv"
 
 
 def parse_options() -> argparse.Namespace:
@@ -24,16 +24,17 @@ def parse_options() -> argparse.Namespace:
     add = parser.add_argument
     add("names", nargs="*", metavar="NAME", help="a scenario, or a folder such as limits/; default: all but full size")
     add("--quick", action="store_true", help="add ten small ones")
-    add("--full-size", action="store_true", help="add those of 600 peers")
+    add("--full-size", action="store_true", help="add the largest")
     add("--seeds", default=SEEDS, help="default: %(default)s")
+    add("--shaken", action="store_true", help="play each seed with two more timings, as --write does for our table")
     add("--lab", type=Path, default=HERE.parents[1] / "build/tidemesh-lab", help="use this program, and build nothing")
     add("--sim", default="", metavar="OPTIONS", help="more options for the simulator: --sim='--tune repair=0'")
-    add("--table", type=Path, default=HERE / "table.csv", help="compare with this table, not the repository's")
+    add("--table", type=Path, default=TABLE, help="compare with this table, not the repository's")
     add("--write", action="store_true", help="put the figures of these runs into the table")
     add("--jobs", type=int, default=int(os.environ.get("JOBS") or len(os.sched_getaffinity(0))), help="runs at once")
     options = parser.parse_args()
     options.seeds = options.seeds.split(",")
-    if not all(re.fullmatch(f"{OWN_SEED}|[0-9]+", seed) for seed in options.seeds):
+    if not all(SEED.fullmatch(seed) for seed in options.seeds):
         parser.error(f"--seeds takes numbers, or {OWN_SEED}, with commas between them")
     if options.jobs < 1:
         parser.error("--jobs must be at least 1")
@@ -61,15 +62,14 @@ def print_row(title: str, held: str, cells: list[str]) -> None:
     print(f"{title:32}{held:>5}", *(f"{cell:>13}" for cell in cells), flush=True)
 
 
-def print_medians(title: str, table: Table, keys: list[tuple[str, str]]) -> None:
+def print_medians(title: str, table: Table, keys: list[Key]) -> None:
     runs = [table[key] for key in keys]
     values = [[value for run in runs if (value := run.figures.get(column.name)) is not None] for column in COLUMNS]
     held = f"{sum(run.held for run in runs)}/{len(runs)}"
     print_row(title, held, [show(statistics.median(each)) if each else "-" for each in values])
 
 
-def report_scenario(name: str, old: Table, new: Table) -> list[str]:
-    """Prints its medians over the table's, and returns what is wrong with it."""
+def print_scenario(name: str, old: Table, new: Table) -> None:
     keys = [key for key in new if key[0] == name]
     print_medians(name, new, keys)
     if known := [key for key in keys if key in old]:
@@ -77,6 +77,10 @@ def report_scenario(name: str, old: Table, new: Table) -> list[str]:
     changes = [scenario_change(column, old, new, name) for column in COLUMNS]
     if any(change and change.verdict for change in changes):
         print_row("", "", [change.verdict if change else "" for change in changes])
+
+
+def regressions(name: str, old: Table, new: Table) -> list[str]:
+    changes = [scenario_change(column, old, new, name) for column in COLUMNS]
     return [
         f"{name}: {change.column.name} moved by {show(change.amount)}, and its spread is {show(change.spread)}"
         for change in changes
@@ -96,26 +100,47 @@ def report_overall(old: Table, new: Table) -> list[str]:
     ]
 
 
-def main() -> int:
-    options = parse_options()
-    scenarios = choose(options)
-    old = read_table(options.table) if options.table.exists() else {}
-    new: Table = {}
-    worse = []
-    print_row("medians of the seeds", "held", [column.name for column in COLUMNS])
+def play_and_report(options: argparse.Namespace, old: Table) -> tuple[Table, list[str]]:
+    """A scenario that looks worse is played on the table's other timings too, and is judged on all of them."""
     pool = ThreadPoolExecutor(options.jobs)
+    runs: dict[Key, Future[Run]] = {}
+    shaken = [seed + shake for seed in options.seeds if seed.isalnum() for shake in SHAKES]
+
+    def start(scenario: Scenario, seeds: list[str]) -> None:
+        for seed in seeds:
+            if (scenario.name, seed) not in runs:
+                runs[scenario.name, seed] = pool.submit(play, options.lab, scenario, seed, shlex.split(options.sim))
+
+    def results(scenario: Scenario) -> Table:
+        return {key: run.result() for key, run in runs.items() if key[0] == scenario.name}
+
+    scenarios = choose(options)
+    worse, doubtful = [], []
     try:
-        runs = {
-            (each.name, seed): pool.submit(play, options.lab, each, seed, shlex.split(options.sim))
-            for each in scenarios
-            for seed in options.seeds
-        }
         for each in scenarios:
-            new |= {key: run.result() for key, run in runs.items() if key[0] == each.name}
-            worse += report_scenario(each.name, old, new)
+            for_table = options.write and options.table == TABLE and not each.full_size
+            start(each, options.seeds + (shaken if options.shaken or for_table else []))
+        print_row("medians of the runs", "held", [column.name for column in COLUMNS])
+        for each in scenarios:
+            if not options.write and regressions(each.name, old, results(each)):
+                start(each, [seed for seed in shaken if (each.name, seed) in old])
+                doubtful.append(each)
+            else:
+                print_scenario(each.name, old, results(each))
+        for each in doubtful:
+            print_scenario(each.name, old, results(each))
+            worse += regressions(each.name, old, results(each))
     finally:
         pool.shutdown(cancel_futures=True)
-    worse += report_overall(old, new)
+    return {key: run.result() for key, run in runs.items()}, worse
+
+
+def main() -> int:
+    options = parse_options()
+    old = read_table(options.table) if options.table.exists() else {}
+    new, worse = play_and_report(options, old)
+    # Without the other timings, which only the unlucky were given.
+    worse += report_overall(old, {key: run for key, run in new.items() if key[1] in options.seeds})
 
     faults = [f"{name}, seed {seed}: {fault}" for (name, seed), run in new.items() for fault in run.faults]
     unknown = [f"{name}, seed {seed}" for name, seed in new if (name, seed) not in old and not options.write]

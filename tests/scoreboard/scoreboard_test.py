@@ -55,11 +55,12 @@ class Playing(unittest.TestCase):
 
     def test_the_same_program_passes_and_a_worse_one_fails(self):
         self.assertEqual(self.scoreboard(SMALL).returncode, 1)
-        self.assertEqual(self.scoreboard(SMALL, "--write").returncode, 0)
+        self.assertEqual(self.scoreboard(SMALL, "--write", "--shaken").returncode, 0)
         self.assertEqual(self.scoreboard(SMALL).returncode, 0)
         worse = self.scoreboard(SMALL, "--sim=--hiccup-ms 300")
         self.assertEqual(worse.returncode, 1)
         self.assertIn(f"WORSE  {SMALL}: on_time", worse.stdout)
+        self.assertIn("0/9", worse.stdout)  # it was given the other timings first
 
     def test_a_crash_fails_and_is_not_written(self):
         self.assertEqual(self.scoreboard(SMALL, "--write", lab="/bin/false").returncode, 1)

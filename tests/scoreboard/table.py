@@ -14,8 +14,8 @@ from runs import OWN_SEED, Figures, Run
 class Column:
     name: str
     more_is_better: bool
-    # The least spread, as an amount and as a share of the table's value, for when a few seeds happen to agree.
-    # Runs whose nodes wake 10 microseconds later differ by about this much: see journal/scoreboard.md.
+    # The least spread, as an amount and as a share of the table's value, for when a few runs happen to agree.
+    # These are judgements of what is too small to matter: journal/scoreboard.md has the false alarms that they leave.
     least_amount: float
     least_share: float = 0
 
@@ -71,7 +71,7 @@ def write_table(file: Path, table: Table) -> None:
     with file.open("w", newline="") as lines:
         writer = csv.writer(lines, lineterminator="\n")
         writer.writerow(["scenario", "seed", "held", *(column.name for column in COLUMNS)])
-        for name, seed in sorted(table, key=lambda key: (key[0], key[1] != OWN_SEED, key[1])):
+        for name, seed in sorted(table, key=lambda key: (key[0], not key[1].startswith(OWN_SEED), key[1])):
             run = table[name, seed]
             figures = [show(run.figures.get(column.name)) for column in COLUMNS]
             writer.writerow([name, seed, "yes" if run.held else "no", *figures])
@@ -88,7 +88,7 @@ def pairs_of(column: Column, old: Table, new: Table, keys: Sequence[Key]) -> lis
 
 
 def scenario_change(column: Column, old: Table, new: Table, name: str) -> Change | None:
-    """The median of the seeds' changes, against the range of all the seeds in the table."""
+    """The median of the runs' changes, against the range of all its runs in the table."""
     pairs = pairs_of(column, old, new, [key for key in new if key[0] == name and key in old])
     if not pairs:
         return None
