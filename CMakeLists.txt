@@ -21,7 +21,7 @@ if(CMAKE_CROSSCOMPILING)
   return()  # the lab and the tests of whole programs run on the machine that builds them
 endif()
 add_subdirectory(lab)
-if(TIDEMESH_TESTS)
+if(TIDEMESH_TESTS AND NOT TIDEMESH_SANITIZE)
   add_subdirectory(bench)
   add_subdirectory(lint)
   add_subdirectory(tests/known)

@@ -14,6 +14,9 @@ if(TIDEMESH_TESTS)
   find_package(GTest REQUIRED)
   find_library(RAPIDCHECK rapidcheck REQUIRED)
   include(GoogleTest)
+  if(TIDEMESH_SANITIZE)
+    set(test_suffix .sanitized)  # one ctest runs tests from both builds, and tells them apart by name
+  endif()
 endif()
 
 if(WIN32)
@@ -49,6 +52,7 @@ function(tidemesh_module name)
     target_include_directories(test_${name} PRIVATE ${CMAKE_SOURCE_DIR}/tests)
     target_compile_definitions(test_${name} PRIVATE TIDEMESH_SOURCE_DIR="${CMAKE_SOURCE_DIR}")
     target_link_libraries(test_${name} PRIVATE tm_${name} GTest::gmock_main ${RAPIDCHECK})
-    gtest_discover_tests(test_${name} TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+    gtest_discover_tests(test_${name} TEST_PREFIX ${name}. TEST_SUFFIX "${test_suffix}"
+      DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
   endif()
 endfunction()

@@ -19,8 +19,6 @@ foreach(row ${rows})
     add_test(NAME frames.${name}
       COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/frames.py $<TARGET_FILE:tidemesh-lab> ${name})
   endif()
-  set_tests_properties(frames.${name} PROPERTIES LABELS optimised-only)
 endforeach()
 
 add_test(NAME tools.scoreboard COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/scoreboard_test.py $<TARGET_FILE:tidemesh-lab>)
-set_tests_properties(tools.scoreboard PROPERTIES LABELS optimised-only)
