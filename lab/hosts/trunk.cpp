@@ -6,6 +6,10 @@ namespace tidemesh::lab {
 namespace {
 
 constexpr Duration kTick = 500us;
+// A parcel waits for company for this part of the time that it has left, since a host's network costs it by
+// the packet. See journal/real-start.md.
+constexpr int kWaitDivisor = 4;
+constexpr Duration kLongestWait = 8ms;
 constexpr Duration kBeatEvery = 20ms;
 // Fifty beats. A machine that is merely overloaded gets one through, and so is not excused as cut off.
 constexpr Duration kSilentAfter = 1s;
@@ -33,21 +37,28 @@ void Trunk::start(Accept accept) {
 }
 
 void Trunk::send(ByteView batch) {
-  std::vector<std::pair<HostIndex, Bytes>> packets;
-  for_each_parcel(batch, [&](const Envelope& envelope, ByteView datagram) {
-    const HostIndex host = layout_[envelope.receiver];
-    if (host == hosts_.own) return;
-    auto packet = std::ranges::find_if(packets, [&](const auto& open) {
-      return open.first == host &&
-             open.second.size() + sizeof(ParcelHeader) + datagram.size() <= hosts_.mtu - kPacketHeaderBytes;
+  const Duration now = clock_.now();
+  std::vector<Packet> ready;
+  {
+    const std::scoped_lock held{packing_};
+    for_each_parcel(batch, [&](const Envelope& envelope, ByteView datagram) {
+      const HostIndex host = layout_[envelope.receiver];
+      if (host == hosts_.own) return;
+      Packet& open = far_[host].open;
+      if (open.bytes.size() + sizeof(ParcelHeader) + datagram.size() > hosts_.mtu - kPacketHeaderBytes)
+        ready.push_back(std::exchange(open, {}));
+      if (open.bytes.empty()) open = {host, {kParcels, static_cast<uint8_t>(hosts_.own)}};
+      append_parcel(envelope, datagram, open.bytes);
+      open.leave_at =
+          std::min(open.leave_at, now + std::min((envelope.due - now) / kWaitDivisor, kLongestWait));
+      ++far_[host].sent;
     });
-    if (packet == packets.end())
-      packet = packets.insert(packet, {host, {kParcels, static_cast<uint8_t>(hosts_.own)}});
-    append_parcel(envelope, datagram, packet->second);
-    ++far_[host].sent;
-  });
+    for (Far& far : far_) {
+      if (far.open.leave_at < now + kTick) ready.push_back(std::exchange(far.open, {}));
+    }
+  }
   std::vector<Outgoing> outgoing;
-  for (const auto& [host, bytes] : packets) outgoing.push_back({0, hosts_.all[host].address, bytes});
+  for (const Packet& packet : ready) outgoing.push_back({0, hosts_.all[packet.to].address, packet.bytes});
   send_all(socket_, outgoing);
 }
 
@@ -58,6 +69,7 @@ void Trunk::tick() {
     for (const Received& packet : packets) take_in(packet);
     if (packets.size() < kBatchSize) break;
   }
+  send({});
   if (api_now() >= beat_at_ + kBeatEvery) send_beats();
 }
 

@@ -28,7 +28,7 @@ struct TrunkTally {
 };
 
 // UDP between the hosts of a run. It carries parcels, and beats that keep true time and show who is there.
-// A parcel leaves at once and waits at the far end until it is due, so the real delay between two hosts is
+// A parcel leaves early and waits at the far end until it is due, so the real delay between two hosts is
 // part of the scenario's delay, not added to it.
 class Trunk {
  public:
@@ -38,7 +38,8 @@ class Trunk {
 
   // Begins to beat, and to pass parcels to `accept` on a thread of its own.
   void start(Accept accept);
-  // Sends those parcels of the batch that are for other hosts. For any thread.
+  // Sends those parcels of the batch that are for other hosts, and any that have waited long enough.
+  // For any thread.
   void send(ByteView batch);
 
   // For the first host. The others set their clocks from its beats.
@@ -55,7 +56,13 @@ class Trunk {
     Instant your_last_heard;
     Instant zero;  // of true time; kNever until it is known
   };
+  struct Packet {
+    HostIndex to = 0;
+    Bytes bytes;
+    Duration leave_at = Duration::max();
+  };
   struct Far {
+    Packet open;  // under `packing_`
     Beat beat{kLongAgo};
     Instant beat_heard = kLongAgo;
     OffsetGauge gauge;
@@ -76,6 +83,7 @@ class Trunk {
   TrueClock& clock_;
   Accept accept_;
   UdpReader reader_{kLargestMtu};
+  std::mutex packing_;
   std::vector<Far> far_;
   std::vector<Silence> silences_;
   uint64_t late_ = 0;
