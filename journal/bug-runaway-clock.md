@@ -37,8 +37,9 @@ A link's offset is worked out for the next 400 ms. Working it out for 120 ms (`L
 | `quick/daily-call`, seed 5101 | 100%; 99.987%; 1.313 | 99.94%; 99.900%; 1.395 | 100%; 99.954%; 1.355 |
 | seed 5102 | 100%; 99.988%; 1.309 | 99.87%; 99.954%; 1.401 | 100%; 99.972%; 1.364 |
 | `call-200`, seed 5101 | 100%; 99.996% | 100%; 99.973% | |
-| `daily-call`, seed 5103 | | 99.96%; 99.967%; 1.313 | |
+| `daily-call`, seed 5103 | | 99.96%; 99.967%; 1.313 | 99.98%; 99.981%; 1.291; one pair broke promise 3 |
 
-The first form loses the daily call's 100%. The second costs every meeting 4% more upload and up to three times the missed frames. It has not been played at full size, nor against the other tests, and is not in the code.
+Both forms lose the daily call's 100%, and cost every meeting 2 to 7% more upload. So neither is in the code.
+Only the clocks at a path's two ends matter, since a relay's drift cancels. Charging the doubt once for a path, and not on each link, was not tried.
 
 **Found by** somebody during the round's mending. Who it was is not recorded.

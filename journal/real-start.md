@@ -28,3 +28,27 @@ A second cluster played the governor's second trial. It was slower: a host had 4
 
 Of a host's 5 busy cores, the nodes took 1.5 and the lab 0.7. The rest went to the network between the hosts, and it was busy with 2.6 cores at a seventh of the traffic. The lab sent each datagram on at once, so most had a packet to themselves.
 **The question:** if datagrams wait to share a packet, are the runs valid, and does the old code still collapse?
+
+Each datagram waited for a quarter of the time that it had left, and 8 ms at most. These ran in turn on a third cluster:
+
+| code | packets | scenario, seed | pairs served | on time | longest freeze | busy cores a host | the lab's lag |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| second trial | as before | `daily-call`, 1 | 90.9% | 99.38% | 2.7 s | 4.15 | 14.1 ms, not valid |
+| second trial | shared | `daily-call`, 1 | **99.97%** | 99.93% | 0.5 s | 3.71 | 7.7 ms |
+| second trial | shared | `daily-call-jolted`, 1 | 99.70% | 99.75% | 0.9 s | 3.83 | 6.3 ms |
+| the node of 5079439 | shared | `daily-call`, 1 | 99.52% | 99.74% | 44.9 s | 3.79 | 19.6 ms, not valid |
+
+So sharing makes runs valid, and **also takes away most of the collapse**: the old node then lost one viewer for good, and sent a sixth more datagrams, but served the rest. That makes it an easier test.
+It is therefore a flag, `--share-packets`, and the start is still judged without it. The guess that it would save a host two cores was wrong: it saved 0.4.
+
+## Three versions on one slow cluster
+
+`daily-call`, seed 4, in this order, with packets as before. No run was valid.
+
+| code | pairs served | on time | lowest rate | longest freeze | datagrams a host | busy cores a host |
+| --- | --- | --- | --- | --- | --- | --- |
+| third trial, with no surcharge on spares | 47.7% | 95.93% | 372 | 21.8 s | 2.80 million | 5.13 |
+| that, with a trial of the downlink's budget and of fewer frames a second | 10.5% | 88.64% | 100 | 35.0 s | 3.38 million | 5.48 |
+| first trial | 84.0% | 98.74% | 400 | 16.4 s | 2.59 million | 4.86 |
+
+In each, at least one host was late for over half a minute. The first and third runs grew calmer all the while. The second relapsed at about 40 s.

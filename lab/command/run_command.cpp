@@ -21,6 +21,10 @@ struct RunFlags {
   // narrower hop further on would lose them. Raise it on one network with jumbo frames. See
   // journal/shared-hosts.md.
   size_t mtu = kUsualMtu;
+  // Datagrams wait a little to share a packet between hosts, which saves each some 0.4 of a core and halves
+  // the lab's lag. Off, because the hosts' network is the shared bottleneck that the daily call must survive.
+  // Turn it on to measure anything else on many hosts. See journal/real-start.md.
+  bool share_packets = false;
 };
 
 // One line that is rewritten on a terminal, and one for each 10 s elsewhere.
@@ -53,6 +57,7 @@ Result<int> run_for_real(const RunFlags& flags) {
     const Result<HostList> hosts = resolve_hosts(flags.hosts, flags.host_index, flags.mtu);
     if (!hosts) return tl::unexpected{hosts.error()};
     options.hosts = *hosts;
+    options.hosts->shares_packets = flags.share_packets;
   }
   return run_scenario(*record, options).and_then([&] {
     if (flags.host_index != kFirstHost) return conclude_part(*record, flags);
@@ -84,6 +89,10 @@ Command add_run_command(CLI::App& app) {
   parser->add_option("--mtu", flags->mtu, "The largest IP packet to send to the other hosts")
       ->check(CLI::Range(kUsualMtu, kLargestMtu))
       ->capture_default_str()
+      ->needs(hosts);
+  parser
+      ->add_flag("--share-packets", flags->share_packets,
+                 "Let datagrams wait a little to cross in one packet")
       ->needs(hosts);
   hosts->needs(index);
   index->needs(hosts);

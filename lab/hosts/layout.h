@@ -21,7 +21,8 @@ struct HostList {
   };
   std::vector<Host> all;
   HostIndex own = 0;
-  size_t mtu = kUsualMtu;  // of the packets that this host sends to the others
+  size_t mtu = kUsualMtu;       // of the packets that this host sends to the others
+  bool shares_packets = false;  // datagrams wait a little for others that go the same way
 };
 
 // Each name is NAME or NAME:PORT, and must have an IPv4 address. An `mtu` above the usual must fit the route

@@ -6,8 +6,8 @@ namespace tidemesh::lab {
 namespace {
 
 constexpr Duration kTick = 500us;
-// A parcel waits for company for this part of the time that it has left, since a host's network costs it by
-// the packet. See journal/real-start.md.
+// A parcel may wait for company for this part of the time that it has left, since a host's network costs it
+// by the packet. See journal/real-start.md.
 constexpr int kWaitDivisor = 4;
 constexpr Duration kLongestWait = 8ms;
 constexpr Duration kBeatEvery = 20ms;
@@ -49,8 +49,8 @@ void Trunk::send(ByteView batch) {
         ready.push_back(std::exchange(open, {}));
       if (open.bytes.empty()) open = {host, {kParcels, static_cast<uint8_t>(hosts_.own)}};
       append_parcel(envelope, datagram, open.bytes);
-      open.leave_at =
-          std::min(open.leave_at, now + std::min((envelope.due - now) / kWaitDivisor, kLongestWait));
+      const Duration wait = hosts_.shares_packets ? (envelope.due - now) / kWaitDivisor : Duration{};
+      open.leave_at = std::min(open.leave_at, now + std::min(wait, kLongestWait));
       ++far_[host].sent;
     });
     for (Far& far : far_) {
