@@ -52,3 +52,13 @@ It is therefore a flag, `--share-packets`, and the start is still judged without
 | first trial | 84.0% | 98.74% | 400 | 16.4 s | 2.59 million | 4.86 |
 
 In each, at least one host was late for over half a minute. The first and third runs grew calmer all the while. The second relapsed at about 40 s.
+
+The second row had deleted the downlink's strain, whose delay had also held parity back behind a shared queue: a node sent 390 kB/s of it, not 280. With that brake back, and no change to frames a second, these ran in turn on a fifth cluster, on seed 5:
+
+| code | pairs served | on time | lowest rate | longest freeze | datagrams a host | the lab's lag |
+| --- | --- | --- | --- | --- | --- | --- |
+| first trial | 95.2% | 99.49% | 400 | 0.9 s | 2.49 million | 16.5 ms, not valid |
+| fourth trial, with the downlink's budget | 92.4% | 99.38% | 400 | 1.0 s | 2.57 million | 15.9 ms, not valid |
+| fourth trial, which judges lateness by two thirds of the neighbours | 94.5% | 99.43% | 400 | 1.5 s | 2.59 million | 19.0 ms, not valid |
+
+These differ by less than one version does from run to run.

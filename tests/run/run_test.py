@@ -201,7 +201,8 @@ class SeveralHosts(Story):
     def test_a_bundle_spreads_one_region_and_its_sites_over_hosts_with_large_packets(self):
         bundle = self.folder / "a bundle"
         subprocess.run([HERE.parents[1] / "lab/bundle", LAB.parent, bundle], check=True)
-        labs = self.start_hosts(HERE / "one-town.toml", "--mtu", "9000", count=4, mtu=9000, program=bundle / LAB.name)
+        labs = self.start_hosts(HERE / "one-town.toml", "--mtu", "9000", "--share-packets",
+                                count=4, mtu=9000, program=bundle / LAB.name)
         print(*labs[0].communicate(timeout=300))
         report = self.report_of(labs[0])
         self.assertEqual([lab.wait(timeout=60) for lab in labs[1:]], [0, 0, 0])
