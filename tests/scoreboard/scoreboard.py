@@ -23,7 +23,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="./dev scoreboard", description=__doc__)
     add = parser.add_argument
     add("names", nargs="*", metavar="NAME", help="a scenario, or a folder such as limits/; default: all but full size")
-    add("--quick", action="store_true", help="add ten small ones")
+    add("--quick", action="store_true", help="add a few small ones")
     add("--full-size", action="store_true", help="add the largest")
     add("--seeds", default=SEEDS, help="default: %(default)s")
     add("--shaken", action="store_true", help="play each seed with two more timings, as --write does for our table")
