@@ -13,6 +13,8 @@ constexpr double kLossIfFailed = 0.9;
 // No path is trusted to lose less than this, nor excused for losing more than that.
 constexpr double kLeastLoss = 0.02;
 constexpr double kMostLoss = 0.6;
+// Not nothing, since a line with a restless queue must still be able to find a peer out.
+constexpr double kWeightWhenLate = 0.1;
 // Longer than its adverts last, so that a failover does not lead straight back to it.
 constexpr int kDeadlinesOfFirstVerdict = 10;
 constexpr int kMostDoublings = 5;
@@ -37,7 +39,7 @@ void FailureDetector::on_missed(Instant now, Peer peer, Duty duty, double chance
   Record& own = record(peer, duty);
   if (now < own.failed_until || chance >= kLossIfFailed || (witness && witness == own.witness)) return;
   own.witness = witness;
-  own.evidence += static_cast<float>(weight_of_miss(chance));
+  own.evidence += static_cast<float>(weight_of_miss(chance) * std::lerp(1.0, kWeightWhenLate, lateness_));
   if (own.evidence < kThreshold) return;
   own.failed_until = now + deadline_ * (kDeadlinesOfFirstVerdict << own.verdicts);
   own.verdicts += own.verdicts < kMostDoublings;

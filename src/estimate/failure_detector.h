@@ -27,6 +27,8 @@ class FailureDetector {
   // miss before had another `witness`, so that nobody can have a peer given up by itself.
   void on_missed(Instant now, Peer peer, Duty duty, double chance, std::optional<Peer> witness = {});
   void on_arrived(Peer peer, Duty duty, double chance);
+  // From 0 to 1. While most peers are late together, a miss says little of any one of them.
+  void set_lateness(double level) { lateness_ = level; }
   // Only work can show that it has recovered. So a verdict lapses, and lasts twice as long if it is repeated.
   bool has_failed(Instant now, Peer peer, Duty duty) const;
   bool is_suspected(Peer peer, Duty duty) const;
@@ -55,6 +57,7 @@ class FailureDetector {
 
   Duration deadline_;
   std::vector<std::array<Record, 2>> records_;  // by peer and duty
+  double lateness_ = 0;
   Duration allowance_{};
   Instant allowed_at_;
 };

@@ -13,17 +13,30 @@ namespace tidemesh {
 // place that lets them act. It counts each answer by cause, and grants less as lateness spreads.
 class Governor {
  public:
-  explicit Governor(Counters& counters) : counters_(counters) {}
+  explicit Governor(Counters& counters) : counters_(counters) { full_at_.fill(kLongAgo); }
 
   // As in Lateness::observe().
-  void observe(Instant now, Duration queue) { lateness_.observe(now, queue); }
+  void observe(Instant now, Duration queue, Duration datagram_takes = {}) { lateness_.observe(now, queue, datagram_takes); }
   // From 0 to 1: how far this node's processor is towards falling behind.
   void set_processor_lateness(double level) { processor_ = level; }
+
+  // Budgets for routes grow with the streams that the node takes. Announcements cost more in a large meeting.
+  void set_scale(size_t streams, size_t members) {
+    streams_ = streams;
+    members_ = members;
+  }
 
   // Ask when the work is ready to be done, and ask again later if refused.
   std::optional<Grant> ask(Instant now, Cause cause);
   // How many of so many spare symbols may be sent.
   size_t ration_spares(size_t wanted);
+  double share_of_spares() const;
+  double share_of_worth() const;
+  bool poll_drained() { return lateness_.poll_drained(); }
+  void observe_symbol(Duration beyond_usual) { behind_ += beyond_usual > behind_ ? 400us : -400us; }
+  Duration behind() const { return behind_; }
+  double crowding() const { return lateness_.crowding(); }
+  double present() const { return lateness_.present(); }
 
   // From 0, while all is well, to 1, while this node and most of its neighbours are late together.
   double lateness() const { return std::max(lateness_.level(), processor_); }
@@ -31,11 +44,23 @@ class Governor {
   Duration shared_queue() const { return lateness_.queue(); }
 
  private:
+  struct Budget {
+    double per_second;
+    double burst;
+    double share_when_late;  // of both
+  };
+
+  Budget budget_for(Cause cause) const;
   void count(Cause cause, size_t granted, size_t refused);
 
   Counters& counters_;
   Lateness lateness_;
   double processor_ = 0;
+  size_t streams_ = 0;
+  size_t members_ = 0;
+  std::array<Instant, kCauses> full_at_;  // when each cause will have its whole burst again
+  double spare_credit_ = 0;
+  Duration behind_{};
 };
 
 }  // namespace tidemesh

@@ -17,6 +17,11 @@ struct LossTally {
   float runs = 0;  // of consecutive losses
 
   void add(const LossTally& more, float memory);
+  // Keeps the shares, with so little weight that the next second's datagrams outweigh them.
+  void forget() {
+    constexpr float kKept = 0.02f;
+    *this = {expected * kKept, lost * kKept, runs * kKept};
+  }
 };
 
 // What all of this node's links have in common: its own last mile.
@@ -52,6 +57,9 @@ class LastMile {
   const DownlinkUse& downlink_use() const { return use_; }
   Duration downlink_strain() const { return strain_.usual(); }
 
+  void forget_losses() {
+    for (LossTally& tally : losses_) tally.forget();
+  }
   void add_loss(DelaySample::Direction direction, const LossTally& tally);
   // A link's loss, leaning on the mean of all links while its own tally is small.
   float loss_of(DelaySample::Direction direction, const LossTally& link) const;

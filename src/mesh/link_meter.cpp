@@ -185,11 +185,12 @@ void LinkMeter::testify(Instant now, const LastMile& last_mile, const LinkView& 
 }
 
 void LinkMeter::add_one_way(Instant now, DelaySample sample, Duration apparent, Duration remote_queues,
-                            LastMile& last_mile, const LinkView& view) {
+                            LastMile& last_mile, LinkView& view) {
   const auto way = sample.direction == kIn ? Way::in : Way::out;
   sample.queued =
       clock_.add(now, way, sample.at, apparent, remote_queues + last_mile.queues(now, opened_at_));
   history_.add_one_way(way, apparent, sample.queued);
+  if (way == Way::in) view.queued_in = sample.queued;
   if (history_.is_near(sample.queued)) met_floor_at_[static_cast<size_t>(sample.direction)] = now;
   if (round_trips_ < kRoundTripsBeforeSamples || !clock_.ready() || view.on_site) return;
   if (sample.direction == kIn || sample.at >= clock_.floors().shortened_at()) last_mile.add_sample(sample);

@@ -29,6 +29,9 @@ class LinkMeter {
   // Counts the gaps in `window` that reordering has had time to fill.
   void count_gaps(Instant now, const ReplayWindow& window, LastMile& last_mile, LinkView& view);
   // For when the peer begins to send in another session, and after an outage, which is not loss.
+  void forget_losses() {
+    for (Flow* flow : {&in_, &out_}) flow->losses.forget();
+  }
   void restart_counting_gaps(const ReplayWindow& window);
   // Brings the view's clock up to date. False while that is unknown.
   bool read_clock(Instant now, LinkView& view) const;
@@ -59,7 +62,7 @@ class LinkMeter {
 
   void add_echo(Instant now, Instant arrived, const Timing& timing, LastMile& last_mile, LinkView& view);
   void add_one_way(Instant now, DelaySample sample, Duration apparent, Duration remote_queues,
-                   LastMile& last_mile, const LinkView& view);
+                   LastMile& last_mile, LinkView& view);
   // The queue that a timing shows on the last mile, or that the floors have taken in. Not above zero if none.
   Duration beyond_noise(Duration queued, std::optional<Duration> idle_rtt) const;
   void check_verdict(HiddenQueue& hidden);

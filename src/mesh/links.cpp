@@ -180,6 +180,11 @@ void Links::refresh(Instant now, Peer peer) {
   if (own.view.up != was_up || now >= survey_at_) survey_last_mile(now);
 }
 
+void Links::forget_losses() {
+  last_mile_.forget_losses();
+  for (const Peer peer : up_) find(peer)->meter.forget_losses();
+}
+
 void Links::survey_last_mile(Instant now) {
   HiddenQueue::Survey survey;
   for (const Peer peer : up_) {

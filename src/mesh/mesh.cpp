@@ -218,6 +218,7 @@ Duration Mesh::downlink_strain() const { return parts_->links.last_mile().downli
 Duration Mesh::downlink_busy_for(Instant now) const {
   return parts_->links.last_mile().downlink_busy_for(now);
 }
+void Mesh::forget_losses() { parts_->links.forget_losses(); }
 float Mesh::loss_persistence() const { return parts_->links.last_mile().loss_persistence(); }
 
 const HiddenQueue& Mesh::hidden_queue() const { return parts_->links.last_mile().hidden_queue(); }

@@ -4,6 +4,7 @@
 
 #include "relay/relay_audit.h"
 
+#include "governor/knob.h"
 namespace tidemesh {
 namespace {
 
@@ -56,7 +57,7 @@ void Repair::note_ages(StreamRoute& route, const StreamFrames& frames) const {
 
 void Repair::plan_requests(const StreamRoute& route, StreamFrames& frames, const Routes& routes) const {
   frames.second_opinion = second_opinion(route, routes);
-  frames.thrifty = is_thrifty(routes);
+  frames.thrifty = is_thrifty(routes) || context_.mesh.governor().present() > KNOB(THRIFT, 2);
   const Upstream& upstream = *route.feeding();
   const LinkView& link = context_.mesh.link(upstream.peer);
   const Recourse recourse{.due = frames.arrival.mean(),
@@ -148,6 +149,11 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
   const Instant last = slot.sent_at + route.last_ask;
   if (!upstream || now > last + kAnswerMargin) return;
 
+  const Duration behind = context_.mesh.governor().behind();
+  if (context_.mesh.governor().lateness() > 0 && to_ms(behind) > KNOB(BEHIND, 3) && now < slot.sent_at + route.first_ask + behind) {
+    slot.ask_at = now + kPause / 2;
+    return;
+  }
   // What is missing is probably held, and the request or its answer would be too.
   if (context_.uplink.stalls().is_stalled(now) || context_.mesh.downlink_busy_for(now) > kQueuedAfter ||
       (frames.thrifty && downlink_is_full())) {
@@ -176,7 +182,7 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
     slot.asked_at = now;
   }
   const Instant retry_at = slot.asked_at + rtt + kRetryMargin;
-  const bool time_to_remind = now + kReminderAfter + kRetryMargin < retry_at;
+  const bool time_to_remind = context_.mesh.governor().lateness() < KNOB(REMIND, 2) && now + kReminderAfter + kRetryMargin < retry_at;
   if (!slot.asked_last) slot.ask_at = std::min(time_to_remind ? now + kReminderAfter : retry_at, last);
 }
 

@@ -110,7 +110,7 @@ struct RouteContext {
   // Parity and mixes that fill a downlink or a processor make frames late, which calls for more of them. So
   // they count for only this much, from 0 to 1.
   double share_of_worth(double downlink = 1) const {
-    const double room = std::min(downlink, 1 - cpu_pressure);
+    const double room = std::min({downlink, 1 - cpu_pressure, governor().share_of_worth()});
     return std::max(room * room, DownlinkRoom::kLeast);
   }
   // The mean loss weight of those who depend on this node, as far as it has room for their parity. Speech
@@ -131,14 +131,6 @@ struct RouteContext {
     for (const Peer peer : mesh.neighbours()) stalls.push_back(mesh.member(peer).stalls);
     std::ranges::sort(stalls);
     usual_stalls = stalls.empty() ? 0 : stalls[stalls.size() / 4];
-  }
-
-  // Call ten times a second.
-  void measure_lateness(Instant now) {
-    std::vector<Duration> queues;
-    for (const Peer peer : mesh.neighbours())
-      queues.push_back(mesh.link(peer).rtt - mesh.link(peer).base_rtt);
-    if (!queues.empty()) governor().observe(now, *median(std::move(queues)));
   }
 
   Governor& governor() const { return mesh.governor(); }

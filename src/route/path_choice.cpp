@@ -4,6 +4,7 @@
 
 #include "route/quotes.h"
 
+#include "governor/knob.h"
 namespace tidemesh {
 namespace {
 
@@ -15,9 +16,6 @@ constexpr Duration kLastHopExtra = 10ms;
 constexpr double kCostOfNewLink = 0.03;
 // Each answer to a renewal brings fresh quotes, and this is a little less than the time between two.
 constexpr Duration kBetweenLooks = 400ms;
-// A move costs some frames twice, and control traffic. So a node may move all of its streams at once, but in
-// the long run each only this often.
-constexpr Duration kTimeToMoveAll = 12000ms;
 // Time for a link to open through two NATs.
 constexpr Duration kPlanLasts = 1500ms;
 // Reports show the effect of a move by then.
@@ -44,12 +42,14 @@ Duration typical_onward(const StreamRoute& stream) {
   return stream.subscribers.empty() ? Duration{} : stream.subscribers[stream.subscribers.size() / 2].hop;
 }
 
+bool is_missed(Instant now, const StreamRoute& stream, Duration deadline) {
+  return now - stream.upstream->live_since > kAgeSettles && stream.overdue + stream.uncertainty > deadline;
+}
+
 // A quote leaves out what slow relays and jitter add, which can be as much again. So a viewer that is missing
 // frames goes by when they really come. Any other would only trade one flattering quote for the next.
 Duration arrival_if_missed(Instant now, const StreamRoute& stream, Duration deadline) {
-  const bool missed =
-      now - stream.upstream->live_since > kAgeSettles && stream.overdue + stream.uncertainty > deadline;
-  return missed ? stream.age + typical_onward(stream) : Duration{};
+  return is_missed(now, stream, deadline) ? stream.age + typical_onward(stream) : Duration{};
 }
 
 double copies_of(const StreamRoute& stream, const Move& move) {
@@ -64,30 +64,44 @@ void PathChoice::plan(Instant now, StreamRoute& stream) {
     return;
   if (now - stream.planned_at < kBetweenLooks || context_.cut_under_way) return;
   stream.planned_at = now;
-  const Duration per_move = kTimeToMoveAll / std::ssize(context_.streams);
   std::optional<Move> best;
   Comparison cheapest;
   const auto saving = [&](const Comparison& paths) {
     return cost_of(paths.present, context_.deadline) - cost_of(paths.other, context_.deadline);
   };
+  const Cause cause = is_singled_out(now, stream) && KNOB(VITAL, 1) ? Cause::escape : Cause::move;
+  const bool may_add_trunk =
+      cause == Cause::escape || stream.on_trunk() || context_.governor().lateness() <= KNOB(NOTRUNK, 0.3);
   for (const Move& move : candidates(stream)) {
+    if (move.trunk && !may_add_trunk) continue;
     const Comparison paths = compare(now, stream, move);
     if (best && saving(paths) <= saving(cheapest)) continue;
     best = move;
     cheapest = paths;
   }
   const double chance = best ? chance_of_moving(cheapest.present, cheapest.other, context_.deadline) : 0;
-  const bool over_budget = budget_full_at_ - now > kTimeToMoveAll;
-  if ((over_budget && chance < 1) || !context_.random.chance(chance)) return;
-  stream.planned = best;
-  budget_full_at_ = std::max(budget_full_at_, now) + per_move;
+  if (!context_.random.chance(chance)) return;
+  std::optional<Grant> grant = context_.governor().ask(now, cause);
+  if (!grant) return;
+  stream.planned = GrantedMove{*best, std::move(*grant)};
   context_.mesh.want_link(now, best->peer);
 }
 
-std::optional<Move> PathChoice::poll_move(Instant now, StreamRoute& stream) {
+// Its frames are being missed, and not because of anything that most of this node's streams suffer too.
+bool PathChoice::is_singled_out(Instant now, const StreamRoute& stream) const {
+  const Duration deadline = context_.deadline;
+  if (!is_missed(now, stream, deadline + context_.governor().shared_queue() * (int)KNOB(VQ, 1))) return false;
+  int balance = 0;
+  for (const StreamRoute& other : context_.streams) {
+    if (other.upstream && other.source != stream.source) balance += other.overdue + other.uncertainty > deadline ? 1 : -1;
+  }
+  return balance <= 0;
+}
+
+std::optional<GrantedMove> PathChoice::poll_move(Instant now, StreamRoute& stream) {
   if (now - stream.planned_at > kPlanLasts) stream.planned.reset();
   if (!stream.planned || !gateways_.usable(stream, stream.planned->peer)) return std::nullopt;
-  Move move = *std::exchange(stream.planned, std::nullopt);
+  GrantedMove move = *std::exchange(stream.planned, std::nullopt);
   const Comparison paths = compare(now, stream, move);
   const Cost gain = gain_of(paths.present, paths.other, context_.deadline);
   if (gain <= 0 || !is_candidate(stream, move.peer)) return std::nullopt;
@@ -164,7 +178,9 @@ PathChoice::Comparison PathChoice::compare(Instant now, const StreamRoute& strea
   const Upstream& upstream = *stream.upstream;
   Comparison paths{path_of(stream, {upstream.peer, upstream.feed.quote, upstream.trunk}),
                    path_of(stream, move)};
-  paths.present.arrival = std::max(paths.present.arrival, arrival_if_missed(now, stream, context_.deadline));
+  // A queue that all neighbours share is in those real arrivals, and would be on the other path too.
+  const Duration real = arrival_if_missed(now, stream, context_.deadline) - from_ms(to_ms(context_.governor().shared_queue()) * KNOB(LIKE, 1));
+  paths.present.arrival = std::max(paths.present.arrival, real);
   const Duration needed = time_in_hand(now, stream, move);
   if (std::min(paths.present.arrival, paths.other.arrival) + needed <
       context_.deadline - SourceClock::kUsualMargin) {

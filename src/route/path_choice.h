@@ -15,13 +15,14 @@ class PathChoice {
   // Call twice a second. It may plan a move, and start to open the link for it.
   void plan(Instant now, StreamRoute& stream);
   // The planned move, once its link is open, if it still pays with the round trip measured.
-  std::optional<Move> poll_move(Instant now, StreamRoute& stream);
+  std::optional<GrantedMove> poll_move(Instant now, StreamRoute& stream);
 
  private:
   struct Comparison {
     PathTerms present, other;
   };
 
+  bool is_singled_out(Instant now, const StreamRoute& stream) const;
   std::vector<Move> candidates(const StreamRoute& stream) const;
   std::optional<Move> new_gateway(const StreamRoute& stream) const;
   bool is_candidate(const StreamRoute& stream, Peer peer) const;
@@ -30,7 +31,6 @@ class PathChoice {
 
   RouteContext& context_;
   const Gateways& gateways_;
-  Instant budget_full_at_ = kLongAgo;
 };
 
 }  // namespace tidemesh

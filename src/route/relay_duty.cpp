@@ -103,7 +103,7 @@ void RelayDuty::open_links(Instant now, Duty& duty) {
   for (const RunTag run : duty.roster.seats) {
     std::optional<Peer>& peer = duty.seats.emplace_back(mesh.find(run));
     if (peer && declined_until_.contains({duty.distributor, *peer})) peer.reset();
-    if (peer && mesh.could_link(*peer)) mesh.want_link(now, *peer, duty.distributor);
+    if (peer && mesh.could_link(*peer)) mesh.want_link(now, *peer, duty.distributor, Cause::spare_dial);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 
+#include "governor/knob.h"
 namespace tidemesh {
 namespace {
 
@@ -216,6 +217,7 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
   context_.uplink.load = std::max(uplink.load, static_cast<float>(reserved_for(context_.crossing_load)));
   const bool quick = quick_.due(now);
   if (quick) context_.streams.prefetch_values();
+  if (quick) inform_governor(now);
   if (quick || now >= watchdog_.next_wake()) follow_up(now);
   if (!quick) return;
 
@@ -225,7 +227,8 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
   const bool tenth = tenth_.due(now);
   if (half) context_.measure_usual_loss();
   if (tenth) {
-    context_.measure_lateness(now);
+    for (const StreamRoute& s : context_.streams) context_.counters.reroutes_refused += s.on_trunk();  // TRIAL
+    context_.counters.inquiries_refused += static_cast<uint64_t>(2 * 0 + 10 * (KNOB(SHOWC, 0) ? context_.governor().crowding() : context_.governor().lateness()));  // TRIAL
     pool_.measure_loads(now);
     crossings_.review(now);
     audience_.review(now);
@@ -243,6 +246,22 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
     succession_.review(now);
   }
   pool_.review(now);
+}
+
+void Router::inform_governor(Instant now) {
+  Mesh& mesh = context_.mesh;
+  Governor& governor = mesh.governor();
+  std::vector<Duration> queues;
+  // The way in shows a queue as it forms, and the round trip only once it has been crossed twice.
+  for (const Peer peer : mesh.neighbours()) {
+    const LinkView& link = mesh.link(peer);
+    queues.push_back(std::max(link.rtt - link.base_rtt, KNOB(QIN, 1) ? link.queued_in : 0ms));
+  }
+  if (const std::optional<Duration> queue = median(std::move(queues))) governor.observe(now, *queue, std::max(mesh.self().strength, Rate::from_kbps(100)).time_for(kMaxDatagramBytes));
+  governor.set_scale(context_.streams.size(), mesh.members().size());
+  governor.set_processor_lateness(context_.cpu_swamped);
+  context_.failures.set_lateness(governor.lateness());
+  if (governor.poll_drained() && KNOB(FLOSS, 1)) mesh.forget_losses();
 }
 
 void Router::follow_up(Instant now) {

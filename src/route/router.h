@@ -88,6 +88,7 @@ class Router {
   std::optional<Resumption> handle_subscribe(Instant now, Peer from, const Subscribe& terms);
   void handle_feed(Instant now, Peer from, Feed feed);
   void handle_refusal(Instant now, Peer from, const Refusal& refusal);
+  void inform_governor(Instant now);
   void follow_up(Instant now);
   void renew(Instant now, bool all);
   StreamRoute* open_route_for_subscriber(StreamId stream, Peer subscriber);

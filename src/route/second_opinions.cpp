@@ -28,11 +28,8 @@ constexpr Duration kCutTestedWithin = 4s;
 constexpr float kMostUsualLoss = 0.1f;
 
 constexpr Duration kAskEvery = 500ms;
-// A stream that has only just failed is asked about sooner: several times in a row, but once a second at
-// length.
+// A stream that has only just failed is asked about sooner.
 constexpr Duration kHastyAskEvery = 50ms;
-constexpr Duration kCostOfHaste = 1s;
-constexpr int kMostHastyAsks = 8;
 constexpr size_t kAskedAtOnce = 3;
 constexpr size_t kMostAwaited = 16;
 
@@ -84,7 +81,7 @@ SecondOpinions::Lack SecondOpinions::lack_of(Instant now, const StreamRoute& str
   const bool across_cut = context_.cut_off || now < upstream.claimed_cut_at + kCutTestedWithin;
   const bool has_room = !across_cut && upstream.feed.quote.relays_load <= 1 &&
                         context_.usual_loss < kMostUsualLoss &&
-                        context_.mesh.downlink_strain() < kMostStrain && context_.cpu_pressure == 0 &&
+                        context_.mesh.downlink_strain() < kMostStrain && context_.cpu_pressure == 0 && context_.governor().lateness() == 0 &&
                         stream.age + stream.uncertainty + kLateMargin < context_.deadline;
   if (!has_room || stream.next_frame == 0 || stream.layers_needed() < kAllLayers) return Lack::none;
   // If one upstream after another has let it down, it is this node that is at fault.
@@ -122,7 +119,7 @@ void SecondOpinions::review(Instant now) {
     // further up, so those who are nearer to the source go first.
     const auto others_above = std::max<int64_t>(std::ssize(upstream.feed.path) - 1, 0);
     if (now - context_.deadline * (1 + 2 * others_above) > inquiry.belied_at) {
-      accuse(now, stream);
+      if (context_.governor().lateness() == 0) accuse(now, stream);
       leave(now, stream, lack);
     } else if (upstream.live() && !upstream.trunk && context_.has_withheld(upstream.peer)) {
       leave(now, stream, lack);
@@ -132,17 +129,15 @@ void SecondOpinions::review(Instant now) {
     }
   }
   if (lacking.empty() || now < asked_at_ + interval) return;
-  if (now < asked_at_ + kAskEvery) {
-    if (!haste_.has(now) || context_.uplink.load > 1) return;
-    haste_.spend(now, kCostOfHaste, kCostOfHaste * kMostHastyAsks);
-  }
-  ask(now, std::move(lacking));
+  if (now < asked_at_ + kAskEvery && context_.uplink.load > 1) return;
+  if (std::optional<Grant> grant = context_.governor().ask(now, Cause::inquiry))
+    ask(now, std::move(lacking), std::move(*grant));
 }
 
 void SecondOpinions::leave(Instant now, StreamRoute& stream, Lack lack) {
   Upstream& upstream = *stream.upstream;
   stream.avoided.push_back(
-      {upstream.peer, now + (upstream.live() ? kAvoidedFor : StreamRoute::Avoided::kUsualTime)});
+      {upstream.peer, now + (upstream.live() && context_.governor().lateness() == 0 ? kAvoidedFor : StreamRoute::Avoided::kUsualTime)});
   upstream.shortfall = {};
   // Most of the frames are better than none, so it is kept until another delivers.
   if (lack == Lack::some) return;
@@ -177,7 +172,7 @@ void SecondOpinions::accuse(Instant now, const StreamRoute& stream) {
 
 // Any of its links, since the nearest have the same upstreams as this node. They may all be behind one
 // gateway, so a source that is linked is asked too: on a trunk always, and otherwise only at first.
-void SecondOpinions::ask(Instant now, std::vector<Quiet::Entry> streams) {
+void SecondOpinions::ask(Instant now, std::vector<Quiet::Entry> streams, Grant) {
   asked_at_ = now;
   std::ranges::rotate(streams, streams.begin() + static_cast<ptrdiff_t>(scramble(turn_) % streams.size()));
   streams.resize(std::min(streams.size(), kMaxQuiet));

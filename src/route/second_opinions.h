@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "mesh/allowance.h"
 #include "route/context.h"
 
 namespace tidemesh {
@@ -29,13 +28,12 @@ class SecondOpinions {
   void accuse(Instant now, const StreamRoute& stream);
   void relent_if_no_better_off(Instant now, StreamRoute& stream);
   void leave(Instant now, StreamRoute& stream, Lack lack);
-  void ask(Instant now, std::vector<Quiet::Entry> streams);
+  void ask(Instant now, std::vector<Quiet::Entry> streams, Grant grant);
 
   RouteContext& context_;
   std::deque<Peer> asked_;  // the latest
   Instant reviewed_at_ = kLongAgo;
   Instant asked_at_ = kLongAgo;
-  Allowance haste_;
   size_t turn_ = 0;
 };
 

@@ -46,6 +46,10 @@ struct Move {
   Cost limit = 0;  // as in Subscribe
 };
 
+struct GrantedMove : Move {
+  Grant grant;
+};
+
 // How many copies of each byte of a stream this node must send itself.
 class CopyCount {
  public:
@@ -163,6 +167,7 @@ struct StreamRoute {
     Instant until;
   };
   std::vector<Avoided> avoided;       // they answer, but could not get the stream
+  std::optional<Avoided> handed_over_by;  // the gateway whose suggestion this node has just followed
   Instant sought_at = kLongAgo;       // since when this node has been trying for a link to the source
   Instant seeking_until = kLongAgo;   // it counts as still trying until then
   Instant source_lost_at = kLongAgo;  // when it stopped answering; kLongAgo if it answers, or never has
@@ -194,7 +199,7 @@ struct StreamRoute {
   std::vector<Quote> quotes_to_pass_up;
   std::vector<HeardQuote> heard_quotes;
   // By PathChoice.
-  std::optional<Move> planned;
+  std::optional<GrantedMove> planned;
   Instant planned_at = kLongAgo;
   // By Crossings.
   bool cut_off = false;     // this node needs a trunk, and can reach neither the source nor its proxy

@@ -104,7 +104,7 @@ void Subscriptions::prepare_for_failure(Instant now, const StreamRoute& stream, 
   const std::optional<Peer> next = standby != mesh.self().run ? mesh.find(standby)
                                    : stream.deputy            ? mesh.find(*stream.deputy)
                                                               : stream.source;
-  if (next && mesh.could_link(*next)) mesh.want_link(now, *next, gateway);
+  if (next && mesh.could_link(*next)) mesh.want_link(now, *next, gateway, Cause::spare_dial);
   if (next == stream.source) open_ways_to_anchors(now, *next);
 }
 
@@ -119,24 +119,41 @@ void Subscriptions::open_ways_to_anchors(Instant now, Peer source) {
 
 void Subscriptions::reconsider(Instant now, StreamRoute& stream) {
   std::erase_if(stream.avoided, [&](const StreamRoute::Avoided& avoided) { return avoided.until < now; });
-  const auto choice = choice_.choose(now, stream);
+  auto choice = choice_.choose(now, stream);
   if (!choice) return;
   if (stream.upstream && stream.upstream->peer == choice->peer) {
     stream.upstream->trunk = choice->trunk;
     return;
   }
 
+  if (!stream.upstream) return take_from(now, stream, *choice);
+  if (!choice->grant) choice->grant = context_.governor().ask(now, cause_of_leaving(stream));
+  if (choice->grant) change(now, stream, *choice, std::move(*choice->grant));
+}
+
+Cause Subscriptions::cause_of_leaving(const StreamRoute& stream) const {
+  const Upstream& upstream = *stream.upstream;
+  if (!upstream.live()) return Cause::failover;
+  if (upstream.feed.handover != Handover::none) return Cause::reroute;
+  return stream.avoids(upstream.peer) || !watchdog_.prompt(upstream.peer) ? Cause::escape : Cause::reroute;
+}
+
+void Subscriptions::change(Instant now, StreamRoute& stream, const Choice& choice, Grant) {
+  ++context_.counters.route_changes;
+  take_from(now, stream, choice);
+}
+
+void Subscriptions::take_from(Instant now, StreamRoute& stream, const Choice& choice) {
   stream.planned.reset();
-  if (stream.upstream) ++context_.counters.route_changes;
   if (!context_.leaving()) stream.handover = Handover::none;  // that advice was for the old place
-  if (stream.previous && stream.previous->peer == choice->peer) {
+  if (stream.previous && stream.previous->peer == choice.peer) {
     std::swap(stream.upstream, stream.previous);
-    stream.upstream->trunk = choice->trunk;
+    stream.upstream->trunk = choice.trunk;
   } else {
     if (stream.upstream && stream.upstream->live()) std::swap(stream.upstream, stream.previous);
     drop(stream, stream.upstream);
     stream.upstream =
-        Upstream{.peer = choice->peer, .trunk = choice->trunk, .since = now, .limit = choice->limit};
+        Upstream{.peer = choice.peer, .trunk = choice.trunk, .since = now, .limit = choice.limit};
   }
   subscribe(now, stream, *stream.upstream);
 }

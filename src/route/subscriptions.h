@@ -27,6 +27,11 @@ class Subscriptions {
   void cancel(StreamRoute& stream);
 
  private:
+  using Choice = UpstreamChoice::Choice;
+
+  Cause cause_of_leaving(const StreamRoute& stream) const;
+  void change(Instant now, StreamRoute& stream, const Choice& choice, Grant grant);
+  void take_from(Instant now, StreamRoute& stream, const Choice& choice);
   void subscribe(Instant now, const StreamRoute& stream, Upstream& upstream);
   void drop(const StreamRoute& stream, std::optional<Upstream>& upstream);
   void open_ways_to_anchors(Instant now, Peer source);

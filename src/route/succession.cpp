@@ -96,7 +96,8 @@ Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, Ra
   const Handover asked = context_.closed() ? Handover::required : Handover::suggested;
   const bool under_way = stream.handover != Handover::none && now - stream.handover_at < kHandoverLasts;
   if (context_.cut_under_way && !context_.closed() && !under_way) return {gateways_.standby_for(stream)};
-  if (const auto twin = senior_twin(stream)) return {twin, asked};
+  const auto may_ask = [&] { return under_way || context_.closed() || context_.governor().ask(now, Cause::handover); };
+  if (const auto twin = senior_twin(stream)) return may_ask() ? Plan{twin, asked} : Plan{gateways_.standby_for(stream)};
   if (under_way && stream.standby) return {stream.standby, asked};
 
   const std::optional<Peer> standby = gateways_.standby_for(stream);
@@ -104,7 +105,7 @@ Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, Ra
   if (!standby || !stream.on_trunk() || !stream.feeding() || !context_.tuning.yield_when_full)
     return {standby};
   const double chance = std::min(kChancePerGain * gain_of_handover(stream, *standby, demand), kMostChance);
-  return {standby, context_.random.chance(chance) ? asked : Handover::none};
+  return {standby, context_.random.chance(chance) && may_ask() ? asked : Handover::none};
 }
 
 // Each trunk costs a source parity, repair and control traffic. One that cannot afford them all sends its

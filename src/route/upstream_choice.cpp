@@ -121,16 +121,23 @@ std::optional<Choice> UpstreamChoice::while_delivered(Instant now, StreamRoute& 
     const bool has_proxy = stream.deputy || context_.mesh.reach(*stream.source) == Reach::symmetric;
     if (!has_proxy || upstream.feed.path.size() > 1) {
       seek_source(now, stream);
-    } else if (const std::optional<Choice> choice = from_source(now, stream);
+    } else if (std::optional<Choice> choice = from_source(now, stream);
                choice && choice->peer != upstream.peer) {
       return choice;
     }
   } else if (const std::optional<Peer> standby = standby_of_upstream(stream)) {
     const bool as_near = context_.distance(*standby) <= context_.distance(upstream.peer) + kFollowWithin;
-    if (upstream.feed.handover == Handover::suggested && as_near) return Choice{*standby, false};
+    // Two gateways can each be handing over to the other.
+    const auto& sender = stream.handed_over_by;
+    const bool sent_back = sender && sender->peer == standby && now < sender->until;
+    if (upstream.feed.handover == Handover::suggested && as_near && !sent_back) {
+      stream.handed_over_by = {upstream.peer, now + kPredecessorFades};
+      return Choice{*standby, false};
+    }
   }
-  const std::optional<Move> move = paths_.poll_move(now, stream);
-  return move ? std::optional{Choice{move->peer, move->trunk, move->limit}} : std::nullopt;
+  std::optional<GrantedMove> move = paths_.poll_move(now, stream);
+  if (!move) return std::nullopt;
+  return Choice{move->peer, move->trunk, move->limit, std::move(move->grant)};
 }
 
 // A second copy down the site's line would take from every member on it, and gain this one nothing. So it
@@ -233,7 +240,7 @@ std::optional<Choice> UpstreamChoice::around_source(Instant now, StreamRoute& st
     if (const auto sibling = detours_.through_sibling(now, stream)) return Choice{*sibling, true};
     if (now - stream.source_lost_at < kAnchorPatience) return std::nullopt;
   }
-  if (const auto anchor = from_anchor(now, stream)) return anchor;
+  if (auto anchor = from_anchor(now, stream)) return anchor;
   if (sought_for < kLinkPatience + kAnchorPatience && !anchors_lost) return std::nullopt;
   const std::optional<Peer> last_resort =
       stream.source_answered ? stream.source : detours_.through_anyone(stream);

@@ -22,6 +22,7 @@ class UpstreamChoice {
     Peer peer;
     bool trunk;
     Cost limit = 0;  // as in Subscribe
+    std::optional<Grant> grant = std::nullopt;  // if it was needed to open the link
   };
   // None: stay as things are, for now.
   std::optional<Choice> choose(Instant now, StreamRoute& stream);

@@ -6,6 +6,7 @@
 
 #include "mesh/link.h"
 
+#include "governor/knob.h"
 namespace tidemesh {
 namespace {
 
@@ -35,7 +36,8 @@ bool owns_to_overload(const Upstream& upstream) { return upstream.feed.quote.loa
 
 void Watchdog::check(Instant now) {
   const Instant checked_before = std::exchange(checked_at_, now);
-  allowance_ = context_.failures.allowance(now);
+  const Governor& governor = context_.governor();
+  allowance_ = std::max(context_.failures.allowance(now), from_ms(to_ms(governor.shared_queue()) * governor.lateness() * KNOB(ALLOW, 1) + KNOB(ADL, 0) * governor.present() * to_ms(context_.deadline)));
   for (const StreamRoute& stream : context_.streams) {
     const std::optional<Upstream>& upstream = stream.upstream;
     if (upstream && upstream->delivered_at >= checked_before)
@@ -71,7 +73,7 @@ void Watchdog::doubt(Instant now, Peer peer) {
 // Probes, or gives the verdict. Returns when the next step is due, if that cannot wait for the next check.
 Instant Watchdog::pursue(Instant now, Peer peer, Doubt& doubt) {
   const LinkView& link = context_.mesh.link(peer);
-  const int enough = FailureDetector::probes_to_fail(link.loss_in + link.loss_out, link.persistence_in);
+  const int enough = FailureDetector::probes_to_fail(std::max<double>(link.loss_in + link.loss_out, KNOB(PLOSS, 0) * context_.governor().present()), link.persistence_in);
   const Duration silent_for = now - std::max(link.heard_at, last_delivery_by(peer));
   const bool silent = silent_for > kQuietMargin;
   if (doubt.failed() || doubt.probes < enough) {
@@ -143,7 +145,7 @@ void Watchdog::notice_slow_gateways(Instant now) {
   const auto slower_by = [&](double share) {
     return [&, share](Peer peer) {
       const LinkView& link = context_.mesh.link(peer);
-      return to_ms(link.rtt - link.base_rtt) > share * to_ms(context_.deadline);
+      return to_ms(link.rtt - link.base_rtt - context_.governor().shared_queue()) > share * to_ms(context_.deadline);
     };
   };
   std::erase_if(slow_, std::not_fn(slower_by(kNormalShare)));
@@ -157,7 +159,7 @@ void Watchdog::notice_slow_gateways(Instant now) {
   const auto mostly_slow = [&](std::span<const Peer> peers) {
     return 100 * std::ranges::count_if(peers, slower_by(kNormalShare)) > kMostlyPercent * std::ssize(peers);
   };
-  if (mostly_slow(gateways_) || mostly_slow(context_.mesh.neighbours())) all_slow_at_ = now;
+  if (mostly_slow(gateways_)) all_slow_at_ = now;
   if (now - all_slow_at_ < kAllSlowPasses) return;
   std::ranges::copy_if(gateways_, std::inserter(slow_, slow_.end()), slower_by(kSlowShare));
 }
