@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "base/ramp.h"
-#include "governor/knob.h"
 
 namespace tidemesh {
 namespace {
@@ -28,61 +27,78 @@ constexpr std::array<Tally, kCauses> kTallies{{
     {&Counters::spares_granted, &Counters::spares_refused},
 }};
 
+// A node with fewer streams cannot make enough work to matter, and has the budgets of one with these.
+constexpr size_t kFewestStreams = 24;
+// Every member checks each announcement, so the work of a wave of them grows as the square of the meeting.
+constexpr double kSmallMeeting = 24;
+constexpr double kLargeMeeting = 64;
+// With a bottleneck 90% full, no surcharge played 80 to 95% of frames, 4 played 98 to 99.4%, and 12 over 99%.
+// Crowding seldom passes 0.8.
+constexpr double kMostSurcharge = 24;
+constexpr double kCrowdingThatExplainsMisses = 0.4;
+// Spares lengthen a queue that is overflowing. With none at all, far viewers would miss what it had spared.
+constexpr double kShareOfSparesInOverflow = 0.5;
+// No budget stays spent for longer than this.
+constexpr Duration kLongestDebt = 10s;
+
 }  // namespace
 
+// Remedies for a real failure, and steps that another's grant has paid for, keep all of their budget. Those
+// that only make things better keep next to none.
 Governor::Budget Governor::budget_for(Cause cause) const {
-  const double streams = std::max(static_cast<double>(streams_), KNOB(MINS, 24));
+  const auto streams = static_cast<double>(std::max(streams_, kFewestStreams));
   switch (cause) {
-    case Cause::failover:
+    case Cause::failover:  // every stream may try three ways at once
       return {streams, 3 * streams, 1};
-    case Cause::escape:
-      return {streams / 4, streams / KNOB(EB, 2), KNOB(ESC, 0.15)};
-    case Cause::move:
-      return {streams / KNOB(MOVEALL, 12), streams * KNOB(BURST, 0.25), KNOB(LEAST, 0.05)};
-    case Cause::handover:
-      return {KNOB(HAND, 2), 4, KNOB(HLEAST, 0.05)};
     case Cause::reroute:
       return {streams, 2 * streams, 1};
-    case Cause::dial:
+    case Cause::dial:  // a newcomer opens about 40
       return {200, 400, 1};
-    case Cause::spare_dial:
-      return {KNOB(DIALS, 40), KNOB(DIALB, 64), KNOB(DLEAST, 0.2)};
+    case Cause::escape:
+      return {streams / 4, streams / 2, 0.15};
+    case Cause::move:  // a stream on the move comes twice, and more of them at once fill a downlink
+      return {streams / 12, streams / 4, 0.05};
+    case Cause::handover:  // each moves up to a region's viewers
+      return {2, 4, 0.05};
+    case Cause::spare_dial:  // a relay links to its whole region as a call begins
+      return {40, 64, 0.2};
     case Cause::announcement:
-      return {1, 4, 1 - ramp(static_cast<double>(members_), 24, 64)};
+      return {1, 4, 1 - ramp(static_cast<double>(members_), kSmallMeeting, kLargeMeeting)};
     case Cause::inquiry:
       return {3, 8, 0.3};
-    case Cause::probe:
+    case Cause::probe:  // they bring rates back after a cut, so some must go on
     case Cause::spare:
       break;
   }
-  return {1000, 1000, 1};
+  return {50, 50, 0.2};
 }
 
+// A token bucket for each cause, in which lateness makes each grant dearer. A full one always has one.
 std::optional<Grant> Governor::ask(Instant now, Cause cause) {
   const Budget budget = budget_for(cause);
-  const double share = std::lerp(1.0, budget.share_when_late, cause == Cause::handover ? lateness_.level() : lateness());
+  const double share = std::lerp(1.0, budget.share_when_late, lateness());
   Instant& full_at = full_at_[static_cast<size_t>(cause)];
   const double owed = full_at > now ? to_seconds(full_at - now) * budget.per_second : 0;
   const bool granted = share > 0 && (owed == 0 || owed + 1 / share <= budget.burst);
   count(cause, granted, !granted);
   if (!granted) return std::nullopt;
-  full_at = now + from_seconds(std::min((owed + 1 / share) / budget.per_second, 10.0));
+  full_at = now + from_seconds(std::min((owed + 1 / share) / budget.per_second, to_seconds(kLongestDebt)));
   return Grant{cause};
 }
 
-double Governor::share_of_worth() const { return 1 - KNOB(WORTH, 0) * lateness_.present(); }
-
-double Governor::share_of_spares() const {
-  const double late = KNOB(SFAST, 1) ? lateness_.present() : lateness();
-  return std::lerp(1.0, KNOB(SPARE, 1), late);
-}
-
 size_t Governor::ration_spares(size_t wanted) {
-  spare_credit_ += static_cast<double>(wanted) * share_of_spares();
-  const auto granted = std::min(static_cast<size_t>(spare_credit_), wanted);
+  spare_credit_ +=
+      static_cast<double>(wanted) * std::lerp(1.0, kShareOfSparesInOverflow, lateness_.overflow());
+  const size_t granted = std::min(static_cast<size_t>(spare_credit_), wanted);
   spare_credit_ -= static_cast<double>(granted);
   count(Cause::spare, granted, wanted - granted);
   return granted;
+}
+
+double Governor::surcharge_on_spares() const { return std::pow(kMostSurcharge, lateness_.crowding()); }
+
+bool Governor::queue_explains_misses() const {
+  return lateness_.overflow() > 0 || lateness_.crowding() >= kCrowdingThatExplainsMisses;
 }
 
 void Governor::count(Cause cause, size_t granted, size_t refused) {

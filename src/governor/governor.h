@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -11,15 +12,18 @@ namespace tidemesh {
 
 // Many parts of a node notice trouble, and each has a remedy that makes work for others. This is the one
 // place that lets them act. It counts each answer by cause, and grants less as lateness spreads.
+// docs/overload.md has the budgets.
 class Governor {
  public:
   explicit Governor(Counters& counters) : counters_(counters) { full_at_.fill(kLongAgo); }
 
-  // As in Lateness::observe().
-  void observe(Instant now, Duration queue, Duration datagram_takes = {}) { lateness_.observe(now, queue, datagram_takes); }
-  // From 0 to 1: how far this node's processor is towards falling behind.
+  // These two are as in Lateness.
+  void observe(Instant now, Duration queue, Duration datagram_takes) {
+    lateness_.observe(now, queue, datagram_takes);
+  }
+  bool poll_drained() { return lateness_.poll_drained(); }
+  // From 0 to 1: how far this node's processor, and those of its upstreams too, are towards falling behind.
   void set_processor_lateness(double level) { processor_ = level; }
-
   // Budgets for routes grow with the streams that the node takes. Announcements cost more in a large meeting.
   void set_scale(size_t streams, size_t members) {
     streams_ = streams;
@@ -30,18 +34,15 @@ class Governor {
   std::optional<Grant> ask(Instant now, Cause cause);
   // How many of so many spare symbols may be sent.
   size_t ration_spares(size_t wanted);
-  double share_of_spares() const;
-  double share_of_worth() const;
-  bool poll_drained() { return lateness_.poll_drained(); }
-  void observe_symbol(Duration beyond_usual) { behind_ += beyond_usual > behind_ ? 400us : -400us; }
-  Duration behind() const { return behind_; }
-  double crowding() const { return lateness_.crowding(); }
-  double present() const { return lateness_.present(); }
+  // How many times its usual price a spare symbol costs. A price takes away the spares that are worth least.
+  double surcharge_on_spares() const;
 
   // From 0, while all is well, to 1, while this node and most of its neighbours are late together.
   double lateness() const { return std::max(lateness_.level(), processor_); }
   // The part of each round trip that most neighbours share, and that is therefore the fault of none.
   Duration shared_queue() const { return lateness_.queue(); }
+  // Whether a missed frame is likelier to have been held up in that queue than to have been lost.
+  bool queue_explains_misses() const;
 
  private:
   struct Budget {
@@ -58,9 +59,8 @@ class Governor {
   double processor_ = 0;
   size_t streams_ = 0;
   size_t members_ = 0;
-  std::array<Instant, kCauses> full_at_;  // when each cause will have its whole burst again
-  double spare_credit_ = 0;
-  Duration behind_{};
+  std::array<Instant, kCauses> full_at_{};  // when each cause will have its whole burst again
+  double spare_credit_ = 0;                 // the part of a spare that has been granted, and not yet sent
 };
 
 }  // namespace tidemesh

@@ -5,38 +5,59 @@
 
 #include "base/ramp.h"
 #include "base/smoothing.h"
-#include "governor/knob.h"
 
 namespace tidemesh {
 namespace {
 
+// A rise is counted in units of noise: at least this, which a healthy call's own bursts add.
+constexpr Duration kLeastNoise = 3ms;
+// With a fixed unit, three people on lines of 2 Mbit/s were always crowded, and missed three times as much.
+constexpr int kDatagramsOfNoise = 2;
+constexpr double kCrowdedFrom = 0.8;
+constexpr double kCrowdedAt = 1.8;
+constexpr double kLateFrom = 1.3;
+constexpr double kLateAt = 3.3;
+constexpr double kOverflowsFrom = 3;
+constexpr double kOverflowsAt = 8;
+
+// The ages and clock doubts that a long queue leaves behind take 8 s to fade. A hold of 2 s relapsed.
+constexpr double kMostHeld = 2;
+constexpr Duration kLevelFadesIn = 4s;
+// Quick enough to catch a bottleneck as it tips, and slow enough not to swing with it.
+constexpr Duration kCrowdingRisesIn = 700ms;
+constexpr Duration kCrowdingFadesIn = 4s;
 constexpr Duration kQueueMemory = 1s;
 constexpr Duration kSpan = 5s;
 // New links read no queue at all, since their first round trip is also their least.
 constexpr Duration kFirstReadingsPass = 700ms;
 
+Duration blend(Duration from, Duration to, double weight) {
+  return from + from_ms(to_ms(to - from) * weight);
+}
+
 }  // namespace
 
 void Lateness::observe(Instant now, Duration queue, Duration datagram_takes) {
   began_at_ = std::min(began_at_, now);
-  const Duration elapsed = std::min(now - std::exchange(observed_at_, now), kQueueMemory);
-  queue_ = std::max(queue, queue_ + from_ms(to_ms(queue - queue_) * weight_of(elapsed, kQueueMemory)));
+  const Duration elapsed = now - std::max(std::exchange(observed_at_, now), now - kQueueMemory);
+  queue_ = std::max(queue, blend(queue_, queue, weight_of(elapsed, kQueueMemory)));
   const Duration usual = learn_usual(now, elapsed, queue);
-  const double noise_ms = std::max({KNOB(NOISE, 3), to_ms(usual) * KNOB(NU, 1), to_ms(datagram_takes) * KNOB(ND, 2)});
-  const double rise = to_ms(queue - usual) / noise_ms;
+  const Duration noise = std::max({kLeastNoise, usual, kDatagramsOfNoise * datagram_takes});
+  const double rise = to_ms(queue - usual) / to_ms(noise);
 
-  const double late = std::clamp((rise - KNOB(FROM, 1.3)) / 2, 0.0, 2.0);
-  held_ = std::max(late, held_ - to_seconds(elapsed) / KNOB(FADE, 4));
-  const double crowded = ramp(rise, KNOB(CFROM, 0.8), KNOB(CFROM, 0.8) + 1);
-  crowding_ += (crowded - crowding_) * weight_of(elapsed, from_seconds(crowded > crowding_ ? KNOB(UP, 0.7) : KNOB(DOWN, 4)));
-  present_ = std::max(ramp(rise, 3, 8), present_ - to_seconds(elapsed));
-  overflowed_ |= present_ == 1;
-  level_ = std::min(held_, 1.0);
+  const double late = std::clamp((rise - kLateFrom) / (kLateAt - kLateFrom), 0.0, kMostHeld);
+  held_ = std::max(late, held_ - to_ms(elapsed) / to_ms(kLevelFadesIn));
+  const double crowded = ramp(rise, kCrowdedFrom, kCrowdedAt);
+  crowding_ +=
+      (crowded - crowding_) * weight_of(elapsed, crowded > crowding_ ? kCrowdingRisesIn : kCrowdingFadesIn);
+  overflow_ =
+      std::max(ramp(rise, kOverflowsFrom, kOverflowsAt), overflow_ - to_ms(elapsed) / to_ms(kQueueMemory));
+  overflowed_ |= overflow_ == 1;
 }
 
 Duration Lateness::learn_usual(Instant now, Duration elapsed, Duration queue) {
   const bool is_new = now < began_at_ + kFirstReadingsPass;
-  mean_ += from_ms(to_ms(queue - mean_) * weight_of(elapsed, is_new ? kFirstReadingsPass / 4 : kQueueMemory));
+  mean_ = blend(mean_, queue, weight_of(elapsed, is_new ? kFirstReadingsPass / 4 : kQueueMemory));
   if (is_new) lows_.fill(mean_);
   if (now - kSpan >= span_began_at_) {
     span_began_at_ = now;
@@ -47,6 +68,8 @@ Duration Lateness::learn_usual(Instant now, Duration elapsed, Duration queue) {
   return std::ranges::min(lows_);
 }
 
-bool Lateness::poll_drained() { return present_ == 0 && std::exchange(overflowed_, false); }
+double Lateness::level() const { return std::min(held_, 1.0); }
+
+bool Lateness::poll_drained() { return overflow_ == 0 && std::exchange(overflowed_, false); }
 
 }  // namespace tidemesh

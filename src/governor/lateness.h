@@ -7,36 +7,39 @@
 namespace tidemesh {
 
 // Whether most of a node's links have turned late together. Then the cause is at its own line or machine, or
-// at something that all of its neighbours share, and no remedy that adds work can help.
+// at something that all of its neighbours share, and no remedy that adds work can help. It goes by the rise
+// above what is usual here, so a line that always keeps a queue is not late.
 class Lateness {
  public:
-  // Call ten times a second, with what a round trip to the neighbour in the middle takes beyond its least.
+  // Call every few tens of milliseconds, with the queue on the link to the neighbour in the middle, and with
+  // how long a full datagram takes on this node's uplink.
   void observe(Instant now, Duration queue, Duration datagram_takes);
 
-  // That queue, at its recent height.
+  // That queue, at its height in the last second or so.
   Duration queue() const { return queue_; }
-  // From 0 to 1: how far it has lately been above what is usual here. It rises at once, and fades over the
-  // seconds in which ages and clocks still show the queue. A line that always keeps a queue reads 0.
-  double level() const { return level_; }
-  bool poll_drained();
+  // From 0 to 1. It rises at once, and fades over the seconds in which ages and clocks still show the queue.
+  double level() const;
+  // From 0 to 1, by the share of the last few seconds in which there was even a short queue. A bottleneck
+  // that is nearly full shows in this, and a single hiccup does not.
   double crowding() const { return crowding_; }
-  double present() const { return present_; }
+  // From 0 to 1: the queue is so long that it may be dropping datagrams, or was a moment ago.
+  double overflow() const { return overflow_; }
+  // True once, when such a queue has gone.
+  bool poll_drained();
 
  private:
   Duration learn_usual(Instant now, Duration elapsed, Duration queue);
 
   Instant began_at_ = kNever;
-  // The queue's lowest mean in each of the last half minute's spans.
-  std::array<Duration, 6> lows_{};
-  Instant span_began_at_ = kLongAgo;
   Instant observed_at_ = kLongAgo;
-  Duration mean_{};
   Duration queue_{};
-  double present_ = 0;
-  double crowding_ = 0;
-  bool overflowed_ = false;
-  double level_ = 0;
+  Duration mean_{};
+  std::array<Duration, 6> lows_{};  // of that mean, in each span of the last half minute
+  Instant span_began_at_ = kLongAgo;
   double held_ = 0;  // the level, and beyond 1 the time for which it will stay there
+  double crowding_ = 0;
+  double overflow_ = 0;
+  bool overflowed_ = false;
 };
 
 }  // namespace tidemesh

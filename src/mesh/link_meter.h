@@ -28,10 +28,10 @@ class LinkMeter {
   bool add(Instant now, Instant arrived, const Timing& timing, LastMile& last_mile, LinkView& view);
   // Counts the gaps in `window` that reordering has had time to fill.
   void count_gaps(Instant now, const ReplayWindow& window, LastMile& last_mile, LinkView& view);
-  // For when the peer begins to send in another session, and after an outage, which is not loss.
   void forget_losses() {
     for (Flow* flow : {&in_, &out_}) flow->losses.forget();
   }
+  // For when the peer begins to send in another session, and after an outage, which is not loss.
   void restart_counting_gaps(const ReplayWindow& window);
   // Brings the view's clock up to date. False while that is unknown.
   bool read_clock(Instant now, LinkView& view) const;

@@ -242,7 +242,14 @@ Key Mesh::key_shared_with(Peer peer, std::string_view purpose) const {
 Key Mesh::draw_secret() { return parts_->secrets.next(); }
 
 void Mesh::set_strength(Instant now, Rate upload, bool replaces_guess) {
-  parts_->self.set_strength(upload, replaces_guess);
+  OwnAnnouncement& own = parts_->self;
+  if (own.is_new_strength(upload)) {
+    if (replaces_guess || self().strength == Rate{}) {
+      own.set_first_strength(upload);
+    } else if (std::optional<Grant> grant = governor().ask(now, Cause::announcement)) {
+      own.set_strength(upload, std::move(*grant));
+    }
+  }
   parts_->budgets.set_upload(upload);
   parts_->propagate(now);
 }
@@ -255,7 +262,9 @@ void Mesh::set_pace(Rate pace) {
 void Mesh::set_short_downlink(std::optional<Rate> rate) { parts_->load_probe.set_downlink(rate); }
 
 void Mesh::set_stalls(Instant now, double share) {
-  parts_->self.set_stalls(share);
+  if (!parts_->self.are_new_stalls(share)) return;
+  if (std::optional<Grant> grant = governor().ask(now, Cause::announcement))
+    parts_->self.set_stalls(share, std::move(*grant));
   parts_->propagate(now);
 }
 

@@ -175,7 +175,7 @@ class Mesh {
   // For how long datagrams have now been arriving back to back.
   Duration downlink_busy_for(Instant now) const;
 
-  // Changes are announced at leisure, unless this one replaces a mere guess.
+  // Changes are announced at leisure, and if the governor grants it, unless this one replaces a mere guess.
   void set_strength(Instant now, Rate upload, bool replaces_guess = false);
   // These bound the load of a probe.
   void set_pace(Rate pace);

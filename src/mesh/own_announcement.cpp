@@ -51,17 +51,27 @@ void OwnAnnouncement::set_name(std::string name) {
   change(draft_.member.name, presentable(name), Haste::prompt);
 }
 
-void OwnAnnouncement::set_strength(Rate upload, bool replaces_guess) {
+bool OwnAnnouncement::is_new_strength(Rate upload) const {
   const Rate held = draft_.member.strength;
-  if (upload <= held * kStrengthTolerance && held <= upload * kStrengthTolerance) return;
-  change(draft_.member.strength, coarse_strength(upload),
-         held == Rate{} || replaces_guess ? Haste::prompt : Haste::leisurely);
+  return upload > held * kStrengthTolerance || held > upload * kStrengthTolerance;
+}
+
+void OwnAnnouncement::set_first_strength(Rate upload) {
+  change(draft_.member.strength, coarse_strength(upload), Haste::prompt);
+}
+
+void OwnAnnouncement::set_strength(Rate upload, Grant) {
+  change(draft_.member.strength, coarse_strength(upload), Haste::leisurely);
 }
 
 // It rises promptly to the step that has been reached, and falls at leisure, only from well below it.
-void OwnAnnouncement::set_stalls(double share) {
+float OwnAnnouncement::stall_step(double share) const {
   const auto step_at = [](double value) { return *std::prev(std::ranges::upper_bound(kStallSteps, value)); };
-  const float step = std::clamp(draft_.member.stalls, step_at(share), step_at(share * kStallTolerance));
+  return std::clamp(draft_.member.stalls, step_at(share), step_at(share * kStallTolerance));
+}
+
+void OwnAnnouncement::set_stalls(double share, Grant) {
+  const float step = stall_step(share);
   change(draft_.member.stalls, step, step > draft_.member.stalls ? Haste::prompt : Haste::leisurely);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "governor/grant.h"
 #include "mesh/allowance.h"
 #include "mesh/directory.h"
 
@@ -29,8 +30,12 @@ class OwnAnnouncement {
   bool published_lately(Instant now) const { return now < published_at_ + 1s; }
 
   void set_name(std::string name);
-  void set_strength(Rate upload, bool replaces_guess = false);
-  void set_stalls(double share);
+  bool is_new_strength(Rate upload) const;
+  bool are_new_stalls(double share) const { return stall_step(share) != draft_.member.stalls; }
+  // In place of none, or of a guess.
+  void set_first_strength(Rate upload);
+  void set_strength(Rate upload, Grant grant);
+  void set_stalls(double share, Grant grant);
   void set_tracks(bool camera, bool microphone, bool thumbnail = false, uint32_t speech_frames = 0);
   void set_silent(bool silent);
   void set_reach(Reach reach, std::vector<Address> addresses);
@@ -50,6 +55,7 @@ class OwnAnnouncement {
  private:
   enum class Haste : uint8_t { none, leisurely, prompt, at_once };
 
+  float stall_step(double share) const;
   template <typename T>
   void change(T& field, T value, Haste haste);
 

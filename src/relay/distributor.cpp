@@ -4,7 +4,6 @@
 
 #include "wire/session.h"
 
-#include "governor/knob.h"
 namespace tidemesh {
 namespace {
 
@@ -162,7 +161,7 @@ void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& 
   for (const Subscriber& subscriber : route.subscribers) {
     const Ledger::Outlook sent = slot.ledger.outlook(subscriber.peer, generation);
     spares_.push_back(sent.symbols > 0 && has_room_for_spares(now, route, subscriber)
-                          ? (subscriber.terms.trunk && KNOB(KEEPT, 0) ? spares_for(slot, subscriber, sent) : context_.mesh.governor().ration_spares(spares_for(slot, subscriber, sent)))
+                          ? spares_for(slot, subscriber, sent)
                           : 0);
   }
 
@@ -341,10 +340,10 @@ size_t Distributor::symbols_owed(Instant now, const StreamRoute& route, const Fr
     Recourse recourse = recourse_of(*subscriber, now + subscriber->hop - slot.sent_at);
     if (ask.last) recourse.last_ask = {};
     const double crowding = std::exp(to_ms(backlog) / (kBacklogPerE * to_ms(context_.deadline)));
-    wanted += context_.mesh.governor().ration_spares(repair_symbols({.symbols = static_cast<double>(wanted),
+    wanted += repair_symbols({.symbols = static_cast<double>(wanted),
                               .loss = std::max(coming.loss, subscriber->loss) * kLateLoss,
                               .persistence = subscriber->terms.persistence},
-                             worth_of(recourse, slot, *subscriber) / crowding));
+                             worth_of(recourse, slot, *subscriber) / crowding);
   }
   return wanted - std::min(wanted, coming.symbols);
 }

@@ -4,7 +4,6 @@
 
 #include "relay/relay_audit.h"
 
-#include "governor/knob.h"
 namespace tidemesh {
 namespace {
 
@@ -29,6 +28,10 @@ constexpr double kFullShare = 0.9;
 // On a downlink that has been busy for this long, what is missing is probably in its queue. Answers would
 // lengthen that, and bring more requests. 10 and 40 ms left more slow viewers short.
 constexpr Duration kQueuedAfter = 20ms;
+// A running median, which in a call of 20 cameras follows a queue that grows by 20 ms in a twentieth of a
+// second.
+constexpr Duration kStepBehind = 400us;
+constexpr Duration kLeastBehind = 3ms;
 constexpr int kMostAsks = 5;
 constexpr FrameNumber kMostExpectedAhead = 3;
 constexpr FrameNumber kMostExpectedBehind = 16;
@@ -47,6 +50,10 @@ Ask request_for(StreamId stream, const FrameSlot& slot) {
 
 Repair::Repair(const DeliveryContext& context) : context_(context) {}
 
+void Repair::note_symbol(Duration beyond_usual) {
+  behind_ += beyond_usual > behind_ ? kStepBehind : -kStepBehind;
+}
+
 void Repair::note_ages(StreamRoute& route, const StreamFrames& frames) const {
   route.overdue = frames.arrival.beyond(kSureDeviations);
   const Duration last = last_age(route);
@@ -57,7 +64,7 @@ void Repair::note_ages(StreamRoute& route, const StreamFrames& frames) const {
 
 void Repair::plan_requests(const StreamRoute& route, StreamFrames& frames, const Routes& routes) const {
   frames.second_opinion = second_opinion(route, routes);
-  frames.thrifty = is_thrifty(routes) || context_.mesh.governor().present() > KNOB(THRIFT, 2);
+  frames.thrifty = is_thrifty(routes);
   const Upstream& upstream = *route.feeding();
   const LinkView& link = context_.mesh.link(upstream.peer);
   const Recourse recourse{.due = frames.arrival.mean(),
@@ -149,8 +156,9 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
   const Instant last = slot.sent_at + route.last_ask;
   if (!upstream || now > last + kAnswerMargin) return;
 
-  const Duration behind = context_.mesh.governor().behind();
-  if (context_.mesh.governor().lateness() > 0 && to_ms(behind) > KNOB(BEHIND, 3) && now < slot.sent_at + route.first_ask + behind) {
+  // All streams are behind, so this frame is not overdue yet. Asking for each would lengthen their queue.
+  if (context_.mesh.governor().lateness() > 0 && behind_ > kLeastBehind &&
+      now < slot.sent_at + route.first_ask + behind_) {
     slot.ask_at = now + kPause / 2;
     return;
   }
@@ -182,7 +190,7 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
     slot.asked_at = now;
   }
   const Instant retry_at = slot.asked_at + rtt + kRetryMargin;
-  const bool time_to_remind = context_.mesh.governor().lateness() < KNOB(REMIND, 2) && now + kReminderAfter + kRetryMargin < retry_at;
+  const bool time_to_remind = now + kReminderAfter + kRetryMargin < retry_at;
   if (!slot.asked_last) slot.ask_at = std::min(time_to_remind ? now + kReminderAfter : retry_at, last);
 }
 

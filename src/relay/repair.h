@@ -14,6 +14,9 @@ class Repair {
 
   explicit Repair(const DeliveryContext& context);
 
+  // For each symbol of any stream that comes unasked: by how much it is older than its stream's usually are.
+  void note_symbol(Duration beyond_usual);
+
   // Brings up to date what the upstream is told of when this node asks.
   void note_ages(StreamRoute& route, const StreamFrames& frames) const;
 
@@ -38,6 +41,7 @@ class Repair {
   std::optional<Peer> second_opinion(const StreamRoute& route, const Routes& routes) const;
 
   const DeliveryContext& context_;
+  Duration behind_{};  // the median of the latest of those
 };
 
 }  // namespace tidemesh

@@ -4,7 +4,6 @@
 
 #include "route/quotes.h"
 
-#include "governor/knob.h"
 namespace tidemesh {
 namespace {
 
@@ -16,6 +15,9 @@ constexpr Duration kLastHopExtra = 10ms;
 constexpr double kCostOfNewLink = 0.03;
 // Each answer to a renewal brings fresh quotes, and this is a little less than the time between two.
 constexpr Duration kBetweenLooks = 400ms;
+// A trunk crosses the fewest queues, so under a shared one it is everybody's best path, and adds the most to
+// it.
+constexpr double kTrunksUntilLateness = 0.3;
 // Time for a link to open through two NATs.
 constexpr Duration kPlanLasts = 1500ms;
 // Reports show the effect of a move by then.
@@ -69,9 +71,9 @@ void PathChoice::plan(Instant now, StreamRoute& stream) {
   const auto saving = [&](const Comparison& paths) {
     return cost_of(paths.present, context_.deadline) - cost_of(paths.other, context_.deadline);
   };
-  const Cause cause = is_singled_out(now, stream) && KNOB(VITAL, 1) ? Cause::escape : Cause::move;
+  const Cause cause = is_singled_out(now, stream) ? Cause::escape : Cause::move;
   const bool may_add_trunk =
-      cause == Cause::escape || stream.on_trunk() || context_.governor().lateness() <= KNOB(NOTRUNK, 0.3);
+      cause == Cause::escape || stream.on_trunk() || context_.governor().lateness() <= kTrunksUntilLateness;
   for (const Move& move : candidates(stream)) {
     if (move.trunk && !may_add_trunk) continue;
     const Comparison paths = compare(now, stream, move);
@@ -90,10 +92,11 @@ void PathChoice::plan(Instant now, StreamRoute& stream) {
 // Its frames are being missed, and not because of anything that most of this node's streams suffer too.
 bool PathChoice::is_singled_out(Instant now, const StreamRoute& stream) const {
   const Duration deadline = context_.deadline;
-  if (!is_missed(now, stream, deadline + context_.governor().shared_queue() * (int)KNOB(VQ, 1))) return false;
+  if (!is_missed(now, stream, deadline + context_.governor().shared_queue())) return false;
   int balance = 0;
   for (const StreamRoute& other : context_.streams) {
-    if (other.upstream && other.source != stream.source) balance += other.overdue + other.uncertainty > deadline ? 1 : -1;
+    if (other.upstream && other.source != stream.source)
+      balance += other.overdue + other.uncertainty > deadline ? 1 : -1;
   }
   return balance <= 0;
 }
@@ -179,7 +182,8 @@ PathChoice::Comparison PathChoice::compare(Instant now, const StreamRoute& strea
   Comparison paths{path_of(stream, {upstream.peer, upstream.feed.quote, upstream.trunk}),
                    path_of(stream, move)};
   // A queue that all neighbours share is in those real arrivals, and would be on the other path too.
-  const Duration real = arrival_if_missed(now, stream, context_.deadline) - from_ms(to_ms(context_.governor().shared_queue()) * KNOB(LIKE, 1));
+  const Duration real =
+      arrival_if_missed(now, stream, context_.deadline) - context_.governor().shared_queue();
   paths.present.arrival = std::max(paths.present.arrival, real);
   const Duration needed = time_in_hand(now, stream, move);
   if (std::min(paths.present.arrival, paths.other.arrival) + needed <

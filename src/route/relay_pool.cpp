@@ -7,7 +7,6 @@
 
 #include "mesh/directory.h"
 
-#include "governor/knob.h"
 namespace tidemesh {
 namespace {
 
@@ -199,7 +198,7 @@ void RelayPool::recruit(Instant now) {
   std::ranges::stable_sort(relays, std::greater{},
                            [&](Peer peer) { return context_.mesh.member(peer).strength; });
   for (const Peer receiver : receivers) {
-    size_t places = is_local(receiver) ? relays.size() : static_cast<size_t>(KNOB(FAR, 18));
+    size_t places = is_local(receiver) ? relays.size() : kRelaysForTheFar;
     for (const Peer relay : relays) {
       if (cell_of(relay) != cell_of(receiver) ||
           !reaches_allow_link(context_.mesh.reach(relay), context_.mesh.reach(receiver)))

@@ -2,7 +2,6 @@
 
 #include "base/overloaded.h"
 
-#include "governor/knob.h"
 namespace tidemesh {
 namespace {
 
@@ -16,6 +15,7 @@ constexpr size_t kMostRoutesOnTrust = 40;
 // A tick this overdue means that the node itself was frozen, and what it knows of its links is stale.
 constexpr Duration kFrozenAfter = 200ms;
 constexpr Duration kThaw = 300ms;
+constexpr Rate kSlowestLine = Rate::from_kbps(100);
 // Until measured.
 constexpr Rate kUsualVideoRate = Rate::from_kbps(450);
 constexpr Rate kUsualSmallRate = Rate::from_kbps(70);  // speech, or a thumbnail
@@ -227,8 +227,6 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
   const bool tenth = tenth_.due(now);
   if (half) context_.measure_usual_loss();
   if (tenth) {
-    for (const StreamRoute& s : context_.streams) context_.counters.reroutes_refused += s.on_trunk();  // TRIAL
-    context_.counters.inquiries_refused += static_cast<uint64_t>(2 * 0 + 10 * (KNOB(SHOWC, 0) ? context_.governor().crowding() : context_.governor().lateness()));  // TRIAL
     pool_.measure_loads(now);
     crossings_.review(now);
     audience_.review(now);
@@ -252,16 +250,17 @@ void Router::inform_governor(Instant now) {
   Mesh& mesh = context_.mesh;
   Governor& governor = mesh.governor();
   std::vector<Duration> queues;
-  // The way in shows a queue as it forms, and the round trip only once it has been crossed twice.
+  // The way in shows a queue as it forms, and the round trip only once that has been crossed twice.
   for (const Peer peer : mesh.neighbours()) {
     const LinkView& link = mesh.link(peer);
-    queues.push_back(std::max(link.rtt - link.base_rtt, KNOB(QIN, 1) ? link.queued_in : 0ms));
+    queues.push_back(std::max(link.rtt - link.base_rtt, link.queued_in));
   }
-  if (const std::optional<Duration> queue = median(std::move(queues))) governor.observe(now, *queue, std::max(mesh.self().strength, Rate::from_kbps(100)).time_for(kMaxDatagramBytes));
+  const Duration datagram_takes = std::max(mesh.self().strength, kSlowestLine).time_for(kMaxDatagramBytes);
+  if (const std::optional<Duration> queue = median(std::move(queues)))
+    governor.observe(now, *queue, datagram_takes);
   governor.set_scale(context_.streams.size(), mesh.members().size());
-  governor.set_processor_lateness(context_.cpu_swamped);
   context_.failures.set_lateness(governor.lateness());
-  if (governor.poll_drained() && KNOB(FLOSS, 1)) mesh.forget_losses();
+  if (governor.poll_drained()) mesh.forget_losses();
 }
 
 void Router::follow_up(Instant now) {

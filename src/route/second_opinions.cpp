@@ -81,8 +81,8 @@ SecondOpinions::Lack SecondOpinions::lack_of(Instant now, const StreamRoute& str
   const bool across_cut = context_.cut_off || now < upstream.claimed_cut_at + kCutTestedWithin;
   const bool has_room = !across_cut && upstream.feed.quote.relays_load <= 1 &&
                         context_.usual_loss < kMostUsualLoss &&
-                        context_.mesh.downlink_strain() < kMostStrain && context_.cpu_pressure == 0 && context_.governor().lateness() == 0 &&
-                        stream.age + stream.uncertainty + kLateMargin < context_.deadline;
+                        context_.mesh.downlink_strain() < kMostStrain && context_.cpu_pressure == 0 &&
+                        !all_are_late() && stream.age + stream.uncertainty + kLateMargin < context_.deadline;
   if (!has_room || stream.next_frame == 0 || stream.layers_needed() < kAllLayers) return Lack::none;
   // If one upstream after another has let it down, it is this node that is at fault.
   if (upstream.shortfall.is_grave() && context_.withholders.size() < kMostWithholders) return Lack::some;
@@ -119,7 +119,7 @@ void SecondOpinions::review(Instant now) {
     // further up, so those who are nearer to the source go first.
     const auto others_above = std::max<int64_t>(std::ssize(upstream.feed.path) - 1, 0);
     if (now - context_.deadline * (1 + 2 * others_above) > inquiry.belied_at) {
-      if (context_.governor().lateness() == 0) accuse(now, stream);
+      if (!all_are_late()) accuse(now, stream);
       leave(now, stream, lack);
     } else if (upstream.live() && !upstream.trunk && context_.has_withheld(upstream.peer)) {
       leave(now, stream, lack);
@@ -137,7 +137,8 @@ void SecondOpinions::review(Instant now) {
 void SecondOpinions::leave(Instant now, StreamRoute& stream, Lack lack) {
   Upstream& upstream = *stream.upstream;
   stream.avoided.push_back(
-      {upstream.peer, now + (upstream.live() && context_.governor().lateness() == 0 ? kAvoidedFor : StreamRoute::Avoided::kUsualTime)});
+      {upstream.peer,
+       now + (upstream.live() && !all_are_late() ? kAvoidedFor : StreamRoute::Avoided::kUsualTime)});
   upstream.shortfall = {};
   // Most of the frames are better than none, so it is kept until another delivers.
   if (lack == Lack::some) return;

@@ -166,11 +166,11 @@ struct StreamRoute {
     Peer peer;
     Instant until;
   };
-  std::vector<Avoided> avoided;       // they answer, but could not get the stream
+  std::vector<Avoided> avoided;           // they answer, but could not get the stream
   std::optional<Avoided> handed_over_by;  // the gateway whose suggestion this node has just followed
-  Instant sought_at = kLongAgo;       // since when this node has been trying for a link to the source
-  Instant seeking_until = kLongAgo;   // it counts as still trying until then
-  Instant source_lost_at = kLongAgo;  // when it stopped answering; kLongAgo if it answers, or never has
+  Instant sought_at = kLongAgo;           // since when this node has been trying for a link to the source
+  Instant seeking_until = kLongAgo;       // it counts as still trying until then
+  Instant source_lost_at = kLongAgo;      // when it stopped answering; kLongAgo if it answers, or never has
   bool source_answered = false;
   std::vector<Sibling> siblings;
   std::optional<RunTag> deputy;  // as in Feed

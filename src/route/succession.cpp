@@ -96,8 +96,11 @@ Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, Ra
   const Handover asked = context_.closed() ? Handover::required : Handover::suggested;
   const bool under_way = stream.handover != Handover::none && now - stream.handover_at < kHandoverLasts;
   if (context_.cut_under_way && !context_.closed() && !under_way) return {gateways_.standby_for(stream)};
-  const auto may_ask = [&] { return under_way || context_.closed() || context_.governor().ask(now, Cause::handover); };
-  if (const auto twin = senior_twin(stream)) return may_ask() ? Plan{twin, asked} : Plan{gateways_.standby_for(stream)};
+  const auto may_ask = [&] {
+    return under_way || context_.closed() || context_.governor().ask(now, Cause::handover);
+  };
+  if (const auto twin = senior_twin(stream))
+    return may_ask() ? Plan{twin, asked} : Plan{gateways_.standby_for(stream)};
   if (under_way && stream.standby) return {stream.standby, asked};
 
   const std::optional<Peer> standby = gateways_.standby_for(stream);

@@ -21,7 +21,7 @@ class UpstreamChoice {
   struct Choice {
     Peer peer;
     bool trunk;
-    Cost limit = 0;  // as in Subscribe
+    Cost limit = 0;                             // as in Subscribe
     std::optional<Grant> grant = std::nullopt;  // if it was needed to open the link
   };
   // None: stay as things are, for now.

@@ -6,7 +6,6 @@
 
 #include "mesh/link.h"
 
-#include "governor/knob.h"
 namespace tidemesh {
 namespace {
 
@@ -37,7 +36,8 @@ bool owns_to_overload(const Upstream& upstream) { return upstream.feed.quote.loa
 void Watchdog::check(Instant now) {
   const Instant checked_before = std::exchange(checked_at_, now);
   const Governor& governor = context_.governor();
-  allowance_ = std::max(context_.failures.allowance(now), from_ms(to_ms(governor.shared_queue()) * governor.lateness() * KNOB(ALLOW, 1) + KNOB(ADL, 0) * governor.present() * to_ms(context_.deadline)));
+  allowance_ = std::max(context_.failures.allowance(now),
+                        from_ms(to_ms(governor.shared_queue()) * governor.lateness()));
   for (const StreamRoute& stream : context_.streams) {
     const std::optional<Upstream>& upstream = stream.upstream;
     if (upstream && upstream->delivered_at >= checked_before)
@@ -73,7 +73,7 @@ void Watchdog::doubt(Instant now, Peer peer) {
 // Probes, or gives the verdict. Returns when the next step is due, if that cannot wait for the next check.
 Instant Watchdog::pursue(Instant now, Peer peer, Doubt& doubt) {
   const LinkView& link = context_.mesh.link(peer);
-  const int enough = FailureDetector::probes_to_fail(std::max<double>(link.loss_in + link.loss_out, KNOB(PLOSS, 0) * context_.governor().present()), link.persistence_in);
+  const int enough = FailureDetector::probes_to_fail(link.loss_in + link.loss_out, link.persistence_in);
   const Duration silent_for = now - std::max(link.heard_at, last_delivery_by(peer));
   const bool silent = silent_for > kQuietMargin;
   if (doubt.failed() || doubt.probes < enough) {
@@ -139,13 +139,14 @@ void Watchdog::call_witnesses(Instant now) {
     doubt(now, peer);
 }
 
-// If most peers seem slow, it is this node that is, or its whole region, and no other gateway would do
-// better.
+// A queue that most neighbours share makes no gateway slow. And if most gateways are slow even so, no other
+// would do better.
 void Watchdog::notice_slow_gateways(Instant now) {
   const auto slower_by = [&](double share) {
     return [&, share](Peer peer) {
       const LinkView& link = context_.mesh.link(peer);
-      return to_ms(link.rtt - link.base_rtt - context_.governor().shared_queue()) > share * to_ms(context_.deadline);
+      return to_ms(link.rtt - link.base_rtt - context_.governor().shared_queue()) >
+             share * to_ms(context_.deadline);
     };
   };
   std::erase_if(slow_, std::not_fn(slower_by(kNormalShare)));
@@ -156,10 +157,9 @@ void Watchdog::notice_slow_gateways(Instant now) {
       gateways_.push_back(stream.upstream->peer);
   }
   if (std::ranges::none_of(gateways_, slower_by(kSlowShare))) return;
-  const auto mostly_slow = [&](std::span<const Peer> peers) {
-    return 100 * std::ranges::count_if(peers, slower_by(kNormalShare)) > kMostlyPercent * std::ssize(peers);
-  };
-  if (mostly_slow(gateways_)) all_slow_at_ = now;
+  if (100 * std::ranges::count_if(gateways_, slower_by(kNormalShare)) >
+      kMostlyPercent * std::ssize(gateways_))
+    all_slow_at_ = now;
   if (now - all_slow_at_ < kAllSlowPasses) return;
   std::ranges::copy_if(gateways_, std::inserter(slow_, slow_.end()), slower_by(kSlowShare));
 }

@@ -7,7 +7,7 @@ namespace {
 
 struct AGovernor : testing::Test {
   void pass(Duration time, Duration queue) {
-    for (const Instant end = now + time; now < end; now += 100ms) governor.observe(now, queue);
+    for (const Instant end = now + time; now < end; now += 100ms) governor.observe(now, queue, 1ms);
   }
 
   Instant now = Instant{} + 1h;
