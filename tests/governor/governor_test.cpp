@@ -6,8 +6,24 @@ namespace tidemesh {
 namespace {
 
 struct AGovernor : testing::Test {
-  void pass(Duration time, Duration queue) {
-    for (const Instant end = now + time; now < end; now += 100ms) governor.observe(now, queue, 1ms);
+  AGovernor() { governor.set_scale(44, 600); }
+
+  void pass(Duration time, Duration queue, Duration datagram_takes = 1ms) {
+    for (const Instant end = now + time; now < end; now += 20ms) governor.observe(now, queue, datagram_takes);
+  }
+
+  // To a part that asks as often as it is granted.
+  int granted_in(Duration time, Duration queue, Cause cause) {
+    int granted = 0;
+    for (const Instant end = now + time; now < end; pass(20ms, queue)) {
+      while (governor.ask(now, cause)) ++granted;
+    }
+    return granted;
+  }
+
+  void turn_late() {
+    pass(10s, 3ms);
+    pass(200ms, 100ms);
   }
 
   Instant now = Instant{} + 1h;
@@ -34,6 +50,77 @@ TEST_F(AGovernor, SeesLatenessAtOnceAndForgetsItWithinTenSeconds) {
   pass(10s, 3ms);
   EXPECT_EQ(governor.lateness(), 0);
   EXPECT_LT(governor.shared_queue(), 4ms);
+}
+
+TEST_F(AGovernor, BoundsMovesEvenWhileAllIsWell) {
+  EXPECT_EQ(granted_in(20ms, 3ms, Cause::move), 11);
+  EXPECT_NEAR(granted_in(12s, 3ms, Cause::move), 44, 1);
+  EXPECT_GT(counters.moves_refused, 0u);
+}
+
+TEST_F(AGovernor, GrantsNextToNothingOptionalWhileLate) {
+  turn_late();
+  EXPECT_LE(granted_in(5s, 100ms, Cause::move), 2);
+  EXPECT_LE(granted_in(5s, 100ms, Cause::handover), 1);
+  EXPECT_EQ(granted_in(5s, 100ms, Cause::announcement), 0);
+}
+
+TEST_F(AGovernor, LetsEveryStreamFailOverAtOnceHoweverLateAndWhateverElseWasSpent) {
+  turn_late();
+  for (const Cause cause : {Cause::move, Cause::escape, Cause::spare_dial}) granted_in(1s, 100ms, cause);
+  EXPECT_GE(granted_in(20ms, 100ms, Cause::failover), 2 * 44);
+  EXPECT_GE(granted_in(20ms, 100ms, Cause::dial), 44);
+}
+
+TEST_F(AGovernor, LetsANodeWithARestlessQueueLeaveBadUpstreams) {
+  pass(10s, 3ms);
+  for (int swing = 0; swing < 20; ++swing) {
+    pass(2s, 3ms);
+    pass(200ms, 100ms);
+    ASSERT_EQ(governor.lateness(), 1);
+    EXPECT_GE(granted_in(1s, 100ms, Cause::escape), 3);
+  }
+}
+
+TEST_F(AGovernor, LetsALateNodeAnnounceItselfInASmallMeeting) {
+  governor.set_scale(8, 10);
+  turn_late();
+  EXPECT_TRUE(governor.ask(now, Cause::announcement));
+}
+
+TEST_F(AGovernor, HasEveryBudgetBackSoonAfterTheQueueHasGone) {
+  turn_late();
+  granted_in(2s, 100ms, Cause::move);
+  pass(10s, 3ms);
+  EXPECT_EQ(granted_in(20ms, 3ms, Cause::move), 11);
+  EXPECT_LT(governor.surcharge_on_spares(), 1.3);
+  EXPECT_FALSE(governor.queue_explains_misses());
+  EXPECT_EQ(governor.ration_spares(4), 4u);
+}
+
+TEST_F(AGovernor, MakesSparesDearForALastingQueueAndHardlyForAHiccup) {
+  pass(10s, 3ms);
+  pass(60ms, 100ms);
+  EXPECT_LT(governor.surcharge_on_spares(), 1.5);
+  pass(3s, 10ms);
+  EXPECT_GT(governor.surcharge_on_spares(), 12);
+  EXPECT_TRUE(governor.queue_explains_misses());
+}
+
+TEST_F(AGovernor, SaysOnceThatAnOverflowingQueueHasDrained) {
+  turn_late();
+  EXPECT_EQ(governor.ration_spares(4), 2u);
+  EXPECT_FALSE(governor.poll_drained());
+  pass(1200ms, 3ms);
+  EXPECT_TRUE(governor.poll_drained());
+  EXPECT_FALSE(governor.poll_drained());
+}
+
+TEST_F(AGovernor, TakesADatagramOrTwoOnAThinLineForNoQueue) {
+  pass(10s, 3ms, 5ms);
+  pass(10s, 10ms, 5ms);
+  EXPECT_EQ(governor.lateness(), 0);
+  EXPECT_EQ(governor.surcharge_on_spares(), 1);
 }
 
 TEST_F(AGovernor, GetsUsedToALineThatAlwaysKeepsAQueue) {

@@ -32,6 +32,13 @@ TEST_F(APause, IsNotBelievedAgainstTwoWhoAreGettingTheStream) {
   EXPECT_TRUE(stream.avoids(peer(2)));
 }
 
+TEST_F(APause, IsLeftByANodeThatIsLateItselfButNotHeldAgainstTheGateway) {
+  context->governor().set_processor_lateness(1);
+  wait(10s, {3, 4});
+  EXPECT_TRUE(stream.avoids(peer(2)));
+  EXPECT_FALSE(context->has_withheld(peer(2)));
+}
+
 TEST_F(APause, ThatEndsAMomentSoonerForOthersIsHeldAgainstNobody) {
   wait(2s, {});
   while (stream.upstream->inquiry.belied_at == kNever && now() < stream.upstream->since + 10s)

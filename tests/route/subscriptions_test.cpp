@@ -30,6 +30,33 @@ struct ANewUpstreamBehindAQueue : Rig {
   Subscriptions subscriptions{*context, watchdog, gateways};
 };
 
+// Hosts 2 and 3 are both gateways for host 1's video, and each asks its viewers to go to the other.
+struct TwoGatewaysThatHandOverToEachOther : Rig {
+  void feed_from(size_t host) {
+    const Feed feed{.stream = stream.id, .live = true, .handover = Handover::suggested, .standby = run(5 - host)};
+    subscriptions.handle_feed(now(), peer(host), feed);
+    subscriptions.reconsider(now(), stream);
+  }
+
+  StreamRoute& stream = route(1, Track::video);
+  Watchdog watchdog{*context};
+  RelayPool pool{*context};
+  Gateways gateways{*context, watchdog, pool};
+  Subscriptions subscriptions{*context, watchdog, gateways};
+};
+
+TEST_F(TwoGatewaysThatHandOverToEachOther, MoveAViewerOnlyOnce) {
+  stream.watched = true;
+  stream.rate = Rate::from_kbps(100'000);  // too much for the source to serve everybody itself
+  stream.upstream = Upstream{.peer = peer(2), .since = now()};
+  for (int round = 0; round < 5; ++round) {
+    feed_from(2);
+    feed_from(3);
+  }
+  EXPECT_EQ(stream.upstream->peer, peer(3));
+  EXPECT_EQ(context->counters.route_changes, 1u);
+}
+
 TEST_F(ANewUpstreamBehindAQueue, TakesOverOnlyOnceItsClockWouldLetAFrameBePlayed) {
   stream.previous = Upstream{.peer = peer(2), .since = now()};
   feed_from(2);
