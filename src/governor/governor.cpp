@@ -32,10 +32,6 @@ constexpr size_t kFewestStreams = 24;
 // Every member checks each announcement, so the work of a wave of them grows as the square of the meeting.
 constexpr double kSmallMeeting = 24;
 constexpr double kLargeMeeting = 64;
-// With a bottleneck 90% full, no surcharge played 80 to 95% of frames, 4 played 98 to 99.4%, and 12 over 99%.
-// Crowding seldom passes 0.8.
-constexpr double kMostSurcharge = 24;
-constexpr double kCrowdingThatExplainsMisses = 0.4;
 // Spares lengthen a queue that is overflowing. With none at all, far viewers would miss what it had spared.
 constexpr double kShareOfSparesInOverflow = 0.5;
 // No budget stays spent for longer than this.
@@ -95,11 +91,7 @@ size_t Governor::ration_spares(size_t wanted) {
   return granted;
 }
 
-double Governor::surcharge_on_spares() const { return std::pow(kMostSurcharge, lateness_.crowding()); }
-
-bool Governor::queue_explains_misses() const {
-  return lateness_.overflow() > 0 || lateness_.crowding() >= kCrowdingThatExplainsMisses;
-}
+bool Governor::queue_explains_misses() const { return lateness_.overflow() > 0 || lateness_.level() == 1; }
 
 void Governor::count(Cause cause, size_t granted, size_t refused) {
   const Tally& tally = kTallies[static_cast<size_t>(cause)];

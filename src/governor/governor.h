@@ -34,8 +34,6 @@ class Governor {
   std::optional<Grant> ask(Instant now, Cause cause);
   // How many of so many spare symbols may be sent.
   size_t ration_spares(size_t wanted);
-  // How many times its usual price a spare symbol costs. A price takes away the spares that are worth least.
-  double surcharge_on_spares() const;
 
   // From 0, while all is well, to 1, while this node and most of its neighbours are late together.
   double lateness() const { return std::max(lateness_.level(), processor_); }

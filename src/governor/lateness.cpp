@@ -11,10 +11,8 @@ namespace {
 
 // A rise is counted in units of noise: at least this, which a healthy call's own bursts add.
 constexpr Duration kLeastNoise = 3ms;
-// With a fixed unit, three people on lines of 2 Mbit/s were always crowded, and missed three times as much.
+// With a fixed unit, three people on lines of 2 Mbit/s were late for good.
 constexpr int kDatagramsOfNoise = 2;
-constexpr double kCrowdedFrom = 0.8;
-constexpr double kCrowdedAt = 1.8;
 constexpr double kLateFrom = 1.3;
 constexpr double kLateAt = 3.3;
 constexpr double kOverflowsFrom = 3;
@@ -23,9 +21,6 @@ constexpr double kOverflowsAt = 8;
 // The ages and clock doubts that a long queue leaves behind take 8 s to fade. A hold of 2 s relapsed.
 constexpr double kMostHeld = 2;
 constexpr Duration kLevelFadesIn = 4s;
-// Quick enough to catch a bottleneck as it tips, and slow enough not to swing with it.
-constexpr Duration kCrowdingRisesIn = 700ms;
-constexpr Duration kCrowdingFadesIn = 4s;
 constexpr Duration kQueueMemory = 1s;
 constexpr Duration kSpan = 5s;
 // New links read no queue at all, since their first round trip is also their least.
@@ -47,9 +42,6 @@ void Lateness::observe(Instant now, Duration queue, Duration datagram_takes) {
 
   const double late = std::clamp((rise - kLateFrom) / (kLateAt - kLateFrom), 0.0, kMostHeld);
   held_ = std::max(late, held_ - to_ms(elapsed) / to_ms(kLevelFadesIn));
-  const double crowded = ramp(rise, kCrowdedFrom, kCrowdedAt);
-  crowding_ +=
-      (crowded - crowding_) * weight_of(elapsed, crowded > crowding_ ? kCrowdingRisesIn : kCrowdingFadesIn);
   overflow_ =
       std::max(ramp(rise, kOverflowsFrom, kOverflowsAt), overflow_ - to_ms(elapsed) / to_ms(kQueueMemory));
   overflowed_ |= overflow_ == 1;

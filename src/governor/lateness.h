@@ -19,9 +19,6 @@ class Lateness {
   Duration queue() const { return queue_; }
   // From 0 to 1. It rises at once, and fades over the seconds in which ages and clocks still show the queue.
   double level() const;
-  // From 0 to 1, by the share of the last few seconds in which there was even a short queue. A bottleneck
-  // that is nearly full shows in this, and a single hiccup does not.
-  double crowding() const { return crowding_; }
   // From 0 to 1: the queue is so long that it may be dropping datagrams, or was a moment ago.
   double overflow() const { return overflow_; }
   // True once, when such a queue has gone.
@@ -37,7 +34,6 @@ class Lateness {
   std::array<Duration, 6> lows_{};  // of that mean, in each span of the last half minute
   Instant span_began_at_ = kLongAgo;
   double held_ = 0;  // the level, and beyond 1 the time for which it will stay there
-  double crowding_ = 0;
   double overflow_ = 0;
   bool overflowed_ = false;
 };

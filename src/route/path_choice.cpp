@@ -18,6 +18,10 @@ constexpr Duration kBetweenLooks = 400ms;
 // A trunk crosses the fewest queues, so under a shared one it is everybody's best path, and adds the most to
 // it.
 constexpr double kTrunksUntilLateness = 0.3;
+// Another's trunk is paid for whether this viewer joins it or not. Charged half of that, two lone viewers
+// never merged. With these, the trunks that a cut leaves are gone in 10 s, and not in 18.
+constexpr double kSunkShare = 0.75;
+constexpr double kEagernessToMerge = 2;
 // Time for a link to open through two NATs.
 constexpr Duration kPlanLasts = 1500ms;
 // Reports show the effect of a move by then.
@@ -54,6 +58,10 @@ Duration arrival_if_missed(Instant now, const StreamRoute& stream, Duration dead
   return is_missed(now, stream, deadline) ? stream.age + typical_onward(stream) : Duration{};
 }
 
+bool leaves_lone_trunk(const StreamRoute& stream, const Move& move) {
+  return stream.on_trunk() && stream.subscribers.empty() && !move.trunk;
+}
+
 double copies_of(const StreamRoute& stream, const Move& move) {
   return stream.full_rate() / kUsualCamera * (move.trunk ? kCopiesForTrunk : 1);
 }
@@ -82,7 +90,8 @@ void PathChoice::plan(Instant now, StreamRoute& stream) {
     cheapest = paths;
   }
   const double chance = best ? chance_of_moving(cheapest.present, cheapest.other, context_.deadline) : 0;
-  if (!context_.random.chance(chance)) return;
+  if (!best || !context_.random.chance(chance * (leaves_lone_trunk(stream, *best) ? kEagernessToMerge : 1)))
+    return;
   std::optional<Grant> grant = context_.governor().ask(now, cause);
   if (!grant) return;
   stream.planned = GrantedMove{*best, std::move(*grant)};
@@ -181,6 +190,8 @@ PathChoice::Comparison PathChoice::compare(Instant now, const StreamRoute& strea
   const Upstream& upstream = *stream.upstream;
   Comparison paths{path_of(stream, {upstream.peer, upstream.feed.quote, upstream.trunk}),
                    path_of(stream, move)};
+  if (leaves_lone_trunk(stream, move) && move.quote.gateway)
+    paths.other.price -= kSunkShare * move.quote.overhead;
   // A queue that all neighbours share is in those real arrivals, and would be on the other path too.
   const Duration real =
       arrival_if_missed(now, stream, context_.deadline) - context_.governor().shared_queue();

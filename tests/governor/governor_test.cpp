@@ -93,23 +93,14 @@ TEST_F(AGovernor, HasEveryBudgetBackSoonAfterTheQueueHasGone) {
   granted_in(2s, 100ms, Cause::move);
   pass(10s, 3ms);
   EXPECT_EQ(granted_in(20ms, 3ms, Cause::move), 11);
-  EXPECT_LT(governor.surcharge_on_spares(), 1.3);
   EXPECT_FALSE(governor.queue_explains_misses());
   EXPECT_EQ(governor.ration_spares(4), 4u);
-}
-
-TEST_F(AGovernor, MakesSparesDearForALastingQueueAndHardlyForAHiccup) {
-  pass(10s, 3ms);
-  pass(60ms, 100ms);
-  EXPECT_LT(governor.surcharge_on_spares(), 1.5);
-  pass(3s, 10ms);
-  EXPECT_GT(governor.surcharge_on_spares(), 12);
-  EXPECT_TRUE(governor.queue_explains_misses());
 }
 
 TEST_F(AGovernor, SaysOnceThatAnOverflowingQueueHasDrained) {
   turn_late();
   EXPECT_EQ(governor.ration_spares(4), 2u);
+  EXPECT_TRUE(governor.queue_explains_misses());
   EXPECT_FALSE(governor.poll_drained());
   pass(1200ms, 3ms);
   EXPECT_TRUE(governor.poll_drained());
@@ -120,7 +111,6 @@ TEST_F(AGovernor, TakesADatagramOrTwoOnAThinLineForNoQueue) {
   pass(10s, 3ms, 5ms);
   pass(10s, 10ms, 5ms);
   EXPECT_EQ(governor.lateness(), 0);
-  EXPECT_EQ(governor.surcharge_on_spares(), 1);
 }
 
 TEST_F(AGovernor, GetsUsedToALineThatAlwaysKeepsAQueue) {

@@ -33,7 +33,8 @@ struct ANewUpstreamBehindAQueue : Rig {
 // Hosts 2 and 3 are both gateways for host 1's video, and each asks its viewers to go to the other.
 struct TwoGatewaysThatHandOverToEachOther : Rig {
   void feed_from(size_t host) {
-    const Feed feed{.stream = stream.id, .live = true, .handover = Handover::suggested, .standby = run(5 - host)};
+    const Feed feed{
+        .stream = stream.id, .live = true, .handover = Handover::suggested, .standby = run(5 - host)};
     subscriptions.handle_feed(now(), peer(host), feed);
     subscriptions.reconsider(now(), stream);
   }
