@@ -19,9 +19,8 @@ Commit TRIAL has a `G_*` variable for each rule.
 | A one-way detector, and link losses forgotten after a drain | `shock-75`, seeds 2 to 5 | 91.85, 97.79 on the first two | 99.92, 99.97, **96.01/354**, 99.98 |
 | No request while all streams are behind | the same | as above | 99.93, 99.96, 99.87, 99.98, all at 400 |
 | No new trunk while late, with a longer wait for probes that was not kept | the same, seed 2: trunks a node, 10 s later | 2.7 | 2.3; 1.8 before the shock |
-| Spares 4 times as dear while late | `start-90`; `shock-90`, seeds 1 to 4 | 80 to 92; 81 to 97 | 99.2 to 99.4; 97.8 to 99.3 |
-| 12 times | the same | | 99.1 to 99.8; 99.5 to 99.6 |
-| Misses forgotten while crowded | `start-90`, seeds 5 to 8 | 92.0, 98.8, 98.5, 99.1 | 94.4, 99.2, 99.3, 99.6 |
+| A lone trunk's viewer pays a quarter of another trunk's quoted upkeep | 72 peers, a cut of 5 s: trunks a node 10 s later, from 3.1 | 1.8, and 1.5 after 16 s | 1.7 |
+| And moves twice as readily | the same | | 1.4, as before the cut |
 
 **The round trip is too slow a detector.** In a shock it crosses four full queues, and half of its samples are lost. The first gateway to be timed looked slow
 before the median neighbour did, and a node made 4.8 escapes and 3.3 failovers in the shock's first second. With the one-way delay of the newest timing, it made
@@ -39,13 +38,30 @@ standby, and their viewers went back and forth with every answer: 1,508 changes 
 
 | tried | result |
 | --- | --- |
+| Lateness by the lower quartile of neighbours, or by the way in alone | One seed each, with one host in eight slowed for good: 99.2 and 99.9%, against 98.3%. That host tipped in some runs and not in others, so this is worth another look. |
+| A late node reports its queue in its offers, or in its load; or hands over all its streams | With that host slower still: 99.7, 99.7 and 97.3%, against 99.7%. Relays are drawn by their round trips, so load had left it within a second anyway. |
 | Sending only a share of the spares, 0.3 or 0, and no price | 95 to 99% at 90% load. It drops the spare that saves a region as readily as one that saves a request. |
 | Asking late and once, with no spares or mixes while a queue stands | No gain at 75%. At 90% the rate was 257, and 225 after the shock. |
 | No reminders while late | 82 to 92%, against 88 to 94% with them. |
-| Fixed thresholds of 2 to 6 ms, and the surcharge held for 8 s like the budgets | The best at 90% load: 99.1 to 99.8% on eight runs. But a healthy call read 0.3 and missed four times as much. With 3 to 8 ms, `limits/restart-overrun` still fell from 99.9 to 98.4%, `limits/failover-when-full` from 97.5 to 93.6%, and `nasty/three-people` from 99.5 to 99.1%. Their jitter, or one datagram on a thin line, passed for a shared queue. |
 
-So the thresholds are in units of what is usual on the line, and the surcharge follows the share of the time with a queue. That mended those three, and costs about
-half a per cent of frames at 90% load, which is just the target.
+### A surcharge on spares: the best in the simulator, and harmful on real machines
+
+At 90% load, parity alone keeps a bottleneck full. A price takes away the spares that are worth least, so we made them dearer while a node was late.
+
+| `start-90`; `shock-90`, seeds 1 to 4 | on time, all at 400 kbit/s but the first row |
+| --- | --- |
+| no surcharge | 80 to 92%; 81 to 97% |
+| 4 times | 99.2 to 99.4%; 97.8 to 99.3% |
+| 12 times | 99.1 to 99.8%; 99.5 to 99.6% |
+
+That needed thresholds of 2 to 6 ms, at which a healthy call read 0.3 and missed four times as much. At 3 to 8 ms, `limits/restart-overrun` still fell from 99.9 to
+98.4%, and `limits/failover-when-full` from 97.5 to 93.6%. Their jitter, or one datagram on a thin line, passed for a shared queue. Thresholds in units of what is
+usual on the line mended those, and were kept. The surcharge then followed the share of the time with a queue (commit CROWDING), and gave 96.6 to 99.5% at 90% load.
+
+But `quick/rate-swing` took 6.8 s to recover, and not 1.8. And on 600 real processes parity was 55 kB/s a node, against 200 without it, and 95 to 98% of frames were on
+time. At 35 s the idle seconds before the call left the memory of what is usual, parity rose to 165, and 99.4% were on time. The real call's own healthy queue had set it
+off. Those machines were slower than the earlier ones, and no control ran on them, but the timing is hard to explain otherwise. So it is gone, and the target at 90% is missed.
+From one node, a bottleneck at 90% looks just like a healthy call on real machines. A surcharge would need evidence that fewer spares shorten the queue.
 
 **The first budget held too much.** On real processes, slow viewers of London's cameras stayed for 10 s on paths that were too late, because moves that saved a
 little upload had spent the budget. A stream that is missed while most others are not now draws on the budget for escapes.
