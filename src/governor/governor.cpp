@@ -27,6 +27,8 @@ constexpr std::array<Tally, kCauses> kTallies{{
     {&Counters::spares_granted, &Counters::spares_refused},
 }};
 
+// With fewer, a shared queue cannot be told from the chance of jitter, or from one or two thin lines.
+constexpr size_t kFewestNeighbours = 4;
 // A node with fewer streams cannot make enough work to matter, and has the budgets of one with these.
 constexpr size_t kFewestStreams = 24;
 // Every member checks each announcement, so the work of a wave of them grows as the square of the meeting.
@@ -38,6 +40,16 @@ constexpr double kShareOfSparesInOverflow = 0.5;
 constexpr Duration kLongestDebt = 10s;
 
 }  // namespace
+
+// It goes by what two in three share. By the median, a few thin neighbours made a sound node late.
+void Governor::observe(Instant now, std::vector<Duration> queues, Duration datagram_takes) {
+  if (queues.size() < kFewestNeighbours) {
+    lateness_ = {};
+    return;
+  }
+  std::ranges::sort(queues);
+  lateness_.observe(now, queues[queues.size() / 3], datagram_takes);
+}
 
 // Remedies for a real failure, and steps that another's grant has paid for, keep all of their budget. Those
 // that only make things better keep next to none.

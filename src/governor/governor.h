@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "base/status.h"
 #include "governor/grant.h"
@@ -17,10 +18,10 @@ class Governor {
  public:
   explicit Governor(Counters& counters) : counters_(counters) { full_at_.fill(kLongAgo); }
 
-  // These two are as in Lateness.
-  void observe(Instant now, Duration queue, Duration datagram_takes) {
-    lateness_.observe(now, queue, datagram_takes);
-  }
+  // Call every few tens of milliseconds, with the queue on the link to each neighbour, and with how long a
+  // full datagram takes on this node's uplink.
+  void observe(Instant now, std::vector<Duration> queues, Duration datagram_takes);
+  // True once, when a queue that may have been dropping datagrams has gone.
   bool poll_drained() { return lateness_.poll_drained(); }
   // From 0 to 1: how far this node's processor, and those of its upstreams too, are towards falling behind.
   void set_processor_lateness(double level) { processor_ = level; }

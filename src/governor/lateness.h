@@ -11,7 +11,7 @@ namespace tidemesh {
 // above what is usual here, so a line that always keeps a queue is not late.
 class Lateness {
  public:
-  // Call every few tens of milliseconds, with the queue on the link to the neighbour in the middle, and with
+  // Call every few tens of milliseconds, with the queue that most links to neighbours have at least, and with
   // how long a full datagram takes on this node's uplink.
   void observe(Instant now, Duration queue, Duration datagram_takes);
 

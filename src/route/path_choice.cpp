@@ -58,8 +58,10 @@ Duration arrival_if_missed(Instant now, const StreamRoute& stream, Duration dead
   return is_missed(now, stream, deadline) ? stream.age + typical_onward(stream) : Duration{};
 }
 
-bool leaves_lone_trunk(const StreamRoute& stream, const Move& move) {
-  return stream.on_trunk() && stream.subscribers.empty() && !move.trunk;
+// While a camera's routes are forming, quotes say too little to hurry by.
+bool leaves_lone_trunk(Instant now, const StreamRoute& stream, const Move& move) {
+  return stream.on_trunk() && stream.subscribers.empty() && !move.trunk &&
+         now - stream.upstream->since > 2 * kAgeSettles;
 }
 
 double copies_of(const StreamRoute& stream, const Move& move) {
@@ -90,7 +92,8 @@ void PathChoice::plan(Instant now, StreamRoute& stream) {
     cheapest = paths;
   }
   const double chance = best ? chance_of_moving(cheapest.present, cheapest.other, context_.deadline) : 0;
-  if (!best || !context_.random.chance(chance * (leaves_lone_trunk(stream, *best) ? kEagernessToMerge : 1)))
+  if (!best ||
+      !context_.random.chance(chance * (leaves_lone_trunk(now, stream, *best) ? kEagernessToMerge : 1)))
     return;
   std::optional<Grant> grant = context_.governor().ask(now, cause);
   if (!grant) return;
@@ -190,7 +193,7 @@ PathChoice::Comparison PathChoice::compare(Instant now, const StreamRoute& strea
   const Upstream& upstream = *stream.upstream;
   Comparison paths{path_of(stream, {upstream.peer, upstream.feed.quote, upstream.trunk}),
                    path_of(stream, move)};
-  if (leaves_lone_trunk(stream, move) && move.quote.gateway)
+  if (leaves_lone_trunk(now, stream, move) && move.quote.gateway)
     paths.other.price -= kSunkShare * move.quote.overhead;
   // A queue that all neighbours share is in those real arrivals, and would be on the other path too.
   const Duration real =

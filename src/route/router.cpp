@@ -256,8 +256,7 @@ void Router::inform_governor(Instant now) {
     queues.push_back(std::max(link.rtt - link.base_rtt, link.queued_in));
   }
   const Duration datagram_takes = std::max(mesh.self().strength, kSlowestLine).time_for(kMaxDatagramBytes);
-  if (const std::optional<Duration> queue = median(std::move(queues)))
-    governor.observe(now, *queue, datagram_takes);
+  governor.observe(now, std::move(queues), datagram_takes);
   governor.set_scale(context_.streams.size(), mesh.members().size());
   context_.failures.set_lateness(governor.lateness());
   if (governor.poll_drained()) mesh.forget_losses();

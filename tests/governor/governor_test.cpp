@@ -9,7 +9,8 @@ struct AGovernor : testing::Test {
   AGovernor() { governor.set_scale(44, 600); }
 
   void pass(Duration time, Duration queue, Duration datagram_takes = 1ms) {
-    for (const Instant end = now + time; now < end; now += 20ms) governor.observe(now, queue, datagram_takes);
+    for (const Instant end = now + time; now < end; now += 20ms)
+      governor.observe(now, std::vector(12, queue), datagram_takes);
   }
 
   // To a part that asks as often as it is granted.
@@ -110,6 +111,14 @@ TEST_F(AGovernor, SaysOnceThatAnOverflowingQueueHasDrained) {
 TEST_F(AGovernor, TakesADatagramOrTwoOnAThinLineForNoQueue) {
   pass(10s, 3ms, 5ms);
   pass(10s, 10ms, 5ms);
+  EXPECT_EQ(governor.lateness(), 0);
+}
+
+TEST_F(AGovernor, IsNotLateForHalfOfItsNeighboursNorForAllOfVeryFew) {
+  pass(10s, 3ms);
+  governor.observe(now, {3ms, 3ms, 3ms, 200ms, 200ms, 200ms}, 1ms);
+  EXPECT_EQ(governor.lateness(), 0);
+  governor.observe(now, {200ms, 200ms}, 1ms);
   EXPECT_EQ(governor.lateness(), 0);
 }
 
