@@ -92,9 +92,8 @@ void PathChoice::plan(Instant now, StreamRoute& stream) {
     cheapest = paths;
   }
   const double chance = best ? chance_of_moving(cheapest.present, cheapest.other, context_.deadline) : 0;
-  if (!best ||
-      !context_.random.chance(chance * (leaves_lone_trunk(now, stream, *best) ? kEagernessToMerge : 1)))
-    return;
+  const bool merges = best && leaves_lone_trunk(now, stream, *best);
+  if (!context_.random.chance(chance * (merges ? kEagernessToMerge : 1))) return;
   std::optional<Grant> grant = context_.governor().ask(now, cause);
   if (!grant) return;
   stream.planned = GrantedMove{*best, std::move(*grant)};
