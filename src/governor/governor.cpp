@@ -63,7 +63,7 @@ Governor::Budget Governor::budget_for(Cause cause) const {
     case Cause::dial:  // a newcomer opens about 40
       return {200, 400, 1};
     case Cause::escape:
-      return {streams / 4, streams / 2, 0.15};
+      return {streams / 4, streams / 2, 0.05};
     case Cause::move:  // a stream on the move comes twice, and more of them at once fill a downlink
       return {streams / 12, streams / 4, 0.05};
     case Cause::handover:  // each moves up to a region's viewers
@@ -73,7 +73,7 @@ Governor::Budget Governor::budget_for(Cause cause) const {
     case Cause::announcement:
       return {1, 4, 1 - ramp(static_cast<double>(members_), kSmallMeeting, kLargeMeeting)};
     case Cause::inquiry:
-      return {3, 8, 0.3};
+      return {1, 9, 0.05};
     case Cause::probe:  // they bring rates back after a cut, so some must go on
     case Cause::spare:
       break;

@@ -37,7 +37,7 @@ void Lateness::observe(Instant now, Duration queue, Duration datagram_takes) {
   const Duration elapsed = now - std::max(std::exchange(observed_at_, now), now - kQueueMemory);
   queue_ = std::max(queue, blend(queue_, queue, weight_of(elapsed, kQueueMemory)));
   const Duration usual = learn_usual(now, elapsed, queue);
-  const Duration noise = std::max({kLeastNoise, usual, kDatagramsOfNoise * datagram_takes});
+  const Duration noise = std::max({kLeastNoise, usual / 2, kDatagramsOfNoise * datagram_takes});
   const double rise = to_ms(queue - usual) / to_ms(noise);
 
   const double late = std::clamp((rise - kLateFrom) / (kLateAt - kLateFrom), 0.0, kMostHeld);

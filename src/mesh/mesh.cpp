@@ -262,9 +262,10 @@ void Mesh::set_pace(Rate pace) {
 void Mesh::set_short_downlink(std::optional<Rate> rate) { parts_->load_probe.set_downlink(rate); }
 
 void Mesh::set_stalls(Instant now, double share) {
-  if (!parts_->self.are_new_stalls(share)) return;
-  if (std::optional<Grant> grant = governor().ask(now, Cause::announcement))
-    parts_->self.set_stalls(share, std::move(*grant));
+  if (parts_->self.are_new_stalls(share)) {
+    if (std::optional<Grant> grant = governor().ask(now, Cause::announcement))
+      parts_->self.set_stalls(share, std::move(*grant));
+  }
   parts_->propagate(now);
 }
 

@@ -28,7 +28,7 @@ constexpr Duration kCutTestedWithin = 4s;
 constexpr float kMostUsualLoss = 0.1f;
 
 constexpr Duration kAskEvery = 500ms;
-// A stream that has only just failed is asked about sooner.
+// A stream that has only just failed is asked about sooner, if the governor grants it.
 constexpr Duration kHastyAskEvery = 50ms;
 constexpr size_t kAskedAtOnce = 3;
 constexpr size_t kMostAwaited = 16;
@@ -129,9 +129,9 @@ void SecondOpinions::review(Instant now) {
     }
   }
   if (lacking.empty() || now < asked_at_ + interval) return;
-  if (now < asked_at_ + kAskEvery && context_.uplink.load > 1) return;
-  if (std::optional<Grant> grant = context_.governor().ask(now, Cause::inquiry))
-    ask(now, std::move(lacking), std::move(*grant));
+  const bool hasty = now < asked_at_ + kAskEvery;
+  if (hasty && (context_.uplink.load > 1 || !context_.governor().ask(now, Cause::inquiry))) return;
+  ask(now, std::move(lacking));
 }
 
 void SecondOpinions::leave(Instant now, StreamRoute& stream, Lack lack) {
@@ -173,7 +173,7 @@ void SecondOpinions::accuse(Instant now, const StreamRoute& stream) {
 
 // Any of its links, since the nearest have the same upstreams as this node. They may all be behind one
 // gateway, so a source that is linked is asked too: on a trunk always, and otherwise only at first.
-void SecondOpinions::ask(Instant now, std::vector<Quiet::Entry> streams, Grant) {
+void SecondOpinions::ask(Instant now, std::vector<Quiet::Entry> streams) {
   asked_at_ = now;
   std::ranges::rotate(streams, streams.begin() + static_cast<ptrdiff_t>(scramble(turn_) % streams.size()));
   streams.resize(std::min(streams.size(), kMaxQuiet));

@@ -32,7 +32,7 @@ class SecondOpinions {
   void accuse(Instant now, const StreamRoute& stream);
   void relent_if_no_better_off(Instant now, StreamRoute& stream);
   void leave(Instant now, StreamRoute& stream, Lack lack);
-  void ask(Instant now, std::vector<Quiet::Entry> streams, Grant grant);
+  void ask(Instant now, std::vector<Quiet::Entry> streams);
 
   RouteContext& context_;
   std::deque<Peer> asked_;  // the latest

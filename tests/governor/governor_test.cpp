@@ -79,7 +79,7 @@ TEST_F(AGovernor, LetsANodeWithARestlessQueueLeaveBadUpstreams) {
     pass(2s, 3ms);
     pass(200ms, 100ms);
     ASSERT_EQ(governor.lateness(), 1);
-    EXPECT_GE(granted_in(1s, 100ms, Cause::escape), 3);
+    EXPECT_GE(granted_in(1s, 100ms, Cause::escape), 1);
   }
 }
 
