@@ -8,7 +8,7 @@ parity. Each remedy had a limit of its own or none, and all of them went through
 
 The figures below are simulated unless they say otherwise. Each is the share of frames on time, then the rate in kbit/s, from 10 s after the start or after a
 shock of 2 s at half speed. `overload/*-75` and `*-90` have 36 peers on three hosts. Runs differ a good deal by seed, so each seed is shown.
-Commit TRIAL has a `G_*` variable for each rule.
+The commit "governor: a trial of budgets by cause" has a `G_*` variable for each rule.
 
 ## What was kept, in the order in which it was added
 
@@ -38,7 +38,7 @@ standby, and their viewers went back and forth with every answer: 1,508 changes 
 
 | tried | result |
 | --- | --- |
-| Lateness by the lower quartile of neighbours, or by the way in alone | One seed each, with one host in eight slowed for good: 99.2 and 99.9%, against 98.3%. That host tipped in some runs and not in others, so this is worth another look. |
+| Lateness by the lower quartile of neighbours, or by the way in alone, against the median | One seed each, with one host in eight slowed for good: 99.2 and 99.9%, against 98.3%. That host tipped in some runs and not in others, so this is worth another look. |
 | A late node reports its queue in its offers, or in its load; or hands over all its streams | With that host slower still: 99.7, 99.7 and 97.3%, against 99.7%. Relays are drawn by their round trips, so load had left it within a second anyway. |
 | Sending only a share of the spares, 0.3 or 0, and no price | 95 to 99% at 90% load. It drops the spare that saves a region as readily as one that saves a request. |
 | Asking late and once, with no spares or mixes while a queue stands | No gain at 75%. At 90% the rate was 257, and 225 after the shock. |
@@ -56,17 +56,20 @@ At 90% load, parity alone keeps a bottleneck full. A price takes away the spares
 
 That needed thresholds of 2 to 6 ms, at which a healthy call read 0.3 and missed four times as much. At 3 to 8 ms, `limits/restart-overrun` still fell from 99.9 to
 98.4%, and `limits/failover-when-full` from 97.5 to 93.6%. Their jitter, or one datagram on a thin line, passed for a shared queue. Thresholds in units of what is
-usual on the line mended those, and were kept. The surcharge then followed the share of the time with a queue (commit CROWDING), and gave 96.6 to 99.5% at 90% load.
+usual on the line mended those, and were kept. The surcharge then followed the share of the time with a queue (the commit "governor: grant less as lateness spreads"), and gave 96.6 to 99.5% at 90% load.
 
 But `quick/rate-swing` took 6.8 s to recover, and not 1.8. And on 600 real processes parity was 55 kB/s a node, against 200 without it, and 95 to 98% of frames were on
 time. At 35 s the idle seconds before the call left the memory of what is usual, parity rose to 165, and 99.4% were on time. The real call's own healthy queue had set it
 off. Those machines were slower than the earlier ones, and no control ran on them, but the timing is hard to explain otherwise. So it is gone, and the target at 90% is missed.
 From one node, a bottleneck at 90% looks just like a healthy call on real machines. A surcharge would need evidence that fewer spares shorten the queue.
 
-**The first budget held too much.** On real processes, slow viewers of London's cameras stayed for 10 s on paths that were too late, because moves that saved a
-little upload had spent the budget. A stream that is missed while most others are not now draws on the budget for escapes.
+### Two guesses that real processes did not bear out or refute
 
-RESULTS
+In the first real run, slow viewers of London's cameras stayed for 10 s on paths that were too late. We guessed that moves which saved a little upload had spent the
+budget, so a stream that is missed while most others are not now draws on the one for escapes. And by the median neighbour, a source among thin lines took their queues
+for its own, so a node now goes by what two in three share. On one set of machines the first trial and this served 95.2 and 94.5%, which is no difference.
+On slower ones, a version with three times the escapes sent 8% more datagrams than the first trial, and served 48% against 84%. So escapes are as tight again as they
+were. [real-start](real-start.md) has every run.
 
 ## Not done
 
