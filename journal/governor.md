@@ -8,7 +8,7 @@ parity. Each remedy had a limit of its own or none, and all of them went through
 
 The figures below are simulated unless they say otherwise. Each is the share of frames on time, then the rate in kbit/s, from 10 s after the start or after a
 shock of 2 s at half speed. `overload/*-75` and `*-90` have 36 peers on three hosts. Runs differ a good deal by seed, so each seed is shown.
-The commit "governor: a trial of budgets by cause" has a `G_*` variable for each rule.
+Commit bf4e4ed0 has a `G_*` variable for each rule.
 
 ## What was kept, in the order in which it was added
 
@@ -56,7 +56,7 @@ At 90% load, parity alone keeps a bottleneck full. A price takes away the spares
 
 That needed thresholds of 2 to 6 ms, at which a healthy call read 0.3 and missed four times as much. At 3 to 8 ms, `limits/restart-overrun` still fell from 99.9 to
 98.4%, and `limits/failover-when-full` from 97.5 to 93.6%. Their jitter, or one datagram on a thin line, passed for a shared queue. Thresholds in units of what is
-usual on the line mended those, and were kept. The surcharge then followed the share of the time with a queue (the commit "governor: grant less as lateness spreads"), and gave 96.6 to 99.5% at 90% load.
+usual on the line mended those, and were kept. The surcharge then followed the share of the time with a queue (commit 8618c525), and gave 96.6 to 99.5% at 90% load.
 
 But `quick/rate-swing` took 6.8 s to recover, and not 1.8. And on 600 real processes parity was 55 kB/s a node, against 200 without it, and 95 to 98% of frames were on
 time. At 35 s the idle seconds before the call left the memory of what is usual, parity rose to 165, and 99.4% were on time. The real call's own healthy queue had set it
@@ -71,8 +71,33 @@ for its own, so a node now goes by what two in three share. On one set of machin
 On slower ones, a version with three times the escapes sent 8% more datagrams than the first trial, and served 48% against 84%. So escapes are as tight again as they
 were. [real-start](real-start.md) has every run.
 
+## Where it ended
+
+At 5736e7a1, on seeds that nothing was tuned on. A run holds if 99% of frames play at full rate from 10 s after the start or the shock.
+
+| `overload/` | seeds | held | the others |
+| --- | --- | --- | --- |
+| `start-75` | 901 to 910 | 9 | 97.5/400 |
+| `shock-75` | 901 to 910 | 7 | 98.2/388, 95.8/335, 95.9/343 |
+| `start-75-large`, `shock-75-large` | 901 to 903 | all 6 | |
+| `start-90` | 901 to 910 | **0** | 43 to 97%, at 261 to 400 |
+| `shock-90` | 901 to 910 | **0** | 80 to 99.5%, at 106 to 400 |
+| `moves-fill-downlink` | its own | keeps promise 3 | the longest freeze is 2 s, and was 19 |
+
+Those at 75% that fail were not traced. Earlier ones had recovered, and tipped a second time while parity was still high.
+
+| own seed: served; on time; recovery | at 5079439 | with the governor |
+| --- | --- | --- |
+| `quick/storm` | 100%; 99.84%; 1.3 s | 100%; 99.83%; 0.8 s |
+| `quick/churn` | 89.8%; 99.17%; 13.1 s | 92.4%; 99.26%; 14 s |
+| `quick/slow-tail` | 93.5%; 99.53%; 1.2 s, with one breach | 94.7%; 99.56%; **3.1 s, with two** |
+
+The quick scoreboard found nothing worse. Single-seed tests were a poor guide. `quick/cameras-together`, chaos seed 9 and a test of a deaf encoder each failed at some step and passed
+at the next, for no reason that we could tie to a rule. Chaos seed 9 breaks promise 4 at 5079439 on one of eight timings, and here it turned on one draw of a random number.
+
 ## Not done
 
 - The six files that choose an upstream are still six, and so are the lists of distrust. They share one gate, `Subscriptions::change`, and no longer have budgets of
   their own.
+- Some verdicts still outlast 10 s: a peer stays on trial for up to 48 s, and a withholder found in a calm moment is avoided for 30.
 - Every relay still dials every seat. Those dials have a budget, and are no longer what fills a host.
