@@ -11,8 +11,16 @@ constexpr Duration kProbeFor = 400ms;
 constexpr Duration kOtherRegionBeyondNearest = 14ms;
 constexpr double kWeakShare = 0.5;              // of this node's own strength
 constexpr Duration kMostDetourToDeputy = 20ms;  // there and back
+// Ten copies of a usual camera, as many as let any other source do without a deputy.
+constexpr Rate kStrongSource = Rate::from_kbps(4000);
 
 }  // namespace
+
+bool may_bypass_anchors(const Mesh& mesh, const StreamRoute& stream) {
+  const Member& source = mesh.member(*stream.source);
+  return source.reach == Reach::symmetric && mesh.self().reach == Reach::open &&
+         source.strength >= kStrongSource && !stream.deputy;
+}
 
 Detours::Detours(RouteContext& context, const Gateways& gateways) : context_(context), gateways_(gateways) {}
 

@@ -27,4 +27,8 @@ class Detours {
   const Gateways& gateways_;
 };
 
+// The source is behind a symmetric NAT, but this node can reach it, and it has upload for more than its
+// anchor.
+bool may_bypass_anchors(const Mesh& mesh, const StreamRoute& stream);
+
 }  // namespace tidemesh

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "route/detours.h"
 #include "route/quotes.h"
 
 namespace tidemesh {
@@ -33,6 +34,9 @@ constexpr Duration kUsualScatter = 10ms;
 // A newcomer's. Trunks are seldom given up, and those that were opened for it tripled a call's number for
 // good.
 constexpr Duration kFirstDoubtPasses = 10s;
+// More than a hop within a town. With no limit, neighbouring anchors each took every stream from its source,
+// and limits/rationed lost 7% more of its frames.
+constexpr Duration kLongDetour = 25ms;
 
 // A viewer that is unsure of its clock, or whose frames scatter widely, misses them on a path that would do
 // for others.
@@ -62,6 +66,13 @@ Duration arrival_if_missed(Instant now, const StreamRoute& stream, Duration dead
 bool leaves_lone_trunk(Instant now, const StreamRoute& stream, const Move& move) {
   return stream.on_trunk() && stream.subscribers.empty() && !move.trunk &&
          now - stream.upstream->since > 2 * kAgeSettles;
+}
+
+// So long that this node could not pass the stream on in time to those who are near where it came from.
+bool is_long_way_round(const RouteContext& context, const StreamRoute& stream) {
+  const std::optional<Duration> direct = context.mesh.likely_rtt(*stream.source);
+  const Duration length = context.length_through(*stream.upstream);
+  return direct && length > *direct / 2 + kLongDetour && length > context.deadline / 2;
 }
 
 double copies_of(const StreamRoute& stream, const Move& move) {
@@ -130,6 +141,10 @@ std::vector<Move> PathChoice::candidates(const StreamRoute& stream) const {
   if (const std::optional<Peer> peer = entry ? context_.mesh.find(entry->run) : std::nullopt) {
     if (context_.tuning.shortcuts || !stream.subscribers.empty()) moves.push_back({*peer, *entry, true});
   }
+  // The entry is then its anchor. The source's own price is not known here, but it refuses a move that is not
+  // worth that.
+  if (may_bypass_anchors(context_.mesh, stream) && is_long_way_round(context_, stream))
+    moves.push_back({*stream.source, {.gateway = true}, true});
   // One that serves other gateways stays next to the source, which keeps every path short and free of loops.
   if (!stream.feeds_trunks()) {
     const auto add = [&](Peer peer, const Quote& quote) {

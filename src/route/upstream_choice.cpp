@@ -198,9 +198,11 @@ std::optional<Choice> UpstreamChoice::from_source(Instant now, StreamRoute& stre
   const Peer source = *stream.source;
   const Member& member = context_.mesh.member(source);
   // Behind a symmetric NAT a source is out of most gateways' reach, and usually on a weak uplink. If all
-  // of them go through one anchor, each symbol has to leave it only once.
+  // of them go through one anchor, each symbol has to leave it only once. One that has found it cheaper to go
+  // straight there stays.
   const bool hidden = member.reach == Reach::symmetric && !member.anchors.empty() &&
-                      member.anchors.front() != context_.mesh.self().run;
+                      member.anchors.front() != context_.mesh.self().run &&
+                      !(stream.takes_from(source) && may_bypass_anchors(context_.mesh, stream));
   seek_source(now, stream);
   if (const std::optional<Peer> deputy = detours_.deputy(now, stream)) return Choice{*deputy, true};
   if (hidden || !stream.source_answered) return around_source(now, stream, hidden);
