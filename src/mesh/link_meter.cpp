@@ -94,6 +94,8 @@ void LinkMeter::add_echo(Instant now, Instant arrived, const Timing& timing, Las
   const auto [sent_at, held] = *timing.echo;
   const Duration rtt = std::max(arrived - sent_at - held, Duration{});
   view.rtt = view.up ? view.rtt + (rtt - view.rtt) * 3 / 8 : rtt;
+  const Duration way_in = std::clamp(arrived - timing.sent_at - view.clock.offset, Duration{}, rtt);
+  view.excess_in = view.up ? view.excess_in + (way_in - rtt / 2 - view.excess_in) * 3 / 8 : Duration{};
   view.confirmed_at = sent_at;
   round_trips_ += round_trips_ < UINT32_MAX;
 

@@ -62,7 +62,7 @@ Recourse recourse_of(const Subscriber& subscriber, Duration due) {
   return {.due = due,
           .first_ask = terms.first_ask,
           .last_ask = terms.last_ask,
-          .round_trip = 2 * subscriber.hop,
+          .round_trip = subscriber.round_trip(),
           .onward = terms.onward,
           .loss = subscriber.loss,
           .persistence = terms.persistence,
@@ -368,7 +368,7 @@ void Distributor::repair(Instant now, Peer to, const StreamRoute& route, FrameSl
     for (size_t sent = 0; sent < count && slot.repairs_sent < most; ++sent, ++slot.repairs_sent) {
       context_.uplink.send(
           now, {to, Parcel::Purpose::repair, by, due - path, assembly.fresh_symbol(at, true, random_)});
-      slot.ledger.add({to, to, static_cast<uint8_t>(at), link.loss_out, now + link.rtt / 2});
+      slot.ledger.add({to, to, static_cast<uint8_t>(at), link.loss_out, now + link.way_out()});
     }
   }
 }

@@ -19,7 +19,7 @@ void Mixer::add(Instant now, const FrameSlot& slot) {
   for (const Wards::Ward& ward : wards_.all()) {
     if (!contains(ward.terms.seats, stream)) continue;
     Window& window = windows_[ward.peer];
-    const Duration way = context_.mesh.link(ward.peer).rtt / 2 + kArrivalMargin;
+    const Duration way = context_.mesh.link(ward.peer).way_out() + kArrivalMargin;
     window.entries.push_back({stream, slot.number, slot.sent_at + usable(context_.deadline) - way});
     std::erase_if(window.entries, [&](const Entry& entry) { return entry.expires < now; });
     if (window.entries.size() > kMaxMixParts) window.entries.pop_front();

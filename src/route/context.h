@@ -1,5 +1,7 @@
 #pragma once
 
+#include <ranges>
+
 #include "base/flat_map.h"
 #include "base/random.h"
 #include "base/tuning.h"
@@ -73,6 +75,7 @@ struct RouteContext {
   bool departing = false;
   bool has_room_for_trunks = false;  // for more direct copies
   float usual_stalls = 0;            // of the steadier among its neighbours
+  Duration uplink_queue{};           // that stands on the way out to the nearest of them
   std::vector<Peer> convicted;       // by Trust: relays that are believed in nobody's name, and given no work
   bool subscribes_by_key = false;    // ever since it first struck an upstream
   std::vector<Withholder> withholders;  // by SecondOpinions
@@ -133,15 +136,24 @@ struct RouteContext {
     usual_stalls = stalls.empty() ? 0 : stalls[stalls.size() / 4];
   }
 
+  // Call ten times a second. The nearest are asked, as a link that opened behind the queue cannot see it.
+  void measure_uplink_queue() {
+    constexpr size_t kAsked = 5;
+    std::vector<Duration> queues;
+    for (const Peer peer : mesh.neighbours() | std::views::take(kAsked))
+      queues.push_back(mesh.link(peer).queue_only_out());
+    uplink_queue = median(std::move(queues)).value_or(Duration{});
+  }
+
   Governor& governor() const { return mesh.governor(); }
 
-  Duration one_way(Peer peer) const { return mesh.link(peer).rtt / 2; }
-
   // The round trip by which peers are ranked. It ignores jitter and passing queues, so that choices do not
-  // flap, yet shows at once when a peer has turned badly slow. Loss counts as distance.
+  // flap, yet shows at once when a peer has turned badly slow. Loss counts as distance. This node's own
+  // upload does not: it delays nothing that comes, and would hide which links opened behind it.
   Duration distance(Peer peer) const {
     const LinkView& link = mesh.link(peer);
-    return std::max(link.base_rtt, link.rtt - kPassingQueue) + from_ms(kMsPerLoss * excess_loss(peer));
+    return std::max(link.base_rtt, link.rtt - uplink_queue - kPassingQueue) +
+           from_ms(kMsPerLoss * excess_loss(peer));
   }
 
   // What a peer's own last mile seems to lose, beyond what the estimates' noise explains. What a stall holds

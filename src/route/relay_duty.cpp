@@ -113,7 +113,7 @@ void RelayDuty::report(Instant now, Duty& duty) {
   for (const std::optional<Peer>& peer : duty.seats) {
     int delay_ms = SeatDelays::kUnreachable;
     if (peer && context_.mesh.link(*peer).up) {
-      delay_ms = static_cast<int>(std::min(to_ms(context_.one_way(*peer)) + 0.5, delay_ms - 1.0));
+      delay_ms = static_cast<int>(std::min(to_ms(context_.mesh.link(*peer).way_out()) + 0.5, delay_ms - 1.0));
     }
     changed = changed ||
               std::abs(delay_ms - duty.reported_ms[report.delays_ms.size()]) >= kDelayChangeWorthReportingMs;

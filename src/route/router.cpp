@@ -228,6 +228,7 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
   if (half) context_.measure_usual_loss();
   if (tenth) {
     pool_.measure_loads(now);
+    context_.measure_uplink_queue();
     crossings_.review(now);
     audience_.review(now);
     fair_rates_.review(now);

@@ -80,6 +80,7 @@ struct Subscriber {
 
   // Worked out from the above and the link, ten times a second.
   Duration hop{};          // one way, by the direct link
+  Duration queue_back{};   // that stands on the way back alone
   Duration slack{};        // what a typical frame has to spare after reaching its dependents with one repair
   Duration detour{};       // what the quickest relay adds to the hop; a whole deadline if there is none
   float loss = 0;          // on the direct link
@@ -87,8 +88,9 @@ struct Subscriber {
   bool direct = false;     // worth this node's own upload, rather than a relay's
   Paths paths = Paths::one;
 
+  Duration round_trip() const { return 2 * hop + queue_back; }
   // What a typical frame has to spare if it needs no repair.
-  Duration leeway() const { return slack + 2 * hop; }
+  Duration leeway() const { return slack + round_trip(); }
   // From 0 to 1, as the time that even the quickest relay would leave it runs out.
   double need_of_direct(Duration lateness = {}) const {
     return ramp(to_ms(leeway() - lateness - detour), kAmpleAfterRelayMs, kScantAfterRelayMs);

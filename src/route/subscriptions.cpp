@@ -82,7 +82,7 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
     stream->range = feed.range;
     stream->clock.learn(now, feed.clock + context_.mesh.clock_from(from, feed.hidden_queue));
     // With nothing arriving, which may be because it would all be late, this is the only estimate there is.
-    if (now - stream->pushed_at > kAgeLapses) stream->age = feed.age + link.rtt / 2;
+    if (now - stream->pushed_at > kAgeLapses) stream->age = feed.age + link.way_in();
   } else {
     upstream->live_since = kNever;
   }

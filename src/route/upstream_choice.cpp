@@ -291,10 +291,12 @@ bool UpstreamChoice::named_successor(const StreamRoute& stream) const {
 std::optional<Peer> UpstreamChoice::standby_of_upstream(const StreamRoute& stream) const {
   if (!stream.upstream || stream.upstream->trunk) return std::nullopt;
   const std::optional<Peer> standby = context_.mesh.find(stream.upstream->feed.standby);
-  return standby && gateways_.usable(stream, *standby) && !stream.subscriber(*standby) &&
-                 !context_.has_withheld(*standby)
-             ? standby
-             : std::nullopt;
+  if (!standby || !gateways_.usable(stream, *standby) || stream.subscriber(*standby) ||
+      context_.has_withheld(*standby))
+    return std::nullopt;
+  // It is near the upstream, but a link that opened behind a queue cannot show a frame to be in time.
+  const Duration arrival = stream.upstream->feed.age + context_.mesh.link(*standby).base_rtt / 2;
+  return stream.age < context_.deadline && arrival > context_.deadline ? std::nullopt : standby;
 }
 
 void UpstreamChoice::seek_source(Instant now, StreamRoute& stream) {

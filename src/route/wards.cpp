@@ -52,9 +52,10 @@ void Wards::review(Instant now) {
   share_out_upload();
   for (StreamRoute& stream : context_.streams) stream.to_wards = {};
   for (const Ward& ward : wards_) {
+    const Duration way = context_.mesh.link(ward.peer).way_out();
     for (const StreamId id : ward.terms.seats) {
       StreamRoute* stream = context_.streams.find(id);
-      if (stream) stream->to_wards = std::max(stream->to_wards, context_.one_way(ward.peer) + ward.interval);
+      if (stream) stream->to_wards = std::max(stream->to_wards, way + ward.interval);
     }
   }
 }

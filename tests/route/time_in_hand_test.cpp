@@ -10,9 +10,11 @@ struct AViewerOnASlowCheapPath : Rig {
     stream.rate = Rate::from_kbps(450);
     stream.age = stream.overdue = 90ms;
     stream.upstream = Upstream{.peer = peer(2), .since = now()};
-    stream.upstream->feed.quote = {.age = 90ms - context->one_way(peer(2))};
+    stream.upstream->feed.quote = {.age = 90ms - context->mesh.link(peer(2)).way_out()};
     stream.heard_quotes.push_back(
-        {peer(3), {.age = 50ms - context->one_way(peer(3)), .load = 0.9f, .relays_load = 0.9f}, now()});
+        {peer(3),
+         {.age = 50ms - context->mesh.link(peer(3)).way_out(), .load = 0.9f, .relays_load = 0.9f},
+         now()});
   }
 
   bool moves() {
@@ -62,7 +64,7 @@ TEST_F(AViewerOnAPathThatIsSlowerThanQuoted, MovesIfItMissesThem) {
 
 TEST_F(AViewerOnASlowCheapPath, OpensNoTrunkForADoubtThatMayPass) {
   for (size_t host = 3; host < 6; ++host) stream.avoided.push_back({peer(host), kNever});
-  stream.upstream->feed.entry = Quote{.run = run(1), .age = 50ms - context->one_way(peer(1))};
+  stream.upstream->feed.entry = Quote{.run = run(1), .age = 50ms - context->mesh.link(peer(1)).way_out()};
   stream.uncertainty = 60ms;
   stream.first_symbol_at = now();
   EXPECT_FALSE(moves());
