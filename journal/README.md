@@ -61,6 +61,8 @@ All the other entries follow, by subject.
 - [parity-budget](parity-budget.md): who gets parity when uplinks or downlinks are short.
 - [one-allocator](one-allocator.md): one rule for repair symbols, mixes and early requests, in place of nine loops.
 - [far-and-thin](far-and-thin.md): six knobs that gained nothing in thin regions, and four faults of routing that were really there.
+- [past the anchor](past-the-anchor.md): one open member that carried a town, and what else freezes drawn meetings.
+- [uploading viewers](uploading-viewers.md): why half the round trip is not the way there.
 - [overload](overload.md): three ways in which repair ate the network.
 - [governor](governor.md): one place that grants every remedy, and the surcharge that won in the simulator and lost on real machines.
 - [corruption](corruption.md): what a relay that lies can do, and for how long.
