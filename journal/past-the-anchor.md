@@ -21,7 +21,7 @@ The last condition came from `nasty/mostly-walled`. Its paths are all short, so 
 
 ## Not kept: a full uplink refuses every mover
 
-A viewer whose frames are late offers almost any price, so a gateway at 160% of its uplink still takes it. The trial refused all moves above 90%, with one line in `Quotes::admit`. It was played with the second row's rule.
+A viewer whose frames are late offers almost any price, so a gateway at 160% of its uplink still takes it. The trial refused all moves above 90%, with one line in `Quotes::admit` (the commit "route: try refusing every mover at a full uplink"). It was played with the second row's rule.
 
 | on time, and the longest freeze in ms | without | with |
 | --- | --- | --- |

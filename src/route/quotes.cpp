@@ -144,7 +144,6 @@ bool Quotes::admit(const StreamRoute& stream, Peer mover, Cost limit) {
   // Two that moved to each other at once would both lose the stream.
   if (stream.previous || stream.handover != Handover::none || context_.closed()) return false;
   const Rate capacity = context_.uplink.capacity;
-  if (context_.uplink.utilisation + admitted_ / capacity > load_goal()) return false;
   Quote soon = quote_for(stream);
   soon.load += static_cast<float>(admitted_ / capacity);
   soon.relays_load *=
