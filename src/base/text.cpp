@@ -43,6 +43,25 @@ bool is_control(char32_t code) {
   return code < 0x20 || (code >= 0x7f && code <= 0x9f) || ends_line(code) || reorders(code);
 }
 
+bool is_from_the_right(char32_t code) {
+  return (code >= 0x590 && code <= 0x8ff) || code == 0x200f || (code >= 0xfb1d && code <= 0xfdff) ||
+         (code >= 0xfe70 && code <= 0xfefc) || (code >= 0x10800 && code <= 0x10fff) ||
+         (code >= 0x1e800 && code <= 0x1efff);
+}
+
+bool has_any_from_the_right(std::string_view text) {
+  for (; !text.empty(); text.remove_prefix(first_of(text).bytes)) {
+    if (is_from_the_right(first_of(text).code)) return true;
+  }
+  return false;
+}
+
+// Phones put such a mark before a telephone number. With none, Arabic around it turns +254 700 into 700 254+.
+bool opens_number(char32_t code, std::string_view rest) {
+  return (code == 0x202a || code == 0x202d || code == 0x2066 || code == 0x2068) &&
+         rest.substr(0, 1).find_first_of("+(0123456789") == 0;
+}
+
 }  // namespace
 
 std::string printable(std::string_view text) {
@@ -56,6 +75,7 @@ std::string printable(std::string_view text) {
 }
 
 std::string as_typed(std::string_view text, bool several_lines) {
+  const bool marks_numbers = several_lines && has_any_from_the_right(text);
   std::string result;
   while (!text.empty()) {
     if (text.starts_with("\r\n")) text.remove_prefix(1);
@@ -64,6 +84,8 @@ std::string as_typed(std::string_view text, bool several_lines) {
       result += several_lines ? '\n' : ' ';
     } else if (next.code == '\t' && !several_lines) {
       result += ' ';
+    } else if (marks_numbers && opens_number(next.code, text.substr(next.bytes))) {
+      result += "\xe2\x80\x8e";  // the plain left-to-right mark
     } else if (!reorders(next.code)) {
       result += text.substr(0, next.bytes);
     }

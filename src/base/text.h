@@ -13,7 +13,7 @@ std::string printable(std::string_view text);
 
 // Text as people paste it, as they would have typed it. Each kind of line end becomes a newline, or with
 // `several_lines` off a space, as a tab does then. The unseen marks that reorder what follows them are left
-// out. Any other control character stays, to be refused.
+// out, but for a plain one that keeps a number in order. Any other control character stays, to be refused.
 std::string as_typed(std::string_view text, bool several_lines = false);
 
 // The words of each line.

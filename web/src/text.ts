@@ -6,13 +6,17 @@ import { utf8 } from "./node/bytes";
 export const MAX_NAME_BYTES = 64;
 export const MAX_MESSAGE_BYTES = 1000;
 
+const FROM_THE_RIGHT = /[\u0590-\u08ff\u200f\ufb1d-\ufdff\ufe70-\ufefc\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]/u;
+
 /**
  * What the meeting takes, with all that a reader would miss. It follows `as_typed` in src/base/text.h, since a
  * guest signs its own words. A control character cannot be seen in a box, so here it becomes a space.
  */
 export function asTyped(text: string, severalLines = false): string {
+  const numberMark = severalLines && FROM_THE_RIGHT.test(text) ? "\u200e" : "";
   const plain = text
     .toWellFormed()
+    .replace(/[\u202a\u202d\u2066\u2068](?=[+(\d])/g, numberMark)
     .replace(/[\u202a-\u202e\u2066-\u2069]/g, "")
     .replace(/\r\n|[\v\f\r\u0085\u2028\u2029]/g, "\n")
     .replace(severalLines ? /[^\P{Cc}\n\t]/gu : /\p{Cc}/gu, " ");
@@ -38,10 +42,7 @@ export function initialsOf(name: string): string {
 }
 
 /** For a name inside a sentence. One that is written from the right would draw the words beside it into itself. */
-export const isolated = (name: string): string =>
-  /[\u0590-\u08ff\u200f\ufb1d-\ufdff\ufe70-\ufefc\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]/u.test(name)
-    ? `\u2068${name}\u2069`
-    : name;
+export const isolated = (name: string): string => (FROM_THE_RIGHT.test(name) ? `\u2068${name}\u2069` : name);
 
 // Chinese, Japanese and Thai put no space after an address, and Korean none before a particle.
 const UNSPACED = String.raw`\p{sc=Han}\p{scx=Katakana}\p{sc=Hangul}\p{sc=Thai}`;
@@ -50,7 +51,8 @@ const NEVER = String.raw`\s<>"\x60\p{C}\p{Ps}\p{Pe}\p{Pi}\p{Pf}\p{sc=Hiragana}\u
 const PLAIN = `[^${NEVER}${UNSPACED}]`;
 // So their letters count only where they begin a part of it, as in /wiki/東京. Brackets count in pairs.
 const PIECE = String.raw`${PLAIN}|(?<=[/=#_])[${UNSPACED}]+|\(${PLAIN}*\)|\[${PLAIN}*\]`;
-const ADDRESS = new RegExp(`(https?://(?:${PIECE})+(?<![.,;:!?'*]))`, "u");
+// A phone's keyboard begins a message with a capital.
+const ADDRESS = new RegExp(`([Hh]ttps?://(?:${PIECE})+(?<![.,;:!?'*]))`, "u");
 
 /** Cuts text into plain parts and web addresses. An address leaves out the punctuation of its sentence. */
 export function splitLinks(text: string): { text: string; link: boolean }[] {

@@ -51,6 +51,22 @@ test("text", async (t) => {
     }
   });
 
+  await t.test("a telephone number that is pasted into Arabic keeps its order", async () => {
+    const message = page.locator(".message .text", { hasText: "اتصل" }).first();
+    const lefts = await message.evaluate(({ firstChild }) =>
+      ["+", "254", "700", "000000"].map((group) => {
+        const [range, at] = [new Range(), firstChild!.textContent!.indexOf(group)];
+        range.setStart(firstChild!, at);
+        range.setEnd(firstChild!, at + 1);
+        return range.getBoundingClientRect().left;
+      }),
+    );
+    assert.deepEqual(
+      lefts,
+      [...lefts].sort((a, b) => a - b),
+    );
+  });
+
   await t.test("a link ends where its sentence goes on", async () => {
     await page
       .getByLabel("Write to everybody")

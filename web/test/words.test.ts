@@ -12,6 +12,7 @@ test("a link keeps what belongs to it, in any script", () => {
   for (const [text, link] of [
     ["«https://a.org/x»", "https://a.org/x"],
     ["{https://a.org/x?q[0]=1}", "https://a.org/x?q[0]=1"],
+    ["Https://a.org/x is the map", "Https://a.org/x"],
     ["'https://a.org/x'", "https://a.org/x"],
     ["https://a.org/地図の説明", "https://a.org/地図"],
     ["https://a.org/x请看，谢谢", "https://a.org/x"],
