@@ -42,9 +42,24 @@ test("a chair's clicks, and what others are told of them", async (t) => {
     await button(ada, "Done").click();
   });
 
+  await t.test("the guests' link is one that they can use, and can be copied", async () => {
+    await ada.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+    await button(ada, "Invite").click();
+    const address = ada.getByLabel("Where the guests’ page is");
+    await address.fill("http://relief.example/call");
+    await ada.getByText("must begin with https://").waitFor();
+    assert.ok(await ada.getByLabel("The link for guests").isHidden());
+    await address.fill("relief.example/call");
+    await button(ada, "Copy the guests’ link").click();
+    await button(ada, "Copied").waitFor();
+    const copied = await ada.evaluate(() => navigator.clipboard.readText());
+    assert.match(copied, /^https:\/\/relief.example\/call#tidemesh1_\S+$/);
+    await button(ada, "Done").click();
+  });
+
   await tidemesh(hostState, "chair", "door", "waiting-room");
   const link = (await tidemesh(hostState, "invite")).trim();
-  const names = ["One", "Two", "Three", "Four"];
+  const names = ["One", "Two", "Three", "Four Okonkwo-Featherstonehaugh (logistics)"];
   const waiters = await Promise.all(
     names.map((name) => startNode(t, scratchFolder(), "join", link, "--name", name)),
   );
@@ -52,6 +67,11 @@ test("a chair's clicks, and what others are told of them", async (t) => {
   await ada.mouse.move(0, 0);
   const rows = ada.locator("#waiting-list li");
   await rows.nth(3).waitFor();
+
+  await t.test("all of a name can be read before it is admitted, and so vouched for", async () => {
+    const name = rows.locator(".name", { hasText: "Four" });
+    assert.ok(await name.evaluate((name) => name.scrollWidth <= name.clientWidth));
+  });
 
   await t.test("two clicks on Admit let in one, however far apart they are", async () => {
     const first = await rows.first().locator(".name").textContent();

@@ -1,20 +1,40 @@
 import { parseInvitation } from "../guest/invitation";
 import { recall, remember } from "../memory";
 import type { Connection } from "../node/connection";
-import { byId, setHidden, setText } from "./dom";
+import { button, byId, element, setHidden, setText } from "./dom";
 
 const linkTo = (page: string, invitation: string) => `${page.split("#")[0]}#${invitation}`;
 
-function offerGuestLink(invitation: string): void {
+/** Safari allows it only straight after a click, and not once the node has answered. */
+const copy = (text: string): Promise<boolean> =>
+  navigator.clipboard.writeText(text).then(
+    () => true,
+    () => false,
+  );
+
+/** Returns what shows the link for an invitation. */
+function guestLinkOffer(): (invitation: string) => void {
   const [page, link] = [byId<HTMLInputElement>("guest-page"), byId<HTMLTextAreaElement>("guest-link")];
-  const update = () => {
-    remember("guestPage", page.value);
-    link.value = linkTo(page.value.trim(), invitation);
-    setHidden(link, page.value === "" || !page.validity.valid);
+  const complaint = element("p", "complaint");
+  const copier = button("", () => void copy(link.value).then((done) => done && setText(copier, "Copied")));
+  link.after(complaint, copier);
+  return (invitation) => {
+    page.value = recall("guestPage") ?? "";
+    page.oninput = () => update(invitation);
+    update(invitation);
   };
-  page.value = recall("guestPage") ?? "";
-  page.oninput = update;
-  update();
+
+  function update(invitation: string): void {
+    remember("guestPage", page.value);
+    const typed = page.value.trim();
+    const address = typed.includes("://") ? typed : `https://${typed}`;
+    // A browser gives a page that came by plain HTTP neither decoders nor keys.
+    const works = /^https:/i.test(address) && URL.canParse(address);
+    link.value = linkTo(address, invitation);
+    setText(complaint, works || !typed ? "" : "For guests to get in, the address must begin with https://");
+    setText(copier, "Copy the guests’ link");
+    for (const each of [link, copier]) setHidden(each, !works);
+  }
 }
 
 const OF_THIS_MACHINE = /^(127\.|0\.0\.0\.0$|(0000:){7}000[01]$|fe[89ab][\da-f]:)/;
@@ -36,16 +56,10 @@ export function describeReach(hosts: string[]): string {
     : "";
 }
 
-/** Safari allows it only straight after a click, and not once the node has answered. */
-const copy = (text: string): Promise<boolean> =>
-  navigator.clipboard.writeText(text).then(
-    () => true,
-    () => false,
-  );
-
 /** Copies each invitation that the node sends, and shows it too in case the clipboard is refused. */
 export function showInvitations(node: Connection): void {
   const box = byId<HTMLTextAreaElement>("invitation-line");
+  const offerGuestLink = guestLinkOffer();
   let use = "";
   const copyAndTell = async () =>
     setText(byId("invitation-note"), `${(await copy(box.value)) ? "Copied." : "Copy this line."} ${use}`);
