@@ -96,6 +96,26 @@ test("a guest on a phone", async (t) => {
     await button(phone, "Close").click();
   });
 
+  await t.test("is still upright when the keyboard leaves less height than width", async () => {
+    await open(phone, "Chat");
+    await phone.setViewportSize({ ...UPRIGHT, height: 340 });
+    await assertOneLineOfControls(phone, "y");
+    assert.ok((await boxOf(phone, "#chat-text")).width > 0.6 * UPRIGHT.width);
+    assert.ok((await boxOf(phone, "#chat-log")).height > 100);
+    assert.equal(await button(phone, "Chat").getAttribute("aria-expanded"), "true");
+    await button(phone, "Chat").click();
+  });
+
+  await t.test("sideways, a long title gives way to the signs beside it", async () => {
+    await phone.setViewportSize(SIDEWAYS);
+    await tidemesh(host.state, "chair", "title", "Flood response: the daily call of all the northern districts");
+    await tidemesh(host.state, "chair", "door", "locked");
+    await phone.locator("#title").getByText("Flood").waitFor();
+    const [sign, summary] = [await boxOf(phone, "#locked:visible"), await boxOf(phone, "#summary")];
+    assert.ok(sign.x + sign.width <= summary.x);
+    await tidemesh(host.state, "chair", "door", "open");
+  });
+
   await t.test("sideways, has a shared map fill the screen, and can read the chat", async () => {
     await phone.setViewportSize(SIDEWAYS);
     await button(ada, "Share screen").click();

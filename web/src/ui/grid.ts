@@ -16,7 +16,7 @@ import { Pager } from "./pager";
 import { Tile } from "./tile";
 
 // As in style/phone.css.
-const SIDEWAYS = "(max-height: 500px) and (orientation: landscape)";
+const SIDEWAYS = "(max-height: 500px) and (min-width: 501px)";
 
 /** The tiles. It watches those that can be seen, each in the size that it needs, and no others. */
 export class Grid {
@@ -29,8 +29,8 @@ export class Grid {
   unseenSharers: Person[] = [];
   private box = { width: 0, height: 0 };
   private columns = 1;
-  /** Of a small tile's whole picture, of which the tile may show the middle. */
-  private pictureWidth = 0;
+  /** It decides the size even if the tile is cropped: on a phone, a softer picture beats seven times the bytes. */
+  private tileWidth = 0;
   /** The grid is one stop for the Tab key, and this tile is it. */
   private current: Tile | undefined;
 
@@ -66,7 +66,7 @@ export class Grid {
     this.unseenSharers = people.filter(
       ({ id, screen }) => screen && id !== status?.id && !this.tiles.all.has(screenKey(id)),
     );
-    players.watch(document.hidden || audioOnly ? [] : watched(scene, wishes, this.pictureWidth));
+    players.watch(document.hidden || audioOnly ? [] : watched(scene, wishes, this.tileWidth));
   }
 
   /** As this user is to see them: their own camera shows even while it waits for a place. */
@@ -107,7 +107,7 @@ export class Grid {
       width,
       height,
     );
-    [this.columns, this.pictureWidth] = [columns, (tileWidth * WIDE) / shape];
+    [this.columns, this.tileWidth] = [columns, tileWidth];
     this.grid.style.setProperty("--tile-shape", String(shape));
     this.grid.classList.toggle("cropped", shape !== WIDE);
     this.grid.style.setProperty("--tile-width", `${tileWidth}px`);
