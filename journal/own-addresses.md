@@ -38,5 +38,5 @@ Tests: `NatTest.TheAddressOnTheLanIsNamedBesideAVpn*`, `.AndStillIs*`.
 Translating the doors alone would have got it in, and left it linked to those few. So the socket translates, both ways, and the node sees IPv4 addresses as everybody else does.
 The prefix comes from `ipv4only.arpa` (RFC 7050), which is looked up only while the machine has a default route for IPv6 and none for IPv4. What the DNS has translated is turned back, so that a door's answer comes from the address that was dialled.
 
-**Limits.** Such a member counts 28 bytes of headers where the wire has 48, so it can pass its cap by 20 bytes a datagram. A NAT64 that announces itself only in router advertisements is not found.
+**Limits.** At first such a member counted 28 bytes of headers where the wire has 48, and could pass its cap by that; each datagram is now marked before it is filled. A NAT64 that announces itself only in router advertisements is not found.
 Only a stand-in was tried. Tests: `Nat64.*`, `NatTest.SomeoneBehindANat64*`.

@@ -18,10 +18,12 @@ struct Datagram {
   std::array<uint8_t, kMaxDatagramBytes> bytes;
   // It is to leave from a port that the host opens for it alone. One that cannot do so sends it as usual.
   bool from_fresh_port = false;
+  // Set by the host before it is filled: IPv4 addresses are reached over IPv6.
+  bool through_nat64 = false;
 
   ByteView view() const { return {bytes.data(), size}; }
   // What it costs on the link, with its IP and UDP headers. Caps count this.
-  size_t packet_bytes() const { return size + (to.is_v4() ? kIpv4UdpBytes : kIpv6UdpBytes); }
+  size_t packet_bytes() const { return size + (to.is_v4() && !through_nat64 ? kIpv4UdpBytes : kIpv6UdpBytes); }
 };
 
 }  // namespace tidemesh

@@ -111,6 +111,7 @@ void NodeLoop::transmit() {
     const Instant now = host_now();
     // The node's turn may come to nothing, and so end the guests' wait for theirs.
     const auto poll = [&](Datagram& out) {
+      out.through_nat64 = nat64_.found().has_value();
       return guests_.poll_transmit(now, out) || node_.poll_transmit(now, out) ||
              guests_.poll_transmit(now, out);
     };

@@ -1,5 +1,6 @@
 // Calls through the kernel's own NAT, and a real router's port-mapping server.
 
+#include "base/datagram.h"
 #include "daemon/namespaces.h"
 #include "wire/invitation.h"
 
@@ -198,6 +199,13 @@ TEST_F(NatTest, SomeoneBehindANat64JoinsByAnIpv4AddressOrByAName) {
     ASSERT_TRUE(eventually([&] { return phone.status().links > 0; })) << phone.err();
     expect_all_see_each_other({&office, &phone});
   }
+}
+
+TEST(Nat64, ItsHeadersCountAgainstTheCap) {
+  Datagram datagram{.to = Address::v4(0x0b000001, 7400), .size = 100};
+  EXPECT_EQ(datagram.packet_bytes(), 128u);
+  datagram.through_nat64 = true;
+  EXPECT_EQ(datagram.packet_bytes(), 148u);
 }
 
 class PortMappingTest : public NatTest, public testing::WithParamInterface<std::string> {};
