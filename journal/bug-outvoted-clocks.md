@@ -29,7 +29,7 @@ All that happens in the east happens 70 ms later in run R, and every clock there
 
 **What tells the two runs apart** is not in the readings. A clock is right because a time daemon holds it, and Linux says whether one does (`adjtimex`). Such a clock is now a witness whatever its neighbours say,
 and the vote is kept for the rest, whose agreement is chance. `Lopsided.NorDoThreeWhoseClocksWereSetOverTheSamePath` passes, and the agreed calls, whose clocks run free, are untouched.
-The wrong clock in `WallClocksThatTheirNeighboursRefuteCostNothing` now runs free. Held 70 ms wrong by a daemon, it costs its far picture: that is run R.
+The wrong clock in `WallClocksThatTheirNeighboursRefuteCostNothing` now runs free. Held 70 ms wrong by a daemon, it costs its far picture, which it did not before: that is run R, and `known.daemon-holds-it-wrong`. A camera with such a clock is lost to all far viewers. At 40 ms nothing is lost.
 Windows is never taken at its word, since its time service sets a home computer's clock too seldom. A reading from before a step is still voted on.
 
 **Found by** somebody during the round's mending. Who it was is not recorded.

@@ -313,19 +313,28 @@ TEST(Lopsided, NorAcrossABackboneThatIsSlowerOneWay) {
 }
 
 // Causality allows the east's clocks on every link that crosses, and only the near links show them up.
-TEST(Lopsided, WallClocksThatTheirNeighboursRefuteCostNothing) {
-  const std::string scenario = R"(
+std::string with_one_far_clock_wrong(std::string_view key) {
+  return fmt::format(R"(
 duration_s = 24
 warmup_s = 12
-network = { regions = ["west", "east"], rtt_ms = [[4, 160], [160, 4]], jitter_ms = 1 }
+network = {{ regions = ["west", "east"], rtt_ms = [[4, 160], [160, 4]], jitter_ms = 1 }}
 group = [
-  { name = "west", count = 3, regions = { west = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
-  { name = "east", count = 3, regions = { east = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
-  { name = "wrong", count = 1, regions = { east = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1, clock_offset_ms = 70 },
+  {{ name = "west", count = 3, regions = {{ west = 1 }}, up_kbps = 20000, down_kbps = 100000, access_ms = 1 }},
+  {{ name = "east", count = 3, regions = {{ east = 1 }}, up_kbps = 20000, down_kbps = 100000, access_ms = 1 }},
+  {{ name = "wrong", count = 1, regions = {{ east = 1 }}, up_kbps = 20000, down_kbps = 100000, access_ms = 1, {} = 70 }},
 ]
-camera = [{ who = { group = "west", count = 1 } }]
-)";
-  EXPECT_EQ(expect_nothing_late(scenario).figures["served_pairs"], 1);
+camera = [{{ who = {{ group = "west", count = 1 }} }}]
+)",
+                     key);
+}
+
+TEST(Lopsided, WallClocksThatTheirNeighboursRefuteCostNothing) {
+  EXPECT_EQ(expect_nothing_late(with_one_far_clock_wrong("clock_offset_ms")).figures["served_pairs"], 1);
+}
+
+// This reads like NorDoThreeWhoseClocksWereSetOverTheSamePath, so its picture is the price of that test.
+TEST(Lopsided, DISABLED_NorDoThoseThatATimeDaemonHoldsWrong) {
+  EXPECT_EQ(expect_nothing_late(with_one_far_clock_wrong("wall_error_ms")).figures["served_pairs"], 1);
 }
 
 TEST(Lopsided, FarPeopleWithNobodyNearStillSeeEachOtherWhateverTheirWallClocks) {

@@ -1,3 +1,4 @@
 known_cpp_bug(lopsided-and-wrong-clocks chaos Lopsided NothingIsLateThoughTheWallClocksWereSetOverTheSamePath)
 known_cpp_bug(sudden-runaway mesh LinkClock AllowsForAClockThatSuddenlyRunsAwayUnderJitter)
 known_cpp_bug(clock-set-right chaos SteppedClocks GiveAPictureBackThatTheyHadCost)
+known_cpp_bug(daemon-holds-it-wrong chaos Lopsided NorDoThoseThatATimeDaemonHoldsWrong)
