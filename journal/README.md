@@ -98,6 +98,8 @@ All the other entries follow, by subject.
 
 - [shared-state](shared-state.md): orders, chat and attendance that everybody agrees on, with no leader.
 - [removal](removal.md): shutting somebody out without a new secret, and a link that lasts.
+- [orders-by-name](orders-by-name.md): orders that name what they replace, so that no date ranks them, and the move of old state folders.
+- [badges](badges.md): who was in when the door closed, and why doubt lets nobody in.
 
 ## The daemon and the page
 
@@ -121,6 +123,8 @@ All the other entries follow, by subject.
 - [guest-dialling](guest-dialling.md): browsers' growing packets, trying another way, and remembering the way in.
 - [feed-framing](feed-framing.md): where a feed's picture ends, and what a burst of sound is.
 - [recorder](recorder.md): a film that outlives its recorder.
+- [history-that-only-grows](history-that-only-grows.md): chat and visits that are never dropped, and how thin lines fetch them.
+- [observed-visits](observed-visits.md): an attendance of intervals that somebody heard, and guests whom only their host knows.
 
 ## How we know
 

@@ -243,7 +243,7 @@ class Daemon {
     const std::vector<std::string> told = std::exchange(void_orders_, loop_.node().meeting().void_orders());
     for (const std::string& subject : void_orders_) {
       if (!contains(told, subject))
-        spdlog::warn("your order on {} is void, as you had been dismissed; a chair can give it again",
+        spdlog::warn("an order on {} is void, as its chair had been dismissed; a chair can give it again",
                      subject);
     }
   }
@@ -307,6 +307,8 @@ Result<> run_node(const NodeOptions& options) {
   if (!folder) return tl::unexpected{folder.error()};
   Result<ChosenMeeting> meeting = choose_meeting(options, *folder);
   if (!meeting) return tl::unexpected{meeting.error()};
+  meeting->config.joined = !options.waits_for_join;
+  meeting->config.read_history = folder->open_history(meeting->invitation);
   std::this_thread::sleep_for(folder->load_cap_debt().wait(api_now()));
   Result<UdpSocket> socket = UdpSocket::open(options.listen);
   if (!socket) return tl::unexpected{socket.error()};

@@ -61,7 +61,7 @@ class StartPage {
     if (form == Json::object()) return reply(list_known());
     Result<NodeOptions> options = options_for(form);
     if (!options) return reply(tl::unexpected{options.error()});
-    options->page = true;
+    options->page = options->waits_for_join = true;
     options->on_page = [this](const std::string& url) { hand_over(url); };
     options->reopen_start_page = [this] { return serve(); };
     chosen_ = std::move(*options);

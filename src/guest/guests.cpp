@@ -85,7 +85,9 @@ void Guests::handle(Instant now, GuestId id, Request request) {
                  [&](Inquire& m) { bear_witness(now, id, guest, m.about); },
                  [&](Arrive& m) { take_in(now, id, guest, m); },
                  [&](Submit& m) { submit(now, id, guest, std::move(m.entry)); },
-                 [&](Publish& m) { publish(now, guest, m); }, [&](Depart) { see_off(now, guest); }},
+                 [&](Publish& m) { publish(now, guest, m); },
+                 [&](Depart) { see_off(now, guest, meeting::End::closed); },
+                 [&](Leave) { see_off(now, guest, meeting::End::goodbye); }},
       request);
 }
 
@@ -120,7 +122,7 @@ void Guests::send_greeting(GuestId id, Guest& guest) {
       mesh.is_serving() && door_mode(meeting_.log()) != meeting::DoorMode::locked && !price_for(guest);
   tell(id, Greeting{mesh.self().id, mesh.self().run, guest.run,
                     !guest.is_owed_doors  ? draw_doors(mesh, random_)
-                    : must_wait_elsewhere ? front_doors(mesh)
+                    : must_wait_elsewhere ? front_doors(mesh, meeting_.quiet_guests())
                                           : std::vector<Door>{}});
 }
 
@@ -165,7 +167,7 @@ void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arriva
   // A page that is reloaded need not wait for its last connection to fall silent.
   for (auto& [other_id, other] : guests_) {
     if (other_id != id && other.is_here() && other.hosting->pass.who == pass.who)
-      dismiss(now, other_id, other, Answer::Verdict::displaced);
+      dismiss(now, other_id, other, Answer::Verdict::no_room);
   }
   const bool fits = guest.is_here() || price_for(guest);
   if (!guest.hosting) {
@@ -201,7 +203,7 @@ bool Guests::needs_another_run(Instant now, const Guest& guest) const {
   return false;
 }
 
-void Guests::see_off(Instant now, Guest& guest) {
+void Guests::see_off(Instant now, Guest& guest, meeting::End end) {
   if (!guest.hosting || guest.hosting->stage == Hosting::Stage::gone) return;
   guest.hosting = Hosting{guest.hosting->pass, Hosting::Stage::gone};
   guest.intake.camera.reset();
@@ -209,13 +211,13 @@ void Guests::see_off(Instant now, Guest& guest) {
   guest.intake.microphone = false;
   guest.watch.reset();
   guest.receipts = {};  // it repeats those messages wherever it comes next
-  meeting_.host(now, *guest.hosting);
+  meeting_.host(now, *guest.hosting, end);
   stale_ = true;
 }
 
 void Guests::dismiss(Instant now, GuestId id, Guest& guest, Answer::Verdict why) {
   if (!guest.is_here()) return;
-  see_off(now, guest);
+  see_off(now, guest, meeting::End::unheard);
   tell(id, Answer{why});
 }
 
@@ -225,12 +227,12 @@ void Guests::leave(Instant now) {
 }
 
 void Guests::disconnect(Instant now, GuestId id) {
-  if (auto gone = guests_.extract(id)) see_off(now, gone.mapped());
+  if (auto gone = guests_.extract(id)) see_off(now, gone.mapped(), meeting::End::unheard);
 }
 
 void Guests::submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry) {
   if (!guest.is_here() || entry.author != guest.hosting->pass.who) return;
-  const bool is_chat = entry.as<meeting::Chat>();
+  const bool is_chat = entry.as<meeting::Post>();
   if (is_chat && guest.receipts.is_full()) return;
   // A page says each signal once, and gets no answer. So the last of each kind waits until it can be taken.
   if (const meeting::Signal* signal = entry.as<meeting::Signal>()) {
@@ -239,10 +241,24 @@ void Guests::submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry)
     return submit_signals(now, guest);
   }
   const meeting::EntryId message = entry.id;
+  if (is_chat) {
+    guest.receipts.add(now, message, submit_message(now, guest, std::move(entry)));
+  } else if (afford(now, guest.work)) {
+    std::ignore = meeting_.submit(now, std::move(entry));
+  }
+  give_receipts(now, id, guest);
+}
+
+// One that was already on its way when an earlier was refused would leave a gap in the numbers for good.
+Result<> Guests::submit_message(Instant now, Guest& guest, meeting::Entry entry) {
+  const std::pair number{entry.as<meeting::Post>()->run, entry.as<meeting::Post>()->number};
+  if (guest.refused && guest.refused->first == number.first && guest.refused->second < number.second)
+    return fail("your last message was not taken, so neither is this; send them again");
   const Result<> done = afford(now, guest.work) ? meeting_.submit(now, std::move(entry))
                                                 : fail("you are sending too fast; wait a moment");
-  if (is_chat) guest.receipts.add(now, message, done);
-  give_receipts(now, id, guest);
+  if (!done) guest.refused = number;
+  if (done && guest.refused == number) guest.refused.reset();
+  return done;
 }
 
 void Guests::submit_signals(Instant now, Guest& guest) {
@@ -321,6 +337,7 @@ void Guests::follow_tracks(Instant now, GuestId id, Guest& guest) {
   const std::tuple sent{camera, microphone, may_send(guest, Track::thumbnail)};
   auto announced = std::tie(told.camera, told.microphone, told.thumbnail);
   if (announced == sent || !afford(now, guest.work)) return;
+  if (told.microphone != microphone) told.speech_frames = intake.next_number(Track::speech);
   announced = sent;
   meeting_.host(now, told);
 }
@@ -331,7 +348,7 @@ void Guests::steer_camera(Instant now, GuestId id, Guest& guest) {
   const RateLimit limit = delivery_.steer_guests_camera(stream, rate.following(), rate.range());
   rate.hold_to(guest.intake.limit(now, context_.deadline));
   const Mesh& mesh = context_.mesh;
-  rate.count_heads(now, mesh.members().size() + mesh.guests().size(), mesh.cameras());
+  rate.count_heads(now, mesh.heads(), mesh.cameras());
   rate.update(now, limit, context_.uplink.spare());
   if (const std::optional<Rate> target = rate.poll_target()) tell(id, Target{*target});
   if (const Rate small = guest.intake.thumbnail; small > Rate{})
@@ -360,8 +377,6 @@ void Guests::publish(Instant now, Guest& guest, const Publish& published) {
 void Guests::handle_timeout(Instant now) {
   if (now < next_wake() || !tick_.due(now)) return;
   for (auto& [id, guest] : guests_) {
-    if (guest.is_here() && meeting_.is_outdated(guest.hosting->pass))
-      dismiss(now, id, guest, Answer::Verdict::displaced);
     if (!meeting_.is_admitted() || needs_another_run(now, guest))
       dismiss(now, id, guest, Answer::Verdict::no_room);
     submit_signals(now, guest);

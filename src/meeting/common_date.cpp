@@ -83,6 +83,15 @@ int64_t CommonDate::error(const Log& log, Date own, int64_t leaning) const {
 
 Date CommonDate::from(const Log& log, Date own) const { return moved(own, error(log, own)); }
 
+// Always the same chair's, or it would swing between two who differ.
+Date CommonDate::for_history(const Log& log, Date own, bool chairs) const {
+  const Reading* chair = nullptr;
+  for (const Reading& each : readings_) {
+    if (!chairs && log.is_chair(each.member) && (!chair || each.member < chair->member)) chair = &each;
+  }
+  return moved(own, error(log, own, chair ? chair->ahead_ms : 0));
+}
+
 bool CommonDate::is_borne_out(const Log& log, Date own) const {
   const int64_t common = error(log, own);
   return std::ranges::any_of(readings_, [&](const Reading& each) {
@@ -91,9 +100,9 @@ bool CommonDate::is_borne_out(const Log& log, Date own) const {
   });
 }
 
-std::optional<int64_t> CommonDate::ahead_ms(const PeerId& member) const {
-  const auto found = std::ranges::find(readings_, member, &Reading::member);
-  return found == readings_.end() ? std::nullopt : std::optional{found->ahead_ms};
+bool CommonDate::is_in_doubt(const Log& log, Date own) const {
+  const int64_t lead = static_cast<int64_t>(for_certificates(log, own)) - static_cast<int64_t>(own);
+  return !readings_.empty() && !has_a_chair(log, lead);
 }
 
 Date CommonDate::for_certificates(const Log& log, Date own) const {
@@ -113,11 +122,6 @@ bool CommonDate::has_given_up(const Log& log, const PeerId& holder) const {
          std::ranges::none_of(readings_, [&](const Reading& each) {
            return each.member != holder && is_same_hour(each.ahead_ms, 0);
          });
-}
-
-int64_t CommonDate::lead_for_stamps(const Log& log, Date own) const {
-  const int64_t lead = error(log, own, INT64_MIN);
-  return lead < 0 || has_a_chair(log, lead) ? lead : 0;
 }
 
 }  // namespace tidemesh::meeting

@@ -15,14 +15,20 @@ namespace tidemesh::meeting {
 // pass that on. A message that does not fit is dropped, and a later comparison makes up for it.
 class Outbox {
  public:
-  enum class Priority : uint8_t { order, own, news, history };
+  enum class Priority : uint8_t {
+    order,
+    own,
+    news,
+    history,
+    archive
+  };  // the last is for old chat and visits
 
   Outbox(const Log& log, Mesh& mesh, Counters& counters, Instant now)
       : mesh_(mesh),
         counters_(counters),
-        urgent_(log, true),
-        certificates_(log, true),
-        fetched_(log, false),
+        urgent_(log, ages_, true),
+        certificates_(log, ages_, true),
+        fetched_(log, ages_, false),
         filled_at_(now) {}
 
   // False if it does not fit.
@@ -46,6 +52,10 @@ class Outbox {
   // While the node is back from an absence and has yet to catch up. No media uses its uplink then.
   void set_hurried(bool hurried) { hurried_ = hurried; }
 
+  // Each closing leaves with its age.
+  Stopwatch& ages() { return ages_; }
+
+  Rate pace() const;
   // Hands the mesh what the pace allows.
   void flush(Instant now);
   Instant next_wake() const;
@@ -59,10 +69,10 @@ class Outbox {
     std::deque<Item> items;
     size_t bytes = 0;
   };
-  enum class Lane : uint8_t { talk, fetched, certificates, own, news, history, urgent };
-  static constexpr size_t kSharingLanes = 6;  // all but the last
+  enum class Lane : uint8_t { talk, fetched, certificates, own, news, history, archive, urgent };
+  static constexpr size_t kSharingLanes = 7;  // all but the last
 
-  Rate pace() const;
+  static size_t queue_of(Lane lane);
   bool is_waiting(Lane lane) const;
   std::optional<Lane> next_lane() const;
   Item take(Lane lane);
@@ -70,7 +80,8 @@ class Outbox {
 
   Mesh& mesh_;
   Counters& counters_;
-  std::array<Queue, 4> queues_;  // by priority
+  std::array<Queue, 5> queues_;  // by priority
+  Stopwatch ages_;
   OwedOrders urgent_;
   OwedOrders certificates_;
   OwedOrders fetched_;

@@ -18,6 +18,8 @@ struct Person {
   bool camera = false;
   Place place = Place::line;
   std::bitset<Signal::kKinds> signals;
+  Doubt doubt = Doubt::none;          // why it waits
+  std::optional<PeerId> let_in_by{};  // only for a chair, if it is in by a late badge
 
   bool has(Signal::Kind kind) const { return signals[static_cast<size_t>(kind)]; }
   bool operator==(const Person&) const = default;
@@ -27,33 +29,42 @@ struct Person {
 struct View {
   std::string title;
   Standing standing = Standing::catching_up;
+  Doubt doubt = Doubt::none;  // why the user waits
   bool organiser = false;
   DoorMode door = DoorMode::open;
   bool all_muted = false;
   std::optional<PeerId> spotlight;
   std::optional<size_t> places;
   std::vector<Person> people;  // this node first
+  std::vector<Person> relays;  // nodes at which nobody has joined
   std::vector<Person> waiting;
   std::vector<Person> removed;
   std::vector<Person> no_room;  // guests for whom no node has upload to spare
   std::vector<PeerId> hands;
   std::vector<PeerId> line;
   std::vector<PeerId> recording;
-  std::vector<std::string> unsure_orders;  // only for a chair
-  std::vector<std::string> lost_removals;  // the same
-  std::vector<std::string> void_orders;    // the user's own, which a dismissal has undone
-  std::optional<EntryId> unmuting;         // the orders in force that have ended a ban on the user
+  std::vector<std::string> unsure_orders;       // only for a chair
+  std::vector<std::string> lost_removals;       // the same
+  std::vector<std::string> witnessed_removals;  // the same
+  std::vector<std::string> void_orders;         // those that a dismissal has undone
+  std::vector<PeerId> may_lack_orders_of;       // they claimed more, and none came
+  bool date_is_unconfirmed = false;  // it matters to a certificate, and no chair or member bears it out
+  std::optional<EntryId> unmuting;   // the orders in force that have ended a ban on the user
   std::optional<EntryId> unbarring;
   std::vector<Stop> stops;
-  std::optional<PeerId> ticket;  // only for a guest: of the link in force
+  std::vector<EntryId> closings;  // only for a guest: for its goodbye
+  std::optional<PeerId> ticket;   // only for a guest: of the link in force
   bool people_partial = false;
   bool chat_complete = false;
   bool attendance_complete = false;
   std::optional<std::vector<PeerId>> attendance_lacks;
-  bool chat_trimmed = false;
-  bool attendance_trimmed = false;
-  bool chat_missed = false;
-  bool attendance_missed = false;
+  // Those whose word, or whose numbering, shows that there is more than this node could get.
+  std::vector<PeerId> chat_missed;
+  std::vector<PeerId> attendance_missed;
+  std::vector<PeerId> hidden;  // whose messages are not to be shown
+  bool chat_trimmed = false;   // only for a guest, who is given the latest
+  bool joined = true;
+  size_t head_count = 0;  // it can be ahead of `people`
 
   bool operator==(const View&) const = default;
 };

@@ -133,7 +133,7 @@ TEST_F(Dismissing, AnOrderThatAVoidOneHadOverruledCountsAgainAtOnce) {
 }
 
 TEST_F(Dismissing, ADismissedChairCanAddNoRemovalByAnOldDateOrAnOldDiskOrANewKey) {
-  const Entry removal = signed_by(bo, today(), Removal{cy.id});
+  const Entry removal = ordered_by(bo, Removal{cy.id});
   stop(bo);
   Laptop& second_key = laptop("Bo again");
   append_record(bo.disk, key, removal);
@@ -190,7 +190,7 @@ class OnlyWitness : public Dismissing {
     pass(1s);
     Writer{cy.disk}.bytes(cy.run->meeting.take_unsaved().records);
     order(ada, Verb::dismiss, bo);
-    push(bo, *ada.log().dismissal_of(bo.id));
+    push(bo, *ada.log().orders().chairs().entries_about(bo.id).back());
     pass(100ms);
     ASSERT_FALSE(cy.log().is_chair(bo.id));
   }
@@ -228,23 +228,27 @@ TEST_F(Dismissing, ARemovalStaysThoughAVoidOrderHadOverruledItAndTheLogWasCompac
   expect_everywhere(mal, Standing::removed);
 }
 
-TEST_F(Dismissing, AChairWhoIsAppointedAgainDoesNotRenewItsOldRemoval) {
+TEST_F(Dismissing, TheOldRemovalOfAChairWhoIsAppointedAgainCrossesAnAdmissionThatMissedIt) {
   bo.side = 1;
   order(bo, Verb::remove, mal);
   order(ada, Verb::admit, mal);
   order(ada, Verb::dismiss, bo);
   order(ada, Verb::appoint, bo);
-  const Entry* news[] = {ada.log().latest_appointment(bo.id), ada.log().dismissal_of(bo.id)};
+  const Entry* news[] = {ada.log().orders().chairs().term_of(bo.id),
+                         ada.log().orders().chairs().entries_about(bo.id)[1]};
   stop(bo);
   append_record(bo.disk, key, *news[0]);
   cy.side = 1;
   stop(cy);
   cy.disk.clear();
-  for (const Entry* entry : {ada.log().find({kTopic<Founding>}), news[0], news[1]})
+  for (const Entry* entry : {ada.log().orders().chairs().founding(), news[0], news[1]})
     append_record(cy.disk, key, *entry);
   gather(bo, cy);
   heal();
   pass(20s);
+  expect_everywhere(mal, Standing::removed);
+  EXPECT_EQ(ada.run->meeting.view(now).unsure_orders.size(), 1u);
+  order(ada, Verb::admit, mal);
   expect_everywhere(mal, Standing::admitted);
 }
 
@@ -321,7 +325,8 @@ class HalfADismissal : public Dismissing {
     give_bo_a_long_past();
     const Bytes before = cy.run->meeting.take_unsaved(true).records;
     ASSERT_TRUE(act(ada, {Verb::dismiss, "Bo"}));
-    for (const Entry& page : ada.log().all<Dismissal>()) pages.push_back(page);
+    for (const Entry* page : ada.log().orders().chairs().entries_about(bo.id) | std::views::drop(1))
+      pages.push_back(*page);
     ada.run.reset();
     ada.disk = before;
     for (const Entry& page : std::span{pages}.first(pages.size() / 2)) append_record(ada.disk, key, page);
@@ -387,7 +392,7 @@ TEST_F(Dismissing, AnOrganiserWhoStaysAloneIsToldHowToGoAhead) {
 class FalseWitness : public Dismissing {
  protected:
   void bo_and_mal_remove(const Laptop& victim) {
-    Entry removal = signed_by(bo, today(), Removal{victim.id});
+    Entry removal = ordered_by(bo, Removal{victim.id});
     removal.countersign(Identity{mal.seed}, key);
     push(mal, removal);
     pass(1s);
@@ -412,9 +417,20 @@ TEST_F(FalseWitness, WhoStaysAwayCanSendTheVeryBytesThatATrueOneMustBeBelievedFo
   expect_everywhere(cy, Standing::removed);
 
   const Entry& kept = *ada.log().find({kTopic<Certificate>, cy.id});
-  Entry made_afterwards = Entry::sign(Identity{bo.seed}, key, kept.stamp, Removal{cy.id, cy.name}, kept.term);
+  Entry made_afterwards =
+      Entry::sign(Identity{bo.seed}, key, kept.stamp, Removal{cy.id, cy.name}, kept.basis);
   made_afterwards.countersign(Identity{mal.seed}, key);
   EXPECT_EQ(encode(Pushed{made_afterwards}), encode(Pushed{kept}));
+}
+
+TEST_F(FalseWitness, IsNamedToTheChairsUntilOneGivesThatOrderItself) {
+  order(ada, Verb::dismiss, bo);
+  bo_and_mal_remove(cy);
+  EXPECT_THAT(ada.run->meeting.view(now).witnessed_removals,
+              testing::ElementsAre(testing::EndsWith("says " + mal.id.to_string().substr(0, 8))));
+  EXPECT_THAT(di.run->meeting.view(now).witnessed_removals, testing::IsEmpty());
+  order(ada, Verb::remove, cy);
+  EXPECT_THAT(ada.run->meeting.view(now).witnessed_removals, testing::IsEmpty());
 }
 
 TEST_F(FalseWitness, IsShutOutByASecondDismissalWhichKeepsWhatStood) {
@@ -437,8 +453,10 @@ TEST(Dismissals, LogsThatGetThePagesAndOrdersInAnyOrderEndTheSame) {
       const PeerId who = stranger(random.below(30));
       Entry order =
           entry_by(chair, random.below(100), random.chance(0.5) ? Body{Removal{who}} : Certificate{who});
-      if (order.as<Removal>() && random.chance(0.3))
+      if (order.as<Removal>() && random.chance(0.3)) {
         order.witness = Countersignature{stranger(random.below(90))};
+        order.id = ~order.id;
+      }
       entries.push_back(order);
       if (random.chance(0.08))
         entries.push_back(entry_by(kOrganiser.id(), random.below(100), Appointment{chair}));
@@ -451,7 +469,7 @@ TEST(Dismissals, LogsThatGetThePagesAndOrdersInAnyOrderEndTheSame) {
       }
       const Stamp stamp = random.below(100);
       for (const RollPage& page : make_roll(names)) {
-        entries.push_back(entry_by(kOrganiser.id(), stamp, Dismissal{chair, page}));
+        entries.push_back(entry_by(kOrganiser.id(), stamp, OldDismissal{chair, page}));
         ASSERT_LE(encode(Pushed{entries.back()}).size(), kMaxLetterBytes);
       }
     }
@@ -473,7 +491,8 @@ TEST_F(Dismissing, OneWildStampSpoilsNoLaterDismissal) {
   push(bo, signed_by(bo, kLatestStamp, Title{"Mine"}));
   push(bo, signed_by(bo, kLatestStamp, Removal{mal.id}));
   pass(200ms);
-  EXPECT_FALSE(act(ada, {.verb = Verb::title, .text = "Ours"}));
+  order(ada, {.verb = Verb::title, .text = "Ours"});
+  EXPECT_EQ(di.run->meeting.view(now).title, "Ours");
   order(ada, Verb::dismiss, bo);
   expect_everywhere(mal, Standing::removed);
   order(ada, Verb::appoint, cy);
@@ -518,7 +537,9 @@ TEST(OlderLog, ADismissalThatSignedOrdersAgainLeavesWhatItLeftThen) {
   Bytes file;
   for (const Entry& entry : entries) append_record(file, log.key(), entry);
   load_records(file, log);
-  EXPECT_EQ(log.hash(Section::orders), entries[0].id + entries[5].id + entries[6].id);
+  EXPECT_FALSE(log.find<Title>());
+  EXPECT_TRUE(log.is_removed(kCy.id()));
+  EXPECT_FALSE(log.is_chair(kBo.id()));
 }
 
 }  // namespace

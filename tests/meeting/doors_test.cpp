@@ -1,5 +1,4 @@
 #include "meeting/admission.h"
-#include "meeting/attendance.h"
 #include "meeting/room.h"
 
 namespace tidemesh::meeting {
@@ -22,6 +21,21 @@ class Doors : public Room {
     own.run->mesh.leave(now);
     pass(200ms);
     stop(own);
+  }
+  // It is told why, and so are the chairs, who can let in all such people at once.
+  void expect_it_to_wait_until_admitted(Laptop& own, Doubt why) {
+    expect_everywhere(own, Standing::waiting);
+    if (!own.run) gather(own);
+    EXPECT_EQ(own.run->meeting.view(now).doubt, why);
+    EXPECT_THAT(ada.run->meeting.view(now).waiting, testing::Contains(testing::Field(&Person::doubt, why)));
+    order(ada, {.verb = Verb::admit, .all = true, .in_doubt = true});
+    expect_everywhere(own, Standing::admitted);
+  }
+  void dismiss_bo_in_an_old_log() {
+    order(ada, Verb::appoint, bo);
+    stop_all();
+    for (Laptop* each : {&ada, &bo, &cy})
+      append_record(each->disk, key, Entry::sign(kOrganiser, key, today(), OldDismissal{bo.id}));
   }
   // Mal comes after the order, by way of Cy, who has not heard of it.
   void let_mal_slip_past(const Action& action) {
@@ -287,7 +301,7 @@ TEST_F(Doors, NorBecauseSomebodyElseInThatLogCameToday) {
   pass(8s);
   order(ada, {.verb = Verb::door, .door = DoorMode::locked});
   expect_everywhere(di, Standing::locked_out);
-  expect_everywhere(mal, Standing::admitted);
+  expect_everywhere(mal, Standing::locked_out);
 }
 
 // Di might be a key of Bo's own: see journal/bug-unknown-witness.md.
@@ -387,9 +401,7 @@ class UnseenMembers : public Doors {
     expect_same_orders(ada, bo, cy, di);
   }
   void backdate(Laptop& liar, const Laptop& author, const Laptop& stranger) {
-    const Date then = today() - kHour;
-    push(liar, signed_by(stranger, today(), Visit{RunTag{1}, "", then}));
-    push(liar, signed_by(author, today(), Sighting{then, {fingerprint_of(stranger.id)}}));
+    push(liar, badge_by(author, stranger.id, today() - kHour));
     pass(5s);
   }
   Laptop& late = laptop("Eve");
@@ -488,17 +500,13 @@ TEST_F(UnseenMembers, AlsoIfItReplacesTheLinkAndIsRestarted) {
   expect_them_in_once_healed(Standing::waiting);
 }
 
-TEST_F(UnseenMembers, AlsoIfThePageIsFull) {
+TEST_F(UnseenMembers, AlsoIfTheRollHasSeveralPages) {
   for (uint64_t number = 0; number < RollPage::kMostListed - 3; ++number) {
-    for (const Entry& entry :
-         {entry_by(stranger(number), 0, Visit{RunTag{1}, "", today()}),
-          entry_by(ada.id, number, Sighting{today(), {fingerprint_of(stranger(number))}})}) {
-      for (const Laptop* each : {&ada, &bo, &cy}) offer(const_cast<Log&>(each->log()), entry);
-    }
+    const Entry badge = badge_by(ada, stranger(number), today(), 100 + number);
+    for (const Laptop* each : {&ada, &bo, &cy}) offer(const_cast<Log&>(each->log()), badge);
   }
   let_them_come();
   order(ada, kLock);
-  ASSERT_EQ(std::ranges::distance(ada.log().all<Door>()), 1);
   expect_them_in_once_healed(Standing::locked_out);
   for (uint64_t number = 0; number < RollPage::kMostListed - 3; ++number)
     EXPECT_EQ(bo.run->meeting.standing(stranger(number)), Standing::admitted);
@@ -509,10 +517,10 @@ TEST_F(UnseenMembers, AreNotPutOutForAMomentByAChairWhoHasJustWoken) {
   ada.asleep = true;
   let_them_come();
   pass(60s);
-  // So that the visits take a while to fetch.
+  // So that the badges take a while to fetch.
   for (uint32_t run = 1; run <= 300; ++run) {
-    const Entry visit = signed_by(bo, today() - kHour, Visit{RunTag{run}, "Bo", today() - kHour});
-    for (const Laptop* each : {&bo, &cy, &di}) offer(const_cast<Log&>(each->log()), visit);
+    const Entry page = signed_by(bo, today() - run, Register{{}, {veil_of(key, bo.id)}});
+    for (const Laptop* each : {&bo, &cy, &di}) offer(const_cast<Log&>(each->log()), page);
   }
   for (Laptop* each : {&bo, &cy, &di, &mal}) each->side = 0;
   ada.asleep = false;
@@ -593,7 +601,7 @@ TEST_F(UnseenMembers, AlsoIfTheirOnlyWitnessIsAhead) {
   gather(late);
   late.side = 0;
   heal();
-  expect_everywhere(di, Standing::admitted);
+  for (const Laptop* at : {&ada, &bo, &cy, &di}) EXPECT_EQ(standing(di, *at), Standing::admitted) << at->name;
   expect_everywhere(late, Standing::locked_out);
 }
 
@@ -636,13 +644,13 @@ class LeftBeyondACut : public UnseenMembers {
   }
 };
 
-TEST_F(LeftBeyondACut, OneWhoIsBackBeforeTheNextOrderStaysIn) {
+TEST_F(LeftBeyondACut, OneWhoIsBackBeforeTheNextOrderHasToBeAdmitted) {
   gather(di);
   lock();
   stop(ada);
   gather(ada);
   heal();
-  expect_everywhere(di, Standing::admitted);
+  expect_it_to_wait_until_admitted(di, Doubt::said_goodbye);
 }
 
 TEST_F(LeftBeyondACut, OneWhoIsBackOnlyAfterItStaysOutThoughItsClockIsSlow) {
@@ -824,11 +832,11 @@ class LockAheadOfGoodbye : public TwoChairs {
     leave(di);
     pass(1s);
     order(bo, kLock);
-    for (const Entry* each : bo.log().by_id(Section::orders) | std::views::values) push(late, *each);
-    for (const Entry& dating : bo.log().all<Dating>()) push(late, dating);
+    push(late, *bo.log().find(kDoor));
+    for (const Entry* page : bo.log().orders().pages_of(*bo.log().find(kDoor))) push(late, *page);
     pass(1s);
     ASSERT_EQ(standing(di, ada), Standing::locked_out);
-    ASSERT_EQ(last_goodbye(ada.log(), di.id), 0u);
+    ASSERT_FALSE(ada.log().find<Goodbye>(di.id, 1));
   }
   void expect_it_out_for_good() {
     pass(4min);
@@ -920,8 +928,7 @@ TEST_F(TwoChairs, ADeputyKeepsNoLockInForceWhoseChairMayHaveBeenDismissed) {
   EXPECT_EQ(door_mode(ada.log()), DoorMode::open);
 }
 
-// Ada holds just what she does of a leaver whose goodbye has yet to cross: see LockAheadOfGoodbye.
-TEST_F(TwoChairs, DISABLED_OneWhoHasCrashedStaysInThoughTheChairWhoLockedHasLeft) {
+TEST_F(TwoChairs, OneWhoHasCrashedStaysInThoughTheChairWhoLockedHasLeft) {
   cut();
   come(di, ada);
   give(bo, kLock);
@@ -930,8 +937,7 @@ TEST_F(TwoChairs, DISABLED_OneWhoHasCrashedStaysInThoughTheChairWhoLockedHasLeft
   expect_once_healed(Standing::admitted);
 }
 
-// Only Cy has seen it, who could have dated that back.
-TEST_F(TwoChairs, DISABLED_OneWhomNoChairSawStaysInThoughTheChairWhoLockedHasLeft) {
+TEST_F(TwoChairs, OneWhomNoChairSawStaysInThoughTheChairWhoLockedHasLeft) {
   cy.side = 1;
   pass(40s);
   come(di, cy);
@@ -940,9 +946,7 @@ TEST_F(TwoChairs, DISABLED_OneWhomNoChairSawStaysInThoughTheChairWhoLockedHasLef
   expect_once_healed(Standing::admitted);
 }
 
-// Its date has passed before the chair hears of it, and its clock cannot be read. The chair holds just what
-// it does of somebody who had left: see VisitedUnseen.
-TEST_F(UnseenMembers, DISABLED_AlsoIfOneWhoHasCrashedWasAMinuteAhead) {
+TEST_F(UnseenMembers, AlsoIfOneWhoHasCrashedWasAMinuteAhead) {
   cy.side = bo.side = di.side = 1;
   di.ahead_ms = 60'000;
   pass(40s);
@@ -955,8 +959,7 @@ TEST_F(UnseenMembers, DISABLED_AlsoIfOneWhoHasCrashedWasAMinuteAhead) {
   expect_everywhere(di, Standing::admitted);
 }
 
-// The same entries would be written for a stranger, by a witness whose clock is a minute slow.
-TEST_F(UnseenMembers, DISABLED_AlsoIfItHadOnlyOneWitness) {
+TEST_F(UnseenMembers, AlsoIfItHadOnlyOneWitness) {
   bo.side = di.side = 1;
   di.ahead_ms = 60'000;
   pass(40s);
@@ -1032,7 +1035,7 @@ TEST_F(GoneUnseen, AlsoAfterAWaitingRoomAndARestartAndThoughItIsBackSince) {
   expect_once_healed(Standing::locked_out);
 }
 
-TEST_F(GoneUnseen, DISABLED_AlsoIfItIsBackBeforeASecondLock) {
+TEST_F(GoneUnseen, AlsoIfItIsBackBeforeASecondLock) {
   cut();
   leave(di);
   pass(10s);
@@ -1044,10 +1047,18 @@ TEST_F(GoneUnseen, DISABLED_AlsoIfItIsBackBeforeASecondLock) {
   expect_once_healed(Standing::locked_out);
 }
 
-TEST_F(GoneUnseen, NotIfItLeftAfterTheLock) {
+TEST_F(GoneUnseen, OneWhoLeftAfterTheLockUnawaresHasToBeAdmitted) {
   cut();
   order(ada, kLock);
   pass(10s);
+  leave(di);
+  heal();
+  expect_it_to_wait_until_admitted(di, Doubt::said_goodbye);
+}
+
+TEST_F(GoneUnseen, ButNotOneWhoHadHeardOfIt) {
+  order(ada, kLock);
+  cut();
   leave(di);
   expect_once_healed(Standing::admitted);
 }
@@ -1068,7 +1079,7 @@ TEST_F(GoneUnseen, NorIfItWasJustComingBack) {
   leave(di);
   di.ahead_ms = static_cast<int64_t>(kHour);
   start(di);
-  while (!ada.run->mesh.participant(di.id)) pass(step);
+  while (!ada.run->mesh.participant(di.id) || !ada.run->mesh.link(*ada.run->mesh.find(di.id)).up) pass(step);
   order(ada, kLock);
   expect_once_healed(Standing::admitted);
 }
@@ -1173,7 +1184,7 @@ TEST_F(SeenBefore, OneWhoHadLeftDoesNotGetBackInByASlowClock) {
 TEST_F(SeenBefore, NorByASlowClockAndASightingThatAFastOneDated) {
   bo.ahead_ms = 20'000;
   gather(bo);
-  push(bo, signed_by(bo, today(), Sighting{today() + 20'000, {fingerprint_of(di.id)}}));
+  push(bo, badge_by(bo, di.id, today() + 20'000));
   leave(bo);
   leave(di);
   di.ahead_ms = -60'000;
@@ -1208,37 +1219,38 @@ TEST_F(SeenBefore, NorByAnEarlierGoodbyeThatAFastClockDated) {
   expect_everywhere(di, Standing::locked_out);
 }
 
-TEST_F(SeenBefore, NorDoesOneWhoCrashedTheNightBeforeByMakingUpAVisit) {
+TEST_F(SeenBefore, NorDoesOneWhoCrashedTheNightBeforeByMakingUpABadge) {
   stop_all();
   now += 13h;
   gather(ada, cy);
   pass(60s);
-  const Entry visit = signed_by(di, today(), Visit{RunTag{1}, "", today()});
+  const Entry visit = badge_by(di, di.id, today());
   order(ada, kLock);
   gather(di);
   for (int tries = 0; tries < 5; ++tries, pass(2s)) push(di, visit);
-  EXPECT_FALSE(ada.log().find<Visit>(di.id, 1));
+  EXPECT_FALSE(ada.log().by_id(Section::badges).contains(visit.id));
   push(cy, visit);
   pass(5s);
   expect_everywhere(di, Standing::locked_out);
 }
 
-// Cy has seen Di, and has crashed before the lock, so its word counts.
-TEST_F(UnseenMembers, DoNotIncludeOneWhoHadLeftAndMakesUpAnotherVisit) {
+// Cy has served Di, and has crashed before the lock, so its word counts.
+TEST_F(UnseenMembers, DoNotIncludeOneWhoHadLeftAndRewordsItsGoodbye) {
   gather(di);
   pass(10s);
-  const Entry sighting = signed_by(cy, today(), Sighting{today(), {fingerprint_of(di.id)}});
-  const Entry visit = signed_by(di, today() + kHour, Visit{RunTag{1}, "", today()});
+  const Entry badge = badge_by(cy, di.id, today() - 20'000);
   leave(di);
   stop(cy);
   pass(10s);
   order(ada, kLock);
+  const Stamp stay = ada.log().find({kTopic<Goodbye>, di.id, 1})->stamp;
+  const Entry goodbye = signed_by(di, stay + 1, Goodbye{today(), {ada.log().find(kDoor)->id}});
   start(di);
   for (int tries = 0; tries < 10; ++tries) {
     pass(2s);
-    for (const Entry& entry : {sighting, visit}) push(di, entry);
+    for (const Entry& entry : {badge, goodbye}) push(di, entry);
   }
-  EXPECT_TRUE(ada.log().by_id(Section::visits).contains(sighting.id));
+  EXPECT_TRUE(ada.log().by_id(Section::badges).contains(badge.id));
   expect_everywhere(di, Standing::locked_out);
 }
 
@@ -1249,7 +1261,7 @@ TEST_F(UnseenMembers, NorAStrangerWhoHasOnlyItsOwnWord) {
   backdate(late, late, late);
   backdate(late, mal, late);
   expect_everywhere(late, Standing::locked_out);
-  EXPECT_FALSE(ada.log().find<Visit>(late.id, 1));
+  EXPECT_TRUE(ada.log().badges().badges_of(veil_of(key, late.id)).empty());
 }
 
 TEST_F(UnseenMembers, CannotBeMadeUpAfterwardsByAMemberWhoHasBeenHeard) {
@@ -1264,7 +1276,7 @@ TEST_F(UnseenMembers, CannotBeMadeUpAfterwardsByAMemberWhoHasBeenHeard) {
   stop(ada);
   gather(ada);
   pass(10s);
-  expect_everywhere(late, Standing::locked_out);
+  expect_everywhere(late, Standing::waiting);
 }
 
 TEST_F(Doors, WhatADismissedChairOrderedStaysVoidWhenItIsAppointedAgain) {
@@ -1322,9 +1334,7 @@ TEST_F(Doors, AnOrganiserWhoIsAloneAppointsAFormerChairWhoseOrdersOfAnOlderLogSt
 }
 
 TEST_F(Doors, InAnOlderLogTheOrdersOfAChairWhoWasAppointedAgainStand) {
-  order(ada, Verb::appoint, bo);
-  order(ada, Verb::dismiss, bo);
-  stop_all();
+  dismiss_bo_in_an_old_log();
   append_record(cy.disk, key, Entry::sign(kOrganiser, key, today() + 1, Appointment{bo.id}));
   append_record(cy.disk, key, signed_by(bo, today() + 2, Title{"Back"}));
   gather(ada, bo, cy);
@@ -1335,9 +1345,7 @@ TEST_F(Doors, InAnOlderLogTheOrdersOfAChairWhoWasAppointedAgainStand) {
 }
 
 TEST_F(Doors, AlsoIfAnOrganiserWhoHasNotHeardOfThatAppointsItOnceMore) {
-  order(ada, Verb::appoint, bo);
-  order(ada, Verb::dismiss, bo);
-  stop_all();
+  dismiss_bo_in_an_old_log();
   append_record(cy.disk, key, Entry::sign(kOrganiser, key, today() + 1, Appointment{bo.id}));
   append_record(cy.disk, key, signed_by(bo, today() + 2, Title{"Back"}));
   gather(ada);
@@ -1378,12 +1386,13 @@ TEST_F(AppointedUnawares, ButNotALockThatItHasTakenBack) {
   EXPECT_EQ(door_mode(ada.log()), DoorMode::open);
 }
 
-TEST_F(AppointedUnawares, NorOneThatAnotherChairHas) {
+TEST_F(AppointedUnawares, ItsLockCrossesAnotherChairsOrderLikeAny) {
   order(bo, kLock);
   pass(5s);
   order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
   heal();
-  EXPECT_EQ(door_mode(cy.log()), DoorMode::waiting_room);
+  EXPECT_EQ(door_mode(cy.log()), DoorMode::locked);
+  EXPECT_THAT(ada.run->meeting.view(now).unsure_orders, testing::ElementsAre("the door"));
 }
 
 TEST_F(AppointedUnawares, SoDoItsOtherOrders) {
@@ -1458,29 +1467,7 @@ TEST_F(Doors, AChairWhoIsDismissedIsToldWhichOfItsOrdersAreVoid) {
   EXPECT_THAT(bo.run->meeting.view(now).void_orders, testing::ElementsAre("the title"));
 }
 
-// Cy holds what it would hold had the order come after the appointment, by a clock that is right.
-TEST_F(Doors, AnOrderThatOnlyAFastClockPutsAfterTheNewAppointmentStaysVoid) {
-  order(ada, Verb::appoint, bo);
-  stop(bo);
-  stop(cy);
-  order(ada, {.verb = Verb::dismiss, .who = bo.id.to_string(), .at_once = true});
-  bo.side = cy.side = 1;
-  bo.ahead_ms = cy.ahead_ms = 60'000;
-  gather(bo, cy);
-  order(bo, {.verb = Verb::title, .text = "Void"});
-  stop(bo);
-  pass(5s);
-  order(ada, Verb::appoint, bo);
-  pass(2min);
-  heal();
-  EXPECT_NE(ada.run->meeting.view(now).title, "Void");
-  gather(bo);
-  pass(40s);
-  EXPECT_NE(ada.run->meeting.view(now).title, "Void");
-  EXPECT_THAT(bo.run->meeting.view(now).void_orders, testing::ElementsAre("the title"));
-}
-
-TEST_F(AppointedUnawares, DISABLED_ItsOtherOrdersStandEvenWhileItIsAway) {
+TEST_F(AppointedUnawares, ItsOtherOrdersStandEvenWhileItIsAway) {
   order(bo, {.verb = Verb::title, .text = "Back"});
   order(bo, kLock);
   stop(bo);
@@ -1500,6 +1487,89 @@ TEST_F(Doors, TwoHoldersOfTheKeyWhoBothAppointItAgainUndoNothing) {
   order(di, Verb::appoint, bo);
   heal();
   EXPECT_EQ(door_mode(cy.log()), DoorMode::locked);
+}
+
+// Cy's stopwatch is lost with its run, so only the dates are left.
+TEST_F(UnseenMembers, DoNotIncludeAStrangerWhoseIssuerHasRestarted) {
+  cy.side = mal.side = 1;
+  pass(10s);
+  order(ada, kLock);
+  pass(1s);
+  gather(mal);
+  stop(cy);
+  stop(mal);
+  gather(cy);
+  heal();
+  expect_it_to_wait_until_admitted(mal, Doubt::dated_after);
+}
+
+TEST_F(UnseenMembers, AreShownToTheChairsWithWhoLetThemInAndGoWithThatMember) {
+  bo.side = di.side = 1;
+  pass(40s);
+  gather(di);
+  order(ada, kLock);
+  heal();
+  const std::vector<Person> people = ada.run->meeting.view(now).people;
+  for (const Person& each : people)
+    EXPECT_EQ(each.let_in_by, each.id == di.id ? std::optional{bo.id} : std::nullopt);
+  for (const Duration wait : {0min, 5min}) {
+    pass(wait);
+    expect_everywhere(di, Standing::admitted);
+  }
+  order(ada, Verb::remove, bo);
+  EXPECT_EQ(standing(di, cy), Standing::locked_out);
+}
+
+TEST_F(Doors, AdmittingThoseInDoubtLeavesOtherNewcomersWaiting) {
+  order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
+  gather(mal);
+  EXPECT_FALSE(act(ada, {.verb = Verb::admit, .all = true, .in_doubt = true}));
+  expect_everywhere(mal, Standing::waiting);
+}
+
+TEST_F(Doors, ThoseWhoAreInStayThoughTheChairDiesBeforeItsRollHasLeft) {
+  ASSERT_TRUE(act(ada, kLock));
+  const Entry lock = *ada.log().find(kDoor);
+  ada.run.reset();
+  push(bo, lock);
+  push(cy, lock);
+  pass(60s, [&] { ASSERT_EQ(standing(bo, cy), Standing::admitted); });
+  EXPECT_TRUE(cy.run->mesh.is_serving());
+  gather(mal);
+  expect_everywhere(mal, Standing::waiting);
+}
+
+TEST_F(Doors, ADeputyWhoAdmitsAllUndoesNoRemovalThatItHadMissed) {
+  order(ada, Verb::appoint, bo);
+  order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
+  leave(bo);
+  order(ada, Verb::remove, mal);
+  stop_all();
+  gather(bo, mal, di);
+  pass(30s);
+  order(bo, {.verb = Verb::admit, .all = true});
+  ASSERT_EQ(standing(mal, bo), Standing::admitted);
+  gather(ada);
+  expect_everywhere(mal, Standing::removed);
+  EXPECT_EQ(standing(di, ada), Standing::admitted);
+  for (const Laptop* chair : {&ada, &bo})
+    EXPECT_THAT(chair->run->meeting.view(now).unsure_orders, testing::ElementsAre(HasSubstr("admission")));
+}
+
+TEST_F(Doors, TheOrganiserIsToldWhenItsDismissalHasUndoneALockAndANewLink) {
+  order(ada, Verb::appoint, bo);
+  gather(di);
+  for (Laptop* each : {&ada, &cy}) leave(*each);
+  order(bo, {Verb::new_link});
+  order(bo, kLock);
+  for (Laptop* each : {&bo, &di}) leave(*each);
+  gather(ada, cy);
+  order(ada, Verb::dismiss, bo);
+  gather(di);
+  EXPECT_THAT(ada.run->meeting.view(now).void_orders, testing::UnorderedElementsAre("the door", "the link"));
+  order(ada, kLock);
+  order(ada, {Verb::new_link});
+  EXPECT_THAT(ada.run->meeting.view(now).void_orders, testing::IsEmpty());
 }
 
 }  // namespace

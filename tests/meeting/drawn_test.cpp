@@ -8,7 +8,7 @@
 #include <numeric>
 
 #include "meeting/history.h"
-#include "meeting/recall.h"
+#include "meeting/history_rig.h"
 #include "meeting/room.h"
 
 namespace tidemesh::meeting {
@@ -65,7 +65,6 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
   struct Disk {
     Bytes bytes;
     std::set<size_t> items;
-    Bytes archive{};
   };
   struct Write {
     Meeting::Unsaved unsaved;
@@ -78,8 +77,6 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     Laptop* laptop;
     int runs = 0;
     Disk backup{};
-    Bytes archive{};  // the history that compacting has taken out of its log
-    RecallTimer recall{};
     std::optional<Write> write{};
     bool write_failed = false;
     bool compacts = false;
@@ -90,8 +87,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     Instant gone_at = kNever;
     Date arrived = 0;          // on its latest visit
     history::Members heard{};  // since the last glance
-    bool clock_was_wrong = false;
-    std::vector<int64_t> goodbyes_ms{};
+    uint64_t archive_version = 0;
     history::Members served{};
   };
   // What an item is in the log and on the disk.
@@ -162,17 +158,17 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
   void say(size_t by) {
     const std::string text = fmt::format("#{}", history_.items.size());
     const Result<EntryId> id = act(at(by), {.verb = Verb::say, .text = text});
-    if (id)
-      note({Item::Kind::message, by, time_ms(), "chat", text}, {at(by).log().by_id(Section::chat).at(*id)});
+    if (!id) return;
+    const Entry message = meeting(by).history().archive().find(*id).value();
+    note({Item::Kind::message, by, time_ms(), "chat", text}, {&message});
   }
 
   void give(size_t by, Verb verb, size_t about) {
     Item item{Item::Kind::order, by, time_ms()};
     const Log::ById before = at(by).log().by_id(Section::orders);
     for (size_t number = 0; number < traces_.size(); ++number) {
-      const Trace& trace = traces_[number];
-      if (before.contains(trace.ids.back()) || has_it_corrected(by, trace) || has_it_signed_again(by, number))
-        item.knew.insert(number);
+      const EntryId id = traces_[number].ids.back();
+      if (before.contains(id) || before.contains(~id)) item.knew.insert(number);
     }
     for (const Attendee& each : meeting(by).attendance()) {
       const size_t member = number_of(each.id);
@@ -208,12 +204,13 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
                    : verb == Verb::remove || verb == Verb::admit ? fmt::format("member {}", about)
                                                                  : fmt::format("microphone {}", about);
     item.value = orders_at(by)[item.subject];
-    // Two others who agree can talk a chair out of its own date.
-    item.dated_right =
-        !seats_[by].clock_was_wrong && std::ranges::count(seats_, true, &Seat::clock_was_wrong) < 2;
+    item.dated_right = !has_wrong_clocks_;
+    item.lets_in =
+        verb == Verb::admit || verb == Verb::unmute || (verb == Verb::door && action.door == DoorMode::open);
     std::vector<const Entry*> entries;
     for (const auto& [id, entry] : at(by).log().by_id(Section::orders)) {
-      if (!before.contains(id) && entry->author == (item.needs_no_chair ? kOrganiser.id() : at(by).id))
+      if (!before.contains(id) && !entry->as<Roll>() &&
+          entry->author == (item.needs_no_chair ? kOrganiser.id() : at(by).id))
         entries.push_back(entry);
     }
     std::ranges::sort(entries, {}, &Entry::subject);
@@ -232,54 +229,6 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     history::Members chairs;
     for (size_t other = 0; other < kMembers; ++other) chairs[other] = at(member).log().is_chair(at(other).id);
     return chairs;
-  }
-
-  // A chair has signed that page of a roll again. No two links have the same ticket. A door that is
-  // corrected keeps its mode and nearly its stamp, and is no order that a user gave.
-  bool has_it_corrected(size_t member, const Trace& trace) {
-    const Entry& given = trace.last;
-    const Entry* page = at(member).log().find(given.subject());
-    if (!page) return false;
-    const auto is_its_own_order = [&](const Trace& each) {
-      return each.last.author == page->author && each.last.body.index() == page->body.index() &&
-             each.last.stamp <= page->stamp && page->stamp < each.last.stamp + kRoomForCorrections;
-    };
-    if (page->author != given.author && std::ranges::any_of(traces_, is_its_own_order)) return false;
-    if (const NewLink* link = given.as<NewLink>()) return page->as<NewLink>()->ticket == link->ticket;
-    return given.as<Door>() && page->as<Door>()->mode == given.as<Door>()->mode &&
-           page->stamp > given.stamp && page->stamp < given.stamp + kRoomForCorrections && !was_given(*page);
-  }
-
-  // By one of the first so many orders, whatever the clocks say.
-  bool was_appointed(size_t chair, Stamp term, size_t orders) const {
-    for (size_t number = 0; number < orders; ++number) {
-      if (history_.items[number].appoints == chair && traces_[number].last.stamp == term) return true;
-    }
-    return false;
-  }
-
-  // Its chair has put a later stamp on it and changed nothing else, as it had lost to a wrong date. Or it
-  // bears the term of an appointment that its chair has heard of since, and lets nobody in. It must have been
-  // given after that; for a closed door or a link, by its stamp.
-  bool has_it_signed_again(size_t member, size_t number) {
-    const Entry& given = traces_[number].last;
-    const Entry* held = at(member).log().find(given.subject());
-    if (given.section() != Section::orders || !held || was_given(*held)) return false;
-    const Door* door = given.as<Door>();
-    const bool lets_in = given.as<Certificate>() || (door && door->mode == DoorMode::open);
-    const bool has_new_term = held->stamp == given.stamp && held->term > given.term &&
-                              given.stamp > held->term && !lets_in &&
-                              was_appointed(history_.items[number].by, held->term,
-                                            door || given.as<NewLink>() ? traces_.size() : number);
-    const size_t chair = number_of(given.author);
-    if (chair >= kMembers || (held->stamp <= given.stamp && !has_new_term)) return false;
-    const Stamp term = has_new_term ? held->term : given.term;
-    return Entry::sign(Identity{at(chair).seed}, key, held->stamp, given.body, term).id == held->id;
-  }
-
-  bool was_given(const Entry& entry) const {
-    return std::ranges::any_of(traces_,
-                               [&](const Trace& each) { return std::ranges::count(each.ids, entry.id) > 0; });
   }
 
   // So many orders that a dismissal takes several pages.
@@ -324,7 +273,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
       seat.disk_full_until = now + between(1s, 20s);
     } else if (draw == 16) {
       tell(*member, "is backed up, and compacts its log");
-      seat.backup = {at(*member).disk, {}, seat.archive};
+      seat.backup = {at(*member).disk, {}};
       for (size_t number = 0; number < traces_.size(); ++number) {
         if (history_.items[number].on[*member]) seat.backup.items.insert(number);
       }
@@ -340,7 +289,6 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
       constexpr std::array<int64_t, 6> kErrorsInHours{0, 0, 2, -5, 24 * 30, -24 * 90};
       at(*member).ahead_ms =
           kErrorsInHours[random_.below(kErrorsInHours.size())] * static_cast<int64_t>(kHour);
-      seat.clock_was_wrong |= at(*member).ahead_ms != 0;
       tell(*member, fmt::format("has its clock {} ms ahead", at(*member).ahead_ms));
       meeting(*member).set_date(now, today() + static_cast<Date>(at(*member).ahead_ms));
     }
@@ -349,15 +297,14 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
   // More than a section holds, and later than all of it. It would take minutes to spread, so every node is
   // handed it: now, or when it next starts.
   void flood() {
-    const bool of_chat = random_.chance(0.5);
+    const bool of_badges = random_.chance(0.5);
     Stamp after = 0;
     for (size_t member = 0; member < kMembers; ++member) {
-      if (at(member).run)
-        after = std::max(after, at(member).log().next_stamp(Section::chat, today()) - kToday);
+      if (at(member).run) after = std::max(after, at(member).log().next_stamp(today()) - kToday);
     }
     for (uint64_t number = 1000; number < 9300; ++number)
-      flood_.push_back(entry_by(stranger(number), after + number, of_chat ? Body{Chat{}} : Visit{RunTag{1}}));
-    story_ += fmt::format("{:7} ms  a flood of {}\n", time_ms(), of_chat ? "chat" : "visits");
+      flood_.push_back(entry_by(stranger(number), after + number, of_badges ? Body{Badges{}} : Register{}));
+    story_ += fmt::format("{:7} ms  a flood of {}\n", time_ms(), of_badges ? "badges" : "registers");
     for (size_t member = 0; member < kMembers; ++member) {
       if (at(member).run) hand_flood_to(member);
     }
@@ -389,7 +336,6 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
       tell(member, draw == 0 ? "has lost its disk" : "has its backup for a disk");
       const Disk disk = draw == 0 ? Disk{} : seats_[member].backup;
       at(member).disk = disk.bytes;
-      seats_[member].archive = disk.archive;
       for (size_t number = 0; number < traces_.size(); ++number) {
         history_.items[number].on[member] = disk.items.contains(number);
         history_.items[number].obeyed_by.reset(member);
@@ -404,9 +350,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     seat = {.laptop = seat.laptop,
             .runs = seat.runs + 1,
             .backup = std::move(seat.backup),
-            .archive = std::move(seat.archive),
-            .disk_full_until = seat.disk_full_until,
-            .clock_was_wrong = seat.clock_was_wrong};
+            .disk_full_until = seat.disk_full_until};
     start(at(member), member != 0 || seat.runs > 1);
     hand_flood_to(member);
   }
@@ -454,7 +398,6 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     pass(time, [&] {
       for (size_t member = 0; member < kMembers; ++member) {
         if (is_awake(member)) tend_disk(member);
-        if (is_awake(member)) recall_from_disk(member);
         if (is_awake(member)) follow_confirmations(member);
         if (is_awake(member)) go_on_leaving(member);
       }
@@ -482,9 +425,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
       const Write write = *std::exchange(seat.write, std::nullopt);
       seat.write_failed = now < seat.disk_full_until;
       if (seat.write_failed) return;
-      if (write.replaces)
-        Writer{seat.archive}.bytes(
-            history_only_in(std::exchange(at(member).disk, {}), write.unsaved.records, key));
+      if (write.replaces) at(member).disk.clear();
       append(member, write.unsaved.records);
       meeting(member).confirm_saved(write.unsaved.version);
       for (const size_t number : write.confirms) history_.items[number].confirmed = true;
@@ -494,19 +435,6 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     seat.write = {meeting(member).take_unsaved(replaces || seat.write_failed), replaces,
                   now + (seat.write_failed || random_.chance(0.2) ? between(500ms, 2s) : 20ms),
                   std::exchange(seat.unconfirmed, {})};
-  }
-
-  void recall_from_disk(size_t member) {
-    Seat& seat = seats_[member];
-    std::optional<Recall> recall = seat.recall.take_due(now, at(member).log());
-    if (!recall) return;
-    for (const Bytes* file : {&seat.archive, &at(member).disk}) {
-      for_each_entry(*file, key,
-                     [&](const Entry& entry) { recall->offer(entry, [](const Entry&) { return true; }); });
-    }
-    const Recall::Found found = std::move(*recall).take();
-    seat.recall.note_read(now, &found);
-    for (const Entry& entry : found.entries) meeting(member).recall(now, entry);
   }
 
   void promise_copies(size_t number, size_t copies) {
@@ -533,7 +461,6 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
         (!meeting(member).is_admitted() || meeting(member).order_custody().outcome(now, *seat.leaving))) {
       seat.leaving.reset();
       meeting(member).leave(now);
-      seat.goodbyes_ms.push_back(time_ms());
       seat.gone_at = now + 400ms;
     }
     if (seat.gone_at != kNever && now + 200ms >= seat.gone_at) at(member).run->mesh.leave(now);
@@ -545,7 +472,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
   void deliver(const Laptop& from, Laptop& to, Instant arrived, Datagram& datagram) override {
     if (random_.chance(loss_)) return;
     if (arrived == now) seats_[number_of(to.id)].heard.set(number_of(from.id));
-    const auto secrets = [&] { return to.log().hash(Section::chat) + to.log().hash(Section::visits); };
+    const auto secrets = [&] { return to.run->meeting.history().archive().arrivals(); };
     const uint64_t before = secrets();
     Room::deliver(from, to, arrived, datagram);
     if (secrets() != before && arrived == now) seats_[number_of(from.id)].served.set(number_of(to.id));
@@ -571,55 +498,39 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     }
   }
 
+  // Under a wrong clock, the time of arrival is corrected later.
+  void follow_visit(size_t member) {
+    Seat& seat = seats_[member];
+    const Archive& archive = meeting(member).history().archive();
+    if (has_wrong_clocks_ || std::exchange(seat.archive_version, archive.version()) == archive.version())
+      return;
+    for (const Archive::Item& item : archive.between(Section::visits, {}, kBeyondAll)) {
+      const std::optional<Entry> entry = archive.find(item.position.second);
+      const Attended* visit = entry && entry->author == at(member).id ? entry->as<Attended>() : nullptr;
+      if (!visit || visit->run != at(member).run->mesh.self().run || visit->arrived <= seat.arrived) continue;
+      seat.arrived = visit->arrived;
+      note({Item::Kind::visit, member, time_ms(), "visit", name_of_visit(at(member).id, seat.arrived)},
+           {&*entry});
+    }
+  }
+
   void follow_items(size_t member) {
     const Log& log = at(member).log();
-    const RunTag run = at(member).run->mesh.self().run;
-    if (const Entry* visit = log.find({kTopic<Visit>, at(member).id, static_cast<uint32_t>(run)});
-        visit && visit->as<Visit>()->arrived != seats_[member].arrived) {
-      const Date arrived = seats_[member].arrived = visit->as<Visit>()->arrived;
-      note({Item::Kind::visit, member, time_ms(), "visit", name_of_visit(at(member).id, arrived)}, {visit});
-    }
+    follow_visit(member);
     for (size_t number = 0; number < traces_.size(); ++number) {
       Item& item = history_.items[number];
       Trace& trace = traces_[number];
       if (item.kind == Item::Kind::message && item.by == member && item.copies_promised == 0) {
-        const auto held = log.by_id(Section::chat).find(trace.ids.back());
-        if (held != log.by_id(Section::chat).end() &&
-            meeting(member).state_of(*held->second) == ChatState::sent)
+        if (holds(meeting(member), trace.ids.back()) &&
+            meeting(member).state_of(trace.ids.back()) == ChatState::sent)
           promise_copies(number, Custody::kCopies);
       }
-      if (item.by != member) item.let_in |= added_late(member, number);
       if (!item.is_removal() || item.by == member) continue;
       const bool obeys = at(member).run->mesh.is_serving() && log.is_chair(at(item.by).id) &&
                          log.by_id(Section::orders).contains(trace.ids.back());
       trace.obeyed_since[member] = obeys ? std::min(trace.obeyed_since[member], now) : kNever;
       if (obeys && item.on[member] && now >= trace.obeyed_since[member] + 3s) item.obeyed_by.set(member);
     }
-  }
-
-  // Those whom that member has put on another chair's roll, though they first came after the order, or
-  // had said goodbye before the door was closed.
-  history::Members added_late(size_t member, size_t number) {
-    const Trace& trace = traces_[number];
-    const Item& order = history_.items[number];
-    history::Members late;
-    if ((order.subject != "door" && order.subject != "link") || !has_it_corrected(member, trace)) return late;
-    const Entry& page = *at(member).log().find(trace.last.subject());
-    if (page.author != at(member).id) return late;
-    for (size_t other = 0; other < kMembers; ++other) {
-      const Fingerprint name = fingerprint_of(at(other).id);
-      const auto has_ended = [&](const Item& visit) {
-        return order.subject == "door" && std::ranges::any_of(seats_[other].goodbyes_ms, [&](int64_t at_ms) {
-                 return at_ms + history::kGlanceMs > visit.at_ms && at_ms < order.at_ms;
-               });
-      };
-      late[other] = roll_of(page.body)->lists(key, name) && !roll_of(trace.last.body)->lists(key, name) &&
-                    std::ranges::none_of(history_.items, [&](const Item& each) {
-                      return each.kind == Item::Kind::visit && each.by == other &&
-                             each.at_ms <= order.at_ms + history::kGlanceMs && !has_ended(each);
-                    });
-    }
-    return late;
   }
 
   // As a user knows it. One run can pay several visits.
@@ -635,7 +546,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     if (const std::optional<PeerId> ticket = current_ticket(log)) orders["link"] = ticket->to_string();
     for (size_t other = 0; other < kMembers; ++other) {
       const PeerId& id = at(other).id;
-      if (log.latest_appointment(id))
+      if (log.orders().chairs().has_chaired(id))
         orders[fmt::format("chair {}", other)] = log.is_chair(id) ? "yes" : "no";
       if (log.find<Mute>(id)) orders[fmt::format("microphone {}", other)] = is_muted(log, id) ? "off" : "on";
       if (const Entry* order = log.find({kTopic<Certificate>, id}))
@@ -647,18 +558,14 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
 
   history::Answers answers_of(size_t member) {
     history::Answers own{.orders = orders_at(member)};
-    const Log& log = at(member).log();
     own.complete =
         meeting(member).is_complete(Section::chat, now) && meeting(member).is_complete(Section::visits, now);
     own.admits = admitted_at(member);
     own.chairs = chairs_at(member);
-    std::map<std::pair<Stamp, EntryId>, std::string> chat;
-    for (const Entry& message : log.all<Chat>()) chat[message.order()] = message.as<Chat>()->text;
-    for (const auto& [order, text] : chat) own.chat.push_back(text);
+    own.chat = chat_at(meeting(member));
     for (const Attendee& each : meeting(member).attendance()) {
       own.visits.push_back(name_of_visit(each.id, each.arrived));
-      own.attendance.push_back(
-          fmt::format("{} {} {}", own.visits.back(), static_cast<uint32_t>(each.run), each.left));
+      own.attendance.push_back(fmt::format("{} {}", own.visits.back(), each.left));
     }
     return own;
   }
@@ -705,15 +612,12 @@ std::vector<uint64_t> seeds(unsigned long long count) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Drawn, testing::ValuesIn(seeds(24)), testing::PrintToStringParamName());
-// A deputy signs an order again under its new term, and a later dismissal lets that stand.
+// These found faults in earlier rules.
 INSTANTIATE_TEST_SUITE_P(SignedAgain, Drawn, testing::Values(78104, 82049),
                          testing::PrintToStringParamName());
-// A deputy hears of its dismissal a moment before a witness's signature keeps its last removal.
 INSTANTIATE_TEST_SUITE_P(BeforeTheWitness, Drawn, testing::Values(25000194),
                          testing::PrintToStringParamName());
-// A roll goes out of force while its chair has doubts about it.
 INSTANTIATE_TEST_SUITE_P(VoidRoll, Drawn, testing::Values(512), testing::PrintToStringParamName());
-// Another chair could add to a lock here, and must not.
 INSTANTIATE_TEST_SUITE_P(AddsNoLeaver, Drawn, testing::Values(909, 1120), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnWithAFlood, testing::ValuesIn(seeds(3)),
                          testing::PrintToStringParamName());

@@ -65,7 +65,7 @@ class MutingAcrossACut : public Room {
     pass(5s);
   }
   // Bo mutes Cy, and Ada then gives these orders about everybody without having heard of that.
-  void cross(std::initializer_list<Verb> verbs) {
+  void cross(const std::vector<Verb>& verbs) {
     bo.side = cy.side = 1;
     order(bo, Verb::mute, cy);
     for (const Verb verb : verbs) order(ada, {.verb = verb, .all = true});
@@ -77,26 +77,25 @@ class MutingAcrossACut : public Room {
   }
 };
 
-TEST_F(MutingAcrossACut, MutingEverybodyLiftsNoLaterMuteOfAChair) {
-  cross({Verb::unmute});
-  expect_muted(false);
-  cross({Verb::mute});
-  expect_muted(true);
+TEST_F(MutingAcrossACut, NoOrderAboutEverybodyLiftsAMuteThatItHadNotHeardOf) {
+  for (const auto& verbs : {std::vector{Verb::unmute}, {Verb::mute}, {Verb::unmute, Verb::mute}}) {
+    cross(verbs);
+    expect_muted(true);
+    EXPECT_EQ(ada.run->meeting.view(now).unsure_orders.size(), verbs.back() == Verb::unmute ? 1u : 0u);
+    order(ada, {.verb = Verb::unmute, .all = true});
+    expect_muted(false);
+    EXPECT_THAT(ada.run->meeting.view(now).unsure_orders, testing::IsEmpty());
+  }
 }
 
-TEST_F(MutingAcrossACut, NorBringsBackOneThatHadBeenLifted) {
-  cross({Verb::unmute, Verb::mute});
-  expect_muted(false);
+TEST_F(MutingAcrossACut, NorDoesAnUnmutingByNameLiftAMutingOfAllThatItHadNotHeardOf) {
+  bo.side = di.side = 1;
+  order(ada, {.verb = Verb::mute, .all = true});
+  order(bo, Verb::unmute, di);
+  bo.side = di.side = 0;
+  pass(15s);
   EXPECT_TRUE(is_muted(cy.log(), di.id));
-  cross({});
-  expect_muted(true);
-}
-
-TEST_F(MutingAcrossACut, NorOneThatAnotherChairHadLifted) {
-  cross({Verb::unmute});
-  stop(ada);
-  order(bo, {.verb = Verb::mute, .all = true});
-  EXPECT_FALSE(is_muted(di.log(), cy.id));
+  EXPECT_EQ(bo.run->meeting.view(now).unsure_orders.size(), 1u);
 }
 
 using Spotlighting = Room;
@@ -436,20 +435,6 @@ TEST_F(WrongDate, OfAChairDoesNotUndoWhatItLaterOrdersAgainInCompany) {
   expect_everywhere(mal, Standing::removed);
 }
 
-TEST_F(WrongDate, OfAChairWhoHasHeardNoOtherDoesNotBeatALaterOrder) {
-  gather(ada, bo, cy);
-  order(ada, Verb::appoint, bo);
-  bo.ahead_ms = kMonth;
-  for (Laptop* chair : {&bo, &ada}) {
-    stop_all();
-    gather(*chair);
-    order(*chair, {.verb = Verb::title, .text = chair->name});
-  }
-  stop_all();
-  gather(ada, bo, cy);
-  EXPECT_EQ(cy.run->meeting.view(now).title, "Ada");
-}
-
 // Bo and then Ada give an order, each alone, and are started again before they meet.
 class LoneOrders : public Room {
  protected:
@@ -467,25 +452,35 @@ class LoneOrders : public Room {
     gather(cy, di, ada, bo);
     pass(10s);
   }
-  static auto unsure(Laptop& at, Instant now) { return at.run->meeting.view(now).unsure_orders; }
+  // Nothing but their dates tells which was the later.
+  void expect_title_or_a_warning(const std::string& later, bool dates_are_right) {
+    EXPECT_THAT(unsure(ada, now), testing::ElementsAre("the title"));
+    EXPECT_EQ(cy.run->meeting.view(now).title, ada.run->meeting.view(now).title);
+    EXPECT_TRUE(!dates_are_right || cy.run->meeting.view(now).title == later);
+    order(ada, {.verb = Verb::title, .text = later});
+    EXPECT_EQ(cy.run->meeting.view(now).title, later);
+    EXPECT_THAT(unsure(ada, now), testing::IsEmpty());
+  }
+  static std::vector<std::string> unsure(Laptop& at, Instant now) {
+    return at.run->meeting.view(now).unsure_orders;
+  }
 };
 
-TEST_F(LoneOrders, TheLaterWinsWhicheverClockIsWrongAndWhicheverWay) {
-  for (const int64_t ahead_ms : {-kMonth, kMonth}) {
+TEST_F(LoneOrders, AreToldAsCrossedWhicheverClockIsWrongAndWhicheverWay) {
+  for (const int64_t ahead_ms : {int64_t{0}, -kMonth, kMonth}) {
     for (const bool bo_is_later : {true, false}) {
       bo.ahead_ms = ahead_ms;
       give_alone(bo_is_later ? ada : bo, {.verb = Verb::title, .text = "earlier"});
       give_alone(bo_is_later ? bo : ada, {.verb = Verb::title, .text = "later"});
       meet();
-      EXPECT_EQ(cy.run->meeting.view(now).title, "later") << ahead_ms << bo_is_later;
-      EXPECT_THAT(unsure(ada, now), testing::IsEmpty());
+      expect_title_or_a_warning("later", ahead_ms == 0);
       stop_all();
       now += 31 * 24h;
     }
   }
 }
 
-TEST_F(LoneOrders, TheLatestOfThreeWinsThoughTwoClocksAreAhead) {
+TEST_F(LoneOrders, SoAreThreeOfWhichTwoClocksAreAhead) {
   gather(ada, bo, cy, di, mal);
   order(ada, Verb::appoint, mal);
   stop_all();
@@ -497,8 +492,7 @@ TEST_F(LoneOrders, TheLatestOfThreeWinsThoughTwoClocksAreAhead) {
     for (Laptop* chair : turns) give_alone(*chair, {.verb = Verb::title, .text = chair->name});
     gather(cy, di, ada, bo, mal);
     pass(20s);
-    EXPECT_EQ(cy.run->meeting.view(now).title, turns[2]->name) << turns[0]->name << " was first";
-    EXPECT_THAT(unsure(ada, now), testing::IsEmpty());
+    expect_title_or_a_warning(turns[2]->name, false);
     stop_all();
     now += 62 * 24h;
   } while (std::ranges::next_permutation(turns).found);
@@ -537,32 +531,34 @@ TEST_F(LoneOrders, SoDoesThatOfTwoWhoEachHaveCompany) {
   }
 }
 
-TEST_F(LoneOrders, OneThatWasFoundToBeTheLaterStaysWhenItsChairHasGoneOrSetItsClock) {
-  bo.ahead_ms = kMonth;
-  give_alone(ada, {Verb::remove, mal.id.to_string()});
-  give_alone(bo, {.verb = Verb::admit, .who = mal.id.to_string(), .text = "Mal"});
-  meet();
-  expect_everywhere(mal, Standing::admitted);
-  stop_all();
-  gather(cy, di, ada);
-  pass(10s);
-  expect_everywhere(mal, Standing::admitted);
-  bo.ahead_ms = 0;
-  gather(bo);
-  pass(10s);
-  expect_everywhere(mal, Standing::admitted);
-  EXPECT_THAT(unsure(ada, now), testing::IsEmpty());
-}
-
-// Bo's order is then byte for byte one that was given an hour later, by a clock that was right.
-TEST_F(LoneOrders, DISABLED_TheLaterWinsThoughTheWrongDateHasPassedWhenTheyMeet) {
+TEST_F(LoneOrders, AreToldAsCrossedThoughTheWrongDateHasPassedWhenTheyMeet) {
   bo.ahead_ms = kHour;
   give_alone(bo, {.verb = Verb::title, .text = "earlier"});
   give_alone(ada, {.verb = Verb::title, .text = "later"});
   bo.ahead_ms = 0;
   now += 2h;
   meet();
-  EXPECT_EQ(cy.run->meeting.view(now).title, "later");
+  expect_title_or_a_warning("later", false);
+}
+
+TEST_F(LoneOrders, TheLaterWinsIfTheChairWithTheWrongClockRunsOn) {
+  bo.ahead_ms = kMonth;
+  bo.side = 1;
+  gather(bo, ada, cy, di);
+  order(bo, {.verb = Verb::title, .text = "earlier"});
+  pass(10s);
+  order(ada, {.verb = Verb::title, .text = "later"});
+  bo.side = 0;
+  pass(60s);
+  expect_title_or_a_warning("later", true);
+}
+
+TEST_F(LoneOrders, ARemovalHoldsOverAnAdmissionThatMissedItWhateverTheirDates) {
+  give_alone(ada, {Verb::remove, mal.id.to_string()});
+  give_alone(bo, {.verb = Verb::admit, .who = mal.id.to_string(), .text = "Mal"});
+  meet();
+  expect_everywhere(mal, Standing::removed);
+  EXPECT_THAT(unsure(ada, now), testing::ElementsAre(HasSubstr("admission")));
 }
 
 TEST_F(LoneOrders, ALockOfTheOtherChairsIsGivenAgainToo) {
@@ -642,6 +638,20 @@ TEST_F(Naming, SomebodyWhoWasRemovedCannotComeBackUnderAnotherName) {
 
 using Rolls = Room;
 
+// The first makes up 60,000 keys, each of which gives badges in its turn.
+std::vector<Entry> made_up_badges(const Key& meeting, const PeerId& first, Date date) {
+  std::vector<Entry> entries;
+  for (uint64_t number = 0; number < 2000; ++number) {
+    Badges batch{1, RunTag{1}, date, {}, {{veil_of(meeting, stranger(number)), 1}}};
+    for (Random random{number}; batch.given.size() < Badges::kMostGiven;) {
+      batch.given.push_back({{}, 1});
+      std::ranges::generate(batch.given.back().name, std::ref(random));
+    }
+    entries.push_back(entry_by(number == 0 ? first : stranger(number - 1), 2, batch));
+  }
+  return entries;
+}
+
 TEST_F(Rolls, SomebodyWhoOnlyEverWaitedIsOnNone) {
   gather(ada, bo);
   order(ada, {Verb::new_link});
@@ -667,17 +677,16 @@ TEST_F(Rolls, ANewLinkStrandsNobodyWhoFirstCameWhileTheChairWasAway) {
   expect_everywhere(cy, Standing::admitted);
 }
 
-TEST_F(Rolls, NorWhileTheChairIsStillFetchingTheVisitsHoweverLongThatTakes) {
+TEST_F(Rolls, NorWhileTheChairIsStillFetchingTheBadgesHoweverLongThatTakes) {
   gather(ada, bo);
   stop_all();
   for (uint32_t run = 1; run <= 1000; ++run) {
     for (const Laptop* visitor : {&bo, &cy, &di, &mal})
-      append_record(bo.disk, key,
-                    signed_by(*visitor, today(), Visit{RunTag{run}, std::string(60, 'x'), today()}));
+      append_record(bo.disk, key, signed_by(*visitor, today() + run, Register{{}, {4, veil_of(key, bo.id)}}));
   }
   gather(bo, ada);
   pass(30s);
-  ASSERT_NE(ada.log().hash(Section::visits), bo.log().hash(Section::visits));
+  ASSERT_NE(ada.log().hash(Section::badges), bo.log().hash(Section::badges));
   EXPECT_FALSE(act(ada, {Verb::new_link}));
   pass(200s);
   order(ada, {Verb::new_link});
@@ -693,8 +702,7 @@ TEST_F(Rolls, AKeyThatNeverCameIsOnNoneWhateverARemovedMemberSignedForIt) {
   push(mal, signed_by(planted, today(), make_ticket(*mal.ticket, planted.id)));
   pass(1s);
   EXPECT_FALSE(act(ada, {Verb::appoint, "Eve"}));
-  for (const Laptop* author : {&mal, &planted})
-    push(mal, signed_by(*author, today(), Sighting{today(), {fingerprint_of(planted.id)}}));
+  for (const Laptop* author : {&mal, &planted}) push(mal, badge_by(*author, planted.id, today()));
   pass(5s);
   order(ada, Verb::remove, mal);
   stop(mal);
@@ -708,8 +716,8 @@ TEST_F(Rolls, NorIfItWasPlantedInTimeForAnEarlierLink) {
   gather(ada, bo, cy, mal);
   stop(cy);
   Laptop& planted = laptop("Eve");
-  push(mal, signed_by(planted, today(), Visit{RunTag{1}, "Eve", today()}));
-  push(mal, signed_by(mal, today(), Sighting{today(), {fingerprint_of(planted.id), fingerprint_of(cy.id)}}));
+  push(mal, badge_by(mal, planted.id, today()));
+  push(mal, badge_by(mal, cy.id, today(), 201));
   pass(5s);
   order(ada, {Verb::new_link});
   order(ada, Verb::remove, mal);
@@ -719,43 +727,37 @@ TEST_F(Rolls, NorIfItWasPlantedInTimeForAnEarlierLink) {
   expect_everywhere(cy, Standing::admitted);
 }
 
-TEST_F(Rolls, AFloodOfVisitsThatIsStillComingNeedNotHoldUpANewLink) {
+TEST_F(Rolls, AFloodOfBadgesThatIsStillComingNeedNotHoldUpANewLink) {
   gather(ada, bo, mal);
   stop_all();
   for (uint64_t number = 0; number < 4000; ++number)
-    append_record(mal.disk, key,
-                  Entry::sign(Identity{stranger(number).key}, key, today(), Visit{RunTag{1}, "", today()}));
+    append_record(mal.disk, key, Entry::sign(Identity{stranger(number).key}, key, today(), Register{}));
   gather(mal, ada);
   EXPECT_THAT(act(ada, {Verb::new_link}).error().message, HasSubstr("--now"));
   order(ada, {.verb = Verb::new_link, .at_once = true});
   expect_everywhere(bo, Standing::admitted);
 }
 
-TEST_F(Rolls, AFloodOfVisitsStrandsNobodyWhomNoChairSaw) {
+TEST_F(Rolls, AFloodOfBadgesStrandsNobodyWhomNoChairSaw) {
   gather(ada, bo);
   stop(ada);
   gather(cy);
   stop_all();
   for (uint64_t number = 0; number < 8200; ++number)
-    append_record(bo.disk, key, entry_by(stranger(number), kDay, Visit{RunTag{1}, "", today()}));
+    append_record(bo.disk, key, entry_by(stranger(number), kDay, Badges{1, RunTag{1}, today()}));
   ada.disk = bo.disk;
   gather(ada, bo);
   order(ada, {Verb::new_link});
   expect_everywhere(cy, Standing::admitted);
 }
 
-TEST_F(Rolls, NorDoMadeUpVisitorsWhoAllFallOnOneMembersPage) {
+TEST_F(Rolls, NorDoMadeUpVisitorsWhoOverflowTheRoll) {
   gather(ada, bo, mal);
   stop(ada);
   pass(40s);
   gather(cy);
   stop_all();
-  for (uint8_t number = 0; number < 100; ++number) {
-    PeerId made_up = cy.id;
-    made_up.key[8] ^= static_cast<uint8_t>(number + 1);
-    append_record(bo.disk, key, entry_by(made_up, 0, Visit{RunTag{1}, "", kToday}));
-    append_record(bo.disk, key, signed_by(mal, today(), Sighting{today(), {fingerprint_of(made_up)}}));
-  }
+  for (const Entry& entry : made_up_badges(key, mal.id, today())) append_record(bo.disk, key, entry);
   ada.disk = bo.disk;
   gather(ada, bo);
   order(ada, {Verb::new_link});
@@ -772,7 +774,7 @@ TEST_F(Rolls, NoneShowsAnId) {
   order(ada, {.verb = Verb::door, .door = DoorMode::locked});
   size_t pages = 0;
   for (const auto& [id, order] : cy.log().by_id(Section::orders)) {
-    pages += roll_of(order->body) != nullptr;
+    pages += order->as<Roll>() || order->as<Dismissal>();
     const Bytes bytes = encode(Pushed{*order});
     EXPECT_TRUE(std::ranges::search(bytes, std::span{cy.id.key}.subspan(2, 8)).empty());
   }
@@ -784,7 +786,7 @@ TEST_F(Rolls, ThoseOfAnOlderLogStillCountAndPassIntoTheNext) {
   gather(ada);
   stop(ada);
   const RollPage plain{.listed = {fingerprint_of(cy.id)}};
-  append_record(ada.disk, key, entry_by(ada.id, 1, NewLink{kBo.id(), plain}));
+  append_record(ada.disk, key, entry_by(ada.id, 1, OldLink{kBo.id(), plain}));
   gather(ada);
   for (int link = 0; link < 3; ++link, order(ada, {.verb = Verb::new_link, .at_once = true})) {
     EXPECT_EQ(standing(cy, ada), Standing::admitted);
@@ -792,47 +794,30 @@ TEST_F(Rolls, ThoseOfAnOlderLogStillCountAndPassIntoTheNext) {
   }
 }
 
-TEST(Sightings, AChainOfMadeUpOnesIsFollowedOnlySoFarAndHidesNoneOfAChairs) {
+// The node's one thread does this whenever an entry has come to a full log.
+TEST(Badges, MadeUpOnesHoldUpNoFrameAndHideNoneOfAChairs) {
   Log log = founded_log();
   offer(log,
-        entry_by(kAda.id(), 1, Sighting{kToday, {fingerprint_of(kBo.id()), fingerprint_of(stranger(0))}}));
-  for (uint64_t number = 0; number < 8000; ++number) {
-    Sighting sighting{kToday, {fingerprint_of(stranger(number + 1))}};
-    for (Random random{number}; sighting.listed.size() < RollPage::kMostListed;)
-      std::ranges::generate(sighting.listed.emplace_back(), std::ref(random));
-    offer(log, entry_by(stranger(number), 2, sighting));
-  }
-  const Seen seen = seen_in(log, {}, kToday);
-  EXPECT_TRUE(seen.contains(fingerprint_of(kBo.id())));
-  EXPECT_LT(seen.size(), 70'000u);
-}
-
-// The node's one thread does this whenever a sighting has come to a full log.
-TEST(Sightings, DISABLED_MadeUpOnesHoldUpNoFrame) {
-  Log log = founded_log();
-  offer(log, entry_by(kAda.id(), 1, Sighting{kToday, {fingerprint_of(kBo.id())}}));
-  for (uint64_t number = 0; number < 1000; ++number) {
-    Sighting sighting{kToday};
-    for (Random random{number}; sighting.listed.size() < RollPage::kMostListed;)
-      std::ranges::generate(sighting.listed.emplace_back(), std::ref(random));
-    offer(log, entry_by(kBo.id(), 2, sighting));
-  }
+        entry_by(kAda.id(), 1, Register{{}, {veil_of(log.key(), kBo.id()), veil_of(log.key(), kCy.id())}}));
+  std::vector<Entry> entries = made_up_badges(log.key(), kBo.id(), kToday);
+  const Entry last = entries.back();
+  entries.pop_back();
+  for (const Entry& entry : entries) offer(log, entry);
   const std::clock_t before = std::clock();
-  std::ignore = log.credits();
+  offer(log, last);
+  log.tidy();
+  EXPECT_EQ(log.credit_of(kCy.id()), kFullCredit);
+  EXPECT_EQ(log.credit_of(stranger(1999)), 1u);
   EXPECT_LT(std::clock() - before, CLOCKS_PER_SEC / 1000);
 }
 
-// The yardstick is a tree of those names, so a slow or busy machine makes no difference. A lock took nine
-// times as long as that, and now takes a third.
-TEST_F(Rolls, MadeUpSightingsDoNotMakeALockSlow) {
+// The yardstick is a tree of those names, so a slow or busy machine makes no difference.
+TEST_F(Rolls, MadeUpBadgesDoNotMakeALockSlow) {
   gather(ada, bo);
   std::vector<Fingerprint> names;
-  for (uint64_t number = 0; number < 1000; ++number) {
-    Sighting sighting{kToday};
-    for (Random random{number}; sighting.listed.size() < RollPage::kMostListed;)
-      std::ranges::generate(sighting.listed.emplace_back(), std::ref(random));
-    names.insert(names.end(), sighting.listed.begin(), sighting.listed.end());
-    offer(const_cast<Log&>(ada.log()), entry_by(bo.id, 2, sighting));
+  for (const Entry& entry : made_up_badges(key, bo.id, today())) {
+    for (const Badges::Given& given : entry.as<Badges>()->given) names.push_back(given.name);
+    offer(const_cast<Log&>(ada.log()), entry);
   }
   const auto least_time_for = [](const auto& work) {
     std::clock_t least = std::numeric_limits<std::clock_t>::max();
@@ -850,9 +835,9 @@ TEST_F(Rolls, MadeUpSightingsDoNotMakeALockSlow) {
   EXPECT_LE(lock, 2 * tree);
 }
 
-TEST_F(Rolls, AVisitDatedAheadPassesNoLockOnALaterDay) {
+TEST_F(Rolls, ABadgeDatedAheadPassesNoLockOnALaterDay) {
   gather(ada, bo, mal);
-  push(mal, signed_by(mal, today(), Visit{RunTag{1}, "Mal", today() + 3650 * kDay}));
+  push(mal, badge_by(mal, mal.id, today() + 3650 * kDay));
   pass(1s);
   stop_all();
   now += 48h;
@@ -883,19 +868,6 @@ TEST_F(Rolls, ThoseWhoseVisitsAreInAnOlderLogStillHaveBeenIn) {
   gather(ada);
   order(ada, {Verb::new_link});
   expect_everywhere(cy, Standing::admitted);
-}
-
-// It had lost its disk, and was stopped before any sighting had come.
-TEST_F(Rolls, AChairThatHasSavedOnlyMadeUpVisitsDoesNotTakeThemForAnOlderLog) {
-  gather(ada, bo);
-  stop(ada);
-  ada.disk.clear();
-  start(ada);
-  offer(const_cast<Log&>(ada.log()), signed_by(mal, today(), Visit{RunTag{1}, "Mal", today()}));
-  stop(ada);
-  gather(ada);
-  order(ada, {Verb::new_link});
-  expect_everywhere(mal, Standing::waiting);
 }
 
 TEST(SavedLog, ADamagedFoundingOrAppointmentCostsNoOtherOrder) {

@@ -1,5 +1,5 @@
 #include "meeting/admission.h"
-#include "meeting/attendance.h"
+#include "meeting/floor.h"
 #include "meeting/messages.h"
 #include "meeting/rig.h"
 #include "mesh/mesh.h"
@@ -59,11 +59,11 @@ TEST_F(RulesTest, NoPageOfALockShutsOutAnybodyWhoIsOnAnother) {
 
 TEST_F(RulesTest, OnlyTheNewestLinksTicketCounts) {
   offer(log, entry_by(kBo.id(), 0, make_ticket({7}, kBo.id())));
-  order(NewLink{Identity{Seed{7}}.id(), {.listed = {fingerprint_of(kCy.id())}}});
+  order(OldLink{Identity{Seed{7}}.id(), {.listed = {fingerprint_of(kCy.id())}}});
   EXPECT_EQ(standing(kBo.id()), Standing::admitted);
   EXPECT_EQ(standing(kCy.id()), Standing::admitted);
   EXPECT_EQ(standing(id(0)), Standing::waiting);
-  order(NewLink{Identity{Seed{8}}.id()});
+  order(OldLink{Identity{Seed{8}}.id()});
   EXPECT_EQ(standing(kBo.id()), Standing::waiting);
 }
 
@@ -94,21 +94,6 @@ TEST_F(RulesTest, TheFortyFirstCameraWaitsAndPresentersAreNeverPushedOut) {
   order(CameraOrder{id(0), Place::barred});
   signal(1, Kind::camera, false);
   EXPECT_THAT(line(), ElementsAre(id(40)));
-}
-
-TEST_F(RulesTest, AVisitEndsWhenItsOwnerSaysOrElseWhenAWitnessDoes) {
-  for (size_t who = 0; who < 3; ++who) {
-    offer(log, entry_by(id(who), 1, Visit{members[who].run, "", kToday + who}));
-    offer(log, entry_by(kBo.id(), 2, Departure{id(who), members[who].run, kToday + 90}));
-  }
-  offer(log, entry_by(id(0), 3, Visit{members[0].run, "", kToday, kToday + 50}));
-  std::vector<Date> left;
-  for (const Attendee& each : attendance(log, {&members[2]}, kToday)) left.push_back(each.left);
-  EXPECT_THAT(left, ElementsAre(kToday + 50, kToday + 90, 0));
-  EXPECT_EQ(
-      std::ranges::count_if(
-          members, [&](const Member& each) { return rank_as_witness(each.id, kCy.id(), present) == 0; }),
-      1);
 }
 
 }  // namespace

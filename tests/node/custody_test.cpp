@@ -119,21 +119,23 @@ TEST(Leaving, ANodeTakesNoOrderThatItWouldNotWaitFor) {
 
 TEST(Leaving, ARollOfSixHundredGoesOutWholeFromTheThinnestLine) {
   Gathering call{3};
-  std::vector<meeting::Fingerprint> members;
-  for (int number = 0; number < 600; ++number)
-    members.push_back(meeting::fingerprint_of({derive_key({}, std::to_string(number))}));
-  for (size_t each = 0; each < 3; ++each) members.push_back(meeting::fingerprint_of(call[each].id()));
-  for (const meeting::RollPage& page : meeting::make_roll(members)) {
-    for (size_t each = 0; each < 3; ++each) {
-      auto& log = const_cast<meeting::Log&>(call[each].meeting().log());
-      log.add(
-          meeting::Entry::sign(Identity{Gathering::kOrganiserKey}, log.key(), 1, meeting::NewLink{{}, page}));
-    }
+  const Key key = call[0].meeting().log().key();
+  const Identity chair{call[0].insides().config.identity};
+  for (int first = 0; first < 600; first += 30) {
+    meeting::Register page;
+    for (int number = first; number < first + 30; ++number)
+      page.listed.push_back(meeting::veil_of(key, PeerId{derive_key({}, std::to_string(number))}));
+    for (size_t each = 0; each < 3; ++each)
+      const_cast<meeting::Log&>(call[each].meeting().log()).add(meeting::Entry::sign(chair, key, 1, page));
   }
   call[0].set_cap(call.now, Rate::from_kbps(64));
   call.run_for(3s);
   ASSERT_TRUE(call[0].meeting().act(call.now, {Verb::new_link}));
-  ASSERT_GE(std::ranges::distance(call[0].meeting().log().all<meeting::NewLink>()), 16);
+  const meeting::Log& log = call[0].meeting().log();
+  size_t rows = 0;
+  for (const meeting::Entry* page : log.orders().pages_of(*log.find(meeting::kLink)))
+    rows += page->as<meeting::Roll>()->rows.size();
+  ASSERT_EQ(rows, 603u);
   call[0].leave(call.now);
   call.run_for(30s);
   EXPECT_TRUE(call[0].has_left() && call[0].check_orders_held());
@@ -158,9 +160,9 @@ TEST(Leaving, ADismissalIsNotLeftWithTheDismissedAlone) {
 }
 
 meeting::ChatState state_of_only_message(Node& node, const Member* guest = nullptr) {
-  const meeting::Log::ById& chat = node.meeting().log().by_id(meeting::Section::chat);
+  const auto& chat = node.meeting().history().transcript().order();
   EXPECT_EQ(chat.size(), 1u);
-  return chat.empty() ? meeting::ChatState::received : node.meeting().state_of(*chat.begin()->second, guest);
+  return chat.empty() ? meeting::ChatState::received : node.meeting().state_of(chat.begin()->id, guest);
 }
 
 TEST(Sent, IsNotSaidOfAMessageThatItsAuthorHasFetchedBackUntilThreeHaveIt) {
@@ -208,7 +210,7 @@ TEST(Sent, IsNotSaidOfAGuestsMessageAtItsNextHostUntilThreeHaveIt) {
     Visitor guest{Gathering::kSecret, 1};
     for (const size_t host : {0, 1}) {
       guest.send(call.now, guest.greet(call.now, call[host]));
-      if (host == 0) guest.send(call.now, guest.entry(call.now, meeting::Chat{1, "Visitor", "Hello"}));
+      if (host == 0) guest.send(call.now, guest.entry(call.now, meeting::Post{.text = "Hello"}));
       call.run_for(2s);
       const Member self = call[host].guests().member(guest.id).value();
       EXPECT_EQ(state_of_only_message(call[host], &self), state);
@@ -232,6 +234,52 @@ TEST(Sent, CountsTheDiskOfAMemberToWhomThereIsNoLinkAndOnlyItsDisk) {
   }
 }
 
+TEST(Sent, AGuestsMessageIsDeliveredOnceTheOnlyMemberHasSavedIt) {
+  Gathering call{1};
+  Visitor guest{Gathering::kSecret, 1};
+  guest.send(call.now, guest.greet(call.now, call[0]));
+  const Member self = call[0].guests().member(guest.id).value();
+  call.machines[0].disk_works = false;
+  guest.send(call.now, guest.entry(call.now, meeting::Post{.text = "Hello"}));
+  call.run_for(1s);
+  EXPECT_EQ(state_of_only_message(call[0], &self), meeting::ChatState::sending);
+  call.machines[0].disk_works = true;
+  call.run_for(1s);
+  EXPECT_EQ(state_of_only_message(call[0], &self), meeting::ChatState::delivered);
+}
+
+TEST(Sent, AGuestWhoSendsTooFastLeavesNoGapInItsNumbers) {
+  Gathering call{1};
+  Visitor guest{Gathering::kSecret, 1};
+  guest.send(call.now, guest.greet(call.now, call[0]));
+  for (uint64_t number = 0; number < 80; ++number, call.run_for(50ms))
+    guest.send(call.now, guest.entry(call.now, meeting::Post{.number = number, .text = "Hello"}));
+  EXPECT_NE(call.machines[0].receipts.back(), "");
+  EXPECT_FALSE(call[0].meeting().history().transcript().has_gaps());
+}
+
+// The host hears nothing until all who have it are leaving.
+TEST(Leaving, HandsOverTheMessagesAndVisitsOfOthersToo) {
+  for (const Duration gap : {0ms, 300ms}) {
+    Gathering call{5};
+    call.machines[0].deaf = true;
+    const meeting::EntryId message = call[1].meeting().act(call.now, {.text = "The bridge is down"}).value();
+    call.run_for(400ms);
+    ASSERT_EQ(call[1].meeting().state_of(message), meeting::ChatState::sent);
+    call[1].leave(call.now);
+    call.run_for(gap);
+    for (const size_t each : {2, 3, 4}) call[each].leave(call.now);
+    call.run_for(600ms);
+    call.machines[0].deaf = false;
+    call.run_for(4s);
+    EXPECT_TRUE(call[0].meeting().history().archive().contains(message)) << to_ms(gap);
+    const std::vector<meeting::Attendee> rows = call[0].meeting().attendance();
+    EXPECT_EQ(std::ranges::count(rows, meeting::Attendee::End::left, &meeting::Attendee::end), 4)
+        << to_ms(gap);
+    for (size_t each = 1; each < 5; ++each) EXPECT_TRUE(call[each].has_left());
+  }
+}
+
 TEST(Sent, AGuestsReceiptWaitsForADisk) {
   Gathering call{1};
   Gathering::Machine& host = call.machines[0];
@@ -240,7 +288,7 @@ TEST(Sent, AGuestsReceiptWaitsForADisk) {
   for (const bool mended : {true, false}) {
     host.disk_works = false;
     host.receipts.clear();
-    guest.send(call.now, guest.entry(call.now, meeting::Chat{1, "Visitor", "Hello"}));
+    guest.send(call.now, guest.entry(call.now, meeting::Post{.text = "Hello"}));
     call.run_for(2s);
     EXPECT_THAT(host.receipts, testing::IsEmpty());
     host.disk_works = mended;

@@ -115,33 +115,6 @@ TEST_F(Guests, AHandThatWasLoweredStaysDownWhenItIsRestatedAfterAFastClock) {
   EXPECT_TRUE(raise(guest.host->meeting().next_stamp(now)));
 }
 
-// A page stamps its pass as its host tells it to, and forgets that stamp when it is reloaded.
-TEST_F(Guests, AreNotKeptFromOtherHostsByOneThatToldThemALateStamp) {
-  Guest& guest = guests.emplace_back(kSecret, 0);
-  guest.pass.since = meeting::kLatestDate;
-  arrive(guest, 1);
-  run_for(1s);
-  guest.pass.since = nodes[2]->meeting().next_stamp(now) - 1;
-  arrive(guest, 2);
-  run_for(2s);
-  EXPECT_EQ(nodes[2]->guests().count(), 1u);
-  count();
-  EXPECT_EQ(guest.frames[Track::video], 25u);
-}
-
-TEST_F(Guests, DISABLED_NorIsOneWhoStillWaits) {
-  ASSERT_TRUE(chair().meeting().act(now, {.verb = Verb::door, .door = meeting::DoorMode::waiting_room}));
-  run_for(1s);
-  Guest& guest = guests.emplace_back(kSecret, 0);
-  guest.pass.since = meeting::kLatestDate;
-  arrive(guest, 1);
-  run_for(1s);
-  guest.pass.since = nodes[2]->meeting().next_stamp(now) - 1;
-  arrive(guest, 2);
-  run_for(2s);
-  EXPECT_EQ(nodes[2]->guests().count(), 1u);
-}
-
 TEST_F(Guests, DISABLED_GetTheCameraPlaceOfAMemberThatHasCrashed) {
   nodes[3]->set_camera(now, kCamera);
   ASSERT_TRUE(chair().meeting().act(now, {.verb = Verb::places, .count = 2}));
@@ -158,41 +131,43 @@ TEST_F(Guests, DISABLED_GetTheCameraPlaceOfAMemberThatHasCrashed) {
   if (guest.target == Rate{}) std::abort();  // worse than what is known
 }
 
-// Its first host's stamps are ahead, and the second hears of that pass too late, as across a cut.
+// Its first pass has a high number, and the second host hears of that too late, as across a cut.
 class AGuestWithALaterPass : public Guests {
  protected:
-  std::optional<Verdict> verdict_at_second_host(bool has_left_first) {
-    guest.pass.since = nodes[1]->meeting().next_stamp(now) + 3'600'000;
+  void expect_to_be_sent_on_and_then_taken_in(bool has_left_first) {
+    const meeting::Stay first = guest.pass.since = nodes[1]->meeting().next_stamp(now) + 3'600'000;
     arrive(guest, 1);
     if (has_left_first) guest.send(now, guest::Depart{});
     guest.pass.since = nodes[2]->meeting().next_stamp(now);
     arrive(guest, 2);
     run_for(2s);
-    return guest.verdict;
+    ASSERT_EQ(guest.verdict, Verdict::no_room);
+    // A page numbers its own passes, so no host can make it sign one that it cannot outdo.
+    guest.pass.since = first + 1;
+    arrive(guest, 3);
+    ASSERT_EQ(guest.verdict, Verdict::taken_in);
+    run_for(2s);
+    // The last verdict may be its first host's, to a connection that it has left.
+    EXPECT_TRUE(nodes[3]->guests().is_here(guest.id));
   }
 
   Guest& guest = guests.emplace_back(kSecret, 0);
 };
 
-TEST_F(AGuestWithALaterPass, IsSentOnAndNotToldThatItIsElsewhereIfThatPageHasGone) {
-  ASSERT_EQ(verdict_at_second_host(true), Verdict::no_room);
-  guest.pass.since = nodes[3]->meeting().next_stamp(now) - 1;
-  arrive(guest, 3);
-  run_for(2s);
-  EXPECT_EQ(guest.verdict, Verdict::taken_in);
+TEST_F(AGuestWithALaterPass, IsSentOnIfThatPageHasGone) {
+  expect_to_be_sent_on_and_then_taken_in(true);
   count();
   EXPECT_EQ(guest.frames[Track::video], 25u);
 }
 
-// See journal/bug-guest-falsely-elsewhere.md.
-TEST_F(AGuestWithALaterPass, DISABLED_NorIfItStillWaitsAtTheDoor) {
+TEST_F(AGuestWithALaterPass, AlsoIfItStillWaitsAtTheDoor) {
   ASSERT_TRUE(chair().meeting().act(now, {.verb = Verb::door, .door = meeting::DoorMode::waiting_room}));
   run_for(1s);
-  EXPECT_NE(verdict_at_second_host(true), Verdict::displaced);
+  expect_to_be_sent_on_and_then_taken_in(true);
 }
 
-TEST_F(AGuestWithALaterPass, IsToldSoIfThatPageIsStillOpen) {
-  EXPECT_EQ(verdict_at_second_host(false), Verdict::displaced);
+TEST_F(AGuestWithALaterPass, AlsoIfItsFirstHostSaysThatItIsStillThere) {
+  expect_to_be_sent_on_and_then_taken_in(false);
 }
 
 TEST_F(Guests, PassesThatNoPageWouldSignMoveNobodysStamps) {
@@ -223,7 +198,7 @@ TEST_F(Guests, CannotIgnoreAChair) {
 
   order(Verb::remove, guest);
   arrive(guest, 2);
-  guest.send(now, guest.entry(now, meeting::Chat{1, "Visitor", "let me back"}));
+  guest.send(now, guest.entry(now, meeting::Post{.text = "let me back"}));
   run_for(1s);
   count();
   EXPECT_TRUE(played.empty());

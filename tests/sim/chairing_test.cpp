@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "judge/judge.h"
+#include "meeting/history_rig.h"
 #include "meeting/messages.h"
 #include "mesh/mesh.h"
 #include "sim/chaired_call.h"
@@ -395,10 +396,12 @@ TEST(Chairing, AForgedOrReplayedOrderDoesNothing) {
   call.act(11s, call.organiser(), {Verb::admit}, victim);
   call.act(11s, call.organiser(), {Verb::unmute}, victim);
   call.act(11s, call.organiser(), {Verb::dismiss}, former_chair);
+  EntryId backdated = 0;
   call.at(13s, former_chair, [&](Node& node, Instant) {
     const Identity own{node.insides().config.identity};
     const Stamp while_chair = std::ranges::max(forged, {}, &Entry::stamp).stamp;
     forged.push_back(Entry::sign(own, node.meeting().log().key(), while_chair, Door{DoorMode::locked}));
+    backdated = forged.back().id;
   });
 
   uint64_t orders_before = 0;
@@ -406,7 +409,7 @@ TEST(Chairing, AForgedOrReplayedOrderDoesNothing) {
     const Log& log = node.meeting().log();
     orders_before = log.hash(Section::orders);
     const Identity own{node.insides().config.identity};
-    const Stamp soon = log.next_stamp(Section::orders, 0) + 1000;
+    const Stamp soon = log.next_stamp(0) + 1000;
     const Removal removal{call.peers[victim].id};
     for (const Body& body : std::vector<Body>{removal, Appointment{node.id()}, Founding{}}) {
       for (const PeerId& author : {node.id(), call.peers[call.organiser()].id, *log.organiser()})
@@ -418,11 +421,19 @@ TEST(Chairing, AForgedOrReplayedOrderDoesNothing) {
       for (const Entry& entry : forged) mesh.post(peer, encode(Message{Pushed{entry}}));
     }
   });
+  // That one is kept, so that the chairs can be told that it is void.
+  for (PeerIndex peer = 0; peer < call.peers.size(); ++peer) {
+    call.at(17s, peer, [&](Node& node, Instant) {
+      const Log& log = node.meeting().log();
+      EXPECT_EQ(door_mode(log), DoorMode::open);
+      EXPECT_FALSE(log.orders().counts(*log.by_id(Section::orders).at(backdated)));
+    });
+  }
   call.run();
   uint64_t caught = 0;
   for (PeerIndex peer = 0; peer < call.peers.size(); ++peer) {
     EXPECT_EQ(call.peers[peer].refused, 0u);
-    EXPECT_EQ(call.peers[peer].hashes[0], orders_before);
+    EXPECT_EQ(call.peers[peer].hashes[0], orders_before + backdated);
     caught += call.record.peers[peer].counters.back().counters.bad_messages;
   }
   EXPECT_GT(caught, 0u);
@@ -434,11 +445,11 @@ TEST(Chairing, ALatecomerGetsAllOfALongHistoryInSecondsAndIsShownVideoFirst) {
   std::vector<Entry> history;
   for (const PeerIndex peer : std::views::iota(0u, call.peers.size())) {
     call.at(8s, peer, [&](Node& node, Instant) {
-      auto& log = const_cast<Log&>(node.meeting().log());
+      const Log& log = node.meeting().log();
       for (uint8_t author = 0; history.size() < kMessages; ++author)
         history.push_back(Entry::sign(Identity{Seed{author}}, log.key(), history.size(),
                                       Chat{0, "", std::string(80, 'x')}));
-      for (const Entry& message : history) log.add(message);
+      for (const Entry& message : history) give(node.meeting(), message);
     });
   }
   call.options.on_cue = [&](Duration now, const Cue& cue) {
@@ -459,8 +470,8 @@ TEST(Chairing, AFloodOfChatFromMadeUpAuthorsHoldsUpNeitherOrdersNorMedia) {
     call.at(at, flooder, [at](Node& node, Instant) {
       const Log& log = node.meeting().log();
       const Identity author{derive_key({}, std::to_string(at.count()))};
-      const Entry entry = Entry::sign(author, log.key(), log.next_stamp(Section::orders, 0),
-                                      Chat{0, "", std::string(1000, 'x')});
+      const Entry entry =
+          Entry::sign(author, log.key(), log.next_stamp(0), Chat{0, "", std::string(1000, 'x')});
       Mesh& mesh = node.insides().mesh;
       for (const Peer peer : mesh.linked().first(4)) mesh.post(peer, encode(Message{Pushed{entry}}));
     });

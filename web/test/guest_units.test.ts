@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { createHash, webcrypto } from "node:crypto";
 import { test } from "node:test";
 import { Author } from "../src/guest/author";
-import { GuestConnection } from "../src/guest/connection";
 import { Inbox } from "../src/guest/inbox";
 import { deriveKey, Identity } from "../src/guest/keys";
 import type { Line } from "../src/guest/line";
@@ -16,7 +15,7 @@ import { Sequencer } from "../src/guest/sequencer";
 import { concat, fromHex, Reader } from "../src/node/bytes";
 import { NodeClock } from "../src/node/clock";
 import { streamOf } from "../src/node/messages";
-import type { Frame, MeetingState } from "../src/node/model";
+import type { Frame } from "../src/node/model";
 import { type FakeNode, knowsRemoved, search } from "./harness/fake_hosts";
 
 Object.defineProperty(globalThis, "crypto", { value: webcrypto });
@@ -117,7 +116,7 @@ test("a guest raises its hand again at a new host, unless it has seen a chair lo
   const invitation = { text: "", secret, deadlineMs: DEADLINE_MS, doors: [], ticket: null };
   const identity = await Identity.of(secret);
   const author = new Author(identity, invitation, "Ben");
-  /** Besides its pass and its visit. */
+  /** Besides its pass. */
   async function signalsAtNewHost() {
     const sent: Uint8Array[] = [];
     const greeting = { host: identity.id, hostRun: 1, run: 2 };
@@ -126,7 +125,7 @@ test("a guest raises its hand again at a new host, unless it has seen a chair lo
     author.followHand(false);
     author.restate();
     await author["queue"];
-    return sent.length - 2;
+    return sent.length - 1;
   }
   author.setSignal("hand", true);
   assert.equal(await signalsAtNewHost(), 1);
@@ -139,7 +138,7 @@ test("a guest raises its hand again at a new host, unless it has seen a chair lo
   assert.equal(await signalsAtNewHost(), 1);
 });
 
-test("no host can make a guest sign a stamp that other nodes would refuse, or could not follow", async (t) => {
+test("a page numbers each pass above its last, whatever stamp a host tells it", async (t) => {
   const now = 1_800_000_000_000;
   t.mock.method(Date, "now", () => now);
   const secret = createHash("sha256").digest();
@@ -160,80 +159,11 @@ test("no host can make a guest sign a stamp that other nodes would refuse, or co
     from.bytes(32 + 4 + 4); // its key and the two runs
     return from.varint();
   }
-  for (const honest of [now, endOf9999 + now]) assert.equal(await stampOfPass(honest), honest);
-  assert.equal(await stampOfPass(2 ** 52), endOf9999 + now);
-});
-
-test("a guest who is admitted again begins a new visit, unless it was out for only a moment", async (t) => {
-  let now = 1_000_000;
-  t.mock.method(Date, "now", () => now);
-  const secret = createHash("sha256").digest();
-  const invitation = { text: "", secret, deadlineMs: DEADLINE_MS, doors: [], ticket: null };
-  const identity = await Identity.of(secret);
-  const author = new Author(identity, invitation, "Ben");
-  const visits = new Map<number, [arrived: number, left: number]>();
-  function send(message: Uint8Array) {
-    const from = new Reader(message.subarray(1));
-    const [, , type, run] = [from.id(), from.varint(), from.u8(), from.u32()];
-    from.bytes(from.varint()); // the name
-    if (type === 15) visits.set(run, [from.varint(), from.varint()]);
-  }
-  author["line"] = { greeting: { run: 2 }, stamp: 0, send } as unknown as Line;
-  // Only these parts of a connection follow the meeting's state.
-  const connection = { author, identity, unsent: { repeatAll() {} } };
-  async function stand(standing: string, forMs: number) {
-    GuestConnection.prototype["followState"].call(connection, { standing, hands: [] } as unknown as MeetingState);
-    await author["queue"];
-    now += forMs;
-  }
-  const story = { waiting: 10_000, admitted: 10_000, locked_out: 1000, catching_up: 20_000, removed: 30_000 };
-  for (const standing of ["waiting", "admitted", "locked_out", "admitted", "catching_up", "admitted"] as const)
-    await stand(standing, story[standing]);
-  assert.deepEqual([...visits.values()], [[1_010_000, 0]]);
-  for (const standing of ["removed", "removed", "admitted"] as const) await stand(standing, story[standing]);
-  assert.deepEqual([...visits.values()], [[1_121_000, 0], [1_010_000, 1_061_000]]);
-});
-
-test("a guest who was long out for lack of room begins a new visit, though the full node kept answering", async (t) => {
-  let now = 1_000_000;
-  t.mock.method(Date, "now", () => now);
-  const secret = createHash("sha256").digest();
-  const invitation = { text: "", secret, deadlineMs: DEADLINE_MS, doors: [], ticket: null };
-  const identity = await Identity.of(secret);
-  const author = new Author(identity, invitation, "Ben");
-  const arrivals: number[] = [];
-  function send(message: Uint8Array) {
-    const from = new Reader(message.subarray(1));
-    const [, , type] = [from.id(), from.varint(), from.u8(), from.u32()];
-    from.bytes(from.varint()); // the name
-    if (type === 15) arrivals.push(from.varint());
-  }
-  const greeting = { host: identity.id, hostRun: 1, run: 2 };
-  const lineOf = (send: (message: Uint8Array) => void) =>
-    ({ greeting, fingerprint: new Uint8Array(32), stamp: 0, heardDate: now, send }) as unknown as Line;
-  const nothing = { raise() {}, clear() {}, loseHost() {} };
-  const connection = { author, unsent: nothing, tracks: nothing, closed: nothing, opened: nothing, send() {} };
-  const call = (method: "moveTo" | "beRefusedBy" | "settleIn", line: Line | null = null) =>
-    GuestConnection.prototype[method].call(connection, line!);
-  async function comeIn() {
-    const line = lineOf(() => {});
-    call("moveTo", line);
-    call("settleIn");
-    await author["queue"];
-    Object.assign(line, { send });
-    author.noteVisit();
-    await author["queue"];
-    Object.assign(line, { heardDate: (now += 10_000) });
-  }
-  await comeIn();
-  for (const outForMs of [30_000, 330_000]) {
-    call("moveTo");
-    const full = lineOf(() => {});
-    call("beRefusedBy", full);
-    Object.assign(full, { heardDate: (now += outForMs) });
-    await comeIn();
-  }
-  assert.deepEqual(arrivals, [1_000_000, 1_000_000, 1_380_000]);
+  // Each is a page that has been loaded afresh.
+  const first = await stampOfPass(now);
+  assert(first >= now && first < now + 1000);
+  for (const [place, told] of [0, endOf9999 + now, 2 ** 52].entries())
+    assert.equal(await stampOfPass(told), first + place + 1);
 });
 
 test("a guest takes the cheapest node by price and delay, and the next within a second of its death", () => {

@@ -42,8 +42,13 @@ export interface Member {
   microphone: boolean;
 }
 
+export type Doubt = "roll_missing" | "dated_after" | "said_goodbye" | "unvouched" | "heard_late";
+
 /** What the meeting's shared state says of somebody. Each flag is there only where it is true. */
 export interface Standing {
+  doubt?: Doubt;
+  /** For a chair: by whose word it came before the door or the link changed. */
+  letInBy?: PeerId;
   id: PeerId;
   name: string;
   chair?: boolean;
@@ -80,11 +85,18 @@ export interface MeetingState {
   hands: PeerId[];
   line: PeerId[];
   recording: PeerId[];
-  /** What two chairs gave orders on, when nobody can tell which came first. */
+  /** Why the user waits, though it may have been in already. */
+  doubt?: Doubt;
+  /** They claimed to have more orders, and none came. */
+  mayLackOrdersOf?: PeerId[];
+  /** For a guest's goodbye: the closings of the door under which it is in. */
+  closings?: string[];
+  /** What two chairs gave different orders on, neither knowing of the other's. */
   unsureOrders?: string[];
   /** Whose removals have lapsed with a dismissal, and who says so. */
   lostRemovals?: string[];
-  /** What the user gave orders on that a dismissal has undone. */
+  witnessedRemovals?: string[];
+  /** What a chair gave orders on that a dismissal has undone. */
   voidOrders?: string[];
   /** For a guest: the public half of the key that the link in force carries, once a chair has replaced it. */
   ticket?: string;
@@ -98,9 +110,19 @@ export interface MeetingState {
   attendanceComplete: boolean;
   /** Those who are here and whose visit nobody has shown, if that is all that the attendance lacks. */
   attendanceLacks?: string[];
-  /** There has been more than a node holds, so older messages may be missing. */
+  /** For a guest, who is given only the latest messages. */
   chatTrimmed: boolean;
-  attendanceTrimmed: boolean;
+  /** Somebody has shown that there is more, and it has not come. */
+  chatMissed?: boolean;
+  attendanceMissed?: boolean;
+  /** Those whose messages a chair has hidden. */
+  hidden?: PeerId[];
+  /** Nodes at which nobody has joined. */
+  relays?: Standing[];
+  /** The list of people may be old or short. */
+  peoplePartial?: boolean;
+  /** It can be ahead of `people`. */
+  headCount?: number;
 }
 
 export interface ChatMessage {
@@ -122,11 +144,12 @@ export type Action =
   | { do: "mute" | "unmute" | "lower_hand" | "admit"; all: true }
   | { do: "mute" | "unmute" | "lower_hand" | "admit" | "remove" | "appoint" | "dismiss"; who: PeerId }
   | { do: "admit"; who: PeerId; name: string }
+  | { do: "admit"; in_doubt: true }
   | { do: "spotlight"; who?: PeerId }
   | { do: "camera"; who: PeerId; place: "presenter" | "line" | "barred" }
   | { do: "places"; count: number }
   | { do: "door"; door: Door }
-  | { do: "new_link" };
+  | { do: "new_link" | "join" | "leave" };
 
 export type StreamState = "connecting" | "playing" | "thinned" | "shed" | "too_far" | "unreachable";
 

@@ -8,6 +8,14 @@ import { recordingNote } from "./header";
 import { limit } from "./text_box";
 import { count } from "./words";
 
+const DOUBTS = {
+  roll_missing: "A chair has closed the meeting, and the list of who was in has not arrived.",
+  dated_after: "A chair has closed the meeting, and by the clocks you came just after.",
+  said_goodbye: "You left before you had heard that a chair had closed the meeting.",
+  unvouched: "A chair has closed the meeting, and nobody whom they knew had seen you in it.",
+  heard_late: "A chair has closed the meeting, and heard too late that you were in it.",
+};
+
 const OUTSIDE = {
   waiting: [
     "Waiting for a chair to let you in",
@@ -29,7 +37,11 @@ const OUTSIDE = {
 } as const;
 
 /** A refusal at the door is a removal too, and only this page knows which it was. */
-function whyOutside({ state: { standing }, reached }: Meeting): readonly [title: string, text: string] {
+function whyOutside({
+  state: { standing, doubt },
+  reached,
+}: Meeting): readonly [title: string, text: string] {
+  if (standing === "waiting" && doubt) return [OUTSIDE.waiting[0], `${DOUBTS[doubt]} ${OUTSIDE.waiting[1]}`];
   if (standing === "removed" && reached !== "admitted") return OUTSIDE[reached ? "refused" : "shut_out"];
   return standing in OUTSIDE ? OUTSIDE[standing as keyof typeof OUTSIDE] : ["", ""];
 }
@@ -94,8 +106,14 @@ export class Lobby {
     const { people, status, state, node } = this.meeting;
     if (state.standing === "waiting") return "A chair will let you in.";
     if (this.meeting.keptOut) return `${whyOutside(this.meeting)[0]}.`;
-    if (!status?.joined || !node.inTouch) return "Looking for the meeting…";
-    const others = people.filter((person) => takesPart(person) && person.id !== status.id).length;
+    if (!status?.joined || !node.hasFoundMeeting) return "Looking for the meeting…";
+    // A guest is told no names until it has joined, and a count only if the door is open.
+    if (node.isGuest && state.door !== "open")
+      return state.door === "locked" ? "This meeting is locked." : "A chair may have to let you in.";
+    if (node.isGuest && (state.peoplePartial || state.headCount === undefined)) return "";
+    const others = node.isGuest
+      ? state.headCount!
+      : people.filter((person) => takesPart(person) && person.id !== status.id).length;
     return others > 0
       ? `${count(others, "other person is", "other people are")} here.`
       : "Nobody else is here yet.";

@@ -1,0 +1,299 @@
+#include "meeting/doorkeeper.h"
+
+#include <ranges>
+
+#include "base/algorithms.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+// One issuer may be removed, or have been all that a crash left of the news.
+constexpr size_t kEnoughVouchers = 2;
+// If each link chose for itself, all would sign where news is slow: 60 nodes on thin lines then fetched 700
+// kB each. See journal/badges.md.
+constexpr Duration kAskEvery = 1s;
+constexpr Duration kAnswerComesWithin = 5s;
+constexpr Duration kBatchSpacing = 2s;
+constexpr int kBatchBurst = 3;
+// So a door's roll keeps somebody who crashed for 11 to 12 hours.
+constexpr Duration kRenewalEvery = 1h;
+constexpr Duration kReviewEvery = 2s;
+constexpr Duration kRegisterEvery = 10min;
+constexpr size_t kMostNotesOfOne = 4;
+constexpr size_t kMostNoted = 4096;
+// A reading of the members' date is as old as its letter, which can wait some seconds on a thin line.
+constexpr Date kLeastCorrection = 5000;
+
+std::vector<EntryId> orders_at_the_door(const Log& log) {
+  std::vector<EntryId> names;
+  for (const Subject& subject : {kDoor, kLink}) {
+    for (const Entry* order : log.orders().live(subject) | std::views::take(Badges::kMostUnder / 2))
+      names.push_back(order->name());
+  }
+  return names;
+}
+
+// Every node holds each entry in about 1 kB, however few it lists. One more name adds 30 bytes to a push.
+bool may_extend(const Badges& last, const Badges& next) {
+  constexpr size_t kMostSentAgain = 5;
+  constexpr Date kRounding = 2;
+  return last.given.size() <= kMostSentAgain && last.run == next.run && last.under == next.under &&
+         last.started <= next.started + kRounding && next.started <= last.started + kRounding;
+}
+
+}  // namespace
+
+Doorkeeper::Doorkeeper(const Log& log, const Mesh& mesh, const Stopwatch& ages, Publish publish, Instant now,
+                       Date today)
+    : log_(log),
+      mesh_(mesh),
+      ages_(ages),
+      publish_(std::move(publish)),
+      random_(static_cast<uint32_t>(mesh.self().run) + 2),
+      started_at_(now),
+      own_stay_(today),
+      own_name_(veil_of(log.key(), mesh.self().id)) {}
+
+// The date makes a good first guess, since an empty disk knows of no earlier stay.
+void Doorkeeper::follow_own_stay() {
+  const Entry* goodbye = has_left_ ? nullptr : log_.badges().goodbye_of(own_name_);
+  if (!goodbye || goodbye->stamp < own_stay_ || goodbye->stamp == kLatestStamp) return;
+  own_stay_ = goodbye->stamp + 1;
+  issuers_.clear();
+}
+
+void Doorkeeper::note(Instant now, const Member& member, const Summary& theirs) {
+  const PeerId& from = member.id;
+  if (const auto issuer = issuers_.find(from);
+      issuer != issuers_.end() && theirs.gives_badge && !issuer->second.has_given) {
+    issuer->second.has_given = true;
+    ask_at_ = now;
+  }
+  if (theirs.stay == 0 || theirs.stay > kLatestStamp) return;
+  told_[member.run] = theirs.stay;
+  if (const auto notes = notes_.find(from); notes != notes_.end() && notes->second.back().stay == 0)
+    notes->second.back().stay = theirs.stay;
+  if (theirs.wants_badge && is_in_) asking_.insert(from);
+}
+
+void Doorkeeper::describe(const PeerId& to, Summary& own) const {
+  own.stay = own_stay_;
+  own.wants_badge = issuers_.contains(to) && !issuers_.at(to).has_given;
+  own.gives_badge = asking_.contains(to);
+}
+
+std::optional<Peer> Doorkeeper::take_issuer_to_ask(const Moment& at) {
+  if (!at.is_in || has_left_ || at.now < ask_at_) return std::nullopt;
+  ask_at_ = at.now + kAskEvery;
+  std::erase_if(issuers_, [&](const auto& each) { return at.now >= each.second.asked_at + kRenewalEvery; });
+  // Newcomers who have seen only each other prove nothing.
+  const bool needs_a_root = at.is_abreast && !log_.has_been_seen(mesh_.self().id);
+  size_t given = 0;
+  for (const auto& [id, issuer] : issuers_)
+    given += issuer.has_given && !log_.is_removed(id) && (!needs_a_root || log_.has_been_seen(id));
+  if (given >= kEnoughVouchers) return std::nullopt;
+
+  std::optional<Peer> best;
+  std::pair<Credit, uint64_t> best_rank;
+  for (const Peer peer : mesh_.linked()) {
+    const PeerId& id = mesh_.member(peer).id;
+    const auto asked = issuers_.find(id);
+    if (asked != issuers_.end() && !asked->second.has_given &&
+        at.now < asked->second.asked_at + kAnswerComesWithin)
+      return peer;
+    if (asked != issuers_.end() && asked->second.has_given) continue;
+    // Its door has the lowest handle, and gathers many requests into one entry.
+    const std::pair rank{asked == issuers_.end() ? log_.credit_of(id) + 1 : 0, UINT64_MAX - index(peer)};
+    const bool would_help = log_.has_been_seen(id) || !needs_a_root || issuers_.size() < kEnoughVouchers;
+    if (would_help && (!best || rank > best_rank)) std::tie(best, best_rank) = std::pair{peer, rank};
+  }
+  if (best) issuers_.insert_or_assign(mesh_.member(*best).id, Issuer{at.now});
+  return best;
+}
+
+std::map<PeerId, Stay> Doorkeeper::served() const {
+  std::map<PeerId, Stay> served{{mesh_.self().id, own_stay_}};
+  for (const Peer peer : mesh_.linked()) {
+    const Member& member = mesh_.member(peer);
+    served.emplace(member.id, told_.contains(member.run) ? told_.at(member.run) : 0);
+  }
+  served.insert(guests_.begin(), guests_.end());
+  return served;
+}
+
+void Doorkeeper::note_service(const Moment& at, const PeerId& id, Stay stay, bool is_guest) {
+  if (!notes_.contains(id) && notes_.size() >= kMostNoted) {
+    notes_.erase(
+        std::ranges::min_element(notes_, {}, [](const auto& each) { return each.second.back().since; }));
+  }
+  std::vector<Note>& notes = notes_[id];
+  const bool is_asked = asking_.contains(id);
+  const bool is_owed = is_asked || is_guest || log_.is_chair(mesh_.self().id);
+  if (!notes.empty() &&
+      (notes.back().stay == stay || (stay == 0 && at.now < notes.back().since + kReviewEvery)) &&
+      at.now < notes.back().since + (is_asked ? kRenewalEvery / 2 : kRenewalEvery)) {
+    notes.back().is_owed |= is_owed;
+    return;
+  }
+  std::erase_if(notes, [](const Note& note) { return note.stay == 0; });
+  if (notes.size() == kMostNotesOfOne) notes.erase(notes.begin() + 1);
+  notes.push_back({id, veil_of(log_.key(), id), stay, at.now, orders_at_the_door(log_), is_owed});
+}
+
+void Doorkeeper::look(const Moment& at) {
+  follow_own_stay();
+  const bool has_new_orders = std::exchange(orders_seen_, log_.hash(Section::orders)) != orders_seen_;
+  if (at.is_in && !has_left_) {
+    for (const auto& [id, stay] : served()) {
+      const bool is_guest = guests_.contains(id);
+      // The mesh learns of an order only after this node has.
+      if (id != mesh_.self().id && (!has_new_orders || standing_of(log_, id, at.date) == Standing::admitted))
+        note_service(at, id, stay, is_guest);
+    }
+  }
+  asking_.clear();
+  is_in_ = at.is_in && !has_left_;
+  if (has_new_orders || at.now >= review_at_) {
+    review_at_ = at.now + kReviewEvery;
+    std::erase_if(told_, [&](const auto& each) { return !mesh_.find(each.first); });
+    withdraw(at);
+    sign_needed(at);
+  }
+  sign_due(at, false);
+  if (at.is_in && at.is_abreast && at.now >= register_at_) register_newcomers(at, false);
+}
+
+void Doorkeeper::flush(const Moment& at) {
+  look(at);
+  sign_due(at, true);
+}
+
+void Doorkeeper::sign_due(const Moment& at, bool all) {
+  if (!all && !batches_.has(at.now)) return;
+  std::vector<Note*> owed;
+  for (Note& note : notes_ | std::views::values | std::views::join) {
+    if (note.is_owed && !note.signed_as && note.stay != 0) owed.push_back(&note);
+  }
+  if (owed.empty()) return;
+  batches_.spend(at.now, kBatchSpacing, kBatchBurst * kBatchSpacing);
+  sign(at, std::move(owed));
+}
+
+// For those whom a closing that was not in force at the time has put out.
+void Doorkeeper::sign_needed(const Moment& at) {
+  const std::vector<EntryId> in_force = orders_at_the_door(log_);
+  std::vector<Note*> needed;
+  for (Note& note : notes_ | std::views::values | std::views::join) {
+    if (note.stay == 0 || (note.signed_as && *note.signed_as < started(at) + kLeastCorrection)) continue;
+    if (note.under == in_force || !is_closed(log_)) continue;
+    const Standing standing = standing_of(log_, note.id, at.date);
+    const auto is_older = [&](EntryId order) {
+      return contains(note.under, order) || note.since <= ages_.since(order);
+    };
+    if (standing != Standing::admitted && standing != Standing::removed &&
+        std::ranges::all_of(in_force, is_older))
+      needed.push_back(&note);
+  }
+  sign(at, std::move(needed));
+}
+
+void Doorkeeper::sign(const Moment& at, std::vector<Note*> notes) {
+  std::ranges::stable_sort(notes, {}, &Note::under);
+  const PeerId& self = mesh_.self().id;
+  for (auto next = notes.begin(); next != notes.end();) {
+    const auto own = log_.between({kTopic<Badges>, self}, {kTopic<Badges>, self, UINT64_MAX});
+    const Entry* last = own.empty() ? nullptr : &*std::ranges::max_element(own, {}, &Entry::order);
+    // After the loss of its disk it is unlikely to take a place that it has lately filled.
+    const uint64_t place = (last ? last->as<Badges>()->place : random_()) % Badges::kPlaces + 1;
+    const Stamp stamp = std::max(at.date, last ? last->stamp + 1 : 0);
+    Badges batch{place, mesh_.self().run, started(at), (*next)->under};
+    if (last && may_extend(*last->as<Badges>(), batch)) batch = *last->as<Badges>();
+    for (; next != notes.end() && (*next)->under == batch.under && batch.given.size() < Badges::kMostGiven;
+         ++next) {
+      batch.given.push_back({(*next)->name, (*next)->stay, stopwatch_ms((*next)->since)});
+      (*next)->signed_as = batch.started;
+    }
+    if (log_.find({kTopic<Badges>, self, batch.place % Badges::kPlaces + 1})) register_newcomers(at, true);
+    write(at.now, stamp, std::move(batch));
+  }
+  withdraw(at);
+}
+
+void Doorkeeper::withdraw(const Moment& at) {
+  const Member& self = mesh_.self();
+  const auto own = log_.between({kTopic<Badges>, self.id}, {kTopic<Badges>, self.id, UINT64_MAX});
+  const std::vector<const Entry*> closings = closings_in_effect(log_.orders());
+  std::vector<Withdrawal> owed;
+  for (const Entry* closing : closings) {
+    const Instant since = ages_.since(closing->name());
+    if (since == kNever) continue;
+    const Withdrawal withdrawal{closing->name(), self.run, since < started_at_ ? 0 : stopwatch_ms(since) + 1};
+    const Withdrawal* earlier = log_.find<Withdrawal>(self.id, withdrawal.slot());
+    const auto has_younger = [&](const Entry& entry) {
+      const Badges& batch = *entry.as<Badges>();
+      // Those that were given under it, or under a closing that continues it, count for nothing as it is.
+      const auto is_under = [&](const Entry* each) {
+        return each->subject() == closing->subject() && ages_.since(each->name()) >= since &&
+               contains(batch.under, each->name());
+      };
+      return batch.run == self.run && std::ranges::none_of(closings, is_under) &&
+             std::ranges::any_of(batch.given, [&](const Badges::Given& given) {
+               return given.at_ms >= withdrawal.from_ms && (!earlier || given.at_ms < earlier->from_ms);
+             });
+    };
+    if (std::ranges::any_of(own, has_younger)) owed.push_back(withdrawal);
+  }
+  for (const Withdrawal& withdrawal : owed) write(at.now, at.date, withdrawal);
+}
+
+// Badges give way to later ones, and a new link must still know who has ever been in.
+void Doorkeeper::register_newcomers(const Moment& at, bool all) {
+  register_at_ = at.now + kRegisterEvery;
+  const PeerId& self = mesh_.self().id;
+  std::vector<Fingerprint> names;
+  for (const Entry& entry : log_.between({kTopic<Badges>, self}, {kTopic<Badges>, self, UINT64_MAX})) {
+    for (const Badges::Given& given : entry.as<Badges>()->given) {
+      size_t registered = 0;
+      for (const BadgeBook::Badge& badge : log_.badges().badges_of(given.name)) {
+        if (badge.entry->as<Register>())
+          registered += badge.issuer->id == self ? kEnoughVouchers : badge.issuer->is_rooted;
+      }
+      if (registered < kEnoughVouchers) names.push_back(given.name);
+    }
+  }
+  sort_unique(names);
+  if (!all && at.now < started_at_ + kRegisterEvery && names.size() < Register::kMostListed) return;
+  for (size_t first = 0; first < names.size(); first += Register::kMostListed) {
+    const auto page = names | std::views::drop(first) | std::views::take(Register::kMostListed);
+    write(at.now, at.date, Register{{}, {page.begin(), page.end()}});
+  }
+}
+
+void Doorkeeper::note_old_visitors(Instant now, const std::set<PeerId>& visitors) {
+  Register page;
+  for (const PeerId& id : visitors) {
+    if (const Fingerprint name = veil_of(log_.key(), id); log_.badges().badges_of(name).empty())
+      page.listed.push_back(name);
+    if (page.listed.size() == Register::kMostListed) write(now, own_stay_, std::exchange(page, {}));
+  }
+  if (!page.listed.empty()) write(now, own_stay_, std::move(page));
+}
+
+void Doorkeeper::say_goodbye(const Moment& at) {
+  flush(at);
+  if (std::exchange(has_left_, true)) return;
+  register_newcomers(at, true);
+  // A clock that has been set back can have numbered this stay below one that ended in a crash.
+  for (const BadgeBook::Badge& badge : log_.badges().badges_of(own_name_)) {
+    if (badge.given && badge.given->stay <= kLatestDate) own_stay_ = std::max(own_stay_, badge.given->stay);
+  }
+  write(at.now, own_stay_, Goodbye{at.date, closings_cleared(log_, mesh_.self().id, at.date)});
+}
+
+void Doorkeeper::write(Instant now, Stamp earliest, Body body) {
+  if (const Entry* earlier = log_.find(Entry{mesh_.self().id, 0, body}.subject()))
+    earliest = std::max(earliest, earlier->stamp + 1);
+  publish_(now, Entry::sign(mesh_.identity(), log_.key(), earliest, std::move(body)));
+}
+
+}  // namespace tidemesh::meeting

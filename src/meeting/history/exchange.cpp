@@ -1,0 +1,249 @@
+#include "meeting/history/exchange.h"
+
+#include "base/algorithms.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+using Priority = Outbox::Priority;
+
+// A signature takes 50 µs to check, and the largest answer ten times that to make. So one member can take a
+// twentieth of a core.
+constexpr Duration kSignatureCost = 1ms;
+constexpr Duration kAnswerCost = 5ms;
+// A little more than an honest node lets its user send. The rest spreads by its ids.
+constexpr Duration kPushSpacing = 150ms;
+constexpr int kPushBurst = 40;
+constexpr size_t kMostAuthors = 4096;
+// However thin its line, a node gets what it writes to so many members, who pass it on.
+constexpr size_t kFirstHolders = 3;
+// A letter's headers are as long as six ids, and news takes about five such steps to reach 1,000 members.
+constexpr Duration kTellEvery = 200ms;
+// On a thin line it tells less often, so that those headers take an eighth of the pace at most.
+constexpr double kTellingBytes = 8 * 56;
+// The same for first answers, to a crowd that comes at once: a quarter.
+constexpr double kAnsweringBytes = 4 * 100;
+constexpr size_t kMostNews = 4 * kMostIdsOfAPart;
+constexpr Duration kComesWithin = 700ms;
+// With the 5 s by which a clock may be off and not be corrected.
+constexpr Date kNewsComesWithin = 10'000;
+constexpr size_t kMostOnItsWay = 4096;
+constexpr size_t kMostQuestions = 8;
+constexpr size_t kMostOwed = 512;  // two walks' worth, and the news
+
+}  // namespace
+
+Exchange::Exchange(const Archive& archive, const Log& log, const Mesh& mesh, Outbox& outbox,
+                   Counters& counters, bool founder, Hooks hooks)
+    : archive_(archive),
+      log_(log),
+      mesh_(mesh),
+      outbox_(outbox),
+      counters_(counters),
+      hooks_(std::move(hooks)),
+      fetchers_{Fetcher{Section::chat, archive, log, mesh, outbox, founder},
+                Fetcher{Section::visits, archive, log, mesh, outbox, founder}} {}
+
+std::vector<Peer> Exchange::partners(Instant now) const {
+  std::vector<Peer> peers = mesh_.partners(now);
+  std::erase_if(peers, std::not_fn(hooks_.trusts));
+  // A node that has only just come has links, but no partners yet.
+  const auto any = peers.empty() ? std::ranges::find_if(mesh_.linked(), hooks_.trusts) : mesh_.linked().end();
+  if (any != mesh_.linked().end()) peers.push_back(*any);
+  return peers;
+}
+
+void Exchange::publish(Instant now, const Entry& entry) {
+  const bool is_chat = entry.section() == Section::chat;
+  size_t holders = 0;
+  for (const Peer partner : partners(now)) {
+    const bool is_first = holders < kFirstHolders && outbox_.send(partner, Pushed{entry}, Priority::own);
+    holders += is_first;
+    if (!is_first && is_chat) outbox_.send(partner, Pushed{entry}, Priority::news);
+  }
+  if (!is_chat) announce(partners(now), entry.id, std::nullopt);
+}
+
+bool Exchange::afford(Instant now, Peer from, Duration cost) {
+  Allowance& work = contacts_[from].work;
+  if (!work.has(now)) return false;
+  work.spend(now, cost);
+  return true;
+}
+
+bool Exchange::may_push(Instant now, const PeerId& author) {
+  if (authors_.size() >= kMostAuthors) authors_.clear();
+  Allowance& pushes = authors_[author];
+  if (!pushes.has(now)) return false;
+  pushes.spend(now, kPushSpacing, kPushBurst * kPushSpacing);
+  return true;
+}
+
+bool Exchange::is_news(const Entry& entry) const { return entry.stamp + kNewsComesWithin >= date_; }
+
+void Exchange::receive(Instant now, Peer from, const Entry& entry, bool pushed) {
+  const EntryId id = entry.id;
+  const auto* batch = entry.as<GuestVisits>();
+  const int signatures = 1 + (batch ? static_cast<int>(batch->came.size()) : 0);
+  if (archive_.contains(id) || !afford(now, from, signatures * kSignatureCost)) return;
+  if (!entry.is_authentic(log_.key())) {
+    ++counters_.bad_messages;
+    return;
+  }
+  const Section section = entry.section();
+  const bool is_old = !pushed && !is_news(entry);
+  const bool is_taken = hooks_.take(entry);
+  on_its_way_.erase(id);
+  has_news_for_fetchers_ = true;
+  fetcher(section).note_come(now, from, id, is_taken, is_old);
+  if (!is_taken) return;
+  // What a newcomer fetches is news only to those who are fetching too.
+  if (is_old || !(pushed || fetcher(section).has_caught_up()))
+    return announce(fetcher(section).companions(), id, from);
+  if (section != Section::chat || !may_push(now, entry.author)) return announce(partners(now), id, from);
+  for (const Peer partner : partners(now)) {
+    if (partner != from) outbox_.send(partner, Pushed{entry}, Priority::news);
+  }
+}
+
+void Exchange::announce(const std::vector<Peer>& peers, EntryId id, std::optional<Peer> from) {
+  for (const Peer peer : peers) {
+    if (peer != from && untold_[peer].size() < kMostNews) untold_[peer].push_back(id);
+  }
+}
+
+void Exchange::handle(Instant now, Peer from, const AskPart& ask) {
+  if (!afford(now, from, kAnswerCost)) return;
+  // The first is how the asker learns that there is more, and must not wait behind all that.
+  if (ask.snapshot == 0) {
+    if (ask.hash != archive_.hash(ask.part.section))
+      fetcher(ask.part.section).note_difference(from, ask.is_complete);
+    const auto earlier = std::ranges::find_if(first_questions_, [&](const auto& each) {
+      return each.first == from && each.second.part.section == ask.part.section;
+    });
+    (earlier == first_questions_.end() ? first_questions_.emplace_back() : *earlier) = {from, ask};
+    return;
+  }
+  std::deque<AskPart>& questions = contacts_[from].questions;
+  std::erase_if(questions, [&](const AskPart& each) {
+    return each.part == ask.part || (each.part.section == ask.part.section && each.walk != ask.walk);
+  });
+  if (questions.size() < kMostQuestions) questions.push_back(ask);
+}
+
+void Exchange::send_answer(Peer to, const AskPart& ask, Priority priority) {
+  PartHolds holds = answer(archive_, ask);
+  holds.progress = fetcher(ask.part.section).progress();
+  outbox_.send(to, holds, priority);
+}
+
+void Exchange::handle(Instant now, Peer from, const PartHolds& holds) {
+  if (!afford(now, from, kSignatureCost)) return;
+  fetcher(holds.part.section).handle(now, from, holds);
+  has_news_for_fetchers_ = true;
+}
+
+bool Exchange::take_on(Instant now, EntryId id) {
+  if (on_its_way_.size() >= kMostOnItsWay) return false;
+  Instant& until = on_its_way_.try_emplace(id, kLongAgo).first->second;
+  if (now < until) return false;
+  until = now + kComesWithin;
+  return true;
+}
+
+void Exchange::handle(Instant now, Peer from, const Have& have) {
+  if (!afford(now, from, kSignatureCost)) return;
+  Want want{have.ids};
+  std::erase_if(want.ids, [&](EntryId id) { return archive_.contains(id) || !take_on(now, id); });
+  if (!want.ids.empty()) outbox_.send(from, want, Priority::order);
+}
+
+void Exchange::handle(Peer from, const Want& want) {
+  std::deque<EntryId>& owed = contacts_[from].owed;
+  std::erase_if(owed, [&](EntryId id) { return contains(want.no_longer, id); });
+  for (const EntryId id : want.ids) {
+    if (owed.size() == kMostOwed || !archive_.contains(id) || contains(owed, id)) continue;
+    owed.push_back(id);
+    archive_.prefetch(id);
+  }
+}
+
+void Exchange::forget(Peer peer) {
+  contacts_.erase(peer);
+  untold_.erase(peer);
+  std::erase_if(first_questions_, [&](const auto& each) { return each.first == peer; });
+  for (Fetcher& each : fetchers_) each.forget(peer);
+}
+
+void Exchange::tick(Instant now, Date date) {
+  date_ = date;
+  std::vector<Peer> trusted;
+  std::ranges::copy_if(mesh_.linked(), std::back_inserter(trusted), hooks_.trusts);
+  for (Fetcher& each : fetchers_) each.tick(now, trusted);
+  std::erase_if(on_its_way_, [&](const auto& each) { return now >= each.second; });
+  std::erase_if(contacts_, [&](const auto& each) {
+    return each.second.owed.empty() && each.second.questions.empty() && each.second.work.next() + 1s < now;
+  });
+  has_news_for_fetchers_ = true;
+}
+
+void Exchange::pump(Instant now) {
+  for (; !first_questions_.empty() && answering_.has(now); first_questions_.pop_front()) {
+    const auto& [peer, ask] = first_questions_.front();
+    if (hooks_.trusts(peer)) send_answer(peer, ask, Priority::order);
+    // Less while its own words wait.
+    const double bytes = kAnsweringBytes * (outbox_.is_backed_up(Priority::own) ? 4 : 1);
+    answering_.spend(now, outbox_.pace().time_for(bytes));
+  }
+  if (std::exchange(has_news_for_fetchers_, false)) {
+    for (Fetcher& each : fetchers_) each.pump(now, [&](EntryId id) { return take_on(now, id); });
+  }
+  if (!untold_.empty() && now >= tell_at_ && !outbox_.is_backed_up()) tell_news(now);
+  serve();
+}
+
+void Exchange::tell_news(Instant now) {
+  tell_at_ = now + std::max(kTellEvery,
+                            outbox_.pace().time_for(kTellingBytes * static_cast<double>(untold_.size())));
+  for (auto& [peer, ids] : std::exchange(untold_, {})) {
+    for (size_t first = 0; first < ids.size() && hooks_.trusts(peer); first += kMostIdsOfAPart) {
+      const std::span<const EntryId> some =
+          std::span{ids}.subspan(first, std::min(ids.size() - first, kMostIdsOfAPart));
+      outbox_.send(peer, Have{{some.begin(), some.end()}}, Priority::order);
+    }
+  }
+}
+
+// About a letter's worth. False if it is owed nothing that can be sent now.
+bool Exchange::serve(Peer peer, Contact& contact) {
+  if (!mesh_.link(peer).up || !hooks_.trusts(peer)) {
+    contact.owed.clear();
+    contact.questions.clear();
+  }
+  bool has_sent = !contact.questions.empty();
+  if (has_sent) {
+    send_answer(peer, contact.questions.front(), Priority::archive);
+    contact.questions.pop_front();
+  }
+  constexpr size_t kInATurn = 4;
+  for (size_t sent = 0; sent < kInATurn && !contact.owed.empty(); ++sent, contact.owed.pop_front()) {
+    const std::optional<Entry> entry = archive_.find(contact.owed.front());
+    if (!entry && archive_.contains(contact.owed.front())) break;
+    if (entry) outbox_.send(peer, Fetched{*entry}, Priority::archive);
+    has_sent = true;
+  }
+  return has_sent;
+}
+
+// Each in turn, so that news does not wait behind another's backlog.
+void Exchange::serve() {
+  for (size_t idle = 0; idle < contacts_.size() && !outbox_.is_backed_up(Priority::archive);) {
+    auto next = contacts_.upper_bound(served_);
+    if (next == contacts_.end()) next = contacts_.begin();
+    served_ = next->first;
+    const bool is_owed = !next->second.owed.empty() || !next->second.questions.empty();
+    idle = is_owed && serve(served_, next->second) ? 0 : idle + 1;
+  }
+}
+
+}  // namespace tidemesh::meeting
