@@ -32,6 +32,7 @@ The first three were weighed on paper. The last was played in a model of some hu
 
 A dismissal lists the orders that stand, as before, but an order now names its author's appointment, so no date decides which term it belongs to.
 A deputy who is dismissed and appointed again while away gets back its orders that restrict. One that it has itself taken back stays void: seed 18 of the drawn meetings first showed that as a lost removal, and the judge had to learn it.
+All countersigned copies of a removal have one id. A copy whose witness only another term's dismissal had named was kept, did not count, and kept out a copy that did: two logs with one hash disagreed. Such a witness is now stripped.
 
 ## Old logs and old programs
 
@@ -46,3 +47,4 @@ A pass carried a stamp that its host chose, so a host with a fast clock could ma
 ## How we know
 
 `Model` plays seven people on the real code, with cuts, kills, old and empty disks, wrong clocks and a cheat, and compares the outcome with what truly happened. It prints how often each property applied, so that none holds for want of cases.
+Of seeds 10,000 to 10,999, 998 held. One showed grounds that were too few, which is mended. Seed 10,659 is the [missing page](badges.md#not-done).
