@@ -24,6 +24,8 @@ constexpr Duration kEntrySpacing = 250ms;
 constexpr int kEntryBurst = 40;
 // A move stops a guest's pictures for a moment, so nobody can make it move more often than this.
 constexpr Duration kShortestContestedStay = 10s;
+// A claim that is heard of later than this after a guest has come second at every node.
+constexpr Duration kNewsSpreadsWithin = 1500ms;
 // With the most connections, well over a third of a host's runs are still free.
 constexpr size_t kMostSpentRuns = kRunsOfAHost / 2;
 constexpr int kMostDraws = 64;
@@ -43,11 +45,12 @@ std::vector<RunTag> sorted_runs(const Mesh& mesh) {
 
 }  // namespace
 
-Guests::Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meeting& meeting, size_t most,
-               const Key& secret, Instant now)
+Guests::Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meeting& meeting, MediaKeys& keys,
+               size_t most, const Key& secret, Instant now)
     : context_(context),
       delivery_(delivery),
       meeting_(meeting),
+      keys_(keys),
       most_(std::min(most, meeting::kMostGuestsOfOneHost)),
       runs_(secret),
       random_(~context.seed),
@@ -83,6 +86,7 @@ void Guests::handle(Instant now, GuestId id, Request request) {
                  },
                  [&](Ping& m) { answer(now, id, guest, m); }, [&](Challenge) { prove_self(now, id, guest); },
                  [&](Inquire& m) { bear_witness(now, id, guest, m.about); },
+                 [&](OwnKey& m) { take_key(now, guest, m.key); },
                  [&](Arrive& m) { take_in(now, id, guest, m); },
                  [&](Submit& m) { submit(now, id, guest, std::move(m.entry)); },
                  [&](Publish& m) { publish(now, guest, m); },
@@ -182,18 +186,21 @@ void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arriva
   hosting.pass = pass;
   hosting.stage = fits ? Hosting::Stage::here : Hosting::Stage::no_room;
   meeting_.host(now, *(guest.hosting = hosting));
+  ask_for_key(now, id, guest);
   tell(id, Answer{fits ? Answer::Verdict::taken_in : Answer::Verdict::no_room});
 }
 
-// Between two claims that are as good, each node goes by the first that it heard of. One that joins later
-// hears of both at once, and cannot tell. So the guest is sent on, and comes back under a run that this node
+// Between two claims that are as good, each node goes by the first that it heard of. An early rival may
+// have won that race anywhere, and a node that joins later cannot tell. So the guest is sent on, and comes back under a run that this node
 // will hear of before any copy.
-bool Guests::needs_another_run(Instant now, const Guest& guest) const {
+bool Guests::needs_another_run(Instant now, Guest& guest) const {
   if (!guest.is_here()) return false;
   if (meeting_.has_lost_run(guest.hosting->pass)) return true;
   const bool contested =
       meeting_.is_contested(guest.hosting->pass) || context_.mesh.is_claimed_by_a_node(guest.run);
+  if (contested) guest.contested_at = std::min(guest.contested_at, now);
   if (!contested || now < guest.arrived_at + kShortestContestedStay) return false;
+  if (guest.announced_at != kNever && guest.contested_at < guest.announced_at + kNewsSpreadsWithin) return true;
   for (const Peer peer : context_.mesh.members()) {
     const RunTag run = context_.mesh.member(peer).run;
     if (std::ranges::binary_search(guest.present_at_arrival, run)) continue;
@@ -339,6 +346,7 @@ void Guests::follow_tracks(Instant now, GuestId id, Guest& guest) {
   if (announced == sent || !afford(now, guest.work)) return;
   if (told.microphone != microphone) told.speech_frames = intake.next_number(Track::speech);
   announced = sent;
+  guest.announced_at = std::min(guest.announced_at, now);
   meeting_.host(now, told);
 }
 
@@ -367,7 +375,7 @@ void Guests::publish(Instant now, Guest& guest, const Publish& published) {
     return;
   std::optional<PlainFrame> frame =
       guest.intake.open(now, context_.secret, guest.hosting->pass, context_.deadline, published);
-  if (!frame) return;
+  if (!frame || !guest.keys.allows(now, frame->key_number)) return;
   const StreamId stream = stream_of(guest.run, published.track);
   delivery_.publish_for_guest(now, stream, published.number, *frame);
   context_.delivered.push_back(
