@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
+
+#include "control/frame_rate.h"
 
 namespace tidemesh {
 namespace {
@@ -20,13 +23,15 @@ constexpr Duration kLeniencyReturnsAfter = 5s;  // one that overruns even that f
 
 }  // namespace
 
-CameraRate::CameraRate(RateRange range, Rate start, Instant now) : range_(range), target_(range, start, now) {
+CameraRate::CameraRate(RateRange range, Rate start, Instant now)
+    : range_(range), target_(levels_of(range), start, now) {
   meter_.update(now, start);
 }
 
 void CameraRate::set_range(RateRange range, Instant now) {
   range_ = range;
-  target_.set_range(range, now);
+  target_.set_range(levels_of(range), now);
+  if (limits_frame_rate()) told_frame_rate_ = 0;
   told_.reset();
 }
 
@@ -67,7 +72,20 @@ void CameraRate::count_heads(Instant now, size_t people, size_t cameras) {
 
 Rate CameraRate::wanted() const {
   if (suspended_) return Rate{};
-  return std::clamp(most_.value_or(range_.max), range_.min, target_.rate());
+  return std::max(std::min(most_.value_or(range_.max), target_.rate()), range_.min);
+}
+
+Rate CameraRate::following() const {
+  const Rate rate = meter_.following();
+  return told_frame_rate_ == 0 || rate > range_.min || rate == Rate{}
+             ? rate
+             : std::min(rate, level_at(told_frame_rate_, range_.min));
+}
+
+std::optional<FrameRateLimit> CameraRate::poll_frame_rate() {
+  const uint8_t per_second = frame_rate_at(target_.rate(), range_.min);
+  if (std::exchange(told_frame_rate_, per_second) == per_second) return std::nullopt;
+  return FrameRateLimit{per_second == kFrameRates.front() ? uint8_t{0} : per_second};
 }
 
 std::optional<Rate> CameraRate::poll_target() {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "control/encoder_meter.h"
+#include "control/frame_rate.h"
 #include "control/policer.h"
 #include "control/target.h"
 
@@ -30,8 +31,11 @@ class CameraRate {
   // The target, each time that it has moved enough to tell the application. Zero: stop for now.
   std::optional<Rate> poll_target();
   Rate target() const { return told_.value_or(Rate{}); }
-  // The target that the encoder is in fact following.
-  Rate following() const { return meter_.following(); }
+  // Likewise, once the target is at its floor. A camera begins with no limit.
+  std::optional<FrameRateLimit> poll_frame_rate();
+  bool limits_frame_rate() const { return told_frame_rate_ != kFrameRates.front(); }
+  // The target that the encoder is in fact following, or with fewer frames a second, their level.
+  Rate following() const;
 
  private:
   Rate wanted() const;
@@ -45,6 +49,7 @@ class CameraRate {
   Instant refused_at_ = kLongAgo;
   std::optional<Rate> most_;
   std::optional<Rate> told_;
+  uint8_t told_frame_rate_ = kFrameRates.front();  // zero if it is to be told again
   bool suspended_ = false;
   Duration resumes_after_{};  // of room
   Instant cramped_at_ = kLongAgo;

@@ -13,8 +13,10 @@ class Batch {
   explicit Batch(Duration usual) : usual_(usual) {}
 
   Duration length() const { return crowded_ ? 2 * usual_ : usual_; }
-  // Even that has not been enough.
-  bool overrun() const { return crowded_ && lateness_ > kOverrunAbove; }
+  // By what share of that longer wait turns still begin late. Zero on a machine with room.
+  double crowding() const { return crowded_ ? lateness_ : 0; }
+  // Even that wait has not been enough.
+  bool overrun() const { return crowding() > kOverrunAbove; }
 
   // For each turn by the metronome, which began this long after its beat.
   void on_turn(Duration late) {

@@ -1,6 +1,7 @@
 #include "estimate/cpu_limit.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/algorithms.h"
@@ -41,6 +42,16 @@ constexpr Rate kLeastCeiling = Rate::from_kbps(5000);
 // Any lower and gateways read as swamped. Where all were, their viewers moved 50 times a second, for good.
 constexpr double kLeastShare = 1.0 / 3;
 
+// Real nodes at 79% of their cores read 0.8, and played 99.95% of frames. Their waits hardly tell: 2.4 ms
+// there, and 5 ms where a quarter of the frames were missed.
+constexpr double kCrowdingWhenFull = 0.2;
+constexpr double kLoadOnceCrowded = 0.4;
+constexpr double kMostLoad = 2;
+constexpr double kLoadBlend = 0.3;
+// Parity gives way at once, for the second that rates take to fall. With none at all, 95% was played.
+constexpr double kNoParityAtLoad = 1.5;
+constexpr double kSharedPressureFades = 0.05;
+
 }  // namespace
 
 void CpuLimit::on_datagram(Duration waited) {
@@ -53,25 +64,37 @@ void CpuLimit::update(Rate upload, Rate uplink) {
   means_ms_.front() = to_ms(std::exchange(waited_, {})) / std::max(std::exchange(datagrams_, 0), 1);
   const double mean_ms = median(means_ms_);
   stall_ = from_ms(mean_ms * ramp(mean_ms, kBearableMs, kStallingMs));
+  measure_load(mean_ms);
+  // Where all are short, rates fall until parity fits again, so there is no need to keep it away.
+  if (shared_) {
+    overrun_ = false;
+    wary_for_ = 0;
+  }
   const double least_ms = overrun_ ? kOverrunMs : wary_for_ > 0 ? kWaryMs : 0;
   wary_for_ = std::clamp(wary_for_ + (std::exchange(overrun_, false) ? kWaryPerOverrun : -1), 0, kMostWary);
   late_ms_ += (std::clamp(mean_ms, least_ms, kLongestMs) - late_ms_) * kBlend;
 
   const double pressed = ramp(late_ms_, kPressedFromMs, kPressedToMs);
-  pressure_ = std::max(pressed, pressure_ - kPressureFades);
+  pressure_ = shared_ ? std::max(ramp(load_, 1, kNoParityAtLoad), pressure_ - kSharedPressureFades)
+                      : std::max(pressed, pressure_ - kPressureFades);
 
-  relapses_.update(late_ms_ > kBearableMs,
-                   std::min(upload * (1 / kUsualUtilisation), ceiling_.value_or(uplink)));
-  if (late_ms_ > kBearableMs) {
+  if (shared_) {
+    ceiling_.reset();
+  } else if (late_ms_ > kBearableMs) {
     const Rate before = ceiling_.value_or(uplink);
     const Rate present = std::clamp(upload * (1 / kUsualUtilisation), before * (1 - kLongestStep), before);
     const double fall = kMostFall * (late_ms_ - kBearableMs) / (kLongestMs - kBearableMs);
     ceiling_ = std::max({present * (1 - fall), kLeastCeiling, uplink * kLeastShare});
   } else if (ceiling_) {
-    const Rate most = std::max(*ceiling_, relapses_.limit().value_or(uplink));
-    ceiling_ = std::min(*ceiling_ * (1 + kMostRise * (1 - late_ms_ / kBearableMs)), most);
+    ceiling_ = *ceiling_ * (1 + kMostRise * (1 - late_ms_ / kBearableMs));
   }
   if (ceiling_ >= uplink) ceiling_.reset();
+}
+
+void CpuLimit::measure_load(double wait_ms) {
+  const double crowding = std::exchange(crowding_, 0);
+  const double of_machine = crowding > 0 ? std::lerp(kLoadOnceCrowded, 1.0, crowding / kCrowdingWhenFull) : 0;
+  load_ += (std::min(std::max(of_machine, wait_ms / kBearableMs), kMostLoad) - load_) * kLoadBlend;
 }
 
 bool CpuLimit::swamped() const { return late_ms_ > kSwampedMs; }

@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "base/rate.h"
-#include "estimate/relapses.h"
 
 namespace tidemesh {
 
@@ -16,6 +15,8 @@ class CpuLimit {
   // The host has seen that its machine cannot keep up. Where many share the shortage, each waits only a
   // little.
   void on_overrun() { overrun_ = true; }
+  // The finer measure behind that: see Batch::crowding().
+  void on_crowding(double crowding) { crowding_ = crowding; }
   // Call ten times a second, with what the node has lately been sending and what its uplink could carry.
   void update(Rate upload, Rate uplink);
 
@@ -25,11 +26,17 @@ class CpuLimit {
   // bring it back.
   double pressure() const { return pressure_; }
   // What datagrams wait for the processor, once that is more than is bearable. Otherwise zero.
-  Duration stall() const { return stall_; }
+  Duration stall() const { return shared_ ? Duration{} : stall_; }
   // It is far behind.
   bool swamped() const;
+  // The processor's load, which is 1 where it just keeps up.
+  double load() const { return load_; }
+  // Whether its neighbours are as late. A ceiling would then only move work to them, and through more relays.
+  void set_shared(bool shared) { shared_ = shared; }
 
  private:
+  void measure_load(double wait_ms);
+
   Duration waited_{};  // in all, since the last update
   int datagrams_ = 0;
   // Their median counts. A pause shows in one or two, and used to cost a phone its parity for the next 4 s.
@@ -39,8 +46,10 @@ class CpuLimit {
   double late_ms_ = 0;
   Duration stall_{};
   double pressure_ = 0;
+  double crowding_ = 0;
+  double load_ = 0;
+  bool shared_ = false;
   std::optional<Rate> ceiling_;
-  Relapses relapses_;
 };
 
 }  // namespace tidemesh

@@ -65,8 +65,9 @@ class Node {
   void set_wall_clock(Instant now, Duration reading);
   // Whether a time daemon holds it. The members around cannot outvote such a clock.
   void set_wall_clock_synchronised(bool synchronised);
-  // For each turn that the host takes while its processors cannot keep up. The node then takes on less work.
-  void report_overrun();
+  // For each turn that the host takes under load: see Batch. If its processors cannot keep up, the node takes
+  // on less work.
+  void report_crowding(double crowding, bool overrun);
 
   // From the application.
   void set_camera(Instant now, std::optional<RateRange> range);  // nothing turns it off

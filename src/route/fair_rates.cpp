@@ -27,6 +27,9 @@ constexpr Duration kPeriod = 250ms;
 constexpr int64_t kPeriodsOfLife = 12;
 constexpr int64_t kPeriodsOfDoubt = 2;
 
+// Below this load they set no limit. After a relief, real nodes read 0.4 to 0.5.
+constexpr double kIdleProcessors = 0.5;
+
 // The rest of a bridge's uplink is for key frames and repair.
 constexpr double kBridgeFull = 0.94;
 constexpr Rate kHeadersOfACamera = Rate::from_kbps(45);
@@ -66,6 +69,7 @@ void FairRates::review(Instant now) {
   share_out_own_uplink(now);
   share_out_crossing();
   weigh_upstreams();
+  weigh_processors();
   for (StreamRoute& stream : context_.streams) {
     if (stream.own() && track_of(stream.id) == Track::video)
       (stream.guest ? stream.guests_limit : limit_) = judge_reports(now, stream);
@@ -160,6 +164,25 @@ void FairRates::weigh_upstreams() {
       std::max(told[told.size() / 4].first, second == told.end() ? own_opinion() : second->first);
 }
 
+// One that is late by itself sheds its relaying, and slows nobody's camera. But where most of its upstreams
+// are as late, no work can move, and the cameras must make less.
+void FairRates::weigh_processors() {
+  std::vector<std::pair<Peer, float>> told;
+  for (const StreamRoute& stream : context_.streams) {
+    const Upstream* upstream = stream.feeding();
+    if (upstream && !contains(told, upstream->peer, &std::pair<Peer, float>::first))
+      told.emplace_back(upstream->peer, upstream->feed.processor_load);
+  }
+  std::ranges::sort(told, {}, &std::pair<Peer, float>::second);
+  processor_load_ =
+      told.empty() ? 0 : std::min<double>(told[(told.size() - 1) / 2].second, context_.cpu_load);
+}
+
+std::optional<Rate> FairRates::by_processors(const StreamRoute& stream) const {
+  if (processor_load_ < kIdleProcessors || track_of(stream.id) != Track::video) return std::nullopt;
+  return scaled_by_load(stream.following, 1 / processor_load_);
+}
+
 // For a viewer with only one upstream. If that one's relays were full, so would this node be, if it could
 // relay.
 Rate FairRates::own_opinion() const {
@@ -178,6 +201,7 @@ std::optional<Rate> FairRates::bearable(const StreamRoute& stream) const {
   };
   // What has been shed for lack of room is wanted all the same.
   std::optional<Rate> at_relays = at_least(told_rate(stream), least_at_relays_);
+  at_relays = lower(at_relays, by_processors(stream));
   if (at_relays) at_relays = *at_relays * context_.ration;
   const std::optional<Rate> on_trunks = context_.cut_off ? if_any(upstream->feed.trunk_rate) : std::nullopt;
   return lower(lower(at_relays, on_trunks), stream.own_trunk_rate);
@@ -279,7 +303,10 @@ std::optional<double> FairRates::room() const {
       rooms.push_back(context_.ration *
                       load_ratio(std::max(*told, least_at_relays_.value_or(Rate{})), stream.following));
   }
-  return median(std::move(rooms));
+  const std::optional<double> at_relays = median(std::move(rooms));
+  if (processor_load_ < kIdleProcessors) return at_relays;
+  const double at_processors = context_.ration / processor_load_;
+  return std::min(at_relays.value_or(at_processors), at_processors);
 }
 
 }  // namespace tidemesh

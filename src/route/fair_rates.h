@@ -26,6 +26,8 @@ class FairRates {
   const RateLimit& limit() const { return limit_; }
   // The share of the cameras it wants that this node's upstreams have room for, if any has said.
   std::optional<double> room() const;
+  // The load that this node's processor shares with most of its upstreams'.
+  double shared_processor_load() const { return processor_load_; }
 
  private:
   void measure_load_scale();
@@ -33,6 +35,8 @@ class FairRates {
   void share_out_crossing();
   std::optional<Rate> told_rate(const StreamRoute& stream) const;
   void weigh_upstreams();
+  void weigh_processors();
+  std::optional<Rate> by_processors(const StreamRoute& stream) const;
   Rate own_opinion() const;
   std::optional<Rate> bearable(const StreamRoute& stream) const;
   void gather_reports(Instant now, StreamRoute& stream);
@@ -46,6 +50,7 @@ class FairRates {
   Instant reviewed_at_ = kLongAgo;
   Rate usual_control_;
   double cut_ = 1;  // the share of their load that the cameras mean to keep
+  double processor_load_ = 0;
   // No one upstream is believed below these.
   std::optional<Rate> least_at_relays_;
 

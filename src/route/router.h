@@ -43,13 +43,19 @@ class Router {
     context_.redundant = redundant;
     context_.spare = spare;
   }
-  void set_cpu(double pressure, Duration stall, bool swamped) {
+  void set_cpu(double pressure, Duration stall, bool swamped, double load) {
+    context_.cpu_load = load;
     context_.cpu_swamped = swamped;
     context_.cpu_pressure = pressure;
     context_.cpu_stall = stall;
   }
   void set_site_gateway(Instant now, std::optional<Peer> gateway);
   void set_ration(double share) { context_.ration = share; }
+  DownlinkBudget& downlink() { return context_.downlink; }
+  SpareAllowance& spares_of(StreamId stream, const Subscriber& one) {
+    std::vector<Subscriber>& all = route(stream)->subscribers;
+    return all[static_cast<size_t>(&one - all.data())].spares;
+  }
   CopyCount& copies_of(StreamId stream) { return route(stream)->copies; }
 
   // What it returns is valid until the next call.

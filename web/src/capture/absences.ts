@@ -48,7 +48,9 @@ export class Absences {
 
   /** Of all, or of the people: many nodes that only relay may be on this side. */
   private lostHalfAt(time: number): boolean {
-    const all = [...this.latest.values()].filter(({ from, until }) => from <= time && until >= time - ONE_LOSS_MS);
+    const all = [...this.latest.values()].filter(
+      ({ from, until }) => from <= time && until >= time - ONE_LOSS_MS,
+    );
     return [all, all.filter(({ isPerson }) => isPerson)].some(
       (some) => 2 * some.filter(({ until }) => until <= time + ONE_LOSS_MS).length >= some.length,
     );

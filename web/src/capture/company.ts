@@ -53,7 +53,9 @@ export class Company {
     // A sender stays listed long after it is lost.
     const listed = new Set([self, ...this.people.map(({ id }) => id)]);
     const reached = new Set(listed);
-    const coming = new Set(streams.filter(({ state }) => state !== "unreachable").map(({ source }) => source));
+    const coming = new Set(
+      streams.filter(({ state }) => state !== "unreachable").map(({ source }) => source),
+    );
     for (const { source } of streams) if (source !== self && !coming.has(source)) reached.delete(source);
     return this.absences.follow(now, listed, reached, new Set([self, ...this.persons]));
   }
@@ -66,6 +68,8 @@ export class Company {
     const [anybody, persons] = [status.links > 0 || others.some(({ guest }) => guest), this.persons.size > 0];
     this.hadAnybody ||= anybody;
     this.hadPersons ||= persons;
-    return !hasReachedMeeting(status, others) || (this.hadAnybody && !anybody) || (this.hadPersons && !persons);
+    return (
+      !hasReachedMeeting(status, others) || (this.hadAnybody && !anybody) || (this.hadPersons && !persons)
+    );
   }
 }
