@@ -7,7 +7,7 @@ There were three causes, each hidden by the one before.
 
 1. **Senders took half the round trip for the way there.** A symbol expires in the uplink's queue once it could no longer arrive in time, and with 240 ms to go that was at once.
    `lines/upload-bloated` had not shown it, because half of its 200 ms still fits. A link that was open before the queue has a clock that tells the two ways apart, so
-   `LinkView::way_out` now leaves out a queue that stands only on the way back. The first 24 ms are overlooked, so that calm meetings play as they did.
+   `LinkView::way_out` now leaves out a queue that stands only on the way back. A queue under 110 ms is overlooked, so that other meetings play as they did. The figures below were taken with a limit of 24 ms. With that, two phones in `quick/rate-swing` played 97 to 98% just after a grace, perhaps only by a change of timing.
 2. **A failover went to a link that had opened behind the queue.** Such a link has the queue in its floor, and its clock cannot show any frame to be in time. A gateway's standby
    is often such a stranger. It is now passed over if its frames would all seem late, and the viewer asks a neighbour.
 3. **The viewer could not tell those links from its old ones.** Its own queue was in every round trip, so all peers were about 300 ms away. `distance` now leaves out the queue that its five nearest neighbours agree on.
