@@ -39,6 +39,14 @@ bool sets_out_here(const StreamRoute& stream) {
   return is_video(stream) && (stream.own() || (stream.feeds_trunks() && stream.feeding()));
 }
 
+// Not so for one that other gateways take from here only by chance, as after a cut. They can go elsewhere.
+bool is_proxied_by(const Mesh& mesh, const StreamRoute& stream) {
+  if (stream.own()) return false;
+  const Member& source = mesh.member(*stream.source);
+  return stream.deputy == mesh.self().run ||
+         (source.reach == Reach::symmetric && contains(source.anchors, mesh.self().run));
+}
+
 std::optional<Rate> if_any(Rate rate) { return rate > Rate{} ? std::optional{rate} : std::nullopt; }
 
 size_t quorum_of(size_t audience) {
@@ -100,7 +108,7 @@ void FairRates::share_out_own_uplink(Instant now) {
     if (!sets_out_here(stream)) continue;
     const Rate here = with_overhead(stream.following) * stream.copies.mean();
     stream.copies.fade(fading);
-    needed = needed + here * (1 / (stream.own() ? kShareOfSource : kShareOfProxy));
+    needed = needed + here * (1 / (is_proxied_by(context_.mesh, stream) ? kShareOfProxy : kShareOfSource));
     carried.add(stream.following, static_cast<size_t>(here.kbps()));
   }
   const PooledLoad uplink{load_goal() * (needed / std::max(context_.spare, Rate::from_kbps(1))),
