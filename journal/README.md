@@ -128,6 +128,7 @@ All the other entries follow, by subject.
 
 ## How we know
 
+- [test-time](test-time.md): two lanes for the tests. [lint](lint.md): what the linters check.
 - [judge](judge.md): a judge that is hard to flatter.
 - [lab-network](lab-network.md): one model of links, loss and NATs for both kinds of run.
 - [real-lines-lab](real-lines-lab.md): sites, shapers, Wi-Fi and file transfers in the lab, checked against the kernel.

@@ -101,3 +101,17 @@ at the next, for no reason that we could tie to a rule. Chaos seed 9 breaks prom
   their own.
 - Some verdicts still outlast 10 s: a peer stays on trial for up to 48 s, and a withholder found in a calm moment is avoided for 30.
 - Every relay still dials every seat. Those dials have a budget, and are no longer what fills a host.
+
+## What it costs a line with a download
+
+A tester found that a download's queue passes for shared lateness. With 18 peers, of whom 12 download:
+
+| | 5079439 | with the governor |
+| --- | --- | --- |
+| `lines/download-slow-relay`: mean longest freeze, 8 seeds | 0.73 s | 3.2 s |
+| the same on real processes, one run | 0.76 s | 3.65 s |
+| `lines/download-skimmer`: worst pair, 4 seeds | 98% | 75% |
+| `lines/download-failover`: median longest freeze, 36 seeds | 0.69 s | 2.18 s |
+
+Three rules share the blame. Without the watchdog's allowance for the shared queue the first figure was 2.0 s, and with the whole budget of escapes as well, 1.4 s. Asking for second opinions while all are late brought the worst pair back to 95 to 98%.
+Each of those rules holds the collapse back, so none was taken out. The node must learn to tell another program's queue from one that its remedies feed. That is open.
