@@ -115,3 +115,21 @@ A tester found that a download's queue passes for shared lateness. With 18 peers
 
 Three rules share the blame. Without the watchdog's allowance for the shared queue the first figure was 2.0 s, and with the whole budget of escapes as well, 1.4 s. Asking for second opinions while all are late brought the worst pair back to 95 to 98%.
 Each of those rules holds the collapse back, so none was taken out. The node must learn to tell another program's queue from one that its remedies feed. That is open.
+
+## A phone lost its mixes in a shortage
+
+With the governor, the downlink's budget and the rule for deep uploads together, `quick/rate-swing` broke promise 3: one phone played 96.5% just after an untold shortage.
+While all are late its misses are forgotten, so its loss weight fell to 1. With upload dear as well, no stream was worth a seat, and it dismissed its guardians for 2.5 s, just as its frames' age rose from 61 to 95 ms.
+
+| change | frames missed from 73 to 79 s, on three timings | runs that broke promise 3 |
+| --- | --- | --- |
+| 5079439 | 489, 418, 559 | 0 |
+| none | 1,101, 680, 591 | 1 |
+| links' losses are not forgotten | 950, 600, 608 | 1 |
+| misses are not forgotten | 1,050, 484, 527 | 1 |
+| twice the budget of moves | 639, 624, 1,232 | 1 |
+| no limit on mixes from the downlink's budget | 706, 557, 597 | 0 |
+| **a stream keeps its seat while all are late** | 930, 532, 621 | 0 |
+| that, and misses are forgotten only in an overflow | 805, 507, 591 | 1 |
+
+The rule that was kept is the one that the trace points to, and `overload/start-75` and `shock-75` held on three fresh seeds with it and without. It was chosen on the timing that had failed, and the margin is thin: more frames are still missed after such a shortage than at 5079439.

@@ -105,7 +105,10 @@ bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
   }
   const LinkView& link = context_.mesh.link(upstream->peer);
   if (link.on_site) return false;
-  const double loyalty = contains(seats_, stream.id) ? kLoyalty : 1;
+  const bool seated = contains(seats_, stream.id);
+  // Misses do not count while all are late, so their worth says nothing then.
+  if (seated && context_.governor().lateness() > 0) return true;
+  const double loyalty = seated ? kLoyalty : 1;
   return link.loss_in >= kLeastLoss && worth_of_mixes(stream) * loyalty > kMixesPerLoss;
 }
 
