@@ -26,5 +26,6 @@ A microphone that was open before the node came has no count to start from. Its 
 The tests are `LostTouch.SoDoFirstWordsInACutOfUnderASecond` and the three after it. The words that are lost while viewers subscribe to a microphone are now reported on its first use too, as they were on later ones.
 
 **Still open.** A guest's host announces no count. And if all of an open microphone's first speech falls in a cut, and a long pause follows, nothing shows it.
+A tester with real cuts also lost the last 40 frames with no warning when the speaker then left, or fell silent with the microphone on. A goodbye does not bring its count to the playout, and a pause announces none.
 
 **Found by** testers of the earlier fixes, with real cuts.

@@ -62,3 +62,7 @@ The second row had deleted the downlink's strain, whose delay had also held pari
 | fourth trial, which judges lateness by two thirds of the neighbours | 94.5% | 99.43% | 400 | 1.5 s | 2.59 million | 19.0 ms, not valid |
 
 These differ by less than one version does from run to run.
+
+## The merged code
+
+**The question:** does the code that has the governor, the downlink's budget and the mends of freezes together serve 99.5%, beside the old node on the same hosts?

@@ -114,8 +114,8 @@ struct RouteContext {
   DownlinkRoom downlink_room() const { return DownlinkRoom{mesh.downlink_strain()}; }
   // Parity and mixes that fill a downlink or a processor make frames late, which calls for more of them. So
   // they count for only this much, from 0 to 1.
-  double share_of_worth(double downlink = 1) const {
-    const double room = std::min(downlink, 1 - cpu_pressure);
+  double share_of_worth(double line_room = 1) const {
+    const double room = std::min(line_room, 1 - cpu_pressure);
     return std::max(room * room, DownlinkRoom::kLeast);
   }
   // The mean loss weight of those who depend on this node, as far as it has room for their parity. Speech
