@@ -132,6 +132,7 @@ All the other entries follow, by subject.
 - [lab-network](lab-network.md): one model of links, loss and NATs for both kinds of run.
 - [real-lines-lab](real-lines-lab.md): sites, shapers, Wi-Fi and file transfers in the lab, checked against the kernel.
 - [shared-hosts](shared-hosts.md): hosts that peers share and datagrams in clumps, which made the simulator collapse as real processes did.
+- [unfinished](unfinished.md): designs that are built and not in use, and what each lacks.
 - [real-start](real-start.md): every run of the daily call's start on 600 real processes.
 - [simulator](simulator.md): 600 peers on many threads, with the same result on any number.
 - [simulated-guests](simulated-guests.md): how many guests a call bears, and five faults that cost them half of their pairs.

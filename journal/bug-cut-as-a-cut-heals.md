@@ -18,6 +18,8 @@ A proxy may fill only 31% of its uplink with such copies, and its own camera was
 | `limits/cut-heals` | 387, 393, 400, 400 | 400 on each |
 | `lines/faults` | 384, 397, 400, 400 | 400 on each |
 
+Both columns were taken with [the downlink's budget](unfinished.md) in.
+
 **Tests.** `call.limits/cut-heals` and `call.lines/faults`.
 
 **Found by** the check of the promises. A reader of the tests reproduced it.

@@ -66,3 +66,23 @@ These differ by less than one version does from run to run.
 ## The merged code
 
 **The question:** does the code that has the governor, the downlink's budget and the mends of freezes together serve 99.5%, beside the old node on the same hosts?
+
+No run was valid. On each of these clusters some host was late for 19 s or more of every run.
+
+| cluster | code | scenario, seed | pairs served | on time | lowest rate | longest freeze | busy cores a host |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| sixth | with the downlink's budget | `daily-call`, 6 | 81.4% | 98.59% | 400 | 3.8 s | 4.78 |
+| | the node of 5079439 | `daily-call`, 6 | 2.5% | 88.99% | 145 | 44.9 s | 5.27 |
+| | with the budget | `daily-call`, 7 | 90.4% | 99.04% | 400 | 6.9 s | 4.45 |
+| | | `daily-call-jolted`, 6 | 90.7% | 99.12% | 400 | 0.8 s | 4.48 |
+| | with the budget, and shared packets | `daily-call`, 8 | 93.6% | 99.25% | 400 | 11.0 s | 4.49 |
+| seventh | without the budget, which [was left out](unfinished.md) | `daily-call`, 9 | 4.8% | 86.33% | 256 | 44.9 s | 5.54 |
+| | | `daily-call`, 10 | 30.4% | 92.84% | 334 | 28.2 s | 5.35 |
+| | | `daily-call`, 11 | 15.9% | 91.64% | 380 | 40.3 s | 5.39 |
+| eighth | without the budget | `daily-call`, 12 | 97.1% | 99.60% | 400 | 7.6 s | 4.51 |
+| | with it | `daily-call`, 12 | 87.6% | 99.13% | 400 | 3.0 s | 4.36 |
+
+The eighth was to tell whether the seventh's collapse came from leaving the budget out. By that one pair it did not. The seventh had some older processors, as the third and fourth had.
+
+**The answer is no.** The call now keeps its rate on hosts where the old node collapses, but a few hosts that stay late still cost everybody frames, and on the slowest it collapses as before.
+Viewers do not get away from a gateway or relay that stays late, and such a node sheds no work. A node that costs less would help most.
