@@ -22,3 +22,6 @@ One lead: that test of rates passed in 6 of the 8 combinations in which misses s
 
 `frames.limits/crowded-shaped-downlinks` asks for the worst of the scoreboard's nine runs, less a tenth. With the governor its own seed played 84.5%, against a floor of 85.6%. The rows were written afresh, and the floor is now 74.5%.
 Nine runs had understated the spread: 5079439 plays 79.7 to 98.2% on that seed under six timings. On 24 fresh seeds it played 96.3% on average and 90.1% at worst, and the present code 96.5% and 91.6%. With the downlink's budget, six timings gave 92.0 to 98.2%.
+
+A second reader found no regression, but found that less strict than 5079439, whose mark asked for 90% on time, a worst pair of 60% and no breach of promise 4. The move to the scoreboard had dropped those.
+The present code misses both floors on the scenario's own seed, with 84.5% and 46.1%. `call.floors/crowded-shaped-downlinks` now asks for all three on each of twenty seeds.
