@@ -47,8 +47,9 @@ constexpr uint64_t kCountersigned = 2 * kLatestStamp;
 constexpr uint64_t kEndedFollows = kLatestStamp;
 // In the place of the type: a term follows, and then the type.
 constexpr uint8_t kTermFollows = 255;
-
-bool is_label(const std::string& text) { return text.size() <= kMaxLabelBytes && is_plain_text(text); }
+constexpr uint8_t kFirstMarker = 250;
+// With its author, stamp and signature, an entry must fit a letter.
+constexpr size_t kMostFramedBytes = 1100;
 
 bool in_range(const RollPage& roll) {
   return std::has_single_bit(roll.pages) && roll.pages <= RollPage::kMostPages && roll.page < roll.pages &&
@@ -84,13 +85,58 @@ bool in_range(const Body& body) {
           },
           [](const Dating& m) { return m.given <= kLatestDate && m.state <= Dating::State::again; },
           [](const Acquaintance& m) { return m.listed.size() <= Acquaintance::kMostListed; },
-          [](const Departure& m) { return m.time <= kLatestDate; }, [](const auto&) { return true; }},
+          [](const Departure& m) { return m.time <= kLatestDate; },
+          [](const Unknown& m) { return m.kind >= kFirstFramedKind && m.kind < kFirstMarker; },
+          [](const Framed auto& m) { return m.in_range(); }, [](const auto&) { return true; }},
       body);
 }
 
 void write_term_and_body(Writer& out, const Entry& entry) {
   if (entry.term != 0) Packer{out}(kTermFollows, entry.term);
-  Packer{out}(entry.body);
+  const auto frame = [&](const Unknown& head, Bytes fields) {
+    Writer{fields}.bytes(entry.unread);
+    Packer{out}(head.kind, head.section, head.slot, uint64_t{fields.size()});
+    out.bytes(fields);
+  };
+  std::visit(Overloaded{[&](const Unknown& m) { frame(m, {}); },
+                        [&]<Framed T>(const T& m) {
+                          Bytes fields;
+                          Writer fields_out{fields};
+                          Packer{fields_out}(m);
+                          frame({T::kKind, T::kSection, m.slot()}, std::move(fields));
+                        },
+                        [&](const auto& m) { Packer{out}(static_cast<uint8_t>(entry.body.index()), m); }},
+             entry.body);
+}
+
+// Calls `read` with an empty body of that kind, which it has put in `body`, if this version knows the kind.
+template <typename... Kinds>
+void choose_kind(std::variant<Kinds...>& body, uint8_t kind, const auto& read) {
+  const auto choose = [&]<typename T>(std::type_identity<T>, size_t place) {
+    if constexpr (Framed<T>) place = T::kKind;
+    if constexpr (!std::same_as<T, Unknown>) {
+      if (place == kind) read(body.template emplace<T>());
+    }
+  };
+  size_t place = 0;
+  (choose(std::type_identity<Kinds>{}, place++), ...);
+}
+
+void read_body(Reader& in, Entry& entry) {
+  Unknown head{in.u8()};
+  if (head.kind < kFirstFramedKind) return choose_kind(entry.body, head.kind, [&](auto& m) { Unpacker{in}(m); });
+  uint64_t length = 0;
+  Unpacker{in}(head.section, head.slot, length);
+  if (length > kMostFramedBytes || static_cast<size_t>(head.section) >= kSections) return in.reject();
+  Reader frame{in.bytes(length)};
+  entry.body = head;
+  choose_kind(entry.body, head.kind, [&]<typename T>(T& m) {
+    if constexpr (Framed<T>) {
+      Unpacker{frame}(m);
+      if (!frame.ok() || head.section != T::kSection || head.slot != m.slot()) in.reject();
+    }
+  });
+  entry.unread.assign(frame.rest().begin(), frame.rest().end());
 }
 
 Bytes signed_part(const Entry& entry, const Key& meeting) {
@@ -199,7 +245,8 @@ Entry Entry::read(Reader& in) {
     entry.term = in.varint();
     if (entry.term == 0) in.reject();
   }
-  Unpacker{in}(entry.body, entry.signature);
+  read_body(in, entry);
+  Unpacker{in}(entry.signature);
   if (entry.stamp & kCountersigned) {
     entry.stamp &= ~kCountersigned;
     Countersignature& witness = entry.witness.emplace();
@@ -211,6 +258,12 @@ Entry Entry::read(Reader& in) {
 }
 
 Section Entry::section() const {
+  if (body.index() >= kFirstFramedKind) {
+    return std::visit(Overloaded{[](const Unknown& m) { return m.section; },
+                                 []<Framed T>(const T&) { return T::kSection; },
+                                 [](const auto&) { return Section::orders; }},
+                      body);
+  }
   if (as<Signal>() || as<Ticket>() || as<Hosting>() || as<Tally>() || as<Dating>() || as<LostRemoval>())
     return Section::signals;
   if (as<Visit>() || as<Departure>() || as<Sighting>() || as<Acquaintance>()) return Section::visits;
@@ -262,6 +315,12 @@ Subject Entry::subject() const {
                  [&](const Hosting& m) {
                    return Subject{topic, author, static_cast<uint64_t>(m.pass.run)};
                  },
+                 [&](const Unknown& m) {
+                   return Subject{topic, author, m.slot == 0 ? id : m.slot << 8 ^ m.kind};
+                 },
+                 [&](const Framed auto& m) {
+                   return Subject{topic, author, m.slot() == 0 ? id : m.slot()};
+                 },
                  [&](const auto& m) {
                    Subject subject{topic};
                    if constexpr (requires { m.who; }) subject.who = m.who;
@@ -298,6 +357,8 @@ Ticket make_ticket(const Seed& ticket_key, const PeerId& holder) {
   const Identity ticket{ticket_key};
   return {ticket.id(), ticket.sign(holder.key)};
 }
+
+bool is_label(const std::string& text) { return text.size() <= kMaxLabelBytes && is_plain_text(text); }
 
 bool is_plain_text(std::string text, bool several_lines) {
   if (several_lines) std::ranges::replace(text, '\n', ' ');

@@ -6,8 +6,8 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 
-// A layout is written once, as a function `fields(coder, value)` that lists a type's fields. Packer and
-// Unpacker walk it. A number that is a u64 is a varint; texts and lists are led by their length.
+// A layout is written once, as a function `fields(coder, value)` that lists a type's fields, beside
+// the type or as its static member. Packer and Unpacker walk it. A number that is a u64 is a varint; texts and lists are led by their length.
 namespace tidemesh::meeting {
 
 template <typename M, typename Type>
@@ -34,6 +34,8 @@ class Packer {
       out_.u8(static_cast<uint8_t>(value));
     else if constexpr (requires { value.write(out_); })
       value.write(out_);
+    else if constexpr (requires { T::fields(*this, value); })
+      T::fields(*this, value);
     else
       fields(*this, value);
   }
@@ -83,6 +85,8 @@ class Unpacker {
       value = static_cast<T>(in_.u8());
     else if constexpr (requires { T::read(in_); })
       value = T::read(in_);
+    else if constexpr (requires { T::fields(*this, value); })
+      T::fields(*this, value);
     else
       fields(*this, value);
   }

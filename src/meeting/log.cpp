@@ -9,7 +9,7 @@ namespace tidemesh::meeting {
 namespace {
 
 // By section. The visits are two weeks of a daily call of 600. A full log takes about 50 MB of memory.
-constexpr std::array<size_t, kSections> kCapacity{32'768, 16'384, kChatCapacity, kVisitsCapacity};
+constexpr std::array<size_t, kSections> kCapacity{32'768, 16'384, kChatCapacity, kVisitsCapacity, 8192};
 constexpr size_t kMostAcquaintances = 2048;
 constexpr size_t kMostSightings = 4096;
 

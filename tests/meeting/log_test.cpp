@@ -238,5 +238,27 @@ TEST(SavedLog, DamageAnywhereCostsOneRecordAtMost) {
   }
 }
 
+TEST(Log, KeepsAndPassesOnAKindThatItDoesNotKnow) {
+  Log log = founded_log();
+  const auto of_later_version = [&](const Identity& author, Stamp after, Section section, uint64_t slot) {
+    Entry entry{author.id(), kToday + after, Unknown{200, section, slot}};
+    entry.unread = {1, 2, 3};
+    Bytes bytes, again;
+    Writer out{bytes}, out_again{again};
+    entry.write(out);
+    Reader in{bytes};
+    entry = Entry::read(in);
+    entry.write(out_again);
+    EXPECT_TRUE(in.ok() && in.empty() && again == bytes);
+    return entry;
+  };
+  EXPECT_TRUE(offer(log, of_later_version(kBo, 1, Section::signals, 7)));
+  EXPECT_TRUE(offer(log, of_later_version(kBo, 2, Section::signals, 7)));
+  EXPECT_TRUE(offer(log, of_later_version(kBo, 3, Section::signals, 0)));
+  EXPECT_EQ(log.by_id(Section::signals).size(), 2u);
+  EXPECT_FALSE(offer(log, of_later_version(kBo, 4, Section::orders, 0)));
+  EXPECT_TRUE(offer(log, of_later_version(kAda, 5, Section::orders, 0)));
+}
+
 }  // namespace
 }  // namespace tidemesh::meeting
