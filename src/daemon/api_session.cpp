@@ -142,6 +142,7 @@ Result<> ApiSession::publish(const api::Publish& request, Instant arrived) {
 
 Result<> ApiSession::handle(const Watch& request) {
   watch_ = request;
+  if (request.all_others || !request.cameras.empty()) hub_.take_part(*this);
   hub_.merge_watches();
   return {};
 }

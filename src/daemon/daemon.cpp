@@ -295,6 +295,8 @@ Result<> run_node(const NodeOptions& options) {
   if (!folder) return tl::unexpected{folder.error()};
   Result<ChosenMeeting> meeting = choose_meeting(options, *folder);
   if (!meeting) return tl::unexpected{meeting.error()};
+  meeting->config.joined = !options.waits_for_join;
+  meeting->config.read_history = folder->open_history(meeting->invitation);
   std::this_thread::sleep_for(folder->load_cap_debt().wait(api_now()));
   Result<UdpSocket> socket = UdpSocket::open(options.listen);
   if (!socket) return tl::unexpected{socket.error()};

@@ -12,6 +12,7 @@ namespace tidemesh {
 namespace {
 
 constexpr size_t kDoorsForAPerson = 3;
+constexpr Duration kReloadsWithin = 10s;
 
 constexpr size_t slot(Track track) { return track == Track::speech; }
 
@@ -31,6 +32,10 @@ void Hub::deliver(const Event& event) {
 }
 
 void Hub::flush() {
+  if (host_.now() >= visit_ends_at_) {
+    visit_ends_at_ = kNever;
+    node_.meeting().set_joined(host_.now(), false);
+  }
   for (ApiSession* session : sessions_) session->flush();
 }
 
@@ -57,6 +62,9 @@ void Hub::remove(ApiSession& session) {
   if (publishes(session, Track::video)) set_camera(session, std::nullopt);
   if (publishes(session, Track::speech)) set_microphone(session, false);
   for (const auto& [kind, holders] : flags_) act(session, FlagRequest{{{kind, false}}});
+  const auto joined = has_joined_.extract(&session);
+  if (joined && joined.mapped() && !is_anybody_joined() && !stays_joined_)
+    visit_ends_at_ = host_.now() + kReloadsWithin;
   std::erase(sessions_, &session);
   merge_watches();
   host_.on_request();
@@ -98,6 +106,7 @@ Result<> Hub::claim(ApiSession& session, Track track, bool on) {
                 track == Track::video ? "camera" : "microphone");
   }
   publisher = on ? &session : nullptr;
+  if (on) take_part(session);
   return {};
 }
 
@@ -151,12 +160,13 @@ Answer Hub::once_saved(Answer::Outcome outcome, const char* unsaved) {
   return Answer::once_saved(host_.now(), *keeper_, std::move(*outcome), unsaved);
 }
 
-Answer Hub::act(ApiSession&, const meeting::Action& action) {
+Answer Hub::act(ApiSession& session, const meeting::Action& action) {
   using Verb = meeting::Action::Verb;
   host_.read_date();
   // Its user may have been removed, and would be told that a message is on its way which nobody will get.
   if (const Result<> caught_up = node_.meeting().check_caught_up(host_.now()); !caught_up)
     return Answer{tl::unexpected{caught_up.error()}};
+  if (action.verb == Verb::say || (action.verb == Verb::hand && action.on)) take_part(session);
   const Result<meeting::EntryId> done = node_.meeting().act(host_.now(), action);
   if (!done) return Answer{tl::unexpected{done.error()}};
   // A hand goes down when the node stops, whatever its disk says.
@@ -175,9 +185,28 @@ Answer Hub::act(ApiSession&, SpreadRequest) {
   return Answer::once_orders_are_held(host_.now(), node_.meeting());
 }
 
+bool Hub::is_anybody_joined() const {
+  return std::ranges::any_of(has_joined_, [](const auto& each) { return each.second; });
+}
+
+void Hub::take_part(const ApiSession& session) {
+  if (!has_joined_.try_emplace(&session, true).first->second) return;
+  visit_ends_at_ = kNever;
+  node_.meeting().set_joined(host_.now(), true);
+}
+
+Answer Hub::act(ApiSession& session, JoinRequest request) {
+  host_.read_date();
+  has_joined_[&session] = request.joins;
+  visit_ends_at_ = kNever;
+  node_.meeting().set_joined(host_.now(), is_anybody_joined());
+  return Answer{done_json()};
+}
+
 Answer Hub::act(ApiSession& session, const FlagRequest& request) {
   for (const auto& [kind, on] : request.flags) {
     std::set<const ApiSession*>& holders = flags_[kind];
+    if (on) take_part(session);
     if (on) holders.insert(&session);
     if (!on) holders.erase(&session);
     signal_flag(kind);

@@ -25,7 +25,8 @@ class Hub {
     std::function<Duration()> api_lead = [] { return Duration{}; };  // of the clients' clock over `now`
     std::function<void()> read_date = [] {};  // a request can come before the first turn after a sleep
   };
-  Hub(Node& node, Host host) : node_(node), host_(std::move(host)), deadline_(node.invitation(0).deadline) {}
+  Hub(Node& node, Host host) : node_(node), host_(std::move(host)), deadline_(node.invitation(0).deadline),
+        stays_joined_(node.meeting().is_joined()) {}
 
   // For the loop.
   void deliver(const Event& event);  // a frame's times are on the API's clock by now
@@ -51,6 +52,9 @@ class Hub {
   Answer act(ApiSession& session, const FlagRequest& request);
   Answer act(ApiSession& session, const OrganiserKeyRequest& request);
   Answer act(ApiSession& session, SpreadRequest);
+  Answer act(ApiSession& session, JoinRequest request);
+  // A client that sends, speaks or watches has joined, unless it has said that it leaves.
+  void take_part(const ApiSession& session);
   // A frame that one client has published goes to the others that watch this node by its id, as a recorder
   // does.
   void echo(const ApiSession& publisher, const api::Publish& published, Instant handed_at,
@@ -68,6 +72,7 @@ class Hub {
 
  private:
   Result<> claim(ApiSession& session, Track track, bool on);
+  bool is_anybody_joined() const;
   void signal_flag(meeting::Signal::Kind kind);
   Answer once_saved(Answer::Outcome outcome, const char* unsaved);
 
@@ -75,6 +80,10 @@ class Hub {
   MeetingKeeper* keeper_ = nullptr;
   Host host_;
   Duration deadline_;
+  // A node that was started from the command line is a person with no client too.
+  bool stays_joined_;
+  std::map<const ApiSession*, bool> has_joined_;
+  Instant visit_ends_at_ = kNever;
   ApiClock api_clock_;
   std::vector<ApiSession*> sessions_;
   std::array<ApiSession*, 2> publishers_{};  // of the camera, with its thumbnail, and of the microphone

@@ -22,7 +22,7 @@ using Path = std::filesystem::path;
 
 constexpr Duration kCatchUpPatience = 10s;
 constexpr Duration kSendPatience = 10s;
-constexpr Duration kHistoryPatience = 30s;  // the longest takes 4 s
+constexpr Duration kHistoryPatience = 30s;  // for each notice, which may wait for the disk
 
 // Hands each notice of that type to `take` until that returns true. False if patience runs out first.
 template <typename Notice>
@@ -50,7 +50,7 @@ bool is_kept_out(const Json& state) {
 
 // A node that has long been cut off believes the same.
 bool is_alone(const Json& state) {
-  return std::ranges::count_if(state["people"], [](const Json& each) { return !each.contains("guest"); }) <=
+  return !state.contains("relays") && std::ranges::count_if(state["people"], [](const Json& each) { return !each.contains("guest"); }) <=
          1;
 }
 
@@ -92,12 +92,11 @@ Result<> check_complete(const Json& state, const char* complete, std::string_vie
   } else if (state[complete] != true) {
     return fail(
         "the {} is incomplete: this node has yet to get it all from the others; try again in a moment", what);
-  } else if (state.value(fmt::format("{}_missed", what), false)) {
+  } else if (const Json from = state.value(fmt::format("{}_missed_from", what), Json::array()); !from.empty()) {
     return fail(
-        "this may be only a part of the {}: more came while this node was away, or ran a version that kept "
-        "no note of that, than members keep to pass on; "
-        "ask one who was there throughout",
-        what);
+        "this may be only a part of the {}: {} has shown that there is more, and it has not come; try again "
+        "later, or ask a member who was there throughout",
+        what, from.front().get<std::string>());
   } else if (is_alone(state)) {
     fmt::print(stderr, "No other member is here, so this is the {} as far as this node knows it.\n", what);
   }
@@ -105,8 +104,8 @@ Result<> check_complete(const Json& state, const char* complete, std::string_vie
 }
 
 // Damage can leave a node so little that it seems to hold all. Other members would soon show otherwise.
-bool needs_folder(const Json& state, const char* trimmed, const Path& folder) {
-  return state.value(trimmed, false) || (is_alone(state) && !check_saved_history(folder, "history"));
+Result<> check_folder(const Json& state, const Path& folder, std::string_view what) {
+  return is_alone(state) ? check_saved_history(folder, what) : Result<>{};
 }
 
 Result<Json> act(Client& client, const Json& action) {
@@ -220,41 +219,38 @@ Result<> print_chat(NodePaths paths, bool keep_following, bool as_json) {
   client->send(api::FollowMeeting{});
   std::map<std::string, Json> unprinted;  // by order
   std::set<std::string> seen;
-  const auto is_last_part = [&](const Json& messages) {
+  bool has_all = false;
+  const auto take = [&](const Json& messages) {
     for (const Json& message : messages) {
       if (seen.insert(message["id"]).second) unprinted[message["order"]] = message;
     }
-    return messages.size() < MeetingFollower::kMostMessagesAtOnce;
+    has_all = messages.size() < MeetingFollower::kMostMessagesAtOnce;
+    return true;
   };
-  const auto print = [&](const Json& message) { print_message(message, as_json); };
-  for (bool needs_disk = needs_folder(ready->state, "chat_trimmed", paths.state);; needs_disk = false) {
-    const Result<bool> whole = follow<api::Chat>(*client, kHistoryPatience, is_last_part);
-    if (!whole) return tl::unexpected{whole.error()};
-    const Result<> merged = needs_disk ? merge_saved_chat(paths.state, unprinted, seen, print).and_then([&] {
-      return check_saved_history(paths.state, "chat");
-    })
-                                       : Result<>{};
-    for (const auto& [order, message] : std::exchange(unprinted, {})) print(message);
+  Result<> folder_is_whole = check_folder(ready->state, paths.state, "chat");
+  while (true) {
+    const Result<bool> answered = follow<api::Chat>(*client, kHistoryPatience, take);
+    if (!answered) return tl::unexpected{answered.error()};
+    if (*answered && !has_all) continue;
+    for (const auto& [order, message] : std::exchange(unprinted, {})) print_message(message, as_json);
     if (const Result<> written = flush_output(); !written) return written;
-    if (!merged && !keep_following) return merged;
-    if (!merged) fmt::print(stderr, "{}\n", merged.error().message);
+    if (!folder_is_whole && !keep_following) return folder_is_whole;
+    if (!folder_is_whole) fmt::print(stderr, "{}\n", std::exchange(folder_is_whole, {}).error().message);
     if (keep_following) continue;
-    if (!*whole)
+    if (!*answered)
       return fail("the chat is incomplete: the node did not give all of it; see whether it is paused");
     return check_complete(ready->state, "chat_complete", "chat");
   }
 }
 
-// A node holds only so many messages, and a flood can be most of them.
 Result<> print_saved_chat(const Path& state, bool as_json) {
   const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(state);
   if (known.empty()) return fail("{} holds no meeting", state.string());
   const Invitation& meeting = known.front().invitation;
-  const auto check_history = [&] { return StateFolder::check_history(state, meeting); };
-  if (const Result<> whole = StateFolder::check_log(state, meeting).and_then(check_history); !whole)
+  if (const Result<> whole = StateFolder::check_history(state, meeting); !whole)
     fmt::print(stderr, "Some messages may be missing: {}.\n", whole.error().message);
-  return StateFolder::read_chat(state, meeting, [&](const meeting::Entry& message) {
-    print_message(Json::parse(saved_message_to_json(message)), as_json);
+  return read_saved_chat(state, meeting, [&](const meeting::Entry& message, meeting::Transcript::Place place) {
+    print_message(Json::parse(saved_message_to_json(message, place)), as_json);
   });
 }
 
@@ -262,18 +258,11 @@ Result<> print_attendance(NodePaths paths) {
   Result<Following> following = follow_meeting(paths.socket, has_attendance);
   if (!following) return tl::unexpected{following.error()};
   return following->client.ask<api::Attendance>(api::GetAttendance{})
-      .and_then([&](const api::Attendance& held) {
-        const Json& state = following->state;
-        const bool needs_disk = needs_folder(state, "attendance_trimmed", paths.state);
-        const Result<std::string> whole =
-            needs_disk ? merge_saved_attendance(paths.state, held.csv, state["people"]) : held.csv;
-        fmt::print("{}", whole.value_or(held.csv));
-        return flush_output().and_then([&] {
-          return whole.and_then([&](const std::string&) {
-            return needs_disk ? check_saved_history(paths.state, "attendance") : Result<>{};
-          });
-        });
+      .and_then([&](const api::Attendance& attendance) {
+        fmt::print("{}", attendance.csv);
+        return flush_output();
       })
+      .and_then([&] { return check_folder(following->state, paths.state, "attendance"); })
       .and_then([&] { return check_complete(following->state, "attendance_complete", "attendance"); });
 }
 
@@ -392,10 +381,9 @@ void add_chat(const AddCommand& add, NodePaths paths) {
     std::vector<std::string> words;
     bool follow = false;
     bool json = false;
-    // --saved prints chat that a node no longer holds, and needs no running node; no gain was measured. Off,
-    // because the disk alone cannot tell what is missing, or who is vouched for. Use it after a flood, or
-    // with the node stopped. No journal entry covers the flag; journal/bug-flood-hides-chat.md is about
-    // floods.
+    // --saved needs no running node, and prints hidden messages too; no gain was measured. Off, because the disk
+    // alone cannot tell what is missing, or who is vouched for. Use it with the node stopped, or to read what a
+    // chair has hidden. See journal/history-that-only-grows.md.
     bool saved = false;
   };
   const auto flags = std::make_shared<Flags>();
@@ -409,7 +397,7 @@ void add_chat(const AddCommand& add, NodePaths paths) {
   CLI::Option* text = chat.add_option("text", flags->words, "The message");
   CLI::Option* follows =
       chat.add_flag("--follow", flags->follow, "Go on printing messages as they come")->excludes(text);
-  chat.add_flag("--saved", flags->saved, "Print every message on this node's disk, however old")
+  chat.add_flag("--saved", flags->saved, "Print every message on this node's disk, hidden ones too")
       ->excludes(text)
       ->excludes(follows);
   chat.add_flag("--json", flags->json, "As JSON, a message to a line")->excludes(text);

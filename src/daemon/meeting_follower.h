@@ -1,5 +1,8 @@
 #pragma once
 
+#include <deque>
+#include <unordered_set>
+
 #include "client/messages.h"
 #include "meeting/meeting.h"
 
@@ -11,6 +14,8 @@ class MeetingFollower {
   // A millisecond of the loop's time. A longer history comes in several notices, the oldest first, and the
   // last of them has fewer. A guest's are shorter, so its state says `chat_complete` only after the last.
   static constexpr size_t kMostMessagesAtOnce = 500;
+  // Of those from before it came: a minute of its allowance.
+  static constexpr size_t kMostMessagesForAGuest = 8192;
 
   // The client is this node's user, or else that guest.
   std::vector<api::Notice> poll(Instant now, const meeting::Meeting& meeting, const Member* guest = nullptr);
@@ -21,13 +26,18 @@ class MeetingFollower {
   }
 
  private:
+  void list_untold(const meeting::Meeting& meeting, const Member* guest);
   std::optional<api::Chat> poll_chat(const meeting::Meeting& meeting, const Member* guest);
 
   std::optional<uint64_t> version_;
   bool more_to_tell_ = true;
   Instant again_at_ = kLongAgo;
   std::optional<meeting::View> view_;
-  std::optional<std::map<meeting::EntryId, meeting::ChatState>> messages_;
+  std::optional<size_t> changes_;  // of the transcript's, so many are listed or told
+  std::vector<PeerId> hidden_;     // as it was then
+  std::deque<meeting::EntryId> untold_;
+  std::unordered_set<meeting::EntryId> is_untold_;
+  bool is_trimmed_ = false;
 };
 
 }  // namespace tidemesh

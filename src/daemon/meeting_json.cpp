@@ -25,6 +25,7 @@ constexpr std::array kPlaces{"line", "presenter", "barred"};
 constexpr std::array kDoors{"open", "waiting_room", "locked"};
 constexpr std::array kStandings{"catching_up", "admitted", "waiting", "locked_out", "removed"};
 constexpr std::array kChatStates{"received", "sending", "delivered", "sent"};
+constexpr std::array kEnds{"unknown", "", "left", "last heard"};
 
 constexpr size_t kMaxActBytes = 16 * 1024;
 
@@ -167,6 +168,7 @@ Result<ActRequest> parse_act(std::string_view text) {
     if (request.verb == OrganiserKeyRequest::Verb::export_key) fields.take("kept", request.kept);
     return fields.finish(request);
   }
+  if (word == "join" || word == "leave") return fields.finish(JoinRequest{word == "join"});
   if (word == "spread") return fields.finish(SpreadRequest{});
   return fail("there is no action '{:.32}'; see docs/api.md", printable(word));
 }
@@ -194,11 +196,18 @@ std::string view_to_json(const View& view) {
               {"chat_complete", view.chat_complete},
               {"attendance_complete", view.attendance_complete},
               {"chat_trimmed", view.chat_trimmed},
-              {"attendance_trimmed", view.attendance_trimmed}});
+              {"attendance_trimmed", false},
+              {"joined", view.joined},
+              {"head_count", view.head_count}});
+  if (!view.relays.empty()) state["relays"] = people_to_json(view.relays);
+  if (!view.hidden.empty()) state["hidden"] = ids_to_json(view.hidden);
   if (view.people_partial) state["people_partial"] = true;
   if (view.attendance_lacks) state["attendance_lacks"] = ids_to_json(*view.attendance_lacks);
-  if (view.chat_missed) state["chat_missed"] = true;
-  if (view.attendance_missed) state["attendance_missed"] = true;
+  for (const auto& [what, ids] : {std::pair{"chat", &view.chat_missed}, {"attendance", &view.attendance_missed}}) {
+    if (ids->empty()) continue;
+    state[fmt::format("{}_missed", what)] = true;
+    state[fmt::format("{}_missed_from", what)] = ids_to_json(*ids);
+  }
   if (view.ticket) state["ticket"] = view.ticket->to_string();
   if (view.unmuting) state["unmuting"] = message_id(*view.unmuting);
   if (view.unbarring) state["unbarring"] = message_id(*view.unbarring);
@@ -212,10 +221,11 @@ std::string view_to_json(const View& view) {
   return dump(state);
 }
 
-static Json message_to_json(const Entry& entry, const std::string* vouched, meeting::ChatState state) {
-  const Chat& chat = *entry.as<Chat>();
+static Json message_to_json(const Entry& entry, Transcript::Place place, const std::string* vouched,
+                            meeting::ChatState state) {
+  const Said chat = *said_in(entry);
   return {{"id", message_id(entry.id)},
-          {"order", fmt::format("{:014x}{:016x}", entry.stamp, entry.id)},
+          {"order", fmt::format("{:014x}{:014x}{:016x}", place.rank, place.date, place.id)},
           {"from", entry.author.to_string()},
           {"name", vouched ? *vouched : chat.name},
           {"vouched", vouched != nullptr},
@@ -229,19 +239,19 @@ std::string chat_to_json(const Meeting& meeting, const std::vector<const Entry*>
   Json json = Json::array();
   for (const Entry* entry : messages)
     json.push_back(
-        message_to_json(*entry, meeting.vouched_name(entry->author), meeting.state_of(*entry, guest)));
+        message_to_json(*entry, meeting.history().transcript().place_of(entry->id), meeting.vouched_name(entry->author), meeting.state_of(entry->id, guest)));
   return dump(json);
 }
 
-std::string saved_message_to_json(const Entry& message) {
-  return dump(message_to_json(message, nullptr, meeting::ChatState::received));
+std::string saved_message_to_json(const Entry& message, Transcript::Place place) {
+  return dump(message_to_json(message, place, nullptr, meeting::ChatState::received));
 }
 
 std::string attendance_to_csv(const std::vector<Attendee>& attendees) {
-  std::string csv = "name,id,vouched,arrived,left\n";
+  std::string csv = "name,id,vouched,arrived,left,end\n";
   for (const Attendee& each : attendees) {
-    csv += fmt::format("{},{},{},{},{}\n", csv_text(each.name), each.id.to_string(),
-                       each.vouched ? "yes" : "no", csv_time(each.arrived), csv_time(each.left));
+    csv += fmt::format("{},{},{},{},{},{}\n", csv_text(each.name), each.id.to_string(),
+                       each.vouched ? "yes" : "no", csv_time(each.arrived), csv_time(each.left), word_for(each.end, kEnds));
   }
   return csv;
 }

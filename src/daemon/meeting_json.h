@@ -18,7 +18,11 @@ struct OrganiserKeyRequest {
 };
 // Waits until another member holds the orders.
 struct SpreadRequest {};
-using ActRequest = std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest, SpreadRequest>;
+// Begins or ends a visit.
+struct JoinRequest {
+  bool joins = true;
+};
+using ActRequest = std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest, SpreadRequest, JoinRequest>;
 
 Result<ActRequest> parse_act(std::string_view json);
 
@@ -27,7 +31,7 @@ std::string message_id(meeting::EntryId id);
 std::string view_to_json(const meeting::View& view);
 std::string chat_to_json(const meeting::Meeting& meeting, const std::vector<const meeting::Entry*>& messages,
                          const Member* guest = nullptr);
-std::string saved_message_to_json(const meeting::Entry& message);
+std::string saved_message_to_json(const meeting::Entry& message, meeting::Transcript::Place place);
 std::string attendance_to_csv(const std::vector<meeting::Attendee>& attendees);
 
 }  // namespace tidemesh

@@ -26,7 +26,7 @@ bool older_programs_would_undo(const meeting::Log& log) {
 }
 
 uint64_t pressing_hash(const meeting::Meeting& meeting) {
-  return meeting.log().hash(meeting::Section::orders) + meeting.log().hash(meeting::Section::chat);
+  return meeting.log().hash(meeting::Section::orders) + meeting.history().archive().hash(meeting::Section::chat);
 }
 
 }  // namespace
@@ -50,7 +50,7 @@ MeetingKeeper::MeetingKeeper(StateFolder& folder, Node& node, Invitation meeting
       node_(node),
       wake_(std::move(wake)),
       stored_(std::move(meeting)),
-      recaller_(folder.path(), stored_),
+      history_reader_(StateFolder::history_path(folder.path(), stored_), wake_),
       organiser_key_(node.meeting().organiser_key()),
       name_(folder.load_name().value_or("")),
       lines_(folder.load_lines()),
@@ -58,6 +58,9 @@ MeetingKeeper::MeetingKeeper(StateFolder& folder, Node& node, Invitation meeting
   if (organiser_key_) folder_.save_organiser_key(stored_, organiser_key_);
   folder_.save_meeting(stored_);
   owing_ = folder_.owes();
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(StateFolder::history_path(folder_.path(), stored_), error);
+  history_bytes_ = error ? 0 : size;
   note_title();
 }
 
@@ -103,12 +106,12 @@ void MeetingKeeper::note_cap_debt() {
 }
 
 bool MeetingKeeper::tend(Instant now) {
-  recaller_.tend(now, node_.meeting());
+  const bool has_read = history_reader_.tend(now, node_.meeting().archive());
   const bool ended = written_;
   if (ended) take_outcome(now);
   note_cap_debt();
   if (!writing_.valid() && has_work(now)) start_writing(now);
-  return ended;
+  return ended || has_read;
 }
 
 Result<> MeetingKeeper::finish(Instant now, const std::function<void()>& wait) {
@@ -134,9 +137,9 @@ std::optional<Result<>> MeetingKeeper::outcome_of(uint64_t write) const {
 bool MeetingKeeper::has_work(Instant now) const {
   const meeting::Meeting& meeting = node_.meeting();
   if (!chores_.empty() || unsaved_cap_ || meeting.organiser_key() != organiser_key_) return true;
-  if (wanted_ > begun_) return !failed_ || now >= written_at_ + kRetryGap;
-  const bool pressing = !failed_ && pressing_hash(meeting) != pressing_hash_;
-  return (failed_ || owing_ || meeting.has_unsaved()) &&
+  if (wanted_ > begun_) return !(failed_ || history_failed_) || now >= written_at_ + kRetryGap;
+  const bool pressing = !failed_ && !history_failed_ && pressing_hash(meeting) != pressing_hash_;
+  return (failed_ || history_failed_ || owing_ || meeting.has_unsaved() || meeting.history().archive().has_unsaved()) &&
          now >= written_at_ + (pressing ? kPressingGap : kLeisurelyGap);
 }
 
@@ -164,9 +167,11 @@ void MeetingKeeper::start_writing(Instant now) {
   const bool orders_only = cramped_ && !failed_;
   const bool afresh = !orders_only && log_bytes_ > fresh_log_bytes_ + StateFolder::kLongestLogBytes;
   meeting::Meeting::Unsaved news = orders_only ? meeting.unsaved_orders() : meeting.take_unsaved(failed_);
+  Bytes history = cramped_ ? Bytes{} : meeting.archive().take_unsaved(history_failed_);
   writing_ = std::async(std::launch::async,
                         [this, afresh, orders_only, before = log_bytes_, stored = stored_,
                          chores = std::move(due), unsaved = std::move(news),
+                         history = std::move(history), history_before = history_bytes_,
                          all = afresh ? std::optional{meeting.take_unsaved(true).records} : std::nullopt,
                          barred = older_programs_would_undo(meeting.log())] {
                           if (barred) folder_.bar_older_programs();
@@ -174,6 +179,8 @@ void MeetingKeeper::start_writing(Instant now) {
                           const Written written{unsaved.version,
                                                 folder_.save_owed(),
                                                 save_log(stored, unsaved.records, all),
+                                                history.empty() ? std::nullopt : std::optional{folder_.save_history(stored, history)},
+                                                history_before + history.size(),
                                                 folder_.owes(),
                                                 afresh,
                                                 orders_only,
@@ -197,21 +204,21 @@ Result<size_t> MeetingKeeper::save_log(const Invitation& stored, const Bytes& ne
 bool MeetingKeeper::take_outcome(Instant now) {
   const Written written = writing_.get();
   written_ = false;
+  const bool has_history = take_history_outcome(now, written);
   // What was just added rests on what is gone, and would be refused at the next start. A write that follows a
   // failure holds everything.
   if (written.log_bytes && !failed_ && *written.log_bytes < written.least_bytes) {
     spdlog::warn(
         "the meeting's log has been removed or cut short; what this node still holds is written again");
-    const meeting::Log& log = node_.meeting().log();
-    if (log.is_trimmed(meeting::Section::chat) || log.is_trimmed(meeting::Section::visits))
-      folder_.note_lost_history();
     failed_ = true;
     ask_for_write();
     return false;
   }
-  outcome_ = written.log_bytes.and_then([&](size_t) { return written.files; });
-  ended_ = begun_;
-  if (outcome_) succeeded_ = ended_;
+  if (!has_history) ask_for_write();
+  const Result<size_t> saved = written.log_bytes ? written.history_bytes.value_or(0) : written.log_bytes;
+  outcome_ = saved.and_then([&](size_t) { return written.files; });
+  if (has_history) ended_ = begun_;
+  if (has_history && outcome_) succeeded_ = ended_;
   owing_ = written.owing;
   failed_ = !written.log_bytes;
   log_bytes_ = written.log_bytes.value_or(log_bytes_);
@@ -220,9 +227,25 @@ bool MeetingKeeper::take_outcome(Instant now) {
   if (!failed_) node_.meeting().confirm_saved(written.version, written.orders_only);
   if (!std::exchange(cramped_, written.cramped) && cramped_)
     spdlog::warn(
-        "the disk is nearly full, so only orders are saved from now on; free some space, or move the "
-        "meeting's .log.chat");
-  return true;
+        "the disk is nearly full, so only orders are saved from now on; free some space");
+  return has_history;
+}
+
+bool MeetingKeeper::take_history_outcome(Instant now, const Written& written) {
+  if (!written.history_bytes) return true;
+  meeting::Archive& archive = node_.meeting().archive();
+  const Result<size_t>& size = *written.history_bytes;
+  history_failed_ = !size;
+  if (!size) written_at_ = now;
+  if (!size) return true;
+  history_bytes_ = *size;
+  if (*size >= written.least_history_bytes) {
+    archive.confirm_saved(*size);
+    return true;
+  }
+  spdlog::warn("the meeting's history has been removed or cut short; what this node still holds is written again");
+  if (!archive.note_file_lost()) folder_.note_lost_history();
+  return false;
 }
 
 }  // namespace tidemesh

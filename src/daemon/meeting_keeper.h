@@ -3,7 +3,7 @@
 #include <atomic>
 #include <future>
 
-#include "daemon/chat_recaller.h"
+#include "daemon/history_reader.h"
 #include "daemon/state_folder.h"
 #include "node/node.h"
 
@@ -44,6 +44,8 @@ class MeetingKeeper {
     uint64_t version = 0;
     Result<> files;
     Result<size_t> log_bytes;
+    std::optional<Result<size_t>> history_bytes;  // if there was any to write
+    size_t least_history_bytes = 0;
     bool owing = false;   // some small file is still to be written
     bool afresh = false;  // that was tried
     bool orders_only = false;
@@ -67,13 +69,14 @@ class MeetingKeeper {
   void start_writing(Instant now);
   // False if the log must be written again before anything is known.
   bool take_outcome(Instant now);
+  bool take_history_outcome(Instant now, const Written& written);
 
   StateFolder& folder_;
   Node& node_;
   std::function<void()> wake_;
 
   Invitation stored_;
-  ChatRecaller recaller_;
+  HistoryReader history_reader_;
   std::optional<Seed> organiser_key_;
   bool doubts_key_file_ = false;
   std::string title_;
@@ -91,6 +94,8 @@ class MeetingKeeper {
   bool failed_ = false;  // the last write of the log
   bool owing_ = false;
   bool cramped_ = false;
+  bool history_failed_ = false;
+  size_t history_bytes_ = 0;
   size_t log_bytes_ = 0;
   size_t fresh_log_bytes_ = 0;  // after a flood, even a log that has just been begun is a long one
   uint64_t wanted_ = 0;

@@ -51,6 +51,7 @@ struct NodeOptions {
   Duration batch = kUsualBatch;
 
   bool page = true;
+  bool waits_for_join = false;  // it was started from the start page, so its person is still in the lobby
   std::optional<uint16_t> page_port;
   std::function<void(const std::string& url)> on_page;  // told its address, once the node has started
   // --quiet keeps secrets out of logs, which is no gain to measure. Off, because a person needs both to

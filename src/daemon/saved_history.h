@@ -2,27 +2,20 @@
 
 #include <filesystem>
 #include <functional>
-#include <map>
-#include <nlohmann/json.hpp>
-#include <set>
 
 #include "base/result.h"
+#include "meeting/history/transcript.h"
+#include "wire/invitation.h"
 
-// A node holds only so much of the chat and the attendance. These add the rest to its answer, from its state
-// folder, and fail if that folder does not have it.
+// The chat as a state folder has it, for commands that need no running node.
 namespace tidemesh {
 
-// `held` has the node's messages by their order, and `ids` their ids, which gains those of the rest. Prints
-// the rest, each after the held ones that come before it, and leaves the others in `held`.
-Result<> merge_saved_chat(const std::filesystem::path& folder, std::map<std::string, nlohmann::json>& held,
-                          std::set<std::string>& ids,
-                          const std::function<void(const nlohmann::json&)>& print);
-
-// `held` is the node's CSV, and `people` are those who are present.
-Result<std::string> merge_saved_attendance(const std::filesystem::path& folder, const std::string& held,
-                                           const nlohmann::json& people);
-
-// Fails if the folder has lost some of what it once had. `what` is for the message.
+// Fails if the folder's latest meeting may have lost some of its history. `what` is for the message.
 Result<> check_saved_history(const std::filesystem::path& folder, std::string_view what);
+
+// Gives every message once, in order, the hidden ones too. If some file cannot be read, it gives the rest, and
+// then fails.
+Result<> read_saved_chat(const std::filesystem::path& folder, const Invitation& meeting,
+                         const std::function<void(const meeting::Entry&, meeting::Transcript::Place)>& take);
 
 }  // namespace tidemesh

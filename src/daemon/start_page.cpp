@@ -59,7 +59,7 @@ class StartPage {
     if (form == Json::object()) return reply(titles());
     Result<NodeOptions> options = options_for(form);
     if (!options) return reply(tl::unexpected{options.error()});
-    options->page = true;
+    options->page = options->waits_for_join = true;
     options->on_page = [this](const std::string& url) { hand_over(url); };
     chosen_ = std::move(*options);
     reply_ = std::move(reply);

@@ -8,11 +8,13 @@
 #include <fstream>
 #include <sstream>
 #include <thread>
+#include <unordered_set>
 
 #include "base/algorithms.h"
 #include "base/check.h"
 #include "base/text.h"
 #include "client/messages.h"
+#include "meeting/history/archive.h"
 #include "meeting/orders.h"
 #include "meeting/saved.h"
 #include "wire/keys.h"
@@ -23,7 +25,10 @@ namespace {
 constexpr size_t kMaxFileBytes = 16 * 1024;
 constexpr size_t kMostTickets = 32;
 constexpr size_t kBlockBytes = 4096;
-constexpr std::array kLogSuffixes{".log.chat", ".log.previous", ".log"};  // the oldest first
+constexpr std::array kOldHistorySuffixes{".log.chat", ".log.previous", ".log"};  // the oldest first
+constexpr const char* kHistorySuffix = ".history";
+// Its length is noted whenever it has grown by so much, so that most writes wait for one file only.
+constexpr size_t kHistoryNotedEvery = 64 << 10;
 constexpr std::string_view kForgotten = "forgotten";                      // in place of the organiser's key
 constexpr std::string_view kKeyPrefix = "tidemesh-organiser1_";
 
@@ -326,22 +331,33 @@ Result<> StateFolder::check_log(const std::filesystem::path& path, const Invitat
 }
 
 Result<> StateFolder::check_history(const std::filesystem::path& path, const Invitation& meeting) {
-  const Key key = meeting::Log{meeting.secret}.key();
   const StateFolder folder{path, Folder::look_at(path)};
-  for (const std::string suffix : kLogSuffixes) {
-    const std::filesystem::path name = path / (stem_of(meeting) + suffix);
-    std::error_code error;
-    uintmax_t size = std::filesystem::file_size(name, error);
-    if (error) size = 0;
-    if (size < folder.due_bytes(meeting, suffix))
-      return fail("{} has been moved or cut short", name.string());
-    std::ifstream file{name, std::ios::binary};
-    for (uintmax_t start = 0; file.is_open() && start < size; start += kLongestLogBytes) {
-      const Records part =
-          read_part(file, start, std::min<uintmax_t>(size - start, kLongestLogBytes + kMaxFileBytes));
-      if (meeting::has_lost_records(part.bytes, key, start > 0))
-        return fail("some of {} is damaged", name.string());
-    }
+  for (const char* suffix : kOldHistorySuffixes) {
+    if (folder.has_moved(meeting, suffix)) continue;
+    if (const Result<> whole = folder.check_file(meeting, suffix); !whole) return whole;
+  }
+  return folder.check_file(meeting, kHistorySuffix);
+}
+
+bool StateFolder::is_short(const Invitation& meeting, const std::string& suffix) const {
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(path_ / (stem_of(meeting) + suffix), error);
+  return (error ? 0 : size) < due_bytes(meeting, suffix);
+}
+
+Result<> StateFolder::check_file(const Invitation& meeting, const std::string& suffix) const {
+  const Key key = meeting::Log{meeting.secret}.key();
+  const std::filesystem::path name = path_ / (stem_of(meeting) + suffix);
+  std::error_code error;
+  uintmax_t size = std::filesystem::file_size(name, error);
+  if (error) size = 0;
+  if (is_short(meeting, suffix)) return fail("{} has been moved or cut short", name.string());
+  std::ifstream file{name, std::ios::binary};
+  for (uintmax_t start = 0; file.is_open() && start < size; start += kLongestLogBytes) {
+    const Records part =
+        read_part(file, start, std::min<uintmax_t>(size - start, kLongestLogBytes + kMaxFileBytes));
+    if (meeting::has_lost_records(part.bytes, key, start > 0))
+      return fail("some of {} is damaged", name.string());
   }
   return {};
 }
@@ -349,19 +365,11 @@ Result<> StateFolder::check_history(const std::filesystem::path& path, const Inv
 Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records, bool afresh) {
   const std::string name = stem_of(meeting) + ".log";
   const std::string_view contents{reinterpret_cast<const char*>(records.data()), records.size()};
-  if (has_lost_history_ && !folder_.append(name + ".chat", std::string(kBlockBytes, '\0')))
-    return note_failure();
-  has_lost_history_ = false;
   std::optional<size_t> size;
   if (!afresh) size = folder_.append(name, contents);
   if (afresh) {
-    if (const Result<> archived = archive_chat(meeting); !archived) return tl::unexpected{archived.error()};
-    if (folder_.replace(name, contents, name + ".previous")) {
-      size = contents.size();
-      std::error_code error;
-      if (const uintmax_t aside = std::filesystem::file_size(path_ / (name + ".previous"), error); !error)
-        write(stem_of(meeting) + ".aside", std::to_string(aside), Need::handy);
-    }
+    if (const Result<> moved = move_old_history(meeting, true); !moved) return tl::unexpected{moved.error()};
+    if (folder_.replace(name, contents, name + ".previous")) size = contents.size();
   }
   if (!size) return note_failure();
   if (!owes() && std::exchange(warned_of_failure_, false))
@@ -369,147 +377,111 @@ Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records
   return *size;
 }
 
-// The log that was put aside last time is about to be replaced, and may have the only copy of a message or
-// visit.
-Result<> StateFolder::archive_chat(const Invitation& meeting) {
-  const std::string name = stem_of(meeting) + ".log";
-  const Records previous = read_records(path_ / (name + ".previous"));
-  const bool is_short =
-      previous.is_whole &&
-      previous.bytes.size() < std::min<uintmax_t>(due_bytes(meeting, ".log.previous"), 8 * kLongestLogBytes);
-  if (previous.is_whole && previous.bytes.empty() && !is_short) return {};
-  const Records current = read_records(path_ / name);
-  // Then the fault is not the file's: the process may be out of descriptors for a moment.
-  if (!previous.is_whole && !current.is_whole) return note_failure("its logs cannot be read");
-  const Key key = meeting::Log{meeting.secret}.key();
-  Bytes chat = meeting::history_only_in(previous.bytes, current.bytes, key);
-  // A gap must not be forgotten with the file that had it.
-  if (is_short || meeting::has_lost_records(previous.bytes, key)) chat.resize(chat.size() + kBlockBytes);
-  if (!chat.empty()) {
-    const std::optional<size_t> size =
-        folder_.append(name + ".chat", {reinterpret_cast<const char*>(chat.data()), chat.size()});
-    if (!size) return note_failure();
-    const uintmax_t due = std::max<uintmax_t>(*size, due_bytes(meeting, ".log.chat") + chat.size());
-    write(stem_of(meeting) + ".archived", std::to_string(due), Need::handy);
-  }
-  owed_.erase(stem_of(meeting) + ".aside");
-  folder_.remove(stem_of(meeting) + ".aside");
-  if (!previous.is_whole) return keep_unreadable(name + ".previous");
-  // Its room may be needed for the next log. And if that fails, the next try must not move the same again.
-  std::error_code ignored;
-  std::filesystem::remove(path_ / (name + ".previous"), ignored);
-  return {};
+std::filesystem::path StateFolder::history_path(const std::filesystem::path& path, const Invitation& meeting) {
+  return path / (stem_of(meeting) + kHistorySuffix);
+}
+
+StateFolder::ReadPart StateFolder::history_reader(const std::filesystem::path& path, const Invitation& meeting,
+                                                  Result<>* outcome) {
+  const std::filesystem::path name = history_path(path, meeting);
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(name, error);
+  if (error == std::errc::no_such_file_or_directory) return [](uint64_t, size_t) { return Bytes{}; };
+  const auto file = patiently([&] { return std::make_shared<std::ifstream>(name, std::ios::binary); },
+                              [](const auto& opened) { return opened->is_open(); });
+  return [=, size = error ? 0 : size](uint64_t offset, size_t length) {
+    Records part = read_part(*file, offset, std::min<uintmax_t>(length, size - std::min<uintmax_t>(size, offset)));
+    if (outcome && !part.is_whole) *outcome = fail("cannot read all of {}", name.string());
+    return std::move(part.bytes);
+  };
+}
+
+StateFolder::ReadPart StateFolder::open_history(const Invitation& meeting) {
+  std::ignore = move_old_history(meeting, false);
+  // Other members will be told that all of it is safe here.
+  folder_.sync(stem_of(meeting) + kHistorySuffix);
+  return history_reader(path_, meeting);
+}
+
+Result<size_t> StateFolder::save_history(const Invitation& meeting, ByteView records) {
+  const std::string name = stem_of(meeting) + kHistorySuffix;
+  const uintmax_t due = due_bytes(meeting, kHistorySuffix);
+  // What is lost must not be forgotten once the file has grown again.
+  std::string contents(has_lost_history_ || is_short(meeting, kHistorySuffix) ? kBlockBytes : 0, '\0');
+  const bool has_gap = !contents.empty();
+  contents.append(records.begin(), records.end());
+  const std::optional<size_t> size = folder_.append(name, contents);
+  if (!size) return note_failure();
+  has_lost_history_ = false;
+  if (has_gap || due == 0 || *size >= due + kHistoryNotedEvery)
+    write(name + "-length", std::to_string(*size), Need::handy);
+  return *size;
 }
 
 uintmax_t StateFolder::due_bytes(const Invitation& meeting, std::string_view suffix) const {
   if (suffix == ".log") return 0;
-  const std::string note = stem_of(meeting) + (suffix == ".log.chat" ? ".archived" : ".aside");
-  return std::strtoull(read(note).value_or("").c_str(), nullptr, 10);
-}
-
-Result<> StateFolder::keep_unreadable(const std::string& name) {
-  std::error_code error;
-  std::string suffix = ".damaged";
-  while (std::filesystem::exists(path_ / (name + suffix), error)) suffix += ".damaged";
-  put_aside(name, suffix);
-  if (std::filesystem::exists(path_ / name, error) || error) return note_failure(name + " cannot be read");
-  spdlog::warn("{} cannot be read; it is kept as {}{}, and the call goes on", (path_ / name).string(), name,
-               suffix);
-  return {};
+  const char* note = suffix == kHistorySuffix ? ".history-length" : suffix == ".log.chat" ? ".archived" : ".aside";
+  return std::strtoull(read(stem_of(meeting) + note).value_or("").c_str(), nullptr, 10);
 }
 
 bool StateFolder::is_cramped(const Invitation& meeting) const {
   // Room to begin the log afresh once more, and then some.
   constexpr uintmax_t kReserveBytes = 4 * kLongestLogBytes;
-  std::error_code ignored;
-  return std::filesystem::exists(path_ / (stem_of(meeting) + ".log.chat"), ignored) &&
-         std::filesystem::space(path_, ignored).available < kReserveBytes;
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(history_path(path_, meeting), error);
+  return !error && size > kLongestLogBytes && std::filesystem::space(path_, error).available < kReserveBytes;
 }
 
-Result<> StateFolder::read_chat(const std::filesystem::path& path, const Invitation& meeting,
-                                const std::function<void(const meeting::Entry&)>& take) {
+bool StateFolder::has_moved(const Invitation& meeting, std::string_view suffix) const {
+  const std::string moved = read(stem_of(meeting) + ".history-moved").value_or("");
+  return moved.find(fmt::format("{};", suffix)) != moved.npos;
+}
+
+Result<> StateFolder::move_old_history(const Invitation& meeting, bool replaces_logs) {
+  const auto is_moved = [&](const char* suffix) { return has_moved(meeting, suffix); };
+  if (std::ranges::all_of(kOldHistorySuffixes, is_moved)) return {};
   const Key key = meeting::Log{meeting.secret}.key();
-  std::set<meeting::EntryId> seen;
-  return read_logs(path, meeting, [&](ByteView part) {
-    std::vector<meeting::Entry> messages;
-    meeting::for_each_message(part, key, [&](const meeting::Entry& message) {
-      if (!seen.contains(message.id) && message.is_authentic(key) && seen.insert(message.id).second)
-        messages.push_back(message);
-    });
-    std::ranges::sort(messages, {}, &meeting::Entry::order);
-    std::ranges::for_each(messages, take);
-    return true;
+  std::string done;
+  for (const std::string suffix : kOldHistorySuffixes) {
+    if (!has_moved(meeting, suffix)) {
+      // A file that its user has taken away may yet be put back.
+      if (is_short(meeting, suffix) && (!replaces_logs || suffix == ".log.chat")) continue;
+      has_lost_history_ |= !check_file(meeting, suffix);
+    }
+    done += suffix + ";";
+  }
+  // So that trying again takes no more room.
+  std::unordered_set<meeting::EntryId> moved;
+  const ReadPart read = history_reader(path_, meeting);
+  meeting::Archive{key}.load([&](meeting::Extent part) { return read(part.offset, part.length); },
+                             [&](const meeting::Entry& entry, size_t) { moved.insert(entry.id); });
+  Bytes records;
+  Result<size_t> saved = 0;
+  const auto save = [&] {
+    if (saved && (!records.empty() || has_lost_history_)) saved = save_history(meeting, records);
+    records.clear();
+  };
+  const Result<> all_read = read_old_history(path_, meeting, [&](const meeting::Entry& entry) {
+    if (moved.insert(entry.id).second) meeting::append_record(records, key, entry);
+    if (records.size() > kLongestLogBytes) save();
   });
+  save();
+  if (!saved) return tl::unexpected{saved.error()};
+  if (!all_read) return note_failure(all_read.error().message);
+  write(stem_of(meeting) + ".history-moved", done, Need::handy);
+  return {};
 }
 
-bool StateFolder::has_message(const std::filesystem::path& path, const Invitation& meeting,
-                              const std::function<bool(meeting::EntryId)>& fits) {
+Result<> StateFolder::read_old_history(const std::filesystem::path& path, const Invitation& meeting,
+                                       const std::function<void(const meeting::Entry&)>& take) {
+  const StateFolder folder{path, Folder::look_at(path)};
   const Key key = meeting::Log{meeting.secret}.key();
-  bool found = false;
-  std::ignore = read_logs(path, meeting, [&](ByteView part) {
-    meeting::for_each_message(part, key,
-                              [&](const meeting::Entry& message) { found = found || fits(message.id); });
-    return !found;
-  });
-  return found;
-}
-
-Result<std::vector<meeting::Attendee>> StateFolder::read_attendance(const std::filesystem::path& path,
-                                                                    const Invitation& meeting) {
-  const Key key = meeting::Log{meeting.secret}.key();
-  std::map<meeting::Subject, meeting::Entry> latest;
-  std::multimap<PeerId, meeting::Date> missed;
-  const auto take = [&](const meeting::Entry& entry) {
-    const auto earlier = latest.find(entry.subject());
-    if ((earlier == latest.end() || earlier->second.order() < entry.order()) && entry.is_authentic(key))
-      latest.insert_or_assign(entry.subject(), entry);
-  };
-  const auto read = [&](const std::function<bool(const meeting::Entry&)>& wanted) {
-    return read_logs(path, meeting, [&](ByteView part) {
-      meeting::for_each_entry(part, key, [&](const meeting::Entry& entry) {
-        if (wanted(entry)) take(entry);
-      });
-      return true;
-    });
-  };
-  const auto is_of_a_visit = [&](const meeting::Entry& entry) {
-    const auto* departure = entry.as<meeting::Departure>();
-    if (departure) missed.emplace(departure->who, departure->time);
-    return departure || entry.as<meeting::Visit>() || entry.as<meeting::Certificate>() ||
-           entry.as<meeting::Removal>();
-  };
-  // The whole chat may be too much to hold.
-  const auto may_refute_a_departure = [&](const meeting::Entry& entry) {
-    const auto* message = entry.as<meeting::Chat>();
-    const auto [first, end] = missed.equal_range(entry.author);
-    return message && std::any_of(first, end, [&](const auto& each) {
-             return message->time > each.second && message->time < each.second + meeting::kLongestMeeting;
-           });
-  };
-  return read(is_of_a_visit).and_then([&] { return read(may_refute_a_departure); }).map([&] {
-    return meeting::attendance(latest);
-  });
-}
-
-Result<> StateFolder::recall_chat(const std::filesystem::path& path, const Invitation& meeting,
-                                  meeting::Recall& recall, const std::atomic<bool>& stop) {
-  const Key key = meeting::Log{meeting.secret}.key();
-  return read_logs(path, meeting, [&](ByteView part) {
-    meeting::for_each_entry(part, key, [&](const meeting::Entry& entry) {
-      if (!stop) recall.offer(entry, [&](const meeting::Entry& each) { return each.is_authentic(key); });
-    });
-    return !stop;
-  });
-}
-
-Result<> StateFolder::read_logs(const std::filesystem::path& path, const Invitation& meeting,
-                                const std::function<bool(ByteView)>& take) {
   Result<> outcome;
-  for (const char* suffix : kLogSuffixes) {
+  for (const char* suffix : kOldHistorySuffixes) {
     const std::filesystem::path name = path / (stem_of(meeting) + suffix);
     std::error_code error;
     const uintmax_t size = std::filesystem::file_size(name, error);
-    if (error == std::errc::no_such_file_or_directory) continue;
+    if (error == std::errc::no_such_file_or_directory || folder.has_moved(meeting, suffix)) continue;
     std::ifstream file{name, std::ios::binary};
     if (error || !file) {
       outcome = fail("cannot read {}", name.string());
@@ -520,7 +492,11 @@ Result<> StateFolder::read_logs(const std::filesystem::path& path, const Invitat
       const Records part =
           read_part(file, start, std::min<uintmax_t>(size - start, kLongestLogBytes + kMaxFileBytes));
       if (!part.is_whole) outcome = fail("cannot read all of {}", name.string());
-      if (!take(part.bytes)) return outcome;
+      meeting::for_each_record(part.bytes, key, [&](const meeting::Record& record, size_t offset, size_t length) {
+        const auto* entry = std::get_if<meeting::Entry>(&record);
+        if (entry && meeting::is_history(entry->section()) && (start == 0 || offset + length > kMaxFileBytes))
+          take(*entry);
+      });
     }
   }
   return outcome;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -10,8 +9,7 @@
 #include "base/random.h"
 #include "base/result.h"
 #include "daemon/known_lines.h"
-#include "meeting/attendance.h"
-#include "meeting/recall.h"
+#include "meeting/entry.h"
 #include "platform/folder.h"
 #include "wire/invitation.h"
 
@@ -94,23 +92,26 @@ class StateFolder {
   static Result<> check_history(const std::filesystem::path& path, const Invitation& meeting);
   // Appends, and waits for the disk. Returns the log's size.
   Result<size_t> save_log(const Invitation& meeting, ByteView records, bool afresh);
-  // The next save leaves a gap in the archive, for check_history() to find.
-  void note_lost_history() { has_lost_history_ = true; }
   // Call before saving orders that they would skip, and so undo.
   void bar_older_programs() { folder_.bar_older_programs(); }
-  // Old chat is never cut, so a flood would fill the disk. It has come so near that the rest is for orders.
+
+  // The chat and the visits have a file of their own, which is only ever appended to.
+  static std::filesystem::path history_path(const std::filesystem::path& path, const Invitation& meeting);
+  // It gives as much of a part as there is, and sets `outcome`, if any, when it cannot read it. Needs no lock.
+  using ReadPart = std::function<Bytes(uint64_t offset, size_t length)>;
+  static ReadPart history_reader(const std::filesystem::path& path, const Invitation& meeting,
+                                 Result<>* outcome = nullptr);
+  // The same for a node that starts, once it has tried to move the old history there.
+  ReadPart open_history(const Invitation& meeting);
+  // Appends, and waits for the disk. Returns the file's size.
+  Result<size_t> save_history(const Invitation& meeting, ByteView records);
+  // The next save leaves a gap, for check_history() to find.
+  void note_lost_history() { has_lost_history_ = true; }
+  // A flood has brought the disk so near to full that the rest is for orders.
   bool is_cramped(const Invitation& meeting) const;
-  // Gives each message that the folder has, once, and roughly in order. Needs no lock.
-  static Result<> read_chat(const std::filesystem::path& path, const Invitation& meeting,
-                            const std::function<void(const meeting::Entry&)>& take);
-  static bool has_message(const std::filesystem::path& path, const Invitation& meeting,
-                          const std::function<bool(meeting::EntryId)>& fits);
-  // Everybody who came, by the visits that the folder has. Needs no lock.
-  static Result<std::vector<meeting::Attendee>> read_attendance(const std::filesystem::path& path,
-                                                                const Invitation& meeting);
-  // Offers all that it has to `recall`, unless `stop` is set meanwhile. Needs no lock.
-  static Result<> recall_chat(const std::filesystem::path& path, const Invitation& meeting,
-                              meeting::Recall& recall, const std::atomic<bool>& stop);
+  // Gives what old logs have and that file has not. If some cannot be read, it gives the rest, and then fails. Needs no lock.
+  static Result<> read_old_history(const std::filesystem::path& path, const Invitation& meeting,
+                                   const std::function<void(const meeting::Entry&)>& take);
   const std::filesystem::path& path() const { return path_; }
 
   // Tries the files that are owed again. Fails while the identity, a key or a link is among them.
@@ -127,10 +128,6 @@ class StateFolder {
   StateFolder(std::filesystem::path path, Folder folder)
       : path_(std::move(path)), folder_(std::move(folder)) {}
 
-  // Gives the files that may hold chat, a part at a time, for as long as `take` returns true. If some
-  // cannot be read, it gives the rest, and then fails.
-  static Result<> read_logs(const std::filesystem::path& path, const Invitation& meeting,
-                            const std::function<bool(ByteView)>& take);
   bool was_hosted(const std::string& stem) const;
   void save_link(const Invitation& meeting, Need need);
   Seed secret(const std::string& name, Need need);
@@ -143,11 +140,14 @@ class StateFolder {
   void store(const std::string& name, File file);
   tl::unexpected<Error> note_failure(const std::string& why);
   tl::unexpected<Error> note_failure() { return note_failure(folder_.why_not()); }
-  Result<> archive_chat(const Invitation& meeting);
-  // How long the archive would be, had nothing been taken from it.
+  // 0.1.0 and 0.2.0 kept the history in their logs. This copies it to its file, once, and changes no old file.
+  // It can be cut off at any point, and is then done again.
+  Result<> move_old_history(const Invitation& meeting, bool replaces_logs);
+  bool has_moved(const Invitation& meeting, std::string_view suffix) const;
+  bool is_short(const Invitation& meeting, const std::string& suffix) const;
+  Result<> check_file(const Invitation& meeting, const std::string& suffix) const;
   // How long that log should be, so that it is missed if it is moved away.
   uintmax_t due_bytes(const Invitation& meeting, std::string_view suffix) const;
-  Result<> keep_unreadable(const std::string& name);
   void put_aside(const std::string& name, const std::string& suffix);
 
   std::filesystem::path path_;

@@ -41,9 +41,10 @@ std::vector<Door> draw_doors(const Mesh& mesh, Random& random) {
   return doors;
 }
 
-std::vector<Door> front_doors(const Mesh& mesh) {
+std::vector<Door> front_doors(const Mesh& mesh, std::span<const GuestMember> quiet_guests) {
   std::map<RunTag, double> hosted;
   for (const GuestMember& guest : mesh.guests()) ++hosted[guest.host];
+  for (const GuestMember& guest : quiet_guests) ++hosted[guest.host];
   std::vector<Door> doors;
   // Those with no guests may take none, and those with some may be full, so it takes both kinds.
   for (const bool hosts : {false, true}) {

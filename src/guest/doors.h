@@ -12,6 +12,6 @@ std::vector<Door> draw_doors(const Mesh& mesh, Random& random);
 
 // For those who are not admitted. Every node names the same few, so asking again or elsewhere tells no more
 // than an invitation does. They change only as those who are admitted fill them.
-std::vector<Door> front_doors(const Mesh& mesh);
+std::vector<Door> front_doors(const Mesh& mesh, std::span<const GuestMember> quiet_guests);
 
 }  // namespace tidemesh::guest

@@ -85,7 +85,8 @@ void Guests::handle(Instant now, GuestId id, Request request) {
                  [&](Inquire& m) { bear_witness(now, id, guest, m.about); },
                  [&](Arrive& m) { take_in(now, id, guest, m); },
                  [&](Submit& m) { submit(now, id, guest, std::move(m.entry)); },
-                 [&](Publish& m) { publish(now, guest, m); }, [&](Depart) { see_off(now, guest); }},
+                 [&](Publish& m) { publish(now, guest, m); }, [&](Depart) { see_off(now, guest, meeting::End::closed); },
+                 [&](Leave) { see_off(now, guest, meeting::End::goodbye); }},
       request);
 }
 
@@ -120,7 +121,7 @@ void Guests::send_greeting(GuestId id, Guest& guest) {
       mesh.is_serving() && door_mode(meeting_.log()) != meeting::DoorMode::locked && !price_for(guest);
   tell(id, Greeting{mesh.self().id, mesh.self().run, guest.run,
                     !guest.is_owed_doors  ? draw_doors(mesh, random_)
-                    : must_wait_elsewhere ? front_doors(mesh)
+                    : must_wait_elsewhere ? front_doors(mesh, meeting_.quiet_guests())
                                           : std::vector<Door>{}});
 }
 
@@ -201,7 +202,7 @@ bool Guests::needs_another_run(Instant now, const Guest& guest) const {
   return false;
 }
 
-void Guests::see_off(Instant now, Guest& guest) {
+void Guests::see_off(Instant now, Guest& guest, meeting::End end) {
   if (!guest.hosting || guest.hosting->stage == Hosting::Stage::gone) return;
   guest.hosting = Hosting{guest.hosting->pass, Hosting::Stage::gone};
   guest.intake.camera.reset();
@@ -209,13 +210,13 @@ void Guests::see_off(Instant now, Guest& guest) {
   guest.intake.microphone = false;
   guest.watch.reset();
   guest.receipts = {};  // it repeats those messages wherever it comes next
-  meeting_.host(now, *guest.hosting);
+  meeting_.host(now, *guest.hosting, end);
   stale_ = true;
 }
 
 void Guests::dismiss(Instant now, GuestId id, Guest& guest, Answer::Verdict why) {
   if (!guest.is_here()) return;
-  see_off(now, guest);
+  see_off(now, guest, meeting::End::unheard);
   tell(id, Answer{why});
 }
 
@@ -225,12 +226,12 @@ void Guests::leave(Instant now) {
 }
 
 void Guests::disconnect(Instant now, GuestId id) {
-  if (auto gone = guests_.extract(id)) see_off(now, gone.mapped());
+  if (auto gone = guests_.extract(id)) see_off(now, gone.mapped(), meeting::End::unheard);
 }
 
 void Guests::submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry) {
   if (!guest.is_here() || entry.author != guest.hosting->pass.who) return;
-  const bool is_chat = entry.as<meeting::Chat>();
+  const bool is_chat = entry.as<meeting::Post>();
   if (is_chat && guest.receipts.is_full()) return;
   // A page says each signal once, and gets no answer. So the last of each kind waits until it can be taken.
   if (const meeting::Signal* signal = entry.as<meeting::Signal>()) {
@@ -331,7 +332,7 @@ void Guests::steer_camera(Instant now, GuestId id, Guest& guest) {
   const RateLimit limit = delivery_.steer_guests_camera(stream, rate.following(), rate.range());
   rate.hold_to(guest.intake.limit(now, context_.deadline));
   const Mesh& mesh = context_.mesh;
-  rate.count_heads(now, mesh.members().size() + mesh.guests().size(), mesh.cameras());
+  rate.count_heads(now, mesh.heads(), mesh.cameras());
   rate.update(now, limit, context_.uplink.spare());
   if (const std::optional<Rate> target = rate.poll_target()) tell(id, Target{*target});
   if (const Rate small = guest.intake.thumbnail; small > Rate{})

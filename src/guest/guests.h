@@ -131,7 +131,7 @@ class Guests {
   std::optional<Duration> price_for(const Guest& guest) const;
   void take_in(Instant now, GuestId id, Guest& guest, const Arrive& arrival);
   bool needs_another_run(Instant now, const Guest& guest) const;
-  void see_off(Instant now, Guest& guest);
+  void see_off(Instant now, Guest& guest, meeting::End end);
   void dismiss(Instant now, GuestId id, Guest& guest, Answer::Verdict why);
   void submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry);
   void submit_signals(Instant now, Guest& guest);

@@ -49,7 +49,7 @@ Bytes encode(const Request& request) {
                    out.u32(m.number);
                    out.bytes(m.sealed);
                  },
-                 [](Depart) {}, [](Challenge) {}, [&](const Inquire& m) { out.bytes(m.about.key); }},
+                 [](Depart) {}, [](Leave) {}, [](Challenge) {}, [&](const Inquire& m) { out.bytes(m.about.key); }},
       request);
   return bytes;
 }
@@ -81,6 +81,9 @@ std::optional<Request> decode_request(ByteView bytes) {
       break;
     case 7:
       in.fill(request.emplace<Inquire>().about.key);
+      break;
+    case 8:
+      request = Leave{};
       break;
     default:
       in.reject();

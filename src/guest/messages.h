@@ -34,7 +34,10 @@ struct Publish {
   FrameNumber number = 0;
   Bytes sealed;  // timed by the host's clock
 };
+// Its page is closed or reloaded, or turns to another host.
 struct Depart {};
+// Its person has left, which ends the visit.
+struct Leave {};
 // Asks for a Proof.
 struct Challenge {};
 // Asks for this node's Word on another, which the guest has for a host or might take.
@@ -43,7 +46,7 @@ struct Inquire {
 };
 
 // A message's type on the wire is its place in its list. Only ever append.
-using Request = std::variant<Hello, Ping, Arrive, Submit, Publish, Depart, Challenge, Inquire>;
+using Request = std::variant<Hello, Ping, Arrive, Submit, Publish, Depart, Challenge, Inquire, Leave>;
 
 // From a host.
 

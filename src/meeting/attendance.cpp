@@ -71,7 +71,7 @@ bool went_on(auto&& departures, const Entry& visit, const std::set<std::pair<Pee
 }
 
 // `between` gives the entries from one subject up to another.
-std::vector<Attendee> attendees_of(auto&& between, const Present& present) {
+std::vector<OldRow> attendees_of(auto&& between, const Present& present) {
   const auto all = [&](size_t topic) { return between(Subject{topic}, Subject{topic + 1}); };
   // A member that was cut off for a while may have been seen to go more than once.
   std::multimap<std::pair<PeerId, RunTag>, const Entry*> seen_to_go;
@@ -83,7 +83,7 @@ std::vector<Attendee> attendees_of(auto&& between, const Present& present) {
   }
   for (const Member* member : present) seen_to_go.erase({member->id, member->run});
 
-  std::vector<Attendee> attendees;
+  std::vector<OldRow> attendees;
   for (const Entry& entry : all(kTopic<Visit>)) {
     const Visit& visit = *entry.as<Visit>();
     const auto [first, end] = seen_to_go.equal_range({entry.author, visit.run});
@@ -97,30 +97,30 @@ std::vector<Attendee> attendees_of(auto&& between, const Present& present) {
                          left ? std::max(left, visit.arrived) : 0, visit.left != 0, entry.stamp,
                          visit.ended});
   }
-  std::ranges::stable_sort(attendees, {}, &Attendee::arrived);
+  std::ranges::stable_sort(attendees, {}, &OldRow::arrived);
   return attendees;
 }
 
-void add_ended_visits(std::vector<Attendee>& rows) {
+void add_ended_visits(std::vector<OldRow>& rows) {
   std::map<std::pair<PeerId, Date>, size_t> places;
   for (size_t place = 0; place < rows.size(); ++place) places[{rows[place].id, rows[place].arrived}] = place;
   for (size_t place = 0, end = rows.size(); place < end; ++place) {
     if (!rows[place].ended) continue;
-    const Attendee by = rows[place];
+    const OldRow by = rows[place];
     const auto [found, is_new] = places.try_emplace({by.id, by.ended->arrived}, rows.size());
     if (is_new) rows.push_back({by.id, {}, by.name, by.vouched, by.ended->arrived});
-    Attendee& row = rows[found->second];
+    OldRow& row = rows[found->second];
     if (row.left == 0 && by.ended->left != 0) row.left = std::max(by.ended->left, row.arrived);
   }
-  std::ranges::stable_sort(rows, {}, &Attendee::arrived);
+  std::ranges::stable_sort(rows, {}, &OldRow::arrived);
 }
 
 }  // namespace
 
-std::vector<Attendee> attendance(const Log& log, const Present& present, Date today) {
-  std::vector<Attendee> attendees =
+std::vector<OldRow> attendance(const Log& log, const Present& present, Date today) {
+  std::vector<OldRow> attendees =
       attendees_of([&](const Subject& from, const Subject& to) { return log.between(from, to); }, present);
-  for (Attendee& each : attendees) {
+  for (OldRow& each : attendees) {
     const Certificate* certificate = certificate_of(log, each.id, today);
     each.vouched = certificate != nullptr;
     if (certificate) each.name = certificate->name;
@@ -128,20 +128,20 @@ std::vector<Attendee> attendance(const Log& log, const Present& present, Date to
   return attendees;
 }
 
-std::vector<Attendee> one_row_each(std::vector<Attendee> attendees) {
+std::vector<OldRow> one_row_each(std::vector<OldRow> attendees) {
   std::map<std::pair<PeerId, Date>, std::pair<Stamp, RunTag>> last;
-  for (const Attendee& each : attendees) {
+  for (const OldRow& each : attendees) {
     auto& known = last[{each.id, each.arrived}];
     known = std::max(known, {each.stamp, each.run});
   }
-  std::erase_if(attendees, [&](const Attendee& each) {
+  std::erase_if(attendees, [&](const OldRow& each) {
     return last[{each.id, each.arrived}].second != each.run;
   });
   add_ended_visits(attendees);
   return attendees;
 }
 
-std::vector<Attendee> attendance(const std::map<Subject, Entry>& saved) {
+std::vector<OldRow> attendance(const std::map<Subject, Entry>& saved) {
   const auto between = [&](const Subject& from, const Subject& to) {
     return std::ranges::subrange{saved.lower_bound(from), saved.lower_bound(to)} | std::views::values;
   };

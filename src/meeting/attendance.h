@@ -5,7 +5,7 @@
 namespace tidemesh::meeting {
 
 // One visit, in one run of one member's node.
-struct Attendee {
+struct OldRow {
   PeerId id;
   RunTag run{};
   std::string name;
@@ -18,12 +18,12 @@ struct Attendee {
 };
 
 // In the order of their arrival.
-std::vector<Attendee> attendance(const Log& log, const Present& present, Date today);
+std::vector<OldRow> attendance(const Log& log, const Present& present, Date today);
 // A guest has a new run at each host, and keeps its time of arrival. The last of them stands for all.
 // A visit that is only named as ended by another gets a row too.
-std::vector<Attendee> one_row_each(std::vector<Attendee> attendees);
+std::vector<OldRow> one_row_each(std::vector<OldRow> attendees);
 // Both, from a disk's entries, the latest about each subject. No name is vouched for.
-std::vector<Attendee> attendance(const std::map<Subject, Entry>& saved);
+std::vector<OldRow> attendance(const std::map<Subject, Entry>& saved);
 
 // Those of them who are in no row for this run yet.
 std::vector<PeerId> without_a_visit(const Log& log, const Present& present);

@@ -62,17 +62,6 @@ EntryId Author::sign_again(Moment at, const Entry& order, Stamp stamp) {
   return entry.id;
 }
 
-Result<EntryId> Author::say(Moment at, const std::string& text) {
-  if (text.find_first_not_of(" \n") == text.npos) return fail("the message is empty");
-  if (text.size() > kMaxChatBytes)
-    return fail("a message may have {} bytes, not {}", kMaxChatBytes, text.size());
-  if (!is_plain_text(text, true)) return fail("a message must be plain text, with no control characters");
-  if (!chat_.take(at.now)) return fail("you are sending too fast; wait a moment");
-  const std::optional<EntryId> id = write(at, Chat{at.today, mesh_.self().name, text});
-  if (!id) return fail("the chat did not take that message; try again in a moment");
-  return *id;
-}
-
 Result<> Author::raise_hand(Moment at, bool up) {
   // Raising it again must not cost its place.
   if (up == (signal_of(log_, mesh_.self(), Signal::Kind::hand) != nullptr)) return {};
@@ -357,7 +346,7 @@ void Author::restate(Moment at, bool admitted) {
     write(at, *own_ticket_);
   }
   renew_hostings(at);
-  if (!admitted || left_) return;
+  if (!admitted) return;
 
   // An earlier run's word, which this node's disk lacked, may bear a later stamp.
   const Signal* hand = log_.find<Signal>(self.id, static_cast<uint64_t>(Signal::Kind::hand));
@@ -370,67 +359,6 @@ void Author::restate(Moment at, bool admitted) {
         own_news_.take(at.now))
       write(at, Signal{kind, self.run, on});
   }
-  if (stay_.arrived() == 0 || stay_.has_ended()) begin_visit(at, at.today);
-  const Visit* visit = own_visit() ? own_visit()->as<Visit>() : nullptr;
-  if ((!visit || visit->name != self.name || visit->arrived != stay_.arrived()) && own_news_.take(at.now))
-    write(at, Visit{self.run, self.name, stay_.arrived(), 0, ended_visit_});
-}
-
-const Entry* Author::own_visit() const {
-  return log_.find({kTopic<Visit>, identity_.id(), static_cast<uint32_t>(mesh_.self().run)});
-}
-
-// The log holds one visit for each run, so the one that has ended moves to a run that is made up for it.
-void Author::begin_visit(Moment at, Date arrived) {
-  if (const Entry* last = stay_.has_ended() ? own_visit() : nullptr) {
-    Visit visit = *last->as<Visit>();
-    visit.run = RunTag{static_cast<uint32_t>(last->id)};
-    const Date left = end_of(log_, *last);
-    last_visit_ = {*last, visit.run};
-    visit.ended = ended_visit_ = Visit::Ended{visit.arrived, left};
-    write(at, visit);
-    if (left != 0) write(at, Departure{identity_.id(), visit.run, left});
-  }
-  stay_.begin(arrived);
-}
-
-// The witnesses name this run, and their word may come only after the visit has moved.
-void Author::correct_last_visit(Moment at) {
-  if (!last_visit_) return;
-  const Date before = last_visit_->seen_to_go;
-  for (const Entry& each : log_.all<Departure>()) {
-    const Date time = each.as<Departure>()->time;
-    if (each.author != identity_.id() && ends(each, last_visit_->entry) && time < stay_.arrived())
-      last_visit_->seen_to_go = std::max(last_visit_->seen_to_go, time);
-  }
-  if (last_visit_->seen_to_go != before)
-    write(at, Departure{identity_.id(), last_visit_->moved_to, last_visit_->seen_to_go});
-}
-
-void Author::note_absence(Moment at, bool is_shut_out) {
-  stay_.look_around(at.now, at.today, mesh_.linked().empty(), !mesh_.members().empty(), is_shut_out);
-  // A stamp by a fast clock would void the word of those who then see it go.
-  const Date today = std::min(at.today, common_date_.from(log_, at.today));
-  stay_.note_company(links_confirmed_at(), log_.next_stamp(Section::visits, today));
-  record_own_departure(at);
-}
-
-Instant Author::links_confirmed_at() const {
-  Instant latest = kLongAgo;
-  for (const Peer peer : mesh_.linked()) latest = std::max(latest, mesh_.link(peer).confirmed_at);
-  return latest;
-}
-
-// That is no goodbye, so it keeps its place on a roll like one who has crashed.
-void Author::record_own_departure(Moment at) {
-  const std::optional<Date> left = stay_.take_end();
-  if (!left || left_) return;
-  // It denies beforehand what was written beyond a cut while it still had company. Later witnesses count.
-  if (const auto& company = stay_.company(); company && own_visit()) {
-    replicator_.publish(at.now, at.today,
-                        Entry::sign(identity_, log_.key(), company->stamp - 1, own_visit()->body));
-  }
-  write(at, Departure{identity_.id(), mesh_.self().run, *left});
 }
 
 void Author::host(Moment at, const Hosting& guest) {
@@ -467,38 +395,6 @@ void Author::note_acquaintances(Moment at, const Present& present) {
   if (at.now >= full_round_at_ && seen.listed.size() < Acquaintance::kMostListed)
     full_round_at_ = at.now + kFullRoundEvery;
   if (!seen.listed.empty()) write(at, std::move(seen));
-}
-
-void Author::deny_departure(Moment at) {
-  correct_last_visit(at);
-  const Date missed_at = own_visit() && !left_ && !stay_.has_ended() ? end_of(log_, *own_visit()) : 0;
-  if (missed_at == 0) return;
-  if (const std::optional<Date> back = stay_.note_given_up(missed_at)) {
-    record_own_departure(at);
-    begin_visit(at, *back);
-  }
-  if (!stay_.has_ended())
-    write(at, Visit{mesh_.self().run, mesh_.self().name, stay_.arrived(), 0, ended_visit_});
-}
-
-void Author::leave(Moment at) {
-  if (stay_.is_just_back(at.today)) deny_departure(at);
-  const std::optional<Stay::Goodbye> goodbye = stay_.stop(at.today, links_confirmed_at());
-  record_own_departure(at);
-  if (std::exchange(left_, true) || !goodbye) return;
-  write(at, Visit{mesh_.self().run, mesh_.self().name, stay_.arrived(), goodbye->left, ended_visit_});
-  if (goodbye->out_of_touch_since) defer_to_witnesses(at, *goodbye->out_of_touch_since);
-}
-
-// Their clocks may be behind its own. But what it has heard of already is an absence that it came back from.
-void Author::defer_to_witnesses(Moment at, Date out_of_touch_since) {
-  Date since = std::max(stay_.arrived(), out_of_touch_since - std::min(out_of_touch_since, kLongestAbsence));
-  if (stay_.company()) since = std::max(since, stay_.company()->gave_up_at);
-  for (const Entry& each : log_.all<Departure>()) {
-    const Departure& heard = *each.as<Departure>();
-    if (heard.who == identity_.id() && heard.run == mesh_.self().run) since = std::max(since, heard.time);
-  }
-  write(at, Departure{identity_.id(), mesh_.self().run, since});
 }
 
 void Author::take_organiser_key(Moment at, const Seed& key, bool insist) {

@@ -5,7 +5,6 @@
 #include "meeting/ghosts.h"
 #include "meeting/replicator.h"
 #include "meeting/stamps.h"
-#include "meeting/stay.h"
 #include "meeting/void_orders.h"
 
 namespace tidemesh::meeting {
@@ -31,7 +30,6 @@ class Author {
     Date today;
   };
 
-  Result<EntryId> say(Moment at, const std::string& text);
   Result<> raise_hand(Moment at, bool up);
   Result<> give_orders(Moment at, Present present, Present outside, const Action& action);
   CommonDate& common_date() { return common_date_; }
@@ -61,19 +59,11 @@ class Author {
 
   // Takes effect at the next restate().
   void set_signal(Signal::Kind kind, bool on) { signals_[static_cast<size_t>(kind)] = on; }
-  // Writes whatever the log does not yet say of this run. Its visit begins once it is `admitted`.
+  // Writes whatever the log does not yet say of this run. Its signals wait until it is `admitted`.
   void restate(Moment at, bool admitted);
   void host(Moment at, const Hosting& guest);
   // Only a chair's word counts.
   void note_acquaintances(Moment at, const Present& present);
-  void witness(Moment at, const Departure& departure) { write(at, departure); }
-  // Ends its visit if it has long been asleep, or is shut out. Call often, and before restate().
-  void note_absence(Moment at, bool is_shut_out);
-  // The mesh has given up a member who said no goodbye.
-  void note_giving_up(Instant now) { stay_.note_giving_up(now); }
-  // If a witness has given this run up, says that it is still here, or that it is back.
-  void deny_departure(Moment at);
-  void leave(Moment at);
   // Writes down who has been seen in. Call often, but only while this node knows who is admitted.
   void keep_lookout(Moment at, bool last = false);
   void note_older_visitors(const std::set<PeerId>& visitors) { lookout_.start(log_, visitors); }
@@ -108,12 +98,6 @@ class Author {
   void take_back_mutes(Moment at, Stamp unmuted);
   void take_back_late_mutes(Moment at);
   void renew_hostings(Moment at);
-  const Entry* own_visit() const;
-  Instant links_confirmed_at() const;
-  void record_own_departure(Moment at);
-  void defer_to_witnesses(Moment at, Date out_of_touch_since);
-  void begin_visit(Moment at, Date arrived);
-  void correct_last_visit(Moment at);
   void write_as(const Identity& signer, Moment at, Stamp stamp, Body body);
   EntryId sign_again(Moment at, const Entry& order, Stamp stamp);
 
@@ -145,16 +129,6 @@ class Author {
   Lookout lookout_;
   Instant report_at_ = kLongAgo;
   std::optional<Ticket> own_ticket_;
-  Stay stay_;
-  struct LastVisit {
-    Entry entry;  // as it was under this run
-    RunTag moved_to{};
-    Date seen_to_go = 0;
-  };
-  std::optional<LastVisit> last_visit_;
-  std::optional<Visit::Ended> ended_visit_;
-  bool left_ = false;
-  Limit chat_{20, 500ms};
   Limit orders_{100, 50ms};
   Limit tallies_{3, 1s};
   Limit own_news_{20, 250ms};

@@ -83,6 +83,11 @@ int64_t CommonDate::error(const Log& log, Date own, int64_t leaning) const {
 
 Date CommonDate::from(const Log& log, Date own) const { return moved(own, error(log, own)); }
 
+Date CommonDate::for_history(const Log& log, Date own) const {
+  const auto chair = std::ranges::find_if(readings_, [&](const Reading& each) { return log.is_chair(each.member); });
+  return moved(own, error(log, own, chair == readings_.end() ? 0 : chair->ahead_ms));
+}
+
 bool CommonDate::is_borne_out(const Log& log, Date own) const {
   const int64_t common = error(log, own);
   return std::ranges::any_of(readings_, [&](const Reading& each) {

@@ -23,6 +23,8 @@ class CommonDate {
   // count. If it has heard any who chair or are vouched for, the rest only choose among their dates and its
   // own.
   Date from(const Log& log, Date own) const;
+  // For the chat and the attendance: the same, but a chair's date settles a tie.
+  Date for_history(const Log& log, Date own) const;
   // Some member who has not been shut out has that date.
   bool is_borne_out(const Log& log, Date own) const;
   // How far that member's clock is ahead of this node's, if it has lately been heard.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -15,6 +16,10 @@ struct Config {
   std::optional<Seed> organiser_key;
   std::string title;                  // for a chair to give the meeting, if that turns out to have none
   std::vector<Seed> earlier_tickets;  // of the links that this node has had, the latest first
+  bool joined = true;                 // or else it only relays, until Meeting::set_joined()
+  // That part of the history's file, or as much as there is. It is called only while the meeting is made.
+  // A host that gives none, such as the simulator, is handed the history with the log's records.
+  std::function<Bytes(uint64_t offset, size_t length)> read_history{};
 };
 
 }  // namespace tidemesh::meeting

@@ -30,7 +30,7 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, Chat>)         code(m.time, m.name, m.text);
   else if constexpr (Is<M, Sighting>)     code(m.time, m.listed);
   else if constexpr (Is<M, Departure>)    code(m.who, m.run, m.time);
-  else if constexpr (Is<M, Hosting>)      code(m.pass, m.stage, m.camera, m.microphone, m.thumbnail);
+  else if constexpr (Is<M, OldHosting>)   code(m.pass, m.state);
   else if constexpr (Is<M, Acquaintance>) code(m.listed);
   else if constexpr (Is<M, Tally>)        { code(m.authority); for (auto& part : m.parts) code(part.all, part.barriers); }
   else if constexpr (Is<M, Dating>)       code(Fixed{m.order}, m.given, m.after, m.state);
@@ -77,11 +77,6 @@ bool in_range(const Body& body) {
             const Visit::Ended ended = m.ended.value_or(Visit::Ended{});
             return is_label(m.name) &&
                    std::max({m.arrived, m.left, ended.arrived, ended.left}) <= kLatestDate;
-          },
-          [](const Hosting& m) {
-            const auto run = static_cast<uint32_t>(m.pass.run);
-            return m.stage <= Hosting::Stage::gone && is_label(m.pass.name) && m.pass.since <= kLatestStamp &&
-                   run != 0 && run >> 31 == 0;
           },
           [](const Dating& m) { return m.given <= kLatestDate && m.state <= Dating::State::again; },
           [](const Acquaintance& m) { return m.listed.size() <= Acquaintance::kMostListed; },
@@ -223,11 +218,14 @@ bool Entry::is_in_range() const {
 
 bool Entry::is_authentic(const Key& meeting) const {
   const Ticket* ticket = as<Ticket>();
-  const Pass* pass = as<Hosting>() ? &as<Hosting>()->pass : nullptr;
+  const auto is_true = [&](const Pass& pass) {
+    return is_signed_by(pass.who, pass.signed_part(meeting, author), pass.signature);
+  };
   return is_signed_by(author, signed_part(*this, meeting), signature) &&
          (!witness || is_signed_by(witness->by, countersigned_part(*this, meeting), witness->signature)) &&
          (!ticket || is_signed_by(ticket->key, author.key, ticket->proof)) &&
-         (!pass || is_signed_by(pass->who, pass->signed_part(meeting, author), pass->signature));
+         (!as<Hosting>() || is_true(as<Hosting>()->pass)) &&
+         (!as<GuestVisits>() || std::ranges::all_of(as<GuestVisits>()->came, is_true, &GuestVisits::Came::pass));
 }
 
 void Entry::write(Writer& out) const {
@@ -264,9 +262,10 @@ Section Entry::section() const {
                                  [](const auto&) { return Section::orders; }},
                       body);
   }
-  if (as<Signal>() || as<Ticket>() || as<Hosting>() || as<Tally>() || as<Dating>() || as<LostRemoval>())
+  if (as<Signal>() || as<Ticket>() || as<OldHosting>() || as<Tally>() || as<Dating>() || as<LostRemoval>())
     return Section::signals;
-  if (as<Visit>() || as<Departure>() || as<Sighting>() || as<Acquaintance>()) return Section::visits;
+  if (as<Sighting>() || as<Acquaintance>()) return Section::badges;
+  if (as<Visit>() || as<Departure>()) return Section::visits;
   return as<Chat>() ? Section::chat : Section::orders;
 }
 
@@ -312,7 +311,7 @@ Subject Entry::subject() const {
                  [&](const Departure& m) {
                    return Subject{topic, author, static_cast<uint64_t>(m.run)};
                  },
-                 [&](const Hosting& m) {
+                 [&](const OldHosting& m) {
                    return Subject{topic, author, static_cast<uint64_t>(m.pass.run)};
                  },
                  [&](const Unknown& m) {

@@ -11,10 +11,11 @@ namespace tidemesh::meeting {
 
 // A frozen kind's number is its place in this list. Those that follow Unknown are Framed.
 using Body = std::variant<Founding, Appointment, Title, Certificate, Removal, Door, NewLink, Mute, LowerHand,
-                          Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure, Hosting,
+                          Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure, OldHosting,
                           Dismissal, Acquaintance, Sighting, Tally, Dating, LostRemoval, Unknown
                           // Who is in.
                           // Who was there.
+                          , Post, Attended, LastHeard, GuestVisits, Hosting
                           >;
 
 // Null if it has none.

@@ -56,6 +56,7 @@ class Freshness {
 
   // It has the list of members and their signals.
   bool has_counted_heads() const { return headcount_.done(); }
+  const Headcount& headcount() const { return headcount_; }
 
   // For chat and visits: it has caught up, and has all of that section too.
   bool is_complete(Section section) const { return orders_.done() && catch_up(section).done(); }

@@ -35,8 +35,8 @@ const Entry* Ghosts::visit_of(const PeerId& id, RunTag run) const {
 
 std::vector<Doubt> Ghosts::doubts(Situation at, const Action& action, Instant in_step_at) const {
   if (!has_roll(action)) return {};
-  std::map<std::pair<PeerId, RunTag>, Attendee> visits;
-  for (const Attendee& each : attendance(log_, {}, at.today)) visits[{each.id, each.run}] = each;
+  std::map<std::pair<PeerId, RunTag>, OldRow> visits;
+  for (const OldRow& each : attendance(log_, {}, at.today)) visits[{each.id, each.run}] = each;
   std::vector<Doubt> doubts;
   for (const Member* member : at.present) {
     const std::optional<Instant> since = witness_.merely_listed_since(mesh_.origin_of(member->run));

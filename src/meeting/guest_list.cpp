@@ -1,25 +1,28 @@
 #include "meeting/guest_list.h"
 
+#include <ranges>
+
 #include "meeting/admission.h"
 #include "mesh/guest_run.h"
 
 namespace tidemesh::meeting {
 
-GuestList list_guests(const Log& log, const Mesh& mesh, Date today, const GuestList& before) {
-  const auto node_of = [&](const auto& key) -> const Member* {
-    const std::optional<Peer> peer = mesh.find(key);
-    return peer ? &mesh.member(*peer) : nullptr;
-  };
+GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting* const> own, Date today,
+                      const GuestList& before) {
   GuestList list;
-  for (const Entry& entry : log.all<Hosting>()) {
-    const Hosting& hosting = *entry.as<Hosting>();
+  const auto add = [&](const Hosting& hosting) {
     const Pass& pass = hosting.pass;
-    const Member* host = pass.host == mesh.self().run ? &mesh.self() : node_of(pass.host);
-    if (!host || host->id != entry.author) continue;
     // A guest can displace no node, by its key or by its run.
-    if (node_of(pass.who) || pass.who == mesh.self().id) continue;
+    if (mesh.find(pass.who) || pass.who == mesh.self().id) return;
     const auto [known, is_new] = list.latest.try_emplace(pass.who, hosting);
     if (!is_new && pass.since > known->second.pass.since) known->second = hosting;
+  };
+  for (const Hosting* hosting : own) add(*hosting);
+  for (const Entry& entry : log.all<Hosting>()) {
+    const RunTag run = entry.as<Hosting>()->pass.host;
+    const std::optional<Peer> peer = mesh.find(run);
+    const Member* host = run == mesh.self().run ? &mesh.self() : peer ? &mesh.member(*peer) : nullptr;
+    if (host && host->id == entry.author) add(*entry.as<Hosting>());
   }
 
   const auto is_owned = [&](const Pass& pass) {
@@ -60,6 +63,38 @@ GuestList list_guests(const Log& log, const Mesh& mesh, Date today, const GuestL
         .push_back({member, pass.host});
   }
   return list;
+}
+
+QuietGuests list_quiet_guests(const Log& log, const Mesh& mesh, const Attendance& attendance,
+                              const GuestList& known) {
+  QuietGuests quiet;
+  std::map<PeerId, std::pair<const Attendance::Seat*, RunTag>> latest;
+  const auto add_seats_of = [&](const Member& host) {
+    const Attendance::Run* run = attendance.find(host.id, host.run);
+    quiet.lacks_a_host |= host.has_guests && (!run || run->batch == 0);
+    if (!run) return;
+    size_t taken = 0;
+    for (const Attendance::Seat& seat : run->seats | std::views::values) {
+      if (seat.run == RunTag{} || (seat.is_taken() && ++taken > kMostGuestsOfOneHost)) continue;
+      auto& last = latest.try_emplace(seat.who, &seat, host.run).first->second;
+      if (seat.since >= last.first->since) last = {&seat, host.run};
+    }
+    quiet.unlisted += std::max<size_t>(std::min<size_t>(run->guests, kMostGuestsOfOneHost), taken) - taken;
+  };
+  add_seats_of(mesh.self());
+  for (const Peer peer : mesh.members()) add_seats_of(mesh.member(peer));
+
+  for (const auto& [id, last] : latest) {
+    const auto [seat, host] = last;
+    quiet.since.emplace_hint(quiet.since.end(), id, seat->since);
+    const auto hosting = known.latest.find(id);
+    const bool is_known = hosting != known.latest.end() && (hosting->second.pass.since >= seat->since ||
+                                                            hosting->second.stage == Hosting::Stage::here);
+    if (seat->is_taken() && host != mesh.self().run && !is_known && !mesh.find(id) && id != mesh.self().id &&
+        !log.is_removed(id))
+      quiet.listed.push_back({{.id = id, .run = seat->run, .name = seat->name}, host});
+  }
+  return quiet;
 }
 
 bool is_same_guest(const GuestMember& a, const GuestMember& b) {

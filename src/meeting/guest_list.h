@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "meeting/history/attendance.h"
 #include "meeting/log.h"
 #include "mesh/mesh.h"
 
@@ -10,7 +11,7 @@ namespace tidemesh::meeting {
 // Guests cannot be knocked at, so this is also how many a member can make up.
 inline constexpr size_t kMostGuestsOfOneHost = 64;
 
-// Who the guests are, by the log and by which hosts are present.
+// This node's own guests, and those of whom a host that is present has written a Hosting.
 struct GuestList {
   std::map<PeerId, Hosting> latest;   // each one's latest pass, and its host's word on that
   std::vector<GuestMember> admitted;  // in the order of their runs
@@ -22,7 +23,19 @@ struct GuestList {
 };
 // Anybody can sign a pass for any run. It goes to the host that owns it, or else stays with whoever had it
 // `before`.
-GuestList list_guests(const Log& log, const Mesh& mesh, Date today, const GuestList& before);
+GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting* const> own, Date today,
+                      const GuestList& before);
+
+// All the rest, as their hosts' batches tell. They have no streams, so nothing but the list of people, the
+// count and the attendance rests on this.
+struct QuietGuests {
+  std::vector<GuestMember> listed;  // by key
+  std::map<PeerId, Stamp> since;    // of each key's latest pass at a host that is present, seated or not
+  size_t unlisted = 0;              // whom their hosts count, and whose batches have yet to come
+  bool lacks_a_host = false;        // one has guests, and none of its batches has come
+};
+QuietGuests list_quiet_guests(const Log& log, const Mesh& mesh, const Attendance& attendance,
+                              const GuestList& known);
 
 bool is_same_guest(const GuestMember& a, const GuestMember& b);
 

@@ -21,7 +21,7 @@ void Headcount::note_fetched(Instant now, const PeerId& author) {
 }
 
 void Headcount::review(Instant now, const Mesh& mesh, Instant trusted_from) {
-  if (done_) return;
+  if (is_sure_) return;
   if (!began_at_) began_at_ = learned_at_ = now;
   if (const size_t listed = mesh.members().size() + mesh.guests().size(); listed > most_listed_) {
     most_listed_ = listed;
@@ -34,7 +34,9 @@ void Headcount::review(Instant now, const Mesh& mesh, Instant trusted_from) {
   });
   const bool is_over = now >= std::min(learned_at_ + kQuiet, *began_at_ + kLongestCount);
   has_signals_ |= witnesses >= kWitnesses || all_agree || is_over;
-  done_ = is_over || (has_signals_ && mesh.members_matched_at() >= std::max(*began_at_, trusted_from));
+  const bool has_matched = mesh.members_matched_at() >= std::max(*began_at_, trusted_from);
+  is_sure_ = has_signals_ && (has_matched || (is_over && mesh.members().empty()));
+  done_ |= is_over || is_sure_;
 }
 
 }  // namespace tidemesh::meeting

@@ -10,11 +10,11 @@ namespace tidemesh::meeting {
 // Decides when a node that has caught up with the orders also knows who is there: the mesh's list of members,
 // and the signals, which tell of guests, hands, cameras and recordings. Media does not wait for that.
 //
-// It only listens to the comparisons that go on anyway. Any member can keep those from ever matching, so it
-// is also done once it has heard of nobody new for a while.
+// It only listens to the comparisons that go on anyway. Any member can keep those from ever matching, so the
+// wait also ends once it has heard of nobody new for a while. But only a match makes it sure.
 class Headcount {
  public:
-  explicit Headcount(bool founder) : has_signals_(founder), done_(founder) {}
+  explicit Headcount(bool founder) : has_signals_(founder), done_(founder), is_sure_(founder) {}
 
   // That member has no signal that this node lacks. It is `complete` if it says that it has them all.
   void note_same_signals(Peer from, bool complete, bool chair);
@@ -25,10 +25,12 @@ class Headcount {
 
   bool has_signals() const { return has_signals_; }
   bool done() const { return done_; }
+  bool is_sure() const { return is_sure_; }
 
  private:
   bool has_signals_;
   bool done_;
+  bool is_sure_;
   std::optional<Instant> began_at_;
   Instant learned_at_ = kLongAgo;
   size_t most_listed_ = 0;

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
+#include "meeting/fields.h"
 #include "meeting/kinds.h"
 
 // The entries that say who was there, and what they said and asked for.
@@ -17,6 +19,172 @@ struct Signal {
   RunTag run{};
   bool on = true;
 };
+// A chat message. Its entry's stamp is its date.
+struct Post {
+  static constexpr uint8_t kKind = 48;
+  static constexpr Section kSection = Section::chat;
+
+  RunTag run{};         // of a node, or one loading of a guest's page
+  uint64_t number = 0;  // within that run, from 0, so that every gap shows
+  EntryId after = 0;    // the last message that its author had seen, if any
+  std::string name;
+  std::string text;
+
+  uint64_t slot() const { return 0; }
+  bool in_range() const {
+    return number <= UINT32_MAX && is_label(name) && text.size() <= kMaxChatBytes && is_plain_text(text, true);
+  }
+  static void fields(auto& code, auto& m) { code(m.run, m.number, Fixed{m.after}, m.name, m.text); }
+};
+
+// How a visit has ended, as far as the one who tells of it knows.
+enum class End : uint8_t {
+  open,
+  unheard,  // it was last heard then
+  closed,   // a guest's page was closed or reloaded, or turned to another host
+  goodbye,
+};
+
+// A node's word on one of its own visits. Its dates, like all in the attendance, are the members'.
+struct Attended {
+  static constexpr uint8_t kKind = 49;
+  static constexpr Section kSection = Section::visits;
+
+  RunTag run{};
+  uint64_t visit = 0;     // within that run
+  uint64_t revision = 0;  // the highest counts
+  std::string name;
+  Date arrived = 0;
+  Date until = 0;
+  End end = End::open;
+  // It had no company from then on. If others saw it go, it was the one who was away.
+  Date alone_since = 0;
+  // Others' word that it was last heard by then is of an absence that it came back from.
+  Date outlasts = 0;
+
+  uint64_t slot() const { return 0; }
+  bool in_range() const {
+    return is_label(name) && end <= End::goodbye && std::max({arrived, until, alone_since, outlasts}) <= kLatestDate;
+  }
+  static void fields(auto& code, auto& m) {
+    code(m.run, m.visit, m.revision, m.name, m.arrived, m.until, m.end, m.alone_since, m.outlasts);
+  }
+};
+
+// The word of a watcher, or of a node's own next run, for when runs that said no goodbye were last heard.
+struct LastHeard {
+  static constexpr uint8_t kKind = 50;
+  static constexpr Section kSection = Section::visits;
+  static constexpr size_t kMostRuns = 20;
+
+  struct Run {
+    PeerId who;
+    RunTag run{};
+    Date until = 0;
+    bool shut_out = false;  // by an order, which it may have been slow to learn of
+
+    static void fields(auto& code, auto& m) { code(m.who, m.run, m.until, m.shut_out); }
+  };
+  std::vector<Run> runs;
+
+  uint64_t slot() const { return 0; }
+  bool in_range() const {
+    return runs.size() <= kMostRuns &&
+           std::ranges::all_of(runs, [](const Run& each) { return each.until <= kLatestDate; });
+  }
+  static void fields(auto& code, auto& m) { code(m.runs); }
+};
+
+// On a node's own disk only: its visit was still going on at that date.
+struct StillIn {
+  RunTag run{};  // zero once it has ended
+  Date date = 0;
+
+  bool operator==(const StillIn&) const = default;
+  static void fields(auto& code, auto& m) { code(m.run, m.date); }
+};
+
+// A guest's word that it has come to one run of one node.
+struct Pass {
+  PeerId who;
+  RunTag run{};
+  RunTag host{};
+  Stamp since = 0;  // of a guest's passes, the latest counts
+  std::string name;
+  Signature signature{};
+
+  Bytes signed_part(const Key& meeting, const PeerId& host_id) const;
+  bool in_range() const {
+    const auto number = static_cast<uint32_t>(run);
+    return is_label(name) && since <= kLatestStamp && number != 0 && number >> 31 == 0;
+  }
+  void write(Writer& out) const;
+  static Pass read(Reader& in);
+};
+// A host's word on the guests who have come and gone since its last such batch. It is all that the others hear
+// of a guest who only watches and listens.
+struct GuestVisits {
+  static constexpr uint8_t kKind = 51;
+  static constexpr Section kSection = Section::visits;
+  // With the longest names, so many fit one letter.
+  static constexpr size_t kMostCame = 4;
+  static constexpr size_t kMostWent = 16;
+
+  // A seat is one visit to one run of the host. It comes again if its guest takes another name.
+  struct Came {
+    uint64_t seat = 0;
+    Pass pass;
+    Date date = 0;
+
+    static void fields(auto& code, auto& m) { code(m.seat, m.pass, m.date); }
+  };
+  struct Went {
+    uint64_t seat = 0;
+    Date date = 0;
+    End end = End::closed;
+
+    static void fields(auto& code, auto& m) { code(m.seat, m.date, m.end); }
+  };
+  RunTag host{};
+  uint64_t number = 0;  // within that run
+  uint64_t count = 0;   // of the seats that are taken after this batch
+  std::vector<Came> came{};
+  std::vector<Went> went{};
+
+  uint64_t slot() const { return 0; }
+  bool in_range() const {
+    return std::ranges::all_of(came, [&](const Came& each) {
+      return each.pass.in_range() && each.pass.host == host && each.date <= kLatestDate;
+    }) && std::ranges::all_of(went, [](const Went& each) {
+      return each.date <= kLatestDate && each.end > End::open && each.end <= End::goodbye;
+    });
+  }
+  static void fields(auto& code, auto& m) { code(m.host, m.number, m.count, m.came, m.went); }
+};
+
+// A host's word on a guest whom everybody must know of at once: it sends, signals, waits at the door or has
+// found no room. It holds only for as long as that run of the host is present.
+struct Hosting {
+  static constexpr uint8_t kKind = 52;
+  static constexpr Section kSection = Section::signals;
+
+  enum class Stage : uint8_t { here, no_room, gone };
+  Pass pass;
+  Stage stage = Stage::here;
+  bool camera = false;
+  bool microphone = false;
+  bool thumbnail = false;
+  uint64_t speech_frames = 0;  // the number of its next, when its microphone last went on or off
+
+  uint64_t slot() const { return static_cast<uint32_t>(pass.run); }
+  bool in_range() const { return pass.in_range() && stage <= Stage::gone; }
+  static void fields(auto& code, auto& m) {
+    code(m.pass, m.stage, m.camera, m.microphone, m.thumbnail, m.speech_frames);
+  }
+};
+
+// Only state folders of 0.1.0 and 0.2.0 have these.
+
 struct Chat {
   Date time = 0;
   std::string name;
@@ -44,28 +212,9 @@ struct Departure {
   RunTag run{};
   Date time = 0;
 };
-
-// A guest's word that it has come to one run of one node.
-struct Pass {
-  PeerId who;
-  RunTag run{};
-  RunTag host{};
-  Stamp since = 0;  // of a guest's passes, the latest counts
-  std::string name;
-  Signature signature{};
-
-  Bytes signed_part(const Key& meeting, const PeerId& host_id) const;
-  void write(Writer& out) const;
-  static Pass read(Reader& in);
-};
-// A host's word for how a guest stands with it. It holds only for as long as that run of the host is present.
-struct Hosting {
-  enum class Stage : uint8_t { here, no_room, gone };
+struct OldHosting {
   Pass pass;
-  Stage stage = Stage::here;
-  bool camera = false;
-  bool microphone = false;
-  bool thumbnail = false;
+  std::array<uint8_t, 4> state{};
 };
 
 }  // namespace tidemesh::meeting

@@ -20,7 +20,14 @@ constexpr Duration kRollCallEvery = 3s;
 // On some systems only the wall clock runs while the machine sleeps.
 constexpr Date kShortestSleep = 2000;
 
-Result<> check_standing(Standing standing) {
+// Whom it is about depends on who is there.
+bool goes_by_the_list(const Action& action) {
+  return action.who.empty() ? action.verb == Action::Verb::admit && action.all : !PeerId::parse(action.who);
+}
+
+}  // namespace
+
+Result<> Meeting::check_standing(Standing standing) {
   switch (standing) {
     case Standing::admitted:
       return {};
@@ -36,17 +43,6 @@ Result<> check_standing(Standing standing) {
   return fail("a chair has removed you from this meeting");
 }
 
-// Whom it is about depends on who is there.
-bool goes_by_the_list(const Action& action) {
-  return action.who.empty() ? action.verb == Action::Verb::admit && action.all : !PeerId::parse(action.who);
-}
-
-Mark end_of_rush(Section section) {
-  return section == Section::chat ? Mark::chat_rush_ended : Mark::visits_rush_ended;
-}
-
-}  // namespace
-
 Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config config, Mesh& mesh,
                  Counters& counters, Instant now)
     : secret_(invitation.secret),
@@ -58,7 +54,8 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
                     (invitation.names.empty() || config.organiser_key),
                 now),
       replicator_(log_, mesh, outbox_, catch_up_, counters, now),
-      custody_(log_, mesh, outbox_),
+      history_(log_, mesh, outbox_, counters, config, catch_up_.done(), history_hooks(), now),
+      visits_(history_, mesh, now),
       order_custody_(log_, mesh, outbox_),
       witness_(log_, mesh, now),
       author_(identity, invitation.ticket, std::move(config.earlier_tickets), log_, mesh, replicator_,
@@ -70,7 +67,8 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       expiry_(kExpiryCheckEvery, now),
       roll_call_(kRollCallEvery, now) {
   std::vector<Entry> voided;
-  custody_.restore(load_records(config.saved, log_, &saved_rolls_, &voided));
+  load_records(config.saved, log_, &saved_rolls_, &voided);
+  mesh_.set_relays_only(now, !config.joined);
   author_.void_orders().recall(today_, voided);
   author_.ghosts().restore(now, saved_rolls_);
   taken_at_ = log_.version();
@@ -146,31 +144,12 @@ void Meeting::note_date(Instant now, Peer from, const Summary& summary) {
   if (is_news && (standing(id) == Standing::admitted) == mesh_.is_outsider(from)) review_admission(now);
 }
 
-Present Meeting::present() const {
-  Present members{&mesh_.self()};
-  for (const Peer peer : mesh_.members()) members.push_back(&mesh_.member(peer));
-  for (const Member& guest : mesh_.guests()) members.push_back(&guest);
-  return members;
-}
-
-Present Meeting::outside() const {
-  Present members;
-  for (const Peer peer : mesh_.outsiders()) members.push_back(&mesh_.member(peer));
-  for (const Member& guest : guests_.outside) members.push_back(&guest);
-  return members;
-}
-
 // Only other nodes bring any: a guest keeps nothing. But a disk that shows nobody at all may be an old one.
 bool Meeting::may_lack_news() const {
   if (replicator_.freshness().is_in_touch()) return false;
-  std::set<PeerId> guests;
-  for (const Entry& hosting : log_.all<Hosting>()) {
-    if (hosting.author == mesh_.self().id) guests.insert(hosting.as<Hosting>()->pass.who);
-  }
-  if (guests.empty()) return true;
-  return std::ranges::any_of(log_.all<Visit>(), [&](const Entry& visit) {
-    return visit.author != mesh_.self().id && !guests.contains(visit.author) &&
-           standing(visit.author) != Standing::removed;
+  const Attendance& attendance = history_.attendance();
+  return attendance.batches() == 0 || attendance.has_had_other_nodes(mesh_.self().id, [&](const PeerId& id) {
+    return standing(id) != Standing::removed;
   });
 }
 
@@ -196,13 +175,7 @@ void Meeting::handle_letters(Instant now) {
       if (const Summary* summary = message ? summary_in(*message) : nullptr) note_date(now, from, *summary);
       if (!message) {
         ++counters_.bad_messages;
-      } else if (const auto* ask = std::get_if<AskReceipts>(&*message)) {
-        if (!mesh_.is_outsider(from)) custody_.handle(from, *ask);
-      } else if (const auto* receipts = std::get_if<Receipts>(&*message)) {
-        if (!mesh_.is_outsider(from)) custody_.handle(from, *receipts);
-      } else if (const auto* passed = std::get_if<PassedOn>(&*message)) {
-        if (!mesh_.is_outsider(from)) custody_.handle(now, from, *passed);
-      } else {
+      } else if (!history_.handle(now, from, *message)) {
         replicator_.handle(now, moment(now).today, from, std::move(*message));
       }
     }
@@ -212,23 +185,14 @@ void Meeting::handle_letters(Instant now) {
 
 void Meeting::handle(Instant now, const MeshEvent& event) {
   ++changes_;
-  cameras_stale_ = true;
-  custody_.note(event);
+  cameras_stale_ = quiet_rebuilding_.is_stale = true;
+  history_.handle(event);
   order_custody_.note(event);
   if (event.kind != MeshEvent::Kind::gone) return replicator_.welcome(event.peer);
   outbox_.forget(event.peer);
   replicator_.forget(event.peer);
   if (mesh_.is_outsider(event.peer)) replicator_.turn_away(now, event.peer);
-  if (event.missed_for > Duration{}) author_.note_giving_up(now);
-  witness_.look_around(now);
-  if (standing(now) == Standing::admitted)
-    witness_.see_go(now, moment(now).today, event.missed_for, mesh_.member(event.peer));
-  record_departures(now);
-}
-
-void Meeting::record_departures(Instant now) {
-  while (const std::optional<Departure> departure = witness_.poll(now))
-    author_.witness(moment(now), *departure);
+  visits_.see_go(history_moment(now), event, standing(now) == Standing::admitted);
 }
 
 void Meeting::handle_timeout(Instant now) {
@@ -239,12 +203,9 @@ void Meeting::handle_timeout(Instant now) {
     const Author::Moment at = moment(now);
     log_.set_common_lead(author_.common_date().lead_for_stamps(log_, at.today));
     replicator_.tick(now, at.today, own_standing_ == Standing::admitted);
-    custody_.tick(now);
     order_custody_.tick(now);
     if (author_.void_orders().awaits_a_date(now)) ask_chairs_for_dates(now);
     give_title(now);
-    author_.note_absence(at, !is_admitted());
-    // A guest who finds nobody has not attended.
     author_.restate(
         at, standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id)));
     if (standing(now) == Standing::admitted) author_.keep_lookout(at);
@@ -255,17 +216,17 @@ void Meeting::handle_timeout(Instant now) {
       review_admission(now);
     if (expiry_.due(now) && !log_.all<Certificate>().empty()) review_admission(now);
     witness_.look_around(now);
-    record_departures(now);
+    tend_history(now);
     if (roll_call_.due(now)) {
       if (standing(now) == Standing::admitted) {
         author_.note_acquaintances(at, present());
-        author_.deny_departure(at);
         if (replicator_.freshness().is_in_touch()) author_.finish_dismissals(at, present());
         if (catch_up_.done()) author_.settle_clashes(at);
       }
       log_.tidy();
     }
-    if (cameras_stale_) review_guests(now);
+    guests_rebuilding_.is_stale |= cameras_stale_;
+    review_guests_if_due(now);
     if (cameras_stale_) review_cameras();
   }
   follow_log(now);
@@ -282,7 +243,8 @@ void Meeting::follow_log(Instant now) {
   if (catch_up_.done() || own_standing_ != Standing::admitted || author_.came_by_older_link())
     author_.follow_link();
   if (ordered || (signalled && !log_.all<NewLink>().empty())) review_admission(now);
-  if (signalled) review_guests(now);
+  guests_rebuilding_.is_stale |= signalled;
+  review_guests_if_due(now);
   cameras_stale_ |= signalled;
   if (ordered) review_cameras();
   // A guest stamps its hand as its host says, and it must come after the last lowering.
@@ -291,6 +253,8 @@ void Meeting::follow_log(Instant now) {
   }
   floor_changed_ |= ordered;
   review_serving(now);
+  review_hidden();
+  history_.pump(now);
   outbox_.flush(now);
 }
 
@@ -341,18 +305,9 @@ void Meeting::review_serving(Instant now) {
   floor_changed_ |= changed;
   changes_ += changed;
   const std::array complete{is_complete(Section::chat, now), is_complete(Section::visits, now)};
-  const Freshness& freshness = replicator_.freshness();
-  const std::array rushes{freshness.is_in_a_rush(Section::chat, now),
-                          freshness.is_in_a_rush(Section::visits, now)};
-  for (const Section section : {Section::chat, Section::visits}) {
-    const size_t place = section == Section::visits;
-    mark_is_due_ |= complete[place] && !rushes[place] && (in_a_rush_[place] || !shown_complete_[place]) &&
-                    log_.coverage(section).rushed() > Coverage::kLeastRush;
-    mark_is_due_ |= complete[place] && !shown_complete_[place] && owes_mark_[place];
-  }
   changes_ += std::exchange(shown_complete_, complete) != complete;
-  changes_ += std::exchange(shown_counting_, is_counting_heads()) != is_counting_heads();
-  in_a_rush_ = rushes;
+  const std::array counting{is_counting_heads(), is_list_partial()};
+  changes_ += std::exchange(shown_counting_, counting) != counting;
 }
 
 void Meeting::review_admission(Instant now) {
@@ -361,50 +316,17 @@ void Meeting::review_admission(Instant now) {
   floor_changed_ |= std::exchange(own_standing_, standing) != standing;
   replicator_.freshness().follow_admission(now, is_admitted());
   mesh_.set_admission(now, [this](const PeerId& id) { return this->standing(id) == Standing::admitted; });
+  quiet_rebuilding_.is_stale = true;
+  tell_of_own_guests(now);
   review_guests(now);
   ++changes_;
 }
 
-void Meeting::review_guests(Instant now) {
-  if (log_.all<Hosting>().empty() && guests_.latest.empty()) return;
-  guests_ = list_guests(log_, mesh_, certificate_date(), guests_);
-  const auto runs = guests_.holders | std::views::keys;
-  mesh_.reserve_runs(now, {runs.begin(), runs.end()}, {guests_.owned.begin(), guests_.owned.end()});
-  if (std::ranges::equal(guests_.admitted, mesh_.guests(), is_same_guest)) return;
-  witness_.look_around(now);
-  witness_.see_guests_go(now, moment(now).today, guests_.admitted);
-  mesh_.set_guests(guests_.admitted);
-  record_departures(now);
-  floor_changed_ = cameras_stale_ = true;
-  ++changes_;
-}
-
-void Meeting::host(Instant now, const Hosting& guest) {
-  author_.host(moment(now), guest);
-  follow_log(now);
-  review_cameras();
-}
-
-Result<> Meeting::submit(Instant now, Entry entry) {
-  if (entry.section() == Section::orders || entry.as<Departure>() || entry.as<Hosting>() ||
-      entry.as<Sighting>() || entry.as<Acquaintance>() || entry.as<Tally>() || entry.as<Dating>() ||
-      entry.as<LostRemoval>())
-    return fail("a guest cannot say that; to chair, install Tidemesh");
-  if (!entry.is_authentic(log_.key())) return fail("that is not signed by its author");
-  if (const Result<> admitted = check_standing(standing(entry.author)); !admitted && !entry.as<Ticket>())
-    return admitted;
-  const auto [id, is_chat] = std::pair{entry.id, entry.as<Chat>() != nullptr};
-  if (const Result<> caught_up = check_caught_up(now); !caught_up && is_chat) return caught_up;
-  replicator_.publish(now, moment(now).today, std::move(entry));
-  if (is_chat && !log_.by_id(Section::chat).contains(id))
-    return fail("the chat does not take that message; check this machine's clock");
-  if (is_chat) custody_.add(now, id);
-  follow_log(now);
-  review_cameras();
-  return {};
-}
-
 bool Meeting::is_outdated(const Pass& pass) const {
+  const auto quiet = quiet_.since.find(pass.who);
+  if (quiet != quiet_.since.end() && quiet->second > pass.since &&
+      std::ranges::binary_search(quiet_.listed, pass.who, {}, &Member::id))
+    return true;
   const auto latest = guests_.latest.find(pass.who);
   if (latest == guests_.latest.end() || latest->second.pass.since <= pass.since) return false;
   // A page that was reloaded beyond a cut can have signed a lower stamp than its last. An admitted guest's
@@ -428,6 +350,9 @@ Stamp Meeting::next_stamp(Instant now) {
     if (hosting.pass.since >= usual && standing(id) == Standing::admitted)
       log_.follow_clock(hosting.pass.since + 1, today);
   }
+  for (const auto& [id, since] : quiet_.since) {
+    if (since >= usual) log_.follow_clock(since + 1, today);
+  }
   return log_.next_stamp(Section::signals, today);
 }
 
@@ -435,7 +360,7 @@ void Meeting::review_cameras() {
   cameras_stale_ = false;
   std::optional<std::vector<PeerId>> placed;
   if (const std::optional<size_t> count = places(log_))
-    placed = place_cameras(log_, present(), *count).placed;
+    placed = place_cameras(log_, on_the_mesh(), *count).placed;
   floor_changed_ |= std::exchange(placed_, placed) != placed;
 }
 
@@ -463,8 +388,8 @@ tl::unexpected<Error> Meeting::why_silenced(Track own) const {
 
 void Meeting::leave(Instant now) {
   if (standing(now) == Standing::admitted) author_.keep_lookout(moment(now), true);
-  author_.note_absence(moment(now), !is_admitted());
-  author_.leave(moment(now));
+  visits_.close(history_moment(now));
+  history_.handover().begin(now);
   follow_log(now);
 }
 
@@ -480,9 +405,7 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
   // The door is urgent, and only about today, so it does not wait for long.
   // Nor does the link wait for the visits of a crowd that is pouring in by the old one.
   const bool is_learning =
-      (catch_up_.is_newcomer(now) && !replicator_.has_been_in_step(Section::visits)) ||
-      ((action.verb == Action::Verb::new_link || replicator_.freshness().is_lately_back(now)) &&
-       !replicator_.freshness().is_complete(Section::visits));
+      !history_.fetcher(Section::visits).is_complete();
   if (needs_roll && log_.is_chair(mesh_.self().id) && !mesh_.linked().empty() && is_learning &&
       !action.at_once) {
     return fail("{}; try again in a moment{}", kStillLearning,
@@ -520,13 +443,13 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
   }
   if (goes_by_the_list(action) && is_counting_heads() && (log_.is_chair(mesh_.self().id) || organiser_key()))
     return fail("{}; try again in a moment, or give a whole id", kStillCounting);
+  if ((action.verb == Action::Verb::say || (action.verb == Action::Verb::hand && action.on)) && !is_joined()) return fail("you have not joined the meeting; join first");
   const auto no_id = [] { return EntryId{}; };
   const Result<EntryId> outcome = check_standing(acts_as).and_then([&] {
-    if (action.verb == Action::Verb::say) return author_.say(at, action.text);
+    if (action.verb == Action::Verb::say) return history_.say(history_moment(now), action.text);
     if (action.verb == Action::Verb::hand) return author_.raise_hand(at, action.on).map(no_id);
     return author_.give_orders(at, present(), outside(), action).map(no_id);
   });
-  if (outcome && action.verb == Action::Verb::say) custody_.add(now, *outcome);
   if (outcome && action.verb > Action::Verb::hand) {
     order_custody_.note_own(now);
     tick_at_ = now;  // for its tally
@@ -537,7 +460,6 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
 
 void Meeting::set_signal(Instant now, Signal::Kind kind, bool on) {
   author_.set_signal(kind, on);
-  author_.note_absence(moment(now), !is_admitted());
   author_.restate(moment(now), standing(now) == Standing::admitted && catch_up_.done());
   follow_log(now);
   review_cameras();
@@ -569,21 +491,6 @@ Standing Meeting::standing(Instant now) const {
   return is_unsure ? Standing::catching_up : own_standing_;
 }
 
-bool Meeting::is_counting_heads() const {
-  return is_admitted() && catch_up_.done() && !replicator_.freshness().has_counted_heads();
-}
-
-bool Meeting::is_complete(Section section, Instant now) const {
-  if (standing(now) != Standing::admitted) return false;
-  const Freshness& freshness = replicator_.freshness();
-  // Those whom it still lists may be talking on beyond a cut.
-  if (freshness.is_cut_off() && !mesh_.members().empty()) return false;
-  // With nobody to ask, its own disk is all that there is, unless it has never been in the meeting.
-  if (!catch_up_.done()) return log_.organiser().has_value();
-  return freshness.is_complete(section) && !freshness.is_fetching(section, now) &&
-         !freshness.is_short_of(section, now);
-}
-
 View Meeting::view(Instant now, const Member* guest) const {
   const Member& viewer = guest ? *guest : mesh_.self();
   // A node that is catching up cannot tell whether its guest is still in the meeting.
@@ -595,19 +502,8 @@ View Meeting::view(Instant now, const Member* guest) const {
   people.insert(people.begin(), &viewer);
   View view = view_of(log_, people, inside ? outside() : Present{}, certificate_date());
   view.standing = guest && !unsure ? standing(guest->id) : standing(now);
-  view.chat_complete = is_complete(Section::chat, now);
-  view.attendance_complete = is_complete(Section::visits, now);
-  // Those who agree with this node may lack the same. With nobody to ask, it may not have attended itself.
-  if (view.attendance_complete && catch_up_.done()) {
-    std::vector<PeerId> lacking = without_a_visit(log_, present());
-    view.attendance_complete = lacking.empty() && !is_counting_heads();
-    if (!view.attendance_complete && inside) view.attendance_lacks = std::move(lacking);
-  }
-  view.people_partial = inside && is_counting_heads();
-  view.chat_trimmed = log_.is_trimmed(Section::chat);
-  view.attendance_trimmed = log_.is_trimmed(Section::visits);
-  view.chat_missed = log_.may_have_gap(Section::chat);
-  view.attendance_missed = log_.may_have_gap(Section::visits);
+  add_history_to(view, now, inside);
+  view.joined = guest || is_joined();
   if (!guest && log_.is_chair(viewer.id)) {
     view.unsure_orders = unsure_orders(log_);
     view.lost_removals = lost_removals(log_, certificate_date());
@@ -620,7 +516,7 @@ View Meeting::view(Instant now, const Member* guest) const {
   if (guest) view.ticket = current_ticket(log_);
   view.organiser = !guest && organiser_key().has_value();
   for (Person& person : view.people) {
-    person.guest = person.id == viewer.id ? guest != nullptr : guests_.latest.contains(person.id);
+    person.guest = person.id == viewer.id ? guest != nullptr : !mesh_.find(person.id) && person.id != mesh_.self().id;
     person.chair &= !person.guest;
   }
   for (const auto& [id, latest] : guests_.latest) {
@@ -634,23 +530,6 @@ const std::string* Meeting::vouched_name(const PeerId& id) const {
   return certificate ? &certificate->name : nullptr;
 }
 
-ChatState Meeting::state_of(const Entry& message, const Member* guest) const {
-  return message.author == (guest ? *guest : mesh_.self()).id ? custody_.state_of(message.id)
-                                                              : ChatState::received;
-}
-
-bool Meeting::is_on_a_disk(EntryId message) const {
-  return log_.is_saved(Section::chat, message) || custody_.state_of(message) != ChatState::sending;
-}
-
-std::vector<Attendee> Meeting::attendance() const {
-  return one_row_each(meeting::attendance(log_, present(), certificate_date()));
-}
-
-void Meeting::recall(Instant now, Entry message) {
-  if (log_.weigh(message, moment(now).today) == Log::Verdict::wanted) log_.add(std::move(message));
-}
-
 Meeting::Unsaved Meeting::unsaved_orders() const {
   Unsaved unsaved{.version = log_.version()};
   for (const Entry* order : log_.unsaved_orders()) append_record(unsaved.records, log_.key(), *order);
@@ -659,8 +538,7 @@ Meeting::Unsaved Meeting::unsaved_orders() const {
 
 Meeting::Unsaved Meeting::take_unsaved(bool everything) {
   Unsaved unsaved{.version = log_.version()};
-  taken_at_ = log_.version() + custody_.version();
-  mark_is_due_ = false;
+  taken_at_ = log_.version();
   for (const HeardOut& heard : author_.ghosts().heard_out()) {
     if (saved_rolls_.heard.insert(heard).second || everything)
       append_record(unsaved.records, log_.key(), heard);
@@ -681,56 +559,14 @@ Meeting::Unsaved Meeting::take_unsaved(bool everything) {
     append_record(unsaved.records, log_.key(), Mark::doubts_follow);
     for (const SavedDoubt& doubt : saved_rolls_.doubts) append_record(unsaved.records, log_.key(), doubt);
   }
-  std::vector<EntryId> sent = custody_.take_sent();
-  const std::vector<const Entry*> entries = take_entries_to_save(log_, everything);
-  if (std::ranges::any_of(entries, [](const Entry* entry) { return entry->as<Visit>() != nullptr; }))
-    append_record(unsaved.records, log_.key(), Mark::keeps_sightings);
-  // A fresh file keeps the entries of a rush that has ended apart, between two marks.
-  std::map<Section, std::vector<const Entry*>> rushes;
-  for (const Entry* entry : entries) {
-    if (everything && log_.coverage(entry->section()).is_of_ended_rush(*entry))
-      rushes[entry->section()].push_back(entry);
-    else
-      append_record(unsaved.records, log_.key(), *entry);
-    if (everything && entry->as<Chat>() && custody_.state_of(entry->id) == ChatState::sent)
-      sent.push_back(entry->id);
-  }
+  for (const Entry* entry : take_entries_to_save(log_, everything))
+    append_record(unsaved.records, log_.key(), *entry);
   for (const Entry* stop : log_.take_lifted_stops(everything)) {
     append_record(unsaved.records, log_.key(), Mark::stop_follows);
     append_record(unsaved.records, log_.key(), *stop);
   }
-  for (const EntryId id : sent) append_record(unsaved.records, log_.key(), WasSent{id});
-  for (const Section section : {Section::chat, Section::visits}) {
-    const std::optional<Mark> mark = take_mark(section, everything);
-    const bool sets_apart =
-        rushes.contains(section) && (mark == Mark::had_all_chat || mark == Mark::had_all_visits);
-    if (sets_apart) append_record(unsaved.records, log_.key(), *mark);
-    for (const Entry* entry : rushes[section]) append_record(unsaved.records, log_.key(), *entry);
-    if (mark) append_record(unsaved.records, log_.key(), sets_apart ? end_of_rush(section) : *mark);
-  }
+  history_.append_unsaved(unsaved.records, everything);
   return unsaved;
-}
-
-std::optional<Mark> Meeting::take_mark(Section section, bool everything) {
-  const bool of_chat = section == Section::chat;
-  Coverage& coverage = log_.coverage(section);
-  // Without a mark after them, all those records would read as if they had come at one go.
-  owes_mark_[!of_chat] |= everything && !coverage.took_too_much();
-  if (!shown_complete_[!of_chat] || coverage.took_too_much()) return std::nullopt;
-  const bool is_owed = std::exchange(owes_mark_[!of_chat], false);
-  // One that is alone may have been cut off in the middle of a rush.
-  const bool was_a_rush = coverage.rushed() > Coverage::kLeastRush;
-  const bool may_go_on = in_a_rush_[!of_chat] || (mesh_.linked().empty() && was_a_rush);
-  const bool is_calm = !may_go_on && !log_.may_have_gap(section);
-  if (!is_owed && !coverage.has_news() && !(is_calm && coverage.rushed() > 0)) return std::nullopt;
-  if (!everything && is_calm && was_a_rush) {
-    coverage.note_lull();
-    return end_of_rush(section);
-  }
-  // While writes fail, what the log lets go of reaches no disk.
-  if (!everything) is_calm ? coverage.note_calm() : coverage.note_complete();
-  if (is_calm) return of_chat ? Mark::had_all_chat : Mark::had_all_visits;
-  return of_chat ? Mark::had_chat_but_for_a_rush : Mark::had_visits_but_for_a_rush;
 }
 
 }  // namespace tidemesh::meeting

@@ -4,8 +4,8 @@
 #include "meeting/attendance.h"
 #include "meeting/author.h"
 #include "meeting/config.h"
-#include "meeting/custody.h"
 #include "meeting/guest_list.h"
+#include "meeting/history/visits.h"
 #include "meeting/order_custody.h"
 #include "meeting/saved.h"
 #include "meeting/view.h"
@@ -29,7 +29,9 @@ class Meeting {
   void handle(Instant now, const MeshEvent& event);
   void handle_timeout(Instant now);
   Instant next_wake() const { return floor_changed_ ? kLongAgo : std::min(tick_at_, outbox_.next_wake()); }
+  // The node stops. It should stay until it has handed over the chat and the visits that it holds.
   void leave(Instant now);
+  bool has_handed_over(Instant now) const { return !is_admitted() || history_.handover().is_over(now); }
   // Whether this member's track may be played. It may be this node itself.
   bool may_send(const Member& member, Track track) const;
   tl::unexpected<Error> why_silenced(Track own) const;
@@ -44,9 +46,11 @@ class Meeting {
 
   // For the guests of this node.
 
-  // The pass must have been checked.
-  void host(Instant now, const Hosting& guest);
-  void hear_guest(Instant now, RunTag guest) { witness_.hear_guest(now, guest); }
+  // The pass must have been checked. `end` is for one who is no longer here.
+  void host(Instant now, const Hosting& guest, End end = End::closed);
+  void hear_guest(Instant now, RunTag guest) { visits_.guests().hear(now, guest); }
+  // Those of other hosts who are not on the mesh's list.
+  std::span<const GuestMember> quiet_guests() const { return quiet_.listed; }
   // Publishes what a guest has signed.
   Result<> submit(Instant now, Entry entry);
   Standing standing(const PeerId& id) const;
@@ -68,6 +72,9 @@ class Meeting {
   static constexpr std::string_view kStillCounting = "this node is still catching up with who is here";
   // Returns the id of a chat message, and zero for anything else.
   Result<EntryId> act(Instant now, const Action& action);
+  // Whether a person takes part at this node. Otherwise it only relays, and hosts guests.
+  void set_joined(Instant now, bool joined);
+  bool is_joined() const { return !mesh_.self().relays_only; }
   // Any kind but a hand, which a chair can lower too and so is an action.
   void set_signal(Instant now, Signal::Kind kind, bool on);
   Result<> import_organiser_key(Instant now, const Seed& key);
@@ -84,20 +91,27 @@ class Meeting {
   bool is_complete(Section section, Instant now) const;
   // It is in, but has yet to get the whole list of people, or their hands, cameras and other signals.
   bool is_counting_heads() const;
+  // It may have stopped waiting for that, but cannot tell that it has the whole list.
+  bool is_list_partial() const;
   // As this node's user sees it, or else one of its guests.
   View view(Instant now, const Member* guest = nullptr) const;
+  // The people who are in: those who have joined at a node, and all guests.
+  Present present() const;
   // As in the view.
   std::vector<std::string> void_orders() const { return author_.void_orders().unanswered(); }
   // The name that a chair has vouched for, or null.
   const std::string* vouched_name(const PeerId& id) const;
-  ChatState state_of(const Entry& message, const Member* guest = nullptr) const;
+  ChatState state_of(EntryId message, const Member* guest = nullptr) const;
+  // Those who have written messages that are not to be shown, in order.
+  const std::vector<PeerId>& hidden_authors() const { return hidden_; }
   // Of a message by this node or one of its guests: this node has saved it, or else the others have.
   bool is_on_a_disk(EntryId message) const;
   std::vector<Attendee> attendance() const;
   const Log& log() const { return log_; }
+  const History& history() const { return history_; }
   // Goes up whenever any of these may have changed.
   uint64_t version() const {
-    return log_.version() + custody_.version() + mesh_.outsider_changes() + changes_;
+    return log_.version() + history_.version() + mesh_.outsider_changes() + changes_;
   }
 
   // For the host.
@@ -110,23 +124,35 @@ class Meeting {
     Bytes records;  // to append to those that Config::saved will be given
     uint64_t version = 0;
   };
-  bool has_unsaved() const { return log_.version() + custody_.version() != taken_at_ || mark_is_due_; }
+  bool has_unsaved() const { return log_.version() != taken_at_ || history_.has_unsaved(); }
   // With `everything`, the records can replace all earlier ones.
   Unsaved take_unsaved(bool everything = false);
   // For a disk that has room for nothing else. They are given again until they are confirmed.
   Unsaved unsaved_orders() const;
-  // A message from this node's own disk, which the log may have room for again.
-  void recall(Instant now, Entry message);
+  // It has a file of its own.
+  Archive& archive() { return history_.archive(); }
   // They are on the disk. Until then no other member is told that its message is safe here.
-  void confirm_saved(uint64_t version, bool orders_only = false) { log_.confirm_saved(version, orders_only); }
+  void confirm_saved(uint64_t version, bool orders_only = false) {
+    log_.confirm_saved(version, orders_only);
+    if (!orders_only) history_.confirm_saved();
+  }
 
  private:
+  static Result<> check_standing(Standing standing);
   Author::Moment moment(Instant now);
+  HistoryMoment history_moment(Instant now);
+  History::Hooks history_hooks();
+  Quotas::Account account_of(const PeerId& id) const;
+  bool is_hidden(const PeerId& id) const;
+  void review_hidden();
+  void tend_history(Instant now);
+  void add_history_to(View& view, Instant now, bool inside) const;
   // By which certificates expire.
   Date certificate_date() const { return today_ + certificate_lead_; }
   void review_certificate_date();
   void note_date(Instant now, Peer from, const Summary& summary);
-  Present present() const;
+  // Those who are present, and can send or signal.
+  Present on_the_mesh() const;
   Present outside() const;
   bool may_lack_news() const;
   bool is_there(const Entry& entry) const;
@@ -140,11 +166,11 @@ class Meeting {
   bool serves_members() const;
   void review_serving(Instant now);
   void review_admission(Instant now);
-  void record_departures(Instant now);
+  void tell_of_own_guests(Instant now);
   void review_guests(Instant now);
+  void review_guests_if_due(Instant now);
+  void review_quiet_guests();
   void review_cameras();
-  // What the disk is to be told of that section's coverage, if anything.
-  std::optional<Mark> take_mark(Section section, bool everything);
 
   Seed secret_;
   Mesh& mesh_;
@@ -153,7 +179,8 @@ class Meeting {
   Outbox outbox_;
   CatchUp catch_up_;
   Replicator replicator_;
-  Custody custody_;
+  History history_;
+  Visits visits_;
   OrderCustody order_custody_;
   Witness witness_;
   Author author_;
@@ -171,10 +198,10 @@ class Meeting {
   Standing own_standing_ = Standing::admitted;  // as the log has it
   Standing shown_standing_ = Standing::catching_up;
   std::array<bool, 2> shown_complete_{};  // chat and visits
-  std::array<bool, 2> in_a_rush_{};
-  bool shown_counting_ = false;
-  bool mark_is_due_ = false;  // a rush may have ended, and must not add up with the next
-  std::array<bool, 2> owes_mark_{};
+  std::array<bool, 2> shown_counting_{};
+  std::array<std::vector<PeerId>, 2> shown_claimants_;
+  std::vector<PeerId> hidden_;
+  uint64_t hidden_reviewed_ = 0;  // the hashes of the orders and badges, and the number of authors
   std::optional<std::vector<PeerId>> placed_;  // nothing while any camera may send
   std::set<EntryId> accepted_removals_;        // those on the disk, or held when it last could witness
   uint64_t removals_noted_ = 0;                // the hash of the orders then
@@ -186,6 +213,15 @@ class Meeting {
   std::map<PeerId, Unwitnessed> awaiting_witness_;
   SavedRolls saved_rolls_;
   GuestList guests_;
+  QuietGuests quiet_;
+  // A list is rebuilt at once while it is short, and otherwise no more often than its length allows.
+  struct Rebuilding {
+    bool is_stale = false;
+    Instant not_before = kLongAgo;
+  };
+  Rebuilding guests_rebuilding_;
+  Rebuilding quiet_rebuilding_;
+  uint64_t batches_listed_ = 0;
   bool cameras_stale_ = false;
   bool floor_changed_ = false;
   uint64_t changes_ = 0;

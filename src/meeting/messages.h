@@ -1,6 +1,6 @@
 #pragma once
 
-#include "meeting/entry.h"
+#include "meeting/history/messages.h"
 
 // What nodes say to keep their logs the same. A letter holds any number of these, each led by its place in
 // Message.
@@ -107,7 +107,9 @@ struct PassedOn {
 };
 
 using Message = std::variant<Pushed, Fetched, Summary, Branches, Listing, AskReceipts, Receipts, TurnedAway,
-                             PassedOn, BackedSummary, Lifted, Doubted>;
+                             PassedOn, BackedSummary, Lifted, Doubted,
+                             // The history's.
+                             AskPart, PartHolds, Have, Want, TakeOver, TookOver>;
 
 // Of either kind, or null.
 const Summary* summary_in(const Message& message);

@@ -28,7 +28,7 @@ std::map<PeerId, Candidate> candidates_in(const Situation& at) {
   const auto add = [&](const PeerId& id, const std::string& name, Where where) {
     people[id] = {{id, name}, where, at.log.is_chair(id)};
   };
-  for (const Attendee& each : attendance(at.log, at.present, at.today)) add(each.id, each.name, Where::away);
+  for (const OldRow& each : attendance(at.log, at.present, at.today)) add(each.id, each.name, Where::away);
   for (const Member* member : at.outside) add(member->id, member->name, Where::outside);
   for (const Member* member : at.present) add(member->id, member->name, Where::here);
   for (const Entry& order : at.log.all<Certificate>()) {

@@ -30,12 +30,12 @@ Result<> check_label(const std::string& text, const char* what) {
 // Those who are admitted now, and of those who are away, all that were seen in on a visit that `counts`. Each
 // of those is in the attendance, where a chair can look them over.
 std::vector<Fingerprint> members_of(const Situation& at,
-                                    const std::function<bool(const Attendee&, const Sight&)>& counts) {
+                                    const std::function<bool(const OldRow&, const Sight&)>& counts) {
   std::vector<Fingerprint> members;
   for (const Member* member : at.present) {
     if (!at.ghosts.contains(member->id)) members.push_back(fingerprint_of(member->id));
   }
-  for (const Attendee& each : attendance(at.log, at.present, at.today)) {
+  for (const OldRow& each : attendance(at.log, at.present, at.today)) {
     const auto seen = at.seen.find(fingerprint_of(each.id));
     if (seen != at.seen.end() && !at.log.is_removed(each.id) && counts(each, seen->second))
       members.push_back(seen->first);
@@ -83,7 +83,7 @@ Orders set_door(const Situation& at, DoorMode mode) {
   const Date since = at.today - std::min(at.today, kLongestMeeting);
   const Goodbyes goodbyes{at.log, kLatestDate};
   // Somebody who is shut out may have been seen in, by members who had yet to hear of that.
-  const auto meant_to_stay = [&](const Attendee& each, const Sight& sight) {
+  const auto meant_to_stay = [&](const OldRow& each, const Sight& sight) {
     // If nobody saw it go, it stayed for as long as it was seen.
     const Date last_in = std::max(each.arrived, each.left == 0                  ? sight.time
                                                 : each.left <= at.today + kHour ? each.left
@@ -100,7 +100,7 @@ Orders set_door(const Situation& at, DoorMode mode) {
 // Visits are forgotten in time, but whoever is on an earlier roll, or was seen with a ticket, has been in
 // too.
 Orders replace_link(const Situation& at) {
-  const auto passes = [&](const Attendee& each, const Sight&) {
+  const auto passes = [&](const OldRow& each, const Sight&) {
     return passes_link(at.log, each.id, at.today);
   };
   std::vector<Fingerprint> earlier = veiled(at, members_of(at, passes));
@@ -180,7 +180,7 @@ Orders dismiss(const Situation& at, const Named& person) {
   const auto certificates =
       std::ranges::stable_partition(standing, [](const Entry* order) { return !order->as<Certificate>(); });
   std::vector<Fingerprint> names;
-  if (chairs || finishes) names = members_of(at, [](const Attendee&, const Sight&) { return true; });
+  if (chairs || finishes) names = members_of(at, [](const OldRow&, const Sight&) { return true; });
   std::erase(names, fingerprint_of(person.id));
   // Nor may made-up members take the place of a real witness, or of a removal.
   std::ranges::stable_sort(names, std::greater{}, [&](const Fingerprint& name) {

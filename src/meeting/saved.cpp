@@ -77,7 +77,7 @@ bool is_mark(const Record& record, Mark mark) {
 }
 
 // Until `take` returns false.
-void for_each_record(ByteView file, const Key& meeting, const std::function<bool(const Record&)>& take) {
+void for_each_until(ByteView file, const Key& meeting, const std::function<bool(const Record&)>& take) {
   while (!file.empty()) {
     const std::optional<Record> record = take_record(file, meeting);
     if (record && !take(*record)) return;
@@ -167,8 +167,7 @@ std::set<EntryId> load_records(ByteView file, Log& log, SavedRolls* rolls, std::
         } else if (entry->section() == Section::orders) {
           std::vector<Entry> undone = load(log, std::move(*entry), damaged && !may_be_planted);
           if (voided) std::ranges::move(undone, std::back_inserter(*voided));
-        } else {
-          (entry->as<Chat>() ? chat : visits).note(*entry);
+        } else if (!is_history(*entry)) {
           bounded.push_back(std::move(*entry));
         }
       }
@@ -203,7 +202,7 @@ std::set<EntryId> load_records(ByteView file, Log& log, SavedRolls* rolls, std::
 
 std::set<PeerId> older_visitors(ByteView file, const Key& meeting) {
   std::set<PeerId> visitors;
-  for_each_record(file, meeting, [&](const Record& record) {
+  for_each_until(file, meeting, [&](const Record& record) {
     if (const Entry* entry = std::get_if<Entry>(&record); entry && entry->as<Visit>())
       visitors.insert(entry->author);
     return !is_mark(record, Mark::keeps_sightings);
@@ -233,27 +232,23 @@ bool has_lost_records(ByteView file, const Key& meeting, bool begins_midway) {
   return false;
 }
 
-void for_each_entry(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take) {
-  for_each_record(file, meeting, [&](const Record& record) {
-    if (const Entry* entry = std::get_if<Entry>(&record)) take(*entry);
-    return true;
-  });
-}
-
-void for_each_message(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take) {
-  for_each_entry(file, meeting, [&](const Entry& entry) {
-    if (entry.as<Chat>()) take(entry);
-  });
-}
-
-Bytes history_only_in(ByteView older, ByteView newer, const Key& meeting) {
-  std::set<EntryId> kept;
-  for_each_entry(newer, meeting, [&](const Entry& entry) { kept.insert(entry.id); });
-  Bytes records;
-  for_each_entry(older, meeting, [&](const Entry& entry) {
-    if (is_history(entry) && kept.insert(entry.id).second) append_record(records, meeting, entry);
-  });
-  return records;
+void for_each_record(ByteView file, const Key& meeting,
+                     const std::function<void(const Record&, size_t, size_t)>& take) {
+  const size_t size = file.size();
+  for (bool damaged = false; !file.empty(); damaged = true) {
+    // Members can make checksums too, and put what looks like a record inside one of their entries. Such a
+    // run is short, and ends in the rest of that entry.
+    ByteView ahead = file;
+    while (damaged && file.size() - ahead.size() < kMaxDatagramBytes && take_record(ahead, meeting)) continue;
+    const bool may_be_planted = damaged && !ahead.empty() && file.size() - ahead.size() < kMaxDatagramBytes;
+    for (size_t offset = size - file.size(); const auto record = take_record(file, meeting);
+         offset = size - file.size()) {
+      const Entry* entry = std::get_if<Entry>(&*record);
+      if (!may_be_planted || (entry && entry->is_authentic(meeting)))
+        take(*record, offset, size - file.size() - offset);
+    }
+    if (!file.empty()) file = file.subspan(1);
+  }
 }
 
 }  // namespace tidemesh::meeting

@@ -79,7 +79,7 @@ struct SavedDoubt {
   bool operator==(const SavedDoubt&) const = default;
 };
 
-using Record = std::variant<Entry, WasSent, Mark, OpenRoll, SavedDoubt, OpenLink, HeardOut, LeftOff>;
+using Record = std::variant<Entry, WasSent, Mark, OpenRoll, SavedDoubt, OpenLink, HeardOut, LeftOff, StillIn>;
 
 // What a disk says of the rolls that this chair may yet have to correct.
 struct SavedRolls {
@@ -103,10 +103,8 @@ std::set<PeerId> older_visitors(ByteView file, const Key& meeting);
 size_t damaged_bytes(ByteView file, const Key& meeting);
 // Whether any that had been written whole is damaged. One that a crash tore was never confirmed as saved.
 bool has_lost_records(ByteView file, const Key& meeting, bool begins_midway = false);
-// Their signatures are not checked.
-void for_each_entry(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take);
-void for_each_message(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take);
-// The records of the messages, visits and departures that `older` has and `newer` has not.
-Bytes history_only_in(ByteView older, ByteView newer, const Key& meeting);
+// All that are whole, with where each lies. Their signatures were checked before they were saved.
+void for_each_record(ByteView file, const Key& meeting,
+                     const std::function<void(const Record&, size_t offset, size_t length)>& take);
 
 }  // namespace tidemesh::meeting

@@ -33,6 +33,7 @@ struct View {
   std::optional<PeerId> spotlight;
   std::optional<size_t> places;
   std::vector<Person> people;  // this node first
+  std::vector<Person> relays;  // nodes at which nobody has joined
   std::vector<Person> waiting;
   std::vector<Person> removed;
   std::vector<Person> no_room;  // guests for whom no node has upload to spare
@@ -50,10 +51,13 @@ struct View {
   bool chat_complete = false;
   bool attendance_complete = false;
   std::optional<std::vector<PeerId>> attendance_lacks;
-  bool chat_trimmed = false;
-  bool attendance_trimmed = false;
-  bool chat_missed = false;
-  bool attendance_missed = false;
+  // Those whose word, or whose numbering, shows that there is more than this node could get.
+  std::vector<PeerId> chat_missed;
+  std::vector<PeerId> attendance_missed;
+  std::vector<PeerId> hidden;  // whose messages are not to be shown
+  bool chat_trimmed = false;   // only for a guest, who is given the latest
+  bool joined = true;
+  size_t head_count = 0;  // it can be ahead of `people`
 
   bool operator==(const View&) const = default;
 };

@@ -2,7 +2,7 @@
 
 #include "base/algorithms.h"
 #include "meeting/attendance.h"
-#include "meeting/stay.h"
+#include "meeting/history/attendance.h"
 
 namespace tidemesh::meeting {
 namespace {

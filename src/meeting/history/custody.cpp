@@ -1,4 +1,4 @@
-#include "meeting/custody.h"
+#include "meeting/history/custody.h"
 
 #include "base/algorithms.h"
 
@@ -18,6 +18,10 @@ void Custody::add(Instant now, EntryId message) {
   ask_at_ = std::min(ask_at_, now + gap_);
 }
 
+void Custody::note(Instant now, const Entry& message) {
+  if (authors_.contains(message.author)) add(now, message.id);
+}
+
 void Custody::note(const MeshEvent& event) {
   if (event.kind == MeshEvent::Kind::gone) arrived_as_.erase(event.peer);
   if (event.kind != MeshEvent::Kind::gone && !arrived_as_.contains(event.peer))
@@ -26,9 +30,7 @@ void Custody::note(const MeshEvent& event) {
 
 void Custody::handle(Peer from, const AskReceipts& ask) {
   Receipts receipts{ask.ids};
-  std::erase_if(receipts.ids, [&](EntryId id) {
-    return !log_.is_saved(Section::chat, id) && !log_.is_saved(Section::orders, id);
-  });
+  std::erase_if(receipts.ids, std::not_fn(is_safe_here_));
   if (!receipts.ids.empty()) outbox_.send(from, receipts, Outbox::Priority::news);
 }
 
@@ -42,12 +44,13 @@ void Custody::handle(Peer from, const Receipts& receipts) {
     // It may be an earlier holder that has lost its disk. So those who answered before it came are asked
     // again.
     std::erase_if(found->second, [&](const auto& holder) { return holder.second < arrived_as_[from]; });
-    ++version_;
     gap_ = kFirstGap;
     if (found->second.size() < kCopies) continue;
     holders_.erase(found);
     sent_.insert(id);
     newly_sent_.push_back(id);
+    delivered_.erase(id);
+    transcript_.note_change(id);
   }
 }
 
@@ -72,28 +75,28 @@ void Custody::handle(Instant now, Peer from, PassedOn message) {
     return;
   }
   PassedOn answer{own, message.from, true, std::move(message.ids)};
-  std::erase_if(answer.ids, [&](EntryId id) { return !log_.is_saved(Section::chat, id); });
+  std::erase_if(answer.ids, std::not_fn(is_safe_here_));
   if (answer.ids.empty()) return;
   answer.proof = proof_of(answer, *other_end);
   outbox_.send(from, answer, Outbox::Priority::news);
 }
 
-// Takes on what was loaded or fetched, or was written at another host.
+// Takes on what was loaded, or was written at another host.
 void Custody::review(Instant now) {
-  std::vector<PeerId> authors{mesh_.self().id};
+  std::set<PeerId> authors{mesh_.self().id};
   for (const GuestMember& guest : mesh_.guests()) {
-    if (guest.host == mesh_.self().run) authors.push_back(guest.id);
+    if (guest.host == mesh_.self().run) authors.insert(guest.id);
   }
-  if (reviewed_chat_ == log_.hash(Section::chat) && reviewed_authors_ == authors) return;
-  const Log::ById& chat = log_.by_id(Section::chat);
-  std::erase_if(holders_, [&](const auto& each) { return !chat.contains(each.first); });
-  std::erase_if(sent_, [&](EntryId id) { return !chat.contains(id); });
   for (const PeerId& author : authors) {
-    for (const Entry& message : log_.between({kTopic<Chat>, author}, {kTopic<Chat>, author, UINT64_MAX}))
-      add(now, message.id);
+    if (authors_.contains(author)) continue;
+    for (const EntryId message : transcript_.messages_by(author)) add(now, message);
   }
-  reviewed_chat_ = log_.hash(Section::chat);
-  reviewed_authors_ = std::move(authors);
+  authors_ = std::move(authors);
+  for (const auto& [id, holders] : holders_) {
+    const bool has_changed =
+        state_of(id) == ChatState::delivered ? delivered_.insert(id).second : delivered_.erase(id) > 0;
+    if (has_changed) transcript_.note_change(id);
+  }
 }
 
 void Custody::tick(Instant now) {
@@ -143,8 +146,11 @@ ChatState Custody::state_of(EntryId message) const {
   const auto found = holders_.find(message);
   if (found == holders_.end()) return sent_.contains(message) ? ChatState::sent : ChatState::sending;
   const auto has_it = [&](Peer peer) { return found->second.contains(mesh_.member(peer).id); };
-  const bool delivered = !found->second.empty() && std::ranges::all_of(mesh_.members(), has_it);
-  return delivered ? ChatState::delivered : ChatState::sending;
+  // To a guest, its host is another member.
+  const bool has_left_its_author =
+      !found->second.empty() || (archive_.is_saved(message) && transcript_.author_of(message) != mesh_.self().id);
+  return has_left_its_author && std::ranges::all_of(mesh_.members(), has_it) ? ChatState::delivered
+                                                                             : ChatState::sending;
 }
 
 }  // namespace tidemesh::meeting

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "meeting/log.h"
+#include "meeting/history/archive.h"
+#include "meeting/history/transcript.h"
 #include "meeting/outbox.h"
 #include "mesh/allowance.h"
 
@@ -14,12 +15,21 @@ class Custody {
  public:
   static constexpr size_t kCopies = 3;
 
-  Custody(const Log& log, const Mesh& mesh, Outbox& outbox)
-      : log_(log), mesh_(mesh), outbox_(outbox), random_(~static_cast<uint32_t>(mesh.self().run)) {}
+  // `is_safe_here` says for which ids, of messages or orders, this node gives its own receipt.
+  Custody(const Archive& archive, Transcript& transcript, const Mesh& mesh, Outbox& outbox,
+          std::function<bool(EntryId)> is_safe_here)
+      : archive_(archive),
+        transcript_(transcript),
+        mesh_(mesh),
+        outbox_(outbox),
+        is_safe_here_(std::move(is_safe_here)),
+        random_(~static_cast<uint32_t>(mesh.self().run)) {}
 
-  // Those that were sent in earlier runs.
-  void restore(std::set<EntryId> sent) { sent_ = std::move(sent); }
+  // One that was sent in an earlier run.
+  void restore(EntryId message) { sent_.insert(message); }
   void add(Instant now, EntryId message);
+  // Of every message as it comes into the archive.
+  void note(Instant now, const Entry& message);
   void note(const MeshEvent& event);
   void handle(Peer from, const AskReceipts& ask);
   void handle(Peer from, const Receipts& receipts);
@@ -28,7 +38,8 @@ class Custody {
 
   // Of a message by this node or one of its guests.
   ChatState state_of(EntryId message) const;
-  uint64_t version() const { return version_; }
+  const std::set<EntryId>& sent() const { return sent_; }
+  bool has_newly_sent() const { return !newly_sent_.empty(); }
   // The messages that have become safe since the last call.
   std::vector<EntryId> take_sent() { return std::exchange(newly_sent_, {}); }
 
@@ -38,22 +49,23 @@ class Custody {
   void ask_beyond_links(Peer through);
   Mac proof_of(PassedOn answer, Peer other_end) const;
 
-  const Log& log_;
+  const Archive& archive_;
+  Transcript& transcript_;
   const Mesh& mesh_;
   Outbox& outbox_;
+  std::function<bool(EntryId)> is_safe_here_;
   Random random_;
   uint64_t arrivals_ = 0;
   std::map<Peer, uint64_t> arrived_as_;  // by that count
   // Of those that are not safe yet, each with the count of arrivals at its receipt.
   std::map<EntryId, std::map<PeerId, uint64_t>> holders_;
+  std::set<EntryId> delivered_;  // of those, as the transcript was last told
   std::set<EntryId> sent_;
   std::vector<EntryId> newly_sent_;
-  uint64_t reviewed_chat_ = 0;  // its hash
-  std::vector<PeerId> reviewed_authors_;
+  std::set<PeerId> authors_;     // this node and its guests, at the last review
   Instant ask_at_ = kLongAgo;
   Duration gap_{};
   std::map<Peer, Allowance> proving_;  // by the member who passes it on
-  uint64_t version_ = 0;
 };
 
 }  // namespace tidemesh::meeting

@@ -1,0 +1,164 @@
+#include "meeting/history/archive.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "meeting/saved.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+// Several times what all who fetch or follow ask for at once. They take 12 MB at most.
+constexpr size_t kMostEvictable = 8192;
+// Two days of the daily call, for a disk that is full.
+constexpr size_t kMostUnsavedBytes = 16 << 20;
+constexpr uint32_t kPartBytes = 4 << 20;
+constexpr uint32_t kOverlapBytes = 4096;  // more than a record
+
+}  // namespace
+
+void Archive::load(const Read& read, const std::function<void(const Entry&, size_t)>& show) {
+  for (uint64_t start = 0;; start += kPartBytes) {
+    const Bytes part = read({start, kPartBytes + kOverlapBytes});
+    for_each_record(part, key_, [&](const meeting::Record& record, size_t offset, size_t length) {
+      const Entry* entry = std::get_if<Entry>(&record);
+      if (start > 0 && offset + length <= kOverlapBytes) return;
+      if (!entry || !is_history(entry->section()) || contains(entry->id)) return;
+      index(*entry, {start + offset, static_cast<uint32_t>(length)}).is_saved = true;
+      show(*entry, length);
+    });
+    if (part.size() <= kPartBytes) return;
+  }
+}
+
+Archive::Record& Archive::index(const Entry& entry, Extent extent) {
+  Shelf& onto = shelf(entry.section());
+  onto.items.push_back({entry.order(), arrivals_++});
+  onto.hash += entry.id;
+  ++version_;
+  return records_[entry.id] = {extent, entry.stamp, arrivals_ - 1, entry.section()};
+}
+
+size_t Archive::add(Entry entry) {
+  Bytes record;
+  append_record(record, key_, entry);
+  index(entry, {0, static_cast<uint32_t>(record.size())});
+  unsaved_.push_back(entry.id);
+  unsaved_bytes_ += record.size();
+  in_memory_.emplace(unsaved_.back(), std::move(entry));
+  return record.size();
+}
+
+const Entry* Archive::find(EntryId id) const {
+  if (const auto held = in_memory_.find(id); held != in_memory_.end()) return &held->second;
+  const auto record = records_.find(id);
+  if (record != records_.end() && !std::exchange(record->second.is_wanted, true))
+    wanted_.push_back({id, record->second.extent});
+  return nullptr;
+}
+
+bool Archive::is_saved(EntryId id) const {
+  const auto record = records_.find(id);
+  return record != records_.end() && record->second.is_saved;
+}
+
+bool Archive::has_saved_chat(uint64_t arrivals) const {
+  return std::ranges::none_of(unsaved_, [&](EntryId id) {
+    const Record& record = records_.at(id);
+    return record.section == Section::chat && record.arrival < arrivals;
+  });
+}
+
+std::span<const Archive::Item> Archive::between(Section section, Position first, Position end) const {
+  std::vector<Item>& items = shelf(section).items;
+  if (const size_t sorted = std::exchange(shelf(section).sorted, items.size()); sorted < items.size()) {
+    const auto added = items.begin() + static_cast<ptrdiff_t>(sorted);
+    std::ranges::sort(added, items.end(), {}, &Item::position);
+    const auto from = std::ranges::lower_bound(items.begin(), added, added->position, {}, &Item::position);
+    std::ranges::inplace_merge(from, added, items.end(), {}, &Item::position);
+  }
+  const auto from = std::ranges::lower_bound(items, first, {}, &Item::position);
+  return {from, std::ranges::lower_bound(from, items.end(), end, {}, &Item::position)};
+}
+
+bool Archive::is_choked() const { return unsaved_bytes_ > kMostUnsavedBytes; }
+
+Bytes Archive::take_unsaved(bool again) {
+  if (again) taken_ = 0;
+  last_taken_ = unsaved_.size() - taken_;
+  Bytes records;
+  for (; taken_ < unsaved_.size(); ++taken_) append_record(records, key_, in_memory_.at(unsaved_[taken_]));
+  return records;
+}
+
+void Archive::confirm_saved(uint64_t file_bytes) {
+  for (; last_taken_ > 0; --last_taken_) {
+    const auto last = unsaved_.begin() + static_cast<ptrdiff_t>(--taken_);
+    Record& record = records_.at(*last);
+    record.is_saved = true;
+    record.extent.offset = file_bytes -= record.extent.length;
+    unsaved_bytes_ -= record.extent.length;
+    note_evictable(*last);
+    unsaved_.erase(last);
+  }
+}
+
+bool Archive::note_file_lost() {
+  std::vector<EntryId> ids;
+  std::unordered_map<EntryId, Record> records = std::exchange(records_, {});
+  for (const auto& [id, record] : records) {
+    if (in_memory_.contains(id)) ids.push_back(id);
+  }
+  std::ranges::sort(ids, {}, [&](EntryId id) { return records.at(id).arrival; });
+  std::unordered_map<EntryId, Entry> entries = std::exchange(in_memory_, {});
+  shelves_ = {};
+  evictable_.clear();
+  unsaved_.clear();
+  unsaved_bytes_ = taken_ = last_taken_ = 0;
+  for (const EntryId id : ids) add(std::move(entries.at(id)));
+  return ids.size() == records.size();
+}
+
+Bytes Archive::take_all() {
+  taken_ = unsaved_.size();
+  Bytes records;
+  for (const auto& [id, entry] : in_memory_) append_record(records, key_, entry);
+  return records;
+}
+
+void Archive::confirm_saved_with_log() {
+  for (; taken_ > 0; --taken_, unsaved_.pop_front()) {
+    Record& record = records_.at(unsaved_.front());
+    record.is_saved = true;
+    unsaved_bytes_ -= record.extent.length;
+  }
+}
+
+void Archive::note_evictable(EntryId id) {
+  evictable_.push_back(id);
+  if (evictable_.size() <= kMostEvictable) return;
+  in_memory_.erase(evictable_.front());
+  evictable_.pop_front();
+}
+
+std::vector<Archive::Wanted> Archive::take_wanted() { return std::exchange(wanted_, {}); }
+
+void Archive::supply(EntryId id, ByteView bytes) {
+  const auto record = records_.find(id);
+  if (record == records_.end() || !std::exchange(record->second.is_wanted, false)) return;
+  ++version_;
+  for_each_record(bytes, key_, [&](const meeting::Record& read, size_t, size_t) {
+    const Entry* entry = std::get_if<Entry>(&read);
+    if (entry && entry->id == id && in_memory_.emplace(id, *entry).second) note_evictable(id);
+  });
+  if (in_memory_.contains(id)) return;
+  const Section section = record->second.section;
+  const Item* item = between(section, {record->second.stamp, id}, kBeyondAll).data();
+  Shelf& from = shelf(section);
+  from.items.erase(from.items.begin() + (item - from.items.data()));
+  from.sorted = from.items.size();
+  from.hash -= id;
+  records_.erase(record);
+}
+
+}  // namespace tidemesh::meeting

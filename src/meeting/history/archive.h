@@ -1,0 +1,113 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <span>
+#include <unordered_map>
+
+#include "meeting/entry.h"
+
+namespace tidemesh::meeting {
+
+inline constexpr std::array kHistorySections{Section::chat, Section::visits};
+constexpr bool is_history(Section section) { return section == Section::chat || section == Section::visits; }
+
+// The order in which an archive lists its entries.
+using Position = std::pair<Stamp, EntryId>;
+inline constexpr Position kBeyondAll{kLatestStamp + 1, 0};
+
+// Bytes of the history's file.
+struct Extent {
+  uint64_t offset = 0;
+  uint32_t length = 0;
+};
+
+// All the chat and visits that this node has ever had. It only grows. Memory holds an index and the entries
+// that were last used; the rest are in a file, which the host reads when it is asked to.
+class Archive {
+ public:
+  struct Item {
+    Position position;
+    uint64_t arrival = 0;  // how many entries had come before it
+  };
+  using Read = std::function<Bytes(Extent)>;
+
+  explicit Archive(const Key& meeting) : key_(meeting) {}
+
+  // Reads the whole file, a part at a time, and shows each entry once.
+  void load(const Read& read, const std::function<void(const Entry&, size_t bytes)>& show);
+  // It must be new. Returns its size on the disk.
+  size_t add(Entry entry);
+  bool contains(EntryId id) const { return records_.contains(id); }
+  // Null if it is only on the disk. It is then read soon, and version() goes up.
+  const Entry* find(EntryId id) const;
+  bool is_saved(EntryId id) const;
+  // All messages among so many arrivals.
+  bool has_saved_chat(uint64_t arrivals) const;
+
+  // How many entries have come. Those before a count never change, so a count names a snapshot.
+  uint64_t arrivals() const { return arrivals_; }
+  // From `first` up to `end`, in order. Valid until the next change.
+  std::span<const Item> between(Section section, Position first, Position end) const;
+  size_t size(Section section) const { return between(section, {}, kBeyondAll).size(); }
+  // The same wherever the section holds the same entries.
+  uint64_t hash(Section section) const { return shelf(section).hash; }
+  uint64_t version() const { return version_; }
+
+  // The disk takes nothing, and memory can hold no more.
+  bool is_choked() const;
+  bool has_unsaved() const { return taken_ < unsaved_.size(); }
+  // The records to append to the file. With `again`, also those that were taken and never confirmed.
+  Bytes take_unsaved(bool again);
+  // What was last taken is on the disk, and the file now ends with it.
+  void confirm_saved(uint64_t file_bytes);
+  // It has been removed or cut short. What memory holds is saved again, and the rest is fetched again.
+  // True if memory held it all.
+  bool note_file_lost();
+  // For a host that has no such file, and saves the history with the log. All of it then stays in memory.
+  Bytes take_all();
+  void confirm_saved_with_log();
+
+  struct Wanted {
+    EntryId id = 0;
+    Extent extent;
+  };
+  std::vector<Wanted> take_wanted();
+  // What the file has there. An entry that it has lost is forgotten, and so fetched again.
+  void supply(EntryId id, ByteView bytes);
+
+ private:
+  struct Record {
+    Extent extent;
+    Stamp stamp = 0;
+    uint64_t arrival = 0;
+    Section section = Section::chat;
+    bool is_saved = false;
+    mutable bool is_wanted = false;
+  };
+  struct Shelf {
+    mutable std::vector<Item> items;
+    mutable size_t sorted = 0;  // the rest have been added since the last look
+    uint64_t hash = 0;
+  };
+
+  const Shelf& shelf(Section section) const { return shelves_[section == Section::visits]; }
+  Shelf& shelf(Section section) { return shelves_[section == Section::visits]; }
+  Record& index(const Entry& entry, Extent extent);
+  void note_evictable(EntryId id);
+
+  Key key_;
+  std::unordered_map<EntryId, Record> records_;
+  std::array<Shelf, 2> shelves_;
+  std::unordered_map<EntryId, Entry> in_memory_;
+  std::deque<EntryId> evictable_;  // those of them that are on the disk too, the oldest first
+  std::deque<EntryId> unsaved_;
+  size_t unsaved_bytes_ = 0;
+  size_t taken_ = 0;       // of those
+  size_t last_taken_ = 0;  // of those again, at their end
+  mutable std::vector<Wanted> wanted_;
+  uint64_t arrivals_ = 0;
+  uint64_t version_ = 0;
+};
+
+}  // namespace tidemesh::meeting

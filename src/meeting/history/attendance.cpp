@@ -1,0 +1,162 @@
+#include "meeting/history/attendance.h"
+
+#include <ranges>
+
+namespace tidemesh::meeting {
+namespace {
+
+using Ending = Attendee::End;
+
+// A guest who finds another host sooner, or loads its page again, has not left.
+constexpr Date kLongestMove = 60'000;
+
+// The latest of what was heard of a run from `first` up to `end`, or zero.
+Date latest_heard(const Attendance::Run& run, Date first, Date end, const auto& counts) {
+  Date latest = 0;
+  for (const Attendance::Heard& each : run.heard) {
+    if (each.until >= first && each.until < end && counts(each)) latest = std::max(latest, each.until);
+  }
+  return latest;
+}
+
+bool is_a_watchers(const Attendance::Heard& heard) { return !heard.by_itself; }
+bool is_anybodys(const Attendance::Heard&) { return true; }
+
+// `next` is when that run's next visit began.
+std::pair<Date, Ending> end_of(const Attendance::Run& run, const Attended& visit, Date next) {
+  const Date first = std::max(visit.arrived, visit.outlasts + 1);
+  const Date seen_to_go = latest_heard(run, first, next, is_a_watchers);
+  if (visit.alone_since != 0 && seen_to_go != 0) return {std::max(visit.alone_since, seen_to_go), Ending::last_heard};
+  if (visit.end == End::goodbye) return {visit.until, Ending::left};
+  const Date shut_out = latest_heard(run, first, next, std::mem_fn(&Attendance::Heard::shut_out));
+  if (shut_out != 0) return {shut_out, Ending::last_heard};
+  const Date heard = latest_heard(run, first, next, is_anybodys);
+  if (heard == 0 && visit.end == End::open) return {0, Ending::unknown};
+  return {std::max(visit.until, heard), Ending::last_heard};
+}
+
+void add_visits(std::vector<Attendee>& rows, const PeerId& id, const Attendance::Run& run, bool is_present) {
+  bool goes_on = false;
+  for (auto each = run.visits.begin(); each != run.visits.end();) {
+    const Attended& visit = (each++)->second.first;
+    const Attended* next = each == run.visits.end() ? nullptr : &each->second.first;
+    const auto [left, end] = is_present && !next && visit.end == End::open
+                                 ? std::pair{Date{0}, Ending::present}
+                                 : end_of(run, visit, next ? std::max(next->arrived, visit.until) : UINT64_MAX);
+    const Date arrived = goes_on ? rows.back().arrived : visit.arrived;
+    if (goes_on) rows.pop_back();
+    rows.push_back({id, visit.name, arrived, left ? std::max(left, arrived) : 0, end});
+    // It was long alone, and nobody else held a meeting meanwhile.
+    goes_on = next && visit.alone_since != 0 && end == Ending::last_heard && left == next->arrived;
+  }
+}
+
+struct GuestRow {
+  Attendee row;
+  bool said_goodbye = false;
+};
+
+// A seat that its host never gave up lasts as long as the host was heard.
+GuestRow row_of(const Attendance::Seat& seat, const Attendance::Run& host, bool is_host_present) {
+  Attendee row{seat.who, seat.name, seat.arrived};
+  if (seat.end != End::open) {
+    row.left = std::max(seat.until, seat.arrived);
+    row.end = seat.end == End::unheard ? Ending::last_heard : Ending::left;
+  } else if (is_host_present) {
+    row.end = Ending::present;
+  } else {
+    const Attended* visit = host.last_visit();
+    row.left = latest_heard(host, std::max(seat.arrived, visit ? visit->outlasts + 1 : 0), UINT64_MAX, is_anybodys);
+    row.end = row.left == 0 ? Ending::unknown : Ending::last_heard;
+  }
+  return {std::move(row), seat.end == End::goodbye};
+}
+
+// A key is at one host at a time, so its latest seat says how a visit ended.
+void add_guests(std::vector<Attendee>& rows, std::vector<GuestRow> seats) {
+  std::ranges::sort(seats, {}, [](const GuestRow& each) { return std::tie(each.row.id, each.row.arrived); });
+  const GuestRow* before = nullptr;
+  for (const GuestRow& seat : seats) {
+    const bool is_same = before && before->row.id == seat.row.id && !before->said_goodbye;
+    Attendee row = seat.row;
+    if (is_same && (before->row.end == Ending::present ||
+                    row.arrived <= std::max(before->row.arrived, before->row.left) + kLongestMove)) {
+      row.arrived = rows.back().arrived;
+      rows.pop_back();
+    }
+    rows.push_back(std::move(row));
+    before = &seat;
+  }
+}
+
+}  // namespace
+
+Date Attendance::Run::seen_to_go() const {
+  const Attended* visit = last_visit();
+  return latest_heard(*this, visit ? std::max(visit->arrived, visit->outlasts + 1) : 0, UINT64_MAX, is_a_watchers);
+}
+
+void Attendance::add(const Entry& entry) {
+  old_.add(entry);
+  if (const auto* batch = entry.as<GuestVisits>()) add(entry.author, *batch);
+  if (const auto* visit = entry.as<Attended>()) {
+    auto& [known, id] = runs_[{entry.author, visit->run}].visits.try_emplace(visit->visit, *visit, entry.id).first->second;
+    if (std::pair{visit->revision, entry.id} > std::pair{known.revision, id}) std::tie(known, id) = std::tie(*visit, entry.id);
+  }
+  if (const auto* heard = entry.as<LastHeard>()) {
+    for (const LastHeard::Run& each : heard->runs)
+      runs_[{each.who, each.run}].heard.push_back({each.until, each.who == entry.author, each.shut_out});
+  }
+}
+
+void Attendance::add(const PeerId& host, const GuestVisits& batch) {
+  ++batches_;
+  Run& run = runs_[{host, batch.host}];
+  if (batch.number >= run.batch) std::tie(run.batch, run.guests) = std::tie(batch.number, batch.count);
+  for (const auto& [number, pass, date] : batch.came) {
+    Seat& seat = run.seats[number];
+    if (batch.number >= seat.named_in)
+      seat = {pass.who, pass.run, seat.end, pass.since, pass.name, batch.number, date, seat.until};
+  }
+  for (const auto& [number, date, end] : batch.went) {
+    Seat& seat = run.seats[number];
+    std::tie(seat.until, seat.end) = std::max(std::pair{seat.until, seat.end}, std::pair{date, end});
+  }
+}
+
+const Attendance::Run* Attendance::find(const PeerId& id, RunTag run) const {
+  const auto found = runs_.find({id, run});
+  return found == runs_.end() ? nullptr : &found->second;
+}
+
+bool Attendance::has_visit_of(const Member& person, const Member& node) const {
+  const Run* run = find(node.id, node.run);
+  if (!run || person.id == node.id) return run && run->last_visit();
+  return std::ranges::any_of(run->seats, [&](const auto& each) { return each.second.run == person.run; });
+}
+
+std::vector<Attendee> Attendance::rows(const std::function<bool(const PeerId&, RunTag)>& is_present,
+                                       const OldVisits::MayHaveBeenOut& may_have_been_out) const {
+  std::vector<Attendee> rows = old_.rows(may_have_been_out);
+  std::vector<GuestRow> seats;
+  for (const auto& [key, run] : runs_) {
+    const bool is_here = is_present(key.first, key.second);
+    add_visits(rows, key.first, run, is_here);
+    for (const Seat& seat : run.seats | std::views::values) {
+      if (seat.run != RunTag{}) seats.push_back(row_of(seat, run, is_here));
+    }
+  }
+  add_guests(rows, std::move(seats));
+  std::ranges::stable_sort(rows, {}, &Attendee::arrived);
+  return rows;
+}
+
+bool Attendance::has_had_other_nodes(const PeerId& self,
+                                     const std::function<bool(const PeerId&)>& counts) const {
+  return std::ranges::any_of(runs_, [&](const auto& each) {
+    const PeerId& id = each.first.first;
+    return id != self && !each.second.visits.empty() && counts(id);
+  });
+}
+
+}  // namespace tidemesh::meeting

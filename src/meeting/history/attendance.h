@@ -1,0 +1,68 @@
+#pragma once
+
+#include "meeting/history/old_visits.h"
+#include "mesh/peer.h"
+
+namespace tidemesh::meeting {
+
+// Whoever is back sooner has not left.
+inline constexpr Date kLongestAbsence = 5 * 60'000;
+
+// Who came and when, as a function of the entries about visits, in whatever order those came. Each tells of an
+// interval in which somebody heard a run. A visit is their union, and only a goodbye makes its end exact.
+class Attendance {
+ public:
+  // One guest's visit to one run of its host.
+  struct Seat {
+    PeerId who;
+    RunTag run{};  // zero while only its end is known
+    End end = End::open;
+    Stamp since = 0;  // as in its pass
+    std::string name;
+    uint64_t named_in = 0;  // the number of that batch
+    Date arrived = 0;
+    Date until = 0;
+
+    bool is_taken() const { return run != RunTag{} && end == End::open; }
+  };
+  struct Heard {
+    Date until = 0;
+    bool by_itself = false;
+    bool shut_out = false;
+  };
+  // All that is known of one run of a node.
+  struct Run {
+    std::map<uint64_t, std::pair<Attended, EntryId>> visits;  // by number, each in its latest revision
+    std::vector<Heard> heard;
+    std::map<uint64_t, Seat> seats;
+    uint64_t batch = 0;   // the latest
+    uint64_t guests = 0;  // by that one's count
+
+    const Attended* last_visit() const { return visits.empty() ? nullptr : &visits.rbegin()->second.first; }
+    // The latest that a watcher has given, unless it is of an absence that the run came back from. Or zero.
+    Date seen_to_go() const;
+  };
+
+  // It takes any entry, and keeps what it needs.
+  void add(const Entry& entry);
+  const Run* find(const PeerId& id, RunTag run) const;
+  // `node` is that person's own, or its host.
+  bool has_visit_of(const Member& person, const Member& node) const;
+  // Changes with every batch about guests.
+  uint64_t batches() const { return batches_; }
+
+  // In the order of their arrival. No name is vouched for.
+  std::vector<Attendee> rows(const std::function<bool(const PeerId&, RunTag)>& is_present,
+                             const OldVisits::MayHaveBeenOut& may_have_been_out) const;
+  // Whether some node but this one has ever paid a visit, and `counts`.
+  bool has_had_other_nodes(const PeerId& self, const std::function<bool(const PeerId&)>& counts) const;
+
+ private:
+  void add(const PeerId& host, const GuestVisits& batch);
+
+  std::map<std::pair<PeerId, RunTag>, Run> runs_;
+  OldVisits old_;
+  uint64_t batches_ = 0;
+};
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "meeting/kinds.h"
+
+namespace tidemesh::meeting {
+
+// One visit: a row of the attendance.
+struct Attendee {
+  enum class End : uint8_t {
+    unknown,     // nothing has been heard of its end, so `left` is zero
+    present,     // the same
+    left,        // at exactly that time
+    last_heard,  // it may have gone on beyond a cut
+  };
+  PeerId id;
+  std::string name;
+  Date arrived = 0;
+  Date left = 0;
+  End end = End::unknown;
+  bool vouched = false;
+};
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "meeting/history/fetcher.h"
+#include "mesh/allowance.h"
+
+namespace tidemesh::meeting {
+
+// Keeps the archive the same everywhere. A message is pushed to the gossip partners, as an order is. Of all
+// else they are told only the id, and fetch it from whoever told them first, so that it crosses each line
+// once. What that misses, the fetchers find.
+class Exchange {
+ public:
+  struct Hooks {
+    // Whether the history may be shared with that linked member.
+    std::function<bool(Peer)> trusts;
+    // Adds an authentic entry to the archive, unless it must be refused.
+    std::function<bool(Entry)> take;
+  };
+  Exchange(const Archive& archive, const Log& log, const Mesh& mesh, Outbox& outbox, Counters& counters,
+           bool founder, Hooks hooks);
+
+  // An entry of this node's own or of its guest's, which is in the archive.
+  void publish(Instant now, const Entry& entry);
+  // These must come from members who are trusted.
+  void receive(Instant now, Peer from, Entry entry, bool pushed);
+  void handle(Instant now, Peer from, const AskPart& ask);
+  void handle(Instant now, Peer from, const PartHolds& holds);
+  void handle(Instant now, Peer from, const Have& have);
+  void handle(Peer from, const Want& want);
+  void forget(Peer peer);
+
+  // Call about ten times a second.
+  void tick(Instant now);
+  // Sends what is due, as far as the outbox has room.
+  void pump(Instant now);
+
+  Fetcher& fetcher(Section section) { return fetchers_[section == Section::visits]; }
+  const Fetcher& fetcher(Section section) const { return fetchers_[section == Section::visits]; }
+
+ private:
+  struct Contact {
+    Allowance work;           // the share of this node's time that its messages may take
+    std::deque<EntryId> owed;  // what it has asked for
+  };
+
+  std::vector<Peer> partners(Instant now) const;
+  bool afford(Instant now, Peer from, Duration cost);
+  bool may_push(Instant now, const PeerId& author);
+  bool take_on(Instant now, EntryId id);
+  void tell_news(Instant now);
+  void serve();
+
+  const Archive& archive_;
+  const Log& log_;
+  const Mesh& mesh_;
+  Outbox& outbox_;
+  Counters& counters_;
+  Hooks hooks_;
+  std::array<Fetcher, 2> fetchers_;
+  std::map<Peer, Contact> contacts_;
+  std::map<PeerId, Allowance> authors_;
+  std::map<EntryId, Instant> on_its_way_;  // until then
+  std::vector<std::pair<EntryId, std::optional<Peer>>> news_;  // and from whom
+  Instant tell_at_ = kLongAgo;
+  bool has_news_for_fetchers_ = false;
+};
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,110 @@
+#include "meeting/history/guest_book.h"
+
+#include <ranges>
+
+namespace tidemesh::meeting {
+namespace {
+
+// A page shows its ticket only once it has been taken in.
+constexpr Duration kShowsTicketWithin = 1s;
+// No guest waits as long for its host.
+constexpr Duration kGuestsGoWithin = 15s;
+// What a host reads this soon after it wakes may have waited in its socket.
+constexpr Duration kBacklogLasts = 2s;
+constexpr Duration kLongestLapse = 4s;
+// At 5,000 people a batch fills for 2.5 s, which leaves as long for it to spread before the count is 5 s old.
+constexpr Duration kFillingPerPerson = 500us;
+// The batches come out of this node's quota, and anybody with the link can come and go all day.
+constexpr Duration kSpacing = 5s;
+constexpr int kBurst = 500;
+constexpr size_t kMostWaiting = 4096;
+
+}  // namespace
+
+void GuestBook::note(HistoryMoment at, const Hosting& hosting, End end) {
+  const auto found = guests_.try_emplace(hosting.pass.run, Guest{hosting, at.now}).first;
+  Guest& guest = found->second;
+  const bool has_new_pass = std::exchange(guest.hosting, hosting).pass.signature != hosting.pass.signature;
+  if (guest.is_known) hostings_.push_back(hosting);
+  if (hosting.stage == Hosting::Stage::no_room || hosting.camera || hosting.microphone) make_known(guest);
+  if (hosting.stage != Hosting::Stage::here) unseat(at, guest, end);
+  if (has_new_pass && guest.seat) {
+    guest.seat->pass = hosting.pass;
+    came_.insert_or_assign(guest.seat->seat, *guest.seat);
+  }
+  if (hosting.stage == Hosting::Stage::gone) guests_.erase(found);
+}
+
+void GuestBook::make_known(Guest& guest) {
+  if (!std::exchange(guest.is_known, true)) hostings_.push_back(guest.hosting);
+}
+
+void GuestBook::make_known(const PeerId& id) {
+  for (Guest& guest : guests_ | std::views::values) {
+    if (guest.hosting.pass.who == id) make_known(guest);
+  }
+}
+
+void GuestBook::hear(Instant now, RunTag run) {
+  const auto guest = guests_.find(run);
+  if (guest != guests_.end() && now > woke_at_ + kBacklogLasts && now <= awake_at_ + kLongestLapse)
+    guest->second.unheard_since.reset();
+}
+
+void GuestBook::unseat(HistoryMoment at, Guest& guest, End end) {
+  if (!guest.seat) return;
+  const uint64_t seat = std::exchange(guest.seat, std::nullopt)->seat;
+  if (at.now > awake_at_ + kGuestsGoWithin && !guest.unheard_since) guest.unheard_since = awake_at_;
+  // Of a flood of those who come and go, some are never told of.
+  if (went_.size() >= kMostWaiting && came_.erase(seat) > 0) return;
+  went_[seat] = {seat, at.date_of(guest.unheard_since.value_or(at.now)), guest.unheard_since ? End::unheard : end};
+}
+
+void GuestBook::review(HistoryMoment at, const Door& door) {
+  if (at.now > awake_at_ + kLongestLapse) woke_at_ = at.now;
+  for (Guest& guest : guests_ | std::views::values) {
+    if (at.now > awake_at_ + kGuestsGoWithin && !guest.unheard_since) guest.unheard_since = awake_at_;
+    if (guest.hosting.stage != Hosting::Stage::here) continue;
+    if (!door.admits(guest.hosting.pass.who)) {
+      unseat(at, guest, End::closed);
+      if (!door.is_open || at.now >= guest.since + kShowsTicketWithin) make_known(guest);
+    } else if (!guest.seat && door.is_sure && !is_closed_) {
+      guest.seat = {seats_++, guest.hosting.pass, at.date};
+      came_.emplace(guest.seat->seat, *guest.seat);
+    }
+  }
+  awake_at_ = at.now;
+}
+
+void GuestBook::close(HistoryMoment at) {
+  is_closed_ = true;
+  for (Guest& guest : guests_ | std::views::values) unseat(at, guest, End::unheard);
+}
+
+std::optional<GuestVisits> GuestBook::poll_batch(Instant now, size_t people) {
+  if ((came_.empty() && went_.empty()) || (!is_closed_ && (now < batch_at_ || !writing_.has(now))))
+    return std::nullopt;
+  GuestVisits batch{host_, ++batches_, seated()};
+  while (!came_.empty() && batch.came.size() < GuestVisits::kMostCame)
+    batch.came.push_back(std::move(came_.extract(came_.begin()).mapped()));
+  while (!went_.empty() && batch.went.size() < GuestVisits::kMostWent)
+    batch.went.push_back(went_.extract(went_.begin()).mapped());
+  writing_.spend(now, kSpacing, kBurst * kSpacing);
+  if (came_.empty() && went_.empty()) batch_at_ = now + static_cast<int64_t>(people) * kFillingPerPerson;
+  return batch;
+}
+
+std::vector<const Hosting*> GuestBook::here() const {
+  std::vector<const Hosting*> hostings;
+  for (const Guest& guest : guests_ | std::views::values) {
+    if (guest.hosting.stage == Hosting::Stage::here) hostings.push_back(&guest.hosting);
+  }
+  return hostings;
+}
+
+size_t GuestBook::seated() const {
+  return static_cast<size_t>(
+      std::ranges::count_if(guests_, [](const auto& each) { return each.second.seat.has_value(); }));
+}
+
+}  // namespace tidemesh::meeting

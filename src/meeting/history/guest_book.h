@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <utility>
+
+#include "meeting/entry.h"
+#include "meeting/history/moment.h"
+#include "mesh/allowance.h"
+
+namespace tidemesh::meeting {
+
+// This node's own guests, and what it tells the others of them. Of one who only watches and listens they hear
+// in batches, with the attendance. Only one whom they must know of at once is given a Hosting.
+class GuestBook {
+ public:
+  GuestBook(RunTag host, Instant now) : host_(host), awake_at_(now) {}
+
+  // `end` is for one who is no longer here.
+  void note(HistoryMoment at, const Hosting& guest, End end);
+  // From now on it has a Hosting: it has a signal to give, or had a Hosting elsewhere.
+  void make_known(const PeerId& guest);
+  // It is still there.
+  void hear(Instant now, RunTag guest);
+  struct Door {
+    std::function<bool(const PeerId&)> admits;
+    bool is_sure = false;  // this node has caught up
+    bool is_open = false;
+  };
+  // Seats those who are admitted, and unseats the rest. Call after any change, and several times a second.
+  void review(HistoryMoment at, const Door& door);
+  // The node stops.
+  void close(HistoryMoment at);
+
+  // To be written to the log.
+  std::vector<Hosting> take_hostings() { return std::exchange(hostings_, {}); }
+  // To be written to the history. The larger the meeting, the longer it lets a batch fill.
+  std::optional<GuestVisits> poll_batch(Instant now, size_t people);
+
+  // Those who are here, with or without a Hosting.
+  std::vector<const Hosting*> here() const;
+  size_t seated() const;
+  bool has_ever_seated() const { return seats_ > 0; }
+
+ private:
+  struct Guest {
+    Hosting hosting;
+    Instant since;
+    bool is_known = false;
+    std::optional<GuestVisits::Came> seat{};
+    std::optional<Instant> unheard_since{};  // since this node fell asleep
+  };
+
+  void make_known(Guest& guest);
+  void unseat(HistoryMoment at, Guest& guest, End end);
+
+  RunTag host_;
+  std::map<RunTag, Guest> guests_;
+  std::vector<Hosting> hostings_;
+  std::map<uint64_t, GuestVisits::Came> came_;  // by seat, since the last batch
+  std::map<uint64_t, GuestVisits::Went> went_;
+  uint64_t seats_ = 0;
+  uint64_t batches_ = 0;
+  Instant batch_at_ = kLongAgo;
+  Allowance writing_;
+  bool is_closed_ = false;
+  Instant awake_at_;
+  Instant woke_at_ = kLongAgo;
+};
+
+}  // namespace tidemesh::meeting

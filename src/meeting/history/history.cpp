@@ -1,0 +1,222 @@
+#include "meeting/history/history.h"
+
+#include "base/overloaded.h"
+#include "meeting/saved.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+constexpr Duration kSaySpacing = 500ms;
+constexpr int kSayBurst = 20;
+// A message that its push has missed is found by one of the next few comparisons.
+constexpr Duration kGapsFillWithin = 5s;
+constexpr Date kNoteEvery = 10'000;
+
+const Entry* entry_in(const Message& message) {
+  if (const auto* pushed = std::get_if<Pushed>(&message)) return &pushed->entry;
+  const auto* fetched = std::get_if<Fetched>(&message);
+  return fetched ? &fetched->entry : nullptr;
+}
+
+template <typename... Kinds>
+bool is_one_of(const Message& message) {
+  return (std::holds_alternative<Kinds>(message) || ...);
+}
+
+}  // namespace
+
+History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters, const Config& config,
+                 bool founder, Hooks hooks, Instant now)
+    : log_(log),
+      mesh_(mesh),
+      hooks_(std::move(hooks)),
+      archive_(log.key()),
+      quotas_(hooks_.account_of),
+      exchange_(archive_, log, mesh, outbox, counters, founder,
+                {hooks_.trusts, [this](Entry entry) { return take(std::move(entry)); }}),
+      custody_(archive_, transcript_, mesh, outbox, [this](EntryId id) { return is_safe_here(id); }),
+      handover_(archive_, mesh, outbox, exchange_),
+      has_own_file_(config.read_history),
+      now_(now) {
+  if (config.read_history)
+    archive_.load([&](Extent part) { return config.read_history(part.offset, part.length); },
+                  std::bind_front(&History::show, this));
+  for_each_record(config.saved, log.key(), [&](const Record& record, size_t, size_t) {
+    if (const auto* sent = std::get_if<WasSent>(&record)) custody_.restore(sent->id);
+    if (const auto* note = std::get_if<StillIn>(&record)) still_in_ = noted_ = *note;
+    // 0.1.0 and 0.2.0 kept their history in the log.
+    const Entry* entry = std::get_if<Entry>(&record);
+    if (entry && is_history(entry->section()) && !archive_.contains(entry->id)) show(*entry, archive_.add(*entry));
+  });
+  if (has_own_file_) return;
+  std::ignore = archive_.take_unsaved(false);
+  archive_.confirm_saved_with_log();
+}
+
+void History::show(const Entry& entry, size_t bytes) {
+  quotas_.add(entry, bytes);
+  transcript_.add(entry);
+  attendance_.add(entry);
+  if (!said_in(entry)) return;
+  custody_.note(now_, entry);
+  handover_.note_message(now_);
+}
+
+bool History::take(Entry entry) {
+  if (archive_.is_choked() || !quotas_.takes(entry.author, entry.section())) return false;
+  const EntryId id = entry.id;
+  const size_t bytes = archive_.add(std::move(entry));
+  show(*archive_.find(id), bytes);
+  return true;
+}
+
+void History::publish(Instant now, Entry entry) {
+  now_ = now;
+  if (archive_.contains(entry.id) || !entry.is_in_range()) return;
+  show(entry, archive_.add(entry));
+  exchange_.publish(now, entry);
+}
+
+// Once it has begun to hand over, what it takes may stay with it.
+bool History::is_safe_here(EntryId id) const {
+  if (log_.is_saved(Section::orders, id)) return true;
+  return !handover_.has_begun() && archive_.is_saved(id) && transcript_.contains(id) &&
+         quotas_.has_room(transcript_.author_of(id), Section::chat);
+}
+
+Result<> History::check_room(const PeerId& author) const {
+  if (handover_.has_begun()) return fail("this node is leaving the meeting");
+  if (archive_.is_choked()) return fail("this node's disk takes no more messages; free some space");
+  if (quotas_.has_room(author, Section::chat)) return {};
+  const bool is_own = hooks_.account_of(author).of == Quotas::Account::Of::itself;
+  return fail("the chat takes {} MB from {}, and that is used up; {}", Quotas::kBytes >> 20,
+              is_own ? "each member" : "all whom one member has let in",
+              is_own ? "begin a new meeting" : "ask a chair to admit you");
+}
+
+Result<EntryId> History::say(HistoryMoment at, const std::string& text) {
+  if (text.find_first_not_of(" \n") == text.npos) return fail("the message is empty");
+  if (text.size() > kMaxChatBytes)
+    return fail("a message may have {} bytes, not {}", kMaxChatBytes, text.size());
+  if (!is_plain_text(text, true)) return fail("a message must be plain text, with no control characters");
+  const Member& self = mesh_.self();
+  if (const Result<> room = check_room(self.id); !room) return tl::unexpected{room.error()};
+  if (!saying_.has(at.now)) return fail("you are sending too fast; wait a moment");
+  saying_.spend(at.now, kSaySpacing, (kSayBurst - 1) * kSaySpacing);
+  const EntryId after = transcript_.order().empty() ? 0 : transcript_.order().rbegin()->id;
+  Entry message = Entry::sign(mesh_.identity(), log_.key(), at.date, Post{self.run, said_++, after, self.name, text});
+  const EntryId id = message.id;
+  publish(at.now, std::move(message));
+  custody_.add(at.now, id);
+  return id;
+}
+
+Result<> History::submit(Instant now, Entry message) {
+  const EntryId id = message.id;
+  const Result<> room = archive_.contains(id) ? Result<>{} : check_room(message.author);
+  if (!room) return room;
+  publish(now, std::move(message));
+  custody_.add(now, id);
+  return {};
+}
+
+void History::write(HistoryMoment at, Body body) {
+  publish(at.now, Entry::sign(mesh_.identity(), log_.key(), at.date, std::move(body)));
+}
+
+bool History::handle_receipts(Instant now, Peer from, const Message& message) {
+  if (!is_one_of<AskReceipts, Receipts, PassedOn>(message)) return false;
+  if (mesh_.is_outsider(from)) return true;
+  if (const auto* ask = std::get_if<AskReceipts>(&message)) {
+    custody_.handle(from, *ask);
+    if (hooks_.trusts(from)) exchange_.handle(now, from, Have{ask->ids});
+  }
+  if (const auto* receipts = std::get_if<Receipts>(&message)) custody_.handle(from, *receipts);
+  if (const auto* passed = std::get_if<PassedOn>(&message)) custody_.handle(now, from, *passed);
+  return true;
+}
+
+bool History::handle(Instant now, Peer from, Message& message) {
+  now_ = now;
+  if (handle_receipts(now, from, message)) return true;
+  const Entry* entry = entry_in(message);
+  if (entry ? !is_history(entry->section()) : !is_one_of<AskPart, PartHolds, Have, Want, TakeOver, TookOver>(message))
+    return false;
+  if (mesh_.is_outsider(from)) return true;
+  if (!hooks_.trusts(from)) {
+    hooks_.compare_orders_with(now, from);
+    return true;
+  }
+  if (is_one_of<AskPart, Want>(message)) handover_.note_progress(now);
+  std::visit(Overloaded{[&](Pushed& m) { exchange_.receive(now, from, std::move(m.entry), true); },
+                        [&](Fetched& m) { exchange_.receive(now, from, std::move(m.entry), false); },
+                        [&](AskPart& m) { exchange_.handle(now, from, m); },
+                        [&](PartHolds& m) { exchange_.handle(now, from, m); },
+                        [&](Have& m) { exchange_.handle(now, from, m); },
+                        [&](Want& m) { exchange_.handle(from, m); },
+                        [&](TakeOver& m) { handover_.handle(now, from, m); },
+                        [&](TookOver& m) { handover_.handle(now, from, m); }, [](auto&) {}},
+             message);
+  return true;
+}
+
+void History::handle(const MeshEvent& event) {
+  custody_.note(event);
+  if (event.kind != MeshEvent::Kind::gone) return;
+  exchange_.forget(event.peer);
+  handover_.forget(event.peer);
+}
+
+void History::tick(Instant now, uint64_t absences) {
+  now_ = now;
+  if (std::exchange(absences_, absences).value_or(absences) != absences) {
+    for (const Section section : kHistorySections) exchange_.fetcher(section).resume();
+    handover_.forget_leavers();
+  }
+  exchange_.tick(now);
+  custody_.tick(now);
+  review_gaps(now);
+}
+
+void History::review_gaps(Instant now) {
+  std::map<PeerId, Instant> earlier = std::exchange(gaps_since_, {});
+  std::vector<PeerId> lasting;
+  for (const PeerId& author : transcript_.authors_with_gaps()) {
+    const Instant since = gaps_since_[author] = earlier.try_emplace(author, now).first->second;
+    // What is still lacking when it has caught up, nobody has.
+    if (!fetcher(Section::chat).has_caught_up()) gaps_since_[author] = kLongAgo;
+    if (now >= since + kGapsFillWithin && fetcher(Section::chat).is_complete()) lasting.push_back(author);
+  }
+  changes_ += lasting != lasting_gaps_;
+  lasting_gaps_ = std::move(lasting);
+}
+
+void History::pump(Instant now) {
+  handover_.pump(now, hooks_.trusts);
+  exchange_.pump(now);
+}
+
+void History::note_still_in(HistoryMoment at, StillIn note) {
+  if (still_in_.run != RunTag{} && still_in_.run != mesh_.self().run)
+    write(at, LastHeard{{{mesh_.self().id, still_in_.run, still_in_.date}}});
+  const bool is_due = std::max(note.date, still_in_.date) - std::min(note.date, still_in_.date) >= kNoteEvery;
+  if (note.run != still_in_.run || (note.run != RunTag{} && is_due)) still_in_ = note;
+}
+
+bool History::has_unsaved() const {
+  return still_in_ != noted_ || custody_.has_newly_sent() || (!has_own_file_ && archive_.has_unsaved());
+}
+
+void History::confirm_saved() {
+  if (!has_own_file_) archive_.confirm_saved_with_log();
+}
+
+void History::append_unsaved(Bytes& records, bool everything) {
+  if (!has_own_file_) Writer{records}.bytes(everything ? archive_.take_all() : archive_.take_unsaved(false));
+  const std::vector<EntryId> newly_sent = custody_.take_sent();
+  const auto append = [&](EntryId id) { append_record(records, log_.key(), WasSent{id}); };
+  everything ? void(std::ranges::for_each(custody_.sent(), append)) : void(std::ranges::for_each(newly_sent, append));
+  if (std::exchange(noted_, still_in_) != still_in_ || everything) append_record(records, log_.key(), still_in_);
+}
+
+}  // namespace tidemesh::meeting

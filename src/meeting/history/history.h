@@ -1,0 +1,101 @@
+#pragma once
+
+#include "meeting/config.h"
+#include "meeting/history/attendance.h"
+#include "meeting/history/custody.h"
+#include "meeting/history/handover.h"
+#include "meeting/history/moment.h"
+#include "meeting/history/quotas.h"
+
+namespace tidemesh::meeting {
+
+// The chat and the attendance. Unlike the log they only grow, and nothing is ever dropped from them. This joins
+// the archive, what is read from it, and the parts that spread it.
+class History {
+ public:
+  struct Hooks {
+    // This node is in the meeting, and that linked member has been seen to have the same orders. Until then
+    // it may not know that it is shut out, or that those are to whom it would pass things on.
+    std::function<bool(Peer)> trusts;
+    // It has asked for the history, and is not trusted yet.
+    std::function<void(Instant, Peer)> compare_orders_with;
+    std::function<Quotas::Account(const PeerId&)> account_of;
+  };
+  History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters, const Config& config, bool founder,
+          Hooks hooks, Instant now);
+  History(const History&) = delete;
+
+  // False if the message is none of the history's, and is left as it was.
+  bool handle(Instant now, Peer from, Message& message);
+  void handle(const MeshEvent& event);
+  // `absences` changes whenever this node has been out of touch. Call about ten times a second.
+  void tick(Instant now, uint64_t absences);
+  // Call after anything else.
+  void pump(Instant now);
+  // Who is hidden, or who let whom in, may have changed.
+  void review_accounts() { quotas_.review(); }
+
+  Result<EntryId> say(HistoryMoment at, const std::string& text);
+  // A message that a guest of this node has signed. It must be authentic.
+  Result<> submit(Instant now, Entry message);
+  // Adds an authentic entry that is new here, unless its quota is full.
+  bool take(Entry entry);
+  // This node's own word for the attendance.
+  void write(HistoryMoment at, Body body);
+
+  const Archive& archive() const { return archive_; }
+  Archive& archive() { return archive_; }
+  const Transcript& transcript() const { return transcript_; }
+  const Attendance& attendance() const { return attendance_; }
+  const Custody& custody() const { return custody_; }
+  const Fetcher& fetcher(Section section) const { return exchange_.fetcher(section); }
+  // Nothing is, from the moment that `absences` has changed.
+  bool is_complete(Section section, uint64_t absences) const {
+    return absences_.value_or(absences) == absences && fetcher(section).is_complete();
+  }
+  // The authors whose numbering has had a gap for longer than news takes.
+  const std::vector<PeerId>& lasting_gaps() const { return lasting_gaps_; }
+  Handover& handover() { return handover_; }
+  const Handover& handover() const { return handover_; }
+  uint64_t version() const { return archive_.version() + transcript_.changes().size() + changes_; }
+
+  // The history keeps two small things in the log's file: which messages are safe, and that its node is in.
+  // Once the node is in again, it writes what the last of those says of its last run.
+  void note_still_in(HistoryMoment at, StillIn note);
+  // What belongs in the log's file: those, and all the rest if the host has no file for that.
+  bool has_unsaved() const;
+  void append_unsaved(Bytes& records, bool everything);
+  void confirm_saved();
+
+ private:
+  void show(const Entry& entry, size_t bytes);
+  void publish(Instant now, Entry entry);
+  Result<> check_room(const PeerId& author) const;
+  bool is_safe_here(EntryId id) const;
+  void review_gaps(Instant now);
+  bool handle_receipts(Instant now, Peer from, const Message& message);
+
+  const Log& log_;
+  Mesh& mesh_;
+  Hooks hooks_;
+  Archive archive_;
+  Transcript transcript_;
+  Attendance attendance_;
+  Quotas quotas_;
+  Exchange exchange_;
+  Custody custody_;
+  Handover handover_;
+
+  bool has_own_file_;
+  Instant now_;
+  std::optional<uint64_t> absences_;
+  std::map<PeerId, Instant> gaps_since_;
+  std::vector<PeerId> lasting_gaps_;
+  uint64_t changes_ = 0;
+  Allowance saying_;
+  uint64_t said_ = 0;
+  StillIn still_in_;
+  StillIn noted_;
+};
+
+}  // namespace tidemesh::meeting

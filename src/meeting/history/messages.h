@@ -1,0 +1,77 @@
+#pragma once
+
+#include "meeting/history/archive.h"
+
+// What nodes say to keep their archives the same. The entries themselves go as Pushed or Fetched.
+namespace tidemesh::meeting {
+
+inline constexpr size_t kMostIdsOfAPart = 64;
+
+// A part of one section of an archive.
+struct Part {
+  Section section = Section::chat;
+  Position first{};
+  Position end = kBeyondAll;
+
+  auto operator<=>(const Part&) const = default;
+  static void fields(auto& code, auto& m) {
+    code(m.section, m.first.first, Fixed{m.first.second}, m.end.first, Fixed{m.end.second});
+    code.require(is_history(m.section) && m.first < m.end);
+  }
+};
+
+// What did you have in that part, at that snapshot? Without one it means now, and the answer names it.
+struct AskPart {
+  uint64_t walk = 0;      // to be given back
+  uint64_t snapshot = 0;  // one more than the count of arrivals
+  Part part;
+  uint64_t hash = 0;  // of what the sender has there
+
+  static void fields(auto& code, auto& m) { code(m.walk, m.snapshot, m.part, Fixed{m.hash}); }
+};
+
+// Gives the ids if they are few, and otherwise slices of the same size. It gives neither if the hash was its
+// own.
+struct PartHolds {
+  static constexpr size_t kSlices = 16;
+  struct Slice {
+    Position first;  // it ends where the next begins
+    uint64_t hash = 0;
+
+    static void fields(auto& code, auto& m) { code(m.first.first, Fixed{m.first.second}, Fixed{m.hash}); }
+  };
+  uint64_t walk = 0;
+  uint64_t snapshot = 0;
+  Part part;
+  bool is_complete = false;  // the sender has caught up with that section
+  std::vector<EntryId> ids{};
+  std::vector<Slice> slices{};
+
+  static void fields(auto& code, auto& m) {
+    code(m.walk, m.snapshot, m.part, m.is_complete, m.ids, m.slices);
+    code.require(m.ids.size() <= kMostIdsOfAPart && m.slices.size() <= kSlices);
+  }
+};
+
+// News, by its ids alone: most partners have it from somebody else.
+struct Have {
+  std::vector<EntryId> ids;
+
+  static void fields(auto& code, auto& m) {
+    code(m.ids);
+    code.require(m.ids.size() <= kMostIdsOfAPart);
+  }
+};
+struct Want : Have {};
+
+// The sender is leaving, and asks the receiver to fetch all that it has.
+struct TakeOver {
+  static void fields(auto&, auto&) {}
+};
+struct TookOver {
+  bool stays = true;  // or else it is leaving too, and has taken nothing
+
+  static void fields(auto& code, auto& m) { code(m.stays); }
+};
+
+}  // namespace tidemesh::meeting

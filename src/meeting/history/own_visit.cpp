@@ -1,0 +1,123 @@
+#include "meeting/history/own_visit.h"
+
+#include <utility>
+
+namespace tidemesh::meeting {
+namespace {
+
+// A roll, or a row of it, can come a moment after its order.
+constexpr Duration kShutOutAfter = 5s;
+constexpr Duration kLongestLapse = 4s;
+// On some systems only the date shows a sleep. But then the links fail too, as they do not when it is set.
+constexpr Duration kSleepShowsWithin = 30s;
+constexpr Duration kRestateSpacing = 1s;
+// As for CommonDate: a reading is as old as its letter.
+constexpr int64_t kLeastErrorMs = 5000;
+
+int64_t ms_between(Date earlier, Date later) { return static_cast<int64_t>(later - earlier); }
+
+}  // namespace
+
+Instant OwnVisit::links_confirmed_at() const {
+  Instant latest = kLongAgo;
+  for (const Peer peer : mesh_.linked()) latest = std::max(latest, mesh_.link(peer).confirmed_at);
+  return latest;
+}
+
+void OwnVisit::look_around(HistoryMoment at, State state) {
+  const HistoryMoment last = std::exchange(looked_, at).value_or(at);
+  if (mesh_.linked().empty() || at.now > last.now + kLongestLapse) disturbed_at_ = at.now;
+  if (std::abs(ms_between(last.own, at.own) - (at.now - last.now) / 1ms) > kLeastErrorMs) arrived_.reset();
+  if (at.own > last.own + kLongestAbsence) leap_ = {at.now, last.own, last.date};
+  if (leap_ && at.now > leap_->now + kSleepShowsWithin) leap_.reset();
+  if (leap_ && disturbed_at_ + kLongestLapse >= leap_->now) {
+    end(std::exchange(leap_, std::nullopt)->date, End::unheard);
+    if (alone_) alone_ = at;
+  }
+  follow_company(at, last);
+  follow_standing(at, state.is_shut_out);
+  if (state.is_in && !lost_touch_ && !leap_) heard_until_ = at.date;
+  if (state.is_in && !is_open() && !mesh_.self().relays_only) begin(at);
+  if (state.is_in && is_open() && !leap_ && at.now >= written_at_ + kRestateSpacing) restate(at);
+}
+
+// To be alone is not to be away, unless the meeting went on elsewhere. Only the others' word can show that, so
+// it ends one visit and begins the next, and the attendance joins them again if there is none.
+void OwnVisit::follow_company(HistoryMoment at, HistoryMoment last) {
+  const bool is_alone = mesh_.linked().empty();
+  if (!is_alone && alone_ && at.own > alone_->own + kLongestAbsence && is_open()) {
+    visit_->alone_since = std::max(company_until_, visit_->arrived);
+    end(at.date, End::unheard);
+    begin(at);
+  }
+  if (is_alone && !alone_) alone_ = last;
+  if (!is_alone) alone_.reset();
+  if (!is_alone) company_until_ = std::max(company_until_, at.date_of(links_confirmed_at()));
+  lost_touch_ = is_alone && (lost_touch_ || !mesh_.members().empty());
+}
+
+void OwnVisit::follow_standing(HistoryMoment at, bool is_shut_out) {
+  if (is_shut_out && !shut_out_) shut_out_ = at;
+  if (is_shut_out && is_open() && at.now >= shut_out_->now + kShutOutAfter) {
+    end(shut_out_->date, End::unheard);
+    ended_by_order_ = true;
+  }
+  if (is_shut_out || !shut_out_) return;
+  const bool is_soon = at.own < std::exchange(shut_out_, std::nullopt)->own + kLongestAbsence;
+  if (!std::exchange(ended_by_order_, false) || !is_soon || mesh_.self().relays_only) return;
+  visit_->outlasts = at.date;
+  visit_->alone_since = 0;
+  write(at.date, End::open);
+}
+
+void OwnVisit::restate(HistoryMoment at) {
+  Attended& visit = *visit_;
+  bool has_changed = std::exchange(visit.name, mesh_.self().name) != visit.name;
+  // More members have come, and show its clock to be wrong.
+  const int64_t lead = ms_between(at.own, at.date);
+  if (arrived_ && std::abs(lead - ms_between(arrived_->own, visit.arrived)) > kLeastErrorMs) {
+    visit.arrived = arrived_->own + static_cast<Date>(lead);
+    visit.outlasts = std::min(visit.outlasts, at.date);
+    company_until_ = std::min(company_until_, at.date);
+    has_changed = true;
+  }
+  const Attendance::Run* run = attendance_.find(mesh_.self().id, mesh_.self().run);
+  // A date in the future is denied only when it has come, or it would cover an absence that is yet to be.
+  if (const Date missed = run ? run->seen_to_go() : 0; missed > visit.outlasts && missed <= at.date && !alone_) {
+    visit.outlasts = missed;
+    has_changed = true;
+  }
+  if (has_changed) write(at.date, End::open);
+}
+
+void OwnVisit::begin(HistoryMoment at) {
+  visit_ = Attended{mesh_.self().run, visit_ ? visit_->visit + 1 : 0, 0, mesh_.self().name, at.date};
+  arrived_ = at;
+  leap_.reset();
+  ended_by_order_ = false;
+  write(at.date, End::open);
+}
+
+void OwnVisit::end(Date date, End how) {
+  if (!is_open()) return;
+  if (lost_touch_) visit_->alone_since = std::max(company_until_, visit_->arrived);
+  write(date, how);
+}
+
+void OwnVisit::write(Date until, End how) {
+  ++visit_->revision;
+  visit_->until = std::min(until, kLatestDate);
+  visit_->end = how;
+  words_.push_back(*visit_);
+  written_at_ = looked_->now;
+}
+
+void OwnVisit::say_goodbye(HistoryMoment at) {
+  look_around(at, {.is_shut_out = shut_out_.has_value()});
+  ended_by_order_ = false;
+  if (shut_out_) end(shut_out_->date, End::unheard);
+  // Nothing more will show whether it has slept.
+  end(leap_ && links_confirmed_at() < leap_->now ? leap_->date : at.date, End::goodbye);
+}
+
+}  // namespace tidemesh::meeting

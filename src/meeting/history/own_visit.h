@@ -1,0 +1,55 @@
+#pragma once
+
+#include "meeting/history/attendance.h"
+#include "meeting/history/moment.h"
+#include "mesh/mesh.h"
+
+namespace tidemesh::meeting {
+
+// What this node says of its own visits. One runs from Join to Leave, and ends sooner if the node sleeps, is
+// shut out, or is alone for long. If it comes back after that, it pays another.
+class OwnVisit {
+ public:
+  OwnVisit(const Attendance& attendance, const Mesh& mesh) : attendance_(attendance), mesh_(mesh) {}
+
+  struct State {
+    bool is_in = false;  // it is admitted, and knows that
+    bool is_shut_out = false;
+  };
+  // Call several times a second.
+  void look_around(HistoryMoment at, State state);
+  void say_goodbye(HistoryMoment at);
+  // What is to be written.
+  std::vector<Attended> take_words() { return std::exchange(words_, {}); }
+  bool is_open() const { return visit_ && visit_->end == End::open; }
+  // When it last knew that it was in the meeting.
+  Date heard_until() const { return heard_until_; }
+
+ private:
+  void follow_company(HistoryMoment at, HistoryMoment last);
+  void follow_standing(HistoryMoment at, bool is_shut_out);
+  void restate(HistoryMoment at);
+  void begin(HistoryMoment at);
+  void end(Date date, End how);
+  void write(Date until, End how);
+  Instant links_confirmed_at() const;
+
+  const Attendance& attendance_;
+  const Mesh& mesh_;
+  std::optional<Attended> visit_;
+  std::vector<Attended> words_;
+  Date heard_until_ = 0;
+  Instant written_at_ = kLongAgo;
+  std::optional<HistoryMoment> arrived_;  // nothing once its clock has jumped, or it has slept
+
+  std::optional<HistoryMoment> looked_;
+  std::optional<HistoryMoment> leap_;  // when its date leapt, and from what
+  Instant disturbed_at_ = kLongAgo;    // when it last stood still, or had no link
+  std::optional<HistoryMoment> shut_out_;
+  bool ended_by_order_ = false;
+  std::optional<HistoryMoment> alone_;
+  Date company_until_ = 0;
+  bool lost_touch_ = false;  // it is alone, and not because the others said goodbye
+};
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "meeting/entry.h"
+
+namespace tidemesh::meeting {
+
+// Nothing ever leaves the history, so what comes in is bounded. Keys cost nothing: those that one member alone
+// let in share one quota, and so do all whom nobody is known to have let in.
+class Quotas {
+ public:
+  // Of the chat, and as much again of the visits: 80,000 usual messages, or a daily visit for a century.
+  static constexpr uint64_t kBytes = 16 << 20;
+
+  // Whose quota a key uses.
+  struct Account {
+    enum class Of : uint8_t { itself, those_let_in_by, strangers, the_hidden };
+    Of of = Of::itself;
+    PeerId member{};
+
+    auto operator<=>(const Account&) const = default;
+  };
+  explicit Quotas(std::function<Account(const PeerId&)> account_of) : account_of_(std::move(account_of)) {}
+
+  void add(const Entry& entry, size_t bytes);
+  // For what is yet to be written, or called safe.
+  bool has_room(const PeerId& author, Section section) const { return is_below(author, section, kBytes); }
+  // For what comes from others. Those who share a quota can fill it on both sides of a cut.
+  bool takes(const PeerId& author, Section section) const { return is_below(author, section, 2 * kBytes); }
+  // Somebody's account may be another now.
+  void review() { accounts_.reset(); }
+
+ private:
+  using Used = std::array<uint64_t, 2>;  // of the chat and the visits
+  bool is_below(const PeerId& author, Section section, uint64_t limit) const;
+
+  std::function<Account(const PeerId&)> account_of_;
+  Used total_{};
+  std::map<PeerId, Used> authors_;
+  mutable std::optional<std::map<Account, Used>> accounts_;  // worked out only when one could be full
+};
+
+}  // namespace tidemesh::meeting

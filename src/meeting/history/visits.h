@@ -1,0 +1,45 @@
+#pragma once
+
+#include "meeting/history/guest_book.h"
+#include "meeting/history/history.h"
+#include "meeting/history/own_visit.h"
+#include "meeting/history/watcher.h"
+
+namespace tidemesh::meeting {
+
+// Writes what this node observes into the attendance: its own visits, its guests', and who has fallen silent.
+class Visits {
+ public:
+  Visits(History& history, Mesh& mesh, Instant now)
+      : history_(history),
+        mesh_(mesh),
+        own_(history.attendance(), mesh),
+        watcher_(history.attendance(), mesh, now),
+        guests_(mesh.self().run, now) {}
+
+  // Call about ten times a second.
+  void tick(HistoryMoment at, OwnVisit::State state);
+  void see_go(HistoryMoment at, const MeshEvent& gone, bool is_admitted);
+  // The person leaves. The node may go on relaying, and hosting guests.
+  void say_goodbye(HistoryMoment at);
+  // The node stops.
+  void close(HistoryMoment at);
+
+  GuestBook& guests() { return guests_; }
+  const GuestBook& guests() const { return guests_; }
+  // Writes what is due.
+  void write(HistoryMoment at);
+
+ private:
+  void note_still_in(HistoryMoment at);
+
+  History& history_;
+  Mesh& mesh_;
+  OwnVisit own_;
+  Watcher watcher_;
+  GuestBook guests_;
+  bool has_been_in_ = false;
+  bool is_closed_ = false;
+};
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "meeting/history/attendance.h"
+#include "meeting/history/moment.h"
+#include "mesh/allowance.h"
+#include "mesh/mesh.h"
+
+namespace tidemesh::meeting {
+
+// Decides of which runs this node says when they were last heard: only of those that it was awake and in
+// company to see go.
+class Watcher {
+ public:
+  Watcher(const Attendance& attendance, const Mesh& mesh, Instant now)
+      : attendance_(attendance), mesh_(mesh), awake_at_(now), in_company_at_(now) {}
+
+  // Call several times a second, and before the next.
+  void look_around(Instant now);
+  void see_go(HistoryMoment at, const MeshEvent& gone);
+  // Those that are due to be written.
+  std::optional<LastHeard> poll(Instant now);
+
+ private:
+  struct Seen {
+    LastHeard::Run heard;
+    size_t turn = 0;  // how many watchers have had theirs
+  };
+
+  struct Listing {
+    RunTag run{};
+    Instant since = kLongAgo;
+    bool is_real = false;       // it has had a link here, or has outlasted any ghost
+    bool has_answered = false;  // or has outlasted any ghost. A link stays up for a while without that.
+  };
+
+  void note_listings(Instant now);
+  bool may_be_ghost(Instant missed, Date date, const Member& gone);
+  size_t rank_for(const PeerId& gone) const;
+  void note(Instant due, const Seen& seen);
+  bool is_wanted(const Seen& seen) const;
+
+  const Attendance& attendance_;
+  const Mesh& mesh_;
+  Instant awake_at_;
+  Instant in_company_at_;
+  Instant out_of_touch_at_ = kLongAgo;  // when it was last asleep or alone
+  std::set<RunTag> heard_since_;
+  std::vector<Listing> listings_;  // by peer
+  std::multimap<Instant, Seen> due_;
+  Allowance writing_;
+};
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,120 @@
+// The part of Meeting that joins the chat and the attendance to the orders.
+
+#include "meeting/meeting.h"
+
+namespace tidemesh::meeting {
+
+HistoryMoment Meeting::history_moment(Instant now) {
+  const Date own = moment(now).today;
+  return {now, own, std::min(author_.common_date().for_history(log_, own), kLatestDate)};
+}
+
+History::Hooks Meeting::history_hooks() {
+  return {.trusts =
+              [this](Peer peer) {
+                return is_admitted() && !mesh_.is_outsider(peer) && replicator_.freshness().has_same_orders(peer);
+              },
+          .compare_orders_with =
+              [this](Instant now, Peer peer) {
+                if (is_admitted() && catch_up_.done()) replicator_.ask(now, peer);
+              },
+          .account_of = [this](const PeerId& id) { return account_of(id); }};
+}
+
+bool Meeting::is_hidden(const PeerId&) const { return false; }
+
+Quotas::Account Meeting::account_of(const PeerId& id) const {
+  using enum Quotas::Account::Of;
+  if (is_hidden(id)) return {the_hidden};
+  return {itself, id};
+}
+
+void Meeting::review_hidden() {
+  const auto authors = history_.transcript().authors();
+  const uint64_t grounds = log_.hash(Section::orders) + log_.hash(Section::badges) + authors.size();
+  if (std::exchange(hidden_reviewed_, grounds) == grounds) return;
+  history_.review_accounts();
+  std::vector<PeerId> hidden;
+  std::ranges::copy_if(authors, std::back_inserter(hidden), [&](const PeerId& id) { return is_hidden(id); });
+  changes_ += hidden != hidden_;
+  hidden_ = std::move(hidden);
+}
+
+void Meeting::tend_history(Instant now) {
+  // Until it has the orders it can trust nobody, and that time must not count as a wait for the history.
+  if (is_admitted() && catch_up_.done()) history_.tick(now, replicator_.freshness().question());
+  // Somebody who finds nobody has not attended, unless it chairs.
+  const bool is_in = standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id));
+  visits_.tick(history_moment(now), {is_in, !is_admitted()});
+  tell_of_own_guests(now);
+  const std::array claimants{history_.fetcher(Section::chat).claimants(),
+                             history_.fetcher(Section::visits).claimants()};
+  changes_ += std::exchange(shown_claimants_, claimants) != claimants;
+}
+
+bool Meeting::is_complete(Section section, Instant now) const {
+  if (standing(now) != Standing::admitted) return false;
+  const Freshness& freshness = replicator_.freshness();
+  // Those whom it still lists may be talking on beyond a cut.
+  if (freshness.is_cut_off() && !mesh_.members().empty()) return false;
+  // With nobody to ask, its own disk is all that there is, unless it has never been in the meeting.
+  if (!catch_up_.done()) return log_.organiser().has_value();
+  return history_.is_complete(section, freshness.question());
+}
+
+void Meeting::add_history_to(View& view, Instant now, bool inside) const {
+  view.chat_complete = is_complete(Section::chat, now);
+  view.attendance_complete = is_complete(Section::visits, now);
+  // Those who agree with this node may lack the same. With nobody to ask, it may not have attended itself.
+  if (view.attendance_complete && catch_up_.done()) {
+    std::vector<PeerId> lacking;
+    for (const Member* person : on_the_mesh()) {
+      const GuestMember* guest = mesh_.guest(person->run, person->id);
+      const Member* node = guest ? mesh_.participant(guest->host) : person;
+      if (!node || !history_.attendance().has_visit_of(*person, *node)) lacking.push_back(person->id);
+    }
+    view.attendance_complete = lacking.empty() && !is_list_partial() && quiet_.unlisted == 0;
+    if (!view.attendance_complete && inside) view.attendance_lacks = std::move(lacking);
+  }
+  view.people_partial = inside && is_list_partial();
+  view.head_count = inside ? present().size() + quiet_.unlisted : 0;
+  if (!inside) return;
+  view.hidden = hidden_;
+  for (const Peer peer : mesh_.members()) {
+    if (const Member& node = mesh_.member(peer); node.relays_only) view.relays.push_back({node.id, node.name});
+  }
+  view.attendance_missed = shown_claimants_[1];
+  view.chat_missed = history_.lasting_gaps();
+  std::erase_if(view.chat_missed, [&](const PeerId& id) { return log_.is_removed(id) || is_hidden(id); });
+  std::ranges::copy(shown_claimants_[0], std::back_inserter(view.chat_missed));
+  sort_unique(view.chat_missed);
+}
+
+ChatState Meeting::state_of(EntryId message, const Member* guest) const {
+  const bool is_own = history_.transcript().author_of(message) == (guest ? *guest : mesh_.self()).id;
+  return is_own ? history_.custody().state_of(message) : ChatState::received;
+}
+
+bool Meeting::is_on_a_disk(EntryId message) const {
+  return history_.archive().is_saved(message) || history_.custody().state_of(message) != ChatState::sending;
+}
+
+std::vector<Attendee> Meeting::attendance() const {
+  const auto is_present = [&](const PeerId& id, RunTag run) {
+    const Member* node = mesh_.participant(run);
+    return node && node->id == id;
+  };
+  const auto may_have_been_out = [&](const PeerId& id, Date since) {
+    const Entry* order = log_.find({kTopic<Certificate>, id});
+    return order && (order->as<Removal>() || order->stamp > since);
+  };
+  std::vector<Attendee> rows = history_.attendance().rows(is_present, may_have_been_out);
+  for (Attendee& row : rows) {
+    const std::string* name = vouched_name(row.id);
+    row.vouched = name != nullptr;
+    if (name) row.name = *name;
+  }
+  return rows;
+}
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,139 @@
+// The part of Meeting that knows who is there: nodes at which somebody has joined, and guests.
+
+#include <ranges>
+
+#include "meeting/meeting.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+// Rebuilding a list takes under 1 µs for each name, so this is 2% of a core at most.
+constexpr Duration kRestPerName = 50us;
+
+}  // namespace
+
+Present Meeting::on_the_mesh() const {
+  Present people;
+  if (is_joined()) people.push_back(&mesh_.self());
+  for (const Peer peer : mesh_.members()) {
+    if (!mesh_.member(peer).relays_only) people.push_back(&mesh_.member(peer));
+  }
+  for (const Member& guest : mesh_.guests()) people.push_back(&guest);
+  return people;
+}
+
+Present Meeting::present() const {
+  Present people = on_the_mesh();
+  for (const Member& guest : quiet_.listed) {
+    // That list can be a moment older.
+    const auto known = guests_.latest.find(guest.id);
+    if (known == guests_.latest.end() || known->second.stage != Hosting::Stage::here) people.push_back(&guest);
+  }
+  return people;
+}
+
+Present Meeting::outside() const {
+  Present people;
+  for (const Peer peer : mesh_.outsiders()) {
+    if (!mesh_.member(peer).relays_only) people.push_back(&mesh_.member(peer));
+  }
+  for (const Member& guest : guests_.outside) people.push_back(&guest);
+  return people;
+}
+
+void Meeting::set_joined(Instant now, bool joined) {
+  if (joined == is_joined()) return;
+  if (!joined) {
+    std::ignore = author_.raise_hand(moment(now), false);
+    visits_.say_goodbye(history_moment(now));
+  }
+  mesh_.set_relays_only(now, !joined);
+  tick_at_ = now;
+  cameras_stale_ = floor_changed_ = true;
+  ++changes_;
+  follow_log(now);
+}
+
+bool Meeting::is_counting_heads() const {
+  if (!is_admitted() || !catch_up_.done()) return false;
+  const bool lacks_guests = quiet_.lacks_a_host || quiet_.unlisted > 0;
+  return !replicator_.freshness().has_counted_heads() ||
+         (lacks_guests && !history_.fetcher(Section::visits).has_caught_up());
+}
+
+bool Meeting::is_list_partial() const {
+  return is_counting_heads() || (is_admitted() && catch_up_.done() && !replicator_.freshness().headcount().is_sure());
+}
+
+void Meeting::host(Instant now, const Hosting& guest, End end) {
+  GuestBook& book = visits_.guests();
+  book.note(history_moment(now), guest, end);
+  // The others would go on by its last Hosting.
+  const auto known = guests_.latest.find(guest.pass.who);
+  if (known != guests_.latest.end() && known->second.pass.host != guest.pass.host &&
+      known->second.stage != Hosting::Stage::gone)
+    book.make_known(guest.pass.who);
+  tell_of_own_guests(now);
+  review_guests(now);
+  follow_log(now);
+  review_cameras();
+}
+
+void Meeting::tell_of_own_guests(Instant now) {
+  const HistoryMoment at = history_moment(now);
+  visits_.guests().review(at, {[this](const PeerId& id) { return standing(id) == Standing::admitted; },
+                               standing(now) == Standing::admitted, door_mode(log_) == DoorMode::open});
+  for (const Hosting& hosting : visits_.guests().take_hostings()) author_.host(moment(now), hosting);
+  visits_.write(at);
+}
+
+Result<> Meeting::submit(Instant now, Entry entry) {
+  if (!entry.as<Post>() && !entry.as<Signal>() && !entry.as<Ticket>())
+    return fail("a guest cannot say that; to chair, install Tidemesh");
+  if (!entry.is_authentic(log_.key())) return fail("that is not signed by its author");
+  if (const Result<> admitted = check_standing(standing(entry.author)); !admitted && !entry.as<Ticket>())
+    return admitted;
+  Result<> outcome;
+  if (entry.as<Post>()) {
+    outcome = check_caught_up(now).and_then([&] { return history_.submit(now, std::move(entry)); });
+  } else {
+    if (entry.as<Signal>() && entry.as<Signal>()->on) visits_.guests().make_known(entry.author);
+    tell_of_own_guests(now);
+    replicator_.publish(now, moment(now).today, std::move(entry));
+  }
+  follow_log(now);
+  review_cameras();
+  return outcome;
+}
+
+void Meeting::review_guests_if_due(Instant now) {
+  if (guests_rebuilding_.is_stale && now >= guests_rebuilding_.not_before) review_guests(now);
+  const uint64_t batches = history_.attendance().batches();
+  quiet_rebuilding_.is_stale |= std::exchange(batches_listed_, batches) != batches;
+  if (!quiet_rebuilding_.is_stale || now < quiet_rebuilding_.not_before) return;
+  review_quiet_guests();
+  quiet_rebuilding_ = {false, now + std::ssize(quiet_.since) * kRestPerName + std::ssize(mesh_.members()) * kRestPerName};
+}
+
+void Meeting::review_guests(Instant now) {
+  const std::vector<const Hosting*> own = visits_.guests().here();
+  guests_rebuilding_.is_stale = false;
+  if (log_.all<Hosting>().empty() && guests_.latest.empty() && own.empty()) return;
+  guests_ = list_guests(log_, mesh_, own, certificate_date(), guests_);
+  guests_rebuilding_.not_before = now + std::ssize(guests_.latest) * kRestPerName;
+  const auto runs = guests_.holders | std::views::keys;
+  mesh_.reserve_runs(now, {runs.begin(), runs.end()}, {guests_.owned.begin(), guests_.owned.end()});
+  if (std::ranges::equal(guests_.admitted, mesh_.guests(), is_same_guest)) return;
+  mesh_.set_guests(guests_.admitted);
+  floor_changed_ = cameras_stale_ = quiet_rebuilding_.is_stale = true;
+  ++changes_;
+}
+
+void Meeting::review_quiet_guests() {
+  QuietGuests quiet = list_quiet_guests(log_, mesh_, history_.attendance(), guests_);
+  changes_ += quiet.unlisted != quiet_.unlisted || !std::ranges::equal(quiet.listed, quiet_.listed, is_same_guest);
+  quiet_ = std::move(quiet);
+  mesh_.set_quiet_guests(quiet_.listed.size() + quiet_.unlisted);
+}
+
+}  // namespace tidemesh::meeting
