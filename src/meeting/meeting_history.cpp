@@ -42,7 +42,7 @@ void Meeting::review_hidden() {
 
 void Meeting::tend_history(Instant now) {
   // Until it has the orders it can trust nobody, and that time must not count as a wait for the history.
-  if (is_admitted() && catch_up_.done()) history_.tick(now, replicator_.freshness().question());
+  if (is_admitted() && catch_up_.done()) history_.tick(history_moment(now), replicator_.freshness().question());
   // Somebody who finds nobody has not attended, unless it chairs.
   const bool is_in = standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id));
   visits_.tick(history_moment(now), {is_in, !is_admitted()});

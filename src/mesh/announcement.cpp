@@ -13,6 +13,8 @@ constexpr uint8_t kTopStrengthStep = 50;
 // In the same byte.
 constexpr uint8_t kThumbnailFlag = 0x80;
 constexpr uint8_t kEarlierRunsFlag = 0x40;
+constexpr uint8_t kRelaysOnlyFlag = 0x08;
+constexpr uint8_t kHasGuestsFlag = 0x10;
 constexpr uint8_t kSilentFlag = 0x80;  // beside the number of anchors
 
 uint8_t strength_step(Rate upload) {
@@ -43,7 +45,8 @@ void write_signed_part(Writer& out, const Announcement& announcement) {
          (earlier.empty() ? 0 : kEarlierRunsFlag));
   out.u8(static_cast<uint8_t>(member.name.size()));
   out.bytes({reinterpret_cast<const uint8_t*>(member.name.data()), member.name.size()});
-  out.u8(static_cast<uint8_t>(member.anchors.size() | (member.silent ? kSilentFlag : 0)));
+  out.u8(static_cast<uint8_t>(member.anchors.size() | (member.relays_only ? kRelaysOnlyFlag : 0) |
+                              (member.has_guests ? kHasGuestsFlag : 0) | (member.silent ? kSilentFlag : 0)));
   for (const RunTag anchor : member.anchors) out.u32(static_cast<uint32_t>(anchor));
   out.u8(static_cast<uint8_t>(announcement.addresses.size()));
   for (const Address& address : announcement.addresses) write_address(out, address);
@@ -96,7 +99,9 @@ Announcement Announcement::read(Reader& in) {
   if (member.name != printable(member.name)) in.reject();
   const uint8_t anchors = in.u8();
   member.silent = anchors & kSilentFlag;
-  member.anchors.resize(anchors % kSilentFlag);
+  member.relays_only = anchors & kRelaysOnlyFlag;
+  member.has_guests = anchors & kHasGuestsFlag;
+  member.anchors.resize(anchors & ~(kSilentFlag | kRelaysOnlyFlag | kHasGuestsFlag));
   if (member.anchors.size() > kMaxAnchors) in.reject();
   for (RunTag& anchor : member.anchors) anchor = RunTag{in.u32()};
   result.addresses.resize(read_up_to(in, kMaxAddresses));

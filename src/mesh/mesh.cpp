@@ -267,6 +267,17 @@ void Mesh::set_silent(Instant now, bool silent) {
   parts_->propagate(now);
 }
 
+void Mesh::set_relays_only(Instant now, bool relays_only) {
+  parts_->self.set_relays_only(relays_only);
+  parts_->propagate(now);
+}
+
+void Mesh::set_has_guests(Instant now) {
+  if (self().has_guests) return;
+  parts_->self.set_has_guests();
+  parts_->propagate(now);
+}
+
 void Mesh::set_name(Instant now, std::string name) {
   parts_->self.set_name(std::move(name));
   parts_->propagate(now);

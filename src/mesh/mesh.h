@@ -118,6 +118,10 @@ class Mesh {
   // The guests who are admitted, in the order of their runs. The meeting's log tells who they are.
   void set_guests(std::vector<GuestMember> guests) { guests_ = std::move(guests); }
   std::span<const GuestMember> guests() const { return guests_; }
+  // Those of other hosts who only watch and listen are not among them.
+  void set_quiet_guests(size_t count) { quiet_guests_ = count; }
+  // All other members, and all guests.
+  size_t heads() const { return members().size() + guests_.size() + quiet_guests_; }
   const GuestMember* guest(RunTag run) const;
   // A run is only a handle, which anybody can claim. Whatever is granted to a guest goes by its key too.
   const GuestMember* guest(RunTag run, const PeerId& id) const;
@@ -174,6 +178,8 @@ class Mesh {
   void set_stalls(Instant now, double share);
   void set_tracks(Instant now, bool camera, bool microphone, bool thumbnail = false);
   void set_silent(Instant now, bool silent);
+  void set_relays_only(Instant now, bool relays_only);
+  void set_has_guests(Instant now);
   void set_name(Instant now, std::string name);
   void set_local_addresses(Instant now, std::vector<Address> addresses);
   void leave(Instant now);
@@ -222,6 +228,7 @@ class Mesh {
   std::unique_ptr<Parts> parts_;
   PayloadTap* tap_ = nullptr;
   std::vector<GuestMember> guests_;
+  size_t quiet_guests_ = 0;
 };
 
 }  // namespace tidemesh

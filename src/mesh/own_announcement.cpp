@@ -75,6 +75,12 @@ void OwnAnnouncement::set_silent(bool silent) {
   change(draft_.member.silent, silent, silent ? Haste::prompt : Haste::at_once);
 }
 
+void OwnAnnouncement::set_relays_only(bool relays_only) {
+  change(draft_.member.relays_only, relays_only, Haste::at_once);
+}
+
+void OwnAnnouncement::set_has_guests() { change(draft_.member.has_guests, true, Haste::leisurely); }
+
 void OwnAnnouncement::set_reach(Reach reach, std::vector<Address> addresses) {
   addresses.resize(std::min(addresses.size(), kMaxAddresses));
   change(draft_.member.reach, reach, Haste::prompt);

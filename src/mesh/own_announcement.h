@@ -33,6 +33,8 @@ class OwnAnnouncement {
   void set_stalls(double share);
   void set_tracks(bool camera, bool microphone, bool thumbnail = false);
   void set_silent(bool silent);
+  void set_relays_only(bool relays_only);
+  void set_has_guests();
   void set_reach(Reach reach, std::vector<Address> addresses);
   void set_anchors(std::vector<RunTag> anchors);
   void arrive();

@@ -3,4 +3,3 @@ known_cpp_bug(unbacked-claim meeting LostOrders AreWaitedForThoughNoTallyCountsT
 known_cpp_bug(passed-wrong-date meeting LoneOrders TheLaterWinsThoughTheWrongDateHasPassedWhenTheyMeet)
 known_cpp_bug(slow-clock-and-liar meeting ExpiredCertificate NorIfItsHolderLiesAndNobodyElseIsThere)
 known_cpp_bug(outvoted-date meeting GoodCertificate NorByMostOfTheRegulars)
-known_cpp_bug(last-stamp meeting WrongClock NorIfNoChairIsThere)

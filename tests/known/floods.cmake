@@ -1,5 +1,3 @@
-known_cpp_bug(flood-by-a-crowd meeting Flood ByManyKeysThatAChairHasSeenForItselfLeavesInMemoryWhatWasSaid)
-known_cpp_bug(flood-stays-in-sight meeting Flood IsOutOfSightOnceItsAuthorIsRemoved)
 # A fast machine may just meet its limit.
 known_bug(sightings-stall sometimes "FAILED +. Sightings.DISABLED_MadeUpOnesHoldUpNoFrame"
   $<TARGET_FILE:test_meeting> --gtest_also_run_disabled_tests --gtest_filter=Sightings.DISABLED_MadeUpOnesHoldUpNoFrame)

@@ -67,25 +67,6 @@ TEST_F(Absence, NorIfAChairWhoHasMissedThatTooAnswersFirst) {
   EXPECT_EQ(standing_after(Standing::catching_up, di), Standing::admitted);
 }
 
-TEST_F(Absence, ALogThatIsBegunAfreshBeforeItHasCaughtUpStillSaysThatItHadAllTheChat) {
-  gather(ada, bo);
-  stop_all();
-  for (Laptop* each : {&ada, &bo}) {
-    for (Stamp number = 1; number <= Log::kMostOfOneAuthor; ++number)
-      append_record(each->disk, key,
-                    signed_by(ada, today() - kHour + number, Chat{today() - kHour, "Ada", "hello"}));
-    append_record(each->disk, key, Mark::had_all_chat);
-  }
-  gather(ada);
-  start(bo);
-  bo.disk = bo.run->meeting.take_unsaved(true).records;
-  pass(6s);
-  ASSERT_FALSE(view(bo).chat_missed);
-  stop(bo);
-  gather(bo);
-  EXPECT_FALSE(view(bo).chat_missed);
-}
-
 TEST_F(Absence, NorDoesOneWhoWasAdmittedWhileItSlept) {
   let_di_wait();
   di.asleep = true;
@@ -137,7 +118,7 @@ TEST_F(Absence, OneWhoIsAdmittedAgainHasWhatItMissedBeforeItSaysSo) {
     if (seen.standing != Standing::admitted) continue;
     ASSERT_TRUE(seen.all_muted);
     ASSERT_EQ(seen.recording, std::vector{bo.id});
-    ASSERT_TRUE(!seen.chat_complete || di.log().by_id(Section::chat).size() == 1);
+    ASSERT_TRUE(!seen.chat_complete || di.run->meeting.history().archive().size(Section::chat) == 1);
   }
   EXPECT_TRUE(view(di).chat_complete);
 }

@@ -1,4 +1,5 @@
 #include "meeting/gathering.h"
+#include "meeting/history_rig.h"
 #include "mesh/parts.h"
 
 namespace tidemesh::meeting {
@@ -322,7 +323,7 @@ TEST_F(AnAbsence, BehindACutDoesNotBeginOnlyWhenTheNodeIsStopped) {
   machines[1].side = 0;
   start(machines[1]);
   expect_two_visits(went);
-  EXPECT_TRUE(rows(machines[0]).front().said_goodbye);
+  EXPECT_EQ(rows(machines[0]).front().end, Attendee::End::last_heard);
 }
 
 TEST_F(AnAbsence, ByARemovalBehindACutDoesNotBeginOnlyWhenTheNodeIsStopped) {
@@ -365,7 +366,7 @@ TEST_F(AnAbsence, ThatOnlyTheDateShowsIsNotUndoneByAGoodbye) {
   start(machines[1]);
   run_for(10s);
   EXPECT_THAT(left(machines[1], machines[0]), AllOf(Ge(went - 1000), Le(went)));
-  EXPECT_TRUE(rows(machines[0]).front().said_goodbye);
+  EXPECT_EQ(rows(machines[0]).front().end, Attendee::End::left);
 }
 
 TEST_F(AnAbsence, ByARemovalThatIsSoonTakenBackIsPartOfOneVisit) {
@@ -403,47 +404,6 @@ TEST_F(AnAbsence, ByARemovalDoesNotBeginOnlyWhenTheNodeIsKilled) {
   expect_two_visits(went);
 }
 
-// A member who is back writes three entries, and is shut out again before all of them have spread.
-struct AHalfToldReturn : AnAbsence {
-  void SetUp() override {
-    AnAbsence::SetUp();
-    went = remove();
-    run_for(5min);
-    const Log& log = machines[0]->log();
-    for (const Section section : {Section::orders, Section::visits}) {
-      for (const auto& [id, entry] : log.by_id(section)) before.push_back(*entry);
-    }
-    order(Action::Verb::admit);
-    run_for(10s);
-  }
-  // According to a member who has heard of only one of its two visits since.
-  std::vector<Date> times_of_leaving(bool heard_of_the_new_one) {
-    std::map<Subject, Entry> held;
-    for (const Entry& entry : before) held.emplace(entry.subject(), entry);
-    for (const Entry& entry : machines[0]->log().all<Visit>()) {
-      if ((entry.as<Visit>()->run == machines[1].run->mesh.self().run) == heard_of_the_new_one)
-        held.insert_or_assign(entry.subject(), entry);
-    }
-    std::vector<Date> times;
-    for (const Attendee& each : attendance(held)) {
-      if (each.id == machines[1].id()) times.push_back(each.left);
-    }
-    return times;
-  }
-  auto about_then() const { return AllOf(Ge(went - 1000), Le(went + 1000)); }
-
-  Date went = 0;
-  std::vector<Entry> before;
-};
-
-TEST_F(AHalfToldReturn, KeepsTheEndOfTheFirstVisit) {
-  EXPECT_THAT(times_of_leaving(false), testing::ElementsAre(about_then()));
-}
-
-TEST_F(AHalfToldReturn, KeepsTheFirstVisit) {
-  EXPECT_THAT(times_of_leaving(true), testing::ElementsAre(about_then(), 0u));
-}
-
 TEST_F(AnAbsence, OfOthersDoesNotDateTheGoodbyeOfTheLastToLeave) {
   gather(5);
   run_for(10s);
@@ -476,7 +436,7 @@ TEST_F(Attendance, ALaptopThatWakesAloneWitnessesNothing) {
   sleeper.side = 0;
   run_for(30s);
   EXPECT_THAT(left(gone, witness), soon_after(crashed));
-  EXPECT_EQ(std::ranges::count(sleeper->log().all<Departure>(), sleeper.id(), &Entry::author), 0);
+  EXPECT_EQ(words_as_watcher(sleeper.run->meeting, sleeper.id()), 0u);
 }
 
 TEST_F(Attendance, ALaptopThatWakesInTheCallDoesNotDateWhatItSleptThrough) {
@@ -496,7 +456,7 @@ TEST_F(Attendance, SomebodyWhoIsCutOffWitnessesNothingAndThoseWhomAnIslandGaveUp
   machines[2].side = 1;
   machines[3].side = machines[4].side = 2;
   run_for(70s);
-  EXPECT_EQ(std::ranges::count(machines[2]->log().all<Departure>(), machines[2].id(), &Entry::author), 0);
+  EXPECT_EQ(words_as_watcher(machines[2].run->meeting, machines[2].id()), 0u);
   for (Machine& each : machines) each.side = 0;
   run_for(40s);
   for (Machine& each : machines) crash(each);

@@ -1,4 +1,5 @@
 #include "meeting/gathering.h"
+#include "meeting/history_rig.h"
 
 // When a node says that it has caught up, and that its chat and attendance are whole.
 namespace tidemesh::meeting {
@@ -11,12 +12,15 @@ class Completeness : public Gathering {
     machine.run->mesh.set_strength(now, Rate::from_kbps(5000));
     return machine;
   }
-  static void give(Machine& machine, const Entry& entry) { offer(const_cast<Log&>(machine->log()), entry); }
+  static void give(Machine& machine, const Entry& entry) {
+    if (entry.section() == Section::orders) offer(const_cast<Log&>(machine->log()), entry);
+    if (entry.section() != Section::orders) meeting::give(machine.run->meeting, entry);
+  }
   Entry made_up_message(uint64_t number) {
     return Entry::sign(Identity{derive_key({}, std::to_string(number))}, machines[0]->log().key(), number + 1,
                        Chat{0, "", std::string(100, 'x')});
   }
-  static size_t messages(Machine& at) { return at->log().by_id(Section::chat).size(); }
+  static size_t messages(Machine& at) { return messages_at(at.run->meeting); }
 };
 
 TEST_F(Completeness, AMemberWhoKeepsItsLinkAndSaysNothingDoesNotHoldAChairUpForEver) {
@@ -87,68 +91,68 @@ TEST_F(Completeness, IsNotClaimedWhileWhatWasSaidBeyondACutIsBeingFetched) {
   EXPECT_TRUE(machines[0]->is_complete(Section::chat, now));
 }
 
-TEST_F(Completeness, ButAFloodByMadeUpKeysDoesNotTakeItAway) {
+TEST_F(Completeness, IsNotTakenAwayByAFloodOfNews) {
   Machine &ada = add_strong(), &mal = add_strong();
   run_for(10s);
-  for (uint64_t number = 0; number < 600; ++number) give(mal, made_up_message(number));
-  for (const Instant end = now + 20s; now < end; run_for(50ms))
+  for (uint64_t number = 0; number < 400; ++number, run_for(50ms)) {
+    give(mal, Entry::sign(Identity{derive_key({}, std::to_string(number))}, ada->log().key(), today(), Post{}));
     ASSERT_TRUE(ada->is_complete(Section::chat, now));
-  EXPECT_EQ(messages(ada), 600u);
-}
-
-TEST_F(Completeness, AMemberWhoMakesUpAMessageEverySecondDoesNotPutItOffForEver) {
-  Machine &ada = add_strong(), &bo = add_strong(), &mal = add_strong();
-  ASSERT_TRUE(act(ada, {.verb = Action::Verb::admit, .who = mal.id().to_string(), .text = "Mal"}));
-  // So that the others' word does not come before its own.
-  give(ada, made_up_message(9999));
-  run_for(3s);
-  bo.disk.clear();
-  mal.mute = true;
-  start(bo);
-  for (uint64_t step = 0; step < 4000; ++step, run_for(20ms)) {
-    Summary claim{.hashes = {ada->log().hash(Section::orders), 1, 2, ada->log().hash(Section::visits)},
-                  .caught_up = true};
-    claim.holdings.fill({1'000'000, true});
-    if (const std::optional<Peer> victim = mal.run->mesh.find(bo.id())) {
-      mal.run->mesh.post(*victim, encode(claim));
-      if (step % 50 == 0) mal.run->mesh.post(*victim, encode(Fetched{made_up_message(step)}));
-    }
   }
-  ASSERT_GT(messages(bo), 40u);
-  EXPECT_TRUE(bo->is_complete(Section::chat, now));
+  run_for(3s);
+  EXPECT_EQ(messages(ada), 400u);
 }
 
-TEST_F(Completeness, NorDoesOneWhoAlsoClaimsVisitsThatNeverCome) {
+// Mal's node answers every question with ids of its own making, and gives one of those messages each second.
+class ALiar : public Completeness {
+ protected:
+  void lie_to(Machine& victim, Machine& mal, Duration time, const std::function<void()>& check = [] {}) {
+    mal.mute = true;
+    mal.on_letter = [&](Peer from, const Message& message) {
+      Mesh& mesh = mal.run->mesh;
+      if (const Summary* summary = summary_in(message)) {
+        Summary same = *summary;
+        same.caught_up = same.is_answer = true;
+        same.answers = std::exchange(same.question, 0);
+        mesh.post(from, encode(same));
+      }
+      if (const auto* ask = std::get_if<AskPart>(&message)) {
+        PartHolds holds{ask->walk, 1'000'000, ask->part, true};
+        for (uint64_t more = 0; more < kMostIdsOfAPart; ++more) holds.ids.push_back(made_up_message(given + more).id);
+        mesh.post(from, encode(holds));
+      }
+    };
+    for (const Instant end = now + time; now < end; run_for(1s), check()) {
+      if (const std::optional<Peer> peer = mal.run->mesh.find(victim.id()))
+        mal.run->mesh.post(*peer, encode(Fetched{made_up_message(given++)}));
+    }
+    mal.on_letter = nullptr;
+  }
+  uint64_t given = 0;
+};
+
+TEST_F(ALiar, DoesNotPutItOffForEverAndIsNamed) {
   add_strong();
   Machine &bo = add_strong(), &mal = add_strong();
   run_for(3s);
-  mal.mute = true;
+  bo.disk.clear();
   start(bo);
-  for (uint64_t step = 0; step < 345; ++step, run_for(1s)) {
-    Summary claim{.hashes = {bo->log().hash(Section::orders), 1, 2, 3}, .caught_up = true};
-    claim.holdings.fill({1'000'000, true});
-    if (const std::optional<Peer> victim = mal.run->mesh.find(bo.id())) {
-      mal.run->mesh.post(*victim, encode(claim));
-      mal.run->mesh.post(*victim, encode(Fetched{made_up_message(step)}));
-    }
-  }
-  ASSERT_GT(messages(bo), 300u);
+  lie_to(bo, mal, 45s);
+  ASSERT_GT(messages(bo), 30u);
   EXPECT_TRUE(bo->is_complete(Section::chat, now));
   EXPECT_TRUE(bo->is_complete(Section::visits, now));
+  EXPECT_EQ(bo->view(now).chat_missed, std::vector{mal.id()});
+  EXPECT_EQ(bo->view(now).attendance_missed, std::vector{mal.id()});
+  ASSERT_TRUE(act(machines[0], {Action::Verb::remove, mal.id().to_string()}));
+  EXPECT_THAT(bo->view(now).chat_missed, testing::IsEmpty());
 }
 
-TEST_F(Completeness, NorDoesOneWhoGoesOnBackdatingItsOwn) {
+TEST_F(ALiar, WhoGoesOnBackdatingTakesItAwayOnlyForAWhile) {
   Machine &ada = add_strong(), &mal = add_strong();
   run_for(10s);
-  const Identity own{Seed{mal.number, 1}};
-  for (Stamp stamp = 1; stamp < 1300; ++stamp, run_for(100ms)) {
-    const Entry message = Entry::sign(own, ada->log().key(), stamp, Chat{});
-    give(mal, message);
-    mal.run->mesh.post(*mal.run->mesh.find(ada.id()), encode(Fetched{message}));
-    if (stamp == 100 || stamp > 1100) {
-      ASSERT_EQ(ada->is_complete(Section::chat, now), stamp > 100) << stamp;
-    }
-  }
+  lie_to(ada, mal, 10s);
+  EXPECT_FALSE(ada->is_complete(Section::chat, now));
+  lie_to(ada, mal, 100s);
+  lie_to(ada, mal, 200s, [&] { ASSERT_TRUE(ada->is_complete(Section::chat, now)); });
 }
 
 TEST_F(Completeness, ComesAndStaysThoughTheChatNeverStops) {
@@ -166,33 +170,11 @@ TEST_F(Completeness, ComesAndStaysThoughTheChatNeverStops) {
   }
 }
 
-TEST_F(Completeness, ComesWhileAFullSectionHoldsMoreAtSomeNodesThanAtOthers) {
-  for (int each = 0; each < 5; ++each) add_strong();
-  Machine &bo = machines[1], &di = machines[3];
-  for (const size_t vouched : {2, 4})
-    ASSERT_TRUE(act(machines[0],
-                    {.verb = Action::Verb::admit, .who = machines[vouched].id().to_string(), .text = "Cy"}));
-  machines[0].run.reset();
-  for (Stamp at = 0; at < 1024 + 8200; ++at) {
-    const Entry entry = at < 1024 ? Entry::sign(Identity{Seed{di.number, 1}}, bo->log().key(), at, Chat{})
-                                  : entry_by(stranger(at), kHour + at, Chat{});
-    for (Machine& each : machines | std::views::drop(1)) give(each, entry);
-  }
-  run_for(100ms);
-  // The others spare its messages until they have given it up. A node that starts now never meets it.
-  di.run.reset();
-  start(bo);
-  run_for(45s);
-  EXPECT_TRUE(bo->is_complete(Section::chat, now));
-  EXPECT_TRUE(bo->is_complete(Section::visits, now));
-}
-
 TEST_F(Completeness, AHostWhoseOnlyCompanyWasGuestsCanReplaceTheLinkAnotherDay) {
   Machine& ada = add();
   Pass pass{kCy.id(), RunTag{7}, ada.run->mesh.self().run, today()};
   pass.signature = kCy.sign(pass.signed_part(ada->log().key(), ada.id()));
   ada->host(now, {pass});
-  ASSERT_TRUE(ada->submit(now, Entry::sign(kCy, ada->log().key(), today(), Visit{pass.run, "Cy", today()})));
   run_for(1s);
   start(ada);
   run_for(3s);

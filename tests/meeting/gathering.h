@@ -32,6 +32,7 @@ class Gathering : public testing::Test {
     bool firewalled = false;             // it hears only those that it has sent to
     bool symmetric = false;              // and shows each of them another port
     std::set<Address> sent_to;
+    std::function<void(Peer, const Message&)> on_letter;  // what comes while it is mute
 
     Address address() const { return Address::v4(0xc6120001u + number, 7400); }
     Address address_for(const Machine& other) const {
@@ -76,8 +77,7 @@ class Gathering : public testing::Test {
           if (to.firewalled && !to.sent_to.contains(from->address_for(to))) continue;
           to.run->mesh.handle_datagram(now, now, from->address_for(to),
                                        MutableBytes{datagram.bytes}.first(datagram.size));
-          while (to.mute && to.run->mesh.poll_letter()) {
-          }
+          if (to.mute) pass_by_letters(to);
           if (!to.mute) to->handle_letters(now);
         }
       }
@@ -101,6 +101,13 @@ class Gathering : public testing::Test {
   std::deque<Machine> machines;
 
  private:
+  static void pass_by_letters(Machine& machine) {
+    while (const std::optional<Mesh::Letter> letter = machine.run->mesh.poll_letter()) {
+      for (Reader in{letter->bytes}; machine.on_letter && !in.empty();)
+        machine.on_letter(letter->from, decode(in).value());
+    }
+  }
+
   void take_turn(Machine& machine) {
     Mesh& mesh = machine.run->mesh;
     if (now >= mesh.next_wake()) mesh.handle_timeout(now);

@@ -1,5 +1,6 @@
 // What the attendance says of a call that goes on, and ends, while a pair of its members is cut off.
 
+#include "meeting/history_rig.h"
 #include "meeting/room.h"
 
 namespace tidemesh::meeting {
@@ -49,6 +50,8 @@ class ALongCut : public Room {
           << of.name << " at " << at->name;
     }
   }
+  // A node notes every 10 s that it is still in.
+  static auto just_before(Date date) { return AllOf(Ge(date - 10'200), Le(date + 1000)); }
   static auto about(Date date) { return AllOf(Ge(date - 1000), Le(date + 30'000)); }
 };
 
@@ -90,25 +93,24 @@ TEST_F(ALongCut, NorIfEachWakesAloneAndIsRestarted) {
 TEST_F(ALongCut, DoesNotEndTheVisitsOfThoseWhoSpeakAndThenCrash) {
   cut_off_pair();
   for (Laptop* each : {&ada, &bo, &cy}) say(*each);
+  const Date crashed = today();
   for (Laptop* each : {&ada, &bo, &cy}) stop(*each);
   pass(5s);
   for (Laptop* each : {&ada, &bo}) start(*each);
   heal();
-  for (Laptop* each : {&ada, &bo}) expect_times(*each, 0u, 0u);
-  expect_times(cy, 0u);
-  std::map<Subject, Entry> saved;
-  for (const Entry& entry : di.log().between({kTopic<Chat>}, {kTopic<Departure> + 1}))
-    saved.emplace(entry.subject(), entry);
-  EXPECT_THAT(times_in(attendance(saved), cy), ElementsAre(0u));
+  for (Laptop* each : {&ada, &bo}) expect_times(*each, just_before(crashed), 0u);
+  // To its watchers, one who never comes back may have crashed at the cut.
+  EXPECT_EQ(rows_of(cy.id, di.run->meeting).at(0).end, Attendee::End::last_heard);
 }
 
-// The log holds nothing that they wrote after the cut began.
-TEST_F(ALongCut, DISABLED_DoesNotEndTheVisitsOfThoseWhoCrashWithoutAWord) {
+// Only their own disks know that they went on.
+TEST_F(ALongCut, DoesNotEndTheVisitsOfThoseWhoCrashWithoutAWord) {
   cut_off_pair();
+  const Date crashed = today();
   for (Laptop* each : {&ada, &bo, &cy}) stop(*each);
   for (Laptop* each : {&ada, &bo, &cy}) start(*each);
   heal();
-  for (Laptop* each : {&ada, &bo, &cy}) expect_times(*each, 0u, 0u);
+  for (Laptop* each : {&ada, &bo, &cy}) expect_times(*each, just_before(crashed), 0u);
 }
 
 TEST_F(ALongCut, DoesNotDateTheGoodbyeOfSomebodyWhoseCompanyHasJustCrashed) {

@@ -96,20 +96,5 @@ TEST_F(RulesTest, TheFortyFirstCameraWaitsAndPresentersAreNeverPushedOut) {
   EXPECT_THAT(line(), ElementsAre(id(40)));
 }
 
-TEST_F(RulesTest, AVisitEndsWhenItsOwnerSaysOrElseWhenAWitnessDoes) {
-  for (size_t who = 0; who < 3; ++who) {
-    offer(log, entry_by(id(who), 1, Visit{members[who].run, "", kToday + who}));
-    offer(log, entry_by(kBo.id(), 2, Departure{id(who), members[who].run, kToday + 90}));
-  }
-  offer(log, entry_by(id(0), 3, Visit{members[0].run, "", kToday, kToday + 50}));
-  std::vector<Date> left;
-  for (const Attendee& each : attendance(log, {&members[2]}, kToday)) left.push_back(each.left);
-  EXPECT_THAT(left, ElementsAre(kToday + 50, kToday + 90, 0));
-  EXPECT_EQ(
-      std::ranges::count_if(
-          members, [&](const Member& each) { return rank_as_witness(each.id, kCy.id(), present) == 0; }),
-      1);
-}
-
 }  // namespace
 }  // namespace tidemesh::meeting

@@ -1,4 +1,5 @@
 #include "base/algorithms.h"
+#include "meeting/history_rig.h"
 #include "meeting/room.h"
 
 namespace tidemesh::meeting {
@@ -41,7 +42,7 @@ TEST_F(ThinHost, IsHeardThoughItsLineIsFullOfOthersChat) {
   ASSERT_TRUE(act(ada, {.verb = Verb::hand, .on = true}));
   chat_for(3s);
   for (const Laptop* each : crowd) {
-    EXPECT_TRUE(each->log().by_id(Section::chat).contains(message));
+    EXPECT_TRUE(holds(each->run->meeting, message));
     EXPECT_THAT(each->run->meeting.view(now).hands, testing::ElementsAre(ada.id));
   }
 }
@@ -81,7 +82,7 @@ struct ThinHolders : Room {
   }
   // The first that comes is how a node learns that there are more.
   void expect_no_part_called_whole() {
-    const auto held = [](const Laptop* at) { return at->log().by_id(Section::chat).size(); };
+    const auto held = [](const Laptop* at) { return messages_at(at->run->meeting); };
     const size_t before = held(others.front());
     size_t parts = 0;
     pass(240s, [&] {

@@ -1,4 +1,5 @@
 #include "meeting/gathering.h"
+#include "meeting/history_rig.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -9,19 +10,12 @@ using WrongClock = Gathering;
 
 constexpr auto kMonth = static_cast<int64_t>(30 * kDay);
 
-std::vector<std::string> chat_of(const Log& log) {
-  std::map<std::pair<Stamp, EntryId>, std::string> in_order;
-  for (const Entry& entry : log.all<Chat>()) in_order[entry.order()] = entry.as<Chat>()->text;
-  const auto texts = std::views::values(in_order);
-  return {texts.begin(), texts.end()};
-}
-
 TEST_F(WrongClock, EverybodySeesEveryMessageAndEachReplyComesAfterItsQuestion) {
   Machine &ada = add(), &bo = add(2 * kHour), &cy = add(kMonth),
           &di = add(-static_cast<int64_t>(kToday - kDay));
   int number = 0;
   for (Machine* speaker : {&bo, &ada, &cy, &di, &ada}) EXPECT_TRUE(say(*speaker, std::to_string(++number)));
-  for (Machine& each : machines) EXPECT_THAT(chat_of(each->log()), ElementsAre("1", "2", "3", "4", "5"));
+  for (Machine& each : machines) EXPECT_THAT(chat_at(each.run->meeting), ElementsAre("1", "2", "3", "4", "5"));
 }
 
 TEST_F(WrongClock, AHandIsLoweredAndRaisedAgainAndTheLineIsInTheOrderOfRaising) {
@@ -81,47 +75,74 @@ TEST_F(WrongClock, ThatIsAheadExpiresNobodyWhereAllCameThroughTheWaitingRoom) {
 TEST_F(WrongClock, ACheatCannotMakeItHoldUpItsOwnersMessages) {
   Machine &ada = add(), &bo = add(2 * kHour);
   const Stamp last_allowed = kLatestDate + today() + 2 * kHour;
-  ASSERT_TRUE(bo->submit(now, Entry::sign(kCy, bo->log().key(), last_allowed, Chat{0, "", "cheat"})));
+  ASSERT_TRUE(bo->submit(now, Entry::sign(kCy, bo->log().key(), last_allowed, Post{.text = "cheat"})));
   run_for(1s);
   ASSERT_TRUE(say(bo, "honest"));
   run_for(5s);
-  EXPECT_THAT(chat_of(ada->log()), testing::Contains("honest"));
+  EXPECT_THAT(chat_at(ada.run->meeting), testing::Contains("honest"));
 }
 
 TEST_F(WrongClock, NorHideTheOthersMessagesAndSignalsFromOneThatIsBehind) {
   Machine &ada = add(), &bo = add(), &cy = add(-kMonth);
   ASSERT_TRUE(
-      bo->submit(now, Entry::sign(kCy, bo->log().key(), kLatestDate + today(), Chat{0, "", "cheat"})));
+      bo->submit(now, Entry::sign(kCy, bo->log().key(), kLatestDate + today(), Post{.text = "cheat"})));
   run_for(1s);
   ASSERT_TRUE(say(bo, "question"));
   ASSERT_TRUE(say(cy, "answer"));
   ASSERT_TRUE(act(bo, {.verb = Verb::hand, .on = true}));
   for (Machine* each : {&ada, &cy})
-    EXPECT_THAT(chat_of((*each)->log()), ElementsAre("cheat", "question", "answer"));
+    EXPECT_THAT(chat_at(each->run->meeting), ElementsAre("cheat", "question", "answer"));
   EXPECT_THAT(cy->view(now).hands, ElementsAre(bo.id()));
 }
 
-// Without a chair, it cannot tell the others' date from that of made-up members.
-TEST_F(WrongClock, DISABLED_NorIfNoChairIsThere) {
+TEST_F(WrongClock, NorIfNoChairIsThere) {
   Machine &ada = add(), &bo = add(), &di = add();
   ada.run.reset();
   Machine& cy = add(-kMonth);
   run_for(5s);
   ASSERT_TRUE(
-      bo->submit(now, Entry::sign(kCy, bo->log().key(), kLatestDate + today(), Chat{0, "", "cheat"})));
+      bo->submit(now, Entry::sign(kCy, bo->log().key(), kLatestDate + today(), Post{.text = "cheat"})));
   run_for(1s);
   ASSERT_TRUE(say(di, "question"));
   run_for(10s);
-  EXPECT_THAT(chat_of(cy->log()), testing::Contains("question"));
+  EXPECT_THAT(chat_at(cy.run->meeting), testing::Contains("question"));
 }
 
-TEST_F(WrongClock, MadeUpMembersCannotRaiseTheLimitOnStamps) {
+TEST_F(WrongClock, NoDateIsRefusedAndNoneKeepsAMessageLast) {
   Machine &ada = add(), &bo = add();
   for (int liar = 0; liar < 5; ++liar) add(12 * kMonth);
-  const Entry cheat = Entry::sign(kCy, bo->log().key(), kLatestDate + today() + kMonth, Chat{0, "", "cheat"});
-  for (Machine* each : {&ada, &bo}) EXPECT_FALSE((*each)->submit(now, cheat));
-  ASSERT_TRUE(say(bo, "honest"));
-  EXPECT_THAT(chat_of(ada->log()), ElementsAre("honest"));
+  ASSERT_TRUE(bo->submit(now, Entry::sign(kCy, bo->log().key(), kLatestStamp, Post{.text = "cheat"})));
+  ASSERT_TRUE(say(bo, "question"));
+  ASSERT_TRUE(say(ada, "answer"));
+  Machine& late = add();
+  run_for(10s);
+  for (Machine* each : {&ada, &bo, &late})
+    EXPECT_THAT(chat_at(each->run->meeting), ElementsAre("cheat", "question", "answer"));
+}
+
+TEST_F(WrongClock, DoesNotMakeItsOwnersAttendanceFalse) {
+  for (const int64_t ahead : {-3 * int64_t{kHour}, 3 * int64_t{kHour}}) {
+    machines.clear();
+    Machine& ada = add();
+    const Date came = today();
+    Machine& bo = add(ahead);
+    run_for(10s);
+    const Date went = today();
+    bo->leave(now);
+    run_for(2s);
+    const Attendee row = rows_of(bo.id(), ada.run->meeting).at(0);
+    EXPECT_NEAR(row.arrived, came, 2000);
+    EXPECT_NEAR(row.left, went, 1000);
+  }
+}
+
+TEST_F(WrongClock, NorThatOfTheFirstToComeOnceOthersShowItToBeWrong) {
+  const Date came = today();
+  Machine &ada = add(-3 * int64_t{kHour}), &bo = add();
+  add();
+  run_for(10s);
+  for (const Attendee& row : ada->attendance()) EXPECT_NEAR(row.arrived, came, 10'000);
+  EXPECT_EQ(bo->attendance().size(), 3u);
 }
 
 }  // namespace

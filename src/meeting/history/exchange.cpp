@@ -21,6 +21,8 @@ constexpr size_t kFirstHolders = 3;
 constexpr Duration kTellEvery = 200ms;
 constexpr size_t kMostNews = 4 * kMostIdsOfAPart;
 constexpr Duration kComesWithin = 700ms;
+// With the 5 s by which a clock may be off and not be corrected.
+constexpr Date kNewsComesWithin = 10'000;
 constexpr size_t kMostOnItsWay = 4096;
 constexpr size_t kMostOwed = 512;  // two walks' worth, and the news
 
@@ -82,13 +84,14 @@ void Exchange::receive(Instant now, Peer from, Entry entry, bool pushed) {
     return;
   }
   const Section section = entry.section();
+  const bool is_old = entry.stamp + kNewsComesWithin < date_;
   const bool is_taken = hooks_.take(std::move(entry));
   on_its_way_.erase(id);
   has_news_for_fetchers_ = true;
   Fetcher& of_section = fetcher(section);
   const bool was_complete = of_section.is_complete();
   // What a newcomer fetches is news to nobody else, and a backlog spreads faster by walks.
-  if (of_section.note_come(now, id, is_taken) || !is_taken || !(pushed || was_complete)) return;
+  if (of_section.note_come(now, id, is_taken, is_old) || !is_taken || !(pushed || was_complete)) return;
   const Entry& held = *archive_.find(id);
   if (section == Section::chat && may_push(now, held.author)) {
     for (const Peer partner : partners(now)) {
@@ -142,7 +145,8 @@ void Exchange::forget(Peer peer) {
   for (Fetcher& each : fetchers_) each.forget(peer);
 }
 
-void Exchange::tick(Instant now) {
+void Exchange::tick(Instant now, Date date) {
+  date_ = date;
   std::vector<Peer> trusted;
   std::ranges::copy_if(mesh_.linked(), std::back_inserter(trusted), hooks_.trusts);
   for (Fetcher& each : fetchers_) each.tick(now, trusted);

@@ -30,7 +30,7 @@ class Exchange {
   void forget(Peer peer);
 
   // Call about ten times a second.
-  void tick(Instant now);
+  void tick(Instant now, Date date);
   // Sends what is due, as far as the outbox has room.
   void pump(Instant now);
 
@@ -61,6 +61,7 @@ class Exchange {
   std::map<PeerId, Allowance> authors_;
   std::map<EntryId, Instant> on_its_way_;  // until then
   std::vector<std::pair<EntryId, std::optional<Peer>>> news_;  // and from whom
+  Date date_ = 0;  // the members', at the last tick
   Instant tell_at_ = kLongAgo;
   bool has_news_for_fetchers_ = false;
 };

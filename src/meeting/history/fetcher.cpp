@@ -12,10 +12,12 @@ constexpr Duration kAnswersComeWithin = 2s;
 // The longest wait in the history's lane of a thin line that is full of talk is some 20 s.
 constexpr Duration kPatience = 30s;
 constexpr Duration kCompareEvery = 1s;
-// News that is on its way makes no greater difference.
-constexpr size_t kMostNewsInFlight = 32;
-// So that nobody keeps the section from being complete by making up old entries.
-constexpr Duration kHoldsUpOnceIn = 10min;
+// Nobody may keep the section from being complete by making up old entries: a member's backlog is waited for
+// for so long, once in so long.
+constexpr Duration kLongestBacklog = 100s;
+constexpr Duration kBacklogOnceIn = 10min;
+// Between the parts of one that comes by way of members who are still fetching it.
+constexpr Duration kLongestLull = 10s;
 constexpr Duration kRestAfterRefusal = 30s;
 
 }  // namespace
@@ -110,20 +112,28 @@ void Fetcher::handle(Instant now, Peer from, const PartHolds& holds) {
   const bool had_answered = claim.walk.has_answered();
   claim.walk.handle(now, holds);
   answers_ += claim.is_of_round && !had_answered && claim.walk.has_answered();
-  if (Instant& held_up_at = contacts_[from].held_up_at;
-      !claim.is_of_round && claim.walk.found() > kMostNewsInFlight && now >= held_up_at + kHoldsUpOnceIn) {
-    held_up_at = now;
-    claim.holds_up = true;
-  }
   review(now);
 }
 
-bool Fetcher::note_come(Instant now, EntryId id, bool is_taken) {
+bool Fetcher::note_come(Instant now, EntryId id, bool is_taken, bool is_old) {
   bool is_of_backlog = false;
-  for (auto& [peer, claim] : claims_)
-    is_of_backlog |= claim.walk.note_come(now, id, is_taken) && claim.walk.found() > kMostNewsInFlight;
+  for (auto& [peer, claim] : claims_) {
+    if (!claim.walk.note_come(now, id, is_taken) || !is_taken || !is_old) continue;
+    is_of_backlog = claim.has_backlog = true;
+    Contact& contact = contacts_[peer];
+    if (now >= contact.backlog_since + kBacklogOnceIn) contact.backlog_since = now;
+    if (has_caught_up_ && !claim.walk.is_of_complete_member())
+      contact.fetches_until = std::min(now + kLongestLull, contact.backlog_since + kLongestBacklog);
+  }
   review(now);
   return is_of_backlog;
+}
+
+// Until this node has what the witnesses have, a slow member may be all that there is.
+Instant Fetcher::awaited_until(const Claim& claim, const Contact& contact) const {
+  const Instant stalls_at = claim.walk.progress_at() + kPatience;
+  if (claim.is_of_round) return witnessed_at_ == kNever ? stalls_at : std::min(stalls_at, witnessed_at_ + kPatience);
+  return claim.has_backlog ? std::min(stalls_at, contact.backlog_since + kLongestBacklog) : stalls_at;
 }
 
 void Fetcher::review(Instant now) {
@@ -139,17 +149,15 @@ void Fetcher::review(Instant now) {
         witnesses_ += log_.is_chair(mesh_.member(peer).id) ? kWitnesses : 1;
       return true;
     }
-    const bool has_stalled = now >= walk.progress_at() + kPatience;
-    // Until it has what the witnesses have, a slow member may be all that there is.
-    const Instant since = !claim.is_of_round ? walk.began_at() : witnessed_at_;
-    const bool is_late = has_stalled || (since != kNever && now >= since + kPatience);
-    const bool counts = walk.has_answered() && (claim.is_of_round || claim.holds_up);
+    const bool is_late = now >= awaited_until(claim, contact);
     contact.has_more |= walk.has_answered() && is_late;
-    is_awaited |= counts && !is_late;
-    return has_stalled;
+    is_awaited |= walk.has_answered() && (claim.is_of_round || claim.has_backlog) && !is_late;
+    return now >= walk.progress_at() + kPatience;
   });
   if (witnesses_ >= kWitnesses) witnessed_at_ = std::min(witnessed_at_, now);
-  is_held_ = is_awaited;
+  is_held_ = is_awaited || std::ranges::any_of(contacts_, [&](const auto& each) {
+    return now < each.second.fetches_until;
+  });
   if (has_caught_up_ || is_awaited || began_at_ == kNever) return;
   const bool all_have_answered = answers_ > 0 && answers_ >= mesh_.members().size();
   has_caught_up_ = witnesses_ >= kWitnesses || all_have_answered ||

@@ -23,8 +23,9 @@ class Fetcher {
   // Sends what is due. `is_free` is as for Walk.
   void pump(Instant now, const std::function<bool(EntryId)>& is_free);
   void handle(Instant now, Peer from, const PartHolds& holds);
-  // True if it is one of a backlog, and so no news to pass on.
-  bool note_come(Instant now, EntryId id, bool is_taken);
+  // `is_old` if it was written longer ago than news takes. True if it is one of a backlog, and so no news to
+  // pass on.
+  bool note_come(Instant now, EntryId id, bool is_taken, bool is_old);
   void forget(Peer peer);
 
   // For all that this member has from now on.
@@ -40,12 +41,13 @@ class Fetcher {
   struct Claim {
     Walk walk;
     bool is_of_round = false;
-    bool holds_up = false;
+    bool has_backlog = false;
   };
   struct Contact {
     bool is_asked = false;  // since this node last caught up, or since the link came up
     bool has_more = false;
-    Instant held_up_at = kLongAgo;
+    Instant backlog_since = kLongAgo;
+    Instant fetches_until = kLongAgo;  // it is getting a backlog itself, and has passed on a part
     Instant again_at = kLongAgo;
   };
 
@@ -53,6 +55,7 @@ class Fetcher {
   void ask_round(Instant now, std::span<const Peer> trusted);
   void compare(Instant now, std::span<const Peer> trusted);
   void review(Instant now);
+  Instant awaited_until(const Claim& claim, const Contact& contact) const;
 
   Section section_;
   const Archive& archive_;

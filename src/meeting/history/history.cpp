@@ -167,13 +167,13 @@ void History::handle(const MeshEvent& event) {
   handover_.forget(event.peer);
 }
 
-void History::tick(Instant now, uint64_t absences) {
-  now_ = now;
+void History::tick(HistoryMoment at, uint64_t absences) {
+  const Instant now = now_ = at.now;
   if (std::exchange(absences_, absences).value_or(absences) != absences) {
     for (const Section section : kHistorySections) exchange_.fetcher(section).resume();
     handover_.forget_leavers();
   }
-  exchange_.tick(now);
+  exchange_.tick(now, at.date);
   custody_.tick(now);
   review_gaps(now);
 }

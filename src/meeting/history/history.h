@@ -29,7 +29,7 @@ class History {
   bool handle(Instant now, Peer from, Message& message);
   void handle(const MeshEvent& event);
   // `absences` changes whenever this node has been out of touch. Call about ten times a second.
-  void tick(Instant now, uint64_t absences);
+  void tick(HistoryMoment at, uint64_t absences);
   // Call after anything else.
   void pump(Instant now);
   // Who is hidden, or who let whom in, may have changed.

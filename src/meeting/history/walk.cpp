@@ -68,7 +68,9 @@ void Walk::handle(Instant now, const PartHolds& holds) {
     is_of_complete_member_ = holds.is_complete;
     progress_at_ = now;
   }
-  for (const EntryId id : holds.ids) found_ += !archive_.contains(id) && lacking_.emplace(id, false).second;
+  for (const EntryId id : holds.ids) {
+    if (!archive_.contains(id)) lacking_.emplace(id, false);
+  }
   for (size_t place = 0; place < holds.slices.size() && parts_.size() < kMostParts; ++place) {
     const Part slice{holds.part.section, holds.slices[place].first,
                      place + 1 < holds.slices.size() ? holds.slices[place + 1].first : holds.part.end};

@@ -29,8 +29,7 @@ class Walk {
   bool has_answered() const { return snapshot_ != 0; }
   bool is_of_complete_member() const { return is_of_complete_member_; }
   bool is_done() const { return parts_.empty() && asked_.empty() && lacking_.empty(); }
-  // How many entries it has found lacking, and how many of those this node has had to refuse.
-  size_t found() const { return found_; }
+  // Of the entries that it has found, so many this node has had to refuse.
   size_t refused() const { return refused_; }
   Instant began_at() const { return began_at_; }
   Instant progress_at() const { return progress_at_; }
@@ -43,7 +42,6 @@ class Walk {
   std::set<Part> parts_;
   std::map<Part, Instant> asked_;
   std::map<EntryId, bool> lacking_;  // and whether it has been asked for
-  size_t found_ = 0;
   size_t refused_ = 0;
   Instant began_at_;
   Instant progress_at_;
