@@ -173,7 +173,7 @@ std::vector<Bytes> seeds() {
                                                 Certificate{victim, "name", kToday + kDay},
                                                 Removal{victim, "name"},
                                                 Door{DoorMode::locked, roll},
-                                                NewLink{victim, roll},
+                                                OldLink{victim, roll},
                                                 Mute{kEverybody, false},
                                                 LowerHand{},
                                                 Spotlight{victim},

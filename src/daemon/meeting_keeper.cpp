@@ -16,15 +16,6 @@ constexpr Duration kLeisurelyGap = 2s;
 // After a failure the whole log is written, so even somebody who waits cannot ask for that at will.
 constexpr Duration kRetryGap = 200ms;
 
-// Older programs cannot read a roll. They would open the door, take the old link, and obey a dismissed chair.
-// They cannot read a roll or a term. Each appointment of a deputy has a term.
-bool older_programs_would_undo(const meeting::Log& log) {
-  return !log.all<meeting::Door>().empty() || !log.all<meeting::NewLink>().empty() ||
-         !log.all<meeting::Dismissal>().empty() ||
-         std::ranges::any_of(log.all<meeting::Appointment>(),
-                             [](const meeting::Entry& each) { return each.term != 0; });
-}
-
 uint64_t pressing_hash(const meeting::Meeting& meeting) {
   return meeting.log().hash(meeting::Section::orders) + meeting.history().archive().hash(meeting::Section::chat);
 }
@@ -172,9 +163,7 @@ void MeetingKeeper::start_writing(Instant now) {
                         [this, afresh, orders_only, before = log_bytes_, stored = stored_,
                          chores = std::move(due), unsaved = std::move(news),
                          history = std::move(history), history_before = history_bytes_,
-                         all = afresh ? std::optional{meeting.take_unsaved(true).records} : std::nullopt,
-                         barred = older_programs_would_undo(meeting.log())] {
-                          if (barred) folder_.bar_older_programs();
+                         all = afresh ? std::optional{meeting.take_unsaved(true).records} : std::nullopt] {
                           for (const Chore& chore : chores) chore.write();
                           const Written written{unsaved.version,
                                                 folder_.save_owed(),

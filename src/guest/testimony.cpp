@@ -3,35 +3,33 @@
 
 #include "guest/testimony.h"
 
+#include "base/algorithms.h"
 #include "guest/guests.h"
 #include "meeting/admission.h"
 
 namespace tidemesh::guest {
-namespace {
 
-bool voids_orders(const meeting::Appointment& terms) { return !terms.chair || terms.since > 0; }
-
-// A removal keeps its id when it is countersigned, and after a dismissal only that copy counts.
-meeting::EntryId id_of_copy(const meeting::Entry& entry) {
-  return entry.witness ? entry.id ^ Reader { entry.witness->by.key }.u64() : entry.id;
-}
-
-}  // namespace
-
-// With all that voids a chair's orders, or the other side could show those of one who has been dismissed.
-// Whoever asks may be shut out, so it is not told who else chairs.
+// With all that voids a chair's orders, or the other side could show those of one who has been dismissed. And
+// with the chains that lead from the orders in force to those that they have replaced. Whoever asks may be
+// shut out, so it is not told who else chairs.
 std::vector<const meeting::Entry*> new_evidence_about(const meeting::Log& log, const PeerId& id,
-                                                      std::set<meeting::EntryId>& sent) {
-  std::vector<const meeting::Entry*> evidence = meeting::grounds_for(log, id);
-  for (const meeting::Entry& entry : log.all<meeting::Appointment>()) {
-    if (voids_orders(*entry.as<meeting::Appointment>())) evidence.push_back(&entry);
+                                                      meeting::Date today, std::set<meeting::EntryId>& sent) {
+  using namespace meeting;
+  const Ledger& orders = log.orders();
+  std::vector<const Entry*> evidence = grounds_for(log, id, today);
+  std::set<PeerId> chairs;
+  for (const Subject& subject : {kDoor, kLink, Subject{kTopic<Certificate>, id}}) {
+    for (const Entry* order : orders.chain_on(subject)) {
+      evidence.push_back(order);
+      chairs.insert(order->author);
+    }
   }
-  for (const meeting::Entry& entry : log.all<meeting::Dismissal>()) evidence.push_back(&entry);
-  std::vector<const meeting::Entry*> unsent;
-  for (const meeting::Entry* entry : evidence) {
-    if (!entry->as<meeting::Title>() && sent.insert(id_of_copy(*entry)).second) unsent.push_back(entry);
+  for (const PeerId& chair : orders.chairs().all()) {
+    if (chairs.contains(chair) || orders.chairs().dismissals_of(chair) > 0)
+      std::ranges::copy(orders.chairs().entries_about(chair), std::back_inserter(evidence));
   }
-  return unsent;
+  std::erase_if(evidence, [&](const Entry* entry) { return entry->as<Title>() || !sent.insert(entry->id).second; });
+  return evidence;
 }
 
 // By the orders alone, and not by who is in sight, so that the two sides of a cut do not accuse each other.
@@ -44,7 +42,7 @@ void Guests::bear_witness(Instant now, GuestId id, Guest& guest, const PeerId& a
   if (word.verdict != shut_out && about != context_.mesh.self().id)
     return outbox_.push_back({id, word, now + 1s, true});
 
-  for (const meeting::Entry* entry : new_evidence_about(meeting_.log(), about, guest.grounds))
+  for (const meeting::Entry* entry : new_evidence_about(meeting_.log(), about, meeting_.certificate_date(), guest.grounds))
     tell(id, Ground{*entry});
   tell(id, word);  // on their channel, so that it comes after them
 }

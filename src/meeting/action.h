@@ -40,6 +40,8 @@ struct Action {
   // orders that were missed. Use it when the order cannot wait. See journal/bug-organiser-alone.md and
   // journal/bug-outwaited.md.
   bool at_once = false;  // without waiting to hear what happened while this node was away
+  bool in_doubt = false;  // of all who wait, only those who may have been in already
+  bool hide = false;      // a removed member's messages
 };
 
 }  // namespace tidemesh::meeting

@@ -1,65 +1,42 @@
 #include "meeting/admission.h"
 
-#include <algorithm>
-
 #include "base/algorithms.h"
 
 namespace tidemesh::meeting {
 namespace {
 
-// The latest order of that kind whose page of the roll speaks for this member.
-template <typename Order>
-const Entry* page_for(const Log& log, const PeerId& id) {
-  const Fingerprint member = fingerprint_of(id);
-  const Entry* latest = nullptr;
-  for (const Entry& entry : log.all<Order>()) {
-    const RollPage& roll = entry.as<Order>()->roll;
-    if (RollPage::page_of(member, roll.pages) == roll.page && (!latest || entry.order() > latest->order()))
-      latest = &entry;
+Admission judge(const Log& log, const PeerId& id, Date today, std::vector<const Entry*>* grounds) {
+  if (is_exempt(log, id, today)) return {};
+  if (log.is_removed(id)) return {Standing::removed};
+  if (!grounds && !is_closed(log)) return {};
+
+  Clearance clearance{log, veil_of(log.key(), id), &id, today};
+  Admission admission;
+  bool is_certain = false;
+  for (const Subject& subject : {kDoor, kLink}) {
+    for (const Entry* order : log.orders().live(subject)) {
+      if (clearance.clears(*order)) continue;
+      const Doubt doubt = clearance.doubt();
+      // Somebody in doubt waits even at a locked door, where a chair can see it.
+      const bool is_locked = subject == kDoor && mode_of(*order) == DoorMode::locked && doubt == Doubt::none;
+      admission.standing = std::max(admission.standing, is_locked ? Standing::locked_out : Standing::waiting);
+      admission.doubt = std::max(admission.doubt, doubt);
+      admission.may_have_just_come = clearance.was_listed();
+      is_certain |= doubt == Doubt::none;
+    }
   }
-  return latest;
-}
-
-// The order that this member has to meet, unless it is on its roll.
-template <typename Order>
-const Order* hurdle_for(const Log& log, const PeerId& id) {
-  const Entry* page = page_for<Order>(log, id);
-  return page && !page->as<Order>()->roll.lists(log.key(), fingerprint_of(id)) ? page->as<Order>() : nullptr;
-}
-
-template <typename Order>
-const Order* latest(const Log& log) {
-  const auto pages = log.all<Order>();
-  const auto found = std::ranges::max_element(pages, {}, &Entry::order);
-  return found == pages.end() ? nullptr : (*found).template as<Order>();
-}
-
-bool is_exempt(const Log& log, const PeerId& id, Date today) {
-  return log.is_chair(id) || certificate_of(log, id, today);
+  if (is_certain) admission.doubt = Doubt::none;
+  if (admission.standing == Standing::admitted) admission.let_in_by = clearance.let_in_by();
+  if (grounds) *grounds = clearance.grounds();
+  return admission;
 }
 
 }  // namespace
 
-Standing standing_of(const Log& log, const PeerId& id, Date today) {
-  if (is_exempt(log, id, today)) return Standing::admitted;
-  const Entry* membership = log.find({kTopic<Certificate>, id});
-  if (membership && membership->as<Removal>()) return Standing::removed;
+Admission admission_of(const Log& log, const PeerId& id, Date today) { return judge(log, id, today, nullptr); }
 
-  const Door* door = hurdle_for<Door>(log, id);
-  if (door && door->mode == DoorMode::locked) return Standing::locked_out;
-  if (door && door->mode == DoorMode::waiting_room) return Standing::waiting;
-  return passes_link(log, id, today) ? Standing::admitted : Standing::waiting;
-}
-
-bool passes_door(const Log& log, const PeerId& id, Date today) {
-  const Door* door = hurdle_for<Door>(log, id);
-  return !door || door->mode == DoorMode::open || is_exempt(log, id, today);
-}
-
-bool passes_link(const Log& log, const PeerId& id, Date today) {
-  const NewLink* link = hurdle_for<NewLink>(log, id);
-  const Ticket* ticket = link ? log.find<Ticket>(id) : nullptr;
-  return !link || (ticket && ticket->key == link->ticket) || is_exempt(log, id, today);
+bool is_exempt(const Log& log, const PeerId& id, Date today) {
+  return log.is_chair(id) || certificate_of(log, id, today);
 }
 
 const Certificate* certificate_of(const Log& log, const PeerId& id, Date today) {
@@ -67,32 +44,85 @@ const Certificate* certificate_of(const Log& log, const PeerId& id, Date today) 
   return certificate && today < certificate->until ? certificate : nullptr;
 }
 
-std::vector<const Entry*> grounds_for(const Log& log, const PeerId& id) {
+std::vector<const Entry*> grounds_for(const Log& log, const PeerId& id, Date today) {
+  const Ledger& orders = log.orders();
   std::vector<const Entry*> grounds;
   const auto add = [&](const Entry* entry) {
     if (entry && !contains(grounds, entry)) grounds.push_back(entry);
   };
-  add(log.find({kTopic<Founding>}));
-  add(log.dismissal_of(id));
-  add(log.latest_appointment(id));
-  for (const Entry* order : {log.find({kTopic<Certificate>, id}), page_for<Door>(log, id),
-                             page_for<NewLink>(log, id), log.find({kTopic<Title>})}) {
-    if (!order) continue;
-    for (const Entry& appointment : log.appointments_of(order->author)) add(&appointment);
-    add(order);
+  const auto add_with_term = [&](const Entry* entry) {
+    if (!entry) return;
+    if (entry->section() != Section::orders || Chairs::is_about(*entry)) return add(entry);
+    for (const Entry* word : orders.chairs().entries_about(entry->author)) {
+      if (!roll_of(word->body)) add(word);
+    }
+    std::ranges::for_each(orders.chairs().pages_for(*entry), add);
+    add(entry);
+  };
+  add(orders.chairs().founding());
+  // One page is enough to end a term.
+  std::set<Stamp> dismissals;
+  for (const Entry* word : orders.chairs().entries_about(id)) {
+    if (!roll_of(word->body) || dismissals.insert(word->stamp).second) add(word);
   }
+  for (const Entry* order : orders.live({kTopic<Certificate>, id})) add_with_term(order);
+  // Whoever has missed a removal altogether must still stop that member's devices.
+  for (const Entry* order : orders.counting({kTopic<Certificate>, id})) {
+    if (order->as<Removal>()) add_with_term(order);
+  }
+  // It may be going by an order that is void.
+  for (const PeerId& chair : orders.chairs().all()) {
+    for (const Entry* order : orders.void_orders_of(chair)) {
+      const Subject subject = order->subject();
+      const bool bears_on_it = subject == kDoor || subject == kLink || subject == Subject{kTopic<Certificate>, id};
+      if (bears_on_it && !orders.is_replaced(subject, *order))
+        std::ranges::for_each(orders.chairs().pages_for(*order), add);
+    }
+  }
+  std::vector<const Entry*> cleared;
+  judge(log, id, today, &cleared);
+  for (const Subject& subject : {kDoor, kLink}) {
+    for (const Entry* order : orders.live(subject)) {
+      if (!order->basis) order = orders.latest_old(subject, veil_of(log.key(), id));
+      add_with_term(order);
+    }
+  }
+  std::ranges::for_each(cleared, add_with_term);
+  add_with_term(log.find({kTopic<Title>}));
   add(log.find({kTopic<Ticket>, id}));
   return grounds;
 }
 
+std::vector<EntryId> closings_cleared(const Log& log, const PeerId& id, Date today) {
+  std::vector<EntryId> names;
+  if (standing_of(log, id, today) != Standing::admitted) return names;
+  for (const Entry* order : log.orders().live(kDoor)) {
+    if (order->as<Closing>() && names.size() < Badges::kMostUnder) names.push_back(order->name());
+  }
+  return names;
+}
+
 DoorMode door_mode(const Log& log) {
-  const Door* door = latest<Door>(log);
-  return door ? door->mode : DoorMode::open;
+  const Entry* order = log.find(kDoor);
+  return order ? mode_of(*order) : DoorMode::open;
 }
 
 std::optional<PeerId> current_ticket(const Log& log) {
-  const NewLink* link = latest<NewLink>(log);
-  return link ? std::optional{link->ticket} : std::nullopt;
+  const Entry* link = log.find(kLink);
+  return link ? std::optional{ticket_of(*link)} : std::nullopt;
+}
+
+bool is_closed(const Log& log) { return door_mode(log) != DoorMode::open || log.find(kLink); }
+
+std::vector<const Entry*> barriers_in_force(const Log& log) {
+  std::vector<const Entry*> barriers;
+  for (const PeerId& id : log.removed()) barriers.push_back(log.find({kTopic<Certificate>, id}));
+  for (const Subject& subject : {kDoor, kLink}) {
+    std::ranges::copy_if(log.orders().live(subject), std::back_inserter(barriers),
+                         [&](const Entry* order) { return subject == kLink || mode_of(*order) != DoorMode::open; });
+  }
+  std::ranges::sort(barriers, {}, &Entry::name);
+  return barriers;
 }
 
 }  // namespace tidemesh::meeting

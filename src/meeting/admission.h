@@ -1,25 +1,40 @@
 #pragma once
 
-#include "meeting/log.h"
+#include "meeting/clearance.h"
 
 // Who is in the meeting, as a function of the log.
 namespace tidemesh::meeting {
 
 enum class Standing : uint8_t { catching_up, admitted, waiting, locked_out, removed };
 
-// Never catching_up, which only a node itself knows.
-Standing standing_of(const Log& log, const PeerId& id, Date today);
-// Whether that one order would let it in, whatever the other says and whether or not it has been removed.
-bool passes_door(const Log& log, const PeerId& id, Date today);
-bool passes_link(const Log& log, const PeerId& id, Date today);
+struct Admission {
+  Standing standing = Standing::admitted;  // never catching_up, which only a node itself knows
+  Doubt doubt = Doubt::none;
+  bool may_have_just_come = false;    // the chair listed it, and its badge may be on its way
+  std::optional<PeerId> let_in_by{};  // if it is in by a late badge
+};
+Admission admission_of(const Log& log, const PeerId& id, Date today);
+inline Standing standing_of(const Log& log, const PeerId& id, Date today) {
+  return admission_of(log, id, today).standing;
+}
+// It chairs or is vouched for, so no closing concerns it.
+bool is_exempt(const Log& log, const PeerId& id, Date today);
 // Null if there is none, or it has expired.
 const Certificate* certificate_of(const Log& log, const PeerId& id, Date today);
 // The entries from which the standing follows, each after those that it depends on. They are all that
 // somebody who is not admitted is told.
-std::vector<const Entry*> grounds_for(const Log& log, const PeerId& id);
+std::vector<const Entry*> grounds_for(const Log& log, const PeerId& id, Date today);
+
+// For its goodbye: the door's live closings, unless they shut it out.
+std::vector<EntryId> closings_cleared(const Log& log, const PeerId& id, Date today);
 
 DoorMode door_mode(const Log& log);
 // The public half of the key in the newest link, if the first has been replaced.
 std::optional<PeerId> current_ticket(const Log& log);
+// Some order in force keeps strangers out.
+bool is_closed(const Log& log);
+// The removals and closings in force, sorted by id. Whoever holds them all and finds a key admitted may hand
+// it what was meant only for those whom they admit.
+std::vector<const Entry*> barriers_in_force(const Log& log);
 
 }  // namespace tidemesh::meeting

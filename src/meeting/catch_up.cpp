@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kWitnesses = 2;
 // By then every door that is up has been knocked at twice and greeted, whatever the first one said.
 constexpr Duration kSearch = 2s;
-// How long a bare claim to have more may bring nothing. An honest member shows the first entry in three round
+// How long a claim to have more may bring nothing. An honest member shows the first entry in three round
 // trips, and the thinnest door has had a turn for each of a crowd well within the second of these.
 constexpr Duration kPatienceAgainstWitnesses = 2s;
 constexpr Duration kPatience = 30s;
@@ -41,8 +41,7 @@ void CatchUp::note(Instant now, Peer from, Answer answer) {
 
 void CatchUp::note_claim_met(Instant now, Peer peer) {
   const auto found = asked_.find(peer);
-  if (done_ || found == asked_.end() || !found->second.is_ahead() || found->second.answer->is_behind ||
-      has_proof())
+  if (done_ || found == asked_.end() || !found->second.is_ahead() || found->second.answer->is_behind)
     return;
   found->second.answer.reset();
   review(now);
@@ -63,11 +62,6 @@ void CatchUp::note_busy(Peer peer, Instant until) {
   if (done_ || found == asked_.end()) return;
   Asked& asked = found->second;
   asked.again_at = std::max(asked.again_at, until + kAnswerGrace);
-}
-
-void CatchUp::doubt(Peer peer) {
-  const auto found = asked_.find(peer);
-  if (found != asked_.end() && found->second.answer) found->second.answer->bare = true;
 }
 
 void CatchUp::resume(Instant now, size_t links) {
@@ -114,7 +108,7 @@ void CatchUp::review(Instant now) {
   const bool enough =
       agreeing >= enough_ && std::ranges::none_of(asked_ | std::views::values, &Asked::objects);
   const bool all_agree = agreeing > 0 && (agreeing == asked_.size() || enough) && (!blank_ || witnesses > 0);
-  if ((!all_agree && in_reach > 0) || has_proof()) {
+  if (!all_agree && in_reach > 0) {
     disputed_since_ = std::min(disputed_since_, now);
     if (now >= std::exchange(held_at_, now) + kPatience) held_since_ = now;
   }
@@ -122,10 +116,7 @@ void CatchUp::review(Instant now) {
   const bool searched = now >= search_until_ || agreeing > links_before_ / 2;
   if (witnesses >= kWitnesses) {
     has_witnesses_ = true;
-    done_ = std::ranges::none_of(asked_ | std::views::values, &Asked::is_surely_ahead) &&
-            (ahead == 0 || has_stalled(now, vouched_ahead > 0 ? kPatience : kPatienceAgainstWitnesses));
-  } else if (has_proof()) {
-    done_ = false;
+    done_ = ahead == 0 || has_stalled(now, vouched_ahead > 0 ? kPatience : kPatienceAgainstWitnesses);
   } else if (all_agree) {
     // Everybody may have started at once, or there may be only one other member.
     done_ = searched;
@@ -135,15 +126,19 @@ void CatchUp::review(Instant now) {
   }
 }
 
-bool CatchUp::has_proof() const {
-  return lacks_barrier_ || std::ranges::any_of(asked_ | std::views::values, &Asked::is_surely_ahead);
+std::vector<Peer> CatchUp::claimants() const {
+  std::vector<Peer> peers;
+  for (const auto& [peer, asked] : asked_) {
+    if (asked.is_ahead()) peers.push_back(peer);
+  }
+  return peers;
 }
 
 bool CatchUp::is_held_up(Instant now) const {
   return !done_ && disputed_since_ != kNever && now >= held_since_ + kPatience;
 }
 
-bool CatchUp::is_stuck(Instant now) const { return !done_ && has_proof() && has_stalled(now, kPatience); }
+bool CatchUp::is_stuck(Instant now) const { return !done_ && has_stalled(now, kPatience); }
 
 bool CatchUp::has_stalled(Instant now, Duration patience) const {
   return disputed_since_ != kNever && now >= disputed_since_ + patience;
@@ -181,7 +176,7 @@ bool CatchUp::has_searched(Instant now) const { return now >= search_until_; }
 
 bool CatchUp::is_alone(Instant now) const {
   const bool linked = std::ranges::any_of(asked_, [](const auto& each) { return each.second.linked; });
-  return !linked && now >= search_until_ && !has_proof() && (!is_behind() || has_stalled(now, kPatience));
+  return !linked && now >= search_until_ && (!is_behind() || has_stalled(now, kPatience));
 }
 
 bool CatchUp::is_newcomer(Instant now) const { return !founder_ && now < started_at_ + kLongestFetch; }

@@ -10,9 +10,9 @@ namespace tidemesh::meeting {
 // Decides when a node has all of one section of the log, after a start from an old or empty disk, a pause or
 // a cut. One member's word is not enough unless it is a chair's: that member may be the one who was removed.
 //
-// A member who has more holds the node up, and no timer ends that. But anybody can say so. A bare claim,
-// which no chair's tally bears out, is given up at last if it brings nothing, unless it is made by two whose
-// keys cannot be made up.
+// A member who has more holds the node up. But anybody can say so, and an order is short enough to be its own
+// proof. So a claim that brings nothing is given up at last, unless it is made by two whose keys cannot be made
+// up.
 class CatchUp {
  public:
   // A founder has nothing to catch up with. Once `enough` members agree, it does not wait for those of its
@@ -26,7 +26,6 @@ class CatchUp {
     bool has_more = false;   // by its count
     bool is_behind = false;  // it knows of somebody who has more than itself
     bool vouched = false;    // by a chair
-    bool bare = false;       // nothing but its own word shows that it has more
   };
   void note(Instant now, Peer from, Answer answer);
   // All that it had when it last answered has come since, from others. It is no witness until it answers
@@ -38,10 +37,6 @@ class CatchUp {
   void note_busy(Peer peer, Instant until);
   // The section lacks what every meeting has, so there is more to be had somewhere.
   void set_blank(bool blank) { blank_ = blank; }
-  // What bore that member's claim out no longer does.
-  void doubt(Peer peer);
-  // Somebody who has gone proved that this node lacks an order that shuts somebody out.
-  void set_lacks_barrier(bool lacks) { lacks_barrier_ = lacks; }
   void forget(Peer peer) { asked_.erase(peer); }
   // This node has been out of touch, and starts again. It had that many links before.
   void resume(Instant now, size_t links);
@@ -53,11 +48,11 @@ class CatchUp {
 
   bool done() const { return done_; }
   bool is_behind() const;
-  // That member has proved that it has more.
-  bool waits_for(Peer peer) const { return asked_.contains(peer) && asked_.at(peer).is_surely_ahead(); }
+  // Those who say that they have more. Once it is done, it has given up on them.
+  std::vector<Peer> claimants() const;
   // Members have kept it waiting for a long while, whatever they let through meanwhile.
   bool is_held_up(Instant now) const;
-  // It waits for orders that are known to exist, and none has come for a long while.
+  // It still waits, and nothing has come for a long while.
   bool is_stuck(Instant now) const;
   // It has had all that a chair, or two members, had when they had caught up.
   bool has_witnesses() const { return has_witnesses_; }
@@ -80,19 +75,16 @@ class CatchUp {
 
     // That stands when its link goes down: what it has is still to be had.
     bool is_ahead() const { return answer && !answer->in_step && (answer->caught_up || answer->has_more); }
-    bool is_surely_ahead() const { return is_ahead() && !answer->bare; }
     bool objects() const { return is_ahead() || (answer && answer->is_behind); }
   };
 
   void review(Instant now);
-  bool has_proof() const;
   bool has_stalled(Instant now, Duration patience) const;
 
   bool founder_;
   bool done_;
   size_t enough_;
   bool blank_ = false;
-  bool lacks_barrier_ = false;
   bool has_witnesses_ = false;
   Claim best_claim_ = Claim::none;
   Instant started_at_;

@@ -96,9 +96,9 @@ bool CommonDate::is_borne_out(const Log& log, Date own) const {
   });
 }
 
-std::optional<int64_t> CommonDate::ahead_ms(const PeerId& member) const {
-  const auto found = std::ranges::find(readings_, member, &Reading::member);
-  return found == readings_.end() ? std::nullopt : std::optional{found->ahead_ms};
+bool CommonDate::is_in_doubt(const Log& log, Date own) const {
+  const int64_t lead = static_cast<int64_t>(for_certificates(log, own)) - static_cast<int64_t>(own);
+  return !readings_.empty() && !has_a_chair(log, lead);
 }
 
 Date CommonDate::for_certificates(const Log& log, Date own) const {
@@ -118,11 +118,6 @@ bool CommonDate::has_given_up(const Log& log, const PeerId& holder) const {
          std::ranges::none_of(readings_, [&](const Reading& each) {
            return each.member != holder && is_same_hour(each.ahead_ms, 0);
          });
-}
-
-int64_t CommonDate::lead_for_stamps(const Log& log, Date own) const {
-  const int64_t lead = error(log, own, INT64_MIN);
-  return lead < 0 || has_a_chair(log, lead) ? lead : 0;
 }
 
 }  // namespace tidemesh::meeting

@@ -18,7 +18,7 @@ class CommonDate {
   // It has been set forward, or the machine has slept. Nothing tells which, so no reading can be trusted.
   void forget_readings() { readings_.clear(); }
 
-  // For orders. Two chairs who cannot hear each other have only the date to rank theirs by, so each goes by
+  // For orders and badges, whose dates are compared with each other. So each node goes by
   // the one that most of those whom it has lately heard have. Those who have been shut out since do not
   // count. If it has heard any who chair or are vouched for, the rest only choose among their dates and its
   // own.
@@ -27,8 +27,8 @@ class CommonDate {
   Date for_history(const Log& log, Date own) const;
   // Some member who has not been shut out has that date.
   bool is_borne_out(const Log& log, Date own) const;
-  // How far that member's clock is ahead of this node's, if it has lately been heard.
-  std::optional<int64_t> ahead_ms(const PeerId& member) const;
+  // It hears members, but no chair who bears out the date by which it lets certificates expire.
+  bool is_in_doubt(const Log& log, Date own) const;
   // By which certificates expire: the same if a chair has that date too. Else the regulars can only make it
   // later, which lets nobody in.
   Date for_certificates(const Log& log, Date own) const;
@@ -37,9 +37,6 @@ class CommonDate {
   bool is_in_by_a_chairs_date(const Log& log, const PeerId& member, Date theirs, Date own) const;
   // By its own date that member's certificate has expired, and nobody else bears out this node's.
   bool has_given_up(const Log& log, const PeerId& holder) const;
-  // From this node's date to the one that limits stamps. Without a chair the members can only make it
-  // earlier, and one of two is enough for that: an entry that is stamped too late is refused.
-  int64_t lead_for_stamps(const Log& log, Date own) const;
 
  private:
   struct Reading {

@@ -1,6 +1,7 @@
 #include "meeting/comparison.h"
 
 #include "base/algorithms.h"
+#include "meeting/clearance.h"
 #include "meeting/urgency.h"
 
 namespace tidemesh::meeting {
@@ -52,7 +53,13 @@ std::vector<Message> answer(const Log& log, const Listing& theirs) {
   std::vector<const Entry*> lacking;
   // No order can be checked without these, wherever they lie.
   if (theirs.range.section == Section::orders && theirs.range.digits == 0) {
-    for (const Entry& entry : log.between({kTopic<Founding>}, {kTopic<Title>})) lacking.push_back(&entry);
+    const Chairs& chairs = log.orders().chairs();
+    if (chairs.founding()) lacking.push_back(chairs.founding());
+    for (const PeerId& chair : chairs.all()) {
+      std::ranges::copy_if(chairs.entries_about(chair), std::back_inserter(lacking),
+                           [](const Entry* each) { return !roll_of(each->body); });
+    }
+    std::ranges::copy(closings_in_effect(log.orders()), std::back_inserter(lacking));
     std::erase_if(lacking, [&](const Entry* entry) { return contains(theirs.ids, entry->id); });
   }
   const size_t most = theirs.range.section == Section::orders ? kMostOrdersAtOnce : kMostIds;

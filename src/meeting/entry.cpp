@@ -14,12 +14,12 @@ void fields(Coder& code, M& m) {
   // clang-format off
   if constexpr (Is<M, Founding>)          code(m.salt);
   else if constexpr (Is<M, Appointment>)  code(m.who, m.chair, m.since);
-  else if constexpr (Is<M, Dismissal>)    code(m.who, m.roll);
+  else if constexpr (Is<M, OldDismissal>)   code(m.who, m.roll);
   else if constexpr (Is<M, Title>)        code(m.text);
   else if constexpr (Is<M, Certificate>)  code(m.who, m.name, m.until);
   else if constexpr (Is<M, Removal>)      code(m.who, m.name);
   else if constexpr (Is<M, Door>)         code(m.mode, m.roll);
-  else if constexpr (Is<M, NewLink>)      code(m.ticket, m.roll);
+  else if constexpr (Is<M, OldLink>)      code(m.ticket, m.roll);
   else if constexpr (Is<M, Mute>)         code(m.who, m.on);
   else if constexpr (Is<M, LowerHand>)    code(m.who);
   else if constexpr (Is<M, Spotlight>)    code(m.who);
@@ -32,7 +32,7 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, Departure>)    code(m.who, m.run, m.time);
   else if constexpr (Is<M, OldHosting>)   code(m.pass, m.state);
   else if constexpr (Is<M, Acquaintance>) code(m.listed);
-  else if constexpr (Is<M, Tally>)        { code(m.authority); for (auto& part : m.parts) code(part.all, part.barriers); }
+  else if constexpr (Is<M, Tally>)        { for (auto& sum : m.sums) code(sum); }
   else if constexpr (Is<M, Dating>)       code(Fixed{m.order}, m.given, m.after, m.state);
   else if constexpr (Is<M, LostRemoval>)  code(m.who, Fixed{m.instead});
   else static_assert(sizeof(M) == 0, "list this entry's fields");
@@ -47,14 +47,10 @@ constexpr uint64_t kCountersigned = 2 * kLatestStamp;
 constexpr uint64_t kEndedFollows = kLatestStamp;
 // In the place of the type: a term follows, and then the type.
 constexpr uint8_t kTermFollows = 255;
+constexpr uint8_t kBasisFollows = 254;
 constexpr uint8_t kFirstMarker = 250;
 // With its author, stamp and signature, an entry must fit a letter.
 constexpr size_t kMostFramedBytes = 1100;
-
-bool in_range(const RollPage& roll) {
-  return std::has_single_bit(roll.pages) && roll.pages <= RollPage::kMostPages && roll.page < roll.pages &&
-         roll.listed.size() <= RollPage::kMostListed;
-}
 
 bool in_range(const Body& body) {
   return std::visit(
@@ -62,10 +58,10 @@ bool in_range(const Body& body) {
           [](const Title& m) { return is_label(m.text); },
           [](const Certificate& m) { return is_label(m.name) && m.until <= kLatestDate; },
           [](const Removal& m) { return is_label(m.name); },
-          [](const Door& m) { return m.mode <= DoorMode::locked && in_range(m.roll); },
+          [](const Door& m) { return m.mode <= DoorMode::locked && m.roll.in_range(); },
           [](const Sighting& m) { return m.time <= kLatestDate && m.listed.size() <= RollPage::kMostListed; },
-          [](const NewLink& m) { return in_range(m.roll); },
-          [](const Dismissal& m) { return in_range(m.roll); },
+          [](const OldLink& m) { return m.roll.in_range(); },
+          [](const OldDismissal& m) { return m.roll.in_range(); },
           [](const CameraOrder& m) { return m.place <= Place::barred; },
           [](const Places& m) { return m.count >= 1 && m.count <= kMaxPlaces; },
           [](const Signal& m) { return static_cast<size_t>(m.kind) < Signal::kKinds; },
@@ -78,8 +74,7 @@ bool in_range(const Body& body) {
             return is_label(m.name) &&
                    std::max({m.arrived, m.left, ended.arrived, ended.left}) <= kLatestDate;
           },
-          [](const Dating& m) { return m.given <= kLatestDate && m.state <= Dating::State::again; },
-          [](const Acquaintance& m) { return m.listed.size() <= Acquaintance::kMostListed; },
+          [](const Acquaintance& m) { return m.listed.size() <= RollPage::kMostListed; },
           [](const Departure& m) { return m.time <= kLatestDate; },
           [](const Unknown& m) { return m.kind >= kFirstFramedKind && m.kind < kFirstMarker; },
           [](const Framed auto& m) { return m.in_range(); }, [](const auto&) { return true; }},
@@ -88,6 +83,7 @@ bool in_range(const Body& body) {
 
 void write_term_and_body(Writer& out, const Entry& entry) {
   if (entry.term != 0) Packer{out}(kTermFollows, entry.term);
+  if (entry.basis) Packer{out}(kBasisFollows, *entry.basis);
   const auto frame = [&](const Unknown& head, Bytes fields) {
     Writer{fields}.bytes(entry.unread);
     Packer{out}(head.kind, head.section, head.slot, uint64_t{fields.size()});
@@ -148,7 +144,8 @@ Bytes countersigned_part(const Entry& entry, const Key& meeting) {
 
 EntryId id_of(const Entry& entry) {
   const Fingerprint hash = entry.fingerprint();
-  return Reader{hash}.u64();
+  const uint64_t name = Reader{hash}.u64();
+  return entry.witness ? ~name : name;
 }
 
 }  // namespace
@@ -195,10 +192,11 @@ Pass Pass::read(Reader& in) {
   return pass;
 }
 
-Entry Entry::sign(const Identity& author, const Key& meeting, Stamp stamp, Body body, Stamp term) {
+Entry Entry::sign(const Identity& author, const Key& meeting, Stamp stamp, Body body,
+                  std::optional<Basis> basis) {
   if (RollPage* roll = roll_of(body)) roll->veil(meeting);
   Entry entry{author.id(), std::min(stamp, kLatestStamp), std::move(body)};
-  entry.term = std::min(term, kLatestStamp);
+  entry.basis = std::move(basis);
   entry.signature = author.sign(signed_part(entry, meeting));
   entry.id = id_of(entry);
   return entry;
@@ -206,12 +204,33 @@ Entry Entry::sign(const Identity& author, const Key& meeting, Stamp stamp, Body 
 
 void Entry::countersign(const Identity& member, const Key& meeting) {
   witness = {member.id(), member.sign(countersigned_part(*this, meeting))};
+  id = id_of(*this);
+}
+
+Entry Entry::without_witness() const {
+  Entry plain = *this;
+  plain.id = name();
+  plain.witness.reset();
+  return plain;
 }
 
 // The signature is left out: whoever holds a key can sign the same words in many ways.
 Fingerprint Entry::fingerprint() const { return mac_of({}, signed_part(*this, {})); }
 
+bool Badges::in_range() const {
+  const auto fits = [&](const Given& each) { return each.stay <= kLatestStamp && each.at_ms <= kLatestDate; };
+  return place >= 1 && place <= kPlaces && started <= kLatestDate && under.size() <= kMostUnder &&
+         given.size() <= kMostGiven && std::ranges::all_of(given, fits);
+}
+
 bool Entry::is_in_range() const {
+  // What only old logs have, and what they could not.
+  const bool is_old = term != 0 || as<OldLink>() || (as<Door>() && as<Door>()->mode != DoorMode::open);
+  const bool is_new = as<Closing>() || as<Roll>() || as<Amendment>() || as<Redating>();
+  if (basis ? is_old || section() != Section::orders || basis->replaces.size() > Basis::kMostReplaced ||
+                  basis->names.size() > Basis::kMostNames || basis->after_old > kLatestStamp + 1
+            : is_new)
+    return false;
   return std::max(stamp, term) <= kLatestStamp && (term == 0 || section() == Section::orders) &&
          in_range(body) && (!witness || as<Removal>());
 }
@@ -242,6 +261,10 @@ Entry Entry::read(Reader& in) {
     in.u8();
     entry.term = in.varint();
     if (entry.term == 0) in.reject();
+  }
+  if (!in.empty() && in.rest().front() == kBasisFollows) {
+    in.u8();
+    Unpacker{in}(entry.basis.emplace());
   }
   read_body(in, entry);
   Unpacker{in}(entry.signature);
@@ -275,11 +298,12 @@ Subject Entry::subject() const {
       Overloaded{[&](const Removal& m) {
                    return Subject{kTopic<Certificate>, m.who};
                  },
-                 // One with no term stays beside a later one, since the orders with none rest on it.
-                 [&](const Appointment& m) {
-                   return Subject{topic, m.who, term != 0};
-                 },
-                 [&](const Dismissal& m) { return subject_of_page(m.who, stamp, m.roll.pages, m.roll.page); },
+                 [&](const Closing& m) { return Subject{m.is_link() ? kTopic<OldLink> : kTopic<Door>}; },
+                 [&](const Reappointment& m) { return Subject{topic, m.who}; },
+                 [&](const Dismissal& m) { return Subject{topic, m.who}; },
+                 [&](const Roll& m) { return Subject{topic, {}, m.closing}; },
+                 [&](const Amendment& m) { return Subject{topic, {}, m.closing}; },
+                 [&](const Redating& m) { return Subject{topic, {}, m.order}; },
                  [&](const Acquaintance&) {
                    return Subject{topic, author, id};
                  },
@@ -292,12 +316,6 @@ Subject Entry::subject() const {
                  },
                  [&](const Ticket&) {
                    return Subject{topic, author};
-                 },
-                 [&](const Tally&) {
-                   return Subject{topic, author};
-                 },
-                 [&](const Dating& m) {
-                   return Subject{topic, author, m.order};
                  },
                  [&](const LostRemoval& m) {
                    return Subject{topic, author, Reader{m.who.key}.u64() / 2};
@@ -323,14 +341,9 @@ Subject Entry::subject() const {
                  [&](const auto& m) {
                    Subject subject{topic};
                    if constexpr (requires { m.who; }) subject.who = m.who;
-                   if constexpr (requires { m.roll; }) subject.which = m.roll.pages + m.roll.page;
                    return subject;
                  }},
       body);
-}
-
-Subject subject_of_page(const PeerId& dismissed, Stamp stamp, uint64_t pages, uint64_t page) {
-  return {kTopic<Dismissal>, dismissed, stamp * 2 * RollPage::kMostPages + pages + page};
 }
 
 Founding founding_of(const Seed& organiser_key) { return {derive_key(organiser_key, "tidemesh 1 founding")}; }

@@ -10,10 +10,11 @@
 namespace tidemesh::meeting {
 
 // A frozen kind's number is its place in this list. Those that follow Unknown are Framed.
-using Body = std::variant<Founding, Appointment, Title, Certificate, Removal, Door, NewLink, Mute, LowerHand,
+using Body = std::variant<Founding, Appointment, Title, Certificate, Removal, Door, OldLink, Mute, LowerHand,
                           Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure, OldHosting,
-                          Dismissal, Acquaintance, Sighting, Tally, Dating, LostRemoval, Unknown
+                          OldDismissal, Acquaintance, Sighting, Tally, Dating, LostRemoval, Unknown
                           // Who is in.
+                          , Reappointment, Dismissal, Closing, Roll, Amendment, Redating, Badges, Register, Withdrawal, Goodbye
                           // Who was there.
                           , Post, Attended, LastHeard, GuestVisits, Hosting
                           >;
@@ -22,7 +23,7 @@ using Body = std::variant<Founding, Appointment, Title, Certificate, Removal, Do
 RollPage* roll_of(Body& body);
 const RollPage* roll_of(const Body& body);
 
-// What an entry is about. Of those about the same thing, only the latest is kept.
+// What an entry is about. Outside the orders, only the latest on each subject is kept.
 struct Subject {
   size_t topic = 0;
   PeerId who;
@@ -46,18 +47,22 @@ struct Entry {
   Body body;
   Signature signature{};
   EntryId id = 0;  // not sent
-  // Only on a removal. It is no part of the id, so one member's is as good as another's.
+  // Only on a removal. One member's is as good as another's, so all such copies have one id.
   std::optional<Countersignature> witness{};
-  // Only on an order: the stamp of the appointment under which it was given. An appointment has its own.
-  // Zero in older logs, and for the first appointment of one who holds the organiser's key.
-  // An appointment or a dismissal can have a muting's stamp here instead: see muting_outlived_by().
+  // Only in old logs: the stamp of the appointment under which an order was given, or zero.
   Stamp term = 0;
+  // Only on an order.
+  std::optional<Basis> basis{};
   // What its frame holds beyond the fields that this version knows.
   Bytes unread{};
 
   // `meeting` keeps an entry from being carried to another meeting. A roll is veiled.
-  static Entry sign(const Identity& author, const Key& meeting, Stamp stamp, Body body, Stamp term = 0);
+  static Entry sign(const Identity& author, const Key& meeting, Stamp stamp, Body body,
+                    std::optional<Basis> basis = std::nullopt);
   void countersign(const Identity& member, const Key& meeting);
+  Entry without_witness() const;
+  // By which other entries speak of it: its id, were it not countersigned.
+  EntryId name() const { return witness ? ~id : id; }
   // Twice as long as the id, which is short enough for an author to give two of its entries the same.
   Fingerprint fingerprint() const;
   bool is_in_range() const;
@@ -76,10 +81,6 @@ struct Entry {
     return std::get_if<T>(&body);
   }
 };
-
-// Each page of each dismissal is a subject of its own, so that one dismissal holds until the next is whole.
-// They sort by their stamps.
-Subject subject_of_page(const PeerId& dismissed, Stamp stamp, uint64_t pages, uint64_t page);
 
 // The organiser's key decides the meeting's secret, so a link need not carry it.
 Founding founding_of(const Seed& organiser_key);

@@ -1,6 +1,6 @@
 #include "meeting/floor.h"
 
-#include <algorithm>
+#include "base/algorithms.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -8,23 +8,45 @@ namespace {
 // What the daily call is built to carry.
 constexpr size_t kUsualPlaces = 40;
 
-// Of the order about this member and the one about everybody.
-template <typename Order>
-const Entry* later_order(const Log& log, const PeerId& id) {
-  const Entry* own = log.find({kTopic<Order>, id});
-  const Entry* all = log.find({kTopic<Order>, kEverybody});
-  return !own || (all && all->order() > own->order()) ? all : own;
+const Subject kMutingOfAll{kTopic<Mute>, kEverybody};
+
+// The order by name that holds. In old logs a later one about everybody took its place.
+const Entry* own_muting(const Log& log, const PeerId& id) {
+  const Entry* old_of_all = log.orders().latest_old(kMutingOfAll);
+  for (const Entry* order : log.orders().live({kTopic<Mute>, id})) {
+    const bool is_overtaken = !order->basis && old_of_all && old_of_all->order() > order->order() &&
+                              !(is_stop(*old_of_all) && is_stop(*order));
+    if (!is_overtaken) return order;
+  }
+  return nullptr;
+}
+
+// No order by name has answered it.
+bool reaches(const Log& log, const Entry& of_all, const PeerId& id) {
+  const Subject own{kTopic<Mute>, id};
+  const Entry* old = of_all.basis ? nullptr : log.orders().latest_old(own);
+  return !log.orders().is_replaced(own, of_all) && !(old && old->order() > of_all.order());
 }
 
 }  // namespace
 
-const Entry* lowering_of(const Log& log, const PeerId& id) { return later_order<LowerHand>(log, id); }
+const Entry* lowering_of(const Log& log, const PeerId& id) {
+  const Entry* own = log.find({kTopic<LowerHand>, id});
+  const Entry* all = log.find({kTopic<LowerHand>, kEverybody});
+  return !own || (all && all->order() > own->order()) ? all : own;
+}
 
 const Entry* signal_of(const Log& log, const Member& member, Signal::Kind kind) {
   const Entry* entry = log.find({kTopic<Signal>, member.id, static_cast<uint64_t>(kind)});
   if (!entry || entry->as<Signal>()->run != member.run || !entry->as<Signal>()->on) return nullptr;
-  const Entry* lowering = kind == Signal::Kind::hand ? lowering_of(log, member.id) : nullptr;
-  return lowering && lowering->order() > entry->order() ? nullptr : entry;
+  if (kind != Signal::Kind::hand) return entry;
+  for (const PeerId& who : {member.id, kEverybody}) {
+    const Entry* lowering = log.find({kTopic<LowerHand>, who});
+    if (lowering &&
+        (lowering->order() > entry->order() || (lowering->basis && contains(lowering->basis->names, entry->id))))
+      return nullptr;
+  }
+  return entry;
 }
 
 std::vector<PeerId> signalling(const Log& log, const Present& present, Signal::Kind kind) {
@@ -43,16 +65,28 @@ bool all_muted(const Log& log) {
   return mute && mute->on;
 }
 
+bool is_under_muting_of_all(const Log& log, const PeerId& id) {
+  return std::ranges::any_of(log.orders().live(kMutingOfAll),
+                             [&](const Entry* order) { return is_stop(*order) && reaches(log, *order, id); });
+}
+
 bool is_muted(const Log& log, const PeerId& id) {
-  // Muting everybody passes a chair by: it neither mutes one, nor lets one speak again.
-  const Entry* order =
-      all_muted(log) && log.is_chair(id) ? log.find({kTopic<Mute>, id}) : later_order<Mute>(log, id);
-  return order && order->as<Mute>()->on;
+  const Entry* own = own_muting(log, id);
+  return (own && is_stop(*own)) || (!log.is_chair(id) && is_under_muting_of_all(log, id));
 }
 
 const Entry* unmuting_of(const Log& log, const PeerId& id) {
-  const Entry* order = log.is_chair(id) ? log.find({kTopic<Mute>, id}) : later_order<Mute>(log, id);
-  return order && !order->as<Mute>()->on ? order : nullptr;
+  if (is_muted(log, id)) return nullptr;
+  const Entry* all = log.is_chair(id) ? nullptr : log.find(kMutingOfAll);
+  return all && !is_stop(*all) && reaches(log, *all, id) ? all : own_muting(log, id);
+}
+
+bool have_mutings_crossed(const Log& log, const PeerId& id) {
+  const Entry* own = own_muting(log, id);
+  const Entry* all = log.find(kMutingOfAll);
+  if (!own || !own->basis || !all || is_stop(*own) == is_stop(*all) || !reaches(log, *all, id)) return false;
+  // An unmuting of all would have come with one by name. A muting of all says nothing of what it knew.
+  return is_stop(*own) || (!log.is_chair(id) && own->stamp > all->stamp);
 }
 
 const Entry* unbarring_of(const Log& log, const PeerId& id) {
@@ -61,13 +95,16 @@ const Entry* unbarring_of(const Log& log, const PeerId& id) {
 }
 
 Place place_of(const Log& log, const PeerId& id) {
-  const Entry* order = log.find({kTopic<CameraOrder>, id});
-  if (!order) return Place::line;
-  // A later spotlight lifts a bar, but only for as long as it lasts.
-  const Place place = order->as<CameraOrder>()->place;
-  const bool is_lifted = place == Place::barred && spotlight(log) == id &&
-                         log.find({kTopic<Spotlight>})->order() > order->order();
-  return is_lifted ? Place::line : place;
+  const auto live = log.orders().live({kTopic<CameraOrder>, id});
+  if (live.empty()) return Place::line;
+  // A spotlight lifts the bars that it knew of, but only for as long as it lasts.
+  const Entry* light = spotlight(log) == id ? log.find({kTopic<Spotlight>}) : nullptr;
+  const auto is_lifted = [&](const Entry* order) {
+    return !is_stop(*order) || (light->basis ? contains(light->basis->names, order->name())
+                                             : !order->basis && light->order() > order->order());
+  };
+  const Place place = live.front()->as<CameraOrder>()->place;
+  return place == Place::barred && light && std::ranges::all_of(live, is_lifted) ? Place::line : place;
 }
 
 std::optional<PeerId> spotlight(const Log& log) {

@@ -16,6 +16,10 @@ std::vector<PeerId> signalling(const Log& log, const Present& present, Signal::K
 const Entry* lowering_of(const Log& log, const PeerId& id);
 
 bool all_muted(const Log& log);
+// Whether or not it chairs, which spares it.
+bool is_under_muting_of_all(const Log& log, const PeerId& id);
+// The order on it by name and the one on everybody differ, and neither chair knew of the other.
+bool have_mutings_crossed(const Log& log, const PeerId& id);
 bool is_muted(const Log& log, const PeerId& id);
 // The latest order on this member's microphone, or camera, if it may have ended a ban. Otherwise null.
 const Entry* unmuting_of(const Log& log, const PeerId& id);

@@ -2,13 +2,11 @@
 
 #include <deque>
 
-#include "meeting/backlog.h"
 #include "meeting/catch_up.h"
 #include "meeting/difference.h"
 #include "meeting/headcount.h"
 #include "meeting/log.h"
 #include "meeting/messages.h"
-#include "meeting/tallies.h"
 
 namespace tidemesh::meeting {
 
@@ -20,12 +18,8 @@ class Freshness {
   // Fills in all that a summary says of this node's log.
   void describe(Summary& own) const;
   void note(Instant now, Date today, Peer from, const Summary& theirs);
-  // Before the summary that it came with. It must be authentic, and prove more orders.
-  void note_proof(Instant now, Peer from, Entry tally);
-  bool has_proof_from(Peer peer) const { return proofs_.contains(peer); }
-  // Somebody, here or gone, whose proof keeps this node waiting.
-  std::optional<PeerId> awaited() const;
-  Tallies& tallies() { return tallies_; }
+  // Those whose claim to have more orders it has given up on, and who have not shown the same ones since.
+  std::vector<PeerId> unmet_claims() const;
   // A comparison has shown that member to lack this entry, or has brought this one from it.
   void note_it_lacks(Peer peer, const Entry& entry);
   void note_declined(Peer from, const Entry& entry);
@@ -41,7 +35,7 @@ class Freshness {
   void note_turned_away(Instant now, Peer from);
   // Its log shuts it out, but it may have been admitted while it was away, and has yet to be told otherwise.
   bool may_have_been_admitted(Instant now) const;
-  void tick(Instant now, Date today, bool admitted);
+  void tick(Instant now, bool admitted);
   // It may have lain in this node's socket for as long as that was paused.
   bool may_have_waited(Instant now, const Summary& theirs) const;
   // It has had links, and has none now.
@@ -51,79 +45,43 @@ class Freshness {
 
   // It has come back from a pause or a cut so lately that it may still be learning who came meanwhile.
   bool is_lately_back(Instant now) const;
-  // It is in touch, and has had time to learn of all whom its links know of.
-  bool knows_who_came(Instant now) const;
 
   // It has the list of members and their signals.
   bool has_counted_heads() const { return headcount_.done(); }
   const Headcount& headcount() const { return headcount_; }
 
-  // For chat and visits: it has caught up, and has all of that section too.
-  bool is_complete(Section section) const { return orders_.done() && catch_up(section).done(); }
-  // It may have been complete, but more has come within its reach since, and is on its way.
-  bool is_fetching(Section section, Instant now) const {
-    return backlogs_[static_cast<size_t>(section)].is_coming(now);
-  }
-  // The same, however slowly it comes: old entries have lately come, and a member has shown that there are
-  // more. Its word alone counts for nothing.
-  bool is_short_of(Section section, Instant now) const;
-  bool is_in_a_rush(Section section, Instant now) const {
-    return backlogs_[static_cast<size_t>(section)].is_in_a_rush(now);
-  }
-  // Whether it is worth asking for another member's summary.
-  bool has_questions() const { return !is_complete(Section::chat) || !is_complete(Section::visits); }
-  // A linked member to ask about chat and visits, if it is time for one.
-  std::optional<Peer> take_due_for_history(Instant now);
+  // It has caught up, and has had all the badges too.
+  bool is_abreast() const { return orders_.done() && badges_.done(); }
+  // A linked member to ask about the badges, if it is time for one.
+  std::optional<Peer> take_due_for_badges(Instant now);
   // Since its link came up, that member has been seen to have the same orders. Until then it may not know
   // that it is shut out, or that those are to whom it would pass things on.
   bool has_same_orders(Peer peer) const { return orders_.done() && agreed_.contains(peer); }
-  // The same of the visits, and so of whom it has seen.
-  bool has_had_same_visits(Peer peer) const { return same_visits_.contains(peer); }
+  // It has lately shown the same badges, so this node has all that it has given.
+  bool has_same_badges(Peer peer, Instant now) const;
   // For Summary::question. An answer that was on its way before an absence says nothing of the present.
   uint64_t question() const { return absences_ + 1; }
 
  private:
-  // Of the chat or the visits, by a member's latest summary.
-  struct Shown {
-    uint64_t entries = 0;
-    uint64_t hash = 0;
-    Instant at = kLongAgo;  // if it had caught up with that section
-    Instant ahead_since = kLongAgo;
-  };
-
-  void note_shown(Instant now, Peer from, const Summary& theirs);
-  bool counts_more(const Shown& shown, Section section, Instant now) const;
-  // It was listed fairly lately, and has yet to show the same visits, so it may know of people whom this node
-  // does not.
-  bool may_know_others(Peer peer, Instant now) const;
   const CatchUp& catch_up(Section section) const;
   CatchUp& catch_up(Section section);
   Difference* difference(Peer peer, Section section);
-  bool has_same_history(Section section, const Summary& theirs) const;
   void resume(Instant now);
   void review_search(Instant now);
   void remember_hashes();
-  void review_proofs();
+  void review_claims();
 
   const Log& log_;
   const Mesh& mesh_;
   CatchUp& orders_;
-  CatchUp chat_;
-  CatchUp visits_;
+  CatchUp badges_;
   Headcount headcount_;
   std::map<std::pair<Peer, Section>, Difference> differences_;
   std::map<Peer, uint64_t> orders_shown_;  // the hash that each last gave, while this node catches up
   std::array<std::deque<uint64_t>, kSections> own_hashes_;  // the latest few
-  std::array<Backlog, kSections> backlogs_;
-  std::optional<Stamp> told_news_from_;                    // when it last caught up with the orders
-  std::map<std::pair<Peer, Section>, bool> same_history_;  // by each member's latest answer
-  std::map<std::pair<Peer, Section>, Shown> shown_;
   std::set<Peer> agreed_;
-  std::set<Peer> same_visits_;
-  std::map<Peer, Instant> listed_at_;  // or when this node came back, if that is later
-  Tallies tallies_{log_};
-  std::map<Peer, Entry> proofs_;         // of orders that this node still lacks, by who has shown them
-  std::map<PeerId, Entry> left_proofs_;  // the same from those who have gone, if they prove a barrier
+  std::map<Peer, Instant> same_badges_at_;
+  std::map<PeerId, uint64_t> unmet_;  // the hash of the orders that each claimed
 
   bool admitted_ = false;
   // Those who have turned it away since it started or came back. Nothing once that is beyond doubt.
@@ -138,7 +96,7 @@ class Freshness {
   size_t links_ = 0;  // the most that it has had at once
   bool cut_off_ = false;
   bool lost_touch_ = false;  // while cut off, it has listed somebody or been paused
-  Instant ask_history_at_ = kLongAgo;
+  Instant ask_badges_at_ = kLongAgo;
 };
 
 }  // namespace tidemesh::meeting

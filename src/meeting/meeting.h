@@ -1,15 +1,15 @@
 #pragma once
 
 #include "base/periodic.h"
-#include "meeting/attendance.h"
+#include "meeting/amender.h"
 #include "meeting/author.h"
 #include "meeting/config.h"
+#include "meeting/countersigner.h"
 #include "meeting/guest_list.h"
 #include "meeting/history/visits.h"
 #include "meeting/order_custody.h"
 #include "meeting/saved.h"
 #include "meeting/view.h"
-#include "meeting/witness.h"
 
 namespace tidemesh::meeting {
 
@@ -79,7 +79,7 @@ class Meeting {
   void set_signal(Instant now, Signal::Kind kind, bool on);
   Result<> import_organiser_key(Instant now, const Seed& key);
   void forget_organiser_key();
-  const std::optional<Seed>& organiser_key() const { return author_.organiser_key(); }
+  const std::optional<Seed>& organiser_key() const { return chair_.organiser_key(); }
   // The key for this node's invitations, and whether those still let anybody in.
   const std::optional<Seed>& ticket() const { return author_.ticket(); }
   bool has_current_link() const;
@@ -98,7 +98,7 @@ class Meeting {
   // The people who are in: those who have joined at a node, and all guests.
   Present present() const;
   // As in the view.
-  std::vector<std::string> void_orders() const { return author_.void_orders().unanswered(); }
+  std::vector<std::string> void_orders() const;
   // The name that a chair has vouched for, or null.
   const std::string* vouched_name(const PeerId& id) const;
   ChatState state_of(EntryId message, const Member* guest = nullptr) const;
@@ -107,6 +107,8 @@ class Meeting {
   // Of a message by this node or one of its guests: this node has saved it, or else the others have.
   bool is_on_a_disk(EntryId message) const;
   std::vector<Attendee> attendance() const;
+  // By which certificates expire.
+  Date certificate_date() const { return today_ + certificate_lead_; }
   const Log& log() const { return log_; }
   const History& history() const { return history_; }
   // Goes up whenever any of these may have changed.
@@ -147,8 +149,6 @@ class Meeting {
   void review_hidden();
   void tend_history(Instant now);
   void add_history_to(View& view, Instant now, bool inside) const;
-  // By which certificates expire.
-  Date certificate_date() const { return today_ + certificate_lead_; }
   void review_certificate_date();
   void note_date(Instant now, Peer from, const Summary& summary);
   // Those who are present, and can send or signal.
@@ -158,11 +158,18 @@ class Meeting {
   bool is_there(const Entry& entry) const;
   void give_title(Instant now);
   void follow_log(Instant now);
-  bool can_witness(Instant now) const;
-  void note_accepted_removals();
-  void ask_chairs_for_dates(Instant now);
-  void keep_removals(Instant now);
-  bool awaits_witness(const PeerId& id) const;
+  Chair::Publish publisher();
+  Date members_date() const;
+  Doorkeeper::Moment door_moment(Instant now);
+  Company company(Instant now) const;
+  Result<> check_can_order(Instant now, const Action& action) const;
+  Result<> give_order(Instant now, const Action& action);
+  void tend_door(Instant now);
+  void review_removals(Instant now);
+  void review_orders(Instant now);
+  void review_grace(Instant now);
+  Standing standing_by(const PeerId& id, Date today) const;
+  void add_orders_to(View& view, const Member* guest, bool inside) const;
   bool serves_members() const;
   void review_serving(Instant now);
   void review_admission(Instant now);
@@ -182,8 +189,11 @@ class Meeting {
   History history_;
   Visits visits_;
   OrderCustody order_custody_;
-  Witness witness_;
   Author author_;
+  Doorkeeper doorkeeper_;
+  Chair chair_;
+  Countersigner countersigner_;
+  Amender amender_;
   std::string title_to_give_;
 
   Instant date_set_at_;
@@ -195,6 +205,7 @@ class Meeting {
   Periodic roll_call_;
   uint64_t orders_followed_ = 0;  // the hashes of those sections when they were last looked at
   uint64_t signals_followed_ = 0;
+  uint64_t badges_followed_ = 0;
   Standing own_standing_ = Standing::admitted;  // as the log has it
   Standing shown_standing_ = Standing::catching_up;
   std::array<bool, 2> shown_complete_{};  // chat and visits
@@ -203,15 +214,18 @@ class Meeting {
   std::vector<PeerId> hidden_;
   uint64_t hidden_reviewed_ = 0;  // the hashes of the orders and badges, and the number of authors
   std::optional<std::vector<PeerId>> placed_;  // nothing while any camera may send
-  std::set<EntryId> accepted_removals_;        // those on the disk, or held when it last could witness
-  uint64_t removals_noted_ = 0;                // the hash of the orders then
-  // A removal that a dismissal has just made void, and that this node is no witness of. One may yet keep it.
-  struct Unwitnessed {
-    Stamp stamp;
-    Instant until;
+  // Those whom this node served when the latest closing came. They stay for a moment, while its roll or their
+  // badges are on the way.
+  struct Grace {
+    std::vector<EntryId> closings;
+    std::set<PeerId> served;
+    Instant since = kLongAgo;
+    bool for_roll = false;
+    bool for_badge = false;
+    bool is_catching_up = true;
   };
-  std::map<PeerId, Unwitnessed> awaiting_witness_;
-  SavedRolls saved_rolls_;
+  Grace grace_;
+  std::vector<PeerId> shown_unmet_;
   GuestList guests_;
   QuietGuests quiet_;
   // A list is rebuilt at once while it is short, and otherwise no more often than its length allows.
@@ -226,6 +240,7 @@ class Meeting {
   bool floor_changed_ = false;
   uint64_t changes_ = 0;
   uint64_t taken_at_ = 0;
+  bool has_marked_log_ = false;
 };
 
 }  // namespace tidemesh::meeting

@@ -21,7 +21,7 @@ History::Hooks Meeting::history_hooks() {
           .account_of = [this](const PeerId& id) { return account_of(id); }};
 }
 
-bool Meeting::is_hidden(const PeerId&) const { return false; }
+bool Meeting::is_hidden(const PeerId& id) const { return log_.is_hidden(id); }
 
 Quotas::Account Meeting::account_of(const PeerId& id) const {
   using enum Quotas::Account::Of;

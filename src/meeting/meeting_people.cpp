@@ -88,7 +88,7 @@ void Meeting::tell_of_own_guests(Instant now) {
 }
 
 Result<> Meeting::submit(Instant now, Entry entry) {
-  if (!entry.as<Post>() && !entry.as<Signal>() && !entry.as<Ticket>())
+  if (!entry.as<Post>() && !entry.as<Signal>() && !entry.as<Ticket>() && !entry.as<Goodbye>())
     return fail("a guest cannot say that; to chair, install Tidemesh");
   if (!entry.is_authentic(log_.key())) return fail("that is not signed by its author");
   if (const Result<> admitted = check_standing(standing(entry.author)); !admitted && !entry.as<Ticket>())
@@ -99,7 +99,7 @@ Result<> Meeting::submit(Instant now, Entry entry) {
   } else {
     if (entry.as<Signal>() && entry.as<Signal>()->on) visits_.guests().make_known(entry.author);
     tell_of_own_guests(now);
-    replicator_.publish(now, moment(now).today, std::move(entry));
+    replicator_.publish(now, std::move(entry));
   }
   follow_log(now);
   review_cameras();

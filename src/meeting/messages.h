@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/time.h"
 #include "meeting/history/messages.h"
 
 // What nodes say to keep their logs the same. A letter holds any number of these, each led by its place in
@@ -14,20 +15,24 @@ struct Pushed {
 struct Fetched {
   Entry entry;
 };
-// The latest stop on the subject of an order in the same letter, which has lifted it. See stops.h.
-struct Lifted {
-  Entry entry;
+// Follows a closing, which is at least that old. See stopwatch.h.
+struct Aged {
+  EntryId closing = 0;
+  uint64_t ms = 0;
+
+  static Aged of(const Entry& closing, Duration age) { return {closing.id, static_cast<uint64_t>(age / 1ms)}; }
 };
 
 // Opens a comparison.
 struct Summary {
-  std::array<uint64_t, kSections> hashes{};
+  std::array<uint64_t, kSections> hashes{};  // of the log's sections
   Stamp clock = 0;  // so that a newcomer whose own is slow does not jump the line for a camera
   bool caught_up = false;
-  bool with_visits = false;  // which are in no hurry, and are compared less often
+  bool with_badges = false;  // which are in no hurry, and are compared less often
   bool is_answer = false;    // and so opens no comparison
-  bool has_proof = false;    // from the receiver, that it lacks orders, so it need not be shown another
   Date date = 0;             // by the sender's wall clock
+
+  Stay stay = 0;             // the sender's
 
   struct Holding {
     uint64_t entries = 0;
@@ -37,17 +42,6 @@ struct Summary {
   std::array<Holding, kSections> holdings{};
   uint64_t question = 0;  // unless zero, it is answered with the receiver's summary
   uint64_t answers = 0;   // the question that this one answers
-
-  // Only in an answer, and unless it is zero: the hashes of the chat and the visits that are stamped before
-  // it.
-  Stamp news_from = 0;
-  std::array<uint64_t, 2> history{};
-};
-
-// The same with a chair's tally of orders that the sender has, so that neither can arrive without the other.
-struct BackedSummary {
-  Summary summary;
-  Entry tally;
 };
 
 // The entries of a section whose ids start with the same `digits` hex digits.
@@ -107,12 +101,9 @@ struct PassedOn {
 };
 
 using Message = std::variant<Pushed, Fetched, Summary, Branches, Listing, AskReceipts, Receipts, TurnedAway,
-                             PassedOn, BackedSummary, Lifted, Doubted,
+                             PassedOn, Aged, Doubted,
                              // The history's.
                              AskPart, PartHolds, Have, Want, TakeOver, TookOver>;
-
-// Of either kind, or null.
-const Summary* summary_in(const Message& message);
 
 Bytes encode(const Message& message);
 std::optional<Message> decode(Reader& in);

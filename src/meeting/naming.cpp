@@ -3,8 +3,6 @@
 #include <cctype>
 
 #include "base/text.h"
-#include "meeting/admission.h"
-#include "meeting/attendance.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -28,7 +26,7 @@ std::map<PeerId, Candidate> candidates_in(const Situation& at) {
   const auto add = [&](const PeerId& id, const std::string& name, Where where) {
     people[id] = {{id, name}, where, at.log.is_chair(id)};
   };
-  for (const OldRow& each : attendance(at.log, at.present, at.today)) add(each.id, each.name, Where::away);
+  for (const Named& each : at.visitors) add(each.id, each.name, Where::away);
   for (const Member* member : at.outside) add(member->id, member->name, Where::outside);
   for (const Member* member : at.present) add(member->id, member->name, Where::here);
   for (const Entry& order : at.log.all<Certificate>()) {
@@ -89,7 +87,7 @@ Result<Named> find_person(const Situation& at, const std::string& who, bool to_t
   const Candidate& person = fitting.front();
   const bool let_in = person.where == Where::here ||
                       (person.where == Where::away &&
-                       (person.known_to_chairs || at.seen.contains(fingerprint_of(person.id))));
+                       (person.known_to_chairs || at.log.has_been_seen(person.id)));
   if (to_trust && !let_in && !has_prefix(person))
     return fail("only {} is called '{}'; admit them first, or use that id", describe(person), printable(who));
   return Named{person};

@@ -6,11 +6,6 @@
 // id.
 namespace tidemesh::meeting {
 
-struct Named {
-  PeerId id;
-  std::string name;
-};
-
 // `who` is an id, the start of one, or a name. With `to_trust`, a name must be that of somebody who has been
 // let in, and of nobody else.
 Result<Named> find_person(const Situation& at, const std::string& who, bool to_trust);

@@ -18,7 +18,7 @@ constexpr Duration kLongestCut = 5s;
 bool OrderCustody::counts(Peer holder) const {
   const auto is_dismissed = [&](Peer peer) {
     const PeerId& id = mesh_.member(peer).id;
-    return log_.dismissal_of(id) && !log_.is_chair(id);
+    return log_.orders().chairs().has_chaired(id) && !log_.is_chair(id);
   };
   return !mesh_.is_outsider(holder) &&
          (!is_dismissed(holder) || std::ranges::all_of(mesh_.members(), is_dismissed));
@@ -43,15 +43,10 @@ const std::set<EntryId>& OrderCustody::unheld() {
   return unheld_;
 }
 
-Stamp OrderCustody::last_dismissal() const {
-  const Entry* page = log_.dismissal_of(mesh_.self().id);
-  return page ? page->stamp : 0;
-}
-
 void OrderCustody::note_own(Instant now) {
   own_unheld_ = true;
   ordered_as_chair_ = log_.is_chair(mesh_.self().id);
-  dismissal_then_ = last_dismissal();
+  dismissals_then_ = own_dismissals();
   gap_ = kFirstGap;
   ask_at_ = std::min(ask_at_, now);
 }
@@ -66,7 +61,7 @@ void OrderCustody::note(const MeshEvent& event) {
 void OrderCustody::overhear(Instant now, Peer from, const Message& message) {
   if (mesh_.is_outsider(from)) return;
   if (const auto* receipts = std::get_if<Receipts>(&message)) return take_receipts(now, from, *receipts);
-  if (const Summary* summary = summary_in(message)) {
+  if (const auto* summary = std::get_if<Summary>(&message)) {
     if (own_unheld_ || summary->hashes[0] != log_.hash(Section::orders) || !counts(from)) return;
     for (const EntryId id : unheld()) holders_[id] = from;
     return unheld_.clear();

@@ -40,11 +40,11 @@ class OrderCustody {
   // It has ceased to be a chair since its last order, which may then be void rather than held.
   // That holds even if it has been appointed again.
   bool has_lost_chair() const {
-    return ordered_as_chair_ && (!log_.is_chair(mesh_.self().id) || last_dismissal() != dismissal_then_);
+    return ordered_as_chair_ && (!log_.is_chair(mesh_.self().id) || own_dismissals() != dismissals_then_);
   }
 
  private:
-  Stamp last_dismissal() const;
+  size_t own_dismissals() const { return log_.orders().chairs().dismissals_of(mesh_.self().id); }
   bool counts(Peer holder) const;
   const std::set<EntryId>& unheld();
   void take_receipts(Instant now, Peer from, const Receipts& receipts);
@@ -61,7 +61,7 @@ class OrderCustody {
   std::optional<uint64_t> reviewed_;        // the hash of the orders for which unheld_ is right
   bool own_unheld_ = false;
   bool ordered_as_chair_ = false;
-  Stamp dismissal_then_ = 0;
+  size_t dismissals_then_ = 0;
 
   Instant awaited_until_ = kLongAgo;
   Instant progress_at_ = kLongAgo;

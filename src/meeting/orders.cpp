@@ -1,25 +1,23 @@
 #include "meeting/orders.h"
 
 #include "base/algorithms.h"
-#include "meeting/admission.h"
-#include "meeting/attendance.h"
 #include "meeting/naming.h"
-#include "meeting/stamps.h"
 
 namespace tidemesh::meeting {
 namespace {
 
 using Verb = Action::Verb;
-using Orders = Result<std::vector<Body>>;
+using Orders = Result<std::vector<Draft>>;
 
 constexpr int64_t kMostDays = 366;
+constexpr size_t kMostLiveMutings = 8;
 
 Result<Named> person_or_all(const Situation& at, const Action& action) {
   if (action.all && !action.who.empty()) return fail("name one person or all, not both");
   return action.all ? Named{kEverybody, ""} : find_person(at, action.who, action.verb == Verb::appoint);
 }
 
-Orders one(Body order) { return std::vector{std::move(order)}; }
+Orders one(const Situation& at, Body order) { return std::vector{draft_of(at.log, std::move(order))}; }
 
 Result<> check_label(const std::string& text, const char* what) {
   if (text.size() > kMaxLabelBytes) return fail("{} may have at most {} bytes", what, kMaxLabelBytes);
@@ -27,101 +25,18 @@ Result<> check_label(const std::string& text, const char* what) {
   return {};
 }
 
-// Those who are admitted now, and of those who are away, all that were seen in on a visit that `counts`. Each
-// of those is in the attendance, where a chair can look them over.
-std::vector<Fingerprint> members_of(const Situation& at,
-                                    const std::function<bool(const OldRow&, const Sight&)>& counts) {
-  std::vector<Fingerprint> members;
-  for (const Member* member : at.present) {
-    if (!at.ghosts.contains(member->id)) members.push_back(fingerprint_of(member->id));
+Orders close(const Situation& at, Closing closing) {
+  const Subject& subject = closing.is_link() ? kLink : kDoor;
+  for (const Entry* order : at.log.orders().live(subject)) {
+    if (order->as<Closing>() && closing.continues.size() < Closing::kMostContinued)
+      closing.continues.push_back(order->name());
+    closing.continues_old |= !order->basis && (closing.is_link() || mode_of(*order) != DoorMode::open);
   }
-  for (const OldRow& each : attendance(at.log, at.present, at.today)) {
-    const auto seen = at.seen.find(fingerprint_of(each.id));
-    if (seen != at.seen.end() && !at.log.is_removed(each.id) && counts(each, seen->second))
-      members.push_back(seen->first);
-  }
-  return members;
-}
-
-bool is_full(const RollPage& page) { return page.listed.size() == RollPage::kMostListed; }
-
-// The names must be veiled. A flooder can make up keys that all fall on one page, so those with the most
-// credit come first. One whom nobody has seen is on an earlier roll, or has only just come.
-std::vector<RollPage> roll_by_credit(const Situation& at, std::vector<Fingerprint> names) {
-  // Whoever is taken for a ghost may have to be added, and a page that is full has no room for that.
-  std::set<Fingerprint> doubted;
-  for (const PeerId& id : at.ghosts) {
-    const Fingerprint name = veil_of(at.log.key(), fingerprint_of(id));
-    if (!contains(names, name)) doubted.insert(name);
-  }
-  const std::ptrdiff_t undoubted = std::ssize(names);
-  names.insert(names.end(), doubted.begin(), doubted.end());
-  std::vector<RollPage> roll = make_roll(names, true);
-  // It takes long to veil all who have been seen, and only a page that is full leaves anybody off.
-  if (roll.size() == RollPage::kMostPages && std::ranges::any_of(roll, is_full)) {
-    Credits credits;
-    for (const Fingerprint& name : names) credits[name] = kFullCredit / 2;
-    for (const auto& [member, sight] : at.seen) credits[veil_of(at.log.key(), member)] = sight.credit;
-    std::ranges::stable_sort(names.begin(), names.begin() + undoubted, std::greater{},
-                             [&](const Fingerprint& name) { return credits.at(name); });
-    roll = make_roll(names, true);
-  }
-  for (RollPage& page : roll)
-    std::erase_if(page.listed, [&](const Fingerprint& name) { return doubted.contains(name); });
-  return roll;
-}
-
-std::vector<Fingerprint> veiled(const Situation& at, const auto& members) {
-  std::vector<Fingerprint> names;
-  for (const Fingerprint& member : members) names.push_back(veil_of(at.log.key(), member));
-  return names;
-}
-
-Orders set_door(const Situation& at, DoorMode mode) {
-  if (mode == DoorMode::open) return one(Door{mode});
-  std::vector<Body> pages;
-  const Date since = at.today - std::min(at.today, kLongestMeeting);
-  const Goodbyes goodbyes{at.log, kLatestDate};
-  // Somebody who is shut out may have been seen in, by members who had yet to hear of that.
-  const auto meant_to_stay = [&](const OldRow& each, const Sight& sight) {
-    // If nobody saw it go, it stayed for as long as it was seen.
-    const Date last_in = std::max(each.arrived, each.left == 0                  ? sight.time
-                                                : each.left <= at.today + kHour ? each.left
-                                                                                : 0);
-    return std::min(last_in, sight.time + kSightingLasts) >= since &&
-           !goodbyes.end(*at.log.find({kTopic<Visit>, each.id, static_cast<uint32_t>(each.run)})) &&
-           passes_door(at.log, each.id, at.today);
-  };
-  for (RollPage& page : roll_by_credit(at, veiled(at, members_of(at, meant_to_stay))))
-    pages.push_back(Door{mode, std::move(page)});
-  return pages;
-}
-
-// Visits are forgotten in time, but whoever is on an earlier roll, or was seen with a ticket, has been in
-// too.
-Orders replace_link(const Situation& at) {
-  const auto passes = [&](const OldRow& each, const Sight&) {
-    return passes_link(at.log, each.id, at.today);
-  };
-  std::vector<Fingerprint> earlier = veiled(at, members_of(at, passes));
-  std::vector<Fingerprint> planted = veiled(at, discredited(at.log, at.seen));
-  std::ranges::sort(planted);
-  for (const Entry& entry : at.log.all<NewLink>()) {
-    RollPage page = entry.as<NewLink>()->roll;
-    page.veil(at.log.key());
-    std::ranges::copy_if(page.listed, std::back_inserter(earlier),
-                         [&](const Fingerprint& name) { return !std::ranges::binary_search(planted, name); });
-  }
-  const std::optional<PeerId> ticket = current_ticket(at.log);
-  for (const Entry& entry : at.log.all<Ticket>()) {
-    // Those who only wait at the door have tickets too.
-    if (entry.as<Ticket>()->key == ticket && at.seen.contains(fingerprint_of(entry.author)))
-      earlier.push_back(veil_of(at.log.key(), fingerprint_of(entry.author)));
-  }
-  std::vector<Body> pages;
-  for (RollPage& page : roll_by_credit(at, earlier))
-    pages.push_back(NewLink{at.next_ticket, std::move(page)});
-  return pages;
+  std::vector<Roll> roll = draw_roll(at.log, subject, at.company, at.today);
+  closing.pages = roll.size();
+  std::vector orders{draft_of(at.log, std::move(closing))};
+  orders.front().roll = std::move(roll);
+  return orders;
 }
 
 Orders admit(const Situation& at, const Action& action, const Named& person) {
@@ -130,103 +45,131 @@ Orders admit(const Situation& at, const Action& action, const Named& person) {
   if (!action.all) {
     const std::string& name = action.text.empty() ? person.name : action.text;
     if (name.empty()) return fail("give the name that you vouch for");
-    return check_label(name, "a name").and_then([&] { return one(Certificate{person.id, name, until}); });
+    return check_label(name, "a name").and_then([&] { return one(at, Certificate{person.id, name, until}); });
   }
-  std::vector<Body> certificates;
+  std::vector<Draft> certificates;
   for (const Member* member : at.outside) {
-    if (standing_of(at.log, member->id, at.today) == Standing::waiting)
-      certificates.push_back(Certificate{member->id, member->name, until});
+    const Admission admission = admission_of(at.log, member->id, at.today);
+    if (admission.standing == Standing::waiting && (!action.in_doubt || admission.doubt != Doubt::none))
+      certificates.push_back(draft_of(at.log, Certificate{member->id, member->name, until}));
   }
-  if (certificates.empty()) return fail("nobody is waiting");
+  if (certificates.empty()) return fail("nobody is waiting{}", action.in_doubt ? " because of a doubt" : "");
   return certificates;
+}
+
+Orders remove(const Situation& at, const Action& action, const Named& person) {
+  if (at.log.is_chair(person.id)) return fail("{} is a chair; the organiser must dismiss them first", person.name);
+  Draft removal = draft_of(at.log, Removal{person.id, person.name});
+  removal.basis->hides = action.hide || at.log.is_hidden(person.id);
+  return std::vector{std::move(removal)};
 }
 
 Orders appoint(const Situation& at, const Named& person) {
   if (at.log.is_chair(person.id)) return fail("{} is already a chair", person.name);
-  if (standing_of(at.log, person.id, at.today) == Standing::removed)
-    return fail("{} has been removed; admit them first", person.name);
-  return one(appointment_of(at.log, person.id));
+  if (at.log.is_removed(person.id)) return fail("{} has been removed; admit them first", person.name);
+  if (contains(at.company.guests, person.id))
+    return fail("{} is a guest, and guests cannot chair; they need Tidemesh itself", person.name);
+  return std::vector{Draft{appointment_of(at.log, person.id)}};
 }
 
-// By the pages that are here of the dismissal to which this page belongs.
-bool leaves_out(const Log& log, const Entry& any_page, const Fingerprint& name) {
-  const auto& [who, roll] = *any_page.as<Dismissal>();
-  const Entry* page =
-      log.find(subject_of_page(who, any_page.stamp, roll.pages, RollPage::page_of(name, roll.pages)));
-  return page && !page->as<Dismissal>()->roll.lists(log.key(), name);
+// Should a flood of orders or of made-up members overflow the roll, these are in the order of their need.
+std::vector<Fingerprint> names_to_keep(const Situation& at, const PeerId& chair, bool with_witnesses) {
+  std::vector<std::pair<Fingerprint, Credit>> names;
+  if (with_witnesses) names = draw_witnesses(at.log, at.company);
+  std::erase_if(names, [own = veil_of(at.log.key(), chair)](const auto& each) { return each.first == own; });
+  for (const Entry* order : at.log.orders().standing_orders_of(chair)) {
+    // No hand could be stamped after it.
+    if (order->as<LowerHand>() && order->stamp > kLatestDate + at.today) continue;
+    names.emplace_back(veil_of(at.log.key(), order->fingerprint()), order->as<Certificate>() ? 0 : kFullCredit - 1);
+  }
+  std::ranges::stable_sort(names, std::greater{}, [](const auto& each) { return each.second; });
+  const auto only_names = names | std::views::keys;
+  return {only_names.begin(), only_names.end()};
 }
 
-// It names what stands, since a dismissed chair could go on signing new orders with old stamps. Dismissing
-// somebody a second time names no witnesses, which shuts out one who helps them to that.
+// It names what stands, since a dismissed chair could go on signing. Dismissing somebody a second time names
+// no witnesses, which shuts out one who helps them to add removals.
 Orders dismiss(const Situation& at, const Named& person) {
-  const bool chairs = at.log.is_chair(person.id);
+  const Ledger& orders = at.log.orders();
+  const bool has_term = at.log.is_chair(person.id) || orders.chairs().is_half_dismissed(person.id);
   // Merely trying again must not shut out the witnesses of the first.
-  const bool has_witnesses = std::ranges::any_of(at.log.all<Certificate>(), [&](const Entry& order) {
-    return order.author == person.id && order.witness;
-  });
-  const bool finishes = !chairs && at.log.is_half_dismissed(person.id);
-  if (!chairs && !has_witnesses && !finishes) return fail("{} is not a chair", person.name);
+  const auto is_witnessed = [](const Entry* order) { return order->witness.has_value(); };
+  if (!has_term && std::ranges::none_of(orders.standing_orders_of(person.id), is_witnessed))
+    return fail("{} is not a chair", person.name);
   if (person.id == at.present.front()->id)
     return fail("the organiser is always a chair; hand the key over, and have its new holder do this");
 
-  std::vector<const Entry*> standing;
-  for (const auto& [id, order] : at.log.by_id(Section::orders)) {
-    // A hand has to be stamped after the last lowering, and has less room than an order.
-    const bool jams_hands = order->as<LowerHand>() && order->stamp > kLatestDate + at.today;
-    if (order->author == person.id && !is_wild(order->stamp, at.today) && !jams_hands)
-      standing.push_back(order);
+  Dismissal dismissal;
+  dismissal.who = person.id;
+  dismissal.number = Reader{at.next_ticket.key}.u64();
+  dismissal.follows = orders.chairs().to_follow(person.id, Dismissal::kMostFollowed);
+  dismissal.is_final = !has_term;
+  dismissal.mutes = at.log.is_chair(person.id) && is_under_muting_of_all(at.log, person.id);
+  std::vector<Draft> pages;
+  for (RollPage& page : make_roll(names_to_keep(at, person.id, has_term), true)) {
+    dismissal.roll = std::move(page);
+    pages.push_back({dismissal});
   }
-  // Should a flood of orders overflow the roll, it is certificates that are left out.
-  const auto certificates =
-      std::ranges::stable_partition(standing, [](const Entry* order) { return !order->as<Certificate>(); });
-  std::vector<Fingerprint> names;
-  if (chairs || finishes) names = members_of(at, [](const OldRow&, const Sight&) { return true; });
-  std::erase(names, fingerprint_of(person.id));
-  // Nor may made-up members take the place of a real witness, or of a removal.
-  std::ranges::stable_sort(names, std::greater{}, [&](const Fingerprint& name) {
-    return at.seen.contains(name) ? at.seen.at(name).credit : kCreditOfListed;
-  });
-  const auto lesser = std::ranges::find_if(names, [&](const Fingerprint& name) {
-    return !at.seen.contains(name) || at.seen.at(name).credit < kFullCredit;
-  });
-  std::vector<Fingerprint> orders;
-  for (const Entry* order : standing) orders.push_back(order->fingerprint());
-  const auto first_certificate = orders.end() - std::ssize(certificates);
-  names.insert(lesser, orders.begin(), first_certificate);
-  names.insert(names.end(), first_certificate, orders.end());
-  // Those who were away have yet to be told of these. Each stays lifted, by an order that stands.
-  for (const Entry* stop : at.log.lifted_stops_by(person.id)) {
-    if (!is_wild(at.log.find(stop->subject())->stamp, at.today)) names.push_back(stop->fingerprint());
-  }
-  if (finishes) {
-    const Entry& half = *at.log.dismissal_of(person.id);
-    std::erase_if(names, [&](const Fingerprint& name) { return leaves_out(at.log, half, name); });
-  }
-
-  std::vector<Body> pages;
-  for (RollPage& page : make_roll(names)) pages.push_back(Dismissal{person.id, std::move(page)});
   return pages;
 }
 
-// The next order about everybody replaces this one. Those who were muted by name must not be so again then,
-// as a chair would.
-Orders unmute(const Log& log, const PeerId& who) {
-  std::vector<Body> orders{Mute{who, false}};
-  for (const Entry& order : log.all<Mute>()) {
+// One about a member also names those about everybody. One that unmutes everybody comes with one for each who
+// is muted by name, since there may be too many to list.
+Orders mute(const Situation& at, const PeerId& who, bool on) {
+  const Ledger& ledger = at.log.orders();
+  const auto about = [&](const PeerId& id) {
+    Draft order = draft_of(at.log, Mute{id, on});
+    const Subject all{kTopic<Mute>, kEverybody};
+    if (id == kEverybody) return order;
+    std::vector<EntryId>& replaces = order.basis->replaces;
+    replaces.resize(std::min(replaces.size(), Basis::kMostReplaced - kMostLiveMutings));
+    for (const Entry* each : ledger.live(all) | std::views::take(kMostLiveMutings)) replaces.push_back(each->name());
+    return order;
+  };
+  std::vector orders{about(who)};
+  if (who != kEverybody) return orders;
+  for (const PeerId& chair : on ? ledger.chairs().all() : std::vector<PeerId>{}) {
+    std::vector<uint64_t>& spared = orders.front().basis->names;
+    if (at.log.is_chair(chair) && spared.size() < Basis::kMostNames) spared.push_back(Reader{chair.key}.u64());
+  }
+  for (const Entry& order : at.log.all<Mute>()) {
     const Mute& own = *order.as<Mute>();
-    if (who == kEverybody && own.on && own.who != kEverybody) orders.push_back(Mute{own.who, false});
+    if (!on && own.on && own.who != kEverybody) orders.push_back(about(own.who));
   }
   return orders;
+}
+
+Orders lower_hand(const Situation& at, const PeerId& who) {
+  Draft order{LowerHand{who}, Basis{}};
+  for (const Member* member : at.present) {
+    const Entry* hand = who == kEverybody || who == member->id ? signal_of(at.log, *member, Signal::Kind::hand) : nullptr;
+    const Entry* raw = at.log.find({kTopic<Signal>, member->id, static_cast<uint64_t>(Signal::Kind::hand)});
+    const Entry* earlier = at.log.find({kTopic<LowerHand>, who});
+    if (!hand && raw && earlier && earlier->basis && contains(earlier->basis->names, raw->id)) hand = raw;
+    if (hand && hand->stamp >= at.log.next_stamp(at.today) && order.basis->names.size() < Basis::kMostNames)
+      order.basis->names.push_back(hand->id);
+  }
+  return std::vector{std::move(order)};
+}
+
+// It names the bars that it lifts, and those that come back as the light leaves somebody.
+Orders spotlight(const Situation& at, const PeerId& who) {
+  Draft order = draft_of(at.log, Spotlight{who});
+  for (const PeerId& id : std::set{who, meeting::spotlight(at.log).value_or(who)}) {
+    for (const Entry* each : at.log.orders().live({kTopic<CameraOrder>, id}) | std::views::take(Basis::kMostNames / 2)) {
+      if (is_stop(*each)) order.basis->names.push_back(each->name());
+    }
+  }
+  return std::vector{std::move(order)};
 }
 
 Orders about(const Situation& at, const Action& action, const Named& person) {
   switch (action.verb) {
     case Verb::mute:
-      return one(Mute{person.id, true});
     case Verb::unmute:
-      return unmute(at.log, person.id);
+      return mute(at, person.id, action.verb == Verb::mute);
     case Verb::lower_hand:
-      return one(LowerHand{person.id});
+      return lower_hand(at, person.id);
     case Verb::admit:
       return admit(at, action, person);
     default:
@@ -234,13 +177,11 @@ Orders about(const Situation& at, const Action& action, const Named& person) {
   }
   switch (action.verb) {
     case Verb::spotlight:
-      return one(Spotlight{person.id});
+      return spotlight(at, person.id);
     case Verb::camera:
-      return one(CameraOrder{person.id, action.place});
+      return one(at, CameraOrder{person.id, action.place});
     case Verb::remove:
-      if (at.log.is_chair(person.id))
-        return fail("{} is a chair; the organiser must dismiss them first", person.name);
-      return one(Removal{person.id, person.name});
+      return remove(at, action, person);
     default:
       return action.verb == Verb::appoint ? appoint(at, person) : dismiss(at, person);
   }
@@ -253,11 +194,21 @@ bool has_roll(const Action& action) {
          (action.verb == Verb::door && action.door != DoorMode::open);
 }
 
-Appointment appointment_of(const Log& log, const PeerId& id) {
-  const Entry* earlier = log.latest_appointment(id);
-  if (!earlier) return {id};
-  const Appointment& terms = *earlier->as<Appointment>();
-  return {id, true, terms.chair ? terms.since : earlier->stamp};
+Draft draft_of(const Log& log, Body order) {
+  const Subject subject = Entry{{}, 0, order}.subject();
+  return {std::move(order), log.orders().basis_for(subject)};
+}
+
+Body appointment_of(const Log& log, const PeerId& id) {
+  const Chairs& chairs = log.orders().chairs();
+  if (chairs.dismissals_of(id) == 0) return Appointment{id};
+  Reappointment again{{}, id, chairs.to_follow(id, Reappointment::kMostFollowed), chairs.after_old(id)};
+  for (const Entry* order : log.orders().void_orders_of(id)) {
+    if (!order->as<Certificate>() && !order->as<Roll>()) again.refused.push_back(order->name());
+  }
+  again.refuses_all = again.refused.size() > Reappointment::kMostRefused;
+  if (again.refuses_all) again.refused.clear();
+  return again;
 }
 
 Orders draft_orders(const Situation& at, const Action& action) {
@@ -265,15 +216,15 @@ Orders draft_orders(const Situation& at, const Action& action) {
     case Verb::places:
       if (action.count < 1 || action.count > static_cast<int64_t>(kMaxPlaces))
         return fail("there can be 1 to {} camera places", kMaxPlaces);
-      return one(Places{static_cast<uint64_t>(action.count)});
+      return one(at, Places{static_cast<uint64_t>(action.count)});
     case Verb::door:
-      return set_door(at, action.door);
+      return action.door == DoorMode::open ? one(at, Door{}) : close(at, {.mode = action.door});
     case Verb::new_link:
-      return replace_link(at);
+      return close(at, {.ticket = at.next_ticket});
     case Verb::title:
-      return check_label(action.text, "a title").and_then([&] { return one(Title{action.text}); });
+      return check_label(action.text, "a title").and_then([&] { return one(at, Title{action.text}); });
     default:
-      if (action.verb == Verb::spotlight && action.who.empty()) return one(Spotlight{kEverybody});
+      if (action.verb == Verb::spotlight && action.who.empty()) return spotlight(at, kEverybody);
       return person_or_all(at, action).and_then([&](const Named& person) {
         return about(at, action, person);
       });

@@ -2,9 +2,15 @@
 
 #include "base/result.h"
 #include "meeting/action.h"
-#include "meeting/sightings.h"
+#include "meeting/floor.h"
+#include "meeting/roll_call.h"
 
 namespace tidemesh::meeting {
+
+struct Named {
+  PeerId id;
+  std::string name;
+};
 
 // What a chair's node knows as it turns an action into orders.
 struct Situation {
@@ -12,20 +18,25 @@ struct Situation {
   Present present;  // this node first
   Present outside;
   Date today;
-  PeerId next_ticket;  // for a new link
-  Seen seen;
-  std::set<PeerId> ghosts{};  // of those present, who are taken to be absent
+  Company company{};
+  std::vector<Named> visitors{};  // all who have ever come, each by the last name that it gave
+  PeerId next_ticket{};           // for a new link
 };
 
-// Somebody who dropped out of today's meeting without a goodbye is still in it.
-inline constexpr Date kLongestMeeting = 12 * kHour;
+struct Draft {
+  Body body;
+  std::optional<Basis> basis{};  // but for its term
+  std::vector<Roll> roll{};      // of a closing
+};
 
 bool has_roll(const Action& action);
 
-// One that leaves void what is void.
-Appointment appointment_of(const Log& log, const PeerId& id);
+// It names all that the log holds on its subject.
+Draft draft_of(const Log& log, Body order);
+// One that follows all that member's dismissals, and leaves void what is void.
+Body appointment_of(const Log& log, const PeerId& id);
 
 // The orders that carry out a chair's or the organiser's action, or why it makes no sense.
-Result<std::vector<Body>> draft_orders(const Situation& situation, const Action& action);
+Result<std::vector<Draft>> draft_orders(const Situation& situation, const Action& action);
 
 }  // namespace tidemesh::meeting

@@ -118,7 +118,7 @@ Outbox::Item Outbox::take(Lane lane) {
   Item item{};
   if (lane == Lane::urgent || lane == Lane::certificates || lane == Lane::fetched) {
     OwedOrders& orders = lane == Lane::urgent ? urgent_ : lane == Lane::fetched ? fetched_ : certificates_;
-    item.to = orders.take_letter(item.bytes);
+    item.to = orders.take_letter(filled_at_, item.bytes);
     return item;
   }
   Queue& queue = queues_[lane == Lane::talk ? 0 : lane == Lane::own ? 1 : lane == Lane::news ? 2 : 3];

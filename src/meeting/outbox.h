@@ -20,9 +20,9 @@ class Outbox {
   Outbox(const Log& log, Mesh& mesh, Counters& counters, Instant now)
       : mesh_(mesh),
         counters_(counters),
-        urgent_(log, true),
-        certificates_(log, true),
-        fetched_(log, false),
+        urgent_(log, ages_, true),
+        certificates_(log, ages_, true),
+        fetched_(log, ages_, false),
         filled_at_(now) {}
 
   // False if it does not fit.
@@ -45,6 +45,9 @@ class Outbox {
   void forget(Peer peer);
   // While the node is back from an absence and has yet to catch up. No media uses its uplink then.
   void set_hurried(bool hurried) { hurried_ = hurried; }
+
+  // Each closing leaves with its age.
+  Stopwatch& ages() { return ages_; }
 
   // Hands the mesh what the pace allows.
   void flush(Instant now);
@@ -71,6 +74,7 @@ class Outbox {
   Mesh& mesh_;
   Counters& counters_;
   std::array<Queue, 4> queues_;  // by priority
+  Stopwatch ages_;
   OwedOrders urgent_;
   OwedOrders certificates_;
   OwedOrders fetched_;

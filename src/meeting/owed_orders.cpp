@@ -6,6 +6,9 @@
 
 namespace tidemesh::meeting {
 
+// A closing gets through a line that loses long datagrams, though its roll does not.
+constexpr size_t kShortLetterBytes = 700;
+
 void OwedOrders::add(Peer to, const Entry& order, Urgency urgency, size_t most) {
   std::set<Owed>& owed = owed_[to];
   if (owed.size() < most || urgency < std::get<Urgency>(*owed.rbegin()))
@@ -23,39 +26,25 @@ std::set<OwedOrders::Owed>::iterator OwedOrders::next_of(std::set<Owed>& owed) c
   return next != owed.end() && is_of_that_roll(*next) && is_of_that_roll(*owed.begin()) ? next : owed.begin();
 }
 
-Peer OwedOrders::take_letter(Bytes& letter) {
+Peer OwedOrders::take_letter(Instant now, Bytes& letter) {
   auto turn = owed_.upper_bound(last_served_);
   if (turn == owed_.end()) turn = owed_.begin();
   last_served_ = turn->first;
   const Log::ById& orders = log_.by_id(Section::orders);
   std::set<Owed>& owed = turn->second;
-  Bytes stops;  // they go last, since older programs read no further
-  std::vector<const Entry*> appointments;
+  size_t room = kMaxLetterBytes;
   for (std::set<Owed>::iterator next; !owed.empty(); owed.erase(next)) {
     next = next_of(owed);
     const auto found = orders.find(std::get<2>(*next));
     if (found == orders.end()) continue;
     const Entry& order = *found->second;
-    Bytes bytes, lifted;
-    const auto write = [&](const Entry& entry) {
-      Writer{bytes}.bytes(encode(pushed_ ? Message{Pushed{entry}} : Message{Fetched{entry}}));
-    };
-    // Nobody is sent an order twice, so whoever takes it must be able to check its stop there and then.
-    const Entry* appointment = nullptr;
-    for (const Entry* stop : log_.stops_lifted_by(order)) {
-      if (lifted.empty()) appointment = log_.latest_appointment(stop->author);
-      Writer{lifted}.bytes(encode(Lifted{*stop}));
-    }
-    if (appointment && !contains(appointments, appointment)) write(*appointment);
-    write(order);
-    if (!letter.empty() && letter.size() + stops.size() + bytes.size() + lifted.size() > kMaxLetterBytes)
-      break;
+    Bytes bytes = encode(pushed_ ? Message{Pushed{order}} : Message{Fetched{order}});
+    if (order.as<Closing>()) Writer{bytes}.bytes(encode(Aged::of(order, ages_.age(now, order.id))));
+    if (!letter.empty() && letter.size() + bytes.size() > room) break;
     Writer{letter}.bytes(bytes);
-    Writer{stops}.bytes(lifted);
-    if (appointment) appointments.push_back(appointment);
-    if (pushed_ && roll_of(order.body)) last_page_ = *next;
+    if (order.as<Closing>() && letter.size() <= kShortLetterBytes) room = kShortLetterBytes;
+    if (pushed_ && (order.as<Roll>() || roll_of(order.body))) last_page_ = *next;
   }
-  Writer{letter}.bytes(stops);
   if (owed.empty()) owed_.erase(turn);
   return last_served_;
 }

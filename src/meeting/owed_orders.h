@@ -4,6 +4,7 @@
 #include <set>
 
 #include "meeting/log.h"
+#include "meeting/stopwatch.h"
 #include "meeting/urgency.h"
 #include "mesh/peer.h"
 
@@ -14,7 +15,7 @@ namespace tidemesh::meeting {
 class OwedOrders {
  public:
   // `pushed` says as which message they go.
-  OwedOrders(const Log& log, bool pushed) : log_(log), pushed_(pushed) {}
+  OwedOrders(const Log& log, const Stopwatch& ages, bool pushed) : log_(log), ages_(ages), pushed_(pushed) {}
 
   // Nothing is added for a member who is owed `most` already, unless it is more urgent than the last of
   // those.
@@ -23,8 +24,8 @@ class OwedOrders {
 
   bool empty() const { return owed_.empty(); }
   bool has_any_for(Peer peer) const { return owed_.contains(peer); }
-  // Fills a letter for the member whose turn it is. It stays empty if those orders have all been overruled.
-  Peer take_letter(Bytes& letter);
+  // Fills a letter for the member whose turn it is. It stays empty if those orders have all been let go of.
+  Peer take_letter(Instant now, Bytes& letter);
 
  private:
   using Owed = std::tuple<Urgency, Stamp, EntryId>;
@@ -32,6 +33,7 @@ class OwedOrders {
   std::set<Owed>::iterator next_of(std::set<Owed>& owed) const;
 
   const Log& log_;
+  const Stopwatch& ages_;
   bool pushed_;
   std::map<Peer, std::set<Owed>> owed_;  // none is empty
   Peer last_served_{};

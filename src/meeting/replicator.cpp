@@ -3,11 +3,8 @@
 #include "base/algorithms.h"
 #include "base/overloaded.h"
 #include "meeting/admission.h"
-#include "meeting/attendance.h"
 #include "meeting/comparison.h"
 #include "meeting/floor.h"
-#include "meeting/sightings.h"
-#include "meeting/unheard.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -16,7 +13,7 @@ using Priority = Outbox::Priority;
 
 // News that every push missed has two more chances within two seconds, and as many from others' comparisons.
 constexpr Duration kCompareEvery = 500ms;
-constexpr uint64_t kRoundsInSlowRound = 4;  // for visits, and for those who are not admitted
+constexpr uint64_t kRoundsInSlowRound = 4;  // for badges, and for those who are not admitted
 constexpr Duration kFetchIsOver = 100ms;
 // A signature takes 50 µs to check, and the largest answer ten times that to make. So one member can take a
 // twentieth of a core, and one that is not admitted a fortieth of that.
@@ -24,15 +21,13 @@ constexpr Duration kEntryCost = 1ms;
 constexpr Duration kAnswerCost = 5ms;
 constexpr int kOutsidersPay = 40;
 constexpr Duration kTurnAwayEvery = 250ms;
-constexpr Duration kShowVisitEvery = 3s;
-constexpr Duration kExplainEvery = 3s;  // a dismissal can be many pages
 // A little more than an honest node lets its user send. The rest spreads only by comparisons.
 constexpr Duration kNewsSpacing = 150ms;
 constexpr int kNewsBurst = 40;
-constexpr Duration kOrdersSpreadIn = 3s;
-constexpr Duration kRemovalsRepeatedFor = 10s;
+constexpr Duration kBarriersRepeatedFor = 10s;
 constexpr size_t kMostRepeated = 4;
-constexpr Duration kShowTallyEvery = 2s;  // it is twice as long as the summary
+constexpr Duration kShowBarrierEvery = 1s;  // it is twice as long as the summary
+constexpr uint64_t kGreatestAgeMs = 3650 * kDay;
 // One lights the sign, but a newcomer may have yet to hear of its author.
 constexpr size_t kMostRecordersShown = 4;
 constexpr size_t kMostAuthors = 4096;
@@ -43,12 +38,22 @@ constexpr size_t kMostUnspread = 64;
 constexpr size_t kAskedAtOnce = 3;
 constexpr size_t kBranchesAtOnce = 3;
 
-// What is said in a meeting, and who was there, is for those who are in it.
-bool is_private(Section section) { return section == Section::chat || section == Section::visits; }
+// Who has been in a meeting is for those who are in it.
+bool is_private(Section section) { return section == Section::badges; }
 
 Priority priority_of(Section section) {
-  if (section == Section::visits) return Priority::history;
+  if (section == Section::badges) return Priority::history;
   return section == Section::orders ? Priority::order : Priority::news;
+}
+
+// It changes nobody's standing, as a late badge or its withdrawal may.
+bool is_routine(const Log& log, const Entry& entry) {
+  const auto* batch = entry.as<Badges>();
+  const auto is_late = [&](const Subject& subject) {
+    const Entry* order = log.find(subject);
+    return order && order->as<Closing>() && !contains(batch->under, order->name());
+  };
+  return entry.section() == Section::badges && !entry.as<Withdrawal>() && !(batch && (is_late(kDoor) || is_late(kLink)));
 }
 
 }  // namespace
@@ -78,19 +83,20 @@ void Replicator::forget(Peer peer) {
   if (fetching_from_ == peer) fetching_from_.reset();
 }
 
-void Replicator::publish(Instant now, Date today, Entry entry) {
-  if (!entry.is_in_range() || log_.weigh(entry, today) != Log::Verdict::wanted) return;
+void Replicator::publish(Instant now, Entry entry) {
+  if (!entry.is_in_range() || log_.weigh(entry) != Log::Verdict::wanted) return;
   push(now, entry, std::nullopt);
   add(now, std::move(entry));
 }
 
 void Replicator::add(Instant now, Entry entry) {
-  if (entry.section() == Section::orders && urgency_of(entry) == Urgency::barrier) barrier_at_ = now;
-  if (entry.as<Removal>() && catch_up_.done()) {
-    if (fresh_removals_.size() == kMostRepeated) fresh_removals_.pop_front();
-    fresh_removals_.push_back({entry.id, now});
+  if (entry.as<Closing>()) outbox_.ages().note(now, entry.id, {});
+  if (entry.as<Removal>()) removals_.push_back(entry.name());
+  if ((entry.as<Removal>() || entry.as<Closing>()) && catch_up_.done()) {
+    if (barriers_.size() == kMostRepeated) barriers_.pop_front();
+    barriers_.emplace_back(entry.name(), now);
   }
-  for (Entry& order : log_.add(std::move(entry))) voided_.push_back(std::move(order));
+  log_.add(std::move(entry));
 }
 
 void Replicator::push(Instant now, const Entry& entry, std::optional<Peer> from) {
@@ -105,8 +111,9 @@ void Replicator::push(Instant now, const Entry& entry, std::optional<Peer> from)
       outbox_.push_order(target, entry, !from);
     } else if (from || !hand_out(target, Pushed{entry}, own)) {
       // A push that waits for long is stale when it leaves, and keeps the comparisons back.
-      if (section == Section::visits && outbox_.is_backed_up(Priority::history)) continue;
-      outbox_.send(target, Pushed{entry}, priority_of(section));
+      const bool can_wait = is_routine(log_, entry);
+      if (can_wait && outbox_.is_backed_up(Priority::history)) continue;
+      outbox_.send(target, Pushed{entry}, can_wait ? Priority::history : Priority::news);
     }
   }
   if (from || section == Section::orders || own.holders.size() == kFirstHolders) return;
@@ -124,7 +131,7 @@ bool Replicator::hand_out(Peer to, const Message& message, Unspread& own) {
   return true;
 }
 
-// A visit, above all, is written when there may be nobody yet to push it to. A comparison takes several
+// A badge, above all, is written when there may be nobody yet to push it to. A comparison takes several
 // letters, and on a thin line each of them waits or is dropped.
 void Replicator::hand_out_unspread(Peer to, const Summary& theirs) {
   std::erase_if(unspread_, [&](const Unspread& own) {
@@ -134,9 +141,9 @@ void Replicator::hand_out_unspread(Peer to, const Summary& theirs) {
     if (theirs.hashes[static_cast<size_t>(own.section)] == log_.hash(own.section)) {
       if (!contains(own.holders, mesh_.member(to).run)) own.holders.push_back(mesh_.member(to).run);
     } else if (may_compare(to, own.section)) {
-      // The rest may be history by now, and must count as that. But even a newcomer is to pass a visit on.
+      // The rest may be history by now, and must count as that. But even a newcomer is to pass a badge on.
       const Entry& entry = *log_.by_id(own.section).at(own.id);
-      hand_out(to, own.section == Section::visits ? Message{Pushed{entry}} : Fetched{entry}, own);
+      hand_out(to, own.section == Section::badges ? Message{Pushed{entry}} : Fetched{entry}, own);
     }
   }
 }
@@ -148,14 +155,19 @@ bool Replicator::may_tell(Peer peer, const Entry& entry) const {
 
 bool Replicator::may_compare(Peer peer, Section section) const {
   if (section == Section::orders) return true;
-  return catch_up_.done() && (!is_private(section) || (admitted_ && freshness_.has_same_orders(peer)));
+  return contains(kLogSections, section) && catch_up_.done() && (!is_private(section) || (admitted_ && freshness_.has_same_orders(peer)));
 }
 
 void Replicator::handle(Instant now, Date today, Peer from, Message message) {
   Allowance& work = contact(from).work;
-  // The stops at the end of a letter belong to the orders in it, which will not be sent again.
-  if (!work.has(now) && !(std::holds_alternative<Lifted>(message) && contact(from).took_order_at == now))
+  // It belongs to the closing before it, which will not be sent again.
+  if (const auto* aged = std::get_if<Aged>(&message)) {
+    const Entry* closing = log_.orders().find(aged->closing);
+    if (closing && closing->as<Closing>() && !mesh_.is_outsider(from))
+      outbox_.ages().note(now, aged->closing, static_cast<int64_t>(std::min(aged->ms, kGreatestAgeMs)) * 1ms);
     return;
+  }
+  if (!work.has(now)) return;
   const bool outsider = mesh_.is_outsider(from);
   const auto afford_answer = [&] {
     work.spend(now, kAnswerCost);
@@ -166,19 +178,12 @@ void Replicator::handle(Instant now, Date today, Peer from, Message message) {
     Instant& told_at = contact(from).told_grounds_at;
     if (now < told_at + kTurnAwayEvery) return;
     told_at = now;
-    send_grounds(from, mesh_.self().id);
-    if (!outsider) show_own_visit(now, today, from);
+    send_grounds(now, from, mesh_.self().id);
   };
-  std::visit(Overloaded{[&](Pushed& m) { receive(now, today, from, std::move(m.entry), true); },
-                        [&](Fetched& m) { receive(now, today, from, std::move(m.entry), false); },
-                        [&](const Lifted& m) { receive_lifted(now, from, m.entry); },
+  std::visit(Overloaded{[&](Pushed& m) { receive(now, from, std::move(m.entry), true); },
+                        [&](Fetched& m) { receive(now, from, std::move(m.entry), false); },
                         [&](const Summary& m) {
                           if (afford_answer()) handle(now, today, from, m);
-                        },
-                        [&](BackedSummary& m) {
-                          if (!afford_answer()) return;
-                          weigh_tally(now, from, std::move(m.tally));
-                          handle(now, today, from, m.summary);
                         },
                         [&](TurnedAway) {
                           if (!outsider) freshness_.note_turned_away(now, from);
@@ -195,21 +200,22 @@ void Replicator::handle(Instant now, Date today, Peer from, Message message) {
              message);
 }
 
-void Replicator::receive(Instant now, Date today, Peer from, Entry entry, bool pushed) {
+// Orders carry their own authority, and may be just what shows that their bearer is admitted. So may a badge,
+// if all who knew of it have gone.
+bool Replicator::takes_from_outsider(Peer from, const Entry& entry) const {
+  const PeerId& bearer = mesh_.member(from).id;
+  if (entry.section() == Section::orders || entry.author == bearer)
+    return entry.section() == Section::orders || entry.as<Ticket>() || (entry.as<Goodbye>() && log_.has_been_seen(bearer));
+  return entry.section() == Section::badges && standing_of(log_, entry.author, today_) == Standing::admitted &&
+         log_.has_been_seen(entry.author);
+}
+
+void Replicator::receive(Instant now, Peer from, Entry entry, bool pushed) {
   const bool outsider = mesh_.is_outsider(from);
-  // Orders carry their own authority, and may be just what shows that their bearer is admitted.
-  const bool own_ticket = entry.as<Ticket>() && entry.author == mesh_.member(from).id;
-  if (outsider && entry.section() != Section::orders && !own_ticket) {
-    if (entry.section() != Section::visits) return;
-    // To check it takes a pass over all sightings.
-    contact(from).work.spend(now, kEntryCost * kOutsidersPay);
-    if (!shows_unheard_visit(log_, entry, mesh_.member(from).id, today)) return;
-  }
+  if (outsider && !takes_from_outsider(from, entry)) return;
   // It cannot tell yet whether the bearer is in the meeting, or knows that it is not in it itself.
   if (is_private(entry.section()) && !(admitted_ && catch_up_.done())) return;
-  if (const Log::Verdict verdict = log_.weigh(entry, today); verdict != Log::Verdict::wanted) {
-    const bool may_be_grounds = outsider || (!pushed && urgency_of(entry) == Urgency::barrier);
-    if (may_be_grounds && verdict == Log::Verdict::refused) explain_void(now, from, entry);
+  if (log_.weigh(entry) != Log::Verdict::wanted) {
     if (!pushed) freshness_.note_declined(from, entry);
     return;
   }
@@ -218,7 +224,6 @@ void Replicator::receive(Instant now, Date today, Peer from, Entry entry, bool p
     ++counters_.bad_messages;
     return;
   }
-  if (entry.section() == Section::orders) contact(from).took_order_at = now;
   if (may_pass_on(now, entry, pushed)) push(now, entry, from);
   freshness_.note_taken(now, from, entry, pushed);
   if (!pushed && !outsider) {
@@ -228,33 +233,23 @@ void Replicator::receive(Instant now, Date today, Peer from, Entry entry, bool p
   add(now, std::move(entry));
 }
 
-void Replicator::receive_lifted(Instant now, Peer from, const Entry& stop) {
-  const bool is_early = log_.is_early_stop(stop);
-  if (!is_early && !log_.is_missed_stop(stop)) return;
-  contact(from).work.spend(now, kEntryCost * (mesh_.is_outsider(from) ? kOutsidersPay : 1));
-  if (stop.is_authentic(log_.key()))
-    return is_early ? log_.note_early_stop(stop) : log_.note_missed_stop(stop);
-  ++counters_.bad_messages;
-}
-
 // What a newcomer fetches is news to nobody else. What comes across a partition that has healed is.
 bool Replicator::may_pass_on(Instant now, const Entry& entry, bool pushed) {
   const Section section = entry.section();
   if (!pushed && !has_been_in_step(section)) return false;
   if (section == Section::orders) return true;
   if (authors_.size() >= kMostAuthors) authors_.clear();
-  // Visits share one allowance: when hundreds arrive at once, comparing is far cheaper than pushing.
-  Allowance& author = authors_[section == Section::visits ? kEverybody : entry.author];
+  // Badges share one allowance: when hundreds arrive at once, comparing is far cheaper than pushing.
+  Allowance& author = authors_[is_routine(log_, entry) ? kEverybody : entry.author];
   if (!author.has(now)) return false;
   author.spend(now, kNewsSpacing, kNewsBurst * kNewsSpacing);
   return true;
 }
 
 void Replicator::handle(Instant now, Date today, Peer from, const Summary& theirs) {
-  log_.follow_clock(theirs.clock, today);
+  log_.follow_clock(theirs.clock);
   contact(from).is_behind = !theirs.caught_up && theirs.hashes[0] != log_.hash(Section::orders);
   contact(from).has_caught_up = theirs.caught_up;
-  contact(from).has_proof = theirs.has_proof;
   contact(from).is_blank = theirs.holdings[0].entries == 0;
   const bool was_catching_up = !catch_up_.done();
   freshness_.note(now, today, from, theirs);
@@ -262,7 +257,7 @@ void Replicator::handle(Instant now, Date today, Peer from, const Summary& their
   parting_.note(now, from, theirs);
   if (!theirs.caught_up) show_recorders(now, from, theirs);
   if (theirs.caught_up) hand_out_unspread(from, theirs);
-  if (theirs.caught_up && theirs.hashes[0] != log_.hash(Section::orders)) repeat_removals(now, from);
+  if (theirs.caught_up && theirs.hashes[0] != log_.hash(Section::orders)) repeat_barriers(now, from);
   const bool declines = theirs.question == Parting::kDoYouStay && parting_.has_begun();
   const bool has_same_orders = theirs.hashes[0] == log_.hash(Section::orders);
   if (has_same_orders) outbox_.forget_orders_for(from);
@@ -272,14 +267,14 @@ void Replicator::handle(Instant now, Date today, Peer from, const Summary& their
                         (has_same_orders || !catch_up_.done()) && theirs.question != Parting::kDoYouStay;
   if (theirs.question != 0 && !can_wait)
     summarise(now, from, {.is_answer = true, .answers = declines ? 0 : theirs.question});
-  for (size_t place = 0; place < kSections; ++place) {
-    const Range all{static_cast<Section>(place)};
+  for (const Section section : kLogSections) {
+    const auto place = static_cast<size_t>(section);
+    const Range all{section};
     const bool same = theirs.hashes[place] == log_.hash(all.section);
     been_in_step_[place] |= same && theirs.caught_up;
-    if (same && theirs.caught_up && all.section == Section::visits) visits_in_step_at_ = now;
     if (same || theirs.is_answer || !may_compare(from, all.section)) continue;
     if (all.section != Section::orders) {
-      const bool due = theirs.caught_up && (all.section != Section::visits || theirs.with_visits);
+      const bool due = theirs.caught_up && (all.section != Section::badges || theirs.with_badges);
       if (due && !outbox_.has_history_for(from)) send(from, all, {describe(log_, all)});
     } else {
       open_orders(from, theirs.holdings[place].entries);
@@ -306,14 +301,12 @@ void Replicator::show_recorders(Instant now, Peer to, const Summary& theirs) {
 
 // It is serving, and may have missed the push. A comparison takes several letters, and at an overrun door
 // each of them waits or is dropped.
-void Replicator::repeat_removals(Instant now, Peer to) {
+void Replicator::repeat_barriers(Instant now, Peer to) {
   if (now < contact(to).repeated_at + kCompareEvery / 2) return;
   contact(to).repeated_at = now;
-  const Log::ById& orders = log_.by_id(Section::orders);
-  for (const auto& [id, came_at] : fresh_removals_) {
-    const auto removal = orders.find(id);
-    if (removal != orders.end() && now < came_at + kRemovalsRepeatedFor)
-      outbox_.repeat_order(to, *removal->second);
+  for (const auto& [name, came_at] : barriers_) {
+    const Entry* order = log_.orders().find(name);
+    if (order && now < came_at + kBarriersRepeatedFor) outbox_.repeat_order(to, *order);
   }
 }
 
@@ -359,7 +352,7 @@ void Replicator::send(Peer to, const Range& about, const std::vector<Message>& m
 
 void Replicator::send_order(Peer to, const Entry& order) {
   outbox_.send_order(to, order, urgency_of(order));
-  if (!order.as<Door>() && !order.as<NewLink>()) return;
+  if (order.subject() != kDoor && order.subject() != kLink) return;
   for (const PeerId& id : {mesh_.member(to).id, mesh_.self().id}) {
     if (const Entry* pass = log_.find({kTopic<Certificate>, id}))
       outbox_.send_order(to, *pass, Urgency::pass);
@@ -370,92 +363,55 @@ void Replicator::turn_away(Instant now, Peer outsider) {
   Instant& turned_away_at = contact(outsider).turned_away_at;
   if (now < turned_away_at + kTurnAwayEvery || !mesh_.has_link(outsider)) return;
   turned_away_at = now;
-  send_grounds(outsider, mesh_.member(outsider).id);
+  send_grounds(now, outsider, mesh_.member(outsider).id);
   const bool is_sure = catch_up_.done() || (mesh_.linked().empty() && catch_up_.is_alone(now));
   outbox_.send(outsider, is_sure ? Message{TurnedAway{}} : Message{Doubted{}}, Priority::news);
 }
 
-// An outsider compares logs with nobody. So if one of the two refuses the grounds that the other gives, only
-// this shows which of them has missed a dismissal.
-void Replicator::explain_void(Instant now, Peer to, const Entry& order) {
-  const PeerId& chair = order.as<Dismissal>() ? order.as<Dismissal>()->who : order.author;
-  if (!log_.latest_appointment(chair) || now < contact(to).explained_at + kExplainEvery) return;
-  contact(to).explained_at = now;
-  if (!order.is_authentic(log_.key())) return;
-  for (const Entry& appointment : log_.appointments_of(chair)) send_order(to, appointment);
-  for (const Entry& page : log_.pages_about(chair)) send_order(to, page);
-}
-
-void Replicator::welcome(Peer peer) {
+void Replicator::welcome(Instant now, Peer peer) {
   if (std::exchange(contact(peer).turned_away_at, kLongAgo) != kLongAgo)
-    send_grounds(peer, mesh_.member(peer).id);
+    send_grounds(now, peer, mesh_.member(peer).id);
 }
 
-void Replicator::send_grounds(Peer to, const PeerId& about) {
-  for (const Entry* entry : grounds_for(log_, about)) outbox_.send(to, Fetched{*entry}, Priority::news);
-  // Whoever takes a certificate from here will not be sent it again.
-  const Entry* removal = log_.last_stop({kTopic<Certificate>, about});
-  if (!removal || !log_.find<Certificate>(about)) return;
-  if (const Entry* appointment = log_.latest_appointment(removal->author))
-    outbox_.send(to, Fetched{*appointment}, Priority::news);
-  outbox_.send(to, Lifted{*removal}, Priority::news);
-}
-
-// The chair who has closed the door may not have heard that this node was in. See unheard.h.
-void Replicator::show_own_visit(Instant now, Date today, Peer to) {
-  const PeerId& self = mesh_.self().id;
-  if (admitted_ || log_.is_removed(self) || now < shown_visit_at_ + kShowVisitEvery) return;
-  shown_visit_at_ = now;
-  const auto visits = log_.between({kTopic<Visit>, self}, {kTopic<Visit>, self, UINT64_MAX});
-  if (visits.empty()) return;
-  const Entry& last = *std::ranges::max_element(visits, {}, &Entry::order);
-  // One of an earlier visit proves less, whether that ended in a goodbye or in a crash.
-  const Date arrived = last.as<Visit>()->arrived;
-  const Date goodbye = last_goodbye(log_, self);
-  for (const Date after :
-       {std::max(goodbye, arrived - std::min(arrived, kSightingLasts)), goodbye, Date{0}}) {
-    const std::vector<const Entry*> sightings = sightings_of(log_, self, today, after);
-    if (sightings.empty()) continue;
-    outbox_.send(to, Fetched{*sightings[random_.below(sightings.size())]}, Priority::news);
-    outbox_.send(to, Fetched{last}, Priority::news);
-    return;
+void Replicator::send_grounds(Instant now, Peer to, const PeerId& about) {
+  for (const Entry* entry : grounds_for(log_, about, today_)) {
+    // Badges name those who are inside.
+    if (entry->as<Badges>() && mesh_.is_outsider(to)) continue;
+    outbox_.send(to, Fetched{*entry}, Priority::news);
+    if (entry->as<Closing>()) outbox_.send(to, Aged::of(*entry, outbox_.ages().age(now, entry->id)), Priority::news);
   }
 }
 
 void Replicator::summarise(Instant now, Peer to, Summary summary) {
-  summary.clock = log_.next_stamp(Section::signals, today_);
+  summary.clock = log_.next_stamp(today_);
   // A node that is in only by the members' date knows its own to be wrong, and would be shut out for it.
   const PeerId& self = mesh_.self().id;
   const bool is_wrong =
       admitted_ && log_.find<Certificate>(self) && standing_of(log_, self, today_) != Standing::admitted;
   summary.date = is_wrong ? 0 : today_;
-  summary.has_proof = freshness_.has_proof_from(to);
+  summary.stay = stay_;
   freshness_.describe(summary);
-  const Entry* tally = take_tally_for(now, to);
-  outbox_.send(to, tally ? Message{BackedSummary{summary, *tally}} : summary, Priority::order);
+  show_barrier(now, to);
+  outbox_.send(to, summary, Priority::order);
 }
 
-const Entry* Replicator::take_tally_for(Instant now, Peer peer) {
-  Contact& other = contact(peer);
-  // A tally stops a node that lacks a barrier, and one that is only just being pushed is not worth that.
-  const bool may_have_missed = !freshness_.has_same_orders(peer) && now >= barrier_at_ + kOrdersSpreadIn;
-  if (other.has_proof || other.is_blank || !(other.is_behind || may_have_missed) ||
-      now < other.shown_tally_at + kShowTallyEvery)
-    return nullptr;
-  other.shown_tally_at = now;
-  return freshness_.tallies().next_to_show();
+// A summary only claims that there are more orders, and a comparison takes several letters. So one that keeps
+// somebody out goes with it, to a member who is catching up. They take turns, the latest first.
+void Replicator::show_barrier(Instant now, Peer to) {
+  Contact& other = contact(to);
+  if (other.is_blank || !other.is_behind || now < other.shown_barrier_at + kShowBarrierEvery) return;
+  other.shown_barrier_at = now;
+  std::vector<const Entry*> barriers = barriers_in_force(log_);
+  if (barriers.empty()) return;
+  std::ranges::sort(barriers, std::greater{}, &Entry::order);
+  const Entry& order = *barriers[other.barriers_shown++ % std::min(barriers.size(), kMostRepeated)];
+  outbox_.send(to, Fetched{order}, Priority::order);
+  if (order.as<Closing>()) outbox_.send(to, Aged::of(order, outbox_.ages().age(now, order.id)), Priority::order);
 }
 
-void Replicator::weigh_tally(Instant now, Peer from, Entry tally) {
-  if (!freshness_.tallies().proves_more(tally)) return;
-  contact(from).work.spend(now, kEntryCost);
-  if (tally.is_authentic(log_.key())) return freshness_.note_proof(now, from, std::move(tally));
-  ++counters_.bad_messages;
-}
-
-void Replicator::compare_with(Instant now, Peer peer, bool with_visits) {
-  const bool asks = freshness_.has_questions() || !freshness_.has_same_orders(peer);
-  summarise(now, peer, {.with_visits = with_visits, .question = asks ? freshness_.question() : 0});
+void Replicator::compare_with(Instant now, Peer peer, bool with_badges) {
+  const bool asks = !freshness_.is_abreast() || !freshness_.has_same_orders(peer);
+  summarise(now, peer, {.with_badges = with_badges, .question = asks ? freshness_.question() : 0});
 }
 
 void Replicator::ask(Instant now, Peer peer) {
@@ -465,7 +421,7 @@ void Replicator::ask(Instant now, Peer peer) {
   summarise(now, peer, {.question = freshness_.question()});
 }
 
-// No chat is pushed to a partner until it is known to have the same orders.
+// No badge is pushed to a partner until it is known to have the same orders.
 void Replicator::ask_new_partners(Instant now) {
   for (const Peer partner : mesh_.partners(now)) {
     if (outbox_.is_backed_up()) return;
@@ -486,16 +442,17 @@ void Replicator::compare_on_new_links(Instant now) {
   if (!fresh.empty()) compare_with(now, fresh[random_.below(fresh.size())], false);
 }
 
-void Replicator::tick(Instant now, Date today, bool admitted) {
+void Replicator::tick(Instant now, Date today, bool admitted, Stay own) {
+  stay_ = own;
   today_ = today;
   admitted_ = admitted;
-  freshness_.tick(now, today, admitted);
+  freshness_.tick(now, admitted);
   const bool in_full = admitted && catch_up_.done();
   outbox_.set_hurried(has_been_in_step(Section::orders) && !catch_up_.done());
   // A question that waited in the queue would be out of date when it left.
   if ((admitted || freshness_.may_have_been_admitted(now)) && !outbox_.is_talking()) {
     for (const Peer peer : catch_up_.take_due(now, mesh_, kAskedAtOnce)) compare_with(now, peer, false);
-    const std::optional<Peer> peer = fetching_from_ ? std::nullopt : freshness_.take_due_for_history(now);
+    const std::optional<Peer> peer = fetching_from_ ? std::nullopt : freshness_.take_due_for_badges(now);
     if (peer) compare_with(now, *peer, true);
     for (const Peer other : parting_.take_due(now)) summarise(now, other, {.question = Parting::kDoYouStay});
   }

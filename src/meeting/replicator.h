@@ -15,44 +15,41 @@ class Replicator {
   Replicator(Log& log, Mesh& mesh, Outbox& outbox, CatchUp& catch_up, Counters& counters, Instant now);
 
   // Adds one of this node's own entries, and sends it out.
-  void publish(Instant now, Date today, Entry entry);
-  // Any message but those about receipts.
+  void publish(Instant now, Entry entry);
+  // Any message but the history's.
   void handle(Instant now, Date today, Peer from, Message message);
   // Tells a member that is not admitted why.
   void turn_away(Instant now, Peer outsider);
   // The same for one that has just been let in.
-  void welcome(Peer peer);
+  void welcome(Instant now, Peer peer);
   void forget(Peer peer);
   // For its summary, over a link that is opened for that if need be. Call until it has come.
   void ask(Instant now, Peer peer);
   // Call about ten times a second, and more often while catching up.
-  void tick(Instant now, Date today, bool admitted);
+  void tick(Instant now, Date today, bool admitted, Stay own);
 
   // Whether this node has had all that a member who had caught up had, at some time since it started.
   bool has_been_in_step(Section section) const { return been_in_step_[static_cast<size_t>(section)]; }
-  // When it last had the same visits as a member who had caught up.
-  Instant visits_in_step_at() const { return visits_in_step_at_; }
   Freshness& freshness() { return freshness_; }
   const Freshness& freshness() const { return freshness_; }
   Parting& parting() { return parting_; }
-  // The orders that dismissals have made void since the last call.
-  std::vector<Entry> take_voided() { return std::exchange(voided_, {}); }
+  const Parting& parting() const { return parting_; }
+  // The removals that have come since the last call.
+  std::vector<EntryId> take_removals() { return std::exchange(removals_, {}); }
 
  private:
   struct Contact {
     bool linked = false;
     Allowance work;  // the share of this node's time that its messages may take
-    Instant took_order_at = kLongAgo;
     Instant turned_away_at = kLongAgo;
     Instant told_grounds_at = kLongAgo;
     Instant repeated_at = kLongAgo;
-    Instant explained_at = kLongAgo;
     Instant asked_at = kLongAgo;  // whether it has the same orders
-    Instant shown_tally_at = kLongAgo;
+    Instant shown_barrier_at = kLongAgo;
     Instant shown_recorders_at = kLongAgo;
     bool has_caught_up = false;  // by its last summary
-    bool has_proof = false;
-    bool is_blank = false;   // it could not check a tally, and gives up no claim
+    size_t barriers_shown = 0;
+    bool is_blank = false;   // it could not check an order, and gives up no claim
     bool is_behind = false;  // by its last summary, it is catching up and has other orders
   };
 
@@ -64,30 +61,27 @@ class Replicator {
   };
 
   Contact& contact(Peer peer);
-  void receive(Instant now, Date today, Peer from, Entry entry, bool pushed);
+  void receive(Instant now, Peer from, Entry entry, bool pushed);
   void add(Instant now, Entry entry);
   void push(Instant now, const Entry& entry, std::optional<Peer> from);
   bool hand_out(Peer to, const Message& message, Unspread& own);
   void hand_out_unspread(Peer to, const Summary& theirs);
-  void receive_lifted(Instant now, Peer from, const Entry& stop);
+  bool takes_from_outsider(Peer from, const Entry& entry) const;
   bool may_pass_on(Instant now, const Entry& entry, bool pushed);
   bool may_tell(Peer peer, const Entry& entry) const;
   bool may_compare(Peer peer, Section section) const;
   void handle(Instant now, Date today, Peer from, const Summary& theirs);
-  void weigh_tally(Instant now, Peer from, Entry tally);
-  const Entry* take_tally_for(Instant now, Peer peer);
-  void repeat_removals(Instant now, Peer to);
+  void show_barrier(Instant now, Peer to);
+  void repeat_barriers(Instant now, Peer to);
   void open_orders(Peer with, uint64_t it_has);
   void handle(Peer from, const Branches& theirs);
   void handle(Peer from, const Listing& theirs);
-  void explain_void(Instant now, Peer to, const Entry& order);
   void show_recorders(Instant now, Peer to, const Summary& theirs);
-  void send_grounds(Peer to, const PeerId& about);
-  void show_own_visit(Instant now, Date today, Peer to);
+  void send_grounds(Instant now, Peer to, const PeerId& about);
   void send(Peer to, const Range& about, const std::vector<Message>& messages);
   void send_order(Peer to, const Entry& order);
   void summarise(Instant now, Peer to, Summary summary);
-  void compare_with(Instant now, Peer peer, bool with_visits);
+  void compare_with(Instant now, Peer peer, bool with_badges);
   void compare_on_new_links(Instant now);
   void ask_new_partners(Instant now);
 
@@ -102,19 +96,17 @@ class Replicator {
   std::vector<Contact> contacts_;  // by peer
   std::map<PeerId, Allowance> authors_;
   std::array<bool, kSections> been_in_step_{};
-  Instant visits_in_step_at_ = kLongAgo;
-  std::vector<Entry> voided_;
+  std::vector<EntryId> removals_;
   std::deque<Unspread> unspread_;  // the latest that have too few holders
 
   Date today_ = 0;                                          // at the last tick
-  std::deque<std::pair<EntryId, Instant>> fresh_removals_;  // and when each came
-  Instant barrier_at_ = kLongAgo;                           // when the last such order came
-  Instant shown_visit_at_ = kLongAgo;
+  std::deque<std::pair<EntryId, Instant>> barriers_;  // the latest, and when each came
+  Stay stay_ = 0;
   Instant compare_at_;
   uint64_t rounds_ = 0;
   size_t next_branch_;                 // of the orders, while it fetches them
   bool admitted_ = true;               // by its own log, at the last tick
-  std::optional<Peer> fetching_from_;  // it has lately sent history, and may have more
+  std::optional<Peer> fetching_from_;  // it has lately sent entries, and may have more
   Instant fetched_at_ = kLongAgo;
 };
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "meeting/credit.h"
+#include "meeting/entry.h"
 
 namespace tidemesh::meeting {
 

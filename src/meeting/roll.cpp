@@ -1,5 +1,6 @@
 #include "meeting/roll.h"
 
+#include <bit>
 #include <utility>
 
 #include "base/algorithms.h"
@@ -29,8 +30,8 @@ Fingerprint veil_of(const Key& meeting, const Fingerprint& name) {
 
 uint64_t RollPage::page_of(const Fingerprint& member, uint64_t pages) { return Reader{member}.u64() % pages; }
 
-bool RollPage::lists(const Key& meeting, const Fingerprint& name) const {
-  return contains(listed, veiled ? veil_of(meeting, name) : name);
+bool RollPage::in_range() const {
+  return std::has_single_bit(pages) && pages <= kMostPages && page < pages && listed.size() <= kMostListed;
 }
 
 void RollPage::veil(const Key& meeting) {
@@ -49,7 +50,8 @@ RollPage RollPage::read(Reader& in) {
 }
 
 std::vector<RollPage> make_roll(const std::vector<Fingerprint>& members, bool veiled) {
-  for (uint64_t pages = 1;; pages *= 2) {
+  const uint64_t fewest = std::bit_ceil(divide_up(members.size(), RollPage::kMostListed));
+  for (uint64_t pages = std::min(fewest, RollPage::kMostPages);; pages *= 2) {
     std::vector<RollPage> roll;
     for (uint64_t page = 0; page < pages; ++page) roll.push_back({pages, page, {}, veiled});
     bool fits = true;

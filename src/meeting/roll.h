@@ -12,6 +12,8 @@ Fingerprint fingerprint_of(const PeerId& id);
 // roll, so that one roll can take over the names of another without knowing them.
 Fingerprint veil_of(const Key& meeting, const Fingerprint& name);
 
+inline Fingerprint veil_of(const Key& meeting, const PeerId& id) { return veil_of(meeting, fingerprint_of(id)); }
+
 // Part of a list of members that is too long for a datagram. A page speaks for every key that falls on it,
 // listed or not, so it can be obeyed before the others have come.
 struct RollPage {
@@ -22,10 +24,10 @@ struct RollPage {
   uint64_t pages = 1;  // a power of two
   uint64_t page = 0;
   std::vector<Fingerprint> listed;
-  // A page is shown to those whom it shuts out, so it is veiled as it is signed. Those of older logs are not.
+  // A page is shown to those whom it shuts out, so it is veiled as it is signed. Those of 0.1.0 are not.
   bool veiled = false;
 
-  bool lists(const Key& meeting, const Fingerprint& name) const;
+  bool in_range() const;
   void veil(const Key& meeting);
 
   void write(Writer& out) const;

@@ -3,39 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/algorithms.h"
 #include "base/datagram.h"
-#include "meeting/fields.h"
+#include "meeting/urgency.h"
 
 namespace tidemesh::meeting {
 
 template <typename Coder, Is<WasSent> M>
 void fields(Coder& code, M& m) {
   code(Fixed{m.id});
-}
-
-template <typename Coder, Is<OpenRoll> M>
-void fields(Coder& code, M& m) {
-  code(m.stamp, m.given);
-}
-
-template <typename Coder, Is<OpenLink> M>
-void fields(Coder& code, M& m) {
-  code(m.roll, m.replaced);
-}
-
-template <typename Coder, Is<HeardOut> M>
-void fields(Coder& code, M& m) {
-  code(m.given, m.id);
-}
-
-template <typename Coder, Is<LeftOff> M>
-void fields(Coder& code, M& m) {
-  code(m.stamp, m.given, m.id, m.seen, m.by);
-}
-
-template <typename Coder, Is<SavedDoubt> M>
-void fields(Coder& code, M& m) {
-  code(m.doubt.id, m.doubt.run, Fixed{m.doubt.visit}, m.doubt.on_roll, m.doubt.is_proved, m.of_link, m.stamp);
 }
 
 namespace {
@@ -85,33 +61,40 @@ void for_each_until(ByteView file, const Key& meeting, const std::function<bool(
   }
 }
 
-// An order was saved only if its author had the right to give it. So if nothing shows that, what did was in a
-// damaged record. Whatever has made the order void since comes later in the file.
-std::vector<Entry> load(Log& log, Entry entry, bool after_damage) {
-  // Its date passed once, and today's clock may be the one that is wrong.
-  const Log::Verdict verdict = log.weigh(entry, entry.stamp);
-  const bool lacks_grounds = verdict == Log::Verdict::refused && entry.section() == Section::orders;
-  if (verdict == Log::Verdict::wanted || (after_damage && lacks_grounds && !entry.as<Founding>()))
-    return log.add(std::move(entry));
-  if (verdict == Log::Verdict::stale && entry.section() == Section::orders)
-    log.recall_overruled(std::move(entry));
-  return {};
+struct Saved {
+  Entry entry;
+  bool may_lack_grounds;
+};
+
+// Each after those without which it cannot be checked, or on which its room depends.
+int rank_in_loading(const Entry& entry) {
+  if (entry.section() == Section::badges) return entry.as<Goodbye>() ? 11 : 10;
+  if (entry.section() != Section::orders) return 11;
+  return entry.as<Redating>() ? static_cast<int>(Urgency::roll) : static_cast<int>(urgency_of(entry));
 }
 
-// Which entries stay depends on who has seen whom, and so do the sightings themselves. Each round of those
-// brings back the word of the members who are one step further from the chairs.
-void load_bounded(Log& log, std::vector<Entry> entries) {
-  constexpr int kMostRounds = 16;
-  const auto rest = std::ranges::stable_partition(
-      entries, [](const Entry& entry) { return entry.as<Acquaintance>() || entry.as<Sighting>(); });
-  const std::ranges::subrange words{entries.begin(), rest.begin()};
-  for (int round = 0; round < kMostRounds; ++round) {
-    const uint64_t before = log.hash(Section::visits);
-    for (const Entry& entry : words) load(log, entry, false);
-    log.tidy();
-    if (log.hash(Section::visits) == before) break;
+// A dismissal by 0.1.0 brought nothing back that its chair's orders had overruled.
+void drop_overruled_by(const PeerId& chair, std::vector<Saved>& earlier) {
+  std::map<Subject, const Entry*> latest;
+  for (const auto& [entry, may_lack_grounds] : earlier) {
+    const Entry*& last = latest[entry.subject()];
+    if (!last || entry.order() > last->order()) last = &entry;
   }
-  for (Entry& entry : rest) load(log, std::move(entry), false);
+  std::set<Subject> lost;
+  for (const auto& [subject, entry] : latest) {
+    if (entry->author == chair && entry->section() == Section::orders) lost.insert(subject);
+  }
+  std::erase_if(earlier, [&](const Saved& each) { return lost.contains(each.entry.subject()); });
+}
+
+// An order was saved only if its author had the right to give it. So if nothing shows that, what did was in a
+// damaged record.
+void load(Log& log, const Saved& saved) {
+  const Entry& entry = saved.entry;
+  const Log::Verdict verdict = log.weigh(entry);
+  const bool lacks_grounds = verdict == Log::Verdict::refused && entry.section() == Section::orders &&
+                             !entry.as<Founding>() && !log.orders().is_spent(entry);
+  if (verdict == Log::Verdict::wanted || (saved.may_lack_grounds && lacks_grounds)) log.add(entry);
 }
 
 }  // namespace
@@ -130,10 +113,10 @@ std::vector<const Entry*> take_entries_to_save(Log& log, bool everything) {
   std::vector<const Entry*> entries = log.take_unsaved();
   if (everything) {
     entries.clear();
-    for (const Entry& entry : log.between({}, {kTopic<Dismissal>})) entries.push_back(&entry);
-    std::ranges::copy(log.overruled(), std::back_inserter(entries));
-    for (const Entry& entry : log.between({kTopic<Dismissal>}, {std::variant_size_v<Body>}))
-      entries.push_back(&entry);
+    for (const Section section : kLogSections)
+      std::ranges::copy(log.by_id(section) | std::views::values, std::back_inserter(entries));
+    // After a failed write these are appended, and may be torn in their turn.
+    std::ranges::stable_partition(entries, [](const Entry* entry) { return !entry->as<Dismissal>(); });
     return entries;
   }
   // A write can be torn, and no dismissal may be on the disk without the countersignatures that it called
@@ -146,58 +129,35 @@ std::vector<const Entry*> take_entries_to_save(Log& log, bool everything) {
   return entries;
 }
 
-std::set<EntryId> load_records(ByteView file, Log& log, SavedRolls* rolls, std::vector<Entry>* voided) {
-  std::set<EntryId> sent;
-  std::vector<Entry> bounded;
-  Coverage chat, visits;
-  for (bool damaged = false; !file.empty(); damaged = true) {
+void load_records(ByteView file, Log& log) {
+  std::vector<Saved> all;
+  bool has_damage = false;
+  while (!file.empty()) {
     const size_t left = file.size();
     std::vector<Record> run;
     while (std::optional<Record> record = take_record(file, log.key())) run.push_back(std::move(*record));
     // Members can make checksums too, and put what looks like a record inside one of their entries. Such a
     // run is short, and ends in the rest of that entry.
-    const bool may_be_planted = damaged && !file.empty() && left - file.size() < kMaxDatagramBytes;
-    bool stop_follows = false;
+    const bool may_be_planted = has_damage && !file.empty() && left - file.size() < kMaxDatagramBytes;
     for (Record& record : run) {
-      const bool is_lifted = std::exchange(stop_follows, is_mark(record, Mark::stop_follows));
-      if (Entry* entry = std::get_if<Entry>(&record)) {
-        if (may_be_planted && !entry->is_authentic(log.key())) continue;
-        if (is_lifted && log.is_missed_stop(*entry)) {
-          log.note_missed_stop(*entry);
-        } else if (entry->section() == Section::orders) {
-          std::vector<Entry> undone = load(log, std::move(*entry), damaged && !may_be_planted);
-          if (voided) std::ranges::move(undone, std::back_inserter(*voided));
-        } else if (!is_history(*entry)) {
-          bounded.push_back(std::move(*entry));
-        }
-      }
-      if (may_be_planted) continue;
-      if (const auto* was_sent = std::get_if<WasSent>(&record)) sent.insert(was_sent->id);
-      if (is_mark(record, Mark::had_all_chat)) chat.note_calm();
-      if (is_mark(record, Mark::had_all_visits)) visits.note_calm();
-      if (is_mark(record, Mark::chat_rush_ended)) chat.note_lull();
-      if (is_mark(record, Mark::visits_rush_ended)) visits.note_lull();
-      if (is_mark(record, Mark::had_chat_but_for_a_rush)) chat.note_complete();
-      if (is_mark(record, Mark::had_visits_but_for_a_rush)) visits.note_complete();
-      if (!rolls) continue;
-      if (const auto* door = std::get_if<OpenRoll>(&record)) rolls->door = *door;
-      if (const auto* link = std::get_if<OpenLink>(&record)) rolls->link = *link;
-      if (const auto* heard = std::get_if<HeardOut>(&record)) rolls->heard.insert(*heard);
-      if (const auto* left_off = std::get_if<LeftOff>(&record)) rolls->left_off.insert(*left_off);
-      if (is_mark(record, Mark::doubts_follow)) rolls->doubts.clear();
-      if (const auto* doubt = std::get_if<SavedDoubt>(&record)) rolls->doubts.push_back(*doubt);
+      Entry* entry = std::get_if<Entry>(&record);
+      if (!entry || !contains(kLogSections, entry->section()) || (may_be_planted && !entry->is_authentic(log.key())))
+        continue;
+      if (const auto* old = entry->as<Appointment>(); old && !old->chair && !may_be_planted)
+        drop_overruled_by(old->who, all);
+      all.push_back({std::move(*entry), !may_be_planted});
     }
-    if (!file.empty()) file = file.subspan(1);
+    if (file.empty()) break;
+    file = file.subspan(1);
+    has_damage = true;
   }
-  load_bounded(log, std::move(bounded));
-  chat.keep_only([&](EntryId id) { return log.by_id(Section::chat).contains(id); });
-  visits.keep_only([&](EntryId id) { return log.by_id(Section::visits).contains(id); });
-  log.coverage(Section::chat) = std::move(chat);
-  log.coverage(Section::visits) = std::move(visits);
+  std::ranges::stable_sort(all, {}, [](const Saved& each) { return rank_in_loading(each.entry); });
+  for (Saved& each : all) {
+    each.may_lack_grounds &= has_damage;
+    load(log, each);
+  }
   log.take_unsaved();
-  log.take_lifted_stops(false);
   log.confirm_saved(log.version());
-  return sent;
 }
 
 std::set<PeerId> older_visitors(ByteView file, const Key& meeting) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "meeting/entry.h"
+#include "meeting/ledger.h"
 
 namespace tidemesh::meeting {
 
@@ -10,14 +10,16 @@ enum class Urgency : uint8_t {
   authority,  // who chairs
   pass,       // the certificates of the two who talk, or a closed door would part them
   barrier,    // who is kept out
+  roll,       // and who was in already
   floor,      // who may speak and be seen
   bulk,       // certificates: there may be hundreds, and nobody is let in by mistake for want of one
 };
 
 inline Urgency urgency_of(const Entry& order) {
   if (order.as<Founding>()) return Urgency::founding;
-  if (order.as<Appointment>() || order.as<Dismissal>()) return Urgency::authority;
-  if (order.as<Removal>() || order.as<Door>() || order.as<NewLink>()) return Urgency::barrier;
+  if (Chairs::is_about(order)) return Urgency::authority;
+  if (order.as<Removal>() || order.subject() == kDoor || order.subject() == kLink) return Urgency::barrier;
+  if (order.as<Roll>() || order.as<Amendment>()) return Urgency::roll;
   return order.as<Certificate>() ? Urgency::bulk : Urgency::floor;
 }
 

@@ -35,12 +35,10 @@ View view_of(const Log& log, const Present& present, const Present& outside, Dat
   if (view.spotlight && !contains(present, *view.spotlight, &Member::id)) view.spotlight.reset();
   for (const Member* member : present) view.people.push_back(person_of(log, *member, cameras, today));
   for (const Member* member : outside) {
-    if (standing_of(log, member->id, today) == Standing::waiting)
-      view.waiting.push_back({member->id, member->name});
+    if (const Admission admission = admission_of(log, member->id, today); admission.standing == Standing::waiting)
+      view.waiting.push_back({.id = member->id, .name = member->name, .doubt = admission.doubt});
   }
-  for (const Entry& entry : log.all<Certificate>()) {
-    if (const Removal* removal = entry.as<Removal>()) view.removed.push_back({removal->who, removal->name});
-  }
+  for (const PeerId& id : log.removed()) view.removed.push_back({id, log.find({kTopic<Certificate>, id})->as<Removal>()->name});
   return view;
 }
 

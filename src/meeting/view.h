@@ -18,6 +18,8 @@ struct Person {
   bool camera = false;
   Place place = Place::line;
   std::bitset<Signal::kKinds> signals;
+  Doubt doubt = Doubt::none;           // why it waits
+  std::optional<PeerId> let_in_by{};  // only for a chair, if it is in by a late badge
 
   bool has(Signal::Kind kind) const { return signals[static_cast<size_t>(kind)]; }
   bool operator==(const Person&) const = default;
@@ -27,6 +29,7 @@ struct Person {
 struct View {
   std::string title;
   Standing standing = Standing::catching_up;
+  Doubt doubt = Doubt::none;  // why the user waits
   bool organiser = false;
   DoorMode door = DoorMode::open;
   bool all_muted = false;
@@ -42,10 +45,13 @@ struct View {
   std::vector<PeerId> recording;
   std::vector<std::string> unsure_orders;  // only for a chair
   std::vector<std::string> lost_removals;  // the same
-  std::vector<std::string> void_orders;    // the user's own, which a dismissal has undone
+  std::vector<std::string> void_orders;    // those that a dismissal has undone
+  std::vector<PeerId> may_lack_orders_of;  // they claimed more, and none came
+  bool date_is_unconfirmed = false;        // it matters to a certificate, and no chair or member bears it out
   std::optional<EntryId> unmuting;         // the orders in force that have ended a ban on the user
   std::optional<EntryId> unbarring;
   std::vector<Stop> stops;
+  std::vector<EntryId> closings;  // only for a guest: for its goodbye
   std::optional<PeerId> ticket;  // only for a guest: of the link in force
   bool people_partial = false;
   bool chat_complete = false;

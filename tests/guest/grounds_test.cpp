@@ -31,7 +31,7 @@ TEST(Grounds, AreTheBytesThatThePageIsTestedWith) {
   sign(chair, Removal{id(12), "Void"});
   sign(organiser, Dismissal{chair.id(), {1, 0, {named, fingerprint_of(witness.id())}}});
   sign(organiser,
-       NewLink{id(4), {1, 0, {fingerprint_of(id(10)), fingerprint_of(id(11)), fingerprint_of(id(12))}}});
+       OldLink{id(4), {1, 0, {fingerprint_of(id(10)), fingerprint_of(id(11)), fingerprint_of(id(12))}}});
   sign(Identity{Seed{13}}, make_ticket(Seed{4}, id(13)));
   sign(organiser, Certificate{id(14), "Vouched", 5000});
   sign(Identity{Seed{16}}, make_ticket(Seed{4}, id(16)));

@@ -741,8 +741,7 @@ TEST_F(AFreshGhost, AndSoItIsIfItsOwnerIsTheFirstToComeBack) {
   EXPECT_EQ(other->standing(eve.id()), Standing::locked_out);
 }
 
-// Only the chair's node knows whom it had doubted.
-TEST_F(AFreshGhost, DISABLED_IsStruckOffThoughTheChairStaysAway) {
+TEST_F(AFreshGhost, IsStruckOffThoughTheChairStaysAway) {
   Machine &chair = machines[0], &other = machines[1], &eve = machines[3];
   ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
   crash(chair);

@@ -9,8 +9,7 @@ namespace tidemesh::meeting {
 namespace {
 
 constexpr Instant kStart{100s};
-constexpr CatchUp::Answer kAhead{.caught_up = true, .has_more = true};
-constexpr CatchUp::Answer kBareClaim{.caught_up = true, .has_more = true, .bare = true};
+constexpr CatchUp::Answer kClaim{.caught_up = true, .has_more = true};
 constexpr CatchUp::Answer kAgrees{.in_step = true, .caught_up = true};
 
 TEST(CatchUp, OneMembersWordIsNotEnoughUnlessItChairs) {
@@ -29,7 +28,7 @@ TEST(CatchUp, OneMembersWordIsNotEnoughUnlessItChairs) {
 
 TEST(CatchUp, NeedNotHearAgainFromOneWhoseOrdersHaveAllCome) {
   CatchUp node{false, kStart};
-  node.note(kStart, Peer{1}, {.caught_up = true, .chair = true, .has_more = true, .bare = true});
+  node.note(kStart, Peer{1}, {.caught_up = true, .chair = true, .has_more = true});
   node.note(kStart + 100ms, Peer{2}, kAgrees);
   node.note_claim_met(kStart + 100ms, Peer{1});
   EXPECT_FALSE(node.done());
@@ -59,11 +58,11 @@ TEST(CatchUp, NodesThatAllStartTogetherBelieveEachOtherOnceNobodyKnowsMore) {
 
 TEST(CatchUp, AMemberThatNeverAgreesHoldsItUpOnlyWhileOrdersComeOfIt) {
   CatchUp node{false, kStart};
-  node.note(kStart, Peer{1}, kBareClaim);
+  node.note(kStart, Peer{1}, kClaim);
   node.note_progress(kStart + 20s);
-  node.note(kStart + 49s, Peer{1}, kBareClaim);
+  node.note(kStart + 49s, Peer{1}, kClaim);
   EXPECT_FALSE(node.done());
-  node.note(kStart + 51s, Peer{1}, kBareClaim);
+  node.note(kStart + 51s, Peer{1}, kClaim);
   EXPECT_TRUE(node.done());
 }
 
@@ -79,49 +78,40 @@ TEST(CatchUp, SoDoesOneThatDiffersWithoutClaimingMore) {
 
 TEST(CatchUp, ALiarDoesNotUseUpThePatienceThatAChairIsOwed) {
   CatchUp node{false, kStart};
-  node.note(kStart, Peer{1}, kBareClaim);
-  node.note(kStart + 29s, Peer{2}, {.caught_up = true, .chair = true, .bare = true});
-  node.note(kStart + 58s, Peer{1}, kBareClaim);
+  node.note(kStart, Peer{1}, kClaim);
+  node.note(kStart + 29s, Peer{2}, {.caught_up = true, .chair = true});
+  node.note(kStart + 58s, Peer{1}, kClaim);
   EXPECT_FALSE(node.done());
-  node.note(kStart + 60s, Peer{1}, kBareClaim);
+  node.note(kStart + 60s, Peer{1}, kClaim);
   EXPECT_TRUE(node.done());
 }
 
-// Its claim comes with a chair's tally, which a liar's cannot.
-TEST(CatchUp, WaitsForOneHonestMemberWhoseOrdersAreLostForHalfAMinute) {
+TEST(CatchUp, NamesWhoseClaimItHasGivenUp) {
   CatchUp node{false, kStart};
-  for (Instant now = kStart; now < kStart + 40s; now += 1s) node.note(now, Peer{1}, kAhead);
-  EXPECT_FALSE(node.done());
-}
-
-TEST(CatchUp, NorDoWitnessesWhoLackThemEndThatWait) {
-  CatchUp node{false, kStart};
-  node.note(kStart, Peer{1}, kAhead);
+  node.note(kStart, Peer{1}, kClaim);
   node.note(kStart, Peer{2}, kAgrees);
   node.note(kStart + 1h, Peer{3}, kAgrees);
-  EXPECT_FALSE(node.done());
-  node.doubt(Peer{1});
-  node.note(kStart + 1h, Peer{3}, kAgrees);
   EXPECT_TRUE(node.done());
+  EXPECT_THAT(node.claimants(), testing::ElementsAre(Peer{1}));
 }
 
 TEST(CatchUp, TwoWhoAgreeDoNotEndTheWaitWhileAThirdShowsNewOrders) {
   CatchUp node{false, kStart};
-  node.note(kStart, Peer{1}, kBareClaim);
+  node.note(kStart, Peer{1}, kClaim);
   node.note(kStart, Peer{2}, kAgrees);
   for (Instant now = kStart; now < kStart + 60s; now += 1s) {
     node.note(now, Peer{3}, kAgrees);
     ASSERT_FALSE(node.done());
     node.note_progress(now);
   }
-  node.note(kStart + 62s, Peer{1}, kBareClaim);
+  node.note(kStart + 62s, Peer{1}, kClaim);
   EXPECT_TRUE(node.done());
 }
 
 TEST(CatchUp, NoTimerEndsTheWaitWhileTwoWhoAreVouchedForHaveMore) {
   CatchUp node{false, kStart};
-  node.note(kStart, Peer{1}, {.caught_up = true, .chair = true, .bare = true});
-  node.note(kStart, Peer{2}, {.caught_up = true, .vouched = true, .bare = true});
+  node.note(kStart, Peer{1}, {.caught_up = true, .chair = true});
+  node.note(kStart, Peer{2}, {.caught_up = true, .vouched = true});
   node.note(kStart + 1h, Peer{3}, {.in_step = true});
   EXPECT_FALSE(node.done());
 }
@@ -129,7 +119,7 @@ TEST(CatchUp, NoTimerEndsTheWaitWhileTwoWhoAreVouchedForHaveMore) {
 TEST(CatchUp, NorWhileItHasNothingAndAnybodyHasMore) {
   CatchUp node{false, kStart};
   node.set_blank(true);
-  node.note(kStart, Peer{1}, kBareClaim);
+  node.note(kStart, Peer{1}, kClaim);
   node.note(kStart + 1h, Peer{2}, {.in_step = true});
   EXPECT_FALSE(node.done());
 }
@@ -147,7 +137,7 @@ TEST(CatchUp, OneWhoHasNothingWaitsHalfAMinuteForMoreThanAnotherWhoHasNothing) {
 
 TEST(CatchUp, MadeUpMembersCannotHoldItUpForEver) {
   CatchUp node{false, kStart};
-  for (uint16_t liar = 0; liar < 32; ++liar) node.note(kStart + liar * 1s, Peer{liar}, kBareClaim);
+  for (uint16_t liar = 0; liar < 32; ++liar) node.note(kStart + liar * 1s, Peer{liar}, kClaim);
   EXPECT_TRUE(node.done());
 }
 
@@ -157,7 +147,7 @@ TEST(CatchUp, NewcomersDoNotBelieveEachOtherWhileTheirDoorIsAheadSilentOrOutOfRe
   node.follow_links(kStart, both);
   node.note(kStart + 5s, Peer{2}, {.in_step = true});
   EXPECT_FALSE(node.done());
-  node.note(kStart + 6s, Peer{1}, kBareClaim);
+  node.note(kStart + 6s, Peer{1}, kClaim);
   node.follow_links(kStart + 10s, std::span{both}.last(1));
   EXPECT_FALSE(node.done());
   node.follow_links(kStart + 11s, {});

@@ -109,7 +109,7 @@ class ALiar : public Completeness {
     mal.mute = true;
     mal.on_letter = [&](Peer from, const Message& message) {
       Mesh& mesh = mal.run->mesh;
-      if (const Summary* summary = summary_in(message)) {
+      if (const Summary* summary = std::get_if<Summary>(&message)) {
         Summary same = *summary;
         same.caught_up = same.is_answer = true;
         same.answers = std::exchange(same.question, 0);

@@ -133,7 +133,7 @@ TEST_F(Dismissing, AnOrderThatAVoidOneHadOverruledCountsAgainAtOnce) {
 }
 
 TEST_F(Dismissing, ADismissedChairCanAddNoRemovalByAnOldDateOrAnOldDiskOrANewKey) {
-  const Entry removal = signed_by(bo, today(), Removal{cy.id});
+  const Entry removal = ordered_by(bo, Removal{cy.id});
   stop(bo);
   Laptop& second_key = laptop("Bo again");
   append_record(bo.disk, key, removal);
@@ -190,7 +190,7 @@ class OnlyWitness : public Dismissing {
     pass(1s);
     Writer{cy.disk}.bytes(cy.run->meeting.take_unsaved().records);
     order(ada, Verb::dismiss, bo);
-    push(bo, *ada.log().dismissal_of(bo.id));
+    push(bo, *ada.log().orders().chairs().entries_about(bo.id).back());
     pass(100ms);
     ASSERT_FALSE(cy.log().is_chair(bo.id));
   }
@@ -234,13 +234,13 @@ TEST_F(Dismissing, AChairWhoIsAppointedAgainDoesNotRenewItsOldRemoval) {
   order(ada, Verb::admit, mal);
   order(ada, Verb::dismiss, bo);
   order(ada, Verb::appoint, bo);
-  const Entry* news[] = {ada.log().latest_appointment(bo.id), ada.log().dismissal_of(bo.id)};
+  const Entry* news[] = {ada.log().orders().chairs().term_of(bo.id), ada.log().orders().chairs().entries_about(bo.id)[1]};
   stop(bo);
   append_record(bo.disk, key, *news[0]);
   cy.side = 1;
   stop(cy);
   cy.disk.clear();
-  for (const Entry* entry : {ada.log().find({kTopic<Founding>}), news[0], news[1]})
+  for (const Entry* entry : {ada.log().orders().chairs().founding(), news[0], news[1]})
     append_record(cy.disk, key, *entry);
   gather(bo, cy);
   heal();
@@ -321,7 +321,8 @@ class HalfADismissal : public Dismissing {
     give_bo_a_long_past();
     const Bytes before = cy.run->meeting.take_unsaved(true).records;
     ASSERT_TRUE(act(ada, {Verb::dismiss, "Bo"}));
-    for (const Entry& page : ada.log().all<Dismissal>()) pages.push_back(page);
+    for (const Entry* page : ada.log().orders().chairs().entries_about(bo.id) | std::views::drop(1))
+      pages.push_back(*page);
     ada.run.reset();
     ada.disk = before;
     for (const Entry& page : std::span{pages}.first(pages.size() / 2)) append_record(ada.disk, key, page);
@@ -387,7 +388,7 @@ TEST_F(Dismissing, AnOrganiserWhoStaysAloneIsToldHowToGoAhead) {
 class FalseWitness : public Dismissing {
  protected:
   void bo_and_mal_remove(const Laptop& victim) {
-    Entry removal = signed_by(bo, today(), Removal{victim.id});
+    Entry removal = ordered_by(bo, Removal{victim.id});
     removal.countersign(Identity{mal.seed}, key);
     push(mal, removal);
     pass(1s);
@@ -412,7 +413,7 @@ TEST_F(FalseWitness, WhoStaysAwayCanSendTheVeryBytesThatATrueOneMustBeBelievedFo
   expect_everywhere(cy, Standing::removed);
 
   const Entry& kept = *ada.log().find({kTopic<Certificate>, cy.id});
-  Entry made_afterwards = Entry::sign(Identity{bo.seed}, key, kept.stamp, Removal{cy.id, cy.name}, kept.term);
+  Entry made_afterwards = Entry::sign(Identity{bo.seed}, key, kept.stamp, Removal{cy.id, cy.name}, kept.basis);
   made_afterwards.countersign(Identity{mal.seed}, key);
   EXPECT_EQ(encode(Pushed{made_afterwards}), encode(Pushed{kept}));
 }
@@ -437,8 +438,10 @@ TEST(Dismissals, LogsThatGetThePagesAndOrdersInAnyOrderEndTheSame) {
       const PeerId who = stranger(random.below(30));
       Entry order =
           entry_by(chair, random.below(100), random.chance(0.5) ? Body{Removal{who}} : Certificate{who});
-      if (order.as<Removal>() && random.chance(0.3))
+      if (order.as<Removal>() && random.chance(0.3)) {
         order.witness = Countersignature{stranger(random.below(90))};
+        order.id = ~order.id;
+      }
       entries.push_back(order);
       if (random.chance(0.08))
         entries.push_back(entry_by(kOrganiser.id(), random.below(100), Appointment{chair}));
@@ -451,7 +454,7 @@ TEST(Dismissals, LogsThatGetThePagesAndOrdersInAnyOrderEndTheSame) {
       }
       const Stamp stamp = random.below(100);
       for (const RollPage& page : make_roll(names)) {
-        entries.push_back(entry_by(kOrganiser.id(), stamp, Dismissal{chair, page}));
+        entries.push_back(entry_by(kOrganiser.id(), stamp, OldDismissal{chair, page}));
         ASSERT_LE(encode(Pushed{entries.back()}).size(), kMaxLetterBytes);
       }
     }

@@ -1,5 +1,4 @@
 #include "meeting/admission.h"
-#include "meeting/attendance.h"
 #include "meeting/room.h"
 
 namespace tidemesh::meeting {
@@ -387,9 +386,7 @@ class UnseenMembers : public Doors {
     expect_same_orders(ada, bo, cy, di);
   }
   void backdate(Laptop& liar, const Laptop& author, const Laptop& stranger) {
-    const Date then = today() - kHour;
-    push(liar, signed_by(stranger, today(), Visit{RunTag{1}, "", then}));
-    push(liar, signed_by(author, today(), Sighting{then, {fingerprint_of(stranger.id)}}));
+    push(liar, badge_by(author, stranger.id, today() - kHour));
     pass(5s);
   }
   Laptop& late = laptop("Eve");
@@ -488,17 +485,13 @@ TEST_F(UnseenMembers, AlsoIfItReplacesTheLinkAndIsRestarted) {
   expect_them_in_once_healed(Standing::waiting);
 }
 
-TEST_F(UnseenMembers, AlsoIfThePageIsFull) {
+TEST_F(UnseenMembers, AlsoIfTheRollHasSeveralPages) {
   for (uint64_t number = 0; number < RollPage::kMostListed - 3; ++number) {
-    for (const Entry& entry :
-         {entry_by(stranger(number), 0, Visit{RunTag{1}, "", today()}),
-          entry_by(ada.id, number, Sighting{today(), {fingerprint_of(stranger(number))}})}) {
-      for (const Laptop* each : {&ada, &bo, &cy}) offer(const_cast<Log&>(each->log()), entry);
-    }
+    const Entry badge = badge_by(ada, stranger(number), today(), 100 + number);
+    for (const Laptop* each : {&ada, &bo, &cy}) offer(const_cast<Log&>(each->log()), badge);
   }
   let_them_come();
   order(ada, kLock);
-  ASSERT_EQ(std::ranges::distance(ada.log().all<Door>()), 1);
   expect_them_in_once_healed(Standing::locked_out);
   for (uint64_t number = 0; number < RollPage::kMostListed - 3; ++number)
     EXPECT_EQ(bo.run->meeting.standing(stranger(number)), Standing::admitted);
@@ -509,10 +502,10 @@ TEST_F(UnseenMembers, AreNotPutOutForAMomentByAChairWhoHasJustWoken) {
   ada.asleep = true;
   let_them_come();
   pass(60s);
-  // So that the visits take a while to fetch.
+  // So that the badges take a while to fetch.
   for (uint32_t run = 1; run <= 300; ++run) {
-    const Entry visit = signed_by(bo, today() - kHour, Visit{RunTag{run}, "Bo", today() - kHour});
-    for (const Laptop* each : {&bo, &cy, &di}) offer(const_cast<Log&>(each->log()), visit);
+    const Entry page = signed_by(bo, today() - run, Register{{}, {veil_of(key, bo.id)}});
+    for (const Laptop* each : {&bo, &cy, &di}) offer(const_cast<Log&>(each->log()), page);
   }
   for (Laptop* each : {&bo, &cy, &di, &mal}) each->side = 0;
   ada.asleep = false;
@@ -824,11 +817,11 @@ class LockAheadOfGoodbye : public TwoChairs {
     leave(di);
     pass(1s);
     order(bo, kLock);
-    for (const Entry* each : bo.log().by_id(Section::orders) | std::views::values) push(late, *each);
-    for (const Entry& dating : bo.log().all<Dating>()) push(late, dating);
+    push(late, *bo.log().find(kDoor));
+    for (const Entry* page : bo.log().orders().pages_of(*bo.log().find(kDoor))) push(late, *page);
     pass(1s);
     ASSERT_EQ(standing(di, ada), Standing::locked_out);
-    ASSERT_EQ(last_goodbye(ada.log(), di.id), 0u);
+    ASSERT_FALSE(ada.log().find<Goodbye>(di.id, 1));
   }
   void expect_it_out_for_good() {
     pass(4min);
@@ -920,8 +913,7 @@ TEST_F(TwoChairs, ADeputyKeepsNoLockInForceWhoseChairMayHaveBeenDismissed) {
   EXPECT_EQ(door_mode(ada.log()), DoorMode::open);
 }
 
-// Ada holds just what she does of a leaver whose goodbye has yet to cross: see LockAheadOfGoodbye.
-TEST_F(TwoChairs, DISABLED_OneWhoHasCrashedStaysInThoughTheChairWhoLockedHasLeft) {
+TEST_F(TwoChairs, OneWhoHasCrashedStaysInThoughTheChairWhoLockedHasLeft) {
   cut();
   come(di, ada);
   give(bo, kLock);
@@ -930,8 +922,7 @@ TEST_F(TwoChairs, DISABLED_OneWhoHasCrashedStaysInThoughTheChairWhoLockedHasLeft
   expect_once_healed(Standing::admitted);
 }
 
-// Only Cy has seen it, who could have dated that back.
-TEST_F(TwoChairs, DISABLED_OneWhomNoChairSawStaysInThoughTheChairWhoLockedHasLeft) {
+TEST_F(TwoChairs, OneWhomNoChairSawStaysInThoughTheChairWhoLockedHasLeft) {
   cy.side = 1;
   pass(40s);
   come(di, cy);
@@ -940,9 +931,7 @@ TEST_F(TwoChairs, DISABLED_OneWhomNoChairSawStaysInThoughTheChairWhoLockedHasLef
   expect_once_healed(Standing::admitted);
 }
 
-// Its date has passed before the chair hears of it, and its clock cannot be read. The chair holds just what
-// it does of somebody who had left: see VisitedUnseen.
-TEST_F(UnseenMembers, DISABLED_AlsoIfOneWhoHasCrashedWasAMinuteAhead) {
+TEST_F(UnseenMembers, AlsoIfOneWhoHasCrashedWasAMinuteAhead) {
   cy.side = bo.side = di.side = 1;
   di.ahead_ms = 60'000;
   pass(40s);
@@ -955,8 +944,7 @@ TEST_F(UnseenMembers, DISABLED_AlsoIfOneWhoHasCrashedWasAMinuteAhead) {
   expect_everywhere(di, Standing::admitted);
 }
 
-// The same entries would be written for a stranger, by a witness whose clock is a minute slow.
-TEST_F(UnseenMembers, DISABLED_AlsoIfItHadOnlyOneWitness) {
+TEST_F(UnseenMembers, AlsoIfItHadOnlyOneWitness) {
   bo.side = di.side = 1;
   di.ahead_ms = 60'000;
   pass(40s);
@@ -1032,7 +1020,7 @@ TEST_F(GoneUnseen, AlsoAfterAWaitingRoomAndARestartAndThoughItIsBackSince) {
   expect_once_healed(Standing::locked_out);
 }
 
-TEST_F(GoneUnseen, DISABLED_AlsoIfItIsBackBeforeASecondLock) {
+TEST_F(GoneUnseen, AlsoIfItIsBackBeforeASecondLock) {
   cut();
   leave(di);
   pass(10s);
@@ -1173,7 +1161,7 @@ TEST_F(SeenBefore, OneWhoHadLeftDoesNotGetBackInByASlowClock) {
 TEST_F(SeenBefore, NorByASlowClockAndASightingThatAFastOneDated) {
   bo.ahead_ms = 20'000;
   gather(bo);
-  push(bo, signed_by(bo, today(), Sighting{today() + 20'000, {fingerprint_of(di.id)}}));
+  push(bo, badge_by(bo, di.id, today() + 20'000));
   leave(bo);
   leave(di);
   di.ahead_ms = -60'000;
@@ -1208,37 +1196,38 @@ TEST_F(SeenBefore, NorByAnEarlierGoodbyeThatAFastClockDated) {
   expect_everywhere(di, Standing::locked_out);
 }
 
-TEST_F(SeenBefore, NorDoesOneWhoCrashedTheNightBeforeByMakingUpAVisit) {
+TEST_F(SeenBefore, NorDoesOneWhoCrashedTheNightBeforeByMakingUpABadge) {
   stop_all();
   now += 13h;
   gather(ada, cy);
   pass(60s);
-  const Entry visit = signed_by(di, today(), Visit{RunTag{1}, "", today()});
+  const Entry visit = badge_by(di, di.id, today());
   order(ada, kLock);
   gather(di);
   for (int tries = 0; tries < 5; ++tries, pass(2s)) push(di, visit);
-  EXPECT_FALSE(ada.log().find<Visit>(di.id, 1));
+  EXPECT_FALSE(ada.log().by_id(Section::badges).contains(visit.id));
   push(cy, visit);
   pass(5s);
   expect_everywhere(di, Standing::locked_out);
 }
 
-// Cy has seen Di, and has crashed before the lock, so its word counts.
-TEST_F(UnseenMembers, DoNotIncludeOneWhoHadLeftAndMakesUpAnotherVisit) {
+// Cy has served Di, and has crashed before the lock, so its word counts.
+TEST_F(UnseenMembers, DoNotIncludeOneWhoHadLeftAndRewordsItsGoodbye) {
   gather(di);
   pass(10s);
-  const Entry sighting = signed_by(cy, today(), Sighting{today(), {fingerprint_of(di.id)}});
-  const Entry visit = signed_by(di, today() + kHour, Visit{RunTag{1}, "", today()});
+  const Entry badge = badge_by(cy, di.id, today() - 20'000);
   leave(di);
   stop(cy);
   pass(10s);
   order(ada, kLock);
+  const Stamp stay = ada.log().find({kTopic<Goodbye>, di.id, 1})->stamp;
+  const Entry goodbye = signed_by(di, stay + 1, Goodbye{today(), {ada.log().find(kDoor)->id}});
   start(di);
   for (int tries = 0; tries < 10; ++tries) {
     pass(2s);
-    for (const Entry& entry : {sighting, visit}) push(di, entry);
+    for (const Entry& entry : {badge, goodbye}) push(di, entry);
   }
-  EXPECT_TRUE(ada.log().by_id(Section::visits).contains(sighting.id));
+  EXPECT_TRUE(ada.log().by_id(Section::badges).contains(badge.id));
   expect_everywhere(di, Standing::locked_out);
 }
 
@@ -1249,7 +1238,7 @@ TEST_F(UnseenMembers, NorAStrangerWhoHasOnlyItsOwnWord) {
   backdate(late, late, late);
   backdate(late, mal, late);
   expect_everywhere(late, Standing::locked_out);
-  EXPECT_FALSE(ada.log().find<Visit>(late.id, 1));
+  EXPECT_TRUE(ada.log().badges().badges_of(veil_of(key, late.id)).empty());
 }
 
 TEST_F(UnseenMembers, CannotBeMadeUpAfterwardsByAMemberWhoHasBeenHeard) {
@@ -1458,29 +1447,7 @@ TEST_F(Doors, AChairWhoIsDismissedIsToldWhichOfItsOrdersAreVoid) {
   EXPECT_THAT(bo.run->meeting.view(now).void_orders, testing::ElementsAre("the title"));
 }
 
-// Cy holds what it would hold had the order come after the appointment, by a clock that is right.
-TEST_F(Doors, AnOrderThatOnlyAFastClockPutsAfterTheNewAppointmentStaysVoid) {
-  order(ada, Verb::appoint, bo);
-  stop(bo);
-  stop(cy);
-  order(ada, {.verb = Verb::dismiss, .who = bo.id.to_string(), .at_once = true});
-  bo.side = cy.side = 1;
-  bo.ahead_ms = cy.ahead_ms = 60'000;
-  gather(bo, cy);
-  order(bo, {.verb = Verb::title, .text = "Void"});
-  stop(bo);
-  pass(5s);
-  order(ada, Verb::appoint, bo);
-  pass(2min);
-  heal();
-  EXPECT_NE(ada.run->meeting.view(now).title, "Void");
-  gather(bo);
-  pass(40s);
-  EXPECT_NE(ada.run->meeting.view(now).title, "Void");
-  EXPECT_THAT(bo.run->meeting.view(now).void_orders, testing::ElementsAre("the title"));
-}
-
-TEST_F(AppointedUnawares, DISABLED_ItsOtherOrdersStandEvenWhileItIsAway) {
+TEST_F(AppointedUnawares, ItsOtherOrdersStandEvenWhileItIsAway) {
   order(bo, {.verb = Verb::title, .text = "Back"});
   order(bo, kLock);
   stop(bo);

@@ -46,8 +46,6 @@ class DrawnStops : public Room, public testing::WithParamInterface<uint64_t> {
         is_under_muting_ = false;
         return give(chair, {Verb::unmute, who}, "unmutes");
       case 2:
-        // The log keeps only the latest of these: see known.stop-behind-another.
-        if (bo_chairs_ && microphone.stopped && is_rough) return;
         if (!bo_chairs_) note_stop(microphone);
         is_under_muting_ = true;
         return give(chair, {.verb = Verb::mute, .all = true}, "mutes all");
@@ -64,8 +62,6 @@ class DrawnStops : public Room, public testing::WithParamInterface<uint64_t> {
         return give(ada, {di_chairs_ ? Verb::appoint : Verb::dismiss, di.id.to_string()},
                     di_chairs_ ? "appoints Di" : "dismisses Di");
       default:
-        // And of these.
-        if (bo_chairs_ && std::exchange(was_dismissed, true) && is_rough) return;
         bo_chairs_ = !bo_chairs_;
         if (!bo_chairs_ && is_under_muting_) note_stop(microphone);
         return give(ada, {bo_chairs_ ? Verb::appoint : Verb::dismiss, who},
@@ -75,7 +71,6 @@ class DrawnStops : public Room, public testing::WithParamInterface<uint64_t> {
 
   Random random{GetParam()};
   bool is_rough = false;
-  bool was_dismissed = false;  // in this round
   Device microphone, camera;
   std::string story;
 
@@ -111,7 +106,6 @@ TEST_P(DrawnStops, EachTurnsItsDeviceOffAndWithNoFaultNothingElseDoes) {
   gather(ada, bo, cy, di, mal);
   for (int round = 0; round < 40; ++round) {
     is_rough = random.below(3) > 0;
-    was_dismissed = false;
     microphone = camera = {};
     story += is_rough ? "\nin cuts: " : "\nwith no fault: ";
     for (uint64_t left = 1 + random.below(7); left > 0; --left) {

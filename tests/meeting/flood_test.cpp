@@ -38,17 +38,15 @@ TEST_F(Flood, OfNewcomersKeepsNoPageOfALockAtTheChair) {
   for (uint8_t number = 1; number < 20; ++number) start(machines.emplace_back(number));
   run_for(5s);
   Log& log = const_cast<Log&>(ada->log());
-  for (uint64_t number = 0; number < 150; ++number) {
-    for (const Entry& entry : {entry_by(stranger(number), 0, Visit{RunTag{1}, "", today()}),
-                               entry_by(ada.id(), 0, Sighting{today(), {fingerprint_of(stranger(number))}})})
-      offer(log, entry);
-  }
+  for (uint64_t number = 0; number < 110; ++number)
+    offer(log, entry_by(ada.id(), 0, Badges{100 + number, RunTag{1}, today(), {}, {{veil_of(log.key(), stranger(number)), today()}}}));
   ASSERT_TRUE(act(ada, {.verb = Verb::door, .door = DoorMode::locked}));
   run_for(2s);  // each page takes half a second at the least pace
-  ASSERT_EQ(std::ranges::distance(log.all<Door>()), 4);
-  for (const Entry& page : log.all<Door>()) {
+  const std::vector<const Entry*> pages = log.orders().pages_of(*log.find(kDoor));
+  ASSERT_EQ(pages.size(), 4u);
+  for (const Entry* page : pages) {
     EXPECT_TRUE(std::ranges::any_of(machines | std::views::drop(1),
-                                    [&](Machine& each) { return each->log().find(page.subject()); }));
+                                    [&](Machine& each) { return each->log().orders().find(page->id); }));
   }
 }
 

@@ -5,7 +5,7 @@ namespace {
 
 using AnOldLink = Room;
 
-// Each call adds a sighting by each of the two who come, and the log holds only so many by one author.
+// Each call adds a badge by each of the two who come, and the log holds only so many by one author.
 TEST_F(AnOldLink, StillWorksForSomebodyWhoWasLastInOverAThousandCallsAgo) {
   step = 100ms;
   gather(ada, bo, cy, mal);
@@ -18,7 +18,7 @@ TEST_F(AnOldLink, StillWorksForSomebodyWhoWasLastInOverAThousandCallsAgo) {
     pass(4s);
   }
   pass(60s);
-  ASSERT_EQ(std::ranges::count(ada.log().all<Sighting>(), ada.id, &Entry::author), Log::kMostOfOneAuthor);
+  ASSERT_EQ(std::ranges::count(ada.log().all<Badges>(), ada.id, &Entry::author), Badges::kPlaces);
   order(ada, {.verb = Verb::new_link});
   expect_everywhere(cy, Standing::admitted);
   expect_everywhere(di, Standing::waiting);
@@ -28,22 +28,26 @@ TEST_F(AnOldLink, StillWorksForSomebodyWhoWasLastInOverAThousandCallsAgo) {
   expect_everywhere(cy, Standing::locked_out);
 }
 
-// Sightings of today are not renewed: see journal/bug-old-link-forgets.md.
-TEST_F(AnOldLink, DISABLED_AlsoIfThoseWhoSawThemHaveWrittenAThousandSightingsSinceInOneDay) {
+TEST_F(AnOldLink, AlsoAfterAThousandSeparateArrivalsInOneDay) {
+  step = 100ms;
   gather(ada, bo, cy);
   pass(30s);
-  stop_all();
-  now += 6h;
-  for (Laptop* holder : {&ada, &bo}) {
-    for (Date time = today() - Log::kMostOfOneAuthor * 2500; time < today(); time += 2500) {
-      for (const Laptop* author : {&ada, &bo})
-        append_record(holder->disk, key, signed_by(*author, time, Sighting{time, {fingerprint_of(bo.id)}}));
-    }
+  stop(cy);
+  stop(bo);
+  for (uint32_t guest = 1; guest <= Log::kMostOfOneAuthor + 100; ++guest) {
+    Hosting hosting{{stranger(guest), RunTag{guest}, ada.run->mesh.self().run, today()}};
+    ada.run->meeting.host(now, hosting);
+    pass(2500ms);
+    hosting.stage = Hosting::Stage::gone;
+    ada.run->meeting.host(now, hosting);
   }
-  gather(ada, bo);
-  pass(30s);
-  order(ada, {.verb = Verb::new_link});
+  stop(ada);
+  gather(ada);
+  order(ada, {.verb = Verb::new_link, .at_once = true});
   expect_everywhere(cy, Standing::admitted);
+  for (uint32_t guest = 1; guest <= Log::kMostOfOneAuthor + 100; ++guest)
+    ASSERT_EQ(ada.run->meeting.standing(stranger(guest)), Standing::admitted) << guest;
+  expect_everywhere(di, Standing::waiting);
 }
 
 }  // namespace

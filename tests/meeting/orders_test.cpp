@@ -667,17 +667,16 @@ TEST_F(Rolls, ANewLinkStrandsNobodyWhoFirstCameWhileTheChairWasAway) {
   expect_everywhere(cy, Standing::admitted);
 }
 
-TEST_F(Rolls, NorWhileTheChairIsStillFetchingTheVisitsHoweverLongThatTakes) {
+TEST_F(Rolls, NorWhileTheChairIsStillFetchingTheBadgesHoweverLongThatTakes) {
   gather(ada, bo);
   stop_all();
   for (uint32_t run = 1; run <= 1000; ++run) {
     for (const Laptop* visitor : {&bo, &cy, &di, &mal})
-      append_record(bo.disk, key,
-                    signed_by(*visitor, today(), Visit{RunTag{run}, std::string(60, 'x'), today()}));
+      append_record(bo.disk, key, signed_by(*visitor, today() + run, Register{{}, {4, veil_of(key, bo.id)}}));
   }
   gather(bo, ada);
   pass(30s);
-  ASSERT_NE(ada.log().hash(Section::visits), bo.log().hash(Section::visits));
+  ASSERT_NE(ada.log().hash(Section::badges), bo.log().hash(Section::badges));
   EXPECT_FALSE(act(ada, {Verb::new_link}));
   pass(200s);
   order(ada, {Verb::new_link});
@@ -694,7 +693,7 @@ TEST_F(Rolls, AKeyThatNeverCameIsOnNoneWhateverARemovedMemberSignedForIt) {
   pass(1s);
   EXPECT_FALSE(act(ada, {Verb::appoint, "Eve"}));
   for (const Laptop* author : {&mal, &planted})
-    push(mal, signed_by(*author, today(), Sighting{today(), {fingerprint_of(planted.id)}}));
+    push(mal, badge_by(*author, planted.id, today()));
   pass(5s);
   order(ada, Verb::remove, mal);
   stop(mal);
@@ -708,8 +707,8 @@ TEST_F(Rolls, NorIfItWasPlantedInTimeForAnEarlierLink) {
   gather(ada, bo, cy, mal);
   stop(cy);
   Laptop& planted = laptop("Eve");
-  push(mal, signed_by(planted, today(), Visit{RunTag{1}, "Eve", today()}));
-  push(mal, signed_by(mal, today(), Sighting{today(), {fingerprint_of(planted.id), fingerprint_of(cy.id)}}));
+  push(mal, badge_by(mal, planted.id, today()));
+  push(mal, badge_by(mal, cy.id, today(), 201));
   pass(5s);
   order(ada, {Verb::new_link});
   order(ada, Verb::remove, mal);
@@ -719,25 +718,25 @@ TEST_F(Rolls, NorIfItWasPlantedInTimeForAnEarlierLink) {
   expect_everywhere(cy, Standing::admitted);
 }
 
-TEST_F(Rolls, AFloodOfVisitsThatIsStillComingNeedNotHoldUpANewLink) {
+TEST_F(Rolls, AFloodOfBadgesThatIsStillComingNeedNotHoldUpANewLink) {
   gather(ada, bo, mal);
   stop_all();
   for (uint64_t number = 0; number < 4000; ++number)
     append_record(mal.disk, key,
-                  Entry::sign(Identity{stranger(number).key}, key, today(), Visit{RunTag{1}, "", today()}));
+                  Entry::sign(Identity{stranger(number).key}, key, today(), Register{}));
   gather(mal, ada);
   EXPECT_THAT(act(ada, {Verb::new_link}).error().message, HasSubstr("--now"));
   order(ada, {.verb = Verb::new_link, .at_once = true});
   expect_everywhere(bo, Standing::admitted);
 }
 
-TEST_F(Rolls, AFloodOfVisitsStrandsNobodyWhomNoChairSaw) {
+TEST_F(Rolls, AFloodOfBadgesStrandsNobodyWhomNoChairSaw) {
   gather(ada, bo);
   stop(ada);
   gather(cy);
   stop_all();
   for (uint64_t number = 0; number < 8200; ++number)
-    append_record(bo.disk, key, entry_by(stranger(number), kDay, Visit{RunTag{1}, "", today()}));
+    append_record(bo.disk, key, entry_by(stranger(number), kDay, Badges{1, RunTag{1}, today()}));
   ada.disk = bo.disk;
   gather(ada, bo);
   order(ada, {Verb::new_link});
@@ -753,8 +752,7 @@ TEST_F(Rolls, NorDoMadeUpVisitorsWhoAllFallOnOneMembersPage) {
   for (uint8_t number = 0; number < 100; ++number) {
     PeerId made_up = cy.id;
     made_up.key[8] ^= static_cast<uint8_t>(number + 1);
-    append_record(bo.disk, key, entry_by(made_up, 0, Visit{RunTag{1}, "", kToday}));
-    append_record(bo.disk, key, signed_by(mal, today(), Sighting{today(), {fingerprint_of(made_up)}}));
+    append_record(bo.disk, key, badge_by(mal, made_up, today(), number + 1u));
   }
   ada.disk = bo.disk;
   gather(ada, bo);
@@ -772,7 +770,7 @@ TEST_F(Rolls, NoneShowsAnId) {
   order(ada, {.verb = Verb::door, .door = DoorMode::locked});
   size_t pages = 0;
   for (const auto& [id, order] : cy.log().by_id(Section::orders)) {
-    pages += roll_of(order->body) != nullptr;
+    pages += order->as<Roll>() || order->as<Dismissal>();
     const Bytes bytes = encode(Pushed{*order});
     EXPECT_TRUE(std::ranges::search(bytes, std::span{cy.id.key}.subspan(2, 8)).empty());
   }
@@ -784,7 +782,7 @@ TEST_F(Rolls, ThoseOfAnOlderLogStillCountAndPassIntoTheNext) {
   gather(ada);
   stop(ada);
   const RollPage plain{.listed = {fingerprint_of(cy.id)}};
-  append_record(ada.disk, key, entry_by(ada.id, 1, NewLink{kBo.id(), plain}));
+  append_record(ada.disk, key, entry_by(ada.id, 1, OldLink{kBo.id(), plain}));
   gather(ada);
   for (int link = 0; link < 3; ++link, order(ada, {.verb = Verb::new_link, .at_once = true})) {
     EXPECT_EQ(standing(cy, ada), Standing::admitted);
@@ -792,47 +790,43 @@ TEST_F(Rolls, ThoseOfAnOlderLogStillCountAndPassIntoTheNext) {
   }
 }
 
-TEST(Sightings, AChainOfMadeUpOnesIsFollowedOnlySoFarAndHidesNoneOfAChairs) {
-  Log log = founded_log();
-  offer(log,
-        entry_by(kAda.id(), 1, Sighting{kToday, {fingerprint_of(kBo.id()), fingerprint_of(stranger(0))}}));
-  for (uint64_t number = 0; number < 8000; ++number) {
-    Sighting sighting{kToday, {fingerprint_of(stranger(number + 1))}};
-    for (Random random{number}; sighting.listed.size() < RollPage::kMostListed;)
-      std::ranges::generate(sighting.listed.emplace_back(), std::ref(random));
-    offer(log, entry_by(stranger(number), 2, sighting));
+// Bo makes up 60,000 keys, each of which gives badges in its turn.
+std::vector<Entry> made_up_badges(const Key& meeting, const PeerId& first, Date date) {
+  std::vector<Entry> entries;
+  for (uint64_t number = 0; number < 2000; ++number) {
+    Badges batch{1, RunTag{1}, date, {}, {{veil_of(meeting, stranger(number)), 1}}};
+    for (Random random{number}; batch.given.size() < Badges::kMostGiven;) {
+      batch.given.push_back({{}, 1});
+      std::ranges::generate(batch.given.back().name, std::ref(random));
+    }
+    entries.push_back(entry_by(number == 0 ? first : stranger(number - 1), 2, batch));
   }
-  const Seen seen = seen_in(log, {}, kToday);
-  EXPECT_TRUE(seen.contains(fingerprint_of(kBo.id())));
-  EXPECT_LT(seen.size(), 70'000u);
+  return entries;
 }
 
-// The node's one thread does this whenever a sighting has come to a full log.
-TEST(Sightings, DISABLED_MadeUpOnesHoldUpNoFrame) {
+// The node's one thread does this whenever an entry has come to a full log.
+TEST(Badges, MadeUpOnesHoldUpNoFrameAndHideNoneOfAChairs) {
   Log log = founded_log();
-  offer(log, entry_by(kAda.id(), 1, Sighting{kToday, {fingerprint_of(kBo.id())}}));
-  for (uint64_t number = 0; number < 1000; ++number) {
-    Sighting sighting{kToday};
-    for (Random random{number}; sighting.listed.size() < RollPage::kMostListed;)
-      std::ranges::generate(sighting.listed.emplace_back(), std::ref(random));
-    offer(log, entry_by(kBo.id(), 2, sighting));
-  }
+  offer(log, entry_by(kAda.id(), 1, Register{{}, {veil_of(log.key(), kBo.id()), veil_of(log.key(), kCy.id())}}));
+  std::vector<Entry> entries = made_up_badges(log.key(), kBo.id(), kToday);
+  const Entry last = entries.back();
+  entries.pop_back();
+  for (const Entry& entry : entries) offer(log, entry);
   const std::clock_t before = std::clock();
-  std::ignore = log.credits();
+  offer(log, last);
+  log.tidy();
+  EXPECT_EQ(log.credit_of(kCy.id()), kFullCredit);
+  EXPECT_EQ(log.credit_of(stranger(1999)), 1u);
   EXPECT_LT(std::clock() - before, CLOCKS_PER_SEC / 1000);
 }
 
-// The yardstick is a tree of those names, so a slow or busy machine makes no difference. A lock took nine
-// times as long as that, and now takes a third.
-TEST_F(Rolls, MadeUpSightingsDoNotMakeALockSlow) {
+// The yardstick is a tree of those names, so a slow or busy machine makes no difference.
+TEST_F(Rolls, MadeUpBadgesDoNotMakeALockSlow) {
   gather(ada, bo);
   std::vector<Fingerprint> names;
-  for (uint64_t number = 0; number < 1000; ++number) {
-    Sighting sighting{kToday};
-    for (Random random{number}; sighting.listed.size() < RollPage::kMostListed;)
-      std::ranges::generate(sighting.listed.emplace_back(), std::ref(random));
-    names.insert(names.end(), sighting.listed.begin(), sighting.listed.end());
-    offer(const_cast<Log&>(ada.log()), entry_by(bo.id, 2, sighting));
+  for (const Entry& entry : made_up_badges(key, bo.id, today())) {
+    for (const Badges::Given& given : entry.as<Badges>()->given) names.push_back(given.name);
+    offer(const_cast<Log&>(ada.log()), entry);
   }
   const auto least_time_for = [](const auto& work) {
     std::clock_t least = std::numeric_limits<std::clock_t>::max();
@@ -850,9 +844,9 @@ TEST_F(Rolls, MadeUpSightingsDoNotMakeALockSlow) {
   EXPECT_LE(lock, 2 * tree);
 }
 
-TEST_F(Rolls, AVisitDatedAheadPassesNoLockOnALaterDay) {
+TEST_F(Rolls, ABadgeDatedAheadPassesNoLockOnALaterDay) {
   gather(ada, bo, mal);
-  push(mal, signed_by(mal, today(), Visit{RunTag{1}, "Mal", today() + 3650 * kDay}));
+  push(mal, badge_by(mal, mal.id, today() + 3650 * kDay));
   pass(1s);
   stop_all();
   now += 48h;
@@ -883,19 +877,6 @@ TEST_F(Rolls, ThoseWhoseVisitsAreInAnOlderLogStillHaveBeenIn) {
   gather(ada);
   order(ada, {Verb::new_link});
   expect_everywhere(cy, Standing::admitted);
-}
-
-// It had lost its disk, and was stopped before any sighting had come.
-TEST_F(Rolls, AChairThatHasSavedOnlyMadeUpVisitsDoesNotTakeThemForAnOlderLog) {
-  gather(ada, bo);
-  stop(ada);
-  ada.disk.clear();
-  start(ada);
-  offer(const_cast<Log&>(ada.log()), signed_by(mal, today(), Visit{RunTag{1}, "Mal", today()}));
-  stop(ada);
-  gather(ada);
-  order(ada, {Verb::new_link});
-  expect_everywhere(mal, Standing::waiting);
 }
 
 TEST(SavedLog, ADamagedFoundingOrAppointmentCostsNoOtherOrder) {

@@ -30,7 +30,7 @@ class RecordingSign : public Room {
       const Identity member{Seed{static_cast<uint8_t>(number), static_cast<uint8_t>(number >> 8), 7}};
       const Entry entry =
           Entry::sign(member, key, today(), Signal{Signal::Kind::present, RunTag{number}, true});
-      for (Laptop* own : {&ada, &bo, &cy}) own->run->meeting.recall(now, entry);
+      for (Laptop* own : {&ada, &bo, &cy}) offer(const_cast<Log&>(own->log()), entry);
     }
   }
 };

@@ -24,10 +24,20 @@ inline Entry entry_by(const PeerId& author, Stamp after, Body body) {
   return Entry::read(in);
 }
 
+// As that chair would give it, knowing what the log holds.
+inline Entry order_by(const Log& log, const PeerId& chair, Stamp after, Body body) {
+  Entry order{chair, kToday + after, std::move(body)};
+  order.basis = log.orders().basis_for(order.subject());
+  if (const Entry* term = log.orders().chairs().term_of(chair)) order.basis->term = term->id;
+  const Fingerprint hash = order.fingerprint();
+  order.id = Reader{hash}.u64();
+  return order;
+}
+
 inline PeerId stranger(uint64_t number) { return {derive_key({}, std::to_string(number))}; }
 
 inline bool offer(Log& log, const Entry& entry) {
-  const bool wanted = log.weigh(entry, kToday) == Log::Verdict::wanted;
+  const bool wanted = log.weigh(entry) == Log::Verdict::wanted;
   if (wanted) log.add(entry);
   return wanted;
 }
@@ -42,7 +52,7 @@ inline Log founded_log() {
 
 inline std::array<uint64_t, kSections> hashes_of(const Log& log) {
   return {log.hash(Section::orders), log.hash(Section::signals), log.hash(Section::chat),
-          log.hash(Section::visits)};
+          log.hash(Section::visits), log.hash(Section::badges)};
 }
 
 }  // namespace tidemesh::meeting

@@ -97,9 +97,21 @@ class Room : public testing::Test {
     pass(200ms);
   }
   void order(Laptop& chair, Verb verb, const Laptop& about) { order(chair, {verb, about.id.to_string()}); }
-  // What a changed node could sign and send.
+  // What a changed node could sign and send. An order is as an old log has it.
   Entry signed_by(const Laptop& author, Stamp stamp, Body body) const {
     return Entry::sign(Identity{author.seed}, key, stamp, std::move(body));
+  }
+  // It names its author's latest appointment, and all that `knower` holds on its subject.
+  Entry ordered_by(const Laptop& chair, Body body, const Laptop* knower = nullptr) const {
+    const Log& log = (knower ? *knower : chair).log();
+    Draft draft = draft_of(log, std::move(body));
+    for (const Entry* word : log.orders().chairs().entries_about(chair.id)) {
+      if (!word->as<Dismissal>()) draft.basis->term = word->id;
+    }
+    return Entry::sign(Identity{chair.seed}, key, today(), draft.body, draft.basis);
+  }
+  Entry badge_by(const Laptop& issuer, const PeerId& holder, Date date, uint64_t place = 200) const {
+    return signed_by(issuer, today(), Badges{place, RunTag{1}, date, {}, {{veil_of(key, holder), date}}});
   }
   void push(Laptop& from, const Entry& entry) {
     for (const Peer peer : from.run->mesh.linked()) from.run->mesh.post(peer, encode(Pushed{entry}));

@@ -1,5 +1,5 @@
 #include "meeting/admission.h"
-#include "meeting/attendance.h"
+#include "meeting/floor.h"
 #include "meeting/messages.h"
 #include "meeting/rig.h"
 #include "mesh/mesh.h"
@@ -59,11 +59,11 @@ TEST_F(RulesTest, NoPageOfALockShutsOutAnybodyWhoIsOnAnother) {
 
 TEST_F(RulesTest, OnlyTheNewestLinksTicketCounts) {
   offer(log, entry_by(kBo.id(), 0, make_ticket({7}, kBo.id())));
-  order(NewLink{Identity{Seed{7}}.id(), {.listed = {fingerprint_of(kCy.id())}}});
+  order(OldLink{Identity{Seed{7}}.id(), {.listed = {fingerprint_of(kCy.id())}}});
   EXPECT_EQ(standing(kBo.id()), Standing::admitted);
   EXPECT_EQ(standing(kCy.id()), Standing::admitted);
   EXPECT_EQ(standing(id(0)), Standing::waiting);
-  order(NewLink{Identity{Seed{8}}.id()});
+  order(OldLink{Identity{Seed{8}}.id()});
   EXPECT_EQ(standing(kBo.id()), Standing::waiting);
 }
 

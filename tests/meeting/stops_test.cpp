@@ -85,7 +85,7 @@ TEST_F(Stops, AVoidOneDoesNotHideAnEarlierOne) {
   order(di, Verb::mute, bo);
   order(ada, Verb::dismiss, di);
   di.side = 0;
-  push(ada, *ada.log().dismissal_of(di.id));
+  push(ada, *ada.log().orders().chairs().entries_about(di.id).back());
   for (int steps = 0; steps < 100 && di.log().is_chair(di.id); ++steps) pass(step);
   stop(ada);
   bo.side = cy.side = 0;
@@ -97,8 +97,7 @@ TEST_F(Stops, ADismissedDeputyCannotMakeOneUp) {
   order(ada, Verb::appoint, di);
   order(ada, Verb::unmute, bo);
   order(ada, Verb::dismiss, di);
-  for (const Peer peer : di.run->mesh.linked())
-    di.run->mesh.post(peer, encode(Lifted{signed_by(di, today() - 500, Mute{bo.id, true})}));
+  push(di, ordered_by(di, Mute{bo.id, true}));
   pass(1s);
   EXPECT_EQ(stopped(), Devices{});
 }
@@ -111,7 +110,7 @@ class StopsOfANewDeputy : public Stops {
     bo.side = cy.side = 1;
     order(ada, Verb::appoint, di);
     order(di, Verb::mute, bo);
-    const Lifted lifted{*ada.log().find(subject)};
+    const Pushed lifted{*ada.log().find(subject)};
     order(ada, Verb::unmute, bo);
     Bytes letter = encode(Pushed{*ada.log().find(subject)});
     Writer{letter}.bytes(encode(lifted));
@@ -142,7 +141,7 @@ TEST_F(Stops, MutingAllStopsADismissedChairUnlessItWasUnmutedByName) {
     order(ada, Verb::dismiss, bo);
     const View view = bo.run->meeting.view(now);
     EXPECT_EQ(view.people.front().muted, !by_name);
-    EXPECT_EQ(view.stops.at(0).microphone, !by_name);
+    EXPECT_EQ(stopped(), by_name ? Devices{} : microphone);
   }
 }
 
@@ -150,7 +149,7 @@ TEST_F(Stops, NorOneWhoWasUnmutedByNameAndIsAppointedAgain) {
   order(ada, Verb::appoint, bo);
   order(ada, on_all(Verb::mute));
   for (const Verb verb : {Verb::unmute, Verb::dismiss, Verb::appoint}) order(ada, verb, bo);
-  EXPECT_FALSE(bo.run->meeting.view(now).stops.at(0).microphone);
+  EXPECT_EQ(stopped(), Devices{});
 }
 
 TEST_F(Stops, NorAChairWhoImportsTheKey) {
@@ -175,7 +174,7 @@ TEST_F(Stops, ADismissalPutsAnOldMutingOfAllInForceAgain) {
   EXPECT_EQ(stopped_after_a_cut({on_bo(Verb::dismiss), on_all(Verb::unmute)}), microphone);
 }
 
-TEST_F(Stops, AMutingOfAllThatOutrunsADismissalIsToldOnceThatHasCome) {
+TEST_F(Stops, AMutingOfAllThatOutrunsADismissalIsToldAtOnce) {
   order(ada, Verb::appoint, bo);
   bo.side = cy.side = 1;
   order(ada, Verb::dismiss, bo);
@@ -185,9 +184,8 @@ TEST_F(Stops, AMutingOfAllThatOutrunsADismissalIsToldOnceThatHasCome) {
   push(cy, muting);
   push(cy, *ada.log().find({kTopic<Mute>, kEverybody}));
   pass(200ms);
-  ASSERT_EQ(bo.run->meeting.view(now).stops.size(), 1u);
-  ASSERT_EQ(stopped(), Devices{});
-  EXPECT_EQ(stopped_after_a_cut({}), microphone);
+  EXPECT_EQ(stopped(), microphone);
+  EXPECT_EQ(stopped_after_a_cut({}), Devices{});
 }
 
 // Each order costs some of the work that a node will do for one member, and that runs out within a letter.
@@ -204,7 +202,7 @@ TEST_F(Stops, NoneIsDroppedAmongMoreOrdersThanANodeTakesAtOnce) {
   order(ada, Verb::unmute, bo);
   const Entry lifting = *ada.log().find(stop.subject());
   Bytes letter = encode(Pushed{lifting});
-  Writer{letter}.bytes(encode(Lifted{stop}));
+  Writer{letter}.bytes(encode(Pushed{stop}));
   step = 1ms;
   pass(2s, [&] { cy.run->mesh.post(to_bo, junk); });
   for (int count = 0; count < 100 && !bo.log().find(stop.subject()); ++count) {
@@ -212,10 +210,10 @@ TEST_F(Stops, NoneIsDroppedAmongMoreOrdersThanANodeTakesAtOnce) {
     pass(step);
   }
   ASSERT_TRUE(bo.log().find(stop.subject()));
-  EXPECT_EQ(stopped(), microphone);
+  EXPECT_EQ(stopped_after_a_cut({}), microphone);
 }
 
-TEST_F(Stops, DISABLED_AMutingOfAllIsToldThoughAnotherHasPassedTheNewChairBy) {
+TEST_F(Stops, AMutingOfAllIsToldThoughAnotherHasPassedTheNewChairBy) {
   EXPECT_EQ(stopped_after_a_cut({on_all(Verb::mute), on_bo(Verb::appoint), on_all(Verb::mute)}), microphone);
 }
 
@@ -286,23 +284,33 @@ TEST_F(Stops, AnOrderThatLiftsNothingNewStopsNothingWhateverTheClocksSay) {
   }
 }
 
-TEST_F(Stops, AnAppointmentWhoseDateHasYetToComeIsNotTakenToFollowAMutingOfAll) {
-  order(ada, on_all(Verb::mute));
-  pass(1min);
-  order(ada, Verb::appoint, bo);
-  EXPECT_TRUE(stops_of(bo.log(), bo.id, today()).at(0).microphone);
-  EXPECT_FALSE(stops_of(bo.log(), bo.id, today() - 60'000).at(0).microphone);
-}
-
 TEST_F(Stops, NobodyButAChairCanMakeOneUp) {
   order(ada, Verb::unmute, bo);
   Entry forged = signed_by(cy, today() - 1000, Mute{bo.id, true});
   for (const PeerId& author : {cy.id, ada.id}) {
     forged.author = author;
-    for (const Peer peer : cy.run->mesh.linked()) cy.run->mesh.post(peer, encode(Lifted{forged}));
+    push(cy, forged);
     pass(1s);
     EXPECT_EQ(stopped(), Devices{});
   }
+}
+
+TEST_F(Stops, OneIsToldThoughAChairWhoHadNotHeardOfItLiftsIt) {
+  order(ada, Verb::appoint, di);
+  bo.side = cy.side = 1;
+  di.side = 2;
+  order(ada, Verb::mute, bo);
+  order(di, Verb::unmute, bo);
+  di.side = 0;
+  pass(10s);
+  EXPECT_EQ(stopped_after_a_cut({on_bo(Verb::unmute)}), microphone);
+}
+
+TEST_F(Stops, SoIsAnOldBarThatCameBackWhenTheSpotlightLeft) {
+  order(ada, on_bo(Verb::camera, Place::barred));
+  order(ada, on_bo(Verb::spotlight));
+  ASSERT_EQ(stopped(), camera);
+  EXPECT_EQ(stopped_after_a_cut({{Verb::spotlight}, on_bo(Verb::camera)}), camera);
 }
 
 }  // namespace

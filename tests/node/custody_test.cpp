@@ -127,13 +127,13 @@ TEST(Leaving, ARollOfSixHundredGoesOutWholeFromTheThinnestLine) {
     for (size_t each = 0; each < 3; ++each) {
       auto& log = const_cast<meeting::Log&>(call[each].meeting().log());
       log.add(
-          meeting::Entry::sign(Identity{Gathering::kOrganiserKey}, log.key(), 1, meeting::NewLink{{}, page}));
+          meeting::Entry::sign(Identity{Gathering::kOrganiserKey}, log.key(), 1, meeting::OldLink{{}, page}));
     }
   }
   call[0].set_cap(call.now, Rate::from_kbps(64));
   call.run_for(3s);
   ASSERT_TRUE(call[0].meeting().act(call.now, {Verb::new_link}));
-  ASSERT_GE(std::ranges::distance(call[0].meeting().log().all<meeting::NewLink>()), 16);
+  ASSERT_GE(std::ranges::distance(call[0].meeting().log().all<meeting::OldLink>()), 16);
   call[0].leave(call.now);
   call.run_for(30s);
   EXPECT_TRUE(call[0].has_left() && call[0].check_orders_held());

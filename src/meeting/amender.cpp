@@ -1,0 +1,104 @@
+#include "meeting/amender.h"
+
+#include "base/algorithms.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+// Longer than the mesh lists somebody who is beyond a cut, and than a thin line takes to pass on its badges.
+constexpr Duration kHeardOutAfter = 3min;
+// So that two chairs seldom sign the same.
+constexpr Duration kOtherChairsWait = 30s;
+// These two fill a letter.
+constexpr size_t kMostHeardAtOnce = 40;
+constexpr size_t kMostLateOnAPage = 11;
+
+const RollRow* row_of(const Ledger& orders, const Entry& closing, const Fingerprint& name) {
+  const Entry* page = orders.page_for(closing, name);
+  if (!page) return nullptr;
+  const std::vector<RollRow>& rows = page->as<Roll>()->rows;
+  const auto row = std::ranges::find(rows, name, &RollRow::name);
+  return row == rows.end() ? nullptr : &*row;
+}
+
+}  // namespace
+
+void Amender::review(Instant now, Date today, bool abreast) {
+  std::map<PeerId, Instant> listed = std::exchange(listed_since_, {});
+  std::map<EntryId, Instant> held = std::exchange(held_since_, {});
+  if (!abreast || !log_.is_chair(mesh_.self().id)) return;
+  for (const Peer peer : mesh_.members()) {
+    const PeerId& id = mesh_.member(peer).id;
+    if (!mesh_.is_suspected(peer)) listed_since_.insert(*listed.try_emplace(id, now).first);
+  }
+  for (const Subject& subject : {kDoor, kLink}) {
+    for (const Entry* order : log_.orders().live(subject)) {
+      if (order->as<Closing>() && log_.orders().has_whole_roll(*order))
+        held_since_.insert(*held.try_emplace(order->name(), now).first);
+    }
+  }
+  for (const auto& [name, since] : held_since_) amend(now, today, *log_.orders().find(name));
+}
+
+std::vector<PeerId> Amender::due_to_be_heard(Instant now, const Entry& closing) const {
+  const Duration wait = kHeardOutAfter + (closing.author == mesh_.self().id ? 0s : kOtherChairsWait);
+  std::set<uint64_t> heard;
+  for (const Entry* amendment : log_.orders().amendments_of(closing))
+    heard.insert(amendment->as<Amendment>()->heard.begin(), amendment->as<Amendment>()->heard.end());
+  std::vector<PeerId> due;
+  for (const auto& [id, since] : listed_since_) {
+    if (due.size() == kMostHeardAtOnce) break;
+    if (now < std::max(since, held_since_.at(closing.name())) + wait) continue;
+    if (const Fingerprint name = veil_of(log_.key(), id); !heard.contains(Reader{name}.u64())) due.push_back(id);
+  }
+  return due;
+}
+
+void Amender::amend(Instant now, Date today, const Entry& closing) {
+  const Ledger& orders = log_.orders();
+  std::set<std::pair<Fingerprint, Stay>> done;  // with the stay that is over
+  for (const Entry* amendment : orders.amendments_of(closing)) {
+    for (const Amendment::Late& each : amendment->as<Amendment>()->late) done.emplace(each.row.name, each.row.over);
+  }
+  std::vector<Amendment::Late> late;
+  for (const Entry& entry : log_.all<Goodbye>()) {
+    const Goodbye& goodbye = *entry.as<Goodbye>();
+    if (closing.subject() != kDoor || contains(goodbye.knew, closing.name()) || goodbye.date + kDay < closing.stamp)
+      continue;
+    const RollRow* row = row_of(orders, closing, veil_of(log_.key(), entry.author));
+    if (row && row->in != 0 && row->in <= entry.stamp && goodbye.date <= orders.date_of(closing) &&
+        !done.contains({row->name, row->in}))
+      late.push_back({{row->name, 0, row->in}, {}});
+  }
+
+  const std::vector<PeerId> heard = due_to_be_heard(now, closing);
+  const auto keep_if_late = [&](const Fingerprint& name, const PeerId* id) {
+    const RollRow* row = row_of(orders, closing, name);
+    Clearance clearance{log_, name, id, today};
+    if (done.contains({name, 0}) || !clearance.clears(closing) || clearance.late_stay() <= (row ? row->in : 0)) return;
+    done.emplace(name, 0);
+    late.push_back({{name, clearance.late_stay(), 0, clearance.has_used_ticket() ? RollRow::kFree : uint8_t{0}},
+                    *clearance.let_in_by()});
+  };
+  const FingerprintMap<PeerId> keys = heard.empty() ? FingerprintMap<PeerId>{} : ticket_holders(log_);
+  for (const PeerId& id : heard) {
+    keep_if_late(veil_of(log_.key(), id), &id);
+    for (const Entry& entry : log_.between({kTopic<Badges>, id}, {kTopic<Badges>, id, UINT64_MAX})) {
+      for (const Badges::Given& given : entry.as<Badges>()->given)
+        keep_if_late(given.name, keys.contains(given.name) ? &keys.at(given.name) : nullptr);
+    }
+  }
+
+  Amendment page{{}, closing.name()};
+  for (const Amendment::Late& each : late) {
+    if (page.late.size() == kMostLateOnAPage) chair_.give(now, today, {std::exchange(page, {{}, page.closing}), Basis{}});
+    page.late.push_back(each);
+  }
+  for (const PeerId& id : heard) {
+    const Fingerprint name = veil_of(log_.key(), id);
+    page.heard.push_back(Reader{name}.u64());
+  }
+  if (!page.late.empty() || !page.heard.empty()) chair_.give(now, today, {std::move(page), Basis{}});
+}
+
+}  // namespace tidemesh::meeting

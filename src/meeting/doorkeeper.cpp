@@ -1,0 +1,268 @@
+#include "meeting/doorkeeper.h"
+
+#include <ranges>
+
+#include "base/algorithms.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+// One issuer may be removed, or have been all that a crash left of the news.
+constexpr size_t kEnoughVouchers = 2;
+// A newcomer's door has a head start on its other links, which then see that badge and keep theirs.
+constexpr Duration kFirstBadgeWithin = 2s;
+constexpr Duration kSecondBadgeWithin = 30s;
+constexpr Duration kBatchSpacing = 2s;
+constexpr int kBatchBurst = 3;
+// So a door's roll keeps somebody who crashed for 11 to 12 hours.
+constexpr Date kRenewalEvery = kHour;
+constexpr Duration kReviewEvery = 2s;
+constexpr Duration kRegisterEvery = 10min;
+constexpr size_t kMostNotesOfOne = 4;
+constexpr size_t kMostNoted = 4096;
+// A reading of the members' date is as old as its letter, which can wait some seconds on a thin line.
+constexpr Date kLeastCorrection = 5000;
+
+std::vector<EntryId> orders_at_the_door(const Log& log) {
+  std::vector<EntryId> names;
+  for (const Subject& subject : {kDoor, kLink}) {
+    for (const Entry* order : log.orders().live(subject) | std::views::take(Badges::kMostUnder / 2))
+      names.push_back(order->name());
+  }
+  return names;
+}
+
+}  // namespace
+
+Doorkeeper::Doorkeeper(const Log& log, const Mesh& mesh, const Stopwatch& ages, Publish publish, Instant now,
+                       Date today)
+    : log_(log),
+      mesh_(mesh),
+      ages_(ages),
+      publish_(std::move(publish)),
+      random_(static_cast<uint32_t>(mesh.self().run) + 2),
+      started_at_(now),
+      own_stay_(today),
+      own_name_(veil_of(log.key(), mesh.self().id)) {}
+
+// The date makes a good first guess, since an empty disk knows of no earlier stay.
+void Doorkeeper::follow_own_stay() {
+  if (const Entry* goodbye = log_.badges().goodbye_of(own_name_); goodbye && !has_left_)
+    own_stay_ = std::max(own_stay_, std::min(goodbye->stamp + 1, kLatestStamp));
+}
+
+void Doorkeeper::note_stay(const PeerId& id, Stay stay) {
+  if (stay == 0 || stay > kLatestStamp) return;
+  told_[id] = stay;
+  if (const auto notes = notes_.find(id); notes != notes_.end() && notes->second.back().stay == 0)
+    notes->second.back().stay = stay;
+}
+
+std::map<PeerId, Stay> Doorkeeper::served() const {
+  std::map<PeerId, Stay> served{{mesh_.self().id, own_stay_}};
+  for (const Peer peer : mesh_.linked()) {
+    const PeerId& id = mesh_.member(peer).id;
+    served.emplace(id, told_.contains(id) ? told_.at(id) : 0);
+  }
+  served.insert(guests_.begin(), guests_.end());
+  return served;
+}
+
+void Doorkeeper::note_service(const Moment& at, const PeerId& id, Stay stay, bool is_guest) {
+  if (!notes_.contains(id) && notes_.size() >= kMostNoted) {
+    notes_.erase(std::ranges::min_element(notes_, {}, [](const auto& each) { return each.second.back().since; }));
+  }
+  std::vector<Note>& notes = notes_[id];
+  if (!notes.empty() && (notes.back().stay == stay || (stay == 0 && at.now < notes.back().since + kReviewEvery)) &&
+      at.now < notes.back().since + kRenewalEvery * 1ms)
+    return;
+  std::erase_if(notes, [](const Note& note) { return note.stay == 0; });
+  if (notes.size() == kMostNotesOfOne) notes.erase(notes.begin() + 1);
+  const bool leads = is_guest || log_.is_chair(mesh_.self().id);
+  const Duration wait = leads ? 0ms : kFirstBadgeWithin * static_cast<int>(random_.below(100)) / 100;
+  notes.push_back({id, veil_of(log_.key(), id), stay, at.now, orders_at_the_door(log_), at.now + wait});
+}
+
+// The other issuers who have lately given it a badge for that stay, and count for as much as this node.
+size_t Doorkeeper::vouchers_for(const Note& note, Date date) const {
+  const bool is_rooted = log_.badges().is_rooted(mesh_.self().id, log_.orders());
+  const bool chairs = log_.is_chair(mesh_.self().id);
+  std::set<const BadgeBook::Issuer*> issuers;
+  for (const BadgeBook::Badge& badge : log_.badges().badges_of(note.name)) {
+    const bool is_recent = badge.given && badge.given->stay == note.stay && badge.date() + kRenewalEvery / 2 > date &&
+                           badge.date() < date + kRenewalEvery;
+    if (is_recent && (chairs ? badge.issuer->has_chaired : badge.issuer->is_rooted || !is_rooted))
+      issuers.insert(badge.issuer);
+  }
+  return issuers.size();
+}
+
+void Doorkeeper::look(const Moment& at) {
+  follow_own_stay();
+  std::erase_if(told_, [&](const auto& each) { return !mesh_.find(each.first) && !notes_.contains(each.first); });
+  const bool has_new_orders = std::exchange(orders_seen_, log_.hash(Section::orders)) != orders_seen_;
+  if (at.is_in && !has_left_) {
+    for (const auto& [id, stay] : served()) {
+      const bool is_guest = guests_.contains(id);
+      // The mesh learns of an order only after this node has.
+      if (id != mesh_.self().id && (!has_new_orders || standing_of(log_, id, at.date) == Standing::admitted))
+        note_service(at, id, stay, is_guest);
+    }
+  }
+  if (has_new_orders || at.now >= review_at_) {
+    review_at_ = at.now + kReviewEvery;
+    withdraw(at);
+    sign_needed(at);
+  }
+  sign_due(at, false);
+  if (at.is_in && at.is_abreast && at.now >= register_at_) register_newcomers(at, false);
+}
+
+void Doorkeeper::flush(const Moment& at) {
+  look(at);
+  sign_due(at, true);
+}
+
+void Doorkeeper::sign_due(const Moment& at, bool all) {
+  if (!all && !batches_.has(at.now)) return;
+  const bool chairs = log_.is_chair(mesh_.self().id);
+  std::vector<Note*> owed;
+  bool is_due = all;
+  const auto is_waiting = [&](const Note& note) {
+    // Until it has the others' badges, it cannot tell whether anybody lacks one.
+    return !note.signed_as && note.stay != 0 && note.due_at != kNever &&
+           (all || chairs || at.is_abreast || guests_.contains(note.id));
+  };
+  auto waiting = notes_ | std::views::values | std::views::join | std::views::filter(is_waiting);
+  if (!all && std::ranges::none_of(waiting, [&](const Note& note) { return at.now >= note.due_at; })) return;
+  for (Note& note : waiting) {
+    const size_t vouchers = vouchers_for(note, started(at) + stopwatch_ms(note.since));
+    if (vouchers >= kEnoughVouchers) {
+      note.due_at = kNever;
+      continue;
+    }
+    owed.push_back(&note);
+    if (at.now < note.due_at) continue;
+    if (vouchers == 0 || chairs || at.now > note.since + kSecondBadgeWithin / 3) {
+      is_due = true;
+    } else {
+      note.due_at = note.since + kSecondBadgeWithin * static_cast<int>(34 + random_.below(66)) / 100;
+    }
+  }
+  if (!is_due || owed.empty()) return;
+  batches_.spend(at.now, kBatchSpacing, kBatchBurst * kBatchSpacing);
+  sign(at, std::move(owed));
+}
+
+// For those whom a closing that was not in force at the time has put out, or who have lost their issuer.
+void Doorkeeper::sign_needed(const Moment& at) {
+  const std::vector<EntryId> in_force = orders_at_the_door(log_);
+  const bool is_rooted = log_.badges().is_rooted(mesh_.self().id, log_.orders());
+  std::vector<Note*> needed;
+  for (Note& note : notes_ | std::views::values | std::views::join) {
+    if (note.stay == 0 || (note.signed_as && *note.signed_as < started(at) + kLeastCorrection)) continue;
+    if (!note.signed_as && note.due_at == kNever && is_rooted && !log_.badges().has_been_in(note.name))
+      note.due_at = at.now;
+    if (note.under == in_force || !is_closed(log_)) continue;
+    const Standing standing = standing_of(log_, note.id, at.date);
+    const auto is_older = [&](EntryId order) { return contains(note.under, order) || note.since <= ages_.since(order); };
+    if (standing != Standing::admitted && standing != Standing::removed && std::ranges::all_of(in_force, is_older))
+      needed.push_back(&note);
+  }
+  sign(at, std::move(needed));
+}
+
+void Doorkeeper::sign(const Moment& at, std::vector<Note*> notes) {
+  std::ranges::stable_sort(notes, {}, &Note::under);
+  const PeerId& self = mesh_.self().id;
+  for (auto next = notes.begin(); next != notes.end();) {
+    const auto own = log_.between({kTopic<Badges>, self}, {kTopic<Badges>, self, UINT64_MAX});
+    const Entry* last = own.empty() ? nullptr : &*std::ranges::max_element(own, {}, &Entry::order);
+    // After the loss of its disk it is unlikely to take a place that it has lately filled.
+    const uint64_t place = (last ? last->as<Badges>()->place : random_()) % Badges::kPlaces + 1;
+    Badges batch{place, mesh_.self().run, started(at), (*next)->under};
+    for (; next != notes.end() && (*next)->under == batch.under && batch.given.size() < Badges::kMostGiven; ++next) {
+      batch.given.push_back({(*next)->name, (*next)->stay, stopwatch_ms((*next)->since)});
+      (*next)->signed_as = batch.started;
+    }
+    if (log_.find({kTopic<Badges>, self, place % Badges::kPlaces + 1})) register_newcomers(at, true);
+    write(at.now, std::max(at.date, last ? last->stamp + 1 : 0), std::move(batch));
+  }
+  withdraw(at);
+}
+
+void Doorkeeper::withdraw(const Moment& at) {
+  const Member& self = mesh_.self();
+  const auto own = log_.between({kTopic<Badges>, self.id}, {kTopic<Badges>, self.id, UINT64_MAX});
+  const std::vector<const Entry*> closings = closings_in_effect(log_.orders());
+  for (const Entry* closing : closings) {
+    const Instant since = ages_.since(closing->name());
+    if (since == kNever) continue;
+    const Withdrawal withdrawal{closing->name(), self.run, since < started_at_ ? 0 : stopwatch_ms(since) + 1};
+    const Withdrawal* earlier = log_.find<Withdrawal>(self.id, withdrawal.slot());
+    const auto has_younger = [&](const Entry& entry) {
+      const Badges& batch = *entry.as<Badges>();
+      // Those that were given under it, or under a closing that continues it, count for nothing as it is.
+      const auto is_under = [&](const Entry* each) {
+        return each->subject() == closing->subject() && ages_.since(each->name()) >= since &&
+               contains(batch.under, each->name());
+      };
+      return batch.run == self.run && std::ranges::none_of(closings, is_under) &&
+             std::ranges::any_of(batch.given, [&](const Badges::Given& given) {
+               return given.at_ms >= withdrawal.from_ms && (!earlier || given.at_ms < earlier->from_ms);
+             });
+    };
+    if (std::ranges::any_of(own, has_younger)) write(at.now, at.date, withdrawal);
+  }
+}
+
+// Badges give way to later ones, and a new link must still know who has ever been in.
+void Doorkeeper::register_newcomers(const Moment& at, bool all) {
+  register_at_ = at.now + kRegisterEvery;
+  const PeerId& self = mesh_.self().id;
+  std::vector<Fingerprint> names;
+  for (const Entry& entry : log_.between({kTopic<Badges>, self}, {kTopic<Badges>, self, UINT64_MAX})) {
+    for (const Badges::Given& given : entry.as<Badges>()->given) {
+      size_t registered = 0;
+      for (const BadgeBook::Badge& badge : log_.badges().badges_of(given.name)) {
+        if (badge.entry->as<Register>()) registered += badge.issuer->id == self ? kEnoughVouchers : badge.issuer->is_rooted;
+      }
+      if (registered < kEnoughVouchers) names.push_back(given.name);
+    }
+  }
+  sort_unique(names);
+  if (!all && at.now < started_at_ + kRegisterEvery && names.size() < Register::kMostListed) return;
+  for (size_t first = 0; first < names.size(); first += Register::kMostListed) {
+    const auto page = names | std::views::drop(first) | std::views::take(Register::kMostListed);
+    write(at.now, at.date, Register{{}, {page.begin(), page.end()}});
+  }
+}
+
+void Doorkeeper::note_old_visitors(Instant now, const std::set<PeerId>& visitors) {
+  Register page;
+  for (const PeerId& id : visitors) {
+    if (const Fingerprint name = veil_of(log_.key(), id); log_.badges().badges_of(name).empty())
+      page.listed.push_back(name);
+    if (page.listed.size() == Register::kMostListed) write(now, own_stay_, std::exchange(page, {}));
+  }
+  if (!page.listed.empty()) write(now, own_stay_, std::move(page));
+}
+
+void Doorkeeper::say_goodbye(const Moment& at) {
+  flush(at);
+  if (std::exchange(has_left_, true)) return;
+  register_newcomers(at, true);
+  // A clock that has been set back can have numbered this stay below one that ended in a crash.
+  for (const BadgeBook::Badge& badge : log_.badges().badges_of(own_name_)) {
+    if (badge.given && badge.given->stay <= kLatestDate) own_stay_ = std::max(own_stay_, badge.given->stay);
+  }
+  write(at.now, own_stay_, Goodbye{at.date, closings_cleared(log_, mesh_.self().id, at.date)});
+}
+
+void Doorkeeper::write(Instant now, Stamp earliest, Body body) {
+  if (const Entry* earlier = log_.find(Entry{mesh_.self().id, 0, body}.subject()))
+    earliest = std::max(earliest, earlier->stamp + 1);
+  publish_(now, Entry::sign(mesh_.identity(), log_.key(), earliest, std::move(body)));
+}
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,82 @@
+#pragma once
+
+#include "meeting/roll_call.h"
+#include "meeting/stopwatch.h"
+#include "mesh/allowance.h"
+#include "mesh/mesh.h"
+
+namespace tidemesh::meeting {
+
+// Notes whom this node serves and since when, and signs what the others need to know of that: badges, their
+// withdrawals, and its own goodbye. Of a member's many links, two are enough. The rest keep their notes, and
+// sign them only if a closing would otherwise put that member out.
+class Doorkeeper {
+ public:
+  using Publish = std::function<void(Instant now, Entry entry)>;
+  Doorkeeper(const Log& log, const Mesh& mesh, const Stopwatch& ages, Publish publish, Instant now, Date today);
+
+  Stay own_stay() const { return own_stay_; }
+  void note_stay(const PeerId& id, Stay stay);
+  // Those who are admitted here.
+  void set_guests(std::map<PeerId, Stay> guests) { guests_ = std::move(guests); }
+  // Those whose visits a program of 0.1.0 saved, which gave no word of whom it had seen.
+  void note_old_visitors(Instant now, const std::set<PeerId>& visitors);
+  // The machine may have slept, which its stopwatch has missed.
+  void note_leap() { notes_.clear(); }
+
+  struct Moment {
+    Instant now;
+    Date date;       // the members'
+    bool is_in;      // this node is admitted, and knows who else is
+    bool is_abreast;  // it has had all the badges that another member had
+  };
+  // Call often, and whenever the orders have changed.
+  void look(const Moment& at);
+  // Signs all that is owed, however little.
+  void flush(const Moment& at);
+  void say_goodbye(const Moment& at);
+  // Itself, its links and its guests.
+  std::map<PeerId, Stay> served() const;
+
+ private:
+  struct Note {
+    PeerId id;
+    Fingerprint name;
+    Stay stay = 0;  // zero until it has told
+    Instant since;
+    std::vector<EntryId> under;
+    Instant due_at;
+    std::optional<Date> signed_as{};  // Badges::started, if it has been
+  };
+
+  void follow_own_stay();
+  void note_service(const Moment& at, const PeerId& id, Stay stay, bool is_guest);
+  size_t vouchers_for(const Note& note, Date date) const;
+  void sign_due(const Moment& at, bool all);
+  void sign_needed(const Moment& at);
+  void sign(const Moment& at, std::vector<Note*> notes);
+  void withdraw(const Moment& at);
+  void register_newcomers(const Moment& at, bool all);
+  void write(Instant now, Stamp earliest, Body body);
+  uint64_t stopwatch_ms(Instant at) const { return static_cast<uint64_t>((at - started_at_) / 1ms); }
+  Date started(const Moment& at) const { return at.date - std::min(at.date, stopwatch_ms(at.now)); }
+
+  const Log& log_;
+  const Mesh& mesh_;
+  const Stopwatch& ages_;
+  Publish publish_;
+  Random random_;
+  Instant started_at_;
+  Stay own_stay_;
+  Fingerprint own_name_;
+  std::map<PeerId, Stay> told_;  // by its links
+  std::map<PeerId, Stay> guests_;
+  std::map<PeerId, std::vector<Note>> notes_;  // the latest last
+  Allowance batches_;
+  Instant review_at_ = kLongAgo;
+  Instant register_at_ = kLongAgo;
+  uint64_t orders_seen_ = 0;
+  bool has_left_ = false;
+};
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,420 @@
+#include "meeting/ledger.h"
+
+#include <ranges>
+
+#include "base/algorithms.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+// Of one author, kind and page: the latest may turn out to be void while the one before it stands.
+constexpr size_t kKeptByStamp = 2;
+// A dismissed chair can go on signing. This has room for a lock on 5,000 people.
+constexpr size_t kMostLapsed = 256;
+// Beside those that nothing has replaced, so that a node which lacks one link of the chain still follows it.
+constexpr size_t kRecentNamed = 8;
+// A closing keeps its roll while a live order names it among its first.
+constexpr size_t kEarlierRollsKept = 2;
+
+bool goes_by_stamp(const Entry& order) { return !order.basis || order.as<LowerHand>(); }
+
+bool is_annex(const Entry& order) { return order.as<Roll>() || order.as<Amendment>() || order.as<Redating>(); }
+
+// The order that it goes with, or zero.
+EntryId annexed_to(const Entry& order) {
+  return is_annex(order) ? order.subject().which : 0;
+}
+
+// Whether they are about one thing, and cannot both be in force.
+bool have_rivals(const Entry& order) { return !is_annex(order) && !order.as<Unknown>(); }
+
+int strictness_of(const Entry& order) {
+  return order.subject() == kDoor ? static_cast<int>(mode_of(order)) : is_stop(order);
+}
+
+bool is_same_page(const Entry& a, const Entry& b) {
+  const RollPage *one = roll_of(a.body), *other = roll_of(b.body);
+  return !one || (one->pages == other->pages && one->page == other->page);
+}
+
+std::pair<bool, EntryId> rank_if_lapsed(const Entry& order) {
+  return {order.as<Certificate>() != nullptr, order.name()};
+}
+
+}  // namespace
+
+DoorMode mode_of(const Entry& order) {
+  return order.as<Door>() ? order.as<Door>()->mode : order.as<Closing>()->mode;
+}
+
+bool is_stop(const Entry& order) {
+  return order.as<Removal>() || (order.as<Mute>() && order.as<Mute>()->on) ||
+         (order.as<CameraOrder>() && order.as<CameraOrder>()->place == Place::barred);
+}
+
+bool say_the_same(const Entry& a, const Entry& b) {
+  if (a.subject() == kLink) return &a == &b;
+  if (a.as<Title>()) return a.as<Title>()->text == b.as<Title>()->text;
+  if (a.as<Spotlight>()) return a.as<Spotlight>()->who == b.as<Spotlight>()->who;
+  if (a.as<Places>()) return a.as<Places>()->count == b.as<Places>()->count;
+  if (a.as<CameraOrder>()) return a.as<CameraOrder>()->place == b.as<CameraOrder>()->place;
+  return strictness_of(a) == strictness_of(b);
+}
+
+bool Ledger::has_grounds(const Entry& order) const {
+  const Entry* annexed = find(annexed_to(order));
+  const bool fits = order.as<Redating>() ? annexed != nullptr : annexed && annexed->as<Closing>();
+  return chairs_.has_grounds(order) && (!is_annex(order) || fits);
+}
+
+bool Ledger::has_room_for(const Entry& order) const {
+  // There is always room to dismiss the chair who has used it all.
+  if (Chairs::is_about(order) || order.witness) return true;
+  if (order.as<Certificate>()) return certificates_ < kMostCertificates;
+  const auto signer = signers_.find(order.author);
+  return signer == signers_.end() || signer->second.orders.size() - signer->second.certificates < kMostOfOneChair;
+}
+
+bool Ledger::is_spent(const Entry& order) const {
+  if (Chairs::is_about(order)) return order.as<Founding>() && chairs_.founding();
+  if (const Entry* held = find(order.name()); held && (held->witness || !order.witness)) return true;
+  if (const Entry* annexed = find(annexed_to(order)); annexed && !order.as<Redating>() && !keeps_annex(*annexed))
+    return true;
+  const Chairs::Force force = chairs_.force_of(order, veil_of(key_, order.fingerprint()));
+  if (force == Chairs::Force::lapsed && signers_.contains(order.author)) {
+    const auto& lapsed = signers_.at(order.author).lapsed;
+    return lapsed.size() >= kMostLapsed && rank_if_lapsed(order) > *lapsed.rbegin();
+  }
+  return force == Chairs::Force::none || outranking(order).size() >= kKeptByStamp;
+}
+
+std::vector<const Ledger::Order*> Ledger::outranking(const Entry& order) const {
+  std::vector<const Order*> later;
+  const Matter* matter = goes_by_stamp(order) && have_rivals(order) ? matter_of(order.subject()) : nullptr;
+  if (!matter) return later;
+  std::ranges::copy_if(matter->by_stamp, std::back_inserter(later), [&](const Order* each) {
+    const Entry& other = *each->entry;
+    return each->counts && other.author == order.author && other.body.index() == order.body.index() &&
+           is_stop(other) == is_stop(order) && is_same_page(other, order) && other.order() > order.order();
+  });
+  return later;
+}
+
+bool Ledger::keeps_annex(const Entry& order) const {
+  return !is_replaced(order.subject(), order) || std::ranges::any_of(live(order.subject()), [&](const Entry* each) {
+    return each->basis && contains(each->basis->replaces | std::views::take(kEarlierRollsKept), order.name());
+  });
+}
+
+Ledger::Change Ledger::add(const Entry& entry) {
+  Change change;
+  if (const std::optional<PeerId> about = Chairs::is_about(entry)) {
+    chairs_.add(entry);
+    review(*about, change);
+    return change;
+  }
+  // A countersigned copy takes the place of the plain one.
+  if (orders_.contains(entry.name())) drop(entry.name(), change);
+  Order& order = orders_.emplace(entry.name(), Order{&entry, veil_of(key_, entry.fingerprint())}).first->second;
+  Signer& signer = signers_[entry.author];
+  signer.orders.insert(entry.name());
+  signer.certificates += entry.as<Certificate>() != nullptr;
+  certificates_ += entry.as<Certificate>() != nullptr;
+  Matter& matter = matters_[entry.subject()];
+  matter.all.push_back(&order);
+  if (goes_by_stamp(entry)) matter.by_stamp.push_back(&order);
+
+  const Chairs::Force force = chairs_.force_of(entry, order.name);
+  order.counts = force == Chairs::Force::full;
+  if (!order.counts) signer.lapsed.insert(rank_if_lapsed(entry));
+  enter(order);
+  const Entry* annexed = find(annexed_to(entry));
+  const Subject subject = annexed && entry.as<Redating>() ? annexed->subject() : entry.subject();
+  rank(subject, matters_[subject]);
+  change.subjects.insert(subject);
+  if (entry.as<Roll>() || entry.as<Amendment>()) with_rolls_.insert(annexed_to(entry));
+  if (!order.counts && (chairs_.term_of(entry.author) || signer.lapsed.size() > kMostLapsed))
+    review(entry.author, change);
+  if (orders_.contains(entry.name())) trim(entry, change);
+  return change;
+}
+
+// Lets go of what that order has made needless.
+void Ledger::trim(const Entry& order, Change& change) {
+  std::vector<EntryId> needless;
+  if (goes_by_stamp(order)) {
+    for (const Order* each : matters_.at(order.subject()).by_stamp) {
+      if (each->counts && each->entry->author == order.author && is_same_page(*each->entry, order) &&
+          outranking(*each->entry).size() >= kKeptByStamp)
+        needless.push_back(each->entry->name());
+    }
+  }
+  if (order.subject() == kDoor || order.subject() == kLink) {
+    std::erase_if(with_rolls_, [&](EntryId id) {
+      const Entry* closing = find(id);
+      if (!closing || keeps_annex(*closing)) return false;
+      for (const size_t topic : {kTopic<Roll>, kTopic<Amendment>}) {
+        for (const Order* each : matters_[{topic, {}, id}].all) needless.push_back(each->entry->name());
+      }
+      return true;
+    });
+  }
+  for (const EntryId name : needless) drop(name, change);
+}
+
+void Ledger::enter(const Order& order) {
+  const Entry& entry = *order.entry;
+  Matter& matter = matters_.at(entry.subject());
+  if (have_rivals(entry)) {
+    if (order.counts || matter.replaced.contains(entry.name())) replace(entry.subject(), matter, entry);
+    if (order.counts) matter.live.push_back(&entry);
+    return;
+  }
+  if (!order.counts || entry.as<Unknown>()) return;
+  Annex& annex = annexes_[annexed_to(entry)];
+  if (entry.as<Amendment>()) return annex.amendments.push_back(&entry);
+  // Only its own author says what an order meant.
+  if (const Entry* annexed = find(annexed_to(entry)); annexed && annexed->author != entry.author) return;
+  const Entry*& place = entry.as<Roll>() ? annex.pages[entry.as<Roll>()->last] : annex.redating;
+  if (!place || entry.order() > place->order()) place = &entry;
+}
+
+void Ledger::replace(const Subject& subject, Matter& matter, const Entry& by) {
+  for (std::vector<const Entry*> due{&by}; !due.empty();) {
+    const Entry& next = *due.back();
+    due.pop_back();
+    if (goes_by_stamp(next)) continue;
+    matter.after_old = std::max(matter.after_old, next.basis->after_old);
+    for (const EntryId name : next.basis->replaces) {
+      const Entry* earlier = matter.replaced.insert(name).second ? find(name) : nullptr;
+      if (earlier && earlier->subject() == subject) due.push_back(earlier);
+    }
+  }
+}
+
+void Ledger::rank(const Subject& subject, Matter& matter) {
+  const Entry* latest = nullptr;
+  for (const Order* each : matter.by_stamp) {
+    if (each->counts && (!latest || each->entry->order() > latest->order())) latest = each->entry;
+  }
+  std::erase_if(matter.live, [&](const Entry* order) {
+    return (goes_by_stamp(*order) && order != latest) || is_replaced(subject, *order);
+  });
+  std::ranges::sort(matter.live, std::greater{}, [&](const Entry* order) {
+    return std::tuple{strictness_of(*order), date_of(*order), order->name()};
+  });
+  if (matter.live.size() > 1) {
+    contested_.insert(subject);
+  } else {
+    contested_.erase(subject);
+  }
+}
+
+// Works that subject out afresh.
+void Ledger::settle(const Subject& subject, Change& change) {
+  Matter& matter = matters_.at(subject);
+  matter = {.all = std::move(matter.all), .by_stamp = std::move(matter.by_stamp)};
+  if (const auto annex = annexes_.find(subject.which); annex != annexes_.end()) {
+    if (subject.topic == kTopic<Roll>) annex->second.pages.clear();
+    if (subject.topic == kTopic<Amendment>) annex->second.amendments.clear();
+    if (subject.topic == kTopic<Redating>) annex->second.redating = nullptr;
+  }
+  for (const Order* order : matter.all) enter(*order);
+  rank(subject, matter);
+  change.subjects.insert(subject);
+  if (const Entry* dated = subject.topic == kTopic<Redating> ? find(subject.which) : nullptr)
+    settle(dated->subject(), change);
+}
+
+void Ledger::review(const PeerId& chair, Change& change) {
+  if (!signers_.contains(chair)) return;
+  Signer& signer = signers_.at(chair);
+  std::map<EntryId, Chairs::Force> forces;
+  std::set<EntryId> taken_back;
+  for (const EntryId name : signer.orders) {
+    const Order& order = orders_.at(name);
+    const Chairs::Force force = chairs_.force_of(*order.entry, order.name);
+    if (force != Chairs::Force::full || !order.counts) forces.emplace(name, force);
+    if (force == Chairs::Force::lapsed && order.entry->basis)
+      taken_back.insert(order.entry->basis->replaces.begin(), order.entry->basis->replaces.end());
+  }
+  std::set<Subject> changed;
+  std::vector<EntryId> needless;
+  signer.lapsed.clear();
+  for (const auto& [name, force] : forces) {
+    Order& order = orders_.at(name);
+    const bool counts =
+        force == Chairs::Force::full || (force == Chairs::Force::revived && !taken_back.contains(name));
+    if (std::exchange(order.counts, counts) != counts) changed.insert(order.entry->subject());
+    if (force == Chairs::Force::none) needless.push_back(name);
+    if (force == Chairs::Force::lapsed) signer.lapsed.insert(rank_if_lapsed(*order.entry));
+  }
+  for (const auto& [is_certificate, name] : signer.lapsed | std::views::drop(kMostLapsed)) needless.push_back(name);
+  for (const Subject& subject : changed) settle(subject, change);
+  for (const EntryId name : needless) drop(name, change);
+}
+
+void Ledger::drop(EntryId name, Change& change) {
+  const Order* order = &orders_.at(name);
+  const Entry& entry = *order->entry;
+  Matter& matter = matters_.at(entry.subject());
+  std::erase(matter.all, order);
+  std::erase(matter.by_stamp, order);
+  Signer& signer = signers_.at(entry.author);
+  signer.orders.erase(name);
+  signer.lapsed.erase(rank_if_lapsed(entry));
+  signer.certificates -= entry.as<Certificate>() != nullptr;
+  certificates_ -= entry.as<Certificate>() != nullptr;
+  orders_.erase(name);
+  settle(entry.subject(), change);
+  if (matter.all.empty()) matters_.erase(entry.subject());
+  change.dropped.push_back(&entry);
+}
+
+const Ledger::Matter* Ledger::matter_of(const Subject& subject) const {
+  const auto found = matters_.find(subject);
+  return found == matters_.end() ? nullptr : &found->second;
+}
+
+const Ledger::Annex* Ledger::annex_of(const Entry& order) const {
+  const auto found = annexes_.find(order.name());
+  return found == annexes_.end() ? nullptr : &found->second;
+}
+
+const Entry* Ledger::find(EntryId name) const {
+  const auto found = orders_.find(name);
+  return found == orders_.end() ? nullptr : found->second.entry;
+}
+
+bool Ledger::counts(const Entry& order) const {
+  const auto found = orders_.find(order.name());
+  return found != orders_.end() && found->second.counts;
+}
+
+std::span<const Entry* const> Ledger::live(const Subject& subject) const {
+  const Matter* matter = matter_of(subject);
+  return matter ? std::span<const Entry* const>{matter->live} : std::span<const Entry* const>{};
+}
+
+bool Ledger::are_crossed(const Subject& subject) const {
+  const auto orders = live(subject);
+  return std::ranges::any_of(orders, [&](const Entry* each) { return !say_the_same(*orders.front(), *each); });
+}
+
+bool Ledger::is_replaced(const Subject& subject, const Entry& order) const {
+  const Matter* matter = matter_of(subject);
+  return matter && (matter->replaced.contains(order.name()) || (!order.basis && order.stamp < matter->after_old));
+}
+
+std::vector<const Entry*> Ledger::counting(const Subject& subject) const {
+  std::vector<const Entry*> orders;
+  if (const Matter* matter = matter_of(subject)) {
+    for (const Order* order : matter->all) {
+      if (order->counts) orders.push_back(order->entry);
+    }
+  }
+  return orders;
+}
+
+std::vector<const Entry*> Ledger::chain_on(const Subject& subject) const {
+  std::vector<const Entry*> chain;
+  std::set<EntryId> named;
+  for (std::vector<const Entry*> due{live(subject).begin(), live(subject).end()}; !due.empty();) {
+    const Entry* order = due.front();
+    due.erase(due.begin());
+    if (!order->basis) continue;
+    const size_t before = named.size();
+    // The oldest that it names leads furthest back.
+    for (const EntryId name : order->basis->replaces | std::views::reverse) {
+      if (const Entry* earlier = named.insert(name).second ? find(name) : nullptr; earlier && earlier->subject() == subject)
+        due.push_back(earlier);
+    }
+    if (named.size() > before) chain.push_back(order);
+  }
+  return chain;
+}
+
+std::vector<const Entry*> Ledger::standing_orders_of(const PeerId& chair) const {
+  std::vector<const Entry*> orders;
+  if (!signers_.contains(chair)) return orders;
+  for (const EntryId name : signers_.at(chair).orders) {
+    if (orders_.at(name).counts) orders.push_back(find(name));
+  }
+  return orders;
+}
+
+std::vector<const Entry*> Ledger::void_orders_of(const PeerId& chair) const {
+  std::vector<const Entry*> orders;
+  if (!signers_.contains(chair)) return orders;
+  for (const auto& [is_certificate, name] : signers_.at(chair).lapsed) orders.push_back(find(name));
+  return orders;
+}
+
+const Entry* Ledger::latest_old(const Subject& subject, const Fingerprint& name, Stamp end) const {
+  const Matter* matter = matter_of(subject);
+  if (!matter) return nullptr;
+  const Entry* latest = nullptr;
+  for (const Order* order : matter->by_stamp) {
+    const Entry& entry = *order->entry;
+    const RollPage* roll = roll_of(entry.body);
+    if (order->counts && entry.stamp < end && (!roll || RollPage::page_of(name, roll->pages) == roll->page) &&
+        (!latest || entry.order() > latest->order()))
+      latest = &entry;
+  }
+  return latest;
+}
+
+Basis Ledger::basis_for(const Subject& subject) const {
+  Basis basis;
+  const Matter* matter = matter_of(subject);
+  if (!matter) return basis;
+  basis.after_old = matter->after_old;
+  std::vector<const Order*> named;
+  for (const Order* order : matter->all) {
+    if (order->entry->basis) named.push_back(order);
+    if (!order->entry->basis) basis.after_old = std::max(basis.after_old, order->entry->stamp + 1);
+  }
+  const auto is_open = [&](const Order* order) { return !matter->replaced.contains(order->entry->name()); };
+  std::ranges::sort(named, std::greater{}, [&](const Order* order) {
+    return std::tuple{is_open(order) && order->counts, is_open(order), order->entry->order()};
+  });
+  const auto open = static_cast<size_t>(std::ranges::count_if(named, is_open));
+  for (const Order* order : named | std::views::take(std::clamp(open, kRecentNamed, Basis::kMostReplaced)))
+    basis.replaces.push_back(order->entry->name());
+  return basis;
+}
+
+const Entry* Ledger::page_for(const Entry& closing, const Fingerprint& name) const {
+  const Annex* annex = annex_of(closing);
+  if (!annex) return nullptr;
+  const auto page = annex->pages.lower_bound(name);
+  return page != annex->pages.end() && page->second->as<Roll>()->first <= name ? page->second : nullptr;
+}
+
+std::vector<const Entry*> Ledger::pages_of(const Entry& closing) const {
+  std::vector<const Entry*> pages;
+  if (const Annex* annex = annex_of(closing)) std::ranges::copy(annex->pages | std::views::values, std::back_inserter(pages));
+  return pages;
+}
+
+bool Ledger::has_whole_roll(const Entry& closing) const {
+  const Annex* annex = annex_of(closing);
+  return !closing.as<Closing>() || (annex ? annex->pages.size() : 0) >= closing.as<Closing>()->pages;
+}
+
+std::span<const Entry* const> Ledger::amendments_of(const Entry& closing) const {
+  const Annex* annex = annex_of(closing);
+  return annex ? std::span<const Entry* const>{annex->amendments} : std::span<const Entry* const>{};
+}
+
+const Entry* Ledger::redating_of(const Entry& order) const {
+  const Annex* annex = annex_of(order);
+  return annex ? annex->redating : nullptr;
+}
+
+Date Ledger::date_of(const Entry& order) const {
+  const Entry* redating = redating_of(order);
+  return redating ? redating->as<Redating>()->date : order.stamp;
+}
+
+}  // namespace tidemesh::meeting

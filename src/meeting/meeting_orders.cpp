@@ -1,0 +1,219 @@
+// The part of Meeting that gives orders, and decides whom to serve by them.
+
+#include "base/algorithms.h"
+#include "meeting/meeting.h"
+#include "meeting/warnings.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+using Verb = Action::Verb;
+
+// The roll of the largest call takes a thin line about that long, and a badge goes round in the second.
+constexpr Duration kRollComesWithin = 10s;
+constexpr Duration kBadgeComesWithin = 1500ms;
+// A link that has been silent for longer may have been cut.
+constexpr Duration kHeardWithin = 2s;
+constexpr Date kSlowestClock = 366 * kDay;
+
+// Whom it is about depends on who is there.
+bool goes_by_the_list(const Action& action) {
+  return action.who.empty() ? action.verb == Verb::admit && action.all : !PeerId::parse(action.who);
+}
+
+}  // namespace
+
+Chair::Publish Meeting::publisher() {
+  return [this](Instant now, Entry entry) { replicator_.publish(now, std::move(entry)); };
+}
+
+Date Meeting::members_date() const { return std::min(author_.common_date().from(log_, today_), kLatestDate); }
+
+Doorkeeper::Moment Meeting::door_moment(Instant now) {
+  moment(now);
+  return {now, members_date(), standing(now) == Standing::admitted, replicator_.freshness().is_abreast()};
+}
+
+// Nobody is taken to be in by a certificate that it takes for expired itself. But a chair's date is what the
+// certificates were reckoned from.
+Standing Meeting::standing(const PeerId& id) const {
+  const bool given_up = author_.common_date().has_given_up(log_, id) && !log_.is_chair(mesh_.self().id);
+  if (countersigner_.awaits_witness(id)) return Standing::removed;
+  return standing_by(id, given_up ? kLatestDate : certificate_date());
+}
+
+Standing Meeting::standing_by(const PeerId& id, Date today) const {
+  const Admission admission = admission_of(log_, id, today);
+  const bool was_served = grace_.served.contains(id);
+  // A node that is catching up serves nobody, and has to fetch the roll from somebody.
+  const bool awaits_roll =
+      admission.doubt == Doubt::roll_missing && (grace_.is_catching_up || (grace_.for_roll && was_served));
+  const bool awaits_badge = admission.may_have_just_come && grace_.for_badge && was_served;
+  return awaits_roll || awaits_badge ? Standing::admitted : admission.standing;
+}
+
+void Meeting::review_grace(Instant now) {
+  std::vector<EntryId> closings;
+  for (const Subject& subject : {kDoor, kLink}) {
+    for (const Entry* order : log_.orders().live(subject)) {
+      if (order->as<Closing>()) closings.push_back(order->name());
+    }
+  }
+  if (std::ranges::any_of(closings, [&](EntryId name) { return !contains(grace_.closings, name); })) {
+    grace_.served.clear();
+    grace_.since = now;
+    if (mesh_.is_serving()) {
+      grace_.served.insert(mesh_.self().id);
+      for (const Peer peer : mesh_.members()) grace_.served.insert(mesh_.member(peer).id);
+      for (const Member& guest : mesh_.guests()) grace_.served.insert(guest.id);
+    }
+  }
+  grace_.closings = std::move(closings);
+  grace_.for_roll = now < grace_.since + kRollComesWithin;
+  grace_.for_badge = now < grace_.since + kBadgeComesWithin;
+  grace_.is_catching_up = !catch_up_.done();
+}
+
+void Meeting::tend_door(Instant now) {
+  std::map<PeerId, Stay> guests;
+  for (const Hosting* guest : visits_.guests().here()) {
+    if (standing(guest->pass.who) == Standing::admitted) guests.emplace(guest->pass.who, guest->pass.since);
+  }
+  doorkeeper_.set_guests(std::move(guests));
+  doorkeeper_.look(door_moment(now));
+  const bool grace_ends = (grace_.for_roll && now >= grace_.since + kRollComesWithin) ||
+                          (grace_.for_badge && now >= grace_.since + kBadgeComesWithin);
+  if (grace_ends || (log_.hash(Section::badges) != badges_followed_ && is_closed(log_))) review_admission(now);
+  const std::vector<PeerId> unmet = replicator_.freshness().unmet_claims();
+  changes_ += std::exchange(shown_unmet_, unmet) != unmet;
+}
+
+void Meeting::review_removals(Instant now) {
+  for (const EntryId name : replicator_.take_removals()) countersigner_.note(name);
+  if (countersigner_.review(now, today_, catch_up_.done() && catch_up_.has_searched(now))) review_admission(now);
+}
+
+void Meeting::review_orders(Instant now) {
+  const Freshness& freshness = replicator_.freshness();
+  const bool is_in_touch = standing(now) == Standing::admitted && freshness.is_in_touch();
+  amender_.review(now, members_date(), is_in_touch && freshness.is_abreast());
+  if (!is_in_touch) return;
+  if (author_.common_date().is_borne_out(log_, today_)) chair_.redate(now, members_date());
+  for (const PeerId& chair : chair_.take_half_dismissed(now))
+    std::ignore = give_order(now, {Verb::dismiss, chair.to_string()});
+}
+
+// Only other nodes bring any: a guest keeps nothing. But a disk that shows nobody at all may be an old one.
+bool Meeting::may_lack_news() const {
+  if (replicator_.freshness().is_in_touch()) return false;
+  const Attendance& attendance = history_.attendance();
+  return attendance.batches() == 0 || attendance.has_had_other_nodes(mesh_.self().id, [&](const PeerId& id) {
+    return standing(id) != Standing::removed;
+  });
+}
+
+Result<> Meeting::check_can_order(Instant now, const Action& action) const {
+  // Leaving waits only for the orders that there were when it began.
+  if (replicator_.parting().has_begun()) return fail("this node is leaving the meeting; join again to give that order");
+  const Freshness& freshness = replicator_.freshness();
+  const bool chairs = log_.is_chair(mesh_.self().id);
+  const bool closes_door = action.verb == Verb::door && action.door != DoorMode::open;
+  const bool is_new_link = action.verb == Verb::new_link;
+  // A roll that is drawn up too soon leaves off those whose badges have yet to come. The door is urgent, so it
+  // does not wait for long.
+  const bool is_learning = !freshness.is_abreast() && !mesh_.linked().empty() &&
+                           (is_new_link || (closes_door && (catch_up_.is_newcomer(now) || freshness.is_lately_back(now))));
+  if (chairs && is_learning && !action.at_once) {
+    return fail("{}; try again in a moment{}", kStillLearning,
+                is_new_link ? ", or use `tidemesh chair new-link --now` and admit any who then have to wait" : "");
+  }
+  // Whoever lets a trickle of orders through, and never all, must not be safe for that reason. Nor for coming
+  // back under new keys. But the door's roll may then admit somebody whom the rest shut out.
+  const bool ends_the_wait = action.verb == Verb::remove || action.verb == Verb::dismiss
+                                 ? catch_up_.is_held_up(now)
+                                 : closes_door && action.at_once && catch_up_.is_stuck(now);
+  const Standing acts_as = is_admitted() && ends_the_wait ? own_standing_ : standing(now);
+  // Either would undo what was ordered, or strand those who came, while this node was away.
+  if ((action.verb == Verb::dismiss || is_new_link) && !action.at_once && (chairs || organiser_key()) &&
+      acts_as == Standing::admitted && may_lack_news()) {
+    return fail(
+        "this node has not heard what happened while it was away; try again once another member has come, or "
+        "use {}",
+        is_new_link ? "`tidemesh chair new-link --now`, after which some who first came meanwhile may have to be "
+                      "admitted"
+                    : "`tidemesh chair dismiss WHO --now`, which undoes that chair's orders of that time, but for "
+                      "removals");
+  }
+  if (chairs && acts_as == Standing::catching_up && catch_up_.is_held_up(now) && !catch_up_.claimants().empty()) {
+    return fail(
+        "this node is still catching up, and has long waited for orders from {}; if they never come, remove "
+        "that member or dismiss that chair, and use `tidemesh chair door locked --now` if it returns",
+        mesh_.member(catch_up_.claimants().front()).id.to_string());
+  }
+  if (goes_by_the_list(action) && is_counting_heads() && (chairs || organiser_key()))
+    return fail("{}; try again in a moment, or give a whole id", kStillCounting);
+  return check_standing(acts_as);
+}
+
+Company Meeting::company(Instant now) const {
+  Company company{.served = doorkeeper_.served()};
+  for (const Peer peer : mesh_.members()) company.listed.push_back(mesh_.member(peer).id);
+  for (const Member* person : present()) {
+    if (person != &mesh_.self() && !mesh_.find(person->id)) company.guests.push_back(person->id);
+  }
+  company.listed.insert(company.listed.end(), company.guests.begin(), company.guests.end());
+  for (const Member& guest : guests_.outside) company.guests.push_back(guest.id);
+  for (const Peer peer : mesh_.linked()) {
+    if (now < mesh_.link(peer).confirmed_at + kHeardWithin && replicator_.freshness().has_same_badges(peer, now))
+      company.heard.push_back(mesh_.member(peer).id);
+  }
+  return company;
+}
+
+Result<> Meeting::give_order(Instant now, const Action& action) {
+  moment(now);
+  if (has_roll(action)) {
+    tend_door(now);
+    doorkeeper_.flush(door_moment(now));
+  }
+  // Members who lie about the date can only make a certificate last longer, and not for ever.
+  const Date today = action.verb == Verb::admit ? std::clamp(members_date(), today_, today_ + kSlowestClock) : members_date();
+  Situation situation{log_, present(), outside(), today};
+  std::erase(situation.present, &mesh_.self());
+  situation.present.insert(situation.present.begin(), &mesh_.self());
+  if (has_roll(action) || action.verb == Verb::appoint) situation.company = company(now);
+  if (!action.who.empty()) {
+    for (Attendee& row : attendance()) situation.visitors.push_back({row.id, std::move(row.name)});
+  }
+  return chair_.give(now, std::move(situation), action).map([&](const std::optional<Seed>& ticket) {
+    if (ticket) author_.take_ticket(*ticket);
+  });
+}
+
+std::vector<std::string> Meeting::void_orders() const { return meeting::void_orders(log_, mesh_.self().id, today_); }
+
+void Meeting::add_orders_to(View& view, const Member* guest, bool inside) const {
+  const PeerId& viewer = (guest ? *guest : mesh_.self()).id;
+  if (view.standing == Standing::waiting) view.doubt = admission_of(log_, viewer, certificate_date()).doubt;
+  if (!guest && log_.is_chair(viewer)) {
+    view.unsure_orders = crossed_orders(log_);
+    view.lost_removals = lost_removals(log_);
+    for (Person& person : view.people) person.let_in_by = admission_of(log_, person.id, certificate_date()).let_in_by;
+  }
+  if (const Entry* order = unmuting_of(log_, viewer)) view.unmuting = order->id;
+  if (const Entry* order = unbarring_of(log_, viewer)) view.unbarring = order->id;
+  view.stops = stops_of(log_, viewer);
+  if (guest) {
+    if (!inside) view.removed.clear();
+    view.ticket = current_ticket(log_);
+    view.closings = closings_cleared(log_, viewer, certificate_date());
+    return;
+  }
+  view.void_orders = void_orders();
+  view.may_lack_orders_of = shown_unmet_;
+  view.organiser = organiser_key().has_value();
+  view.date_is_unconfirmed = !log_.all<Certificate>().empty() && !log_.is_chair(viewer) &&
+                             author_.common_date().is_in_doubt(log_, today_);
+}
+
+}  // namespace tidemesh::meeting

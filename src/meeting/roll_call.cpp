@@ -1,0 +1,190 @@
+#include "meeting/roll_call.h"
+
+#include <ranges>
+
+namespace tidemesh::meeting {
+namespace {
+
+// A flooder can make up any number of keys, and a roll has to reach everybody. Those with the least credit
+// are left off, and keep what their badges prove.
+constexpr size_t kMostAtTheDoor = 12'000;
+constexpr size_t kMostOnALink = 48'000;
+constexpr size_t kMostWitnesses = 12'000;
+constexpr size_t kPageBytes = 940;  // with its head and signature it fills a letter
+
+struct Draft {
+  RollRow row{};
+  Credit credit = 0;
+};
+using Drafts = FingerprintMap<Draft>;
+
+// Those whom the rolls in force have as in, but for any who came only through somebody who is removed.
+BadgeBook::Names on_earlier_rolls(const Log& log, const Subject& subject) {
+  const Ledger& orders = log.orders();
+  const BadgeBook::Names planted =
+      log.badges().brought_in_only_by([&](const PeerId& id) { return log.is_removed(id); });
+  BadgeBook::Names names;
+  const auto add = [&](const Fingerprint& name) {
+    if (!planted.contains(name)) names[name] = true;
+  };
+  for (const Entry* closing : orders.live(subject)) {
+    for (const Entry* page : orders.pages_of(*closing)) {
+      for (const RollRow& row : page->as<Roll>()->rows) {
+        if (row.in > row.over) add(row.name);
+      }
+    }
+    for (const Entry* amendment : orders.amendments_of(*closing)) {
+      for (const Amendment::Late& late : amendment->as<Amendment>()->late) {
+        if (late.row.in > late.row.over) add(late.row.name);
+      }
+    }
+    for (const Entry* old : closing->basis ? std::vector<const Entry*>{} : orders.counting(subject)) {
+      RollPage page = old->basis ? RollPage{} : *roll_of(old->body);
+      page.veil(log.key());
+      std::ranges::for_each(page.listed, add);
+    }
+  }
+  return names;
+}
+
+// `stay_of` is zero for a badge that does not count.
+Drafts gather(const Log& log, const BadgeBook::Names& on_link, const auto& stay_of) {
+  BadgeBook::Names trusted = on_earlier_rolls(log, kDoor);
+  for (const auto& [name, yes] : on_link) trusted[name] = true;
+  Drafts drafts;
+  const BadgeBook::Issuer* issuer = nullptr;
+  Credit share = 0;
+  log.badges().for_each_trusted(trusted, log.orders(), [&](const Fingerprint& name, const BadgeBook::Badge& badge) {
+    const Stay stay = stay_of(name, badge);
+    if (stay == 0) return;
+    if (std::exchange(issuer, badge.issuer) != badge.issuer) share = log.badges().share_of(*issuer);
+    Draft& draft = drafts[name];
+    draft = {{name, std::max(draft.row.in, stay)}, std::max(draft.credit, share)};
+  });
+  return drafts;
+}
+
+Draft& draft_of(Drafts& drafts, const Fingerprint& name) {
+  Draft& draft = drafts[name];
+  draft.row.name = name;
+  return draft;
+}
+
+// The keys that an order or a ticket is about, by their veiled names.
+FingerprintMap<PeerId> named_keys(const Log& log, bool only_removed) {
+  FingerprintMap<PeerId> keys = only_removed ? FingerprintMap<PeerId>{} : ticket_holders(log);
+  const auto add = [&](const PeerId& id) { keys[veil_of(log.key(), id)] = id; };
+  std::ranges::for_each(log.removed(), add);
+  if (only_removed) return keys;
+  for (const Entry& order : log.all<Certificate>()) add(order.subject().who);
+  std::ranges::for_each(log.orders().chairs().all(), add);
+  return keys;
+}
+
+std::vector<Draft> best_of(const Drafts& drafts, size_t most) {
+  std::vector<Draft> best;
+  std::ranges::copy(drafts | std::views::values, std::back_inserter(best));
+  if (best.size() <= most) return best;
+  std::ranges::nth_element(best, best.begin() + static_cast<std::ptrdiff_t>(most), std::greater{}, &Draft::credit);
+  best.resize(most);
+  return best;
+}
+
+std::vector<Roll> paginate(std::vector<RollRow> rows) {
+  std::ranges::sort(rows, {}, &RollRow::name);
+  std::vector<Roll> pages(1);
+  Bytes bytes;
+  for (const RollRow& row : rows) {
+    if (bytes.size() > kPageBytes) {
+      bytes.clear();
+      const Fingerprint border = pages.back().last = pages.back().rows.back().name;
+      pages.emplace_back().first = border;
+      for (uint8_t& byte : pages.back().first | std::views::reverse) {
+        if (++byte != 0) break;
+      }
+    }
+    Writer out{bytes};
+    Packer{out}(row);
+    pages.back().rows.push_back(row);
+  }
+  pages.back().last.fill(0xff);
+  return pages;
+}
+
+}  // namespace
+
+FingerprintMap<PeerId> ticket_holders(const Log& log) {
+  FingerprintMap<PeerId> keys;
+  for (const Entry& ticket : log.all<Ticket>()) keys[veil_of(log.key(), ticket.author)] = ticket.author;
+  return keys;
+}
+
+std::vector<Roll> draw_roll(const Log& log, const Subject& subject, const Company& company, Date today) {
+  const bool is_door = subject == kDoor;
+  Drafts listed;
+  for (const PeerId& id : company.listed) draft_of(listed, veil_of(log.key(), id));
+  const BadgeBook::Names on_link = on_earlier_rolls(log, kLink);
+  Drafts drafts = gather(log, on_link, [&](const Fingerprint& name, const BadgeBook::Badge& badge) -> Stay {
+    if (!is_door) return 1;
+    if (!badge.given || badge.date() + kLongestMeeting < today) return 0;
+    // One that is dated far ahead would pass every lock until then.
+    return badge.date() <= today + kLongestMeeting || listed.contains(name) ? badge.given->stay : 0;
+  });
+  for (const auto& [name, yes] : is_door ? BadgeBook::Names{} : on_link) {
+    Draft& draft = draft_of(drafts, name);
+    draft = {{name, 1}, draft.credit == 0 ? kCreditOfListed : draft.credit};
+  }
+  for (const auto& [name, nothing] : listed) {
+    Draft& draft = draft_of(drafts, name);
+    draft.row.flags |= RollRow::kListed;
+    draft.credit = std::max(draft.credit, kCreditOfListed);
+  }
+  for (const auto& [id, stay] : company.served) {
+    Draft& draft = draft_of(drafts, veil_of(log.key(), id));
+    const Entry* goodbye = log.badges().goodbye_of(draft.row.name);
+    const Stay now = stay != 0 ? stay : goodbye ? goodbye->stamp + 1 : 1;
+    draft.row.in = is_door ? std::max(draft.row.in, now) : 1;
+    draft.credit = kFullCredit;
+  }
+  for (const PeerId& id : company.heard) draft_of(drafts, veil_of(log.key(), id)).row.flags |= RollRow::kHeard;
+
+  const auto live = log.orders().live(subject);
+  const bool continues = !live.empty() && (!is_door || door_mode(log) != DoorMode::open);
+  const FingerprintMap<PeerId> keys = named_keys(log, !continues);
+  std::vector<RollRow> rows;
+  for (auto [row, credit] : best_of(drafts, is_door ? kMostAtTheDoor : kMostOnALink)) {
+    const PeerId* id = keys.contains(row.name) ? &keys.at(row.name) : nullptr;
+    if (const Entry* goodbye = is_door ? log.badges().goodbye_of(row.name) : nullptr) row.over = goodbye->stamp;
+    if (id && log.is_removed(*id)) row.over = kLatestStamp;
+    if (row.in > row.over && continues) {
+      Clearance clearance{log, row.name, id, today};
+      const bool clears = std::ranges::all_of(live, [&](const Entry* order) { return clearance.clears(*order); });
+      const bool is_free = clears ? clearance.has_used_ticket() : id && is_exempt(log, *id, today);
+      if (is_free) row.flags |= RollRow::kFree;
+      if (!clears && !is_free) row.in = 0;
+    }
+    // One that is in needs no word of its earlier stays.
+    (row.in > row.over ? row.over : row.in) = 0;
+    if (row.in != 0 || row.over != 0 || row.flags != 0) rows.push_back(row);
+  }
+  return paginate(std::move(rows));
+}
+
+std::vector<std::pair<Fingerprint, Credit>> draw_witnesses(const Log& log, const Company& company) {
+  Drafts drafts = gather(log, on_earlier_rolls(log, kLink), [](const auto&, const auto&) { return Stay{1}; });
+  const auto add = [&](const PeerId& id) { draft_of(drafts, veil_of(log.key(), id)).credit = kFullCredit; };
+  std::ranges::for_each(company.served | std::views::keys, add);
+  std::ranges::for_each(log.orders().chairs().all(), add);
+  for (const Entry& order : log.all<Certificate>()) {
+    if (order.as<Certificate>()) add(order.subject().who);
+  }
+  const FingerprintMap<PeerId> removed = named_keys(log, true);
+  std::vector<std::pair<Fingerprint, Credit>> witnesses;
+  for (const Draft& draft : best_of(drafts, kMostWitnesses)) {
+    if (!removed.contains(draft.row.name)) witnesses.emplace_back(draft.row.name, draft.credit);
+  }
+  std::ranges::stable_sort(witnesses, std::greater{}, [](const auto& each) { return each.second; });
+  return witnesses;
+}
+
+}  // namespace tidemesh::meeting
