@@ -49,6 +49,7 @@ class Outbox {
   // Each closing leaves with its age.
   Stopwatch& ages() { return ages_; }
 
+  Rate pace() const;
   // Hands the mesh what the pace allows.
   void flush(Instant now);
   Instant next_wake() const;
@@ -65,7 +66,6 @@ class Outbox {
   enum class Lane : uint8_t { talk, fetched, certificates, own, news, history, urgent };
   static constexpr size_t kSharingLanes = 6;  // all but the last
 
-  Rate pace() const;
   bool is_waiting(Lane lane) const;
   std::optional<Lane> next_lane() const;
   Item take(Lane lane);

@@ -116,7 +116,7 @@ class ALiar : public Completeness {
         mesh.post(from, encode(same));
       }
       if (const auto* ask = std::get_if<AskPart>(&message)) {
-        PartHolds holds{ask->walk, 1'000'000, ask->part, true};
+        PartHolds holds{ask->walk, 1'000'000, ask->part, {true}};
         for (uint64_t more = 0; more < kMostIdsOfAPart; ++more) holds.ids.push_back(made_up_message(given + more).id);
         mesh.post(from, encode(holds));
       }

@@ -88,16 +88,16 @@ TEST(Archive, CallsNothingSavedWhoseWriteFailed) {
 size_t walk(Archive& own, const Archive& theirs, const std::function<void()>& meanwhile = [] {}) {
   const Instant now{1s};
   size_t bytes = 0;
-  for (Walk walk{own, Section::chat, 1, now}; !walk.is_done();) {
+  for (Walk walk{own, Section::chat, 1, 0, now}; !walk.is_done();) {
     if (const std::optional<AskPart> ask = walk.poll_question(now)) {
       const PartHolds holds = answer(theirs, *ask);
       bytes += encode(*ask).size() + encode(holds).size();
       walk.handle(now, holds);
       meanwhile();
     }
-    for (const EntryId id : walk.poll_wanted(now, [](EntryId) { return true; })) {
+    for (const EntryId id : walk.poll_wanted(now, [](EntryId) { return true; }).value_or(Want{}).ids) {
       own.add(*theirs.find(id));
-      walk.note_come(now, id, true);
+      walk.note_come(now, id, true, true);
     }
   }
   return bytes;

@@ -19,11 +19,14 @@ constexpr size_t kMostAuthors = 4096;
 constexpr size_t kFirstHolders = 3;
 // A letter's headers are as long as six ids, and news takes about five such steps to reach 1,000 members.
 constexpr Duration kTellEvery = 200ms;
+// On a thin line it tells less often, so that those headers take an eighth of the pace at most.
+constexpr double kTellingBytes = 8 * 56;
 constexpr size_t kMostNews = 4 * kMostIdsOfAPart;
 constexpr Duration kComesWithin = 700ms;
 // With the 5 s by which a clock may be off and not be corrected.
 constexpr Date kNewsComesWithin = 10'000;
 constexpr size_t kMostOnItsWay = 4096;
+constexpr size_t kMostQuestions = 8;
 constexpr size_t kMostOwed = 512;  // two walks' worth, and the news
 
 }  // namespace
@@ -56,7 +59,7 @@ void Exchange::publish(Instant now, const Entry& entry) {
     holders += is_first;
     if (!is_first && is_chat) outbox_.send(partner, Pushed{entry}, Priority::news);
   }
-  if (!is_chat || holders == 0) news_.emplace_back(entry.id, std::nullopt);
+  if (!is_chat) announce(partners(now), entry.id, std::nullopt);
 }
 
 bool Exchange::afford(Instant now, Peer from, Duration cost) {
@@ -84,30 +87,45 @@ void Exchange::receive(Instant now, Peer from, Entry entry, bool pushed) {
     return;
   }
   const Section section = entry.section();
-  const bool is_old = entry.stamp + kNewsComesWithin < date_;
+  const bool is_old = !pushed && entry.stamp + kNewsComesWithin < date_;
   const bool is_taken = hooks_.take(std::move(entry));
   on_its_way_.erase(id);
   has_news_for_fetchers_ = true;
-  Fetcher& of_section = fetcher(section);
-  const bool was_complete = of_section.is_complete();
-  // What a newcomer fetches is news to nobody else, and a backlog spreads faster by walks.
-  if (of_section.note_come(now, id, is_taken, is_old) || !is_taken || !(pushed || was_complete)) return;
+  fetcher(section).note_come(now, from, id, is_taken, is_old);
+  if (!is_taken) return;
+  // What a newcomer fetches is news only to those who are fetching too.
+  if (is_old || !(pushed || fetcher(section).has_caught_up())) return announce(fetcher(section).companions(), id, from);
   const Entry& held = *archive_.find(id);
-  if (section == Section::chat && may_push(now, held.author)) {
-    for (const Peer partner : partners(now)) {
-      if (partner != from) outbox_.send(partner, Pushed{held}, Priority::news);
-    }
-  } else if (news_.size() < kMostNews) {
-    news_.emplace_back(id, from);
+  if (section != Section::chat || !may_push(now, held.author)) return announce(partners(now), id, from);
+  for (const Peer partner : partners(now)) {
+    if (partner != from) outbox_.send(partner, Pushed{held}, Priority::news);
+  }
+}
+
+void Exchange::announce(const std::vector<Peer>& peers, EntryId id, std::optional<Peer> from) {
+  for (const Peer peer : peers) {
+    if (peer != from && untold_[peer].size() < kMostNews) untold_[peer].push_back(id);
   }
 }
 
 void Exchange::handle(Instant now, Peer from, const AskPart& ask) {
   if (!afford(now, from, kAnswerCost)) return;
-  PartHolds holds = answer(archive_, ask);
-  holds.is_complete = fetcher(ask.part.section).is_complete();
   // The first is how the asker learns that there is more, and must not wait behind all that.
-  outbox_.send(from, holds, ask.snapshot == 0 ? Priority::news : Priority::history);
+  if (ask.snapshot == 0) {
+    if (ask.hash != archive_.hash(ask.part.section)) fetcher(ask.part.section).note_difference(from, ask.is_complete);
+    return send_answer(from, ask, Priority::order);
+  }
+  std::deque<AskPart>& questions = contacts_[from].questions;
+  std::erase_if(questions, [&](const AskPart& each) {
+    return each.part == ask.part || (each.part.section == ask.part.section && each.walk != ask.walk);
+  });
+  if (questions.size() < kMostQuestions) questions.push_back(ask);
+}
+
+void Exchange::send_answer(Peer to, const AskPart& ask, Priority priority) {
+  PartHolds holds = answer(archive_, ask);
+  holds.progress = fetcher(ask.part.section).progress();
+  outbox_.send(to, holds, priority);
 }
 
 void Exchange::handle(Instant now, Peer from, const PartHolds& holds) {
@@ -126,13 +144,14 @@ bool Exchange::take_on(Instant now, EntryId id) {
 
 void Exchange::handle(Instant now, Peer from, const Have& have) {
   if (!afford(now, from, kSignatureCost)) return;
-  Want want{have};
+  Want want{have.ids};
   std::erase_if(want.ids, [&](EntryId id) { return archive_.contains(id) || !take_on(now, id); });
-  if (!want.ids.empty()) outbox_.send(from, want, Priority::news);
+  if (!want.ids.empty()) outbox_.send(from, want, Priority::order);
 }
 
 void Exchange::handle(Peer from, const Want& want) {
   std::deque<EntryId>& owed = contacts_[from].owed;
+  std::erase_if(owed, [&](EntryId id) { return contains(want.no_longer, id); });
   for (const EntryId id : want.ids) {
     if (owed.size() == kMostOwed || !archive_.contains(id) || contains(owed, id)) continue;
     owed.push_back(id);
@@ -142,6 +161,7 @@ void Exchange::handle(Peer from, const Want& want) {
 
 void Exchange::forget(Peer peer) {
   contacts_.erase(peer);
+  untold_.erase(peer);
   for (Fetcher& each : fetchers_) each.forget(peer);
 }
 
@@ -152,7 +172,7 @@ void Exchange::tick(Instant now, Date date) {
   for (Fetcher& each : fetchers_) each.tick(now, trusted);
   std::erase_if(on_its_way_, [&](const auto& each) { return now >= each.second; });
   std::erase_if(contacts_, [&](const auto& each) {
-    return each.second.owed.empty() && each.second.work.next() + 1s < now;
+    return each.second.owed.empty() && each.second.questions.empty() && each.second.work.next() + 1s < now;
   });
   has_news_for_fetchers_ = true;
 }
@@ -161,45 +181,49 @@ void Exchange::pump(Instant now) {
   if (std::exchange(has_news_for_fetchers_, false)) {
     for (Fetcher& each : fetchers_) each.pump(now, [&](EntryId id) { return take_on(now, id); });
   }
-  if (!news_.empty() && now >= tell_at_) tell_news(now);
+  if (!untold_.empty() && now >= tell_at_ && !outbox_.is_backed_up()) tell_news(now);
   serve();
 }
 
 void Exchange::tell_news(Instant now) {
-  tell_at_ = now + kTellEvery;
-  const std::vector<Peer> peers = partners(now);
-  if (peers.empty() && news_.size() < kMostNews) return;
-  const auto told = news_.begin() + static_cast<ptrdiff_t>(std::min(news_.size(), kMostIdsOfAPart));
-  for (const Peer partner : peers) {
-    Have have;
-    for (const auto& [id, from] : std::ranges::subrange{news_.begin(), told}) {
-      if (from != partner) have.ids.push_back(id);
+  tell_at_ = now + std::max(kTellEvery, outbox_.pace().time_for(kTellingBytes * static_cast<double>(untold_.size())));
+  for (auto& [peer, ids] : std::exchange(untold_, {})) {
+    for (size_t first = 0; first < ids.size() && hooks_.trusts(peer); first += kMostIdsOfAPart) {
+      const std::span<const EntryId> some = std::span{ids}.subspan(first, std::min(ids.size() - first, kMostIdsOfAPart));
+      outbox_.send(peer, Have{{some.begin(), some.end()}}, Priority::order);
     }
-    if (!have.ids.empty()) outbox_.send(partner, have, Priority::news);
   }
-  news_.erase(news_.begin(), told);
 }
 
-// A letter's worth to each in turn, the shortest queue first, so that news does not wait behind a backlog.
-void Exchange::serve() {
-  std::vector<std::pair<size_t, Peer>> waiting;
-  for (auto& [peer, contact] : contacts_) {
-    if (!contact.owed.empty()) waiting.emplace_back(contact.owed.size(), peer);
+// About a letter's worth. False if it is owed nothing that can be sent now.
+bool Exchange::serve(Peer peer, Contact& contact) {
+  if (!mesh_.link(peer).up || !hooks_.trusts(peer)) {
+    contact.owed.clear();
+    contact.questions.clear();
   }
-  std::ranges::sort(waiting);
-  constexpr size_t kInATurn = 5;
-  for (bool goes_on = !waiting.empty(); std::exchange(goes_on, false);) {
-    for (const auto& [count, peer] : waiting) {
-      if (outbox_.is_backed_up(Priority::history)) return;
-      std::deque<EntryId>& owed = contacts_[peer].owed;
-      if (!mesh_.link(peer).up || !hooks_.trusts(peer)) owed.clear();
-      for (size_t sent = 0; sent < kInATurn && !owed.empty(); ++sent, owed.pop_front()) {
-        const Entry* entry = archive_.find(owed.front());
-        if (!entry && archive_.contains(owed.front())) break;
-        if (entry) outbox_.send(peer, Fetched{*entry}, Priority::history);
-        goes_on = true;
-      }
-    }
+  bool has_sent = !contact.questions.empty();
+  if (has_sent) {
+    send_answer(peer, contact.questions.front(), Priority::history);
+    contact.questions.pop_front();
+  }
+  constexpr size_t kInATurn = 4;
+  for (size_t sent = 0; sent < kInATurn && !contact.owed.empty(); ++sent, contact.owed.pop_front()) {
+    const Entry* entry = archive_.find(contact.owed.front());
+    if (!entry && archive_.contains(contact.owed.front())) break;
+    if (entry) outbox_.send(peer, Fetched{*entry}, Priority::history);
+    has_sent = true;
+  }
+  return has_sent;
+}
+
+// Each in turn, so that news does not wait behind another's backlog.
+void Exchange::serve() {
+  for (size_t idle = 0; idle < contacts_.size() && !outbox_.is_backed_up(Priority::history);) {
+    auto next = contacts_.upper_bound(served_);
+    if (next == contacts_.end()) next = contacts_.begin();
+    served_ = next->first;
+    const bool is_owed = !next->second.owed.empty() || !next->second.questions.empty();
+    idle = is_owed && serve(served_, next->second) ? 0 : idle + 1;
   }
 }
 

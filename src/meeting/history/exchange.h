@@ -40,14 +40,19 @@ class Exchange {
  private:
   struct Contact {
     Allowance work;           // the share of this node's time that its messages may take
-    std::deque<EntryId> owed;  // what it has asked for
+    // What it has asked for waits here, once, until the outbox has room.
+    std::deque<EntryId> owed;
+    std::deque<AskPart> questions;
   };
 
   std::vector<Peer> partners(Instant now) const;
   bool afford(Instant now, Peer from, Duration cost);
   bool may_push(Instant now, const PeerId& author);
   bool take_on(Instant now, EntryId id);
+  void announce(const std::vector<Peer>& peers, EntryId id, std::optional<Peer> from);
   void tell_news(Instant now);
+  void send_answer(Peer to, const AskPart& ask, Outbox::Priority priority);
+  bool serve(Peer peer, Contact& contact);
   void serve();
 
   const Archive& archive_;
@@ -60,10 +65,11 @@ class Exchange {
   std::map<Peer, Contact> contacts_;
   std::map<PeerId, Allowance> authors_;
   std::map<EntryId, Instant> on_its_way_;  // until then
-  std::vector<std::pair<EntryId, std::optional<Peer>>> news_;  // and from whom
+  std::map<Peer, std::vector<EntryId>> untold_;
   Date date_ = 0;  // the members', at the last tick
   Instant tell_at_ = kLongAgo;
   bool has_news_for_fetchers_ = false;
+  Peer served_{};  // last
 };
 
 }  // namespace tidemesh::meeting

@@ -23,17 +23,23 @@ class Fetcher {
   // Sends what is due. `is_free` is as for Walk.
   void pump(Instant now, const std::function<bool(EntryId)>& is_free);
   void handle(Instant now, Peer from, const PartHolds& holds);
-  // `is_old` if it was written longer ago than news takes. True if it is one of a backlog, and so no news to
-  // pass on.
-  bool note_come(Instant now, EntryId id, bool is_taken, bool is_old);
+  // That member's own question shows that the two differ.
+  void note_difference(Peer from, bool is_complete);
+  // `is_old` if it was asked for, and was written longer ago than news takes.
+  void note_come(Instant now, Peer from, EntryId id, bool is_taken, bool is_old);
+  // The links that are known to be fetching a backlog too.
+  std::vector<Peer> companions() const;
   void forget(Peer peer);
 
   // For all that this member has from now on.
-  void fetch_all_of(Instant now, Peer peer);
+  void fetch_all_of(Instant now, Peer peer) { begin(now, peer); }
   bool is_fetching_from(Peer peer) const { return claims_.contains(peer); }
 
   bool has_caught_up() const { return has_caught_up_; }
+  // Nobody who has caught up has answered yet, so it wants to ask more of its links.
+  bool lacks_witnesses() const;
   bool is_complete() const { return has_caught_up_ && !is_held_; }
+  Progress progress() const { return {is_complete(), backlog_hops_, archive_.size(section_)}; }
   // Those who have named entries that this node has not got in time, or has had to refuse.
   std::vector<PeerId> claimants() const;
 
@@ -44,18 +50,26 @@ class Fetcher {
     bool has_backlog = false;
   };
   struct Contact {
-    bool is_asked = false;  // since this node last caught up, or since the link came up
+    bool is_asked = false;      // since this node's last absence, or since the link came up
+    bool has_answered = false;  // and all that it named has come
+    bool is_witness = false;
     bool has_more = false;
+    bool is_fetching = false;
+    uint8_t backlog_hops = 0;  // by its last answer. Unless it is zero, it will soon have more.
+    uint64_t entries = 0;      // the same, if not all of them have come
     Instant backlog_since = kLongAgo;
-    Instant fetches_until = kLongAgo;  // it is getting a backlog itself, and has passed on a part
     Instant again_at = kLongAgo;
   };
 
-  void begin(Instant now, Peer peer, bool is_of_round);
+  void begin(Instant now, Peer peer);
   void ask_round(Instant now, std::span<const Peer> trusted);
+  enum class Need : uint8_t { new_link, has_more, will_have_more, differs, routine, none };
+  Need need_to_compare(Instant now, Peer peer);
   void compare(Instant now, std::span<const Peer> trusted);
-  void review(Instant now);
+  void note_done(Instant now, Peer peer, const Claim& claim);
   Instant awaited_until(const Claim& claim, const Contact& contact) const;
+  void review(Instant now);
+  void review_round(Instant now);
 
   Section section_;
   const Archive& archive_;
@@ -66,14 +80,17 @@ class Fetcher {
   std::map<Peer, Claim> claims_;
   std::map<Peer, Contact> contacts_;
   uint64_t walks_ = 0;
-  Instant compare_at_ = kLongAgo;
+  std::optional<Peer> differing_;
+  Instant compared_at_ = kLongAgo;
+  Instant fetched_at_ = kLongAgo;  // an old entry
 
   bool has_caught_up_;
-  bool is_held_ = false;  // more has come within its reach since, and is on its way
+  bool is_held_ = false;  // there is more within its reach, and on its way
+  uint8_t backlog_hops_ = 0;
   // Of the round in which it catches up.
   Instant began_at_ = kNever;
+  Instant asked_at_ = kLongAgo;  // when it last turned to another link
   Instant witnessed_at_ = kNever;
-  size_t answers_ = 0;
   size_t witnesses_ = 0;
 };
 

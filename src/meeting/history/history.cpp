@@ -10,6 +10,12 @@ constexpr Duration kSaySpacing = 500ms;
 constexpr int kSayBurst = 20;
 // A message that its push has missed is found by one of the next few comparisons.
 constexpr Duration kGapsFillWithin = 5s;
+constexpr size_t kComparedAtOnce = 4;  // as many as a fetcher asks
+// A message that overtakes more of its author's shows a backlog, which a walk then has time to find. Anybody
+// can skip numbers, so that seldom counts.
+constexpr uint64_t kMostOvertaken = 8;
+constexpr Duration kWalkFindsWithin = 10s;
+constexpr Duration kSkipCountsOnceIn = 1min;
 constexpr Date kNoteEvery = 10'000;
 
 const Entry* entry_in(const Message& message) {
@@ -64,6 +70,9 @@ void History::show(const Entry& entry, size_t bytes) {
 
 bool History::take(Entry entry) {
   if (archive_.is_choked() || !quotas_.takes(entry.author, entry.section())) return false;
+  if (transcript_.skipped_by(entry) > kMostOvertaken && now_ >= skipped_at_ + kSkipCountsOnceIn &&
+      fetcher(Section::chat).has_caught_up())
+    skipped_at_ = now_;
   const EntryId id = entry.id;
   const size_t bytes = archive_.add(std::move(entry));
   show(*archive_.find(id), bytes);
@@ -127,10 +136,7 @@ void History::write(HistoryMoment at, Body body) {
 bool History::handle_receipts(Instant now, Peer from, const Message& message) {
   if (!is_one_of<AskReceipts, Receipts, PassedOn>(message)) return false;
   if (mesh_.is_outsider(from)) return true;
-  if (const auto* ask = std::get_if<AskReceipts>(&message)) {
-    custody_.handle(from, *ask);
-    if (hooks_.trusts(from)) exchange_.handle(now, from, Have{ask->ids});
-  }
+  if (const auto* ask = std::get_if<AskReceipts>(&message)) custody_.handle(from, *ask);
   if (const auto* receipts = std::get_if<Receipts>(&message)) custody_.handle(from, *receipts);
   if (const auto* passed = std::get_if<PassedOn>(&message)) custody_.handle(now, from, *passed);
   return true;
@@ -173,9 +179,19 @@ void History::tick(HistoryMoment at, uint64_t absences) {
     for (const Section section : kHistorySections) exchange_.fetcher(section).resume();
     handover_.forget_leavers();
   }
+  if (std::ranges::any_of(kHistorySections, [&](Section each) { return fetcher(each).lacks_witnesses(); })) {
+    for (const Peer peer : mesh_.linked() | std::views::filter(std::not_fn(hooks_.trusts)) | std::views::take(kComparedAtOnce))
+      hooks_.compare_orders_with(now, peer);
+  }
   exchange_.tick(now, at.date);
   custody_.tick(now);
   review_gaps(now);
+}
+
+bool History::is_complete(Section section, uint64_t absences) const {
+  const bool has_seen_skip =
+      section == Section::chat && now_ < skipped_at_ + kWalkFindsWithin && transcript_.has_gaps();
+  return absences_.value_or(absences) == absences && fetcher(section).is_complete() && !has_seen_skip;
 }
 
 void History::review_gaps(Instant now) {

@@ -17,7 +17,7 @@ class History {
     // This node is in the meeting, and that linked member has been seen to have the same orders. Until then
     // it may not know that it is shut out, or that those are to whom it would pass things on.
     std::function<bool(Peer)> trusts;
-    // It has asked for the history, and is not trusted yet.
+    // It is not trusted yet, and one of the two needs the other's history.
     std::function<void(Instant, Peer)> compare_orders_with;
     std::function<Quotas::Account(const PeerId&)> account_of;
   };
@@ -50,9 +50,7 @@ class History {
   const Custody& custody() const { return custody_; }
   const Fetcher& fetcher(Section section) const { return exchange_.fetcher(section); }
   // Nothing is, from the moment that `absences` has changed.
-  bool is_complete(Section section, uint64_t absences) const {
-    return absences_.value_or(absences) == absences && fetcher(section).is_complete();
-  }
+  bool is_complete(Section section, uint64_t absences) const;
   // The authors whose numbering has had a gap for longer than news takes.
   const std::vector<PeerId>& lasting_gaps() const { return lasting_gaps_; }
   Handover& handover() { return handover_; }
@@ -89,6 +87,7 @@ class History {
   bool has_own_file_;
   Instant now_;
   std::optional<uint64_t> absences_;
+  Instant skipped_at_ = kLongAgo;
   std::map<PeerId, Instant> gaps_since_;
   std::vector<PeerId> lasting_gaps_;
   uint64_t changes_ = 0;

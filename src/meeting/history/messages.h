@@ -26,12 +26,21 @@ struct AskPart {
   uint64_t snapshot = 0;  // one more than the count of arrivals
   Part part;
   uint64_t hash = 0;  // of what the sender has there
+  bool is_complete = false;
 
-  static void fields(auto& code, auto& m) { code(m.walk, m.snapshot, m.part, Fixed{m.hash}); }
+  static void fields(auto& code, auto& m) { code(m.walk, m.snapshot, m.part, Fixed{m.hash}, m.is_complete); }
+};
+
+// How far a node has got with one section.
+struct Progress {
+  bool is_complete = false;
+  // Unless it is zero, it will soon have more: it is fetching a backlog, or is so many links from one who is.
+  uint8_t backlog_hops = 0;
+  uint64_t entries = 0;
 };
 
 // Gives the ids if they are few, and otherwise slices of the same size. It gives neither if the hash was its
-// own.
+// own. The first answer of a walk has one slice at most, so that it is short and need not wait.
 struct PartHolds {
   static constexpr size_t kSlices = 16;
   struct Slice {
@@ -43,12 +52,12 @@ struct PartHolds {
   uint64_t walk = 0;
   uint64_t snapshot = 0;
   Part part;
-  bool is_complete = false;  // the sender has caught up with that section
+  Progress progress{};
   std::vector<EntryId> ids{};
   std::vector<Slice> slices{};
 
   static void fields(auto& code, auto& m) {
-    code(m.walk, m.snapshot, m.part, m.is_complete, m.ids, m.slices);
+    code(m.walk, m.snapshot, m.part, m.progress.is_complete, m.progress.backlog_hops, m.progress.entries, m.ids, m.slices);
     code.require(m.ids.size() <= kMostIdsOfAPart && m.slices.size() <= kSlices);
   }
 };
@@ -62,7 +71,15 @@ struct Have {
     code.require(m.ids.size() <= kMostIdsOfAPart);
   }
 };
-struct Want : Have {};
+struct Want {
+  std::vector<EntryId> ids;
+  std::vector<EntryId> no_longer{};  // it had asked for these, and has had them from others
+
+  static void fields(auto& code, auto& m) {
+    code(m.ids, m.no_longer);
+    code.require(m.ids.size() <= kMostIdsOfAPart && m.no_longer.size() <= kMostIdsOfAPart);
+  }
+};
 
 // The sender is leaving, and asks the receiver to fetch all that it has.
 struct TakeOver {
