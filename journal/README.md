@@ -80,10 +80,14 @@ All the other entries follow, by subject.
 - [membership](membership.md): knowing everybody, and finding who is near.
 - [floods](floods.md): budgets for whatever others can ask, and keeping made-up members out.
 - [reachability](reachability.md): getting through NATs.
+- [own-addresses](own-addresses.md): answering from the address that was asked, a LAN beside a VPN, and NAT64.
+- [router-leases](router-leases.md): one remembered mapping, at routers that lose, refuse or move it.
+- [pasted-invitations](pasted-invitations.md): letting the checksum find an invitation in a mail.
 - [real-lines-days](real-lines-days.md): what 600 people on real lines showed, mostly about sites.
 - [sites](sites.md): many people behind one line, and why one of them fetches for all.
 - [stalls](stalls.md): Wi-Fi and busy laptops, and the three rules that mistook them.
 - [small-mtus](small-mtus.md): why every datagram fits a path of 1,280 bytes, and what that costs.
+- [versions](versions.md): refusing a program that could not obey the orders.
 - [sealing](sealing.md): handshakes and ciphers that need no clock and no disk.
 - [signed-frames](signed-frames.md): signing every frame at a quarter of the usual cost, and blaming only those who lie.
 - [time](time.md): never late, with no common clock.
@@ -109,8 +113,13 @@ All the other entries follow, by subject.
 - [thumbnails](thumbnails.md): a small picture beside each camera, and one key frame for 600 who switch.
 - [page-playout](page-playout.md): when the page plays a frame, and lip sync.
 - [mouth-to-ear](mouth-to-ear.md): from 198 ms to 141, without touching the overlay.
+- [page-truth](page-truth.md): saying only what was measured, and lists that hold still under the pointer.
+- [page-devices](page-devices.md): turned cameras, one-sided microphones, screens without WebP, and a phone's layout.
+- [pasted-text](pasted-text.md): tabs, direction marks, long names and where a link ends.
 - [screen](screen.md): a shared screen as blocks that stand alone, and not as video.
 - [guests](guests.md): a browser in the meeting, with no signalling server, and an SCTP that random loss does not slow.
+- [guest-dialling](guest-dialling.md): browsers' growing packets, trying another way, and remembering the way in.
+- [feed-framing](feed-framing.md): where a feed's picture ends, and what a burst of sound is.
 - [recorder](recorder.md): a film that outlives its recorder.
 
 ## How we know
@@ -118,6 +127,8 @@ All the other entries follow, by subject.
 - [judge](judge.md): a judge that is hard to flatter.
 - [lab-network](lab-network.md): one model of links, loss and NATs for both kinds of run.
 - [real-lines-lab](real-lines-lab.md): sites, shapers, Wi-Fi and file transfers in the lab, checked against the kernel.
+- [shared-hosts](shared-hosts.md): hosts that peers share and datagrams in clumps, which made the simulator collapse as real processes did.
+- [real-start](real-start.md): every run of the daily call's start on 600 real processes.
 - [simulator](simulator.md): 600 peers on many threads, with the same result on any number.
 - [simulated-guests](simulated-guests.md): how many guests a call bears, and five faults that cost them half of their pairs.
 - [real-lab](real-lab.md): the same scenarios on real processes.
@@ -128,6 +139,7 @@ All the other entries follow, by subject.
 - [two-viewers](two-viewers.md): a relay for one viewer, which saved nothing.
 - [fuzzing](fuzzing.md): fuzzing a whole call from inside it.
 - [eased-tests](eased-tests.md): what became of each test that was eased, and each promise that was narrowed.
+- [scoreboard](scoreboard.md): a table of figures over several seeds, in place of marks on the wording of reports.
 - [audit](audit.md): the promises, checked by code written from the documents alone.
 - [drawn-meetings](drawn-meetings.md): orders, chat and visits among faults, drawn from a seed.
 - [promises-check](promises-check.md): the last check of every promise with real processes, row by row.
