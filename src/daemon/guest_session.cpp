@@ -1,11 +1,13 @@
 #include "daemon/guest_session.h"
 
 #include "base/overloaded.h"
+#include "daemon/meeting_json.h"
 
 namespace tidemesh {
 namespace {
 
 constexpr Duration kStatusSpacing = 500ms;
+constexpr Duration kLobbySpacing = 1s;
 constexpr Rate kMostRate = Rate::from_kbps(400);
 constexpr Duration kLongestBurst = 4s;  // the people of a meeting of a thousand
 // Writing out a list that has hardly changed costs no upload, but it does cost the processor.
@@ -33,8 +35,12 @@ Bytes GuestSession::poll(Instant now) {
   const std::optional<Member> guest =
       follower_ && allowance_.has(now) ? node_.guests().member(id_) : std::nullopt;
   Bytes out;
-  if (!guest) return out;
   const meeting::Meeting& meeting = node_.meeting();
+  if (!guest && follower_ && now >= lobby_at_ && node_.guests().is_in_lobby(id_)) {
+    lobby_at_ = now + kLobbySpacing;
+    tell(api::MeetingState{view_to_json(meeting.lobby())}, out);
+  }
+  if (!guest) return out;
   std::vector<api::Notice> notices = follower_->poll(now, meeting, &*guest);
   if (std::exchange(version_, meeting.version()) != version_ || now >= status_at_) {
     status_at_ = now + kStatusSpacing;

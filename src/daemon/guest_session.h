@@ -26,6 +26,7 @@ class GuestSession {
   std::optional<MeetingFollower> follower_;
   std::map<uint8_t, Bytes> told_;  // the last notice of each type
   Allowance allowance_;
+  Instant lobby_at_ = kLongAgo;
   Instant status_at_ = kLongAgo;
   uint64_t version_ = 0;
 };

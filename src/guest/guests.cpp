@@ -240,10 +240,24 @@ void Guests::submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry)
     return submit_signals(now, guest);
   }
   const meeting::EntryId message = entry.id;
+  if (is_chat) {
+    guest.receipts.add(now, message, submit_message(now, guest, std::move(entry)));
+  } else if (afford(now, guest.work)) {
+    std::ignore = meeting_.submit(now, std::move(entry));
+  }
+  give_receipts(now, id, guest);
+}
+
+// One that was already on its way when an earlier was refused would leave a gap in the numbers for good.
+Result<> Guests::submit_message(Instant now, Guest& guest, meeting::Entry entry) {
+  const std::pair number{entry.as<meeting::Post>()->run, entry.as<meeting::Post>()->number};
+  if (guest.refused && guest.refused->first == number.first && guest.refused->second < number.second)
+    return fail("your last message was not taken, so neither is this; send them again");
   const Result<> done = afford(now, guest.work) ? meeting_.submit(now, std::move(entry))
                                                 : fail("you are sending too fast; wait a moment");
-  if (is_chat) guest.receipts.add(now, message, done);
-  give_receipts(now, id, guest);
+  if (!done) guest.refused = number;
+  if (done && guest.refused == number) guest.refused.reset();
+  return done;
 }
 
 void Guests::submit_signals(Instant now, Guest& guest) {
@@ -322,6 +336,7 @@ void Guests::follow_tracks(Instant now, GuestId id, Guest& guest) {
   const std::tuple sent{camera, microphone, may_send(guest, Track::thumbnail)};
   auto announced = std::tie(told.camera, told.microphone, told.thumbnail);
   if (announced == sent || !afford(now, guest.work)) return;
+  if (told.microphone != microphone) told.speech_frames = intake.next_number(Track::speech);
   announced = sent;
   meeting_.host(now, told);
 }

@@ -78,6 +78,10 @@ class Guests {
   void leave(Instant now);
   size_t count() const;
   bool is_here(GuestId id) const { return guests_.contains(id) && guests_.at(id).is_here(); }
+  // It has shown the invitation, and has yet to say who it is.
+  bool is_in_lobby(GuestId id) const {
+    return guests_.contains(id) && guests_.at(id).greeted && !guests_.at(id).hosting;
+  }
 
  private:
   struct Taken {
@@ -97,6 +101,7 @@ class Guests {
     Instant arrived_at = kLongAgo;
     std::vector<RunTag> present_at_arrival{};  // of the members, in order
     OwedReceipts receipts;
+    std::optional<std::pair<RunTag, uint64_t>> refused{};  // the run and number of a message
     std::map<meeting::Signal::Kind, meeting::Entry> signals;  // that came too fast
 
     std::optional<Watch> watch;
@@ -134,6 +139,7 @@ class Guests {
   void see_off(Instant now, Guest& guest, meeting::End end);
   void dismiss(Instant now, GuestId id, Guest& guest, Answer::Verdict why);
   void submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry);
+  Result<> submit_message(Instant now, Guest& guest, meeting::Entry entry);
   void submit_signals(Instant now, Guest& guest);
   void give_receipts(Instant now, GuestId id, Guest& guest);
   void publish(Instant now, Guest& guest, const Publish& published);

@@ -58,7 +58,8 @@ GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting*
                         .name = pass.name,
                         .camera = hosting.camera,
                         .microphone = hosting.microphone,
-                        .thumbnail = hosting.thumbnail};
+                        .thumbnail = hosting.thumbnail,
+                        .speech_frames = static_cast<uint32_t>(hosting.speech_frames)};
     (standing_of(log, id, today) == Standing::admitted ? list.admitted : list.outside)
         .push_back({member, pass.host});
   }

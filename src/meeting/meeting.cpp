@@ -392,6 +392,7 @@ View Meeting::view(Instant now, const Member* guest) const {
   for (Person& person : view.people) {
     person.guest = person.id == viewer.id ? guest != nullptr : !mesh_.find(person.id) && person.id != mesh_.self().id;
     person.chair &= !person.guest;
+    if (person.guest) person.signals.set(static_cast<size_t>(Signal::Kind::present));
   }
   for (const auto& [id, latest] : guests_.latest) {
     if (inside && latest.stage == Hosting::Stage::no_room) view.no_room.push_back({id, latest.pass.name});

@@ -95,6 +95,8 @@ class Meeting {
   bool is_list_partial() const;
   // As this node's user sees it, or else one of its guests.
   View view(Instant now, const Member* guest = nullptr) const;
+  // For a guest who has yet to say who it is. It names nobody.
+  View lobby() const;
   // The people who are in: those who have joined at a node, and all guests.
   Present present() const;
   // As in the view.
@@ -145,7 +147,6 @@ class Meeting {
   HistoryMoment history_moment(Instant now);
   History::Hooks history_hooks();
   Quotas::Account account_of(const PeerId& id) const;
-  bool is_hidden(const PeerId& id) const;
   void review_hidden();
   void tend_history(Instant now);
   void add_history_to(View& view, Instant now, bool inside) const;

@@ -21,12 +21,12 @@ History::Hooks Meeting::history_hooks() {
           .account_of = [this](const PeerId& id) { return account_of(id); }};
 }
 
-bool Meeting::is_hidden(const PeerId& id) const { return log_.is_hidden(id); }
-
 Quotas::Account Meeting::account_of(const PeerId& id) const {
   using enum Quotas::Account::Of;
-  if (is_hidden(id)) return {the_hidden};
-  return {itself, id};
+  if (log_.is_removed(id) || log_.is_hidden(id)) return {the_removed};
+  if (log_.is_regular(id)) return {itself, id};
+  if (const std::optional<PeerId> sponsor = log_.sponsor_of(id)) return {those_let_in_by, *sponsor};
+  return log_.has_been_seen(id) || id == mesh_.self().id ? Quotas::Account{itself, id} : Quotas::Account{strangers};
 }
 
 void Meeting::review_hidden() {
@@ -35,7 +35,7 @@ void Meeting::review_hidden() {
   if (std::exchange(hidden_reviewed_, grounds) == grounds) return;
   history_.review_accounts();
   std::vector<PeerId> hidden;
-  std::ranges::copy_if(authors, std::back_inserter(hidden), [&](const PeerId& id) { return is_hidden(id); });
+  std::ranges::copy_if(authors, std::back_inserter(hidden), [&](const PeerId& id) { return log_.is_hidden(id); });
   changes_ += hidden != hidden_;
   hidden_ = std::move(hidden);
 }
@@ -85,7 +85,7 @@ void Meeting::add_history_to(View& view, Instant now, bool inside) const {
   }
   view.attendance_missed = shown_claimants_[1];
   view.chat_missed = history_.lasting_gaps();
-  std::erase_if(view.chat_missed, [&](const PeerId& id) { return log_.is_removed(id) || is_hidden(id); });
+  std::erase_if(view.chat_missed, [&](const PeerId& id) { return log_.is_removed(id) || log_.is_hidden(id); });
   std::ranges::copy(shown_claimants_[0], std::back_inserter(view.chat_missed));
   sort_unique(view.chat_missed);
 }

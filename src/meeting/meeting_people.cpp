@@ -41,6 +41,16 @@ Present Meeting::outside() const {
   return people;
 }
 
+View Meeting::lobby() const {
+  const Title* title = log_.find<Title>();
+  View view{.title = title ? title->text : "", .door = door_mode(log_), .people = {Person{}}, .joined = false};
+  if (!serves_guests() || view.door != DoorMode::open || current_ticket(log_)) return view;
+  const Present people = on_the_mesh();
+  view.recording = signalling(log_, people, Signal::Kind::recording);
+  view.head_count = people.size() + quiet_.listed.size() + quiet_.unlisted;
+  return view;
+}
+
 void Meeting::set_joined(Instant now, bool joined) {
   if (joined == is_joined()) return;
   if (!joined) {

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "meeting/history_rig.h"
 #include "node/guests_rig.h"
 
 namespace tidemesh {
@@ -54,7 +55,7 @@ class AGuestWhoComesToALongChat : public test::Guests {
       const meeting::Chat message{1, "", std::string(900, static_cast<char>('a' + at % 26))};
       for (std::optional<Node>& node : nodes) {
         meeting::Meeting& own = node->meeting();
-        own.recall(now, meeting::Entry::sign(authors[at % 2], own.log().key(), at + 1, message));
+        give(own, meeting::Entry::sign(authors[at % 2], own.log().key(), at + 1, message));
       }
     }
     run_for(10s);

@@ -103,33 +103,20 @@ TEST(StateFolder, KeepsTheMeetingThatANewOneReplaces) {
   EXPECT_EQ(read_file(scratch / "state/meeting.previous"), meeting_with(2).to_string() + "\n");
 }
 
-TEST(StateFolder, KeepsEveryMessageHoweverOftenTheLogStartsAgain) {
+TEST(StateFolder, KeepsEveryMessageOfAnOldLogOnceHoweverOftenTheLogStartsAgain) {
   const ScratchFolder scratch;
   StateFolder folder = StateFolder::open(scratch / "state").value();
   const Invitation link = meeting_with(1);
   const Key key = meeting::Log{link.secret}.key();
-  const auto record_of = [&](const std::string& text) {
-    Bytes record;
-    meeting::append_record(record, key,
-                           meeting::Entry::sign(Identity{Seed{1}}, key, 1, meeting::Chat{0, "", text}));
-    return record;
-  };
-  const std::array texts{"the first", "the second", "the third", "the fourth"};
-  for (const char* text : texts) {
-    ASSERT_TRUE(folder.save_log(link, record_of("always held"), true));
-    ASSERT_TRUE(folder.save_log(link, record_of(text), false));
-  }
-  std::string all;
-  for (const fs::directory_entry& file : fs::directory_iterator{scratch / "state"}) {
-    all += read_file(file.path());
-    if (file.path().extension() == ".chat") {
-      EXPECT_THAT(read_file(file.path()), testing::Not(HasSubstr("always held")));
-    }
-  }
-  for (const char* text : texts) EXPECT_THAT(all, HasSubstr(text));
+  Bytes record;
+  meeting::append_record(record, key,
+                         meeting::Entry::sign(Identity{Seed{1}}, key, 1, meeting::Chat{0, "", "the first"}));
+  for (int times = 0; times < 2; ++times) ASSERT_TRUE(folder.save_log(link, record, false));
+  for (int times = 0; times < 4; ++times) ASSERT_TRUE(folder.save_log(link, {}, true));
+  EXPECT_EQ(read_file(StateFolder::history_path(scratch / "state", link)), std::string(record.begin(), record.end()));
 }
 
-TEST(StateFolder, KeepsThePreviousLogsMessagesThroughAMomentWhenNoFileCanBeOpened) {
+TEST(StateFolder, KeepsAnOldLogsMessagesThroughAMomentWhenNoFileCanBeOpened) {
 #ifdef __SANITIZE_ADDRESS__
   GTEST_SKIP() << "the sanitizers open a pipe to check a pointer, and report a fault if they cannot";
 #endif
@@ -141,7 +128,6 @@ TEST(StateFolder, KeepsThePreviousLogsMessagesThroughAMomentWhenNoFileCanBeOpene
   meeting::append_record(record, key,
                          meeting::Entry::sign(Identity{Seed{1}}, key, 1, meeting::Chat{0, "", "only here"}));
   ASSERT_TRUE(folder.save_log(link, record, false));
-  ASSERT_TRUE(folder.save_log(link, {}, true));
 
   rlimit usual;
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
@@ -152,7 +138,7 @@ TEST(StateFolder, KeepsThePreviousLogsMessagesThroughAMomentWhenNoFileCanBeOpene
   EXPECT_FALSE(saved);
 
   ASSERT_TRUE(folder.save_log(link, {}, true));
-  EXPECT_TRUE(StateFolder::has_message(scratch / "state", link, [](meeting::EntryId) { return true; }));
+  EXPECT_THAT(read_file(StateFolder::history_path(scratch / "state", link)), HasSubstr("only here"));
 }
 
 TEST(StateFolder, KeepsTheIdentityAndTheKeyThatItCannotReadForAWhile) {

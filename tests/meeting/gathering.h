@@ -23,6 +23,7 @@ class Gathering : public testing::Test {
     uint8_t number;
     std::optional<Run> run;  // nothing while it is off
     Bytes disk;
+    bool joined = true;  // as it starts
     bool asleep = false;
     bool mute = false;  // its mesh goes on, but it says nothing of the log
     int side = 0;       // of a cut
@@ -62,6 +63,7 @@ class Gathering : public testing::Test {
     }
     Config config{today() + static_cast<Date>(machine.clock_ahead), machine.disk};
     if (machine.number == 0) config.organiser_key = kOrganiserKey;
+    config.joined = machine.joined;
     ++starts_;
     const Seed entropy{static_cast<uint8_t>(starts_), 2, static_cast<uint8_t>(starts_ >> 8)};
     machine.run.emplace(MeshConfig{{machine.number, 1}, entropy, link, "", {machine.address()}},

@@ -158,9 +158,9 @@ TEST(Leaving, ADismissalIsNotLeftWithTheDismissedAlone) {
 }
 
 meeting::ChatState state_of_only_message(Node& node, const Member* guest = nullptr) {
-  const meeting::Log::ById& chat = node.meeting().log().by_id(meeting::Section::chat);
+  const auto& chat = node.meeting().history().transcript().order();
   EXPECT_EQ(chat.size(), 1u);
-  return chat.empty() ? meeting::ChatState::received : node.meeting().state_of(*chat.begin()->second, guest);
+  return chat.empty() ? meeting::ChatState::received : node.meeting().state_of(chat.begin()->id, guest);
 }
 
 TEST(Sent, IsNotSaidOfAMessageThatItsAuthorHasFetchedBackUntilThreeHaveIt) {
@@ -208,7 +208,7 @@ TEST(Sent, IsNotSaidOfAGuestsMessageAtItsNextHostUntilThreeHaveIt) {
     Visitor guest{Gathering::kSecret, 1};
     for (const size_t host : {0, 1}) {
       guest.send(call.now, guest.greet(call.now, call[host]));
-      if (host == 0) guest.send(call.now, guest.entry(call.now, meeting::Chat{1, "Visitor", "Hello"}));
+      if (host == 0) guest.send(call.now, guest.entry(call.now, meeting::Post{.text = "Hello"}));
       call.run_for(2s);
       const Member self = call[host].guests().member(guest.id).value();
       EXPECT_EQ(state_of_only_message(call[host], &self), state);
@@ -232,6 +232,51 @@ TEST(Sent, CountsTheDiskOfAMemberToWhomThereIsNoLinkAndOnlyItsDisk) {
   }
 }
 
+TEST(Sent, AGuestsMessageIsDeliveredOnceTheOnlyMemberHasSavedIt) {
+  Gathering call{1};
+  Visitor guest{Gathering::kSecret, 1};
+  guest.send(call.now, guest.greet(call.now, call[0]));
+  const Member self = call[0].guests().member(guest.id).value();
+  call.machines[0].disk_works = false;
+  guest.send(call.now, guest.entry(call.now, meeting::Post{.text = "Hello"}));
+  call.run_for(1s);
+  EXPECT_EQ(state_of_only_message(call[0], &self), meeting::ChatState::sending);
+  call.machines[0].disk_works = true;
+  call.run_for(1s);
+  EXPECT_EQ(state_of_only_message(call[0], &self), meeting::ChatState::delivered);
+}
+
+TEST(Sent, AGuestWhoSendsTooFastLeavesNoGapInItsNumbers) {
+  Gathering call{1};
+  Visitor guest{Gathering::kSecret, 1};
+  guest.send(call.now, guest.greet(call.now, call[0]));
+  for (uint64_t number = 0; number < 80; ++number, call.run_for(50ms))
+    guest.send(call.now, guest.entry(call.now, meeting::Post{.number = number, .text = "Hello"}));
+  EXPECT_NE(call.machines[0].receipts.back(), "");
+  EXPECT_FALSE(call[0].meeting().history().transcript().has_gaps());
+}
+
+// The host hears nothing until all who have it are leaving.
+TEST(Leaving, HandsOverTheMessagesAndVisitsOfOthersToo) {
+  for (const Duration gap : {0ms, 300ms}) {
+    Gathering call{5};
+    call.machines[0].deaf = true;
+    const meeting::EntryId message = call[1].meeting().act(call.now, {.text = "The bridge is down"}).value();
+    call.run_for(400ms);
+    ASSERT_EQ(call[1].meeting().state_of(message), meeting::ChatState::sent);
+    call[1].leave(call.now);
+    call.run_for(gap);
+    for (const size_t each : {2, 3, 4}) call[each].leave(call.now);
+    call.run_for(600ms);
+    call.machines[0].deaf = false;
+    call.run_for(4s);
+    EXPECT_TRUE(call[0].meeting().history().archive().contains(message)) << to_ms(gap);
+    const std::vector<meeting::Attendee> rows = call[0].meeting().attendance();
+    EXPECT_EQ(std::ranges::count(rows, meeting::Attendee::End::left, &meeting::Attendee::end), 4) << to_ms(gap);
+    for (size_t each = 1; each < 5; ++each) EXPECT_TRUE(call[each].has_left());
+  }
+}
+
 TEST(Sent, AGuestsReceiptWaitsForADisk) {
   Gathering call{1};
   Gathering::Machine& host = call.machines[0];
@@ -240,7 +285,7 @@ TEST(Sent, AGuestsReceiptWaitsForADisk) {
   for (const bool mended : {true, false}) {
     host.disk_works = false;
     host.receipts.clear();
-    guest.send(call.now, guest.entry(call.now, meeting::Chat{1, "Visitor", "Hello"}));
+    guest.send(call.now, guest.entry(call.now, meeting::Post{.text = "Hello"}));
     call.run_for(2s);
     EXPECT_THAT(host.receipts, testing::IsEmpty());
     host.disk_works = mended;

@@ -9,14 +9,14 @@ using meeting::Attendee;
 using meeting::Date;
 
 struct AGuestsVisit : Guests {
-  void visit(Date arrived) {
-    run_for(1s);
-    guest.send(now, guest.entry(now, meeting::Visit{guest.pass.run, "Visitor", arrived}));
-    run_for(1s);
-  }
+  void SetUp() override { run_for(2s); }
   Date today() { return static_cast<Date>((now - Instant{1000s}) / 1ms); }
-  void close_tab() {
+  void lose_connection() {
     guest.host->guests().disconnect(now, guest.id);
+    run_for(2s);
+  }
+  void come_back(size_t host) {
+    arrive(guest, host);
     run_for(2s);
   }
   std::vector<Attendee> rows() {
@@ -29,54 +29,51 @@ struct AGuestsVisit : Guests {
 };
 
 TEST_F(AGuestsVisit, IsOneRowThoughItsHostCrashes) {
-  visit(1000);
   nodes[1].reset();
-  arrive(guest, 2);
-  visit(1000);
+  come_back(2);
   ASSERT_EQ(rows().size(), 1u);
   EXPECT_EQ(rows().front().left, 0u);
-  close_tab();
+  lose_connection();
   EXPECT_NE(rows().front().left, 0u);
+  EXPECT_EQ(rows().front().end, Attendee::End::last_heard);
+  run_for(40s);
+  EXPECT_EQ(rows().size(), 1u);
 }
 
-TEST_F(AGuestsVisit, EndsWhenItsHostCrashesAndThePageIsLoadedAgain) {
-  visit(1000);
+TEST_F(AGuestsVisit, EndsWhenItsHostCrashesAndItFindsNoOtherForLong) {
+  const Date crashed = today();
   nodes[1].reset();
-  arrive(guest, 2);
-  visit(7000);
-  run_for(25s);
+  run_for(90s);
+  come_back(2);
   ASSERT_EQ(rows().size(), 2u);
-  EXPECT_NE(rows().front().left, 0u);
+  EXPECT_NEAR(rows().front().left, crashed + 15'000, 15'000);
   EXPECT_EQ(rows().back().left, 0u);
 }
 
-TEST_F(AGuestsVisit, EndsThoughItsHostHasJustBeenPaused) {
-  visit(1000);
-  now += 5s;
-  run_for(2s);
-  close_tab();
-  EXPECT_NE(rows().at(0).left, 0u);
+TEST_F(AGuestsVisit, GoesOnThroughAReloadButEndsAtLeave) {
+  guest.send(now, guest::Depart{});
+  come_back(1);
+  ASSERT_EQ(rows().size(), 1u);
+  const Date went = today();
+  guest.send(now, guest::Leave{});
+  EXPECT_EQ(nodes[1]->guests().count(), 0u) << "it keeps no guest's place";
+  run_for(5s);
+  come_back(1);
+  ASSERT_EQ(rows().size(), 2u);
+  EXPECT_NEAR(rows().front().left, went, 10);
+  EXPECT_EQ(rows().front().end, Attendee::End::left);
 }
 
-// Only that shows a chair who was cut off that it is back.
-TEST_F(AGuestsVisit, IsSightedThoughItHadComeAndLeftBefore) {
-  const Date first = today();
-  visit(first);
-  run_for(5s);
-  guest.send(now, guest.entry(now, meeting::Visit{guest.pass.run, "Visitor", first, today()}));
-  run_for(1s);
-  close_tab();
-  const Date back = today();
-  arrive(guest, 1);
-  visit(back);
-  run_for(8s);
-  EXPECT_THAT(meeting::sightings_of(chair().meeting().log(), guest.identity.id(), today(), back),
-              testing::Not(testing::IsEmpty()));
+TEST_F(AGuestsVisit, EndsThoughItsHostHasJustBeenPaused) {
+  now += 5s;
+  run_for(2s);
+  lose_connection();
+  EXPECT_NE(rows().at(0).left, 0u);
 }
 
 struct AGuestOfAPausedHost : AGuestsVisit {
   void SetUp() override {
-    visit(1000);
+    run_for(2s);
     paused = today();
     now += 40s;
     guest.send(now, guest::Ping{});  // it has waited in the socket
@@ -84,7 +81,7 @@ struct AGuestOfAPausedHost : AGuestsVisit {
   }
   void expect_to_leave_now() {
     const Date closed = today();
-    close_tab();
+    lose_connection();
     ASSERT_EQ(rows().size(), 1u);
     EXPECT_NEAR(rows().front().left, closed, 1000);
   }
@@ -93,7 +90,7 @@ struct AGuestOfAPausedHost : AGuestsVisit {
 };
 
 TEST_F(AGuestOfAPausedHost, LeftAtThePauseIfItIsNotHeardAgain) {
-  close_tab();
+  lose_connection();
   EXPECT_NEAR(rows().at(0).left, paused, 1000);
 }
 
@@ -103,19 +100,17 @@ TEST_F(AGuestOfAPausedHost, LeavesWhenItDoesIfItHasWaited) {
 }
 
 TEST_F(AGuestOfAPausedHost, LeavesWhenItDoesIfItHasComeBack) {
-  close_tab();
-  arrive(guest, 1);
-  visit(1000);
+  lose_connection();
+  come_back(1);
   expect_to_leave_now();
 }
 
 TEST_F(AGuestsVisit, EndsWhenItIsRemoved) {
-  visit(1000);
   order(Verb::remove, guest);
   const Date removed = rows().at(0).left;
   EXPECT_NE(removed, 0u);
   run_for(2s);
-  close_tab();
+  lose_connection();
   EXPECT_EQ(rows().at(0).left, removed);
 }
 

@@ -223,7 +223,7 @@ TEST_F(Guests, CannotIgnoreAChair) {
 
   order(Verb::remove, guest);
   arrive(guest, 2);
-  guest.send(now, guest.entry(now, meeting::Chat{1, "Visitor", "let me back"}));
+  guest.send(now, guest.entry(now, meeting::Post{.text = "let me back"}));
   run_for(1s);
   count();
   EXPECT_TRUE(played.empty());

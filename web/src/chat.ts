@@ -2,7 +2,7 @@ import type { Connection } from "./node/connection";
 import type { ChatMessage } from "./node/model";
 
 const MOST_IN_A_NOTICE = 500;
-// More than a node holds at once. Under a flood it passes on new ones for ever.
+// A node passes on all that was ever said, the oldest first.
 export const MOST_KEPT = 20_000;
 
 /** The meeting's messages, in the order that everybody has. */
@@ -12,13 +12,17 @@ export class Chat {
   unread: ChatMessage[] = [];
   /** The node has yet to pass on some that it holds. */
   moreFollows = true;
+  /** It has been given more than it keeps. */
+  hasDropped = false;
   private readonly byId = new Map<string, ChatMessage>();
+  private hidden: string[] = [];
   private hasHistory = false;
   private nodeHasAll = false;
 
   constructor(node: Connection) {
     node.opened.listen(() => (this.moreFollows = true));
-    node.meeting.listen(({ chatComplete }) => {
+    node.meeting.listen(({ chatComplete, hidden = [] }) => {
+      if (String(hidden) !== String(this.hidden)) this.hide(hidden);
       this.nodeHasAll = chatComplete;
       this.hasHistory ||= this.isComplete;
     });
@@ -31,6 +35,7 @@ export class Chat {
       for (const id of this.byId.keys()) {
         if (this.byId.size <= MOST_KEPT) break;
         this.byId.delete(id);
+        this.hasDropped = true;
       }
       this.unread = this.unread.slice(-MOST_KEPT);
       this.moreFollows = messages.length >= MOST_IN_A_NOTICE;
@@ -40,6 +45,15 @@ export class Chat {
         (a, b) => Number(a.order > b.order) - Number(a.order < b.order),
       );
     });
+  }
+
+  /** If they are shown again, the node passes them on again. */
+  private hide(authors: string[]): void {
+    this.hidden = authors;
+    const hidden = new Set(authors);
+    for (const { id, from } of this.messages) if (hidden.has(from)) this.byId.delete(id);
+    this.messages = this.messages.filter(({ from }) => !hidden.has(from));
+    this.unread = this.unread.filter(({ from }) => !hidden.has(from));
   }
 
   /** The node has all of it, and has passed it on. */

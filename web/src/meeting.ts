@@ -28,7 +28,6 @@ const UNKNOWN: MeetingState = {
   chatComplete: false,
   attendanceComplete: false,
   chatTrimmed: false,
-  attendanceTrimmed: false,
 };
 
 // The page hears from its node or host at least twice a second.
@@ -156,6 +155,7 @@ export class Meeting {
     if (this.hand.isUp) this.act({ do: "hand", on: false });
     this.act({ do: "present", on: false });
     this.setJoined(false);
+    void this.node.act({ do: "leave" });
   }
 
   /** A refusal is shown as a notice. */
@@ -202,7 +202,7 @@ export class Meeting {
   private carryOn(): void {
     this.players.listen((this.joined = true));
     this.own.resume();
-    if (this.node.connected) this.introduce();
+    if (this.node.connected || this.node.isGuest) this.introduce();
     this.changed.raise();
   }
 
@@ -217,6 +217,7 @@ export class Meeting {
     if (!this.joined) return;
     const name = recall("name");
     if (name && !this.self?.vouched) this.node.setName(name);
+    this.act({ do: "join" });
     this.act({ do: "present", on: true });
   }
 
@@ -284,9 +285,11 @@ export class Meeting {
 
   private merge(members: Member[], state: MeetingState): void {
     [this.members, this.state] = [members, state];
-    const standings = new Map(state.people.map((standing) => [standing.id, standing]));
+    const standings = new Map([...(state.relays ?? []), ...state.people].map((standing) => [standing.id, standing]));
     for (const id of state.line) standings.set(id, { ...standings.get(id)!, present: true });
-    this.people = members
+    const relays = (state.relays ?? []).filter(({ id }) => !members.some((member) => member.id === id));
+    if (relays.some(({ id }) => id === this.pinned)) this.pinned = null;
+    this.people = [...members, ...relays.map((relay) => ({ ...relay, camera: false, microphone: false }))]
       .map((member) => ({ ...member, ...standings.get(member.id), camera: member.camera }))
       .sort((a, b) => byName(a.name, b.name) || byName(a.id, b.id));
     this.byId = new Map(this.people.map((person) => [person.id, person]));

@@ -16,7 +16,7 @@ test("the page does not give a part of the chat or the attendance as the whole",
   const withComplete = (state: Buffer, complete: boolean) => {
     const fields = JSON.parse(state.subarray(1).toString());
     const changed = { ...fields, chat_complete: complete, attendance_complete: complete };
-    Object.assign(changed, { chat_trimmed: complete, attendance_trimmed: complete });
+    Object.assign(changed, { chat_trimmed: complete, attendance_missed: complete });
     return Buffer.concat([state.subarray(0, 1), Buffer.from(JSON.stringify(changed))]);
   };
   let complete = false;
@@ -45,9 +45,9 @@ test("the page does not give a part of the chat or the attendance as the whole",
   complete = true;
   tap.tell(withComplete(lastState!, true));
   await eventually("it can be downloaded", () => download.isEnabled());
-  await page.getByText("The attendance is longer than a node holds").waitFor();
+  await page.getByText("visits that this node could not get").waitFor();
   await open(page, "Chat");
-  await page.getByText("The chat is longer than a node holds").waitFor();
+  await page.getByText("The chat is longer than this page holds").waitFor();
 });
 
 test("the page tells a chair of orders that a wrong date leaves in doubt", async (t) => {

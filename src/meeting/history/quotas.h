@@ -16,7 +16,7 @@ class Quotas {
 
   // Whose quota a key uses.
   struct Account {
-    enum class Of : uint8_t { itself, those_let_in_by, strangers, the_hidden };
+    enum class Of : uint8_t { itself, those_let_in_by, strangers, the_removed };
     Of of = Of::itself;
     PeerId member{};
 

@@ -1,19 +1,16 @@
 // What a guest signs about itself: see "The meeting's log" and "Guests" in docs/protocol.md.
 
-import { concat, utf8, write } from "../node/bytes";
+import { concat, fromHex, utf8, write } from "../node/bytes";
 import { asTyped, MAX_MESSAGE_BYTES, MAX_NAME_BYTES } from "../text";
 import { type Bytes, deriveKey, Identity } from "./keys";
 import type { Line } from "./line";
 import { ask } from "./messages";
 import type { Invitation } from "./invitation";
 
-/** A guest who finds another host sooner has not left. */
-const LONGEST_ABSENCE_MS = 60_000;
-/** The pages of a roll do not all come at once. */
-const SHUT_OUT_AFTER_MS = 5000;
 /** Nodes take no stamp beyond this plus today's date: see meeting/log.cpp. */
 const LATEST_DATE = 253_402_300_799_000;
-const [SIGNAL, TICKET, CHAT, VISIT] = [12, 13, 14, 15];
+const [SIGNAL, TICKET, POST] = [12, 13, 48];
+const CHAT_SECTION = 2;
 const SIGNALS = ["hand", "camera", "present", "screen", "screen_only"] as const;
 export type SignalKind = (typeof SIGNALS)[number];
 
@@ -21,15 +18,16 @@ const { u8, u32, id, varint } = write;
 const counted = (bytes: Uint8Array) => concat([varint(bytes.length), bytes]);
 const label = (name: string) => counted(write.text(asTyped(name), MAX_NAME_BYTES));
 
+const drawRun = () => crypto.getRandomValues(new Uint32Array(1))[0]!;
+
 /** Signs this guest's passes and entries, and hands them to its host in the order of their making. */
 export class Author {
   private readonly key: Bytes;
   private line: Line | null = null;
   private stamp = 0;
-  private arrived = 0;
-  private shutOut = 0;
-  /** When it last heard from a host that had taken it in, and that it has lost. */
-  private absentSince = 0;
+  /** Its messages are numbered within this, so that every gap shows. */
+  private series = { run: drawRun(), next: 0 };
+  private saidAt = 0;
   private queue: Promise<unknown> = Promise.resolve();
   private readonly signals = new Map<SignalKind, { on: boolean; stamp: number }>();
   /** What the meeting has shown of its hand, since that was last signed. */
@@ -63,13 +61,12 @@ export class Author {
     });
   }
 
-  loseHost(): void {
-    this.absentSince = this.line?.heardDate ?? 0;
-  }
-
-  /** A node that only refuses it is no company, however well it answers. */
-  beTakenIn(): void {
-    if (Date.now() - this.absentSince > LONGEST_ABSENCE_MS) this.arrived = this.shutOut = 0;
+  /** Ends its visit. */
+  leave(): void {
+    const { line } = this;
+    this.line = null;
+    this.signals.clear();
+    this.inTurn(async () => line?.send(ask.leave()));
   }
 
   showTicket(): void {
@@ -89,35 +86,11 @@ export class Author {
     for (const [kind, signal] of this.signals)
       if (signal.on)
         this.writeSignal(kind, true, (signal.stamp = signal.stamp ? signal.stamp + 1 : this.nextStamp()));
-    this.noteVisit();
   }
 
   followHand(isUp: boolean): void {
     if (isUp) this.hand = "up";
     else if (this.hand === "up") this.hand = "lowered";
-  }
-
-  noteShutOut(): void {
-    if (this.arrived) this.shutOut ||= Date.now();
-  }
-
-  noteVisit(): void {
-    if (!this.line) return;
-    const write = (run: number, left: number) =>
-      this.submit(
-        this.nextStamp(),
-        u8(VISIT),
-        u32(run),
-        label(this.name),
-        varint(this.arrived),
-        varint(left),
-      );
-    // The log holds one visit for each run, so the one that has ended moves to a run that is made up for it.
-    const hasEnded = this.shutOut !== 0 && Date.now() - this.shutOut > SHUT_OUT_AFTER_MS;
-    if (hasEnded) write(crypto.getRandomValues(new Uint32Array(1))[0]!, this.shutOut);
-    if (hasEnded || !this.arrived) this.arrived = Date.now();
-    this.shutOut = 0;
-    write(this.line.greeting!.run, 0);
   }
 
   setSignal(kind: SignalKind, on: boolean): void {
@@ -129,16 +102,25 @@ export class Author {
     this.writeSignal(kind, on, stamp);
   }
 
-  /** Signs a chat message. `send` hands it to whoever is the host by then. */
-  say(text: string): { stamp: number; send: () => void } {
-    const stamp = this.nextStamp();
-    const message = this.sign(
-      stamp,
-      u8(CHAT),
-      varint(Date.now()),
+  /** The next message begins another series, since that number will never be in the chat. */
+  noteRefusal(): void {
+    this.series = { run: drawRun(), next: 0 };
+  }
+
+  /**
+   * Signs a chat message that follows the one with the id `after`. Its stamp is its time. `send` hands it to
+   * whoever is the host by then.
+   */
+  say(text: string, after = ""): { stamp: number; send: () => void } {
+    const stamp = (this.saidAt = Math.max(this.saidAt + 1, Date.now()));
+    const fields = concat([
+      u32(this.series.run),
+      varint(this.series.next++),
+      fromHex(after.padStart(16, "0")).reverse(),
       label(this.name),
       counted(write.text(asTyped(text, true), MAX_MESSAGE_BYTES)),
-    );
+    ]);
+    const message = this.sign(stamp, u8(POST), u8(CHAT_SECTION), varint(0), counted(fields));
     const send = () => {
       const { line } = this;
       this.inTurn(async () => line?.send(await message));

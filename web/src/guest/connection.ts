@@ -25,6 +25,7 @@ import { Unsent } from "./unsent";
 
 const STATUS_MS = 500;
 const REPEAT_MS = 500;
+const GOODBYE_MS = 500;
 const COMPLAIN_AFTER_MS = 8000;
 // Twice what sets off a full collection. It is never touched, so it takes no memory.
 const GARBAGE_BYTES = 2 ** 27;
@@ -47,6 +48,11 @@ export class GuestConnection extends Connection {
   private readonly startedAt = performance.now();
   private trouble = "";
   private refusedBy: Line | null = null;
+  /** Until then no node is told who this is, and it takes no guest's place. */
+  private joined = false;
+  /** The host of its last visit. The next needs another run, and so another line. */
+  private left: Line | null = null;
+  private lastMessage = { id: "", order: "" };
   private admitted = false;
   private ticketInForce: string | undefined;
   private tracks = new Map<Track, { seal: FrameSeal; number: number; sentAt: number }>();
@@ -87,6 +93,10 @@ export class GuestConnection extends Connection {
     return this.dialling.fault(now) || this.trouble || guess;
   }
 
+  override get hasFoundMeeting(): boolean {
+    return this.joined ? super.hasFoundMeeting : (this.hosts.host?.answers ?? false);
+  }
+
   override setCamera(range: RateRange | null): void {
     this.author.setSignal("camera", range !== null);
     super.setCamera(range);
@@ -101,8 +111,7 @@ export class GuestConnection extends Connection {
     if (name === this.author.name) return;
     remember("guestName", (this.author.name = name));
     const line = this.hosts.host ?? this.refusedBy;
-    if (line) this.author.arrive(line);
-    if (this.admitted) this.author.noteVisit();
+    if (line && this.joined && line !== this.left) this.author.arrive(line);
   }
 
   /** Only the link that it came with, unless that has been replaced. */
@@ -114,9 +123,13 @@ export class GuestConnection extends Connection {
   }
 
   async act(action: Action): Promise<boolean> {
+    if (action.do === "join") return this.join();
+    if (action.do === "leave") return this.leave();
+    // Every guest is, and one who signals has to be made known to all.
+    if (action.do === "present") return true;
     if (action.do === "say") {
       if (!this.connected) return false;
-      const { stamp, send } = this.author.say(action.text);
+      const { stamp, send } = this.author.say(action.text, this.lastMessage.id);
       return this.unsent.say(stamp, send);
     }
     if (action.do === "screen") this.author.setSignal("screen_only", action.on && action.only);
@@ -156,9 +169,10 @@ export class GuestConnection extends Connection {
     if (notice.type === "status") return void (this.hostsStatus = notice.status);
     if (notice.type === "members") this.everybody = notice.members;
     if (notice.type === "meeting") this.followState(notice.state);
-    for (const { from, state, order } of notice.type === "chat" ? notice.messages : [])
-      if (from === this.identity.id && state === "sent")
-        this.unsent.forget(parseInt(order.slice(0, -16), 16));
+    for (const { id, order, from, state, time } of notice.type === "chat" ? notice.messages : []) {
+      if (order > this.lastMessage.order) this.lastMessage = { id, order };
+      if (from === this.identity.id && state === "sent") this.unsent.forget(time);
+    }
     // These would be frames that nobody here has checked, or an order to reload.
     if (notice.type !== "frame" && notice.type !== "refused") super.handle(notice);
   }
@@ -177,8 +191,9 @@ export class GuestConnection extends Connection {
   }
 
   private listenTo(line: Line): Line {
-    line.told.listen((told) => line === this.hosts.host && this.take(line, told));
-    line.notice.listen((notice) => line === this.hosts.host && this.handle(notice));
+    const isHost = () => line === this.hosts.host && line !== this.left;
+    line.told.listen((told) => isHost() && this.take(line, told));
+    line.notice.listen((notice) => isHost() && this.handle(notice));
     return line;
   }
 
@@ -192,8 +207,9 @@ export class GuestConnection extends Connection {
       case "keyWanted":
         return this.keyFrameWanted.raise(told.size);
       case "receipt":
-        if (this.unsent.takeReceipt(told.refusal)) this.noteRefusal(RequestType.act, told.refusal);
-        return;
+        if (!this.unsent.takeReceipt(told.refusal)) return;
+        this.author.noteRefusal();
+        return this.noteRefusal(RequestType.act, told.refusal);
       case "answer":
         if (told.verdict === "taken_in") return this.settleIn();
         this.hosts.giveUp();
@@ -206,26 +222,44 @@ export class GuestConnection extends Connection {
   }
 
   private moveTo(line: Line | null): void {
-    if (this.connected) this.author.loseHost();
     this.unsent.loseHost();
     this.tracks.clear();
-    this.trouble = PROBLEMS.lost;
+    this.trouble = this.joined ? PROBLEMS.lost : "";
     this.admitted = this.connected = false;
     this.refusedBy = null;
     this.closed.raise();
-    if (line) this.author.arrive(line);
+    if (line && this.joined) this.author.arrive(line);
+    // It is told what a lobby shows.
+    if (line && !this.joined) line.request(request.followMeeting());
+  }
+
+  private join(): boolean {
+    if (this.joined) return true;
+    this.joined = true;
+    const line = this.hosts.host;
+    if (line && line !== this.left) this.author.arrive(line);
+    return true;
+  }
+
+  private leave(): boolean {
+    const line = this.hosts.host ?? this.refusedBy;
+    this.joined = false;
+    this.author.leave();
+    this.moveTo(null);
+    this.left = line;
+    setTimeout(() => line?.close(), GOODBYE_MS);
+    return true;
   }
 
   /** Its refusal goes into the meeting's log, where the chairs see it. */
   private beRefusedBy(line: Line): void {
     this.trouble = PROBLEMS.full;
-    if (line !== this.refusedBy) this.author.arrive((this.refusedBy = line));
+    if (this.joined && line !== this.refusedBy && line !== this.left) this.author.arrive((this.refusedBy = line));
   }
 
   private settleIn(): void {
-    if (this.connected) return;
+    if (this.connected || !this.joined) return;
     this.connected = true;
-    this.author.beTakenIn();
     this.author.showTicket();
     this.send(request.followMeeting());
     this.opened.raise();
@@ -235,7 +269,6 @@ export class GuestConnection extends Connection {
     this.ticketInForce = ticket ?? this.ticketInForce;
     const admitted = standing === "admitted";
     if (admitted) this.author.followHand(hands.includes(this.identity.id));
-    else if (standing !== "catching_up") this.author.noteShutOut();
     if (admitted && !this.admitted) {
       this.author.restate();
       this.unsent.repeatAll();
@@ -263,7 +296,7 @@ export class GuestConnection extends Connection {
     this.status.raise({
       id,
       name: recall("guestName") ?? "",
-      joined: this.connected,
+      joined: this.joined ? this.connected : this.hasFoundMeeting,
       reach: "unknown",
       deadlineMs: this.access.invitation.deadlineMs,
       links: Number(this.connected),

@@ -19,6 +19,7 @@ export const ask = {
   depart: () => concat([u8(5)]),
   challenge: () => concat([u8(6)]),
   inquire: (about: PeerId) => concat([u8(7), write.id(about)]),
+  leave: () => concat([u8(8)]),
   /** It fills a packet, and the node passes it over. */
   padding: () => new Uint8Array(1200).fill(0xff),
 };

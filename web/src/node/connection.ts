@@ -56,6 +56,11 @@ export abstract class Connection {
     return this.connected && performance.now() - this.heardAt < OUT_OF_TOUCH_MS;
   }
 
+  /** A guest who has yet to join is connected to no node, but may have found one. */
+  get hasFoundMeeting(): boolean {
+    return this.inTouch;
+  }
+
   /** Why the meeting cannot be reached, for the user; empty if it can. */
   abstract get problem(): string;
 

@@ -98,9 +98,17 @@ export interface MeetingState {
   attendanceComplete: boolean;
   /** Those who are here and whose visit nobody has shown, if that is all that the attendance lacks. */
   attendanceLacks?: string[];
-  /** There has been more than a node holds, so older messages may be missing. */
+  /** For a guest, who is given only the latest messages. */
   chatTrimmed: boolean;
-  attendanceTrimmed: boolean;
+  /** Somebody has shown that there is more, and it has not come. */
+  chatMissed?: boolean;
+  attendanceMissed?: boolean;
+  /** Those whose messages a chair has hidden. */
+  hidden?: PeerId[];
+  /** Nodes at which nobody has joined. */
+  relays?: Standing[];
+  /** It can be ahead of `people`. */
+  headCount?: number;
 }
 
 export interface ChatMessage {
@@ -126,7 +134,7 @@ export type Action =
   | { do: "camera"; who: PeerId; place: "presenter" | "line" | "barred" }
   | { do: "places"; count: number }
   | { do: "door"; door: Door }
-  | { do: "new_link" };
+  | { do: "new_link" | "join" | "leave" };
 
 export type StreamState = "connecting" | "playing" | "thinned" | "shed" | "too_far" | "unreachable";
 

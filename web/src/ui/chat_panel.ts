@@ -112,7 +112,8 @@ export class ChatPanel {
     setHidden(byId("chat-earlier"), chat.messages.length <= this.shown);
     setHidden(byId("chat-empty"), chat.messages.length > 0 || !chat.isComplete);
     setHidden(byId("chat-incomplete"), chat.isComplete);
-    setHidden(byId("chat-trimmed"), !state.chatTrimmed);
+    setHidden(byId("chat-trimmed"), !state.chatTrimmed && !chat.hasDropped);
+    setHidden(byId("chat-missed"), !state.chatMissed);
   }
 
   /** The words leave the box only once the node has them. */

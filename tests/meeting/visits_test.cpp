@@ -1,0 +1,191 @@
+// A visit runs from Join to Leave, and a guest who only watches costs the others next to nothing.
+
+#include "meeting/gathering.h"
+#include "meeting/history_rig.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+using Verb = Action::Verb;
+
+class AVisit : public Gathering {
+ protected:
+  Machine& open_lobby() {
+    Machine& machine = machines.emplace_back(static_cast<uint8_t>(machines.size()));
+    machine.joined = false;
+    start(machine);
+    run_for(3s);
+    return machine;
+  }
+  Date set_joined(Machine& machine, bool joined) {
+    const Date date = today();
+    machine->set_joined(now, joined);
+    run_for(2s);
+    return date;
+  }
+  bool lists(Machine& at, const PeerId& who) { return contains(at->view(now).people, who, &Person::id); }
+};
+
+TEST_F(AVisit, RunsFromJoinToLeaveAndNotForAsLongAsTheProgram) {
+  Machine &ada = add(), &bo = open_lobby(), &cy = open_lobby();
+  run_for(45s);
+  EXPECT_FALSE(lists(ada, bo.id()));
+  EXPECT_THAT(ada->view(now).relays, SizeIs(2));
+  EXPECT_TRUE(ada->view(now).attendance_complete);
+  const Date came = set_joined(bo, true);
+  EXPECT_TRUE(lists(ada, bo.id()));
+  run_for(8s);
+  const Date went = set_joined(bo, false);
+  EXPECT_FALSE(lists(ada, bo.id()));
+  run_for(60s);
+  for (Machine* each : {&bo, &cy}) each->run.reset();
+  run_for(60s);
+  const std::vector<Attendee> rows = rows_of(bo.id(), ada.run->meeting);
+  ASSERT_THAT(rows, SizeIs(1));
+  EXPECT_NEAR(rows[0].arrived, came, 200);
+  EXPECT_EQ(rows[0].left, went);
+  EXPECT_EQ(rows[0].end, Attendee::End::left);
+  EXPECT_THAT(rows_of(cy.id(), ada.run->meeting), IsEmpty());
+}
+
+TEST_F(AVisit, BeginsAgainAtTheNextJoin) {
+  Machine &ada = add(), &bo = add();
+  for (const bool joined : {false, true}) set_joined(bo, joined);
+  const std::vector<Attendee> rows = rows_of(bo.id(), ada.run->meeting);
+  ASSERT_THAT(rows, SizeIs(2));
+  EXPECT_EQ(rows[0].end, Attendee::End::left);
+  EXPECT_EQ(rows[1].end, Attendee::End::present);
+}
+
+TEST_F(AVisit, PutsNobodyAtTheDoorBeforeTheyHaveGivenANameAndJoined) {
+  Machine& ada = add();
+  ASSERT_TRUE(act(ada, {.verb = Verb::door, .door = DoorMode::waiting_room}));
+  Machine& bo = open_lobby();
+  EXPECT_THAT(ada->view(now).waiting, IsEmpty());
+  std::ignore = act(ada, {.verb = Verb::admit, .all = true});
+  EXPECT_EQ(ada->standing(bo.id()), Standing::waiting);
+  bo.run->mesh.set_name(now, "Bo");
+  set_joined(bo, true);
+  ASSERT_THAT(ada->view(now).waiting, SizeIs(1));
+  EXPECT_EQ(ada->view(now).waiting[0].name, "Bo");
+  set_joined(bo, false);
+  EXPECT_THAT(ada->view(now).waiting, IsEmpty());
+}
+
+TEST_F(AVisit, TakesTheSpotlightAndTheHandWithIt) {
+  Machine &ada = add(), &bo = add();
+  ASSERT_TRUE(act(ada, {Verb::spotlight, bo.id().to_string()}));
+  ASSERT_TRUE(act(bo, {.verb = Verb::hand, .on = true}));
+  set_joined(bo, false);
+  EXPECT_FALSE(ada->view(now).spotlight);
+  set_joined(bo, true);
+  EXPECT_THAT(ada->view(now).hands, IsEmpty());
+}
+
+class QuietGuestsTest : public AVisit {
+ protected:
+  static Identity guest(uint64_t number) { return Identity{derive_key({}, std::to_string(number))}; }
+  Hosting seat(Machine& host, uint64_t number) {
+    Pass pass{guest(number).id(), RunTag{++runs_}, host.run->mesh.self().run, today(), "Guest"};
+    pass.signature = guest(number).sign(pass.signed_part(host->log().key(), host.id()));
+    host->host(now, {pass});
+    return {pass};
+  }
+  Machine& add_strong() {
+    Machine& machine = add();
+    machine.run->mesh.set_strength(now, Rate::from_kbps(25'000));
+    return machine;
+  }
+
+  uint32_t runs_ = 0;
+};
+
+TEST_F(QuietGuestsTest, AreListedAndCountedEverywhereButAreInNobodyElsesLogOrMesh) {
+  for (int each = 0; each < 4; ++each) add_strong();
+  for (uint64_t number = 0; number < 180; ++number, run_for(20ms)) seat(machines[1 + number % 3], number);
+  run_for(2s);
+  Machine& late = add_strong();
+  for (Machine* each : {&machines[0], &late}) {
+    const View view = (*each)->view(now);
+    EXPECT_EQ(view.people.size(), 185u);
+    EXPECT_EQ(view.head_count, 185u);
+    EXPECT_FALSE(view.people_partial);
+    EXPECT_EQ((*each)->attendance().size(), 185u);
+    EXPECT_TRUE((*each)->log().all<Hosting>().empty());
+    EXPECT_TRUE(each->run->mesh.guests().empty());
+  }
+}
+
+TEST_F(QuietGuestsTest, AreNotCalledAllThereWhileALatecomerStillFetchesThem) {
+  for (int each = 0; each < 3; ++each) add_strong();
+  for (uint64_t number = 0; number < 120; ++number, run_for(100ms)) seat(machines[1 + number % 2], number);
+  run_for(15s);
+  Machine& late = machines.emplace_back(3);
+  start(late);
+  for (const Instant end = now + 10s; now < end; run_for(5ms)) {
+    const View view = late->view(now);
+    ASSERT_TRUE(view.standing != Standing::admitted || view.people_partial || view.people.size() == 124u);
+  }
+  EXPECT_FALSE(late->view(now).people_partial);
+}
+
+TEST_F(QuietGuestsTest, BecomeKnownAtOnceWhenTheySendOrSignal) {
+  Machine &ada = add_strong(), &host = add_strong();
+  Hosting speaker = seat(host, 0);
+  const Hosting asker = seat(host, 1);
+  run_for(1s);
+  speaker.microphone = true;
+  host->host(now, speaker);
+  ASSERT_TRUE(host->submit(now, Entry::sign(guest(1), host->log().key(), today(), Signal{Signal::Kind::hand, asker.pass.run})));
+  run_for(50ms);
+  EXPECT_TRUE(ada.run->mesh.guest(speaker.pass.run));
+  EXPECT_THAT(ada->view(now).hands, ElementsAre(guest(1).id()));
+  EXPECT_EQ(ada->view(now).people.size(), 4u);
+}
+
+TEST_F(QuietGuestsTest, AreListedOnceAsTheyMoveAndNoLongerOnceTheyHaveGoneOrAreRemoved) {
+  Machine &ada = add_strong(), &first = add_strong(), &second = add_strong();
+  seat(first, 0);
+  seat(first, 1);
+  run_for(1s);
+  first.run.reset();
+  Hosting moved = seat(second, 0);
+  run_for(1s);
+  EXPECT_EQ(std::ranges::count(ada->view(now).people, guest(0).id(), &Person::id), 1);
+  moved.stage = Hosting::Stage::gone;
+  second->host(now, moved, End::goodbye);
+  ASSERT_TRUE(act(ada, {Verb::remove, guest(1).id().to_string()}));
+  EXPECT_FALSE(lists(ada, guest(0).id()));
+  EXPECT_FALSE(lists(ada, guest(1).id()));
+}
+
+TEST_F(QuietGuestsTest, CannotBeMadeUpUnderAnothersKey) {
+  Machine &ada = add_strong(), &mal = add_strong();
+  const RunTag run = mal.run->mesh.self().run;
+  const Entry batch = Entry::sign(Identity{Seed{1, 1}}, mal->log().key(), today(),
+                                  GuestVisits{run, 1, 1, {{0, {kCy.id(), RunTag{7}, run, 1, "Cy"}, today()}}});
+  mal.run->mesh.post(*mal.run->mesh.find(ada.id()), encode(Pushed{batch}));
+  run_for(1s);
+  EXPECT_FALSE(lists(ada, kCy.id()));
+  EXPECT_THAT(rows_of(kCy.id(), ada.run->meeting), IsEmpty());
+}
+
+TEST_F(QuietGuestsTest, OfAHostThatCrashedAloneWereLastHeardWhenItsDiskSays) {
+  Machine& ada = add();
+  seat(ada, 0);
+  run_for(60s);
+  const Date crashed = today();
+  ada.run.reset();
+  now += 1h;
+  start(ada);
+  run_for(5s);
+  const Attendee row = rows_of(guest(0).id(), ada.run->meeting).at(0);
+  EXPECT_NEAR(row.left, crashed - 5000, 5200);
+  EXPECT_EQ(row.end, Attendee::End::last_heard);
+}
+
+}  // namespace
+}  // namespace tidemesh::meeting
