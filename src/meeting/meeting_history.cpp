@@ -16,7 +16,7 @@ History::Hooks Meeting::history_hooks() {
               },
           .compare_orders_with =
               [this](Instant now, Peer peer) {
-                if (is_admitted() && catch_up_.done()) replicator_.ask(now, peer);
+                if (is_admitted() && catch_up_.done() && !outbox_.is_backed_up()) replicator_.ask(now, peer);
               },
           .account_of = [this](const PeerId& id) { return account_of(id); }};
 }

@@ -14,13 +14,13 @@ constexpr Duration kBurst = 100ms;
 constexpr double kLeastBurstBytes = 4000;
 constexpr Duration kAMoment = 50ms;
 // By priority.
-constexpr std::array<Duration, 4> kLongestQueue{1s, 1s, 1s, 500ms};
+constexpr std::array<Duration, 5> kLongestQueue{1s, 1s, 1s, 500ms, 500ms};
 constexpr double kLeastQueueBytes = 8000;
 // For each member. Four rolls of the largest meeting; and what it asks for in a few round trips.
 constexpr size_t kMostOrdersPassedOn = 2048;
 constexpr size_t kMostOrdersFetched = 128;
 // By lane: when all are busy, each gets bytes in inverse proportion to this.
-constexpr std::array<double, 6> kCostOfAByte{1, 1, 1, 4, 4, 12};
+constexpr std::array<double, 7> kCostOfAByte{1, 1, 1, 4, 4, 12, 12};
 constexpr size_t kHeaderBytes = kIpv4UdpBytes + kMaxDatagramBytes - kMaxLetterBytes;
 static_assert(kMaxLetterBytes >= kMaxChatBytes + kMaxLabelBytes + 128, "the longest entry must fit");
 
@@ -70,7 +70,9 @@ bool Outbox::is_backed_up(Priority priority) const {
          std::max(credit_bytes_, 0.0) + pace().bytes_in(kAMoment);
 }
 
-bool Outbox::has_history_for(Peer peer) const { return contains(queues_.back().items, peer, &Item::to); }
+bool Outbox::has_history_for(Peer peer) const {
+  return contains(queues_[queue_of(Lane::history)].items, peer, &Item::to);
+}
 
 void Outbox::forget_orders_for(Peer peer) {
   for (OwedOrders* orders : {&urgent_, &certificates_, &fetched_}) orders->forget(peer);
@@ -85,24 +87,15 @@ void Outbox::forget(Peer peer) {
   }
 }
 
+size_t Outbox::queue_of(Lane lane) {
+  return lane == Lane::talk ? 0 : 1 + static_cast<size_t>(lane) - static_cast<size_t>(Lane::own);
+}
+
 bool Outbox::is_waiting(Lane lane) const {
-  switch (lane) {
-    case Lane::talk:
-      return !queues_[0].items.empty();
-    case Lane::fetched:
-      return !fetched_.empty();
-    case Lane::certificates:
-      return !certificates_.empty();
-    case Lane::own:
-      return !queues_[1].items.empty();
-    case Lane::news:
-      return !queues_[2].items.empty();
-    case Lane::urgent:
-      return !urgent_.empty();
-    case Lane::history:
-      break;
-  }
-  return !queues_[3].items.empty();
+  if (lane == Lane::urgent) return !urgent_.empty();
+  if (lane == Lane::fetched) return !fetched_.empty();
+  if (lane == Lane::certificates) return !certificates_.empty();
+  return !queues_[queue_of(lane)].items.empty();
 }
 
 std::optional<Outbox::Lane> Outbox::next_lane() const {
@@ -121,7 +114,7 @@ Outbox::Item Outbox::take(Lane lane) {
     item.to = orders.take_letter(filled_at_, item.bytes);
     return item;
   }
-  Queue& queue = queues_[lane == Lane::talk ? 0 : lane == Lane::own ? 1 : lane == Lane::news ? 2 : 3];
+  Queue& queue = queues_[queue_of(lane)];
   item = std::move(queue.items.front());
   queue.items.pop_front();
   queue.bytes -= item.bytes.size();

@@ -15,7 +15,7 @@ namespace tidemesh::meeting {
 // pass that on. A message that does not fit is dropped, and a later comparison makes up for it.
 class Outbox {
  public:
-  enum class Priority : uint8_t { order, own, news, history };
+  enum class Priority : uint8_t { order, own, news, history, archive };  // the last is for old chat and visits
 
   Outbox(const Log& log, Mesh& mesh, Counters& counters, Instant now)
       : mesh_(mesh),
@@ -63,9 +63,10 @@ class Outbox {
     std::deque<Item> items;
     size_t bytes = 0;
   };
-  enum class Lane : uint8_t { talk, fetched, certificates, own, news, history, urgent };
-  static constexpr size_t kSharingLanes = 6;  // all but the last
+  enum class Lane : uint8_t { talk, fetched, certificates, own, news, history, archive, urgent };
+  static constexpr size_t kSharingLanes = 7;  // all but the last
 
+  static size_t queue_of(Lane lane);
   bool is_waiting(Lane lane) const;
   std::optional<Lane> next_lane() const;
   Item take(Lane lane);
@@ -73,7 +74,7 @@ class Outbox {
 
   Mesh& mesh_;
   Counters& counters_;
-  std::array<Queue, 4> queues_;  // by priority
+  std::array<Queue, 5> queues_;  // by priority
   Stopwatch ages_;
   OwedOrders urgent_;
   OwedOrders certificates_;

@@ -95,8 +95,10 @@ class QuietGuestsTest : public AVisit {
     return {pass};
   }
   Machine& add_strong() {
-    Machine& machine = add();
+    Machine& machine = machines.emplace_back(static_cast<uint8_t>(machines.size()));
+    start(machine);
     machine.run->mesh.set_strength(now, Rate::from_kbps(25'000));
+    run_for(3s);
     return machine;
   }
 

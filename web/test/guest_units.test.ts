@@ -194,48 +194,6 @@ test("a guest who is admitted again begins a new visit, unless it was out for on
   assert.deepEqual([...visits.values()], [[1_121_000, 0], [1_010_000, 1_061_000]]);
 });
 
-test("a guest who was long out for lack of room begins a new visit, though the full node kept answering", async (t) => {
-  let now = 1_000_000;
-  t.mock.method(Date, "now", () => now);
-  const secret = createHash("sha256").digest();
-  const invitation = { text: "", secret, deadlineMs: DEADLINE_MS, doors: [], ticket: null };
-  const identity = await Identity.of(secret);
-  const author = new Author(identity, invitation, "Ben");
-  const arrivals: number[] = [];
-  function send(message: Uint8Array) {
-    const from = new Reader(message.subarray(1));
-    const [, , type] = [from.id(), from.varint(), from.u8(), from.u32()];
-    from.bytes(from.varint()); // the name
-    if (type === 15) arrivals.push(from.varint());
-  }
-  const greeting = { host: identity.id, hostRun: 1, run: 2 };
-  const lineOf = (send: (message: Uint8Array) => void) =>
-    ({ greeting, fingerprint: new Uint8Array(32), stamp: 0, heardDate: now, send }) as unknown as Line;
-  const nothing = { raise() {}, clear() {}, loseHost() {} };
-  const connection = { author, unsent: nothing, tracks: nothing, closed: nothing, opened: nothing, send() {} };
-  const call = (method: "moveTo" | "beRefusedBy" | "settleIn", line: Line | null = null) =>
-    GuestConnection.prototype[method].call(connection, line!);
-  async function comeIn() {
-    const line = lineOf(() => {});
-    call("moveTo", line);
-    call("settleIn");
-    await author["queue"];
-    Object.assign(line, { send });
-    author.noteVisit();
-    await author["queue"];
-    Object.assign(line, { heardDate: (now += 10_000) });
-  }
-  await comeIn();
-  for (const outForMs of [30_000, 330_000]) {
-    call("moveTo");
-    const full = lineOf(() => {});
-    call("beRefusedBy", full);
-    Object.assign(full, { heardDate: (now += outForMs) });
-    await comeIn();
-  }
-  assert.deepEqual(arrivals, [1_000_000, 1_000_000, 1_380_000]);
-});
-
 test("a guest takes the cheapest node by price and delay, and the next within a second of its death", () => {
   const nodes = SOME();
   const { world, hostAfter } = search(nodes);

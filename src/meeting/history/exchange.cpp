@@ -203,14 +203,14 @@ bool Exchange::serve(Peer peer, Contact& contact) {
   }
   bool has_sent = !contact.questions.empty();
   if (has_sent) {
-    send_answer(peer, contact.questions.front(), Priority::history);
+    send_answer(peer, contact.questions.front(), Priority::archive);
     contact.questions.pop_front();
   }
   constexpr size_t kInATurn = 4;
   for (size_t sent = 0; sent < kInATurn && !contact.owed.empty(); ++sent, contact.owed.pop_front()) {
     const Entry* entry = archive_.find(contact.owed.front());
     if (!entry && archive_.contains(contact.owed.front())) break;
-    if (entry) outbox_.send(peer, Fetched{*entry}, Priority::history);
+    if (entry) outbox_.send(peer, Fetched{*entry}, Priority::archive);
     has_sent = true;
   }
   return has_sent;
@@ -218,7 +218,7 @@ bool Exchange::serve(Peer peer, Contact& contact) {
 
 // Each in turn, so that news does not wait behind another's backlog.
 void Exchange::serve() {
-  for (size_t idle = 0; idle < contacts_.size() && !outbox_.is_backed_up(Priority::history);) {
+  for (size_t idle = 0; idle < contacts_.size() && !outbox_.is_backed_up(Priority::archive);) {
     auto next = contacts_.upper_bound(served_);
     if (next == contacts_.end()) next = contacts_.begin();
     served_ = next->first;

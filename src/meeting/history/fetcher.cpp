@@ -63,8 +63,9 @@ void Fetcher::tick(Instant now, std::span<const Peer> trusted) {
     if (const Peer peer = (next++)->first; !mesh_.link(peer).up) forget(peer);
   }
   if (began_at_ == kNever && !mesh_.linked().empty()) began_at_ = now;
-  if (lacks_witnesses()) ask_round(now, trusted);
-  compare(now, trusted);
+  // A question that waited in the queue would only be asked again.
+  if (lacks_witnesses() && !outbox_.is_backed_up()) ask_round(now, trusted);
+  if (!outbox_.is_backed_up()) compare(now, trusted);
   review(now);
 }
 
@@ -102,8 +103,7 @@ Fetcher::Need Fetcher::need_to_compare(Instant now, Peer peer) {
 void Fetcher::compare(Instant now, std::span<const Peer> trusted) {
   const bool awaits_an_answer =
       std::ranges::any_of(claims_, [](const auto& each) { return !each.second.walk.has_answered(); });
-  if (now < compared_at_ + (awaits_an_answer ? kCompareEvery : kLeastComparisonGap) ||
-      claims_.size() >= kAskedAtOnce || outbox_.is_backed_up())
+  if (now < compared_at_ + (awaits_an_answer ? kCompareEvery : kLeastComparisonGap) || claims_.size() >= kAskedAtOnce)
     return;
   std::tuple best{Need::none, kLongAgo, uint64_t{0}, Peer{}};
   for (const Peer peer : trusted) {
@@ -118,6 +118,7 @@ void Fetcher::compare(Instant now, std::span<const Peer> trusted) {
 
 void Fetcher::pump(Instant now, const std::function<bool(EntryId)>& is_free) {
   for (auto& [peer, claim] : claims_) {
+    if (outbox_.is_backed_up()) return;
     while (std::optional<AskPart> question = claim.walk.poll_question(now)) {
       question->is_complete = is_complete();
       outbox_.send(peer, *question, Outbox::Priority::order);
