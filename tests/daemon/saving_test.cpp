@@ -47,6 +47,11 @@ Bytes records_of_messages(const Invitation& meeting, size_t count, const std::st
   return records;
 }
 
+// As 0.2.0 has it.
+void write_old_file(const StateFolder& folder, const Invitation& meeting, const char* suffix, const Bytes& contents) {
+  write_file(StateFolder::history_path(folder.path(), meeting).replace_extension(suffix), {contents.begin(), contents.end()});
+}
+
 std::string on_slow_disk(const std::string& setting, const std::string& command) {
   return fmt::format("env {} LD_PRELOAD={} ASAN_OPTIONS=verify_asan_link_order=0 {}", setting,
                      TIDEMESH_SLOW_DISK, command);
@@ -97,9 +102,8 @@ TEST(DamagedFiles, AreToldOfAndDoNotKeepAMemberOut) {
   ASSERT_TRUE(has_met(member, 2));
   stop(member, SIGINT);
   ASSERT_EQ(run("cd " + member.state() + "; truncate -s -1 *.log").exit_code, 0);
-  EXPECT_THAT(tell(member, "chat --saved").err, HasSubstr("are damaged"));
-  ASSERT_EQ(run("cd " + member.state() + "; echo x >meeting; yes | head -c 900 >$(ls *.log)").exit_code, 0);
-  EXPECT_THAT(tell(member, "chat --saved").err, HasSubstr("900 of the 900 bytes"));
+  ASSERT_EQ(run("cd " + member.state() + "; echo x >meeting; yes | head -c 900 | tee *.history >$(ls *.log)").exit_code, 0);
+  EXPECT_THAT(tell(member, "chat --saved").err, HasSubstr("Some messages may be missing"));
   const RunningNode back{"tidemesh join" + kLocal, member.state()};
   EXPECT_TRUE(has_met(back, 2));
   EXPECT_THAT(back.err(), HasSubstr("900 of the 900 bytes"));
@@ -113,13 +117,16 @@ TEST(DamagedFiles, ASectorThatCannotBeReadCostsOnlyWhatWasInIt) {
   };
   for (int count = 0; count < 12; ++count) ASSERT_TRUE(say(std::string(900, 'x')));
   ASSERT_TRUE(say("beyond"));
+  for (int count = 1; count <= 70; ++count)
+    ASSERT_TRUE(host.connect().ask_while_alive<api::Done>(api::Act{Json{{"do", "places"}, {"count", count}}.dump()}));
   ASSERT_EQ(tell(host, "chair door locked").exit_code, 0);
   stop(host, SIGINT);
 
-  const std::string fault = "BAD_SECTOR_IN=$(ls " + host.state() + "/*.log)";
-  const Outcome saved = run(on_slow_disk(fault, "tidemesh chat --saved --state " + host.state()));
+  const Outcome saved = run(on_slow_disk("BAD_SECTOR_IN=$(ls " + host.state() + "/*.history)",
+                                         "tidemesh chat --saved --state " + host.state()));
   EXPECT_THAT(saved.out, HasSubstr("beyond"));
   EXPECT_EQ(saved.exit_code, 1);
+  const std::string fault = "BAD_SECTOR_IN=$(ls " + host.state() + "/*.log)";
   RunningNode back{on_slow_disk(fault, kHost + kLocal), host.state()};
   ASSERT_TRUE(has_met(back, 1));
   EXPECT_EQ(state_of(back)["door"], "locked");
@@ -252,7 +259,7 @@ TEST_F(ARecorderInASharedCut, AlsoIfItIsShort) {
   EXPECT_TRUE(has_warned());
 }
 
-TEST(Saving, ALoneNodeWithNoChatSaysThatItsLogIsDamaged) {
+TEST(Saving, ALoneNodeWithNoChatSaysThatItsHistoryIsDamaged) {
   const ScratchFolder folder;
   {
     RunningNode host{kHost + kLocal, folder / "host"};
@@ -260,7 +267,7 @@ TEST(Saving, ALoneNodeWithNoChatSaysThatItsLogIsDamaged) {
     stop(host, SIGINT);
   }
   for (const auto& file : std::filesystem::directory_iterator{folder / "host"}) {
-    if (file.path().extension() == ".log")
+    if (file.path().extension() == ".history")
       write_file(file.path(), read_file(file.path()) + std::string(4096, '\0'));
   }
   const RunningNode host{kHost + kLocal, folder / "host"};
@@ -367,14 +374,14 @@ TEST_F(SmallDisk, AMemberWithAFullDiskCanStillChat) {
 TEST_F(SmallDisk, OnceOldChatHasNearlyFilledItTheRestIsKeptForOrders) {
   RunningNode host{kHost + kLocal, state};
   ASSERT_EQ(tell(host, "chair title Calm").exit_code, 0);
-  ASSERT_EQ(run("touch $(ls /run/disk/node/*.log).chat").exit_code, 0);
+  ASSERT_EQ(run("truncate -s 40M /run/disk/node/*.history").exit_code, 0);
   ASSERT_EQ(tell(host, "chair title Wind").exit_code, 0);
   expect_complaint(tell(host, "chat hello"), "nearly full");
   EXPECT_EQ(tell(host, "chair title Storm").exit_code, 0);
   EXPECT_EQ(run("grep -a Storm /run/disk/node/*.log").exit_code, 0);
-  EXPECT_EQ(run("grep -a hello /run/disk/node/*.log").exit_code, 1);
-  run("rm /run/disk/node/*.log.chat");
-  EXPECT_TRUE(eventually([] { return run("grep -a hello /run/disk/node/*.log").exit_code == 0; }));
+  EXPECT_EQ(run("grep -a hello /run/disk/node/*").exit_code, 1);
+  run("mount -o remount,size=200m /run/disk");
+  EXPECT_TRUE(eventually([] { return run("grep -aq hello /run/disk/node/*.history").exit_code == 0; }));
 }
 
 TEST_F(SmallDisk, ALogThatHasNoRoomToStartAgainMovesItsOldChatOnlyOnce) {
@@ -383,7 +390,7 @@ TEST_F(SmallDisk, ALogThatHasNoRoomToStartAgainMovesItsOldChatOnlyOnce) {
   ASSERT_TRUE(own.save_log(link, records_of_messages(link, 1, "ancient"), false));
   ASSERT_TRUE(own.save_log(link, {}, true));
   for (int tries = 0; tries < 3; ++tries) EXPECT_FALSE(own.save_log(link, Bytes(2 << 20), true));
-  EXPECT_EQ(run("grep -ao ancient /run/disk/node/*.log.chat").out, "ancient\n");
+  EXPECT_EQ(run("grep -ao ancient /run/disk/node/*.history").out, "ancient\n");
 }
 
 TEST_F(SmallDisk, ALogThatHasNoRoomToStartAgainStillTakesOrders) {
@@ -431,9 +438,10 @@ TEST(Saving, ChatPrintsTheMessagesThatAreOnlyOnTheDiskIfItIsAskedTo) {
   {
     StateFolder own = StateFolder::open(folder / "node").value();
     own.save_meeting(link);
-    for (const char* text : {"archived", "put aside", "latest"})
-      ASSERT_TRUE(own.save_log(link, records_of_messages(link, 1, text), true));
-    ASSERT_TRUE(own.save_log(link, records_of_messages(link, 1, "put aside"), false));
+    ASSERT_TRUE(own.save_history(link, records_of_messages(link, 1, "latest")));
+    write_old_file(own, link, ".log.chat", records_of_messages(link, 1, "archived"));
+    for (const char* suffix : {".log.previous", ".log"})
+      write_old_file(own, link, suffix, records_of_messages(link, 1, "put aside"));
   }
   const Outcome outcome = run("tidemesh chat --saved --state " + folder / "node");
   EXPECT_EQ(outcome.exit_code, 0) << outcome.err;
@@ -441,120 +449,71 @@ TEST(Saving, ChatPrintsTheMessagesThatAreOnlyOnTheDiskIfItIsAskedTo) {
   for (const char* text : {"archived", "put aside", "latest"}) EXPECT_THAT(outcome.out, HasSubstr(text));
 }
 
-TEST(Saving, WhatAFloodPushedOutComesBackFromTheDiskOnceTheFlooderIsRemoved) {
+// Many times what a node keeps in memory.
+TEST(Saving, ALatecomerIsGivenAFloodedChatWholeFromAnothersDisk) {
   const ScratchFolder folder;
-  RunningNode first{kHost + kLocal, folder / "node"};
-  ASSERT_EQ(stop(first, SIGTERM), 0);
-  const Identity honest{Seed{1}}, flooder{Seed{2}};
+  ASSERT_EQ(RunningNode{kHost + kLocal, folder / "host"}.invitation().empty(), false);
   {
-    StateFolder own = StateFolder::open(folder / "node").value();
+    StateFolder own = StateFolder::open(folder / "host").value();
     const Invitation link = own.load_meeting().value();
-    const Key key = meeting::Log{link.secret}.key();
-    Bytes records;
-    uint64_t stamp = 0;
-    const auto write = [&](const Identity& author, meeting::Body body) {
-      meeting::append_record(records, key, meeting::Entry::sign(author, key, ++stamp, std::move(body)));
-    };
-    // The honest one is one of a crowd that only a member saw, so its share is the least.
-    const Identity chair{own.identity()}, member{Seed{3}};
-    write(chair, meeting::Sighting{
-                     1, {meeting::fingerprint_of(flooder.id()), meeting::fingerprint_of(member.id())}});
-    meeting::Sighting crowd{1, {meeting::fingerprint_of(honest.id())}};
-    for (uint8_t number = 1; number < 60; ++number) crowd.listed.push_back({number});
-    write(member, crowd);
-    for (int count = 0; count < 500; ++count) write(honest, meeting::Chat{1, "", "honest"});
-    for (uint8_t number = 0; number < 17; ++number) {
-      const Identity made_up{Seed{number, 9}};
-      write(flooder, meeting::Sighting{1, {meeting::fingerprint_of(made_up.id())}});
-      for (int count = 0; count < 1000; ++count) write(made_up, meeting::Chat{1, "", "flood"});
-    }
-    ASSERT_TRUE(own.save_log(link, records, false));
+    ASSERT_TRUE(own.save_history(link, records_of_messages(link, 500, "honest")));
+    ASSERT_TRUE(own.save_history(link, records_of_messages(link, 10'000, "f")));
   }
-  RunningNode node{kHost + kLocal, folder / "node"};
-  ASSERT_TRUE(eventually([&] { return state_of(node)["chat_complete"] == true; }));
-  // With another folder it can print only what the node holds, as the page shows it.
-  const auto chat = [&] {
-    return run(fmt::format("tidemesh chat --socket {}/api.sock --state {} | grep -c honest", node.state(),
-                           folder / "other"));
-  };
-  const Outcome flooded = chat();
-  ASSERT_NE(flooded.out, "500\n");
-  EXPECT_THAT(flooded.err, HasSubstr("only a part"));
-  EXPECT_EQ(run(fmt::format("tidemesh chat --state {} | grep -c honest", node.state())).out, "500\n");
-  ASSERT_EQ(tell(node, "chair remove " + flooder.id().to_string()).exit_code, 0);
-  bool is_back = false;
-  for (int tries = 0; tries < 20 && !is_back; ++tries) is_back = chat().out == "500\n";
-  EXPECT_TRUE(is_back);
+  const RunningNode host{kHost + kLocal + " --cap-kbps 50000", folder / "host"};
+  const RunningNode late{"tidemesh join " + host.invitation() + kLocal, folder / "late"};
+  bool is_complete = false;
+  for (int tries = 0; tries < 9 && !is_complete; ++tries)
+    is_complete = eventually([&] { return state_of(late)["chat_complete"] == true; });
+  const Outcome chat = run(fmt::format("tidemesh chat --socket {}/api.sock --state {}", late.state(), folder / "other"));
+  EXPECT_EQ(chat.exit_code, 0) << chat.err;
+  EXPECT_EQ(std::ranges::count(chat.out, '\n'), 10'500);
 }
 
-TEST(Saving, AVisitThatAFloodPushedOutComesBackOnceItsAuthorIsKnown) {
+TEST(Saving, AHistoryThatIsTakenFromARunningNodeIsWrittenAgainBeforeAMessageIsDone) {
   const ScratchFolder folder;
-  RunningNode first{kHost + kLocal, folder / "node"};
-  ASSERT_EQ(stop(first, SIGTERM), 0);
-  const Identity unseen{Seed{1}};
-  {
-    StateFolder own = StateFolder::open(folder / "node").value();
-    const Invitation link = own.load_meeting().value();
-    const Key key = meeting::Log{link.secret}.key();
-    Bytes records;
-    meeting::append_record(records, key, meeting::Mark::keeps_sightings);
-    meeting::append_record(records, key, meeting::Entry::sign(unseen, key, 1, meeting::Visit{RunTag{1}}));
-    for (uint8_t number = 0; number < 9; ++number) {
-      const Identity made_up{Seed{number, 9}};
-      for (uint32_t run = 1; run <= 1000; ++run)
-        meeting::append_record(records, key,
-                               meeting::Entry::sign(made_up, key, 1 + run, meeting::Visit{RunTag{run}}));
-    }
-    ASSERT_TRUE(own.save_log(link, records, false));
-  }
-  RunningNode node{kHost + kLocal, folder / "node"};
-  ASSERT_TRUE(eventually([&] { return state_of(node)["attendance_complete"] == true; }));
-  const auto is_held = [&] {
-    const auto held = node.connect().ask<api::Attendance>(api::GetAttendance{}, kPatience);
-    return held && held->csv.find(unseen.id().to_string()) != std::string::npos;
+  RunningNode host{kHost + kLocal, folder / "host"};
+  const auto say = [&](const char* text) {
+    return host.connect().ask_while_alive<api::Done>(api::Act{Json{{"do", "say"}, {"text", text}}.dump()});
   };
-  ASSERT_FALSE(is_held());
-  ASSERT_EQ(tell(node, fmt::format("chair admit {} --name Cy", unseen.id().to_string())).exit_code, 0);
-  // The node rests between readings, and the longer the slower they are.
-  bool is_back = false;
-  for (int tries = 0; tries < 3 && !is_back; ++tries) is_back = eventually(is_held);
-  EXPECT_TRUE(is_back);
+  ASSERT_TRUE(say("first"));
+  ASSERT_EQ(run("rm " + host.state() + "/*.history").exit_code, 0);
+  ASSERT_TRUE(say("second"));
+  stop(host, SIGKILL);
+  EXPECT_THAT(tell(host, "chat --saved").out, testing::AllOf(HasSubstr("first"), HasSubstr("second")));
 }
 
-// One member has said and visited more than a node holds of anybody's.
+// A folder of 0.2.0, in which one member has said and visited more than that version held of anybody's.
 class LongMeeting : public testing::Test {
  protected:
   static constexpr size_t kEach = 1100;
 
-  void save_history(bool was_there) {
+  void SetUp() override {
     RunningNode first{kHost + kLocal, folder / "node"};
     ASSERT_EQ(stop(first, SIGTERM), 0);
     StateFolder own = StateFolder::open(folder / "node").value();
     const Invitation link = own.load_meeting().value();
     const Key key = meeting::Log{link.secret}.key();
     const Identity member{Seed{1}};
-    Bytes records;
+    std::array<Bytes, 3> files;
     for (uint32_t number = 1; number <= kEach; ++number) {
       for (const meeting::Body& body :
            {meeting::Body{meeting::Chat{1, "", fmt::format("report {}.", number)}},
             meeting::Body{meeting::Visit{RunTag{number}, "Bo, \"B\"", number * 10'000}},
-            meeting::Body{meeting::Departure{member.id(), RunTag{number}, number * 10'000 + 5000}}})
-        meeting::append_record(records, key, meeting::Entry::sign(member, key, records.size(), body));
+            meeting::Body{meeting::Departure{member.id(), RunTag{number}, number * 10'000 + 5000}}}) {
+        meeting::append_record(files[number * 3 / (kEach + 1)], key,
+                               meeting::Entry::sign(member, key, number * 100 + body.index(), body));
+      }
     }
-    for (const meeting::Mark mark : {meeting::Mark::had_all_chat, meeting::Mark::had_all_visits}) {
-      if (was_there) meeting::append_record(records, key, mark);
-    }
-    ASSERT_TRUE(own.save_log(link, records, false));
-    if (!was_there) return;
-    // The log is begun afresh twice, so that the oldest are only in the archive.
-    meeting::Log log{link.secret};
-    meeting::load_records(own.load_log(link), log);
-    Bytes held;
-    for (const meeting::Entry* entry : meeting::take_entries_to_save(log, true))
-      meeting::append_record(held, key, *entry);
-    for (const meeting::Mark mark : {meeting::Mark::had_all_chat, meeting::Mark::had_all_visits})
-      meeting::append_record(held, key, mark);
-    for (int times = 0; times < 2; ++times) ASSERT_TRUE(own.save_log(link, held, true));
+    const auto as_text = [](size_t number) {
+      const std::string text = std::to_string(number);
+      return Bytes(text.begin(), text.end());
+    };
+    write_old_file(own, link, ".log.chat", files[0]);
+    write_old_file(own, link, ".archived", as_text(files[0].size()));
+    write_old_file(own, link, ".log.previous", files[1]);
+    write_old_file(own, link, ".aside", as_text(files[1].size()));
+    ASSERT_TRUE(own.save_log(link, files[2], false));
+    ASSERT_EQ(run("rm " + own.path().string() + "/*.history*").exit_code, 0);
   }
 
   void expect_all_printed(int exit_code) {
@@ -568,9 +527,9 @@ class LongMeeting : public testing::Test {
       place = chat.out.find(fmt::format("report {}.", number), place);
     EXPECT_NE(place, std::string::npos);
     EXPECT_EQ(
-        run(fmt::format("tidemesh attendance --state {} | grep -c '^\"Bo, .*Z,1970.*Z$'", node.state())).out,
+        run(fmt::format("tidemesh attendance --state {} | grep -c '^\"Bo, .*Z,1970.*Z,last heard$'", node.state())).out,
         fmt::format("{}\n", kEach));
-    EXPECT_THAT(attendance.out, HasSubstr(",no,1970-01-01T00:00:10Z,1970-01-01T00:00:15Z\n"));
+    EXPECT_THAT(attendance.out, HasSubstr(",no,1970-01-01T00:00:10Z,1970-01-01T00:00:15Z,last heard\n"));
   }
 
   void expect_told_of_a_gap(const std::string& why) {
@@ -578,7 +537,7 @@ class LongMeeting : public testing::Test {
     for (const Outcome& outcome : {tell(node, "chat"), tell(node, "attendance")}) {
       EXPECT_EQ(outcome.exit_code, 1);
       EXPECT_THAT(outcome.err, HasSubstr(why));
-      EXPECT_GT(std::ranges::count(outcome.out, '\n'), 1000);
+      EXPECT_GT(std::ranges::count(outcome.out, '\n'), 700);
     }
     EXPECT_THAT(tell(node, "chat --saved").err, HasSubstr(why));
   }
@@ -603,26 +562,22 @@ class LongMeeting : public testing::Test {
 };
 
 TEST_F(LongMeeting, EndsInAnErrorIfABlockOfItsLogIsDamaged) {
-  save_history(true);
   change(".log", zero_a_block);
   expect_told_of_a_gap("damaged");
 }
 
 TEST_F(LongMeeting, AlsoIfItIsOneBitOfTheArchive) {
-  save_history(true);
   change(".log.chat", [](std::string& bytes) { bytes[1] ^= 1; });  // makes its first record seem longer
   expect_told_of_a_gap("damaged");
 }
 
 TEST_F(LongMeeting, AlsoOnceTheDamagedLogHasBeenReplaced) {
-  save_history(true);
   change(".log.previous", zero_a_block);
   begin_afresh();
   expect_told_of_a_gap("damaged");
 }
 
 TEST_F(LongMeeting, AlsoIfTheArchiveIsMovedAwayUntilItIsPutBack) {
-  save_history(true);
   std::string moved;
   change(".log.chat", [&](std::string& bytes) { moved.swap(bytes); });
   begin_afresh();
@@ -631,44 +586,43 @@ TEST_F(LongMeeting, AlsoIfTheArchiveIsMovedAwayUntilItIsPutBack) {
   expect_all_printed(0);
 }
 
-TEST_F(LongMeeting, AlsoIfThePreviousLogIsGoneAndOnceThatWouldHaveBeenReplaced) {
-  save_history(true);
+TEST_F(LongMeeting, AlsoIfThePreviousLogIsGone) {
   std::string moved;
   change(".log.previous", [&](std::string& bytes) { moved.swap(bytes); });
   expect_told_of_a_gap("moved");
   change(".log.previous", [&](std::string& bytes) { bytes = moved; });
   expect_all_printed(0);
-  ASSERT_EQ(run("rm " + folder / "node" + "/*.log.previous").exit_code, 0);
-  expect_told_of_a_gap("moved");
+}
+
+TEST_F(LongMeeting, AlsoOnceThatWouldHaveBeenReplaced) {
+  change(".log.previous", [](std::string& bytes) { bytes.clear(); });
   begin_afresh();
   expect_told_of_a_gap("damaged");
 }
 
-TEST_F(LongMeeting, AlsoIfItsLogWasTakenWhileItRan) {
-  save_history(true);
+TEST_F(LongMeeting, AlsoIfItsHistoryWasTakenWhileItRan) {
   RunningNode node{kHost + kLocal, folder / "node"};
-  ASSERT_EQ(tell(node, "chair places 7").exit_code, 0);
-  ASSERT_EQ(run("rm " + node.state() + "/*.log").exit_code, 0);
+  ASSERT_EQ(run("rm " + node.state() + "/*.history").exit_code, 0);
   ASSERT_EQ(stop(node, SIGINT), 0);
-  expect_told_of_a_gap("damaged");
+  const RunningNode again{kHost + kLocal, folder / "node"};
+  expect_complaint(tell(again, "chat"), "damaged");
 }
 
 TEST_F(LongMeeting, IsPrintedWholeThoughCrashesHaveTornWrites) {
-  save_history(true);
+  expect_all_printed(0);
   for (const size_t written : {1, 2, 40}) {
-    change(".log", [&](std::string& bytes) { bytes += bytes.substr(0, written); });
+    change(".history", [&](std::string& bytes) { bytes += bytes.substr(0, written); });
     expect_all_printed(0);
   }
 }
 
-TEST_F(LongMeeting, IsPrintedWholeByANodeThatWasThereThroughout) {
-  save_history(true);
+TEST_F(LongMeeting, IsPrintedWholeWhereverItsMoveWasCutOff) {
+  for (const size_t moved : {0, 1, 100'000, 200'001}) {
+    expect_all_printed(0);
+    change(".history", [&](std::string& bytes) { bytes.resize(moved); });
+    ASSERT_EQ(run("rm " + StateFolder::open(folder / "node")->path().string() + "/*.history-*").exit_code, 0);
+  }
   expect_all_printed(0);
-}
-
-TEST_F(LongMeeting, EndsInAnErrorAtANodeThatMayHaveMissedSomeOfIt) {
-  save_history(false);
-  expect_all_printed(1);
 }
 
 TEST(Saving, ChatPrintsAllOfALongHistoryThoughTheNodeStalls) {
@@ -678,7 +632,7 @@ TEST(Saving, ChatPrintsAllOfALongHistoryThoughTheNodeStalls) {
   {
     StateFolder own = StateFolder::open(folder / "node").value();
     const Invitation link = own.load_meeting().value();
-    ASSERT_TRUE(own.save_log(link, records_of_messages(link, 5000, "old"), false));
+    ASSERT_TRUE(own.save_history(link, records_of_messages(link, 5000, "old")));
   }
   RunningNode node{kHost + kLocal, folder / "node"};
   ASSERT_TRUE(eventually([&] { return state_of(node)["chat_complete"] == true; }));
@@ -709,7 +663,7 @@ TEST(Saving, AnActionIsOnTheDiskWhenItIsDone) {
   const auto is_saved = [&](const std::string& text) {
     return std::any_of(std::filesystem::directory_iterator{node.state()},
                        std::filesystem::directory_iterator{}, [&](const auto& file) {
-                         return file.path().extension() == ".log" &&
+                         return (file.path().extension() == ".log" || file.path().extension() == ".history") &&
                                 read_file(file).find(text) != std::string::npos;
                        });
   };

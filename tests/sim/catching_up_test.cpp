@@ -2,6 +2,7 @@
 
 #include "meeting/admission.h"
 #include "mesh/mesh.h"
+#include "meeting/history_rig.h"
 #include "sim/chaired_call.h"
 
 namespace tidemesh::lab {
@@ -60,8 +61,7 @@ void give_history(ChairedCall& call, size_t messages = 0, size_t visits = 0) {
   call.at(2s, call.organiser(), [=](Node& node, Instant) {
     const Identity chair{node.insides().config.identity};
     const Log& log = node.meeting().log();
-    const Date today =
-        log.find<Visit>(node.id(), static_cast<uint32_t>(node.insides().mesh.self().run))->arrived;
+    const Date today = node.meeting().attendance().front().arrived;
     const auto add = [&](const Identity& author, Body body) {
       history->push_back(Entry::sign(author, log.key(), today + history->size(), std::move(body)));
     };
@@ -74,7 +74,10 @@ void give_history(ChairedCall& call, size_t messages = 0, size_t visits = 0) {
   });
   for (const PeerIndex peer : in_group(call, "main")) {
     call.at(2500ms, peer, [=](Node& node, Instant) {
-      for (const Entry& entry : *history) log_of(node).add(entry);
+      for (const Entry& entry : *history) {
+        if (is_history(entry.section())) give(node.meeting(), entry);
+        if (!is_history(entry.section())) log_of(node).add(entry);
+      }
     });
   }
 }
@@ -287,8 +290,9 @@ TEST_P(CatchingUp, SomebodyWhoWasRemovedTakesNoChatFromAMemberWhoSendsItAllTheSa
     call.at(at, call.organiser(), [](Node& node, Instant) {
       Mesh& mesh = node.insides().mesh;
       ASSERT_EQ(mesh.outsiders().size(), 1u);
-      for (const Entry& message : node.meeting().log().all<Chat>())
-        mesh.post(mesh.outsiders().front(), encode(Message{Pushed{message}}));
+      const History& own = node.meeting().history();
+      for (const Transcript::Place& place : own.transcript().order())
+        mesh.post(mesh.outsiders().front(), encode(Message{Pushed{*own.archive().find(place.id)}}));
     });
   }
   call.run();
@@ -334,7 +338,7 @@ TEST_P(CatchingUp, NewcomersCallChatAndAttendanceCompleteOnlyWhenTheyAre) {
     every_so_often(call, peer, 5s, 45s, [&](Duration at, Node& node, Instant reading) {
       for (const Section section : {Section::chat, Section::visits}) {
         const bool complete = node.meeting().is_complete(section, reading);
-        ASSERT_TRUE(!complete || node.meeting().log().by_id(section).size() >= kEach) << to_seconds(at);
+        ASSERT_TRUE(!complete || node.meeting().history().archive().size(section) >= kEach) << to_seconds(at);
         ASSERT_TRUE(complete || at < 44s);
       }
     });

@@ -15,8 +15,10 @@ void ChairedCall::act(Duration time, PeerIndex peer, meeting::Action action, std
   at(time, peer, [=, this](Node& node, Instant reading) mutable {
     if (about) action.who = peers[*about].id.to_string();
     const meeting::Log& log = node.meeting().log();
-    if (!node.meeting().act(reading, action)) ++peers[peer].refused;
-    for (const Section section : {Section::orders, Section::signals, Section::chat}) {
+    const Result<meeting::EntryId> message = node.meeting().act(reading, action);
+    if (!message) ++peers[peer].refused;
+    if (message && *message != 0) peers[peer].written.push_back(*message);
+    for (const Section section : {Section::orders, Section::signals}) {
       for (const auto& [id, entry] : log.by_id(section)) {
         if (entry->author == node.id() && !peers[peer].got_at.contains(id)) peers[peer].written.push_back(id);
       }
@@ -43,15 +45,18 @@ void ChairedCall::take_turn(Duration now, PeerIndex index, Node& node, Instant r
   Peer& peer = peers[index];
   const meeting::Log& log = node.meeting().log();
   const auto look = [&] {
-    for (size_t place = 0; place < meeting::kSections; ++place) {
-      const auto section = static_cast<Section>(place);
-      if (std::exchange(peer.hashes[place], log.hash(section)) == peer.hashes[place] ||
-          section == Section::visits)
-        continue;
-      if (section == Section::chat) peer.chat.clear();
-      for (const auto& [id, entry] : log.by_id(section)) {
-        peer.got_at.try_emplace(id, now);
-        if (section == Section::chat) peer.chat.insert(id);
+    for (const Section section : {Section::orders, Section::signals}) {
+      if (std::exchange(peer.hashes[static_cast<size_t>(section)], log.hash(section)) == log.hash(section)) continue;
+      for (const auto& [id, entry] : log.by_id(section)) peer.got_at.try_emplace(id, now);
+    }
+    const meeting::Archive& archive = node.meeting().history().archive();
+    for (const Section section : meeting::kHistorySections) {
+      uint64_t& hash = peer.hashes[static_cast<size_t>(section)];
+      if (std::exchange(hash, archive.hash(section)) == hash || section == Section::visits) continue;
+      peer.chat.clear();
+      for (const meeting::Archive::Item& item : archive.between(section, {}, meeting::kBeyondAll)) {
+        peer.got_at.try_emplace(item.position.second, now);
+        peer.chat.insert(item.position.second);
       }
     }
   };
@@ -64,9 +69,9 @@ void ChairedCall::take_turn(Duration now, PeerIndex index, Node& node, Instant r
 }
 
 void ChairedCall::note_receipts(PeerIndex index, const meeting::Meeting& meeting) {
-  for (const auto& [id, message] : meeting.log().by_id(Section::chat)) {
-    if (!saved_[index].contains(id) && meeting.log().is_saved(Section::chat, id)) saved_[index].insert(id);
-    if (meeting.state_of(*message) != meeting::ChatState::sent ||
+  for (const meeting::EntryId id : peers[index].chat) {
+    if (!saved_[index].contains(id) && meeting.history().archive().is_saved(id)) saved_[index].insert(id);
+    if (meeting.state_of(id) != meeting::ChatState::sent ||
         !peers[index].shown_as_sent.insert(id).second)
       continue;
     if (!on_sent) continue;

@@ -5,6 +5,7 @@
 #include "judge/judge.h"
 #include "meeting/messages.h"
 #include "mesh/mesh.h"
+#include "meeting/history_rig.h"
 #include "sim/chaired_call.h"
 
 namespace tidemesh::lab {
@@ -434,11 +435,11 @@ TEST(Chairing, ALatecomerGetsAllOfALongHistoryInSecondsAndIsShownVideoFirst) {
   std::vector<Entry> history;
   for (const PeerIndex peer : std::views::iota(0u, call.peers.size())) {
     call.at(8s, peer, [&](Node& node, Instant) {
-      auto& log = const_cast<Log&>(node.meeting().log());
+      const Log& log = node.meeting().log();
       for (uint8_t author = 0; history.size() < kMessages; ++author)
         history.push_back(Entry::sign(Identity{Seed{author}}, log.key(), history.size(),
                                       Chat{0, "", std::string(80, 'x')}));
-      for (const Entry& message : history) log.add(message);
+      for (const Entry& message : history) give(node.meeting(), message);
     });
   }
   call.options.on_cue = [&](Duration now, const Cue& cue) {

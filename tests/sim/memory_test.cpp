@@ -26,25 +26,34 @@ size_t heap_without(Record& record) {
   return heap_in_use() - offered_bytes;
 }
 
-size_t entries_of(const meeting::Log& log) {
-  size_t entries = 0;
-  for (size_t place = 0; place < meeting::kSections; ++place)
-    entries += log.by_id(static_cast<meeting::Section>(place)).size();
+size_t entries_of(const meeting::Meeting& own) {
+  size_t entries = own.history().archive().arrivals();
+  for (const meeting::Section section : meeting::kLogSections) entries += own.log().by_id(section).size();
   return entries;
 }
 
-// By what a fresh log takes for the same. That includes whatever it leaks as it adds them, so it has a bound.
-size_t heap_for_each_entry(const meeting::Log& log) {
-  meeting::Log copy{Seed{}};
+// By what a fresh log and history take for the same. That includes whatever they leak as they add them, so it
+// has a bound. A simulated node has no file for its history, and so holds all of it.
+size_t heap_for_each_entry(const meeting::Meeting& own) {
+  meeting::Log log{Seed{}};
+  meeting::Archive archive{Key{}};
+  meeting::Attendance attendance;
   const size_t before = heap_in_use();
-  for (const auto section : {meeting::Section::signals, meeting::Section::chat, meeting::Section::visits}) {
-    for (const auto& [id, entry] : log.by_id(section)) copy.add(*entry);
+  for (const auto section : {meeting::Section::signals, meeting::Section::badges}) {
+    for (const auto& [id, entry] : own.log().by_id(section)) log.add(*entry);
   }
-  copy.take_unsaved();
-  return (heap_in_use() - before) / entries_of(copy);
+  const meeting::Archive& held = own.history().archive();
+  for (const meeting::Archive::Item& item : held.between(meeting::Section::visits, {}, meeting::kBeyondAll)) {
+    archive.add(*held.find(item.position.second));
+    attendance.add(*held.find(item.position.second));
+  }
+  log.take_unsaved();
+  archive.take_unsaved(false);
+  archive.confirm_saved_with_log();
+  return (heap_in_use() - before) / entries_of(own);
 }
 
-// Who came and went is the attendance, which every node must keep, up to the log's own bounds. So that is
+// Who came and went is the attendance, which every node must keep. So that is
 // held to a size for each visit, and all else must stay flat. The machines' disks are no node's memory.
 void expect_flat(Duration duration, size_t most_visit_bytes) {
   if (mallinfo2().uordblks == 0) GTEST_SKIP() << "a sanitizer's allocator does not say what is in use";
@@ -59,24 +68,24 @@ void expect_flat(Duration duration, size_t most_visit_bytes) {
   };
   std::vector<Sample> samples(static_cast<size_t>(duration / 1s) + 2);
   size_t taken = 0;
-  const meeting::Log* fullest = nullptr;
+  const meeting::Meeting* fullest = nullptr;
   size_t entry_bytes = 0;
   size_t visit_bytes = 0;
   const auto on_machine = [&](const Node* node, size_t disk_bytes) {
     samples[taken].disks += disk_bytes;
     if (!node) return;
-    const meeting::Log& log = node->meeting().log();
-    samples[taken].entries += entries_of(log);
-    if (!fullest || entries_of(log) > entries_of(*fullest)) fullest = &log;
+    const meeting::Meeting& own = node->meeting();
+    samples[taken].entries += entries_of(own);
+    if (!fullest || entries_of(own) > entries_of(*fullest)) fullest = &own;
   };
   const auto on_second = [&](Duration now) {
     samples[taken++].heap = heap_without(record);
-    const meeting::Log* log = std::exchange(fullest, nullptr);
+    const meeting::Meeting* own = std::exchange(fullest, nullptr);
     if (now != duration - 1s) return;
-    entry_bytes = heap_for_each_entry(*log);
-    const auto visits = static_cast<size_t>(std::ranges::distance(log->all<meeting::Visit>()));
-    visit_bytes = entry_bytes * entries_of(*log) / visits;
-    fmt::print("{} entries of {} bytes for {} visits\n", entries_of(*log), entry_bytes, visits);
+    entry_bytes = heap_for_each_entry(*own);
+    const size_t visits = own->attendance().size();
+    visit_bytes = entry_bytes * entries_of(*own) / visits;
+    fmt::print("{} entries of {} bytes for {} visits\n", entries_of(*own), entry_bytes, visits);
   };
   simulate(record, {.on_second = on_second, .on_machine = on_machine});
 

@@ -114,7 +114,8 @@ void Custody::tick(Instant now) {
     const AskReceipts ask{unconfirmed_by(peer)};
     if (ask.ids.empty()) continue;
     outbox_.send(peer, ask, Outbox::Priority::news);
-    if (++asked == kAskedAtOnce) break;
+    // While nobody answers, the questions must not fill a thin line.
+    if (++asked == (gap_ < kLongestGap ? kAskedAtOnce : Custody::kCopies)) break;
   }
   const bool too_few_links =
       !candidates.empty() && candidates.size() < std::min(kCopies, mesh_.members().size());

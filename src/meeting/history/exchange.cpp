@@ -21,6 +21,8 @@ constexpr size_t kFirstHolders = 3;
 constexpr Duration kTellEvery = 200ms;
 // On a thin line it tells less often, so that those headers take an eighth of the pace at most.
 constexpr double kTellingBytes = 8 * 56;
+// The same for first answers, to a crowd that comes at once: a quarter.
+constexpr double kAnsweringBytes = 4 * 100;
 constexpr size_t kMostNews = 4 * kMostIdsOfAPart;
 constexpr Duration kComesWithin = 700ms;
 // With the 5 s by which a clock may be off and not be corrected.
@@ -113,7 +115,11 @@ void Exchange::handle(Instant now, Peer from, const AskPart& ask) {
   // The first is how the asker learns that there is more, and must not wait behind all that.
   if (ask.snapshot == 0) {
     if (ask.hash != archive_.hash(ask.part.section)) fetcher(ask.part.section).note_difference(from, ask.is_complete);
-    return send_answer(from, ask, Priority::order);
+    const auto earlier = std::ranges::find_if(first_questions_, [&](const auto& each) {
+      return each.first == from && each.second.part.section == ask.part.section;
+    });
+    (earlier == first_questions_.end() ? first_questions_.emplace_back() : *earlier) = {from, ask};
+    return;
   }
   std::deque<AskPart>& questions = contacts_[from].questions;
   std::erase_if(questions, [&](const AskPart& each) {
@@ -162,6 +168,7 @@ void Exchange::handle(Peer from, const Want& want) {
 void Exchange::forget(Peer peer) {
   contacts_.erase(peer);
   untold_.erase(peer);
+  std::erase_if(first_questions_, [&](const auto& each) { return each.first == peer; });
   for (Fetcher& each : fetchers_) each.forget(peer);
 }
 
@@ -178,6 +185,11 @@ void Exchange::tick(Instant now, Date date) {
 }
 
 void Exchange::pump(Instant now) {
+  for (; !first_questions_.empty() && answering_.has(now); first_questions_.pop_front()) {
+    const auto& [peer, ask] = first_questions_.front();
+    if (hooks_.trusts(peer)) send_answer(peer, ask, Priority::order);
+    answering_.spend(now, outbox_.pace().time_for(kAnsweringBytes));
+  }
   if (std::exchange(has_news_for_fetchers_, false)) {
     for (Fetcher& each : fetchers_) each.pump(now, [&](EntryId id) { return take_on(now, id); });
   }

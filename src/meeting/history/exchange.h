@@ -63,6 +63,8 @@ class Exchange {
   Hooks hooks_;
   std::array<Fetcher, 2> fetchers_;
   std::map<Peer, Contact> contacts_;
+  std::deque<std::pair<Peer, AskPart>> first_questions_;
+  Allowance answering_;
   std::map<PeerId, Allowance> authors_;
   std::map<EntryId, Instant> on_its_way_;  // until then
   std::map<Peer, std::vector<EntryId>> untold_;
