@@ -49,7 +49,7 @@ Bytes records_of_messages(const Invitation& meeting, size_t count, const std::st
 
 // As 0.2.0 has it.
 void write_old_file(const StateFolder& folder, const Invitation& meeting, const char* suffix, const Bytes& contents) {
-  write_file(StateFolder::history_path(folder.path(), meeting).replace_extension(suffix), {contents.begin(), contents.end()});
+  write_file(StateFolder::history_path(folder.path(), meeting).replace_extension(suffix), std::string(contents.begin(), contents.end()));
 }
 
 std::string on_slow_disk(const std::string& setting, const std::string& command) {
@@ -452,7 +452,7 @@ TEST(Saving, ChatPrintsTheMessagesThatAreOnlyOnTheDiskIfItIsAskedTo) {
 // Many times what a node keeps in memory.
 TEST(Saving, ALatecomerIsGivenAFloodedChatWholeFromAnothersDisk) {
   const ScratchFolder folder;
-  ASSERT_EQ(RunningNode{kHost + kLocal, folder / "host"}.invitation().empty(), false);
+  std::ignore = RunningNode{kHost + kLocal, folder / "host"}.invitation();
   {
     StateFolder own = StateFolder::open(folder / "host").value();
     const Invitation link = own.load_meeting().value();

@@ -18,7 +18,7 @@ TEST(FrontDoors, LeadToRoomForAsLongAsAnyNodeHasSome) {
   ASSERT_GT(open, 6);
   std::vector<GuestMember> guests;
   for (uint32_t each = 1; each <= 10 * open; ++each) {
-    const std::vector<guest::Door> doors = guest::front_doors(mesh);
+    const std::vector<guest::Door> doors = guest::front_doors(mesh, {});
     ASSERT_LE(doors.size(), 6u);
     const auto door = std::ranges::find_if(doors, [&](const guest::Door& at) {
       return std::ranges::count(guests, at.run, &GuestMember::host) < 10;

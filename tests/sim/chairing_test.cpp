@@ -407,7 +407,7 @@ TEST(Chairing, AForgedOrReplayedOrderDoesNothing) {
     const Log& log = node.meeting().log();
     orders_before = log.hash(Section::orders);
     const Identity own{node.insides().config.identity};
-    const Stamp soon = log.next_stamp(Section::orders, 0) + 1000;
+    const Stamp soon = log.next_stamp(0) + 1000;
     const Removal removal{call.peers[victim].id};
     for (const Body& body : std::vector<Body>{removal, Appointment{node.id()}, Founding{}}) {
       for (const PeerId& author : {node.id(), call.peers[call.organiser()].id, *log.organiser()})
@@ -460,7 +460,7 @@ TEST(Chairing, AFloodOfChatFromMadeUpAuthorsHoldsUpNeitherOrdersNorMedia) {
     call.at(at, flooder, [at](Node& node, Instant) {
       const Log& log = node.meeting().log();
       const Identity author{derive_key({}, std::to_string(at.count()))};
-      const Entry entry = Entry::sign(author, log.key(), log.next_stamp(Section::orders, 0),
+      const Entry entry = Entry::sign(author, log.key(), log.next_stamp(0),
                                       Chat{0, "", std::string(1000, 'x')});
       Mesh& mesh = node.insides().mesh;
       for (const Peer peer : mesh.linked().first(4)) mesh.post(peer, encode(Message{Pushed{entry}}));
