@@ -30,12 +30,14 @@ GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting*
   };
   std::vector<const Pass*> passes;
   std::map<RunTag, size_t> hosted;
+  std::set<RunTag> named;
   for (const auto& [id, hosting] : list.latest) {
     const Pass& pass = hosting.pass;
     const bool is_taken = is_owned(pass) ? mesh.is_earned(pass.run) : mesh.is_nodes_run(pass.run);
     if (hosting.stage != Hosting::Stage::here || is_taken || ++hosted[pass.host] > kMostGuestsOfOneHost)
       continue;
     passes.push_back(&pass);
+    if (!named.insert(pass.run).second) list.rivalled.insert(pass.run);
     if (is_owned(pass)) list.owned.insert(pass.run);
   }
   for (const Pass* each : passes) {
@@ -87,7 +89,7 @@ QuietGuests list_quiet_guests(const Log& log, const Mesh& mesh, const Attendance
 
   for (const auto& [id, last] : latest) {
     const auto [seat, host] = last;
-    quiet.since.emplace_hint(quiet.since.end(), id, seat->since);
+    quiet.latest.emplace_hint(quiet.latest.end(), id, QuietGuests::Latest{seat->since, seat->is_taken()});
     const auto hosting = known.latest.find(id);
     const bool is_known = hosting != known.latest.end() && (hosting->second.pass.since >= seat->since ||
                                                             hosting->second.stage == Hosting::Stage::here);

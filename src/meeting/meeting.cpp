@@ -249,10 +249,7 @@ void Meeting::review_admission(Instant now) {
 }
 
 bool Meeting::is_outdated(const Pass& pass) const {
-  const auto quiet = quiet_.since.find(pass.who);
-  if (quiet != quiet_.since.end() && quiet->second > pass.since &&
-      std::ranges::binary_search(quiet_.listed, pass.who, {}, &Member::id))
-    return true;
+  if (const QuietGuests::Latest* later = quiet_.later_than(pass)) return later->is_seated;
   const auto latest = guests_.latest.find(pass.who);
   if (latest == guests_.latest.end() || latest->second.pass.since <= pass.since) return false;
   // A page that was reloaded beyond a cut can have signed a lower stamp than its last. An admitted guest's
@@ -261,6 +258,7 @@ bool Meeting::is_outdated(const Pass& pass) const {
 }
 
 bool Meeting::has_lost_run(const Pass& pass) const {
+  if (quiet_.later_than(pass)) return true;
   const auto latest = guests_.latest.find(pass.who);
   if (latest != guests_.latest.end() && latest->second.pass.since > pass.since) return true;
   const auto holder = guests_.holders.find(pass.run);
@@ -275,9 +273,6 @@ Stamp Meeting::next_stamp(Instant now) {
   for (const auto& [id, hosting] : guests_.latest) {
     if (hosting.pass.since >= usual && standing(id) == Standing::admitted)
       log_.follow_clock(hosting.pass.since + 1);
-  }
-  for (const auto& [id, since] : quiet_.since) {
-    if (since >= usual) log_.follow_clock(since + 1);
   }
   return log_.next_stamp(today);
 }

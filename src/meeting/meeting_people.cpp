@@ -122,7 +122,7 @@ void Meeting::review_guests_if_due(Instant now) {
   quiet_rebuilding_.is_stale |= std::exchange(batches_listed_, batches) != batches;
   if (!quiet_rebuilding_.is_stale || now < quiet_rebuilding_.not_before) return;
   review_quiet_guests();
-  quiet_rebuilding_ = {false, now + std::ssize(quiet_.since) * kRestPerName + std::ssize(mesh_.members()) * kRestPerName};
+  quiet_rebuilding_ = {false, now + std::ssize(quiet_.latest) * kRestPerName + std::ssize(mesh_.members()) * kRestPerName};
 }
 
 void Meeting::review_guests(Instant now) {
@@ -131,6 +131,10 @@ void Meeting::review_guests(Instant now) {
   if (log_.all<Hosting>().empty() && guests_.latest.empty() && own.empty()) return;
   guests_ = list_guests(log_, mesh_, own, certificate_date(), guests_);
   guests_rebuilding_.not_before = now + std::ssize(guests_.latest) * kRestPerName;
+  // Or the others would give its run to the rival.
+  for (const Hosting* guest : own) {
+    if (guests_.rivalled.contains(guest->pass.run)) visits_.guests().make_known(guest->pass.who);
+  }
   const auto runs = guests_.holders | std::views::keys;
   mesh_.reserve_runs(now, {runs.begin(), runs.end()}, {guests_.owned.begin(), guests_.owned.end()});
   if (std::ranges::equal(guests_.admitted, mesh_.guests(), is_same_guest)) return;
@@ -143,6 +147,8 @@ void Meeting::review_quiet_guests() {
   QuietGuests quiet = list_quiet_guests(log_, mesh_, history_.attendance(), guests_);
   changes_ += quiet.unlisted != quiet_.unlisted || !std::ranges::equal(quiet.listed, quiet_.listed, is_same_guest);
   quiet_ = std::move(quiet);
+  // As in next_stamp().
+  for (const QuietGuests::Latest& pass : quiet_.latest | std::views::values) log_.follow_clock(pass.since + 1);
   mesh_.set_quiet_guests(quiet_.listed.size() + quiet_.unlisted);
 }
 

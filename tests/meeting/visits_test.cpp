@@ -121,6 +121,41 @@ TEST_F(QuietGuestsTest, AreListedAndCountedEverywhereButAreInNobodyElsesLogOrMes
   }
 }
 
+struct ACrowd : QuietGuestsTest {
+  // Returns the bytes that each member has sent for each guest.
+  double gather(size_t hosts, size_t guests, Duration spacing) {
+    while (machines.size() < hosts) {
+      start(machines.emplace_back(static_cast<uint8_t>(machines.size())));
+      machines.back().run->mesh.set_strength(now, Rate::from_kbps(25'000));
+      run_for(100ms);
+    }
+    run_for(20s);
+    const auto sent = [&] {
+      double bytes = 0;
+      for (Machine& each : machines) bytes += static_cast<double>(each.run->counters.meeting_bytes_sent);
+      return bytes / static_cast<double>(hosts * guests);
+    };
+    const double before = sent();
+    for (uint64_t number = 0; number < guests; ++number, run_for(spacing)) seat(machines[number % hosts], number);
+    const auto all_list_all = [&] {
+      return std::ranges::all_of(machines, [&](Machine& each) { return each->present().size() == hosts + guests; });
+    };
+    const Instant last = now;
+    while (!all_list_all() && now < last + 60s) run_for(100ms);
+    fmt::print("all listed {:.1f} s after the last came, for {:.0f} bytes a guest and member\n",
+               to_seconds(now - last), sent() - before);
+    EXPECT_LE(now - last, 5s);
+    return sent() - before;
+  }
+};
+
+TEST_F(ACrowd, OfAThousandGuestsIsListedEverywhereInSecondsForAKilobyteEach) {
+  EXPECT_LT(gather(20, 1000, 20ms), 1000);
+}
+
+// Takes minutes: run it with --gtest_also_run_disabled_tests.
+TEST_F(ACrowd, DISABLED_OfFiveThousandToo) { EXPECT_LT(gather(100, 4900, 20ms), 1000); }
+
 TEST_F(QuietGuestsTest, AreNotCalledAllThereWhileALatecomerStillFetchesThem) {
   for (int each = 0; each < 3; ++each) add_strong();
   for (uint64_t number = 0; number < 120; ++number, run_for(100ms)) seat(machines[1 + number % 2], number);

@@ -21,6 +21,8 @@ struct ClaimedRuns : Guests {
     meeting::Pass pass{who.id(), run, liars_mesh().self().run, ++passes, "Twin"};
     pass.signature = who.sign(pass.signed_part(liar().meeting().log().key(), liar().id()));
     liar().meeting().host(now, {.pass = pass, .microphone = microphone});
+    liar().meeting().visits_.guests().make_known(who.id());
+    liar().meeting().tell_of_own_guests(now);
   }
   // And that there is a node with this run.
   Announcement twin_node(RunTag run, const Identity& who) {
