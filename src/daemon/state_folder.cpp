@@ -397,6 +397,8 @@ StateFolder::ReadPart StateFolder::history_reader(const std::filesystem::path& p
 }
 
 StateFolder::ReadPart StateFolder::open_history(const Invitation& meeting) {
+  // What is lost must not be forgotten once the file has grown again.
+  has_lost_history_ |= is_short(meeting, kHistorySuffix);
   std::ignore = move_old_history(meeting, false);
   // Other members will be told that all of it is safe here.
   folder_.sync(stem_of(meeting) + kHistorySuffix);
@@ -406,14 +408,13 @@ StateFolder::ReadPart StateFolder::open_history(const Invitation& meeting) {
 Result<size_t> StateFolder::save_history(const Invitation& meeting, ByteView records) {
   const std::string name = stem_of(meeting) + kHistorySuffix;
   const uintmax_t due = due_bytes(meeting, kHistorySuffix);
-  // What is lost must not be forgotten once the file has grown again.
-  std::string contents(has_lost_history_ || is_short(meeting, kHistorySuffix) ? kBlockBytes : 0, '\0');
+  std::string contents(has_lost_history_ ? kBlockBytes : 0, '\0');
   const bool has_gap = !contents.empty();
   contents.append(records.begin(), records.end());
   const std::optional<size_t> size = folder_.append(name, contents);
   if (!size) return note_failure();
   has_lost_history_ = false;
-  if (has_gap || due == 0 || *size >= due + kHistoryNotedEvery)
+  if (has_gap || due == 0 || *size < due || *size >= due + kHistoryNotedEvery)
     write(name + "-length", std::to_string(*size), Need::handy);
   return *size;
 }

@@ -459,7 +459,7 @@ TEST(Saving, ALatecomerIsGivenAFloodedChatWholeFromAnothersDisk) {
     ASSERT_TRUE(own.save_history(link, records_of_messages(link, 500, "honest")));
     ASSERT_TRUE(own.save_history(link, records_of_messages(link, 10'000, "f")));
   }
-  const RunningNode host{kHost + kLocal + " --cap-kbps 50000", folder / "host"};
+  const RunningNode host{kHost + kLocal, folder / "host"};
   const RunningNode late{"tidemesh join " + host.invitation() + kLocal, folder / "late"};
   bool is_complete = false;
   for (int tries = 0; tries < 9 && !is_complete; ++tries)
