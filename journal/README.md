@@ -121,6 +121,8 @@ All the other entries follow, by subject.
 - [guest-dialling](guest-dialling.md): browsers' growing packets, trying another way, and remembering the way in.
 - [feed-framing](feed-framing.md): where a feed's picture ends, and what a burst of sound is.
 - [recorder](recorder.md): a film that outlives its recorder.
+- [history-that-only-grows](history-that-only-grows.md): chat and visits that are never dropped, and how thin lines fetch them.
+- [observed-visits](observed-visits.md): an attendance of intervals that somebody heard, and guests whom only their host knows.
 
 ## How we know
 

@@ -117,7 +117,7 @@ Result<> MeetingKeeper::finish(Instant now, const std::function<void()>& wait) {
     cramped_ = false;  // nor any message, as there will be no more
     start_writing(now);
   } while (!await_write());
-  return outcome_;
+  return outcome_ ? history_outcome_ : outcome_;
 }
 
 std::optional<Result<>> MeetingKeeper::outcome_of(uint64_t write) const {
@@ -128,9 +128,9 @@ std::optional<Result<>> MeetingKeeper::outcome_of(uint64_t write) const {
 bool MeetingKeeper::has_work(Instant now) const {
   const meeting::Meeting& meeting = node_.meeting();
   if (!chores_.empty() || unsaved_cap_ || meeting.organiser_key() != organiser_key_) return true;
-  if (wanted_ > begun_) return !(failed_ || history_failed_) || now >= written_at_ + kRetryGap;
-  const bool pressing = !failed_ && !history_failed_ && pressing_hash(meeting) != pressing_hash_;
-  return (failed_ || history_failed_ || owing_ || meeting.has_unsaved() || meeting.history().archive().has_unsaved()) &&
+  if (wanted_ > begun_) return !(failed_ || !history_outcome_) || now >= written_at_ + kRetryGap;
+  const bool pressing = !failed_ && history_outcome_ && pressing_hash(meeting) != pressing_hash_;
+  return (failed_ || !history_outcome_ || owing_ || meeting.has_unsaved() || meeting.history().archive().has_unsaved()) &&
          now >= written_at_ + (pressing ? kPressingGap : kLeisurelyGap);
 }
 
@@ -158,7 +158,7 @@ void MeetingKeeper::start_writing(Instant now) {
   const bool orders_only = cramped_ && !failed_;
   const bool afresh = !orders_only && log_bytes_ > fresh_log_bytes_ + StateFolder::kLongestLogBytes;
   meeting::Meeting::Unsaved news = orders_only ? meeting.unsaved_orders() : meeting.take_unsaved(failed_);
-  Bytes history = cramped_ ? Bytes{} : meeting.archive().take_unsaved(history_failed_);
+  Bytes history = cramped_ ? Bytes{} : meeting.archive().take_unsaved(!history_outcome_);
   writing_ = std::async(std::launch::async,
                         [this, afresh, orders_only, before = log_bytes_, stored = stored_,
                          chores = std::move(due), unsaved = std::move(news),
@@ -204,8 +204,7 @@ bool MeetingKeeper::take_outcome(Instant now) {
     return false;
   }
   if (!has_history) ask_for_write();
-  const Result<size_t> saved = written.log_bytes ? written.history_bytes.value_or(0) : written.log_bytes;
-  outcome_ = saved.and_then([&](size_t) { return written.files; });
+  outcome_ = written.log_bytes.and_then([&](size_t) { return written.files; });
   if (has_history) ended_ = begun_;
   if (has_history && outcome_) succeeded_ = ended_;
   owing_ = written.owing;
@@ -224,7 +223,7 @@ bool MeetingKeeper::take_history_outcome(Instant now, const Written& written) {
   if (!written.history_bytes) return true;
   meeting::Archive& archive = node_.meeting().archive();
   const Result<size_t>& size = *written.history_bytes;
-  history_failed_ = !size;
+  history_outcome_ = size.map([](size_t) {});
   if (!size) written_at_ = now;
   if (!size) return true;
   history_bytes_ = *size;

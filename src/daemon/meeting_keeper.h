@@ -94,7 +94,7 @@ class MeetingKeeper {
   bool failed_ = false;  // the last write of the log
   bool owing_ = false;
   bool cramped_ = false;
-  bool history_failed_ = false;
+  Result<> history_outcome_;  // an order does not wait on it
   size_t history_bytes_ = 0;
   size_t log_bytes_ = 0;
   size_t fresh_log_bytes_ = 0;  // after a flood, even a log that has just been begun is a long one

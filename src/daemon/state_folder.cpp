@@ -433,6 +433,17 @@ bool StateFolder::is_cramped(const Invitation& meeting) const {
   return !error && size > kLongestLogBytes && std::filesystem::space(path_, error).available < kReserveBytes;
 }
 
+Result<> StateFolder::keep_unreadable(const std::string& name) {
+  std::error_code error;
+  std::string suffix = ".damaged";
+  while (std::filesystem::exists(path_ / (name + suffix), error)) suffix += ".damaged";
+  put_aside(name, suffix);
+  if (std::filesystem::exists(path_ / name, error) || error) return note_failure(name + " cannot be read");
+  spdlog::warn("{} cannot be read; it is kept as {}{}, and the call goes on", (path_ / name).string(), name,
+               suffix);
+  return {};
+}
+
 bool StateFolder::has_moved(const Invitation& meeting, std::string_view suffix) const {
   const std::string moved = read(stem_of(meeting) + ".history-moved").value_or("");
   return moved.find(fmt::format("{};", suffix)) != moved.npos;
@@ -468,7 +479,12 @@ Result<> StateFolder::move_old_history(const Invitation& meeting, bool replaces_
   });
   save();
   if (!saved) return tl::unexpected{saved.error()};
-  if (!all_read) return note_failure(all_read.error().message);
+  if (!all_read) {
+    // If the log cannot be read either, the fault is not a file's: the process may be out of descriptors.
+    const std::string log = stem_of(meeting) + ".log";
+    if (!replaces_logs || !read_records(path_ / log).is_whole) return note_failure(all_read.error().message);
+    return read_records(path_ / (log + ".previous")).is_whole ? Result<>{} : keep_unreadable(log + ".previous");
+  }
   write(stem_of(meeting) + ".history-moved", done, Need::handy);
   return {};
 }

@@ -148,6 +148,7 @@ class StateFolder {
   Result<> check_file(const Invitation& meeting, const std::string& suffix) const;
   // How long that log should be, so that it is missed if it is moved away.
   uintmax_t due_bytes(const Invitation& meeting, std::string_view suffix) const;
+  Result<> keep_unreadable(const std::string& name);
   void put_aside(const std::string& name, const std::string& suffix);
 
   std::filesystem::path path_;

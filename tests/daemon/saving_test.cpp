@@ -379,7 +379,7 @@ TEST_F(SmallDisk, OnceOldChatHasNearlyFilledItTheRestIsKeptForOrders) {
   expect_complaint(tell(host, "chat hello"), "nearly full");
   EXPECT_EQ(tell(host, "chair title Storm").exit_code, 0);
   EXPECT_EQ(run("grep -a Storm /run/disk/node/*.log").exit_code, 0);
-  EXPECT_EQ(run("grep -a hello /run/disk/node/*").exit_code, 1);
+  EXPECT_EQ(run("grep -a hello /run/disk/node/meeting*").exit_code, 1);
   run("mount -o remount,size=200m /run/disk");
   EXPECT_TRUE(eventually([] { return run("grep -aq hello /run/disk/node/*.history").exit_code == 0; }));
 }

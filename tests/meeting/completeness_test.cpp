@@ -155,6 +155,19 @@ TEST_F(ALiar, WhoGoesOnBackdatingTakesItAwayOnlyForAWhile) {
   lie_to(ada, mal, 200s, [&] { ASSERT_TRUE(ada->is_complete(Section::chat, now)); });
 }
 
+TEST_F(Completeness, OfTheListOfPeopleIsNotClaimedJustBecauseNobodyNewHasBeenHeardOf) {
+  add();
+  const Mesh& mesh = add().run->mesh;
+  Headcount count{false};
+  for (const Instant end = now + 40s; now < end; run_for(100ms)) count.review(now, mesh, end);
+  EXPECT_TRUE(count.done()) << "a chair need wait no longer";
+  EXPECT_FALSE(count.is_sure());
+  const Instant from = now;
+  run_for(3s);
+  count.review(now, mesh, from);
+  EXPECT_TRUE(count.is_sure());
+}
+
 TEST_F(Completeness, ComesAndStaysThoughTheChatNeverStops) {
   for (int each = 0; each < 12; ++each) add_strong();
   for (const size_t restarting : {12, 1}) {
