@@ -483,7 +483,9 @@ Result<> StateFolder::move_old_history(const Invitation& meeting, bool replaces_
     // If the log cannot be read either, the fault is not a file's: the process may be out of descriptors.
     const std::string log = stem_of(meeting) + ".log";
     if (!replaces_logs || !read_records(path_ / log).is_whole) return note_failure(all_read.error().message);
-    return read_records(path_ / (log + ".previous")).is_whole ? Result<>{} : keep_unreadable(log + ".previous");
+    if (read_records(path_ / (log + ".previous")).is_whole) return {};
+    has_lost_history_ = true;
+    return keep_unreadable(log + ".previous");
   }
   write(stem_of(meeting) + ".history-moved", done, Need::handy);
   return {};
