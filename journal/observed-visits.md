@@ -1,0 +1,50 @@
+# Visits that somebody heard, and guests whom only their host knows
+
+## The problem
+
+A visit was its owner's word, by its owner's clock, for as long as the program ran or the page was loaded. Witnesses added departures, and the owner denied them by a later stamp.
+
+- A clock that was three hours slow listed its owner before the meeting began.
+- Somebody who crashed during a cut was shown as leaving when the cut began, with nothing to say that this was a guess.
+- Somebody who waited 45 s in the lobby, joined for 10 s and left had a row that began 45 s early and never ended. One who never joined had a row too, and could be admitted under a name that they were still typing.
+- A guest wrote a visit, and its host a hosting entry, a sighting and a departure, each pushed to every partner. That was about 5 kB for each member, and the whole list was rebuilt for each letter: 66% of the processor with 4,500 guests arriving.
+
+## The attendance
+
+Entries now only add intervals, and the rows are a function of the set: all 720 orders of six entries give the same. Three rules were kept from the old code because its tests showed that a plain union is wrong without them.
+
+- A laptop that is cut off alone for an hour, and then says goodbye, did not attend for that hour. But the last person in a call whose company crashed did. Its own word cannot tell them apart, so it writes *alone since*, and the reader believes a watcher only then.
+- A member who was removed beyond a cut goes on noting that it is in. A watcher's word that it was shut out caps that.
+- An old announcement can list a run that ended long ago. The watcher's checks for such ghosts are unchanged.
+
+A message could also count as a sign of life. It was not taken: somebody who writes while cut off alone would prolong their visit by it.
+
+With two members the middle date is a tie, and each took its own. For the history a chair's settles it.
+
+## Guests
+
+| option | bytes for each guest, to each member | |
+| --- | --- | --- |
+| A count that each host pushes, and names on demand | about 700 for the count alone | Estimated. A push crosses each line about six times, and with four guests to a host nearly every arrival changes a count. Every page would also need a link to every host. |
+| A host's page of names, replaced at each change | about 600, and the visits on top | Estimated. |
+| **One batch that is the visit, the name and the count, announced by its id** | 755, of which a third is badges | Measured: 1,000 guests at 50 a second on 20 hosts, in virtual time. All had all 2.5 s after the last came. |
+
+So batching was the smaller part. At 50 arrivals a second a host seldom has two to put in one batch. What paid was to send ids instead of entries, and to write one entry instead of four.
+FIVE_THOUSAND
+
+The guest's signature stays in the batch, at 64 of its 130 bytes. Without it any host could list an absent key, with the name that a chair has vouched for.
+
+The page used to signal *present* at Join, which would have made every guest known to all. A guest is now present by definition.
+
+Lists are still rebuilt whole, but at most once in 50 µs for each name. That bounds the cost at a few per cent, and does not make it independent of the meeting's size.
+
+## Join and Leave
+
+A node says in its announcement whether anybody has joined at it, because one that waits at the door can publish nothing else. A client that sends, watches or chats joins by doing so: programs that know nothing of `join` go on working, and nobody watches unlisted.
+
+The panel used to say that those who *were* in can come back through a lock, but a goodbye before the lock ends that. The words were changed, not the rule: doubt must let nobody in.
+
+## Left
+
+- A relay that is started by a command counts as a person. If it did not, no chair would see it wait at the door.
+- A guest's ticket is still an entry of its own, which all members get.

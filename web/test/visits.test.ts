@@ -1,0 +1,85 @@
+// A visit runs from Join to Leave, at a node and for a guest. Run it with ./isolated.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import { button, launch, openTab } from "./harness/browser";
+import { open, press } from "./harness/chairing";
+import { guestLink, invitationOf, startMember } from "./harness/guests";
+import { scratchFolder, startNode, tidemesh } from "./harness/nodes";
+import { eventually } from "./harness/patience";
+
+const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
+
+test("a visit runs from Join to Leave", async (t) => {
+  const chair = await startMember(t, "Ada", "host", "--title", "Flood response");
+  const browser = await launch(t);
+  const state = async () => JSON.parse(await tidemesh(chair.state, "chair", "show", "--json"));
+  const names = async (key: string) => (await state())[key].map(({ name }: { name: string }) => name).sort();
+  const rows = async () =>
+    (await tidemesh(chair.state, "attendance").catch(() => ""))
+      .trim()
+      .split("\n")
+      .slice(2)
+      .map((row) => row.split(","));
+  const join = async (page: Page, name: string) => {
+    await page.getByLabel("Your name").fill(name);
+    await page.getByLabel("Your name").press("Enter");
+  };
+
+  const [member, guest] = [await openTab(browser), await openTab(browser)];
+  const node = await startNode(t, scratchFolder(), "start");
+  await member.goto(node.page);
+  await member.getByLabel("Paste the link").fill(await invitationOf(chair));
+  await button(member, "Continue").click();
+  await guest.goto(guestLink(await invitationOf(chair)));
+  for (const page of [member, guest]) await page.getByRole("heading", { name: "Flood response" }).first().waitFor();
+
+  await t.test("those in the lobby are not listed, and not in the attendance", async () => {
+    await guest.getByText("1 other person is here").waitFor();
+    await pause(3000);
+    assert.deepEqual(await names("people"), ["Ada"]);
+    assert.deepEqual(await rows(), []);
+  });
+
+  await t.test("each has one row, which begins at Join and ends at Leave, whatever is reloaded", async () => {
+    const came = Date.now();
+    await join(member, "Ben");
+    await join(guest, "Cy");
+    await eventually("both are listed", async () => String(await names("people")) === "Ada,Ben,Cy");
+    for (const page of [member, guest]) await page.reload();
+    await open(guest, "Chat");
+    await guest.getByText("No messages yet").waitFor();
+    const went = Date.now();
+    for (const page of [member, guest]) await press(page, "Leave");
+    await eventually("both have left", async () => (await rows()).filter((row) => row[5] === "left").length === 2);
+    assert.deepEqual(await names("people"), ["Ada"]);
+    assert.equal((await rows()).length, 2);
+    for (const [, , , arrived, left] of await rows()) {
+      assert.ok(Date.parse(arrived!) >= came - 1000 && Date.parse(arrived!) < went);
+      assert.ok(Date.parse(left!) >= went - 1000);
+    }
+  });
+
+  await t.test("a guest who joins again is heard, and its message is delivered", async () => {
+    await join(guest, "Cy");
+    await eventually("it is listed", async () => String(await names("people")) === "Ada,Cy");
+    await open(guest, "Chat");
+    await guest.getByLabel("Write to everybody").fill("The bridge is down");
+    await guest.keyboard.press("Enter");
+    await guest.getByText("Delivered").waitFor();
+    assert.match(await tidemesh(chair.state, "chat"), /Cy: The bridge is down/);
+    assert.equal((await rows()).length, 3);
+    await press(guest, "Leave");
+  });
+
+  await t.test("nobody is at the door before they have given a name and joined", async () => {
+    await tidemesh(chair.state, "chair", "door", "waiting-room");
+    const newcomer = await openTab(browser);
+    await newcomer.goto(guestLink(await invitationOf(chair)));
+    await newcomer.getByText("A chair may have to let you in").waitFor();
+    assert.deepEqual(await names("waiting"), []);
+    await join(newcomer, "Di");
+    await eventually("she waits", async () => String(await names("waiting")) === "Di");
+  });
+});
