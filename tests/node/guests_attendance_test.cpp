@@ -105,6 +105,16 @@ TEST_F(AGuestOfAPausedHost, LeavesWhenItDoesIfItHasComeBack) {
   expect_to_leave_now();
 }
 
+TEST_F(AGuestsVisit, BeginsAgainWhenItIsAdmittedAgainUnlessItWasOutForOnlyAMoment) {
+  for (const auto& [out_for, visits] : {std::pair{1s, 1u}, {70s, 2u}}) {
+    order(Verb::remove, guest);
+    run_for(out_for);
+    order(Verb::admit, guest);
+    ASSERT_EQ(rows().size(), visits);
+    EXPECT_EQ(rows().back().end, Attendee::End::present);
+  }
+}
+
 TEST_F(AGuestsVisit, EndsWhenItIsRemoved) {
   order(Verb::remove, guest);
   const Date removed = rows().at(0).left;

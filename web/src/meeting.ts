@@ -285,7 +285,9 @@ export class Meeting {
 
   private merge(members: Member[], state: MeetingState): void {
     [this.members, this.state] = [members, state];
-    const standings = new Map([...(state.relays ?? []), ...state.people].map((standing) => [standing.id, standing]));
+    const standings = new Map(
+      [...(state.relays ?? []), ...state.people].map((standing) => [standing.id, standing]),
+    );
     for (const id of state.line) standings.set(id, { ...standings.get(id)!, present: true });
     const relays = (state.relays ?? []).filter(({ id }) => !members.some((member) => member.id === id));
     if (relays.some(({ id }) => id === this.pinned)) this.pinned = null;

@@ -117,7 +117,7 @@ test("a guest raises its hand again at a new host, unless it has seen a chair lo
   const invitation = { text: "", secret, deadlineMs: DEADLINE_MS, doors: [], ticket: null };
   const identity = await Identity.of(secret);
   const author = new Author(identity, invitation, "Ben");
-  /** Besides its pass and its visit. */
+  /** Besides its pass. */
   async function signalsAtNewHost() {
     const sent: Uint8Array[] = [];
     const greeting = { host: identity.id, hostRun: 1, run: 2 };
@@ -126,7 +126,7 @@ test("a guest raises its hand again at a new host, unless it has seen a chair lo
     author.followHand(false);
     author.restate();
     await author["queue"];
-    return sent.length - 2;
+    return sent.length - 1;
   }
   author.setSignal("hand", true);
   assert.equal(await signalsAtNewHost(), 1);
@@ -162,36 +162,6 @@ test("no host can make a guest sign a stamp that other nodes would refuse, or co
   }
   for (const honest of [now, endOf9999 + now]) assert.equal(await stampOfPass(honest), honest);
   assert.equal(await stampOfPass(2 ** 52), endOf9999 + now);
-});
-
-test("a guest who is admitted again begins a new visit, unless it was out for only a moment", async (t) => {
-  let now = 1_000_000;
-  t.mock.method(Date, "now", () => now);
-  const secret = createHash("sha256").digest();
-  const invitation = { text: "", secret, deadlineMs: DEADLINE_MS, doors: [], ticket: null };
-  const identity = await Identity.of(secret);
-  const author = new Author(identity, invitation, "Ben");
-  const visits = new Map<number, [arrived: number, left: number]>();
-  function send(message: Uint8Array) {
-    const from = new Reader(message.subarray(1));
-    const [, , type, run] = [from.id(), from.varint(), from.u8(), from.u32()];
-    from.bytes(from.varint()); // the name
-    if (type === 15) visits.set(run, [from.varint(), from.varint()]);
-  }
-  author["line"] = { greeting: { run: 2 }, stamp: 0, send } as unknown as Line;
-  // Only these parts of a connection follow the meeting's state.
-  const connection = { author, identity, unsent: { repeatAll() {} } };
-  async function stand(standing: string, forMs: number) {
-    GuestConnection.prototype["followState"].call(connection, { standing, hands: [] } as unknown as MeetingState);
-    await author["queue"];
-    now += forMs;
-  }
-  const story = { waiting: 10_000, admitted: 10_000, locked_out: 1000, catching_up: 20_000, removed: 30_000 };
-  for (const standing of ["waiting", "admitted", "locked_out", "admitted", "catching_up", "admitted"] as const)
-    await stand(standing, story[standing]);
-  assert.deepEqual([...visits.values()], [[1_010_000, 0]]);
-  for (const standing of ["removed", "removed", "admitted"] as const) await stand(standing, story[standing]);
-  assert.deepEqual([...visits.values()], [[1_121_000, 0], [1_010_000, 1_061_000]]);
 });
 
 test("a guest takes the cheapest node by price and delay, and the next within a second of its death", () => {

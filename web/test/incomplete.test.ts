@@ -75,7 +75,15 @@ test("nor while its node has yet to pass on the rest of a long chat", async (t) 
   const page = await openTab(await launch(t));
   const tap = await Tap.on(page);
   const part = Array.from({ length: 500 }, (_, n) => {
-    return { id: `${n}`, order: `${1000 + n}`, from: "", name: "Ben", time: 1, text: `Item ${n}`, state: "received" };
+    return {
+      id: `${n}`,
+      order: `${1000 + n}`,
+      from: "",
+      name: "Ben",
+      time: 1,
+      text: `Item ${n}`,
+      state: "received",
+    };
   });
   tap.toPage = (message, notice) => (notice?.type === "chat" ? jsonMessage(CHAT, part) : message);
   await enter(page, node.page, "Ada");

@@ -33,7 +33,8 @@ test("a visit runs from Join to Leave", async (t) => {
   await member.getByLabel("Paste the link").fill(await invitationOf(chair));
   await button(member, "Continue").click();
   await guest.goto(guestLink(await invitationOf(chair)));
-  for (const page of [member, guest]) await page.getByRole("heading", { name: "Flood response" }).first().waitFor();
+  for (const page of [member, guest])
+    await page.getByRole("heading", { name: "Flood response" }).first().waitFor();
 
   await t.test("those in the lobby are not listed, and not in the attendance", async () => {
     await guest.getByText("1 other person is here").waitFor();
@@ -52,7 +53,10 @@ test("a visit runs from Join to Leave", async (t) => {
     await guest.getByText("No messages yet").waitFor();
     const went = Date.now();
     for (const page of [member, guest]) await press(page, "Leave");
-    await eventually("both have left", async () => (await rows()).filter((row) => row[5] === "left").length === 2);
+    await eventually(
+      "both have left",
+      async () => (await rows()).filter((row) => row[5] === "left").length === 2,
+    );
     assert.deepEqual(await names("people"), ["Ada"]);
     assert.equal((await rows()).length, 2);
     for (const [, , , arrived, left] of await rows()) {

@@ -254,7 +254,8 @@ export class GuestConnection extends Connection {
   /** Its refusal goes into the meeting's log, where the chairs see it. */
   private beRefusedBy(line: Line): void {
     this.trouble = PROBLEMS.full;
-    if (this.joined && line !== this.refusedBy && line !== this.left) this.author.arrive((this.refusedBy = line));
+    if (this.joined && line !== this.refusedBy && line !== this.left)
+      this.author.arrive((this.refusedBy = line));
   }
 
   private settleIn(): void {

@@ -96,9 +96,12 @@ export class Lobby {
     if (this.meeting.keptOut) return `${whyOutside(this.meeting)[0]}.`;
     if (!status?.joined || !node.hasFoundMeeting) return "Looking for the meeting…";
     // A guest is told no names until it has joined, and a count only if the door is open.
-    if (node.isGuest && state.door !== "open") return state.door === "locked" ? "This meeting is locked." : "A chair may have to let you in.";
+    if (node.isGuest && state.door !== "open")
+      return state.door === "locked" ? "This meeting is locked." : "A chair may have to let you in.";
     if (node.isGuest && !state.headCount) return "";
-    const others = node.isGuest ? state.headCount! : people.filter((person) => takesPart(person) && person.id !== status.id).length;
+    const others = node.isGuest
+      ? state.headCount!
+      : people.filter((person) => takesPart(person) && person.id !== status.id).length;
     return others > 0
       ? `${count(others, "other person is", "other people are")} here.`
       : "Nobody else is here yet.";
