@@ -51,6 +51,7 @@ void Clearance::note(const Entry* ground) {
 bool Clearance::clears(const Entry& order) {
   doubt_ = Doubt::none;
   closings_seen_ = 0;
+  lacks_page_ = false;
   if (!order.basis) return clears_old(order.subject(), UINT64_MAX);
   note(&order);
   Chain chain{&order};
@@ -127,6 +128,7 @@ Stay Clearance::last_stay_over(const Chain& chain, const Found& own) {
 bool Clearance::clears(Chain& chain, std::vector<EntryId> opened) {
   const Entry& closing = *chain.back();
   if (closing.subject() == kLink && has_ticket_for(closing)) return true;
+  doubt_ = Doubt::none;
   const Found own = look_up(chain, name_);
   const Stay over = last_stay_over(chain, own);
   if (own.row.in > over) {
@@ -138,7 +140,13 @@ bool Clearance::clears(Chain& chain, std::vector<EntryId> opened) {
     const Late late = find_late_badge(chain, own, over);
     if (!late.is_in && !own.has_page) doubt_ = Doubt::roll_missing;
     was_listed_ = chain.size() == 1 && (own.row.flags & RollRow::kListed) != 0 && own.row.in == 0;
-    if (!late.is_in) return false;
+    lacks_page_ |= !own.has_page;
+    if (!late.is_in) {
+      // There is no doubt about somebody whom an earlier closing shut out.
+      const Doubt doubt = doubt_;
+      if (doubt != Doubt::none && doubt != Doubt::roll_missing && clears_continued(chain, opened)) doubt_ = doubt;
+      return false;
+    }
     opened.insert(opened.end(), late.under.begin(), late.under.end());
   }
   return clears_continued(chain, opened);
@@ -169,6 +177,7 @@ bool Clearance::clears_continued(Chain& chain, const std::vector<EntryId>& opene
     if (!is_cleared) return false;
   }
   const Stamp after_old = closing.basis->after_old;
+  doubt_ = Doubt::none;
   return !closing.as<Closing>()->continues_old || clears_old(closing.subject(), after_old) ||
          (closing.subject() == kDoor && was_opened([&](const Basis& basis) { return basis.after_old >= after_old; }));
 }

@@ -30,6 +30,9 @@ class Clearance {
 
   // By the last that it did not clear.
   Doubt doubt() const { return doubt_; }
+  // Of the last that it was asked about: its page of the roll is missing, so a badge may be of a stay that is
+  // over.
+  bool lacks_page() const { return lacks_page_; }
   bool was_listed() const { return was_listed_; }
   // The issuer of a late badge by which it has cleared one.
   const std::optional<PeerId>& let_in_by() const { return let_in_by_; }
@@ -70,6 +73,7 @@ class Clearance {
   Doubt doubt_ = Doubt::none;
   std::optional<PeerId> let_in_by_;
   Stay late_stay_ = 0;
+  bool lacks_page_ = false;
   bool was_listed_ = false;
   bool has_used_ticket_ = false;
   size_t closings_seen_ = 0;

@@ -75,7 +75,7 @@ struct Entry {
   Section section() const;
   Subject subject() const;
   // The one order in which everybody sees entries.
-  std::pair<Stamp, EntryId> order() const { return {stamp, id}; }
+  std::pair<Stamp, EntryId> order() const { return {stamp, name()}; }
   template <typename T>
   const T* as() const {
     return std::get_if<T>(&body);

@@ -47,7 +47,7 @@ Standing Meeting::standing_by(const PeerId& id, Date today) const {
   const bool was_served = grace_.served.contains(id);
   // A node that is catching up serves nobody, and has to fetch the roll from somebody.
   const bool awaits_roll =
-      admission.doubt == Doubt::roll_missing && (grace_.is_catching_up || (grace_.for_roll && was_served));
+      admission.doubt == Doubt::roll_missing && (grace_.is_catching_up || (was_served && (grace_.for_roll || admission.has_badge)));
   const bool awaits_badge = admission.may_have_just_come && grace_.for_badge && was_served;
   return awaits_roll || awaits_badge ? Standing::admitted : admission.standing;
 }

@@ -575,7 +575,7 @@ TEST_F(AGhost, OfSomebodyWhoOnlyEverWaitedIsOnNoRoll) {
   wake_unawares(laptop);
   run_for(8s);
   ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
-  EXPECT_NE(chair->standing(eve.id()), Standing::admitted);
+  EXPECT_NE(standing_of(chair->log(), eve.id(), today()), Standing::admitted);
 }
 
 TEST_F(AGhost, IsNotSpreadByALaptopThatWakes) {
@@ -794,8 +794,8 @@ TEST_F(AFreshGhost, IsStruckOffOnceItHasGone) {
   EXPECT_EQ(other->standing(laptop.id()), Standing::admitted);
 }
 
-// The newcomer has no link to the chair, and its visit is held up.
-TEST_F(AGhost, IsNotWhatANewcomerIsTakenForOnceItsVisitHasCome) {
+// The newcomer has no link to the chair, and its letters are held up.
+TEST_F(AGhost, IsNotWhatANewcomerIsTakenForOnceItHasToldItsStay) {
   gather(2);
   Machine &chair = machines[0], &other = machines[1], &newcomer = machines.emplace_back(2);
   newcomer.mute = true;
@@ -804,10 +804,9 @@ TEST_F(AGhost, IsNotWhatANewcomerIsTakenForOnceItsVisitHasCome) {
   run_for(15s);
   ASSERT_TRUE(chair.run->mesh.find(newcomer.id()));
   ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
-  ASSERT_EQ(other->standing(newcomer.id()), Standing::locked_out);
-  const Visit visit{newcomer.run->mesh.self().run, "", today()};
-  offer(const_cast<Log&>(chair->log()), entry_by(newcomer.id(), 0, visit));
-  run_for(1s);
+  ASSERT_EQ(standing_of(other->log(), newcomer.id(), today()), Standing::locked_out);
+  newcomer.mute = false;
+  run_for(5s);
   EXPECT_EQ(other->standing(newcomer.id()), Standing::admitted);
 }
 
@@ -827,86 +826,6 @@ TEST_F(Attendance, ALockJustAsACutHealsPutsOutNobodyWhoCameBeyondIt) {
   ASSERT_TRUE(chair->act(now, {.verb = Action::Verb::door, .door = DoorMode::locked}));
   run_for(20s);
   EXPECT_EQ(chair->standing(newcomer.id()), Standing::admitted);
-}
-
-// The chair takes two newcomers for ghosts, and learns better while it is cut off from its deputy.
-struct ACorrectedRoll : Attendance {
-  void meet(int64_t chair_ahead) {
-    Machine& chair = add(chair_ahead);
-    ASSERT_TRUE(act(chair, {Action::Verb::appoint, add().id().to_string()}));
-    for (const uint8_t number : {2, 3}) {
-      Machine& newcomer = machines.emplace_back(number);
-      newcomer.mute = true;
-      newcomer.out_of_reach = &chair;
-      start(newcomer);
-    }
-    run_for(15s);
-  }
-  void set_door(Machine& by, DoorMode mode) {
-    ASSERT_TRUE(act(by, {.verb = Action::Verb::door, .door = mode}));
-  }
-  void show_visits() {
-    for (Machine* newcomer : {&machines[2], &machines[3]}) {
-      const Visit visit{newcomer->run->mesh.self().run, "", today()};
-      offer(const_cast<Log&>(machines[0]->log()), entry_by(newcomer->id(), 0, visit));
-      run_for(1s);
-    }
-  }
-  void expect_open_once_healed() {
-    for (const size_t newcomer : {2, 3}) machines[newcomer].mute = false;
-    machines[0].side = 0;
-    run_for(60s);
-    for (const size_t chair : {0, 1}) EXPECT_EQ(door_mode(machines[chair]->log()), DoorMode::open);
-  }
-};
-
-TEST_F(ACorrectedRoll, DoesNotOvertakeTheOrderThatAnsweredIt) {
-  meet(0);
-  const Entry misdated = Entry::sign(Identity{Seed{1, 1}}, machines[0]->log().key(), today() + kDay, Door{});
-  for (const size_t chair : {0, 1}) offer(const_cast<Log&>(machines[chair]->log()), misdated);
-  set_door(machines[0], DoorMode::locked);
-  ASSERT_EQ(machines[1]->standing(machines[2].id()), Standing::locked_out);
-  machines[0].side = 1;
-  set_door(machines[1], DoorMode::open);
-  show_visits();
-  ASSERT_EQ(machines[0]->standing(machines[3].id()), Standing::admitted);
-  expect_open_once_healed();
-}
-
-TEST_F(ACorrectedRoll, DoesNotWinByItsChairsWrongClock) {
-  meet(30 * kDay);
-  machines[0].side = 1;
-  set_door(machines[0], DoorMode::locked);
-  ASSERT_EQ(machines[0]->standing(machines[3].id()), Standing::locked_out);
-  show_visits();
-  ASSERT_EQ(machines[0]->standing(machines[3].id()), Standing::admitted);
-  run_for(20s);
-  add();  // who bears out the deputy's date
-  set_door(machines[1], DoorMode::open);
-  expect_open_once_healed();
-}
-
-TEST_F(AGhost, LeavesRoomOnAFullPageForTheNewcomerThatItMayBe) {
-  gather(2);
-  Machine &chair = machines[0], &other = machines[1], &newcomer = machines.emplace_back(2);
-  Log& log = const_cast<Log&>(chair->log());
-  Sighting earlier{today()};
-  for (uint64_t number = 0; number < RollPage::kMostListed - 2; ++number) {
-    offer(log, entry_by(stranger(number), 0, Visit{RunTag{1}, "", today()}));
-    earlier.listed.push_back(fingerprint_of(stranger(number)));
-  }
-  offer(log, entry_by(chair.id(), 0, earlier));
-  for (const Entry& entry : log.between({kTopic<Visit>}, {kTopic<Tally>}))
-    offer(const_cast<Log&>(other->log()), entry);
-  newcomer.mute = true;
-  newcomer.out_of_reach = &chair;
-  start(newcomer);
-  run_for(15s);
-  ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
-  ASSERT_EQ(other->standing(newcomer.id()), Standing::locked_out);
-  offer(log, entry_by(newcomer.id(), 0, Visit{newcomer.run->mesh.self().run, "", today()}));
-  run_for(1s);
-  EXPECT_EQ(other->standing(newcomer.id()), Standing::admitted);
 }
 
 TEST_F(AGhost, WhomNobodySawGoIsNotGivenTheTimeOfItsHaunting) {

@@ -228,7 +228,7 @@ TEST_F(Dismissing, ARemovalStaysThoughAVoidOrderHadOverruledItAndTheLogWasCompac
   expect_everywhere(mal, Standing::removed);
 }
 
-TEST_F(Dismissing, AChairWhoIsAppointedAgainDoesNotRenewItsOldRemoval) {
+TEST_F(Dismissing, TheOldRemovalOfAChairWhoIsAppointedAgainCrossesAnAdmissionThatMissedIt) {
   bo.side = 1;
   order(bo, Verb::remove, mal);
   order(ada, Verb::admit, mal);
@@ -245,6 +245,9 @@ TEST_F(Dismissing, AChairWhoIsAppointedAgainDoesNotRenewItsOldRemoval) {
   gather(bo, cy);
   heal();
   pass(20s);
+  expect_everywhere(mal, Standing::removed);
+  EXPECT_EQ(ada.run->meeting.view(now).unsure_orders.size(), 1u);
+  order(ada, Verb::admit, mal);
   expect_everywhere(mal, Standing::admitted);
 }
 
@@ -476,7 +479,8 @@ TEST_F(Dismissing, OneWildStampSpoilsNoLaterDismissal) {
   push(bo, signed_by(bo, kLatestStamp, Title{"Mine"}));
   push(bo, signed_by(bo, kLatestStamp, Removal{mal.id}));
   pass(200ms);
-  EXPECT_FALSE(act(ada, {.verb = Verb::title, .text = "Ours"}));
+  order(ada, {.verb = Verb::title, .text = "Ours"});
+  EXPECT_EQ(di.run->meeting.view(now).title, "Ours");
   order(ada, Verb::dismiss, bo);
   expect_everywhere(mal, Standing::removed);
   order(ada, Verb::appoint, cy);
@@ -521,7 +525,9 @@ TEST(OlderLog, ADismissalThatSignedOrdersAgainLeavesWhatItLeftThen) {
   Bytes file;
   for (const Entry& entry : entries) append_record(file, log.key(), entry);
   load_records(file, log);
-  EXPECT_EQ(log.hash(Section::orders), entries[0].id + entries[5].id + entries[6].id);
+  EXPECT_FALSE(log.find<Title>());
+  EXPECT_TRUE(log.is_removed(kCy.id()));
+  EXPECT_FALSE(log.is_chair(kBo.id()));
 }
 
 }  // namespace

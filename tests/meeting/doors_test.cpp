@@ -22,6 +22,21 @@ class Doors : public Room {
     pass(200ms);
     stop(own);
   }
+  // It is told why, and so are the chairs, who can let in all such people at once.
+  void expect_it_to_wait_until_admitted(Laptop& own, Doubt why) {
+    expect_everywhere(own, Standing::waiting);
+    if (!own.run) gather(own);
+    EXPECT_EQ(own.run->meeting.view(now).doubt, why);
+    EXPECT_THAT(ada.run->meeting.view(now).waiting, testing::Contains(testing::Field(&Person::doubt, why)));
+    order(ada, {.verb = Verb::admit, .all = true, .in_doubt = true});
+    expect_everywhere(own, Standing::admitted);
+  }
+  void dismiss_bo_in_an_old_log() {
+    order(ada, Verb::appoint, bo);
+    stop_all();
+    for (Laptop* each : {&ada, &bo, &cy})
+      append_record(each->disk, key, Entry::sign(kOrganiser, key, today(), OldDismissal{bo.id}));
+  }
   // Mal comes after the order, by way of Cy, who has not heard of it.
   void let_mal_slip_past(const Action& action) {
     cy.side = mal.side = 1;
@@ -286,7 +301,7 @@ TEST_F(Doors, NorBecauseSomebodyElseInThatLogCameToday) {
   pass(8s);
   order(ada, {.verb = Verb::door, .door = DoorMode::locked});
   expect_everywhere(di, Standing::locked_out);
-  expect_everywhere(mal, Standing::admitted);
+  expect_everywhere(mal, Standing::locked_out);
 }
 
 // Di might be a key of Bo's own: see journal/bug-unknown-witness.md.
@@ -586,7 +601,7 @@ TEST_F(UnseenMembers, AlsoIfTheirOnlyWitnessIsAhead) {
   gather(late);
   late.side = 0;
   heal();
-  expect_everywhere(di, Standing::admitted);
+  for (const Laptop* at : {&ada, &bo, &cy, &di}) EXPECT_EQ(standing(di, *at), Standing::admitted) << at->name;
   expect_everywhere(late, Standing::locked_out);
 }
 
@@ -629,13 +644,13 @@ class LeftBeyondACut : public UnseenMembers {
   }
 };
 
-TEST_F(LeftBeyondACut, OneWhoIsBackBeforeTheNextOrderStaysIn) {
+TEST_F(LeftBeyondACut, OneWhoIsBackBeforeTheNextOrderHasToBeAdmitted) {
   gather(di);
   lock();
   stop(ada);
   gather(ada);
   heal();
-  expect_everywhere(di, Standing::admitted);
+  expect_it_to_wait_until_admitted(di, Doubt::said_goodbye);
 }
 
 TEST_F(LeftBeyondACut, OneWhoIsBackOnlyAfterItStaysOutThoughItsClockIsSlow) {
@@ -1032,10 +1047,18 @@ TEST_F(GoneUnseen, AlsoIfItIsBackBeforeASecondLock) {
   expect_once_healed(Standing::locked_out);
 }
 
-TEST_F(GoneUnseen, NotIfItLeftAfterTheLock) {
+TEST_F(GoneUnseen, OneWhoLeftAfterTheLockUnawaresHasToBeAdmitted) {
   cut();
   order(ada, kLock);
   pass(10s);
+  leave(di);
+  heal();
+  expect_it_to_wait_until_admitted(di, Doubt::said_goodbye);
+}
+
+TEST_F(GoneUnseen, ButNotOneWhoHadHeardOfIt) {
+  order(ada, kLock);
+  cut();
   leave(di);
   expect_once_healed(Standing::admitted);
 }
@@ -1056,7 +1079,7 @@ TEST_F(GoneUnseen, NorIfItWasJustComingBack) {
   leave(di);
   di.ahead_ms = static_cast<int64_t>(kHour);
   start(di);
-  while (!ada.run->mesh.participant(di.id)) pass(step);
+  while (di.run->mesh.linked().empty()) pass(step);
   order(ada, kLock);
   expect_once_healed(Standing::admitted);
 }
@@ -1253,7 +1276,7 @@ TEST_F(UnseenMembers, CannotBeMadeUpAfterwardsByAMemberWhoHasBeenHeard) {
   stop(ada);
   gather(ada);
   pass(10s);
-  expect_everywhere(late, Standing::locked_out);
+  expect_everywhere(late, Standing::waiting);
 }
 
 TEST_F(Doors, WhatADismissedChairOrderedStaysVoidWhenItIsAppointedAgain) {
@@ -1311,9 +1334,7 @@ TEST_F(Doors, AnOrganiserWhoIsAloneAppointsAFormerChairWhoseOrdersOfAnOlderLogSt
 }
 
 TEST_F(Doors, InAnOlderLogTheOrdersOfAChairWhoWasAppointedAgainStand) {
-  order(ada, Verb::appoint, bo);
-  order(ada, Verb::dismiss, bo);
-  stop_all();
+  dismiss_bo_in_an_old_log();
   append_record(cy.disk, key, Entry::sign(kOrganiser, key, today() + 1, Appointment{bo.id}));
   append_record(cy.disk, key, signed_by(bo, today() + 2, Title{"Back"}));
   gather(ada, bo, cy);
@@ -1324,9 +1345,7 @@ TEST_F(Doors, InAnOlderLogTheOrdersOfAChairWhoWasAppointedAgainStand) {
 }
 
 TEST_F(Doors, AlsoIfAnOrganiserWhoHasNotHeardOfThatAppointsItOnceMore) {
-  order(ada, Verb::appoint, bo);
-  order(ada, Verb::dismiss, bo);
-  stop_all();
+  dismiss_bo_in_an_old_log();
   append_record(cy.disk, key, Entry::sign(kOrganiser, key, today() + 1, Appointment{bo.id}));
   append_record(cy.disk, key, signed_by(bo, today() + 2, Title{"Back"}));
   gather(ada);
@@ -1367,12 +1386,13 @@ TEST_F(AppointedUnawares, ButNotALockThatItHasTakenBack) {
   EXPECT_EQ(door_mode(ada.log()), DoorMode::open);
 }
 
-TEST_F(AppointedUnawares, NorOneThatAnotherChairHas) {
+TEST_F(AppointedUnawares, ItsLockCrossesAnotherChairsOrderLikeAny) {
   order(bo, kLock);
   pass(5s);
   order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
   heal();
-  EXPECT_EQ(door_mode(cy.log()), DoorMode::waiting_room);
+  EXPECT_EQ(door_mode(cy.log()), DoorMode::locked);
+  EXPECT_THAT(ada.run->meeting.view(now).unsure_orders, testing::ElementsAre("the door"));
 }
 
 TEST_F(AppointedUnawares, SoDoItsOtherOrders) {
@@ -1467,6 +1487,88 @@ TEST_F(Doors, TwoHoldersOfTheKeyWhoBothAppointItAgainUndoNothing) {
   order(di, Verb::appoint, bo);
   heal();
   EXPECT_EQ(door_mode(cy.log()), DoorMode::locked);
+}
+
+// Cy's stopwatch is lost with its run, so only the dates are left.
+TEST_F(UnseenMembers, DoNotIncludeAStrangerWhoseIssuerHasRestarted) {
+  cy.side = mal.side = 1;
+  pass(10s);
+  order(ada, kLock);
+  pass(1s);
+  gather(mal);
+  stop(cy);
+  stop(mal);
+  gather(cy);
+  heal();
+  expect_it_to_wait_until_admitted(mal, Doubt::dated_after);
+}
+
+TEST_F(UnseenMembers, AreShownToTheChairsWithWhoLetThemInAndGoWithThatMember) {
+  bo.side = di.side = 1;
+  pass(40s);
+  gather(di);
+  order(ada, kLock);
+  heal();
+  const std::vector<Person> people = ada.run->meeting.view(now).people;
+  for (const Person& each : people) EXPECT_EQ(each.let_in_by, each.id == di.id ? std::optional{bo.id} : std::nullopt);
+  for (const Duration wait : {0min, 5min}) {
+    pass(wait);
+    expect_everywhere(di, Standing::admitted);
+  }
+  order(ada, Verb::remove, bo);
+  EXPECT_EQ(standing(di, cy), Standing::locked_out);
+}
+
+TEST_F(Doors, AdmittingThoseInDoubtLeavesOtherNewcomersWaiting) {
+  order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
+  gather(mal);
+  EXPECT_FALSE(act(ada, {.verb = Verb::admit, .all = true, .in_doubt = true}));
+  expect_everywhere(mal, Standing::waiting);
+}
+
+TEST_F(Doors, ThoseWhoAreInStayThoughTheChairDiesBeforeItsRollHasLeft) {
+  ASSERT_TRUE(act(ada, kLock));
+  const Entry lock = *ada.log().find(kDoor);
+  ada.run.reset();
+  push(bo, lock);
+  push(cy, lock);
+  pass(60s, [&] { ASSERT_EQ(standing(bo, cy), Standing::admitted); });
+  EXPECT_TRUE(cy.run->mesh.is_serving());
+  gather(mal);
+  expect_everywhere(mal, Standing::waiting);
+}
+
+TEST_F(Doors, ADeputyWhoAdmitsAllUndoesNoRemovalThatItHadMissed) {
+  order(ada, Verb::appoint, bo);
+  order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
+  leave(bo);
+  order(ada, Verb::remove, mal);
+  stop_all();
+  gather(bo, mal, di);
+  pass(30s);
+  order(bo, {.verb = Verb::admit, .all = true});
+  ASSERT_EQ(standing(mal, bo), Standing::admitted);
+  gather(ada);
+  expect_everywhere(mal, Standing::removed);
+  EXPECT_EQ(standing(di, ada), Standing::admitted);
+  for (const Laptop* chair : {&ada, &bo})
+    EXPECT_THAT(chair->run->meeting.view(now).unsure_orders, testing::ElementsAre(HasSubstr("admission")));
+}
+
+TEST_F(Doors, TheOrganiserIsToldWhenItsDismissalHasUndoneALockAndANewLink) {
+  order(ada, Verb::appoint, bo);
+  gather(di);
+  for (Laptop* each : {&ada, &cy}) leave(*each);
+  order(bo, {Verb::new_link});
+  order(bo, kLock);
+  for (Laptop* each : {&bo, &di}) leave(*each);
+  gather(ada, cy);
+  order(ada, Verb::dismiss, bo);
+  gather(di);
+  EXPECT_THAT(ada.run->meeting.view(now).void_orders, testing::UnorderedElementsAre("the door", "the link"));
+  order(ada, kLock);
+  order(ada, {Verb::new_link});
+  EXPECT_THAT(ada.run->meeting.view(now).void_orders, testing::IsEmpty());
 }
 
 }  // namespace

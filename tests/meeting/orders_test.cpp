@@ -65,7 +65,7 @@ class MutingAcrossACut : public Room {
     pass(5s);
   }
   // Bo mutes Cy, and Ada then gives these orders about everybody without having heard of that.
-  void cross(std::initializer_list<Verb> verbs) {
+  void cross(const std::vector<Verb>& verbs) {
     bo.side = cy.side = 1;
     order(bo, Verb::mute, cy);
     for (const Verb verb : verbs) order(ada, {.verb = verb, .all = true});
@@ -77,26 +77,25 @@ class MutingAcrossACut : public Room {
   }
 };
 
-TEST_F(MutingAcrossACut, MutingEverybodyLiftsNoLaterMuteOfAChair) {
-  cross({Verb::unmute});
-  expect_muted(false);
-  cross({Verb::mute});
-  expect_muted(true);
+TEST_F(MutingAcrossACut, NoOrderAboutEverybodyLiftsAMuteThatItHadNotHeardOf) {
+  for (const auto& verbs : {std::vector{Verb::unmute}, {Verb::mute}, {Verb::unmute, Verb::mute}}) {
+    cross(verbs);
+    expect_muted(true);
+    EXPECT_EQ(ada.run->meeting.view(now).unsure_orders.size(), verbs.back() == Verb::unmute ? 1u : 0u);
+    order(ada, {.verb = Verb::unmute, .all = true});
+    expect_muted(false);
+    EXPECT_THAT(ada.run->meeting.view(now).unsure_orders, testing::IsEmpty());
+  }
 }
 
-TEST_F(MutingAcrossACut, NorBringsBackOneThatHadBeenLifted) {
-  cross({Verb::unmute, Verb::mute});
-  expect_muted(false);
+TEST_F(MutingAcrossACut, NorDoesAnUnmutingByNameLiftAMutingOfAllThatItHadNotHeardOf) {
+  bo.side = di.side = 1;
+  order(ada, {.verb = Verb::mute, .all = true});
+  order(bo, Verb::unmute, di);
+  bo.side = di.side = 0;
+  pass(15s);
   EXPECT_TRUE(is_muted(cy.log(), di.id));
-  cross({});
-  expect_muted(true);
-}
-
-TEST_F(MutingAcrossACut, NorOneThatAnotherChairHadLifted) {
-  cross({Verb::unmute});
-  stop(ada);
-  order(bo, {.verb = Verb::mute, .all = true});
-  EXPECT_FALSE(is_muted(di.log(), cy.id));
+  EXPECT_EQ(bo.run->meeting.view(now).unsure_orders.size(), 1u);
 }
 
 using Spotlighting = Room;
@@ -436,20 +435,6 @@ TEST_F(WrongDate, OfAChairDoesNotUndoWhatItLaterOrdersAgainInCompany) {
   expect_everywhere(mal, Standing::removed);
 }
 
-TEST_F(WrongDate, OfAChairWhoHasHeardNoOtherDoesNotBeatALaterOrder) {
-  gather(ada, bo, cy);
-  order(ada, Verb::appoint, bo);
-  bo.ahead_ms = kMonth;
-  for (Laptop* chair : {&bo, &ada}) {
-    stop_all();
-    gather(*chair);
-    order(*chair, {.verb = Verb::title, .text = chair->name});
-  }
-  stop_all();
-  gather(ada, bo, cy);
-  EXPECT_EQ(cy.run->meeting.view(now).title, "Ada");
-}
-
 // Bo and then Ada give an order, each alone, and are started again before they meet.
 class LoneOrders : public Room {
  protected:
@@ -467,25 +452,33 @@ class LoneOrders : public Room {
     gather(cy, di, ada, bo);
     pass(10s);
   }
-  static auto unsure(Laptop& at, Instant now) { return at.run->meeting.view(now).unsure_orders; }
+  // Nothing but their dates tells which was the later.
+  void expect_title_or_a_warning(const std::string& later, bool dates_are_right) {
+    EXPECT_THAT(unsure(ada, now), testing::ElementsAre("the title"));
+    EXPECT_EQ(cy.run->meeting.view(now).title, ada.run->meeting.view(now).title);
+    EXPECT_TRUE(!dates_are_right || cy.run->meeting.view(now).title == later);
+    order(ada, {.verb = Verb::title, .text = later});
+    EXPECT_EQ(cy.run->meeting.view(now).title, later);
+    EXPECT_THAT(unsure(ada, now), testing::IsEmpty());
+  }
+  static std::vector<std::string> unsure(Laptop& at, Instant now) { return at.run->meeting.view(now).unsure_orders; }
 };
 
-TEST_F(LoneOrders, TheLaterWinsWhicheverClockIsWrongAndWhicheverWay) {
-  for (const int64_t ahead_ms : {-kMonth, kMonth}) {
+TEST_F(LoneOrders, AreToldAsCrossedWhicheverClockIsWrongAndWhicheverWay) {
+  for (const int64_t ahead_ms : {int64_t{0}, -kMonth, kMonth}) {
     for (const bool bo_is_later : {true, false}) {
       bo.ahead_ms = ahead_ms;
       give_alone(bo_is_later ? ada : bo, {.verb = Verb::title, .text = "earlier"});
       give_alone(bo_is_later ? bo : ada, {.verb = Verb::title, .text = "later"});
       meet();
-      EXPECT_EQ(cy.run->meeting.view(now).title, "later") << ahead_ms << bo_is_later;
-      EXPECT_THAT(unsure(ada, now), testing::IsEmpty());
+      expect_title_or_a_warning("later", ahead_ms == 0);
       stop_all();
       now += 31 * 24h;
     }
   }
 }
 
-TEST_F(LoneOrders, TheLatestOfThreeWinsThoughTwoClocksAreAhead) {
+TEST_F(LoneOrders, SoAreThreeOfWhichTwoClocksAreAhead) {
   gather(ada, bo, cy, di, mal);
   order(ada, Verb::appoint, mal);
   stop_all();
@@ -497,8 +490,7 @@ TEST_F(LoneOrders, TheLatestOfThreeWinsThoughTwoClocksAreAhead) {
     for (Laptop* chair : turns) give_alone(*chair, {.verb = Verb::title, .text = chair->name});
     gather(cy, di, ada, bo, mal);
     pass(20s);
-    EXPECT_EQ(cy.run->meeting.view(now).title, turns[2]->name) << turns[0]->name << " was first";
-    EXPECT_THAT(unsure(ada, now), testing::IsEmpty());
+    expect_title_or_a_warning(turns[2]->name, false);
     stop_all();
     now += 62 * 24h;
   } while (std::ranges::next_permutation(turns).found);
@@ -537,32 +529,34 @@ TEST_F(LoneOrders, SoDoesThatOfTwoWhoEachHaveCompany) {
   }
 }
 
-TEST_F(LoneOrders, OneThatWasFoundToBeTheLaterStaysWhenItsChairHasGoneOrSetItsClock) {
-  bo.ahead_ms = kMonth;
-  give_alone(ada, {Verb::remove, mal.id.to_string()});
-  give_alone(bo, {.verb = Verb::admit, .who = mal.id.to_string(), .text = "Mal"});
-  meet();
-  expect_everywhere(mal, Standing::admitted);
-  stop_all();
-  gather(cy, di, ada);
-  pass(10s);
-  expect_everywhere(mal, Standing::admitted);
-  bo.ahead_ms = 0;
-  gather(bo);
-  pass(10s);
-  expect_everywhere(mal, Standing::admitted);
-  EXPECT_THAT(unsure(ada, now), testing::IsEmpty());
-}
-
-// Bo's order is then byte for byte one that was given an hour later, by a clock that was right.
-TEST_F(LoneOrders, DISABLED_TheLaterWinsThoughTheWrongDateHasPassedWhenTheyMeet) {
+TEST_F(LoneOrders, AreToldAsCrossedThoughTheWrongDateHasPassedWhenTheyMeet) {
   bo.ahead_ms = kHour;
   give_alone(bo, {.verb = Verb::title, .text = "earlier"});
   give_alone(ada, {.verb = Verb::title, .text = "later"});
   bo.ahead_ms = 0;
   now += 2h;
   meet();
-  EXPECT_EQ(cy.run->meeting.view(now).title, "later");
+  expect_title_or_a_warning("later", false);
+}
+
+TEST_F(LoneOrders, TheLaterWinsIfTheChairWithTheWrongClockRunsOn) {
+  bo.ahead_ms = kMonth;
+  bo.side = 1;
+  gather(bo, ada, cy, di);
+  order(bo, {.verb = Verb::title, .text = "earlier"});
+  pass(10s);
+  order(ada, {.verb = Verb::title, .text = "later"});
+  bo.side = 0;
+  pass(60s);
+  expect_title_or_a_warning("later", true);
+}
+
+TEST_F(LoneOrders, ARemovalHoldsOverAnAdmissionThatMissedItWhateverTheirDates) {
+  give_alone(ada, {Verb::remove, mal.id.to_string()});
+  give_alone(bo, {.verb = Verb::admit, .who = mal.id.to_string(), .text = "Mal"});
+  meet();
+  expect_everywhere(mal, Standing::removed);
+  EXPECT_THAT(unsure(ada, now), testing::ElementsAre(HasSubstr("admission")));
 }
 
 TEST_F(LoneOrders, ALockOfTheOtherChairsIsGivenAgainToo) {
@@ -641,6 +635,20 @@ TEST_F(Naming, SomebodyWhoWasRemovedCannotComeBackUnderAnotherName) {
 }
 
 using Rolls = Room;
+
+// The first makes up 60,000 keys, each of which gives badges in its turn.
+std::vector<Entry> made_up_badges(const Key& meeting, const PeerId& first, Date date) {
+  std::vector<Entry> entries;
+  for (uint64_t number = 0; number < 2000; ++number) {
+    Badges batch{1, RunTag{1}, date, {}, {{veil_of(meeting, stranger(number)), 1}}};
+    for (Random random{number}; batch.given.size() < Badges::kMostGiven;) {
+      batch.given.push_back({{}, 1});
+      std::ranges::generate(batch.given.back().name, std::ref(random));
+    }
+    entries.push_back(entry_by(number == 0 ? first : stranger(number - 1), 2, batch));
+  }
+  return entries;
+}
 
 TEST_F(Rolls, SomebodyWhoOnlyEverWaitedIsOnNone) {
   gather(ada, bo);
@@ -743,17 +751,13 @@ TEST_F(Rolls, AFloodOfBadgesStrandsNobodyWhomNoChairSaw) {
   expect_everywhere(cy, Standing::admitted);
 }
 
-TEST_F(Rolls, NorDoMadeUpVisitorsWhoAllFallOnOneMembersPage) {
+TEST_F(Rolls, NorDoMadeUpVisitorsWhoOverflowTheRoll) {
   gather(ada, bo, mal);
   stop(ada);
   pass(40s);
   gather(cy);
   stop_all();
-  for (uint8_t number = 0; number < 100; ++number) {
-    PeerId made_up = cy.id;
-    made_up.key[8] ^= static_cast<uint8_t>(number + 1);
-    append_record(bo.disk, key, badge_by(mal, made_up, today(), number + 1u));
-  }
+  for (const Entry& entry : made_up_badges(key, mal.id, today())) append_record(bo.disk, key, entry);
   ada.disk = bo.disk;
   gather(ada, bo);
   order(ada, {Verb::new_link});
@@ -788,20 +792,6 @@ TEST_F(Rolls, ThoseOfAnOlderLogStillCountAndPassIntoTheNext) {
     EXPECT_EQ(standing(cy, ada), Standing::admitted);
     EXPECT_EQ(standing(di, ada), Standing::waiting);
   }
-}
-
-// Bo makes up 60,000 keys, each of which gives badges in its turn.
-std::vector<Entry> made_up_badges(const Key& meeting, const PeerId& first, Date date) {
-  std::vector<Entry> entries;
-  for (uint64_t number = 0; number < 2000; ++number) {
-    Badges batch{1, RunTag{1}, date, {}, {{veil_of(meeting, stranger(number)), 1}}};
-    for (Random random{number}; batch.given.size() < Badges::kMostGiven;) {
-      batch.given.push_back({{}, 1});
-      std::ranges::generate(batch.given.back().name, std::ref(random));
-    }
-    entries.push_back(entry_by(number == 0 ? first : stranger(number - 1), 2, batch));
-  }
-  return entries;
 }
 
 // The node's one thread does this whenever an entry has come to a full log.
