@@ -235,7 +235,7 @@ class Daemon {
     const std::vector<std::string> told = std::exchange(void_orders_, loop_.node().meeting().void_orders());
     for (const std::string& subject : void_orders_) {
       if (!contains(told, subject))
-        spdlog::warn("your order on {} is void, as you had been dismissed; a chair can give it again",
+        spdlog::warn("an order on {} is void, as its chair had been dismissed; a chair can give it again",
                      subject);
     }
   }

@@ -355,9 +355,12 @@ void add_chair(const AddCommand& add, const Path& socket) {
       .flag("--now", "now", true, "Close it though this node has long waited for orders that do not come");
   order("admit", "Let somebody in, or all who wait, and vouch for their name")
       .who_or_all()
+      .flag("--in-doubt", "in_doubt", true, "All who wait though they may have been in when the door closed")
       .word("--name", "The name to vouch for (default: the one that they give)", false)
       .number("--days", "For how long (default: 30)");
-  order("remove", "Shut somebody out. Follow with new-link, or they can come back as somebody new").who();
+  order("remove", "Shut somebody out. Follow with new-link, or they can come back as somebody new")
+      .who()
+      .flag("--hide", "hide", true, "Hide their messages too, and those of keys that only they let in");
   order("new-link", "Print a new link. The old one then works only for those who have been in")
       .flag("--now", "now", true, "Do not wait to hear who came while this node was away");
   order("title", "Name the meeting").word("text", "Up to 64 bytes");

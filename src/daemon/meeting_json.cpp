@@ -23,6 +23,7 @@ constexpr std::array kFlagVerbs{"present", "screen", "screen_only", "record"};  
 constexpr std::array kFlagKeys{"present", "screen", "screen_only", "recording"};
 constexpr std::array kPlaces{"line", "presenter", "barred"};
 constexpr std::array kDoors{"open", "waiting_room", "locked"};
+constexpr std::array kDoubts{"", "roll_missing", "dated_after", "said_goodbye", "unvouched", "heard_late"};
 constexpr std::array kStandings{"catching_up", "admitted", "waiting", "locked_out", "removed"};
 constexpr std::array kChatStates{"received", "sending", "delivered", "sent"};
 constexpr std::array kEnds{"unknown", "", "left", "last heard"};
@@ -90,6 +91,9 @@ Action take_action(Action::Verb verb, Fields& fields) {
   if (is_one_of(say, title)) fields.take("text", action.text);
   if (!is_one_of(say, hand, places, door, new_link, title)) fields.take("who", action.who);
   if (is_one_of(mute, unmute, lower_hand, admit)) fields.take("all", action.all);
+  if (is_one_of(admit)) fields.take("in_doubt", action.in_doubt);
+  if (is_one_of(remove)) fields.take("hide", action.hide);
+  action.all |= action.in_doubt;
   if (is_one_of(door, new_link, dismiss)) fields.take("now", action.at_once);
   if (verb == hand) fields.take("on", action.on);
   if (verb == camera) fields.choose("place", action.place, kPlaces);
@@ -127,6 +131,8 @@ Json people_to_json(const std::vector<Person>& people) {
     flag("guest", person.guest);
     flag("vouched", person.vouched_until != 0);
     if (person.vouched_until != 0) json["vouched_until"] = person.vouched_until;
+    if (person.doubt != meeting::Doubt::none) json["doubt"] = word_for(person.doubt, kDoubts);
+    if (person.let_in_by) json["let_in_by"] = person.let_in_by->to_string();
     flag("muted", person.muted);
     flag("camera", person.camera);
     flag("presenter", person.place == Place::presenter);
@@ -209,6 +215,10 @@ std::string view_to_json(const View& view) {
     state[fmt::format("{}_missed", what)] = true;
     state[fmt::format("{}_missed_from", what)] = ids_to_json(*ids);
   }
+  if (view.doubt != meeting::Doubt::none) state["doubt"] = word_for(view.doubt, kDoubts);
+  if (!view.may_lack_orders_of.empty()) state["may_lack_orders_of"] = ids_to_json(view.may_lack_orders_of);
+  if (view.date_is_unconfirmed) state["date_unconfirmed"] = true;
+  for (const EntryId closing : view.closings) state["closings"].push_back(message_id(closing));
   if (view.ticket) state["ticket"] = view.ticket->to_string();
   if (view.unmuting) state["unmuting"] = message_id(*view.unmuting);
   if (view.unbarring) state["unbarring"] = message_id(*view.unbarring);

@@ -15,6 +15,42 @@ std::string spaced(std::string word) {
   return word;
 }
 
+// For somebody who waits, though it may have been in when a chair closed the door or replaced the link.
+std::string describe_doubt(const std::string& doubt) {
+  if (doubt == "roll_missing") return "the list of those who were in has not arrived";
+  if (doubt == "dated_after") return "a clock says that the order came first, and it may be wrong";
+  if (doubt == "said_goodbye") return "left before hearing of the order";
+  if (doubt == "unvouched") return "seen only by others who have to be admitted";
+  return "the word of having been in came too late";
+}
+
+std::string describe_checks(const Json& state) {
+  std::string text;
+  const auto check = [&](const char* key, fmt::format_string<std::string> words) {
+    for (const Json& each : state.value(key, Json::array()))
+      text += fmt::format("Check     {}\n", fmt::format(words, each.get<std::string>()));
+  };
+  check("unsure_orders",
+        "two chairs' orders on {} have crossed, and the stricter holds, or else the later; give the right one again");
+  check("lost_removals", "a dismissed chair had removed {}; that has lapsed, so remove or admit them");
+  check("void_orders", "an order on {} is void, as its chair had been dismissed; a chair can give it again");
+  check("may_lack_orders_of", "this node may lack orders that {:.8} claims to have");
+  if (state.contains("date_unconfirmed"))
+    text += "Check     no chair has confirmed the date by which admissions expire here\n";
+  for (const Json& person : state["people"]) {
+    if (!person.contains("let_in_by")) continue;
+    text += fmt::format("Check     {:.8} is in by the word of {:.8} that they came before the door or the link changed\n",
+                        person["id"].get<std::string>(), person["let_in_by"].get<std::string>());
+  }
+  for (const Json& person : state["waiting"]) {
+    if (!person.contains("doubt")) continue;
+    text += fmt::format("Check     {:.8} may have been in already: {}; `admit --in-doubt` lets in all such\n",
+                        person["id"].get<std::string>(), describe_doubt(person["doubt"]));
+  }
+  if (state.contains("doubt")) text += fmt::format("Why       {}\n", describe_doubt(state["doubt"]));
+  return text;
+}
+
 std::string describe_person(const Json& person) {
   std::vector<std::string> notes;
   for (const auto& [key, value] : person.items()) {
@@ -50,21 +86,7 @@ std::string describe_meeting(const Json& state) {
       state["organiser"] ? ", the organiser" : "", spaced(state["door"]),
       state["places"].is_null() ? "any number" : "at most " + state["places"].dump());
   if (state["all_muted"]) text += "Sound     all are muted but the chairs, and those unmuted since\n";
-  for (const Json& subject : state.value("unsure_orders", Json::array())) {
-    text += fmt::format(
-        "Check     two chairs gave orders on {}, one with a wrong date; give the right one again\n",
-        subject.get<std::string>());
-  }
-  for (const Json& words : state.value("lost_removals", Json::array())) {
-    text +=
-        fmt::format("Check     a dismissed chair had removed {}; that has lapsed, so remove or admit them\n",
-                    words.get<std::string>());
-  }
-  for (const Json& subject : state.value("void_orders", Json::array())) {
-    text += fmt::format(
-        "Check     your order on {} is void, as you had been dismissed; a chair can give it again\n",
-        subject.get<std::string>());
-  }
+  text += describe_checks(state);
   if (!state["spotlight"].is_null())
     text += describe_list("Spotlight", Json::array({state["spotlight"]}), people);
   for (const auto& [heading, key] : {std::pair{"Recording", "recording"},
@@ -80,7 +102,8 @@ std::string describe_meeting(const Json& state) {
 }
 
 std::string describe_standing(const Json& state) {
-  return state["standing"] == "admitted" ? "" : fmt::format("You are   {}\n", spaced(state["standing"]));
+  const std::string why = state.contains("doubt") ? fmt::format(" ({})", describe_doubt(state["doubt"])) : "";
+  return state["standing"] == "admitted" ? "" : fmt::format("You are   {}{}\n", spaced(state["standing"]), why);
 }
 
 // Further lines are indented, so that none can pass for another's message.

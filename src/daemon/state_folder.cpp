@@ -14,6 +14,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "client/messages.h"
+#include "daemon/store.h"
 #include "meeting/history/archive.h"
 #include "meeting/orders.h"
 #include "meeting/saved.h"
@@ -149,7 +150,21 @@ Result<StateFolder> StateFolder::open(const std::filesystem::path& path) {
                 path.string());
   }
   folder->remove(kPageAddressFile);
-  return StateFolder{path, std::move(*folder)};
+  const Result<> moved = move_into_store(path, *folder);
+  const std::filesystem::path store = store_of(path);
+  // On a full disk the call goes on with the files where they are.
+  if (!moved && store == path) return StateFolder{path, path, *folder, *folder};
+  Result<Folder> inner = moved.and_then([&] { return Folder::make(store); });
+  if (!inner || !inner->try_lock()) {
+    return fail("cannot keep files in {} ({})", store.string(),
+                inner ? "another node is using it" : inner.error().message);
+  }
+  return StateFolder{path, store, std::move(*inner), std::move(*folder)};
+}
+
+StateFolder StateFolder::look_at(const std::filesystem::path& path) {
+  const std::filesystem::path store = store_of(path);
+  return StateFolder{path, store, Folder::look_at(store), Folder::look_at(store)};
 }
 
 std::string StateFolder::page_token() { return to_hex(secret("page-token", Need::handy)).substr(0, 32); }
@@ -198,10 +213,10 @@ void StateFolder::save_cap(std::optional<Rate> cap) {
 
 std::vector<StateFolder::KnownMeeting> StateFolder::known_meetings(const std::filesystem::path& path) {
   namespace fs = std::filesystem;
-  const StateFolder folder{path, Folder::look_at(path)};
+  const StateFolder folder = look_at(path);
   std::vector<std::pair<fs::file_time_type, std::string>> files{{fs::file_time_type::max(), "meeting"}};
   std::error_code ignored;
-  for (const fs::directory_entry& file : fs::directory_iterator{path, ignored}) {
+  for (const fs::directory_entry& file : fs::directory_iterator{folder.path_, ignored}) {
     if (file.path().extension() == ".link")
       files.emplace_back(file.last_write_time(ignored), file.path().filename().string());
   }
@@ -322,7 +337,7 @@ Bytes StateFolder::load_log(const Invitation& meeting) const {
 }
 
 Result<> StateFolder::check_log(const std::filesystem::path& path, const Invitation& meeting) {
-  const std::filesystem::path log = path / (stem_of(meeting) + ".log");
+  const std::filesystem::path log = store_of(path) / (stem_of(meeting) + ".log");
   // A running node may be in the middle of a write.
   return check_records(log, read_records(log).bytes, meeting).or_else([&](const Error&) {
     std::this_thread::sleep_for(100ms);
@@ -331,7 +346,7 @@ Result<> StateFolder::check_log(const std::filesystem::path& path, const Invitat
 }
 
 Result<> StateFolder::check_history(const std::filesystem::path& path, const Invitation& meeting) {
-  const StateFolder folder{path, Folder::look_at(path)};
+  const StateFolder folder = look_at(path);
   for (const char* suffix : kOldHistorySuffixes) {
     if (folder.has_moved(meeting, suffix)) continue;
     if (const Result<> whole = folder.check_file(meeting, suffix); !whole) return whole;
@@ -378,7 +393,7 @@ Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records
 }
 
 std::filesystem::path StateFolder::history_path(const std::filesystem::path& path, const Invitation& meeting) {
-  return path / (stem_of(meeting) + kHistorySuffix);
+  return store_of(path) / (stem_of(meeting) + kHistorySuffix);
 }
 
 StateFolder::ReadPart StateFolder::history_reader(const std::filesystem::path& path, const Invitation& meeting,
@@ -402,7 +417,7 @@ StateFolder::ReadPart StateFolder::open_history(const Invitation& meeting) {
   std::ignore = move_old_history(meeting, false);
   // Other members will be told that all of it is safe here.
   folder_.sync(stem_of(meeting) + kHistorySuffix);
-  return history_reader(path_, meeting);
+  return history_reader(top_path_, meeting);
 }
 
 Result<size_t> StateFolder::save_history(const Invitation& meeting, ByteView records) {
@@ -429,7 +444,7 @@ bool StateFolder::is_cramped(const Invitation& meeting) const {
   // Room to begin the log afresh once more, and then some.
   constexpr uintmax_t kReserveBytes = 4 * kLongestLogBytes;
   std::error_code error;
-  const uintmax_t size = std::filesystem::file_size(history_path(path_, meeting), error);
+  const uintmax_t size = std::filesystem::file_size(history_path(top_path_, meeting), error);
   return !error && size > kLongestLogBytes && std::filesystem::space(path_, error).available < kReserveBytes;
 }
 
@@ -464,7 +479,7 @@ Result<> StateFolder::move_old_history(const Invitation& meeting, bool replaces_
   }
   // So that trying again takes no more room.
   std::unordered_set<meeting::EntryId> moved;
-  const ReadPart read = history_reader(path_, meeting);
+  const ReadPart read = history_reader(top_path_, meeting);
   meeting::Archive{key}.load([&](meeting::Extent part) { return read(part.offset, part.length); },
                              [&](const meeting::Entry& entry, size_t) { moved.insert(entry.id); });
   Bytes records;
@@ -473,7 +488,7 @@ Result<> StateFolder::move_old_history(const Invitation& meeting, bool replaces_
     if (saved && (!records.empty() || has_lost_history_)) saved = save_history(meeting, records);
     records.clear();
   };
-  const Result<> all_read = read_old_history(path_, meeting, [&](const meeting::Entry& entry) {
+  const Result<> all_read = read_old_history(top_path_, meeting, [&](const meeting::Entry& entry) {
     if (moved.insert(entry.id).second) meeting::append_record(records, key, entry);
     if (records.size() > kLongestLogBytes) save();
   });
@@ -493,11 +508,11 @@ Result<> StateFolder::move_old_history(const Invitation& meeting, bool replaces_
 
 Result<> StateFolder::read_old_history(const std::filesystem::path& path, const Invitation& meeting,
                                        const std::function<void(const meeting::Entry&)>& take) {
-  const StateFolder folder{path, Folder::look_at(path)};
+  const StateFolder folder = look_at(path);
   const Key key = meeting::Log{meeting.secret}.key();
   Result<> outcome;
   for (const char* suffix : kOldHistorySuffixes) {
-    const std::filesystem::path name = path / (stem_of(meeting) + suffix);
+    const std::filesystem::path name = folder.path_ / (stem_of(meeting) + suffix);
     std::error_code error;
     const uintmax_t size = std::filesystem::file_size(name, error);
     if (error == std::errc::no_such_file_or_directory || folder.has_moved(meeting, suffix)) continue;

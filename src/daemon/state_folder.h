@@ -92,8 +92,6 @@ class StateFolder {
   static Result<> check_history(const std::filesystem::path& path, const Invitation& meeting);
   // Appends, and waits for the disk. Returns the log's size.
   Result<size_t> save_log(const Invitation& meeting, ByteView records, bool afresh);
-  // Call before saving orders that they would skip, and so undo.
-  void bar_older_programs() { folder_.bar_older_programs(); }
 
   // The chat and the visits have a file of their own, which is only ever appended to.
   static std::filesystem::path history_path(const std::filesystem::path& path, const Invitation& meeting);
@@ -112,7 +110,7 @@ class StateFolder {
   // Gives what old logs have and that file has not. If some cannot be read, it gives the rest, and then fails. Needs no lock.
   static Result<> read_old_history(const std::filesystem::path& path, const Invitation& meeting,
                                    const std::function<void(const meeting::Entry&)>& take);
-  const std::filesystem::path& path() const { return path_; }
+  const std::filesystem::path& path() const { return top_path_; }
 
   // Tries the files that are owed again. Fails while the identity, a key or a link is among them.
   Result<> save_owed();
@@ -125,8 +123,9 @@ class StateFolder {
     Need need;
   };
 
-  StateFolder(std::filesystem::path path, Folder folder)
-      : path_(std::move(path)), folder_(std::move(folder)) {}
+  StateFolder(std::filesystem::path top_path, std::filesystem::path store, Folder folder, Folder top)
+      : top_path_(std::move(top_path)), path_(std::move(store)), folder_(std::move(folder)), top_(std::move(top)) {}
+  static StateFolder look_at(const std::filesystem::path& path);
 
   bool was_hosted(const std::string& stem) const;
   void save_link(const Invitation& meeting, Need need);
@@ -151,8 +150,10 @@ class StateFolder {
   Result<> keep_unreadable(const std::string& name);
   void put_aside(const std::string& name, const std::string& suffix);
 
-  std::filesystem::path path_;
-  Folder folder_;                        // holds the lock
+  std::filesystem::path top_path_;
+  std::filesystem::path path_;  // of the store
+  Folder folder_;
+  Folder top_;                           // holds the lock
   std::map<std::string, File> owed_;     // by name
   std::map<std::string, Seed> secrets_;  // each stays the same for the whole run
   bool warned_of_failure_ = false;

@@ -166,7 +166,7 @@ void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arriva
   // A page that is reloaded need not wait for its last connection to fall silent.
   for (auto& [other_id, other] : guests_) {
     if (other_id != id && other.is_here() && other.hosting->pass.who == pass.who)
-      dismiss(now, other_id, other, Answer::Verdict::displaced);
+      dismiss(now, other_id, other, Answer::Verdict::no_room);
   }
   const bool fits = guest.is_here() || price_for(guest);
   if (!guest.hosting) {
@@ -376,8 +376,6 @@ void Guests::publish(Instant now, Guest& guest, const Publish& published) {
 void Guests::handle_timeout(Instant now) {
   if (now < next_wake() || !tick_.due(now)) return;
   for (auto& [id, guest] : guests_) {
-    if (guest.is_here() && meeting_.is_outdated(guest.hosting->pass))
-      dismiss(now, id, guest, Answer::Verdict::displaced);
     if (!meeting_.is_admitted() || needs_another_run(now, guest))
       dismiss(now, id, guest, Answer::Verdict::no_room);
     submit_signals(now, guest);

@@ -70,7 +70,7 @@ struct Pong {
   std::optional<Duration> price;
 };
 struct Answer {
-  enum class Verdict : uint8_t { taken_in, no_room, displaced };
+  enum class Verdict : uint8_t { taken_in, no_room };
   Verdict verdict = Verdict::taken_in;
 };
 struct Frame {

@@ -28,7 +28,7 @@ std::vector<const meeting::Entry*> new_evidence_about(const meeting::Log& log, c
     if (chairs.contains(chair) || orders.chairs().dismissals_of(chair) > 0)
       std::ranges::copy(orders.chairs().entries_about(chair), std::back_inserter(evidence));
   }
-  std::erase_if(evidence, [&](const Entry* entry) { return entry->as<Title>() || !sent.insert(entry->id).second; });
+  std::erase_if(evidence, [&](const Entry* entry) { return entry->as<Title>() || entry->section() == Section::badges || !sent.insert(entry->id).second; });
   return evidence;
 }
 

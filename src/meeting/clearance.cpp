@@ -232,7 +232,9 @@ Clearance::Late Clearance::find_late_badge(const Chain& chain, const Found& own,
       Doubt doubt = Doubt::unvouched;
       const bool is_timely = is_in_time(chain, badge, steps[next].found, doubt);
       // A stranger's own word, or that of keys which a removed member has made up, raises no doubt.
-      if (next == 0 && badge.issuer->is_rooted && (is_timely || doubt != Doubt::unvouched)) doubt_ = doubt;
+      if (next == 0 && badge.issuer->is_rooted && (is_timely || doubt != Doubt::unvouched) &&
+          doubt_ != Doubt::said_goodbye)
+        doubt_ = doubt;
       if (!is_timely) continue;
       seen.insert(badge.issuer->name);
       steps.push_back({badge.issuer->name, look_up(chain, badge.issuer->name), next, &badge});

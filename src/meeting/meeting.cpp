@@ -248,15 +248,6 @@ void Meeting::review_admission(Instant now) {
   ++changes_;
 }
 
-bool Meeting::is_outdated(const Pass& pass) const {
-  if (const QuietGuests::Latest* later = quiet_.later_than(pass)) return later->is_seated;
-  const auto latest = guests_.latest.find(pass.who);
-  if (latest == guests_.latest.end() || latest->second.pass.since <= pass.since) return false;
-  // A page that was reloaded beyond a cut can have signed a lower stamp than its last. An admitted guest's
-  // next will do: see next_stamp().
-  return latest->second.stage != Hosting::Stage::gone || standing(pass.who) != Standing::admitted;
-}
-
 bool Meeting::has_lost_run(const Pass& pass) const {
   if (quiet_.later_than(pass)) return true;
   const auto latest = guests_.latest.find(pass.who);
@@ -265,17 +256,7 @@ bool Meeting::has_lost_run(const Pass& pass) const {
   return holder == guests_.holders.end() ? mesh_.is_nodes_run(pass.run) : holder->second != pass.who;
 }
 
-// A guest's next pass must beat its last, whatever stamp the host of that one told it to give. But
-// nobody who is outside may move the meeting's stamps.
-Stamp Meeting::next_stamp(Instant now) {
-  const Date today = moment(now).today;
-  const Stamp usual = log_.next_stamp(today);
-  for (const auto& [id, hosting] : guests_.latest) {
-    if (hosting.pass.since >= usual && standing(id) == Standing::admitted)
-      log_.follow_clock(hosting.pass.since + 1);
-  }
-  return log_.next_stamp(today);
-}
+Stamp Meeting::next_stamp(Instant now) { return log_.next_stamp(moment(now).today); }
 
 void Meeting::review_cameras() {
   cameras_stale_ = false;

@@ -54,8 +54,6 @@ class Meeting {
   // Publishes what a guest has signed.
   Result<> submit(Instant now, Entry entry);
   Standing standing(const PeerId& id) const;
-  // It has since gone to another node, or opened another page.
-  bool is_outdated(const Pass& pass) const;
   // A later pass hides it. Or somebody else has its run here, or claims it and may have it at other nodes.
   bool has_lost_run(const Pass& pass) const;
   bool is_claimed_by(const Pass& pass, RunTag host) const {

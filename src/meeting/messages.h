@@ -29,6 +29,7 @@ struct Summary {
   Stamp clock = 0;  // so that a newcomer whose own is slow does not jump the line for a camera
   bool caught_up = false;
   bool with_badges = false;  // which are in no hurry, and are compared less often
+  bool is_out = false;       // by its own log, so it asks to be shown what admits it
   bool is_answer = false;    // and so opens no comparison
   Date date = 0;             // by the sender's wall clock
 

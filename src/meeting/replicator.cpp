@@ -103,6 +103,9 @@ void Replicator::push(Instant now, const Entry& entry, std::optional<Peer> from)
   std::vector<Peer> targets = mesh_.partners(now);
   // A node that has only just come has links, but no partners yet.
   if (targets.empty() && !from && !mesh_.linked().empty()) targets.push_back(mesh_.linked().front());
+  // A long roll must have left its chair before that has told each of a crowd of partners.
+  if (!from && (entry.as<Closing>() || entry.as<Roll>()) && targets.size() > 2 * kFirstHolders)
+    targets.resize(kFirstHolders + 1);
   const Section section = entry.section();
   Unspread own{section, entry.id};
   for (const Peer target : targets) {
@@ -213,8 +216,9 @@ bool Replicator::takes_from_outsider(Peer from, const Entry& entry) const {
 void Replicator::receive(Instant now, Peer from, Entry entry, bool pushed) {
   const bool outsider = mesh_.is_outsider(from);
   if (outsider && !takes_from_outsider(from, entry)) return;
-  // It cannot tell yet whether the bearer is in the meeting, or knows that it is not in it itself.
-  if (is_private(entry.section()) && !(admitted_ && catch_up_.done())) return;
+  // It cannot tell yet whether the bearer is in the meeting. One that is not in it itself is sent only its
+  // grounds.
+  if (is_private(entry.section()) && (admitted_ ? !catch_up_.done() : pushed || outsider)) return;
   if (log_.weigh(entry) != Log::Verdict::wanted) {
     if (!pushed) freshness_.note_declined(from, entry);
     return;
@@ -255,6 +259,10 @@ void Replicator::handle(Instant now, Date today, Peer from, const Summary& their
   freshness_.note(now, today, from, theirs);
   if (was_catching_up && catch_up_.done()) compare_at_ = now;
   parting_.note(now, from, theirs);
+  if (Instant& told_at = contact(from).told_grounds_at; theirs.is_out && now >= told_at + kCompareEvery) {
+    told_at = now;
+    send_grounds(now, from, mesh_.member(from).id);
+  }
   if (!theirs.caught_up) show_recorders(now, from, theirs);
   if (theirs.caught_up) hand_out_unspread(from, theirs);
   if (theirs.caught_up && theirs.hashes[0] != log_.hash(Section::orders)) repeat_barriers(now, from);
@@ -390,6 +398,7 @@ void Replicator::summarise(Instant now, Peer to, Summary summary) {
       admitted_ && log_.find<Certificate>(self) && standing_of(log_, self, today_) != Standing::admitted;
   summary.date = is_wrong ? 0 : today_;
   summary.stay = stay_;
+  summary.is_out = !admitted_;
   freshness_.describe(summary);
   show_barrier(now, to);
   outbox_.send(to, summary, Priority::order);

@@ -35,8 +35,6 @@ class Folder {
   void sync(const std::string& name) const;
   void rename(const std::string& name, const std::string& to);
   void remove(const std::string& name);
-  // Older programs refuse a folder that has the sticky bit, or on Windows one whose `lock` is a folder.
-  void bar_older_programs();
   const std::string& why_not() const { return why_not_; }
 
  private:

@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "base/algorithms.h"
 #include "guest/messages.h"
 #include "guest/testimony.h"
-#include "meeting/admission.h"
+#include "meeting/chair.h"
 
 namespace tidemesh::guest {
 namespace {
@@ -29,7 +31,7 @@ TEST(Grounds, AreTheBytesThatThePageIsTestedWith) {
   const Fingerprint named = sign(chair, Removal{id(10), "Named"}).fingerprint();
   sign(chair, Removal{id(11), "Witnessed"}).countersign(witness, log.key());
   sign(chair, Removal{id(12), "Void"});
-  sign(organiser, Dismissal{chair.id(), {1, 0, {named, fingerprint_of(witness.id())}}});
+  sign(organiser, OldDismissal{chair.id(), {1, 0, {named, fingerprint_of(witness.id())}}});
   sign(organiser,
        OldLink{id(4), {1, 0, {fingerprint_of(id(10)), fingerprint_of(id(11)), fingerprint_of(id(12))}}});
   sign(Identity{Seed{13}}, make_ticket(Seed{4}, id(13)));
@@ -40,7 +42,7 @@ TEST(Grounds, AreTheBytesThatThePageIsTestedWith) {
 
   Bytes all;
   for (const Entry& entry : entries) {
-    if (log.weigh(entry, 2000) == Log::Verdict::wanted) log.add(entry);
+    if (log.weigh(entry) == Log::Verdict::wanted) log.add(entry);
     const Bytes ground = encode(Ground{entry});
     Writer{all}.varint(ground.size());
     Writer{all}.bytes(ground);
@@ -56,9 +58,67 @@ TEST(Grounds, AreTheBytesThatThePageIsTestedWith) {
 }
 
 TEST(Grounds, SoAreThoseOfAnOrderWithATerm) {
-  const Entry order = Entry::sign(Identity{Seed{2}}, Log{secret_of(Seed{1})}.key(), 2000, Removal{}, 1500);
+  const Entry order{.author = Identity{Seed{2}}.id(), .stamp = 2000, .body = Removal{}, .term = 1500};
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(order.fingerprint(), "")), "2c7ed02bc863b813bd72a9eccec51170")
       << fmt::format("{:02x}", fmt::join(encode(Ground{order}), ""));
+}
+
+// The organiser and its deputy Bo give orders that cross, and Bo is dismissed and appointed again.
+TEST(Grounds, SoAreThoseOfOrdersThatNameEachOther) {
+  const Identity organiser{Seed{1}}, bo{Seed{2}}, witness{Seed{3}};
+  const auto id = [](uint8_t member) { return Identity{Seed{member}}.id(); };
+  Log log{secret_of(Seed{1})};
+  Bytes all;
+  Stamp stamp = 1000;
+  const auto add = [&](const Entry& entry) {
+    if (log.weigh(entry) == Log::Verdict::wanted) log.add(entry);
+    const Bytes ground = encode(Ground{entry});
+    Writer{all}.varint(ground.size());
+    Writer{all}.bytes(ground);
+    return entry;
+  };
+  const auto give = [&](const Identity& author, Draft draft) {
+    const Entry* term = log.orders().chairs().term_of(author.id());
+    if (term && draft.basis) draft.basis->term = term->id;
+    return add(Entry::sign(author, log.key(), ++stamp, draft.body, draft.basis));
+  };
+  const auto close = [&](Closing closing, const std::vector<uint8_t>& in) {
+    closing.pages = 1;
+    const Entry order = give(organiser, draft_of(log, closing));
+    Roll page{{}, order.id};
+    page.last.fill(0xff);
+    for (const uint8_t member : in) page.rows.push_back({veil_of(log.key(), id(member)), 5});
+    give(organiser, {page, Basis{}});
+    return order.id;
+  };
+  give(organiser, {founding_of(Seed{1})});
+  add(Entry::sign(organiser, log.key(), kFirstAppointment, Appointment{bo.id()}));
+  const Draft unaware = draft_of(log, Certificate{id(10), "Crossed", 5000});
+  for (const uint8_t member : {10, 11}) give(organiser, draft_of(log, Removal{id(member)}));
+  give(bo, unaware);
+  give(organiser, draft_of(log, Certificate{id(11), "Back", 5000}));
+  const Entry named = give(bo, draft_of(log, Removal{id(12)}));
+  Entry witnessed = give(bo, draft_of(log, Removal{id(13)}));
+  give(bo, draft_of(log, Removal{id(14)}));
+  give(organiser, {Dismissal{{}, bo.id(), 7, {}, false, false, {1, 0, {named.fingerprint(), fingerprint_of(witness.id())}}}});
+  witnessed.countersign(witness, log.key());
+  add(witnessed);
+  give(organiser, {appointment_of(log, bo.id())});
+  const EntryId first = close({.mode = DoorMode::waiting_room}, {10, 12, 13, 14, 15, 16, 18, 19});
+  const EntryId second = close({.mode = DoorMode::locked, .continues = {first}}, {10, 12, 13, 14, 15, 17, 19});
+  const auto late = [&](uint8_t member, Stay in, Stay over) {
+    return Amendment::Late{{veil_of(log.key(), id(member)), in, over}, witness.id()};
+  };
+  give(organiser, {Amendment{{}, second, {late(18, 6, 0), late(19, 0, 5)}}, Basis{}});
+
+  std::vector<int> shut_out;
+  for (uint8_t member = 10; member <= 20; ++member) {
+    if (standing_of(log, id(member), 2000) != Standing::admitted) shut_out.push_back(member);
+  }
+  EXPECT_EQ(shut_out, (std::vector{10, 12, 13, 16, 17, 19, 20}));
+  std::string saved;
+  std::getline(std::ifstream{TIDEMESH_SOURCE_DIR "/web/test/grounds_by_name.hex"}, saved);
+  EXPECT_EQ(saved, fmt::format("{:02x} {:02x}", fmt::join(secret_of(Seed{1}), ""), fmt::join(all, "")));
 }
 
 class Evidence : public testing::Test {
@@ -73,7 +133,7 @@ class Evidence : public testing::Test {
   template <typename Kind>
   std::vector<Entry> shown_about(const PeerId& id) {
     std::vector<Entry> shown;
-    for (const Entry* entry : new_evidence_about(log, id, sent)) {
+    for (const Entry* entry : new_evidence_about(log, id, 2000, sent)) {
       if (entry->as<Kind>()) shown.push_back(*entry);
     }
     return shown;
@@ -89,9 +149,9 @@ TEST_F(Evidence, ARemovalIsShownAgainOnceItIsCountersigned) {
   Entry removal = sign(chair, Removal{outsider.id(), "Out"});
   log.add(removal);
   EXPECT_EQ(shown_about<Removal>(outsider.id()).size(), 1);
-  log.add(sign(organiser, Dismissal{chair.id(), {1, 0, {fingerprint_of(member.id())}}}));
+  log.add(sign(organiser, OldDismissal{chair.id(), {1, 0, {fingerprint_of(member.id())}}}));
   removal.countersign(member, log.key());
-  ASSERT_EQ(log.weigh(removal, 2000), Log::Verdict::wanted);
+  ASSERT_EQ(log.weigh(removal), Log::Verdict::wanted);
   log.add(removal);
   const std::vector<Entry> shown = shown_about<Removal>(outsider.id());
   ASSERT_EQ(shown.size(), 1);
@@ -104,8 +164,8 @@ TEST_F(Evidence, NamesNoChairButThoseWhoseOrdersAreShownOrVoid) {
   EXPECT_TRUE(shown_about<Appointment>(outsider.id()).empty());
   log.add(sign(chair, Removal{outsider.id(), "Out"}));
   EXPECT_EQ(shown_about<Appointment>(outsider.id()).size(), 1);
-  for (const Appointment terms : {Appointment{member.id(), false}, Appointment{member.id(), true, stamp}}) {
-    log.add(sign(organiser, terms));
+  for (const bool chairs : {false, true}) {
+    log.add(sign(organiser, Appointment{member.id(), chairs, chairs ? stamp : 0}));
     EXPECT_EQ(shown_about<Appointment>(outsider.id()).size(), 1);
   }
 }

@@ -1079,7 +1079,7 @@ TEST_F(GoneUnseen, NorIfItWasJustComingBack) {
   leave(di);
   di.ahead_ms = static_cast<int64_t>(kHour);
   start(di);
-  while (di.run->mesh.linked().empty()) pass(step);
+  while (!ada.run->mesh.participant(di.id) || !ada.run->mesh.link(*ada.run->mesh.find(di.id)).up) pass(step);
   order(ada, kLock);
   expect_once_healed(Standing::admitted);
 }

@@ -158,42 +158,40 @@ TEST_F(Guests, DISABLED_GetTheCameraPlaceOfAMemberThatHasCrashed) {
   if (guest.target == Rate{}) std::abort();  // worse than what is known
 }
 
-// Its first host's stamps are ahead, and the second hears of that pass too late, as across a cut.
+// Its first pass has a high number, and the second host hears of that too late, as across a cut.
 class AGuestWithALaterPass : public Guests {
  protected:
-  std::optional<Verdict> verdict_at_second_host(bool has_left_first) {
-    guest.pass.since = nodes[1]->meeting().next_stamp(now) + 3'600'000;
+  void expect_to_be_sent_on_and_then_taken_in(bool has_left_first) {
+    const meeting::Stay first = guest.pass.since = nodes[1]->meeting().next_stamp(now) + 3'600'000;
     arrive(guest, 1);
     if (has_left_first) guest.send(now, guest::Depart{});
     guest.pass.since = nodes[2]->meeting().next_stamp(now);
     arrive(guest, 2);
     run_for(2s);
-    return guest.verdict;
+    ASSERT_EQ(guest.verdict, Verdict::no_room);
+    // A page numbers its own passes, so no host can make it sign one that it cannot outdo.
+    guest.pass.since = first + 1;
+    arrive(guest, 3);
+    run_for(2s);
+    EXPECT_EQ(guest.verdict, Verdict::taken_in);
   }
 
   Guest& guest = guests.emplace_back(kSecret, 0);
 };
 
-TEST_F(AGuestWithALaterPass, IsSentOnAndNotToldThatItIsElsewhereIfThatPageHasGone) {
-  ASSERT_EQ(verdict_at_second_host(true), Verdict::no_room);
-  guest.pass.since = nodes[3]->meeting().next_stamp(now) - 1;
-  arrive(guest, 3);
-  run_for(2s);
-  EXPECT_EQ(guest.verdict, Verdict::taken_in);
+TEST_F(AGuestWithALaterPass, IsSentOnIfThatPageHasGone) {
+  expect_to_be_sent_on_and_then_taken_in(true);
   count();
   EXPECT_EQ(guest.frames[Track::video], 25u);
 }
 
-// See journal/bug-guest-falsely-elsewhere.md.
-TEST_F(AGuestWithALaterPass, DISABLED_NorIfItStillWaitsAtTheDoor) {
+TEST_F(AGuestWithALaterPass, AlsoIfItStillWaitsAtTheDoor) {
   ASSERT_TRUE(chair().meeting().act(now, {.verb = Verb::door, .door = meeting::DoorMode::waiting_room}));
   run_for(1s);
-  EXPECT_NE(verdict_at_second_host(true), Verdict::displaced);
+  expect_to_be_sent_on_and_then_taken_in(true);
 }
 
-TEST_F(AGuestWithALaterPass, IsToldSoIfThatPageIsStillOpen) {
-  EXPECT_EQ(verdict_at_second_host(false), Verdict::displaced);
-}
+TEST_F(AGuestWithALaterPass, AlsoIfItsFirstHostSaysThatItIsStillThere) { expect_to_be_sent_on_and_then_taken_in(false); }
 
 TEST_F(Guests, PassesThatNoPageWouldSignMoveNobodysStamps) {
   Guest& guest = guests.emplace_back(kSecret, 0);

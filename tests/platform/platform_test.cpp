@@ -57,19 +57,17 @@ TEST_F(Platform, AFolderKeepsWhatIsWrittenByteForByte) {
   EXPECT_EQ(again.read("kept", 100), std::nullopt);
 }
 
-TEST_F(Platform, AFolderThatIsBarredToOlderProgramsStillTakesOneNodeAtATime) {
-  for (int run = 0; run < 2; ++run) {
-    Folder folder = Folder::make(scratch).value();
-    ASSERT_TRUE(folder.try_lock());
-    folder.bar_older_programs();
+TEST_F(Platform, AFolderThatWasBarredToOlderProgramsStillTakesOneNodeAtATime) {
 #ifdef _WIN32
-    EXPECT_TRUE(fs::is_directory(scratch / "lock"));
+  fs::create_directories(scratch / "lock");
 #else
-    EXPECT_EQ(fs::status(scratch).permissions(), fs::perms{01700});
+  fs::create_directories(scratch);
+  fs::permissions(scratch, fs::perms{01700});
 #endif
-    EXPECT_FALSE(Folder::make(scratch).value().try_lock());
-    EXPECT_TRUE(folder.replace("file", "new", ""));
-  }
+  Folder folder = Folder::make(scratch).value();
+  ASSERT_TRUE(folder.try_lock());
+  EXPECT_FALSE(Folder::make(scratch).value().try_lock());
+  EXPECT_TRUE(folder.replace("file", "new", ""));
 }
 
 TEST_F(Platform, AWriteThatFailsSaysSo) {

@@ -156,13 +156,6 @@ void Folder::rename(const std::string& name, const std::string& to) {
 
 void Folder::remove(const std::string& name) { unlinkat(handle_->get(), name.c_str(), 0); }
 
-void Folder::bar_older_programs() {
-  struct stat about;
-  if (fstat(handle_->get(), &about) == 0 && !(about.st_mode & S_ISVTX) &&
-      fchmod(handle_->get(), S_ISVTX | 0700) == 0)
-    handle_->names_unsynced = true;
-}
-
 bool Folder::note(bool saved) {
   if (!saved) why_not_ = errno_text();
   return saved;

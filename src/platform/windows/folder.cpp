@@ -45,7 +45,7 @@ OwnedHandle open_to_read(const std::filesystem::path& path) {
   }
 }
 
-// It is `lock`, or a file inside that once it has been made a folder to bar older programs.
+// It is `lock`, or a file inside that where version 0.2.0 has made it a folder.
 std::filesystem::path lock_in(const std::filesystem::path& folder) {
   std::error_code ignored;
   return std::filesystem::is_directory(folder / "lock", ignored) ? folder / "lock" / "lock" : folder / "lock";
@@ -172,19 +172,6 @@ void Folder::rename(const std::string& name, const std::string& to) {
 }
 
 void Folder::remove(const std::string& name) { DeleteFileW((handle_->path / name).c_str()); }
-
-// They do not start unless they can open `lock` as a file. A step that fails is tried again at the next call.
-void Folder::bar_older_programs() {
-  const std::filesystem::path lock = handle_->path / "lock";
-  if (handle_->unmade || lock_in(handle_->path) != lock) return;
-  // A full disk shows here, while the lock is still held.
-  const std::filesystem::path draft = handle_->path / "lock.new";
-  CreateDirectoryW(draft.c_str(), only_this_user());
-  if (!open_file(draft / "lock", 0, OPEN_ALWAYS)) return;
-  handle_->lock.reset();
-  if (DeleteFileW(lock.c_str())) move_file(draft, lock);
-  try_lock();
-}
 
 bool Folder::note(bool saved) {
   if (!saved) why_not_ = errno_text();
