@@ -17,14 +17,14 @@ const Seed kAttacker{2};
 constexpr Date kToday = 1'800'000'000'000;
 constexpr Duration kStep = 5ms;
 
-enum Step : uint8_t { letter, signed_entry, saved_log, saved_record, fetched_entry, lifted_entry, kSteps };
+enum Step : uint8_t { letter, signed_entry, saved_log, saved_record, fetched_entry, kSteps };
 
-// In an input, this stands for the term of the attacker's appointment.
-constexpr Stamp kPresentTerm = 1;
+// In an input, these stand for the attacker's appointment, and for the order on the door that is in force.
+constexpr EntryId kPresentTerm = 1;
+constexpr EntryId kPresentDoor = 1;
 
-// In an input's first byte. It gives a stop something to have been lifted by, though the attacker is no
-// chair.
-constexpr uint8_t kPresents = 2;
+// In an input's first byte. It gives badges and rolls a closing to be about, though the attacker is no chair.
+constexpr uint8_t kLocks = 2;
 
 struct Host {
   Host(const Seed& identity, const Invitation& invitation, Config config, Instant now)
@@ -55,27 +55,28 @@ Bytes bytes_of(const Entry& entry) {
   return bytes;
 }
 
-Stamp present_term(const Log& log) {
-  for (const Entry& entry : log.between({kTopic<Appointment>}, {kTopic<Appointment> + 1})) {
-    if (entry.as<Appointment>()->who == Identity{kAttacker}.id()) return entry.stamp;
-  }
-  return 0;
-}
-
 // `words` are a stamp and a body, as in an entry.
 std::optional<Entry> sign(ByteView words, const Log& log) {
   Bytes padded(sizeof(PeerId));
   Writer{padded}.bytes(words);
   padded.resize(kMaxLetterBytes);
   Reader in{padded};
-  const Entry entry = Entry::read(in);
+  Entry entry = Entry::read(in);
   if (!in.ok()) return std::nullopt;
-  return Entry::sign(Identity{kAttacker}, log.key(), entry.stamp, entry.body,
-                     entry.term == kPresentTerm ? present_term(log) : entry.term);
+  const Entry* term = log.orders().chairs().term_of(Identity{kAttacker}.id());
+  if (term && entry.basis && entry.basis->term == kPresentTerm) entry.basis->term = term->id;
+  std::visit(
+      [&](auto& body) {
+        if constexpr (requires { body.closing; }) {
+          if (body.closing == kPresentDoor && log.find(kDoor)) body.closing = log.find(kDoor)->id;
+        }
+      },
+      entry.body);
+  return Entry::sign(Identity{kAttacker}, log.key(), entry.stamp, entry.body, entry.basis);
 }
 
-void write_signed(Writer& out, Step step, Stamp stamp, const Body& body, Stamp term = 0) {
-  const Bytes whole = bytes_of({.stamp = stamp, .body = body, .term = term});
+void write_signed(Writer& out, Step step, Stamp stamp, const Body& body, const std::optional<Basis>& basis) {
+  const Bytes whole = bytes_of({.stamp = stamp, .body = body, .basis = basis});
   out.u8(step);
   write_piece(out,
               ByteView{whole}.subspan(sizeof(PeerId), whole.size() - sizeof(PeerId) - sizeof(Signature)));
@@ -116,9 +117,8 @@ void run(ByteView input) {
   Reader in{input};
   const uint8_t role = in.u8();
   const bool chairs = role % 2;
-  if (role & kPresents)
-    TM_CHECK(honest.meeting.act(
-        now, {.verb = Action::Verb::camera, .who = attacker_id, .place = Place::presenter}));
+  if (role & kLocks)
+    TM_CHECK(honest.meeting.act(now, {.verb = Action::Verb::door, .door = DoorMode::locked, .at_once = true}));
   if (chairs) TM_CHECK(honest.meeting.act(now, {Action::Verb::appoint, attacker_id}));
   const Log& log = honest.meeting.log();
   const uint64_t orders = log.hash(Section::orders);
@@ -127,11 +127,9 @@ void run(ByteView input) {
     const uint8_t what = in.u8() % kSteps;
     const ByteView piece = read_piece(in);
     if (what == letter) attacker.mesh.post(target, {piece.begin(), piece.end()});
-    const bool signs = what == signed_entry || what == fetched_entry || what == lifted_entry;
+    const bool signs = what == signed_entry || what == fetched_entry;
     if (const auto entry = signs ? sign(piece, log) : std::nullopt) {
-      attacker.mesh.post(target, encode(what == signed_entry    ? Message{Pushed{*entry}}
-                                        : what == fetched_entry ? Message{Fetched{*entry}}
-                                                                : Message{Lifted{*entry}}));
+      attacker.mesh.post(target, encode(what == signed_entry ? Message{Pushed{*entry}} : Message{Fetched{*entry}}));
     }
     if (Log scratch{secret}; what == saved_log) {
       load_records(piece, scratch);
@@ -150,7 +148,7 @@ void run(ByteView input) {
   Bytes file = honest.meeting.take_unsaved().records;
   load_records(file, loaded);
   TM_CHECK(!has_lost_records(file, log.key()));
-  for (const Section section : {Section::orders, Section::signals, Section::chat, Section::visits})
+  for (const Section section : kLogSections)
     TM_CHECK(loaded.hash(section) == log.hash(section));
   if (odd_records.empty()) return;
   Writer{file}.bytes(odd_records);
@@ -160,14 +158,30 @@ void run(ByteView input) {
 std::vector<Bytes> seeds() {
   const PeerId victim = Identity{Seed{1}}.id();
   const RollPage roll{2, 1, {fingerprint_of(victim)}};
+  const Key key = Log{secret_of(kOrganiserKey)}.key();
+  const Fingerprint name = veil_of(key, Identity{Seed{4}}.id());
   std::vector<Bytes> inputs;
-  for (const uint8_t chairs : {0, 1}) {
-    for (const auto& [stamp, term] :
-         {std::pair<Stamp, Stamp>{kToday + 5000, 0}, {kToday + 5000, kPresentTerm}, {kLatestStamp, 0}}) {
+  for (const uint8_t chairs : {0, 1, 2, 3}) {
+    for (const auto& [stamp, basis] : {std::pair<Stamp, std::optional<Basis>>{kToday + 5000, std::nullopt},
+                                       {kToday + 5000, Basis{kPresentTerm, {1, 2}, 5, {3}}},
+                                       {kLatestStamp, std::nullopt}}) {
       Writer out{inputs.emplace_back(Bytes{chairs})};
       for (const Body& body : std::vector<Body>{Founding{},
                                                 Appointment{victim, false},
-                                                Dismissal{victim, roll},
+                                                OldDismissal{victim, roll},
+ Dismissal{{}, victim, 1, {2}, false, true, roll},
+ Reappointment{{}, victim, {1}},
+ Door{},
+ Closing{{}, DoorMode::locked, {}, {1}, true, 1},
+ Closing{{}, DoorMode::locked, victim},
+ Roll{{}, kPresentDoor, {}, name, {{name, 1}}},
+ Amendment{{}, kPresentDoor, {{{name, 1}, victim}}, {1}},
+ Redating{{}, 1, kToday},
+ Badges{1, {}, kToday - 1000, {1}, {{name, 1}}},
+ Register{{}, {name}},
+ Withdrawal{kPresentDoor},
+ Goodbye{kToday, {1}},
+ Unknown{200},
                                                 Sighting{kToday, roll.listed},
                                                 Title{"title"},
                                                 Certificate{victim, "name", kToday + kDay},
@@ -189,42 +203,23 @@ std::vector<Bytes> seeds() {
                                                 Tally{},
                                                 Dating{},
                                                 LostRemoval{victim}}) {
-        write_signed(out, signed_entry, stamp, body, term);
-      }
-    }
-    // Orders, and then the stops that they took the place of.
-    Writer out{inputs.emplace_back(Bytes{chairs})};
-    for (const PeerId& who : {victim, Identity{kAttacker}.id(), Identity{Seed{4}}.id(), kEverybody}) {
-      for (const auto& [stop, lifting] : std::vector<std::pair<Body, Body>>{
-               {Mute{who, true}, Mute{who, false}},
-               {CameraOrder{who, Place::barred}, CameraOrder{who}},
-               {Removal{who, "name"}, Certificate{who, "name", kToday + kDay}}}) {
-        write_signed(out, fetched_entry, kToday + 5002, lifting);
-        write_signed(out, lifted_entry, kToday + 5000, stop);
-        write_signed(out, lifted_entry, kToday + 5001, stop, kToday + 4000);  // of a term that is not known
+        write_signed(out, signed_entry, stamp, body, basis);
       }
     }
   }
-  Writer out{inputs.emplace_back(Bytes{kPresents})};
-  write_signed(out, lifted_entry, kToday - 1, CameraOrder{Identity{kAttacker}.id(), Place::barred});
+  Writer out{inputs.emplace_back(Bytes{kLocks})};
   for (const Message& message :
        std::vector<Message>{Summary{}, Branches{}, Listing{Range{}.branch(3), {1, 2}}, Listing{},
                             AskReceipts{{1}}, Receipts{{1}}, TurnedAway{}, PassedOn{.ids = {1}},
-                            BackedSummary{}, Fetched{}, Lifted{}, Doubted{}}) {
+                            Summary{.is_out = true}, Fetched{}, Aged{1, 1}, Doubted{}}) {
     out.u8(letter);
     write_piece(out, encode(message));
   }
   const Stamp locked_at = kToday + 5000;
-  const Key key = Log{secret_of(kOrganiserKey)}.key();
   for (const Record& record : std::vector<Record>{
            Entry::sign(Identity{Seed{1}}, key, locked_at, Door{DoorMode::locked, RollPage{}}), WasSent{1},
-           Mark::keeps_sightings, Mark::chat_rush_ended, Mark::doubts_follow, OpenRoll{locked_at, kToday},
-           OpenLink{{locked_at, kToday}, victim}, HeardOut{kToday, victim},
-           LeftOff{locked_at, kToday, Identity{kAttacker}.id(), kToday},
-           LeftOff{0, kToday, Identity{kAttacker}.id(), kToday, victim},
-           Entry::sign(Identity{Seed{1}}, key, locked_at, Mute{victim, false}), Mark::stop_follows,
-           Entry::sign(Identity{Seed{1}}, key, locked_at - 1, Mute{victim, true}),
-           SavedDoubt{{Identity{kAttacker}.id(), RunTag{1}, 1, true}, false, locked_at}}) {
+           Mark::keeps_sightings, Retired<3>{}, Entry::sign(Identity{Seed{1}}, key, locked_at, Mute{victim, false}),
+           Entry::sign(Identity{Seed{1}}, key, locked_at, Closing{}, Basis{})}) {
     Bytes file;
     append_record(file, key, record);
     out.u8(saved_log);

@@ -116,23 +116,10 @@ class Checker {
     return order.confirmed && survives(order, end) && (heard_of || witnesses.any());
   }
 
-  // Whoever has appointed its author since did so later, and knew of the dismissal.
-  bool predates_appointments(const Item& order) const {
-    for (size_t number = 0; number < items_.size(); ++number) {
-      const Item& each = items_[number];
-      if (each.appoints != order.by || order.knew.contains(number)) continue;
-      const bool knew = std::ranges::any_of(each.knew, [&](size_t known) {
-        return items_[known].dismisses == order.by && !order.knew.contains(known);
-      });
-      if (!knew || !each.dated_right || each.at_ms <= order.at_ms + kGlanceMs) return false;
-    }
-    return true;
-  }
-
   bool must_not_count(size_t number) const {
     const Item& order = items_[number];
     const Answers& end = history_.at_the_end[0];
-    if (order.is_removal() || order.needs_no_chair || (end.chairs[order.by] && !predates_appointments(order)))
+    if (order.is_removal() || order.needs_no_chair || (end.chairs[order.by] && !order.lets_in))
       return false;
     const std::vector<const Item*> dismissals = dismissals_over(order);
     return !dismissals.empty() && std::ranges::all_of(dismissals, [&](const Item* dismissal) {
@@ -152,14 +139,13 @@ class Checker {
   // What is in force must be an order that no order which counts has overruled.
   void check_orders() {
     std::map<std::string, std::vector<size_t>> subjects;
-    bool chairs_dated_right = true;
     for (size_t number = 0; number < items_.size(); ++number) {
       if (items_[number].kind == Item::Kind::order) subjects[items_[number].subject].push_back(number);
-      if (items_[number].dismisses) chairs_dated_right &= items_[number].dated_right;
     }
     const std::map<std::string, std::string>& in_force = history_.at_the_end[0].orders;
     for (const auto& [subject, orders] : subjects) {
-      const bool by_time = chairs_dated_right &&
+      // Of any other two that have crossed, the stricter holds: see model_test.cpp.
+      const bool by_time = (subject == "title" || subject == "link") &&
                            std::ranges::all_of(orders, [&](size_t each) { return items_[each].dated_right; });
       std::vector<size_t> counting;
       std::ranges::copy_if(orders, std::back_inserter(counting),

@@ -8,7 +8,7 @@ test("a guest whose clock is a month behind takes no host whose certificate has 
   const door = order({
     kind: "door",
     open: false,
-    roll: { pages: 1, page: 0, listed: [keyOf(0).slice(32)] },
+    roll: { pages: 1, page: 0, listed: [keyOf(0).slice(32)], veiled: false },
   });
   const today = Date.now() + 30 * DAY_MS;
   const orders = [FOUNDING, door, order({ kind: "certificate", who: keyOf(1), until: today - DAY_MS })];
@@ -23,7 +23,7 @@ test("a member who calls a good certificate expired keeps no guest out, and if r
   const door = order({
     kind: "door",
     open: false,
-    roll: { pages: 1, page: 0, listed: [keyOf(0).slice(32)] },
+    roll: { pages: 1, page: 0, listed: [keyOf(0).slice(32)], veiled: false },
   });
   const orders = [FOUNDING, door, order({ kind: "certificate", who: keyOf(1), until: Date.now() + DAY_MS })];
   const full = search([

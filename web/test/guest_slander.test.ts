@@ -15,6 +15,7 @@ const node = (rttMs: number, more: Partial<FakeNode> = {}): FakeNode => ({ rttMs
 const roll = (...listed: string[]) => ({
   pages: 1,
   page: 0,
+  veiled: false,
   listed: listed.map((each) => each.slice(0, 32)),
 });
 const admit = (who: string, by?: string) => order({ kind: "certificate", who, until: Infinity }, by);
@@ -89,7 +90,7 @@ test("of a removal and an admission the later counts, and only a chair's", () =>
 test("a dismissed chair can neither let itself in nor put another out, but what its dismissal names stands", () => {
   const appointment = order({ kind: "appointment", who: MAL, chair: true, since: 0 });
   const early = order({ kind: "removal", who: EVE }, MAL);
-  const dismissal = order({ kind: "dismissal", who: MAL, roll: roll(early.fingerprint, keyOf(9)) });
+  const dismissal = order({ kind: "oldDismissal", who: MAL, roll: roll(early.fingerprint, keyOf(9)) });
   const removal = order({ kind: "removal", who: MAL });
   const late = order({ kind: "removal", who: ADA }, MAL);
   const all = [appointment, early, dismissal, removal, late, admit(MAL, MAL)];
@@ -107,7 +108,7 @@ test("of a chair who is appointed again, only the orders of the new term count",
     return { ...appointment, term: appointment.stamp };
   };
   const first = appoint();
-  const dismissal = order({ kind: "dismissal", who: MAL, roll: roll() });
+  const dismissal = order({ kind: "oldDismissal", who: MAL, roll: roll() });
   const [second, third] = [appoint(), appoint()];
   const removal = order({ kind: "removal", who: ADA }, MAL);
   assert.deepEqual(
@@ -121,7 +122,7 @@ test("of a chair who is appointed again, only the orders of the new term count",
 
 test("no witness bears out a dismissed chair's removal that is dated beyond any clock", () => {
   const appointment = order({ kind: "appointment", who: MAL, chair: true, since: 0 });
-  const dismissal = order({ kind: "dismissal", who: MAL, roll: roll(EVE) });
+  const dismissal = order({ kind: "oldDismissal", who: MAL, roll: roll(EVE) });
   const removal = { ...order({ kind: "removal", who: ADA }, MAL), witness: EVE };
   const line = 2 ** 51 + dismissal.stamp;
   assert(isOut(ADA, appointment, dismissal, { ...removal, stamp: line }));
@@ -133,7 +134,7 @@ test("a dismissal voids nothing until all its pages are shown", () => {
   const removal = order({ kind: "removal", who: EVE }, MAL);
   const { stamp } = order({ kind: "founding" });
   const [first, second] = [0, 1].map((page) => ({
-    ...order({ kind: "dismissal", who: MAL, roll: { pages: 2, page, listed: [] } }),
+    ...order({ kind: "oldDismissal", who: MAL, roll: { pages: 2, page, listed: [], veiled: false } }),
     stamp,
   })) as [Order, Order];
   assert(isOut(EVE, appointment, removal, first, first));
@@ -146,7 +147,7 @@ test("a node that shows thousands of orders makes the page look at each only a f
   const watched = (each: Order) =>
     new Proxy(each, { get: (target, field) => (looks++, Reflect.get(target, field)) });
   const appointment = order({ kind: "appointment", who: MAL, chair: true, since: 0 });
-  const dismissal = order({ kind: "dismissal", who: MAL, roll: roll() });
+  const dismissal = order({ kind: "oldDismissal", who: MAL, roll: roll() });
   const shown = Array.from({ length: 1000 }, () => [
     appointment,
     dismissal,
@@ -160,7 +161,7 @@ test("a node that shows thousands of orders makes the page look at each only a f
 test("the latest door and link count, but for those on their rolls or with the link's ticket", () => {
   const locked = order({ kind: "door", open: false, roll: roll(ADA) });
   const open = order({ kind: "door", open: true, roll: roll() });
-  const link = order({ kind: "link", ticket: keyOf(7), roll: roll(ADA) });
+  const link = order({ kind: "oldLink", ticket: keyOf(7), roll: roll(ADA) });
   assert(isOut(EVE, locked) && !isOut(ADA, locked) && !isOut(EVE, open, locked));
   assert(isOut(EVE, locked, order({ kind: "certificate", who: EVE, until: 999 })));
   assert(isOut(EVE, link) && !isOut(ADA, link));
@@ -170,9 +171,7 @@ test("the latest door and link count, but for those on their rolls or with the l
 
 const secret = fromHex("04fd099e2b3f8bf51a1c6005ee2d3ca22a9221a15fb3d3ab11532a2e0e02d760");
 
-async function judgeGrounds(file: string, mac: string): Promise<void> {
-  const all = fromHex(readFileSync(file, "utf8").replace(/\s/g, ""));
-  assert.equal(toHex(macOf(secret, all)), mac);
+async function shutOutBy(all: Uint8Array, lastMember: number): Promise<number[]> {
   const orders: Order[] = [];
   for (const from = new Reader(all); !from.empty; ) {
     const ground = from.bytes(from.varint()).subarray(1) as Bytes;
@@ -184,11 +183,17 @@ async function judgeGrounds(file: string, mac: string): Promise<void> {
     }
   }
   const shutOut = [];
-  for (let member = 10; member <= 16; member++) {
+  for (let member = 10; member <= lastMember; member++) {
     const { id } = await Identity.of(Uint8Array.from({ length: 32 }, (_, i) => (i ? 0 : member)));
     if (new Orders(orders).shutOut(id, 2000)) shutOut.push(member);
   }
-  assert.deepEqual(shutOut, [10, 11, 15, 16]);
+  return shutOut;
+}
+
+async function judgeGrounds(file: string, mac: string): Promise<void> {
+  const all = fromHex(readFileSync(file, "utf8").replace(/\s/g, ""));
+  assert.equal(toHex(macOf(secret, all)), mac);
+  assert.deepEqual(await shutOutBy(all, 16), [10, 11, 15, 16]);
 }
 
 // tests/guest/grounds_test.cpp makes these, prints them if they change, and finds the same members shut out.
@@ -197,6 +202,11 @@ test("the page reads what a node sends, judges it as the node does, and takes no
 
 test("so it does with the rolls of an older log, which are not veiled", () =>
   judgeGrounds("test/grounds_unveiled.hex", "20ec24ed2ff87e81d267a9d6ecafb316"));
+
+test("and so it does with orders that name each other, closings and their amendments", async () => {
+  const all = fromHex(readFileSync("test/grounds_by_name.hex", "utf8").trim().split(" ")[1]!);
+  assert.deepEqual(await shutOutBy(all, 20), [10, 12, 13, 16, 17, 19, 20]);
+});
 
 test("and it reads an order's term", async () => {
   const ground = fromHex(readFileSync("test/ground_with_term.hex", "utf8").replace(/\s/g, ""));

@@ -2,7 +2,7 @@
 
 import { type Candidate, Hosts, TICK_MS } from "../../src/guest/hosts";
 import type { Company, Door } from "../../src/guest/messages";
-import type { Body, Order } from "../../src/guest/orders";
+import type { Body, Order } from "../../src/guest/entries";
 import type { Word } from "../../src/guest/witnesses";
 
 export interface FakeNode {
@@ -28,6 +28,8 @@ export const order = (body: Body, author = ORGANISER): Order => ({
   stamp: ++made,
   term: 0,
   fingerprint: made.toString(16).padStart(32, "0"),
+  id: made.toString(16).padStart(16, "0"),
+  meeting: new Uint8Array(32),
 });
 export const FOUNDING = order({ kind: "founding" });
 

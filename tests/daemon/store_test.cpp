@@ -1,0 +1,136 @@
+// old_folders holds the organiser's state folder after one call on each earlier version, and what that
+// version then printed. Bo chaired, and removed Mal. Di chaired, muted Cy and was dismissed. All were muted and
+// Di unmuted, the link was replaced and the door locked.
+
+#include "daemon/store.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "daemon/process.h"
+#include "daemon/state_folder.h"
+#include "meeting/admission.h"
+#include "meeting/floor.h"
+#include "meeting/saved.h"
+
+namespace tidemesh {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::json;
+
+std::vector<std::string> lines_of(const std::string& text) {
+  std::vector<std::string> lines;
+  std::istringstream in{text};
+  for (std::string line; std::getline(in, line);) lines.push_back(line);
+  return lines;
+}
+
+std::vector<std::string> names_in(const fs::path& folder) {
+  std::vector<std::string> names;
+  for (const fs::directory_entry& file : fs::directory_iterator{folder}) names.push_back(file.path().filename());
+  std::ranges::sort(names);
+  return names;
+}
+
+class OldFolder : public testing::TestWithParam<const char*> {
+ protected:
+  // As a kill leaves it after so many steps of the move.
+  std::string copy_after(size_t steps) const {
+    const fs::path state = scratch / std::to_string(steps);
+    fs::copy(old / "state", state);
+    if (steps > 0) fs::create_directory(state / "store.moving");
+    for (size_t step = 1; step < steps; ++step) fs::rename(state / files[step - 1], state / "store.moving" / files[step - 1]);
+    return state;
+  }
+  static std::string output_of(const std::string& command, const std::string& state) {
+    return run(fmt::format("tidemesh {} --state {}", command, state)).out;
+  }
+
+  void expect_same_chat(const std::string& state) const {
+    const auto messages = [](const std::string& text) {
+      std::vector<Json> all;
+      for (const std::string& line : lines_of(text)) all.push_back(Json::parse(line));
+      for (Json& message : all) message.erase("order");
+      return all;
+    };
+    EXPECT_EQ(messages(output_of("chat --saved --json", state)), messages(read_file(old / "chat.jsonl")));
+  }
+  void expect_same_answers(const std::string& state) const {
+    const RunningNode node{kHost + kLocal, state};
+    const Json then = Json::parse(read_file(old / "show.json"));
+    Json now;
+    ASSERT_TRUE(eventually([&] {
+      now = Json::parse(output_of("chair show --json", state), nullptr, false);
+      return now.is_object() && now["standing"] == "admitted";
+    }));
+    for (const char* key : {"title", "chair", "organiser", "door", "all_muted", "places", "removed", "people"})
+      EXPECT_EQ(now[key], then[key]) << key;
+    const std::string attendance = output_of("attendance", state);
+    std::vector<std::string> visits = lines_of(read_file(old / "attendance.csv"));
+    visits.pop_back();  // of the run that printed them
+    for (const std::string& visit : visits) EXPECT_THAT(attendance, testing::HasSubstr(visit));
+    expect_same_chat(state);
+  }
+
+  const ScratchFolder scratch;
+  const fs::path old = fs::path{TIDEMESH_SOURCE_DIR} / "tests/daemon/old_folders" / GetParam();
+  const std::vector<std::string> files = names_in(old / "state");
+};
+
+TEST_P(OldFolder, OpensWholeWhereverItsMoveIsCutShort) {
+  for (size_t steps = 0; steps <= files.size() + 1; ++steps) {
+    SCOPED_TRACE(steps);
+    const std::string state = copy_after(steps);
+    ASSERT_TRUE(StateFolder::open(state));
+    EXPECT_THAT(names_in(state), testing::ElementsAre("store"));
+    for (const std::string& name : files) EXPECT_EQ(read_file(fs::path{state} / "store" / name), read_file(old / "state" / name));
+  }
+}
+
+TEST_P(OldFolder, GivesItsChatWithNoNodeWhereverItsMoveIsCutShort) {
+  for (size_t steps = 0; steps <= files.size() + 1; ++steps) expect_same_chat(copy_after(steps));
+}
+
+TEST_P(OldFolder, GivesTheSameAnswersAlsoAfterACrash) {
+  for (const size_t steps : {size_t{0}, files.size() / 2}) {
+    const std::string state = copy_after(steps);
+    for (int start = 0; start < 2; ++start) expect_same_answers(state);
+  }
+}
+
+TEST_P(OldFolder, KeepsWhoChairsWhoIsInAndWhoIsMuted) {
+  using namespace meeting;
+  StateFolder folder = StateFolder::open(copy_after(0)).value();
+  const Invitation invitation = folder.load_meeting().value();
+  Log log{invitation.secret};
+  load_records(folder.load_log(invitation), log);
+  std::map<std::string, PeerId> ids;
+  for (const std::string& line : lines_of(read_file(old / "ids")))
+    ids[line.substr(0, line.find(' '))] = PeerId::parse(line.substr(line.find(' ') + 1)).value();
+  for (const auto& [name, id] : ids) {
+    EXPECT_EQ(log.is_chair(id), name == "Bo") << name;
+    EXPECT_EQ(standing_of(log, id, 0), name == "Mal" ? Standing::removed : Standing::admitted) << name;
+    EXPECT_EQ(is_muted(log, id), name == "Cy" || name == "Mal") << name;
+  }
+  EXPECT_EQ(standing_of(log, PeerId{Seed{1}}, 0), Standing::locked_out);
+}
+
+// An older program finds nothing at the top, whatever becomes of the folder's mode, and starts as a stranger.
+TEST_P(OldFolder, IsNotMixedWithWhatAnOlderProgramWritesAfterwards) {
+  const fs::path state = copy_after(0);
+  write_file(state / "notes.txt", "mine");
+  const Seed identity = StateFolder::open(state).value().identity();
+  EXPECT_THAT(names_in(state), testing::ElementsAre("notes.txt", "store"));
+  for (const std::string& name : files) write_file(state / name, "of a stranger");
+  StateFolder folder = StateFolder::open(state).value();
+  EXPECT_EQ(folder.identity(), identity);
+  EXPECT_TRUE(folder.load_meeting());
+}
+
+INSTANTIATE_TEST_SUITE_P(Versions, OldFolder, testing::Values("0.1.0", "0.2.0"));
+
+}  // namespace
+}  // namespace tidemesh
