@@ -42,8 +42,13 @@ export interface Member {
   microphone: boolean;
 }
 
+export type Doubt = "roll_missing" | "dated_after" | "said_goodbye" | "unvouched" | "heard_late";
+
 /** What the meeting's shared state says of somebody. Each flag is there only where it is true. */
 export interface Standing {
+  doubt?: Doubt;
+  /** For a chair: by whose word it came before the door or the link changed. */
+  letInBy?: PeerId;
   id: PeerId;
   name: string;
   chair?: boolean;
@@ -80,11 +85,17 @@ export interface MeetingState {
   hands: PeerId[];
   line: PeerId[];
   recording: PeerId[];
-  /** What two chairs gave orders on, when nobody can tell which came first. */
+  /** Why the user waits, though it may have been in already. */
+  doubt?: Doubt;
+  /** They claimed to have more orders, and none came. */
+  mayLackOrdersOf?: PeerId[];
+  /** For a guest's goodbye: the closings of the door under which it is in. */
+  closings?: string[];
+  /** What two chairs gave different orders on, neither knowing of the other's. */
   unsureOrders?: string[];
   /** Whose removals have lapsed with a dismissal, and who says so. */
   lostRemovals?: string[];
-  /** What the user gave orders on that a dismissal has undone. */
+  /** What a chair gave orders on that a dismissal has undone. */
   voidOrders?: string[];
   /** For a guest: the public half of the key that the link in force carries, once a chair has replaced it. */
   ticket?: string;
@@ -130,6 +141,7 @@ export type Action =
   | { do: "mute" | "unmute" | "lower_hand" | "admit"; all: true }
   | { do: "mute" | "unmute" | "lower_hand" | "admit" | "remove" | "appoint" | "dismiss"; who: PeerId }
   | { do: "admit"; who: PeerId; name: string }
+  | { do: "admit"; in_doubt: true }
   | { do: "spotlight"; who?: PeerId }
   | { do: "camera"; who: PeerId; place: "presenter" | "line" | "barred" }
   | { do: "places"; count: number }

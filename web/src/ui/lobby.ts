@@ -8,6 +8,14 @@ import { recordingNote } from "./header";
 import { limit } from "./text_box";
 import { count } from "./words";
 
+const DOUBTS = {
+  roll_missing: "A chair has closed the meeting, and the list of who was in has not arrived.",
+  dated_after: "A chair has closed the meeting, and by the clocks you came just after.",
+  said_goodbye: "You left before you had heard that a chair had closed the meeting.",
+  unvouched: "A chair has closed the meeting, and nobody whom they knew had seen you in it.",
+  heard_late: "A chair has closed the meeting, and heard too late that you were in it.",
+};
+
 const OUTSIDE = {
   waiting: [
     "Waiting for a chair to let you in",
@@ -92,7 +100,7 @@ export class Lobby {
 
   private whoIsThere(): string {
     const { people, status, state, node } = this.meeting;
-    if (state.standing === "waiting") return "A chair will let you in.";
+    if (state.standing === "waiting") return `${state.doubt ? DOUBTS[state.doubt] : ""} A chair will let you in.`.trim();
     if (this.meeting.keptOut) return `${whyOutside(this.meeting)[0]}.`;
     if (!status?.joined || !node.hasFoundMeeting) return "Looking for the meeting…";
     // A guest is told no names until it has joined, and a count only if the door is open.

@@ -92,7 +92,11 @@ function aboutScreens(meeting: Meeting, grid: Grid): Notice[] {
     );
 }
 
-function forChairs({ state }: Meeting, panels: Panels): Notice[] {
+function forChairs(meeting: Meeting, panels: Panels): Notice[] {
+  const { state } = meeting;
+  const inDoubt = state.chair ? state.waiting.filter(({ doubt }) => doubt).length : 0;
+  const nameOf = (id: string): string => state.people.find((each) => each.id === id)?.name ?? id.slice(0, 8);
+  const late = state.people.flatMap(({ name, letInBy }) => (letInBy ? [`${name} (says ${nameOf(letInBy)})`] : []));
   const { chair, noRoom, waiting, unsureOrders = [], lostRemovals = [], voidOrders } = state;
   const atTheDoor = chair && waiting.length > 0 && panels.open !== "people";
   return [
@@ -102,7 +106,7 @@ function forChairs({ state }: Meeting, panels: Panels): Notice[] {
         `${count(noRoom.length, "guest", "guests")} cannot get in: no member that browsers can reach has upload to spare. Raise an upload cap, or start Tidemesh on a well-connected computer.`,
     ),
     ...unsureOrders.map((subject) =>
-      warning(`Two chairs gave orders on ${subject}, one with a wrong date. Give the right one again.`),
+      warning(`Two chairs' orders on ${subject} have crossed. The stricter holds, or else the later. Give the right one again.`),
     ),
     ...lostRemovals.map((words) =>
       warning(
@@ -111,7 +115,17 @@ function forChairs({ state }: Meeting, panels: Panels): Notice[] {
     ),
     warning(
       voidOrders &&
-        `You had been dismissed, so your orders on these are void: ${voidOrders.join(", ")}. A chair can give them again.`,
+        `A chair had been dismissed, so orders on these are void: ${voidOrders.join(", ")}. A chair can give them again.`,
+    ),
+    warning(
+      late.length > 0 &&
+        `Not on the chair's list when the door or the link changed, but here before: ${late.slice(0, 5).join(", ")}${late.length > 5 ? ` and ${late.length - 5} more` : ""}.`,
+    ),
+    warning(state.mayLackOrdersOf && "This computer may lack orders that another member claims to have."),
+    offering(
+      inDoubt > 0 ? `${count(inDoubt, "person", "people")} may have been in before the door or the link changed.` : "",
+      "Let them back in",
+      () => meeting.act({ do: "admit", in_doubt: true }),
     ),
     offering(
       atTheDoor ? `${count(waiting.length, "person is", "people are")} waiting to be let in.` : "",
