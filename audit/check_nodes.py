@@ -74,10 +74,10 @@ def check_files(folder, verdicts):
     for state in filter(lambda state: state.exists(), states):
         for path in (state, *state.iterdir()):
             verdicts["permissions"].expect(not path.stat().st_mode & 0o077, f"others can reach {path}")
-    secret, _ = decode_invitation((states[cast.CROWDED] / "meeting").read_text().strip())
+    secret, _ = decode_invitation((states[cast.CROWDED] / "store/meeting").read_text().strip())
     for node, state in enumerate(states):
         log = (folder / f"node-{node}.log").read_text()
-        keys = [word for word in (state / "identity").read_text().split() if len(word) > 30]
+        keys = [word for word in (state / "store/identity").read_text().split() if len(word) > 30]
         secrets = ("tidemesh1_", secret.hex(), *keys)
         verdicts["secrets"].expect(not any(text in log for text in secrets), f"node {node} logged a secret")
 

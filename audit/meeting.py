@@ -136,8 +136,8 @@ class Meeting:
         if disk == "old":
             shutil.copytree(f"{state}.old", state)
         if disk == "damaged":
-            (state / "identity").write_bytes(b"\xff" * 7)
-            os.truncate(state / "meeting", 30)
+            (state / "store/identity").write_bytes(b"\xff" * 7)
+            os.truncate(state / "store/meeting", 30)
         flags = ["--state", state, "--listen", f"{cast.address(node)}:{network.NODE_PORT}", "--no-port-mapping",
                  "--advertise", f"{cast.public_address(node)}:{network.PUBLIC_PORT}",
                  "--no-page", "--quiet", "--cap-kbps", str(cast.cap_kbps(node)), "--name", cast.MARKER.decode()]

@@ -283,7 +283,7 @@ TEST_F(CallTest, AKilledNodeRejoinsFromItsFolderThoughItsInviterHasGone) {
   const RunningNode third{"tidemesh join " + host.invitation() + kLocal, folder / "third"};
   const Address third_door = third.listens_at();
   ASSERT_TRUE(eventually([&] {
-    return std::ranges::count(Invitation::parse(read_file(guest.state() + "/meeting"))->doors, third_door) >
+    return std::ranges::count(Invitation::parse(read_file(guest.state() + "/store/meeting"))->doors, third_door) >
            0;
   }));
   for (RunningNode* node : {&host, &guest}) {

@@ -54,7 +54,7 @@ void stop(RunningNode& node, int signal) {
 // It will come back at another port, so it must know where the others are.
 bool has_stored_doors(const RunningNode& node) {
   return eventually([&] {
-    const Result<Invitation> stored = Invitation::parse(read_file(node.state() + "/meeting"));
+    const Result<Invitation> stored = Invitation::parse(read_file(node.state() + "/store/meeting"));
     return stored && stored->doors.size() >= 2;
   });
 }
@@ -345,7 +345,7 @@ TEST_F(ChairingTest, TheTitleThatChoosesAMeetingDoesNotUndoAnotherChairsOrder) {
   ASSERT_TRUE(has_stored_doors(ada));
   stop(ada, SIGINT);
   ASSERT_TRUE(obeys(bo, "chair title Flood"));
-  ASSERT_EQ(run("rm " + ada.state() + "/meeting-*.log").exit_code, 0);
+  ASSERT_EQ(run("rm " + ada.state() + "/store/meeting-*.log").exit_code, 0);
   const RunningNode back{"tidemesh host --title Storm" + kLocal, ada.state()};
   EXPECT_TRUE(comes_to(back, "title", "Flood"));
 }
@@ -401,7 +401,7 @@ TEST(StandingMeeting, ACapThatAClientHasSetOutlastsACrashUnlessAFlagGivesAnother
     RunningNode host{command, folder / "host"};
     Client client = host.connect();
     client.send(api::SetCap{cap});
-    EXPECT_TRUE(eventually([&] { return read_file(folder / "host/cap") == saved; }));
+    EXPECT_TRUE(eventually([&] { return read_file(folder / "host/store/cap") == saved; }));
     stop(host, SIGKILL);
   };
   EXPECT_EQ(cap_with(" --cap-kbps 9000"), Rate::from_kbps(9000));
@@ -421,9 +421,9 @@ TEST(StandingMeeting, HostGoesBackToItWithoutItsKey) {
     return Invitation::parse(host.invitation())->secret;
   };
   const Seed first = secret_after(" --title Daily");
-  ASSERT_EQ(run("rm " + folder / "host/meeting-*.key").exit_code, 0);
+  ASSERT_EQ(run("rm " + folder / "host/store/meeting-*.key").exit_code, 0);
   EXPECT_EQ(secret_after(""), first);
-  ASSERT_EQ(run("rm " + folder / "host/meeting-*.hosted").exit_code, 0);
+  ASSERT_EQ(run("rm " + folder / "host/store/meeting-*.hosted").exit_code, 0);
   EXPECT_EQ(secret_after(" --title Daily"), first);
 }
 

@@ -122,11 +122,11 @@ TEST(DamagedFiles, ASectorThatCannotBeReadCostsOnlyWhatWasInIt) {
   ASSERT_EQ(tell(host, "chair door locked").exit_code, 0);
   stop(host, SIGINT);
 
-  const Outcome saved = run(on_slow_disk("BAD_SECTOR_IN=$(ls " + host.state() + "/*.history)",
+  const Outcome saved = run(on_slow_disk("BAD_SECTOR_IN=$(ls " + host.state() + "/store/*.history)",
                                          "tidemesh chat --saved --state " + host.state()));
   EXPECT_THAT(saved.out, HasSubstr("beyond"));
   EXPECT_EQ(saved.exit_code, 1);
-  const std::string fault = "BAD_SECTOR_IN=$(ls " + host.state() + "/*.log)";
+  const std::string fault = "BAD_SECTOR_IN=$(ls " + host.state() + "/store/*.log)";
   RunningNode back{on_slow_disk(fault, kHost + kLocal), host.state()};
   ASSERT_TRUE(has_met(back, 1));
   EXPECT_EQ(state_of(back)["door"], "locked");
@@ -266,7 +266,7 @@ TEST(Saving, ALoneNodeWithNoChatSaysThatItsHistoryIsDamaged) {
     ASSERT_EQ(tell(host, "chair title Daily").exit_code, 0);
     stop(host, SIGINT);
   }
-  for (const auto& file : std::filesystem::directory_iterator{folder / "host"}) {
+  for (const auto& file : std::filesystem::directory_iterator{folder / "host/store"}) {
     if (file.path().extension() == ".history")
       write_file(file.path(), read_file(file.path()) + std::string(4096, '\0'));
   }
@@ -284,14 +284,14 @@ class SmallDisk : public testing::Test {
   // Again and again, until no draft holds room that will come free.
   static void fill() {
     ASSERT_TRUE(eventually([] {
-      return run("cat /dev/zero >>/run/disk/filler; ! ls /run/disk/node/*.new && ! echo >/run/disk/filler2")
+      return run("cat /dev/zero >>/run/disk/filler; ! ls /run/disk/node/store/*.new && ! echo >/run/disk/filler2")
                  .exit_code == 0;
     }));
   }
   static void free() { run("rm -f /run/disk/filler*"); }
   static bool key_file_comes_to_hold(const char* pattern) {
     return eventually(
-        [&] { return run(fmt::format("grep -E '{}' /run/disk/node/*.key", pattern)).exit_code == 0; });
+        [&] { return run(fmt::format("grep -E '{}' /run/disk/node/store/*.key", pattern)).exit_code == 0; });
   }
   static bool catches_up(const Process& node) {
     return eventually([&] { return node.err().find("has now been saved") != std::string::npos; });
@@ -374,14 +374,14 @@ TEST_F(SmallDisk, AMemberWithAFullDiskCanStillChat) {
 TEST_F(SmallDisk, OnceOldChatHasNearlyFilledItTheRestIsKeptForOrders) {
   RunningNode host{kHost + kLocal, state};
   ASSERT_EQ(tell(host, "chair title Calm").exit_code, 0);
-  ASSERT_EQ(run("truncate -s 40M /run/disk/node/*.history").exit_code, 0);
+  ASSERT_EQ(run("truncate -s 40M /run/disk/node/store/*.history").exit_code, 0);
   ASSERT_EQ(tell(host, "chair title Wind").exit_code, 0);
   expect_complaint(tell(host, "chat hello"), "nearly full");
   EXPECT_EQ(tell(host, "chair title Storm").exit_code, 0);
-  EXPECT_EQ(run("grep -a Storm /run/disk/node/*.log").exit_code, 0);
-  EXPECT_EQ(run("grep -a hello /run/disk/node/meeting*").exit_code, 1);
+  EXPECT_EQ(run("grep -a Storm /run/disk/node/store/*.log").exit_code, 0);
+  EXPECT_EQ(run("grep -a hello /run/disk/node/store/meeting*").exit_code, 1);
   run("mount -o remount,size=200m /run/disk");
-  EXPECT_TRUE(eventually([] { return run("grep -aq hello /run/disk/node/*.history").exit_code == 0; }));
+  EXPECT_TRUE(eventually([] { return run("grep -aq hello /run/disk/node/store/*.history").exit_code == 0; }));
 }
 
 TEST_F(SmallDisk, ALogThatHasNoRoomToStartAgainMovesItsOldChatOnlyOnce) {
@@ -390,7 +390,7 @@ TEST_F(SmallDisk, ALogThatHasNoRoomToStartAgainMovesItsOldChatOnlyOnce) {
   ASSERT_TRUE(own.save_log(link, records_of_messages(link, 1, "ancient"), false));
   ASSERT_TRUE(own.save_log(link, {}, true));
   for (int tries = 0; tries < 3; ++tries) EXPECT_FALSE(own.save_log(link, Bytes(2 << 20), true));
-  EXPECT_EQ(run("grep -ao ancient /run/disk/node/*.history").out, "ancient\n");
+  EXPECT_EQ(run("grep -ao ancient /run/disk/node/store/*.history").out, "ancient\n");
 }
 
 TEST_F(SmallDisk, ALogThatHasNoRoomToStartAgainStillTakesOrders) {
@@ -404,7 +404,7 @@ TEST_F(SmallDisk, ALogThatHasNoRoomToStartAgainStillTakesOrders) {
   const RunningNode host{kHost + kLocal, state};
   for (const char* title : {"Calm", "Wind", "Storm"})
     EXPECT_EQ(tell(host, fmt::format("chair title {}", title)).exit_code, 0);
-  EXPECT_EQ(run("grep -a Storm /run/disk/node/*.log").exit_code, 0);
+  EXPECT_EQ(run("grep -a Storm /run/disk/node/store/*.log").exit_code, 0);
 }
 
 TEST_F(SmallDisk, ThatIsReadOnlyIsRefusedInPlainWords) {
@@ -476,7 +476,7 @@ TEST(Saving, AHistoryThatIsTakenFromARunningNodeIsWrittenAgainBeforeAMessageIsDo
     return host.connect().ask_while_alive<api::Done>(api::Act{Json{{"do", "say"}, {"text", text}}.dump()});
   };
   ASSERT_TRUE(say("first"));
-  ASSERT_EQ(run("rm " + host.state() + "/*.history").exit_code, 0);
+  ASSERT_EQ(run("rm " + host.state() + "/store/*.history").exit_code, 0);
   ASSERT_TRUE(say("second"));
   stop(host, SIGKILL);
   EXPECT_THAT(tell(host, "chat --saved").out, testing::AllOf(HasSubstr("first"), HasSubstr("second")));
@@ -513,7 +513,7 @@ class LongMeeting : public testing::Test {
     write_old_file(own, link, ".log.previous", files[1]);
     write_old_file(own, link, ".aside", as_text(files[1].size()));
     ASSERT_TRUE(own.save_log(link, files[2], false));
-    ASSERT_EQ(run("rm " + own.path().string() + "/*.history*").exit_code, 0);
+    ASSERT_EQ(run("rm " + own.path().string() + "/store/*.history*").exit_code, 0);
   }
 
   void expect_all_printed(int exit_code) {
@@ -543,7 +543,7 @@ class LongMeeting : public testing::Test {
   }
 
   void change(const std::string& suffix, const std::function<void(std::string&)>& how) {
-    for (const auto& file : std::filesystem::directory_iterator{folder / "node"}) {
+    for (const auto& file : std::filesystem::directory_iterator{folder / "node/store"}) {
       if (!file.path().string().ends_with(suffix)) continue;
       std::string bytes = read_file(file.path());
       how(bytes);
@@ -602,7 +602,7 @@ TEST_F(LongMeeting, AlsoOnceThatWouldHaveBeenReplaced) {
 
 TEST_F(LongMeeting, AlsoIfItsHistoryWasTakenWhileItRan) {
   RunningNode node{kHost + kLocal, folder / "node"};
-  ASSERT_EQ(run("rm " + node.state() + "/*.history").exit_code, 0);
+  ASSERT_EQ(run("rm " + node.state() + "/store/*.history").exit_code, 0);
   ASSERT_EQ(stop(node, SIGINT), 0);
   const RunningNode again{kHost + kLocal, folder / "node"};
   expect_complaint(tell(again, "chat"), "damaged");
@@ -620,7 +620,7 @@ TEST_F(LongMeeting, IsPrintedWholeWhereverItsMoveWasCutOff) {
   for (const size_t moved : {0, 1, 100'000, 200'001}) {
     expect_all_printed(0);
     change(".history", [&](std::string& bytes) { bytes.resize(moved); });
-    ASSERT_EQ(run("rm " + StateFolder::open(folder / "node")->path().string() + "/*.history-*").exit_code, 0);
+    ASSERT_EQ(run("rm " + StateFolder::open(folder / "node")->path().string() + "/store/*.history-*").exit_code, 0);
   }
   expect_all_printed(0);
 }
@@ -661,7 +661,7 @@ TEST(Saving, AnActionIsOnTheDiskWhenItIsDone) {
   const RunningNode node{kHost + kLocal, folder / "node"};
   Client client = node.connect();
   const auto is_saved = [&](const std::string& text) {
-    return std::any_of(std::filesystem::directory_iterator{node.state()},
+    return std::any_of(std::filesystem::directory_iterator{node.state() + "/store"},
                        std::filesystem::directory_iterator{}, [&](const auto& file) {
                          return (file.path().extension() == ".log" || file.path().extension() == ".history") &&
                                 read_file(file).find(text) != std::string::npos;

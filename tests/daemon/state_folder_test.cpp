@@ -25,8 +25,9 @@ Invitation meeting_with(uint16_t doors) {
 TEST(StateFolder, IsPrivateToItsUser) {
   const ScratchFolder scratch;
   const RunningNode node{kHost + kLocal, scratch / "a/b"};
-  EXPECT_EQ(fs::status(node.state()).permissions(), fs::perms{0700});
-  for (const fs::directory_entry& file : fs::directory_iterator{node.state()}) {
+  for (const std::string& folder : {node.state(), node.state() + "/store"})
+    EXPECT_EQ(fs::status(folder).permissions(), fs::perms{0700});
+  for (const fs::directory_entry& file : fs::directory_iterator{node.state() + "/store"}) {
     EXPECT_EQ(file.status().permissions(), fs::perms{0600}) << file.path();
   }
 }
@@ -38,7 +39,7 @@ TEST(StateFolder, ANodeStoresWhatItsProbesOweItsCap) {
   RunningNode member{"tidemesh join " + host.invitation() +
                          " --listen 127.0.0.1:0 --no-port-mapping --no-page --cap-kbps 150",
                      scratch / "member"};
-  ASSERT_TRUE(eventually([&] { return fs::exists(member.state() + "/cap-debt"); }));
+  ASSERT_TRUE(eventually([&] { return fs::exists(member.state() + "/store/cap-debt"); }));
   member.signal(SIGKILL);
   member.wait();
   const CapDebt debt = StateFolder::open(member.state())->load_cap_debt();
@@ -148,7 +149,7 @@ TEST(StateFolder, KeepsTheIdentityAndTheKeyThatItCannotReadForAWhile) {
   const Seed own = StateFolder::open(path)->identity();
   StateFolder::open(path)->save_organiser_key(link, Seed{9});
   // A link to itself can be renamed, but not read, even by root.
-  std::vector<fs::path> files{fs::directory_iterator{path}, {}};
+  std::vector<fs::path> files{fs::directory_iterator{path + "/store"}, {}};
   for (const fs::path& file : files) {
     fs::rename(file, scratch / file.filename().string());
     fs::create_symlink(file, file);
@@ -171,8 +172,8 @@ TEST(StateFolder, KeepsALinkThatItCannotReadForAWhileAndFoundsNoOtherMeeting) {
   Invitation link = meeting_with(1);
   link.ticket = Seed{7};
   StateFolder::open(path)->save_meeting(link);
-  fs::remove(path + "/meeting");
-  const fs::path file = fs::directory_iterator { path } -> path();
+  fs::remove(path + "/store/meeting");
+  const fs::path file = fs::directory_iterator{path + "/store"} -> path();
   fs::rename(file, scratch / "away");
   fs::create_symlink(file, file);
   EXPECT_THAT(run("timeout 30 " + kHost + kLocal + " --state " + path).err, HasSubstr("cannot read"));
@@ -195,7 +196,7 @@ TEST(StateFolder, SoItDoesTheEarlierLinks) {
   save(7);
   save(6);
   fs::path file;
-  for (const fs::directory_entry& each : fs::directory_iterator{path}) {
+  for (const fs::directory_entry& each : fs::directory_iterator{path + "/store"}) {
     if (each.path().extension() == ".tickets") file = each;
   }
   fs::rename(file, scratch / "away");
@@ -207,45 +208,12 @@ TEST(StateFolder, SoItDoesTheEarlierLinks) {
               testing::IsSupersetOf({Seed{7}, Seed{6}}));
 }
 
-// They take a folder with the sticky bit for a shared one.
-TEST(StateFolder, IsBarredToOlderProgramsOnceTheyWouldUndoAnOrder) {
+TEST(StateFolder, IsNotOneThatAllUsersShare) {
   const ScratchFolder scratch;
   const std::string path = scratch / "state";
-  {
-    const RunningNode host{kHost + kLocal, path};
-    ASSERT_EQ(run("tidemesh chair door locked --state " + path).exit_code, 0);
-    EXPECT_EQ(fs::status(path).permissions(), fs::perms{01700});
-  }
-  EXPECT_TRUE(eventually([&] { return StateFolder::open(path).has_value(); }));
-  EXPECT_EQ(fs::status(path).permissions(), fs::perms{01700});
+  fs::create_directory(path);
   fs::permissions(path, fs::perms{01777});
   EXPECT_FALSE(StateFolder::open(path));
-}
-
-TEST(StateFolder, AlsoOnceADeputyHasBeenAppointed) {
-  const ScratchFolder scratch;
-  const std::string path = scratch / "state";
-  const RunningNode host{kHost + kLocal, path};
-  ASSERT_EQ(run("tidemesh chair title Board --state " + path).exit_code, 0);
-  EXPECT_EQ(fs::status(path).permissions(), fs::perms{0700});
-  const std::string deputy = Identity{Seed{5}}.id().to_string();
-  ASSERT_EQ(run("tidemesh chair appoint " + deputy + " --state " + path).exit_code, 0);
-  EXPECT_EQ(fs::status(path).permissions(), fs::perms{01700});
-}
-
-// Nothing in its files stops them: see journal/bug-going-back-unlocks.md.
-TEST(StateFolder, DISABLED_SoIsACopyOfItsFiles) {
-  const ScratchFolder scratch;
-  const std::string path = scratch / "state", copy = scratch / "copy";
-  {
-    const RunningNode host{kHost + kLocal, path};
-    ASSERT_EQ(run("tidemesh chair door locked --state " + path).exit_code, 0);
-  }
-  fs::create_directory(copy);
-  for (const fs::directory_entry& file : fs::directory_iterator{path}) {
-    if (file.is_regular_file()) fs::copy(file, copy);
-  }
-  EXPECT_NE(fs::status(copy).permissions() & fs::perms::sticky_bit, fs::perms::none);
 }
 
 TEST(StateFolder, FoundsNoOtherMeetingBecauseTheLinkOfAHostedOneIsDamaged) {
@@ -279,7 +247,7 @@ TEST(StateFolder, APreviousLogThatCanNeverBeReadIsKeptAndStopsNoSaving) {
   StateFolder folder = StateFolder::open(scratch / "state").value();
   const Invitation link = meeting_with(1);
   ASSERT_TRUE(folder.save_log(link, {}, false));
-  const std::string previous = fs::directory_iterator { scratch / "state" } -> path().string() + ".previous";
+  const std::string previous = fs::directory_iterator{scratch / "state/store"} -> path().string() + ".previous";
   for (const char* kept : {".damaged", ".damaged.damaged"}) {
     fs::remove(previous);
     fs::create_directory(previous);
@@ -293,10 +261,10 @@ TEST(StateFolder, WhenDamagedSaysSoKeepsThePiecesAndTheCallGoesOn) {
   const RunningNode host{kHost + kLocal, scratch / "host"};
   const std::string path = scratch / "guest";
   StateFolder::open(path)->identity();
-  std::string identity = read_file(path + "/identity");
+  std::string identity = read_file(path + "/store/identity");
   identity[5] = identity[5] == '0' ? '1' : '0';
-  write_file(path + "/identity", identity);
-  write_file(path + "/meeting", meeting_with(3).to_string().substr(0, 40));
+  write_file(path + "/store/identity", identity);
+  write_file(path + "/store/meeting", meeting_with(3).to_string().substr(0, 40));
 
   const Outcome alone = run("tidemesh join --state " + path + kLocal);
   EXPECT_EQ(alone.exit_code, 1);
@@ -306,7 +274,7 @@ TEST(StateFolder, WhenDamagedSaysSoKeepsThePiecesAndTheCallGoesOn) {
   EXPECT_TRUE(guest.comes_to_know(2));
   EXPECT_THAT(guest.err(), HasSubstr("identity is damaged"));
   EXPECT_THAT(guest.err(), HasSubstr("meeting is damaged"));
-  EXPECT_EQ(read_file(path + "/identity.damaged"), identity);
+  EXPECT_EQ(read_file(path + "/store/identity.damaged"), identity);
 }
 
 TEST(StateFolder, WhenFullSaysSoAndTheCallGoesOn) {

@@ -23,6 +23,8 @@ export interface Choices {
   name: string;
   guestName: string;
   guestKey: string;
+  /** The number of that key's latest pass. */
+  guestStay: number;
   /** The latest meeting first. */
   guestDoors: { meeting: string; doors: [host: string, port: number][][] }[];
   /** Where the organisation keeps the guests' page. */

@@ -1,5 +1,6 @@
 // What a guest signs about itself: see "The meeting's log" and "Guests" in docs/protocol.md.
 
+import { recall, remember } from "../memory";
 import { concat, fromHex, utf8, write } from "../node/bytes";
 import { asTyped, MAX_MESSAGE_BYTES, MAX_NAME_BYTES } from "../text";
 import { type Bytes, deriveKey, Identity } from "./keys";
@@ -7,10 +8,10 @@ import type { Line } from "./line";
 import { ask } from "./messages";
 import type { Invitation } from "./invitation";
 
-/** Nodes take no stamp beyond this plus today's date: see meeting/log.cpp. */
+/** Nodes follow no stamp beyond this plus today's date: see meeting/log.cpp. */
 const LATEST_DATE = 253_402_300_799_000;
-const [SIGNAL, TICKET, POST] = [12, 13, 48];
-const CHAT_SECTION = 2;
+const [SIGNAL, TICKET, GOODBYE, POST] = [12, 13, 33, 48];
+const [CHAT_SECTION, BADGES_SECTION] = [2, 4];
 const SIGNALS = ["hand", "camera", "present", "screen", "screen_only"] as const;
 export type SignalKind = (typeof SIGNALS)[number];
 
@@ -25,6 +26,7 @@ export class Author {
   private readonly key: Bytes;
   private line: Line | null = null;
   private stamp = 0;
+  private stay = 0;
   /** Its messages are numbered within this, so that every gap shows. */
   private series = { run: drawRun(), next: 0 };
   private saidAt = 0;
@@ -51,7 +53,7 @@ export class Author {
       id(this.identity.id),
       u32(run),
       u32(hostRun),
-      varint(this.nextStamp()),
+      varint(this.nextStay()),
       label(this.name),
     ]);
     this.inTurn(async () => {
@@ -61,9 +63,12 @@ export class Author {
     });
   }
 
-  /** Ends its visit. */
-  leave(): void {
+  /** Ends its visit and its stay. `closings` are those of the door under which it was in. */
+  leave(closings: string[]): void {
     const { line } = this;
+    const knew = closings.map((closing) => fromHex(closing).reverse());
+    const fields = concat([varint(Date.now()), varint(knew.length), ...knew]);
+    this.submit(this.stay, u8(GOODBYE), u8(BADGES_SECTION), varint(1), counted(fields));
     this.line = null;
     this.signals.clear();
     this.inTurn(async () => line?.send(ask.leave()));
@@ -131,6 +136,13 @@ export class Author {
   private writeSignal(kind: SignalKind, on: boolean, stamp: number): void {
     if (this.line)
       this.submit(stamp, u8(SIGNAL), u8(SIGNALS.indexOf(kind)), u32(this.line.greeting!.run), u8(on));
+  }
+
+  /** No host has a say in it, so none can make this browser sign a pass that it cannot outdo. */
+  private nextStay(): number {
+    this.stay = Math.max(this.stay + 1, (recall("guestStay") ?? 0) + 1, Date.now());
+    remember("guestStay", this.stay);
+    return this.stay;
   }
 
   /** By the meeting's clock, since a phone's may be wrong. */

@@ -54,6 +54,8 @@ export class GuestConnection extends Connection {
   private left: Line | null = null;
   private lastMessage = { id: "", order: "" };
   private admitted = false;
+  private hasSeat = false;
+  private closings: string[] = [];
   private ticketInForce: string | undefined;
   private tracks = new Map<Track, { seal: FrameSeal; number: number; sentAt: number }>();
   private readonly unsent = new Unsent();
@@ -213,12 +215,21 @@ export class GuestConnection extends Connection {
       case "answer":
         if (told.verdict === "taken_in") return this.settleIn();
         this.hosts.giveUp();
-        if (told.verdict === "no_room") return;
-        clearInterval(this.timer);
-        this.moveTo(null);
-        this.unsent.giveUp();
-        this.trouble = PROBLEMS.displaced;
     }
+  }
+
+  /** One browser is one guest, and the tab that joined last has the meeting. Only the browser can say so. */
+  private async holdSeat(): Promise<void> {
+    if (this.hasSeat) return;
+    this.hasSeat = true;
+    const never = (): Promise<never> => new Promise(() => {});
+    // It is settled only when another tab takes the lock.
+    await navigator.locks.request(`tidemesh ${await this.meetingId}`, { steal: true }, never).catch(() => {});
+    clearInterval(this.timer);
+    this.hosts.giveUp();
+    this.moveTo(null);
+    this.unsent.giveUp();
+    this.trouble = PROBLEMS.displaced;
   }
 
   private moveTo(line: Line | null): void {
@@ -236,6 +247,7 @@ export class GuestConnection extends Connection {
   private join(): boolean {
     if (this.joined) return true;
     this.joined = true;
+    void this.holdSeat();
     const line = this.hosts.host;
     if (line && line !== this.left) this.author.arrive(line);
     return true;
@@ -244,7 +256,7 @@ export class GuestConnection extends Connection {
   private leave(): boolean {
     const line = this.hosts.host ?? this.refusedBy;
     this.joined = false;
-    this.author.leave();
+    this.author.leave(this.closings);
     this.moveTo(null);
     this.left = line;
     setTimeout(() => line?.close(), GOODBYE_MS);
@@ -266,7 +278,8 @@ export class GuestConnection extends Connection {
     this.opened.raise();
   }
 
-  private followState({ standing, hands, ticket }: MeetingState): void {
+  private followState({ standing, hands, ticket, closings = [] }: MeetingState): void {
+    this.closings = closings;
     this.ticketInForce = ticket ?? this.ticketInForce;
     const admitted = standing === "admitted";
     if (admitted) this.author.followHand(hands.includes(this.identity.id));

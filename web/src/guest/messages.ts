@@ -62,7 +62,7 @@ export interface SealedFrame {
   sealed: Bytes;
 }
 
-const VERDICTS = ["taken_in", "no_room", "displaced"] as const;
+const VERDICTS = ["taken_in", "no_room"] as const;
 
 export type Told =
   | { type: "greeting"; greeting: Greeting }

@@ -37,7 +37,8 @@ const OUTSIDE = {
 } as const;
 
 /** A refusal at the door is a removal too, and only this page knows which it was. */
-function whyOutside({ state: { standing }, reached }: Meeting): readonly [title: string, text: string] {
+function whyOutside({ state: { standing, doubt }, reached }: Meeting): readonly [title: string, text: string] {
+  if (standing === "waiting" && doubt) return [OUTSIDE.waiting[0], `${DOUBTS[doubt]} ${OUTSIDE.waiting[1]}`];
   if (standing === "removed" && reached !== "admitted") return OUTSIDE[reached ? "refused" : "shut_out"];
   return standing in OUTSIDE ? OUTSIDE[standing as keyof typeof OUTSIDE] : ["", ""];
 }
@@ -100,7 +101,7 @@ export class Lobby {
 
   private whoIsThere(): string {
     const { people, status, state, node } = this.meeting;
-    if (state.standing === "waiting") return `${state.doubt ? DOUBTS[state.doubt] : ""} A chair will let you in.`.trim();
+    if (state.standing === "waiting") return "A chair will let you in.";
     if (this.meeting.keptOut) return `${whyOutside(this.meeting)[0]}.`;
     if (!status?.joined || !node.hasFoundMeeting) return "Looking for the meeting…";
     // A guest is told no names until it has joined, and a count only if the door is open.
