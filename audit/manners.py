@@ -118,7 +118,7 @@ class Manners:
             with self.node(name, "join", *way, typed=invitation + "\n") as link:
                 self.verdicts["disk"].expect(self.eventually(lambda: link.status()["joined"]), f"{name}: never joined")
             self.verdicts["disk"].expect(word in pathlib.Path(f"{name}.log").read_text(), f"{name}: nothing was said")
-        self.verdicts["disk"].expect(os.path.exists("damaged/identity.damaged"), "the damaged identity was not kept")
+        self.verdicts["disk"].expect(os.path.exists("damaged/store/identity.damaged"), "the damaged identity was not kept")
 
 
 def check(program, verdicts):

@@ -9,13 +9,14 @@ namespace {
 
 // One issuer may be removed, or have been all that a crash left of the news.
 constexpr size_t kEnoughVouchers = 2;
-// A newcomer's door has a head start on its other links, which then see that badge and keep theirs.
-constexpr Duration kFirstBadgeWithin = 2s;
-constexpr Duration kSecondBadgeWithin = 30s;
+// If each link chose for itself, all would sign where news is slow: 60 nodes on thin lines then fetched 700 kB
+// each. See journal/badges.md.
+constexpr Duration kAskEvery = 1s;
+constexpr Duration kAnswerComesWithin = 5s;
 constexpr Duration kBatchSpacing = 2s;
 constexpr int kBatchBurst = 3;
 // So a door's roll keeps somebody who crashed for 11 to 12 hours.
-constexpr Date kRenewalEvery = kHour;
+constexpr Duration kRenewalEvery = 1h;
 constexpr Duration kReviewEvery = 2s;
 constexpr Duration kRegisterEvery = 10min;
 constexpr size_t kMostNotesOfOne = 4;
@@ -47,15 +48,56 @@ Doorkeeper::Doorkeeper(const Log& log, const Mesh& mesh, const Stopwatch& ages, 
 
 // The date makes a good first guess, since an empty disk knows of no earlier stay.
 void Doorkeeper::follow_own_stay() {
-  if (const Entry* goodbye = log_.badges().goodbye_of(own_name_); goodbye && !has_left_)
-    own_stay_ = std::max(own_stay_, std::min(goodbye->stamp + 1, kLatestStamp));
+  const Entry* goodbye = has_left_ ? nullptr : log_.badges().goodbye_of(own_name_);
+  if (!goodbye || goodbye->stamp < own_stay_ || goodbye->stamp == kLatestStamp) return;
+  own_stay_ = goodbye->stamp + 1;
+  issuers_.clear();
 }
 
-void Doorkeeper::note_stay(const PeerId& id, Stay stay) {
-  if (stay == 0 || stay > kLatestStamp) return;
-  told_[id] = stay;
-  if (const auto notes = notes_.find(id); notes != notes_.end() && notes->second.back().stay == 0)
-    notes->second.back().stay = stay;
+void Doorkeeper::note(Instant now, const PeerId& from, const Summary& theirs) {
+  if (const auto issuer = issuers_.find(from); issuer != issuers_.end() && theirs.gives_badge && !issuer->second.has_given) {
+    issuer->second.has_given = true;
+    ask_at_ = now;
+  }
+  if (theirs.stay == 0 || theirs.stay > kLatestStamp) return;
+  told_[from] = theirs.stay;
+  if (const auto notes = notes_.find(from); notes != notes_.end() && notes->second.back().stay == 0)
+    notes->second.back().stay = theirs.stay;
+  if (theirs.wants_badge && is_in_) asking_.insert(from);
+}
+
+void Doorkeeper::describe(const PeerId& to, Summary& own) const {
+  own.stay = own_stay_;
+  own.wants_badge = issuers_.contains(to) && !issuers_.at(to).has_given;
+  own.gives_badge = asking_.contains(to);
+}
+
+std::optional<Peer> Doorkeeper::take_issuer_to_ask(const Moment& at) {
+  if (!at.is_in || has_left_ || at.now < ask_at_) return std::nullopt;
+  ask_at_ = at.now + kAskEvery;
+  std::erase_if(issuers_, [&](const auto& each) { return at.now >= each.second.asked_at + kRenewalEvery; });
+  // Newcomers who have seen only each other prove nothing.
+  const bool needs_a_root = at.is_abreast && !log_.has_been_seen(mesh_.self().id);
+  size_t given = 0;
+  for (const auto& [id, issuer] : issuers_)
+    given += issuer.has_given && !log_.is_removed(id) && (!needs_a_root || log_.has_been_seen(id));
+  if (given >= kEnoughVouchers) return std::nullopt;
+
+  std::optional<Peer> best;
+  std::pair<Credit, uint64_t> best_rank;
+  for (const Peer peer : mesh_.linked()) {
+    const PeerId& id = mesh_.member(peer).id;
+    const auto asked = issuers_.find(id);
+    if (asked != issuers_.end() && !asked->second.has_given && at.now < asked->second.asked_at + kAnswerComesWithin)
+      return peer;
+    if (asked != issuers_.end() && asked->second.has_given) continue;
+    // Its door has the lowest handle, and gathers many requests into one entry.
+    const std::pair rank{asked == issuers_.end() ? log_.credit_of(id) + 1 : 0, UINT64_MAX - index(peer)};
+    const bool would_help = log_.has_been_seen(id) || !needs_a_root || issuers_.size() < kEnoughVouchers;
+    if (would_help && (!best || rank > best_rank)) std::tie(best, best_rank) = std::pair{peer, rank};
+  }
+  if (best) issuers_.insert_or_assign(mesh_.member(*best).id, Issuer{at.now});
+  return best;
 }
 
 std::map<PeerId, Stay> Doorkeeper::served() const {
@@ -73,33 +115,20 @@ void Doorkeeper::note_service(const Moment& at, const PeerId& id, Stay stay, boo
     notes_.erase(std::ranges::min_element(notes_, {}, [](const auto& each) { return each.second.back().since; }));
   }
   std::vector<Note>& notes = notes_[id];
+  const bool is_asked = asking_.contains(id);
+  const bool is_owed = is_asked || is_guest || log_.is_chair(mesh_.self().id);
   if (!notes.empty() && (notes.back().stay == stay || (stay == 0 && at.now < notes.back().since + kReviewEvery)) &&
-      at.now < notes.back().since + kRenewalEvery * 1ms)
+      at.now < notes.back().since + (is_asked ? kRenewalEvery / 2 : kRenewalEvery)) {
+    notes.back().is_owed |= is_owed;
     return;
+  }
   std::erase_if(notes, [](const Note& note) { return note.stay == 0; });
   if (notes.size() == kMostNotesOfOne) notes.erase(notes.begin() + 1);
-  const bool leads = is_guest || log_.is_chair(mesh_.self().id);
-  const Duration wait = leads ? 0ms : kFirstBadgeWithin * static_cast<int>(random_.below(100)) / 100;
-  notes.push_back({id, veil_of(log_.key(), id), stay, at.now, orders_at_the_door(log_), at.now + wait});
-}
-
-// The other issuers who have lately given it a badge for that stay, and count for as much as this node.
-size_t Doorkeeper::vouchers_for(const Note& note, Date date) const {
-  const bool is_rooted = log_.badges().is_rooted(mesh_.self().id, log_.orders());
-  const bool chairs = log_.is_chair(mesh_.self().id);
-  std::set<const BadgeBook::Issuer*> issuers;
-  for (const BadgeBook::Badge& badge : log_.badges().badges_of(note.name)) {
-    const bool is_recent = badge.given && badge.given->stay == note.stay && badge.date() + kRenewalEvery / 2 > date &&
-                           badge.date() < date + kRenewalEvery;
-    if (is_recent && (chairs ? badge.issuer->has_chaired : badge.issuer->is_rooted || !is_rooted))
-      issuers.insert(badge.issuer);
-  }
-  return issuers.size();
+  notes.push_back({id, veil_of(log_.key(), id), stay, at.now, orders_at_the_door(log_), is_owed});
 }
 
 void Doorkeeper::look(const Moment& at) {
   follow_own_stay();
-  std::erase_if(told_, [&](const auto& each) { return !mesh_.find(each.first) && !notes_.contains(each.first); });
   const bool has_new_orders = std::exchange(orders_seen_, log_.hash(Section::orders)) != orders_seen_;
   if (at.is_in && !has_left_) {
     for (const auto& [id, stay] : served()) {
@@ -109,8 +138,11 @@ void Doorkeeper::look(const Moment& at) {
         note_service(at, id, stay, is_guest);
     }
   }
+  asking_.clear();
+  is_in_ = at.is_in && !has_left_;
   if (has_new_orders || at.now >= review_at_) {
     review_at_ = at.now + kReviewEvery;
+    std::erase_if(told_, [&](const auto& each) { return !mesh_.find(each.first); });
     withdraw(at);
     sign_needed(at);
   }
@@ -125,44 +157,21 @@ void Doorkeeper::flush(const Moment& at) {
 
 void Doorkeeper::sign_due(const Moment& at, bool all) {
   if (!all && !batches_.has(at.now)) return;
-  const bool chairs = log_.is_chair(mesh_.self().id);
   std::vector<Note*> owed;
-  bool is_due = all;
-  const auto is_waiting = [&](const Note& note) {
-    // Until it has the others' badges, it cannot tell whether anybody lacks one.
-    return !note.signed_as && note.stay != 0 && note.due_at != kNever &&
-           (all || chairs || at.is_abreast || guests_.contains(note.id));
-  };
-  auto waiting = notes_ | std::views::values | std::views::join | std::views::filter(is_waiting);
-  if (!all && std::ranges::none_of(waiting, [&](const Note& note) { return at.now >= note.due_at; })) return;
-  for (Note& note : waiting) {
-    const size_t vouchers = vouchers_for(note, started(at) + stopwatch_ms(note.since));
-    if (vouchers >= kEnoughVouchers) {
-      note.due_at = kNever;
-      continue;
-    }
-    owed.push_back(&note);
-    if (at.now < note.due_at) continue;
-    if (vouchers == 0 || chairs || at.now > note.since + kSecondBadgeWithin / 3) {
-      is_due = true;
-    } else {
-      note.due_at = note.since + kSecondBadgeWithin * static_cast<int>(34 + random_.below(66)) / 100;
-    }
+  for (Note& note : notes_ | std::views::values | std::views::join) {
+    if (note.is_owed && !note.signed_as && note.stay != 0) owed.push_back(&note);
   }
-  if (!is_due || owed.empty()) return;
+  if (owed.empty()) return;
   batches_.spend(at.now, kBatchSpacing, kBatchBurst * kBatchSpacing);
   sign(at, std::move(owed));
 }
 
-// For those whom a closing that was not in force at the time has put out, or who have lost their issuer.
+// For those whom a closing that was not in force at the time has put out.
 void Doorkeeper::sign_needed(const Moment& at) {
   const std::vector<EntryId> in_force = orders_at_the_door(log_);
-  const bool is_rooted = log_.badges().is_rooted(mesh_.self().id, log_.orders());
   std::vector<Note*> needed;
   for (Note& note : notes_ | std::views::values | std::views::join) {
     if (note.stay == 0 || (note.signed_as && *note.signed_as < started(at) + kLeastCorrection)) continue;
-    if (!note.signed_as && note.due_at == kNever && is_rooted && !log_.badges().has_been_in(note.name))
-      note.due_at = at.now;
     if (note.under == in_force || !is_closed(log_)) continue;
     const Standing standing = standing_of(log_, note.id, at.date);
     const auto is_older = [&](EntryId order) { return contains(note.under, order) || note.since <= ages_.since(order); };

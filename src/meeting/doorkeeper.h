@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meeting/messages.h"
 #include "meeting/roll_call.h"
 #include "meeting/stopwatch.h"
 #include "mesh/allowance.h"
@@ -8,21 +9,25 @@
 namespace tidemesh::meeting {
 
 // Notes whom this node serves and since when, and signs what the others need to know of that: badges, their
-// withdrawals, and its own goodbye. Of a member's many links, two are enough. The rest keep their notes, and
-// sign them only if a closing would otherwise put that member out.
+// withdrawals, and its own goodbye. Each member asks two of its many links for a badge. The rest keep their
+// notes, and sign them only if a closing would otherwise put that member out.
 class Doorkeeper {
  public:
   using Publish = std::function<void(Instant now, Entry entry)>;
   Doorkeeper(const Log& log, const Mesh& mesh, const Stopwatch& ages, Publish publish, Instant now, Date today);
 
-  Stay own_stay() const { return own_stay_; }
-  void note_stay(const PeerId& id, Stay stay);
+  // For each summary that comes, and each that leaves.
+  void note(Instant now, const PeerId& from, const Summary& theirs);
+  void describe(const PeerId& to, Summary& own) const;
   // Those who are admitted here.
   void set_guests(std::map<PeerId, Stay> guests) { guests_ = std::move(guests); }
   // Those whose visits a program of 0.1.0 saved, which gave no word of whom it had seen.
   void note_old_visitors(Instant now, const std::set<PeerId>& visitors);
   // The machine may have slept, which its stopwatch has missed.
-  void note_leap() { notes_.clear(); }
+  void note_leap() {
+    notes_.clear();
+    issuers_.clear();
+  }
 
   struct Moment {
     Instant now;
@@ -32,6 +37,8 @@ class Doorkeeper {
   };
   // Call often, and whenever the orders have changed.
   void look(const Moment& at);
+  // A link that is to be sent a summary, which asks it for a badge. Call often.
+  std::optional<Peer> take_issuer_to_ask(const Moment& at);
   // Signs all that is owed, however little.
   void flush(const Moment& at);
   void say_goodbye(const Moment& at);
@@ -45,13 +52,12 @@ class Doorkeeper {
     Stay stay = 0;  // zero until it has told
     Instant since;
     std::vector<EntryId> under;
-    Instant due_at;
+    bool is_owed = false;
     std::optional<Date> signed_as{};  // Badges::started, if it has been
   };
 
   void follow_own_stay();
   void note_service(const Moment& at, const PeerId& id, Stay stay, bool is_guest);
-  size_t vouchers_for(const Note& note, Date date) const;
   void sign_due(const Moment& at, bool all);
   void sign_needed(const Moment& at);
   void sign(const Moment& at, std::vector<Note*> notes);
@@ -70,6 +76,14 @@ class Doorkeeper {
   Stay own_stay_;
   Fingerprint own_name_;
   std::map<PeerId, Stay> told_;  // by its links
+  std::set<PeerId> asking_;      // of those
+  struct Issuer {
+    Instant asked_at;
+    bool has_given = false;
+  };
+  std::map<PeerId, Issuer> issuers_;  // of this node's own badges
+  Instant ask_at_ = kLongAgo;
+  bool is_in_ = false;
   std::map<PeerId, Stay> guests_;
   std::map<PeerId, std::vector<Note>> notes_;  // the latest last
   Allowance batches_;

@@ -58,6 +58,7 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       tick_at_(now),
       expiry_(kExpiryCheckEvery, now),
       roll_call_(kRollCallEvery, now) {
+  replicator_.annotate_with([this](Peer to, Summary& own) { doorkeeper_.describe(mesh_.member(to).id, own); });
   log_.set_dates(today_, today_);
   load_records(config.saved, log_);
   mesh_.set_relays_only(now, !config.joined);
@@ -143,7 +144,7 @@ void Meeting::handle_letters(Instant now) {
       if (message) order_custody_.overhear(now, from, *message);
       if (const Summary* summary = message ? std::get_if<Summary>(&*message) : nullptr) {
         note_date(now, from, *summary);
-        doorkeeper_.note_stay(mesh_.member(from).id, summary->stay);
+        doorkeeper_.note(now, mesh_.member(from).id, *summary);
       }
       if (!message) {
         ++counters_.bad_messages;
@@ -174,7 +175,7 @@ void Meeting::handle_timeout(Instant now) {
                           : kTickWhileCatchingUp);
     const Author::Moment at = moment(now);
     log_.set_dates(at.today, members_date());
-    replicator_.tick(now, at.today, own_standing_ == Standing::admitted, doorkeeper_.own_stay());
+    replicator_.tick(now, at.today, own_standing_ == Standing::admitted);
     order_custody_.tick(now);
     give_title(now);
     author_.restate(

@@ -80,7 +80,9 @@ void Meeting::tend_door(Instant now) {
     if (standing(guest->pass.who) == Standing::admitted) guests.emplace(guest->pass.who, guest->pass.since);
   }
   doorkeeper_.set_guests(std::move(guests));
-  doorkeeper_.look(door_moment(now));
+  const Doorkeeper::Moment at = door_moment(now);
+  doorkeeper_.look(at);
+  if (const std::optional<Peer> issuer = doorkeeper_.take_issuer_to_ask(at)) replicator_.ask(now, *issuer);
   const bool grace_ends = (grace_.for_roll && now >= grace_.since + kRollComesWithin) ||
                           (grace_.for_badge && now >= grace_.since + kBadgeComesWithin);
   if (grace_ends || (log_.hash(Section::badges) != badges_followed_ && is_closed(log_))) review_admission(now);

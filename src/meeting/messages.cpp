@@ -28,7 +28,8 @@ requires(!Is<M, Range>) void fields(Coder& code, M& m) {
       auto& holding = m.holdings[static_cast<size_t>(section)];
       code(Fixed{m.hashes[static_cast<size_t>(section)]}, holding.entries, holding.complete, holding.is_behind);
     }
-    code(m.clock, m.caught_up, m.with_badges, m.is_out, m.is_answer, m.date, m.stay, m.question, m.answers);
+    code(m.clock, m.caught_up, m.with_badges, m.is_out, m.is_answer, m.date, m.question, m.answers);
+    code(m.stay, m.wants_badge, m.gives_badge);
   }
   if constexpr (Is<M, Aged>) code(Fixed{m.closing}, m.ms);
   if constexpr (Is<M, PassedOn>) code(m.from, m.to, m.is_answer, m.proof);

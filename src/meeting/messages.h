@@ -34,6 +34,8 @@ struct Summary {
   Date date = 0;             // by the sender's wall clock
 
   Stay stay = 0;             // the sender's
+  bool wants_badge = false;  // from the receiver, for that stay
+  bool gives_badge = false;  // as the receiver has asked
 
   struct Holding {
     uint64_t entries = 0;

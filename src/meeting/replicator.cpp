@@ -397,7 +397,7 @@ void Replicator::summarise(Instant now, Peer to, Summary summary) {
   const bool is_wrong =
       admitted_ && log_.find<Certificate>(self) && standing_of(log_, self, today_) != Standing::admitted;
   summary.date = is_wrong ? 0 : today_;
-  summary.stay = stay_;
+  annotate_(to, summary);
   summary.is_out = !admitted_;
   freshness_.describe(summary);
   show_barrier(now, to);
@@ -451,8 +451,7 @@ void Replicator::compare_on_new_links(Instant now) {
   if (!fresh.empty()) compare_with(now, fresh[random_.below(fresh.size())], false);
 }
 
-void Replicator::tick(Instant now, Date today, bool admitted, Stay own) {
-  stay_ = own;
+void Replicator::tick(Instant now, Date today, bool admitted) {
   today_ = today;
   admitted_ = admitted;
   freshness_.tick(now, admitted);

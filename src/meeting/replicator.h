@@ -14,6 +14,10 @@ class Replicator {
  public:
   Replicator(Log& log, Mesh& mesh, Outbox& outbox, CatchUp& catch_up, Counters& counters, Instant now);
 
+  // It adds to each summary what this node has to say to that member about badges.
+  using Annotate = std::function<void(Peer to, Summary&)>;
+  void annotate_with(Annotate annotate) { annotate_ = std::move(annotate); }
+
   // Adds one of this node's own entries, and sends it out.
   void publish(Instant now, Entry entry);
   // Any message but the history's.
@@ -26,7 +30,7 @@ class Replicator {
   // For its summary, over a link that is opened for that if need be. Call until it has come.
   void ask(Instant now, Peer peer);
   // Call about ten times a second, and more often while catching up.
-  void tick(Instant now, Date today, bool admitted, Stay own);
+  void tick(Instant now, Date today, bool admitted);
 
   // Whether this node has had all that a member who had caught up had, at some time since it started.
   bool has_been_in_step(Section section) const { return been_in_step_[static_cast<size_t>(section)]; }
@@ -101,7 +105,7 @@ class Replicator {
 
   Date today_ = 0;                                          // at the last tick
   std::deque<std::pair<EntryId, Instant>> barriers_;  // the latest, and when each came
-  Stay stay_ = 0;
+  Annotate annotate_;
   Instant compare_at_;
   uint64_t rounds_ = 0;
   size_t next_branch_;                 // of the orders, while it fetches them

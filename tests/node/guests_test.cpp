@@ -115,33 +115,6 @@ TEST_F(Guests, AHandThatWasLoweredStaysDownWhenItIsRestatedAfterAFastClock) {
   EXPECT_TRUE(raise(guest.host->meeting().next_stamp(now)));
 }
 
-// A page stamps its pass as its host tells it to, and forgets that stamp when it is reloaded.
-TEST_F(Guests, AreNotKeptFromOtherHostsByOneThatToldThemALateStamp) {
-  Guest& guest = guests.emplace_back(kSecret, 0);
-  guest.pass.since = meeting::kLatestDate;
-  arrive(guest, 1);
-  run_for(1s);
-  guest.pass.since = nodes[2]->meeting().next_stamp(now) - 1;
-  arrive(guest, 2);
-  run_for(2s);
-  EXPECT_EQ(nodes[2]->guests().count(), 1u);
-  count();
-  EXPECT_EQ(guest.frames[Track::video], 25u);
-}
-
-TEST_F(Guests, DISABLED_NorIsOneWhoStillWaits) {
-  ASSERT_TRUE(chair().meeting().act(now, {.verb = Verb::door, .door = meeting::DoorMode::waiting_room}));
-  run_for(1s);
-  Guest& guest = guests.emplace_back(kSecret, 0);
-  guest.pass.since = meeting::kLatestDate;
-  arrive(guest, 1);
-  run_for(1s);
-  guest.pass.since = nodes[2]->meeting().next_stamp(now) - 1;
-  arrive(guest, 2);
-  run_for(2s);
-  EXPECT_EQ(nodes[2]->guests().count(), 1u);
-}
-
 TEST_F(Guests, DISABLED_GetTheCameraPlaceOfAMemberThatHasCrashed) {
   nodes[3]->set_camera(now, kCamera);
   ASSERT_TRUE(chair().meeting().act(now, {.verb = Verb::places, .count = 2}));

@@ -139,7 +139,7 @@ test("a guest raises its hand again at a new host, unless it has seen a chair lo
   assert.equal(await signalsAtNewHost(), 1);
 });
 
-test("no host can make a guest sign a stamp that other nodes would refuse, or could not follow", async (t) => {
+test("a page numbers each pass above its last, whatever stamp a host tells it", async (t) => {
   const now = 1_800_000_000_000;
   t.mock.method(Date, "now", () => now);
   const secret = createHash("sha256").digest();
@@ -160,8 +160,11 @@ test("no host can make a guest sign a stamp that other nodes would refuse, or co
     from.bytes(32 + 4 + 4); // its key and the two runs
     return from.varint();
   }
-  for (const honest of [now, endOf9999 + now]) assert.equal(await stampOfPass(honest), honest);
-  assert.equal(await stampOfPass(2 ** 52), endOf9999 + now);
+  // Each is a page that has been loaded afresh.
+  const first = await stampOfPass(now);
+  assert(first >= now && first < now + 1000);
+  for (const [place, told] of [0, endOf9999 + now, 2 ** 52].entries())
+    assert.equal(await stampOfPass(told), first + place + 1);
 });
 
 test("a guest takes the cheapest node by price and delay, and the next within a second of its death", () => {
