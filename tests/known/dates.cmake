@@ -1,5 +1,3 @@
 # What a node cannot tell from the bytes that it receives.
-known_cpp_bug(unbacked-claim meeting LostOrders AreWaitedForThoughNoTallyCountsThem)
-known_cpp_bug(passed-wrong-date meeting LoneOrders TheLaterWinsThoughTheWrongDateHasPassedWhenTheyMeet)
 known_cpp_bug(slow-clock-and-liar meeting ExpiredCertificate NorIfItsHolderLiesAndNobodyElseIsThere)
 known_cpp_bug(outvoted-date meeting GoodCertificate NorByMostOfTheRegulars)

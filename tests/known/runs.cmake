@@ -1,2 +1,1 @@
 known_cpp_bug(guests-run-claimed-first node EqualClaims AGuestIsListedThoughAnEqualClaimToItsRunCameFirst)
-known_cpp_bug(waiting-guest-held node Guests NorIsOneWhoStillWaits)

@@ -3,5 +3,3 @@ known_bug(squatter-reload always "the overheard token opens the page" web/run te
 set_tests_properties(known.squatter-reload PROPERTIES FIXTURES_REQUIRED npm PROCESSORS 3)
 known_bug(late-spoiler sometimes "(?s)^(?!.*: Failure.*: Failure).*frames_spoilt_by.record, 30s."
   $<TARGET_FILE:test_chaos> --gtest_also_run_disabled_tests --gtest_filter=DISABLED_Late/ARelayThatCorruptsSymbols.*)
-known_cpp_bug(going-back-in-a-copy daemon StateFolder SoIsACopyOfItsFiles)
-known_cpp_bug(stop-behind-another meeting Stops AMutingOfAllIsToldThoughAnotherHasPassedTheNewChairBy)

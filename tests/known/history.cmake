@@ -1,1 +1,0 @@
-known_cpp_bug(old-link-forgets meeting AnOldLink AlsoIfThoseWhoSawThemHaveWrittenAThousandSightingsSinceInOneDay)
