@@ -54,13 +54,14 @@ void Doorkeeper::follow_own_stay() {
   issuers_.clear();
 }
 
-void Doorkeeper::note(Instant now, const PeerId& from, const Summary& theirs) {
+void Doorkeeper::note(Instant now, const Member& member, const Summary& theirs) {
+  const PeerId& from = member.id;
   if (const auto issuer = issuers_.find(from); issuer != issuers_.end() && theirs.gives_badge && !issuer->second.has_given) {
     issuer->second.has_given = true;
     ask_at_ = now;
   }
   if (theirs.stay == 0 || theirs.stay > kLatestStamp) return;
-  told_[from] = theirs.stay;
+  told_[member.run] = theirs.stay;
   if (const auto notes = notes_.find(from); notes != notes_.end() && notes->second.back().stay == 0)
     notes->second.back().stay = theirs.stay;
   if (theirs.wants_badge && is_in_) asking_.insert(from);
@@ -103,8 +104,8 @@ std::optional<Peer> Doorkeeper::take_issuer_to_ask(const Moment& at) {
 std::map<PeerId, Stay> Doorkeeper::served() const {
   std::map<PeerId, Stay> served{{mesh_.self().id, own_stay_}};
   for (const Peer peer : mesh_.linked()) {
-    const PeerId& id = mesh_.member(peer).id;
-    served.emplace(id, told_.contains(id) ? told_.at(id) : 0);
+    const Member& member = mesh_.member(peer);
+    served.emplace(member.id, told_.contains(member.run) ? told_.at(member.run) : 0);
   }
   served.insert(guests_.begin(), guests_.end());
   return served;

@@ -17,7 +17,7 @@ class Doorkeeper {
   Doorkeeper(const Log& log, const Mesh& mesh, const Stopwatch& ages, Publish publish, Instant now, Date today);
 
   // For each summary that comes, and each that leaves.
-  void note(Instant now, const PeerId& from, const Summary& theirs);
+  void note(Instant now, const Member& from, const Summary& theirs);
   void describe(const PeerId& to, Summary& own) const;
   // Those who are admitted here.
   void set_guests(std::map<PeerId, Stay> guests) { guests_ = std::move(guests); }
@@ -75,8 +75,8 @@ class Doorkeeper {
   Instant started_at_;
   Stay own_stay_;
   Fingerprint own_name_;
-  std::map<PeerId, Stay> told_;  // by its links
-  std::set<PeerId> asking_;      // of those
+  std::map<RunTag, Stay> told_;  // by its links
+  std::set<PeerId> asking_;
   struct Issuer {
     Instant asked_at;
     bool has_given = false;

@@ -144,7 +144,7 @@ void Meeting::handle_letters(Instant now) {
       if (message) order_custody_.overhear(now, from, *message);
       if (const Summary* summary = message ? std::get_if<Summary>(&*message) : nullptr) {
         note_date(now, from, *summary);
-        doorkeeper_.note(now, mesh_.member(from).id, *summary);
+        doorkeeper_.note(now, mesh_.member(from), *summary);
       }
       if (!message) {
         ++counters_.bad_messages;

@@ -21,6 +21,15 @@ bool goes_by_the_list(const Action& action) {
   return action.who.empty() ? action.verb == Verb::admit && action.all : !PeerId::parse(action.who);
 }
 
+// Somebody is listed whom a door's roll would leave off, though it may only be that its badge has yet to come.
+bool lacks_badges(const Log& log, const Mesh& mesh, Date today) {
+  const auto is_recent = [&](const BadgeBook::Badge& badge) { return badge.given && badge.date() + kDay / 2 > today; };
+  return std::ranges::any_of(mesh.members(), [&](Peer peer) {
+    return !contains(mesh.linked(), peer) &&
+           std::ranges::none_of(log.badges().badges_of(veil_of(log.key(), mesh.member(peer).id)), is_recent);
+  });
+}
+
 }  // namespace
 
 Chair::Publish Meeting::publisher() {
@@ -123,8 +132,9 @@ Result<> Meeting::check_can_order(Instant now, const Action& action) const {
   const bool is_new_link = action.verb == Verb::new_link;
   // A roll that is drawn up too soon leaves off those whose badges have yet to come. The door is urgent, so it
   // does not wait for long.
+  const bool is_back = catch_up_.is_newcomer(now) || freshness.is_lately_back(now);
   const bool is_learning = !freshness.is_abreast() && !mesh_.linked().empty() &&
-                           (is_new_link || (closes_door && (catch_up_.is_newcomer(now) || freshness.is_lately_back(now))));
+                           (is_new_link || (closes_door && is_back && lacks_badges(log_, mesh_, members_date())));
   if (chairs && is_learning && !action.at_once) {
     return fail("{}; try again in a moment{}", kStillLearning,
                 is_new_link ? ", or use `tidemesh chair new-link --now` and admit any who then have to wait" : "");
