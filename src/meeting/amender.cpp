@@ -37,7 +37,9 @@ void Amender::review(Instant now, Date today, bool abreast) {
         held_since_.insert(*held.try_emplace(order->name(), now).first);
     }
   }
-  for (const auto& [name, since] : held_since_) amend(now, today, *log_.orders().find(name));
+  for (const auto& [name, since] : held_since_) {
+    if (const Entry* closing = log_.orders().find(name)) amend(now, today, *closing);
+  }
 }
 
 std::vector<PeerId> Amender::due_to_be_heard(Instant now, const Entry& closing) const {

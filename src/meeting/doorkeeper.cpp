@@ -190,13 +190,14 @@ void Doorkeeper::sign(const Moment& at, std::vector<Note*> notes) {
     const Entry* last = own.empty() ? nullptr : &*std::ranges::max_element(own, {}, &Entry::order);
     // After the loss of its disk it is unlikely to take a place that it has lately filled.
     const uint64_t place = (last ? last->as<Badges>()->place : random_()) % Badges::kPlaces + 1;
+    const Stamp stamp = std::max(at.date, last ? last->stamp + 1 : 0);
     Badges batch{place, mesh_.self().run, started(at), (*next)->under};
     for (; next != notes.end() && (*next)->under == batch.under && batch.given.size() < Badges::kMostGiven; ++next) {
       batch.given.push_back({(*next)->name, (*next)->stay, stopwatch_ms((*next)->since)});
       (*next)->signed_as = batch.started;
     }
     if (log_.find({kTopic<Badges>, self, place % Badges::kPlaces + 1})) register_newcomers(at, true);
-    write(at.now, std::max(at.date, last ? last->stamp + 1 : 0), std::move(batch));
+    write(at.now, stamp, std::move(batch));
   }
   withdraw(at);
 }
@@ -205,6 +206,7 @@ void Doorkeeper::withdraw(const Moment& at) {
   const Member& self = mesh_.self();
   const auto own = log_.between({kTopic<Badges>, self.id}, {kTopic<Badges>, self.id, UINT64_MAX});
   const std::vector<const Entry*> closings = closings_in_effect(log_.orders());
+  std::vector<Withdrawal> owed;
   for (const Entry* closing : closings) {
     const Instant since = ages_.since(closing->name());
     if (since == kNever) continue;
@@ -222,8 +224,9 @@ void Doorkeeper::withdraw(const Moment& at) {
                return given.at_ms >= withdrawal.from_ms && (!earlier || given.at_ms < earlier->from_ms);
              });
     };
-    if (std::ranges::any_of(own, has_younger)) write(at.now, at.date, withdrawal);
+    if (std::ranges::any_of(own, has_younger)) owed.push_back(withdrawal);
   }
+  for (const Withdrawal& withdrawal : owed) write(at.now, at.date, withdrawal);
 }
 
 // Badges give way to later ones, and a new link must still know who has ever been in.
