@@ -40,7 +40,9 @@ bool Answer::may_be_overtaken_by_state() const {
 std::optional<Result<>> Answer::Write::poll(Instant now, const meeting::Meeting& meeting) const {
   std::optional<Result<>> saved = keeper->outcome_of(number);
   if (message ? meeting.is_on_a_disk(*message) : saved && *saved) return Result<>{};
-  if (saved && *saved) saved = fail("the disk is nearly full, or failing");  // that write was of orders alone, or saved no history
+  if (saved && *saved)
+    saved =
+        fail("the disk is nearly full, or failing");  // that write was of orders alone, or saved no history
   if (!saved && now >= since + kDiskPatience) saved = fail("the disk does not answer");
   if (!saved || (message && now < since + kReceiptPatience)) return std::nullopt;
   return fail("{}: {}; the node keeps trying while it runs", unsaved, saved->error().message);

@@ -25,7 +25,10 @@ class Hub {
     std::function<Duration()> api_lead = [] { return Duration{}; };  // of the clients' clock over `now`
     std::function<void()> read_date = [] {};  // a request can come before the first turn after a sleep
   };
-  Hub(Node& node, Host host) : node_(node), host_(std::move(host)), deadline_(node.invitation(0).deadline),
+  Hub(Node& node, Host host)
+      : node_(node),
+        host_(std::move(host)),
+        deadline_(node.invitation(0).deadline),
         stays_joined_(node.meeting().is_joined()) {}
 
   // For the loop.

@@ -38,7 +38,8 @@ void MeetingFollower::list_untold(const meeting::Meeting& meeting, const Member*
   const std::vector<PeerId>& hidden = meeting.hidden_authors();
   std::vector<meeting::Transcript::Place> news;
   const auto add = [&](meeting::EntryId id) {
-    if (!std::ranges::binary_search(hidden, transcript.author_of(id))) news.push_back(transcript.place_of(id));
+    if (!std::ranges::binary_search(hidden, transcript.author_of(id)))
+      news.push_back(transcript.place_of(id));
   };
   // Others' messages may be back in sight, or among the latest now.
   const bool begins = !changes_ || hidden != hidden_;

@@ -31,7 +31,8 @@ Result<> read_saved_chat(const std::filesystem::path& folder, const Invitation& 
   });
   for (const meeting::Transcript::Place& place : transcript.order()) {
     std::ignore = archive.find(place.id);
-    for (const auto& [id, extent] : archive.take_wanted()) archive.supply(id, read(extent.offset, extent.length));
+    for (const auto& [id, extent] : archive.take_wanted())
+      archive.supply(id, read(extent.offset, extent.length));
     if (const meeting::Entry* message = archive.find(place.id)) take(*message, place);
   }
   return outcome ? old : outcome;

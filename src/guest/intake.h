@@ -18,7 +18,9 @@ class Intake {
                                  Duration deadline, const Publish& published);
 
   // One more than the highest that has come.
-  uint64_t next_number(Track track) const { return tracks_.contains(track) ? tracks_.at(track).numbers.end() : 0; }
+  uint64_t next_number(Track track) const {
+    return tracks_.contains(track) ? tracks_.at(track).numbers.end() : 0;
+  }
 
   // The most video that the guest's own uplink carries beside all else. Call several times a second.
   std::optional<Rate> limit(Instant now, Duration deadline);

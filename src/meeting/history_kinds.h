@@ -32,7 +32,8 @@ struct Post {
 
   uint64_t slot() const { return 0; }
   bool in_range() const {
-    return number <= UINT32_MAX && is_label(name) && text.size() <= kMaxChatBytes && is_plain_text(text, true);
+    return number <= UINT32_MAX && is_label(name) && text.size() <= kMaxChatBytes &&
+           is_plain_text(text, true);
   }
   static void fields(auto& code, auto& m) { code(m.run, m.number, Fixed{m.after}, m.name, m.text); }
 };
@@ -64,7 +65,8 @@ struct Attended {
 
   uint64_t slot() const { return 0; }
   bool in_range() const {
-    return is_label(name) && end <= End::goodbye && std::max({arrived, until, alone_since, outlasts}) <= kLatestDate;
+    return is_label(name) && end <= End::goodbye &&
+           std::max({arrived, until, alone_since, outlasts}) <= kLatestDate;
   }
   static void fields(auto& code, auto& m) {
     code(m.run, m.visit, m.revision, m.name, m.arrived, m.until, m.end, m.alone_since, m.outlasts);
@@ -121,8 +123,8 @@ struct Pass {
   void write(Writer& out) const;
   static Pass read(Reader& in);
 };
-// A host's word on the guests who have come and gone since its last such batch. It is all that the others hear
-// of a guest who only watches and listens.
+// A host's word on the guests who have come and gone since its last such batch. It is all that the others
+// hear of a guest who only watches and listens.
 struct GuestVisits {
   static constexpr uint8_t kKind = 51;
   static constexpr Section kSection = Section::visits;
@@ -153,11 +155,14 @@ struct GuestVisits {
 
   uint64_t slot() const { return 0; }
   bool in_range() const {
-    return std::ranges::all_of(came, [&](const Came& each) {
-      return each.pass.in_range() && each.pass.host == host && each.date <= kLatestDate;
-    }) && std::ranges::all_of(went, [](const Went& each) {
-      return each.date <= kLatestDate && each.end > End::open && each.end <= End::goodbye;
-    });
+    return std::ranges::all_of(came,
+                               [&](const Came& each) {
+                                 return each.pass.in_range() && each.pass.host == host &&
+                                        each.date <= kLatestDate;
+                               }) &&
+           std::ranges::all_of(went, [](const Went& each) {
+             return each.date <= kLatestDate && each.end > End::open && each.end <= End::goodbye;
+           });
   }
   static void fields(auto& code, auto& m) { code(m.host, m.number, m.count, m.came, m.went); }
 };

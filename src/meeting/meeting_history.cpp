@@ -12,7 +12,8 @@ HistoryMoment Meeting::history_moment(Instant now) {
 History::Hooks Meeting::history_hooks() {
   return {.trusts =
               [this](Peer peer) {
-                return is_admitted() && !mesh_.is_outsider(peer) && replicator_.freshness().has_same_orders(peer);
+                return is_admitted() && !mesh_.is_outsider(peer) &&
+                       replicator_.freshness().has_same_orders(peer);
               },
           .compare_orders_with =
               [this](Instant now, Peer peer) {
@@ -26,7 +27,8 @@ Quotas::Account Meeting::account_of(const PeerId& id) const {
   if (log_.is_removed(id) || log_.is_hidden(id)) return {the_removed};
   if (log_.is_regular(id)) return {itself, id};
   if (const std::optional<PeerId> sponsor = log_.sponsor_of(id)) return {those_let_in_by, *sponsor};
-  return log_.has_been_seen(id) || id == mesh_.self().id ? Quotas::Account{itself, id} : Quotas::Account{strangers};
+  return log_.has_been_seen(id) || id == mesh_.self().id ? Quotas::Account{itself, id}
+                                                         : Quotas::Account{strangers};
 }
 
 void Meeting::review_hidden() {
@@ -35,16 +37,19 @@ void Meeting::review_hidden() {
   if (std::exchange(hidden_reviewed_, grounds) == grounds) return;
   history_.review_accounts();
   std::vector<PeerId> hidden;
-  std::ranges::copy_if(authors, std::back_inserter(hidden), [&](const PeerId& id) { return log_.is_hidden(id); });
+  std::ranges::copy_if(authors, std::back_inserter(hidden),
+                       [&](const PeerId& id) { return log_.is_hidden(id); });
   changes_ += hidden != hidden_;
   hidden_ = std::move(hidden);
 }
 
 void Meeting::tend_history(Instant now) {
   // Until it has the orders it can trust nobody, and that time must not count as a wait for the history.
-  if (is_admitted() && catch_up_.done()) history_.tick(history_moment(now), replicator_.freshness().question());
+  if (is_admitted() && catch_up_.done())
+    history_.tick(history_moment(now), replicator_.freshness().question());
   // Somebody who finds nobody has not attended, unless it chairs.
-  const bool is_in = standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id));
+  const bool is_in =
+      standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id));
   visits_.tick(history_moment(now), {is_in, !is_admitted()});
   tell_of_own_guests(now);
   const std::array claimants{history_.fetcher(Section::chat).claimants(),
@@ -81,11 +86,13 @@ void Meeting::add_history_to(View& view, Instant now, bool inside) const {
   if (!inside) return;
   view.hidden = hidden_;
   for (const Peer peer : mesh_.members()) {
-    if (const Member& node = mesh_.member(peer); node.relays_only) view.relays.push_back({node.id, node.name});
+    if (const Member& node = mesh_.member(peer); node.relays_only)
+      view.relays.push_back({node.id, node.name});
   }
   view.attendance_missed = shown_claimants_[1];
   view.chat_missed = history_.lasting_gaps();
-  std::erase_if(view.chat_missed, [&](const PeerId& id) { return log_.is_removed(id) || log_.is_hidden(id); });
+  std::erase_if(view.chat_missed,
+                [&](const PeerId& id) { return log_.is_removed(id) || log_.is_hidden(id); });
   std::ranges::copy(shown_claimants_[0], std::back_inserter(view.chat_missed));
   sort_unique(view.chat_missed);
 }

@@ -27,7 +27,8 @@ Present Meeting::present() const {
   for (const Member& guest : quiet_.listed) {
     // That list can be a moment older.
     const auto known = guests_.latest.find(guest.id);
-    if (known == guests_.latest.end() || known->second.stage != Hosting::Stage::here) people.push_back(&guest);
+    if (known == guests_.latest.end() || known->second.stage != Hosting::Stage::here)
+      people.push_back(&guest);
   }
   return people;
 }
@@ -43,7 +44,8 @@ Present Meeting::outside() const {
 
 View Meeting::lobby() const {
   const Title* title = log_.find<Title>();
-  View view{.title = title ? title->text : "", .door = door_mode(log_), .people = {Person{}}, .joined = false};
+  View view{
+      .title = title ? title->text : "", .door = door_mode(log_), .people = {Person{}}, .joined = false};
   if (!serves_guests() || view.door != DoorMode::open || current_ticket(log_)) return view;
   const Present people = on_the_mesh();
   view.recording = signalling(log_, people, Signal::Kind::recording);
@@ -72,7 +74,8 @@ bool Meeting::is_counting_heads() const {
 }
 
 bool Meeting::is_list_partial() const {
-  return is_counting_heads() || (is_admitted() && catch_up_.done() && !replicator_.freshness().headcount().is_sure());
+  return is_counting_heads() ||
+         (is_admitted() && catch_up_.done() && !replicator_.freshness().headcount().is_sure());
 }
 
 void Meeting::host(Instant now, const Hosting& guest, End end) {
@@ -122,7 +125,8 @@ void Meeting::review_guests_if_due(Instant now) {
   quiet_rebuilding_.is_stale |= std::exchange(batches_listed_, batches) != batches;
   if (!quiet_rebuilding_.is_stale || now < quiet_rebuilding_.not_before) return;
   review_quiet_guests();
-  quiet_rebuilding_ = {false, now + std::ssize(quiet_.latest) * kRestPerName + std::ssize(mesh_.members()) * kRestPerName};
+  quiet_rebuilding_ = {
+      false, now + std::ssize(quiet_.latest) * kRestPerName + std::ssize(mesh_.members()) * kRestPerName};
 }
 
 void Meeting::review_guests(Instant now) {
@@ -145,10 +149,12 @@ void Meeting::review_guests(Instant now) {
 
 void Meeting::review_quiet_guests() {
   QuietGuests quiet = list_quiet_guests(log_, mesh_, history_.attendance(), guests_);
-  changes_ += quiet.unlisted != quiet_.unlisted || !std::ranges::equal(quiet.listed, quiet_.listed, is_same_guest);
+  changes_ +=
+      quiet.unlisted != quiet_.unlisted || !std::ranges::equal(quiet.listed, quiet_.listed, is_same_guest);
   quiet_ = std::move(quiet);
   // As in next_stamp().
-  for (const QuietGuests::Latest& pass : quiet_.latest | std::views::values) log_.follow_clock(pass.since + 1);
+  for (const QuietGuests::Latest& pass : quiet_.latest | std::views::values)
+    log_.follow_clock(pass.since + 1);
   mesh_.set_quiet_guests(quiet_.listed.size() + quiet_.unlisted);
 }
 

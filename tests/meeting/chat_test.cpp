@@ -24,7 +24,8 @@ class TheChat : public Gathering {
   void host_guests(Machine& host, uint64_t first, uint64_t count) {
     for (const Hosting::Stage stage : {Hosting::Stage::here, Hosting::Stage::gone}) {
       for (uint64_t number = first; number < first + count; ++number) {
-        Pass pass{guest(number).id(), RunTag{static_cast<uint32_t>(number + 1)}, host.run->mesh.self().run, today()};
+        Pass pass{guest(number).id(), RunTag{static_cast<uint32_t>(number + 1)}, host.run->mesh.self().run,
+                  today()};
         pass.signature = guest(number).sign(pass.signed_part(host->log().key(), host.id()));
         host->host(now, {pass, stage});
       }
@@ -38,7 +39,8 @@ class TheChat : public Gathering {
   void flood(Machine& at, uint64_t keys, uint64_t each) {
     for (uint64_t key = 0; key < keys; ++key) {
       const Identity author = guest(key);
-      for (uint64_t number = 0; number < each; ++number) ASSERT_TRUE(give(at.run->meeting, post(author, number, "flood")));
+      for (uint64_t number = 0; number < each; ++number)
+        ASSERT_TRUE(give(at.run->meeting, post(author, number, "flood")));
     }
   }
   void wait_until_alike(Machine& one, Machine& other) {
@@ -89,7 +91,8 @@ TEST_F(TheChat, ShowsAMessageThatNobodyHasAsMissing) {
   EXPECT_THAT(ada->view(now).chat_missed, IsEmpty());
 }
 
-// A host's real guests and a flooder's keys write the same entries, so only the chair's order tells them apart.
+// A host's real guests and a flooder's keys write the same entries, so only the chair's order tells them
+// apart.
 struct AHostsGuests : TheChat {
   void SetUp() override {
     add_strong();

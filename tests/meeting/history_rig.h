@@ -5,9 +5,7 @@
 namespace tidemesh::meeting {
 
 // As if it had come while no other member was there to be told.
-inline bool give(Meeting& to, const Entry& entry) {
-  return const_cast<History&>(to.history()).take(entry);
-}
+inline bool give(Meeting& to, const Entry& entry) { return const_cast<History&>(to.history()).take(entry); }
 
 inline bool holds(const Meeting& at, EntryId entry) { return at.history().archive().contains(entry); }
 inline size_t messages_at(const Meeting& at) { return at.history().archive().size(Section::chat); }

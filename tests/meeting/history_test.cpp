@@ -16,7 +16,8 @@ using testing::IsEmpty;
 const Key kKey{7};
 
 Entry message(uint64_t number) {
-  return entry_by(stranger(number % 50), number * 1000, Post{RunTag{1}, number / 50, 0, "", std::to_string(number)});
+  return entry_by(stranger(number % 50), number * 1000,
+                  Post{RunTag{1}, number / 50, 0, "", std::to_string(number)});
 }
 
 struct Filed {
@@ -85,7 +86,8 @@ TEST(Archive, CallsNothingSavedWhoseWriteFailed) {
 }
 
 // Returns the bytes of the questions and answers. `meanwhile` runs after each answer.
-size_t walk(Archive& own, const Archive& theirs, const std::function<void()>& meanwhile = [] {}) {
+size_t walk(
+    Archive& own, const Archive& theirs, const std::function<void()>& meanwhile = [] {}) {
   const Instant now{1s};
   size_t bytes = 0;
   for (Walk walk{own, Section::chat, 1, 0, now}; !walk.is_done();) {
@@ -170,22 +172,24 @@ TEST(Quotas, KeysThatOneMemberLetInShareOneAndTakeNothingFromIt) {
 std::vector<Attendee> rows_in(const std::vector<Entry>& entries) {
   Attendance attendance;
   for (const Entry& entry : entries) attendance.add(entry);
-  return attendance.rows([](const PeerId&, RunTag) { return false; }, [](const PeerId&, Date) { return false; });
+  return attendance.rows([](const PeerId&, RunTag) { return false; },
+                         [](const PeerId&, Date) { return false; });
 }
 
-MATCHER_P3(Ran, arrived, left, end, "") { return arg.arrived == arrived && arg.left == left && arg.end == end; }
+MATCHER_P3(Ran, arrived, left, end, "") {
+  return arg.arrived == arrived && arg.left == left && arg.end == end;
+}
 
 TEST(AttendanceRows, AreTheSameInWhateverOrderTheirEntriesCome) {
   using enum Attendee::End;
   const RunTag run{1};
   const Pass pass{kCy.id(), RunTag{2}, run, 1, "Cy"};
-  const std::vector<Entry> entries{
-      entry_by(kAda.id(), 0, Attended{run, 0, 1, "Ada", 100, 100}),
-      entry_by(kAda.id(), 0, Attended{run, 0, 2, "Ada", 100, 200, End::goodbye}),
-      entry_by(kAda.id(), 0, Attended{run, 1, 1, "Ada", 300, 300}),
-      entry_by(kAda.id(), 0, GuestVisits{run, 1, 1, {{0, pass, 400}}}),
-      entry_by(kBo.id(), 0, LastHeard{{{kAda.id(), run, 500}}}),
-      entry_by(kAda.id(), 0, LastHeard{{{kAda.id(), run, 900}}})};
+  const std::vector<Entry> entries{entry_by(kAda.id(), 0, Attended{run, 0, 1, "Ada", 100, 100}),
+                                   entry_by(kAda.id(), 0, Attended{run, 0, 2, "Ada", 100, 200, End::goodbye}),
+                                   entry_by(kAda.id(), 0, Attended{run, 1, 1, "Ada", 300, 300}),
+                                   entry_by(kAda.id(), 0, GuestVisits{run, 1, 1, {{0, pass, 400}}}),
+                                   entry_by(kBo.id(), 0, LastHeard{{{kAda.id(), run, 500}}}),
+                                   entry_by(kAda.id(), 0, LastHeard{{{kAda.id(), run, 900}}})};
   std::vector<size_t> arrival{0, 1, 2, 3, 4, 5};
   do {
     std::vector<Entry> shuffled;
@@ -203,7 +207,8 @@ TEST(AttendanceRows, OfOldFoldersEndWhenTheirOwnerSaidOrElseWhenAWitnessDid) {
     if (who < 3) entries.push_back(entry_by(kBo.id(), 2, Departure{stranger(who), RunTag{who}, 90}));
   }
   entries.push_back(entry_by(stranger(1), 3, Visit{RunTag{1}, "", 1, 50}));
-  EXPECT_THAT(rows_in(entries), ElementsAre(Ran(1u, 50u, left), Ran(2u, 90u, last_heard), Ran(3u, 0u, unknown)));
+  EXPECT_THAT(rows_in(entries),
+              ElementsAre(Ran(1u, 50u, left), Ran(2u, 90u, last_heard), Ran(3u, 0u, unknown)));
 }
 
 // 1,000 nodes, each with four guests who come one by one, on each of 30 days.
@@ -217,13 +222,14 @@ TEST(AttendanceRows, HoldFiveThousandPeopleOverThirtyCalls) {
       GuestVisits farewell{run, 5, 0};
       for (uint32_t seat = 0; seat < 4; ++seat) {
         const Pass pass{stranger(1000 + node * 4 + seat), RunTag{1 + seat}, run, came, "A guest with a name"};
-        own.archive.add(entry_by(host, call * kDay, GuestVisits{run, seat + 1, seat + 1, {{seat, pass, came}}}));
+        own.archive.add(
+            entry_by(host, call * kDay, GuestVisits{run, seat + 1, seat + 1, {{seat, pass, came}}}));
         farewell.went.push_back({seat, came + kHour, End::goodbye});
       }
       own.archive.add(entry_by(host, call * kDay, farewell));
       own.archive.add(entry_by(host, call * kDay, Attended{run, 0, 1, "A member with a name", came, came}));
-      own.archive.add(
-          entry_by(host, call * kDay, Attended{run, 0, 2, "A member with a name", came, came + kHour, End::goodbye}));
+      own.archive.add(entry_by(
+          host, call * kDay, Attended{run, 0, 2, "A member with a name", came, came + kHour, End::goodbye}));
       own.save();
     }
   }

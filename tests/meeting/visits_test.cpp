@@ -136,9 +136,11 @@ struct ACrowd : QuietGuestsTest {
       return bytes / static_cast<double>(hosts * guests);
     };
     const double before = sent();
-    for (uint64_t number = 0; number < guests; ++number, run_for(spacing)) seat(machines[number % hosts], number);
+    for (uint64_t number = 0; number < guests; ++number, run_for(spacing))
+      seat(machines[number % hosts], number);
     const auto all_list_all = [&] {
-      return std::ranges::all_of(machines, [&](Machine& each) { return each->present().size() == hosts + guests; });
+      return std::ranges::all_of(machines,
+                                 [&](Machine& each) { return each->present().size() == hosts + guests; });
     };
     const Instant last = now;
     while (!all_list_all() && now < last + 60s) run_for(100ms);
@@ -176,7 +178,8 @@ TEST_F(QuietGuestsTest, BecomeKnownAtOnceWhenTheySendOrSignal) {
   run_for(1s);
   speaker.microphone = true;
   host->host(now, speaker);
-  ASSERT_TRUE(host->submit(now, Entry::sign(guest(1), host->log().key(), today(), Signal{Signal::Kind::hand, asker.pass.run})));
+  ASSERT_TRUE(host->submit(
+      now, Entry::sign(guest(1), host->log().key(), today(), Signal{Signal::Kind::hand, asker.pass.run})));
   run_for(50ms);
   EXPECT_TRUE(ada.run->mesh.guest(speaker.pass.run));
   EXPECT_THAT(ada->view(now).hands, ElementsAre(guest(1).id()));
@@ -202,8 +205,9 @@ TEST_F(QuietGuestsTest, AreListedOnceAsTheyMoveAndNoLongerOnceTheyHaveGoneOrAreR
 TEST_F(QuietGuestsTest, CannotBeMadeUpUnderAnothersKey) {
   Machine &ada = add_strong(), &mal = add_strong();
   const RunTag run = mal.run->mesh.self().run;
-  const Entry batch = Entry::sign(Identity{Seed{1, 1}}, mal->log().key(), today(),
-                                  GuestVisits{run, 1, 1, {{0, {kCy.id(), RunTag{7}, run, 1, "Cy"}, today()}}});
+  const Entry batch =
+      Entry::sign(Identity{Seed{1, 1}}, mal->log().key(), today(),
+                  GuestVisits{run, 1, 1, {{0, {kCy.id(), RunTag{7}, run, 1, "Cy"}, today()}}});
   mal.run->mesh.post(*mal.run->mesh.find(ada.id()), encode(Pushed{batch}));
   run_for(1s);
   EXPECT_FALSE(lists(ada, kCy.id()));

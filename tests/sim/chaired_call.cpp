@@ -46,7 +46,8 @@ void ChairedCall::take_turn(Duration now, PeerIndex index, Node& node, Instant r
   const meeting::Log& log = node.meeting().log();
   const auto look = [&] {
     for (const Section section : {Section::orders, Section::signals}) {
-      if (std::exchange(peer.hashes[static_cast<size_t>(section)], log.hash(section)) == log.hash(section)) continue;
+      if (std::exchange(peer.hashes[static_cast<size_t>(section)], log.hash(section)) == log.hash(section))
+        continue;
       for (const auto& [id, entry] : log.by_id(section)) peer.got_at.try_emplace(id, now);
     }
     const meeting::Archive& archive = node.meeting().history().archive();
@@ -71,8 +72,7 @@ void ChairedCall::take_turn(Duration now, PeerIndex index, Node& node, Instant r
 void ChairedCall::note_receipts(PeerIndex index, const meeting::Meeting& meeting) {
   for (const meeting::EntryId id : peers[index].chat) {
     if (!saved_[index].contains(id) && meeting.history().archive().is_saved(id)) saved_[index].insert(id);
-    if (meeting.state_of(id) != meeting::ChatState::sent ||
-        !peers[index].shown_as_sent.insert(id).second)
+    if (meeting.state_of(id) != meeting::ChatState::sent || !peers[index].shown_as_sent.insert(id).second)
       continue;
     if (!on_sent) continue;
     const auto copies = std::ranges::count_if(saved_, [id](const auto& saved) { return saved.contains(id); });

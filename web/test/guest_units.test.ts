@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { createHash, webcrypto } from "node:crypto";
 import { test } from "node:test";
 import { Author } from "../src/guest/author";
-import { GuestConnection } from "../src/guest/connection";
 import { Inbox } from "../src/guest/inbox";
 import { deriveKey, Identity } from "../src/guest/keys";
 import type { Line } from "../src/guest/line";

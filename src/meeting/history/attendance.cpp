@@ -26,7 +26,8 @@ bool is_anybodys(const Attendance::Heard&) { return true; }
 std::pair<Date, Ending> end_of(const Attendance::Run& run, const Attended& visit, Date next) {
   const Date first = std::max(visit.arrived, visit.outlasts + 1);
   const Date seen_to_go = latest_heard(run, first, next, is_a_watchers);
-  if (visit.alone_since != 0 && seen_to_go != 0) return {std::max(visit.alone_since, seen_to_go), Ending::last_heard};
+  if (visit.alone_since != 0 && seen_to_go != 0)
+    return {std::max(visit.alone_since, seen_to_go), Ending::last_heard};
   if (visit.end == End::goodbye) return {visit.until, Ending::left};
   const Date shut_out = latest_heard(run, first, next, std::mem_fn(&Attendance::Heard::shut_out));
   if (shut_out != 0) return {shut_out, Ending::last_heard};
@@ -40,9 +41,10 @@ void add_visits(std::vector<Attendee>& rows, const PeerId& id, const Attendance:
   for (auto each = run.visits.begin(); each != run.visits.end();) {
     const Attended& visit = (each++)->second.first;
     const Attended* next = each == run.visits.end() ? nullptr : &each->second.first;
-    const auto [left, end] = is_present && !next && visit.end == End::open
-                                 ? std::pair{Date{0}, Ending::present}
-                                 : end_of(run, visit, next ? std::max(next->arrived, visit.until) : UINT64_MAX);
+    const auto [left, end] =
+        is_present && !next && visit.end == End::open
+            ? std::pair{Date{0}, Ending::present}
+            : end_of(run, visit, next ? std::max(next->arrived, visit.until) : UINT64_MAX);
     const Date arrived = goes_on ? rows.back().arrived : visit.arrived;
     if (goes_on) rows.pop_back();
     rows.push_back({id, visit.name, arrived, left ? std::max(left, arrived) : 0, end});
@@ -66,7 +68,8 @@ GuestRow row_of(const Attendance::Seat& seat, const Attendance::Run& host, bool 
     row.end = Ending::present;
   } else {
     const Attended* visit = host.last_visit();
-    row.left = latest_heard(host, std::max(seat.arrived, visit ? visit->outlasts + 1 : 0), UINT64_MAX, is_anybodys);
+    row.left =
+        latest_heard(host, std::max(seat.arrived, visit ? visit->outlasts + 1 : 0), UINT64_MAX, is_anybodys);
     row.end = row.left == 0 ? Ending::unknown : Ending::last_heard;
   }
   return {std::move(row), seat.end == End::goodbye};
@@ -93,15 +96,18 @@ void add_guests(std::vector<Attendee>& rows, std::vector<GuestRow> seats) {
 
 Date Attendance::Run::seen_to_go() const {
   const Attended* visit = last_visit();
-  return latest_heard(*this, visit ? std::max(visit->arrived, visit->outlasts + 1) : 0, UINT64_MAX, is_a_watchers);
+  return latest_heard(*this, visit ? std::max(visit->arrived, visit->outlasts + 1) : 0, UINT64_MAX,
+                      is_a_watchers);
 }
 
 void Attendance::add(const Entry& entry) {
   old_.add(entry);
   if (const auto* batch = entry.as<GuestVisits>()) add(entry.author, *batch);
   if (const auto* visit = entry.as<Attended>()) {
-    auto& [known, id] = runs_[{entry.author, visit->run}].visits.try_emplace(visit->visit, *visit, entry.id).first->second;
-    if (std::pair{visit->revision, entry.id} > std::pair{known.revision, id}) std::tie(known, id) = std::tie(*visit, entry.id);
+    auto& [known, id] =
+        runs_[{entry.author, visit->run}].visits.try_emplace(visit->visit, *visit, entry.id).first->second;
+    if (std::pair{visit->revision, entry.id} > std::pair{known.revision, id})
+      std::tie(known, id) = std::tie(*visit, entry.id);
   }
   if (const auto* heard = entry.as<LastHeard>()) {
     for (const LastHeard::Run& each : heard->runs)

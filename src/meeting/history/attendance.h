@@ -8,8 +8,8 @@ namespace tidemesh::meeting {
 // Whoever is back sooner has not left.
 inline constexpr Date kLongestAbsence = 5 * 60'000;
 
-// Who came and when, as a function of the entries about visits, in whatever order those came. Each tells of an
-// interval in which somebody heard a run. A visit is their union, and only a goodbye makes its end exact.
+// Who came and when, as a function of the entries about visits, in whatever order those came. Each tells of
+// an interval in which somebody heard a run. A visit is their union, and only a goodbye makes its end exact.
 class Attendance {
  public:
   // One guest's visit to one run of its host.

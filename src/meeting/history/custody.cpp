@@ -149,7 +149,8 @@ ChatState Custody::state_of(EntryId message) const {
   const auto has_it = [&](Peer peer) { return found->second.contains(mesh_.member(peer).id); };
   // To a guest, its host is another member.
   const bool has_left_its_author =
-      !found->second.empty() || (archive_.is_saved(message) && transcript_.author_of(message) != mesh_.self().id);
+      !found->second.empty() ||
+      (archive_.is_saved(message) && transcript_.author_of(message) != mesh_.self().id);
   return has_left_its_author && std::ranges::all_of(mesh_.members(), has_it) ? ChatState::delivered
                                                                              : ChatState::sending;
 }

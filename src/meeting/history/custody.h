@@ -62,7 +62,7 @@ class Custody {
   std::set<EntryId> delivered_;  // of those, as the transcript was last told
   std::set<EntryId> sent_;
   std::vector<EntryId> newly_sent_;
-  std::set<PeerId> authors_;     // this node and its guests, at the last review
+  std::set<PeerId> authors_;  // this node and its guests, at the last review
   Instant ask_at_ = kLongAgo;
   Duration gap_{};
   std::map<Peer, Allowance> proving_;  // by the member who passes it on

@@ -96,7 +96,8 @@ void Exchange::receive(Instant now, Peer from, Entry entry, bool pushed) {
   fetcher(section).note_come(now, from, id, is_taken, is_old);
   if (!is_taken) return;
   // What a newcomer fetches is news only to those who are fetching too.
-  if (is_old || !(pushed || fetcher(section).has_caught_up())) return announce(fetcher(section).companions(), id, from);
+  if (is_old || !(pushed || fetcher(section).has_caught_up()))
+    return announce(fetcher(section).companions(), id, from);
   const Entry& held = *archive_.find(id);
   if (section != Section::chat || !may_push(now, held.author)) return announce(partners(now), id, from);
   for (const Peer partner : partners(now)) {
@@ -114,7 +115,8 @@ void Exchange::handle(Instant now, Peer from, const AskPart& ask) {
   if (!afford(now, from, kAnswerCost)) return;
   // The first is how the asker learns that there is more, and must not wait behind all that.
   if (ask.snapshot == 0) {
-    if (ask.hash != archive_.hash(ask.part.section)) fetcher(ask.part.section).note_difference(from, ask.is_complete);
+    if (ask.hash != archive_.hash(ask.part.section))
+      fetcher(ask.part.section).note_difference(from, ask.is_complete);
     const auto earlier = std::ranges::find_if(first_questions_, [&](const auto& each) {
       return each.first == from && each.second.part.section == ask.part.section;
     });
@@ -198,10 +200,12 @@ void Exchange::pump(Instant now) {
 }
 
 void Exchange::tell_news(Instant now) {
-  tell_at_ = now + std::max(kTellEvery, outbox_.pace().time_for(kTellingBytes * static_cast<double>(untold_.size())));
+  tell_at_ = now + std::max(kTellEvery,
+                            outbox_.pace().time_for(kTellingBytes * static_cast<double>(untold_.size())));
   for (auto& [peer, ids] : std::exchange(untold_, {})) {
     for (size_t first = 0; first < ids.size() && hooks_.trusts(peer); first += kMostIdsOfAPart) {
-      const std::span<const EntryId> some = std::span{ids}.subspan(first, std::min(ids.size() - first, kMostIdsOfAPart));
+      const std::span<const EntryId> some =
+          std::span{ids}.subspan(first, std::min(ids.size() - first, kMostIdsOfAPart));
       outbox_.send(peer, Have{{some.begin(), some.end()}}, Priority::order);
     }
   }

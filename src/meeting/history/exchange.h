@@ -39,7 +39,7 @@ class Exchange {
 
  private:
   struct Contact {
-    Allowance work;           // the share of this node's time that its messages may take
+    Allowance work;  // the share of this node's time that its messages may take
     // What it has asked for waits here, once, until the outbox has room.
     std::deque<EntryId> owed;
     std::deque<AskPart> questions;

@@ -54,7 +54,8 @@ void Fetcher::forget(Peer peer) {
 void Fetcher::begin(Instant now, Peer peer) {
   const bool had_backlog = claims_.contains(peer) && claims_.at(peer).has_backlog;
   claims_.erase(peer);
-  claims_.emplace(peer, Claim{Walk{archive_, section_, ++walks_, random_(), now}, !has_caught_up_, had_backlog});
+  claims_.emplace(peer,
+                  Claim{Walk{archive_, section_, ++walks_, random_(), now}, !has_caught_up_, had_backlog});
   contacts_[peer].is_asked = true;
 }
 
@@ -76,7 +77,8 @@ void Fetcher::ask_round(Instant now, std::span<const Peer> trusted) {
     return each.second.walk.has_answered() || now < each.second.walk.began_at() + kAnswersComeWithin / 2;
   }));
   std::vector<Peer> fresh;
-  std::ranges::copy_if(trusted, std::back_inserter(fresh), [&](Peer peer) { return !contacts_[peer].is_asked; });
+  std::ranges::copy_if(trusted, std::back_inserter(fresh),
+                       [&](Peer peer) { return !contacts_[peer].is_asked; });
   std::ranges::shuffle(fresh, random_);
   std::ranges::stable_partition(fresh, [&](Peer peer) { return log_.is_chair(mesh_.member(peer).id); });
   size_t asked = trusted.size() - fresh.size();
@@ -94,21 +96,26 @@ Fetcher::Need Fetcher::need_to_compare(Instant now, Peer peer) {
   if (has_caught_up_ && !contact.is_asked) return Need::new_link;
   if (contact.entries > archive_.size(section_)) return Need::has_more;
   // While it fetches from one who has it all, the others tell it what they get.
-  if (backlog_hops_ == 1 && !claims_.empty()) return now >= compared_at_ + kSlowestAnswer / 2 ? Need::routine : Need::none;
+  if (backlog_hops_ == 1 && !claims_.empty())
+    return now >= compared_at_ + kSlowestAnswer / 2 ? Need::routine : Need::none;
   if (contact.backlog_hops != 0) return Need::will_have_more;
   if (!has_caught_up_) return Need::none;
-  return peer == differing_ ? Need::differs : now >= compared_at_ + kCompareEvery ? Need::routine : Need::none;
+  return peer == differing_                    ? Need::differs
+         : now >= compared_at_ + kCompareEvery ? Need::routine
+                                               : Need::none;
 }
 
 void Fetcher::compare(Instant now, std::span<const Peer> trusted) {
   const bool awaits_an_answer =
       std::ranges::any_of(claims_, [](const auto& each) { return !each.second.walk.has_answered(); });
-  if (now < compared_at_ + (awaits_an_answer ? kCompareEvery : kLeastComparisonGap) || claims_.size() >= kAskedAtOnce)
+  if (now < compared_at_ + (awaits_an_answer ? kCompareEvery : kLeastComparisonGap) ||
+      claims_.size() >= kAskedAtOnce)
     return;
   std::tuple best{Need::none, kLongAgo, uint64_t{0}, Peer{}};
   for (const Peer peer : trusted) {
     const Need need = need_to_compare(now, peer);
-    best = std::min(best, {need, need <= Need::will_have_more ? contacts_[peer].again_at : kLongAgo, random_(), peer});
+    best = std::min(
+        best, {need, need <= Need::will_have_more ? contacts_[peer].again_at : kLongAgo, random_(), peer});
   }
   if (std::get<Need>(best) == Need::none) return;
   begin(now, std::get<Peer>(best));
@@ -186,7 +193,8 @@ void Fetcher::note_done(Instant now, Peer peer, const Claim& claim) {
 // Until this node has what the witnesses have, a slow member may be all that there is.
 Instant Fetcher::awaited_until(const Claim& claim, const Contact& contact) const {
   const Instant stalls_at = claim.walk.progress_at() + kPatience;
-  if (claim.is_of_round) return witnessed_at_ == kNever ? stalls_at : std::min(stalls_at, witnessed_at_ + kPatience);
+  if (claim.is_of_round)
+    return witnessed_at_ == kNever ? stalls_at : std::min(stalls_at, witnessed_at_ + kPatience);
   return claim.has_backlog ? std::min(stalls_at, contact.backlog_since + kLongestBacklog) : stalls_at;
 }
 
@@ -201,7 +209,8 @@ void Fetcher::review(Instant now) {
     const bool is_late = now >= awaited_until(claim, contacts_[peer]);
     contacts_[peer].has_more |= is_late;
     is_held_ |= (claim.is_of_round || claim.has_backlog) && !is_late;
-    if (!is_late && (claim.has_backlog || (claim.is_of_round && walk.members_progress().is_complete))) hops = 1;
+    if (!is_late && (claim.has_backlog || (claim.is_of_round && walk.members_progress().is_complete)))
+      hops = 1;
     return now >= walk.progress_at() + kPatience;
   });
   const Instant patient_until = std::max(has_caught_up_ ? kLongAgo : began_at_, fetched_at_);
@@ -221,7 +230,8 @@ void Fetcher::review_round(Instant now) {
   const bool awaits_a_link = answers < std::min(mesh_.linked().size(), kMostAsked);
   const Duration wait = answers == 0 ? kPatience : awaits_a_link ? kSlowestAnswer : kAnswersComeWithin;
   const bool has_waited = now >= std::max(began_at_ + wait, asked_at_ + kAnswersComeWithin);
-  has_caught_up_ = witnesses_ >= kWitnesses || (answers > 0 && answers >= mesh_.members().size()) || has_waited;
+  has_caught_up_ =
+      witnesses_ >= kWitnesses || (answers > 0 && answers >= mesh_.members().size()) || has_waited;
 }
 
 std::vector<PeerId> Fetcher::claimants() const {

@@ -57,7 +57,8 @@ void GuestBook::unseat(HistoryMoment at, Guest& guest, End end) {
   if (at.now > awake_at_ + kGuestsGoWithin && !guest.unheard_since) guest.unheard_since = awake_at_;
   // Of a flood of those who come and go, some are never told of.
   if (went_.size() >= kMostWaiting && came_.erase(seat) > 0) return;
-  went_[seat] = {seat, at.date_of(guest.unheard_since.value_or(at.now)), guest.unheard_since ? End::unheard : end};
+  went_[seat] = {seat, at.date_of(guest.unheard_since.value_or(at.now)),
+                 guest.unheard_since ? End::unheard : end};
 }
 
 void GuestBook::review(HistoryMoment at, const Door& door) {

@@ -26,9 +26,8 @@ size_t Handover::takers() const {
 bool Handover::is_over(Instant now) const {
   if (!has_begun()) return false;
   if (takers() >= kTakers || mesh_.linked().empty()) return true;
-  const bool all_have_answered = std::ranges::all_of(mesh_.members(), [&](Peer peer) {
-    return asked_.contains(peer) && asked_.at(peer).stays.has_value();
-  });
+  const bool all_have_answered = std::ranges::all_of(
+      mesh_.members(), [&](Peer peer) { return asked_.contains(peer) && asked_.at(peer).stays.has_value(); });
   const bool is_needed = progress_at_ >= begun_at_ || begun_at_ < message_at_ + kSpreadsWithin;
   const Duration patience = is_needed ? kPatience : kPatienceWithSilence;
   const Instant patient_until =
@@ -58,7 +57,9 @@ void Handover::forget(Peer peer) {
 
 void Handover::pump(Instant now, const std::function<bool(Peer)>& trusts) {
   for (auto& [peer, leaver] : leavers_) {
-    const auto is_fetching = [&](Section section) { return exchange_.fetcher(section).is_fetching_from(peer); };
+    const auto is_fetching = [&](Section section) {
+      return exchange_.fetcher(section).is_fetching_from(peer);
+    };
     if (!leaver.arrivals && !has_begun() && std::ranges::none_of(kHistorySections, is_fetching))
       leaver.arrivals = archive_.arrivals();
     const bool is_safe = leaver.arrivals && archive_.has_saved_chat(*leaver.arrivals);

@@ -52,7 +52,8 @@ History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
     if (const auto* note = std::get_if<StillIn>(&record)) still_in_ = noted_ = *note;
     // 0.1.0 and 0.2.0 kept their history in the log.
     const Entry* entry = std::get_if<Entry>(&record);
-    if (entry && is_history(entry->section()) && !archive_.contains(entry->id)) show(*entry, archive_.add(*entry));
+    if (entry && is_history(entry->section()) && !archive_.contains(entry->id))
+      show(*entry, archive_.add(*entry));
   });
   if (has_own_file_) return;
   std::ignore = archive_.take_unsaved(false);
@@ -113,7 +114,8 @@ Result<EntryId> History::say(HistoryMoment at, const std::string& text) {
   if (!saying_.has(at.now)) return fail("you are sending too fast; wait a moment");
   saying_.spend(at.now, kSaySpacing, (kSayBurst - 1) * kSaySpacing);
   const EntryId after = transcript_.order().empty() ? 0 : transcript_.order().rbegin()->id;
-  Entry message = Entry::sign(mesh_.identity(), log_.key(), at.date, Post{self.run, said_++, after, self.name, text});
+  Entry message =
+      Entry::sign(mesh_.identity(), log_.key(), at.date, Post{self.run, said_++, after, self.name, text});
   const EntryId id = message.id;
   publish(at.now, std::move(message));
   custody_.add(at.now, id);
@@ -146,7 +148,8 @@ bool History::handle(Instant now, Peer from, Message& message) {
   now_ = now;
   if (handle_receipts(now, from, message)) return true;
   const Entry* entry = entry_in(message);
-  if (entry ? !is_history(entry->section()) : !is_one_of<AskPart, PartHolds, Have, Want, TakeOver, TookOver>(message))
+  if (entry ? !is_history(entry->section())
+            : !is_one_of<AskPart, PartHolds, Have, Want, TakeOver, TookOver>(message))
     return false;
   if (mesh_.is_outsider(from)) return true;
   if (!hooks_.trusts(from)) {
@@ -180,7 +183,8 @@ void History::tick(HistoryMoment at, uint64_t absences) {
     handover_.forget_leavers();
   }
   if (std::ranges::any_of(kHistorySections, [&](Section each) { return fetcher(each).lacks_witnesses(); })) {
-    for (const Peer peer : mesh_.linked() | std::views::filter(std::not_fn(hooks_.trusts)) | std::views::take(kComparedAtOnce))
+    for (const Peer peer :
+         mesh_.linked() | std::views::filter(std::not_fn(hooks_.trusts)) | std::views::take(kComparedAtOnce))
       hooks_.compare_orders_with(now, peer);
   }
   exchange_.tick(now, at.date);
@@ -231,8 +235,10 @@ void History::append_unsaved(Bytes& records, bool everything) {
   if (!has_own_file_) Writer{records}.bytes(everything ? archive_.take_all() : archive_.take_unsaved(false));
   const std::vector<EntryId> newly_sent = custody_.take_sent();
   const auto append = [&](EntryId id) { append_record(records, log_.key(), WasSent{id}); };
-  everything ? void(std::ranges::for_each(custody_.sent(), append)) : void(std::ranges::for_each(newly_sent, append));
-  if (std::exchange(noted_, still_in_) != still_in_ || everything) append_record(records, log_.key(), still_in_);
+  everything ? void(std::ranges::for_each(custody_.sent(), append))
+             : void(std::ranges::for_each(newly_sent, append));
+  if (std::exchange(noted_, still_in_) != still_in_ || everything)
+    append_record(records, log_.key(), still_in_);
 }
 
 }  // namespace tidemesh::meeting

@@ -9,8 +9,8 @@
 
 namespace tidemesh::meeting {
 
-// The chat and the attendance. Unlike the log they only grow, and nothing is ever dropped from them. This joins
-// the archive, what is read from it, and the parts that spread it.
+// The chat and the attendance. Unlike the log they only grow, and nothing is ever dropped from them. This
+// joins the archive, what is read from it, and the parts that spread it.
 class History {
  public:
   struct Hooks {

@@ -57,7 +57,8 @@ struct PartHolds {
   std::vector<Slice> slices{};
 
   static void fields(auto& code, auto& m) {
-    code(m.walk, m.snapshot, m.part, m.progress.is_complete, m.progress.backlog_hops, m.progress.entries, m.ids, m.slices);
+    code(m.walk, m.snapshot, m.part, m.progress.is_complete, m.progress.backlog_hops, m.progress.entries,
+         m.ids, m.slices);
     code.require(m.ids.size() <= kMostIdsOfAPart && m.slices.size() <= kSlices);
   }
 };

@@ -71,10 +71,12 @@ std::vector<Attendee> one_row_each(const std::vector<Row>& rows) {
 }  // namespace
 
 void OldVisits::add(const Entry& entry) {
-  if (const Chat* message = entry.as<Chat>()) messages_.emplace(entry.author, std::pair{entry.stamp, message->time});
+  if (const Chat* message = entry.as<Chat>())
+    messages_.emplace(entry.author, std::pair{entry.stamp, message->time});
   if (!entry.as<Visit>() && !entry.as<Departure>()) return;
   const RunTag run = entry.as<Visit>() ? entry.as<Visit>()->run : entry.as<Departure>()->run;
-  Entry& latest = (entry.as<Visit>() ? visits_ : departures_).try_emplace({entry.author, run}, entry).first->second;
+  Entry& latest =
+      (entry.as<Visit>() ? visits_ : departures_).try_emplace({entry.author, run}, entry).first->second;
   if (entry.order() > latest.order()) latest = entry;
 }
 
@@ -122,11 +124,13 @@ std::vector<Attendee> OldVisits::rows(const MayHaveBeenOut& may_have_been_out) c
     const Visit& visit = *entry.as<Visit>();
     const std::vector<const Entry*>& departures = seen_to_go[key];
     Date until = visit.left ? end_with_goodbye(departures, entry) : end_by(departures, entry);
-    if (until != 0 && visit.left == 0 && went_on(entry, departures, ever_missed, may_have_been_out)) until = 0;
+    if (until != 0 && visit.left == 0 && went_on(entry, departures, ever_missed, may_have_been_out))
+      until = 0;
     const Attendee::End end = until == 0 ? unknown : until == visit.left ? left : last_heard;
-    rows.push_back({{entry.author, visit.name, visit.arrived, until ? std::max(until, visit.arrived) : 0, end},
-                    {entry.stamp, visit.run},
-                    visit.ended});
+    rows.push_back(
+        {{entry.author, visit.name, visit.arrived, until ? std::max(until, visit.arrived) : 0, end},
+         {entry.stamp, visit.run},
+         visit.ended});
   }
   return one_row_each(rows);
 }

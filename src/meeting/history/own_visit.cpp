@@ -41,8 +41,8 @@ void OwnVisit::look_around(HistoryMoment at, State state) {
   if (state.is_in && is_open() && !leap_ && at.now >= written_at_ + kRestateSpacing) restate(at);
 }
 
-// To be alone is not to be away, unless the meeting went on elsewhere. Only the others' word can show that, so
-// it ends one visit and begins the next, and the attendance joins them again if there is none.
+// To be alone is not to be away, unless the meeting went on elsewhere. Only the others' word can show that,
+// so it ends one visit and begins the next, and the attendance joins them again if there is none.
 void OwnVisit::follow_company(HistoryMoment at, HistoryMoment last) {
   const bool is_alone = mesh_.linked().empty();
   if (!is_alone && alone_ && at.own > alone_->own + kLongestAbsence && is_open()) {
@@ -83,7 +83,8 @@ void OwnVisit::restate(HistoryMoment at) {
   }
   const Attendance::Run* run = attendance_.find(mesh_.self().id, mesh_.self().run);
   // A date in the future is denied only when it has come, or it would cover an absence that is yet to be.
-  if (const Date missed = run ? run->seen_to_go() : 0; missed > visit.outlasts && missed <= at.date && !alone_) {
+  if (const Date missed = run ? run->seen_to_go() : 0;
+      missed > visit.outlasts && missed <= at.date && !alone_) {
     visit.outlasts = missed;
     has_changed = true;
   }

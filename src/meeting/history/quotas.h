@@ -7,8 +7,8 @@
 
 namespace tidemesh::meeting {
 
-// Nothing ever leaves the history, so what comes in is bounded. Keys cost nothing: those that one member alone
-// let in share one quota, and so do all whom nobody is known to have let in.
+// Nothing ever leaves the history, so what comes in is bounded. Keys cost nothing: those that one member
+// alone let in share one quota, and so do all whom nobody is known to have let in.
 class Quotas {
  public:
   // Of the chat, and as much again of the visits: 80,000 usual messages, or a daily visit for a century.

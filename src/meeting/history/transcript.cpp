@@ -7,7 +7,8 @@
 namespace tidemesh::meeting {
 
 std::optional<Said> said_in(const Entry& entry) {
-  if (const Post* post = entry.as<Post>()) return Said{std::min(entry.stamp, kLatestDate), post->name, post->text};
+  if (const Post* post = entry.as<Post>())
+    return Said{std::min(entry.stamp, kLatestDate), post->name, post->text};
   if (const Chat* old = entry.as<Chat>()) return Said{old->time, old->name, old->text};
   return std::nullopt;
 }

@@ -37,7 +37,8 @@ PartHolds answer(const Archive& archive, const AskPart& ask) {
   PartHolds holds{ask.walk, ask.snapshot == 0 ? archive.arrivals() + 1 : ask.snapshot, ask.part};
   const uint64_t arrivals = holds.snapshot - 1;
   if (own_hash(archive, ask.part) == ask.hash) return holds;
-  const std::span<const Archive::Item> items = archive.between(ask.part.section, ask.part.first, ask.part.end);
+  const std::span<const Archive::Item> items =
+      archive.between(ask.part.section, ask.part.first, ask.part.end);
   if (ask.snapshot == 0 && items.size() > kMostIdsAtFirst) {
     holds.slices.push_back({ask.part.first, own_hash(archive, ask.part)});
     return holds;
@@ -58,17 +59,26 @@ PartHolds answer(const Archive& archive, const AskPart& ask) {
 }
 
 Walk::Walk(const Archive& archive, Section section, uint64_t number, uint64_t salt, Instant now)
-    : archive_(archive), number_(number), salt_(salt), parts_{{Part{section}, 0}}, window_(kLeastWanted), began_at_(now), progress_at_(now), gap_(kFirstGap) {}
+    : archive_(archive),
+      number_(number),
+      salt_(salt),
+      parts_{{Part{section}, 0}},
+      window_(kLeastWanted),
+      began_at_(now),
+      progress_at_(now),
+      gap_(kFirstGap) {}
 
 std::optional<AskPart> Walk::poll_question(Instant now) {
-  auto due = std::ranges::find_if(asked_, [&](const auto& each) { return now >= std::max(each.second, heard_at_ + gap_); });
+  auto due = std::ranges::find_if(
+      asked_, [&](const auto& each) { return now >= std::max(each.second, heard_at_ + gap_); });
   if (due != asked_.end()) gap_ = std::min(gap_ * 3 / 2, kLongestGap);
   // No further ahead than its window needs: meanwhile the rest may come from others.
   while (due == asked_.end()) {
     const size_t expected = lacking_.size() + asked_.size() * kLeastWanted;
     if (parts_.empty() || asked_.size() >= kMostQuestions || expected >= window_) return std::nullopt;
     const auto next = parts_.extract(std::prev(parts_.end()));
-    if (!has_answered() || next.mapped() != own_hash(archive_, next.key())) due = asked_.try_emplace(next.key()).first;
+    if (!has_answered() || next.mapped() != own_hash(archive_, next.key()))
+      due = asked_.try_emplace(next.key()).first;
   }
   due->second = now + gap_;
   return AskPart{number_, snapshot_, due->first, own_hash(archive_, due->first)};

@@ -14,7 +14,8 @@ PartHolds answer(const Archive& archive, const AskPart& ask);
 // lacks, the newest first. That claim never grows, so a walk ends however busy the meeting is.
 class Walk {
  public:
-  // It asks for entries in an order that `salt` decides, so that those who fetch from one thin line can trade.
+  // It asks for entries in an order that `salt` decides, so that those who fetch from one thin line can
+  // trade.
   Walk(const Archive& archive, Section section, uint64_t number, uint64_t salt, Instant now);
 
   // The next question to send, or to send again.
