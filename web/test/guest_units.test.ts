@@ -15,7 +15,7 @@ import { Sequencer } from "../src/guest/sequencer";
 import { concat, fromHex, Reader } from "../src/node/bytes";
 import { NodeClock } from "../src/node/clock";
 import { streamOf } from "../src/node/messages";
-import type { Frame, MeetingState } from "../src/node/model";
+import type { Frame } from "../src/node/model";
 import { type FakeNode, knowsRemoved, search } from "./harness/fake_hosts";
 
 Object.defineProperty(globalThis, "crypto", { value: webcrypto });
