@@ -46,10 +46,17 @@ View Meeting::lobby() const {
   const Title* title = log_.find<Title>();
   View view{
       .title = title ? title->text : "", .door = door_mode(log_), .people = {Person{}}, .joined = false};
-  if (!serves_guests() || view.door != DoorMode::open || current_ticket(log_)) return view;
+  view.people_partial = !serves_guests() || view.door != DoorMode::open || current_ticket(log_);
+  if (view.people_partial) return view;
   const Present people = on_the_mesh();
   view.recording = signalling(log_, people, Signal::Kind::recording);
-  view.head_count = people.size() + quiet_.listed.size() + quiet_.unlisted;
+  // As the page counts them.
+  const auto takes_part = [&](const Member* each) {
+    return each->camera || each->microphone || mesh_.guest(each->run) ||
+           signal_of(log_, *each, Signal::Kind::present);
+  };
+  view.head_count =
+      static_cast<size_t>(std::ranges::count_if(people, takes_part)) + quiet_.listed.size() + quiet_.unlisted;
   return view;
 }
 

@@ -118,6 +118,8 @@ export interface MeetingState {
   hidden?: PeerId[];
   /** Nodes at which nobody has joined. */
   relays?: Standing[];
+  /** The list of people may be old or short. */
+  peoplePartial?: boolean;
   /** It can be ahead of `people`. */
   headCount?: number;
 }

@@ -107,7 +107,7 @@ export class Lobby {
     // A guest is told no names until it has joined, and a count only if the door is open.
     if (node.isGuest && state.door !== "open")
       return state.door === "locked" ? "This meeting is locked." : "A chair may have to let you in.";
-    if (node.isGuest && !state.headCount) return "";
+    if (node.isGuest && (state.peoplePartial || state.headCount === undefined)) return "";
     const others = node.isGuest
       ? state.headCount!
       : people.filter((person) => takesPart(person) && person.id !== status.id).length;
