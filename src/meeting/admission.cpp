@@ -99,9 +99,10 @@ std::vector<const Entry*> grounds_for(const Log& log, const PeerId& id, Date tod
 
 std::vector<EntryId> closings_cleared(const Log& log, const PeerId& id, Date today) {
   std::vector<EntryId> names;
-  if (standing_of(log, id, today) != Standing::admitted) return names;
+  Clearance clearance{log, veil_of(log.key(), id), &id, today};
   for (const Entry* order : log.orders().live(kDoor)) {
-    if (order->as<Closing>() && names.size() < Badges::kMostUnder) names.push_back(order->name());
+    if (order->as<Closing>() && names.size() < Badges::kMostUnder && (is_exempt(log, id, today) || clearance.clears(*order)))
+      names.push_back(order->name());
   }
   return names;
 }

@@ -259,15 +259,17 @@ void Replicator::handle(Instant now, Date today, Peer from, const Summary& their
   freshness_.note(now, today, from, theirs);
   if (was_catching_up && catch_up_.done()) compare_at_ = now;
   parting_.note(now, from, theirs);
-  if (Instant& told_at = contact(from).told_grounds_at; theirs.is_out && now >= told_at + kCompareEvery) {
+  const bool has_same_orders = theirs.hashes[0] == log_.hash(Section::orders);
+  // One of the two is out by its own log and in by the other's. Either may hold the badge or goodbye that decides.
+  const bool differs = theirs.is_out || (!admitted_ && has_same_orders);
+  if (Instant& told_at = contact(from).told_grounds_at; differs && now >= told_at + kCompareEvery) {
     told_at = now;
-    send_grounds(now, from, mesh_.member(from).id);
+    send_grounds(now, from, theirs.is_out ? mesh_.member(from).id : mesh_.self().id);
   }
   if (!theirs.caught_up) show_recorders(now, from, theirs);
   if (theirs.caught_up) hand_out_unspread(from, theirs);
   if (theirs.caught_up && theirs.hashes[0] != log_.hash(Section::orders)) repeat_barriers(now, from);
   const bool declines = theirs.question == Parting::kDoYouStay && parting_.has_begun();
-  const bool has_same_orders = theirs.hashes[0] == log_.hash(Section::orders);
   if (has_same_orders) outbox_.forget_orders_for(from);
   // When a cut heals, all who meet again ask each other at once. On a thin line that would keep back for
   // seconds the talk of those who are catching up, and serve nobody meanwhile. The rest will ask again.
