@@ -223,13 +223,13 @@ TEST(CommandLine, MetricsPassPromtool) {
   EXPECT_EQ(run("tidemesh status --json --state " + guest.state() + " | jq .members").out, "2\n");
 }
 
-TEST(CommandLine, AChairIsToldOfOrdersThatAWrongDateLeavesInDoubt) {
+TEST(CommandLine, AChairIsToldOfOrdersThatHaveCrossed) {
   meeting::View view;
   view.people.emplace_back();
   const auto described = [&] { return describe_meeting(nlohmann::json::parse(view_to_json(view))); };
   EXPECT_THAT(described(), Not(HasSubstr("two chairs")));
   view.unsure_orders = {"the door"};
-  EXPECT_THAT(described(), HasSubstr("two chairs gave orders on the door"));
+  EXPECT_THAT(described(), HasSubstr("two chairs' orders on the door have crossed"));
   view.lost_removals = {"Mal, says Di"};
   EXPECT_THAT(described(), HasSubstr("a dismissed chair had removed Mal"));
 }

@@ -34,7 +34,7 @@ TEST(MeetingKeeper, AFileThatChangesOftenBehindHurriedWritesIsWrittenOnceAfterTh
   MeetingKeeper keeper{*folder, node, meeting, [&] { written.release(); }};
   const Fd watch{inotify_init1(IN_NONBLOCK)};
   // Both halves of each rename are watched, since like events in a row would be merged.
-  ASSERT_GE(inotify_add_watch(watch.get(), path.c_str(), IN_MOVE), 0);
+  ASSERT_GE(inotify_add_watch(watch.get(), (path + "/store").c_str(), IN_MOVE), 0);
 
   for (int change = 1; change <= 10; ++change) {
     keeper.look_around(now, {.name = fmt::format("Ada {}", change)}, {});

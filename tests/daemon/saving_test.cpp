@@ -101,8 +101,8 @@ TEST(DamagedFiles, AreToldOfAndDoNotKeepAMemberOut) {
   RunningNode member{"tidemesh join " + host.invitation() + kLocal, folder / "member"};
   ASSERT_TRUE(has_met(member, 2));
   stop(member, SIGINT);
-  ASSERT_EQ(run("cd " + member.state() + "; truncate -s -1 *.log").exit_code, 0);
-  ASSERT_EQ(run("cd " + member.state() + "; echo x >meeting; yes | head -c 900 | tee *.history >$(ls *.log)").exit_code, 0);
+  ASSERT_EQ(run("cd " + member.state() + "/store; truncate -s -1 *.log").exit_code, 0);
+  ASSERT_EQ(run("cd " + member.state() + "/store; echo x >meeting; yes | head -c 900 | tee *.history >$(ls *.log)").exit_code, 0);
   EXPECT_THAT(tell(member, "chat --saved").err, HasSubstr("Some messages may be missing"));
   const RunningNode back{"tidemesh join" + kLocal, member.state()};
   EXPECT_TRUE(has_met(back, 2));
@@ -141,7 +141,7 @@ TEST(DamagedFiles, AKeyThatIsImportedIsWrittenThoughTheNodeStillHasItInMemory) {
     const ScratchFolder folder;
     RunningNode host{kHost + kLocal, folder / "host"};
     write_file(folder / "backup", tell(host, "chair export-key").out);
-    ASSERT_EQ(run("cd " + host.state() + "; " + damage).exit_code, 0);
+    ASSERT_EQ(run("cd " + host.state() + "/store; " + damage).exit_code, 0);
     ASSERT_EQ(tell(host, "chair import-key <" + folder / "backup").exit_code, 0);
     stop(host, SIGKILL);
     const RunningNode back{"tidemesh join" + kLocal, host.state()};
@@ -153,7 +153,7 @@ TEST(DamagedFiles, AnImportThatIsRefusedLeavesTheKeysFileAlone) {
   const ScratchFolder folder;
   RunningNode host{kHost + kLocal, folder / "host"};
   ASSERT_EQ(stop(host, SIGINT), 0);
-  const std::string in_state = "cd " + host.state() + "; ";
+  const std::string in_state = "cd " + host.state() + "/store; ";
   ASSERT_EQ(run(in_state + "mkdir ../safe; mv *.key ../safe").exit_code, 0);
   RunningNode back{"tidemesh join" + kLocal, host.state()};
   ASSERT_EQ(run(in_state + "cp ../safe/*.key .").exit_code, 0);
@@ -167,7 +167,7 @@ TEST(DamagedFiles, ALogThatIsTakenFromARunningNodeIsWrittenAgainBeforeAnOrderIsD
     const ScratchFolder folder;
     RunningNode host{kHost + kLocal, folder / "host"};
     ASSERT_EQ(tell(host, "chair title First").exit_code, 0);
-    ASSERT_EQ(run("cd " + host.state() + "; " + damage).exit_code, 0);
+    ASSERT_EQ(run("cd " + host.state() + "/store; " + damage).exit_code, 0);
     ASSERT_EQ(tell(host, "chair places 7").exit_code, 0);
     stop(host, SIGKILL);
     EXPECT_THAT(host.err(), HasSubstr("removed or cut short"));
@@ -181,7 +181,7 @@ TEST(DamagedFiles, AndAlsoAsTheNodeLeaves) {
   const ScratchFolder folder;
   RunningNode host{kHost + kLocal, folder / "host"};
   ASSERT_EQ(tell(host, "chair places 7").exit_code, 0);
-  ASSERT_EQ(run("cd " + host.state() + "; rm *.log").exit_code, 0);
+  ASSERT_EQ(run("cd " + host.state() + "/store; rm *.log").exit_code, 0);
   EXPECT_EQ(stop(host, SIGINT), 0);
   const RunningNode back{"tidemesh join" + kLocal, host.state()};
   EXPECT_EQ(state_of(back)["places"], 7);

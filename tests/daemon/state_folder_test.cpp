@@ -101,7 +101,7 @@ TEST(StateFolder, KeepsTheMeetingThatANewOneReplaces) {
   folder.save_meeting(meeting_with(2));
   folder.save_meeting({.secret = {8}});
   folder.save_meeting({.secret = {8}});
-  EXPECT_EQ(read_file(scratch / "state/meeting.previous"), meeting_with(2).to_string() + "\n");
+  EXPECT_EQ(read_file(scratch / "state/store/meeting.previous"), meeting_with(2).to_string() + "\n");
 }
 
 TEST(StateFolder, KeepsEveryMessageOfAnOldLogOnceHoweverOftenTheLogStartsAgain) {
@@ -221,7 +221,7 @@ TEST(StateFolder, FoundsNoOtherMeetingBecauseTheLinkOfAHostedOneIsDamaged) {
   const std::string path = scratch / "state";
   StateFolder::open(path)->save_meeting(meeting_with(1));
   StateFolder::open(path)->save_organiser_key(meeting_with(1), Seed{9});
-  ASSERT_EQ(run("cd " + path + "; echo x >$(ls *.link)").exit_code, 0);
+  ASSERT_EQ(run("cd " + path + "/store; echo x >$(ls *.link)").exit_code, 0);
   EXPECT_TRUE(StateFolder::open(path)->check_links_readable()) << "the latest meeting has a second copy";
   StateFolder::open(path)->save_meeting({.secret = {8}, .doors = meeting_with(1).doors});
   const Outcome host = run("timeout 30 " + kHost + kLocal + " --state " + path);

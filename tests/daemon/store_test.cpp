@@ -59,7 +59,7 @@ class OldFolder : public testing::TestWithParam<const char*> {
     EXPECT_EQ(messages(output_of("chat --saved --json", state)), messages(read_file(old / "chat.jsonl")));
   }
   void expect_same_answers(const std::string& state) const {
-    const RunningNode node{kHost + kLocal, state};
+    const RunningNode node{"tidemesh host" + kLocal, state};
     const Json then = Json::parse(read_file(old / "show.json"));
     Json now;
     ASSERT_TRUE(eventually([&] {
