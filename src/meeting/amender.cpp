@@ -68,7 +68,7 @@ void Amender::amend(Instant now, Date today, const Entry& closing) {
     if (closing.subject() != kDoor || contains(goodbye.knew, closing.name()) || goodbye.date + kDay < closing.stamp)
       continue;
     const RollRow* row = row_of(orders, closing, veil_of(log_.key(), entry.author));
-    if (row && row->in != 0 && row->in <= entry.stamp && goodbye.date <= orders.date_of(closing) &&
+    if (row && row->in != 0 && row->in <= entry.stamp &&
         !done.contains({row->name, row->in}))
       late.push_back({{row->name, 0, row->in}, {}});
   }

@@ -118,11 +118,12 @@ Clearance::Found Clearance::look_up(const Chain& chain, const Fingerprint& name)
 
 Stay Clearance::last_stay_over(const Chain& chain, const Found& own) {
   const Entry* goodbye = chain.back()->subject() == kDoor ? log_.badges().goodbye_of(name_) : nullptr;
-  if (!goodbye || goodbye->stamp <= own.row.over || names_any(goodbye->as<Goodbye>()->knew, chain))
-    return own.row.over;
+  if (!goodbye || names_any(goodbye->as<Goodbye>()->knew, chain)) return own.row.over;
+  // An amendment that repeats it settles no doubt.
+  if (goodbye->stamp <= own.row.over && (own.row.in == 0 || goodbye->stamp < own.row.in)) return own.row.over;
   note(goodbye);
   if (goodbye->as<Goodbye>()->date > orders_.date_of(*chain.back())) doubt_ = Doubt::said_goodbye;
-  return goodbye->stamp;
+  return std::max(goodbye->stamp, own.row.over);
 }
 
 bool Clearance::clears(Chain& chain, std::vector<EntryId> opened) {

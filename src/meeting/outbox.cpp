@@ -20,7 +20,7 @@ constexpr double kLeastQueueBytes = 8000;
 constexpr size_t kMostOrdersPassedOn = 2048;
 constexpr size_t kMostOrdersFetched = 128;
 // By lane: when all are busy, each gets bytes in inverse proportion to this.
-constexpr std::array<double, 7> kCostOfAByte{1, 1, 1, 4, 4, 12, 12};
+constexpr std::array<double, 7> kCostOfAByte{1, 1, 1, 2, 4, 12, 12};
 constexpr size_t kHeaderBytes = kIpv4UdpBytes + kMaxDatagramBytes - kMaxLetterBytes;
 static_assert(kMaxLetterBytes >= kMaxChatBytes + kMaxLabelBytes + 128, "the longest entry must fit");
 
@@ -58,6 +58,8 @@ void Outbox::push_order(Peer to, const Entry& order, bool own) {
 }
 
 void Outbox::repeat_order(Peer to, const Entry& order) {
+  // It would go ahead of its own roll, which nobody else may have yet.
+  if (order.as<Closing>() && !urgent_.empty()) return;
   urgent_.add(to, order, urgency_of(order), kMostOrdersPassedOn);
 }
 

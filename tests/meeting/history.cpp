@@ -113,7 +113,11 @@ class Checker {
       heard_of &= dismissal->knew.contains(number);
       if (!dismissal->knew.contains(number)) witnesses &= dismissal->knew_of;
     }
-    return order.confirmed && survives(order, end) && (heard_of || witnesses.any());
+    // No member upholds a removal that its own chair has taken back.
+    const bool was_taken_back = std::ranges::any_of(items_ | std::views::drop(number + 1), [&](const Item& later) {
+      return later.by == order.by && later.subject == order.subject && later.lets_in && later.knew.contains(number);
+    });
+    return order.confirmed && survives(order, end) && (heard_of || (witnesses.any() && !was_taken_back));
   }
 
   bool must_not_count(size_t number) const {
