@@ -320,7 +320,10 @@ void Model::judge_dismissals() {
     const bool has_honest_witness = held && held->witness && held->witness->by != author && name_of(held->witness->by) != "a made-up key";
     need("a dismissed chair adds nothing alone", is_out && !was_seen && !has_honest_witness, !counts);
     const View view = ada.run->meeting.view(now);
-    const bool is_open = held && !log.orders().is_replaced(held->subject(), *held) && !log.is_removed(author);
+    const bool was_taken_back = std::ranges::any_of(given, [&](const Given& later) {
+      return later.order.author == author && later.order.subject() == each.order.subject() && later.knew.contains(each.order.name());
+    });
+    const bool is_open = held && !log.orders().is_replaced(held->subject(), *held) && !log.is_removed(author) && !was_taken_back;
     need("the chairs are told of a closing that is void", is_open && !counts && held->as<Closing>() &&
              !(held->subject() == kDoor && door_mode(log) == mode_of(*held)),
          !view.void_orders.empty());
