@@ -15,3 +15,50 @@ No run played a wrong, misordered or late frame, or breached a cap.
 | | `daily-call-jolted`, 1 | 84.1% | 98.75% | 400 | 1.6 s | 19.6 ms, not valid |
 
 The first row shows that these hosts do collapse. In the jolted run one host had 6.8 of its 8 cores busy, and was late in 67 of the 100 s. Parity was still 1.7 times its calm level 20 s after the cut had healed.
+
+A second cluster played the governor's second trial. It was slower: a host had 4.6 to 4.9 cores busy on average, against 3.7 to 4.4, and several were late for 15 to 45 s. No control was run on it, which was a mistake, so the two trials cannot be ranked by these figures.
+
+| scenario, seed | pairs served | on time | lowest rate | longest freeze | the lab's lag |
+| --- | --- | --- | --- | --- | --- |
+| `daily-call`, 1 | 54.6% | 97.76% | 400 | 9.8 s | 25.4 ms, not valid |
+| `daily-call`, 3 | 74.1% | 98.38% | 400 | 10.7 s | 26.0 ms, not valid |
+| `daily-call-jolted`, 1 | 77.8% | 98.06% | 396 | 7.3 s | 25.3 ms, not valid |
+
+## The lab's own packets
+
+Of a host's 5 busy cores, the nodes took 1.5 and the lab 0.7. The rest went to the network between the hosts, and it was busy with 2.6 cores at a seventh of the traffic. The lab sent each datagram on at once, so most had a packet to themselves.
+**The question:** if datagrams wait to share a packet, are the runs valid, and does the old code still collapse?
+
+Each datagram waited for a quarter of the time that it had left, and 8 ms at most. These ran in turn on a third cluster:
+
+| code | packets | scenario, seed | pairs served | on time | longest freeze | busy cores a host | the lab's lag |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| second trial | as before | `daily-call`, 1 | 90.9% | 99.38% | 2.7 s | 4.15 | 14.1 ms, not valid |
+| second trial | shared | `daily-call`, 1 | **99.97%** | 99.93% | 0.5 s | 3.71 | 7.7 ms |
+| second trial | shared | `daily-call-jolted`, 1 | 99.70% | 99.75% | 0.9 s | 3.83 | 6.3 ms |
+| the node of 5079439 | shared | `daily-call`, 1 | 99.52% | 99.74% | 44.9 s | 3.79 | 19.6 ms, not valid |
+
+So sharing makes runs valid, and **also takes away most of the collapse**: the old node then lost one viewer for good, and sent a sixth more datagrams, but served the rest. That makes it an easier test.
+It is therefore a flag, `--share-packets`, and the start is still judged without it. The guess that it would save a host two cores was wrong: it saved 0.4.
+
+## Three versions on one slow cluster
+
+`daily-call`, seed 4, in this order, with packets as before. No run was valid.
+
+| code | pairs served | on time | lowest rate | longest freeze | datagrams a host | busy cores a host |
+| --- | --- | --- | --- | --- | --- | --- |
+| third trial, with no surcharge on spares | 47.7% | 95.93% | 372 | 21.8 s | 2.80 million | 5.13 |
+| that, with a trial of the downlink's budget and of fewer frames a second | 10.5% | 88.64% | 100 | 35.0 s | 3.38 million | 5.48 |
+| first trial | 84.0% | 98.74% | 400 | 16.4 s | 2.59 million | 4.86 |
+
+In each, at least one host was late for over half a minute. The first and third runs grew calmer all the while. The second relapsed at about 40 s.
+
+The second row had deleted the downlink's strain, whose delay had also held parity back behind a shared queue: a node sent 390 kB/s of it, not 280. With that brake back, and no change to frames a second, these ran in turn on a fifth cluster, on seed 5:
+
+| code | pairs served | on time | lowest rate | longest freeze | datagrams a host | the lab's lag |
+| --- | --- | --- | --- | --- | --- | --- |
+| first trial | 95.2% | 99.49% | 400 | 0.9 s | 2.49 million | 16.5 ms, not valid |
+| fourth trial, with the downlink's budget | 92.4% | 99.38% | 400 | 1.0 s | 2.57 million | 15.9 ms, not valid |
+| fourth trial, which judges lateness by two thirds of the neighbours | 94.5% | 99.43% | 400 | 1.5 s | 2.59 million | 19.0 ms, not valid |
+
+These differ by less than one version does from run to run.

@@ -6,6 +6,7 @@ import { ADA, BEN, browserOf, button, enter, launch, openTab, tileOf } from "./h
 import { open, order } from "./harness/chairing";
 import { scratchFolder, startNode, startPair, stop, tidemesh } from "./harness/nodes";
 import { eventually } from "./harness/patience";
+import { sees } from "./harness/senses";
 import { jsonMessage, Tap } from "./harness/tap";
 
 test("a chair's clicks, and what others are told of them", async (t) => {
@@ -115,12 +116,66 @@ test("the header and Health", async (t) => {
         return jsonMessage(message[0]!, { ...notice.status, streams });
       };
       await summary.and(ben.locator('[data-tone="bad"]')).getByText("Cannot hear Ada").waitFor();
-      await health.getByText("All of their speech came too late").waitFor();
+      await health.getByText("All of their speech could not be played").waitFor();
       tap.toPage = (message) => message;
       await health.locator(".reception", { hasText: "Their voice takes" }).waitFor();
       await summary.getByText("Cannot hear").waitFor({ state: "detached" });
     },
   );
+
+  await t.test("do not call a picture clear that one lost frame is holding", async () => {
+    await button(ada, "Start camera").click();
+    await sees(ben, ADA);
+    tap.toPage = (message, notice) => {
+      const frame = notice?.type === "frame" && notice.frame.track !== "speech" ? notice.frame : null;
+      return frame && (frame.key || frame.number % 50 < 4) ? null : message;
+    };
+    await health.getByText(/of their video could not be played/).waitFor();
+    await health
+      .locator(".reception")
+      .getByText(/Breaking up|Not coming through/)
+      .waitFor();
+  });
+
+  await t.test("are not green when nothing comes at all, so that not even a miss is counted", async () => {
+    tap.toPage = (message, notice) => {
+      if (notice?.type !== "status") return notice?.type === "frame" ? null : message;
+      const figures = { state: "connecting", framesPlayed: 0, framesMissed: 0 };
+      const streams = notice.status.streams.map((stream) => ({ ...stream, ...figures }));
+      return jsonMessage(message[0]!, { ...notice.status, streams });
+    };
+    await summary.getByText("1 camera not coming through").waitFor();
+    await button(ada, "Stop camera").click();
+    await summary.and(ben.locator('[data-tone="plain"]')).getByText("no sound").waitFor();
+  });
+
+  await t.test("a tile says that there is no room only once that has lasted", async () => {
+    const [TARGET, note] = [6, tileOf(ben, "Ben (you)").locator(".tile-note")];
+    const target = (kbps: number) => Buffer.of(TARGET, kbps, 0, 0, 0);
+    tap.toPage = (message, notice) => (notice?.type === "target" ? null : message);
+    // As a guest's new host says at first. The page notes how long it kept that to itself.
+    const shownAfterMs = note.evaluate((note) => {
+      const since = performance.now();
+      const isShown = () => note.textContent.includes("no room");
+      return new Promise<number>((shown) =>
+        setInterval(() => isShown() && shown(performance.now() - since), 50),
+      );
+    });
+    await note.evaluate(() => {});
+    tap.tell(target(0));
+    assert.ok((await shownAfterMs) > 2000);
+    tap.tell(target(250));
+    await note.waitFor({ state: "hidden" });
+  });
+
+  await t.test("a node of another version is told of", async () => {
+    tap.toPage = (message, notice) =>
+      notice?.type === "status"
+        ? jsonMessage(message[0]!, { ...notice.status, counters: { older_version_greetings: 1 } })
+        : message;
+    await ben.getByText("Somebody with an older version of Tidemesh was refused").waitFor();
+    tap.toPage = (message) => message;
+  });
 
   const claimsNothing = async () => {
     await summary.getByText("Not connected").waitFor();
@@ -132,34 +187,34 @@ test("the header and Health", async (t) => {
     guest.child.kill("SIGSTOP");
     await claimsNothing().finally(() => guest.child.kill("SIGCONT"));
     await health.getByText("Linked to").waitFor();
+    // Until it has caught up, a node that wakes refuses a hand, and says so.
+    await eventually("it has caught up", async () => {
+      return JSON.parse(await tidemesh(guestState, "chair", "show", "--json")).standing === "admitted";
+    });
   });
 
-  await t.test(
-    "or stopped, when a press gets an answer; and hand and draft outlast that and a reload",
-    async () => {
-      await button(ben, "Raise hand").click();
-      await button(ben, "Lower hand").waitFor();
-      await ben.goto(guest.page); // the tap's port would not pass the node's proof
-      await enter(ben, guest.page, BEN.name);
-      await button(ben, "Start camera").click();
-      await button(ben, "Lower hand").waitFor();
-      await open(ben, "Health");
-      await stop(guest.child, "SIGINT");
-      await claimsNothing();
-      await button(ben, "Lower hand").click();
-      await ben.getByText("Your hand was not lowered: this page is not connected").waitFor();
-      await open(ben, "Chat");
-      await ben.getByLabel("Write to everybody").fill("Still here");
-      await button(ben, "Send").click();
-      await ben.getByText("Your message was not sent").waitFor();
-      await open(ada, "People");
-      await ada.locator("#hands").waitFor({ state: "hidden" });
+  await t.test("or stopped; a press is then answered, and hand and draft are kept", async () => {
+    // The tap's port would not pass the node's proof.
+    await enter(ben, guest.page, BEN.name);
+    await button(ben, "Start camera").click();
+    await button(ben, "Raise hand").click();
+    await button(ben, "Lower hand").waitFor();
+    await open(ben, "Health");
+    await stop(guest.child, "SIGINT");
+    await claimsNothing();
+    await button(ben, "Lower hand").click();
+    await ben.getByText("Your hand was not lowered: this page is not connected").waitFor();
+    await open(ben, "Chat");
+    await ben.getByLabel("Write to everybody").fill("Still here");
+    await button(ben, "Send").click();
+    await ben.getByText("Your message was not sent").waitFor();
+    await open(ada, "People");
+    await ada.locator("#hands").waitFor({ state: "hidden" });
 
-      await startNode(t, guestState, "join");
-      await ada.locator("#hands-list").getByText("Ben").waitFor();
-      await ben.reload();
-      await open(ben, "Chat");
-      assert.equal(await ben.getByLabel("Write to everybody").inputValue(), "Still here");
-    },
-  );
+    await startNode(t, guestState, "join");
+    await ada.locator("#hands-list").getByText("Ben").waitFor();
+    await ben.reload();
+    await open(ben, "Chat");
+    assert.equal(await ben.getByLabel("Write to everybody").inputValue(), "Still here");
+  });
 });

@@ -5,7 +5,7 @@ export const RECENT_MS = 10_000;
 
 export interface Tally {
   played: number;
-  /** They came too late, or never. */
+  /** They came too late, or never, or after a gap without which they make no picture. */
   missed: number;
 }
 
@@ -15,6 +15,8 @@ export interface Recent {
   video: Tally;
   /** Frames that came in time, and that this computer was too slow for. */
   dropped: number;
+  /** For how much of that time its video was asked for. */
+  watchedMs: number;
 }
 
 type Step = Tally & { at: number; source: PeerId; kind: "speech" | "video" };
@@ -45,15 +47,31 @@ export class Reception {
     this.drops.push({ at: now, source });
   }
 
+  /** The node counts it as played. But one lost frame holds a picture until the next key frame. */
+  noteHeld(source: PeerId, now: number): void {
+    this.steps.push({ at: now, source, kind: "video", played: -1, missed: 1 });
+  }
+
   /** Of each source that has a stream now. */
   bySource(): Map<PeerId, Recent> {
     const all = new Map<PeerId, Recent>();
     for (const { source } of this.totals.values())
-      all.set(source, { speech: { played: 0, missed: 0 }, video: { played: 0, missed: 0 }, dropped: 0 });
-    for (const { source, kind, played, missed } of this.steps) {
-      const tally = all.get(source)?.[kind];
-      if (tally) [tally.played, tally.missed] = [tally.played + played, tally.missed + missed];
+      all.set(source, {
+        speech: { played: 0, missed: 0 },
+        video: { played: 0, missed: 0 },
+        dropped: 0,
+        watchedMs: 0,
+      });
+    const now = this.steps.at(-1)?.at ?? 0;
+    for (const { at, source, kind, played, missed } of this.steps) {
+      const recent = all.get(source);
+      if (!recent) continue;
+      recent[kind].played += played;
+      recent[kind].missed += missed;
+      if (kind === "video") recent.watchedMs = Math.max(recent.watchedMs, now - at);
     }
+    // The node's count of a held frame comes up to half a second after the page's.
+    for (const { video } of all.values()) video.played = Math.max(0, video.played);
     for (const { source } of this.drops) if (all.has(source)) all.get(source)!.dropped++;
     return all;
   }

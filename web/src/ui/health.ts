@@ -20,7 +20,7 @@ const QUALITIES: [Quality, string, Tone | ""][] = [
   ["broken", "Breaking up", "warn"],
   ["rough", "A few gaps", "warn"],
   ["clear", "Clear", "good"],
-  ["quiet", "Nothing just now", ""],
+  ["quiet", "Silent", ""],
 ];
 const rankOf = ({ quality }: Source) =>
   QUALITIES.findIndex(([each]) => each === quality.speech || each === quality.video);
@@ -29,7 +29,7 @@ function describeMisses(what: string, tally: Tally): string {
   if (tally.missed === 0) return "";
   const percent = 100 * missedShare(tally);
   const share = tally.played === 0 ? "All" : percent < 1 ? "Under 1%" : `${Math.floor(percent)}%`;
-  return `${share} of their ${what} came too late, or not at all.`;
+  return `${share} of their ${what} could not be played in time.`;
 }
 
 /** How well one person is coming through. */
