@@ -52,7 +52,15 @@ Badges kept the shared lane full for minutes among 60 nodes at the least pace, a
 ## Leaving
 
 Receipts cannot be made safe by counting more of them, since all holders may be about to go. So a leaver has members who stay walk it, for everybody's entries, and gives no receipts meanwhile. The last to stay then holds all, by induction.
-ARCHIVE_FIGURES
+
+On real processes, 150 visitors each came under a new key, wrote ten messages, and left once those were *sent*. One run of each, on three shared cores:
+
+| | messages that the host lacked, of 1,500 | visitors a second |
+| --- | --- | --- |
+| 0.2.0 | 9 | 7.2 |
+| now | 0 | 4.1 |
+
+A visit takes longer now. How much of that is the handover, and how much the history that each visitor fetches, was not separated.
 
 ## Left
 

@@ -19,7 +19,7 @@ Entries now only add intervals, and the rows are a function of the set: all 720 
 
 A message could also count as a sign of life. It was not taken: somebody who writes while cut off alone would prolong their visit by it.
 
-With two members the middle date is a tie, and each took its own. For the history a chair's settles it.
+With two members the middle date is a tie, and each took its own. For the history a chair's settles it. At first that was whichever chair had been heard longest ago. With two chairs 90 days apart the date then swung, and members corrected their arrival twice a second for ever; a drawn meeting found that. It is now always the same chair's, and corrections come ever more seldom.
 
 ## Guests
 
@@ -30,7 +30,8 @@ With two members the middle date is a tie, and each took its own. For the histor
 | **One batch that is the visit, the name and the count, announced by its id** | 755, of which a third is badges | Measured: 1,000 guests at 50 a second on 20 hosts, in virtual time. All had all 2.5 s after the last came. |
 
 So batching was the smaller part. At 50 arrivals a second a host seldom has two to put in one batch. What paid was to send ids instead of entries, and to write one entry instead of four.
-FIVE_THOUSAND
+**With 4,900 guests on 100 hosts it missed both aims:** 1,025 bytes against 1,000, and 6.6 s until every node had every name, against 5. Before, the median member had 2,025 of 5,000 after 18 s, though that was in the simulator, with 500 members and media.
+A batch fills for 2.5 s at that size, so a shorter filling is the first thing to try. That run takes a quarter of an hour, and was made once.
 
 The guest's signature stays in the batch, at 64 of its 130 bytes. Without it any host could list an absent key, with the name that a chair has vouched for.
 

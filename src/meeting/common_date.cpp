@@ -83,9 +83,13 @@ int64_t CommonDate::error(const Log& log, Date own, int64_t leaning) const {
 
 Date CommonDate::from(const Log& log, Date own) const { return moved(own, error(log, own)); }
 
-Date CommonDate::for_history(const Log& log, Date own) const {
-  const auto chair = std::ranges::find_if(readings_, [&](const Reading& each) { return log.is_chair(each.member); });
-  return moved(own, error(log, own, chair == readings_.end() ? 0 : chair->ahead_ms));
+// Always the same chair's, or it would swing between two who differ.
+Date CommonDate::for_history(const Log& log, Date own, bool chairs) const {
+  const Reading* chair = nullptr;
+  for (const Reading& each : readings_) {
+    if (!chairs && log.is_chair(each.member) && (!chair || each.member < chair->member)) chair = &each;
+  }
+  return moved(own, error(log, own, chair ? chair->ahead_ms : 0));
 }
 
 bool CommonDate::is_borne_out(const Log& log, Date own) const {

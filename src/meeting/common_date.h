@@ -23,8 +23,8 @@ class CommonDate {
   // count. If it has heard any who chair or are vouched for, the rest only choose among their dates and its
   // own.
   Date from(const Log& log, Date own) const;
-  // For the chat and the attendance: the same, but a chair's date settles a tie.
-  Date for_history(const Log& log, Date own) const;
+  // For the chat and the attendance: the same, but a chair's date settles a tie: this node's, if it `chairs`.
+  Date for_history(const Log& log, Date own, bool chairs) const;
   // Some member who has not been shut out has that date.
   bool is_borne_out(const Log& log, Date own) const;
   // It hears members, but no chair who bears out the date by which it lets certificates expire.

@@ -6,7 +6,8 @@ namespace tidemesh::meeting {
 
 HistoryMoment Meeting::history_moment(Instant now) {
   const Date own = moment(now).today;
-  return {now, own, std::min(author_.common_date().for_history(log_, own), kLatestDate)};
+  const Date date = author_.common_date().for_history(log_, own, log_.is_chair(mesh_.self().id));
+  return {now, own, std::min(date, kLatestDate)};
 }
 
 History::Hooks Meeting::history_hooks() {

@@ -136,6 +136,17 @@ TEST_F(WrongClock, DoesNotMakeItsOwnersAttendanceFalse) {
   }
 }
 
+TEST_F(WrongClock, ChairsWhoDifferDoNotMakeOthersWriteTheirVisitsOverAndOver) {
+  Machine &ada = add(), &bo = add(-kMonth);
+  ASSERT_TRUE(act(ada, {Verb::appoint, bo.id().to_string()}));
+  add();
+  add(-kMonth);
+  run_for(30s);
+  const size_t before = ada->history().archive().size(Section::visits);
+  run_for(60s);
+  EXPECT_EQ(ada->history().archive().size(Section::visits), before);
+}
+
 TEST_F(WrongClock, NorThatOfTheFirstToComeOnceOthersShowItToBeWrong) {
   const Date came = today();
   Machine &ada = add(-3 * int64_t{kHour}), &bo = add();

@@ -145,8 +145,10 @@ class AGuestWithALaterPass : public Guests {
     // A page numbers its own passes, so no host can make it sign one that it cannot outdo.
     guest.pass.since = first + 1;
     arrive(guest, 3);
+    ASSERT_EQ(guest.verdict, Verdict::taken_in);
     run_for(2s);
-    EXPECT_EQ(guest.verdict, Verdict::taken_in);
+    // The last verdict may be its first host's, to a connection that it has left.
+    EXPECT_TRUE(nodes[3]->guests().is_here(guest.id));
   }
 
   Guest& guest = guests.emplace_back(kSecret, 0);

@@ -190,7 +190,9 @@ void Exchange::pump(Instant now) {
   for (; !first_questions_.empty() && answering_.has(now); first_questions_.pop_front()) {
     const auto& [peer, ask] = first_questions_.front();
     if (hooks_.trusts(peer)) send_answer(peer, ask, Priority::order);
-    answering_.spend(now, outbox_.pace().time_for(kAnsweringBytes));
+    // Less while its own words wait.
+    const double bytes = kAnsweringBytes * (outbox_.is_backed_up(Priority::own) ? 4 : 1);
+    answering_.spend(now, outbox_.pace().time_for(bytes));
   }
   if (std::exchange(has_news_for_fetchers_, false)) {
     for (Fetcher& each : fetchers_) each.pump(now, [&](EntryId id) { return take_on(now, id); });

@@ -16,6 +16,10 @@ constexpr size_t kComparedAtOnce = 4;  // as many as a fetcher asks
 constexpr uint64_t kMostOvertaken = 8;
 constexpr Duration kWalkFindsWithin = 10s;
 constexpr Duration kSkipCountsOnceIn = 1min;
+// The same for a smaller gap that outlasts the news, on a line that is too thin for the chat.
+constexpr Duration kOvertakenFor = 4s;
+constexpr Duration kGapsAreAwaitedFor = 1min;
+constexpr Duration kGapsCountOnceIn = 10min;
 constexpr Date kNoteEvery = 10'000;
 
 const Entry* entry_in(const Message& message) {
@@ -193,20 +197,24 @@ void History::tick(HistoryMoment at, uint64_t absences) {
 }
 
 bool History::is_complete(Section section, uint64_t absences) const {
-  const bool has_seen_skip =
-      section == Section::chat && now_ < skipped_at_ + kWalkFindsWithin && transcript_.has_gaps();
-  return absences_.value_or(absences) == absences && fetcher(section).is_complete() && !has_seen_skip;
+  const bool has_seen_skip = now_ < skipped_at_ + kWalkFindsWithin && transcript_.has_gaps();
+  const bool awaits_gap = section == Section::chat && (has_seen_skip || awaits_gap_);
+  return absences_.value_or(absences) == absences && fetcher(section).is_complete() && !awaits_gap;
 }
 
 void History::review_gaps(Instant now) {
   std::map<PeerId, Instant> earlier = std::exchange(gaps_since_, {});
   std::vector<PeerId> lasting;
+  bool has_fresh_gap = false;
   for (const PeerId& author : transcript_.authors_with_gaps()) {
     const Instant since = gaps_since_[author] = earlier.try_emplace(author, now).first->second;
+    has_fresh_gap |= now >= since + kOvertakenFor && now < since + kGapsAreAwaitedFor;
     // What is still lacking when it has caught up, nobody has.
     if (!fetcher(Section::chat).has_caught_up()) gaps_since_[author] = kLongAgo;
     if (now >= since + kGapsFillWithin && fetcher(Section::chat).is_complete()) lasting.push_back(author);
   }
+  if (has_fresh_gap && now >= awaiting_since_ + kGapsCountOnceIn) awaiting_since_ = now;
+  awaits_gap_ = has_fresh_gap && now < awaiting_since_ + kGapsAreAwaitedFor;
   changes_ += lasting != lasting_gaps_;
   lasting_gaps_ = std::move(lasting);
 }

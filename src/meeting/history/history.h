@@ -88,6 +88,8 @@ class History {
   Instant now_;
   std::optional<uint64_t> absences_;
   Instant skipped_at_ = kLongAgo;
+  Instant awaiting_since_ = kLongAgo;
+  bool awaits_gap_ = false;
   std::map<PeerId, Instant> gaps_since_;
   std::vector<PeerId> lasting_gaps_;
   uint64_t changes_ = 0;

@@ -40,6 +40,8 @@ class OwnVisit {
   std::vector<Attended> words_;
   Date heard_until_ = 0;
   Instant written_at_ = kLongAgo;
+  Instant corrected_at_ = kLongAgo;
+  Duration correction_gap_{};
   std::optional<HistoryMoment> arrived_;  // nothing once its clock has jumped, or it has slept
 
   std::optional<HistoryMoment> looked_;
