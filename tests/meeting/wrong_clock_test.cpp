@@ -15,7 +15,8 @@ TEST_F(WrongClock, EverybodySeesEveryMessageAndEachReplyComesAfterItsQuestion) {
           &di = add(-static_cast<int64_t>(kToday - kDay));
   int number = 0;
   for (Machine* speaker : {&bo, &ada, &cy, &di, &ada}) EXPECT_TRUE(say(*speaker, std::to_string(++number)));
-  for (Machine& each : machines) EXPECT_THAT(chat_at(each.run->meeting), ElementsAre("1", "2", "3", "4", "5"));
+  for (Machine& each : machines)
+    EXPECT_THAT(chat_at(each.run->meeting), ElementsAre("1", "2", "3", "4", "5"));
 }
 
 TEST_F(WrongClock, AHandIsLoweredAndRaisedAgainAndTheLineIsInTheOrderOfRaising) {

@@ -79,6 +79,8 @@ bool Exchange::may_push(Instant now, const PeerId& author) {
   return true;
 }
 
+bool Exchange::is_news(const Entry& entry) const { return entry.stamp + kNewsComesWithin >= date_; }
+
 void Exchange::receive(Instant now, Peer from, Entry entry, bool pushed) {
   const EntryId id = entry.id;
   const auto* batch = entry.as<GuestVisits>();
@@ -89,7 +91,7 @@ void Exchange::receive(Instant now, Peer from, Entry entry, bool pushed) {
     return;
   }
   const Section section = entry.section();
-  const bool is_old = !pushed && entry.stamp + kNewsComesWithin < date_;
+  const bool is_old = !pushed && !is_news(entry);
   const bool is_taken = hooks_.take(std::move(entry));
   on_its_way_.erase(id);
   has_news_for_fetchers_ = true;

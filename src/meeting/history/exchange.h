@@ -19,6 +19,8 @@ class Exchange {
   Exchange(const Archive& archive, const Log& log, const Mesh& mesh, Outbox& outbox, Counters& counters,
            bool founder, Hooks hooks);
 
+  // Whether its date is so recent that it may just have been written.
+  bool is_news(const Entry& entry) const;
   // An entry of this node's own or of its guest's, which is in the archive.
   void publish(Instant now, const Entry& entry);
   // These must come from members who are trusted.

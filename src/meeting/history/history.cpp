@@ -11,8 +11,8 @@ constexpr int kSayBurst = 20;
 // A message that its push has missed is found by one of the next few comparisons.
 constexpr Duration kGapsFillWithin = 5s;
 constexpr size_t kComparedAtOnce = 4;  // as many as a fetcher asks
-// A message that overtakes more of its author's shows a backlog, which a walk then has time to find. Anybody
-// can skip numbers, so that seldom counts.
+// News that overtakes more of its author's messages, or an old message that overtakes any, shows a backlog,
+// which a walk then has time to find. Anybody can skip numbers, so that seldom counts.
 constexpr uint64_t kMostOvertaken = 8;
 constexpr Duration kWalkFindsWithin = 10s;
 constexpr Duration kSkipCountsOnceIn = 1min;
@@ -75,7 +75,8 @@ void History::show(const Entry& entry, size_t bytes) {
 
 bool History::take(Entry entry) {
   if (archive_.is_choked() || !quotas_.takes(entry.author, entry.section())) return false;
-  if (transcript_.skipped_by(entry) > kMostOvertaken && now_ >= skipped_at_ + kSkipCountsOnceIn &&
+  const uint64_t by_chance = exchange_.is_news(entry) ? kMostOvertaken : 0;
+  if (transcript_.skipped_by(entry) > by_chance && now_ >= skipped_at_ + kSkipCountsOnceIn &&
       fetcher(Section::chat).has_caught_up())
     skipped_at_ = now_;
   const EntryId id = entry.id;

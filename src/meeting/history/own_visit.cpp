@@ -75,7 +75,8 @@ void OwnVisit::restate(HistoryMoment at) {
   bool has_changed = std::exchange(visit.name, mesh_.self().name) != visit.name;
   // More members have come, and show its clock to be wrong.
   const int64_t lead = ms_between(at.own, at.date);
-  if (arrived_ && at.now >= corrected_at_ + correction_gap_ && std::abs(lead - ms_between(arrived_->own, visit.arrived)) > kLeastErrorMs) {
+  if (arrived_ && at.now >= corrected_at_ + correction_gap_ &&
+      std::abs(lead - ms_between(arrived_->own, visit.arrived)) > kLeastErrorMs) {
     // Ever more seldom: where the clocks are evenly split, the members' date swings.
     corrected_at_ = at.now;
     correction_gap_ = 4 * correction_gap_ + kRestateSpacing;
