@@ -98,6 +98,8 @@ All the other entries follow, by subject.
 
 - [shared-state](shared-state.md): orders, chat and attendance that everybody agrees on, with no leader.
 - [removal](removal.md): shutting somebody out without a new secret, and a link that lasts.
+- [orders-by-name](orders-by-name.md): orders that name what they replace, so that no date ranks them, and the move of old state folders.
+- [badges](badges.md): who was in when the door closed, and why doubt lets nobody in.
 
 ## The daemon and the page
 

@@ -119,21 +119,23 @@ TEST(Leaving, ANodeTakesNoOrderThatItWouldNotWaitFor) {
 
 TEST(Leaving, ARollOfSixHundredGoesOutWholeFromTheThinnestLine) {
   Gathering call{3};
-  std::vector<meeting::Fingerprint> members;
-  for (int number = 0; number < 600; ++number)
-    members.push_back(meeting::fingerprint_of({derive_key({}, std::to_string(number))}));
-  for (size_t each = 0; each < 3; ++each) members.push_back(meeting::fingerprint_of(call[each].id()));
-  for (const meeting::RollPage& page : meeting::make_roll(members)) {
-    for (size_t each = 0; each < 3; ++each) {
-      auto& log = const_cast<meeting::Log&>(call[each].meeting().log());
-      log.add(
-          meeting::Entry::sign(Identity{Gathering::kOrganiserKey}, log.key(), 1, meeting::OldLink{{}, page}));
-    }
+  const Key key = call[0].meeting().log().key();
+  const Identity chair{call[0].insides().config.identity};
+  for (int first = 0; first < 600; first += 30) {
+    meeting::Register page;
+    for (int number = first; number < first + 30; ++number)
+      page.listed.push_back(meeting::veil_of(key, PeerId{derive_key({}, std::to_string(number))}));
+    for (size_t each = 0; each < 3; ++each)
+      const_cast<meeting::Log&>(call[each].meeting().log()).add(meeting::Entry::sign(chair, key, 1, page));
   }
   call[0].set_cap(call.now, Rate::from_kbps(64));
   call.run_for(3s);
   ASSERT_TRUE(call[0].meeting().act(call.now, {Verb::new_link}));
-  ASSERT_GE(std::ranges::distance(call[0].meeting().log().all<meeting::OldLink>()), 16);
+  const meeting::Log& log = call[0].meeting().log();
+  size_t rows = 0;
+  for (const meeting::Entry* page : log.orders().pages_of(*log.find(meeting::kLink)))
+    rows += page->as<meeting::Roll>()->rows.size();
+  ASSERT_EQ(rows, 603u);
   call[0].leave(call.now);
   call.run_for(30s);
   EXPECT_TRUE(call[0].has_left() && call[0].check_orders_held());

@@ -396,10 +396,12 @@ TEST(Chairing, AForgedOrReplayedOrderDoesNothing) {
   call.act(11s, call.organiser(), {Verb::admit}, victim);
   call.act(11s, call.organiser(), {Verb::unmute}, victim);
   call.act(11s, call.organiser(), {Verb::dismiss}, former_chair);
+  EntryId backdated = 0;
   call.at(13s, former_chair, [&](Node& node, Instant) {
     const Identity own{node.insides().config.identity};
     const Stamp while_chair = std::ranges::max(forged, {}, &Entry::stamp).stamp;
     forged.push_back(Entry::sign(own, node.meeting().log().key(), while_chair, Door{DoorMode::locked}));
+    backdated = forged.back().id;
   });
 
   uint64_t orders_before = 0;
@@ -419,11 +421,19 @@ TEST(Chairing, AForgedOrReplayedOrderDoesNothing) {
       for (const Entry& entry : forged) mesh.post(peer, encode(Message{Pushed{entry}}));
     }
   });
+  // That one is kept, so that the chairs can be told that it is void.
+  for (PeerIndex peer = 0; peer < call.peers.size(); ++peer) {
+    call.at(17s, peer, [&](Node& node, Instant) {
+      const Log& log = node.meeting().log();
+      EXPECT_EQ(door_mode(log), DoorMode::open);
+      EXPECT_FALSE(log.orders().counts(*log.by_id(Section::orders).at(backdated)));
+    });
+  }
   call.run();
   uint64_t caught = 0;
   for (PeerIndex peer = 0; peer < call.peers.size(); ++peer) {
     EXPECT_EQ(call.peers[peer].refused, 0u);
-    EXPECT_EQ(call.peers[peer].hashes[0], orders_before);
+    EXPECT_EQ(call.peers[peer].hashes[0], orders_before + backdated);
     caught += call.record.peers[peer].counters.back().counters.bad_messages;
   }
   EXPECT_GT(caught, 0u);

@@ -1,0 +1,41 @@
+# Badges: who was in when the door closed
+
+## The problem
+
+A lock must keep in all who were in, though its chair was cut off from them, and keep out all who came later. That was decided from dated sightings, and mended afterwards by the chair's own node. So it failed with a fast clock, with a chair that had left, with a member who had crashed, and with a ghost in the list. Seven known issues came from it.
+
+## The design
+
+A badge is the word of a node that has shaken hands with a key. It names the closings that were in force, so one that was given under a closing is worth nothing against it, with no date. A roll is drawn from badges, never from the list of members, which ends the ghosts.
+
+For a badge from beyond a cut, only time can tell. The closing travels with its age, added up on monotonic clocks, and an issuer that has run without a break withdraws its younger badges.
+
+## Doubt lets nobody in
+
+The model let a late badge count unless something spoke against it. So a stranger stayed in if its issuer had restarted, and any member could bring in strangers for ever by signing "old" badges. Three rules narrow that:
+
+| rule | what it ends | what it costs |
+| --- | --- | --- |
+| A date can veto a badge, and never save one | the stranger whose issuer has restarted | A member on a fast clock waits, and is told why. |
+| An issuer is heard out: at the closing if it was linked to the chair with the same badges, or else after three minutes in a chair's list | badges that are made up later | One more order, the amendment. Before it, a lying member can still bring somebody in; the chairs see whose word that was. |
+| A missing page of the roll admits nobody new | the window while a long roll spreads | A newcomer with a badge waits for its page. |
+
+Somebody in doubt waits even at a locked door, where a chair can see them. A first version kept the doubt when an earlier closing had certainly shut that key out, and so showed strangers in the waiting room of a locked meeting.
+
+## Who signs
+
+| who signs a member's badge | result |
+| --- | --- |
+| every link | some 24 badges for each member. Not built. |
+| each link waits a random time, and signs if it has seen fewer than two | Fine on fast lines. Where news is slow nobody has seen any, so all sign: 60 nodes at the least pace fetched about 700 kB each, and compared for over three minutes. |
+| **the member asks two links** | Two for each member, whatever the pace. The other links keep a note, and sign it only if a closing would put that member out. |
+
+## What the seeded tests found
+
+- A member held its own goodbye, which nobody else had. It was out by its own log and in by all others', for good. Now whichever of two linked members is out shows its grounds.
+- A node that had just started served such a leaver until the badges came, since catching up waits only for orders. So a chair repeats each such goodbye in an amendment. With no chair there, that moment remains.
+- A closing was repeated to every link ahead of its roll. On the thinnest line no page had left after 2 s.
+
+## Not done
+
+A newcomer still fetches every roll and certificate before it plays, and a roll is drawn up on the thread that carries media.

@@ -1,0 +1,48 @@
+# Orders that name what they replace
+
+## The problem
+
+Of two orders on one subject, the later stamp won. A stamp is a date, so every wrong clock was a way to lose a removal, and each mend added a part: datings, tallies, lifted orders, a last stamp. What was left had no mend of that kind:
+
+- An earlier order won with no warning once a wrong date had passed, or the clock had been put right.
+- A deputy's `admit --all` undid a removal that it had never heard of.
+- A page missed a stop if another had come after it.
+- Enough admissions kept a removal out, since all orders shared one store.
+
+## What was weighed
+
+| option | why not, or why |
+| --- | --- |
+| Better dates | No evidence can rank two orders whose chairs heard neither each other nor a common third. |
+| One chair who orders all | The meeting must go on beyond a cut, and without its organiser. |
+| Version vectors | They grow with the chairs, and a chair with an old disk uses a counter twice. |
+| **Each order names those that it replaces** | Knowledge is a fact that its signer can prove. It costs 8 bytes a name. Orders that name each other in neither direction have crossed, and that can be said. |
+
+The first three were weighed on paper. The last was played in a model of some hundred lines before it was built.
+
+**Of two that have crossed, the stricter holds.** A wrong "in" cannot be taken back, and a wrong "out" costs one command. The model had the losing chair's node give its order again by itself. That was not built: a node that signs on its own can reopen a door. Both chairs are told instead.
+
+**An order names up to eight, not one.** With only its parent, a node that lacks one link of the chain sees two live orders and a false crossing.
+
+**Replaced orders are kept.** That is what lets a page count stops, and a void order's predecessor come back. The store is divided, so that admissions cannot take a removal's room.
+
+**Tallies went.** A node that catches up believes any claim to have more for 30 s, as before, and now says whose claim it gave up on. Nothing can do better: a chair's machine may die with the only copy.
+
+## Chairs
+
+A dismissal lists the orders that stand, as before, but an order now names its author's appointment, so no date decides which term it belongs to.
+A deputy who is dismissed and appointed again while away gets back its orders that restrict. One that it has itself taken back stays void: seed 18 of the drawn meetings first showed that as a lost removal, and the judge had to learn it.
+
+## Old logs and old programs
+
+An old order names nothing, so the old rules, frozen, rank those among themselves, and a new order carries the highest old stamp that it knew.
+
+Old programs were kept out of a new folder by its sticky bit and by markers, which a `chmod` or a copy undid. Now the files move into `store`, where no old program looks. They are renamed one by one into `store.moving`, and that is renamed last, so a kill at any step leaves a folder that says how far it got. `OldFolder` cuts the move at every step, on folders that 0.1.0 and 0.2.0 really wrote.
+
+## Guests' passes
+
+A pass carried a stamp that its host chose, so a host with a fast clock could make a guest sign one that it could never beat. It was then told that it had the meeting open elsewhere. The browser now numbers its own stays, and only a Web Lock says that another tab has the meeting.
+
+## How we know
+
+`Model` plays seven people on the real code, with cuts, kills, old and empty disks, wrong clocks and a cheat, and compares the outcome with what truly happened. It prints how often each property applied, so that none holds for want of cases.
