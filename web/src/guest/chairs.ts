@@ -59,14 +59,15 @@ function names({ pages, held }: Dismissal, order: Order, name: string): boolean 
   return page === undefined ? undefined : !!page && lists(page, order.meeting, name);
 }
 
-/** A node can show thousands of entries, so none is compared with all the others. */
+/** A node can show thousands of entries, so each is compared only with the organiser's few about its author. */
 export class Chairs {
   private readonly organiser: PeerId | undefined;
   private readonly people = new Map<PeerId, Person>();
 
   constructor(all: Order[]) {
     this.organiser = all.find(({ kind }) => kind === "founding")?.author;
-    for (const word of all) if (word.author === this.organiser) this.take(word);
+    const words = new Map(all.filter(({ author }) => author === this.organiser).map((word) => [word.id, word]));
+    for (const word of words.values()) this.take(word);
     for (const person of this.people.values())
       for (const each of person.appointments)
         if (each.kind === "reappointment" || each.chair) person.endings.set(each.id, endingsOf(person, each));
