@@ -118,7 +118,8 @@ void run(ByteView input) {
   const uint8_t role = in.u8();
   const bool chairs = role % 2;
   if (role & kLocks)
-    TM_CHECK(honest.meeting.act(now, {.verb = Action::Verb::door, .door = DoorMode::locked, .at_once = true}));
+    TM_CHECK(
+        honest.meeting.act(now, {.verb = Action::Verb::door, .door = DoorMode::locked, .at_once = true}));
   if (chairs) TM_CHECK(honest.meeting.act(now, {Action::Verb::appoint, attacker_id}));
   const Log& log = honest.meeting.log();
   const uint64_t orders = log.hash(Section::orders);
@@ -129,7 +130,8 @@ void run(ByteView input) {
     if (what == letter) attacker.mesh.post(target, {piece.begin(), piece.end()});
     const bool signs = what == signed_entry || what == fetched_entry;
     if (const auto entry = signs ? sign(piece, log) : std::nullopt) {
-      attacker.mesh.post(target, encode(what == signed_entry ? Message{Pushed{*entry}} : Message{Fetched{*entry}}));
+      attacker.mesh.post(target,
+                         encode(what == signed_entry ? Message{Pushed{*entry}} : Message{Fetched{*entry}}));
     }
     if (Log scratch{secret}; what == saved_log) {
       load_records(piece, scratch);
@@ -148,8 +150,7 @@ void run(ByteView input) {
   Bytes file = honest.meeting.take_unsaved().records;
   load_records(file, loaded);
   TM_CHECK(!has_lost_records(file, log.key()));
-  for (const Section section : kLogSections)
-    TM_CHECK(loaded.hash(section) == log.hash(section));
+  for (const Section section : kLogSections) TM_CHECK(loaded.hash(section) == log.hash(section));
   if (odd_records.empty()) return;
   Writer{file}.bytes(odd_records);
   restart_with(std::move(file), secret, now, attacker);
@@ -169,19 +170,19 @@ std::vector<Bytes> seeds() {
       for (const Body& body : std::vector<Body>{Founding{},
                                                 Appointment{victim, false},
                                                 OldDismissal{victim, roll},
- Dismissal{{}, victim, 1, {2}, false, true, roll},
- Reappointment{{}, victim, {1}},
- Door{},
- Closing{{}, DoorMode::locked, {}, {1}, true, 1},
- Closing{{}, DoorMode::locked, victim},
- Roll{{}, kPresentDoor, {}, name, {{name, 1}}},
- Amendment{{}, kPresentDoor, {{{name, 1}, victim}}, {1}},
- Redating{{}, 1, kToday},
- Badges{1, {}, kToday - 1000, {1}, {{name, 1}}},
- Register{{}, {name}},
- Withdrawal{kPresentDoor},
- Goodbye{kToday, {1}},
- Unknown{200},
+                                                Dismissal{{}, victim, 1, {2}, false, true, roll},
+                                                Reappointment{{}, victim, {1}},
+                                                Door{},
+                                                Closing{{}, DoorMode::locked, {}, {1}, true, 1},
+                                                Closing{{}, DoorMode::locked, victim},
+                                                Roll{{}, kPresentDoor, {}, name, {{name, 1}}},
+                                                Amendment{{}, kPresentDoor, {{{name, 1}, victim}}, {1}},
+                                                Redating{{}, 1, kToday},
+                                                Badges{1, {}, kToday - 1000, {1}, {{name, 1}}},
+                                                Register{{}, {name}},
+                                                Withdrawal{kPresentDoor},
+                                                Goodbye{kToday, {1}},
+                                                Unknown{200},
                                                 Sighting{kToday, roll.listed},
                                                 Title{"title"},
                                                 Certificate{victim, "name", kToday + kDay},
@@ -216,10 +217,11 @@ std::vector<Bytes> seeds() {
     write_piece(out, encode(message));
   }
   const Stamp locked_at = kToday + 5000;
-  for (const Record& record : std::vector<Record>{
-           Entry::sign(Identity{Seed{1}}, key, locked_at, Door{DoorMode::locked, RollPage{}}), WasSent{1},
-           Mark::keeps_sightings, Retired<3>{}, Entry::sign(Identity{Seed{1}}, key, locked_at, Mute{victim, false}),
-           Entry::sign(Identity{Seed{1}}, key, locked_at, Closing{}, Basis{})}) {
+  for (const Record& record :
+       std::vector<Record>{Entry::sign(Identity{Seed{1}}, key, locked_at, Door{DoorMode::locked, RollPage{}}),
+                           WasSent{1}, Mark::keeps_sightings, Retired<3>{},
+                           Entry::sign(Identity{Seed{1}}, key, locked_at, Mute{victim, false}),
+                           Entry::sign(Identity{Seed{1}}, key, locked_at, Closing{}, Basis{})}) {
     Bytes file;
     append_record(file, key, record);
     out.u8(saved_log);

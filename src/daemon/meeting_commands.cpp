@@ -50,8 +50,9 @@ bool is_kept_out(const Json& state) {
 
 // A node that has long been cut off believes the same.
 bool is_alone(const Json& state) {
-  return !state.contains("relays") && std::ranges::count_if(state["people"], [](const Json& each) { return !each.contains("guest"); }) <=
-         1;
+  return !state.contains("relays") && std::ranges::count_if(state["people"], [](const Json& each) {
+                                        return !each.contains("guest");
+                                      }) <= 1;
 }
 
 using Readiness = bool (*)(const Json& state);
@@ -92,7 +93,8 @@ Result<> check_complete(const Json& state, const char* complete, std::string_vie
   } else if (state[complete] != true) {
     return fail(
         "the {} is incomplete: this node has yet to get it all from the others; try again in a moment", what);
-  } else if (const Json from = state.value(fmt::format("{}_missed_from", what), Json::array()); !from.empty()) {
+  } else if (const Json from = state.value(fmt::format("{}_missed_from", what), Json::array());
+             !from.empty()) {
     return fail(
         "this may be only a part of the {}: {} has shown that there is more, and it has not come; try again "
         "later, or ask a member who was there throughout",
@@ -249,9 +251,10 @@ Result<> print_saved_chat(const Path& state, bool as_json) {
   const Invitation& meeting = known.front().invitation;
   if (const Result<> whole = StateFolder::check_history(state, meeting); !whole)
     fmt::print(stderr, "Some messages may be missing: {}.\n", whole.error().message);
-  return read_saved_chat(state, meeting, [&](const meeting::Entry& message, meeting::Transcript::Place place) {
-    print_message(Json::parse(saved_message_to_json(message, place)), as_json);
-  });
+  return read_saved_chat(state, meeting,
+                         [&](const meeting::Entry& message, meeting::Transcript::Place place) {
+                           print_message(Json::parse(saved_message_to_json(message, place)), as_json);
+                         });
 }
 
 Result<> print_attendance(NodePaths paths) {
@@ -384,9 +387,9 @@ void add_chat(const AddCommand& add, NodePaths paths) {
     std::vector<std::string> words;
     bool follow = false;
     bool json = false;
-    // --saved needs no running node, and prints hidden messages too; no gain was measured. Off, because the disk
-    // alone cannot tell what is missing, or who is vouched for. Use it with the node stopped, or to read what a
-    // chair has hidden. See journal/history-that-only-grows.md.
+    // --saved needs no running node, and prints hidden messages too; no gain was measured. Off, because the
+    // disk alone cannot tell what is missing, or who is vouched for. Use it with the node stopped, or to read
+    // what a chair has hidden. See journal/history-that-only-grows.md.
     bool saved = false;
   };
   const auto flags = std::make_shared<Flags>();

@@ -210,7 +210,8 @@ std::string view_to_json(const View& view) {
   if (!view.hidden.empty()) state["hidden"] = ids_to_json(view.hidden);
   if (view.people_partial) state["people_partial"] = true;
   if (view.attendance_lacks) state["attendance_lacks"] = ids_to_json(*view.attendance_lacks);
-  for (const auto& [what, ids] : {std::pair{"chat", &view.chat_missed}, {"attendance", &view.attendance_missed}}) {
+  for (const auto& [what, ids] :
+       {std::pair{"chat", &view.chat_missed}, {"attendance", &view.attendance_missed}}) {
     if (ids->empty()) continue;
     state[fmt::format("{}_missed", what)] = true;
     state[fmt::format("{}_missed_from", what)] = ids_to_json(*ids);
@@ -249,8 +250,8 @@ std::string chat_to_json(const Meeting& meeting, const std::vector<const Entry*>
                          const Member* guest) {
   Json json = Json::array();
   for (const Entry* entry : messages)
-    json.push_back(
-        message_to_json(*entry, meeting.history().transcript().place_of(entry->id), meeting.vouched_name(entry->author), meeting.state_of(entry->id, guest)));
+    json.push_back(message_to_json(*entry, meeting.history().transcript().place_of(entry->id),
+                                   meeting.vouched_name(entry->author), meeting.state_of(entry->id, guest)));
   return dump(json);
 }
 
@@ -262,7 +263,8 @@ std::string attendance_to_csv(const std::vector<Attendee>& attendees) {
   std::string csv = "name,id,vouched,arrived,left,end\n";
   for (const Attendee& each : attendees) {
     csv += fmt::format("{},{},{},{},{},{}\n", csv_text(each.name), each.id.to_string(),
-                       each.vouched ? "yes" : "no", csv_time(each.arrived), csv_time(each.left), word_for(each.end, kEnds));
+                       each.vouched ? "yes" : "no", csv_time(each.arrived), csv_time(each.left),
+                       word_for(each.end, kEnds));
   }
   return csv;
 }

@@ -22,7 +22,8 @@ struct SpreadRequest {};
 struct JoinRequest {
   bool joins = true;
 };
-using ActRequest = std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest, SpreadRequest, JoinRequest>;
+using ActRequest =
+    std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest, SpreadRequest, JoinRequest>;
 
 Result<ActRequest> parse_act(std::string_view json);
 

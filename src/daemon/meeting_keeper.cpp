@@ -17,7 +17,8 @@ constexpr Duration kLeisurelyGap = 2s;
 constexpr Duration kRetryGap = 200ms;
 
 uint64_t pressing_hash(const meeting::Meeting& meeting) {
-  return meeting.log().hash(meeting::Section::orders) + meeting.history().archive().hash(meeting::Section::chat);
+  return meeting.log().hash(meeting::Section::orders) +
+         meeting.history().archive().hash(meeting::Section::chat);
 }
 
 }  // namespace
@@ -50,7 +51,8 @@ MeetingKeeper::MeetingKeeper(StateFolder& folder, Node& node, Invitation meeting
   folder_.save_meeting(stored_);
   owing_ = folder_.owes();
   std::error_code error;
-  const uintmax_t size = std::filesystem::file_size(StateFolder::history_path(folder_.path(), stored_), error);
+  const uintmax_t size =
+      std::filesystem::file_size(StateFolder::history_path(folder_.path(), stored_), error);
   history_bytes_ = error ? 0 : size;
   note_title();
 }
@@ -130,7 +132,8 @@ bool MeetingKeeper::has_work(Instant now) const {
   if (!chores_.empty() || unsaved_cap_ || meeting.organiser_key() != organiser_key_) return true;
   if (wanted_ > begun_) return !(failed_ || !history_outcome_) || now >= written_at_ + kRetryGap;
   const bool pressing = !failed_ && history_outcome_ && pressing_hash(meeting) != pressing_hash_;
-  return (failed_ || !history_outcome_ || owing_ || meeting.has_unsaved() || meeting.history().archive().has_unsaved()) &&
+  return (failed_ || !history_outcome_ || owing_ || meeting.has_unsaved() ||
+          meeting.history().archive().has_unsaved()) &&
          now >= written_at_ + (pressing ? kPressingGap : kLeisurelyGap);
 }
 
@@ -159,26 +162,27 @@ void MeetingKeeper::start_writing(Instant now) {
   const bool afresh = !orders_only && log_bytes_ > fresh_log_bytes_ + StateFolder::kLongestLogBytes;
   meeting::Meeting::Unsaved news = orders_only ? meeting.unsaved_orders() : meeting.take_unsaved(failed_);
   Bytes history = cramped_ ? Bytes{} : meeting.archive().take_unsaved(!history_outcome_);
-  writing_ = std::async(std::launch::async,
-                        [this, afresh, orders_only, before = log_bytes_, stored = stored_,
-                         chores = std::move(due), unsaved = std::move(news),
-                         history = std::move(history), history_before = history_bytes_,
-                         all = afresh ? std::optional{meeting.take_unsaved(true).records} : std::nullopt] {
-                          for (const Chore& chore : chores) chore.write();
-                          const Written written{unsaved.version,
-                                                folder_.save_owed(),
-                                                save_log(stored, unsaved.records, all),
-                                                history.empty() ? std::nullopt : std::optional{folder_.save_history(stored, history)},
-                                                history_before + history.size(),
-                                                folder_.owes(),
-                                                afresh,
-                                                orders_only,
-                                                folder_.is_cramped(stored),
-                                                all ? all->size() : before + unsaved.records.size()};
-                          written_ = true;
-                          wake_();
-                          return written;
-                        });
+  writing_ =
+      std::async(std::launch::async,
+                 [this, afresh, orders_only, before = log_bytes_, stored = stored_, chores = std::move(due),
+                  unsaved = std::move(news), history = std::move(history), history_before = history_bytes_,
+                  all = afresh ? std::optional{meeting.take_unsaved(true).records} : std::nullopt] {
+                   for (const Chore& chore : chores) chore.write();
+                   const Written written{
+                       unsaved.version,
+                       folder_.save_owed(),
+                       save_log(stored, unsaved.records, all),
+                       history.empty() ? std::nullopt : std::optional{folder_.save_history(stored, history)},
+                       history_before + history.size(),
+                       folder_.owes(),
+                       afresh,
+                       orders_only,
+                       folder_.is_cramped(stored),
+                       all ? all->size() : before + unsaved.records.size()};
+                   written_ = true;
+                   wake_();
+                   return written;
+                 });
 }
 
 // A disk that has no room to begin the log afresh may still have some for what is new.
@@ -214,8 +218,7 @@ bool MeetingKeeper::take_outcome(Instant now) {
   if (!failed_ && written.afresh) fresh_log_bytes_ = log_bytes_;
   if (!failed_) node_.meeting().confirm_saved(written.version, written.orders_only);
   if (!std::exchange(cramped_, written.cramped) && cramped_)
-    spdlog::warn(
-        "the disk is nearly full, so only orders are saved from now on; free some space");
+    spdlog::warn("the disk is nearly full, so only orders are saved from now on; free some space");
   return has_history;
 }
 
@@ -231,7 +234,8 @@ bool MeetingKeeper::take_history_outcome(Instant now, const Written& written) {
     archive.confirm_saved(*size);
     return true;
   }
-  spdlog::warn("the meeting's history has been removed or cut short; what this node still holds is written again");
+  spdlog::warn(
+      "the meeting's history has been removed or cut short; what this node still holds is written again");
   if (!archive.note_file_lost()) folder_.note_lost_history();
   return false;
 }

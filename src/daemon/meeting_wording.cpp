@@ -31,7 +31,8 @@ std::string describe_checks(const Json& state) {
       text += fmt::format("Check     {}\n", fmt::format(words, each.get<std::string>()));
   };
   check("unsure_orders",
-        "two chairs' orders on {} have crossed, and the stricter holds, or else the later; give the right one again");
+        "two chairs' orders on {} have crossed, and the stricter holds, or else the later; give the right "
+        "one again");
   check("lost_removals", "a dismissed chair had removed {}; that has lapsed, so remove or admit them");
   check("void_orders", "an order on {} is void, as its chair had been dismissed; a chair can give it again");
   check("may_lack_orders_of", "this node may lack orders that {:.8} claims to have");
@@ -39,8 +40,9 @@ std::string describe_checks(const Json& state) {
     text += "Check     no chair has confirmed the date by which admissions expire here\n";
   for (const Json& person : state["people"]) {
     if (!person.contains("let_in_by")) continue;
-    text += fmt::format("Check     {:.8} is in by the word of {:.8} that they came before the door or the link changed\n",
-                        person["id"].get<std::string>(), person["let_in_by"].get<std::string>());
+    text += fmt::format(
+        "Check     {:.8} is in by the word of {:.8} that they came before the door or the link changed\n",
+        person["id"].get<std::string>(), person["let_in_by"].get<std::string>());
   }
   for (const Json& person : state["waiting"]) {
     if (!person.contains("doubt")) continue;
@@ -103,7 +105,8 @@ std::string describe_meeting(const Json& state) {
 
 std::string describe_standing(const Json& state) {
   const std::string why = state.contains("doubt") ? fmt::format(" ({})", describe_doubt(state["doubt"])) : "";
-  return state["standing"] == "admitted" ? "" : fmt::format("You are   {}{}\n", spaced(state["standing"]), why);
+  return state["standing"] == "admitted" ? ""
+                                         : fmt::format("You are   {}{}\n", spaced(state["standing"]), why);
 }
 
 // Further lines are indented, so that none can pass for another's message.

@@ -11,7 +11,8 @@ namespace {
 // A flood must not keep timers and clients waiting.
 constexpr size_t kMaxDatagramsPerTurn = 512;
 // Beyond the node's own, in case that never ends.
-constexpr Duration kLeavePatience = meeting::OrderCustody::kLongestWait + meeting::Handover::kLongestWait + 2s;
+constexpr Duration kLeavePatience =
+    meeting::OrderCustody::kLongestWait + meeting::Handover::kLongestWait + 2s;
 // Nor must a connection that never pauses keep the node waiting.
 constexpr Duration kLongestBetweenTurns = 1ms;
 // A wait does not count time asleep, so this bounds how long a node overlooks that its lid was closed.

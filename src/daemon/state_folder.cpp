@@ -30,7 +30,7 @@ constexpr std::array kOldHistorySuffixes{".log.chat", ".log.previous", ".log"}; 
 constexpr const char* kHistorySuffix = ".history";
 // Its length is noted whenever it has grown by so much, so that most writes wait for one file only.
 constexpr size_t kHistoryNotedEvery = 64 << 10;
-constexpr std::string_view kForgotten = "forgotten";                      // in place of the organiser's key
+constexpr std::string_view kForgotten = "forgotten";  // in place of the organiser's key
 constexpr std::string_view kKeyPrefix = "tidemesh-organiser1_";
 
 std::string to_hex(ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
@@ -394,12 +394,13 @@ Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records
   return *size;
 }
 
-std::filesystem::path StateFolder::history_path(const std::filesystem::path& path, const Invitation& meeting) {
+std::filesystem::path StateFolder::history_path(const std::filesystem::path& path,
+                                                const Invitation& meeting) {
   return store_of(path) / (stem_of(meeting) + kHistorySuffix);
 }
 
-StateFolder::ReadPart StateFolder::history_reader(const std::filesystem::path& path, const Invitation& meeting,
-                                                  Result<>* outcome) {
+StateFolder::ReadPart StateFolder::history_reader(const std::filesystem::path& path,
+                                                  const Invitation& meeting, Result<>* outcome) {
   const std::filesystem::path name = history_path(path, meeting);
   std::error_code error;
   const uintmax_t size = std::filesystem::file_size(name, error);
@@ -407,7 +408,8 @@ StateFolder::ReadPart StateFolder::history_reader(const std::filesystem::path& p
   const auto file = patiently([&] { return std::make_shared<std::ifstream>(name, std::ios::binary); },
                               [](const auto& opened) { return opened->is_open(); });
   return [=, size = error ? 0 : size](uint64_t offset, size_t length) {
-    Records part = read_part(*file, offset, std::min<uintmax_t>(length, size - std::min<uintmax_t>(size, offset)));
+    Records part =
+        read_part(*file, offset, std::min<uintmax_t>(length, size - std::min<uintmax_t>(size, offset)));
     if (outcome && !part.is_whole) *outcome = fail("cannot read all of {}", name.string());
     return std::move(part.bytes);
   };
@@ -438,7 +440,9 @@ Result<size_t> StateFolder::save_history(const Invitation& meeting, ByteView rec
 
 uintmax_t StateFolder::due_bytes(const Invitation& meeting, std::string_view suffix) const {
   if (suffix == ".log") return 0;
-  const char* note = suffix == kHistorySuffix ? ".history-length" : suffix == ".log.chat" ? ".archived" : ".aside";
+  const char* note = suffix == kHistorySuffix ? ".history-length"
+                     : suffix == ".log.chat"  ? ".archived"
+                                              : ".aside";
   return std::strtoull(read(stem_of(meeting) + note).value_or("").c_str(), nullptr, 10);
 }
 
@@ -528,11 +532,13 @@ Result<> StateFolder::read_old_history(const std::filesystem::path& path, const 
       const Records part =
           read_part(file, start, std::min<uintmax_t>(size - start, kLongestLogBytes + kMaxFileBytes));
       if (!part.is_whole) outcome = fail("cannot read all of {}", name.string());
-      meeting::for_each_record(part.bytes, key, [&](const meeting::Record& record, size_t offset, size_t length) {
-        const auto* entry = std::get_if<meeting::Entry>(&record);
-        if (entry && meeting::is_history(entry->section()) && (start == 0 || offset + length > kMaxFileBytes))
-          take(*entry);
-      });
+      meeting::for_each_record(part.bytes, key,
+                               [&](const meeting::Record& record, size_t offset, size_t length) {
+                                 const auto* entry = std::get_if<meeting::Entry>(&record);
+                                 if (entry && meeting::is_history(entry->section()) &&
+                                     (start == 0 || offset + length > kMaxFileBytes))
+                                   take(*entry);
+                               });
     }
   }
   return outcome;

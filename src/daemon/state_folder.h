@@ -96,7 +96,8 @@ class StateFolder {
 
   // The chat and the visits have a file of their own, which is only ever appended to.
   static std::filesystem::path history_path(const std::filesystem::path& path, const Invitation& meeting);
-  // It gives as much of a part as there is, and sets `outcome`, if any, when it cannot read it. Needs no lock.
+  // It gives as much of a part as there is, and sets `outcome`, if any, when it cannot read it. Needs no
+  // lock.
   using ReadPart = std::function<Bytes(uint64_t offset, size_t length)>;
   static ReadPart history_reader(const std::filesystem::path& path, const Invitation& meeting,
                                  Result<>* outcome = nullptr);
@@ -108,7 +109,8 @@ class StateFolder {
   void note_lost_history() { has_lost_history_ = true; }
   // A flood has brought the disk so near to full that the rest is for orders.
   bool is_cramped(const Invitation& meeting) const;
-  // Gives what old logs have and that file has not. If some cannot be read, it gives the rest, and then fails. Needs no lock.
+  // Gives what old logs have and that file has not. If some cannot be read, it gives the rest, and then
+  // fails. Needs no lock.
   static Result<> read_old_history(const std::filesystem::path& path, const Invitation& meeting,
                                    const std::function<void(const meeting::Entry&)>& take);
   const std::filesystem::path& path() const { return top_path_; }
@@ -125,7 +127,10 @@ class StateFolder {
   };
 
   StateFolder(std::filesystem::path top_path, std::filesystem::path store, Folder folder, Folder top)
-      : top_path_(std::move(top_path)), path_(std::move(store)), folder_(std::move(folder)), top_(std::move(top)) {}
+      : top_path_(std::move(top_path)),
+        path_(std::move(store)),
+        folder_(std::move(folder)),
+        top_(std::move(top)) {}
   static StateFolder look_at(const std::filesystem::path& path);
 
   bool was_hosted(const std::string& stem) const;
@@ -140,8 +145,8 @@ class StateFolder {
   void store(const std::string& name, File file);
   tl::unexpected<Error> note_failure(const std::string& why);
   tl::unexpected<Error> note_failure() { return note_failure(folder_.why_not()); }
-  // 0.1.0 and 0.2.0 kept the history in their logs. This copies it to its file, once, and changes no old file.
-  // It can be cut off at any point, and is then done again.
+  // 0.1.0 and 0.2.0 kept the history in their logs. This copies it to its file, once, and changes no old
+  // file. It can be cut off at any point, and is then done again.
   Result<> move_old_history(const Invitation& meeting, bool replaces_logs);
   bool has_moved(const Invitation& meeting, std::string_view suffix) const;
   bool is_short(const Invitation& meeting, const std::string& suffix) const;

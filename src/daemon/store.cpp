@@ -15,7 +15,8 @@ namespace fs = std::filesystem;
 constexpr const char* kStore = "store";
 constexpr const char* kHalfMoved = "store.moving";
 
-// With whatever follows a dot, as in `identity.damaged`. All else is the user's, or belongs to a running node.
+// With whatever follows a dot, as in `identity.damaged`. All else is the user's, or belongs to a running
+// node.
 bool is_stored(const std::string& name) {
   constexpr std::array kNames{"identity", "meeting", "name", "cap", "cap-debt", "lines", "nat", "page-token"};
   constexpr size_t kStemBytes = std::string_view{"meeting-0123456789ab"}.size();
@@ -30,7 +31,9 @@ std::vector<std::string> files_to_move(const fs::path& state) {
     if (const std::string name = file.path().filename().string(); is_stored(name)) names.push_back(name);
   }
   // An old program that is started half-way must not be this member, with some of its orders gone.
-  std::ranges::sort(names, {}, [](const std::string& name) { return std::pair{!name.starts_with("identity"), name}; });
+  std::ranges::sort(names, {}, [](const std::string& name) {
+    return std::pair{!name.starts_with("identity"), name};
+  });
   return names;
 }
 
@@ -45,7 +48,8 @@ Result<> move_into_store(const fs::path& state, Folder& top) {
   if (is_there(state / kStore)) return {};
   const std::vector<std::string> names = files_to_move(state);
   if (names.empty() && !is_there(state / kHalfMoved)) return {};
-  if (const Result<Folder> made = Folder::make(state / kHalfMoved); !made) return tl::unexpected{made.error()};
+  if (const Result<Folder> made = Folder::make(state / kHalfMoved); !made)
+    return tl::unexpected{made.error()};
   if (!is_there(state / kHalfMoved)) return fail("the disk is full");
 
   const Folder moved = Folder::look_at(state / kHalfMoved);

@@ -9,8 +9,8 @@
 namespace tidemesh {
 
 // Moves in the files of those versions, unchanged, unless the store is there already. It takes its name only
-// once they are all inside, so a move that is cut short at any point goes on at the next call. The caller must
-// hold the lock on `top`. Fails, with a few words that say why, if a file cannot be moved.
+// once they are all inside, so a move that is cut short at any point goes on at the next call. The caller
+// must hold the lock on `top`. Fails, with a few words that say why, if a file cannot be moved.
 Result<> move_into_store(const std::filesystem::path& state, Folder& top);
 
 // Where the files are, for a reader that holds no lock: at the top, if they have yet to be moved.

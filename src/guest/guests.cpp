@@ -85,7 +85,8 @@ void Guests::handle(Instant now, GuestId id, Request request) {
                  [&](Inquire& m) { bear_witness(now, id, guest, m.about); },
                  [&](Arrive& m) { take_in(now, id, guest, m); },
                  [&](Submit& m) { submit(now, id, guest, std::move(m.entry)); },
-                 [&](Publish& m) { publish(now, guest, m); }, [&](Depart) { see_off(now, guest, meeting::End::closed); },
+                 [&](Publish& m) { publish(now, guest, m); },
+                 [&](Depart) { see_off(now, guest, meeting::End::closed); },
                  [&](Leave) { see_off(now, guest, meeting::End::goodbye); }},
       request);
 }

@@ -101,7 +101,7 @@ class Guests {
     Instant arrived_at = kLongAgo;
     std::vector<RunTag> present_at_arrival{};  // of the members, in order
     OwedReceipts receipts;
-    std::optional<std::pair<RunTag, uint64_t>> refused{};  // the run and number of a message
+    std::optional<std::pair<RunTag, uint64_t>> refused{};     // the run and number of a message
     std::map<meeting::Signal::Kind, meeting::Entry> signals;  // that came too fast
 
     std::optional<Watch> watch;

@@ -49,7 +49,8 @@ Bytes encode(const Request& request) {
                    out.u32(m.number);
                    out.bytes(m.sealed);
                  },
-                 [](Depart) {}, [](Leave) {}, [](Challenge) {}, [&](const Inquire& m) { out.bytes(m.about.key); }},
+                 [](Depart) {}, [](Leave) {}, [](Challenge) {},
+                 [&](const Inquire& m) { out.bytes(m.about.key); }},
       request);
   return bytes;
 }

@@ -28,7 +28,9 @@ std::vector<const meeting::Entry*> new_evidence_about(const meeting::Log& log, c
     if (chairs.contains(chair) || orders.chairs().dismissals_of(chair) > 0)
       std::ranges::copy(orders.chairs().entries_about(chair), std::back_inserter(evidence));
   }
-  std::erase_if(evidence, [&](const Entry* entry) { return entry->as<Title>() || entry->section() == Section::badges || !sent.insert(entry->id).second; });
+  std::erase_if(evidence, [&](const Entry* entry) {
+    return entry->as<Title>() || entry->section() == Section::badges || !sent.insert(entry->id).second;
+  });
   return evidence;
 }
 
@@ -42,7 +44,8 @@ void Guests::bear_witness(Instant now, GuestId id, Guest& guest, const PeerId& a
   if (word.verdict != shut_out && about != context_.mesh.self().id)
     return outbox_.push_back({id, word, now + 1s, true});
 
-  for (const meeting::Entry* entry : new_evidence_about(meeting_.log(), about, meeting_.certificate_date(), guest.grounds))
+  for (const meeting::Entry* entry :
+       new_evidence_about(meeting_.log(), about, meeting_.certificate_date(), guest.grounds))
     tell(id, Ground{*entry});
   tell(id, word);  // on their channel, so that it comes after them
 }

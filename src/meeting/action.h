@@ -39,7 +39,7 @@ struct Action {
   // no figure. Off, because the order then goes by what this node knows: it can strand members, or undo
   // orders that were missed. Use it when the order cannot wait. See journal/bug-organiser-alone.md and
   // journal/bug-outwaited.md.
-  bool at_once = false;  // without waiting to hear what happened while this node was away
+  bool at_once = false;   // without waiting to hear what happened while this node was away
   bool in_doubt = false;  // of all who wait, only those who may have been in already
   bool hide = false;      // a removed member's messages
 };

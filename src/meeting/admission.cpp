@@ -37,7 +37,9 @@ Admission judge(const Log& log, const PeerId& id, Date today, std::vector<const 
 
 }  // namespace
 
-Admission admission_of(const Log& log, const PeerId& id, Date today) { return judge(log, id, today, nullptr); }
+Admission admission_of(const Log& log, const PeerId& id, Date today) {
+  return judge(log, id, today, nullptr);
+}
 
 bool is_exempt(const Log& log, const PeerId& id, Date today) {
   return log.is_chair(id) || certificate_of(log, id, today);
@@ -78,7 +80,8 @@ std::vector<const Entry*> grounds_for(const Log& log, const PeerId& id, Date tod
   for (const PeerId& chair : orders.chairs().all()) {
     for (const Entry* order : orders.void_orders_of(chair)) {
       const Subject subject = order->subject();
-      const bool bears_on_it = subject == kDoor || subject == kLink || subject == Subject{kTopic<Certificate>, id};
+      const bool bears_on_it =
+          subject == kDoor || subject == kLink || subject == Subject{kTopic<Certificate>, id};
       if (bears_on_it && !orders.is_replaced(subject, *order))
         std::ranges::for_each(orders.chairs().pages_for(*order), add);
     }
@@ -101,7 +104,8 @@ std::vector<EntryId> closings_cleared(const Log& log, const PeerId& id, Date tod
   std::vector<EntryId> names;
   Clearance clearance{log, veil_of(log.key(), id), &id, today};
   for (const Entry* order : log.orders().live(kDoor)) {
-    if (order->as<Closing>() && names.size() < Badges::kMostUnder && (is_exempt(log, id, today) || clearance.clears(*order)))
+    if (order->as<Closing>() && names.size() < Badges::kMostUnder &&
+        (is_exempt(log, id, today) || clearance.clears(*order)))
       names.push_back(order->name());
   }
   return names;
@@ -123,8 +127,9 @@ std::vector<const Entry*> barriers_in_force(const Log& log) {
   std::vector<const Entry*> barriers;
   for (const PeerId& id : log.removed()) barriers.push_back(log.find({kTopic<Certificate>, id}));
   for (const Subject& subject : {kDoor, kLink}) {
-    std::ranges::copy_if(log.orders().live(subject), std::back_inserter(barriers),
-                         [&](const Entry* order) { return subject == kLink || mode_of(*order) != DoorMode::open; });
+    std::ranges::copy_if(log.orders().live(subject), std::back_inserter(barriers), [&](const Entry* order) {
+      return subject == kLink || mode_of(*order) != DoorMode::open;
+    });
   }
   std::ranges::sort(barriers, {}, &Entry::name);
   return barriers;

@@ -51,7 +51,8 @@ std::vector<PeerId> Amender::due_to_be_heard(Instant now, const Entry& closing) 
   for (const auto& [id, since] : listed_since_) {
     if (due.size() == kMostHeardAtOnce) break;
     if (now < std::max(since, held_since_.at(closing.name())) + wait) continue;
-    if (const Fingerprint name = veil_of(log_.key(), id); !heard.contains(Reader{name}.u64())) due.push_back(id);
+    if (const Fingerprint name = veil_of(log_.key(), id); !heard.contains(Reader{name}.u64()))
+      due.push_back(id);
   }
   return due;
 }
@@ -60,16 +61,17 @@ void Amender::amend(Instant now, Date today, const Entry& closing) {
   const Ledger& orders = log_.orders();
   std::set<std::pair<Fingerprint, Stay>> done;  // with the stay that is over
   for (const Entry* amendment : orders.amendments_of(closing)) {
-    for (const Amendment::Late& each : amendment->as<Amendment>()->late) done.emplace(each.row.name, each.row.over);
+    for (const Amendment::Late& each : amendment->as<Amendment>()->late)
+      done.emplace(each.row.name, each.row.over);
   }
   std::vector<Amendment::Late> late;
   for (const Entry& entry : log_.all<Goodbye>()) {
     const Goodbye& goodbye = *entry.as<Goodbye>();
-    if (closing.subject() != kDoor || contains(goodbye.knew, closing.name()) || goodbye.date + kDay < closing.stamp)
+    if (closing.subject() != kDoor || contains(goodbye.knew, closing.name()) ||
+        goodbye.date + kDay < closing.stamp)
       continue;
     const RollRow* row = row_of(orders, closing, veil_of(log_.key(), entry.author));
-    if (row && row->in != 0 && row->in <= entry.stamp &&
-        !done.contains({row->name, row->in}))
+    if (row && row->in != 0 && row->in <= entry.stamp && !done.contains({row->name, row->in}))
       late.push_back({{row->name, 0, row->in}, {}});
   }
 
@@ -77,10 +79,13 @@ void Amender::amend(Instant now, Date today, const Entry& closing) {
   const auto keep_if_late = [&](const Fingerprint& name, const PeerId* id) {
     const RollRow* row = row_of(orders, closing, name);
     Clearance clearance{log_, name, id, today};
-    if (done.contains({name, 0}) || !clearance.clears(closing) || clearance.late_stay() <= (row ? row->in : 0)) return;
+    if (done.contains({name, 0}) || !clearance.clears(closing) ||
+        clearance.late_stay() <= (row ? row->in : 0))
+      return;
     done.emplace(name, 0);
-    late.push_back({{name, clearance.late_stay(), 0, clearance.has_used_ticket() ? RollRow::kFree : uint8_t{0}},
-                    *clearance.let_in_by()});
+    late.push_back(
+        {{name, clearance.late_stay(), 0, clearance.has_used_ticket() ? RollRow::kFree : uint8_t{0}},
+         *clearance.let_in_by()});
   };
   const FingerprintMap<PeerId> keys = heard.empty() ? FingerprintMap<PeerId>{} : ticket_holders(log_);
   for (const PeerId& id : heard) {
@@ -93,7 +98,8 @@ void Amender::amend(Instant now, Date today, const Entry& closing) {
 
   Amendment page{{}, closing.name()};
   for (const Amendment::Late& each : late) {
-    if (page.late.size() == kMostLateOnAPage) chair_.give(now, today, {std::exchange(page, {{}, page.closing}), Basis{}});
+    if (page.late.size() == kMostLateOnAPage)
+      chair_.give(now, today, {std::exchange(page, {{}, page.closing}), Basis{}});
     page.late.push_back(each);
   }
   for (const PeerId& id : heard) {

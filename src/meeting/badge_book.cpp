@@ -14,7 +14,8 @@ bool gives_badges(const Entry& entry) {
 }
 
 bool is_root(const Ledger& orders, const PeerId& id) {
-  return !is_removed(orders, id) && (orders.chairs().has_chaired(id) || !orders.live({kTopic<Certificate>, id}).empty());
+  return !is_removed(orders, id) &&
+         (orders.chairs().has_chaired(id) || !orders.live({kTopic<Certificate>, id}).empty());
 }
 
 }  // namespace
@@ -31,7 +32,8 @@ void BadgeBook::for_each_in(const Issuer& issuer, const Entry& entry, const Take
   } else if (const auto* lasting = entry.as<Register>()) {
     for (const Fingerprint& name : lasting->listed) take(name, undated);
   } else {
-    const auto& listed = entry.as<Sighting>() ? entry.as<Sighting>()->listed : entry.as<Acquaintance>()->listed;
+    const auto& listed =
+        entry.as<Sighting>() ? entry.as<Sighting>()->listed : entry.as<Acquaintance>()->listed;
     for (const Fingerprint& plain : listed) take(veil_of(key_, plain), undated);
   }
 }
@@ -67,7 +69,8 @@ void BadgeBook::remove(const Entry& entry) {
 void BadgeBook::root(Issuer& issuer, const Ledger& orders) {
   issuer.is_root = is_root(orders, issuer.id);
   issuer.has_chaired = issuer.is_root && orders.chairs().has_chaired(issuer.id);
-  if (issuer.is_rooted || !(issuer.is_root || (has_been_in(issuer.name) && !is_removed(orders, issuer.id)))) return;
+  if (issuer.is_rooted || !(issuer.is_root || (has_been_in(issuer.name) && !is_removed(orders, issuer.id))))
+    return;
   issuer.is_rooted = true;
   issuer.sponsor = issuer.is_root ? nullptr : holders_.at(issuer.name).sponsor;
   std::vector<std::pair<const Issuer*, const Entry*>> due;
@@ -103,7 +106,8 @@ void BadgeBook::review(const PeerId& id, const Ledger& orders) {
 void BadgeBook::reroot(const Ledger& orders) {
   for (size_t place = 0; place < holders_.size(); ++place) holders_.item(place).second.sponsor = nullptr;
   std::erase_if(issuers_, [](const auto& each) { return each.second.entries.empty(); });
-  for (Issuer& issuer : issuers_ | std::views::values) issuer.is_rooted = issuer.is_root = issuer.has_chaired = false;
+  for (Issuer& issuer : issuers_ | std::views::values)
+    issuer.is_rooted = issuer.is_root = issuer.has_chaired = false;
   for (Issuer& issuer : issuers_ | std::views::values) root(issuer, orders);
 }
 

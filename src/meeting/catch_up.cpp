@@ -41,8 +41,7 @@ void CatchUp::note(Instant now, Peer from, Answer answer) {
 
 void CatchUp::note_claim_met(Instant now, Peer peer) {
   const auto found = asked_.find(peer);
-  if (done_ || found == asked_.end() || !found->second.is_ahead() || found->second.answer->is_behind)
-    return;
+  if (done_ || found == asked_.end() || !found->second.is_ahead() || found->second.answer->is_behind) return;
   found->second.answer.reset();
   review(now);
 }

@@ -11,8 +11,8 @@ namespace tidemesh::meeting {
 // a cut. One member's word is not enough unless it is a chair's: that member may be the one who was removed.
 //
 // A member who has more holds the node up. But anybody can say so, and an order is short enough to be its own
-// proof. So a claim that brings nothing is given up at last, unless it is made by two whose keys cannot be made
-// up.
+// proof. So a claim that brings nothing is given up at last, unless it is made by two whose keys cannot be
+// made up.
 class CatchUp {
  public:
   // A founder has nothing to catch up with. Once `enough` members agree, it does not wait for those of its

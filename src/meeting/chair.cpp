@@ -56,8 +56,10 @@ bool Chair::give(Instant now, Date today, Draft order) {
 
 Result<std::optional<Seed>> Chair::give(Instant now, Situation situation, const Action& action) {
   const bool for_organiser = action.verb == Verb::appoint || action.verb == Verb::dismiss;
-  if (for_organiser && !organiser_key_) return fail("only the organiser can do that, and this node has not its key");
-  if (!for_organiser && !log_.is_chair(mesh_.self().id)) return fail("only a chair can do that; ask the organiser");
+  if (for_organiser && !organiser_key_)
+    return fail("only the organiser can do that, and this node has not its key");
+  if (!for_organiser && !log_.is_chair(mesh_.self().id))
+    return fail("only a chair can do that; ask the organiser");
 
   const Seed ticket = derive_key(seed_, fmt::format("tidemesh 1 ticket {} {} {}", situation.today, ++drawn_,
                                                     static_cast<uint32_t>(mesh_.self().run)));
@@ -83,7 +85,8 @@ void Chair::take_organiser_key(Instant now, Date today, const Seed& key, bool in
   organiser_key_ = key;
   const PeerId& self = mesh_.self().id;
   sign(now, Identity{key}, 0, {founding_of(key)});
-  if (!log_.orders().chairs().has_chaired(self)) sign(now, Identity{key}, kFirstAppointment, {Appointment{self}});
+  if (!log_.orders().chairs().has_chaired(self))
+    sign(now, Identity{key}, kFirstAppointment, {Appointment{self}});
   if (insist) insisted_at_ = today;
   follow_orders(now, today);
 }
@@ -94,11 +97,13 @@ void Chair::follow_orders(Instant now, Date today) {
   if (!insisted_at_ || !organiser_key_ || log_.is_chair(self)) return;
   const bool has_just_insisted = *insisted_at_ == today;
   for (const Entry* word : log_.orders().chairs().entries_about(self)) {
-    if (!has_just_insisted && word->as<Dismissal>() && word->stamp > *insisted_at_) return insisted_at_.reset();
+    if (!has_just_insisted && word->as<Dismissal>() && word->stamp > *insisted_at_)
+      return insisted_at_.reset();
   }
   Body appointment = appointment_of(log_, self);
   if (auto* again = std::get_if<Reappointment>(&appointment)) {
-    std::erase_if(again->refused, [&](EntryId name) { return log_.orders().find(name)->stamp >= *insisted_at_; });
+    std::erase_if(again->refused,
+                  [&](EntryId name) { return log_.orders().find(name)->stamp >= *insisted_at_; });
   }
   const Stamp stamp = stamp_for(appointment, today);
   sign(now, Identity{*organiser_key_}, stamp, {std::move(appointment)});

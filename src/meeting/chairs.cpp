@@ -21,7 +21,8 @@ bool lets_in(const Entry& order) {
 
 std::optional<PeerId> Chairs::is_about(const Entry& entry) {
   if (entry.as<Founding>()) return entry.author;
-  if (entry.as<Appointment>() || entry.as<Reappointment>() || entry.as<Dismissal>() || entry.as<OldDismissal>())
+  if (entry.as<Appointment>() || entry.as<Reappointment>() || entry.as<Dismissal>() ||
+      entry.as<OldDismissal>())
     return entry.subject().who;
   return std::nullopt;
 }
@@ -55,7 +56,8 @@ std::set<uint64_t> Chairs::Person::followed_from(std::vector<uint64_t> numbers) 
   while (!numbers.empty()) {
     const uint64_t number = numbers.back();
     numbers.pop_back();
-    if (const auto found = dismissals.find(number); followed.insert(number).second && found != dismissals.end())
+    if (const auto found = dismissals.find(number);
+        followed.insert(number).second && found != dismissals.end())
       std::ranges::copy(found->second.follows, std::back_inserter(numbers));
   }
   return followed;
@@ -114,11 +116,14 @@ bool Chairs::has_grounds(const Entry& order) const {
          });
 }
 
-Chairs::Listed Chairs::lists(const Dismissed& dismissal, const Fingerprint& plain, const Fingerprint& veiled) {
+Chairs::Listed Chairs::lists(const Dismissed& dismissal, const Fingerprint& plain,
+                             const Fingerprint& veiled) {
   if (dismissal.pages == 0) return Listed::no;
   const auto copies = dismissal.held.find(RollPage::page_of(veiled, dismissal.pages));
   if (copies == dismissal.held.end()) return Listed::page_missing;
-  const auto has_it = [&](const RollPage* page) { return contains(page->listed, page->veiled ? veiled : plain); };
+  const auto has_it = [&](const RollPage* page) {
+    return contains(page->listed, page->veiled ? veiled : plain);
+  };
   return std::ranges::any_of(copies->second, has_it) ? Listed::yes : Listed::no;
 }
 
@@ -130,7 +135,9 @@ std::vector<const Entry*> Chairs::pages_for(const Entry& order) const {
   std::vector<const Entry*> pages = entries_about(order.author);
   std::erase_if(pages, [&, name = order.fingerprint()](const Entry* each) {
     const RollPage* roll = roll_of(each->body);
-    const auto falls_on_it = [&](const Fingerprint& one) { return RollPage::page_of(one, roll->pages) == roll->page; };
+    const auto falls_on_it = [&](const Fingerprint& one) {
+      return RollPage::page_of(one, roll->pages) == roll->page;
+    };
     return !roll || !(falls_on_it(name) || (order.witness && falls_on_it(fingerprint_of(order.witness->by))));
   });
   return pages;
@@ -169,14 +176,16 @@ bool Chairs::counted_in_old_log(const Person& author, const Entry& order, const 
 bool Chairs::outlasts(const Person& author, const Endings& endings, const Entry& order,
                       const Fingerprint& name) const {
   // No order that stands may lapse while the pages come in.
-  const auto is_spoken_for = [&](const Dismissed* each) { return lists(*each, {}, name) != Listed::page_missing; };
+  const auto is_spoken_for = [&](const Dismissed* each) {
+    return lists(*each, {}, name) != Listed::page_missing;
+  };
   if (std::ranges::none_of(endings, is_spoken_for)) return true;
   for (const Dismissed& each : author.dismissals | std::views::values) {
     if (lists(each, {}, name) == Listed::yes) return true;
   }
   return order.witness && std::ranges::none_of(endings, &Dismissed::is_final) &&
-         std::ranges::any_of(endings,
-                             [&](const Dismissed* each) { return lists(*each, order.witness->by) == Listed::yes; });
+         std::ranges::any_of(
+             endings, [&](const Dismissed* each) { return lists(*each, order.witness->by) == Listed::yes; });
 }
 
 Chairs::Force Chairs::force_of(const Entry& order, const Fingerprint& name) const {

@@ -68,7 +68,7 @@ class Chairs {
   struct Person {
     std::vector<const Entry*> entries;
     std::vector<Term> terms;
-    std::map<uint64_t, Dismissed> dismissals;              // by number
+    std::map<uint64_t, Dismissed> dismissals;             // by number
     std::map<std::pair<Stamp, uint64_t>, Dismissed> old;  // by stamp and pages
 
     std::set<uint64_t> followed_from(std::vector<uint64_t> numbers) const;

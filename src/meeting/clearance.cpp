@@ -83,8 +83,9 @@ bool Clearance::has_ticket_for(const Entry& link) {
     return contains(earlier, &link) || (!link.basis && link.stamp < own->basis->after_old);
   };
   const bool has = is_its(&link) || std::ranges::any_of(orders_.live(kLink), clears_it) ||
-                   std::ranges::any_of(closings_in_effect(orders_),
-                                       [&](const Entry* each) { return each->subject() == kLink && clears_it(each); });
+                   std::ranges::any_of(closings_in_effect(orders_), [&](const Entry* each) {
+                     return each->subject() == kLink && clears_it(each);
+                   });
   if (has) note(shown);
   has_used_ticket_ |= has;
   return has;
@@ -145,7 +146,8 @@ bool Clearance::clears(Chain& chain, std::vector<EntryId> opened) {
     if (!late.is_in) {
       // There is no doubt about somebody whom an earlier closing shut out.
       const Doubt doubt = doubt_;
-      if (doubt != Doubt::none && doubt != Doubt::roll_missing && clears_continued(chain, opened)) doubt_ = doubt;
+      if (doubt != Doubt::none && doubt != Doubt::roll_missing && clears_continued(chain, opened))
+        doubt_ = doubt;
       return false;
     }
     opened.insert(opened.end(), late.under.begin(), late.under.end());
@@ -159,7 +161,8 @@ bool Clearance::clears_continued(Chain& chain, const std::vector<EntryId>& opene
   const auto was_opened = [&](const auto& replaces_it) {
     return std::ranges::any_of(opened, [&](EntryId name) {
       const Entry* order = orders_.find(name);
-      const bool opens = order && order->as<Door>() && order->basis && orders_.counts(*order) && replaces_it(*order->basis);
+      const bool opens =
+          order && order->as<Door>() && order->basis && orders_.counts(*order) && replaces_it(*order->basis);
       if (opens) note(order);
       return opens;
     });
@@ -173,18 +176,21 @@ bool Clearance::clears_continued(Chain& chain, const std::vector<EntryId>& opene
       continue;
     note(earlier);
     chain.push_back(earlier);
-    const bool is_cleared = orders_.counts(*earlier) ? clears(chain, opened) : clears_continued(chain, opened);
+    const bool is_cleared =
+        orders_.counts(*earlier) ? clears(chain, opened) : clears_continued(chain, opened);
     chain.pop_back();
     if (!is_cleared) return false;
   }
   const Stamp after_old = closing.basis->after_old;
   doubt_ = Doubt::none;
   return !closing.as<Closing>()->continues_old || clears_old(closing.subject(), after_old) ||
-         (closing.subject() == kDoor && was_opened([&](const Basis& basis) { return basis.after_old >= after_old; }));
+         (closing.subject() == kDoor &&
+          was_opened([&](const Basis& basis) { return basis.after_old >= after_old; }));
 }
 
 // It was given before the closing, as far as anything shows, and its issuer has not been heard out.
-bool Clearance::is_in_time(const Chain& chain, const BadgeBook::Badge& badge, const Found& holder, Doubt& doubt) {
+bool Clearance::is_in_time(const Chain& chain, const BadgeBook::Badge& badge, const Found& holder,
+                           Doubt& doubt) {
   const Entry& closing = *chain.back();
   const Badges& batch = *badge.entry->as<Badges>();
   const PeerId& issuer = badge.issuer->id;
@@ -192,7 +198,8 @@ bool Clearance::is_in_time(const Chain& chain, const BadgeBook::Badge& badge, co
   if (names_any(batch.under, chain) || log_.is_removed(issuer) ||
       (closing.subject() == kDoor && badge.date() + kLongestMeeting < closed))
     return false;
-  const Entry* withdrawal = log_.find({kTopic<Withdrawal>, issuer, Withdrawal{closing.name(), batch.run}.slot()});
+  const Entry* withdrawal =
+      log_.find({kTopic<Withdrawal>, issuer, Withdrawal{closing.name(), batch.run}.slot()});
   if (withdrawal && badge.given->at_ms >= withdrawal->as<Withdrawal>()->from_ms) {
     note(withdrawal);
     return false;
@@ -201,14 +208,15 @@ bool Clearance::is_in_time(const Chain& chain, const BadgeBook::Badge& badge, co
     doubt = Doubt::dated_after;
     return false;
   }
-  const bool was_heard =
-      (look_up(chain, badge.issuer->name).row.flags & RollRow::kHeard) != 0 && (holder.row.flags & RollRow::kListed) == 0;
+  const bool was_heard = (look_up(chain, badge.issuer->name).row.flags & RollRow::kHeard) != 0 &&
+                         (holder.row.flags & RollRow::kListed) == 0;
   const auto has_heard_it = [&, start = Reader{badge.issuer->name}.u64()](const Entry* amendment) {
     const bool has = contains(amendment->as<Amendment>()->heard, start);
     if (has) note(amendment);
     return has;
   };
-  if (!holder.has_page || !(was_heard || std::ranges::any_of(orders_.amendments_of(closing), has_heard_it))) return true;
+  if (!holder.has_page || !(was_heard || std::ranges::any_of(orders_.amendments_of(closing), has_heard_it)))
+    return true;
   doubt = Doubt::heard_late;
   return false;
 }
@@ -228,7 +236,8 @@ Clearance::Late Clearance::find_late_badge(const Chain& chain, const Found& own,
   for (size_t next = 0; next < steps.size(); ++next) {
     for (const BadgeBook::Badge& badge : log_.badges().badges_of(steps[next].name)) {
       if (++tried > kMostBadgesTried) return {};
-      if (!badge.given || badge.given->stay <= steps[next].found.row.over || seen.contains(badge.issuer->name))
+      if (!badge.given || badge.given->stay <= steps[next].found.row.over ||
+          seen.contains(badge.issuer->name))
         continue;
       Doubt doubt = Doubt::unvouched;
       const bool is_timely = is_in_time(chain, badge, steps[next].found, doubt);

@@ -12,7 +12,8 @@ bool Countersigner::review(Instant now, Date today, bool can_witness) {
     const Entry* removal = orders.find(name);
     if (removal && orders.counts(*removal) && log_.is_chair(removal->author)) obeyed_.insert(name);
   }
-  const bool has_expired = std::erase_if(awaited_, [&](const auto& each) { return now >= each.second.until; }) > 0;
+  const bool has_expired =
+      std::erase_if(awaited_, [&](const auto& each) { return now >= each.second.until; }) > 0;
   if (std::exchange(orders_seen_, log_.hash(Section::orders)) == orders_seen_) return has_expired;
 
   std::vector<Entry> lapsed;

@@ -9,8 +9,8 @@ namespace {
 
 // One issuer may be removed, or have been all that a crash left of the news.
 constexpr size_t kEnoughVouchers = 2;
-// If each link chose for itself, all would sign where news is slow: 60 nodes on thin lines then fetched 700 kB
-// each. See journal/badges.md.
+// If each link chose for itself, all would sign where news is slow: 60 nodes on thin lines then fetched 700
+// kB each. See journal/badges.md.
 constexpr Duration kAskEvery = 1s;
 constexpr Duration kAnswerComesWithin = 5s;
 constexpr Duration kBatchSpacing = 2s;
@@ -56,7 +56,8 @@ void Doorkeeper::follow_own_stay() {
 
 void Doorkeeper::note(Instant now, const Member& member, const Summary& theirs) {
   const PeerId& from = member.id;
-  if (const auto issuer = issuers_.find(from); issuer != issuers_.end() && theirs.gives_badge && !issuer->second.has_given) {
+  if (const auto issuer = issuers_.find(from);
+      issuer != issuers_.end() && theirs.gives_badge && !issuer->second.has_given) {
     issuer->second.has_given = true;
     ask_at_ = now;
   }
@@ -89,7 +90,8 @@ std::optional<Peer> Doorkeeper::take_issuer_to_ask(const Moment& at) {
   for (const Peer peer : mesh_.linked()) {
     const PeerId& id = mesh_.member(peer).id;
     const auto asked = issuers_.find(id);
-    if (asked != issuers_.end() && !asked->second.has_given && at.now < asked->second.asked_at + kAnswerComesWithin)
+    if (asked != issuers_.end() && !asked->second.has_given &&
+        at.now < asked->second.asked_at + kAnswerComesWithin)
       return peer;
     if (asked != issuers_.end() && asked->second.has_given) continue;
     // Its door has the lowest handle, and gathers many requests into one entry.
@@ -113,12 +115,14 @@ std::map<PeerId, Stay> Doorkeeper::served() const {
 
 void Doorkeeper::note_service(const Moment& at, const PeerId& id, Stay stay, bool is_guest) {
   if (!notes_.contains(id) && notes_.size() >= kMostNoted) {
-    notes_.erase(std::ranges::min_element(notes_, {}, [](const auto& each) { return each.second.back().since; }));
+    notes_.erase(
+        std::ranges::min_element(notes_, {}, [](const auto& each) { return each.second.back().since; }));
   }
   std::vector<Note>& notes = notes_[id];
   const bool is_asked = asking_.contains(id);
   const bool is_owed = is_asked || is_guest || log_.is_chair(mesh_.self().id);
-  if (!notes.empty() && (notes.back().stay == stay || (stay == 0 && at.now < notes.back().since + kReviewEvery)) &&
+  if (!notes.empty() &&
+      (notes.back().stay == stay || (stay == 0 && at.now < notes.back().since + kReviewEvery)) &&
       at.now < notes.back().since + (is_asked ? kRenewalEvery / 2 : kRenewalEvery)) {
     notes.back().is_owed |= is_owed;
     return;
@@ -175,8 +179,11 @@ void Doorkeeper::sign_needed(const Moment& at) {
     if (note.stay == 0 || (note.signed_as && *note.signed_as < started(at) + kLeastCorrection)) continue;
     if (note.under == in_force || !is_closed(log_)) continue;
     const Standing standing = standing_of(log_, note.id, at.date);
-    const auto is_older = [&](EntryId order) { return contains(note.under, order) || note.since <= ages_.since(order); };
-    if (standing != Standing::admitted && standing != Standing::removed && std::ranges::all_of(in_force, is_older))
+    const auto is_older = [&](EntryId order) {
+      return contains(note.under, order) || note.since <= ages_.since(order);
+    };
+    if (standing != Standing::admitted && standing != Standing::removed &&
+        std::ranges::all_of(in_force, is_older))
       needed.push_back(&note);
   }
   sign(at, std::move(needed));
@@ -192,7 +199,8 @@ void Doorkeeper::sign(const Moment& at, std::vector<Note*> notes) {
     const uint64_t place = (last ? last->as<Badges>()->place : random_()) % Badges::kPlaces + 1;
     const Stamp stamp = std::max(at.date, last ? last->stamp + 1 : 0);
     Badges batch{place, mesh_.self().run, started(at), (*next)->under};
-    for (; next != notes.end() && (*next)->under == batch.under && batch.given.size() < Badges::kMostGiven; ++next) {
+    for (; next != notes.end() && (*next)->under == batch.under && batch.given.size() < Badges::kMostGiven;
+         ++next) {
       batch.given.push_back({(*next)->name, (*next)->stay, stopwatch_ms((*next)->since)});
       (*next)->signed_as = batch.started;
     }
@@ -238,7 +246,8 @@ void Doorkeeper::register_newcomers(const Moment& at, bool all) {
     for (const Badges::Given& given : entry.as<Badges>()->given) {
       size_t registered = 0;
       for (const BadgeBook::Badge& badge : log_.badges().badges_of(given.name)) {
-        if (badge.entry->as<Register>()) registered += badge.issuer->id == self ? kEnoughVouchers : badge.issuer->is_rooted;
+        if (badge.entry->as<Register>())
+          registered += badge.issuer->id == self ? kEnoughVouchers : badge.issuer->is_rooted;
       }
       if (registered < kEnoughVouchers) names.push_back(given.name);
     }

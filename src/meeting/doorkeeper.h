@@ -14,7 +14,8 @@ namespace tidemesh::meeting {
 class Doorkeeper {
  public:
   using Publish = std::function<void(Instant now, Entry entry)>;
-  Doorkeeper(const Log& log, const Mesh& mesh, const Stopwatch& ages, Publish publish, Instant now, Date today);
+  Doorkeeper(const Log& log, const Mesh& mesh, const Stopwatch& ages, Publish publish, Instant now,
+             Date today);
 
   // For each summary that comes, and each that leaves.
   void note(Instant now, const Member& from, const Summary& theirs);
@@ -31,8 +32,8 @@ class Doorkeeper {
 
   struct Moment {
     Instant now;
-    Date date;       // the members'
-    bool is_in;      // this node is admitted, and knows who else is
+    Date date;        // the members'
+    bool is_in;       // this node is admitted, and knows who else is
     bool is_abreast;  // it has had all the badges that another member had
   };
   // Call often, and whenever the orders have changed.

@@ -115,7 +115,8 @@ void choose_kind(std::variant<Kinds...>& body, uint8_t kind, const auto& read) {
 
 void read_body(Reader& in, Entry& entry) {
   Unknown head{in.u8()};
-  if (head.kind < kFirstFramedKind) return choose_kind(entry.body, head.kind, [&](auto& m) { Unpacker{in}(m); });
+  if (head.kind < kFirstFramedKind)
+    return choose_kind(entry.body, head.kind, [&](auto& m) { Unpacker{in}(m); });
   uint64_t length = 0;
   Unpacker{in}(head.section, head.slot, length);
   if (length > kMostFramedBytes || static_cast<size_t>(head.section) >= kSections) return in.reject();
@@ -244,7 +245,8 @@ bool Entry::is_authentic(const Key& meeting) const {
          (!witness || is_signed_by(witness->by, countersigned_part(*this, meeting), witness->signature)) &&
          (!ticket || is_signed_by(ticket->key, author.key, ticket->proof)) &&
          (!as<Hosting>() || is_true(as<Hosting>()->pass)) &&
-         (!as<GuestVisits>() || std::ranges::all_of(as<GuestVisits>()->came, is_true, &GuestVisits::Came::pass));
+         (!as<GuestVisits>() ||
+          std::ranges::all_of(as<GuestVisits>()->came, is_true, &GuestVisits::Came::pass));
 }
 
 void Entry::write(Writer& out) const {
@@ -280,10 +282,10 @@ Entry Entry::read(Reader& in) {
 
 Section Entry::section() const {
   if (body.index() >= kFirstFramedKind) {
-    return std::visit(Overloaded{[](const Unknown& m) { return m.section; },
-                                 []<Framed T>(const T&) { return T::kSection; },
-                                 [](const auto&) { return Section::orders; }},
-                      body);
+    return std::visit(
+        Overloaded{[](const Unknown& m) { return m.section; }, []<Framed T>(const T&) { return T::kSection; },
+                   [](const auto&) { return Section::orders; }},
+        body);
   }
   if (as<Signal>() || as<Ticket>() || as<OldHosting>() || as<Tally>() || as<Dating>() || as<LostRemoval>())
     return Section::signals;
@@ -299,11 +301,21 @@ Subject Entry::subject() const {
                    return Subject{kTopic<Certificate>, m.who};
                  },
                  [&](const Closing& m) { return Subject{m.is_link() ? kTopic<OldLink> : kTopic<Door>}; },
-                 [&](const Reappointment& m) { return Subject{topic, m.who}; },
-                 [&](const Dismissal& m) { return Subject{topic, m.who}; },
-                 [&](const Roll& m) { return Subject{topic, {}, m.closing}; },
-                 [&](const Amendment& m) { return Subject{topic, {}, m.closing}; },
-                 [&](const Redating& m) { return Subject{topic, {}, m.order}; },
+                 [&](const Reappointment& m) {
+                   return Subject{topic, m.who};
+                 },
+                 [&](const Dismissal& m) {
+                   return Subject{topic, m.who};
+                 },
+                 [&](const Roll& m) {
+                   return Subject{topic, {}, m.closing};
+                 },
+                 [&](const Amendment& m) {
+                   return Subject{topic, {}, m.closing};
+                 },
+                 [&](const Redating& m) {
+                   return Subject{topic, {}, m.order};
+                 },
                  [&](const Acquaintance&) {
                    return Subject{topic, author, id};
                  },

@@ -10,14 +10,18 @@
 namespace tidemesh::meeting {
 
 // A frozen kind's number is its place in this list. Those that follow Unknown are Framed.
-using Body = std::variant<Founding, Appointment, Title, Certificate, Removal, Door, OldLink, Mute, LowerHand,
-                          Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure, OldHosting,
-                          OldDismissal, Acquaintance, Sighting, Tally, Dating, LostRemoval, Unknown
-                          // Who is in.
-                          , Reappointment, Dismissal, Closing, Roll, Amendment, Redating, Badges, Register, Withdrawal, Goodbye
-                          // Who was there.
-                          , Post, Attended, LastHeard, GuestVisits, Hosting
-                          >;
+using Body =
+    std::variant<Founding, Appointment, Title, Certificate, Removal, Door, OldLink, Mute, LowerHand,
+                 Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure, OldHosting,
+                 OldDismissal, Acquaintance, Sighting, Tally, Dating, LostRemoval,
+                 Unknown
+                 // Who is in.
+                 ,
+                 Reappointment, Dismissal, Closing, Roll, Amendment, Redating, Badges, Register, Withdrawal,
+                 Goodbye
+                 // Who was there.
+                 ,
+                 Post, Attended, LastHeard, GuestVisits, Hosting>;
 
 // Null if it has none.
 RollPage* roll_of(Body& body);

@@ -7,7 +7,8 @@
 #include "base/ids.h"
 
 // A layout is written once, as a function `fields(coder, value)` that lists a type's fields, beside
-// the type or as its static member. Packer and Unpacker walk it. A number that is a u64 is a varint; texts and lists are led by their length.
+// the type or as its static member. Packer and Unpacker walk it. A number that is a u64 is a varint; texts
+// and lists are led by their length.
 namespace tidemesh::meeting {
 
 template <typename M, typename Type>

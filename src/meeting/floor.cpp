@@ -42,8 +42,8 @@ const Entry* signal_of(const Log& log, const Member& member, Signal::Kind kind) 
   if (kind != Signal::Kind::hand) return entry;
   for (const PeerId& who : {member.id, kEverybody}) {
     const Entry* lowering = log.find({kTopic<LowerHand>, who});
-    if (lowering &&
-        (lowering->order() > entry->order() || (lowering->basis && contains(lowering->basis->names, entry->id))))
+    if (lowering && (lowering->order() > entry->order() ||
+                     (lowering->basis && contains(lowering->basis->names, entry->id))))
       return nullptr;
   }
   return entry;

@@ -41,9 +41,7 @@ const CatchUp& Freshness::catch_up(Section section) const {
   return section == Section::badges ? badges_ : orders_;
 }
 
-CatchUp& Freshness::catch_up(Section section) {
-  return section == Section::badges ? badges_ : orders_;
-}
+CatchUp& Freshness::catch_up(Section section) { return section == Section::badges ? badges_ : orders_; }
 
 void Freshness::describe(Summary& own) const {
   own.caught_up = orders_.done();
@@ -65,7 +63,8 @@ void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs) 
   };
   if (has_had(Section::badges) && !may_have_waited(now, theirs)) same_badges_at_[from] = now;
   if (theirs.caught_up && !may_have_waited(now, theirs) && has_had(Section::signals))
-    headcount_.note_same_signals(from, theirs.holdings[place_of(Section::signals)].complete, log_.is_chair(id));
+    headcount_.note_same_signals(from, theirs.holdings[place_of(Section::signals)].complete,
+                                 log_.is_chair(id));
   if (has_had(Section::orders)) unmet_.erase(id);
   // An old summary makes nobody a witness, but its claim is met like any other.
   if (!orders_.done()) orders_shown_[from] = theirs.hashes[place_of(Section::orders)];

@@ -18,12 +18,12 @@ constexpr size_t kEarlierRollsKept = 2;
 
 bool goes_by_stamp(const Entry& order) { return !order.basis || order.as<LowerHand>(); }
 
-bool is_annex(const Entry& order) { return order.as<Roll>() || order.as<Amendment>() || order.as<Redating>(); }
+bool is_annex(const Entry& order) {
+  return order.as<Roll>() || order.as<Amendment>() || order.as<Redating>();
+}
 
 // The order that it goes with, or zero.
-EntryId annexed_to(const Entry& order) {
-  return is_annex(order) ? order.subject().which : 0;
-}
+EntryId annexed_to(const Entry& order) { return is_annex(order) ? order.subject().which : 0; }
 
 // Whether they are about one thing, and cannot both be in force.
 bool have_rivals(const Entry& order) { return !is_annex(order) && !order.as<Unknown>(); }
@@ -72,13 +72,15 @@ bool Ledger::has_room_for(const Entry& order) const {
   if (Chairs::is_about(order) || order.witness) return true;
   if (order.as<Certificate>()) return certificates_ < kMostCertificates;
   const auto signer = signers_.find(order.author);
-  return signer == signers_.end() || signer->second.orders.size() - signer->second.certificates < kMostOfOneChair;
+  return signer == signers_.end() ||
+         signer->second.orders.size() - signer->second.certificates < kMostOfOneChair;
 }
 
 bool Ledger::is_spent(const Entry& order) const {
   if (Chairs::is_about(order)) return order.as<Founding>() && chairs_.founding();
   if (const Entry* held = find(order.name()); held && (held->witness || !order.witness)) return true;
-  if (const Entry* annexed = find(annexed_to(order)); annexed && !order.as<Redating>() && !keeps_annex(*annexed))
+  if (const Entry* annexed = find(annexed_to(order));
+      annexed && !order.as<Redating>() && !keeps_annex(*annexed))
     return true;
   const Chairs::Force force = chairs_.force_of(order, veil_of(key_, order.fingerprint()));
   if (force == Chairs::Force::lapsed && signers_.contains(order.author)) {
@@ -101,9 +103,11 @@ std::vector<const Ledger::Order*> Ledger::outranking(const Entry& order) const {
 }
 
 bool Ledger::keeps_annex(const Entry& order) const {
-  return !is_replaced(order.subject(), order) || std::ranges::any_of(live(order.subject()), [&](const Entry* each) {
-    return each->basis && contains(each->basis->replaces | std::views::take(kEarlierRollsKept), order.name());
-  });
+  return !is_replaced(order.subject(), order) ||
+         std::ranges::any_of(live(order.subject()), [&](const Entry* each) {
+           return each->basis &&
+                  contains(each->basis->replaces | std::views::take(kEarlierRollsKept), order.name());
+         });
 }
 
 Ledger::Change Ledger::add(const Entry& entry) {
@@ -115,7 +119,8 @@ Ledger::Change Ledger::add(const Entry& entry) {
   }
   // A countersigned copy takes the place of the plain one.
   if (orders_.contains(entry.name())) drop(entry.name(), change);
-  Order& order = orders_.emplace(entry.name(), Order{&entry, veil_of(key_, entry.fingerprint())}).first->second;
+  Order& order =
+      orders_.emplace(entry.name(), Order{&entry, veil_of(key_, entry.fingerprint())}).first->second;
   Signer& signer = signers_[entry.author];
   signer.orders.insert(entry.name());
   signer.certificates += entry.as<Certificate>() != nullptr;
@@ -249,7 +254,8 @@ void Ledger::review(const PeerId& chair, Change& change) {
     if (force == Chairs::Force::none) needless.push_back(name);
     if (force == Chairs::Force::lapsed) signer.lapsed.insert(rank_if_lapsed(*order.entry));
   }
-  for (const auto& [is_certificate, name] : signer.lapsed | std::views::drop(kMostLapsed)) needless.push_back(name);
+  for (const auto& [is_certificate, name] : signer.lapsed | std::views::drop(kMostLapsed))
+    needless.push_back(name);
   for (const Subject& subject : changed) settle(subject, change);
   for (const EntryId name : needless) drop(name, change);
 }
@@ -298,12 +304,14 @@ std::span<const Entry* const> Ledger::live(const Subject& subject) const {
 
 bool Ledger::are_crossed(const Subject& subject) const {
   const auto orders = live(subject);
-  return std::ranges::any_of(orders, [&](const Entry* each) { return !say_the_same(*orders.front(), *each); });
+  return std::ranges::any_of(orders,
+                             [&](const Entry* each) { return !say_the_same(*orders.front(), *each); });
 }
 
 bool Ledger::is_replaced(const Subject& subject, const Entry& order) const {
   const Matter* matter = matter_of(subject);
-  return matter && (matter->replaced.contains(order.name()) || (!order.basis && order.stamp < matter->after_old));
+  return matter &&
+         (matter->replaced.contains(order.name()) || (!order.basis && order.stamp < matter->after_old));
 }
 
 std::vector<const Entry*> Ledger::counting(const Subject& subject) const {
@@ -326,7 +334,8 @@ std::vector<const Entry*> Ledger::chain_on(const Subject& subject) const {
     const size_t before = named.size();
     // The oldest that it names leads furthest back.
     for (const EntryId name : order->basis->replaces | std::views::reverse) {
-      if (const Entry* earlier = named.insert(name).second ? find(name) : nullptr; earlier && earlier->subject() == subject)
+      if (const Entry* earlier = named.insert(name).second ? find(name) : nullptr;
+          earlier && earlier->subject() == subject)
         due.push_back(earlier);
     }
     if (named.size() > before) chain.push_back(order);
@@ -393,7 +402,8 @@ const Entry* Ledger::page_for(const Entry& closing, const Fingerprint& name) con
 
 std::vector<const Entry*> Ledger::pages_of(const Entry& closing) const {
   std::vector<const Entry*> pages;
-  if (const Annex* annex = annex_of(closing)) std::ranges::copy(annex->pages | std::views::values, std::back_inserter(pages));
+  if (const Annex* annex = annex_of(closing))
+    std::ranges::copy(annex->pages | std::views::values, std::back_inserter(pages));
   return pages;
 }
 

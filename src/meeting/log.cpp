@@ -30,7 +30,8 @@ Log::Verdict Log::weigh(const Entry& entry) const {
   const Section section = entry.section();
   if (!contains(kLogSections, section) || entry.as<Tally>() || entry.as<Dating>()) return Verdict::refused;
   if (by_id(section).contains(entry.id)) return Verdict::stale;
-  if (section == Section::orders) return weigh_order(has_false_witness(entry) ? entry.without_witness() : entry);
+  if (section == Section::orders)
+    return weigh_order(has_false_witness(entry) ? entry.without_witness() : entry);
   const Entry* earlier = find(entry.subject());
   if (const Entry* going = earlier ? earlier : first_to_go(entry); going && going->order() > entry.order())
     return Verdict::stale;
@@ -148,7 +149,8 @@ std::optional<PeerId> Log::organiser() const {
 bool Log::is_hidden(const PeerId& id) const {
   if (hidden_.empty() || hidden_.contains(id)) return !hidden_.empty();
   if (std::exchange(hidden_at_, hash(Section::orders) + hash(Section::badges)) != hidden_at_)
-    hidden_with_them_ = badges_.brought_in_only_by([&](const PeerId& each) { return hidden_.contains(each); });
+    hidden_with_them_ =
+        badges_.brought_in_only_by([&](const PeerId& each) { return hidden_.contains(each); });
   return hidden_with_them_.contains(veil_of(key_, id)) && !has_been_seen(id);
 }
 

@@ -58,7 +58,8 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       tick_at_(now),
       expiry_(kExpiryCheckEvery, now),
       roll_call_(kRollCallEvery, now) {
-  replicator_.annotate_with([this](Peer to, Summary& own) { doorkeeper_.describe(mesh_.member(to).id, own); });
+  replicator_.annotate_with(
+      [this](Peer to, Summary& own) { doorkeeper_.describe(mesh_.member(to).id, own); });
   log_.set_dates(today_, today_);
   load_records(config.saved, log_);
   mesh_.set_relays_only(now, !config.joined);
@@ -207,7 +208,8 @@ void Meeting::follow_log(Instant now) {
   // By an old log, a link that its user has just been given would pass for one that is not in force.
   if (catch_up_.done() || own_standing_ != Standing::admitted || author_.came_by_older_link())
     author_.follow_link();
-  if (ordered || (signalled && log_.find(kLink)) || grace_.is_catching_up == catch_up_.done()) review_admission(now);
+  if (ordered || (signalled && log_.find(kLink)) || grace_.is_catching_up == catch_up_.done())
+    review_admission(now);
   guests_rebuilding_.is_stale |= signalled;
   review_guests_if_due(now);
   cameras_stale_ |= signalled;
@@ -310,7 +312,8 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
   } else {
     // A message decides nothing, so it need not wait for this node to catch up.
     outcome = check_standing(is_say && is_admitted() ? own_standing_ : standing(now)).and_then([&] {
-      return is_say ? history_.say(history_moment(now), action.text) : author_.raise_hand(at, action.on).map(no_id);
+      return is_say ? history_.say(history_moment(now), action.text)
+                    : author_.raise_hand(at, action.on).map(no_id);
     });
   }
   follow_log(now);
@@ -346,9 +349,11 @@ bool Meeting::has_current_link() const {
 
 Standing Meeting::standing(Instant now) const {
   const bool alone = mesh_.linked().empty() && catch_up_.is_alone(now);
-  const bool awaits_roll = !is_admitted() && grace_.for_roll && admission_of(log_, mesh_.self().id, certificate_date()).doubt == Doubt::roll_missing;
-  const bool is_unsure =
-      is_admitted() ? !catch_up_.done() && !alone : awaits_roll || replicator_.freshness().may_have_been_admitted(now);
+  const bool awaits_roll =
+      !is_admitted() && grace_.for_roll &&
+      admission_of(log_, mesh_.self().id, certificate_date()).doubt == Doubt::roll_missing;
+  const bool is_unsure = is_admitted() ? !catch_up_.done() && !alone
+                                       : awaits_roll || replicator_.freshness().may_have_been_admitted(now);
   return is_unsure ? Standing::catching_up : own_standing_;
 }
 
@@ -367,7 +372,8 @@ View Meeting::view(Instant now, const Member* guest) const {
   view.joined = guest || is_joined();
   add_orders_to(view, guest, inside);
   for (Person& person : view.people) {
-    person.guest = person.id == viewer.id ? guest != nullptr : !mesh_.find(person.id) && person.id != mesh_.self().id;
+    person.guest =
+        person.id == viewer.id ? guest != nullptr : !mesh_.find(person.id) && person.id != mesh_.self().id;
     person.chair &= !person.guest;
     if (person.guest) person.signals.set(static_cast<size_t>(Signal::Kind::present));
   }

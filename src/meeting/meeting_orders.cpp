@@ -21,9 +21,12 @@ bool goes_by_the_list(const Action& action) {
   return action.who.empty() ? action.verb == Verb::admit && action.all : !PeerId::parse(action.who);
 }
 
-// Somebody is listed whom a door's roll would leave off, though it may only be that its badge has yet to come.
+// Somebody is listed whom a door's roll would leave off, though it may only be that its badge has yet to
+// come.
 bool lacks_badges(const Log& log, const Mesh& mesh, Date today) {
-  const auto is_recent = [&](const BadgeBook::Badge& badge) { return badge.given && badge.date() + kDay / 2 > today; };
+  const auto is_recent = [&](const BadgeBook::Badge& badge) {
+    return badge.given && badge.date() + kDay / 2 > today;
+  };
   return std::ranges::any_of(mesh.members(), [&](Peer peer) {
     return !contains(mesh.linked(), peer) &&
            std::ranges::none_of(log.badges().badges_of(veil_of(log.key(), mesh.member(peer).id)), is_recent);
@@ -56,7 +59,8 @@ Standing Meeting::standing_by(const PeerId& id, Date today) const {
   const bool was_served = grace_.served.contains(id);
   // A node that is catching up serves nobody, and has to fetch the roll from somebody.
   const bool awaits_roll =
-      admission.doubt == Doubt::roll_missing && (grace_.is_catching_up || (was_served && (grace_.for_roll || admission.has_badge)));
+      admission.doubt == Doubt::roll_missing &&
+      (grace_.is_catching_up || (was_served && (grace_.for_roll || admission.has_badge)));
   const bool awaits_badge = admission.may_have_just_come && grace_.for_badge && was_served;
   return awaits_roll || awaits_badge ? Standing::admitted : admission.standing;
 }
@@ -94,14 +98,16 @@ void Meeting::tend_door(Instant now) {
   if (const std::optional<Peer> issuer = doorkeeper_.take_issuer_to_ask(at)) replicator_.ask(now, *issuer);
   const bool grace_ends = (grace_.for_roll && now >= grace_.since + kRollComesWithin) ||
                           (grace_.for_badge && now >= grace_.since + kBadgeComesWithin);
-  if (grace_ends || (log_.hash(Section::badges) != badges_followed_ && is_closed(log_))) review_admission(now);
+  if (grace_ends || (log_.hash(Section::badges) != badges_followed_ && is_closed(log_)))
+    review_admission(now);
   const std::vector<PeerId> unmet = replicator_.freshness().unmet_claims();
   changes_ += std::exchange(shown_unmet_, unmet) != unmet;
 }
 
 void Meeting::review_removals(Instant now) {
   for (const EntryId name : replicator_.take_removals()) countersigner_.note(name);
-  if (countersigner_.review(now, today_, catch_up_.done() && catch_up_.has_searched(now))) review_admission(now);
+  if (countersigner_.review(now, today_, catch_up_.done() && catch_up_.has_searched(now)))
+    review_admission(now);
 }
 
 void Meeting::review_orders(Instant now) {
@@ -125,19 +131,22 @@ bool Meeting::may_lack_news() const {
 
 Result<> Meeting::check_can_order(Instant now, const Action& action) const {
   // Leaving waits only for the orders that there were when it began.
-  if (replicator_.parting().has_begun()) return fail("this node is leaving the meeting; join again to give that order");
+  if (replicator_.parting().has_begun())
+    return fail("this node is leaving the meeting; join again to give that order");
   const Freshness& freshness = replicator_.freshness();
   const bool chairs = log_.is_chair(mesh_.self().id);
   const bool closes_door = action.verb == Verb::door && action.door != DoorMode::open;
   const bool is_new_link = action.verb == Verb::new_link;
-  // A roll that is drawn up too soon leaves off those whose badges have yet to come. The door is urgent, so it
-  // does not wait for long.
+  // A roll that is drawn up too soon leaves off those whose badges have yet to come. The door is urgent, so
+  // it does not wait for long.
   const bool is_back = catch_up_.is_newcomer(now) || freshness.is_lately_back(now);
-  const bool is_learning = !freshness.is_abreast() && !mesh_.linked().empty() &&
-                           (is_new_link || (closes_door && is_back && lacks_badges(log_, mesh_, members_date())));
+  const bool is_learning =
+      !freshness.is_abreast() && !mesh_.linked().empty() &&
+      (is_new_link || (closes_door && is_back && lacks_badges(log_, mesh_, members_date())));
   if (chairs && is_learning && !action.at_once) {
-    return fail("{}; try again in a moment{}", kStillLearning,
-                is_new_link ? ", or use `tidemesh chair new-link --now` and admit any who then have to wait" : "");
+    return fail(
+        "{}; try again in a moment{}", kStillLearning,
+        is_new_link ? ", or use `tidemesh chair new-link --now` and admit any who then have to wait" : "");
   }
   // Whoever lets a trickle of orders through, and never all, must not be safe for that reason. Nor for coming
   // back under new keys. But the door's roll may then admit somebody whom the rest shut out.
@@ -151,12 +160,14 @@ Result<> Meeting::check_can_order(Instant now, const Action& action) const {
     return fail(
         "this node has not heard what happened while it was away; try again once another member has come, or "
         "use {}",
-        is_new_link ? "`tidemesh chair new-link --now`, after which some who first came meanwhile may have to be "
-                      "admitted"
-                    : "`tidemesh chair dismiss WHO --now`, which undoes that chair's orders of that time, but for "
-                      "removals");
+        is_new_link
+            ? "`tidemesh chair new-link --now`, after which some who first came meanwhile may have to be "
+              "admitted"
+            : "`tidemesh chair dismiss WHO --now`, which undoes that chair's orders of that time, but for "
+              "removals");
   }
-  if (chairs && acts_as == Standing::catching_up && catch_up_.is_held_up(now) && !catch_up_.claimants().empty()) {
+  if (chairs && acts_as == Standing::catching_up && catch_up_.is_held_up(now) &&
+      !catch_up_.claimants().empty()) {
     return fail(
         "this node is still catching up, and has long waited for orders from {}; if they never come, remove "
         "that member or dismiss that chair, and use `tidemesh chair door locked --now` if it returns",
@@ -176,7 +187,8 @@ Company Meeting::company(Instant now) const {
   company.listed.insert(company.listed.end(), company.guests.begin(), company.guests.end());
   for (const Member& guest : guests_.outside) company.guests.push_back(guest.id);
   for (const Peer peer : mesh_.linked()) {
-    if (now < mesh_.link(peer).confirmed_at + kHeardWithin && replicator_.freshness().has_same_badges(peer, now))
+    if (now < mesh_.link(peer).confirmed_at + kHeardWithin &&
+        replicator_.freshness().has_same_badges(peer, now))
       company.heard.push_back(mesh_.member(peer).id);
   }
   return company;
@@ -189,7 +201,8 @@ Result<> Meeting::give_order(Instant now, const Action& action) {
     doorkeeper_.flush(door_moment(now));
   }
   // Members who lie about the date can only make a certificate last longer, and not for ever.
-  const Date today = action.verb == Verb::admit ? std::clamp(members_date(), today_, today_ + kSlowestClock) : members_date();
+  const Date today = action.verb == Verb::admit ? std::clamp(members_date(), today_, today_ + kSlowestClock)
+                                                : members_date();
   Situation situation{log_, present(), outside(), today};
   std::erase(situation.present, &mesh_.self());
   situation.present.insert(situation.present.begin(), &mesh_.self());
@@ -202,7 +215,9 @@ Result<> Meeting::give_order(Instant now, const Action& action) {
   });
 }
 
-std::vector<std::string> Meeting::void_orders() const { return meeting::void_orders(log_, mesh_.self().id, today_); }
+std::vector<std::string> Meeting::void_orders() const {
+  return meeting::void_orders(log_, mesh_.self().id, today_);
+}
 
 void Meeting::add_orders_to(View& view, const Member* guest, bool inside) const {
   const PeerId& viewer = (guest ? *guest : mesh_.self()).id;
@@ -210,7 +225,8 @@ void Meeting::add_orders_to(View& view, const Member* guest, bool inside) const 
   if (!guest && log_.is_chair(viewer)) {
     view.unsure_orders = crossed_orders(log_);
     view.lost_removals = lost_removals(log_);
-    for (Person& person : view.people) person.let_in_by = admission_of(log_, person.id, certificate_date()).let_in_by;
+    for (Person& person : view.people)
+      person.let_in_by = admission_of(log_, person.id, certificate_date()).let_in_by;
   }
   if (const Entry* order = unmuting_of(log_, viewer)) view.unmuting = order->id;
   if (const Entry* order = unbarring_of(log_, viewer)) view.unbarring = order->id;

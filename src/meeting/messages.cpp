@@ -26,7 +26,8 @@ requires(!Is<M, Range>) void fields(Coder& code, M& m) {
   if constexpr (Is<M, Summary>) {
     for (const Section section : kLogSections) {
       auto& holding = m.holdings[static_cast<size_t>(section)];
-      code(Fixed{m.hashes[static_cast<size_t>(section)]}, holding.entries, holding.complete, holding.is_behind);
+      code(Fixed{m.hashes[static_cast<size_t>(section)]}, holding.entries, holding.complete,
+           holding.is_behind);
     }
     code(m.clock, m.caught_up, m.with_badges, m.is_out, m.is_answer, m.date, m.question, m.answers);
     code(m.stay, m.wants_badge, m.gives_badge);

@@ -20,7 +20,9 @@ struct Aged {
   EntryId closing = 0;
   uint64_t ms = 0;
 
-  static Aged of(const Entry& closing, Duration age) { return {closing.id, static_cast<uint64_t>(age / 1ms)}; }
+  static Aged of(const Entry& closing, Duration age) {
+    return {closing.id, static_cast<uint64_t>(age / 1ms)};
+  }
 };
 
 // Opens a comparison.

@@ -85,9 +85,9 @@ Result<Named> find_person(const Situation& at, const std::string& who, bool to_t
                 describe(fitting.front()), describe(fitting.back()));
   }
   const Candidate& person = fitting.front();
-  const bool let_in = person.where == Where::here ||
-                      (person.where == Where::away &&
-                       (person.known_to_chairs || at.log.has_been_seen(person.id)));
+  const bool let_in =
+      person.where == Where::here ||
+      (person.where == Where::away && (person.known_to_chairs || at.log.has_been_seen(person.id)));
   if (to_trust && !let_in && !has_prefix(person))
     return fail("only {} is called '{}'; admit them first, or use that id", describe(person), printable(who));
   return Named{person};

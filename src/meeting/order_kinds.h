@@ -22,8 +22,8 @@ struct Basis {
   EntryId term = 0;                 // its author's appointment
   std::vector<EntryId> replaces{};  // those that nothing had replaced come first
   Stamp after_old = 0;              // it also replaces the old orders that are stamped before this
-  // The chairs whom a muting of everybody spares, the bars that a spotlight lifts or brings back, or the hands that are
-  // stamped after a lowering.
+  // The chairs whom a muting of everybody spares, the bars that a spotlight lifts or brings back, or the
+  // hands that are stamped after a lowering.
   std::vector<uint64_t> names{};
   bool hides = false;  // a removal hides that member's messages
 

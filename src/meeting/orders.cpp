@@ -58,7 +58,8 @@ Orders admit(const Situation& at, const Action& action, const Named& person) {
 }
 
 Orders remove(const Situation& at, const Action& action, const Named& person) {
-  if (at.log.is_chair(person.id)) return fail("{} is a chair; the organiser must dismiss them first", person.name);
+  if (at.log.is_chair(person.id))
+    return fail("{} is a chair; the organiser must dismiss them first", person.name);
   Draft removal = draft_of(at.log, Removal{person.id, person.name});
   removal.basis->hides = action.hide || at.log.is_hidden(person.id);
   return std::vector{std::move(removal)};
@@ -80,7 +81,8 @@ std::vector<Fingerprint> names_to_keep(const Situation& at, const PeerId& chair,
   for (const Entry* order : at.log.orders().standing_orders_of(chair)) {
     // No hand could be stamped after it.
     if (order->as<LowerHand>() && order->stamp > kLatestDate + at.today) continue;
-    names.emplace_back(veil_of(at.log.key(), order->fingerprint()), order->as<Certificate>() ? 0 : kFullCredit - 1);
+    names.emplace_back(veil_of(at.log.key(), order->fingerprint()),
+                       order->as<Certificate>() ? 0 : kFullCredit - 1);
   }
   std::ranges::stable_sort(names, std::greater{}, [](const auto& each) { return each.second; });
   const auto only_names = names | std::views::keys;
@@ -123,14 +125,16 @@ Orders mute(const Situation& at, const PeerId& who, bool on) {
     if (id == kEverybody) return order;
     std::vector<EntryId>& replaces = order.basis->replaces;
     replaces.resize(std::min(replaces.size(), Basis::kMostReplaced - kMostLiveMutings));
-    for (const Entry* each : ledger.live(all) | std::views::take(kMostLiveMutings)) replaces.push_back(each->name());
+    for (const Entry* each : ledger.live(all) | std::views::take(kMostLiveMutings))
+      replaces.push_back(each->name());
     return order;
   };
   std::vector orders{about(who)};
   if (who != kEverybody) return orders;
   for (const PeerId& chair : on ? ledger.chairs().all() : std::vector<PeerId>{}) {
     std::vector<uint64_t>& spared = orders.front().basis->names;
-    if (at.log.is_chair(chair) && spared.size() < Basis::kMostNames) spared.push_back(Reader{chair.key}.u64());
+    if (at.log.is_chair(chair) && spared.size() < Basis::kMostNames)
+      spared.push_back(Reader{chair.key}.u64());
   }
   for (const Entry& order : at.log.all<Mute>()) {
     const Mute& own = *order.as<Mute>();
@@ -142,7 +146,8 @@ Orders mute(const Situation& at, const PeerId& who, bool on) {
 Orders lower_hand(const Situation& at, const PeerId& who) {
   Draft order{LowerHand{who}, Basis{}};
   for (const Member* member : at.present) {
-    const Entry* hand = who == kEverybody || who == member->id ? signal_of(at.log, *member, Signal::Kind::hand) : nullptr;
+    const Entry* hand =
+        who == kEverybody || who == member->id ? signal_of(at.log, *member, Signal::Kind::hand) : nullptr;
     const Entry* raw = at.log.find({kTopic<Signal>, member->id, static_cast<uint64_t>(Signal::Kind::hand)});
     const Entry* earlier = at.log.find({kTopic<LowerHand>, who});
     if (!hand && raw && earlier && earlier->basis && contains(earlier->basis->names, raw->id)) hand = raw;
@@ -156,7 +161,8 @@ Orders lower_hand(const Situation& at, const PeerId& who) {
 Orders spotlight(const Situation& at, const PeerId& who) {
   Draft order = draft_of(at.log, Spotlight{who});
   for (const PeerId& id : std::set{who, meeting::spotlight(at.log).value_or(who)}) {
-    for (const Entry* each : at.log.orders().live({kTopic<CameraOrder>, id}) | std::views::take(Basis::kMostNames / 2)) {
+    for (const Entry* each :
+         at.log.orders().live({kTopic<CameraOrder>, id}) | std::views::take(Basis::kMostNames / 2)) {
       if (is_stop(*each)) order.basis->names.push_back(each->name());
     }
   }

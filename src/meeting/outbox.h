@@ -15,7 +15,13 @@ namespace tidemesh::meeting {
 // pass that on. A message that does not fit is dropped, and a later comparison makes up for it.
 class Outbox {
  public:
-  enum class Priority : uint8_t { order, own, news, history, archive };  // the last is for old chat and visits
+  enum class Priority : uint8_t {
+    order,
+    own,
+    news,
+    history,
+    archive
+  };  // the last is for old chat and visits
 
   Outbox(const Log& log, Mesh& mesh, Counters& counters, Instant now)
       : mesh_(mesh),

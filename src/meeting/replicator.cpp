@@ -53,7 +53,8 @@ bool is_routine(const Log& log, const Entry& entry) {
     const Entry* order = log.find(subject);
     return order && order->as<Closing>() && !contains(batch->under, order->name());
   };
-  return entry.section() == Section::badges && !entry.as<Withdrawal>() && !(batch && (is_late(kDoor) || is_late(kLink)));
+  return entry.section() == Section::badges && !entry.as<Withdrawal>() &&
+         !(batch && (is_late(kDoor) || is_late(kLink)));
 }
 
 }  // namespace
@@ -158,7 +159,8 @@ bool Replicator::may_tell(Peer peer, const Entry& entry) const {
 
 bool Replicator::may_compare(Peer peer, Section section) const {
   if (section == Section::orders) return true;
-  return contains(kLogSections, section) && catch_up_.done() && (!is_private(section) || (admitted_ && freshness_.has_same_orders(peer)));
+  return contains(kLogSections, section) && catch_up_.done() &&
+         (!is_private(section) || (admitted_ && freshness_.has_same_orders(peer)));
 }
 
 void Replicator::handle(Instant now, Date today, Peer from, Message message) {
@@ -208,9 +210,10 @@ void Replicator::handle(Instant now, Date today, Peer from, Message message) {
 bool Replicator::takes_from_outsider(Peer from, const Entry& entry) const {
   const PeerId& bearer = mesh_.member(from).id;
   if (entry.section() == Section::orders || entry.author == bearer)
-    return entry.section() == Section::orders || entry.as<Ticket>() || (entry.as<Goodbye>() && log_.has_been_seen(bearer));
-  return entry.section() == Section::badges && standing_of(log_, entry.author, today_) == Standing::admitted &&
-         log_.has_been_seen(entry.author);
+    return entry.section() == Section::orders || entry.as<Ticket>() ||
+           (entry.as<Goodbye>() && log_.has_been_seen(bearer));
+  return entry.section() == Section::badges &&
+         standing_of(log_, entry.author, today_) == Standing::admitted && log_.has_been_seen(entry.author);
 }
 
 void Replicator::receive(Instant now, Peer from, Entry entry, bool pushed) {
@@ -260,7 +263,8 @@ void Replicator::handle(Instant now, Date today, Peer from, const Summary& their
   if (was_catching_up && catch_up_.done()) compare_at_ = now;
   parting_.note(now, from, theirs);
   const bool has_same_orders = theirs.hashes[0] == log_.hash(Section::orders);
-  // One of the two is out by its own log and in by the other's. Either may hold the badge or goodbye that decides.
+  // One of the two is out by its own log and in by the other's. Either may hold the badge or goodbye that
+  // decides.
   const bool differs = theirs.is_out || (!admitted_ && has_same_orders);
   if (Instant& told_at = contact(from).told_grounds_at; differs && now >= told_at + kCompareEvery) {
     told_at = now;
@@ -388,7 +392,8 @@ void Replicator::send_grounds(Instant now, Peer to, const PeerId& about) {
     // Badges name those who are inside.
     if (entry->as<Badges>() && mesh_.is_outsider(to)) continue;
     outbox_.send(to, Fetched{*entry}, Priority::news);
-    if (entry->as<Closing>()) outbox_.send(to, Aged::of(*entry, outbox_.ages().age(now, entry->id)), Priority::news);
+    if (entry->as<Closing>())
+      outbox_.send(to, Aged::of(*entry, outbox_.ages().age(now, entry->id)), Priority::news);
   }
 }
 
@@ -417,7 +422,8 @@ void Replicator::show_barrier(Instant now, Peer to) {
   std::ranges::sort(barriers, std::greater{}, &Entry::order);
   const Entry& order = *barriers[other.barriers_shown++ % std::min(barriers.size(), kMostRepeated)];
   outbox_.send(to, Fetched{order}, Priority::order);
-  if (order.as<Closing>()) outbox_.send(to, Aged::of(order, outbox_.ages().age(now, order.id)), Priority::order);
+  if (order.as<Closing>())
+    outbox_.send(to, Aged::of(order, outbox_.ages().age(now, order.id)), Priority::order);
 }
 
 void Replicator::compare_with(Instant now, Peer peer, bool with_badges) {

@@ -103,7 +103,7 @@ class Replicator {
   std::vector<EntryId> removals_;
   std::deque<Unspread> unspread_;  // the latest that have too few holders
 
-  Date today_ = 0;                                          // at the last tick
+  Date today_ = 0;                                    // at the last tick
   std::deque<std::pair<EntryId, Instant>> barriers_;  // the latest, and when each came
   Annotate annotate_;
   Instant compare_at_;

@@ -12,7 +12,9 @@ Fingerprint fingerprint_of(const PeerId& id);
 // roll, so that one roll can take over the names of another without knowing them.
 Fingerprint veil_of(const Key& meeting, const Fingerprint& name);
 
-inline Fingerprint veil_of(const Key& meeting, const PeerId& id) { return veil_of(meeting, fingerprint_of(id)); }
+inline Fingerprint veil_of(const Key& meeting, const PeerId& id) {
+  return veil_of(meeting, fingerprint_of(id));
+}
 
 // Part of a list of members that is too long for a datagram. A page speaks for every key that falls on it,
 // listed or not, so it can be obeyed before the others have come.

@@ -54,13 +54,14 @@ Drafts gather(const Log& log, const BadgeBook::Names& on_link, const auto& stay_
   Drafts drafts;
   const BadgeBook::Issuer* issuer = nullptr;
   Credit share = 0;
-  log.badges().for_each_trusted(trusted, log.orders(), [&](const Fingerprint& name, const BadgeBook::Badge& badge) {
-    const Stay stay = stay_of(name, badge);
-    if (stay == 0) return;
-    if (std::exchange(issuer, badge.issuer) != badge.issuer) share = log.badges().share_of(*issuer);
-    Draft& draft = drafts[name];
-    draft = {{name, std::max(draft.row.in, stay)}, std::max(draft.credit, share)};
-  });
+  log.badges().for_each_trusted(
+      trusted, log.orders(), [&](const Fingerprint& name, const BadgeBook::Badge& badge) {
+        const Stay stay = stay_of(name, badge);
+        if (stay == 0) return;
+        if (std::exchange(issuer, badge.issuer) != badge.issuer) share = log.badges().share_of(*issuer);
+        Draft& draft = drafts[name];
+        draft = {{name, std::max(draft.row.in, stay)}, std::max(draft.credit, share)};
+      });
   return drafts;
 }
 
@@ -85,7 +86,8 @@ std::vector<Draft> best_of(const Drafts& drafts, size_t most) {
   std::vector<Draft> best;
   std::ranges::copy(drafts | std::views::values, std::back_inserter(best));
   if (best.size() <= most) return best;
-  std::ranges::nth_element(best, best.begin() + static_cast<std::ptrdiff_t>(most), std::greater{}, &Draft::credit);
+  std::ranges::nth_element(best, best.begin() + static_cast<std::ptrdiff_t>(most), std::greater{},
+                           &Draft::credit);
   best.resize(most);
   return best;
 }
@@ -146,7 +148,8 @@ std::vector<Roll> draw_roll(const Log& log, const Subject& subject, const Compan
     draft.row.in = is_door ? std::max(draft.row.in, now) : 1;
     draft.credit = kFullCredit;
   }
-  for (const PeerId& id : company.heard) draft_of(drafts, veil_of(log.key(), id)).row.flags |= RollRow::kHeard;
+  for (const PeerId& id : company.heard)
+    draft_of(drafts, veil_of(log.key(), id)).row.flags |= RollRow::kHeard;
 
   const auto live = log.orders().live(subject);
   const bool continues = !live.empty() && (!is_door || door_mode(log) != DoorMode::open);
@@ -154,11 +157,13 @@ std::vector<Roll> draw_roll(const Log& log, const Subject& subject, const Compan
   std::vector<RollRow> rows;
   for (auto [row, credit] : best_of(drafts, is_door ? kMostAtTheDoor : kMostOnALink)) {
     const PeerId* id = keys.contains(row.name) ? &keys.at(row.name) : nullptr;
-    if (const Entry* goodbye = is_door ? log.badges().goodbye_of(row.name) : nullptr) row.over = goodbye->stamp;
+    if (const Entry* goodbye = is_door ? log.badges().goodbye_of(row.name) : nullptr)
+      row.over = goodbye->stamp;
     if (id && log.is_removed(*id)) row.over = kLatestStamp;
     if (row.in > row.over && continues) {
       Clearance clearance{log, row.name, id, today};
-      const bool clears = std::ranges::all_of(live, [&](const Entry* order) { return clearance.clears(*order); });
+      const bool clears =
+          std::ranges::all_of(live, [&](const Entry* order) { return clearance.clears(*order); });
       const bool is_free = clears ? clearance.has_used_ticket() : id && is_exempt(log, *id, today);
       if (is_free) row.flags |= RollRow::kFree;
       if (!clears && !is_free) row.in = 0;

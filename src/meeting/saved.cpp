@@ -141,7 +141,8 @@ void load_records(ByteView file, Log& log) {
     const bool may_be_planted = has_damage && !file.empty() && left - file.size() < kMaxDatagramBytes;
     for (Record& record : run) {
       Entry* entry = std::get_if<Entry>(&record);
-      if (!entry || !contains(kLogSections, entry->section()) || (may_be_planted && !entry->is_authentic(log.key())))
+      if (!entry || !contains(kLogSections, entry->section()) ||
+          (may_be_planted && !entry->is_authentic(log.key())))
         continue;
       if (const auto* old = entry->as<Appointment>(); old && !old->chair && !may_be_planted)
         drop_overruled_by(old->who, all);

@@ -35,10 +35,12 @@ View view_of(const Log& log, const Present& present, const Present& outside, Dat
   if (view.spotlight && !contains(present, *view.spotlight, &Member::id)) view.spotlight.reset();
   for (const Member* member : present) view.people.push_back(person_of(log, *member, cameras, today));
   for (const Member* member : outside) {
-    if (const Admission admission = admission_of(log, member->id, today); admission.standing == Standing::waiting)
+    if (const Admission admission = admission_of(log, member->id, today);
+        admission.standing == Standing::waiting)
       view.waiting.push_back({.id = member->id, .name = member->name, .doubt = admission.doubt});
   }
-  for (const PeerId& id : log.removed()) view.removed.push_back({id, log.find({kTopic<Certificate>, id})->as<Removal>()->name});
+  for (const PeerId& id : log.removed())
+    view.removed.push_back({id, log.find({kTopic<Certificate>, id})->as<Removal>()->name});
   return view;
 }
 

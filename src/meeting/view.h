@@ -18,7 +18,7 @@ struct Person {
   bool camera = false;
   Place place = Place::line;
   std::bitset<Signal::kKinds> signals;
-  Doubt doubt = Doubt::none;           // why it waits
+  Doubt doubt = Doubt::none;          // why it waits
   std::optional<PeerId> let_in_by{};  // only for a chair, if it is in by a late badge
 
   bool has(Signal::Kind kind) const { return signals[static_cast<size_t>(kind)]; }
@@ -52,7 +52,7 @@ struct View {
   std::optional<EntryId> unbarring;
   std::vector<Stop> stops;
   std::vector<EntryId> closings;  // only for a guest: for its goodbye
-  std::optional<PeerId> ticket;  // only for a guest: of the link in force
+  std::optional<PeerId> ticket;   // only for a guest: of the link in force
   bool people_partial = false;
   bool chat_complete = false;
   bool attendance_complete = false;

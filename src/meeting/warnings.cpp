@@ -61,7 +61,8 @@ std::vector<std::string> void_orders(const Log& log, const PeerId& viewer, Date 
   for (const PeerId& chair : log.is_chair(viewer) ? log.orders().chairs().all() : std::vector{viewer}) {
     for (const Entry* order : unanswered_of(log, chair)) {
       const bool is_pressing = order->as<Closing>() || order->stamp + kVoidShownFor > today;
-      if (is_pressing && (chair == viewer || !order->as<Removal>())) add(subjects, describe(order->subject()));
+      if (is_pressing && (chair == viewer || !order->as<Removal>()))
+        add(subjects, describe(order->subject()));
     }
   }
   return subjects;
@@ -71,7 +72,8 @@ std::vector<std::string> lost_removals(const Log& log) {
   std::vector<std::string> people;
   const auto add_one = [&](const PeerId& who, const std::string& name, const PeerId& says) {
     if (!log.is_chair(who) && !log.is_removed(who))
-      add(people, fmt::format("{}{}({:.8}), says {:.8}", name, name.empty() ? "" : " ", who.to_string(), says.to_string()));
+      add(people, fmt::format("{}{}({:.8}), says {:.8}", name, name.empty() ? "" : " ", who.to_string(),
+                              says.to_string()));
   };
   for (const PeerId& chair : log.orders().chairs().all()) {
     for (const Entry* order : unanswered_of(log, chair)) {
@@ -81,7 +83,8 @@ std::vector<std::string> lost_removals(const Log& log) {
   for (const Entry& notice : log.all<LostRemoval>()) {
     const auto& [who, instead] = *notice.as<LostRemoval>();
     const Entry* order = log.find({kTopic<Certificate>, who});
-    const bool is_answered = order && order->name() != instead && (order->basis || order->stamp >= notice.stamp);
+    const bool is_answered =
+        order && order->name() != instead && (order->basis || order->stamp >= notice.stamp);
     if (!is_answered && !log.is_removed(notice.author)) add_one(who, "", notice.author);
   }
   return people;

@@ -283,8 +283,8 @@ TEST_F(CallTest, AKilledNodeRejoinsFromItsFolderThoughItsInviterHasGone) {
   const RunningNode third{"tidemesh join " + host.invitation() + kLocal, folder / "third"};
   const Address third_door = third.listens_at();
   ASSERT_TRUE(eventually([&] {
-    return std::ranges::count(Invitation::parse(read_file(guest.state() + "/store/meeting"))->doors, third_door) >
-           0;
+    return std::ranges::count(Invitation::parse(read_file(guest.state() + "/store/meeting"))->doors,
+                              third_door) > 0;
   }));
   for (RunningNode* node : {&host, &guest}) {
     node->signal(SIGKILL);

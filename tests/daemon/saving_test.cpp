@@ -48,8 +48,10 @@ Bytes records_of_messages(const Invitation& meeting, size_t count, const std::st
 }
 
 // As 0.2.0 has it.
-void write_old_file(const StateFolder& folder, const Invitation& meeting, const char* suffix, const Bytes& contents) {
-  write_file(StateFolder::history_path(folder.path(), meeting).replace_extension(suffix), std::string(contents.begin(), contents.end()));
+void write_old_file(const StateFolder& folder, const Invitation& meeting, const char* suffix,
+                    const Bytes& contents) {
+  write_file(StateFolder::history_path(folder.path(), meeting).replace_extension(suffix),
+             std::string(contents.begin(), contents.end()));
 }
 
 std::string on_slow_disk(const std::string& setting, const std::string& command) {
@@ -102,7 +104,10 @@ TEST(DamagedFiles, AreToldOfAndDoNotKeepAMemberOut) {
   ASSERT_TRUE(has_met(member, 2));
   stop(member, SIGINT);
   ASSERT_EQ(run("cd " + member.state() + "/store; truncate -s -1 *.log").exit_code, 0);
-  ASSERT_EQ(run("cd " + member.state() + "/store; echo x >meeting; yes | head -c 900 | tee *.history >$(ls *.log)").exit_code, 0);
+  ASSERT_EQ(
+      run("cd " + member.state() + "/store; echo x >meeting; yes | head -c 900 | tee *.history >$(ls *.log)")
+          .exit_code,
+      0);
   EXPECT_THAT(tell(member, "chat --saved").err, HasSubstr("Some messages may be missing"));
   const RunningNode back{"tidemesh join" + kLocal, member.state()};
   EXPECT_TRUE(has_met(back, 2));
@@ -118,7 +123,8 @@ TEST(DamagedFiles, ASectorThatCannotBeReadCostsOnlyWhatWasInIt) {
   for (int count = 0; count < 12; ++count) ASSERT_TRUE(say(std::string(900, 'x')));
   ASSERT_TRUE(say("beyond"));
   for (int count = 1; count <= 70; ++count)
-    ASSERT_TRUE(host.connect().ask_while_alive<api::Done>(api::Act{Json{{"do", "places"}, {"count", count}}.dump()}));
+    ASSERT_TRUE(
+        host.connect().ask_while_alive<api::Done>(api::Act{Json{{"do", "places"}, {"count", count}}.dump()}));
   ASSERT_EQ(tell(host, "chair door locked").exit_code, 0);
   stop(host, SIGINT);
 
@@ -284,7 +290,8 @@ class SmallDisk : public testing::Test {
   // Again and again, until no draft holds room that will come free.
   static void fill() {
     ASSERT_TRUE(eventually([] {
-      return run("cat /dev/zero >>/run/disk/filler; ! ls /run/disk/node/store/*.new && ! echo >/run/disk/filler2")
+      return run("cat /dev/zero >>/run/disk/filler; ! ls /run/disk/node/store/*.new && ! echo "
+                 ">/run/disk/filler2")
                  .exit_code == 0;
     }));
   }
@@ -464,7 +471,8 @@ TEST(Saving, ALatecomerIsGivenAFloodedChatWholeFromAnothersDisk) {
   bool is_complete = false;
   for (int tries = 0; tries < 9 && !is_complete; ++tries)
     is_complete = eventually([&] { return state_of(late)["chat_complete"] == true; });
-  const Outcome chat = run(fmt::format("tidemesh chat --socket {}/api.sock --state {}", late.state(), folder / "other"));
+  const Outcome chat =
+      run(fmt::format("tidemesh chat --socket {}/api.sock --state {}", late.state(), folder / "other"));
   EXPECT_EQ(chat.exit_code, 0) << chat.err;
   EXPECT_EQ(std::ranges::count(chat.out, '\n'), 10'500);
 }
@@ -526,9 +534,10 @@ class LongMeeting : public testing::Test {
     for (size_t number = 1; number <= kEach; ++number)
       place = chat.out.find(fmt::format("report {}.", number), place);
     EXPECT_NE(place, std::string::npos);
-    EXPECT_EQ(
-        run(fmt::format("tidemesh attendance --state {} | grep -c '^\"Bo, .*Z,1970.*Z,last heard$'", node.state())).out,
-        fmt::format("{}\n", kEach));
+    EXPECT_EQ(run(fmt::format("tidemesh attendance --state {} | grep -c '^\"Bo, .*Z,1970.*Z,last heard$'",
+                              node.state()))
+                  .out,
+              fmt::format("{}\n", kEach));
     EXPECT_THAT(attendance.out, HasSubstr(",no,1970-01-01T00:00:10Z,1970-01-01T00:00:15Z,last heard\n"));
   }
 
@@ -620,7 +629,8 @@ TEST_F(LongMeeting, IsPrintedWholeWhereverItsMoveWasCutOff) {
   for (const size_t moved : {0, 1, 100'000, 200'001}) {
     expect_all_printed(0);
     change(".history", [&](std::string& bytes) { bytes.resize(moved); });
-    ASSERT_EQ(run("rm " + StateFolder::open(folder / "node")->path().string() + "/store/*.history-*").exit_code, 0);
+    ASSERT_EQ(
+        run("rm " + StateFolder::open(folder / "node")->path().string() + "/store/*.history-*").exit_code, 0);
   }
   expect_all_printed(0);
 }
@@ -661,11 +671,12 @@ TEST(Saving, AnActionIsOnTheDiskWhenItIsDone) {
   const RunningNode node{kHost + kLocal, folder / "node"};
   Client client = node.connect();
   const auto is_saved = [&](const std::string& text) {
-    return std::any_of(std::filesystem::directory_iterator{node.state() + "/store"},
-                       std::filesystem::directory_iterator{}, [&](const auto& file) {
-                         return (file.path().extension() == ".log" || file.path().extension() == ".history") &&
-                                read_file(file).find(text) != std::string::npos;
-                       });
+    return std::any_of(
+        std::filesystem::directory_iterator{node.state() + "/store"}, std::filesystem::directory_iterator{},
+        [&](const auto& file) {
+          return (file.path().extension() == ".log" || file.path().extension() == ".history") &&
+                 read_file(file).find(text) != std::string::npos;
+        });
   };
   for (int i = 0; i < 10; ++i) {
     for (const char* verb : {"title", "say"}) {

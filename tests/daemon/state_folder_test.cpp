@@ -114,7 +114,8 @@ TEST(StateFolder, KeepsEveryMessageOfAnOldLogOnceHoweverOftenTheLogStartsAgain) 
                          meeting::Entry::sign(Identity{Seed{1}}, key, 1, meeting::Chat{0, "", "the first"}));
   for (int times = 0; times < 2; ++times) ASSERT_TRUE(folder.save_log(link, record, false));
   for (int times = 0; times < 4; ++times) ASSERT_TRUE(folder.save_log(link, {}, true));
-  EXPECT_EQ(read_file(StateFolder::history_path(scratch / "state", link)), std::string(record.begin(), record.end()));
+  EXPECT_EQ(read_file(StateFolder::history_path(scratch / "state", link)),
+            std::string(record.begin(), record.end()));
 }
 
 TEST(StateFolder, KeepsAnOldLogsMessagesThroughAMomentWhenNoFileCanBeOpened) {
@@ -173,7 +174,7 @@ TEST(StateFolder, KeepsALinkThatItCannotReadForAWhileAndFoundsNoOtherMeeting) {
   link.ticket = Seed{7};
   StateFolder::open(path)->save_meeting(link);
   fs::remove(path + "/store/meeting");
-  const fs::path file = fs::directory_iterator{path + "/store"} -> path();
+  const fs::path file = fs::directory_iterator { path + "/store" } -> path();
   fs::rename(file, scratch / "away");
   fs::create_symlink(file, file);
   EXPECT_THAT(run("timeout 30 " + kHost + kLocal + " --state " + path).err, HasSubstr("cannot read"));
@@ -247,7 +248,9 @@ TEST(StateFolder, APreviousLogThatCanNeverBeReadIsKeptAndStopsNoSaving) {
   StateFolder folder = StateFolder::open(scratch / "state").value();
   const Invitation link = meeting_with(1);
   ASSERT_TRUE(folder.save_log(link, {}, false));
-  const std::string previous = fs::directory_iterator{scratch / "state/store"} -> path().string() + ".previous";
+  const std::string previous = fs::directory_iterator {
+    scratch / "state/store"
+    } -> path().string() + ".previous";
   for (const char* kept : {".damaged", ".damaged.damaged"}) {
     fs::remove(previous);
     fs::create_directory(previous);

@@ -1,6 +1,6 @@
 // old_folders holds the organiser's state folder after one call on each earlier version, and what that
-// version then printed. Bo chaired, and removed Mal. Di chaired, muted Cy and was dismissed. All were muted and
-// Di unmuted, the link was replaced and the door locked.
+// version then printed. Bo chaired, and removed Mal. Di chaired, muted Cy and was dismissed. All were muted
+// and Di unmuted, the link was replaced and the door locked.
 
 #include "daemon/store.h"
 
@@ -30,7 +30,8 @@ std::vector<std::string> lines_of(const std::string& text) {
 
 std::vector<std::string> names_in(const fs::path& folder) {
   std::vector<std::string> names;
-  for (const fs::directory_entry& file : fs::directory_iterator{folder}) names.push_back(file.path().filename());
+  for (const fs::directory_entry& file : fs::directory_iterator{folder})
+    names.push_back(file.path().filename());
   std::ranges::sort(names);
   return names;
 }
@@ -42,7 +43,8 @@ class OldFolder : public testing::TestWithParam<const char*> {
     const fs::path state = scratch / std::to_string(steps);
     fs::copy(old / "state", state);
     if (steps > 0) fs::create_directory(state / "store.moving");
-    for (size_t step = 1; step < steps; ++step) fs::rename(state / files[step - 1], state / "store.moving" / files[step - 1]);
+    for (size_t step = 1; step < steps; ++step)
+      fs::rename(state / files[step - 1], state / "store.moving" / files[step - 1]);
     return state;
   }
   static std::string output_of(const std::string& command, const std::string& state) {
@@ -66,7 +68,8 @@ class OldFolder : public testing::TestWithParam<const char*> {
       now = Json::parse(output_of("chair show --json", state), nullptr, false);
       return now.is_object() && now["standing"] == "admitted";
     }));
-    for (const char* key : {"title", "chair", "organiser", "door", "all_muted", "places", "removed", "people"})
+    for (const char* key :
+         {"title", "chair", "organiser", "door", "all_muted", "places", "removed", "people"})
       EXPECT_EQ(now[key], then[key]) << key;
     const std::string attendance = output_of("attendance", state);
     std::vector<std::string> visits = lines_of(read_file(old / "attendance.csv"));
@@ -86,7 +89,8 @@ TEST_P(OldFolder, OpensWholeWhereverItsMoveIsCutShort) {
     const std::string state = copy_after(steps);
     ASSERT_TRUE(StateFolder::open(state));
     EXPECT_THAT(names_in(state), testing::ElementsAre("store"));
-    for (const std::string& name : files) EXPECT_EQ(read_file(fs::path{state} / "store" / name), read_file(old / "state" / name));
+    for (const std::string& name : files)
+      EXPECT_EQ(read_file(fs::path{state} / "store" / name), read_file(old / "state" / name));
   }
 }
 

@@ -100,12 +100,15 @@ TEST(Grounds, SoAreThoseOfOrdersThatNameEachOther) {
   const Entry named = give(bo, draft_of(log, Removal{id(12)}));
   Entry witnessed = give(bo, draft_of(log, Removal{id(13)}));
   give(bo, draft_of(log, Removal{id(14)}));
-  give(organiser, {Dismissal{{}, bo.id(), 7, {}, false, false, {1, 0, {named.fingerprint(), fingerprint_of(witness.id())}}}});
+  give(organiser,
+       {Dismissal{
+           {}, bo.id(), 7, {}, false, false, {1, 0, {named.fingerprint(), fingerprint_of(witness.id())}}}});
   witnessed.countersign(witness, log.key());
   add(witnessed);
   give(organiser, {appointment_of(log, bo.id())});
   const EntryId first = close({.mode = DoorMode::waiting_room}, {10, 12, 13, 14, 15, 16, 18, 19});
-  const EntryId second = close({.mode = DoorMode::locked, .continues = {first}}, {10, 12, 13, 14, 15, 17, 19});
+  const EntryId second =
+      close({.mode = DoorMode::locked, .continues = {first}}, {10, 12, 13, 14, 15, 17, 19});
   const auto late = [&](uint8_t member, Stay in, Stay over) {
     return Amendment::Late{{veil_of(log.key(), id(member)), in, over}, witness.id()};
   };

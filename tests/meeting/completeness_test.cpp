@@ -95,7 +95,8 @@ TEST_F(Completeness, IsNotTakenAwayByAFloodOfNews) {
   Machine &ada = add_strong(), &mal = add_strong();
   run_for(10s);
   for (uint64_t number = 0; number < 400; ++number, run_for(50ms)) {
-    give(mal, Entry::sign(Identity{derive_key({}, std::to_string(number))}, ada->log().key(), today(), Post{}));
+    give(mal,
+         Entry::sign(Identity{derive_key({}, std::to_string(number))}, ada->log().key(), today(), Post{}));
     ASSERT_TRUE(ada->is_complete(Section::chat, now));
   }
   run_for(3s);
@@ -105,7 +106,8 @@ TEST_F(Completeness, IsNotTakenAwayByAFloodOfNews) {
 // Mal's node answers every question with ids of its own making, and gives one of those messages each second.
 class ALiar : public Completeness {
  protected:
-  void lie_to(Machine& victim, Machine& mal, Duration time, const std::function<void()>& check = [] {}) {
+  void lie_to(
+      Machine& victim, Machine& mal, Duration time, const std::function<void()>& check = [] {}) {
     mal.mute = true;
     mal.on_letter = [&](Peer from, const Message& message) {
       Mesh& mesh = mal.run->mesh;
@@ -117,7 +119,8 @@ class ALiar : public Completeness {
       }
       if (const auto* ask = std::get_if<AskPart>(&message)) {
         PartHolds holds{ask->walk, 1'000'000, ask->part, {true}};
-        for (uint64_t more = 0; more < kMostIdsOfAPart; ++more) holds.ids.push_back(made_up_message(given + more).id);
+        for (uint64_t more = 0; more < kMostIdsOfAPart; ++more)
+          holds.ids.push_back(made_up_message(given + more).id);
         mesh.post(from, encode(holds));
       }
     };

@@ -234,7 +234,8 @@ TEST_F(Dismissing, TheOldRemovalOfAChairWhoIsAppointedAgainCrossesAnAdmissionTha
   order(ada, Verb::admit, mal);
   order(ada, Verb::dismiss, bo);
   order(ada, Verb::appoint, bo);
-  const Entry* news[] = {ada.log().orders().chairs().term_of(bo.id), ada.log().orders().chairs().entries_about(bo.id)[1]};
+  const Entry* news[] = {ada.log().orders().chairs().term_of(bo.id),
+                         ada.log().orders().chairs().entries_about(bo.id)[1]};
   stop(bo);
   append_record(bo.disk, key, *news[0]);
   cy.side = 1;
@@ -416,7 +417,8 @@ TEST_F(FalseWitness, WhoStaysAwayCanSendTheVeryBytesThatATrueOneMustBeBelievedFo
   expect_everywhere(cy, Standing::removed);
 
   const Entry& kept = *ada.log().find({kTopic<Certificate>, cy.id});
-  Entry made_afterwards = Entry::sign(Identity{bo.seed}, key, kept.stamp, Removal{cy.id, cy.name}, kept.basis);
+  Entry made_afterwards =
+      Entry::sign(Identity{bo.seed}, key, kept.stamp, Removal{cy.id, cy.name}, kept.basis);
   made_afterwards.countersign(Identity{mal.seed}, key);
   EXPECT_EQ(encode(Pushed{made_afterwards}), encode(Pushed{kept}));
 }

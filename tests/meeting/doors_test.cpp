@@ -1510,7 +1510,8 @@ TEST_F(UnseenMembers, AreShownToTheChairsWithWhoLetThemInAndGoWithThatMember) {
   order(ada, kLock);
   heal();
   const std::vector<Person> people = ada.run->meeting.view(now).people;
-  for (const Person& each : people) EXPECT_EQ(each.let_in_by, each.id == di.id ? std::optional{bo.id} : std::nullopt);
+  for (const Person& each : people)
+    EXPECT_EQ(each.let_in_by, each.id == di.id ? std::optional{bo.id} : std::nullopt);
   for (const Duration wait : {0min, 5min}) {
     pass(wait);
     expect_everywhere(di, Standing::admitted);

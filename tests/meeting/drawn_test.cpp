@@ -204,10 +204,12 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
                                                                  : fmt::format("microphone {}", about);
     item.value = orders_at(by)[item.subject];
     item.dated_right = !has_wrong_clocks_;
-    item.lets_in = verb == Verb::admit || verb == Verb::unmute || (verb == Verb::door && action.door == DoorMode::open);
+    item.lets_in =
+        verb == Verb::admit || verb == Verb::unmute || (verb == Verb::door && action.door == DoorMode::open);
     std::vector<const Entry*> entries;
     for (const auto& [id, entry] : at(by).log().by_id(Section::orders)) {
-      if (!before.contains(id) && !entry->as<Roll>() && entry->author == (item.needs_no_chair ? kOrganiser.id() : at(by).id))
+      if (!before.contains(id) && !entry->as<Roll>() &&
+          entry->author == (item.needs_no_chair ? kOrganiser.id() : at(by).id))
         entries.push_back(entry);
     }
     std::ranges::sort(entries, {}, &Entry::subject);
@@ -297,8 +299,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     const bool of_badges = random_.chance(0.5);
     Stamp after = 0;
     for (size_t member = 0; member < kMembers; ++member) {
-      if (at(member).run)
-        after = std::max(after, at(member).log().next_stamp(today()) - kToday);
+      if (at(member).run) after = std::max(after, at(member).log().next_stamp(today()) - kToday);
     }
     for (uint64_t number = 1000; number < 9300; ++number)
       flood_.push_back(entry_by(stranger(number), after + number, of_badges ? Body{Badges{}} : Register{}));
@@ -500,13 +501,15 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
   void follow_visit(size_t member) {
     Seat& seat = seats_[member];
     const Archive& archive = meeting(member).history().archive();
-    if (has_wrong_clocks_ || std::exchange(seat.archive_version, archive.version()) == archive.version()) return;
+    if (has_wrong_clocks_ || std::exchange(seat.archive_version, archive.version()) == archive.version())
+      return;
     for (const Archive::Item& item : archive.between(Section::visits, {}, kBeyondAll)) {
       const Entry* entry = archive.find(item.position.second);
       const Attended* visit = entry && entry->author == at(member).id ? entry->as<Attended>() : nullptr;
       if (!visit || visit->run != at(member).run->mesh.self().run || visit->arrived <= seat.arrived) continue;
       seat.arrived = visit->arrived;
-      note({Item::Kind::visit, member, time_ms(), "visit", name_of_visit(at(member).id, seat.arrived)}, {entry});
+      note({Item::Kind::visit, member, time_ms(), "visit", name_of_visit(at(member).id, seat.arrived)},
+           {entry});
     }
   }
 
@@ -517,7 +520,8 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
       Item& item = history_.items[number];
       Trace& trace = traces_[number];
       if (item.kind == Item::Kind::message && item.by == member && item.copies_promised == 0) {
-        if (holds(meeting(member), trace.ids.back()) && meeting(member).state_of(trace.ids.back()) == ChatState::sent)
+        if (holds(meeting(member), trace.ids.back()) &&
+            meeting(member).state_of(trace.ids.back()) == ChatState::sent)
           promise_copies(number, Custody::kCopies);
       }
       if (!item.is_removal() || item.by == member) continue;
@@ -560,8 +564,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     own.chat = chat_at(meeting(member));
     for (const Attendee& each : meeting(member).attendance()) {
       own.visits.push_back(name_of_visit(each.id, each.arrived));
-      own.attendance.push_back(
-          fmt::format("{} {}", own.visits.back(), each.left));
+      own.attendance.push_back(fmt::format("{} {}", own.visits.back(), each.left));
     }
     return own;
   }

@@ -10,7 +10,8 @@ class LostOrders : public Room {
  protected:
   // Mal has left, and so is shut out. The roll is long.
   void lock_without_di() {
-    for (uint64_t number = 0; number < 40; ++number) push(bo, badge_by(ada, stranger(number), today(), 100 + number));
+    for (uint64_t number = 0; number < 40; ++number)
+      push(bo, badge_by(ada, stranger(number), today(), 100 + number));
     mal.run->meeting.leave(now);
     pass(2s);
     stop(mal);

@@ -39,7 +39,11 @@ TEST_F(Flood, OfNewcomersKeepsNoPageOfALockAtTheChair) {
   run_for(5s);
   Log& log = const_cast<Log&>(ada->log());
   for (uint64_t number = 0; number < 110; ++number)
-    offer(log, entry_by(ada.id(), 0, Badges{100 + number, RunTag{1}, today(), {}, {{veil_of(log.key(), stranger(number)), today()}}}));
+    offer(
+        log,
+        entry_by(
+            ada.id(), 0,
+            Badges{100 + number, RunTag{1}, today(), {}, {{veil_of(log.key(), stranger(number)), today()}}}));
   ASSERT_TRUE(act(ada, {.verb = Verb::door, .door = DoorMode::locked}));
   run_for(2s);  // each page takes half a second at the least pace
   const std::vector<const Entry*> pages = log.orders().pages_of(*log.find(kDoor));

@@ -114,17 +114,18 @@ class Checker {
       if (!dismissal->knew.contains(number)) witnesses &= dismissal->knew_of;
     }
     // No member upholds a removal that its own chair has taken back.
-    const bool was_taken_back = std::ranges::any_of(items_ | std::views::drop(number + 1), [&](const Item& later) {
-      return later.by == order.by && later.subject == order.subject && later.lets_in && later.knew.contains(number);
-    });
+    const bool was_taken_back =
+        std::ranges::any_of(items_ | std::views::drop(number + 1), [&](const Item& later) {
+          return later.by == order.by && later.subject == order.subject && later.lets_in &&
+                 later.knew.contains(number);
+        });
     return order.confirmed && survives(order, end) && (heard_of || (witnesses.any() && !was_taken_back));
   }
 
   bool must_not_count(size_t number) const {
     const Item& order = items_[number];
     const Answers& end = history_.at_the_end[0];
-    if (order.is_removal() || order.needs_no_chair || (end.chairs[order.by] && !order.lets_in))
-      return false;
+    if (order.is_removal() || order.needs_no_chair || (end.chairs[order.by] && !order.lets_in)) return false;
     const std::vector<const Item*> dismissals = dismissals_over(order);
     return !dismissals.empty() && std::ranges::all_of(dismissals, [&](const Item* dismissal) {
       return dismissal->confirmed && survives(*dismissal, end) && !dismissal->knew.contains(number);

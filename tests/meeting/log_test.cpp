@@ -34,8 +34,7 @@ std::vector<Entry> a_quarrelsome_day(Random& random) {
     const PeerId author = stranger(random.below(4));
     const PeerId who = stranger(random.below(12));
     const std::array<Body, 6> bodies{
-        Mute{who, random.chance(0.5)}, Removal{who}, Certificate{who}, Spotlight{who}, Signal{},
-        Register{}};
+        Mute{who, random.chance(0.5)}, Removal{who}, Certificate{who}, Spotlight{who}, Signal{}, Register{}};
     entries.push_back(entry_by(author, random.below(100), bodies[random.below(bodies.size())]));
     if (random.chance(0.05))
       entries.push_back(
@@ -175,13 +174,15 @@ TEST(Log, NorDoesWhatWasSparedForItBeforeItsRemoval) {
   log.tidy();
   for (Stamp at = 0; at < 8192; ++at) offer(log, entry_by(stranger(at % 8), at, Register{}));
   for (uint64_t key = 0; key < 16; ++key)
-    EXPECT_EQ(std::ranges::count(log.all<Register>(), stranger(key), &Entry::author), key < 8 ? 1024 : 0) << key;
+    EXPECT_EQ(std::ranges::count(log.all<Register>(), stranger(key), &Entry::author), key < 8 ? 1024 : 0)
+        << key;
 }
 
 TEST(Log, ThoseWhoAreThereShareTheRoomEvenlyAndEveryOrderOfArrivalEndsTheSame) {
   std::vector<Entry> entries;
   for (Stamp at = 0; at < 100; ++at) entries.push_back(entry_by(kBo.id(), at, Register{}));
-  for (Stamp at = 0; at < 17'000; ++at) entries.push_back(entry_by(stranger(at % 64), kDay + at / 3, Register{}));
+  for (Stamp at = 0; at < 17'000; ++at)
+    entries.push_back(entry_by(stranger(at % 64), kDay + at / 3, Register{}));
   Random random{1};
   std::set<uint64_t> hashes;
   for (int order = 0; order < 2; ++order) {
@@ -254,7 +255,8 @@ TEST(Log, AHandComesAfterThoseBeforeItWhateverTheClocksSayAndNoStampIsRefused) {
 TEST(Log, NoNumberOfAdmissionsKeepsARemovalOut) {
   Log log = founded_log();
   uint64_t admitted = 0;
-  while (offer(log, order_by(log, kAda.id(), 1, Certificate{stranger(admitted), "", kToday + kDay}))) ++admitted;
+  while (offer(log, order_by(log, kAda.id(), 1, Certificate{stranger(admitted), "", kToday + kDay})))
+    ++admitted;
   EXPECT_EQ(admitted, Ledger::kMostCertificates);
   EXPECT_TRUE(offer(log, order_by(log, kAda.id(), 2, Removal{kBo.id()})));
   EXPECT_TRUE(log.is_removed(kBo.id()));

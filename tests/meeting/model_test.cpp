@@ -74,7 +74,8 @@ class Model : public Room, public testing::WithParamInterface<uint64_t> {
     judge_subjects();
     judge_dismissals();
     for (const Given& each : given) {
-      if (each.order.as<Closing>() && contains(ada.log().orders().live(each.order.subject()), each.order.id, &Entry::id))
+      if (each.order.as<Closing>() &&
+          contains(ada.log().orders().live(each.order.subject()), each.order.id, &Entry::id))
         judge_closing(each);
     }
     judge_grounds();
@@ -97,7 +98,8 @@ class Model : public Room, public testing::WithParamInterface<uint64_t> {
         if (!at->run || at->run->meeting.standing(now) != Standing::admitted) continue;
         note_service(at->id);
         for (const Peer peer : at->run->mesh.linked()) note_service(at->run->mesh.member(peer).id);
-        if (std::exchange(badges_seen[at->id], at->log().hash(Section::badges)) == badges_seen[at->id]) continue;
+        if (std::exchange(badges_seen[at->id], at->log().hash(Section::badges)) == badges_seen[at->id])
+          continue;
         for (const Entry& batch : at->log().all<Badges>()) signed_by_then.try_emplace(batch.id, now);
       }
     });
@@ -133,12 +135,14 @@ class Model : public Room, public testing::WithParamInterface<uint64_t> {
 
   void give(Laptop& chair, Action action) {
     std::set<EntryId> knew;
-    for (const Entry* order : chair.log().by_id(Section::orders) | std::views::values) knew.insert(order->name());
+    for (const Entry* order : chair.log().by_id(Section::orders) | std::views::values)
+      knew.insert(order->name());
     action.at_once = true;
     action.days = 366;
     action.text = fmt::format("#{}", given.size());
     if (!act(chair, action)) return;
-    tell(chair, fmt::format("gives verb {} door {} on {}", static_cast<int>(action.verb), static_cast<int>(action.door),
+    tell(chair, fmt::format("gives verb {} door {} on {}", static_cast<int>(action.verb),
+                            static_cast<int>(action.door),
                             action.who.empty() ? "all" : name_of(*PeerId::parse(action.who))));
     for (const Entry* order : chair.log().by_id(Section::orders) | std::views::values) {
       if (!knew.contains(order->name())) given.push_back({*order, now, knew});
@@ -155,11 +159,13 @@ class Model : public Room, public testing::WithParamInterface<uint64_t> {
     };
     const uint64_t what = random.below(3);
     tell(mal, fmt::format("cheats in way {}", what));
-    if (what == 0) return send(badge_by(mal, made_up[random.below(made_up.size())], date, 1 + random.below(200)));
+    if (what == 0)
+      return send(badge_by(mal, made_up[random.below(made_up.size())], date, 1 + random.below(200)));
     if (what == 1) {
       has_lied_of_age = true;
       for (const Entry* closing : closings_in_effect(mal.log().orders())) {
-        for (const Peer peer : mal.run->mesh.linked()) mal.run->mesh.post(peer, encode(Aged{closing->id, kHour}));
+        for (const Peer peer : mal.run->mesh.linked())
+          mal.run->mesh.post(peer, encode(Aged{closing->id, kHour}));
       }
       return;
     }
@@ -167,7 +173,8 @@ class Model : public Room, public testing::WithParamInterface<uint64_t> {
     const Entry draft = ordered_by(mal, bodies[random.below(bodies.size())]);
     Entry order = Entry::sign(Identity{mal.seed}, key, date, draft.body, draft.basis);
     if (order.as<Removal>()) truth[order.subject().who].was_removed = true;
-    if (order.as<Removal>() && random.chance(0.5)) order.countersign(Identity{random.chance(0.5) ? mal.seed : Seed{77}}, key);
+    if (order.as<Removal>() && random.chance(0.5))
+      order.countersign(Identity{random.chance(0.5) ? mal.seed : Seed{77}}, key);
     given.push_back({order, now, {}, true});
     send(order);
   }
@@ -245,10 +252,12 @@ class Model : public Room, public testing::WithParamInterface<uint64_t> {
 
 void Model::judge_agreement() {
   const auto verdicts = [&](const Laptop& at) {
-    std::string words = at.run->meeting.view(now).title + std::to_string(static_cast<int>(door_mode(at.log())));
+    std::string words =
+        at.run->meeting.view(now).title + std::to_string(static_cast<int>(door_mode(at.log())));
     for (const PeerId& id : all_keys()) {
-      words += fmt::format(" {}:{:d}{:d}{:d}", name_of(id), standing_of(at.log(), id, today()) == Standing::admitted,
-                           at.log().is_chair(id), is_muted(at.log(), id));
+      words += fmt::format(" {}:{:d}{:d}{:d}", name_of(id),
+                           standing_of(at.log(), id, today()) == Standing::admitted, at.log().is_chair(id),
+                           is_muted(at.log(), id));
       for (const Stop& stop : stops_of(at.log(), id)) words += fmt::format("+{:x}", stop.id % 256);
     }
     return words;
@@ -285,8 +294,9 @@ void Model::judge_subjects() {
       }
     }
     // A chair who knew of one that was lost since may have replaced more than it held.
-    const bool is_whole = std::ranges::count(given, subject, [](const Given& each) { return each.order.subject(); }) ==
-                          std::ssize(orders);
+    const bool is_whole = std::ranges::count(given, subject, [](const Given& each) {
+                            return each.order.subject();
+                          }) == std::ssize(orders);
     int strictest = 0;
     for (const Given* each : orders) {
       if (!known.contains(each->order.id)) strictest = std::max(strictest, strictness(each->order));
@@ -294,7 +304,8 @@ void Model::judge_subjects() {
     need("only a chair who knew of an order undoes it", is_whole, strictness(*in_force) == strictest);
     need("an order that was answered is not in force", true, !known.contains(in_force->name()));
     need("the last order wins, or the chairs are warned", true,
-         say_the_same(*in_force, *ledger.find(orders.back()->order.id)) || !ada.run->meeting.view(now).unsure_orders.empty());
+         say_the_same(*in_force, *ledger.find(orders.back()->order.id)) ||
+             !ada.run->meeting.view(now).unsure_orders.empty());
   }
 }
 
@@ -316,15 +327,20 @@ void Model::judge_dismissals() {
     }
     need("only a chair's order counts", !was_appointed, !counts);
     const bool is_out = was_dismissed && !log.is_chair(author);
-    need("what the organiser had seen outlasts a dismissal", is_out && was_seen_by_all && !each.is_forged, counts);
-    const bool has_honest_witness = held && held->witness && held->witness->by != author && name_of(held->witness->by) != "a made-up key";
+    need("what the organiser had seen outlasts a dismissal", is_out && was_seen_by_all && !each.is_forged,
+         counts);
+    const bool has_honest_witness =
+        held && held->witness && held->witness->by != author && name_of(held->witness->by) != "a made-up key";
     need("a dismissed chair adds nothing alone", is_out && !was_seen && !has_honest_witness, !counts);
     const View view = ada.run->meeting.view(now);
     const bool was_taken_back = std::ranges::any_of(given, [&](const Given& later) {
-      return later.order.author == author && later.order.subject() == each.order.subject() && later.knew.contains(each.order.name());
+      return later.order.author == author && later.order.subject() == each.order.subject() &&
+             later.knew.contains(each.order.name());
     });
-    const bool is_open = held && !log.orders().is_replaced(held->subject(), *held) && !log.is_removed(author) && !was_taken_back;
-    need("the chairs are told of a closing that is void", is_open && !counts && held->as<Closing>() &&
+    const bool is_open = held && !log.orders().is_replaced(held->subject(), *held) &&
+                         !log.is_removed(author) && !was_taken_back;
+    need("the chairs are told of a closing that is void",
+         is_open && !counts && held->as<Closing>() &&
              !(held->subject() == kDoor && door_mode(log) == mode_of(*held)),
          !view.void_orders.empty());
   }
@@ -337,7 +353,8 @@ bool Model::was_in_at(const PeerId& id, const Given& closing, bool counts_goodby
   for (const Instant left : own.left_at) {
     if (counts_goodbyes && closing.order.subject() == kDoor && left < closing.at) since = left;
   }
-  return std::ranges::any_of(own.served_at, [&](Instant at) { return at > since && at < closing.at + kBlur; });
+  return std::ranges::any_of(own.served_at,
+                             [&](Instant at) { return at > since && at < closing.at + kBlur; });
 }
 
 // From the organiser, or from an honest member on that roll who has not been removed.
@@ -346,9 +363,11 @@ bool Model::has_sound_badge(const PeerId& id, const Entry& closing, Instant befo
   return std::ranges::any_of(log.badges().badges_of(veil_of(key, id)), [&](const BadgeBook::Badge& badge) {
     const Entry* page = log.orders().page_for(closing, badge.issuer->name);
     const auto is_its = [&](const RollRow& row) { return row.name == badge.issuer->name && row.in != 0; };
-    const bool is_on_roll = badge.issuer->id == ada.id || (page && std::ranges::any_of(page->as<Roll>()->rows, is_its));
-    return badge.given && signed_by_then.contains(badge.entry->id) && signed_by_then.at(badge.entry->id) < before &&
-           is_on_roll && !log.is_removed(badge.issuer->id) && !(has_cheat && badge.issuer->id == mal.id);
+    const bool is_on_roll =
+        badge.issuer->id == ada.id || (page && std::ranges::any_of(page->as<Roll>()->rows, is_its));
+    return badge.given && signed_by_then.contains(badge.entry->id) &&
+           signed_by_then.at(badge.entry->id) < before && is_on_roll && !log.is_removed(badge.issuer->id) &&
+           !(has_cheat && badge.issuer->id == mal.id);
   });
 }
 
@@ -362,21 +381,29 @@ void Model::judge_closing(const Given& closing) {
     const bool clears = clearance.clears(order);
     if (clearance.has_used_ticket() || clearance.lacks_page() || id == order.author) continue;
     const Truth& own = truth[id];
-    const bool must_stay = is_first && !own.was_removed && own.left_at.empty() && has_sound_badge(id, order, closing.at);
-    need("whoever was in stays in", must_stay && !has_wrong_clocks && !has_lied_of_age && !has_lost_disk, clears, each->name);
-    need("or else is told why it waits", must_stay && !has_lied_of_age && !clears, clearance.doubt() != Doubt::none, each->name);
+    const bool must_stay =
+        is_first && !own.was_removed && own.left_at.empty() && has_sound_badge(id, order, closing.at);
+    need("whoever was in stays in", must_stay && !has_wrong_clocks && !has_lied_of_age && !has_lost_disk,
+         clears, each->name);
+    need("or else is told why it waits", must_stay && !has_lied_of_age && !clears,
+         clearance.doubt() != Doubt::none, each->name);
     // A goodbye counts only if it has reached somebody who kept it.
     const Entry* goodbye = log.find({kTopic<Goodbye>, id, 1});
-    const bool was_in = was_in_at(id, closing, goodbye && own.left_at.size() == 1 && !has_lost_disk && !has_wrong_clocks);
+    const bool was_in =
+        was_in_at(id, closing, goodbye && own.left_at.size() == 1 && !has_lost_disk && !has_wrong_clocks);
     need("with right clocks no latecomer stays in", !was_in && !has_wrong_clocks, !clears, each->name);
-    need("nor with wrong ones, if the stopwatches ran", !was_in && has_wrong_clocks && last_stop_at < closing.at, !clears, each->name);
-    need("whoever has slipped in is shown to the chairs", !was_in && clears, clearance.let_in_by().has_value(), each->name);
+    need("nor with wrong ones, if the stopwatches ran",
+         !was_in && has_wrong_clocks && last_stop_at < closing.at, !clears, each->name);
+    need("whoever has slipped in is shown to the chairs", !was_in && clears,
+         clearance.let_in_by().has_value(), each->name);
   }
   for (const PeerId& id : has_cheat ? made_up : std::vector<PeerId>{}) {
     Clearance clearance{log, veil_of(key, id), &id, today()};
     const bool clears = clearance.clears(order);
-    need("an outsider brings nobody in", truth[mal.id].served_at.empty() && !is_exempt(log, mal.id, today()), !clears);
-    need("a removed member's late badges end with it", log.is_removed(mal.id), !clears || !clearance.let_in_by());
+    need("an outsider brings nobody in", truth[mal.id].served_at.empty() && !is_exempt(log, mal.id, today()),
+         !clears);
+    need("a removed member's late badges end with it", log.is_removed(mal.id),
+         !clears || !clearance.let_in_by());
   }
 }
 
@@ -398,7 +425,8 @@ TEST_P(Model, TheRecordSaysWhatTrulyHappenedOrThatItCannotTell) {
 
 std::vector<uint64_t> seeds() {
   unsigned long long first = 1, count = 30;
-  if (const char* chosen = std::getenv("TIDEMESH_MODEL_SEEDS")) std::sscanf(chosen, "%llu,%llu", &first, &count);
+  if (const char* chosen = std::getenv("TIDEMESH_MODEL_SEEDS"))
+    std::sscanf(chosen, "%llu,%llu", &first, &count);
   std::vector<uint64_t> all(count);
   std::iota(all.begin(), all.end(), first);
   return all;

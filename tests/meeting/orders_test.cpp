@@ -461,7 +461,9 @@ class LoneOrders : public Room {
     EXPECT_EQ(cy.run->meeting.view(now).title, later);
     EXPECT_THAT(unsure(ada, now), testing::IsEmpty());
   }
-  static std::vector<std::string> unsure(Laptop& at, Instant now) { return at.run->meeting.view(now).unsure_orders; }
+  static std::vector<std::string> unsure(Laptop& at, Instant now) {
+    return at.run->meeting.view(now).unsure_orders;
+  }
 };
 
 TEST_F(LoneOrders, AreToldAsCrossedWhicheverClockIsWrongAndWhicheverWay) {
@@ -700,8 +702,7 @@ TEST_F(Rolls, AKeyThatNeverCameIsOnNoneWhateverARemovedMemberSignedForIt) {
   push(mal, signed_by(planted, today(), make_ticket(*mal.ticket, planted.id)));
   pass(1s);
   EXPECT_FALSE(act(ada, {Verb::appoint, "Eve"}));
-  for (const Laptop* author : {&mal, &planted})
-    push(mal, badge_by(*author, planted.id, today()));
+  for (const Laptop* author : {&mal, &planted}) push(mal, badge_by(*author, planted.id, today()));
   pass(5s);
   order(ada, Verb::remove, mal);
   stop(mal);
@@ -730,8 +731,7 @@ TEST_F(Rolls, AFloodOfBadgesThatIsStillComingNeedNotHoldUpANewLink) {
   gather(ada, bo, mal);
   stop_all();
   for (uint64_t number = 0; number < 4000; ++number)
-    append_record(mal.disk, key,
-                  Entry::sign(Identity{stranger(number).key}, key, today(), Register{}));
+    append_record(mal.disk, key, Entry::sign(Identity{stranger(number).key}, key, today(), Register{}));
   gather(mal, ada);
   EXPECT_THAT(act(ada, {Verb::new_link}).error().message, HasSubstr("--now"));
   order(ada, {.verb = Verb::new_link, .at_once = true});
@@ -797,7 +797,8 @@ TEST_F(Rolls, ThoseOfAnOlderLogStillCountAndPassIntoTheNext) {
 // The node's one thread does this whenever an entry has come to a full log.
 TEST(Badges, MadeUpOnesHoldUpNoFrameAndHideNoneOfAChairs) {
   Log log = founded_log();
-  offer(log, entry_by(kAda.id(), 1, Register{{}, {veil_of(log.key(), kBo.id()), veil_of(log.key(), kCy.id())}}));
+  offer(log,
+        entry_by(kAda.id(), 1, Register{{}, {veil_of(log.key(), kBo.id()), veil_of(log.key(), kCy.id())}}));
   std::vector<Entry> entries = made_up_badges(log.key(), kBo.id(), kToday);
   const Entry last = entries.back();
   entries.pop_back();

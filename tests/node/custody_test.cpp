@@ -274,7 +274,8 @@ TEST(Leaving, HandsOverTheMessagesAndVisitsOfOthersToo) {
     call.run_for(4s);
     EXPECT_TRUE(call[0].meeting().history().archive().contains(message)) << to_ms(gap);
     const std::vector<meeting::Attendee> rows = call[0].meeting().attendance();
-    EXPECT_EQ(std::ranges::count(rows, meeting::Attendee::End::left, &meeting::Attendee::end), 4) << to_ms(gap);
+    EXPECT_EQ(std::ranges::count(rows, meeting::Attendee::End::left, &meeting::Attendee::end), 4)
+        << to_ms(gap);
     for (size_t each = 1; each < 5; ++each) EXPECT_TRUE(call[each].has_left());
   }
 }

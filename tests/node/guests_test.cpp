@@ -166,7 +166,9 @@ TEST_F(AGuestWithALaterPass, AlsoIfItStillWaitsAtTheDoor) {
   expect_to_be_sent_on_and_then_taken_in(true);
 }
 
-TEST_F(AGuestWithALaterPass, AlsoIfItsFirstHostSaysThatItIsStillThere) { expect_to_be_sent_on_and_then_taken_in(false); }
+TEST_F(AGuestWithALaterPass, AlsoIfItsFirstHostSaysThatItIsStillThere) {
+  expect_to_be_sent_on_and_then_taken_in(false);
+}
 
 TEST_F(Guests, PassesThatNoPageWouldSignMoveNobodysStamps) {
   Guest& guest = guests.emplace_back(kSecret, 0);

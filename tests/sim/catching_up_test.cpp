@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "meeting/admission.h"
-#include "mesh/mesh.h"
 #include "meeting/history_rig.h"
+#include "mesh/mesh.h"
 #include "sim/chaired_call.h"
 
 namespace tidemesh::lab {

@@ -3,9 +3,9 @@
 #include <fstream>
 
 #include "judge/judge.h"
+#include "meeting/history_rig.h"
 #include "meeting/messages.h"
 #include "mesh/mesh.h"
-#include "meeting/history_rig.h"
 #include "sim/chaired_call.h"
 
 namespace tidemesh::lab {
@@ -470,8 +470,8 @@ TEST(Chairing, AFloodOfChatFromMadeUpAuthorsHoldsUpNeitherOrdersNorMedia) {
     call.at(at, flooder, [at](Node& node, Instant) {
       const Log& log = node.meeting().log();
       const Identity author{derive_key({}, std::to_string(at.count()))};
-      const Entry entry = Entry::sign(author, log.key(), log.next_stamp(0),
-                                      Chat{0, "", std::string(1000, 'x')});
+      const Entry entry =
+          Entry::sign(author, log.key(), log.next_stamp(0), Chat{0, "", std::string(1000, 'x')});
       Mesh& mesh = node.insides().mesh;
       for (const Peer peer : mesh.linked().first(4)) mesh.post(peer, encode(Message{Pushed{entry}}));
     });

@@ -66,7 +66,9 @@ export class Chairs {
 
   constructor(all: Order[]) {
     this.organiser = all.find(({ kind }) => kind === "founding")?.author;
-    const words = new Map(all.filter(({ author }) => author === this.organiser).map((word) => [word.id, word]));
+    const words = new Map(
+      all.filter(({ author }) => author === this.organiser).map((word) => [word.id, word]),
+    );
     for (const word of words.values()) this.take(word);
     for (const person of this.people.values())
       for (const each of person.appointments)
@@ -106,7 +108,14 @@ export class Chairs {
     const { number, follows = [], final = false } = word.kind === "dismissal" ? word : {};
     const pages = roll?.pages ?? 0;
     const name = number ?? `${word.stamp} ${pages}`;
-    const dismissal = person.dismissals.get(name) ?? { stamp: word.stamp, number, follows, final, pages, held: new Map() };
+    const dismissal = person.dismissals.get(name) ?? {
+      stamp: word.stamp,
+      number,
+      follows,
+      final,
+      pages,
+      held: new Map(),
+    };
     person.dismissals.set(name, dismissal);
     if (roll) dismissal.held.set(roll.page, roll);
   }
@@ -129,7 +138,9 @@ export class Chairs {
       .filter(({ number, pages, held }) => !number && pages > 0 && held.size === pages)
       .sort((a, b) => b.stamp - a.stamp)[0];
     const termlessAt = latest(old.filter(({ term }) => !term))?.stamp ?? 0;
-    const givenUnder = order.term ? Math.min(appointment.stamp, order.term) : Math.min(termlessAt, order.stamp);
+    const givenUnder = order.term
+      ? Math.min(appointment.stamp, order.term)
+      : Math.min(termlessAt, order.stamp);
     if (!whole || givenUnder > whole.stamp || names(whole, order, order.fingerprint)) return true;
     const isWild = order.stamp > WILD_STAMP + whole.stamp;
     return !!order.witness && !isWild && !!names(whole, order, fingerprintOf(order.witness));

@@ -91,7 +91,12 @@ const readName = (from: Reader): string => toHex(from.bytes(FINGERPRINT_BYTES));
 
 function readPage(from: Reader): Page {
   const [pages, page] = [from.varint(), from.varint()];
-  return { pages: pages % VEILED, page, listed: readList(from, () => readName(from)), veiled: pages >= VEILED };
+  return {
+    pages: pages % VEILED,
+    page,
+    listed: readList(from, () => readName(from)),
+    veiled: pages >= VEILED,
+  };
 }
 
 function readRow(from: Reader): Row {
@@ -131,7 +136,11 @@ function readFramed(kind: number, from: Reader): Body | null {
     }
     case 28: {
       const closing = readId(from);
-      return { kind: "amendment", closing, late: readList(from, () => ({ ...readRow(from), by: from.id() })) };
+      return {
+        kind: "amendment",
+        closing,
+        late: readList(from, () => ({ ...readRow(from), by: from.id() })),
+      };
     }
     case 29:
       return { kind: "redating", order: readId(from), date: from.varint() };

@@ -36,7 +36,9 @@ export class Orders {
     if (membership && today < membership.until) return false;
     return ![isOnTheDoor, isOnTheLink].every((isOnIt) =>
       this.live(isOnIt).every((order) =>
-        order.basis ? order.kind !== "closing" || this.clears(id, order, new Set()) : this.clearsOld(id, isOnIt, Infinity),
+        order.basis
+          ? order.kind !== "closing" || this.clears(id, order, new Set())
+          : this.clearsOld(id, isOnIt, Infinity),
       ),
     );
   }
@@ -68,7 +70,8 @@ export class Orders {
   }
 
   private clears(id: PeerId, closing: Closing, seen: Set<Closing>): boolean {
-    if (seen.has(closing) || seen.add(closing).size > MOST_CLOSINGS_SEEN || this.hasTicket(id, closing)) return true;
+    if (seen.has(closing) || seen.add(closing).size > MOST_CLOSINGS_SEEN || this.hasTicket(id, closing))
+      return true;
     const name = veil(closing.meeting, fingerprintOf(id));
     const own = this.counting.filter((order) => "closing" in order && order.closing === closing.id);
     const pages = own.filter(
@@ -83,7 +86,8 @@ export class Orders {
         .flatMap((order) => (order.kind === "amendment" ? order.late : []))
         .filter((late) => late.name === name && this.membership(late.by)?.kind !== "removal"),
     ].filter((row) => row.name === name);
-    const isIn = Math.max(0, ...rows.map((row) => row.stayIn)) > Math.max(0, ...rows.map((row) => row.stayOver));
+    const isIn =
+      Math.max(0, ...rows.map((row) => row.stayIn)) > Math.max(0, ...rows.map((row) => row.stayOver));
     if (!isIn || rows.some(({ free }) => free)) return isIn;
     return (
       this.continued(closing).every((each) => !this.counting.includes(each) || this.clears(id, each, seen)) &&
@@ -98,7 +102,9 @@ export class Orders {
 
   private clearsOld(id: PeerId, isOnIt: (order: Order) => boolean, end: number): boolean {
     const member = fingerprintOf(id);
-    const pages = this.counting.filter((order) => isOnIt(order) && !order.basis && order.stamp < end) as OldPage[];
+    const pages = this.counting.filter(
+      (order) => isOnIt(order) && !order.basis && order.stamp < end,
+    ) as OldPage[];
     const page = latest(pages.filter(({ roll }) => pageOf(member, roll.pages) === roll.page));
     if (!page || lists(page.roll, page.meeting, member)) return true;
     return page.kind === "door" ? page.open : this.hasTicket(id, page);
@@ -106,8 +112,11 @@ export class Orders {
 
   /** Its own, or that of a live link which is dated no earlier. */
   private hasTicket(id: PeerId, link: Closing | Of<"oldLink">): boolean {
-    const shown = this.all.flatMap((order) => (order.kind === "ticket" && order.author === id ? [order.ticket] : []));
-    const isShown = (order: Order): boolean => "ticket" in order && !!order.ticket && shown.includes(order.ticket);
+    const shown = this.all.flatMap((order) =>
+      order.kind === "ticket" && order.author === id ? [order.ticket] : [],
+    );
+    const isShown = (order: Order): boolean =>
+      "ticket" in order && !!order.ticket && shown.includes(order.ticket);
     const live = this.live(isOnTheLink);
     const clearsIt = (own: Order): boolean => !live.includes(link) || this.dateOf(own) >= this.dateOf(link);
     return !!link.ticket && (isShown(link) || live.some((own) => isShown(own) && clearsIt(own)));
@@ -115,7 +124,8 @@ export class Orders {
 
   private dateOf({ id, author, stamp }: Order): number {
     const corrections = this.counting.filter(
-      (order): order is Of<"redating"> => order.kind === "redating" && order.order === id && order.author === author,
+      (order): order is Of<"redating"> =>
+        order.kind === "redating" && order.order === id && order.author === author,
     );
     return latest(corrections)?.date ?? stamp;
   }

@@ -37,7 +37,10 @@ const OUTSIDE = {
 } as const;
 
 /** A refusal at the door is a removal too, and only this page knows which it was. */
-function whyOutside({ state: { standing, doubt }, reached }: Meeting): readonly [title: string, text: string] {
+function whyOutside({
+  state: { standing, doubt },
+  reached,
+}: Meeting): readonly [title: string, text: string] {
   if (standing === "waiting" && doubt) return [OUTSIDE.waiting[0], `${DOUBTS[doubt]} ${OUTSIDE.waiting[1]}`];
   if (standing === "removed" && reached !== "admitted") return OUTSIDE[reached ? "refused" : "shut_out"];
   return standing in OUTSIDE ? OUTSIDE[standing as keyof typeof OUTSIDE] : ["", ""];

@@ -97,7 +97,9 @@ function forChairs(meeting: Meeting, panels: Panels): Notice[] {
   const { state } = meeting;
   const inDoubt = state.chair ? state.waiting.filter(({ doubt }) => doubt).length : 0;
   const nameOf = (id: string): string => state.people.find((each) => each.id === id)?.name ?? id.slice(0, 8);
-  const late = state.people.flatMap(({ name, letInBy }) => (letInBy ? [`${name} (says ${nameOf(letInBy)})`] : []));
+  const late = state.people.flatMap(({ name, letInBy }) =>
+    letInBy ? [`${name} (says ${nameOf(letInBy)})`] : [],
+  );
   const { chair, noRoom, waiting, unsureOrders = [], lostRemovals = [], voidOrders } = state;
   const atTheDoor = chair && waiting.length > 0 && panels.open !== "people";
   return [
@@ -107,7 +109,9 @@ function forChairs(meeting: Meeting, panels: Panels): Notice[] {
         `${count(noRoom.length, "guest", "guests")} cannot get in: no member that browsers can reach has upload to spare. Raise an upload cap, or start Tidemesh on a well-connected computer.`,
     ),
     ...unsureOrders.map((subject) =>
-      warning(`Two chairs' orders on ${subject} have crossed. The stricter holds, or else the later. Give the right one again.`),
+      warning(
+        `Two chairs' orders on ${subject} have crossed. The stricter holds, or else the later. Give the right one again.`,
+      ),
     ),
     ...lostRemovals.map((words) =>
       warning(
@@ -124,7 +128,9 @@ function forChairs(meeting: Meeting, panels: Panels): Notice[] {
     ),
     warning(state.mayLackOrdersOf && "This computer may lack orders that another member claims to have."),
     offering(
-      inDoubt > 0 ? `${count(inDoubt, "person", "people")} may have been in before the door or the link changed.` : "",
+      inDoubt > 0
+        ? `${count(inDoubt, "person", "people")} may have been in before the door or the link changed.`
+        : "",
       "Let them back in",
       () => meeting.act({ do: "admit", in_doubt: true }),
     ),
