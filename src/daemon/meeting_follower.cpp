@@ -68,17 +68,18 @@ void MeetingFollower::list_untold(const meeting::Meeting& meeting, const Member*
 
 std::optional<api::Chat> MeetingFollower::poll_chat(const meeting::Meeting& meeting, const Member* guest) {
   const meeting::Archive& archive = meeting.history().archive();
-  std::vector<const meeting::Entry*> news;
+  std::vector<meeting::Entry> news;
   size_t taken = 0;
   size_t bytes = 0;
   bool awaits_disk = false;
   // It asks the disk for the next notice's too.
   for (const meeting::EntryId id : untold_ | std::views::take(2 * kMostMessagesAtOnce)) {
-    const meeting::Entry* message = archive.find(id);
+    archive.prefetch(id);
     if (news.size() == kMostMessagesAtOnce || (guest && bytes >= kMostBytesForAGuest)) continue;
     ++taken;
+    const std::optional<meeting::Entry> message = archive.find(id);
     awaits_disk |= !message && archive.contains(id);
-    if (message) news.push_back(message);
+    if (message) news.push_back(*message);
     if (message) bytes += kBytesAroundAText + said_in(*message)->text.size();
   }
   if (awaits_disk) {

@@ -246,12 +246,11 @@ static Json message_to_json(const Entry& entry, Transcript::Place place, const s
           {"state", word_for(state, kChatStates)}};
 }
 
-std::string chat_to_json(const Meeting& meeting, const std::vector<const Entry*>& messages,
-                         const Member* guest) {
+std::string chat_to_json(const Meeting& meeting, const std::vector<Entry>& messages, const Member* guest) {
   Json json = Json::array();
-  for (const Entry* entry : messages)
-    json.push_back(message_to_json(*entry, meeting.history().transcript().place_of(entry->id),
-                                   meeting.vouched_name(entry->author), meeting.state_of(entry->id, guest)));
+  for (const Entry& entry : messages)
+    json.push_back(message_to_json(entry, meeting.history().transcript().place_of(entry.id),
+                                   meeting.vouched_name(entry.author), meeting.state_of(entry.id, guest)));
   return dump(json);
 }
 

@@ -30,7 +30,7 @@ Result<ActRequest> parse_act(std::string_view json);
 std::string done_json(const char* key = nullptr, const std::string& value = "");
 std::string message_id(meeting::EntryId id);
 std::string view_to_json(const meeting::View& view);
-std::string chat_to_json(const meeting::Meeting& meeting, const std::vector<const meeting::Entry*>& messages,
+std::string chat_to_json(const meeting::Meeting& meeting, const std::vector<meeting::Entry>& messages,
                          const Member* guest = nullptr);
 std::string saved_message_to_json(const meeting::Entry& message, meeting::Transcript::Place place);
 std::string attendance_to_csv(const std::vector<meeting::Attendee>& attendees);

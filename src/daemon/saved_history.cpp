@@ -30,10 +30,10 @@ Result<> read_saved_chat(const std::filesystem::path& folder, const Invitation& 
     archive.add(entry);
   });
   for (const meeting::Transcript::Place& place : transcript.order()) {
-    std::ignore = archive.find(place.id);
+    archive.prefetch(place.id);
     for (const auto& [id, extent] : archive.take_wanted())
       archive.supply(id, read(extent.offset, extent.length));
-    if (const meeting::Entry* message = archive.find(place.id)) take(*message, place);
+    if (const auto message = archive.find(place.id)) take(*message, place);
   }
   return outcome ? old : outcome;
 }

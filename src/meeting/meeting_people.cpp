@@ -115,7 +115,7 @@ Result<> Meeting::submit(Instant now, Entry entry) {
     return admitted;
   Result<> outcome;
   if (entry.as<Post>()) {
-    outcome = check_caught_up(now).and_then([&] { return history_.submit(now, std::move(entry)); });
+    outcome = check_caught_up(now).and_then([&] { return history_.submit(now, entry); });
   } else {
     if (entry.as<Signal>() && entry.as<Signal>()->on) visits_.guests().make_known(entry.author);
     tell_of_own_guests(now);

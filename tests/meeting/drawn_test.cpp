@@ -158,8 +158,9 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
   void say(size_t by) {
     const std::string text = fmt::format("#{}", history_.items.size());
     const Result<EntryId> id = act(at(by), {.verb = Verb::say, .text = text});
-    if (id)
-      note({Item::Kind::message, by, time_ms(), "chat", text}, {meeting(by).history().archive().find(*id)});
+    if (!id) return;
+    const Entry message = meeting(by).history().archive().find(*id).value();
+    note({Item::Kind::message, by, time_ms(), "chat", text}, {&message});
   }
 
   void give(size_t by, Verb verb, size_t about) {
@@ -504,12 +505,12 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     if (has_wrong_clocks_ || std::exchange(seat.archive_version, archive.version()) == archive.version())
       return;
     for (const Archive::Item& item : archive.between(Section::visits, {}, kBeyondAll)) {
-      const Entry* entry = archive.find(item.position.second);
+      const std::optional<Entry> entry = archive.find(item.position.second);
       const Attended* visit = entry && entry->author == at(member).id ? entry->as<Attended>() : nullptr;
       if (!visit || visit->run != at(member).run->mesh.self().run || visit->arrived <= seat.arrived) continue;
       seat.arrived = visit->arrived;
       note({Item::Kind::visit, member, time_ms(), "visit", name_of_visit(at(member).id, seat.arrived)},
-           {entry});
+           {&*entry});
     }
   }
 

@@ -14,7 +14,7 @@ inline size_t messages_at(const Meeting& at) { return at.history().archive().siz
 inline std::vector<std::string> chat_at(const Meeting& at) {
   std::vector<std::string> texts;
   for (const Transcript::Place& place : at.history().transcript().order()) {
-    const Entry& message = *at.history().archive().find(place.id);
+    const Entry message = *at.history().archive().find(place.id);
     if (!contains(at.hidden_authors(), message.author)) texts.push_back(said_in(message)->text);
   }
   return texts;
@@ -31,7 +31,7 @@ inline size_t words_as_watcher(const Meeting& of, const PeerId& id) {
   const Archive& archive = of.history().archive();
   return static_cast<size_t>(
       std::ranges::count_if(archive.between(Section::visits, {}, kBeyondAll), [&](const Archive::Item& item) {
-        const Entry& entry = *archive.find(item.position.second);
+        const Entry entry = *archive.find(item.position.second);
         return entry.author == id && entry.as<LastHeard>();
       }));
 }

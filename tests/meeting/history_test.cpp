@@ -29,8 +29,8 @@ struct Filed {
     const ByteView rest = ByteView{file}.subspan(std::min<size_t>(part.offset, file.size()));
     return {rest.begin(), rest.begin() + static_cast<ptrdiff_t>(std::min<size_t>(part.length, rest.size()))};
   }
-  const Entry* fetch(EntryId id) {
-    std::ignore = archive.find(id);
+  std::optional<Entry> fetch(EntryId id) {
+    archive.prefetch(id);
     for (const auto& [wanted, extent] : archive.take_wanted()) archive.supply(wanted, read(extent));
     return archive.find(id);
   }

@@ -8,7 +8,7 @@
 namespace tidemesh::meeting {
 namespace {
 
-// Several times what all who fetch or follow ask for at once. They take 12 MB at most.
+// Several times what all who fetch or follow ask for at once. They take 10 MB at most.
 constexpr size_t kMostEvictable = 8192;
 // Two days of the daily call, for a disk that is full.
 constexpr size_t kMostUnsavedBytes = 16 << 20;
@@ -39,22 +39,34 @@ Archive::Record& Archive::index(const Entry& entry, Extent extent) {
   return records_[entry.id] = {extent, entry.stamp, arrivals_ - 1, entry.section()};
 }
 
-size_t Archive::add(Entry entry) {
+size_t Archive::add(const Entry& entry) {
   Bytes record;
   append_record(record, key_, entry);
   index(entry, {0, static_cast<uint32_t>(record.size())});
   unsaved_.push_back(entry.id);
   unsaved_bytes_ += record.size();
-  in_memory_.emplace(unsaved_.back(), std::move(entry));
+  in_memory_.emplace(entry.id, record);  // a copy has no spare room
   return record.size();
 }
 
-const Entry* Archive::find(EntryId id) const {
-  if (const auto held = in_memory_.find(id); held != in_memory_.end()) return &held->second;
-  const auto record = records_.find(id);
+std::optional<Entry> Archive::entry_in(ByteView bytes) const {
+  std::optional<Entry> found;
+  for_each_record(bytes, key_, [&](const meeting::Record& record, size_t, size_t length) {
+    if (const Entry* entry = std::get_if<Entry>(&record); entry && length == bytes.size()) found = *entry;
+  });
+  return found;
+}
+
+std::optional<Entry> Archive::find(EntryId id) const {
+  prefetch(id);
+  const auto held = in_memory_.find(id);
+  return held == in_memory_.end() ? std::nullopt : entry_in(held->second);
+}
+
+void Archive::prefetch(EntryId id) const {
+  const auto record = in_memory_.contains(id) ? records_.end() : records_.find(id);
   if (record != records_.end() && !std::exchange(record->second.is_wanted, true))
     wanted_.push_back({id, record->second.extent});
-  return nullptr;
 }
 
 bool Archive::is_saved(EntryId id) const {
@@ -87,7 +99,7 @@ Bytes Archive::take_unsaved(bool again) {
   if (again) taken_ = 0;
   last_taken_ = unsaved_.size() - taken_;
   Bytes records;
-  for (; taken_ < unsaved_.size(); ++taken_) append_record(records, key_, in_memory_.at(unsaved_[taken_]));
+  for (; taken_ < unsaved_.size(); ++taken_) Writer{records}.bytes(in_memory_.at(unsaved_[taken_]));
   return records;
 }
 
@@ -110,19 +122,21 @@ bool Archive::note_file_lost() {
     if (in_memory_.contains(id)) ids.push_back(id);
   }
   std::ranges::sort(ids, {}, [&](EntryId id) { return records.at(id).arrival; });
-  std::unordered_map<EntryId, Entry> entries = std::exchange(in_memory_, {});
+  const std::unordered_map<EntryId, Bytes> held = std::exchange(in_memory_, {});
   shelves_ = {};
   evictable_.clear();
   unsaved_.clear();
   unsaved_bytes_ = taken_ = last_taken_ = 0;
-  for (const EntryId id : ids) add(std::move(entries.at(id)));
+  for (const EntryId id : ids) {
+    if (const std::optional<Entry> entry = entry_in(held.at(id))) add(*entry);
+  }
   return ids.size() == records.size();
 }
 
 Bytes Archive::take_all() {
   taken_ = unsaved_.size();
   Bytes records;
-  for (const auto& [id, entry] : in_memory_) append_record(records, key_, entry);
+  for (const auto& [id, record] : in_memory_) Writer{records}.bytes(record);
   return records;
 }
 
@@ -147,10 +161,9 @@ void Archive::supply(EntryId id, ByteView bytes) {
   const auto record = records_.find(id);
   if (record == records_.end() || !std::exchange(record->second.is_wanted, false)) return;
   ++version_;
-  for_each_record(bytes, key_, [&](const meeting::Record& read, size_t, size_t) {
-    const Entry* entry = std::get_if<Entry>(&read);
-    if (entry && entry->id == id && in_memory_.emplace(id, *entry).second) note_evictable(id);
-  });
+  const std::optional<Entry> entry = entry_in(bytes);
+  if (entry && entry->id == id && in_memory_.try_emplace(id, bytes.begin(), bytes.end()).second)
+    note_evictable(id);
   if (in_memory_.contains(id)) return;
   const Section section = record->second.section;
   const Item* item = between(section, {record->second.stamp, id}, kBeyondAll).data();

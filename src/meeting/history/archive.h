@@ -37,10 +37,12 @@ class Archive {
   // Reads the whole file, a part at a time, and shows each entry once.
   void load(const Read& read, const std::function<void(const Entry&, size_t bytes)>& show);
   // It must be new. Returns its size on the disk.
-  size_t add(Entry entry);
+  size_t add(const Entry& entry);
   bool contains(EntryId id) const { return records_.contains(id); }
-  // Null if it is only on the disk. It is then read soon, and version() goes up.
-  const Entry* find(EntryId id) const;
+  // None if it is only on the disk. It is then read soon, and version() goes up.
+  std::optional<Entry> find(EntryId id) const;
+  // Has it read if it is only on the disk.
+  void prefetch(EntryId id) const;
   bool is_saved(EntryId id) const;
   // All messages among so many arrivals.
   bool has_saved_chat(uint64_t arrivals) const;
@@ -94,12 +96,14 @@ class Archive {
   const Shelf& shelf(Section section) const { return shelves_[section == Section::visits]; }
   Shelf& shelf(Section section) { return shelves_[section == Section::visits]; }
   Record& index(const Entry& entry, Extent extent);
+  std::optional<Entry> entry_in(ByteView record) const;
   void note_evictable(EntryId id);
 
   Key key_;
   std::unordered_map<EntryId, Record> records_;
   std::array<Shelf, 2> shelves_;
-  std::unordered_map<EntryId, Entry> in_memory_;
+  // As on the disk, which takes a third of the room.
+  std::unordered_map<EntryId, Bytes> in_memory_;
   std::deque<EntryId> evictable_;  // those of them that are on the disk too, the oldest first
   std::deque<EntryId> unsaved_;
   size_t unsaved_bytes_ = 0;

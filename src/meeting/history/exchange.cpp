@@ -81,7 +81,7 @@ bool Exchange::may_push(Instant now, const PeerId& author) {
 
 bool Exchange::is_news(const Entry& entry) const { return entry.stamp + kNewsComesWithin >= date_; }
 
-void Exchange::receive(Instant now, Peer from, Entry entry, bool pushed) {
+void Exchange::receive(Instant now, Peer from, const Entry& entry, bool pushed) {
   const EntryId id = entry.id;
   const auto* batch = entry.as<GuestVisits>();
   const int signatures = 1 + (batch ? static_cast<int>(batch->came.size()) : 0);
@@ -92,7 +92,7 @@ void Exchange::receive(Instant now, Peer from, Entry entry, bool pushed) {
   }
   const Section section = entry.section();
   const bool is_old = !pushed && !is_news(entry);
-  const bool is_taken = hooks_.take(std::move(entry));
+  const bool is_taken = hooks_.take(entry);
   on_its_way_.erase(id);
   has_news_for_fetchers_ = true;
   fetcher(section).note_come(now, from, id, is_taken, is_old);
@@ -100,10 +100,9 @@ void Exchange::receive(Instant now, Peer from, Entry entry, bool pushed) {
   // What a newcomer fetches is news only to those who are fetching too.
   if (is_old || !(pushed || fetcher(section).has_caught_up()))
     return announce(fetcher(section).companions(), id, from);
-  const Entry& held = *archive_.find(id);
-  if (section != Section::chat || !may_push(now, held.author)) return announce(partners(now), id, from);
+  if (section != Section::chat || !may_push(now, entry.author)) return announce(partners(now), id, from);
   for (const Peer partner : partners(now)) {
-    if (partner != from) outbox_.send(partner, Pushed{held}, Priority::news);
+    if (partner != from) outbox_.send(partner, Pushed{entry}, Priority::news);
   }
 }
 
@@ -165,7 +164,7 @@ void Exchange::handle(Peer from, const Want& want) {
   for (const EntryId id : want.ids) {
     if (owed.size() == kMostOwed || !archive_.contains(id) || contains(owed, id)) continue;
     owed.push_back(id);
-    std::ignore = archive_.find(id);  // so that the disk is read meanwhile
+    archive_.prefetch(id);
   }
 }
 
@@ -228,7 +227,7 @@ bool Exchange::serve(Peer peer, Contact& contact) {
   }
   constexpr size_t kInATurn = 4;
   for (size_t sent = 0; sent < kInATurn && !contact.owed.empty(); ++sent, contact.owed.pop_front()) {
-    const Entry* entry = archive_.find(contact.owed.front());
+    const std::optional<Entry> entry = archive_.find(contact.owed.front());
     if (!entry && archive_.contains(contact.owed.front())) break;
     if (entry) outbox_.send(peer, Fetched{*entry}, Priority::archive);
     has_sent = true;

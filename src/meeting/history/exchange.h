@@ -14,7 +14,7 @@ class Exchange {
     // Whether the history may be shared with that linked member.
     std::function<bool(Peer)> trusts;
     // Adds an authentic entry to the archive, unless it must be refused.
-    std::function<bool(Entry)> take;
+    std::function<bool(const Entry&)> take;
   };
   Exchange(const Archive& archive, const Log& log, const Mesh& mesh, Outbox& outbox, Counters& counters,
            bool founder, Hooks hooks);
@@ -24,7 +24,7 @@ class Exchange {
   // An entry of this node's own or of its guest's, which is in the archive.
   void publish(Instant now, const Entry& entry);
   // These must come from members who are trusted.
-  void receive(Instant now, Peer from, Entry entry, bool pushed);
+  void receive(Instant now, Peer from, const Entry& entry, bool pushed);
   void handle(Instant now, Peer from, const AskPart& ask);
   void handle(Instant now, Peer from, const PartHolds& holds);
   void handle(Instant now, Peer from, const Have& have);

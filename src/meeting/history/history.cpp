@@ -43,7 +43,7 @@ History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
       archive_(log.key()),
       quotas_(hooks_.account_of),
       exchange_(archive_, log, mesh, outbox, counters, founder,
-                {hooks_.trusts, [this](Entry entry) { return take(std::move(entry)); }}),
+                {hooks_.trusts, [this](const Entry& entry) { return take(entry); }}),
       custody_(archive_, transcript_, mesh, outbox, [this](EntryId id) { return is_safe_here(id); }),
       handover_(archive_, mesh, outbox, exchange_),
       has_own_file_(config.read_history),
@@ -73,19 +73,17 @@ void History::show(const Entry& entry, size_t bytes) {
   handover_.note_message(now_);
 }
 
-bool History::take(Entry entry) {
+bool History::take(const Entry& entry) {
   if (archive_.is_choked() || !quotas_.takes(entry.author, entry.section())) return false;
   const uint64_t by_chance = exchange_.is_news(entry) ? kMostOvertaken : 0;
   if (transcript_.skipped_by(entry) > by_chance && now_ >= skipped_at_ + kSkipCountsOnceIn &&
       fetcher(Section::chat).has_caught_up())
     skipped_at_ = now_;
-  const EntryId id = entry.id;
-  const size_t bytes = archive_.add(std::move(entry));
-  show(*archive_.find(id), bytes);
+  show(entry, archive_.add(entry));
   return true;
 }
 
-void History::publish(Instant now, Entry entry) {
+void History::publish(Instant now, const Entry& entry) {
   now_ = now;
   if (archive_.contains(entry.id) || !entry.is_in_range()) return;
   show(entry, archive_.add(entry));
@@ -119,19 +117,19 @@ Result<EntryId> History::say(HistoryMoment at, const std::string& text) {
   if (!saying_.has(at.now)) return fail("you are sending too fast; wait a moment");
   saying_.spend(at.now, kSaySpacing, (kSayBurst - 1) * kSaySpacing);
   const EntryId after = transcript_.order().empty() ? 0 : transcript_.order().rbegin()->id;
-  Entry message =
+  const Entry message =
       Entry::sign(mesh_.identity(), log_.key(), at.date, Post{self.run, said_++, after, self.name, text});
   const EntryId id = message.id;
-  publish(at.now, std::move(message));
+  publish(at.now, message);
   custody_.add(at.now, id);
   return id;
 }
 
-Result<> History::submit(Instant now, Entry message) {
+Result<> History::submit(Instant now, const Entry& message) {
   const EntryId id = message.id;
   const Result<> room = archive_.contains(id) ? Result<>{} : check_room(message.author);
   if (!room) return room;
-  publish(now, std::move(message));
+  publish(now, message);
   custody_.add(now, id);
   return {};
 }
@@ -162,8 +160,8 @@ bool History::handle(Instant now, Peer from, Message& message) {
     return true;
   }
   if (is_one_of<AskPart, Want>(message)) handover_.note_progress(now);
-  std::visit(Overloaded{[&](Pushed& m) { exchange_.receive(now, from, std::move(m.entry), true); },
-                        [&](Fetched& m) { exchange_.receive(now, from, std::move(m.entry), false); },
+  std::visit(Overloaded{[&](Pushed& m) { exchange_.receive(now, from, m.entry, true); },
+                        [&](Fetched& m) { exchange_.receive(now, from, m.entry, false); },
                         [&](AskPart& m) { exchange_.handle(now, from, m); },
                         [&](PartHolds& m) { exchange_.handle(now, from, m); },
                         [&](Have& m) { exchange_.handle(now, from, m); },

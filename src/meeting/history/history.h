@@ -37,9 +37,9 @@ class History {
 
   Result<EntryId> say(HistoryMoment at, const std::string& text);
   // A message that a guest of this node has signed. It must be authentic.
-  Result<> submit(Instant now, Entry message);
+  Result<> submit(Instant now, const Entry& message);
   // Adds an authentic entry that is new here, unless its quota is full.
-  bool take(Entry entry);
+  bool take(const Entry& entry);
   // This node's own word for the attendance.
   void write(HistoryMoment at, Body body);
 
@@ -67,7 +67,7 @@ class History {
 
  private:
   void show(const Entry& entry, size_t bytes);
-  void publish(Instant now, Entry entry);
+  void publish(Instant now, const Entry& entry);
   Result<> check_room(const PeerId& author) const;
   bool is_safe_here(EntryId id) const;
   void review_gaps(Instant now);
