@@ -229,6 +229,7 @@ std::string view_to_json(const View& view) {
   }
   if (!view.unsure_orders.empty()) state["unsure_orders"] = view.unsure_orders;
   if (!view.lost_removals.empty()) state["lost_removals"] = view.lost_removals;
+  if (!view.witnessed_removals.empty()) state["witnessed_removals"] = view.witnessed_removals;
   if (!view.void_orders.empty()) state["void_orders"] = view.void_orders;
   return dump(state);
 }

@@ -34,6 +34,9 @@ std::string describe_checks(const Json& state) {
         "two chairs' orders on {} have crossed, and the stricter holds, or else the later; give the right "
         "one again");
   check("lost_removals", "a dismissed chair had removed {}; that has lapsed, so remove or admit them");
+  check("witnessed_removals",
+        "before its dismissal a chair had removed {}; remove them again, or if that is false dismiss that "
+        "chair again and admit them");
   check("void_orders", "an order on {} is void, as its chair had been dismissed; a chair can give it again");
   check("may_lack_orders_of", "this node may lack orders that {:.8} claims to have");
   if (state.contains("date_unconfirmed"))

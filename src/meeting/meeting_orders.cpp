@@ -225,6 +225,7 @@ void Meeting::add_orders_to(View& view, const Member* guest, bool inside) const 
   if (!guest && log_.is_chair(viewer)) {
     view.unsure_orders = crossed_orders(log_);
     view.lost_removals = lost_removals(log_);
+    view.witnessed_removals = witnessed_removals(log_);
     for (Person& person : view.people)
       person.let_in_by = admission_of(log_, person.id, certificate_date()).let_in_by;
   }

@@ -43,12 +43,13 @@ struct View {
   std::vector<PeerId> hands;
   std::vector<PeerId> line;
   std::vector<PeerId> recording;
-  std::vector<std::string> unsure_orders;  // only for a chair
-  std::vector<std::string> lost_removals;  // the same
-  std::vector<std::string> void_orders;    // those that a dismissal has undone
-  std::vector<PeerId> may_lack_orders_of;  // they claimed more, and none came
-  bool date_is_unconfirmed = false;        // it matters to a certificate, and no chair or member bears it out
-  std::optional<EntryId> unmuting;         // the orders in force that have ended a ban on the user
+  std::vector<std::string> unsure_orders;       // only for a chair
+  std::vector<std::string> lost_removals;       // the same
+  std::vector<std::string> witnessed_removals;  // the same
+  std::vector<std::string> void_orders;         // those that a dismissal has undone
+  std::vector<PeerId> may_lack_orders_of;       // they claimed more, and none came
+  bool date_is_unconfirmed = false;  // it matters to a certificate, and no chair or member bears it out
+  std::optional<EntryId> unmuting;   // the orders in force that have ended a ban on the user
   std::optional<EntryId> unbarring;
   std::vector<Stop> stops;
   std::vector<EntryId> closings;  // only for a guest: for its goodbye

@@ -30,6 +30,11 @@ void add(std::vector<std::string>& all, std::string words) {
   if (!words.empty() && all.size() < kMostShown && !contains(all, words)) all.push_back(std::move(words));
 }
 
+std::string by_word_of(const PeerId& says, const PeerId& who, const std::string& name) {
+  return fmt::format("{}{}({:.8}), says {:.8}", name, name.empty() ? "" : " ", who.to_string(),
+                     says.to_string());
+}
+
 // No order that counts has replaced them, and the one in force says something else.
 std::vector<const Entry*> unanswered_of(const Log& log, const PeerId& chair) {
   std::vector<const Entry*> orders = log.orders().void_orders_of(chair);
@@ -71,9 +76,7 @@ std::vector<std::string> void_orders(const Log& log, const PeerId& viewer, Date 
 std::vector<std::string> lost_removals(const Log& log) {
   std::vector<std::string> people;
   const auto add_one = [&](const PeerId& who, const std::string& name, const PeerId& says) {
-    if (!log.is_chair(who) && !log.is_removed(who))
-      add(people, fmt::format("{}{}({:.8}), says {:.8}", name, name.empty() ? "" : " ", who.to_string(),
-                              says.to_string()));
+    if (!log.is_chair(who) && !log.is_removed(who)) add(people, by_word_of(says, who, name));
   };
   for (const PeerId& chair : log.orders().chairs().all()) {
     for (const Entry* order : unanswered_of(log, chair)) {
@@ -86,6 +89,16 @@ std::vector<std::string> lost_removals(const Log& log) {
     const bool is_answered =
         order && order->name() != instead && (order->basis || order->stamp >= notice.stamp);
     if (!is_answered && !log.is_removed(notice.author)) add_one(who, "", notice.author);
+  }
+  return people;
+}
+
+std::vector<std::string> witnessed_removals(const Log& log) {
+  std::vector<std::string> people;
+  for (const PeerId& id : log.removed()) {
+    const Entry& order = *log.find({kTopic<Certificate>, id});
+    if (!order.witness || log.is_chair(order.author)) continue;
+    add(people, by_word_of(order.witness->by, id, order.as<Removal>()->name));
   }
   return people;
 }

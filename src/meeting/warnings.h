@@ -13,5 +13,8 @@ std::vector<std::string> crossed_orders(const Log& log);
 std::vector<std::string> void_orders(const Log& log, const PeerId& viewer, Date today);
 // Those whose removal a dismissal has undone.
 std::vector<std::string> lost_removals(const Log& log);
+// Those who stay removed by a dismissed chair only because a witness says that it came first, and who that
+// is.
+std::vector<std::string> witnessed_removals(const Log& log);
 
 }  // namespace tidemesh::meeting

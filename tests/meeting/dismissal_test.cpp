@@ -423,6 +423,16 @@ TEST_F(FalseWitness, WhoStaysAwayCanSendTheVeryBytesThatATrueOneMustBeBelievedFo
   EXPECT_EQ(encode(Pushed{made_afterwards}), encode(Pushed{kept}));
 }
 
+TEST_F(FalseWitness, IsNamedToTheChairsUntilOneGivesThatOrderItself) {
+  order(ada, Verb::dismiss, bo);
+  bo_and_mal_remove(cy);
+  EXPECT_THAT(ada.run->meeting.view(now).witnessed_removals,
+              testing::ElementsAre(testing::EndsWith("says " + mal.id.to_string().substr(0, 8))));
+  EXPECT_THAT(di.run->meeting.view(now).witnessed_removals, testing::IsEmpty());
+  order(ada, Verb::remove, cy);
+  EXPECT_THAT(ada.run->meeting.view(now).witnessed_removals, testing::IsEmpty());
+}
+
 TEST_F(FalseWitness, IsShutOutByASecondDismissalWhichKeepsWhatStood) {
   order(bo, Verb::mute, di);
   order(ada, Verb::dismiss, bo);

@@ -95,6 +95,7 @@ export interface MeetingState {
   unsureOrders?: string[];
   /** Whose removals have lapsed with a dismissal, and who says so. */
   lostRemovals?: string[];
+  witnessedRemovals?: string[];
   /** What a chair gave orders on that a dismissal has undone. */
   voidOrders?: string[];
   /** For a guest: the public half of the key that the link in force carries, once a chair has replaced it. */

@@ -100,7 +100,15 @@ function forChairs(meeting: Meeting, panels: Panels): Notice[] {
   const late = state.people.flatMap(({ name, letInBy }) =>
     letInBy ? [`${name} (says ${nameOf(letInBy)})`] : [],
   );
-  const { chair, noRoom, waiting, unsureOrders = [], lostRemovals = [], voidOrders } = state;
+  const {
+    chair,
+    noRoom,
+    waiting,
+    unsureOrders = [],
+    lostRemovals = [],
+    witnessedRemovals = [],
+    voidOrders,
+  } = state;
   const atTheDoor = chair && waiting.length > 0 && panels.open !== "people";
   return [
     warning(
@@ -111,6 +119,11 @@ function forChairs(meeting: Meeting, panels: Panels): Notice[] {
     ...unsureOrders.map((subject) =>
       warning(
         `Two chairs' orders on ${subject} have crossed. The stricter holds, or else the later. Give the right one again.`,
+      ),
+    ),
+    ...witnessedRemovals.map((words) =>
+      warning(
+        `Before its dismissal a chair had removed ${words}. If that is false, the organiser must dismiss that chair again.`,
       ),
     ),
     ...lostRemovals.map((words) =>

@@ -1,1 +1,0 @@
-known_cpp_bug(silent-crash-in-a-cut meeting ALongCut DoesNotEndTheVisitsOfThoseWhoCrashWithoutAWord)
