@@ -33,6 +33,14 @@ std::vector<EntryId> orders_at_the_door(const Log& log) {
   return names;
 }
 
+// Every node holds each entry in about 1 kB, however few it lists. One more name adds 30 bytes to a push.
+bool may_extend(const Badges& last, const Badges& next) {
+  constexpr size_t kMostSentAgain = 5;
+  constexpr Date kRounding = 2;
+  return last.given.size() <= kMostSentAgain && last.run == next.run && last.under == next.under &&
+         last.started <= next.started + kRounding && next.started <= last.started + kRounding;
+}
+
 }  // namespace
 
 Doorkeeper::Doorkeeper(const Log& log, const Mesh& mesh, const Stopwatch& ages, Publish publish, Instant now,
@@ -199,12 +207,13 @@ void Doorkeeper::sign(const Moment& at, std::vector<Note*> notes) {
     const uint64_t place = (last ? last->as<Badges>()->place : random_()) % Badges::kPlaces + 1;
     const Stamp stamp = std::max(at.date, last ? last->stamp + 1 : 0);
     Badges batch{place, mesh_.self().run, started(at), (*next)->under};
+    if (last && may_extend(*last->as<Badges>(), batch)) batch = *last->as<Badges>();
     for (; next != notes.end() && (*next)->under == batch.under && batch.given.size() < Badges::kMostGiven;
          ++next) {
       batch.given.push_back({(*next)->name, (*next)->stay, stopwatch_ms((*next)->since)});
       (*next)->signed_as = batch.started;
     }
-    if (log_.find({kTopic<Badges>, self, place % Badges::kPlaces + 1})) register_newcomers(at, true);
+    if (log_.find({kTopic<Badges>, self, batch.place % Badges::kPlaces + 1})) register_newcomers(at, true);
     write(at.now, stamp, std::move(batch));
   }
   withdraw(at);
