@@ -5,7 +5,7 @@ namespace {
 
 using AnOldLink = Room;
 
-// Each call adds a badge by each of the two who come, and the log holds only so many by one author.
+// Every few calls add an entry by each of the two who come, and the log holds only so many by one author.
 TEST_F(AnOldLink, StillWorksForSomebodyWhoWasLastInOverAThousandCallsAgo) {
   step = 100ms;
   gather(ada, bo, cy, mal);
@@ -13,7 +13,7 @@ TEST_F(AnOldLink, StillWorksForSomebodyWhoWasLastInOverAThousandCallsAgo) {
   order(ada, Verb::remove, mal);
   for (Laptop* each : {&cy, &mal}) stop(*each);
   pass(60s);
-  for (size_t call = 0; call < Log::kMostOfOneAuthor + 100; ++call) {
+  for (size_t call = 0; call < 7 * Badges::kPlaces; ++call) {
     now += 4h;
     pass(4s);
   }
