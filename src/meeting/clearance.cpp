@@ -142,7 +142,7 @@ bool Clearance::clears(Chain& chain, std::vector<EntryId> opened) {
     const Late late = find_late_badge(chain, own, over);
     if (!late.is_in && !own.has_page) doubt_ = Doubt::roll_missing;
     was_listed_ = chain.size() == 1 && (own.row.flags & RollRow::kListed) != 0 && own.row.in == 0;
-    lacks_page_ |= !own.has_page;
+    lacks_page_ |= !own.has_page || (!orders_.page_for(closing, name_) && orders_.keeps_annex(closing));
     if (!late.is_in) {
       // There is no doubt about somebody whom an earlier closing shut out.
       const Doubt doubt = doubt_;

@@ -55,6 +55,8 @@ class Ledger {
   // The page of its roll that speaks for that name, or null.
   const Entry* page_for(const Entry& closing, const Fingerprint& name) const;
   std::vector<const Entry*> pages_of(const Entry& closing) const;
+  // Whether its roll and amendments are still kept, if they come.
+  bool keeps_annex(const Entry& order) const;
   bool has_whole_roll(const Entry& closing) const;
   std::span<const Entry* const> amendments_of(const Entry& closing) const;
   const Entry* redating_of(const Entry& order) const;
@@ -94,7 +96,6 @@ class Ledger {
   void review(const PeerId& chair, Change& change);
   void drop(EntryId name, Change& change);
   std::vector<const Order*> outranking(const Entry& order) const;
-  bool keeps_annex(const Entry& order) const;
   void trim(const Entry& order, Change& change);
 
   Key key_;

@@ -526,8 +526,9 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
           promise_copies(number, Custody::kCopies);
       }
       if (!item.is_removal() || item.by == member) continue;
-      const bool obeys = at(member).run->mesh.is_serving() && log.is_chair(at(item.by).id) &&
-                         log.by_id(Section::orders).contains(trace.ids.back());
+      const Entry* held = log.orders().find(trace.ids.back());
+      const bool obeys = at(member).run->mesh.is_serving() && log.is_chair(at(item.by).id) && held &&
+                         log.orders().counts(*held);
       trace.obeyed_since[member] = obeys ? std::min(trace.obeyed_since[member], now) : kNever;
       if (obeys && item.on[member] && now >= trace.obeyed_since[member] + 3s) item.obeyed_by.set(member);
     }
