@@ -143,11 +143,23 @@ std::vector<const Entry*> Chairs::pages_for(const Entry& order) const {
   return pages;
 }
 
-bool Chairs::is_witness(const PeerId& chair, const PeerId& member) const {
-  if (!has_chaired(chair)) return false;
-  const auto names_it = [&](const auto& each) { return lists(each.second, member) == Listed::yes; };
-  return std::ranges::any_of(people_.at(chair).dismissals, names_it) ||
-         std::ranges::any_of(people_.at(chair).old, names_it);
+Chairs::Endings Chairs::Person::endings_over(const Entry& order) const {
+  const auto term = std::ranges::find(terms, order.basis ? order.basis->term : 0,
+                                      [](const Term& each) { return each.appointment->id; });
+  if (term != terms.end()) return term->endings;
+  Endings endings;
+  for (const Dismissed& each : dismissals | std::views::values) endings.push_back(&each);
+  return endings;
+}
+
+// All countersigned copies have one id, so one that does not count would keep out one that does.
+bool Chairs::is_witness(const Entry& order, const PeerId& member) const {
+  if (!has_chaired(order.author)) return false;
+  const Person& author = people_.at(order.author);
+  const auto names_it = [&](const Dismissed& each) { return lists(each, member) == Listed::yes; };
+  return std::ranges::any_of(author.endings_over(order),
+                             [&](const Dismissed* each) { return names_it(*each); }) ||
+         (!order.basis && std::ranges::any_of(author.old | std::views::values, names_it));
 }
 
 // The rules of 0.2.0, frozen.
@@ -194,15 +206,7 @@ Chairs::Force Chairs::force_of(const Entry& order, const Fingerprint& name) cons
   const Person& author = found->second;
   if (!order.basis && !counted_in_old_log(author, order, name)) return Force::none;
 
-  const auto term = std::ranges::find(author.terms, order.basis ? order.basis->term : 0,
-                                      [](const Term& each) { return each.appointment->id; });
-  Endings endings;
-  if (term != author.terms.end()) {
-    endings = term->endings;
-  } else {
-    for (const Dismissed& each : author.dismissals | std::views::values) endings.push_back(&each);
-  }
-  if (outlasts(author, endings, order, name)) return Force::full;
+  if (outlasts(author, author.endings_over(order), order, name)) return Force::full;
 
   if (!order.basis || lets_in(order) || !term_of(order.author)) return Force::lapsed;
   const bool is_refused = std::ranges::any_of(author.terms, [&](const Term& each) {

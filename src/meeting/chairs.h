@@ -42,8 +42,8 @@ class Chairs {
   Force force_of(const Entry& order, const Fingerprint& name) const;
   // The pages of its author's dismissals that speak for it or for its witness.
   std::vector<const Entry*> pages_for(const Entry& order) const;
-  // A dismissal of that chair names that member.
-  bool is_witness(const PeerId& chair, const PeerId& member) const;
+  // A dismissal that ends that order's term names that member.
+  bool is_witness(const Entry& order, const PeerId& member) const;
 
   // For the next appointment or dismissal of that member: the dismissals to name, the latest first.
   std::vector<uint64_t> to_follow(const PeerId& id, size_t most) const;
@@ -73,6 +73,7 @@ class Chairs {
 
     std::set<uint64_t> followed_from(std::vector<uint64_t> numbers) const;
     Endings endings_of(const Entry& appointment) const;
+    Endings endings_over(const Entry& order) const;
   };
 
   // Old rolls may be unveiled, so both forms of the name are needed.

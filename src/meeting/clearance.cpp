@@ -48,6 +48,12 @@ void Clearance::note(const Entry* ground) {
   if (ground && !contains(grounds_, ground)) grounds_.push_back(ground);
 }
 
+bool Clearance::is_removed(const PeerId& issuer) {
+  if (!log_.is_removed(issuer)) return false;
+  note(log_.find({kTopic<Certificate>, issuer}));
+  return true;
+}
+
 bool Clearance::clears(const Entry& order) {
   doubt_ = Doubt::none;
   closings_seen_ = 0;
@@ -108,7 +114,7 @@ Clearance::Found Clearance::look_up(const Chain& chain, const Fingerprint& name)
       if (late.row.name != name) continue;
       note(amendment);
       found.row.over = std::max(found.row.over, late.row.over);
-      if (late.row.in <= found.row.in || log_.is_removed(late.by)) continue;
+      if (late.row.in <= found.row.in || is_removed(late.by)) continue;
       found.row.in = late.row.in;
       found.row.flags |= late.row.flags;
       found.by = &late.by;
@@ -195,7 +201,7 @@ bool Clearance::is_in_time(const Chain& chain, const BadgeBook::Badge& badge, co
   const Badges& batch = *badge.entry->as<Badges>();
   const PeerId& issuer = badge.issuer->id;
   const Date closed = orders_.date_of(closing);
-  if (names_any(batch.under, chain) || log_.is_removed(issuer) ||
+  if (names_any(batch.under, chain) || is_removed(issuer) ||
       (closing.subject() == kDoor && badge.date() + kLongestMeeting < closed))
     return false;
   const Entry* withdrawal =
@@ -249,7 +255,13 @@ Clearance::Late Clearance::find_late_badge(const Chain& chain, const Found& own,
       seen.insert(badge.issuer->name);
       steps.push_back({badge.issuer->name, look_up(chain, badge.issuer->name), next, &badge});
       const RollRow& row = steps.back().found.row;
-      if (row.in <= row.over && !is_exempt(log_, badge.issuer->id, today_)) continue;
+      if (row.in <= row.over && !is_exempt(log_, badge.issuer->id, today_)) {
+        // The holder may have yet to hear that it no longer chairs.
+        for (const Entry* word : orders_.chairs().entries_about(badge.issuer->id)) {
+          if (!roll_of(word->body) || roll_of(word->body)->page == 0) note(word);
+        }
+        continue;
+      }
 
       note(log_.orders().chairs().term_of(badge.issuer->id));
       note(log_.find({kTopic<Certificate>, badge.issuer->id}));

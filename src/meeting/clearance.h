@@ -64,6 +64,7 @@ class Clearance {
   Late find_late_badge(const Chain& chain, const Found& own, Stay over);
   bool is_in_time(const Chain& chain, const BadgeBook::Badge& badge, const Found& holder, Doubt& doubt);
   void note(const Entry* ground);
+  bool is_removed(const PeerId& issuer);
 
   const Log& log_;
   const Ledger& orders_;

@@ -31,7 +31,7 @@ void Countersigner::keep(Instant now, Date today, Entry removal) {
   const Chairs& chairs = log_.orders().chairs();
   const PeerId& self = mesh_.self().id;
   const PeerId who = removal.subject().who;
-  if (chairs.is_witness(removal.author, self)) {
+  if (chairs.is_witness(removal, self)) {
     removal.countersign(mesh_.identity(), log_.key());
     return publish_(now, std::move(removal));
   }

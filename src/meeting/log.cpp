@@ -40,7 +40,7 @@ Log::Verdict Log::weigh(const Entry& entry) const {
 
 // All witnessed copies have one id, so a made-up witness must not take the place of a true one.
 bool Log::has_false_witness(const Entry& order) const {
-  return order.witness && !orders_.chairs().is_witness(order.author, order.witness->by);
+  return order.witness && !orders_.chairs().is_witness(order, order.witness->by);
 }
 
 Log::Verdict Log::weigh_order(const Entry& order) const {

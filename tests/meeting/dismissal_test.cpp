@@ -433,6 +433,21 @@ TEST_F(FalseWitness, IsNamedToTheChairsUntilOneGivesThatOrderItself) {
   EXPECT_THAT(ada.run->meeting.view(now).witnessed_removals, testing::IsEmpty());
 }
 
+TEST_F(FalseWitness, OfAnEarlierTermKeepsOutNoTrueOne) {
+  order(ada, Verb::dismiss, bo);
+  order(ada, Verb::appoint, bo);
+  order(ada, Verb::remove, mal);
+  const Entry removal = ordered_by(bo, Removal{di.id});
+  order(ada, Verb::dismiss, bo);
+  for (const Laptop* witness : {&mal, &cy}) {
+    Entry copy = removal;
+    copy.countersign(Identity{witness->seed}, key);
+    push(cy, copy);
+    pass(1s);
+    EXPECT_EQ(ada.log().is_removed(di.id), witness == &cy);
+  }
+}
+
 TEST_F(FalseWitness, IsShutOutByASecondDismissalWhichKeepsWhatStood) {
   order(bo, Verb::mute, di);
   order(ada, Verb::dismiss, bo);
