@@ -30,12 +30,17 @@ Somebody in doubt waits even at a locked door, where a chair can see them. A fir
 | each link waits a random time, and signs if it has seen fewer than two | Fine on fast lines. Where news is slow nobody has seen any, so all sign: 60 nodes at the least pace fetched about 700 kB each, and compared for over three minutes. |
 | **the member asks two links** | Two for each member, whatever the pace. The other links keep a note, and sign it only if a closing would put that member out. |
 
+Each entry takes about 1 kB of every node's memory, so one for each badge made a visit cost 3,565 bytes. An issuer now adds to its last entry until that has six, which gave about 2,320.
+
 ## What the seeded tests found
 
 - A member held its own goodbye, which nobody else had. It was out by its own log and in by all others', for good. Now whichever of two linked members is out shows its grounds.
 - A node that had just started served such a leaver until the badges came, since catching up waits only for orders. So a chair repeats each such goodbye in an amendment. With no chair there, that moment remains.
 - A closing was repeated to every link ahead of its roll. On the thinnest line no page had left after 2 s.
+- An outsider was sent the orders that shut it out, but not the removal or dismissal that had voided its badge. Two members then took themselves to be in, and met only each other.
 
 ## Not done
+
+A page of a roll that dies with its chair is never replaced, and members then disagree about those on it. That broke most of the drawn meetings with a flood that failed, where rolls are long. A chair's node could close the door again by itself, since that opens nothing.
 
 A newcomer still fetches every roll and certificate before it plays, and a roll is drawn up on the thread that carries media.

@@ -32,6 +32,7 @@ The first three were weighed on paper. The last was played in a model of some hu
 
 A dismissal lists the orders that stand, as before, but an order now names its author's appointment, so no date decides which term it belongs to.
 A deputy who is dismissed and appointed again while away gets back its orders that restrict. One that it has itself taken back stays void: seed 18 of the drawn meetings first showed that as a lost removal, and the judge had to learn it.
+All countersigned copies of a removal have one id. A copy whose witness only another term's dismissal had named was kept, did not count, and kept out a copy that did: two logs with one hash disagreed. Such a witness is now stripped.
 
 ## Old logs and old programs
 
