@@ -174,12 +174,11 @@ bool Clearance::clears_continued(Chain& chain, const std::vector<EntryId>& opene
     });
   };
   for (const EntryId name : closing.as<Closing>()->continues) {
+    if (was_opened([&](const Basis& basis) { return contains(basis.replaces, name); })) continue;
     const Entry* earlier = orders_.find(name);
     if (!earlier && let_in_by_) doubt_ = Doubt::roll_missing;
     if (!earlier && let_in_by_) return false;
-    if (!earlier || !earlier->as<Closing>() || ++closings_seen_ > kMostClosingsSeen ||
-        was_opened([&](const Basis& basis) { return contains(basis.replaces, name); }))
-      continue;
+    if (!earlier || !earlier->as<Closing>() || ++closings_seen_ > kMostClosingsSeen) continue;
     note(earlier);
     chain.push_back(earlier);
     const bool is_cleared =
