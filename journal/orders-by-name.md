@@ -47,3 +47,4 @@ A pass carried a stamp that its host chose, so a host with a fast clock could ma
 ## How we know
 
 `Model` plays seven people on the real code, with cuts, kills, old and empty disks, wrong clocks and a cheat, and compares the outcome with what truly happened. It prints how often each property applied, so that none holds for want of cases.
+Of seeds 10,000 to 10,999, 998 held. One showed grounds that were too few, which is mended. Seed 10,659 is the [missing page](badges.md#not-done).

@@ -77,8 +77,16 @@ test("a visit runs from Join to Leave", async (t) => {
     await press(guest, "Leave");
   });
 
-  await t.test("a second tab takes the first one's place, which is told so", async () => {
+  await t.test("a guest who has left is kept out by a later lock", async () => {
+    await eventually("it has left", async () => String(await names("people")) === "Ada");
+    await tidemesh(chair.state, "chair", "door", "locked");
     await join(guest, "Cy");
+    await guest.getByRole("heading", { name: "This meeting is locked" }).waitFor();
+    assert.deepEqual(await names("people"), ["Ada"]);
+  });
+
+  await t.test("a second tab takes the first one's place, which is told so", async () => {
+    await tidemesh(chair.state, "chair", "door", "open");
     await eventually("it is listed", async () => String(await names("people")) === "Ada,Cy");
     const second = await guest.context().newPage();
     await second.goto(guest.url());
@@ -86,15 +94,6 @@ test("a visit runs from Join to Leave", async (t) => {
     await guest.getByText("You have opened this meeting somewhere else").first().waitFor();
     await press(second, "Leave");
     await eventually("it has left", async () => String(await names("people")) === "Ada");
-  });
-
-  await t.test("a guest who has left is kept out by a later lock", async () => {
-    await tidemesh(chair.state, "chair", "door", "locked");
-    await guest.reload();
-    await guest.getByText("This meeting is locked").first().waitFor();
-    if (await guest.getByLabel("Your name").isVisible()) await join(guest, "Cy");
-    await guest.getByRole("heading", { name: "This meeting is locked" }).waitFor();
-    assert.deepEqual(await names("people"), ["Ada"]);
   });
 
   await t.test("nobody is at the door before they have given a name and joined", async () => {
