@@ -2,6 +2,7 @@
 
 #include "relay/records.h"
 
+#include "keys/key_records.h"
 #include "mesh/messages.h"
 #include "route/messages.h"
 #include "target.h"
@@ -30,6 +31,11 @@ void run(ByteView input) {
     Reader again{bytes};
     TM_CHECK(read_message(again) && again.empty());
   }
+  if (Reader in{input}; const std::optional<KeyRecord> record = read_key_record(in)) {
+    const Bytes bytes = encode(*record);
+    Reader again{bytes};
+    TM_CHECK(read_key_record(again) && again.empty());
+  }
   if (input.empty() || input[0] < kFirstRelayRecord) return;
   if (Reader in{input}; const std::optional<MediaRecord> record = read_media_record(in)) {
     const auto* forward = std::get_if<Forward>(&*record);
@@ -51,6 +57,8 @@ std::vector<Bytes> seeds() {
   inputs.push_back(written(Quiet{{{StreamId{1}, 1}}}));
   inputs.push_back(written(Flowing{{StreamId{1}}}));
   inputs.push_back(written(Feed{.live = true, .path = {RunTag{1}}}));
+  inputs.push_back(encode(KeyRecord{GivenKeys{{{.run = RunTag{1}, .number = 1, .barriers = {{2}}}}}}));
+  inputs.push_back(encode(KeyRecord{KeyReceipt{RunTag{1}, 1, {2}}}));
   return inputs;
 }
 

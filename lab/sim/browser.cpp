@@ -12,7 +12,9 @@ Browser::Browser(const Seed& identity, uint64_t seed, const Invitation& invitati
       name_(std::move(name)),
       hosts_(invitation, seed),
       tick_(GuestHosts::kTick, now),
-      playout_(events_, invitation.deadline, now) {}
+      playout_(events_, invitation.deadline, now),
+      keys_(invitation.secret, invitation.deadline),
+      secrets_(derive_key(identity, std::to_string(seed))) {}
 
 void Browser::handle_datagram(Instant now, ByteView bytes) {
   const std::optional<guest_wire::Packet> packet = guest_wire::read(bytes);
@@ -24,6 +26,8 @@ void Browser::handle_datagram(Instant now, ByteView bytes) {
     if (&*line != hosts_.host()) continue;
     std::visit(Overloaded{[&](const guest::Frame& frame) { take(now, frame); },
                           [&](const guest::Answer& answer) { take(now, answer); },
+                          [&](const guest::DrawKey& draw) { take(now, draw); },
+                          [&](const guest::SourceKey& given) { take(now, given); },
                           [&](const guest::Target& target) { events_.emplace_back(TargetRate{target.rate}); },
                           [&](const guest::KeyWanted& wanted) {
                             if (wanted.track == Track::video) events_.emplace_back(KeyFrameWanted{});
@@ -45,6 +49,10 @@ void Browser::take(Instant now, const guest::Frame& frame) {
   }
   std::optional<PlainFrame> plain = source->second.seal.open(frame.number, frame.sealed);
   if (!plain) return;
+  if (!keys_.decrypt(source->second.id, frame.stream, frame.number, *plain)) {
+    keyless_.emplace_back(now, frame);
+    return;
+  }
   const Instant sent_at = std::min(hosts_.host()->to_own_clock(now, plain->sent_at + frame.offset), now);
   // After a pause in the stream, nothing waits for the frames in between.
   if (now - playout_.tally(frame.stream).offered_at > invitation_.deadline * 10) playout_.stop(frame.stream);
@@ -52,6 +60,22 @@ void Browser::take(Instant now, const guest::Frame& frame) {
                  {source->second.id, frame.stream, frame.number, plain->info, sent_at, sent_at + frame.lasts,
                   std::move(plain->data)},
                  plain->since_previous);
+}
+
+void Browser::take(Instant now, const guest::SourceKey& given) {
+  keys_.tidy(now);
+  keys_.add(now, given.source, given.key);
+  for (const auto& [came_at, frame] : std::exchange(keyless_, {})) {
+    if (now < came_at + invitation_.deadline) take(now, frame);
+  }
+}
+
+void Browser::take(Instant now, const guest::DrawKey& draw) {
+  own_key_number_ = std::max(own_key_number_ + 1, draw.number);
+  MediaKey key{run_, own_key_number_, secrets_.next(), draw.barriers};
+  key.sign(identity_, invitation_.secret);
+  own_keys_.add(key, now + draw.lead);
+  hosts_.host()->send(guest::OwnKey{key});
 }
 
 void Browser::take(Instant, guest::Answer answer) {
@@ -65,6 +89,7 @@ void Browser::handle_timeout(Instant now) {
   if (!tick_.due(now) || !hosts_.tick(now)) return;
   taken_in_ = false;
   sending_.clear();
+  own_keys_ = {};
   if (hosts_.host()) arrive(*hosts_.host());
 }
 
@@ -123,7 +148,8 @@ Result<FrameNumber> Browser::publish(Instant now, Instant handed_at, Track track
   own.on = true;
   GuestLine& host = *hosts_.host();
   return own.accept(host.hosts_now(now) - (now - handed_at), info, data)
-      .map([&](const OwnTrack::Numbered& accepted) {
+      .map([&](OwnTrack::Numbered accepted) {
+        own_keys_.encrypt(now, track, accepted.number, accepted.frame);
         host.send_timely(
             now, guest::Publish{track, accepted.number,
                                 sending_.at(track).seal.seal(identity_, accepted.number, accepted.frame)});

@@ -3,6 +3,8 @@
 #include "base/periodic.h"
 #include "base/result.h"
 #include "client/messages.h"
+#include "keys/key_ring.h"
+#include "keys/own_keys.h"
 #include "node/own_tracks.h"
 #include "playout/playout.h"
 #include "sim/guest_hosts.h"
@@ -47,6 +49,8 @@ class Browser {
   void arrive(GuestLine& host);
   void take(Instant now, const guest::Frame& frame);
   void take(Instant now, guest::Answer answer);
+  void take(Instant now, const guest::DrawKey& draw);
+  void take(Instant now, const guest::SourceKey& given);
   // It is said again to each new host.
   void say(api::Request request);
   void tell_host(const api::Request& request);
@@ -65,6 +69,11 @@ class Browser {
   Playout playout_;
   std::map<StreamId, Source> sources_;
   std::map<Track, Sending> sending_;
+  KeyRing keys_;
+  std::vector<std::pair<Instant, guest::Frame>> keyless_;  // and when each came
+  OwnKeys own_keys_;
+  KeyNumber own_key_number_ = 0;
+  SecretSource secrets_;
 };
 
 }  // namespace tidemesh::lab

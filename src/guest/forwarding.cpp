@@ -209,6 +209,7 @@ bool Guests::refresh(Instant now) {
     }
   }
   tell_delivery();
+  follow_keys(now);
   std::erase_if(streams_, [&](const auto& each) { return !ranks.contains(each.first); });
 
   std::vector<StreamId> wanted;
@@ -237,7 +238,8 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
     if (guest.size_changes.awaits_key_frame(id, frame.info.key)) ask_for_key_frame(now, guest, id);
     // What is late already would count against its line.
     if (play_by < now + guest.downlink.rtt().value_or(0ms)) continue;
-    auto& [since, named_at] = taken->second;
+    auto& [since, named_at, key] = taken->second;
+    give_keys(guest_id, guest, signer, run_of(id), key);
     since = std::min(since, now);
     const bool named = now < since + kNamingSpan || now >= named_at + kNamingSpan;
     if (named) named_at = now;

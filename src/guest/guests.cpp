@@ -43,11 +43,12 @@ std::vector<RunTag> sorted_runs(const Mesh& mesh) {
 
 }  // namespace
 
-Guests::Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meeting& meeting, size_t most,
-               const Key& secret, Instant now)
+Guests::Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meeting& meeting, MediaKeys& keys,
+               size_t most, const Key& secret, Instant now)
     : context_(context),
       delivery_(delivery),
       meeting_(meeting),
+      keys_(keys),
       most_(std::min(most, meeting::kMostGuestsOfOneHost)),
       runs_(secret),
       random_(~context.seed),
@@ -83,6 +84,7 @@ void Guests::handle(Instant now, GuestId id, Request request) {
                  },
                  [&](Ping& m) { answer(now, id, guest, m); }, [&](Challenge) { prove_self(now, id, guest); },
                  [&](Inquire& m) { bear_witness(now, id, guest, m.about); },
+                 [&](OwnKey& m) { take_key(now, guest, m.key); },
                  [&](Arrive& m) { take_in(now, id, guest, m); },
                  [&](Submit& m) { submit(now, id, guest, std::move(m.entry)); },
                  [&](Publish& m) { publish(now, guest, m); },
@@ -182,6 +184,7 @@ void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arriva
   hosting.pass = pass;
   hosting.stage = fits ? Hosting::Stage::here : Hosting::Stage::no_room;
   meeting_.host(now, *(guest.hosting = hosting));
+  ask_for_key(now, id, guest);
   tell(id, Answer{fits ? Answer::Verdict::taken_in : Answer::Verdict::no_room});
 }
 
@@ -367,7 +370,7 @@ void Guests::publish(Instant now, Guest& guest, const Publish& published) {
     return;
   std::optional<PlainFrame> frame =
       guest.intake.open(now, context_.secret, guest.hosting->pass, context_.deadline, published);
-  if (!frame) return;
+  if (!frame || !guest.keys.allows(now, frame->key_number)) return;
   const StreamId stream = stream_of(guest.run, published.track);
   delivery_.publish_for_guest(now, stream, published.number, *frame);
   context_.delivered.push_back(

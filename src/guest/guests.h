@@ -8,8 +8,10 @@
 #include "control/size_changes.h"
 #include "guest/company.h"
 #include "guest/intake.h"
+#include "guest/key_duties.h"
 #include "guest/receipts.h"
 #include "guest/room.h"
+#include "keys/media_keys.h"
 #include "meeting/meeting.h"
 #include "relay/delivery.h"
 
@@ -30,8 +32,8 @@ struct Outgoing {
 // come over the connection that connect() named.
 class Guests {
  public:
-  Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meeting& meeting, size_t most,
-         const Key& secret, Instant now);
+  Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meeting& meeting, MediaKeys& keys,
+         size_t most, const Key& secret, Instant now);
 
   // For the transport. Calls about an unknown id do nothing.
 
@@ -87,6 +89,7 @@ class Guests {
   struct Taken {
     Instant since = kNever;
     Instant named_at = kLongAgo;  // when a frame last said whose it was
+    KeyNumber key = 0;            // the latest of its source's that the guest has been sent
   };
   struct Guest {
     Key connection;
@@ -97,6 +100,7 @@ class Guests {
     std::set<meeting::EntryId> grounds;       // that it has been sent
     std::optional<meeting::Hosting> hosting;  // as the meeting has been told
     Intake intake;
+    KeyDuties keys;
     bool is_owed_doors = false;  // they were left out of its last greeting
     Instant arrived_at = kLongAgo;
     std::vector<RunTag> present_at_arrival{};  // of the members, in order
@@ -153,10 +157,15 @@ class Guests {
   void forget_streams_that_changed_hands();
   void tell_delivery();
   void ask_for_key_frame(Instant now, Guest& guest, StreamId stream);
+  void ask_for_key(Instant now, GuestId id, Guest& guest);
+  void take_key(Instant now, Guest& guest, const MediaKey& key);
+  void give_keys(GuestId id, const Guest& guest, const PeerId& source, RunTag run, KeyNumber& given);
+  void follow_keys(Instant now);
 
   const DeliveryContext context_;
   Delivery& delivery_;
   meeting::Meeting& meeting_;
+  MediaKeys& keys_;
   size_t most_;
   SecretSource runs_;              // whoever could foresee a run could claim it first
   std::deque<RunTag> spent_runs_;  // by the latest arrivals

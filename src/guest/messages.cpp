@@ -49,7 +49,7 @@ Bytes encode(const Request& request) {
                    out.u32(m.number);
                    out.bytes(m.sealed);
                  },
-                 [](Depart) {}, [](Leave) {}, [](Challenge) {},
+                 [&](const OwnKey& m) { m.key.write(out); }, [](Depart) {}, [](Leave) {}, [](Challenge) {},
                  [&](const Inquire& m) { out.bytes(m.about.key); }},
       request);
   return bytes;
@@ -85,6 +85,9 @@ std::optional<Request> decode_request(ByteView bytes) {
       break;
     case 8:
       request = Leave{};
+      break;
+    case 9:
+      request = OwnKey{MediaKey::read(in)};
       break;
     default:
       in.reject();
@@ -133,6 +136,15 @@ Bytes encode(const Notice& notice) {
                         [&](const Word& m) {
                           out.bytes(m.about.key);
                           out.u8(static_cast<uint8_t>(m.verdict));
+                        },
+                        [&](const DrawKey& m) {
+                          out.varint(m.number);
+                          write_us(out, m.lead);
+                          m.barriers.write(out);
+                        },
+                        [&](const SourceKey& m) {
+                          out.bytes(m.source.key);
+                          m.key.write(out);
                         },
                         [&](const Ground& m) { write_ground(out, m.entry); }},
              notice);

@@ -4,6 +4,7 @@
 
 #include "base/address.h"
 #include "base/frame.h"
+#include "keys/media_key.h"
 #include "meeting/entry.h"
 
 // What a guest and its host say to each other, beside the local API. docs/protocol.md gives the bytes.
@@ -45,8 +46,13 @@ struct Inquire {
   PeerId about;
 };
 
+// Answers a DrawKey.
+struct OwnKey {
+  MediaKey key;
+};
+
 // A message's type on the wire is its place in its list. Only ever append.
-using Request = std::variant<Hello, Ping, Arrive, Submit, Publish, Depart, Challenge, Inquire, Leave>;
+using Request = std::variant<Hello, Ping, Arrive, Submit, Publish, Depart, Challenge, Inquire, Leave, OwnKey>;
 
 // From a host.
 
@@ -111,8 +117,20 @@ struct Word {
   Verdict verdict = Verdict::cannot_tell;
 };
 
-using Notice =
-    std::variant<Greeting, Pong, Answer, Frame, Target, KeyWanted, Receipt, Company, Proof, Word, Ground>;
+// The guest is to draw a media key that names these orders, and to send under it after the lead.
+struct DrawKey {
+  KeyNumber number = 0;  // at least
+  Duration lead{};
+  meeting::BarrierNames barriers;
+};
+// Of a stream that the guest is sent.
+struct SourceKey {
+  PeerId source;
+  MediaKey key;
+};
+
+using Notice = std::variant<Greeting, Pong, Answer, Frame, Target, KeyWanted, Receipt, Company, Proof, Word,
+                            Ground, DrawKey, SourceKey>;
 
 Bytes encode(const Request& request);
 Bytes encode(const Notice& notice);

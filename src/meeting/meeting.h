@@ -3,6 +3,7 @@
 #include "base/periodic.h"
 #include "meeting/amender.h"
 #include "meeting/author.h"
+#include "meeting/barriers.h"
 #include "meeting/config.h"
 #include "meeting/countersigner.h"
 #include "meeting/guest_list.h"
@@ -43,6 +44,12 @@ class Meeting {
   Result<> check_caught_up(Instant now) const;
   // True if that may have changed for anybody since the last call.
   bool take_change() { return std::exchange(floor_changed_, false); }
+
+  // Sends that order ahead of all else, if it is held, to a member that cannot wait for gossip to bring it.
+  void send_order(Instant now, Peer to, EntryId name) {
+    if (const Entry* order = find_barrier(log_, name)) outbox_.repeat_order(to, *order);
+    outbox_.flush(now);
+  }
 
   // For the guests of this node.
 

@@ -22,6 +22,7 @@ namespace guest {
 class Guests;
 }
 class Delivery;
+class MediaKeys;
 class Mesh;
 class Uplink;
 struct DeliveryContext;
@@ -125,6 +126,7 @@ class Node {
     Mesh& mesh;
     Uplink& uplink;
     Delivery& delivery;
+    MediaKeys& keys;
   };
   Insides insides();
 

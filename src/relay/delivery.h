@@ -3,10 +3,13 @@
 #include "base/tuning.h"
 #include "control/target.h"
 #include "mesh/mesh.h"
+#include "relay/key_carrier.h"
 #include "relay/uplink.h"
 #include "wire/frame_seal.h"
 
 namespace tidemesh {
+
+struct StreamRoute;
 
 // Lopsided last miles put a clock estimate out by half the difference between the source's and the
 // receiver's, and a difference of 10 ms is always allowed for; for more, see Caution. The rest is for a clock
@@ -76,6 +79,10 @@ class Delivery {
   virtual void publish_for_guest(Instant, StreamId, FrameNumber, const PlainFrame&) {}
   virtual bool poll_guests_key_request(StreamId) { return false; }
   virtual RateLimit steer_guests_camera(StreamId, Rate /*following*/, RateRange) { return {}; }
+
+  // Media keys follow the streams' routes. Under a delivery that carries none, no source draws any.
+  virtual bool carry_keys(KeyCarrier&) { return false; }
+  virtual const StreamRoute* route_of(StreamId) const { return nullptr; }
 
   // Starts to hand over whatever others depend on this node for. It can go once handed_over().
   virtual void leave(Instant) {}

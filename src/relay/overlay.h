@@ -44,6 +44,12 @@ class Overlay : public Delivery {
   bool poll_guests_key_request(StreamId stream) override { return router_.poll_key_request(stream); }
   RateLimit steer_guests_camera(StreamId stream, Rate following, RateRange range) override;
 
+  bool carry_keys(KeyCarrier& keys) override {
+    keys_ = &keys;
+    return true;
+  }
+  const StreamRoute* route_of(StreamId stream) const override { return router_.route(stream); }
+
   StreamState diagnose(Instant now, StreamId stream) const override;
   void explain_deadline(Instant now, StreamId stream, StreamStatus& status) const override;
   size_t streams_relayed() const override;
@@ -68,6 +74,7 @@ class Overlay : public Delivery {
   Repair repair_{context_};
   Receiver receiver_{context_, distributor_, repair_, router_};
   Unmixer unmixer_{context_.counters, frames_};
+  KeyCarrier* keys_ = nullptr;
   size_t media_in_payload_ = 0;  // records, so far
   Instant next_ask_ = kNever;
   Periodic tidying_;

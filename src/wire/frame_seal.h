@@ -11,6 +11,10 @@ namespace tidemesh {
 
 inline constexpr Duration kMaxSincePrevious = 16'383ms;  // the most that two bytes hold
 
+// Counts a run's media keys from 1. At four a second it lasts for eight years.
+using KeyNumber = uint32_t;
+inline constexpr KeyNumber kLastKeyNumber = 1 << 30;
+
 // A frame as its source wrote it.
 struct PlainFrame {
   FrameInfo info;
@@ -18,6 +22,7 @@ struct PlainFrame {
   Duration since_previous;  // from the stream's previous frame to this one, rounded up to 1 ms; saturates
   Bytes data;
   Signature signature{};  // its source's, once it has been opened
+  KeyNumber key_number = 0;  // if not zero, `data` is encrypted under that media key: see keys/
 };
 
 inline constexpr size_t kMaxSealedFrameBytes = kMaxFrameBytes + 96;

@@ -19,6 +19,7 @@ import { Inbox } from "./inbox";
 import { type Bytes, Identity, sha256 } from "./keys";
 import { keepDoors } from "./known_doors";
 import { type Access, Line } from "./line";
+import { OwnKeys } from "./media_keys";
 import { ask, type Door, type Told } from "./messages";
 import { FrameSeal } from "./seal";
 import { Unsent } from "./unsent";
@@ -58,6 +59,7 @@ export class GuestConnection extends Connection {
   private closings: string[] = [];
   private ticketInForce: string | undefined;
   private tracks = new Map<Track, { seal: FrameSeal; number: number; sentAt: number }>();
+  private readonly ownKeys: OwnKeys;
   private readonly unsent = new Unsent();
   private everybody: Member[] = [];
   private watched: Watched[] = [];
@@ -72,6 +74,7 @@ export class GuestConnection extends Connection {
     // Of the whole link, since one with the same secret may lead to other doors.
     this.meetingId = sha256(utf8(invitation.text)).then(toHex);
     this.author = new Author(identity, invitation, recall("guestName") ?? "Guest");
+    this.ownKeys = new OwnKeys(identity, invitation.secret);
     this.inbox = new Inbox(invitation, (frame) => this.frame.raise(frame));
     this.dialling = new Dialling(invitation.doors);
     this.hosts = new Hosts(
@@ -153,13 +156,10 @@ export class GuestConnection extends Connection {
     const [now, number] = [performance.now(), own.number];
     const sentAt = line.clock.nodeNow(now);
     this.tracks.set(track, { seal: own.seal, number: number + 1, sentAt });
-    void own.seal
-      .seal(identity, number, {
-        ...content,
-        sentAt,
-        sincePrevious: sentAt - own.sentAt,
-        captureLead: now - capturedAt,
-      })
+    const frame = { ...content, sentAt, sincePrevious: sentAt - own.sentAt, captureLead: now - capturedAt };
+    void this.ownKeys
+      .encrypt(now, track, number, frame)
+      .then((encrypted) => own.seal.seal(identity, number, encrypted))
       .then((sealed) => line.sendTimely(ask.publish(track, number, sealed)));
   }
 
@@ -204,6 +204,12 @@ export class GuestConnection extends Connection {
     switch (told.type) {
       case "frame":
         return void this.inbox.take(told.frame, line.clock);
+      case "drawKey":
+        return void this.ownKeys
+          .draw(performance.now(), line.greeting!.run, told.draw)
+          .then((key) => line.send(ask.ownKey(key)));
+      case "sourceKey":
+        return void this.inbox.keys.add(told.source, told.key);
       case "target":
         return this.target.raise(told.kbps);
       case "keyWanted":
@@ -235,6 +241,7 @@ export class GuestConnection extends Connection {
   private moveTo(line: Line | null): void {
     this.unsent.loseHost();
     this.tracks.clear();
+    this.ownKeys.clear();
     this.trouble = this.joined ? PROBLEMS.lost : "";
     this.admitted = this.connected = false;
     this.refusedBy = null;

@@ -2,6 +2,7 @@ import { type NodeClock, readClocks } from "../node/clock";
 import type { Stream } from "../node/messages";
 import type { Frame, PeerId, StreamStatus, Track } from "../node/model";
 import type { Invitation } from "./invitation";
+import { KeyRing } from "./media_keys";
 import type { SealedFrame } from "./messages";
 import { FrameSeal } from "./seal";
 import { Sequencer } from "./sequencer";
@@ -32,6 +33,7 @@ const keyOf = (source: PeerId, track: Track) => `${source} ${track}`;
 export class Inbox {
   /** Frames that failed their signatures. */
   forged = 0;
+  readonly keys: KeyRing;
   private readonly named = new Map<number, { source: PeerId; seal: FrameSeal }>();
   private readonly runs = new Map<string, Run>();
   private unchecked = 0;
@@ -41,7 +43,9 @@ export class Inbox {
   constructor(
     private readonly invitation: Invitation,
     private readonly play: (frame: Frame) => void,
-  ) {}
+  ) {
+    this.keys = new KeyRing(invitation.secret, invitation.deadlineMs);
+  }
 
   async take(
     { stream, number, offset, lasts, source: given, sealed }: SealedFrame,
@@ -57,12 +61,14 @@ export class Inbox {
     if (!source || !seal || this.unchecked >= MAX_UNCHECKED) return;
     const cameAt = performance.now();
     this.unchecked++;
-    const plain = await seal.open(number, sealed);
+    const opened = await seal.open(number, sealed);
     this.unchecked--;
-    if (!plain) return void this.forged++;
+    if (!opened) return void this.forged++;
+    const plain = await this.keys.decrypt(source, stream, number, opened);
+    if (!plain) return;
 
     const now = readClocks();
-    const { sentAt: signedAt, sincePrevious, captureLead, ...content } = plain;
+    const { sentAt: signedAt, sincePrevious, captureLead, keyNumber: _, ...content } = plain;
     // Whatever the clocks say, it was sent before it arrived.
     const sentAt = Math.min(clock.toPage(signedAt + offset, now), cameAt);
     const playBy = sentAt + Math.min(lasts, deadlineMs);

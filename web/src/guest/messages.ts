@@ -5,6 +5,7 @@ import { readStream, type Stream, TRACKS } from "../node/messages";
 import type { PeerId, Size, Track } from "../node/model";
 import { type Address, readAddress } from "./invitation";
 import type { Bytes } from "./keys";
+import type { DrawKey } from "./media_keys";
 import type { Word } from "./witnesses";
 
 const { u8, u32 } = write;
@@ -20,6 +21,7 @@ export const ask = {
   challenge: () => concat([u8(6)]),
   inquire: (about: PeerId) => concat([u8(7), write.id(about)]),
   leave: () => concat([u8(8)]),
+  ownKey: (key: Uint8Array) => concat([u8(9), key]),
   /** It fills a packet, and the node passes it over. */
   padding: () => new Uint8Array(1200).fill(0xff),
 };
@@ -75,6 +77,8 @@ export type Told =
   | { type: "proof"; signature: Bytes }
   | { type: "ground"; ground: Bytes }
   | { type: "word"; word: Word }
+  | { type: "drawKey"; draw: DrawKey }
+  | { type: "sourceKey"; source: PeerId; key: Bytes }
   | { type: "receipt"; refusal: string };
 
 function readGreeting(from: Reader): Greeting {
@@ -133,6 +137,13 @@ export function readTold(bytes: Bytes): Told | null {
       return { type: "word", word: { about: from.id(), admitted: [true, false][from.u8()] ?? null } };
     case 10:
       return { type: "ground", ground: from.bytes() as Bytes };
+    case 11:
+      return {
+        type: "drawKey",
+        draw: { number: from.varint(), leadMs: from.u32() / 1000, barriers: from.bytes() },
+      };
+    case 12:
+      return { type: "sourceKey", source: from.id(), key: from.bytes() as Bytes };
     default:
       return null;
   }

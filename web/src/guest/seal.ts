@@ -17,6 +17,8 @@ export interface PlainFrame extends FrameInfo {
   sincePrevious: number;
   captureLead: number;
   data: Uint8Array;
+  /** If it is given and not zero, `data` is encrypted under that media key. */
+  keyNumber?: number;
 }
 
 function writeText({
@@ -28,18 +30,21 @@ function writeText({
   sincePrevious,
   captureLead,
   data,
+  keyNumber = 0,
 }: PlainFrame): Bytes {
   const reference = Math.min(refersBack, LONG_REFERENCE);
   const leadUs = Math.floor(1000 * Math.max(0, Math.min(captureLead, MAX_LEAD_MS)));
+  const more = 2 * leadUs + Number(keyNumber > 0);
   const ticks = Math.floor(sentAt * 10);
   return concat([
     write.u8(
-      Number(key) | (layer << 1) | (CODECS.indexOf(codec) << 3) | (reference << 5) | (leadUs > 0 ? 128 : 0),
+      Number(key) | (layer << 1) | (CODECS.indexOf(codec) << 3) | (reference << 5) | (more > 0 ? 128 : 0),
     ),
     write.varint(ticks < 0 ? -2 * ticks - 1 : 2 * ticks),
     write.varint(Math.ceil(Math.max(0, Math.min(sincePrevious, MAX_SINCE_PREVIOUS_MS)))),
     ...(reference === LONG_REFERENCE ? [write.varint(refersBack)] : []),
-    ...(leadUs > 0 ? [write.varint(leadUs)] : []),
+    ...(more > 0 ? [write.varint(more)] : []),
+    ...(keyNumber > 0 ? [write.varint(keyNumber)] : []),
     data,
   ]);
 }
@@ -47,16 +52,31 @@ function writeText({
 function readText(from: Reader): PlainFrame {
   const [flags, zigzag, sincePrevious] = [from.u8(), from.varint(), from.varint()];
   const reference = (flags >> 5) & 3;
+  const refersBack = reference === LONG_REFERENCE ? from.varint() : reference;
+  const more = flags & 128 ? from.varint() : 0;
   return {
     key: (flags & 1) === 1,
     layer: (flags >> 1) & 3,
     codec: CODECS[(flags >> 3) & 3]!,
     sentAt: (zigzag % 2 ? -(zigzag + 1) : zigzag) / 20,
     sincePrevious,
-    refersBack: reference === LONG_REFERENCE ? from.varint() : reference,
-    captureLead: flags & 128 ? from.varint() / 1000 : 0,
+    refersBack,
+    captureLead: Math.floor(more / 2) / 1000,
+    keyNumber: more % 2 ? from.varint() : 0,
     data: from.bytes(),
   };
+}
+
+export const cipherOf = (key: Bytes): Promise<CryptoKey> =>
+  crypto.subtle.importKey("raw", key, "AES-CTR", false, ["encrypt"]);
+
+/** Encrypts or decrypts, under a nonce that is given as its high and its low half. */
+export async function mask(cipher: CryptoKey, [high, low]: [number, number], text: Bytes): Promise<Bytes> {
+  const counter = new DataView(new ArrayBuffer(16));
+  counter.setUint32(4, high);
+  counter.setUint32(8, low);
+  counter.setUint32(12, 2);
+  return new Uint8Array(await crypto.subtle.encrypt({ name: "AES-CTR", counter, length: 32 }, cipher, text));
 }
 
 /** Seals or opens the frames of one stream. */
@@ -75,7 +95,7 @@ export class FrameSeal {
       concat([utf8("tidemesh frame key 1"), write.id(source), writeStream(stream)]),
       32,
     );
-    this.cipher = crypto.subtle.importKey("raw", key, "AES-CTR", false, ["encrypt"]);
+    this.cipher = cipherOf(key);
     this.heading = concat([utf8("tidemesh frame 1"), macOf(key, new Uint8Array())]);
   }
 
@@ -107,11 +127,6 @@ export class FrameSeal {
   }
 
   private async mask(number: number, text: Bytes): Promise<Bytes> {
-    const counter = new DataView(new ArrayBuffer(16));
-    counter.setUint32(8, number);
-    counter.setUint32(12, 2);
-    return new Uint8Array(
-      await crypto.subtle.encrypt({ name: "AES-CTR", counter, length: 32 }, await this.cipher, text),
-    );
+    return mask(await this.cipher, [0, number], text);
   }
 }

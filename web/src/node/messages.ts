@@ -86,6 +86,8 @@ export const streamOf = (run: number, track: Track): Stream => ({
   track,
 });
 
+export const runOf = ({ stream }: Stream): number => Math.floor((stream % 2 ** 32) / 2);
+
 export const writeStream = ({ stream, track }: Stream): Uint8Array =>
   track === "thumbnail" ? concat([u32(THUMBNAIL_FOLLOWS), u32((stream - 2 ** 32) / 2)]) : u32(stream);
 

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <variant>
+
+#include "keys/media_key.h"
+#include "relay/key_carrier.h"
+
+// The key records, as docs/protocol.md lays them out.
+namespace tidemesh {
+
+// Of one run, in order. There is at least one.
+struct GivenKeys {
+  std::vector<MediaKey> keys;
+};
+
+struct KeyReceipt {
+  RunTag run{};
+  KeyNumber number = 0;                     // of the last that was given
+  std::vector<meeting::EntryId> lacking{};  // the orders without which its sender cannot pass that on
+};
+
+struct KeyWant {
+  RunTag run{};
+  KeyNumber number = 0;
+};
+
+// To subscribers: there is such a key, but this node lacks the orders to pass it on.
+struct KeyWithheld {
+  RunTag run{};
+  KeyNumber number = 0;
+};
+
+using KeyRecord = std::variant<GivenKeys, KeyReceipt, KeyWant, KeyWithheld>;
+
+Bytes encode(const KeyRecord& record);
+std::optional<KeyRecord> read_key_record(Reader& in);
+
+}  // namespace tidemesh

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "keys/media_key.h"
+
+namespace tidemesh {
+
+// From the drawing of a key to its first frame. It has that long to reach every viewer, and their gateways to
+// get the orders that it names. See journal/media-keys.md.
+inline constexpr Duration kKeyLead = 500ms;
+// For those who are out with no new order, as when a certificate expires. It costs a viewer of forty cameras
+// about 1 kbit/s.
+inline constexpr Duration kKeyRenewal = 60s;
+
+// When a source draws a key. A guest's host keeps one for it.
+class KeySchedule {
+ public:
+  // If one is due, how long it is to wait for its first frame. Call it whenever the orders may have changed,
+  // and several times a second. A meeting that has never shut anybody out needs none.
+  std::optional<Duration> poll(Instant now, const meeting::BarrierNames& in_force, bool is_sending);
+
+ private:
+  meeting::BarrierNames named_;
+  Instant drawn_at_ = kLongAgo;
+  Instant renew_at_ = kNever;
+  bool was_sending_ = false;
+};
+
+// The keys under which a source sends, now and soon.
+class OwnKeys {
+ public:
+  void add(const MediaKey& key, Instant from);
+  // Under the latest whose time has come, if any.
+  void encrypt(Instant now, Track track, FrameNumber number, PlainFrame& frame);
+
+ private:
+  struct Drawn {
+    Instant from;
+    Aead cipher;
+  };
+  void drop_superseded(Instant now);
+
+  std::map<KeyNumber, Drawn> drawn_;
+};
+
+}  // namespace tidemesh
