@@ -21,7 +21,14 @@ It avoids the runs of its last 2,048 arrivals, since a guest that came back unde
 The tests are `ClaimedRuns.AGuestIsListedThoughAClaimToItsRunCameFirst`, `.AGuestIsListedThoughEverybodyHadHeardOfAnotherGuestWithItsRun` and `.ANewcomerThatWasToldOfANodeWithAGuestsRunPutsThatRight`.
 The tests of a guest that moves to another run are now `EqualClaims`, where no host owns its runs.
 
-To earn a run that begins like a given host's takes 2^35 hashes, over two hours of a core, and less if any of several hosts will do. Then the claims are equal, and the first wins as before: `known.guests-run-claimed-first`.
+To earn a run that begins like a given host's takes 2^35 hashes, over two hours of a core, and less if any of several hosts will do. Then the claims are equal, and the first wins as before.
+
+**Second fix.** The host never learnt who had won, so a guest that had lost stayed hidden for good. Quiet guests made that easier: the attendance gives their runs away, and nobody keeps those for them until they send.
+Now a host sends its guest on if it hears of a rival before, or within 1.5 s of, the guest's first track. A later rival has come second everywhere, and still moves nobody. The tests are `EqualClaims.AGuestIsListedThoughAnEqualClaimToItsRunCameFirst` and `.AGuestWhoseRunWasTakenWhileItWasQuietIsHeardWhenItSpeaks`.
+This only narrows the hole. A guest moves at most every 10 s, the cheat can race it again, and now costs it a move even when it loses.
+
+**A prefix that the host earns anew when it sees a rival** was the plan, and was dropped by arithmetic, unbuilt. A cheat who searches for one prefix finds all the others on the way. After the same 2^35 hashes it holds a proof for 63% of the 2^19, so a new prefix wastes none of its hours.
+What would end it is a run that is earned whole for each guest, by its page or by its host, so that to match it takes 2^47 hashes. That puts a proof in every pass, and 16 ms of native work before every change of host.
 
 **Considered.** Letting a handshake win would let the cheat take anybody's run at any time. Drawing a new run only repeats the race. A hash of the key with no work in it leaves 31 bits, which take minutes.
 

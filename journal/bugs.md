@@ -199,7 +199,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [two-frames-for-one-number](bug-two-frames-for-one-number.md): Honest carriers were shunned for what a source had signed twice.
 - [passed-knocks-counted-as-bad](bug-passed-knocks-counted-as-bad.md): Honest members were counted as bad for the knocks that they passed on.
 - [evict](bug-evict.md): A member could put out any guest by claiming its run.
-- [run-claimed-first](bug-run-claimed-first.md): A member that claimed a newcomer's run first hid the newcomer. With hours of work it still can a guest.
+- [run-claimed-first](bug-run-claimed-first.md): A member that claimed a newcomer's run first hid the newcomer. With hours of work it still can a guest, for 10 s at a time.
 - [false-pause](bug-false-pause.md): A gateway withheld streams for good by saying that their sources had paused.
 - [thin-bridge](bug-thin-bridge.md): Honest gateways were accused just after a cut, and the cameras later settled too low.
 - [late-spoiler](bug-late-spoiler.md): A relay that spoils symbols can still cost a frame long after it began. Open.

@@ -24,6 +24,8 @@ constexpr Duration kEntrySpacing = 250ms;
 constexpr int kEntryBurst = 40;
 // A move stops a guest's pictures for a moment, so nobody can make it move more often than this.
 constexpr Duration kShortestContestedStay = 10s;
+// A claim that is heard of later than this after a guest has come second at every node.
+constexpr Duration kNewsSpreadsWithin = 1500ms;
 // With the most connections, well over a third of a host's runs are still free.
 constexpr size_t kMostSpentRuns = kRunsOfAHost / 2;
 constexpr int kMostDraws = 64;
@@ -188,15 +190,17 @@ void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arriva
   tell(id, Answer{fits ? Answer::Verdict::taken_in : Answer::Verdict::no_room});
 }
 
-// Between two claims that are as good, each node goes by the first that it heard of. One that joins later
-// hears of both at once, and cannot tell. So the guest is sent on, and comes back under a run that this node
+// Between two claims that are as good, each node goes by the first that it heard of. An early rival may
+// have won that race anywhere, and a node that joins later cannot tell. So the guest is sent on, and comes back under a run that this node
 // will hear of before any copy.
-bool Guests::needs_another_run(Instant now, const Guest& guest) const {
+bool Guests::needs_another_run(Instant now, Guest& guest) const {
   if (!guest.is_here()) return false;
   if (meeting_.has_lost_run(guest.hosting->pass)) return true;
   const bool contested =
       meeting_.is_contested(guest.hosting->pass) || context_.mesh.is_claimed_by_a_node(guest.run);
+  if (contested) guest.contested_at = std::min(guest.contested_at, now);
   if (!contested || now < guest.arrived_at + kShortestContestedStay) return false;
+  if (guest.announced_at != kNever && guest.contested_at < guest.announced_at + kNewsSpreadsWithin) return true;
   for (const Peer peer : context_.mesh.members()) {
     const RunTag run = context_.mesh.member(peer).run;
     if (std::ranges::binary_search(guest.present_at_arrival, run)) continue;
@@ -342,6 +346,7 @@ void Guests::follow_tracks(Instant now, GuestId id, Guest& guest) {
   if (announced == sent || !afford(now, guest.work)) return;
   if (told.microphone != microphone) told.speech_frames = intake.next_number(Track::speech);
   announced = sent;
+  guest.announced_at = std::min(guest.announced_at, now);
   meeting_.host(now, told);
 }
 

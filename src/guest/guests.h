@@ -103,6 +103,8 @@ class Guests {
     KeyDuties keys;
     bool is_owed_doors = false;  // they were left out of its last greeting
     Instant arrived_at = kLongAgo;
+    Instant announced_at = kNever;  // when the meeting was first told of a track of its
+    Instant contested_at = kNever;  // when another claim to its run was first heard of
     std::vector<RunTag> present_at_arrival{};  // of the members, in order
     OwedReceipts receipts;
     std::optional<std::pair<RunTag, uint64_t>> refused{};     // the run and number of a message
@@ -139,7 +141,7 @@ class Guests {
   bool may_know_doors(const Guest& guest) const;
   std::optional<Duration> price_for(const Guest& guest) const;
   void take_in(Instant now, GuestId id, Guest& guest, const Arrive& arrival);
-  bool needs_another_run(Instant now, const Guest& guest) const;
+  bool needs_another_run(Instant now, Guest& guest) const;
   void see_off(Instant now, Guest& guest, meeting::End end);
   void dismiss(Instant now, GuestId id, Guest& guest, Answer::Verdict why);
   void submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry);

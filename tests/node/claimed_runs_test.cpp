@@ -308,14 +308,32 @@ TEST_F(ClaimedRuns, AGuestIsListedThoughAClaimToItsRunCameFirst) {
   EXPECT_TRUE(lists(0, guest.identity.id()));
 }
 
-TEST_F(EqualClaims, DISABLED_AGuestIsListedThoughAnEqualClaimToItsRunCameFirst) {
+TEST_F(EqualClaims, AGuestIsListedThoughAnEqualClaimToItsRunCameFirst) {
   Guest& guest = guests.emplace_back(kSecret, 0);
   const guest::Arrive arrival = guest.greet(now, *nodes[1]);
   say(0, twin_node(guest.pass.run, made_up));
   run_for(20ms);
   guest.send(now, arrival);
+  guest.host->guests().set_microphone(now, guest.id, true);
   run_for(30s);
   EXPECT_TRUE(lists(0, guest.identity.id()) || guest.verdict == Verdict::no_room);
+}
+
+// The attendance gives away a quiet guest's run long before the others keep it for that guest.
+TEST_F(EqualClaims, AGuestWhoseRunWasTakenWhileItWasQuietIsHeardWhenItSpeaks) {
+  Guest& guest = add(1);
+  run_for(12s);
+  claim(made_up, guest.pass.run, true);
+  run_for(2s);
+  guest.sends = true;
+  guest.host->guests().set_microphone(now, guest.id, true);
+  run_for(500ms);
+  ASSERT_EQ(guest.verdict, Verdict::no_room);
+
+  waiting[1].clear();
+  arrive(guest, 1);
+  run_for(2s);
+  expect_unharmed(guest);
 }
 
 TEST_F(ClaimedRuns, AGuestIsListedThoughEverybodyHadHeardOfAnotherGuestWithItsRun) {

@@ -1,1 +1,0 @@
-known_cpp_bug(guests-run-claimed-first node EqualClaims AGuestIsListedThoughAnEqualClaimToItsRunCameFirst)
