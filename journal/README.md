@@ -145,6 +145,8 @@ All the other entries follow, by subject.
 - [fuzzing](fuzzing.md): fuzzing a whole call from inside it.
 - [eased-tests](eased-tests.md): what became of each test that was eased, and each promise that was narrowed.
 - [scoreboard](scoreboard.md): a table of figures over several seeds, in place of marks on the wording of reports.
+- [test-time](test-time.md): where the time of the tests went, and the two lanes that they run in.
+- [lint](lint.md): linting only what is new, with no git history.
 - [audit](audit.md): the promises, checked by code written from the documents alone.
 - [drawn-meetings](drawn-meetings.md): orders, chat and visits among faults, drawn from a seed.
 - [promises-check](promises-check.md): the last check of every promise with real processes, row by row.
