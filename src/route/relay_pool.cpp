@@ -10,7 +10,6 @@
 namespace tidemesh {
 namespace {
 
-constexpr size_t kRelaysForEachSpoiler = 4;  // see journal/bug-late-spoiler.md
 constexpr Duration kRosterRetry = 150ms;
 // A relay that hears of a vacated seat can let that link go. There is no hurry.
 constexpr Duration kVacancyTold = 2s;
@@ -170,17 +169,10 @@ void RelayPool::handle_seat_delays(Peer from, const SeatDelays& report) {
 void RelayPool::handle_refusal(Peer from, const Refusal& refusal) {
   const std::optional<Peer> peer = context_.mesh.find(refusal.relay);
   if (!peer) return;
-  Relay* relay = relays_.find(*peer);
-  if (!relay) return;
-  relay->bar_from(from);
-  // Otherwise each subscriber loses a frame to it, whenever it is first drawn for that one. Two liars can say
-  // the same of any relay, so most of the pool is beyond their reach.
-  if (relay->bars() > 1 && spoilers_.size() < relays_.size() / kRelaysForEachSpoiler && !contains(spoilers_, *peer))
-    spoilers_.push_back(*peer);
+  if (Relay* relay = relays_.find(*peer)) relay->bar_from(from);
 }
 
 void RelayPool::forget(Peer peer) {
-  std::erase(spoilers_, peer);
   relays_.erase_if([&](const Relay& relay) { return relay.peer == peer; });
   for (Relay& relay : relays_) relay.unseat(peer);
 }
@@ -229,8 +221,7 @@ void RelayPool::recruit(Instant now) {
 bool RelayPool::has_failed(Instant now, Peer relay) const {
   using Duty = FailureDetector::Duty;
   return context_.failures.has_failed(now, relay, Duty::relay) ||
-         context_.failures.has_failed(now, relay, Duty::deliver) || contains(context_.convicted, relay) ||
-         contains(spoilers_, relay);
+         context_.failures.has_failed(now, relay, Duty::deliver) || contains(context_.convicted, relay);
 }
 
 bool RelayPool::is_local(Peer peer) const {

@@ -31,7 +31,6 @@ class Relay {
   void unseat(Peer subscriber);
   // For as long as the subscriber keeps its seat, whatever the relay reports.
   void bar_from(Peer subscriber);
-  size_t bars() const { return std::ranges::count(places_, true, &Place::barred); }
   void learn(const SeatDelays& report);
   // The roster, if it is time to send it.
   std::optional<Roster> poll_roster(Instant now, const Mesh& mesh);
@@ -114,7 +113,6 @@ class RelayPool {
 
   RouteContext& context_;
   FlatMap<Peer, Relay> relays_;
-  std::vector<Peer> spoilers_;  // relays that are used for nobody, on the word of two subscribers
   Duration queue_{};
   Supply all_;
   Supply public_;
