@@ -40,8 +40,20 @@ Of 60 fresh chaos seeds, 47 held before and 47 with a first version. Of 40 more 
 Now an excuse lasts for 3 s, and a new one counts only after a second without. Both calls then play 99.9% from 6 s after the lies begin (`Cheats.SoIsOneThatSkims*`). The cost is that a gateway which really is overloaded for longer is asked about too, and left if others do better.
 Four sources that sent nothing and said that they did (`starve`) cost the other streams no frame.
 
+**Third fix.** The longest freezes were traced, and had nothing to do with witnesses. The cheat had owned to one frame more than its viewers had. That made it the Watchdog's case, which needs several missing frames, so neither acted until the stream had been quiet for a second.
+Now a gateway that owns to under four more counts as claiming a pause. The last two columns bound what signed pauses could gain: there a viewer leaves the moment that a camera is overdue, with no witness, as if it had asked for the source's signature and got none.
+
+| `hush`, 20 s, longest freeze | before | with the fix | leaving at once, without the fix | leaving at once, with it |
+| --- | --- | --- | --- | --- |
+| seed 1 | 1,339 ms | 826 | 1,367 | 566 |
+| seed 2 | 1,046 | 937 | 1,045 | 1,360 |
+| seed 3 | 1,130 | 798 | 1,105 | 525 |
+
+So signed pauses would have gained nothing by themselves, and with the fix they would meet the test's 600 ms on two seeds of three. Leaving at once also served fewer pairs on seed 2, 95% against 100%. They were not built: an honest gateway whose own upstream has failed has no signature to show either, and would lose its viewers.
+What is left is the search for two witnesses in a region that is nearly all behind the cheat, which took up to 650 ms, and viewers who move from one cheat to the next.
+
 **Still open.** A gateway that owns to having frames is left in half a second, and these take up to twice that, or longer if the next is a cheat too. Witnesses are few when most viewers share the gateway.
 One that keeps back under one frame in twenty is not told from a lossy path. Nor is one that keeps back some from everybody.
-Signed keep-alives from the source would need no witness, but would cost every viewer several signature checks a second for each silent microphone. They were not tried.
+Signed keep-alives from the source would need no witness, but would cost every viewer several signature checks a second for each silent microphone.
 
 **Found by** earlier work on the project. The review of b8965d0 listed it as known.

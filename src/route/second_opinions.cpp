@@ -89,9 +89,9 @@ SecondOpinions::Lack SecondOpinions::lack_of(Instant now, const StreamRoute& str
   if (!has_room || stream.next_frame == 0 || stream.layers_needed() < kAllLayers) return Lack::none;
   // If one upstream after another has let it down, it is this node that is at fault.
   if (upstream.shortfall.is_grave() && context_.withholders.size() < kMostWithholders) return Lack::some;
-  // One that does not answer, or owns to having frames, is the Watchdog's.
+  // One that does not answer, or owns to having more frames than can just have been lost, is the Watchdog's.
   const bool claims_pause = upstream.answered_at > stream.done_at + stream.frame_interval &&
-                            upstream.feed.next_frame <= stream.next_frame;
+                            upstream.feed.next_frame < uint64_t{stream.next_frame} + kLeastAhead;
   const Duration patience = stream.frame_interval + kQuietAfter + context_.failures.allowance(now);
   return claims_pause && quiet_for > patience ? Lack::all : Lack::none;
 }
