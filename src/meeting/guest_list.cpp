@@ -7,8 +7,8 @@
 
 namespace tidemesh::meeting {
 
-GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting* const> own, Date today,
-                      const GuestList& before) {
+GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting* const> own,
+                      const std::function<bool(const PeerId&)>& admits, const GuestList& before) {
   GuestList list;
   const auto add = [&](const Hosting& hosting) {
     const Pass& pass = hosting.pass;
@@ -62,8 +62,7 @@ GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting*
                         .microphone = hosting.microphone,
                         .thumbnail = hosting.thumbnail,
                         .speech_frames = static_cast<uint32_t>(hosting.speech_frames)};
-    (standing_of(log, id, today) == Standing::admitted ? list.admitted : list.outside)
-        .push_back({member, pass.host});
+    (admits(id) ? list.admitted : list.outside).push_back({member, pass.host});
   }
   return list;
 }

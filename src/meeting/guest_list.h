@@ -24,8 +24,8 @@ struct GuestList {
 };
 // Anybody can sign a pass for any run. It goes to the host that owns it, or else stays with whoever had it
 // `before`.
-GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting* const> own, Date today,
-                      const GuestList& before);
+GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting* const> own,
+                      const std::function<bool(const PeerId&)>& admits, const GuestList& before);
 
 // All the rest, as their hosts' batches tell. They have no streams, so nothing but the list of people, the
 // count and the attendance rests on this.

@@ -140,7 +140,11 @@ void Meeting::review_guests(Instant now) {
   const std::vector<const Hosting*> own = visits_.guests().here();
   guests_rebuilding_.is_stale = false;
   if (log_.all<Hosting>().empty() && guests_.latest.empty() && own.empty()) return;
-  guests_ = list_guests(log_, mesh_, own, certificate_date(), guests_);
+  // As for nodes: a closing comes ahead of its roll, and those who were served stay meanwhile.
+  const auto admits = [&](const PeerId& id) {
+    return standing_by(id, certificate_date()) == Standing::admitted;
+  };
+  guests_ = list_guests(log_, mesh_, own, admits, guests_);
   guests_rebuilding_.not_before = now + std::ssize(guests_.latest) * kRestPerName;
   // Or the others would give its run to the rival.
   for (const Hosting* guest : own) {
