@@ -26,6 +26,8 @@ class Guests : public testing::Test {
     std::map<Track, size_t> frames;  // that have passed their signatures
     std::vector<std::string> receipts;
     Rate target;
+    KeyNumber key_given = 0;   // the latest, of any source
+    KeyNumber key_needed = 0;  // by the latest frame
   };
 
   explicit Guests(bool earned = false) : earn_runs(earned) {
@@ -144,11 +146,13 @@ class Guests : public testing::Test {
             [&](const guest::Answer& m) { guest.verdict = m.verdict; },
             [&](const guest::Greeting& m) { guest.doors = m.doors; },
             [&](const guest::Target& m) { guest.target = m.rate; },
+            [&](const guest::SourceKey& m) { guest.key_given = m.key.number; },
             [&](const guest::Receipt& m) { guest.receipts.push_back(m.refusal); },
             [&](const guest::Frame& m) {
               if (m.source) sources[m.stream] = *m.source;
               const auto frame = FrameSeal{kSecret, sources.at(m.stream), m.stream}.open(m.number, m.sealed);
               ASSERT_TRUE(frame);
+              guest.key_needed = frame->key_number;
               EXPECT_LE(m.offset + m.lasts, 150ms);
               guest.frames[track_of(m.stream)] += now <= outgoing.expires;
             },
