@@ -41,7 +41,7 @@ Simulated, in `tests/sim/media_keys_test.cpp`: 40 nodes and 4 guests in two regi
 
 The last two gain nothing in a call this small. They stay for the far gateway, where a feed's half second is the whole lead, and for gossip that is slower than it was here. Neither case has been measured.
 
-On seeds 11 to 30 no honest node lost a frame for want of a key in any of the five cases, and on 21 to 30, where guests were watched too, no guest even waited for one outside the first case. In four of those 100 runs a pair fell under 98% of its frames. The two that were looked at ran from one guest to another, and began to miss before the first order. So the tests judge the share of all frames, and not each pair.
+On seeds 11 to 30 no honest node lost a frame for want of a key in the four cases that count that, and no newcomer waited for one. On 21 to 30, where guests were watched too, no guest even waited for one except behind a host that ignored the order. In four of those 100 runs a pair fell under 98% of its frames. The two that were looked at ran from one guest to another, and began to miss before the first order. So the tests judge the share of all frames, and not each pair.
 
 The test with a lock also found a fault outside the keys. A closing travels ahead of its roll, and nodes had a grace for that but guests none, so a guest's viewers lost a third of a second at each lock.
 
