@@ -53,6 +53,7 @@ The simulated daily call, seed 101, 26 s, with an order at 17, 20 and 23 s. Mute
 | --- | --- | --- | --- | --- |
 | three mutes | | 100% | 99.9939% | 1.2630 |
 | three removals | 0 | 100% | 99.9945% | 1.2650 |
+| seed 202, 24 s: one removal, and then three within 0.1 s | 0 | 100% | 99.9942% | 1.2704 |
 
 Five real processes at 2% loss, with the removed member able to reach only a relay. Both were changed so as to believe no new order, and the source spoke 50 frames a second. In each of three runs the removed member played 25 frames after the order, which is the half second, and was then fed some 300 that it could not open. The honest viewer played 340 of 340.
 `page.guest_keys` has real browsers as guests and sources through three removals.
