@@ -118,6 +118,8 @@ class Guests {
     std::vector<StreamId> left_out;  // in the size that it wants, if it gets none or a smaller
     SizeChanges size_changes;
 
+    // Spends from its allowance of work.
+    bool afford(Instant now);
     bool is_here() const { return hosting && hosting->stage == meeting::Hosting::Stage::here; }
   };
   // One that some guest wants.
@@ -132,33 +134,50 @@ class Guests {
   // Null unless the meeting lists this very key under its run.
   const GuestMember* admitted(const Guest& guest) const;
   void tell(GuestId id, Notice notice) { outbox_.push_back({id, std::move(notice)}); }
-  RunTag draw_run();
+
+  // greeting.cpp
   void greet(GuestId id, Guest& guest, const Hello& hello);
   void answer(Instant now, GuestId id, Guest& guest, Ping ping);
   void prove_self(Instant now, GuestId id, Guest& guest);
-  void bear_witness(Instant now, GuestId id, Guest& guest, const PeerId& about);
   void send_greeting(GuestId id, Guest& guest);
   bool may_know_doors(const Guest& guest) const;
   std::optional<Duration> price_for(const Guest& guest) const;
+
+  // testimony.cpp
+  void bear_witness(Instant now, GuestId id, Guest& guest, const PeerId& about);
+
+  // arrival.cpp
+  RunTag draw_run();
   void take_in(Instant now, GuestId id, Guest& guest, const Arrive& arrival);
   bool needs_another_run(Instant now, Guest& guest) const;
   void see_off(Instant now, Guest& guest, meeting::End end);
   void dismiss(Instant now, GuestId id, Guest& guest, Answer::Verdict why);
+
+  // submitting.cpp
   void submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry);
   Result<> submit_message(Instant now, Guest& guest, meeting::Entry entry);
   void submit_signals(Instant now, Guest& guest);
   void give_receipts(Instant now, GuestId id, Guest& guest);
-  void publish(Instant now, Guest& guest, const Publish& published);
+
+  // publishing.cpp
   bool may_send(const Guest& guest, Track track) const;
   void follow_tracks(Instant now, GuestId id, Guest& guest);
   void steer_camera(Instant now, GuestId id, Guest& guest);
+  void publish(Instant now, Guest& guest, const Publish& published);
+  void forget_rested_cameras(Instant now);
+
+  // seating.cpp
   std::vector<StreamId> wishes_of(const Guest& guest) const;
   Rate rate_of(StreamId stream) const;
   std::vector<StreamId> fit(Guest& guest, Rate allowed) const;
   std::vector<StreamId> follow_wishes(Instant now, Guest& guest, Rate share);
   void forget_streams_that_changed_hands();
-  void tell_delivery();
+
+  // forwarding.cpp
   void ask_for_key_frame(Instant now, Guest& guest, StreamId stream);
+  void tell_delivery();
+
+  // key_duties.cpp
   void ask_for_key(Instant now, GuestId id, Guest& guest);
   void take_key(Instant now, Guest& guest, const MediaKey& key);
   void give_keys(GuestId id, const Guest& guest, const PeerId& source, RunTag run, KeyNumber& given);

@@ -1,0 +1,67 @@
+#include "guest/doors.h"
+#include "guest/guests.h"
+
+// What a guest is told while it chooses a host.
+namespace tidemesh::guest {
+namespace {
+
+constexpr Duration kCompanyLasts = 50ms;
+
+}  // namespace
+
+void Guests::greet(GuestId id, Guest& guest, const Hello& hello) {
+  if (!same_secret(hello.proof, hello_for(context_.secret, guest.connection).proof)) {
+    ++context_.counters.bad_messages;
+    return;
+  }
+  guest.greeted = true;
+  send_greeting(id, guest);
+}
+
+void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {
+  if (now >= company_measured_at_ + kCompanyLasts) {
+    company_ = company_meter_.measure(now, context_.mesh);
+    company_measured_at_ = now;
+  }
+  if (!guest.company || differs(*guest.company, company_)) tell(id, *(guest.company = company_));
+  outbox_.push_back({id, Pong{ping.number, now, meeting_.next_stamp(now), price_for(guest)}, now + 1s, true});
+}
+
+void Guests::prove_self(Instant now, GuestId id, Guest& guest) {
+  if (guest.afford(now))
+    tell(id, Proof{context_.mesh.identity().sign(proof_of_host(guest.connection))});
+}
+
+void Guests::send_greeting(GuestId id, Guest& guest) {
+  const Mesh& mesh = context_.mesh;
+  guest.is_owed_doors = !may_know_doors(guest);
+  // Nobody can wait for a chair at a node that has no room.
+  const bool must_wait_elsewhere =
+      mesh.is_serving() && door_mode(meeting_.log()) != meeting::DoorMode::locked && !price_for(guest);
+  tell(id, Greeting{mesh.self().id, mesh.self().run, guest.run,
+                    !guest.is_owed_doors  ? draw_doors(mesh, random_)
+                    : must_wait_elsewhere ? front_doors(mesh, meeting_.quiet_guests())
+                                          : std::vector<Door>{}});
+}
+
+// Enough greetings give away every open member. Until it shows its key, a guest is anybody who has a link.
+bool Guests::may_know_doors(const Guest& guest) const {
+  if (!context_.mesh.is_serving()) return false;
+  if (guest.hosting) return meeting_.standing(guest.hosting->pass.who) == meeting::Standing::admitted;
+  return door_mode(meeting_.log()) == meeting::DoorMode::open && !current_ticket(meeting_.log());
+}
+
+// Those who wait or have been removed are sent no media, so they need none of the room.
+std::optional<Duration> Guests::price_for(const Guest& guest) const {
+  const Mesh& mesh = context_.mesh;
+  if (count() + !guest.is_here() > most_ || !meeting_.is_admitted()) return std::nullopt;
+  const auto others = std::ranges::count_if(mesh.guests(), [&](const GuestMember& each) {
+    return each.host == mesh.self().run && each.run != guest.run;
+  });
+  const size_t cameras =
+      mesh.cameras() + mesh.self().camera + std::ranges::count(mesh.guests(), true, &Member::camera);
+  return price_of(static_cast<size_t>(others) + 1, usual_need(cameras),
+                  room_in(context_.uplink.capacity_with_guests()), context_.deadline);
+}
+
+}  // namespace tidemesh::guest

@@ -1,0 +1,104 @@
+#include "control/fair_rate.h"
+#include "guest/guests.h"
+
+// Passing on a guest's camera and microphone.
+namespace tidemesh::guest {
+namespace {
+
+using meeting::Hosting;
+
+// Its copies are sent from its host's uplink. The page asks for 800 kbit/s at most, and an encoder may
+// overshoot by a fifth.
+constexpr Rate kMostForCamera = Rate::from_kbps(800);
+constexpr Rate kPolicedCamera = Rate::from_kbps(1000 / Policer::kTolerance);
+
+}  // namespace
+
+void Guests::set_camera(Instant now, GuestId id, std::optional<RateRange> range) {
+  Guest* guest = find_here(id);
+  if (!guest) return;
+  if (range) range = RateRange{std::min(range->min, kMostForCamera), std::min(range->max, kMostForCamera)};
+  guest->intake.camera = range;
+  if (range && guest->intake.rate) guest->intake.rate->set_range(*range, now);
+  follow_tracks(now, id, *guest);
+  if (range && !guest->intake.rate) tell(id, Target{});
+}
+
+void Guests::set_thumbnail(Instant now, GuestId id, Rate rate) {
+  Guest* guest = find_here(id);
+  if (!guest) return;
+  guest->intake.thumbnail = rate;
+  follow_tracks(now, id, *guest);
+}
+
+void Guests::set_microphone(Instant now, GuestId id, bool on) {
+  Guest* guest = find_here(id);
+  if (!guest) return;
+  guest->intake.microphone = on;
+  follow_tracks(now, id, *guest);
+}
+
+bool Guests::may_send(const Guest& guest, Track track) const {
+  const GuestMember* member = admitted(guest);
+  return member && meeting_.may_send(*member, track) &&
+         (track == Track::speech ? guest.intake.microphone : guest.intake.camera.has_value()) &&
+         (track != Track::thumbnail || guest.intake.thumbnail > Rate{});
+}
+
+// The meeting is told of the tracks that the guest has on and the chairs allow.
+void Guests::follow_tracks(Instant now, GuestId id, Guest& guest) {
+  Intake& intake = guest.intake;
+  const bool camera = may_send(guest, Track::video);
+  const bool microphone = may_send(guest, Track::speech);
+  if (camera && !intake.rate) intake.rate.emplace(*intake.camera, intake.camera->max, now);
+  if (!camera && intake.rate) {
+    intake.rate.reset();
+    if (intake.camera) tell(id, Target{});
+  }
+  Hosting& told = *guest.hosting;
+  const std::tuple sent{camera, microphone, may_send(guest, Track::thumbnail)};
+  auto announced = std::tie(told.camera, told.microphone, told.thumbnail);
+  if (announced == sent || !guest.afford(now)) return;
+  if (told.microphone != microphone) told.speech_frames = intake.next_number(Track::speech);
+  announced = sent;
+  guest.announced_at = std::min(guest.announced_at, now);
+  meeting_.host(now, told);
+}
+
+void Guests::steer_camera(Instant now, GuestId id, Guest& guest) {
+  CameraRate& rate = *guest.intake.rate;
+  const StreamId stream = stream_of(guest.run, Track::video);
+  const RateLimit limit = delivery_.steer_guests_camera(stream, rate.following(), rate.range());
+  rate.hold_to(guest.intake.limit(now, context_.deadline));
+  const Mesh& mesh = context_.mesh;
+  rate.count_heads(now, mesh.heads(), mesh.cameras());
+  rate.update(now, limit, context_.uplink.spare());
+  if (const std::optional<Rate> target = rate.poll_target()) tell(id, Target{*target});
+  if (const Rate small = guest.intake.thumbnail; small > Rate{})
+    delivery_.steer_guests_camera(other_size(stream), small, {small, small});
+  for (const Track size : {Track::video, Track::thumbnail}) {
+    KeyFrameLimiter& limiter = guest.intake.key_frames.try_emplace(size, context_.deadline).first->second;
+    if (delivery_.poll_guests_key_request(stream_of(guest.run, size))) limiter.request();
+    if (limiter.poll(now)) tell(id, KeyWanted{size});
+  }
+}
+
+void Guests::publish(Instant now, Guest& guest, const Publish& published) {
+  if (!may_send(guest, published.track)) return;
+  if (published.track == Track::video &&
+      !cameras_[guest.hosting->pass.who].admit(now, published.sealed.size(), kPolicedCamera))
+    return;
+  std::optional<PlainFrame> frame =
+      guest.intake.open(now, context_.secret, guest.hosting->pass, context_.deadline, published);
+  if (!frame || !guest.keys.allows(now, frame->key_number)) return;
+  const StreamId stream = stream_of(guest.run, published.track);
+  delivery_.publish_for_guest(now, stream, published.number, *frame);
+  context_.delivered.push_back(
+      {{}, stream, published.number, std::move(*frame), {.wander = {}}, guest.hosting->pass.who});
+}
+
+void Guests::forget_rested_cameras(Instant now) {
+  std::erase_if(cameras_, [&](const auto& each) { return each.second.is_rested(now, kPolicedCamera); });
+}
+
+}  // namespace tidemesh::guest

@@ -1,0 +1,47 @@
+#include "guest/guests.h"
+
+// Passing on a guest's chat, signals and orders.
+namespace tidemesh::guest {
+
+void Guests::submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry) {
+  if (!guest.is_here() || entry.author != guest.hosting->pass.who) return;
+  const bool is_chat = entry.as<meeting::Post>();
+  if (is_chat && guest.receipts.is_full()) return;
+  // A page says each signal once, and gets no answer. So the last of each kind waits until it can be taken.
+  if (const meeting::Signal* signal = entry.as<meeting::Signal>()) {
+    const meeting::Signal::Kind kind = signal->kind;
+    guest.signals.insert_or_assign(kind, std::move(entry));
+    return submit_signals(now, guest);
+  }
+  const meeting::EntryId message = entry.id;
+  if (is_chat) {
+    guest.receipts.add(now, message, submit_message(now, guest, std::move(entry)));
+  } else if (guest.afford(now)) {
+    std::ignore = meeting_.submit(now, std::move(entry));
+  }
+  give_receipts(now, id, guest);
+}
+
+// One that was already on its way when an earlier was refused would leave a gap in the numbers for good.
+Result<> Guests::submit_message(Instant now, Guest& guest, meeting::Entry entry) {
+  const std::pair number{entry.as<meeting::Post>()->run, entry.as<meeting::Post>()->number};
+  if (guest.refused && guest.refused->first == number.first && guest.refused->second < number.second)
+    return fail("your last message was not taken, so neither is this; send them again");
+  const Result<> done = guest.afford(now) ? meeting_.submit(now, std::move(entry))
+                                                : fail("you are sending too fast; wait a moment");
+  if (!done) guest.refused = number;
+  if (done && guest.refused == number) guest.refused.reset();
+  return done;
+}
+
+void Guests::submit_signals(Instant now, Guest& guest) {
+  while (!guest.signals.empty() && guest.is_here() &&
+         meeting_.standing(guest.hosting->pass.who) == meeting::Standing::admitted && guest.afford(now))
+    (void)meeting_.submit(now, std::move(guest.signals.extract(guest.signals.begin()).mapped()));
+}
+
+void Guests::give_receipts(Instant now, GuestId id, Guest& guest) {
+  while (std::optional<Receipt> receipt = guest.receipts.poll(now, meeting_)) tell(id, std::move(*receipt));
+}
+
+}  // namespace tidemesh::guest
