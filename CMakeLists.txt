@@ -13,6 +13,7 @@ option(TIDEMESH_FUZZ "Build the libFuzzer programs; needs Clang" OFF)
 
 include(cmake/compiler.cmake)
 include(cmake/modules.cmake)
+include(cmake/wasm.cmake)
 
 add_subdirectory(web)
 add_subdirectory(src)

@@ -26,8 +26,8 @@ def command(words: str, files: Sequence[Path]) -> list[Command]:
 
 def cpp_commands(files: list[Path]) -> list[Command]:
     """A header is checked with the source of its name if there is one, since parsing takes most of the time."""
-    # Windows' own headers are not here.
-    portable = [file for file in files if "windows" not in file.parts]
+    # Windows' own headers are not here, and WebAssembly's do not compile for this machine.
+    portable = [file for file in files if not {"windows", "isa-l"} & set(file.parts)]
     units = [file for file in portable if file.suffix == ".cpp" or file.with_suffix(".cpp") not in portable]
     if units:
         configure = ["cmake", "-S", ".", "-B", str(BUILD), "-G", "Ninja", "-DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON"]
