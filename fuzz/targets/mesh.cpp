@@ -178,7 +178,7 @@ std::vector<Bytes> seeds() {
   for (const MeshMessage& message : std::vector<MeshMessage>{
            AskLoad{10ms, Rate::from_kbps(1000)}, Load{.wants_echo = true}, LoadEcho{}, Probing{1s}, Probed{},
            WallReading{1s}, Runaway{0.01}, DialBack{DialBack::asked}, DialBack{DialBack::sent},
-           DialBack{DialBack::arrived, Instant{1s}}}) {
+           DialBack{DialBack::arrived, Instant{1s}}, PassedCheck{Address::v4(0xcb007109, 5000)}}) {
     out.u8(kSay);
     write_piece(out, encode(message));
     out.bytes(Bytes{0, 50, 50});  // a wait

@@ -12,12 +12,14 @@ constexpr Duration kSilence = 5s;
 
 }  // namespace
 
-GuestDoor::GuestDoor(guest::Guests& guests, Instant now) : guests_(guests), chores_(kChoreGap, now) {}
+GuestDoor::GuestDoor(Node& node, Instant now)
+    : node_(node), guests_(node.guests()), chores_(kChoreGap, now) {}
 
 void GuestDoor::handle_datagram(Instant now, const Address& from, ByteView bytes) {
   const std::optional<guest_wire::Packet> packet = guest_wire::read(bytes);
   if (!packet) return;
   const auto* flight = get_if<guest_wire::Flight>(&packet->content);
+  if (flight && flight->target != RunTag{} && node_.pass_check(flight->target, from)) return;
   auto found =
       std::ranges::find(connections_, packet->connection, [](const auto& each) { return each.second.name; });
   if (found == connections_.end()) {

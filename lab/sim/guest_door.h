@@ -4,6 +4,7 @@
 
 #include "base/periodic.h"
 #include "guest/guests.h"
+#include "node/node.h"
 #include "sim/guest_wire.h"
 
 namespace tidemesh::lab {
@@ -12,7 +13,7 @@ namespace tidemesh::lab {
 // watch and send, but does not tell them the meeting's state.
 class GuestDoor {
  public:
-  GuestDoor(guest::Guests& guests, Instant now);
+  GuestDoor(Node& node, Instant now);
 
   void handle_datagram(Instant now, const Address& from, ByteView bytes);
   void tend(Instant now);
@@ -32,6 +33,7 @@ class GuestDoor {
   bool poll_packet(Instant now, Datagram& out);
   Instant next_packet_at() const;
 
+  Node& node_;
   guest::Guests& guests_;
   std::map<guest::GuestId, Connection> connections_;
   guest::GuestId next_id_ = 1;

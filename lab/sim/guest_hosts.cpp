@@ -47,7 +47,8 @@ bool GuestHosts::tick(Instant now) {
   dial_more(now);
   ++ticks_;
   for (GuestLine& line : lines_) {
-    if (&line == host_ || !line.answers() || ticks_ % kStandbyTicks == 0) line.ping(now);
+    if (&line == host_ || !line.answers() || ticks_ % kStandbyTicks == 0)
+      line.ping(now, host_ ? host_->need : Rate{});
   }
   return next.has_value();
 }
@@ -74,12 +75,15 @@ void GuestHosts::review(Instant now) {
     line.closed |= now - line.heard_at > kDeadAfter && (!line.greeting || line.unanswered >= kSilentPings);
     Known& known = *std::ranges::find(doors_, line.door, &Known::address);
     known.cost = line.unanswered < kSilentPings ? line.cost() : GuestLine::kNoRoom;
+    if (!known.via.empty() && !line.is_reached() && now - line.dialled_at > 800ms)
+      line.closed = true, ++nats_missed_;
     if (!line.answers()) continue;
+    has_passed_a_nat_ |= !known.via.empty();
     known.rtt = line.rtt();
     if (!has_room(&line)) refusals_.insert(line.greeting->host_run);
     for (const guest::Door& door : std::exchange(line.greeting->doors, {})) {
       if (!contains(doors_, door.addresses.front(), &Known::address))
-        doors_.push_back({door.addresses.front(), door.run, line.cost()});
+        doors_.push_back({door.addresses.front(), door.run, line.cost(), kLongAgo, {}, door.via});
     }
   }
   lines_.remove_if([&](const GuestLine& line) { return line.closed && &line != host_; });
@@ -131,13 +135,14 @@ void GuestHosts::dial_more(Instant now) {
       std::ranges::any_of(others(), [&](const GuestLine* line) { return will_do(line); });
   const bool far = host_ && dialled_ * kRttForEachTry < host_->rtt();
   for (GuestLine& line : lines_) {
-    if (!has_standby && ticks_ % kDoorsTicks == 0 && line.answers()) line.greet();
+    if (!has_standby && ticks_ % kDoorsTicks == 0 && line.answers()) line.greet(is_open_only());
   }
   const auto may_be_nearer = [&](const Known& door) {
     return door.rtt ? *door.rtt + kWorthMoving < host_->rtt() : far;
   };
   std::vector<Known*> doors;
   for (Known& door : doors_) {
+    if (is_open_only() && !door.via.empty()) continue;
     if (now - door.dialled_at > kDialAgainAfter && !is_in_use(door) && (!has_standby || may_be_nearer(door)))
       doors.push_back(&door);
   }
@@ -153,8 +158,11 @@ void GuestHosts::dial_more(Instant now) {
     door->dialled_at = now;
     ++dialled_;
     tries_left_ = std::max(tries_left_ - 1, 0);
-    lines_.emplace_back(invitation_.secret, invitation_.deadline, door->address,
-                        static_cast<uint32_t>(random_()), now);
+    lines_
+        .emplace_back(invitation_.secret, invitation_.deadline,
+                      guest::Door{door->run.value_or(RunTag{}), {door->address}, door->via},
+                      static_cast<uint32_t>(random_()), now)
+        .open_only = is_open_only();
   }
 }
 

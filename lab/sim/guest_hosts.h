@@ -32,6 +32,7 @@ class GuestHosts {
     Duration cost{};
     Instant dialled_at = kLongAgo;
     std::optional<Duration> rtt;
+    std::vector<Address> via;
   };
 
   // Those that answer, but for the host, the best first.
@@ -42,6 +43,7 @@ class GuestHosts {
   // Nothing: it stays where it is.
   std::optional<GuestLine*> choose(Instant now, GuestLine* best);
   std::optional<GuestLine*> watch(Instant now, GuestLine* standby);
+  bool is_open_only() const { return nats_missed_ >= 3 && !has_passed_a_nat_; }
   bool is_in_use(const Known& door) const;
   void dial_more(Instant now);
 
@@ -53,6 +55,8 @@ class GuestHosts {
   std::set<RunTag> refusals_;
   Instant compare_until_ = kNever;
   bool refused_ = false;
+  int nats_missed_ = 0;
+  bool has_passed_a_nat_ = false;
   size_t ticks_ = 0;
   uint32_t most_reached_ = 0;
   bool host_is_cut_off_ = false;

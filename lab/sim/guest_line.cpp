@@ -12,11 +12,13 @@ constexpr uint32_t kPingsKept = 64;
 
 }  // namespace
 
-GuestLine::GuestLine(const Seed& secret, Duration deadline, const Address& to, uint32_t named, Instant now)
-    : door(to),
+GuestLine::GuestLine(const Seed& secret, Duration deadline, const guest::Door& to, uint32_t named,
+                     Instant now)
+    : door(to.addresses.front()),
       name(named),
       dialled_at(now),
       heard_at(now),
+      way_(to),
       secret_(secret),
       deadline_(deadline),
       sctp_(named),
@@ -31,7 +33,7 @@ void GuestLine::handle_packet(Instant now, const guest_wire::Packet& packet) {
   }
   const bool was_open = sctp_.is_open();
   sctp_.handle_packet(now, get<ByteView>(packet.content));
-  if (sctp_.is_open() && !was_open) greet();
+  if (sctp_.is_open() && !was_open) greet(open_only);
 }
 
 std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
@@ -47,15 +49,20 @@ std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
   if (const auto* pong = get_if<guest::Pong>(&*notice)) take_pong(now, *pong);
   if (const auto* latest = get_if<guest::Greeting>(&*notice)) {
     greeting = *latest;
-    ping(now);
+    ping(now, {});
   }
   return notice;
 }
 
 bool GuestLine::poll_transmit(Instant now, Datagram& out) {
   if (closed) return false;
+  if (checks_owed_ > 0) {
+    guest_wire::write({name, guest_wire::Flight{0, way_.run}}, way_.via[--checks_owed_], out);
+    return true;
+  }
   if (!sctp_.is_open() && now >= repeat_at_) {
     repeat_at_ = now + kRepeatAfter;
+    if (flight_ == 0) checks_owed_ = way_.via.size();
     if (flight_ < guest_wire::kFlights) {
       guest_wire::write({name, guest_wire::Flight{flight_}}, door, out);
       return true;
@@ -75,13 +82,17 @@ void GuestLine::send_timely(Instant now, const guest::Request& request) {
   sctp_.send({guest::timely_channel, guest::encode(request), now + deadline_});
 }
 
-void GuestLine::greet() { send(guest::hello_for(secret_, guest_wire::fingerprint_of(name))); }
+void GuestLine::greet(bool needs_open_host) {
+  guest::Hello hello = guest::hello_for(secret_, guest_wire::fingerprint_of(name));
+  hello.open_only = needs_open_host;
+  send(hello);
+}
 
-void GuestLine::ping(Instant now) {
+void GuestLine::ping(Instant now, Rate seats_need) {
   if (!greeting) return;
   pings_.erase(next_ping_ - kPingsKept);
   pings_[next_ping_] = now;
-  send_timely(now, guest::Ping{next_ping_++});
+  send_timely(now, guest::Ping{next_ping_++, seats_need});
   ++unanswered;
 }
 
@@ -95,6 +106,7 @@ void GuestLine::take_pong(Instant now, const guest::Pong& pong) {
   // Near the least, so that a ping that was sent twice does not count.
   rtt_ = std::min(now - asked_at, rtt_ ? *rtt_ + *rtt_ / 20 + 100us : Duration::max());
   price_ = pong.price;
+  if (price_) need = pong.need;
   stamp = pong.stamp;
 }
 

@@ -11,7 +11,7 @@ class GuestLine {
  public:
   static constexpr Duration kNoRoom = Duration::max();
 
-  GuestLine(const Seed& secret, Duration deadline, const Address& door, uint32_t name, Instant now);
+  GuestLine(const Seed& secret, Duration deadline, const guest::Door& door, uint32_t name, Instant now);
 
   void handle_packet(Instant now, const guest_wire::Packet& packet);
   std::optional<guest::Notice> poll_notice(Instant now);
@@ -22,9 +22,10 @@ class GuestLine {
   void send_timely(Instant now, const guest::Request& request);
   void send_api(Bytes request) { sctp_.send({guest::api_channel, std::move(request)}); }
   // Each answer brings other doors.
-  void greet();
-  void ping(Instant now);
+  void greet(bool needs_open_host);
+  void ping(Instant now, Rate seats_need);
 
+  bool is_reached() const { return flight_ > 0; }
   bool answers() const { return !closed && rtt_.has_value(); }
   Duration rtt() const { return *rtt_; }
   Duration cost() const;
@@ -40,7 +41,9 @@ class GuestLine {
   Instant heard_at;    // its last answer
   int unanswered = 0;  // pings since then
   meeting::Stamp stamp = 0;
+  Rate need;  // of this guest's seat, as the node has said
   bool closed = false;
+  bool open_only = false;  // as its first hello is to say
 
  private:
   // On how far the host's clock is ahead. It loosens with age.
@@ -52,6 +55,8 @@ class GuestLine {
 
   void take_pong(Instant now, const guest::Pong& pong);
 
+  const guest::Door way_;
+  size_t checks_owed_ = 0;  // to those of `way_.via`
   const Seed secret_;
   const Duration deadline_;
   webrtc::Sctp sctp_;

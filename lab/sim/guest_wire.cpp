@@ -8,8 +8,21 @@
 namespace tidemesh::lab::guest_wire {
 namespace {
 
+constexpr size_t kStunBytes = 120;
 constexpr size_t kFlightBytes = 600;
 constexpr size_t kCheckBytes = sizeof(uint64_t);
+
+std::vector<guest::Door> read_doors(Reader& in) {
+  std::vector<guest::Door> doors;
+  while (!in.empty()) {
+    guest::Door& door = doors.emplace_back(guest::Door{RunTag{in.u32()}});
+    for (std::vector<Address>* addresses : {&door.addresses, &door.via}) {
+      addresses->resize(in.u8());
+      for (Address& address : *addresses) address = read_address(in);
+    }
+  }
+  return doors;
+}
 
 }  // namespace
 
@@ -20,7 +33,8 @@ void write(const Packet& packet, const Address& to, Datagram& out) {
   Writer writer{bytes};
   writer.u32(packet.connection);
   writer.u8(flight ? flight->number : kFlights);
-  bytes.resize(flight ? kFlightBytes : webrtc::Dtls::kOverheadBytes);
+  if (flight) writer.u32(static_cast<uint32_t>(flight->target));
+  bytes.resize(flight ? (flight->number == 0 ? kStunBytes : kFlightBytes) : webrtc::Dtls::kOverheadBytes);
   if (!flight) writer.bytes(get<ByteView>(packet.content));
   const uint64_t check = XXH3_64bits(bytes.data() + kCheckBytes, bytes.size() - kCheckBytes);
   std::memcpy(bytes.data(), &check, kCheckBytes);
@@ -34,7 +48,7 @@ std::optional<Packet> read(ByteView bytes) {
   const uint64_t check = in.u64();
   if (bytes.size() < webrtc::Dtls::kOverheadBytes || check != XXH3_64bits(in.rest().data(), in.rest().size()))
     return std::nullopt;
-  Packet packet{in.u32(), Flight{in.u8()}};
+  Packet packet{in.u32(), Flight{in.u8(), RunTag{in.u32()}}};
   if (get<Flight>(packet.content).number == kFlights)
     packet.content = bytes.subspan(webrtc::Dtls::kOverheadBytes);
   return packet;
@@ -54,16 +68,13 @@ std::optional<guest::Notice> decode_notice(ByteView bytes) {
       in.fill(greeting.host.key);
       greeting.host_run = RunTag{in.u32()};
       greeting.run = RunTag{in.u32()};
-      while (!in.empty()) {
-        guest::Door& door = greeting.doors.emplace_back(guest::Door{RunTag{in.u32()}});
-        door.addresses.resize(in.u8());
-        for (Address& address : door.addresses) address = read_address(in);
-      }
+      greeting.doors = read_doors(in);
       return greeting;
     }
     case 1: {
       guest::Pong pong{in.u32(), read_instant(in), in.varint()};
       if (!in.empty()) pong.price = Duration{in.u32()};
+      if (!in.empty()) pong.need = Rate::from_kbps(in.u16());
       return pong;
     }
     case 2:
@@ -88,6 +99,8 @@ std::optional<guest::Notice> decode_notice(ByteView bytes) {
       given.key = MediaKey::read(in);
       return given;
     }
+    case 13:
+      return guest::Refer{read_doors(in)};
     default:
       return std::nullopt;
   }

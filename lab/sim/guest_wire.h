@@ -15,6 +15,7 @@ inline constexpr uint8_t kFlights = 3;
 
 struct Flight {
   uint8_t number = 0;
+  RunTag target{};  // of a check for a member behind a NAT
 };
 struct Packet {
   uint32_t connection = 0;  // the guest's name for it

@@ -19,7 +19,8 @@ constexpr uint8_t kPadding = 0xff;
 
 GuestPort::GuestPort(asio::io_context& io, const Address& bound, Node& node, std::function<void()> on_work)
     : node_(node),
-      endpoint_(node.invitation(0).secret, SecretSource{fresh_seed()}.next_u64()),
+      endpoint_(node.invitation(0).secret, SecretSource{fresh_seed()}.next_u64(),
+                std::bind_front(&Node::pass_check, &node)),
       tcp_(io, bound,
            {.on_packet =
                 [this, on_work](const Address& from, ByteView bytes) {

@@ -6,9 +6,13 @@
 // The other nodes that a host tells a guest of.
 namespace tidemesh::guest {
 
+// Nothing if a guest cannot reach that member. Those behind cone NATs are of no use to one that is
+// `open_only`.
+std::optional<Door> door_of(const Mesh& mesh, Peer peer, bool open_only = false);
+
 // Some that are near this node, which let a guest close in on its own region, and some from anywhere, drawn
 // by their upload.
-std::vector<Door> draw_doors(const Mesh& mesh, Random& random);
+std::vector<Door> draw_doors(const Mesh& mesh, Random& random, bool open_only = false);
 
 // For those who are not admitted. Every node names the same few, so asking again or elsewhere tells no more
 // than an invitation does. They change only as those who are admitted fill them.

@@ -9,8 +9,31 @@ namespace {
 
 void write_run(Writer& out, RunTag run) { out.u32(static_cast<uint32_t>(run)); }
 void write_us(Writer& out, Duration time) { out.u32(static_cast<uint32_t>(std::max(time, 0us).count())); }
+void write_need(Writer& out, Rate need) {
+  out.u16(static_cast<uint16_t>(std::min<double>(need.kbps(), UINT16_MAX)));
+}
 void write_text(Writer& out, std::string_view text) {
   out.bytes({reinterpret_cast<const uint8_t*>(text.data()), text.size()});
+}
+
+void write_doors(Writer& out, std::span<const Door> doors) {
+  for (const Door& door : doors) {
+    write_run(out, door.run);
+    for (const std::vector<Address>* addresses : {&door.addresses, &door.via}) {
+      out.u8(static_cast<uint8_t>(addresses->size()));
+      for (const Address& address : *addresses) write_address(out, address);
+    }
+  }
+}
+
+// What follows another version's number is not ours to read.
+Hello read_hello(Reader& in) {
+  Hello hello;
+  in.fill(hello.proof);
+  hello.version = in.empty() ? 0 : in.u8();
+  if (hello.version == kVersion) hello.open_only = in.u8() != 0;
+  if (hello.version != kVersion) in.bytes(in.rest().size());
+  return hello;
 }
 
 Publish read_publish(Reader& in) {
@@ -37,21 +60,28 @@ void write_ground(Writer& out, meeting::Entry entry) {
 Bytes encode(const Request& request) {
   Bytes bytes{static_cast<uint8_t>(request.index())};
   Writer out{bytes};
-  std::visit(
-      Overloaded{[&](const Hello& m) { out.bytes(m.proof); }, [&](const Ping& m) { out.u32(m.number); },
-                 [&](const Arrive& m) {
-                   m.pass.write(out);
-                   out.bytes(m.proof);
-                 },
-                 [&](const Submit& m) { m.entry.write(out); },
-                 [&](const Publish& m) {
-                   out.u8(static_cast<uint8_t>(m.track));
-                   out.u32(m.number);
-                   out.bytes(m.sealed);
-                 },
-                 [&](const OwnKey& m) { m.key.write(out); }, [](Depart) {}, [](Leave) {}, [](Challenge) {},
-                 [&](const Inquire& m) { out.bytes(m.about.key); }},
-      request);
+  std::visit(Overloaded{[&](const Hello& m) {
+                          out.bytes(m.proof);
+                          out.u8(m.version);
+                          out.u8(m.open_only);
+                        },
+                        [&](const Ping& m) {
+                          out.u32(m.number);
+                          write_need(out, m.need);
+                        },
+                        [&](const Arrive& m) {
+                          m.pass.write(out);
+                          out.bytes(m.proof);
+                        },
+                        [&](const Submit& m) { m.entry.write(out); },
+                        [&](const Publish& m) {
+                          out.u8(static_cast<uint8_t>(m.track));
+                          out.u32(m.number);
+                          out.bytes(m.sealed);
+                        },
+                        [&](const OwnKey& m) { m.key.write(out); }, [](Depart) {}, [](Leave) {},
+                        [](Challenge) {}, [&](const Inquire& m) { out.bytes(m.about.key); }},
+             request);
   return bytes;
 }
 
@@ -60,10 +90,10 @@ std::optional<Request> decode_request(ByteView bytes) {
   Request request;
   switch (in.u8()) {
     case 0:
-      in.fill(request.emplace<Hello>().proof);
+      request = read_hello(in);
       break;
     case 1:
-      request = Ping{in.u32()};
+      request = Ping{in.u32(), Rate::from_kbps(in.empty() ? 0 : in.u16())};
       break;
     case 2:
       in.fill(request.emplace<Arrive>(Arrive{meeting::Pass::read(in)}).proof);
@@ -102,17 +132,15 @@ Bytes encode(const Notice& notice) {
                           out.bytes(m.host.key);
                           write_run(out, m.host_run);
                           write_run(out, m.run);
-                          for (const Door& door : m.doors) {
-                            write_run(out, door.run);
-                            out.u8(static_cast<uint8_t>(door.addresses.size()));
-                            for (const Address& address : door.addresses) write_address(out, address);
-                          }
+                          write_doors(out, m.doors);
                         },
                         [&](const Pong& m) {
                           out.u32(m.number);
                           write_instant(out, m.now);
                           out.varint(m.stamp);
-                          if (m.price) write_us(out, *m.price);
+                          if (!m.price) return;
+                          write_us(out, *m.price);
+                          write_need(out, m.need);
                         },
                         [&](const Answer& m) { out.u8(static_cast<uint8_t>(m.verdict)); },
                         [&](const Frame& m) {
@@ -146,6 +174,7 @@ Bytes encode(const Notice& notice) {
                           out.bytes(m.source.key);
                           m.key.write(out);
                         },
+                        [&](const Refer& m) { write_doors(out, m.doors); },
                         [&](const Ground& m) { write_ground(out, m.entry); }},
              notice);
   return bytes;

@@ -13,14 +13,20 @@ namespace tidemesh::guest {
 // The data channels. The local API has one to itself.
 enum Channel : uint16_t { reliable_channel, timely_channel, api_channel };
 
+// Of these messages. Up to 0.2.0 a hello had none.
+inline constexpr uint8_t kVersion = 1;
+
 // From a guest.
 
 // Shows that it has the invitation.
 struct Hello {
   Mac proof{};
+  uint8_t version = kVersion;
+  bool open_only = false;  // it has found that it cannot reach members behind NATs
 };
 struct Ping {
   uint32_t number = 0;
+  Rate need{};  // as its host last said, so that all nodes price the same seat
 };
 // Asks to be taken in, or, from one who is, to go by another name.
 struct Arrive {
@@ -60,6 +66,8 @@ using Request = std::variant<Hello, Ping, Arrive, Submit, Publish, Depart, Chall
 struct Door {
   RunTag run{};
   std::vector<Address> addresses;
+  // If it is behind a NAT: open members that tell it where the guest's checks come from.
+  std::vector<Address> via{};
 };
 // Answers every hello.
 struct Greeting {
@@ -74,6 +82,7 @@ struct Pong {
   meeting::Stamp stamp = 0;
   // What to add to the round trip in comparing hosts. Nothing: there is no room for this guest.
   std::optional<Duration> price;
+  Rate need{};  // what that seat takes, or zero if unknown
 };
 struct Answer {
   enum class Verdict : uint8_t { taken_in, no_room };
@@ -129,8 +138,13 @@ struct SourceKey {
   MediaKey key;
 };
 
+// The guest may do better at one of these.
+struct Refer {
+  std::vector<Door> doors;
+};
+
 using Notice = std::variant<Greeting, Pong, Answer, Frame, Target, KeyWanted, Receipt, Company, Proof, Word,
-                            Ground, DrawKey, SourceKey>;
+                            Ground, DrawKey, SourceKey, Refer>;
 
 Bytes encode(const Request& request);
 Bytes encode(const Notice& notice);

@@ -104,7 +104,8 @@ bool Mesh::seal(Instant now, Peer to, ByteView payload, Datagram& out) {
 
 bool Mesh::has_transmit() const {
   return parts_->links.has_transmit() || parts_->greeter.has_transmit() ||
-         parts_->handshakes.has_transmit() || parts_->load_probe.has_transmit();
+         parts_->handshakes.has_transmit() || parts_->load_probe.has_transmit() ||
+         parts_->hole_puncher.has_transmit();
 }
 
 bool Mesh::poll_transmit(Instant now, Datagram& out) {
@@ -322,6 +323,11 @@ uint64_t Mesh::outsider_changes() const { return parts_->gate.changes(); }
 
 void Mesh::post(Peer to, Bytes letter, bool urgent, bool perishable) {
   parts_->links.send(to, MeetingLetter{std::move(letter)}, urgent, perishable);
+}
+
+void Mesh::pass_check(RunTag target, const Address& seen) {
+  const std::optional<Peer> peer = find(target);
+  if (peer && has_link(*peer) && reach(*peer) != Reach::open) parts_->links.send(*peer, PassedCheck{seen});
 }
 
 void Mesh::recall_letters() { parts_->links.drop_perishable(); }

@@ -87,6 +87,8 @@ class Mesh {
   void probe(Instant now, Peer peer);
   // It has left probes unanswered, so it will not do as an anchor until it answers.
   void report_lost(Instant now, Peer peer);
+  // A guest at `seen` is dialling that member. If there is a link to it, it is asked to open its NAT.
+  void pass_check(RunTag target, const Address& seen);
   // Closes the link and refuses another for a while.
   void shun(Instant now, Peer peer);
   bool is_shunned(Instant now, Peer peer) const;

@@ -150,6 +150,9 @@ void read(Reader& in, DialBack& dial_back) {
   if (dial_back.step == DialBack::arrived) dial_back.token = read_instant(in);
 }
 
+void write(Writer& out, const PassedCheck& passed) { write_address(out, passed.seen); }
+void read(Reader& in, PassedCheck& passed) { passed.seen = read_address(in); }
+
 template <size_t kKind = 0>
 std::optional<MeshMessage> blank_message(size_t kind) {
   if constexpr (kKind == std::variant_size_v<MeshMessage>) {

@@ -103,9 +103,14 @@ struct DialBack {
   Instant token{};  // of one that has arrived: what it bore in place of a time
 };
 
-using MeshMessage =
-    std::variant<Close, PathCheck, PathReply, PassedKnock, AskIntroductions, Announcement, Have, Want, Digest,
-                 MeetingLetter, AskLoad, Load, LoadEcho, Probing, Probed, WallReading, Runaway, DialBack>;
+// A guest's ICE check for the receiver, who is behind a NAT, has come to the sender from `seen`.
+struct PassedCheck {
+  Address seen;
+};
+
+using MeshMessage = std::variant<Close, PathCheck, PathReply, PassedKnock, AskIntroductions, Announcement,
+                                 Have, Want, Digest, MeetingLetter, AskLoad, Load, LoadEcho, Probing, Probed,
+                                 WallReading, Runaway, DialBack, PassedCheck>;
 
 Bytes encode(const MeshMessage& message);
 std::optional<MeshMessage> decode(Reader& in);

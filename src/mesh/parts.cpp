@@ -21,6 +21,7 @@ Errand errand_of(const MeshMessage& message) {
   return std::visit(
       Overloaded{[](const AskIntroductions&) { return Errand::introductions; },
                  [](const PassedKnock&) { return Errand::passed_knock; },
+                 [](const PassedCheck&) { return Errand::passed_knock; },
                  [](const DialBack&) { return Errand::passed_knock; },
                  [](const Announcement&) { return Errand::announcement; },
                  [](const Have&) { return Errand::rumours; }, [](const Want&) { return Errand::lookup; },
@@ -182,6 +183,10 @@ void Mesh::Parts::handle_message(Instant now, Instant arrived, Peer peer, const 
                    site_finder.handle(arrived, peer, from, reply);
                  },
                  [&](PassedKnock& passed) { knocker.handle(now, passed); },
+                 [&](PassedCheck& passed) {
+                   if (const std::optional<Address> own = reachability.address().seen_at())
+                     hole_puncher.punch(now, *own, passed.seen);
+                 },
                  [&](AskIntroductions& ask) {
                    introduce(now, peer, ask, neighbourhood.neighbours(), directory, links, random);
                  },
@@ -212,6 +217,7 @@ void Mesh::Parts::handle_message(Instant now, Instant arrived, Peer peer, const 
 // If knocks went first they could fill a slow uplink. Every link would then lapse for want of keep-alives,
 // and call for more knocks, for ever.
 bool Mesh::Parts::poll_in_turn(Instant now, Datagram& out) {
+  if (hole_puncher.poll_transmit(out)) return true;
   constexpr int kSenders = 4;
   for (int tries = 0; tries < kSenders; ++tries) {
     turn = (turn + 1) % kSenders;

@@ -2,6 +2,7 @@
 
 #include "governor/governor.h"
 #include "mesh/gate.h"
+#include "mesh/hole_puncher.h"
 #include "mesh/load_probe.h"
 #include "mesh/mesh.h"
 #include "mesh/neighbourhood.h"
@@ -55,6 +56,7 @@ struct Mesh::Parts {
   Neighbourhood neighbourhood;
   LoadProbe load_probe;
   WallWitness wall_witness{links};
+  HolePuncher hole_puncher;
   std::deque<Mesh::Letter> letters;
   bool serving = true;
   int turn = 0;  // of the four that send

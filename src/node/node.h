@@ -91,6 +91,8 @@ class Node {
   const meeting::Meeting& meeting() const;
   // Those who join through this node from a browser. The same holds for what is done to them.
   guest::Guests& guests();
+  // A guest's check names the member that it is dialling. False if that is this node.
+  bool pass_check(RunTag target, const Address& seen);
   // Hands its duties over and says goodbye. The host keeps it running until has_left(). That takes under a
   // second, unless it first has to wait until another member holds its orders.
   void leave(Instant now);

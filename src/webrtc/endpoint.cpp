@@ -38,8 +38,11 @@ bool looks_like_dtls(ByteView packet) {
 
 }  // namespace
 
-Endpoint::Endpoint(const Seed& meeting_secret, uint64_t seed)
-    : certificate_(meeting_secret), password_(password_of(meeting_secret)), random_(seed) {}
+Endpoint::Endpoint(const Seed& meeting_secret, uint64_t seed, PassOn pass_on)
+    : certificate_(meeting_secret),
+      password_(password_of(meeting_secret)),
+      random_(seed),
+      pass_on_(std::move(pass_on)) {}
 
 std::string Endpoint::password_of(const Seed& meeting_secret) {
   return fmt::format("{:02x}", fmt::join(derive_key(meeting_secret, "tidemesh 1 ice"), ""));
@@ -61,6 +64,9 @@ void Endpoint::handle_check(Instant now, const Path& from, ByteView packet) {
   const std::optional<Check> check =
       answers_.size() < kMostAnswers ? read_check(packet, password_) : std::nullopt;
   if (!check) return;
+  if (const auto target = target_of(*check);
+      target && !from.tcp && pass_on_ && pass_on_(*target, from.address))
+    return;
   const size_t name = std::hash<std::string>{}(check->username);
   std::optional<Id> id = find(name);
   // A path stays with its connection, so a copy of somebody else's check cannot take it away.

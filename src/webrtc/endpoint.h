@@ -34,7 +34,10 @@ class Endpoint {
     Key fingerprint{};  // of the browser's certificate, when it has opened
   };
 
-  Endpoint(const Seed& meeting_secret, uint64_t seed);
+  // Is given each check that names a member, and says whether it was for another. If so, it is not answered.
+  using PassOn = std::function<bool(RunTag target, const Address& from)>;
+
+  Endpoint(const Seed& meeting_secret, uint64_t seed, PassOn pass_on = {});
   static std::string password_of(const Seed& meeting_secret);
 
   // False if the packet is not WebRTC's.
@@ -98,6 +101,7 @@ class Endpoint {
   Certificate certificate_;
   std::string password_;
   Random random_;
+  PassOn pass_on_;
   std::map<Id, Connection> connections_;
   std::map<Path, Id> paths_;
   Openings openings_;

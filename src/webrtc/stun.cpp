@@ -1,8 +1,10 @@
 #include "webrtc/stun.h"
 
+#include <fmt/format.h>
 #include <openssl/hmac.h>
 
 #include <boost/crc.hpp>
+#include <charconv>
 
 #include "webrtc/big_endian.h"
 #include "wire/keys.h"
@@ -11,6 +13,8 @@ namespace tidemesh::webrtc {
 namespace {
 
 constexpr size_t kHeaderBytes = 20;
+constexpr size_t kNameDigits = 16;
+constexpr size_t kRunDigits = 8;
 constexpr uint32_t kMagic = 0x2112a442;
 constexpr uint32_t kFingerprintMask = 0x5354554e;
 enum Type : uint16_t { request = 0x0001, success = 0x0101 };
@@ -66,6 +70,19 @@ Bytes finish(Bytes message, std::string_view password) {
 }
 
 }  // namespace
+
+std::string ufrag_for(uint64_t connection, std::optional<RunTag> target) {
+  return fmt::format("{:016x}", connection) +
+         (target ? fmt::format("{:08x}", static_cast<uint32_t>(*target)) : "");
+}
+
+std::optional<RunTag> target_of(const Check& check) {
+  if (check.username.find(':') != kNameDigits + kRunDigits) return std::nullopt;
+  const char* digits = check.username.data() + kNameDigits;
+  uint32_t run = 0;
+  if (std::from_chars(digits, digits + kRunDigits, run, 16).ptr != digits + kRunDigits) return std::nullopt;
+  return RunTag{run};
+}
 
 bool looks_like_check(ByteView packet) {
   Reader in{packet};

@@ -5,6 +5,7 @@
 
 #include "base/address.h"
 #include "base/bytes.h"
+#include "base/ids.h"
 
 // All the STUN that an ICE-lite agent needs (RFC 8445, 8489): it answers checks, and makes none.
 //
@@ -18,6 +19,11 @@ struct Check {
   std::string username;  // the same on every path of one connection
   Transaction transaction{};
 };
+
+// The page chooses the node's half of the user name: 16 hex digits that name the connection, and, if the node
+// is behind a NAT, 8 more that are its run. Those who pass checks on to it are sent the very same ones.
+std::string ufrag_for(uint64_t connection, std::optional<RunTag> target);
+std::optional<RunTag> target_of(const Check& check);
 
 bool looks_like_check(ByteView packet);
 // Nothing unless it is a binding request from somebody who knows the password. Attributes that are of no

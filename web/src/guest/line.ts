@@ -38,8 +38,10 @@ export interface Access {
 function describeHost(
   { invitation, fingerprint }: Access,
   { addresses, tcpOnly }: Attempt,
+  { run = 0, via = [] }: Door,
   mid: string,
 ): string {
+  const target = via.length > 0 ? run.toString(16).padStart(8, "0") : "";
   const candidates = addresses.flatMap(([host, port], i) => [
     ...(tcpOnly ? [] : [`a=candidate:${2 * i} 1 udp ${2130706431 - i} ${host} ${port} typ host`]),
     `a=candidate:${2 * i + 1} 1 tcp ${1015021823 - i} ${host} ${port} typ host tcptype passive`,
@@ -54,13 +56,14 @@ function describeHost(
     "m=application 9 UDP/DTLS/SCTP webrtc-datachannel",
     "c=IN IP4 0.0.0.0",
     `a=mid:${mid}`,
-    `a=ice-ufrag:${toHex(crypto.getRandomValues(new Uint8Array(8)))}`,
+    `a=ice-ufrag:${toHex(crypto.getRandomValues(new Uint8Array(8)))}${target}`,
     `a=ice-pwd:${toHex(deriveKey(invitation.secret, "tidemesh 1 ice"))}`,
     `a=fingerprint:sha-256 ${toHex(fingerprint).toUpperCase().match(/../g)!.join(":")}`,
     "a=setup:passive",
     "a=sctp-port:5000",
     `a=max-message-size:${MAX_MESSAGE_BYTES}`,
     ...candidates,
+    ...via.map(([host, port], i) => `a=candidate:via${i} 1 udp ${2130706000 - i} ${host} ${port} typ host`),
     "a=end-of-candidates",
     "",
   ].join("\r\n");
@@ -203,7 +206,7 @@ export class Line {
     await this.peer.setLocalDescription();
     const { sdp } = this.peer.localDescription!;
     this.fingerprint = fromHex(sdp.match(/a=fingerprint:sha-256 (\S+)/)![1]!.replace(/:/g, ""));
-    const answer = describeHost(this.access, this.attempt, sdp.match(/a=mid:(\S+)/)![1]!);
+    const answer = describeHost(this.access, this.attempt, this.door, sdp.match(/a=mid:(\S+)/)![1]!);
     await this.peer.setRemoteDescription({ type: "answer", sdp: answer });
   }
 

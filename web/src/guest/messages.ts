@@ -10,8 +10,10 @@ import type { Word } from "./witnesses";
 
 const { u8, u32 } = write;
 
+const VERSION = 1;
+
 export const ask = {
-  hello: (proof: Uint8Array) => concat([u8(0), proof]),
+  hello: (proof: Uint8Array, openOnly = false) => concat([u8(0), proof, u8(VERSION), u8(Number(openOnly))]),
   ping: (number: number) => concat([u8(1), u32(number)]),
   arrive: (pass: Uint8Array, proof: Uint8Array) => concat([u8(2), pass, proof]),
   submit: (entry: Uint8Array) => concat([u8(3), entry]),
@@ -30,6 +32,8 @@ export const ask = {
 export interface Door {
   run?: number;
   addresses: Address[];
+  /** If it is behind a NAT: open members that tell it where this page's checks come from. */
+  via?: Address[];
 }
 
 export const nameOf = ({ addresses }: Door): string => String(addresses[0]);
@@ -81,14 +85,15 @@ export type Told =
   | { type: "sourceKey"; source: PeerId; key: Bytes }
   | { type: "receipt"; refusal: string };
 
+function readDoors(from: Reader): Door[] {
+  const readAddresses = (): Address[] => Array.from({ length: from.u8() }, () => readAddress(from));
+  const doors: Door[] = [];
+  while (!from.empty) doors.push({ run: from.u32(), addresses: readAddresses(), via: readAddresses() });
+  return doors;
+}
+
 function readGreeting(from: Reader): Greeting {
-  const greeting: Greeting = { host: from.id(), hostRun: from.u32(), run: from.u32(), doors: [] };
-  while (!from.empty)
-    greeting.doors.push({
-      run: from.u32(),
-      addresses: Array.from({ length: from.u8() }, () => readAddress(from)),
-    });
-  return greeting;
+  return { host: from.id(), hostRun: from.u32(), run: from.u32(), doors: readDoors(from) };
 }
 
 function readFrame(from: Reader): SealedFrame {
