@@ -42,7 +42,7 @@ start_s = {guests_start_s}
 up_kbps = 5000
 down_kbps = 30000
 access_ms = 6
-nat = "cone"
+nat = "{guests_nat}"
 large = 2
 clock_offset_ms = [-2000, 2000]
 clock_drift_ppm = [-50, 50]
@@ -54,11 +54,14 @@ talking = 1
 )";
 
 struct Call {
-  Call(int office_kbps, std::string_view more, int guests_start_s = 0)
+  // Guests behind symmetric NATs can have only the offices for hosts.
+  Call(int office_kbps, std::string_view more, int guests_start_s = 0,
+       std::string_view guests_nat = "symmetric")
       : record{[&] {
           const Scenario scenario =
               parse_scenario(fmt::format(kCall, fmt::arg("office_kbps", office_kbps), fmt::arg("more", more),
-                                         fmt::arg("guests_start_s", guests_start_s)))
+                                         fmt::arg("guests_start_s", guests_start_s),
+                                         fmt::arg("guests_nat", guests_nat)))
                   .value();
           return Record{scenario, draw_cast(scenario).value()};
         }()} {
@@ -91,11 +94,19 @@ struct Call {
 };
 
 TEST(SimulatedGuests, SeeAndAreSeenAsMembersAre) {
-  const Call call{50000,
-                  "[[camera]]\nwho = { group = 'guest', count = 1 }\nthumbnail_kbps = 60\ntalking = 1"};
+  const Call call{50000, "[[camera]]\nwho = { group = 'guest', count = 1 }\nthumbnail_kbps = 60\ntalking = 1",
+                  0, "cone"};
   EXPECT_THAT(call.verdict.broken_promises, IsEmpty());
   EXPECT_GE(call.verdict.figures["served_pairs"], 0.99);
   EXPECT_LE(call.verdict.figures["switch_s"].value(), 0.5);
+}
+
+// The offices have room for half of them at most.
+TEST(SimulatedGuests, AreHostedByMembersBehindConeNats) {
+  const Call call{9000, "", 7, "cone"};
+  call.expect_exact_in_time_and_within_caps();
+  EXPECT_EQ(call.gaps().size(), 12);
+  EXPECT_GE(call.verdict.figures["served_pairs"], 0.99);
 }
 
 TEST(SimulatedGuests, HaveAnotherHostWithinTwoSecondsOfLosingTheirs) {
