@@ -1,6 +1,6 @@
 // The parsers of what a link carries: the mesh's messages, routing records and media records.
 
-#include "relay/records.h"
+#include "receive/records.h"
 
 #include "keys/key_records.h"
 #include "mesh/messages.h"

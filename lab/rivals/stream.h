@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "relay/assembly.h"
+#include "receive/assembly.h"
 #include "rivals/notes.h"
 #include "route/source_clock.h"
 

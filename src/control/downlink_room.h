@@ -5,7 +5,7 @@
 
 #include "base/ramp.h"
 #include "base/time.h"
-#include "control/loss_weight.h"
+#include "receive/loss_weight.h"
 
 namespace tidemesh {
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "control/redundancy.h"
+#include "receive/stream_frames.h"
 #include "relay/delivery.h"
 #include "relay/mixer.h"
-#include "relay/stream_frames.h"
 #include "route/router.h"
 
 namespace tidemesh {

@@ -1,6 +1,6 @@
 #include "relay/mixer.h"
 
-#include "relay/mix.h"
+#include "receive/mix.h"
 
 namespace tidemesh {
 namespace {

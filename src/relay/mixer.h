@@ -3,8 +3,8 @@
 #include <deque>
 #include <map>
 
+#include "receive/stream_frames.h"
 #include "relay/delivery.h"
-#include "relay/stream_frames.h"
 #include "route/wards.h"
 
 namespace tidemesh {

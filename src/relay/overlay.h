@@ -1,11 +1,11 @@
 #pragma once
 
 #include "base/periodic.h"
+#include "receive/unmixer.h"
 #include "relay/delivery.h"
 #include "relay/distributor.h"
 #include "relay/receiver.h"
 #include "relay/repair.h"
-#include "relay/unmixer.h"
 #include "route/router.h"
 
 namespace tidemesh {

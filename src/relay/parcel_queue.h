@@ -1,19 +1,12 @@
 #pragma once
 
-#include <boost/smart_ptr/local_shared_ptr.hpp>
-#include <boost/smart_ptr/make_local_shared.hpp>
 #include <optional>
 #include <vector>
 
-#include "base/bytes.h"
+#include "base/shared_bytes.h"
 #include "mesh/peer.h"
 
 namespace tidemesh {
-
-// One record, shared by all the parcels that carry it.
-using SharedBytes = boost::local_shared_ptr<const Bytes>;
-
-inline SharedBytes share(Bytes bytes) { return boost::make_local_shared<Bytes>(std::move(bytes)); }
 
 // A media record on its way to one peer.
 struct Parcel {

@@ -1,10 +1,10 @@
 #pragma once
 
+#include "receive/stream_frames.h"
+#include "receive/unchecked.h"
 #include "relay/delivery.h"
 #include "relay/distributor.h"
 #include "relay/repair.h"
-#include "relay/stream_frames.h"
-#include "relay/unchecked.h"
 
 namespace tidemesh {
 

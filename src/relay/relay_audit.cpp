@@ -1,5 +1,7 @@
 #include "relay/relay_audit.h"
 
+#include "base/algorithms.h"
+
 namespace tidemesh {
 namespace {
 

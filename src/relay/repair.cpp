@@ -1,6 +1,7 @@
 #include "relay/repair.h"
 
 #include "control/redundancy.h"
+#include "governor/governor.h"
 
 #include "relay/relay_audit.h"
 

@@ -1,7 +1,8 @@
 #pragma once
 
+#include "receive/stream_frames.h"
 #include "relay/delivery.h"
-#include "relay/stream_frames.h"
+#include "route/stream_route.h"
 
 namespace tidemesh {
 

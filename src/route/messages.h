@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "control/shedder.h"
 #include "mesh/peer.h"
+#include "receive/limits.h"
 
 // The routing records, as docs/protocol.md lays them out. Each states all of its subject and is repeated,
 // so a lost one costs only time.
@@ -19,7 +20,6 @@ inline constexpr size_t kMaxSiblings = 16;
 inline constexpr size_t kMaxQuotes = 8;
 inline constexpr size_t kMaxRateReports = 32;
 inline constexpr size_t kMaxSeats = 160;
-inline constexpr size_t kMaxGuardedStreams = 64;
 
 // Where a stream can be had, and at what cost.
 struct Quote {
@@ -229,8 +229,8 @@ struct Flowing {
 using Message = std::variant<Subscribe, Cancel, Feed, Advert, Roster, SeatDelays, Offer, KeyRequest, Guard,
                              Cover, Refusal, Barred, Decline, Seek, Ways, SubscribeByKey, Quiet, Flowing>;
 
-// A record's first byte is its place in Message. Values from here up belong to the relay layer.
-inline constexpr uint8_t kFirstRelayRecord = 0x40;
+// A record's first byte is its place in Message.
+static_assert(std::variant_size_v<Message> <= kFirstRelayRecord);
 
 // The end of a list is left out if the record would not fit in a datagram otherwise.
 void write_message(Writer& out, const Message& message);

@@ -2,13 +2,11 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "receive/ledger.h"
 #include "route/context.h"
 #include "route/relay_draw.h"
 
 namespace tidemesh {
-
-// The most subscribers that one relay serves with one symbol: their seats must fit beside the largest.
-inline constexpr size_t kMaxGroupSize = 42;
 
 // Plans how one symbol gets to its subscribers: some directly, and the rest in groups, each through a relay
 // drawn afresh. Every symbol thus has a two-level tree of its own, so a frame is striped over many uplinks,
@@ -17,11 +15,6 @@ class Spreader {
  public:
   Spreader(RouteContext& context, const RelayPool& pool);
 
-  // What a frame's symbols have in common. A relay is not used twice for one frame if that can be helped.
-  struct FrameSoFar {
-    size_t symbols_sent = 0;
-    boost::container::static_vector<Peer, 24> relays_used;
-  };
   struct Job {
     StreamId stream;
     size_t frame_bytes;

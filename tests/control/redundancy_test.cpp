@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "control/loss_weight.h"
 #include "control/price.h"
+#include "receive/loss_weight.h"
 
 namespace tidemesh {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "mesh/parts.h"
 #include "node/guests_rig.h"
-#include "relay/assembly.h"
+#include "receive/assembly.h"
 #include "route/messages.h"
 
 namespace tidemesh::test {

@@ -4,8 +4,8 @@
 
 #include "mesh/mesh.h"
 #include "mesh/messages.h"
-#include "relay/mix.h"
-#include "relay/records.h"
+#include "receive/mix.h"
+#include "receive/records.h"
 #include "route/messages.h"
 
 namespace tidemesh {

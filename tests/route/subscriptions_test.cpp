@@ -1,6 +1,6 @@
 #include "route/subscriptions.h"
 
-#include "control/loss_weight.h"
+#include "receive/loss_weight.h"
 #include "route/rig.h"
 
 namespace tidemesh::test {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "receive/mix.h"
 #include "relay/delivery.h"
-#include "relay/mix.h"
 #include "sim/simulation.h"
 
 namespace tidemesh::lab {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "relay/delivery.h"
-#include "relay/stream_frames.h"
+#include "base/status.h"
+#include "receive/stream_frames.h"
 
 namespace tidemesh {
 

@@ -1,12 +1,21 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
+#include <boost/container/static_vector.hpp>
 #include <span>
 #include <vector>
 
-#include "mesh/peer.h"
+#include "base/peer.h"
+#include "base/time.h"
 
 namespace tidemesh {
+
+// What a frame's symbols have in common. A relay is not used twice for one frame if that can be helped.
+struct FrameSoFar {
+  size_t symbols_sent = 0;
+  boost::container::static_vector<Peer, 24> relays_used;
+};
 
 // What a distributor has sent of one frame, and when each symbol should arrive. A subscriber cannot tell a
 // lost symbol from one that drew a slow relay. Its distributor can, since it made the draw.

@@ -1,9 +1,10 @@
-#include "relay/unmixer.h"
+#include "receive/unmixer.h"
 
 #include <ranges>
 #include <utility>
 
-#include "relay/mix.h"
+#include "base/algorithms.h"
+#include "receive/mix.h"
 
 namespace tidemesh {
 namespace {

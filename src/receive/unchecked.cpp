@@ -1,6 +1,7 @@
-#include "relay/unchecked.h"
+#include "receive/unchecked.h"
 
 #include <map>
+#include <utility>
 
 namespace tidemesh::unchecked {
 namespace {

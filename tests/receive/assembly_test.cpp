@@ -1,6 +1,8 @@
-#include "relay/assembly.h"
+#include "receive/assembly.h"
 
 #include <gmock/gmock.h>
+
+#include "mesh/mesh.h"
 
 namespace tidemesh {
 namespace {

@@ -1,4 +1,4 @@
-#include "relay/assembly.h"
+#include "receive/assembly.h"
 
 #include "base/algorithms.h"
 

@@ -2,10 +2,10 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "base/shared_bytes.h"
 #include "coding/generation.h"
-#include "relay/records.h"
-#include "relay/uplink.h"
-#include "route/trust.h"
+#include "receive/records.h"
+#include "receive/sender.h"
 
 namespace tidemesh {
 

@@ -1,4 +1,4 @@
-#include "relay/unchecked.h"
+#include "receive/unchecked.h"
 
 #include <gmock/gmock.h>
 

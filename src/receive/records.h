@@ -7,7 +7,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "coding/generation.h"
-#include "route/spreader.h"
+#include "receive/limits.h"
 #include "wire/frame_seal.h"
 
 // The media records, as docs/protocol.md lays them out.

@@ -2,8 +2,9 @@
 
 #include <set>
 
-#include "relay/mix.h"
-#include "relay/unmixer.h"
+#include "mesh/mesh.h"
+#include "receive/mix.h"
+#include "receive/unmixer.h"
 
 namespace tidemesh {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "relay/stream_frames.h"
+#include "receive/stream_frames.h"
 
 // The keeping of frames that have yet to pass their check. Until then a header is only a claim, so each claim
 // to a number is assembled by itself, and none can push out another's.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "relay/assembly.h"
+#include "receive/assembly.h"
 
 // Coding across sources. A mix is a random combination of every symbol of the newest small frames of many
 // streams, and makes up for one loss in any of them. This is the arithmetic that both of its ends share.

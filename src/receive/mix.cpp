@@ -1,4 +1,4 @@
-#include "relay/mix.h"
+#include "receive/mix.h"
 
 #include "coding/field.h"
 

@@ -1,11 +1,10 @@
 #pragma once
 
 #include "base/flat_map.h"
-#include "control/loss_weight.h"
-#include "relay/assembly.h"
-#include "relay/landmark.h"
-#include "relay/ledger.h"
-#include "route/spreader.h"
+#include "receive/assembly.h"
+#include "receive/landmark.h"
+#include "receive/ledger.h"
+#include "receive/loss_weight.h"
 
 namespace tidemesh {
 
@@ -44,7 +43,7 @@ struct FrameSlot {
   // As a distributor.
   std::array<uint8_t, kMaxGenerations> pushed{};  // how many symbols of each generation
   Ledger ledger;
-  Spreader::FrameSoFar spread;
+  FrameSoFar spread;
   size_t repairs_sent = 0;
   std::vector<std::pair<Peer, Ask>> held_asks;  // to be answered once it is done
 };

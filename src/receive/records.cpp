@@ -1,8 +1,8 @@
-#include "relay/records.h"
+#include "receive/records.h"
 
 #include <algorithm>
 
-#include "relay/mix.h"
+#include "receive/mix.h"
 
 namespace tidemesh {
 namespace {
@@ -47,7 +47,7 @@ std::optional<Symbol> read_symbol_header(uint8_t first, Reader& in) {
   if (!(first & kSymbol) || bytes == 0 || bytes > kMaxSealedFrameBytes) return std::nullopt;
   frame.sealed_bytes = static_cast<uint32_t>(bytes);
 
-  const Layout layout{bytes};
+  const Layout layout{frame.sealed_bytes};
   if (layout.generations > 1) symbol.generation = in.u8();
   if (symbol.generation >= layout.generations) return std::nullopt;
   const size_t size = layout.symbols_in(symbol.generation);
