@@ -3,7 +3,7 @@
 // honest guest is sent must pass its signature.
 
 #include "../../tests/node/visitor.h"
-#include "daemon/guest_session.h"
+#include "session/guest_session.h"
 #include "target.h"
 
 namespace tidemesh::fuzz {

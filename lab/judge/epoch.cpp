@@ -28,6 +28,9 @@ bool nats_allow(Nat a, Nat b) {
   return (a != Nat::symmetric && b != Nat::symmetric) || a == Nat::none || b == Nat::none;
 }
 
+// Without UDP a guest reaches only open nodes, as from behind a symmetric NAT.
+Nat nat_of(const PeerSpec& peer) { return peer.udp_blocked ? Nat::symmetric : peer.nat; }
+
 Duration standing_queue(const LinkSpec& relay) { return std::max(queue_up(relay), queue_down(relay)); }
 
 // What relaying through a peer costs: delay first, then loss.
@@ -60,8 +63,8 @@ struct Budget {
   Rate for_guests;
 
   // What guests watch excuses nothing that a member misses.
-  bool suffices(const PeerSpec& viewer) const {
-    return upload >= (for_members + (viewer.guest ? for_guests : Rate{})) * rules::kUploadMargin;
+  bool suffices(bool with_guests) const {
+    return upload >= (for_members + (with_guests ? for_guests : Rate{})) * rules::kUploadMargin;
   }
   void add_need(const PeerSpec& viewer, Rate rate) {
     Rate& needed = viewer.guest ? for_guests : for_members;
@@ -96,22 +99,41 @@ void Epoch::find_cohorts(const Timeline& timeline) {
     if (!span_at(timeline.awake[peer], span_.from)) continue;
     const PeerSpec& spec = record_->cast.peers[peer];
     const auto [entry, fresh] =
-        known.try_emplace({spec.region, spec.nat, spec.guest, sides[peer]}, cohorts_.size());
+        known.try_emplace({spec.region, nat_of(spec), spec.guest, sides[peer]}, cohorts_.size());
     if (fresh)
-      cohorts_.push_back({.region = spec.region, .nat = spec.nat, .guests = spec.guest, .relay = peer});
+      cohorts_.push_back({.region = spec.region, .nat = nat_of(spec), .guests = spec.guest, .relay = peer});
     Cohort& cohort = cohorts_[entry->second];
     if (transit(link(peer)) < transit(link(cohort.relay))) cohort.relay = peer;
     seats_[peer].cohort = entry->second;
   }
 
   for (const Cohort& from : cohorts_) {
-    for (const Cohort& to : cohorts_) {
-      uncut_.push_back(!severed(cuts, sides[from.relay], sides[to.relay]));
-      const auto hosts = [](const Cohort& cohort) { return !cohort.guests && cohort.nat == Nat::none; };
-      const bool linkable = from.guests ? hosts(to) : to.guests ? hosts(from) : nats_allow(from.nat, to.nat);
-      passes_.push_back(linkable && uncut_.back());
+    for (const Cohort& to : cohorts_) uncut_.push_back(!severed(cuts, sides[from.relay], sides[to.relay]));
+  }
+  for (CohortIndex from = 0; from < cohorts_.size(); ++from) {
+    for (CohortIndex to = 0; to < cohorts_.size(); ++to) {
+      const bool linkable = cohorts_[from].guests ? can_host(to, from)
+                            : cohorts_[to].guests ? can_host(from, to)
+                                                  : nats_allow(cohorts_[from].nat, cohorts_[to].nat);
+      passes_.push_back(linkable && uncut_[passes_.size()]);
     }
   }
+}
+
+// One behind a cone NAT needs an open member to introduce the guest.
+bool Epoch::can_host(CohortIndex host, CohortIndex guests) const {
+  const auto is_open = [&](CohortIndex each) {
+    return !cohorts_[each].guests && cohorts_[each].nat == Nat::none;
+  };
+  const auto joined = [&](CohortIndex a, CohortIndex b) {
+    return uncut_[a * cohorts_.size() + b] && uncut_[b * cohorts_.size() + a];
+  };
+  if (cohorts_[host].guests || cohorts_[host].nat != Nat::cone || cohorts_[guests].nat == Nat::symmetric)
+    return is_open(host);
+  for (CohortIndex via = 0; via < cohorts_.size(); ++via) {
+    if (is_open(via) && joined(via, host) && joined(via, guests)) return true;
+  }
+  return false;
 }
 
 std::vector<bool> Epoch::reached_from(CohortIndex start, bool backwards) const {
@@ -186,12 +208,14 @@ void Epoch::find_capacity(const Timeline& timeline) {
     all.add_need(spec, video.min);
     Budget& open = open_for_symmetric[*island];
     if (spec.nat == Nat::none) open.upload = open.upload + upload;
-    if (spec.nat == Nat::symmetric || spec.guest) open.add_need(spec, video.min);
+    if (nat_of(spec) == Nat::symmetric) open.add_need(spec, video.min);
   }
   for (PeerIndex peer = 0; peer < seats_.size(); ++peer) {
     const auto island = island_of(peer);
-    seats_[peer].has_capacity &= island && everyone[*island].suffices(cast.peers[peer]) &&
-                                 open_for_symmetric[*island].suffices(cast.peers[peer]);
+    const PeerSpec& spec = cast.peers[peer];
+    seats_[peer].has_capacity &=
+        island && everyone[*island].suffices(spec.guest) &&
+        open_for_symmetric[*island].suffices(spec.guest && nat_of(spec) == Nat::symmetric);
   }
 }
 

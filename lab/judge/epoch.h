@@ -40,7 +40,7 @@ class Epoch {
   struct Cohort {
     RegionIndex region = 0;
     Nat nat = Nat::none;
-    bool guests = false;  // they reach only nodes with no NAT, and relay nothing
+    bool guests = false;  // they relay nothing
     PeerIndex relay = 0;
     // Cohorts that reach each other both ways share an island. A cohort that cannot even reach itself has
     // none.
@@ -58,6 +58,7 @@ class Epoch {
   };
 
   void find_cohorts(const Timeline& timeline);
+  bool can_host(CohortIndex host, CohortIndex guests) const;
   void find_islands();
   Demand demand_on(std::span<const PeerIndex> line, const Timeline& timeline) const;
   void find_capacity(const Timeline& timeline);

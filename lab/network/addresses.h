@@ -17,6 +17,10 @@ namespace tidemesh::lab {
 using Place = uint8_t;
 inline constexpr Place kPlaces = 250;
 
+// A node has one socket. A guest has one for each connection.
+using SocketIndex = uint8_t;
+inline constexpr SocketIndex kGuestSockets = 120;
+
 struct AddressPlan {
   // Peers are seen at this port, except behind a symmetric NAT, which takes turns with the `nat_ports` above
   // it.

@@ -22,9 +22,11 @@ class NatBox {
   NatBox(const Cast& cast, PeerIndex peer, AddressPlan plan);
 
   // The address that a datagram to `to`, which is on the line of `to_peer`, appears to come from.
-  Address leave(Duration now, PeerIndex to_peer, const Address& to);
+  Address leave(Duration now, PeerIndex to_peer, const Address& to, SocketIndex socket);
   // Whether a datagram from `from`, addressed to `to`, gets through to the peer.
   bool admits(Duration now, const Address& from, const Address& to);
+  // And to which of its sockets.
+  std::optional<SocketIndex> socket_for(Duration now, const Address& from, const Address& to);
   // Takes a new outside address and forgets every mapping.
   void move(Place place);
 
@@ -39,15 +41,18 @@ class NatBox {
     uint32_t far_ip = 0;
     uint16_t far_port = 0;
     uint16_t own_port = 0;
+    SocketIndex socket = 0;
   };
 
   // A far peer seldom has more than one address.
   using Mappings = boost::container::small_vector<Mapping, 1>;
 
-  Mapping* find(Duration now, PeerIndex far_peer, const Address& far);
-  uint16_t next_port();
+  Mapping* find(Duration now, PeerIndex far_peer, const Address& far, const auto& matches);
+  Mapping* find_inbound(Duration now, const Address& from, const Address& to);
+  uint16_t next_port(SocketIndex socket);
 
   Nat kind_;
+  SocketIndex sockets_;
   PeerIndex line_;    // its first peer
   uint16_t sharers_;  // who take turns at its ports
   AddressPlan plan_;

@@ -42,13 +42,14 @@ bool Port::leaves_site(const Address& to) const {
   return !site_ || !(colleague_at(to) || peer_seen_at(to) == cast_.sites[*site_].front());
 }
 
-Copies Port::send(Duration now, const Address& to, size_t size, bool from_fresh_port) {
+Copies Port::send(Duration now, const Address& to, size_t size, bool from_fresh_port, SocketIndex socket) {
   Copies copies;
   if (!leaves_site(to)) {
     const auto colleague = colleague_at(to);
     const auto sent = lan_.pass(now, size + kPacketHeaderBytes, {kLanRate, link_.buffer});
+    const Address from{own_address().ip, static_cast<uint16_t>(plan_.port + socket)};
     if (sent && colleague && !paths_[*colleague].cut)
-      copies.envelopes[copies.count++] = {*sent + kLanDelay, *colleague, own_address(), to};
+      copies.envelopes[copies.count++] = {*sent + kLanDelay, *colleague, from, to};
     return copies;
   }
   // Even a datagram to nowhere takes its turn on the uplink.
@@ -56,8 +57,8 @@ Copies Port::send(Duration now, const Address& to, size_t size, bool from_fresh_
   auto receiver = peer_seen_at(to);
   if (!receiver || *receiver >= paths_.size()) return copies;
   // Nobody is ever seen at the inside port, and so nobody sends to it.
-  const Address from =
-      from_fresh_port ? Address{nat_.outside().ip, plan_.inside_port} : nat_.leave(now, *receiver, to);
+  const Address from = from_fresh_port ? Address{nat_.outside().ip, plan_.inside_port}
+                                       : nat_.leave(now, *receiver, to, socket);
   if (paths_[*receiver].to_site) {
     const std::vector<PeerIndex>& sharers = cast_.sites[*cast_.peers[*receiver].site];
     receiver = sharers[static_cast<uint16_t>(to.port - plan_.port) % sharers.size()];
@@ -83,6 +84,11 @@ std::optional<Duration> Port::receive(const Envelope& envelope, MutableBytes byt
     bytes[bit / 8] ^= static_cast<uint8_t>(1 << bit % 8);
   }
   return clumps_.release(stalls_.release(*passed + link_.access));
+}
+
+std::optional<SocketIndex> Port::socket_for(const Envelope& envelope) {
+  if (envelope.is_on_lan()) return envelope.to.port - plan_.port;
+  return nat_.socket_for(envelope.due, envelope.from, envelope.to);
 }
 
 void Port::set_link(Duration now, const LinkSpec& link) {

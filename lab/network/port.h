@@ -57,10 +57,13 @@ class Port {
   // Whether a datagram to there is offered to the uplink. Otherwise the LAN has it, or the NAT drops it.
   bool leaves_site(const Address& to) const;
   // The peer offers a datagram of `size` bytes to the network.
-  Copies send(Duration now, const Address& to, size_t size, bool from_fresh_port = false);
+  Copies send(Duration now, const Address& to, size_t size, bool from_fresh_port = false,
+              SocketIndex socket = 0);
   // When the datagram reaches the peer's socket, or nothing if it never does. Call it in the order of `due`,
   // at about that time. It may flip a bit of `bytes`.
   std::optional<Duration> receive(const Envelope& envelope, MutableBytes bytes);
+  // Which of a guest's sockets that is.
+  std::optional<SocketIndex> socket_for(const Envelope& envelope);
 
   // Hints: see base/prefetch.h.
   void expect_to_send(PeerIndex to) const {

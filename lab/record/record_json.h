@@ -89,8 +89,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Scenario, file, name, seed, duration, warmup,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkSpec, up, down, access, asymmetry, buffer, loss, loss_burst,
                                    burst_bytes, mtu, bulk_up, bulk_down)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClockSpec, offset, drift_ppm)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PeerSpec, name, group, region, link, nat, clock, door, camera, cap,
-                                   fixed_cap, site, stall, stall_every, hiccup, guest)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PeerSpec, name, group, region, link, nat, clock, door, camera,
+                                                cap, fixed_cap, site, stall, stall_every, hiccup, guest,
+                                                udp_blocked)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TraceFrame, bytes, key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trace, name, frames)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Camera, peer, rates, fps, trace, talking, thumbnail)

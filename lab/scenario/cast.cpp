@@ -68,6 +68,7 @@ PeerSpec draw_peer(const Group& group, Random& random) {
       .start = from_seconds(draw(group.start_s.high > 0 ? group.start_s : kUsualStartSeconds, random)),
       .rewatch = from_seconds(draw(group.rewatch_s, random))};
   peer.guest = group.guest;
+  peer.udp_blocked = group.udp_blocked;
   peer.large = group.large;
   peer.pins = group.pins;
   peer.start = std::max(peer.start, from_seconds(kUsualStartSeconds.low));

@@ -72,6 +72,7 @@ struct PeerSpec {
   Duration hiccup{};              // the longest
   std::optional<uint32_t> large;  // how many of its tiles; none means all
   bool guest = false;             // a browser, with no node of its own
+  bool udp_blocked = false;       // of a guest, which then comes by TCP
   uint32_t pins = 0;              // how many of those are its own choice
   Duration clump{};               // it is handed its datagrams this often; zero: as they come
 

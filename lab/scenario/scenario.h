@@ -88,6 +88,7 @@ struct Group {
   // It makes hosts serve browsers, so it is a load and has no gain to measure. Off, since most members run a
   // node. Set it to try hosting. See journal/simulated-guests.md.
   bool guest = false;
+  bool udp_blocked = false;
   uint32_t pins = 0;  // how many of those are its own choice
   std::optional<Range> wall_error_ms;
   Range slew_ppm;

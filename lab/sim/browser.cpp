@@ -5,25 +5,24 @@
 
 namespace tidemesh::lab {
 
-Browser::Browser(const Seed& identity, uint64_t seed, const Invitation& invitation, std::string name,
-                 Instant now)
+Browser::Browser(PeerConnections& connections, const Seed& identity, uint64_t seed,
+                 const Invitation& invitation, std::string name, Instant now)
     : identity_(identity),
       invitation_(invitation),
       name_(std::move(name)),
-      hosts_(invitation, seed),
+      hosts_(connections, invitation, seed),
       tick_(GuestHosts::kTick, now),
       playout_(events_, invitation.deadline, now),
       keys_(invitation.secret, invitation.deadline),
       secrets_(derive_key(identity, std::to_string(seed))) {}
 
-void Browser::handle_datagram(Instant now, ByteView bytes) {
-  const std::optional<guest_wire::Packet> packet = guest_wire::read(bytes);
-  if (!packet) return;
-  const auto line = std::ranges::find(hosts_.lines(), packet->connection, &GuestLine::name);
-  if (line == hosts_.lines().end()) return;
-  line->handle_packet(now, *packet);
-  while (const std::optional<guest::Notice> notice = line->poll_notice(now)) {
-    if (&*line != hosts_.host()) continue;
+void Browser::read(Instant now) {
+  for (GuestLine& line : hosts_.lines()) read(now, line);
+}
+
+void Browser::read(Instant now, GuestLine& line) {
+  while (const std::optional<guest::Notice> notice = line.poll_notice(now)) {
+    if (&line != hosts_.host()) continue;
     std::visit(Overloaded{[&](const guest::Frame& frame) { take(now, frame); },
                           [&](const guest::Answer& answer) { take(now, answer); },
                           [&](const guest::DrawKey& draw) { take(now, draw); },
@@ -81,6 +80,7 @@ void Browser::take(Instant now, const guest::DrawKey& draw) {
 void Browser::take(Instant, guest::Answer answer) {
   taken_in_ = answer.verdict == guest::Answer::Verdict::taken_in;
   hosts_.host()->closed = !taken_in_;
+  tell_host(api::FollowMeeting{});
   for (const auto& [type, request] : said_) tell_host(request);
 }
 
@@ -100,12 +100,8 @@ void Browser::arrive(GuestLine& host) {
   meeting::Pass pass{id(), run_, greeting.host_run, stamp_, name_};
   pass.signature =
       identity_.sign(pass.signed_part(derive_key(invitation_.secret, "tidemesh 1 entry"), greeting.host));
-  host.send(guest::Arrive{
-      pass, identity_.sign(guest::proof_of_arrival(guest_wire::fingerprint_of(host.name), run_))});
-}
-
-bool Browser::poll_transmit(Instant now, Datagram& out) {
-  return std::ranges::any_of(hosts_.lines(), [&](GuestLine& line) { return line.poll_transmit(now, out); });
+  host.send(
+      guest::Arrive{pass, identity_.sign(guest::proof_of_arrival(host.connection->fingerprint(), run_))});
 }
 
 std::optional<Event> Browser::poll_event() {
@@ -116,11 +112,7 @@ std::optional<Event> Browser::poll_event() {
   return event;
 }
 
-Instant Browser::next_wake() const {
-  Instant at = std::min(tick_.next(), playout_.next_wake());
-  for (const GuestLine& line : hosts_.lines()) at = std::min(at, line.next_wake());
-  return at;
-}
+Instant Browser::next_wake() const { return std::min(tick_.next(), playout_.next_wake()); }
 
 void Browser::watch(Instant, Watch watch) { say(std::move(watch)); }
 void Browser::set_camera(Instant, std::optional<RateRange> range) { say(api::SetCamera{range}); }

@@ -16,11 +16,12 @@ namespace tidemesh::lab {
 // it is driven as a Node is.
 class Browser {
  public:
-  Browser(const Seed& identity, uint64_t seed, const Invitation& invitation, std::string name, Instant now);
+  Browser(PeerConnections& connections, const Seed& identity, uint64_t seed, const Invitation& invitation,
+          std::string name, Instant now);
 
-  void handle_datagram(Instant now, ByteView bytes);
+  // Takes what its connections have received.
+  void read(Instant now);
   void handle_timeout(Instant now);
-  bool poll_transmit(Instant now, Datagram& out);
   std::optional<Event> poll_event();
   Instant next_wake() const;
 
@@ -46,6 +47,7 @@ class Browser {
     FrameSeal seal;
   };
 
+  void read(Instant now, GuestLine& line);
   void arrive(GuestLine& host);
   void take(Instant now, const guest::Frame& frame);
   void take(Instant now, guest::Answer answer);

@@ -1,14 +1,12 @@
 #include "sim/guest_door.h"
 
-#include "base/overloaded.h"
-#include "client/codec.h"
-
 namespace tidemesh::lab {
 namespace {
 
 // As in the daemon.
 constexpr Duration kChoreGap = 100ms;
 constexpr Duration kSilence = 5s;
+constexpr size_t kTcpExtraBytes = 26;
 
 }  // namespace
 
@@ -24,44 +22,53 @@ void GuestDoor::handle_datagram(Instant now, const Address& from, ByteView bytes
       std::ranges::find(connections_, packet->connection, [](const auto& each) { return each.second.name; });
   if (found == connections_.end()) {
     if (!flight || flight->number > 0) return;
-    found =
-        connections_.emplace(next_id_, Connection{from, packet->connection, webrtc::Sctp{next_id_}}).first;
+    found = connections_
+                .emplace(next_id_,
+                         Connection{from, packet->connection, webrtc::Sctp{next_id_}, {node_, next_id_}})
+                .first;
     guests_.connect(next_id_++, guest_wire::fingerprint_of(packet->connection));
   }
   auto& [id, connection] = *found;
+  if (flight) connection.from = from;
   if (from != connection.from) return;
   connection.heard_at = now;
   if (flight) {
     connection.flight = *flight;
     return;
   }
+  const bool was_open = connection.sctp.is_open();
   connection.sctp.handle_packet(now, get<ByteView>(packet->content));
-  while (const std::optional<webrtc::Message> message = connection.sctp.poll_message())
-    handle_message(now, id, *message);
+  if (connection.sctp.is_open() && !was_open)
+    connection.sctp.send({guest::reliable_channel, guest_wire::padding()});
+  while (const std::optional<webrtc::Message> message = connection.sctp.poll_message()) {
+    if (message->channel == guest::api_channel) {
+      connection.session.handle(now, message->bytes);
+    } else if (std::optional<guest::Request> request = guest::decode_request(message->bytes)) {
+      guests_.handle(now, id, std::move(*request));
+    }
+  }
 }
 
-void GuestDoor::handle_message(Instant now, guest::GuestId id, const webrtc::Message& message) {
-  if (message.channel != guest::api_channel)
-    return guests_.handle(now, id, guest::decode_request(message.bytes).value());
-  std::visit(Overloaded{[&](const api::SetCamera& m) { guests_.set_camera(now, id, m.range); },
-                        [&](const api::SetMicrophone& m) { guests_.set_microphone(now, id, m.on); },
-                        [&](const api::SetThumbnail& m) { guests_.set_thumbnail(now, id, m.rate); },
-                        [&](const api::WatchTiles& m) { guests_.watch(id, api::watch_of(m)); },
-                        [&](const Watch& m) { guests_.watch(id, m); }, [](const auto&) {}},
-             api::decode_request(ByteView{message.bytes}.subspan(sizeof(uint32_t))).value());
+void GuestDoor::handle_segment(Instant now, const Address& from, ByteView bytes) {
+  streams_.open(from, TcpStream::Role::accepts);
+  for (const Bytes& packet : streams_.handle_segment(now, from, bytes)) handle_datagram(now, from, packet);
+}
+
+void GuestDoor::do_chores(Instant now) {
+  for (auto at = connections_.begin(); at != connections_.end();) {
+    auto& [id, connection] = *at;
+    guests_.report(now, id, connection.sctp.take_report());
+    connection.session.send_news(now, connection.sctp);
+    const bool over = connection.sctp.has_ended() || now - connection.heard_at > kSilence;
+    if (over) guests_.disconnect(now, id);
+    at = over ? connections_.erase(at) : std::next(at);
+  }
+  streams_.close_those_silent_since(now - kSilence);
 }
 
 void GuestDoor::tend(Instant now) {
   if (connections_.empty()) return;
-  if (chores_.due(now)) {
-    for (auto at = connections_.begin(); at != connections_.end();) {
-      auto& [id, connection] = *at;
-      guests_.report(now, id, connection.sctp.take_report());
-      const bool over = connection.sctp.has_ended() || now - connection.heard_at > kSilence;
-      if (over) guests_.disconnect(now, id);
-      at = over ? connections_.erase(at) : std::next(at);
-    }
-  }
+  if (chores_.due(now)) do_chores(now);
   while (const std::optional<guest::Outgoing> outgoing = guests_.poll_notice()) {
     const auto& [to, notice, expires, urgent] = *outgoing;
     if (const auto found = connections_.find(to); found != connections_.end())
@@ -71,9 +78,18 @@ void GuestDoor::tend(Instant now) {
 }
 
 bool GuestDoor::poll_transmit(Instant now, Datagram& out) {
-  if (connections_.empty() || !guests_.has_turn(now) || !poll_packet(now, out)) return false;
-  guests_.count_sent(now, out.packet_bytes(), next_packet_at() <= now);
-  return true;
+  return poll_datagram(now, out) || streams_.poll_segment(now, out);
+}
+
+// As in the daemon, what goes by TCP is counted when the system takes it, and not when it is sent.
+bool GuestDoor::poll_datagram(Instant now, Datagram& out) {
+  while (!connections_.empty() && guests_.has_turn(now) && poll_packet(now, out)) {
+    TcpStream* stream = streams_.find(out.to);
+    guests_.count_sent(now, out.packet_bytes() + (stream ? kTcpExtraBytes : 0), next_packet_at() <= now);
+    if (!stream) return true;
+    stream->send(out.view());
+  }
+  return false;
 }
 
 // The connections take turns.
@@ -82,6 +98,7 @@ bool GuestDoor::poll_packet(Instant now, Datagram& out) {
   for (size_t tried = 0; tried < connections_.size(); ++tried, ++at) {
     if (at == connections_.end()) at = connections_.begin();
     auto& [id, connection] = *at;
+    if (!streams_.has_room(connection.from)) continue;
     if (const auto flight = std::exchange(connection.flight, std::nullopt)) {
       guest_wire::write({connection.name, *flight}, connection.from, out);
     } else if (const Bytes packet =
@@ -99,14 +116,16 @@ bool GuestDoor::poll_packet(Instant now, Datagram& out) {
 
 Instant GuestDoor::next_packet_at() const {
   Instant at = kNever;
-  for (const auto& [id, connection] : connections_)
-    at = std::min(at, connection.flight ? kLongAgo : connection.sctp.next_wake());
+  for (const auto& [id, connection] : connections_) {
+    const Instant own = connection.flight ? kLongAgo : connection.sctp.next_wake();
+    if (own < at && streams_.has_room(connection.from)) at = own;
+  }
   return at;
 }
 
 Instant GuestDoor::next_wake() const {
-  if (connections_.empty()) return kNever;
-  return std::min(chores_.next(), std::max(next_packet_at(), guests_.next_turn()));
+  if (connections_.empty()) return streams_.next_wake();
+  return std::min({chores_.next(), std::max(next_packet_at(), guests_.next_turn()), streams_.next_wake()});
 }
 
 }  // namespace tidemesh::lab

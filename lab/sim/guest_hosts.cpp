@@ -25,7 +25,8 @@ bool has_room(const GuestLine* line) { return line->cost() != GuestLine::kNoRoom
 
 }  // namespace
 
-GuestHosts::GuestHosts(const Invitation& invitation, uint64_t seed) : invitation_(invitation), random_(seed) {
+GuestHosts::GuestHosts(PeerConnections& connections, const Invitation& invitation, uint64_t seed)
+    : connections_(connections), invitation_(invitation), random_(seed) {
   for (const Address& door : invitation.doors) doors_.push_back({door});
 }
 
@@ -160,8 +161,8 @@ void GuestHosts::dial_more(Instant now) {
     tries_left_ = std::max(tries_left_ - 1, 0);
     lines_
         .emplace_back(invitation_.secret, invitation_.deadline,
-                      guest::Door{door->run.value_or(RunTag{}), {door->address}, door->via},
-                      static_cast<uint32_t>(random_()), now)
+                      guest::Door{door->run.value_or(RunTag{}), {door->address}, door->via}, connections_,
+                      now)
         .open_only = is_open_only();
   }
 }

@@ -17,7 +17,7 @@ class GuestHosts {
  public:
   static constexpr Duration kTick = 100ms;
 
-  GuestHosts(const Invitation& invitation, uint64_t seed);
+  GuestHosts(PeerConnections& connections, const Invitation& invitation, uint64_t seed);
 
   // Returns whether the host has changed.
   bool tick(Instant now);
@@ -47,6 +47,7 @@ class GuestHosts {
   bool is_in_use(const Known& door) const;
   void dial_more(Instant now);
 
+  PeerConnections& connections_;
   const Invitation invitation_;
   Random random_;
   std::list<GuestLine> lines_;

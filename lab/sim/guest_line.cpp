@@ -1,44 +1,36 @@
 #include "sim/guest_line.h"
 
 #include "guest/room.h"
+#include "sim/guest_wire.h"
 
 namespace tidemesh::lab {
 namespace {
 
-constexpr Duration kRepeatAfter = 200ms;
 constexpr double kMostDrift = 2000e-6;
 constexpr Duration kBlur = 1ms;  // of a page's clock
 constexpr uint32_t kPingsKept = 64;
 
 }  // namespace
 
-GuestLine::GuestLine(const Seed& secret, Duration deadline, const guest::Door& to, uint32_t named,
-                     Instant now)
+GuestLine::GuestLine(const Seed& secret, Duration deadline, const guest::Door& to,
+                     PeerConnections& connections, Instant now)
     : door(to.addresses.front()),
-      name(named),
+      connection(connections.dial(to)),
       dialled_at(now),
       heard_at(now),
-      way_(to),
       secret_(secret),
-      deadline_(deadline),
-      sctp_(named),
-      repeat_at_(now) {}
-
-void GuestLine::handle_packet(Instant now, const guest_wire::Packet& packet) {
-  if (const auto* flight = get_if<guest_wire::Flight>(&packet.content)) {
-    if (flight->number != flight_) return;
-    ++flight_;
-    repeat_at_ = now;
-    return;
-  }
-  const bool was_open = sctp_.is_open();
-  sctp_.handle_packet(now, get<ByteView>(packet.content));
-  if (sctp_.is_open() && !was_open) greet(open_only);
-}
+      deadline_(deadline) {}
 
 std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
-  const std::optional<webrtc::Message> message = closed ? std::nullopt : sctp_.poll_message();
+  closed |= connection->has_ended();
+  if (closed || !connection->is_open()) return std::nullopt;
+  if (!std::exchange(opened_, true)) {
+    connection->send({guest::reliable_channel, guest_wire::padding()});
+    greet(open_only);
+  }
+  const std::optional<webrtc::Message> message = connection->poll_message();
   if (!message) return std::nullopt;
+  if (message->channel == guest::api_channel) return poll_notice(now);
   std::optional<guest::Notice> notice = guest_wire::decode_notice(message->bytes);
   if (!notice) return poll_notice(now);
   if (holds_alternative<guest::Pong>(*notice) || holds_alternative<guest::Greeting>(*notice)) {
@@ -54,36 +46,12 @@ std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
   return notice;
 }
 
-bool GuestLine::poll_transmit(Instant now, Datagram& out) {
-  if (closed) return false;
-  if (checks_owed_ > 0) {
-    guest_wire::write({name, guest_wire::Flight{0, way_.run}}, way_.via[--checks_owed_], out);
-    return true;
-  }
-  if (!sctp_.is_open() && now >= repeat_at_) {
-    repeat_at_ = now + kRepeatAfter;
-    if (flight_ == 0) checks_owed_ = way_.via.size();
-    if (flight_ < guest_wire::kFlights) {
-      guest_wire::write({name, guest_wire::Flight{flight_}}, door, out);
-      return true;
-    }
-    sctp_.connect();
-  }
-  const Bytes packet = now < sctp_.next_wake() ? Bytes{} : sctp_.poll_packet(now);
-  if (!packet.empty()) guest_wire::write({name, packet}, door, out);
-  return !packet.empty();
-}
-
-Instant GuestLine::next_wake() const {
-  return closed ? kNever : std::min(sctp_.is_open() ? kNever : repeat_at_, sctp_.next_wake());
-}
-
 void GuestLine::send_timely(Instant now, const guest::Request& request) {
-  sctp_.send({guest::timely_channel, guest::encode(request), now + deadline_});
+  connection->send({guest::timely_channel, guest::encode(request), now + deadline_});
 }
 
 void GuestLine::greet(bool needs_open_host) {
-  guest::Hello hello = guest::hello_for(secret_, guest_wire::fingerprint_of(name));
+  guest::Hello hello = guest::hello_for(secret_, connection->fingerprint());
   hello.open_only = needs_open_host;
   send(hello);
 }

@@ -2,30 +2,30 @@
 
 #include <map>
 
-#include "sim/guest_wire.h"
+#include "sim/peer_connections.h"
 
 namespace tidemesh::lab {
 
-// A simulated guest's connection to one node, and what pinging it shows. It follows web/src/guest/line.ts.
+// A lab guest's connection to one node, and what pinging it shows. It follows web/src/guest/line.ts.
 class GuestLine {
  public:
   static constexpr Duration kNoRoom = Duration::max();
 
-  GuestLine(const Seed& secret, Duration deadline, const guest::Door& door, uint32_t name, Instant now);
+  GuestLine(const Seed& secret, Duration deadline, const guest::Door& door, PeerConnections& connections,
+            Instant now);
 
-  void handle_packet(Instant now, const guest_wire::Packet& packet);
   std::optional<guest::Notice> poll_notice(Instant now);
-  bool poll_transmit(Instant now, Datagram& out);
-  Instant next_wake() const;
 
-  void send(const guest::Request& request) { sctp_.send({guest::reliable_channel, guest::encode(request)}); }
+  void send(const guest::Request& request) {
+    connection->send({guest::reliable_channel, guest::encode(request)});
+  }
   void send_timely(Instant now, const guest::Request& request);
-  void send_api(Bytes request) { sctp_.send({guest::api_channel, std::move(request)}); }
+  void send_api(Bytes request) { connection->send({guest::api_channel, std::move(request)}); }
   // Each answer brings other doors.
   void greet(bool needs_open_host);
   void ping(Instant now, Rate seats_need);
 
-  bool is_reached() const { return flight_ > 0; }
+  bool is_reached() const { return connection->is_reached(); }
   bool answers() const { return !closed && rtt_.has_value(); }
   Duration rtt() const { return *rtt_; }
   Duration cost() const;
@@ -34,7 +34,7 @@ class GuestLine {
   Instant hosts_now(Instant now) const { return now + least_ahead_.at(now, -1); }
 
   const Address door;
-  const uint32_t name;
+  const std::shared_ptr<PeerConnection> connection;
   const Instant dialled_at;
   std::optional<guest::Greeting> greeting;
   guest::Company company;
@@ -55,13 +55,9 @@ class GuestLine {
 
   void take_pong(Instant now, const guest::Pong& pong);
 
-  const guest::Door way_;
-  size_t checks_owed_ = 0;  // to those of `way_.via`
   const Seed secret_;
   const Duration deadline_;
-  webrtc::Sctp sctp_;
-  uint8_t flight_ = 0;
-  Instant repeat_at_;  // the present step of the opening
+  bool opened_ = false;
   std::map<uint32_t, Instant> pings_;
   uint32_t next_ping_ = 0;
   std::optional<Duration> rtt_;

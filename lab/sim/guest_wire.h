@@ -29,6 +29,9 @@ std::optional<Packet> read(ByteView bytes);
 // In place of the fingerprint of the guest's certificate.
 Key fingerprint_of(uint32_t connection);
 
+// A full packet, with which each end begins.
+inline Bytes padding() { return Bytes(webrtc::kMaxFragmentBytes, 0xff); }
+
 // As far as a simulated guest reads them.
 std::optional<guest::Notice> decode_notice(ByteView bytes);
 

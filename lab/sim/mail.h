@@ -13,6 +13,7 @@ namespace tidemesh::lab {
 struct alignas(64) Packet {
   Packet* next = nullptr;  // while it lies in an Inbox
   uint64_t serial = 0;     // unique in the run and the same in every replay, so it can break ties
+  SocketIndex socket = 0;  // the sender's
   Envelope envelope;
   Datagram datagram;
 

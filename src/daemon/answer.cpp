@@ -1,6 +1,6 @@
 #include "daemon/answer.h"
 
-#include "daemon/meeting_json.h"
+#include "session/meeting_json.h"
 
 namespace tidemesh {
 namespace {

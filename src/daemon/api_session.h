@@ -7,7 +7,7 @@
 #include "client/codec.h"
 #include "daemon/answer.h"
 #include "daemon/held_frames.h"
-#include "daemon/meeting_follower.h"
+#include "session/meeting_follower.h"
 
 namespace tidemesh {
 

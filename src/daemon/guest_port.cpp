@@ -9,8 +9,7 @@ namespace {
 constexpr Duration kChoreGap = 100ms;
 // TCP's header with its options, and a packet's length, beyond UDP's header.
 constexpr size_t kTcpExtraBytes = 26;
-// A guest who is this far behind is told nothing new. One that goes on asking is cut off.
-constexpr size_t kBehindBytes = 16 << 10;
+// A guest who is this far behind is cut off.
 constexpr size_t kMostUnreadBytes = 4 << 20;
 // The type of a message that either end passes over.
 constexpr uint8_t kPadding = 0xff;
@@ -87,13 +86,7 @@ void GuestPort::do_chores(Instant now) {
     webrtc::Sctp& association = *endpoint_.association(id);
     endpoint_.set_seated(id, node_.guests().is_here(id));
     node_.guests().report(now, id, association.take_report());
-    const Bytes news = association.reliable_bytes() < kBehindBytes ? session.poll(now) : Bytes{};
-    // In pieces, between which frames can go.
-    for (ByteView rest = news; !rest.empty();) {
-      const ByteView piece = rest.first(std::min(rest.size(), webrtc::kMaxFragmentBytes));
-      association.send({guest::api_channel, {piece.begin(), piece.end()}});
-      rest = rest.subspan(piece.size());
-    }
+    session.send_news(now, association);
     if (association.reliable_bytes() > kMostUnreadBytes) endpoint_.close(id);
   }
   endpoint_.handle_timeout(now);

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "daemon/guest_session.h"
 #include "daemon/guest_tcp.h"
+#include "session/guest_session.h"
 #include "webrtc/endpoint.h"
 
 namespace tidemesh {

@@ -7,8 +7,8 @@
 #include "client/messages.h"
 #include "daemon/answer.h"
 #include "daemon/api_clock.h"
-#include "daemon/meeting_json.h"
 #include "node/node.h"
+#include "session/meeting_json.h"
 
 namespace tidemesh {
 

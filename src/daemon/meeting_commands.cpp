@@ -6,13 +6,13 @@
 
 #include "client/client.h"
 #include "daemon/answer.h"
-#include "daemon/meeting_follower.h"
-#include "daemon/meeting_json.h"
 #include "daemon/meeting_wording.h"
 #include "daemon/saved_history.h"
 #include "daemon/state_folder.h"
 #include "daemon/whole_number.h"
 #include "platform/output.h"
+#include "session/meeting_follower.h"
+#include "session/meeting_json.h"
 
 namespace tidemesh {
 namespace {

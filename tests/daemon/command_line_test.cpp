@@ -6,12 +6,12 @@
 #include <thread>
 
 #include "client/codec.h"
-#include "daemon/meeting_json.h"
 #include "daemon/meeting_wording.h"
 #include "daemon/process.h"
 #include "daemon/state_folder.h"
 #include "daemon/wording.h"
 #include "platform/udp_socket.h"
+#include "session/meeting_json.h"
 
 namespace tidemesh {
 namespace {

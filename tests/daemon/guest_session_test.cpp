@@ -1,4 +1,4 @@
-#include "daemon/guest_session.h"
+#include "session/guest_session.h"
 
 #include <gtest/gtest.h>
 

@@ -166,8 +166,21 @@ TEST_F(APair, OnlyAnUploadTakesALinesSupplyAway) {
 TEST_F(APair, WhatGuestsWatchExcusesNothingAtAMember) {
   for (const PeerIndex peer : {0, 1, 2}) record.cast.peers[peer].link.up = Rate::from_kbps(540);
   receiver().nat = Nat::symmetric;
-  for (const PeerIndex peer : {7, 8, 9}) record.cast.peers[peer].guest = true;
+  for (const PeerIndex peer : {7, 8, 9}) {
+    record.cast.peers[peer].guest = true;
+    record.cast.peers[peer].udp_blocked = true;
+  }
   EXPECT_TRUE(first().eligible);
+  EXPECT_FALSE((Evidence{record, 1}.standings.of(0, 9).at(0).eligible));
+}
+
+TEST_F(APair, AGuestIsOwedTheUploadOfMembersBehindConeNats) {
+  for (PeerSpec& peer : record.cast.peers) peer.nat = Nat::cone;
+  record.cast.peers[3].nat = Nat::none;
+  record.cast.peers[3].link.up = Rate::from_kbps(100);
+  record.cast.peers[9].guest = true;
+  EXPECT_TRUE((Evidence{record, 1}.standings.of(0, 9).at(0).eligible));
+  record.cast.peers[9].nat = Nat::symmetric;
   EXPECT_FALSE((Evidence{record, 1}.standings.of(0, 9).at(0).eligible));
 }
 

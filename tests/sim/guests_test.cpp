@@ -150,5 +150,21 @@ TEST(SimulatedGuests, AreTurnedAwayWhereThereIsNoRoomAndNoCapIsBroken) {
               testing::AllOf(testing::Ge(4), testing::Lt(12)));
 }
 
+TEST(SimulatedGuests, ComeByTcpWhereUdpIsBlocked) {
+  const Call call{50000, R"([[group]]
+name = "locked"
+count = 3
+guest = true
+udp_blocked = true
+nat = "cone"
+up_kbps = 10000
+down_kbps = 30000
+watch = 3
+large = 1)"};
+  call.expect_exact_in_time_and_within_caps();
+  EXPECT_EQ(call.gaps().size(), 15);
+  EXPECT_LT(std::ranges::max(call.gaps()), 1s);
+}
+
 }  // namespace
 }  // namespace tidemesh::lab

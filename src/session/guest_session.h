@@ -1,9 +1,10 @@
 #pragma once
 
 #include "client/codec.h"
-#include "daemon/meeting_follower.h"
+#include "session/meeting_follower.h"
 #include "guest/guests.h"
 #include "node/node.h"
+#include "webrtc/sctp.h"
 
 namespace tidemesh {
 
@@ -17,6 +18,7 @@ class GuestSession {
   void handle(Instant now, ByteView request);
   // What has changed since the last call, as bytes for the API channel. It keeps to a modest rate.
   Bytes poll(Instant now);
+  void send_news(Instant now, webrtc::Sctp& association);
 
  private:
   void tell(const api::Notice& notice, Bytes& out);

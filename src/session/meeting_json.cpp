@@ -1,4 +1,4 @@
-#include "daemon/meeting_json.h"
+#include "session/meeting_json.h"
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>

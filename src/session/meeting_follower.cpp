@@ -1,8 +1,8 @@
-#include "daemon/meeting_follower.h"
+#include "session/meeting_follower.h"
 
 #include <ranges>
 
-#include "daemon/meeting_json.h"
+#include "session/meeting_json.h"
 
 namespace tidemesh {
 namespace {

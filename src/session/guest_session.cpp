@@ -1,7 +1,7 @@
-#include "daemon/guest_session.h"
+#include "session/guest_session.h"
 
 #include "base/overloaded.h"
-#include "daemon/meeting_json.h"
+#include "session/meeting_json.h"
 
 namespace tidemesh {
 namespace {
@@ -12,6 +12,8 @@ constexpr Rate kMostRate = Rate::from_kbps(400);
 constexpr Duration kLongestBurst = 4s;  // the people of a meeting of a thousand
 // Writing out a list that has hardly changed costs no upload, but it does cost the processor.
 constexpr size_t kUnsentBytesPerByte = 16;
+// A guest who is this far behind is told nothing new.
+constexpr size_t kBehindBytes = 16 << 10;
 
 }  // namespace
 
@@ -58,6 +60,16 @@ Bytes GuestSession::poll(Instant now) {
   allowance_.spend(now, kMostRate.time_for(static_cast<double>(out.size() + written / kUnsentBytesPerByte)),
                    kLongestBurst);
   return out;
+}
+
+void GuestSession::send_news(Instant now, webrtc::Sctp& association) {
+  const Bytes news = association.reliable_bytes() < kBehindBytes ? poll(now) : Bytes{};
+  // In pieces, between which frames can go.
+  for (ByteView rest = news; !rest.empty();) {
+    const ByteView piece = rest.first(std::min(rest.size(), webrtc::kMaxFragmentBytes));
+    association.send({guest::api_channel, {piece.begin(), piece.end()}});
+    rest = rest.subspan(piece.size());
+  }
 }
 
 // Only what lies between the beginning and the end that it shares with the last of its type.

@@ -1,0 +1,32 @@
+#include "sim/ice_checks.h"
+
+namespace tidemesh::lab {
+namespace {
+
+// Chromium's. The candidates take turns.
+constexpr Duration kGapWhileSearching = 48ms;
+constexpr Duration kConsentGap = 2500ms;
+
+}  // namespace
+
+IceChecks::IceChecks(const guest::Door& door) : candidates_(door.addresses) {
+  candidates_.insert(candidates_.end(), door.via.begin(), door.via.end());
+}
+
+std::optional<Address> IceChecks::poll(Instant now) {
+  if (now < next_at_) return std::nullopt;
+  next_at_ = now + (searching_ ? kGapWhileSearching : kConsentGap);
+  return searching_ ? candidates_[sent_++ % candidates_.size()] : path_;
+}
+
+void IceChecks::handle_answer(Instant now, const Address& from) {
+  if (!std::exchange(searching_, false)) return;
+  path_ = from;
+  next_at_ = now + kConsentGap;
+}
+
+void IceChecks::restart() {
+  if (!std::exchange(searching_, true)) next_at_ = kLongAgo;
+}
+
+}  // namespace tidemesh::lab
