@@ -32,7 +32,6 @@ set_source_files_properties(fleet/peer_clock.cpp PROPERTIES
 tidemesh_module(fleet tm_director tm_client tm_wire Threads::Threads)
 add_dependencies(tm_fleet shim)
 tidemesh_module(hosts tm_fleet)
-tidemesh_module(run tm_hosts)
 
 find_package(CLI11 REQUIRED)
 # A hostile member runs a program of its own making, so nothing in its node is private to it.
@@ -48,6 +47,8 @@ target_link_options(tm_sim INTERFACE
   LINKER:--wrap=crypto_sign_verify_detached LINKER:--undefined=__wrap_crypto_sign_verify_detached)
 # Nothing else would draw sim/shared_verifier.cpp out of the library.
 target_link_options(tm_sim INTERFACE LINKER:--undefined=tidemesh_shares_verifiers)
+pkg_check_modules(usrsctp REQUIRED IMPORTED_TARGET usrsctp)
+tidemesh_module(run tm_hosts tm_sim PkgConfig::usrsctp)
 tidemesh_module(chaos tm_sim tm_judge)
 tidemesh_module(rivals tm_sim tm_judge)
 tidemesh_module(command tm_run tm_chaos tm_rivals tm_report tm_client CLI11::CLI11)

@@ -51,7 +51,7 @@ Result<PortBlock> take_block(uint16_t number, const PortRequest& request) {
   if (!block.claim)
     return fail("another run on this machine has the ports from {}; wait for it to end", first);
 
-  size_t ports = request.symmetric_nats ? 1 + block.plan.nat_ports : 1;
+  size_t ports = request.many_ports ? 1 + block.plan.nat_ports : 1;
   for (const std::vector<PeerIndex>& site : request.sites) ports = std::max(ports, site.size());
   for (uint16_t port = block.plan.port; port < block.plan.port + ports; ++port) {
     for (std::vector<Fd>& sockets : block.sockets) {

@@ -19,7 +19,7 @@ struct PortBlock {
 
 struct PortRequest {
   size_t shards = 1;
-  bool symmetric_nats = false;
+  bool many_ports = false;
   std::vector<std::vector<PeerIndex>> sites;  // each goes to the shard of its first peer
   // Nodes tell each other their addresses, so all hosts of one run must take the same block.
   bool same_on_all_hosts = false;

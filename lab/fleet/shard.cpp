@@ -34,6 +34,7 @@ Shard::Shard(const Scenario& scenario, const Cast& cast, std::span<const PeerInd
     const std::unique_ptr<Line>& first = lines_[cast.first_on_line_of(peer)];
     lines_[peer] = std::make_unique<Line>(Port{scenario, cast, peer, plan, first ? &first->port : nullptr},
                                           Stranger{scenario.seed, peer, plan});
+    if (cast.peers[peer].guest) guests_.try_emplace(peer);
   }
   // The first socket is read at every tick anyway, and watching it would tax each sender.
   for (uint32_t i = 1; i < sockets_.size(); ++i) {
@@ -44,6 +45,9 @@ Shard::Shard(const Scenario& scenario, const Cast& cast, std::span<const PeerInd
 
 void Shard::tick() {
   read_sockets();
+  for (auto& [guest, sockets] : guests_) {
+    for (const auto& [at, socket, to, bytes] : sockets.sent.take()) offer(guest, socket, at, to, bytes);
+  }
   dispatch_(batch_);
   batch_.clear();
   empty_mailbox();
@@ -71,20 +75,26 @@ void Shard::take_in(const Received& received, uint16_t to_port) {
   const std::optional<PeerIndex> sender = peer_bound_at(received.from);
   if (!sender || *sender >= lines_.size() || !lines_[*sender] || received.from.port != plan_.inside_port)
     return;
-  Line& line = *lines_[*sender];
-  const Duration sent_at = std::max(clock_.at(received.at), Duration{});
-  const Address to = Address::v4(received.to_ip, to_port);
-  if (line.port.leaves_site(to)) line.offered.add(sent_at, received.bytes.size() + kPacketHeaderBytes);
-  if (received.bytes.size() > kMaxCarriedBytes) return;
-  const Duration on_air = line.port.on_air_at(sent_at);
-  if (on_air == sent_at) return put_on_air(*sender, sent_at, to, received.bytes);
-  hold(on_air, std::make_unique<Held>(Held{.envelope{.to = to},
-                                           .datagram{received.bytes.begin(), received.bytes.end()},
-                                           .stalled_at = sender}));
+  offer(*sender, 0, std::max(clock_.at(received.at), Duration{}), Address::v4(received.to_ip, to_port),
+        received.bytes);
 }
 
-void Shard::put_on_air(PeerIndex sender, Duration now, const Address& to, ByteView datagram) {
-  for (const Envelope& envelope : lines_[sender]->port.send(now, to, datagram.size()))
+void Shard::offer(PeerIndex sender, SocketIndex socket, Duration sent_at, const Address& to,
+                  ByteView datagram) {
+  Line& line = *lines_[sender];
+  if (line.port.leaves_site(to)) line.offered.add(sent_at, datagram.size() + kPacketHeaderBytes);
+  if (datagram.size() > kMaxCarriedBytes) return;
+  const Duration on_air = line.port.on_air_at(sent_at);
+  if (on_air == sent_at) return put_on_air(sender, socket, sent_at, to, datagram);
+  hold(on_air, std::make_unique<Held>(Held{.envelope{.to = to},
+                                           .datagram{datagram.begin(), datagram.end()},
+                                           .stalled_at = sender,
+                                           .socket = socket}));
+}
+
+void Shard::put_on_air(PeerIndex sender, SocketIndex socket, Duration now, const Address& to,
+                       ByteView datagram) {
+  for (const Envelope& envelope : lines_[sender]->port.send(now, to, datagram.size(), false, socket))
     append_parcel(envelope, datagram, batch_);
 }
 
@@ -130,7 +140,10 @@ void Shard::release(Duration now) {
     Waiting next = std::move(waiting_.back());
     waiting_.pop_back();
     if (const Held& held = *next.held; held.stalled_at) {
-      put_on_air(*held.stalled_at, next.until, held.envelope.to, held.datagram);  // for the next tick
+      put_on_air(*held.stalled_at, held.socket, next.until, held.envelope.to,
+                 held.datagram);  // for the next tick
+    } else if (held.past_last_mile && guests_.contains(held.envelope.receiver)) {
+      deliver_to_guest(next.until, *next.held);
     } else if (held.past_last_mile) {
       due_.push_back(std::move(next));
     } else {
@@ -158,6 +171,13 @@ void Shard::cross_last_mile(std::unique_ptr<Held> held) {
   const auto arrival = line.port.receive(held->envelope, held->datagram);
   held->past_last_mile = true;
   if (arrival) hold(*arrival, std::move(held));
+}
+
+void Shard::deliver_to_guest(Duration at, Held& held) {
+  const PeerIndex guest = held.envelope.receiver;
+  if (const std::optional<SocketIndex> socket = lines_[guest]->port.socket_for(held.envelope))
+    guests_.at(guest).received.push({at, *socket, held.envelope.from, std::move(held.datagram)});
+  ++tally_.delivered;
 }
 
 void Shard::deliver(std::span<const Waiting> due) {

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
 
 #include "director/cue.h"
+#include "fleet/guest_sockets.h"
 #include "fleet/true_clock.h"
 #include "fleet/udp.h"
 #include "network/stranger.h"
@@ -42,6 +44,7 @@ class Shard {
   void apply(const Cue& cue);
   const OfferedBytes& offered(PeerIndex peer) const { return lines_[peer]->offered; }
   const OfferedBytes& inbound(PeerIndex peer) const { return lines_[peer]->inbound; }
+  GuestSockets& sockets_of(PeerIndex guest) { return guests_.at(guest); }
   SwitchTally tally() const;
 
  private:
@@ -57,6 +60,7 @@ class Shard {
     bool forged = false;
     bool past_last_mile = false;
     std::optional<PeerIndex> stalled_at;  // its sender, which it has yet to leave
+    SocketIndex socket = 0;               // by which it will
   };
   struct Waiting {
     Duration until;
@@ -70,12 +74,14 @@ class Shard {
 
   void read_sockets();
   void take_in(const Received& received, uint16_t to_port);
-  void put_on_air(PeerIndex sender, Duration now, const Address& to, ByteView datagram);
+  void offer(PeerIndex sender, SocketIndex socket, Duration sent_at, const Address& to, ByteView datagram);
+  void put_on_air(PeerIndex sender, SocketIndex socket, Duration now, const Address& to, ByteView datagram);
   void empty_mailbox();
   void flood(Duration now);
   void hold(Duration until, std::unique_ptr<Held> held);
   void release(Duration now);
   void cross_last_mile(std::unique_ptr<Held> held);
+  void deliver_to_guest(Duration at, Held& held);
   void deliver(std::span<const Waiting> due);
 
   AddressPlan plan_;
@@ -85,6 +91,7 @@ class Shard {
   Fd epoll_;
   UdpReader reader_;
   std::vector<std::unique_ptr<Line>> lines_;  // by peer; null for those of other shards
+  std::map<PeerIndex, GuestSockets> guests_;
   std::vector<PeerIndex> flooded_;
   std::vector<Waiting> waiting_;  // a heap, soonest first; the links' buffers and delays bound it
   uint64_t turns_ = 0;

@@ -13,6 +13,8 @@ constexpr Duration kTick = 500us;
 // In the daily call that is 35,000 datagrams a second, which took 0.4 of a core on the slowest hosts tried.
 constexpr size_t kPeersPerShard = 13;
 
+bool needs_many_ports(const PeerSpec& peer) { return peer.guest || peer.nat == Nat::symmetric; }
+
 void copy_since(Duration from, const OfferedBytes& all, OfferedBytes& log) {
   const size_t first = std::min<size_t>(std::max(from, Duration{}) / OfferedBytes::kSlot, log.slots.size());
   log.slots.resize(first);
@@ -28,11 +30,10 @@ Result<std::unique_ptr<Switch>> Switch::start(const Scenario& scenario, const Ca
   if (part) peers = part->peers;
 
   const size_t shards = threads_for(peers.size(), kPeersPerShard);
-  Result<PortBlock> block =
-      take_port_block({.shards = shards,
-                       .symmetric_nats = std::ranges::count(cast.peers, Nat::symmetric, &PeerSpec::nat) > 0,
-                       .sites = cast.sites,
-                       .same_on_all_hosts = part.has_value()});
+  Result<PortBlock> block = take_port_block({.shards = shards,
+                                             .many_ports = std::ranges::any_of(cast.peers, needs_many_ports),
+                                             .sites = cast.sites,
+                                             .same_on_all_hosts = part.has_value()});
   if (!block) return tl::unexpected{block.error()};
 
   std::unique_ptr<Switch> self{new Switch{cast}};

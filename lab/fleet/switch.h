@@ -22,6 +22,7 @@ class Switch {
                                                const TrueClock& clock, std::optional<Part> part = {});
 
   const AddressPlan& plan() const { return plan_; }
+  GuestSockets& sockets_of(PeerIndex guest) { return shards_[shard_for(guest)]->sockets_of(guest); }
   // Carries out a cue about links, cuts, moves or floods, and ignores any other.
   void apply(const Cue& cue);
   // Takes parcels that came from another host. For any thread.

@@ -34,7 +34,7 @@ Crew::Crew(Record& record, std::vector<PeerIndex> peers, const TrueClock& clock,
       network_(network),
       fleet_(fleet),
       node_flags_(node_flags),
-      users_(record.scenario, record.cast, peers_, fleet, clock),
+      users_(record.scenario, record.cast, peers_, fleet, network, clock),
       hiccups_(record.scenario, record.cast, peers_) {}
 
 void Crew::perform(const Cue& cue, Duration at) {
@@ -49,7 +49,7 @@ void Crew::perform(const Cue& cue, Duration at) {
     fleet_.clock(cue.peer).step_wall(wall->stepped_by);
   signal(cue.peer, cue.what);
   network_.apply(cue);
-  users_.with(cue.peer, [&](User& user) { user.apply(cue.what); });
+  users_.with_either(cue.peer, [&](auto& user) { user.apply(cue.what); });
 }
 
 void Crew::signal(PeerIndex peer, const Cue::What& what) {
@@ -60,12 +60,23 @@ void Crew::signal(PeerIndex peer, const Cue::What& what) {
     waiting_.erase(peer);
     awake_.erase(peer);
   } else if (holds_alternative<cue::Freeze>(what)) {
-    fleet_.signal(peer, SIGSTOP);
+    set_frozen(peer, true);
     awake_.erase(peer);
   } else if (holds_alternative<cue::Thaw>(what)) {
-    fleet_.signal(peer, SIGCONT);
+    set_frozen(peer, false);
     awake_.insert(peer);
   }
+}
+
+void Crew::set_frozen(PeerIndex peer, bool frozen) {
+  if (!record_.cast.peers[peer].guest) return fleet_.signal(peer, frozen ? SIGSTOP : SIGCONT);
+  users_.with<GuestUser>(peer, [&](GuestUser& guest) { guest.set_frozen(frozen); });
+}
+
+void Crew::hiccup() {
+  hiccups_.tend(clock_.now(), [this](PeerIndex peer, bool frozen) {
+    if (awake_.contains(peer)) set_frozen(peer, frozen);
+  });
 }
 
 void Crew::ask_for_invitation(PeerIndex inviter) {
@@ -92,13 +103,20 @@ Result<> Crew::launch_waiting() {
     next = invitation ? waiting_.erase(next) : std::next(next);
     if (!invitation) continue;
 
-    Launch launch{start.entry == cue::Entry::founds, *invitation, start.disk, start.cap};
-    launch.flags.insert(launch.flags.end(), node_flags_.begin(), node_flags_.end());
-    if (const Result<> started = fleet_.start(peer, launch); !started) return started;
-    users_.with(peer, [](User& user) { user.dial(); });
+    if (const Result<> started = launch(peer, start, *invitation); !started) return started;
     awake_.insert(peer);
   }
   return {};
+}
+
+Result<> Crew::launch(PeerIndex peer, const cue::Start& start, const std::string& invitation) {
+  if (record_.cast.peers[peer].guest) {
+    users_.with<GuestUser>(peer, [&](GuestUser& guest) { guest.open_page(start.disk, invitation); });
+    return {};
+  }
+  Launch launch{start.entry == cue::Entry::founds, invitation, start.disk, start.cap};
+  launch.flags.insert(launch.flags.end(), node_flags_.begin(), node_flags_.end());
+  return fleet_.start(peer, launch).map([&] { users_.with(peer, [](User& user) { user.dial(); }); });
 }
 
 // Nothing while it must wait, and an empty one if it needs none.
@@ -127,7 +145,7 @@ void Crew::collect() {
   for (const PeerIndex peer : peers_) {
     PeerLog& log = record_.peers[peer];
     PeerLog notes;
-    users_.with(peer, [&](User& user) { notes = user.take_notes(); });
+    users_.with_either(peer, [&](auto& user) { notes = user.take_notes(); });
     append_notes(notes, log);  // while the user goes on, since fresh memory can take milliseconds
     network_.copy_offered(peer, before - kOfferedSettlesIn, log);
     if (const auto [turns, waited] = fleet_.take_waits(peer); turns > 0)
@@ -156,7 +174,7 @@ void Crew::close() {
   for (const PeerIndex peer : peers_) sample(peer);
   std::this_thread::sleep_for(kLastAnswers);
   for (const PeerIndex peer : peers_) fleet_.signal(peer, SIGKILL);
-  for (const PeerIndex peer : peers_) users_.with(peer, [](User& user) { user.hang_up(); });
+  for (const PeerIndex peer : peers_) users_.with_either(peer, [](auto& user) { user.hang_up(); });
   network_.stop();
   collect();
 }
@@ -165,6 +183,7 @@ Result<> Crew::keep_logs(const std::filesystem::path& folder) {
   std::error_code ignored;
   std::filesystem::create_directories(folder, ignored);
   for (const PeerIndex peer : peers_) {
+    if (record_.cast.peers[peer].guest) continue;
     std::ofstream out{folder / fmt::format("peer-{:05}.log", peer)};
     for (std::ifstream in{fleet_.log(peer)}; in.peek() != EOF;) out << in.rdbuf();
     users_.with(peer, [&](User& user) { out << api::status_to_json(user.last_status()) << std::endl; });

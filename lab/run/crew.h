@@ -24,7 +24,7 @@ class Crew {
   // Starts the nodes whose invitations have come.
   Result<> launch_waiting();
   Duration next_hiccup() const { return hiccups_.next_at(); }
-  void hiccup() { hiccups_.tend(clock_.now(), fleet_, awake_); }
+  void hiccup();
 
   // Brings the peers' logs up to date.
   void collect();
@@ -51,6 +51,8 @@ class Crew {
   bool is_here(PeerIndex peer) const { return std::ranges::binary_search(peers_, peer); }
   void ask_for_invitation(PeerIndex inviter);
   void signal(PeerIndex peer, const Cue::What& what);
+  void set_frozen(PeerIndex peer, bool frozen);
+  Result<> launch(PeerIndex peer, const cue::Start& start, const std::string& invitation);
   std::optional<std::string> invitation_for(PeerIndex newcomer, Waiting& waiting);
   void sample(PeerIndex peer);
 

@@ -1,7 +1,5 @@
 #include "run/hiccups.h"
 
-#include <csignal>
-
 namespace tidemesh::lab {
 namespace {
 
@@ -16,10 +14,10 @@ Hiccups::Hiccups(const Scenario& scenario, const Cast& cast, std::span<const Pee
   }
 }
 
-void Hiccups::tend(Duration now, Fleet& fleet, const std::set<PeerIndex>& awake) {
+void Hiccups::tend(Duration now, const std::function<void(PeerIndex, bool)>& set_frozen) {
   while (next_at() <= now) {
     const auto [at, peer, stops] = agenda_.extract(agenda_.begin()).value();
-    if (awake.contains(peer)) fleet.signal(peer, stops ? SIGSTOP : SIGCONT);
+    set_frozen(peer, stops);
     if (stops) {
       agenda_.insert({now + from_ms(random_.unit() * to_ms(cast_.peers[peer].hiccup)), peer, false});
     } else {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "fleet/fleet.h"
@@ -12,8 +13,8 @@ class Hiccups {
   Hiccups(const Scenario& scenario, const Cast& cast, std::span<const PeerIndex> peers);
 
   Duration next_at() const { return agenda_.empty() ? Duration::max() : agenda_.begin()->at; }
-  // Stops and continues those whose time has come. It leaves alone any that is not `awake`.
-  void tend(Duration now, Fleet& fleet, const std::set<PeerIndex>& awake);
+  // Stops and continues those whose time has come.
+  void tend(Duration now, const std::function<void(PeerIndex, bool)>& set_frozen);
 
  private:
   struct Entry {

@@ -168,8 +168,8 @@ Result<> run_scenario(Record& record, const RunOptions& options) {
     if (!holds_alternative<TurnCheat>(event.action)) continue;
     return fail("{}: event[{}].do: only `sim` can play \"cheat\"", record.scenario.file, event.entry);
   }
-  if (std::ranges::any_of(record.cast.peers, &PeerSpec::guest))
-    return fail("{}: only `sim` can play guests", record.scenario.file);
+  if (std::ranges::any_of(record.cast.peers, &PeerSpec::udp_blocked))
+    return fail("{}: only `sim` can play `udp_blocked`", record.scenario.file);
   if (record.scenario.hosts)
     return fail("{}: only `sim` can play [hosts]; real ones are named with --hosts", record.scenario.file);
   record.real_processes = true;

@@ -34,12 +34,16 @@ void User::apply(const Cue::What& cue) {
   }
 }
 
+Watch User::Desk::watch_of(const cue::Watching& watching) const {
+  return watch_for(watching, [this](PeerIndex source) {
+    const auto known = sources.find(source);
+    return known == sources.end() ? std::nullopt : std::optional{known->second};
+  });
+}
+
 void User::renew_watch() {
   if (!welcome_) return;
-  const Watch watch = watch_for(watching_, [this](PeerIndex source) {
-    const auto known = desk_.sources.find(source);
-    return known == desk_.sources.end() ? std::nullopt : std::optional{known->second};
-  });
+  const Watch watch = desk_.watch_of(watching_);
   if (std::exchange(watch_sent_, watch) != watch) send(watch);
 }
 

@@ -22,6 +22,9 @@ class User {
     std::map<PeerIndex, PeerId> sources;
     std::vector<Fact> news;
     LagHistogram lag;
+
+    // It leaves out sources whose ids are not known yet.
+    Watch watch_of(const cue::Watching& watching) const;
   };
 
   User(const Scenario& scenario, const Cast& cast, PeerIndex peer, PeerClock clock,

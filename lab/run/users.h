@@ -3,8 +3,8 @@
 #include <poll.h>
 
 #include "fleet/fleet.h"
-#include "fleet/ticker.h"
-#include "run/user.h"
+#include "fleet/switch.h"
+#include "run/guest_user.h"
 
 namespace tidemesh::lab {
 
@@ -12,14 +12,18 @@ namespace tidemesh::lab {
 class Users {
  public:
   Users(const Scenario& scenario, const Cast& cast, std::span<const PeerIndex> peers, Fleet& fleet,
-        const TrueClock& clock);
+        Switch& network, const TrueClock& clock);
 
   // Calls `action(user)` while the user's own thread waits.
-  template <typename Action>
+  template <typename Kind = User, typename Action>
   void with(PeerIndex peer, Action&& action) {
     const Seat& seat = seats_.at(peer);
     const auto held = seat.room->ticker->hold();
-    action(*seat.user);
+    action(*get<Kind*>(seat.user));
+  }
+  // The same for a peer that may be a member or a guest.
+  void with_either(PeerIndex peer, const auto& action) {
+    holds_alternative<User*>(seats_.at(peer).user) ? with(peer, action) : with<GuestUser>(peer, action);
   }
 
   // Tells everyone a source's present id.
@@ -31,16 +35,20 @@ class Users {
   struct Room {
     User::Desk desk;
     std::deque<User> users;
+    std::deque<GuestUser> guests;
     std::vector<pollfd> sockets;
     Duration looked_at{};
     std::optional<Ticker> ticker;
 
     void tick();
+    void tick_guests();
   };
   struct Seat {
     Room* room;
-    User* user;
+    std::variant<User*, GuestUser*> user;
   };
+
+  void seat(std::span<const PeerIndex> peers, size_t per_thread, const TrueClock& clock, const auto& add_to);
 
   std::vector<std::unique_ptr<Room>> rooms_;
   std::map<PeerIndex, Seat> seats_;

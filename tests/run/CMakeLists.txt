@@ -1,7 +1,7 @@
-foreach(story SmallCall Starved Accidents SlewedClocks Interrupted NodeDies BadInput SeveralHosts)
+foreach(story SmallCall Starved Accidents Guests SlewedClocks Interrupted NodeDies BadInput SeveralHosts)
   add_test(NAME run.${story} COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run_test.py ${story})
   set_tests_properties(run.${story} PROPERTIES
     SKIP_RETURN_CODE 77 ENVIRONMENT TIDEMESH_BUILD=${CMAKE_BINARY_DIR})
 endforeach()
 # Alone, so that the other tests do not make the host too slow for their timing to count.
-set_tests_properties(run.SmallCall run.Accidents PROPERTIES RUN_SERIAL ON)
+set_tests_properties(run.SmallCall run.Accidents run.Guests PROPERTIES RUN_SERIAL ON)

@@ -110,6 +110,13 @@ class Accidents(Story):
         subprocess.run([LAB, "sim", self.with_accidents(), "--threads", "1"], check=True)
 
 
+class Guests(Story):
+    def test_they_see_and_are_seen_over_webrtc_through_accidents(self) -> None:
+        report = self.report_of(self.start(HERE / "guests.toml"))
+        self.assertGreater(report["figures"]["on_time"], 0)
+        self.expect_all_held(report)
+
+
 class SlewedClocks(Story):
     def test_no_slew_makes_a_frame_late(self):
         report = self.report_of(self.start(HERE / "slewed.toml"))
@@ -213,6 +220,14 @@ class SeveralHosts(Story):
         self.assertEqual(len(seconds), 14)
         self.assertAlmostEqual(3 * sum(s["datagrams"] for s in seconds), sum(host["datagrams"] for host in others))
         self.expect_all_held(report)
+
+    def test_guests_play_on_every_host(self) -> None:
+        record = self.folder / "record"
+        labs = self.start_hosts(HERE / "guests.toml", "--duration", "12", "--record", record)
+        print(*labs[0].communicate(timeout=300))
+        self.report_of(labs[0])
+        self.assertEqual([lab.wait(timeout=60) for lab in labs[1:]], [0, 0])
+        self.assertEqual(sum(played.stat().st_size > 0 for played in record.glob("*.played")), 13)
 
     def test_packets_that_the_route_cannot_take_are_refused(self):
         for lab in self.start_hosts(THREE_TOWNS, "--mtu", "9000"):
