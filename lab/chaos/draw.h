@@ -28,6 +28,9 @@ std::string draw_late_queue_scenario(uint64_t seed);
 enum class WallClocks : uint8_t { right, wrong };
 std::string make_lopsided(std::string_view scenario, uint64_t seed, WallClocks walls);
 
+// The same meeting, with up to 60 guests, and accidents of theirs. Any of them may have one of its cameras.
+std::string add_guests(std::string_view scenario, uint64_t seed);
+
 // The same meeting, in which most groups are handed their datagrams in clumps.
 std::string add_clumps(std::string_view scenario, uint64_t seed);
 // The same meeting on hosts that its healthy load fills to between 50 and 90%, half of the time with a shock.

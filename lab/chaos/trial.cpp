@@ -1,5 +1,6 @@
 #include "chaos/trial.h"
 
+#include "chaos/darkness.h"
 #include "chaos/explanation.h"
 #include "sim/simulation.h"
 
@@ -17,6 +18,7 @@ Trial try_scenario(std::string_view toml) {
   simulate(record, options);
   Trial trial{judge(record, 1), gauge.read(record)};
   if (!trial.broken_promises.empty()) trial.explanation = explain(record, entrances);
+  trial.dark_guests = find_dark_guests(record);
   return trial;
 }
 

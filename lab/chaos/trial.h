@@ -9,6 +9,7 @@ namespace tidemesh::lab {
 struct Trial : Verdict {
   std::optional<Margin> margin;
   std::optional<std::string> explanation;  // if promises were broken, and no design could have kept them
+  std::vector<std::string> dark_guests;
 
   bool could_be_late() const { return margin && margin->least < 0s; }
 };
