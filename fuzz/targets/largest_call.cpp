@@ -3,7 +3,7 @@
 
 #include "call.h"
 #include "meeting/guest_list.h"
-#include "node/watch_list.h"
+#include "control/watch_list.h"
 
 namespace tidemesh::fuzz {
 

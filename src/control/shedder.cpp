@@ -36,6 +36,8 @@ void Shedder::set_rate(StreamId camera, Rate rate) {
   if (Camera* found = cameras_.find(camera)) found->rate = rate;
 }
 
+void Shedder::set_cost(StreamId camera, Rate cost) { set_rate(camera, cost * (1 / kOverhead)); }
+
 void Shedder::on_frame(StreamId stream, uint8_t layer, size_t bytes) {
   Camera* found = cameras_.find(stream);
   if (!found || found->layers < kAllLayers || layer >= kAllLayers) return;
@@ -49,8 +51,7 @@ uint8_t Shedder::layers(StreamId stream) const {
   return found ? found->layers : kAllLayers;
 }
 
-bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<ShortDownlink> downlink,
-                  double ration, std::span<const StreamId> fallbacks) {
+Shedder::Wishes Shedder::list(std::span<const StreamId> streams, std::span<const StreamId> fallbacks) {
   std::vector<Camera*> cameras;
   Rate wanted;
   for (const StreamId stream : streams) {
@@ -65,7 +66,13 @@ bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<
   }
   if (cameras_.size() > cameras.size())
     cameras_.erase_if([&](const Camera& camera) { return !contains(cameras, &camera); });
+  return {std::move(cameras), wanted};
+}
 
+bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<ShortDownlink> downlink,
+                  double ration, std::span<const StreamId> fallbacks) {
+  const Wishes wishes = list(streams, fallbacks);
+  const Rate wanted = wishes.cost;
   Rate room = ration < 1 ? wanted * ration : wanted * 2;
   Rate squeezed = room;
   // A full line makes frames late, and what is done about late frames can keep even an ample one full.
@@ -73,8 +80,20 @@ bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<
     room = std::min(room, downlink->allowance - kControl - kSpeech);
     squeezed = std::min(squeezed, downlink->allowance * kSqueeze - kControl - kSpeech);
   }
-  const std::vector<uint8_t> at_most = plan(cameras, wanted - room, squeezed - room);
-  const std::vector<uint8_t> at_least = plan(cameras, wanted - room * kReturnMargin, squeezed - room);
+  return follow_plan(now, wishes, room, squeezed - room);
+}
+
+bool Shedder::fit_sparing_first(Instant now, std::span<const StreamId> streams, Rate room,
+                                std::span<const StreamId> fallbacks) {
+  Wishes wishes = list(streams, fallbacks);
+  wishes.spares_first = true;
+  return follow_plan(now, wishes, room, {});
+}
+
+bool Shedder::follow_plan(Instant now, const Wishes& wishes, Rate room, Rate reserve) {
+  const std::vector<Camera*>& cameras = wishes.cameras;
+  const std::vector<uint8_t> at_most = plan(wishes, room, reserve);
+  const std::vector<uint8_t> at_least = plan(wishes, room * kReturnMargin, reserve);
 
   const bool may_return = now - shed_at_ >= kReturnDelay;
   bool changed = false;
@@ -88,7 +107,9 @@ bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<
   return changed;
 }
 
-std::vector<uint8_t> Shedder::plan(std::span<Camera* const> cameras, Rate excess, Rate reserve) {
+std::vector<uint8_t> Shedder::plan(const Wishes& wishes, Rate room, Rate reserve) {
+  const std::vector<Camera*>& cameras = wishes.cameras;
+  Rate excess = wishes.cost - room;
   std::vector<uint8_t> layers(cameras.size(), kAllLayers);
   const auto from_the_end = [&](const auto& give_up) {
     for (size_t at = cameras.size(); at-- > 0 && excess > Rate{};)
@@ -104,6 +125,7 @@ std::vector<uint8_t> Shedder::plan(std::span<Camera* const> cameras, Rate excess
   if (excess <= reserve) return layers;
   from_the_end([&](size_t at, const Camera& camera) {
     if (!camera.is_fallback) return Rate{};
+    if (at == 1 && wishes.spares_first && cameras[0]->cost(0) <= room) return Rate{};
     layers[at - 1] = 0;
     return cameras[at - 1]->cost(0) - camera.rate * kOverhead;
   });

@@ -21,6 +21,8 @@ class Shedder {
  public:
   // What there is to go on: each camera's rate as its source announces it, and how its frames divide.
   void set_rate(StreamId camera, Rate rate);
+  // Or all that it takes, if that has been measured.
+  void set_cost(StreamId camera, Rate cost);
   void on_frame(StreamId stream, uint8_t layer, size_t bytes);
   void expect_turn() const { cameras_.prefetch_keys(); }
 
@@ -29,6 +31,9 @@ class Shedder {
   // shed. Returns whether any stream's layers have changed.
   bool fit(Instant now, std::span<const StreamId> streams, std::optional<ShortDownlink> downlink,
            double ration, std::span<const StreamId> fallbacks = {});
+  // The same for a known `room` for pictures, but the first keeps its size until all the others have gone.
+  bool fit_sparing_first(Instant now, std::span<const StreamId> streams, Rate room,
+                         std::span<const StreamId> fallbacks);
 
   // How many layers to take, from the base up. None: it is shed. A fallback has none if it
   // would not fit either.
@@ -49,7 +54,16 @@ class Shedder {
     Rate cost(uint8_t layer) const;
   };
 
-  static std::vector<uint8_t> plan(std::span<Camera* const> cameras, Rate excess, Rate reserve);
+  struct Wishes {
+    std::vector<Camera*> cameras;
+    Rate cost;
+    bool spares_first = false;
+  };
+
+  Wishes list(std::span<const StreamId> streams, std::span<const StreamId> fallbacks);
+  // `reserve` may be drawn on if that keeps every camera.
+  bool follow_plan(Instant now, const Wishes& wishes, Rate room, Rate reserve);
+  static std::vector<uint8_t> plan(const Wishes& wishes, Rate room, Rate reserve);
 
   FlatMap<StreamId, Camera> cameras_;
   Instant shed_at_ = kLongAgo;

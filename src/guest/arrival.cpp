@@ -99,7 +99,7 @@ void Guests::see_off(Instant now, Guest& guest, meeting::End end) {
   guest.intake.camera.reset();
   guest.intake.rate.reset();
   guest.intake.microphone = false;
-  guest.watch.reset();
+  guest.seat.reset();
   guest.receipts = {};  // it repeats those messages wherever it comes next
   meeting_.host(now, *guest.hosting, end);
   stale_ = true;

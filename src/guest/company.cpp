@@ -22,9 +22,10 @@ double weight_of(const Member& member) { return member.camera || member.micropho
 
 }  // namespace
 
-Company CompanyMeter::measure(Instant now, const Mesh& mesh) {
-  double listed = 0, answering = 0, lost = 0;
-  for (const Peer peer : mesh.members()) listed += weight_of(mesh.member(peer));
+Company CompanyMeter::measure(Instant now, const Mesh& mesh, size_t senders) {
+  const double listed =
+      static_cast<double>(mesh.members().size()) + (kSenderWeight - 1) * static_cast<double>(senders);
+  double answering = 0, lost = 0;
   const auto is_silent = [&](Peer peer) {
     return now > mesh.link(peer).confirmed_at + mesh.link(peer).rtt + kSilentAfter;
   };

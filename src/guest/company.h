@@ -11,8 +11,8 @@ namespace tidemesh::guest {
 // so the links stand in for it as a sample.
 class CompanyMeter {
  public:
-  // Call it several times a second.
-  Company measure(Instant now, const Mesh& mesh);
+  // Call it several times a second. `senders` is how many other members have a camera or a microphone on.
+  Company measure(Instant now, const Mesh& mesh, size_t senders);
 
  private:
   Instant looked_at_ = kLongAgo;

@@ -20,7 +20,7 @@ void Guests::greet(GuestId id, Guest& guest, const Hello& hello) {
 
 void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {
   if (now >= company_measured_at_ + kCompanyLasts) {
-    company_ = company_meter_.measure(now, context_.mesh);
+    company_ = company_meter_.measure(now, context_.mesh, senders_.senders());
     company_measured_at_ = now;
   }
   if (!guest.company || differs(*guest.company, company_)) tell(id, *(guest.company = company_));
@@ -49,19 +49,6 @@ bool Guests::may_know_doors(const Guest& guest) const {
   if (!context_.mesh.is_serving()) return false;
   if (guest.hosting) return meeting_.standing(guest.hosting->pass.who) == meeting::Standing::admitted;
   return door_mode(meeting_.log()) == meeting::DoorMode::open && !current_ticket(meeting_.log());
-}
-
-// Those who wait or have been removed are sent no media, so they need none of the room.
-std::optional<Duration> Guests::price_for(const Guest& guest) const {
-  const Mesh& mesh = context_.mesh;
-  if (count() + !guest.is_here() > most_ || !meeting_.is_admitted()) return std::nullopt;
-  const auto others = std::ranges::count_if(mesh.guests(), [&](const GuestMember& each) {
-    return each.host == mesh.self().run && each.run != guest.run;
-  });
-  const size_t cameras =
-      mesh.cameras() + mesh.self().camera + std::ranges::count(mesh.guests(), true, &Member::camera);
-  return price_of(static_cast<size_t>(others) + 1, usual_need(cameras),
-                  room_in(context_.uplink.capacity_with_guests()), context_.deadline);
 }
 
 }  // namespace tidemesh::guest

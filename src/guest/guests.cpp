@@ -29,7 +29,8 @@ Guests::Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meet
       most_(std::min(most, meeting::kMostGuestsOfOneHost)),
       runs_(secret),
       random_(~context.seed),
-      tick_(kTick, now) {}
+      tick_(kTick, now),
+      senders_(context.mesh, std::bind_front(&meeting::Meeting::may_send, &meeting)) {}
 
 void Guests::connect(GuestId id, const Key& connection) {
   guests_.emplace(id, Guest{connection, draw_run()});

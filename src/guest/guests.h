@@ -11,6 +11,7 @@
 #include "guest/key_duties.h"
 #include "guest/receipts.h"
 #include "guest/room.h"
+#include "guest/seat.h"
 #include "keys/media_keys.h"
 #include "meeting/meeting.h"
 #include "relay/delivery.h"
@@ -64,8 +65,9 @@ class Guests {
   // A frame that has passed its seal, or one of this node's own.
   void forward(Instant now, const PeerId& signer, StreamId stream, FrameNumber number,
                const PlainFrame& frame, const ClockOffset& clock);
-  // Who is there, or may be seen and heard, has changed.
-  void invalidate() { stale_ = true; }
+  void handle(const MeshEvent& event);
+  // Who may be seen and heard has changed.
+  void invalidate();
   // Brings wanted() up to date, and says whether it has changed.
   bool refresh(Instant now);
   // All that they are to be sent, most important first.
@@ -110,12 +112,11 @@ class Guests {
     std::optional<std::pair<RunTag, uint64_t>> refused{};     // the run and number of a message
     std::map<meeting::Signal::Kind, meeting::Entry> signals;  // that came too fast
 
-    std::optional<Watch> watch;
+    std::optional<Seat> seat;  // once it has said what it watches
     Downlink downlink;
     std::map<StreamId, Taken> taken;
     KeyFrameAllowance key_frames;
-    std::vector<StreamId> fitting;   // those of `taken` that are not the old size of a picture
-    std::vector<StreamId> left_out;  // in the size that it wants, if it gets none or a smaller
+    std::vector<StreamId> fitting;  // those of `taken` that are not the old size of a picture
     SizeChanges size_changes;
 
     // Spends from its allowance of work.
@@ -141,7 +142,6 @@ class Guests {
   void prove_self(Instant now, GuestId id, Guest& guest);
   void send_greeting(GuestId id, Guest& guest);
   bool may_know_doors(const Guest& guest) const;
-  std::optional<Duration> price_for(const Guest& guest) const;
 
   // testimony.cpp
   void bear_witness(Instant now, GuestId id, Guest& guest, const PeerId& about);
@@ -167,10 +167,12 @@ class Guests {
   void forget_rested_cameras(Instant now);
 
   // seating.cpp
-  std::vector<StreamId> wishes_of(const Guest& guest) const;
+  Rate room() const;
+  Rate booking_of(const Guest& guest) const;
+  std::optional<Duration> price_for(const Guest& guest) const;
+  bool is_served(const Guest& guest) const { return guest.seat && meeting_.serves_guests() && admitted(guest); }
   Rate rate_of(StreamId stream) const;
-  std::vector<StreamId> fit(Guest& guest, Rate allowed) const;
-  std::vector<StreamId> follow_wishes(Instant now, Guest& guest, Rate share);
+  std::vector<StreamId> take_streams(Instant now, Guest& guest, std::vector<StreamId> streams);
   void forget_streams_that_changed_hands();
 
   // forwarding.cpp
@@ -192,6 +194,7 @@ class Guests {
   std::deque<RunTag> spent_runs_;  // by the latest arrivals
   Random random_;
   Periodic tick_;
+  WatchList senders_;  // each seat's list begins as a copy of this
   CompanyMeter company_meter_;
   Company company_;
   Instant company_measured_at_ = kLongAgo;
@@ -203,6 +206,7 @@ class Guests {
   std::vector<StreamId> wanted_;
   std::deque<Outgoing> outbox_;
   bool stale_ = false;
+  size_t guests_cameras_ = 0;  // in the whole meeting
   size_t watches_in_tick_ = 0;
   size_t sent_bytes_ = 0;  // since the last tick
   Rate upload_;

@@ -8,8 +8,8 @@ namespace {
 
 constexpr Rate kSpeechAndControl = Rate::from_kbps(200);
 constexpr Rate kOneCamera = Rate::from_kbps(480);  // with its headers
-constexpr Rate kGallery = Rate::from_kbps(5000);   // two large tiles and 38 small
-constexpr int kPricesInDeadline = 16;              // at half full
+// In deadlines. A guest that went further than this for more tiles would get far cameras too late.
+constexpr double kPriceWhenFull = 0.2;
 
 constexpr double kHeavyLoss = 0.15;
 constexpr int kQueuesInDeadline = 4;
@@ -22,15 +22,18 @@ constexpr Duration kRttMemory = 15s;
 
 }  // namespace
 
-Rate usual_need(size_t cameras) {
-  return std::min(kSpeechAndControl + kOneCamera * static_cast<double>(std::max<size_t>(cameras, 1)),
-                  kGallery);
+Rate fair_share(std::vector<Rate> needs, Rate room) {
+  std::ranges::sort(needs, std::greater{});
+  for (; needs.size() > 1 && needs.back() * static_cast<double>(needs.size()) < room; needs.pop_back())
+    room = room - needs.back();
+  return room * (1.0 / static_cast<double>(std::max<size_t>(needs.size(), 1)));
 }
 
-std::optional<Duration> price_of(size_t guests, Rate need, Rate room, Duration deadline) {
-  const double load = need * static_cast<double>(guests) / room;
-  if (load > 1) return std::nullopt;
-  return from_ms(to_ms(deadline) * std::min(load / std::max(1 - load, 1e-3) / kPricesInDeadline, 1.0));
+std::optional<Duration> price_of(const Demand& demand, Rate room, Duration deadline) {
+  if (std::max(demand.speech, kSpeechAndControl) * static_cast<double>(demand.seats) > room)
+    return std::nullopt;
+  const double load = demand.booked / room;
+  return from_ms(to_ms(deadline) * kPriceWhenFull * load * std::min(load, 1.0));
 }
 
 std::optional<Duration> Downlink::rtt() const {

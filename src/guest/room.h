@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "base/line_report.h"
 #include "base/rate.h"
@@ -11,12 +12,17 @@ namespace tidemesh::guest {
 // The part of an uplink that guests may have. The rest keeps their host a member, and lets its camera out.
 inline Rate room_in(Rate capacity) { return capacity * 0.7; }
 
-// What is set aside for each guest in a meeting with so many cameras.
-Rate usual_need(size_t cameras);
+// The most that any one guest is sent. What the modest leave goes to the others, equally.
+Rate fair_share(std::vector<Rate> needs, Rate room);
 
-// For one of `guests`, each with that need. Nothing if they do not fit. It grows as a queue's wait does, up
-// to the deadline, so a near host wins until it is nearly full.
-std::optional<Duration> price_of(size_t guests, Rate need, Rate room, Duration deadline);
+// What a host's guests ask of it.
+struct Demand {
+  size_t seats = 0;
+  Rate booked;  // for all that they watch
+  Rate speech;  // for each
+};
+// Of one of those seats. Nothing if there is no room even for their speech.
+std::optional<Duration> price_of(const Demand& demand, Rate room, Duration deadline);
 
 // A guest takes the host where this is least. web/src/guest/hosts.ts does the same.
 inline Duration cost_of(Duration rtt, Duration price) { return rtt + price; }
@@ -32,6 +38,7 @@ class Downlink {
   void add(Instant now, const LineReport& report, Duration deadline);
   // Nothing while it carries all that it is sent.
   std::optional<Rate> limit() const { return limit_; }
+  Rate within_limit(Rate rate) const { return std::min(rate, limit_.value_or(rate)); }
   // Nothing until measured.
   std::optional<Duration> rtt() const;
 

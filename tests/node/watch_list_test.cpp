@@ -1,4 +1,4 @@
-#include "node/watch_list.h"
+#include "control/watch_list.h"
 
 #include <gtest/gtest.h>
 

@@ -22,6 +22,8 @@ class WatchList {
       size_t most_microphones = kMaxMicrophones)
       : mesh_(mesh), may_send_(std::move(may_send)), most_microphones_(most_microphones) {}
 
+  // The list is for this node's guest with that run, who can watch the node but not itself.
+  void set_guest(RunTag run) { guest_ = run; }
   void set(Watch watch);
   void handle(const MeshEvent& event);
   // True the first time for that stream.
@@ -37,6 +39,8 @@ class WatchList {
   const std::vector<StreamId>& left_out() const { return left_out_; }
   // So many microphones are on that those who have nothing to say should announce it.
   bool is_crowded() const { return crowded_; }
+  // The other members that have a camera or a microphone on.
+  size_t senders() const { return sources_.size(); }
   bool takes_thumbnails() const { return watch_.takes_thumbnails; }
 
  private:
@@ -46,6 +50,7 @@ class WatchList {
   const Mesh& mesh_;
   MaySend may_send_;
   size_t most_microphones_;
+  std::optional<RunTag> guest_;
   Watch watch_;
   std::vector<Peer> sources_;  // in the order in which they became known
   std::vector<StreamId> streams_;

@@ -1,4 +1,4 @@
-#include "node/watch_list.h"
+#include "control/watch_list.h"
 
 #include <algorithm>
 #include <utility>
@@ -56,8 +56,11 @@ std::optional<std::vector<StreamId>> WatchList::refresh() {
   std::vector<StreamId> silent;
   std::vector<StreamId> others;
   std::vector<const Member*> sources;
+  if (guest_) sources.push_back(&mesh_.self());
   for (const Peer source : sources_) sources.push_back(&mesh_.member(source));
-  for (const Member& guest : mesh_.guests()) sources.push_back(&guest);
+  for (const Member& guest : mesh_.guests()) {
+    if (guest.run != guest_) sources.push_back(&guest);
+  }
   for (const Member* source : sources) {
     const Member& member = *source;
     if (member.microphone && may_send_(member, Track::speech))
