@@ -2,15 +2,26 @@
 
 #include <cmath>
 #include <map>
+#include <ranges>
 
 #include "base/algorithms.h"
 
 namespace tidemesh::guest {
 namespace {
 
-constexpr size_t kNearDoors = 4;
-constexpr size_t kDoors = 10;
+constexpr size_t kNearDoors = 3;
+constexpr size_t kDoors = 6;
+constexpr size_t kDoorsAround = 4;
 constexpr size_t kFrontDoors = 3;
+
+// A draw looks at no more members than this. It misses a town that has 3% of them once in fifty times.
+constexpr size_t kSample = 128;
+// A member is drawn e times less often for each of these that it is from where it is looked for.
+constexpr Duration kDistancePerE = 6ms;
+// By how much a guest's last mile lengthens a round trip more than a good host's: usually, and at the extremes.
+constexpr Duration kUsualLastMile = 8ms;
+constexpr Duration kShortestLastMile = -15ms;
+constexpr Duration kLongestLastMile = 50ms;
 
 // One may have died.
 constexpr size_t kMostVia = 2;
@@ -32,6 +43,51 @@ std::vector<Address> introducers_of(const Mesh& mesh, Peer peer) {
   return via;
 }
 
+std::vector<Peer> sample_members(const Mesh& mesh, Random& random) {
+  const std::span<const Peer> members = mesh.members();
+  if (members.size() <= 2 * kSample) return {members.begin(), members.end()};
+  std::vector<Peer> sample(kSample);
+  for (Peer& peer : sample) peer = members[random.below(members.size())];
+  return sample;
+}
+
+// In a random order, in which the strong tend to come first, and those that are least `off` their mark.
+std::vector<Peer> shuffle_by_merit(const Mesh& mesh, Random& random, std::span<const Peer> peers,
+                                   const auto& off) {
+  std::vector<std::pair<double, Peer>> ranked;
+  for (const Peer peer : peers) {
+    if (mesh.is_suspected(peer)) continue;
+    const double draw = -std::log1p(-random.unit()) / std::max(mesh.member(peer).strength.kbps(), 1.0);
+    ranked.emplace_back(std::log(draw) + to_ms(off(peer)) / to_ms(kDistancePerE), peer);
+  }
+  std::ranges::sort(ranked);
+  const auto order = ranked | std::views::values;
+  return {order.begin(), order.end()};
+}
+
+void add_doors(const Mesh& mesh, std::span<const Peer> peers, bool open_only, size_t up_to,
+               std::vector<Door>& doors) {
+  for (const Peer peer : peers) {
+    if (doors.size() >= up_to) return;
+    if (contains(doors, mesh.member(peer).run, &Door::run)) continue;
+    if (std::optional<Door> door = door_of(mesh, peer, open_only)) doors.push_back(std::move(*door));
+  }
+}
+
+std::vector<Peer> shuffle_near(const Mesh& mesh, Random& random) {
+  std::vector<Peer> near{mesh.neighbours().begin(), mesh.neighbours().end()};
+  for (const RunTag run : mesh.self().anchors) {
+    const std::optional<Peer> anchor = mesh.find(run);
+    if (anchor && mesh.link(*anchor).up && !contains(near, *anchor)) near.push_back(*anchor);
+  }
+  return shuffle_by_merit(mesh, random, near, [&](Peer peer) { return mesh.link(peer).base_rtt; });
+}
+
+Place place_of(const Mesh& mesh, Peer peer, Duration rtt) {
+  const Member& member = mesh.member(peer);
+  return {is_open(mesh, peer) || member.anchors.empty() ? member.run : member.anchors.front(), rtt / 30ms};
+}
+
 }  // namespace
 
 std::optional<Door> door_of(const Mesh& mesh, Peer peer, bool open_only) {
@@ -48,21 +104,42 @@ std::optional<Door> door_of(const Mesh& mesh, Peer peer, bool open_only) {
 
 std::vector<Door> draw_doors(const Mesh& mesh, Random& random, bool open_only) {
   std::vector<Door> doors;
-  const auto draw = [&](std::span<const Peer> peers, size_t up_to) {
-    std::vector<std::pair<double, Peer>> ranked;
-    for (const Peer peer : peers) {
-      const Member& member = mesh.member(peer);
-      if (contains(doors, member.run, &Door::run)) continue;
-      ranked.emplace_back(-std::log1p(-random.unit()) / std::max(member.strength.kbps(), 1.0), peer);
-    }
-    std::ranges::sort(ranked);
-    for (size_t i = 0; i < ranked.size() && doors.size() < up_to; ++i) {
-      if (std::optional<Door> door = door_of(mesh, ranked[i].second, open_only))
-        doors.push_back(std::move(*door));
-    }
+  const std::vector<Peer> near = shuffle_near(mesh, random);
+  // A newcomer cannot yet know whether it needs an open one.
+  add_doors(mesh, near, true, 1, doors);
+  add_doors(mesh, near, open_only, 1 + kNearDoors, doors);
+  const auto anywhere = [](Peer) { return Duration{}; };
+  add_doors(mesh, shuffle_by_merit(mesh, random, sample_members(mesh, random), anywhere), open_only, kDoors,
+            doors);
+  return doors;
+}
+
+std::vector<Door> draw_near_doors(const Mesh& mesh, Random& random, bool open_only) {
+  std::vector<Door> doors;
+  add_doors(mesh, shuffle_near(mesh, random), open_only, kNearDoors, doors);
+  return doors;
+}
+
+std::vector<Door> draw_doors_around(const Mesh& mesh, Random& random, Duration guests_rtt, bool open_only,
+                                    std::set<Place>& named) {
+  // Were the guest in that member's town. One that has not been timed may be anywhere.
+  const auto last_mile = [&](Peer peer) {
+    return guests_rtt - mesh.likely_rtt(peer).value_or(guests_rtt - kLongestLastMile);
   };
-  draw(mesh.neighbours(), kNearDoors);
-  draw(mesh.members(), kDoors);
+  std::vector<Peer> peers = sample_members(mesh, random);
+  std::erase_if(peers, [&](Peer peer) {
+    return last_mile(peer) < kShortestLastMile || last_mile(peer) > kLongestLastMile;
+  });
+  const auto off = [&](Peer peer) { return std::chrono::abs(last_mile(peer) - kUsualLastMile); };
+  std::vector<Door> doors;
+  for (const Peer peer : shuffle_by_merit(mesh, random, peers, off)) {
+    const Place place = place_of(mesh, peer, guests_rtt - last_mile(peer));
+    std::optional<Door> door = named.contains(place) ? std::nullopt : door_of(mesh, peer, open_only);
+    if (!door) continue;
+    named.insert(place);
+    doors.push_back(std::move(*door));
+    if (doors.size() == kDoorsAround) break;
+  }
   return doors;
 }
 

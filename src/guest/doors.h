@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "guest/messages.h"
 #include "mesh/mesh.h"
 
@@ -13,6 +15,16 @@ std::optional<Door> door_of(const Mesh& mesh, Peer peer, bool open_only = false)
 // Some that are near this node, which let a guest close in on its own region, and some from anywhere, drawn
 // by their upload.
 std::vector<Door> draw_doors(const Mesh& mesh, Random& random, bool open_only = false);
+
+// Only the near ones.
+std::vector<Door> draw_near_doors(const Mesh& mesh, Random& random, bool open_only);
+
+// Members that have the same nearest open member, and are about as far from this node, are in one place.
+using Place = std::pair<RunTag, int64_t>;
+// Whatever is near a guest is about as far from this node as the guest is. Draws one member from each of a few
+// such places that are not yet among the `named`, and adds those.
+std::vector<Door> draw_doors_around(const Mesh& mesh, Random& random, Duration guests_rtt, bool open_only,
+                                    std::set<Place>& named);
 
 // For those who are not admitted. Every node names the same few, so asking again or elsewhere tells no more
 // than an invitation does. They change only as those who are admitted fill them.

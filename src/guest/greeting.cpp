@@ -15,6 +15,7 @@ void Guests::greet(GuestId id, Guest& guest, const Hello& hello) {
     return;
   }
   guest.greeted = true;
+  guest.open_only = hello.open_only;
   send_greeting(id, guest);
 }
 
@@ -24,7 +25,9 @@ void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {
     company_measured_at_ = now;
   }
   if (!guest.company || differs(*guest.company, company_)) tell(id, *(guest.company = company_));
-  outbox_.push_back({id, Pong{ping.number, now, meeting_.next_stamp(now), price_for(guest)}, now + 1s, true});
+  guest.stated_need = ping.need;
+  const Pong pong{ping.number, now, meeting_.next_stamp(now), price_for(guest), guest.need()};
+  outbox_.push_back({id, pong, now + 1s, true});
 }
 
 void Guests::prove_self(Instant now, GuestId id, Guest& guest) {
@@ -39,7 +42,7 @@ void Guests::send_greeting(GuestId id, Guest& guest) {
   const bool must_wait_elsewhere =
       mesh.is_serving() && door_mode(meeting_.log()) != meeting::DoorMode::locked && !price_for(guest);
   tell(id, Greeting{mesh.self().id, mesh.self().run, guest.run,
-                    !guest.is_owed_doors  ? draw_doors(mesh, random_)
+                    !guest.is_owed_doors  ? draw_doors(mesh, random_, guest.open_only)
                     : must_wait_elsewhere ? front_doors(mesh, meeting_.quiet_guests())
                                           : std::vector<Door>{}});
 }

@@ -97,7 +97,9 @@ void Guests::handle_timeout(Instant now) {
     if (guest.is_owed_doors && may_know_doors(guest)) send_greeting(id, guest);
     if (guest.is_here()) follow_tracks(now, id, guest);
     if (guest.intake.rate) steer_camera(now, id, guest);
+    refer_to_nearer(now, id, guest);
   }
+  make_room(now);
   forget_rested_cameras(now);
   const auto follow = [](Rate& rate, size_t& bytes) {
     rate = rate + (Rate::of(static_cast<double>(std::exchange(bytes, 0)), kTick) - rate) * kBlend;

@@ -10,6 +10,7 @@
 #include "guest/intake.h"
 #include "guest/key_duties.h"
 #include "guest/receipts.h"
+#include "guest/referrals.h"
 #include "guest/room.h"
 #include "guest/seat.h"
 #include "keys/media_keys.h"
@@ -112,6 +113,11 @@ class Guests {
     std::optional<std::pair<RunTag, uint64_t>> refused{};     // the run and number of a message
     std::map<meeting::Signal::Kind, meeting::Entry> signals;  // that came too fast
 
+    bool open_only = false;  // as its latest hello said
+    Rate stated_need;        // and its latest ping
+    bool was_handed_on = false;
+    Referrals referrals;
+
     std::optional<Seat> seat;  // once it has said what it watches
     Downlink downlink;
     std::map<StreamId, Taken> taken;
@@ -119,6 +125,8 @@ class Guests {
     std::vector<StreamId> fitting;  // those of `taken` that are not the old size of a picture
     SizeChanges size_changes;
 
+    // Its word counts only for its own price, before it is taken in.
+    Rate need() const { return seat ? seat->need() : is_here() ? Rate{} : stated_need; }
     // Spends from its allowance of work.
     bool afford(Instant now);
     bool is_here() const { return hosting && hosting->stage == meeting::Hosting::Stage::here; }
@@ -166,10 +174,15 @@ class Guests {
   void publish(Instant now, Guest& guest, const Publish& published);
   void forget_rested_cameras(Instant now);
 
-  // seating.cpp
+  // placing.cpp
   Rate room() const;
   Rate booking_of(const Guest& guest) const;
+  Demand demand_without(const Guest* guest) const;
   std::optional<Duration> price_for(const Guest& guest) const;
+  void refer_to_nearer(Instant now, GuestId id, Guest& guest);
+  void make_room(Instant now);
+
+  // seating.cpp
   bool is_served(const Guest& guest) const { return guest.seat && meeting_.serves_guests() && admitted(guest); }
   Rate rate_of(StreamId stream) const;
   std::vector<StreamId> take_streams(Instant now, Guest& guest, std::vector<StreamId> streams);

@@ -7,10 +7,6 @@ namespace {
 // Until measured. Most microphones send nothing.
 constexpr Rate kUsualVideo = Rate::from_kbps(480);
 constexpr Rate kUsualThumbnail = Rate::from_kbps(95);
-// Two large tiles and fourteen small. It is booked for a guest whose wishes cannot be known yet.
-constexpr Rate kUsualSeat = Rate::from_kbps(2800);
-// With fewer cameras than this on, what guests watch says little about what they will.
-constexpr size_t kTellingCameras = 6;
 // Each makes the host share out its upload anew. Further ones wait for the next tick.
 constexpr size_t kMostWatchesAtOnce = 4;
 
@@ -58,29 +54,6 @@ std::vector<std::pair<PeerId, Track>> Guests::shed_for(GuestId id) const {
       sources.emplace_back(source->id, is_picture(stream) ? Track::video : Track::speech);
   }
   return sources;
-}
-
-Rate Guests::room() const { return room_in(context_.uplink.capacity_with_guests()); }
-
-Rate Guests::booking_of(const Guest& guest) const {
-  const Rate need = guest.seat ? guest.seat->need() : Rate{};
-  if (need == Rate{}) return kUsualSeat;
-  return context_.mesh.cameras() + guests_cameras_ < kTellingCameras ? std::max(need, kUsualSeat) : need;
-}
-
-// Those who wait or have been removed are sent no media, so they need none of the room.
-std::optional<Duration> Guests::price_for(const Guest& guest) const {
-  if (count() + (guest.is_here() ? 0 : 1) > most_ || !meeting_.is_admitted()) return std::nullopt;
-  Demand demand{.seats = 1, .booked = booking_of(guest)};
-  for (const auto& [id, other] : guests_) {
-    if (other.seat) demand.speech = std::max(demand.speech, other.seat->speech());
-    if (&other == &guest || !other.is_here() ||
-        meeting_.standing(other.hosting->pass.who) != meeting::Standing::admitted)
-      continue;
-    ++demand.seats;
-    demand.booked = demand.booked + booking_of(other);
-  }
-  return price_of(demand, room(), context_.deadline);
 }
 
 Rate Guests::rate_of(StreamId stream) const {

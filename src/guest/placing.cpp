@@ -1,0 +1,82 @@
+#include "guest/guests.h"
+#include "mesh/announcement.h"
+
+// What a seat here costs, and when a guest is referred elsewhere.
+namespace tidemesh::guest {
+namespace {
+
+// Two large tiles and fourteen small. It is booked for a guest whose wishes cannot be known yet.
+constexpr Rate kUsualSeat = Rate::from_kbps(2800);
+// With fewer cameras than this on, what guests watch says little about what they will.
+constexpr size_t kTellingCameras = 6;
+// Of an open host, for a guest who can reach the others too. It is less than the way to the next town.
+constexpr Duration kSurcharge = 6ms;
+// Of the room. Below this, no other host's price can be enough lower to be worth a move.
+constexpr double kCrowdedAbove = 0.6;
+
+}  // namespace
+
+Rate Guests::room() const { return room_in(context_.uplink.capacity_with_guests()); }
+
+Rate Guests::booking_of(const Guest& guest) const {
+  const bool is_telling =
+      guest.need() > Rate{} && context_.mesh.cameras() + guests_cameras_ >= kTellingCameras;
+  return is_telling ? guest.need() : std::max(guest.need(), kUsualSeat);
+}
+
+// Those who wait or have been removed are sent no media, so they need none of the room.
+Demand Guests::demand_without(const Guest* guest) const {
+  Demand demand;
+  for (const auto& [id, other] : guests_) {
+    if (other.seat) demand.speech = std::max(demand.speech, other.seat->speech());
+    if (&other == guest || !other.is_here() ||
+        meeting_.standing(other.hosting->pass.who) != meeting::Standing::admitted)
+      continue;
+    ++demand.seats;
+    demand.booked = demand.booked + booking_of(other);
+  }
+  return demand;
+}
+
+std::optional<Duration> Guests::price_for(const Guest& guest) const {
+  if (count() + (guest.is_here() ? 0 : 1) > most_ || !meeting_.is_admitted()) return std::nullopt;
+  Demand demand = demand_without(&guest);
+  ++demand.seats;
+  demand.booked = demand.booked + booking_of(guest);
+  std::optional<Duration> price = price_of(demand, room(), context_.deadline);
+  if (price && context_.mesh.self().reach <= Reach::open && !guest.open_only) *price += kSurcharge;
+  return price;
+}
+
+void Guests::refer_to_nearer(Instant now, GuestId id, Guest& guest) {
+  // Whoever only keeps this node ready is not listening, beyond its first moments.
+  if (!guest.greeted || guest.is_owed_doors || (!guest.is_here() && guest.was_handed_on)) return;
+  const std::optional<Duration> rtt = guest.downlink.rtt();
+  if (!rtt || !may_know_doors(guest)) return;
+  guest.was_handed_on = true;
+  std::vector<Door> doors = guest.referrals.poll_nearer(now, context_.mesh, random_, *rtt, guest.open_only);
+  if (!doors.empty()) tell(id, Refer{std::move(doors)});
+}
+
+// One guest in a tick, and only as many as have to go, or they would all crowd the next host. Those who can
+// reach any host are asked first. A move would cost the viewers of one who sends, so it stays.
+void Guests::make_room(Instant now) {
+  Rate excess = demand_without(nullptr).booked - room() * kCrowdedAbove;
+  const bool is_crowded = excess > Rate{};
+  std::vector<std::tuple<bool, Instant, GuestId>> candidates;
+  for (auto& [id, guest] : guests_) {
+    if (admitted(guest) == nullptr) continue;
+    if (!is_crowded) guest.referrals.note_room();
+    if (guest.referrals.may_be_leaving(now)) excess = excess - booking_of(guest);
+    const bool stays = is_source(*admitted(guest)) && guest.seat && guest.seat->held_back().empty();
+    if (guest.referrals.may_be_asked(now) && !stays)
+      candidates.emplace_back(guest.open_only, guest.referrals.asked_at(), id);
+  }
+  if (excess <= Rate{} || candidates.empty()) return;
+  const auto id = std::get<GuestId>(std::ranges::min(candidates));
+  Guest& guest = guests_.at(id);
+  guest.referrals.note_asked(now);
+  if (may_know_doors(guest)) tell(id, Refer{draw_near_doors(context_.mesh, random_, guest.open_only)});
+}
+
+}  // namespace tidemesh::guest

@@ -1,0 +1,27 @@
+#include "guest/referrals.h"
+
+namespace tidemesh::guest {
+namespace {
+
+// No host could be enough nearer than this to be worth a move.
+constexpr Duration kNearEnough = 20ms;
+constexpr Duration kLongestSearchGap = 10s;
+constexpr Duration kLongestAskingGap = 60s;
+
+}  // namespace
+
+std::vector<Door> Referrals::poll_nearer(Instant now, const Mesh& mesh, Random& random, Duration rtt,
+                                         bool open_only) {
+  if (rtt < kNearEnough || now < search_at_) return {};
+  std::vector<Door> doors = draw_doors_around(mesh, random, rtt, open_only, named_);
+  if (!doors.empty()) search_gap_ = std::min(search_gap_ * 3 / 2, kLongestSearchGap);
+  search_at_ = now + search_gap_;
+  return doors;
+}
+
+void Referrals::note_asked(Instant now) {
+  asked_at_ = now;
+  asking_gap_ = std::min(asking_gap_ * 2, kLongestAskingGap);
+}
+
+}  // namespace tidemesh::guest

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "guest/doors.h"
+
+namespace tidemesh::guest {
+
+// Looks for a better host on one guest's behalf. Each node that is named costs both ends a handshake, so
+// referrals that lead nowhere grow ever rarer.
+class Referrals {
+ public:
+  // Nodes in places that may be nearer to a guest with that round trip. No place is named twice, so in the
+  // end only those are that a member has since come to.
+  std::vector<Door> poll_nearer(Instant now, const Mesh& mesh, Random& random, Duration rtt, bool open_only);
+
+  // Whether it is time to ask this guest again to make room.
+  bool may_be_asked(Instant now) const { return now >= asked_at_ + asking_gap_; }
+  bool may_be_leaving(Instant now) const { return now < asked_at_ + kFirstAskingGap; }
+  Instant asked_at() const { return asked_at_; }
+  void note_asked(Instant now);
+  // Its host has room again, so the next shortage is news.
+  void note_room() { asking_gap_ = kFirstAskingGap; }
+
+ private:
+  static constexpr Duration kFirstAskingGap = 750ms;
+
+  std::set<Place> named_;
+  Instant search_at_ = kLongAgo;
+  Duration search_gap_ = 400ms;
+  Instant asked_at_ = kLongAgo;
+  Duration asking_gap_ = kFirstAskingGap;
+};
+
+}  // namespace tidemesh::guest
