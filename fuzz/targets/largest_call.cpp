@@ -2,8 +2,8 @@
 // lists of streams are as long as they can be. Guests bring those streams at far less cost than nodes would.
 
 #include "call.h"
-#include "meeting/guest_list.h"
 #include "control/watch_list.h"
+#include "meeting/guest_list.h"
 
 namespace tidemesh::fuzz {
 

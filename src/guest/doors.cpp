@@ -18,7 +18,8 @@ constexpr size_t kFrontDoors = 3;
 constexpr size_t kSample = 128;
 // A member is drawn e times less often for each of these that it is from where it is looked for.
 constexpr Duration kDistancePerE = 6ms;
-// By how much a guest's last mile lengthens a round trip more than a good host's: usually, and at the extremes.
+// By how much a guest's last mile lengthens a round trip more than a good host's: usually, and at the
+// extremes.
 constexpr Duration kUsualLastMile = 8ms;
 constexpr Duration kShortestLastMile = -15ms;
 constexpr Duration kLongestLastMile = 50ms;

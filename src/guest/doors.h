@@ -21,8 +21,8 @@ std::vector<Door> draw_near_doors(const Mesh& mesh, Random& random, bool open_on
 
 // Members that have the same nearest open member, and are about as far from this node, are in one place.
 using Place = std::pair<RunTag, int64_t>;
-// Whatever is near a guest is about as far from this node as the guest is. Draws one member from each of a few
-// such places that are not yet among the `named`, and adds those.
+// Whatever is near a guest is about as far from this node as the guest is. Draws one member from each of a
+// few such places that are not yet among the `named`, and adds those.
 std::vector<Door> draw_doors_around(const Mesh& mesh, Random& random, Duration guests_rtt, bool open_only,
                                     std::set<Place>& named);
 

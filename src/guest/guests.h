@@ -183,7 +183,9 @@ class Guests {
   void make_room(Instant now);
 
   // seating.cpp
-  bool is_served(const Guest& guest) const { return guest.seat && meeting_.serves_guests() && admitted(guest); }
+  bool is_served(const Guest& guest) const {
+    return guest.seat && meeting_.serves_guests() && admitted(guest);
+  }
   Rate rate_of(StreamId stream) const;
   std::vector<StreamId> take_streams(Instant now, Guest& guest, std::vector<StreamId> streams);
   void forget_streams_that_changed_hands();

@@ -41,6 +41,25 @@ class Shedding : public testing::Test {
   Instant now_{};
 };
 
+TEST_F(Shedding, TheFirstPictureCanKeepItsSizeUntilTheOthersHaveGone) {
+  const std::array fallbacks{other_size(kFirst), other_size(kSecond), other_size(kThird)};
+  const auto kept_in = [&](double room_kbps) {
+    shedder_.fit_sparing_first(now_ += 5s, kWanted, Rate::from_kbps(room_kbps), fallbacks);
+    std::vector<StreamId> kept;
+    for (const StreamId small : fallbacks) {
+      const StreamId stream = shedder_.layers(other_size(small)) > 0 ? other_size(small) : small;
+      if (shedder_.layers(stream) > 0) kept.push_back(stream);
+    }
+    return kept;
+  };
+  shedder_ = {};  // that knows of no layers
+  EXPECT_THAT(kept_in(1150), ElementsAre(kFirst, kSecond, fallbacks[2]));
+  EXPECT_THAT(kept_in(620), ElementsAre(kFirst, fallbacks[1]));
+  EXPECT_THAT(kept_in(530), ElementsAre(kFirst));
+  EXPECT_THAT(kept_in(100), ElementsAre(fallbacks[0]));
+  EXPECT_THAT(kept_in(2000), ElementsAre(kFirst, kSecond, kThird));
+}
+
 TEST_F(Shedding, CamerasFallBackToTheirThumbnailsBeforeAnyIsShed) {
   const std::array fallbacks{other_size(kFirst), other_size(kSecond), other_size(kThird)};
   const auto sizes_on = [&](double allowance_kbps) {

@@ -9,23 +9,36 @@ namespace {
 
 constexpr Duration kDeadline = 150ms;
 
-TEST(Room, GuestsFillANearHostAndThenSpillOverToAFarOne) {
-  const std::array<Duration, 3> rtts{10ms, 14ms, 70ms};
+Rate kbps(double rate) { return Rate::from_kbps(rate); }
+
+TEST(Room, GuestsFillNearHostsAndThenSpillOverToAFarOne) {
+  const std::array<Duration, 3> rtts{10ms, 14ms, 34ms};
   std::array<size_t, 3> guests{};
-  const auto come = [&] {
+  const auto come = [&](int count) {
     const auto cost = [&](size_t host) {
-      const auto price = price_of(guests[host] + 1, usual_need(40), Rate::from_kbps(100'000), kDeadline);
-      return price ? cost_of(rtts[host], *price) : Duration::max();
+      const Demand demand{guests[host] + 1, kbps(3000) * static_cast<double>(guests[host] + 1)};
+      return rtts[host] + price_of(demand, kbps(60'000), kDeadline).value();
     };
-    const size_t best = std::ranges::min({0u, 1u, 2u}, {}, cost);
-    return cost(best) != Duration::max() && ++guests[best];
+    while (count-- > 0) ++guests[std::ranges::min({0u, 1u, 2u}, {}, cost)];
   };
-  for (int i = 0; i < 24; ++i) come();
+  come(32);
   EXPECT_NEAR(guests[0], guests[1], 2);
   EXPECT_EQ(guests[2], 0u);
-  while (come()) {
-  }
-  EXPECT_EQ(guests, (std::array<size_t, 3>{20, 20, 20}));
+  come(12);
+  EXPECT_GT(guests[2], 0u);
+  EXPECT_LE(guests[0], 20u);
+}
+
+TEST(Room, NobodyIsRefusedWhileSpeechFits) {
+  EXPECT_TRUE(price_of({10, kbps(50'000), kbps(300)}, kbps(3100), kDeadline));
+  EXPECT_FALSE(price_of({11, kbps(55'000), kbps(300)}, kbps(3100), kDeadline));
+  EXPECT_FALSE(price_of({20}, kbps(3100), kDeadline)) << "somebody will speak";
+}
+
+TEST(Room, WhatTheModestLeaveGoesToTheOthersEqually) {
+  EXPECT_DOUBLE_EQ(fair_share({kbps(5000), kbps(1000), kbps(9000)}, kbps(7000)).kbps(), 3000);
+  EXPECT_DOUBLE_EQ(fair_share({kbps(5000), kbps(1000)}, kbps(1000)).kbps(), 500);
+  EXPECT_DOUBLE_EQ(fair_share({kbps(5000), kbps(1000)}, kbps(9000)).kbps(), 8000);
 }
 
 TEST(Downlink, HeedsAQueueButNotRandomLoss) {

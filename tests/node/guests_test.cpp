@@ -3,7 +3,7 @@
 namespace tidemesh::test {
 namespace {
 
-// Each time, the host goes through every member for every guest.
+// Each time, the host goes through every stream of every guest.
 TEST_F(Guests, AFloodOfWatchesMakesItsHostWorkOutWhatToSendOnlyAFewTimes) {
   const Guest& guest = add(1);
   run_for(1s);
@@ -265,18 +265,34 @@ TEST_F(Guests, CannotComeInOnAnothersPass) {
 }
 
 TEST_F(Guests, AreToldWhenThereIsNoRoomAndSoIsTheChair) {
-  nodes[1]->set_cap(now, Rate::from_kbps(3200));
-  while (add(1).verdict == Verdict::taken_in) run_for(100ms);
+  nodes[1]->set_cap(now, Rate::from_kbps(1100));
+  for (bool taken_in = true; taken_in && guests.size() < 9;
+       taken_in = guests.back().verdict == Verdict::taken_in) {
+    add(1);
+    run_for(100ms);
+  }
   run_for(2s);
   count();
   EXPECT_EQ(guests.size(), 4u);
   EXPECT_EQ(guests.back().verdict, Verdict::no_room);
-  EXPECT_EQ(guests.front().frames[Track::video], 25u);
+  EXPECT_EQ(guests.front().frames[Track::speech], 25u);
+  EXPECT_EQ(guests.front().frames[Track::thumbnail], 25u);
   EXPECT_EQ(chair().meeting().view(now).no_room.size(), 1u);
 
   arrive(guests.back(), 2);
   run_for(1s);
   EXPECT_TRUE(chair().meeting().view(now).no_room.empty());
+}
+
+TEST_F(Guests, AreSeenAndHeardThoughTheirHostHasNoRoomForTheirPictures) {
+  nodes[1]->set_cap(now, Rate::from_kbps(1500));
+  for (int i = 0; i < 3; ++i) add(1);
+  Guest& speaker = add(1, true);
+  run_for(3s);
+  count();
+  EXPECT_EQ(speaker.frames[Track::video], 0u);
+  EXPECT_EQ(played[Track::video], 25u);
+  EXPECT_EQ(played[Track::speech], 25u);
 }
 
 TEST_F(Guests, FallBackToThumbnailsWhenTheirHostsCapIsLowered) {
@@ -372,7 +388,7 @@ TEST_F(Guests, LoseNoCameraOrSpeakerToSilentMicrophones) {
   const Guest& guest = add(1);
   run_for(2s);
   const auto shed = shed_among_a_crowd(now, guest, 300, {.microphone = true, .silent = true});
-  EXPECT_EQ(shed.size(), 46u);
+  EXPECT_EQ(shed.size(), 45u);
   EXPECT_EQ(std::ranges::count(shed, chair().id(), &std::pair<PeerId, Track>::first), 0);
 }
 

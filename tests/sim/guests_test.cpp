@@ -136,18 +136,21 @@ TEST(SimulatedGuests, LeaveHostsThatAreCutOffAloneOrTogether) {
   }
 }
 
-// Before the cameras are on there is room for all, and whoever has been taken in may stay.
-TEST(SimulatedGuests, BreakNoCapWhenTheCamerasLeaveTooLittleRoomForThoseWhoAreIn) {
-  const Call call{9000, ""};
-  call.expect_exact_in_time_and_within_caps();
-  EXPECT_GE(std::ranges::count_if(call.gaps(), [](Duration gap) { return gap < 1s; }), 4);
-}
-
-TEST(SimulatedGuests, AreTurnedAwayWhereThereIsNoRoomAndNoCapIsBroken) {
-  const Call call{9000, "", 7};
-  call.expect_exact_in_time_and_within_caps();
-  EXPECT_THAT(std::ranges::count_if(call.gaps(), [](Duration gap) { return gap < 1s; }),
-              testing::AllOf(testing::Ge(4), testing::Lt(12)));
+// They want 18 Mbit/s, and the offices have room for 13. Some come before the cameras, and some after.
+TEST(SimulatedGuests, AllHearAndSeeTheSpeakerWhereThereIsNoRoomForEveryTile) {
+  for (const int start_s : {0, 7}) {
+    const Call call{5000, "", start_s};
+    call.expect_exact_in_time_and_within_caps();
+    EXPECT_EQ(call.gaps().size(), 12);
+    for (PeerIndex peer = 0; peer < call.record.peers.size(); ++peer) {
+      if (!call.record.cast.peers[peer].guest) continue;
+      std::map<Track, double> per_second;
+      for (const PlayedFrame& frame : call.record.peers[peer].played)
+        per_second[track_of(frame.stream)] += frame.at > 15s ? 1.0 / 17 : 0;
+      EXPECT_GT(per_second[Track::speech], 0.97 * 50) << start_s;
+      EXPECT_GT(per_second[Track::video] + per_second[Track::thumbnail], 0.9 * 30) << start_s;
+    }
+  }
 }
 
 TEST(SimulatedGuests, ComeByTcpWhereUdpIsBlocked) {

@@ -130,7 +130,7 @@ test("a link with a DNS name holds for guests when its host has moved", async (t
 });
 
 test("where there is no room, guest and chair are told, until there is", async (t) => {
-  const chair = await startMember(t, "Ada", ...HOST, "--cap-kbps", "500");
+  const chair = await startMember(t, "Ada", ...HOST, "--cap-kbps", "280");
   const browser = await launch(t);
   const [ada, ben] = [await openTab(browser), await openTab(browser)];
   await enter(ada, chair.page, ADA.name);
