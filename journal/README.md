@@ -59,6 +59,7 @@ All the other entries follow, by subject.
 - [wasted-rounds](wasted-rounds.md): viewers who had time to ask and did not use it, and what else the audit was missing frames to.
 - [guardians](guardians.md): coding across all of a viewer's streams, for those with no time to ask.
 - [parity-budget](parity-budget.md): who gets parity when uplinks or downlinks are short.
+- [downlink-budget](downlink-budget.md): the receiver measures its line by its busiest moments, and deals out what is left for spares.
 - [one-allocator](one-allocator.md): one rule for repair symbols, mixes and early requests, in place of nine loops.
 - [far-and-thin](far-and-thin.md): six knobs that gained nothing in thin regions, and four faults of routing that were really there.
 - [past the anchor](past-the-anchor.md): one open member that carried a town, and what else freezes drawn meetings.

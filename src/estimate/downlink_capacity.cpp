@@ -26,6 +26,11 @@ constexpr double kWorthFollowing = 0.05;
 constexpr Duration kSurgeWindow = 24ms;
 constexpr double kSurge = 1.25;
 constexpr Duration kProbeEvery = 900ms;
+// On a thin line, speech waits behind a probe. Three full datagrams took 225 ms and a quarter of 128 kbit/s.
+constexpr Duration kLongestProbe = 60ms;
+constexpr double kShareForProbes = 0.035;
+// No camera fits a line that has grown a little from less, and speech would pay for the try.
+constexpr Rate kWorthTryingAgain = Rate::from_kbps(500);
 constexpr Duration kProbation = 3s;
 
 }  // namespace
@@ -94,15 +99,18 @@ size_t DownlinkCapacity::poll_probe(Instant now) {
   if (!line_.is_measured() || line_.is_draining()) return 0;
   if (trial_) return trial_->poll_padding();
   if (now < probe_at_) return 0;
-  probe_at_ = now + kProbeEvery;
-  return static_cast<size_t>(
-      std::max((line_.rate() + others_at_cut_).bytes_in(kSurgeWindow), 3.0 * kMaxDatagramBytes));
+  const Rate line = line_.rate() + others_at_cut_;
+  const double bytes =
+      std::clamp(3.0 * kMaxDatagramBytes, line.bytes_in(kSurgeWindow), line.bytes_in(kLongestProbe));
+  probe_at_ = now + std::max(kProbeEvery, line.time_for(bytes / kShareForProbes));
+  return static_cast<size_t>(bytes);
 }
 
 void DownlinkCapacity::look_for_room(Instant now) {
   if (trial_) trial_->update(now, line_.passed(), line_.rate() + others_at_cut_, others_);
   const bool room = trial_ ? trial_->has_found_room() : has_surged_twice(now);
-  if (!room && now < line_.changed_at() + lasts_.wait()) return;
+  const bool is_old = now >= line_.changed_at() + lasts_.wait() && line_.rate() > kWorthTryingAgain;
+  if (!room && !is_old) return;
   seemed_to_have_room_ = room || trial_;
   trial_.reset();
   lifted_at_ = now;
@@ -113,9 +121,12 @@ void DownlinkCapacity::look_for_room(Instant now) {
 // Nothing can arrive faster than a plain line carries it. So two surges beyond the estimate show that it has
 // changed.
 bool DownlinkCapacity::has_surged_twice(Instant now) {
+  // A window's first datagram has crossed the line before it.
+  const auto largest = static_cast<double>(std::max(largest_, largest_before_));
+  largest_before_ = std::exchange(largest_, 0);
   double peak_bytes = 0;
   for (Instant end = now; end > std::max(updated_at_, now - kProbeEvery); end -= kSurgeWindow / 8) {
-    peak_bytes = std::max(peak_bytes, line_.passed().between(end - kSurgeWindow, end) - kMaxDatagramBytes);
+    peak_bytes = std::max(peak_bytes, line_.passed().between(end - kSurgeWindow, end) - largest);
   }
   const bool surge = Rate::of(peak_bytes, kSurgeWindow) > (line_.rate() + others_at_cut_) * kSurge;
   const bool second_surge = surge && now - std::exchange(surged_at_, now) < 2 * kProbeEvery;

@@ -21,6 +21,7 @@ class DownlinkCapacity {
   // Every datagram as it arrives, counted as an IP packet.
   void on_received(Instant arrived, size_t bytes) {
     line_.on_datagram(arrived, bytes);
+    largest_ = std::max(largest_, bytes);
     busy_.add(arrived, bytes - std::min(bytes, kIpv4UdpBytes));
   }
   // Samples of both directions.
@@ -50,6 +51,8 @@ class DownlinkCapacity {
 
   LineEstimator line_;
   BusyPeriod busy_;
+  size_t largest_ = 0;  // datagram since the last look for a surge
+  size_t largest_before_ = 0;
   Instant congested_since_ = kNever;
   Instant congested_at_ = kLongAgo;
   double share_ = 0;  // of the line that is allowed

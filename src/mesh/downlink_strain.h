@@ -8,19 +8,19 @@
 
 namespace tidemesh {
 
-// The queue that is usual on this node's downlink, though it comes and goes. Quick to rise and slow to fall,
-// since whatever is held back to shorten it would fill it again.
+// The queue that datagrams from all senders usually meet on their way here, though it comes and goes. It may
+// be at a host or a network that many share, which no receiver's budget can see. Quick to rise and slow to
+// fall, since whatever is held back to shorten it would fill it again.
 class DownlinkStrain {
  public:
-  // One datagram's delay above the least on its link, and for how long they have been coming back to back.
-  void add(Instant now, Duration queued, Duration busy_for) {
+  // One datagram's delay above the least on its link.
+  void add(Instant now, Duration queued) {
     std::shift_right(recent_.begin(), recent_.end(), 1);
     recent_.front() = queued;
     // Jitter and the senders' own queues are not in every sample. But a path that has grown is, for a while.
     const Duration delay = std::clamp(std::ranges::min(recent_), Duration{}, kMostDelay);
-    const Duration seen = std::clamp(busy_for, delay, kLongest);
     const double elapsed = to_seconds(now - std::exchange(sampled_at_, now));
-    mean_ms_ += (to_ms(seen) - mean_ms_) * std::min(elapsed / kMeanOverS, 1.0);
+    mean_ms_ += (to_ms(delay) - mean_ms_) * std::min(elapsed / kMeanOverS, 1.0);
     strain_ms_ = std::max(mean_ms_, strain_ms_ * (1 - std::min(elapsed / kFadesOverS, 1.0)));
   }
 
@@ -28,7 +28,6 @@ class DownlinkStrain {
 
  private:
   static constexpr Duration kMostDelay = 8ms;
-  static constexpr Duration kLongest = 25ms;
   static constexpr double kMeanOverS = 0.7;
   static constexpr double kFadesOverS = 4;
 

@@ -6,6 +6,7 @@
 #include "mesh/downlink_strain.h"
 #include "mesh/downlink_use.h"
 #include "mesh/hidden_queue.h"
+#include "mesh/inflow.h"
 #include "mesh/peer.h"
 
 namespace tidemesh {
@@ -53,9 +54,12 @@ class LastMile {
   // What those links may have missed in their turn.
   HiddenQueue& hidden_queue() { return hidden_queue_; }
   const HiddenQueue& hidden_queue() const { return hidden_queue_; }
-  Duration downlink_busy_for(Instant now) const { return busy_.length(now); }
+  Duration downlink_busy_for(Instant now) const {
+    return std::max(busy_.length(now), inflow_.full_for(now) - kBusiestWindow);
+  }
   const DownlinkUse& downlink_use() const { return use_; }
   Duration downlink_strain() const { return strain_.usual(); }
+  const Inflow& inflow() const { return inflow_; }
 
   void forget_losses() {
     for (LossTally& tally : losses_) tally.forget();
@@ -69,6 +73,9 @@ class LastMile {
   bool may_be_overflowing(DelaySample::Direction direction) const;
 
  private:
+  // Any line has one of these, which shows no queue.
+  static constexpr Duration kBusiestWindow = 15ms;
+
   struct Queue {
     Duration latest{};
     Duration least = Duration::max();  // since `since`
@@ -84,6 +91,7 @@ class LastMile {
   HiddenQueue hidden_queue_;
   BusyPeriod busy_;
   DownlinkStrain strain_;
+  Inflow inflow_;
   DownlinkUse use_;
   float junk_share_ = 0;
   std::array<Queue, 2> ways_;

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "governor/governor.h"
 #include "mesh/budgets.h"
 #include "mesh/links.h"
 
@@ -16,8 +17,8 @@ namespace tidemesh {
 // datagrams before, under and after a short load.
 class LoadProbe {
  public:
-  LoadProbe(const Directory& directory, Links& links, Budgets& budgets, uint64_t seed)
-      : directory_(directory), links_(links), budgets_(budgets), random_(seed) {}
+  LoadProbe(const Directory& directory, Links& links, Budgets& budgets, Governor& governor, uint64_t seed)
+      : directory_(directory), links_(links), budgets_(budgets), governor_(governor), random_(seed) {}
 
   // At which this node sends. It puts up no load of more than half that.
   void set_pace(Rate pace);
@@ -130,7 +131,8 @@ class LoadProbe {
   std::optional<Rate> crowded_line(Instant now, Direction direction, Peer peer) const;
   Duration telling_rise(Instant now, Direction direction, Peer peer, Rate load) const;
   void begin_if_wanted(Instant now, Direction direction);
-  void begin(Instant now, Direction direction);
+  Rate room_on_downlink() const;
+  void begin(Instant now, Direction direction, Grant grant);
   void finish(Instant now, Direction direction);
   bool is_uplink_slow(Peer peer, Duration tolerance);
   bool would_show_on_slow_uplink(Duration tolerance);
@@ -148,9 +150,11 @@ class LoadProbe {
   const Directory& directory_;
   Links& links_;
   Budgets& budgets_;
+  Governor& governor_;
   Random random_;
   Rate most_sent_ = kMostRate;  // by this node in any probe
   Rate most_asked_ = kMostRate;
+  std::optional<Rate> short_downlink_;
   Rate passed_out_;  // the load that its uplink passed
   bool is_source_ = false;
   std::array<Trial, 2> trials_;

@@ -216,6 +216,7 @@ std::span<const Peer> Mesh::neighbours() const { return parts_->neighbourhood.ne
 std::span<const Peer> Mesh::on_site() const { return parts_->links.on_site(); }
 bool Mesh::settled() const { return parts_->neighbourhood.settled(); }
 Duration Mesh::downlink_strain() const { return parts_->links.last_mile().downlink_strain(); }
+const Inflow& Mesh::inflow() const { return parts_->links.last_mile().inflow(); }
 Duration Mesh::downlink_busy_for(Instant now) const {
   return parts_->links.last_mile().downlink_busy_for(now);
 }

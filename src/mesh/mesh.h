@@ -9,6 +9,7 @@
 #include "mesh/budgets.h"
 #include "mesh/earned_run.h"
 #include "mesh/hidden_queue.h"
+#include "mesh/inflow.h"
 #include "wire/invitation.h"
 #include "wire/keys.h"
 
@@ -176,8 +177,9 @@ class Mesh {
   void set_wall_lead(Instant now, Duration lead);
   void set_wall_synchronised(bool synchronised);
   WallLeads wall_leads() const;
-  // The queue that is usual on this node's own downlink.
+  // The queue that is usual on the way here, from all senders.
   Duration downlink_strain() const;
+  const Inflow& inflow() const;
   // For how long datagrams have now been arriving back to back.
   Duration downlink_busy_for(Instant now) const;
 

@@ -64,7 +64,7 @@ Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
       vigil(self, directory, links, dialer, gossip, now),
       survey(self.run(), directory, links, knocker, dialer, reachability),
       neighbourhood(self, directory, links, dialer, survey, secrets.next_u64(), now),
-      load_probe(directory, links, budgets, static_cast<uint32_t>(self.run())) {
+      load_probe(directory, links, budgets, governor, static_cast<uint32_t>(self.run())) {
   settle_if_founder();
   propagate(now);
 }

@@ -19,6 +19,9 @@ inline constexpr size_t kMaxGenerations =
 // A large frame's symbols keep coming for a while. Only a pause in them means a loss.
 inline constexpr size_t kLargeFrameSymbols = 4;
 
+// What a symbol takes of a line beyond its payload: its own header, and its datagram's.
+inline constexpr size_t kSymbolOverheadBytes = 70;
+
 // When a frame was sent, on its source's clock, to half a millisecond and modulo half a minute. It is
 // enough to schedule by; the exact time is inside the seal.
 class Stamp {

@@ -160,9 +160,9 @@ void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& 
   spares_.clear();
   for (const Subscriber& subscriber : route.subscribers) {
     const Ledger::Outlook sent = slot.ledger.outlook(subscriber.peer, generation);
-    spares_.push_back(sent.symbols > 0 && has_room_for_spares(now, route, subscriber)
-                          ? spares_for(slot, subscriber, sent)
-                          : 0);
+    const bool may_have_spares = sent.symbols > 0 && has_room_for_spares(now, route, subscriber);
+    spares_.push_back(
+        may_have_spares ? afford(now, route, slot, subscriber, spares_for(now, slot, subscriber, sent)) : 0);
   }
 
   for (size_t spare = 0;; ++spare) {
@@ -186,7 +186,15 @@ bool Distributor::has_room_for_spares(Instant now, const StreamRoute& route,
   return !crowded_bridge && !overfull;
 }
 
-size_t Distributor::spares_for(const FrameSlot& slot, const Subscriber& subscriber,
+// As many of these spares as the subscriber's downlink has room for.
+size_t Distributor::afford(Instant now, const StreamRoute& route, const FrameSlot& slot,
+                           const Subscriber& subscriber, size_t spares) {
+  if (spares == 0) return 0;
+  const size_t packet_bytes = slot.assembly->layout().symbol_bytes + kSymbolOverheadBytes;
+  return router_.spares_of(route.id, subscriber).take(now, spares, packet_bytes);
+}
+
+size_t Distributor::spares_for(Instant now, const FrameSlot& slot, const Subscriber& subscriber,
                                const Ledger::Outlook& sent) const {
   const Subscribe& terms = subscriber.terms;
   if (context_.tuning.last_hop_spares && !terms.trunk) return *context_.tuning.last_hop_spares;
@@ -197,15 +205,15 @@ size_t Distributor::spares_for(const FrameSlot& slot, const Subscriber& subscrib
                          .loss = sent.loss,
                          .persistence = terms.persistence,
                          .second_path = !subscriber.direct || subscriber.paths != Paths::one},
-                        worth_of(recourse, slot, subscriber));
+                        worth_of(now, recourse, slot, subscriber));
 }
 
 // The harm of a shortfall to all that depend on the subscriber, over the cost of one of this frame's symbols.
-double Distributor::worth_of(const Recourse& recourse, const FrameSlot& slot,
+double Distributor::worth_of(Instant now, const Recourse& recourse, const FrameSlot& slot,
                              const Subscriber& subscriber) const {
   const FrameHeader& header = slot.assembly->header();
   return redundancy_.harm_of_shortfall(recourse) * importance_of(header.key, header.layer) *
-         subscriber.total_loss_weight() /
+         subscriber.total_loss_weight() * subscriber.spares.discount(now) /
          (subscriber.symbol_price * size_in_symbols(slot.assembly->layout().symbol_bytes));
 }
 
@@ -326,7 +334,7 @@ void Distributor::catch_up(Instant now, const Subscriber& subscriber, const Stre
 // As many as this node's rank exceeds the asker's, less those that had yet to arrive when the request left.
 // With little time to ask again, they may be worth spares of their own.
 size_t Distributor::symbols_owed(Instant now, const StreamRoute& route, const FrameSlot& slot, Peer to,
-                                 size_t generation, const Ask& ask) const {
+                                 size_t generation, const Ask& ask) {
   const size_t rank = slot.assembly->generation(generation).rank();
   size_t wanted = rank - std::min(rank, ask.rank_of(generation));
   // In a queue, symbols leave later than was planned, and sending them again would only lengthen it.
@@ -340,10 +348,11 @@ size_t Distributor::symbols_owed(Instant now, const StreamRoute& route, const Fr
     Recourse recourse = recourse_of(*subscriber, now + subscriber->hop - slot.sent_at);
     if (ask.last) recourse.last_ask = {};
     const double crowding = std::exp(to_ms(backlog) / (kBacklogPerE * to_ms(context_.deadline)));
-    wanted += repair_symbols({.symbols = static_cast<double>(wanted),
-                              .loss = std::max(coming.loss, subscriber->loss) * kLateLoss,
-                              .persistence = subscriber->terms.persistence},
-                             worth_of(recourse, slot, *subscriber) / crowding);
+    const size_t spares = repair_symbols({.symbols = static_cast<double>(wanted),
+                                          .loss = std::max(coming.loss, subscriber->loss) * kLateLoss,
+                                          .persistence = subscriber->terms.persistence},
+                                         worth_of(now, recourse, slot, *subscriber) / crowding);
+    wanted += afford(now, route, slot, *subscriber, spares);
   }
   return wanted - std::min(wanted, coming.symbols);
 }

@@ -39,10 +39,14 @@ class Distributor {
   void address_all(const StreamRoute& route, uint8_t layer);
   void repair(Instant now, Peer to, const StreamRoute& route, FrameSlot& slot, const Ask& ask);
   size_t symbols_owed(Instant now, const StreamRoute& route, const FrameSlot& slot, Peer to,
-                      size_t generation, const Ask& ask) const;
+                      size_t generation, const Ask& ask);
   bool has_room_for_spares(Instant now, const StreamRoute& route, const Subscriber& subscriber) const;
-  size_t spares_for(const FrameSlot& slot, const Subscriber& subscriber, const Ledger::Outlook& sent) const;
-  double worth_of(const Recourse& recourse, const FrameSlot& slot, const Subscriber& subscriber) const;
+  size_t afford(Instant now, const StreamRoute& route, const FrameSlot& slot, const Subscriber& subscriber,
+                size_t spares);
+  size_t spares_for(Instant now, const FrameSlot& slot, const Subscriber& subscriber,
+                    const Ledger::Outlook& sent) const;
+  double worth_of(Instant now, const Recourse& recourse, const FrameSlot& slot,
+                  const Subscriber& subscriber) const;
   bool may_send(Instant now, const FrameSlot& slot) const;
   Instant last_playable(const FrameSlot& slot) const;
   Instant leave_by(Instant now, Instant due, Duration path, Duration onward, Track track) const;

@@ -13,18 +13,22 @@ constexpr uint8_t kProbeRecord = 0xff;
 enum class Kind : uint8_t { padding, request, numbered, report };
 
 constexpr size_t kPaddingBytes = 1200 - kPacketOverheadBytes;
+constexpr size_t kLeastPaddingBytes = 2;  // the record's own
 constexpr size_t kReportEntryBytes = 6;
 constexpr size_t kMostLetters = 32;
 
 constexpr size_t kLanes = 5;
 constexpr size_t kMostCandidates = 3 * kLanes;
 constexpr size_t kFewestInALane = 4;
+constexpr Rate kThinnestLane = Rate::from_kbps(250);  // of upload, which is all that a member announces
+constexpr Duration kFurthestLane = 450ms;             // only a satellite is as far
 // The first link is to a member whom all newcomers call on, and who must not get all of their probes.
 constexpr Duration kWaitForLanes = 500ms;
 constexpr Duration kLongestWait = 700ms;
 // Beyond the lanes' own differences, a silence this long means that no more reports are coming.
 constexpr Duration kSilence = 50ms;
 
+constexpr size_t kFewestInASurge = 3;  // datagrams, which are small ones on a thin line
 constexpr size_t kUsualRequest = 6;
 constexpr size_t kLargestRequest = 24;
 // With this gap after each datagram owed, obliging others takes at most 1 Mbit/s however much they ask.
@@ -46,6 +50,7 @@ bool Probes::handle_payload(Instant now, Instant arrived, Peer from, ByteView pa
       if (now < obliging_from_) break;
       owed_to_ = from;
       owed_ = std::min<size_t>(in.u8(), kLargestRequest);
+      owed_bytes_ = std::clamp<size_t>(in.u16(), kLeastPaddingBytes, kPaddingBytes);
       obliging_from_ = now + kGapPerDatagram * static_cast<int>(owed_);
       break;
     case Kind::numbered:
@@ -99,6 +104,11 @@ std::vector<Peer> Probes::candidates() const {
     if (std::ranges::none_of(apart, [&](Peer other) { return mesh_.may_share_line(peer, other); }))
       apart.push_back(peer);
   }
+  // A probe would block so thin or so far a line for its own user, and measure that one.
+  const auto is_unfit = [&](Peer peer) {
+    return mesh_.member(peer).strength < kThinnestLane || mesh_.link(peer).base_rtt > kFurthestLane;
+  };
+  if (!std::ranges::all_of(apart, is_unfit)) std::erase_if(apart, is_unfit);
   return apart;
 }
 
@@ -158,12 +168,15 @@ std::optional<std::vector<ProbeDatagram>> Probes::poll_result(Instant now) {
 
 void Probes::ask_for(size_t bytes, bool lasting) {
   if (bytes == 0) return;
-  const size_t datagrams = divide_up(bytes, kPaddingBytes + kPacketOverheadBytes);
+  const size_t packet_bytes = std::clamp(lasting ? bytes : divide_up(bytes, kFewestInASurge),
+                                         2 * kPacketOverheadBytes, kPaddingBytes + kPacketOverheadBytes);
+  const size_t datagrams = divide_up(bytes, packet_bytes);
   const std::vector<Peer> peers = take_turns(lasting ? with_upload_to_spare() : candidates(),
                                              std::min(kLanes, divide_up(datagrams, kUsualRequest)));
   for (const Peer peer : peers) {
     Bytes request = record_of(Kind::request);
     request.push_back(static_cast<uint8_t>(std::min(divide_up(datagrams, peers.size()), kLargestRequest)));
+    Writer{request}.u16(static_cast<uint16_t>(packet_bytes - kPacketOverheadBytes));
     if (letters_.size() < kMostLetters) letters_.emplace_back(peer, std::move(request));
   }
 }
@@ -176,7 +189,7 @@ bool Probes::poll_transmit(Instant now, Datagram& out) {
   }
   if (owed_ == 0) return false;
   Bytes padding = record_of(Kind::padding);
-  padding.resize(kPaddingBytes);
+  padding.resize(owed_bytes_);
   const bool sealed = mesh_.seal(now, owed_to_, padding, out);
   owed_ = sealed ? owed_ - 1 : 0;
   return sealed;

@@ -53,6 +53,7 @@ class Probes {
   std::vector<std::pair<Peer, Bytes>> letters_;
   Peer owed_to_{};
   size_t owed_ = 0;
+  size_t owed_bytes_ = 0;  // in each
   Instant obliging_from_ = kLongAgo;
 };
 

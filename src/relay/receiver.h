@@ -24,7 +24,7 @@ class Receiver {
   // Drops what is past its deadline.
   void expire(Instant now, const StreamRoute& route, StreamFrames& frames);
   // See LossWeight.
-  float weigh_losses(const StreamRoute& route, StreamFrames& frames);
+  float weigh_losses(Instant now, const StreamRoute& route, StreamFrames& frames);
 
  private:
   // A frame's time on this host's clock, as its header claims it.

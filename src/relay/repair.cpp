@@ -24,8 +24,6 @@ constexpr Duration kRetryMargin = 4ms;
 // out. The upstream knows what it has answered, so a reminder costs only itself. 8 and 20 ms did no better.
 constexpr Duration kReminderAfter = 12ms;
 constexpr Duration kWakeMargin = 2ms;
-// Of a short downlink. It lies between what the shedder allows and what a full line measures.
-constexpr double kFullShare = 0.9;
 // On a downlink that has been busy for this long, what is missing is probably in its queue. Answers would
 // lengthen that, and bring more requests. 10 and 40 ms left more slow viewers short.
 constexpr Duration kQueuedAfter = 20ms;
@@ -88,12 +86,6 @@ bool Repair::is_thrifty(const Routes& routes) const {
     if (route.watched && track_of(route.id) == Track::thumbnail) return true;
   }
   return false;
-}
-
-// Answers that come on top of a queue make more symbols late, and so keep the line full by themselves.
-bool Repair::downlink_is_full() const {
-  const SiteReport& report = context_.uplink.site().gateways_report();
-  return report.shortage && report.receiving > report.shortage->capacity * kFullShare;
 }
 
 void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot& slot) const {
@@ -164,8 +156,7 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
     return;
   }
   // What is missing is probably held, and the request or its answer would be too.
-  if (context_.uplink.stalls().is_stalled(now) || context_.mesh.downlink_busy_for(now) > kQueuedAfter ||
-      (frames.thrifty && downlink_is_full())) {
+  if (context_.uplink.stalls().is_stalled(now) || context_.mesh.downlink_busy_for(now) > kQueuedAfter) {
     slot.ask_at = now + kPause;
     return;
   }

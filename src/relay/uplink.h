@@ -103,6 +103,7 @@ class Uplink {
   Rate within_limit(Rate capacity) const;
   void follow_line();
   void measure_line(Instant now);
+  bool has_leave_to_probe(Instant now);
   void report_to_site(Instant now);
   bool poll_probe(Instant now, Datagram& out);
   bool poll_probe_answer(Instant now, Datagram& out);
@@ -135,6 +136,8 @@ class Uplink {
   int guest_turns_ = 0;  // in a row
   std::optional<Rate> most_offered_;
   Duration downlink_queue_{};
+  std::optional<Grant> probe_grant_;  // for the next one
+  Instant ask_to_probe_at_ = kLongAgo;
 
   ParcelQueue parcels_;
   std::vector<Mailbox> mailboxes_;  // by peer

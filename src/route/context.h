@@ -5,6 +5,7 @@
 #include "base/flat_map.h"
 #include "base/random.h"
 #include "base/tuning.h"
+#include "control/downlink_budget.h"
 #include "control/downlink_room.h"
 #include "estimate/failure_detector.h"
 #include "governor/governor.h"
@@ -54,6 +55,7 @@ struct RouteContext {
 
   FailureDetector failures{deadline};
   FlatMap<StreamId, StreamRoute> streams;
+  DownlinkBudget downlink;
   Offer uplink;             // this node's own, as last measured
   size_t group_size = 12;   // how many subscribers one relay should serve with one symbol
   Rate spare;               // what the uplink has left after control traffic

@@ -37,6 +37,7 @@ constexpr double kLeastLoss = 0.001;
 // A guardian has a frame later than its ward would, by a hop.
 constexpr Duration kGuardianLag = 8ms;
 constexpr int kMixesToRepair = 2;
+constexpr double kFewestMixes = 0.1;  // in a window, which keeps the guardians for when there is room again
 
 }  // namespace
 
@@ -156,8 +157,10 @@ Duration Guardians::mix_interval() const {
   block.persistence /= block.symbols;
   // Too few mixes leave every loss in the window unsolved.
   const size_t mixes = repair_symbols(block, worth / block.symbols * (1 + losses) * kLastChance);
-  const double most = block.symbols * context_.downlink_room().most_mixes_per_symbol();
-  return from_ms(to_ms(window) / std::max(std::min(static_cast<double>(mixes), most), 1.0));
+  const double most =
+      std::min(context_.downlink.grant_for_mixes().bytes_in(window) / kMaxDatagramBytes,
+               std::max(block.symbols * context_.downlink_room().most_mixes_per_symbol(), 1.0));
+  return from_ms(to_ms(window) / std::clamp(most, kFewestMixes, std::max(static_cast<double>(mixes), 1.0)));
 }
 
 void Guardians::dismiss_the_useless(Instant now) {

@@ -159,7 +159,7 @@ class Decoder {
 void fields(auto& code, Is<Subscribe> auto& m) {
   each(code, m.stream, m.trunk, m.cut_off, m.bridge, m.dependents, m.onward, m.first_ask, m.last_ask,
        m.clock_doubt, m.guarded_within, m.to_wards, m.layers, m.resume_at, m.limit, m.trunk_rate,
-       m.typical_rate, m.persistence);
+       m.typical_rate, m.persistence, m.spare_rate);
   code.factor(m.loss_weight);
   code.list(m.reports, kMaxRateReports);
   code.list(m.quotes, kMaxQuotes);

@@ -53,7 +53,8 @@ struct Subscribe {
   Duration clock_doubt{};       // what I take off the deadline for my clock
   Duration guarded_within{};    // how soon my guardians' mixes make up for a loss; zero if I have none
   Duration to_wards{};          // how long a frame still needs from me, in mixes, to those that I guard
-  float loss_weight = 1;        // the mean of my dependents' LossWeights; less if I have no room for parity
+  float loss_weight = 1;        // the mean of my dependents' LossWeights; less if I have no time for parity
+  Rate spare_rate;              // the most that my downlink has room for in repair symbols of your choosing
   uint8_t layers = kAllLayers;  // how many to send, from the base up
   FrameNumber resume_at = 0;    // after a failure, the frame to begin with; zero to begin with the next
   float limit = 0;  // I have another upstream, so refuse me if your price is above this; zero if I have none

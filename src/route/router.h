@@ -50,6 +50,11 @@ class Router {
   }
   void set_site_gateway(Instant now, std::optional<Peer> gateway);
   void set_ration(double share) { context_.ration = share; }
+  DownlinkBudget& downlink() { return context_.downlink; }
+  SpareAllowance& spares_of(StreamId stream, const Subscriber& one) {
+    std::vector<Subscriber>& all = route(stream)->subscribers;
+    return all[static_cast<size_t>(&one - all.data())].spares;
+  }
   CopyCount& copies_of(StreamId stream) { return route(stream)->copies; }
 
   // What it returns is valid until the next call.

@@ -5,8 +5,6 @@
 namespace tidemesh {
 namespace {
 
-// Behind more on its own downlink, a viewer may have only itself to blame for what it misses.
-constexpr Duration kMostStrain = 7ms;
 // Beyond the time between two frames. By then the Watchdog has asked after the upstream itself.
 constexpr Duration kQuietAfter = 80ms;
 // For a stream that has yet to begin, or of which only some layers are due.
@@ -80,9 +78,9 @@ SecondOpinions::Lack SecondOpinions::lack_of(Instant now, const StreamRoute& str
   if (quiet_for > kSurelyQuietAfter) return Lack::all;
   const bool across_cut = context_.cut_off || now < upstream.claimed_cut_at + kCutTestedWithin;
   const bool has_room = !across_cut && upstream.feed.quote.relays_load <= 1 &&
-                        context_.usual_loss < kMostUsualLoss &&
-                        context_.mesh.downlink_strain() < kMostStrain && context_.cpu_pressure == 0 &&
-                        !all_are_late() && stream.age + stream.uncertainty + kLateMargin < context_.deadline;
+                        context_.usual_loss < kMostUsualLoss && !context_.downlink.is_crowded() &&
+                        context_.cpu_pressure == 0 && !all_are_late() &&
+                        stream.age + stream.uncertainty + kLateMargin < context_.deadline;
   if (!has_room || stream.next_frame == 0 || stream.layers_needed() < kAllLayers) return Lack::none;
   // If one upstream after another has let it down, it is this node that is at fault.
   if (upstream.shortfall.is_grave() && context_.withholders.size() < kMostWithholders) return Lack::some;

@@ -7,6 +7,7 @@
 #include "base/algorithms.h"
 #include "base/ramp.h"
 #include "control/price.h"
+#include "control/spare_allowance.h"
 #include "control/target.h"
 #include "route/messages.h"
 #include "route/shortfall.h"
@@ -77,6 +78,7 @@ struct Subscriber {
   Subscribe terms;
   Instant since;
   Instant renewed_at;
+  SpareAllowance spares{};
 
   // Worked out from the above and the link, ten times a second.
   Duration hop{};          // one way, by the direct link
@@ -118,6 +120,7 @@ struct Upstream {
   Instant live_at = kLongAgo;        // when one last did
   Cost limit = 0;                    // as in Subscribe
   std::optional<Rate> told_of_rate;  // the last that this node reported
+  Rate granted;                      // likewise, for spares
   bool told_of_asking = false;       // that this node has time to ask for repair
   Feed feed;
   // Kept up to date by the relay layer.

@@ -195,7 +195,9 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
       stream.bearable && *stream.bearable < stream.following &&
       *stream.bearable < Target::overloaded_below(upstream.told_of_rate.value_or(stream.range.max)) &&
       now - upstream.asked_at > kRetryMargin * 3;
-  if ((waiting && now - upstream.asked_at > patience) || can_ask_now || overloaded_now ||
+  const bool overflows_now =
+      upstream.granted > Rate{} && context_.downlink.overflowed_at() > upstream.asked_at;
+  if ((waiting && now - upstream.asked_at > patience) || can_ask_now || overloaded_now || overflows_now ||
       watchdog_.wants_account(now, stream, upstream))
     subscribe(now, stream, upstream);
 }
@@ -229,6 +231,8 @@ void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& 
   context_.mesh.want_link(now, upstream.peer);
   upstream.asked_at = now;
   upstream.told_of_rate = stream.bearable;
+  // During a move, two upstreams share it.
+  upstream.granted = context_.downlink.grant(stream.id) * (stream.previous ? 0.5 : 1);
   upstream.told_of_asking |= stream.last_ask > Duration{};
   Subscribe terms{.stream = stream.id,
                   .trunk = upstream.trunk,
@@ -243,6 +247,7 @@ void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& 
                   .guarded_within = stream.guarded_within,
                   .to_wards = stream.to_wards,
                   .loss_weight = static_cast<float>(context_.weight_for_parity(stream)),
+                  .spare_rate = upstream.granted,
                   .layers = stream.layers_needed(),
                   .resume_at = resume_at(now, stream),
                   .limit = static_cast<float>(upstream.live() || !stream.feeding() ? 0 : upstream.limit),

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+
+#include "base/rate.h"
+
+namespace tidemesh {
+
+// What arrives over this node's downlink, and how much of the line that is.
+//
+// Nothing arrives faster than a line carries it, and video comes in bursts. So the busiest moments of a
+// crowded line show its rate, and those of an ample one show well over what it is now sent. That takes no
+// clock but this host's. Unlike a delay, it holds on links that opened behind a queue. Unlike the gap between
+// two datagrams, it holds where Wi-Fi or a network card hands them over in clumps.
+class Inflow {
+ public:
+  // Every datagram, counted as an IP packet.
+  void add(Instant arrived, size_t packet_bytes);
+
+  // The highest rate of the last few seconds.
+  Rate shown() const;
+  // For how long datagrams have now been arriving at about that rate. None has queued for longer.
+  Duration full_for(Instant now) const;
+  uint64_t total_bytes() const { return total_bytes_; }
+
+ private:
+  void end_window();
+
+  uint64_t total_bytes_ = 0;
+  // The window under way holds what came after `began_`, up to `last_at_`.
+  Instant began_ = kLongAgo;
+  Instant last_at_ = kLongAgo;
+  size_t bytes_ = 0;
+  int datagrams_ = 0;
+
+  std::array<Rate, 4> peaks_;  // of each second, the latest first
+  Rate remembered_;
+  Instant second_began_ = kLongAgo;
+  // The windows since then have had about one rate.
+  Instant level_since_ = kLongAgo;
+  Rate lowest_, highest_;
+};
+
+}  // namespace tidemesh
