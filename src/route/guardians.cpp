@@ -106,8 +106,9 @@ bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
   const LinkView& link = context_.mesh.link(upstream->peer);
   if (link.on_site) return false;
   const bool seated = contains(seats_, stream.id);
-  // Misses do not count while all are late, so their worth says nothing then.
-  if (seated && context_.governor().lateness() > 0) return true;
+  // Misses do not count while all are late, so their worth says nothing then. Seats that were taken in
+  // the overload itself are not kept: their mixes took a sixth of all upload, just while rates were settling.
+  if (seated && seated_when_calm_ && context_.governor().lateness() > 0) return true;
   const double loyalty = seated ? kLoyalty : 1;
   return link.loss_in >= kLeastLoss && worth_of_mixes(stream) * loyalty > kMixesPerLoss;
 }
@@ -121,6 +122,7 @@ bool Guardians::assign_seats(Instant now) {
   }
   if (tight.size() < kFewestStreams - (seated_ > 0)) tight.clear();
   seated_ = tight.size();
+  if (context_.governor().lateness() == 0) seated_when_calm_ = seated_ > 0;
 
   const std::vector<StreamId> before = seats_;
   std::ranges::replace_if(

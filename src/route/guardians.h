@@ -46,6 +46,7 @@ class Guardians {
 
   std::vector<StreamId> seats_;
   size_t seated_ = 0;
+  bool seated_when_calm_ = false;
   size_t next_seat_ = 0;
   std::vector<Guardian> guardians_;
   std::vector<StreamRoute::Avoided> dismissed_;
