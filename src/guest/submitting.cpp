@@ -4,7 +4,9 @@
 namespace tidemesh::guest {
 
 void Guests::submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry) {
-  if (!guest.is_here() || entry.author != guest.hosting->pass.who) return;
+  // A page that had no host when its user left says so at the next, without coming in.
+  const bool is_late_goodbye = entry.as<meeting::Goodbye>() && meeting_.log().has_been_seen(entry.author);
+  if (!is_late_goodbye && (!guest.is_here() || entry.author != guest.hosting->pass.who)) return;
   const bool is_chat = entry.as<meeting::Post>();
   if (is_chat && guest.receipts.is_full()) return;
   // A page says each signal once, and gets no answer. So the last of each kind waits until it can be taken.
@@ -28,7 +30,7 @@ Result<> Guests::submit_message(Instant now, Guest& guest, meeting::Entry entry)
   if (guest.refused && guest.refused->first == number.first && guest.refused->second < number.second)
     return fail("your last message was not taken, so neither is this; send them again");
   const Result<> done = guest.afford(now) ? meeting_.submit(now, std::move(entry))
-                                                : fail("you are sending too fast; wait a moment");
+                                          : fail("you are sending too fast; wait a moment");
   if (!done) guest.refused = number;
   if (done && guest.refused == number) guest.refused.reset();
   return done;

@@ -96,6 +96,46 @@ test("a visit runs from Join to Leave", async (t) => {
     await eventually("it has left", async () => String(await names("people")) === "Ada");
   });
 
+  await t.test("a guest who has left in one tab does not pass a later lock in the other", async () => {
+    await tidemesh(chair.state, "chair", "door", "locked");
+    await guest.reload();
+    await guest.getByRole("heading", { name: "This meeting is locked" }).waitFor();
+    assert.deepEqual(await names("people"), ["Ada"]);
+  });
+
+  await t.test("nor does one whose goodbye reached no host", async () => {
+    await tidemesh(chair.state, "chair", "door", "open");
+    await eventually("it is listed", async () => String(await names("people")) === "Ada,Cy");
+    await guest.evaluate(() => void (RTCDataChannel.prototype.send = () => {}));
+    await press(guest, "Leave");
+    await tidemesh(chair.state, "chair", "door", "locked");
+    await guest.reload();
+    await join(guest, "Cy");
+    await guest.getByRole("heading", { name: "This meeting is locked" }).waitFor();
+    assert.deepEqual(await names("people"), ["Ada"]);
+  });
+
+  await t.test("a reload keeps a guest's place behind a lock, but a tab that was closed before it does not", async () => {
+    const isListed = async () => String(await names("people")) === "Ada,Cy";
+    await tidemesh(chair.state, "chair", "door", "open");
+    await eventually("it is listed", isListed);
+    await tidemesh(chair.state, "chair", "door", "locked");
+    await pause(1000);
+    for (let reloads = 0; reloads < 2; ++reloads) await guest.reload();
+    await open(guest, "Chat");
+    await eventually("it is back", isListed);
+
+    await tidemesh(chair.state, "chair", "door", "open");
+    const [link, next] = [guest.url(), await guest.context().newPage()];
+    await guest.goto("about:blank");
+    await eventually("it has left", async () => !(await isListed()));
+    await tidemesh(chair.state, "chair", "door", "locked");
+    await next.goto(link);
+    await join(next, "Cy");
+    await next.getByRole("heading", { name: "This meeting is locked" }).waitFor();
+    await next.goto("about:blank");
+  });
+
   await t.test("nobody is at the door before they have given a name and joined", async () => {
     await tidemesh(chair.state, "chair", "door", "waiting-room");
     const newcomer = await openTab(browser);

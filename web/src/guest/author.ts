@@ -1,7 +1,7 @@
 // What a guest signs about itself: see "The meeting's log" and "Guests" in docs/protocol.md.
 
-import { recall, remember } from "../memory";
-import { concat, fromHex, utf8, write } from "../node/bytes";
+import { type Choices, recall, remember } from "../memory";
+import { concat, fromHex, toHex, utf8, write } from "../node/bytes";
 import { asTyped, MAX_MESSAGE_BYTES, MAX_NAME_BYTES } from "../text";
 import { type Bytes, deriveKey, Identity } from "./keys";
 import type { Line } from "./line";
@@ -24,6 +24,8 @@ const drawRun = () => crypto.getRandomValues(new Uint32Array(1))[0]!;
 /** Signs this guest's passes and entries, and hands them to its host in the order of their making. */
 export class Author {
   private readonly key: Bytes;
+  /** Names the meeting in the browser's store, and gives nothing of it away. */
+  private readonly meeting: string;
   private line: Line | null = null;
   private stamp = 0;
   private stay = 0;
@@ -41,6 +43,7 @@ export class Author {
     public name: string,
   ) {
     this.key = deriveKey(invitation.secret, "tidemesh 1 entry");
+    this.meeting = toHex(deriveKey(invitation.secret, "tidemesh 1 goodbye"));
   }
 
   /** Asks a node to take it in, or its host to change its name. */
@@ -48,6 +51,7 @@ export class Author {
     // It is down at a new host until it is restated.
     if (line !== this.line && this.hand === "up") this.hand = "unseen";
     this.line = line;
+    this.repeatGoodbye(line);
     const { host, hostRun, run } = line.greeting!;
     const pass = concat([
       id(this.identity.id),
@@ -63,15 +67,32 @@ export class Author {
     });
   }
 
-  /** Ends its visit and its stay. `closings` are those of the door under which it was in. */
-  leave(closings: string[]): void {
-    const { line } = this;
-    const knew = closings.map((closing) => fromHex(closing).reverse());
-    const fields = concat([varint(Date.now()), varint(knew.length), ...knew]);
-    this.submit(this.stay, u8(GOODBYE), u8(BADGES_SECTION), varint(1), counted(fields));
+  /**
+   * Ends every stay of this browser, in whichever tab. `closings` are those of the door under which it was in, if
+   * this page has been in. It signs nothing yet, so a page that is closing can call it.
+   */
+  endStay(closings = this.lastGoodbye()?.closings ?? []): void {
+    remember("guestGoodbye", { meeting: this.meeting, stay: this.nextStay(), date: Date.now(), closings });
+  }
+
+  /** Ends its visit. */
+  leave(host: Line | null): void {
     this.line = null;
     this.signals.clear();
-    this.inTurn(async () => line?.send(ask.leave()));
+    if (!host) return;
+    this.repeatGoodbye(host);
+    this.inTurn(async () => host.send(ask.leave()));
+  }
+
+  /** It may have had no host when it left, or one that has died since. No later stay is ended by it. */
+  repeatGoodbye(line: Line): void {
+    const goodbye = this.lastGoodbye();
+    if (!goodbye) return;
+    const knew = goodbye.closings.map((closing) => fromHex(closing).reverse());
+    const fields = counted(concat([varint(goodbye.date), varint(knew.length), ...knew]));
+    this.inTurn(async () =>
+      line.send(await this.sign(goodbye.stay, u8(GOODBYE), u8(BADGES_SECTION), varint(1), fields)),
+    );
   }
 
   showTicket(): void {
@@ -131,6 +152,11 @@ export class Author {
       this.inTurn(async () => line?.send(await message));
     };
     return { stamp, send };
+  }
+
+  private lastGoodbye(): Choices["guestGoodbye"] | undefined {
+    const goodbye = recall("guestGoodbye");
+    return goodbye?.meeting === this.meeting ? goodbye : undefined;
   }
 
   private writeSignal(kind: SignalKind, on: boolean, stamp: number): void {

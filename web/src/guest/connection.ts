@@ -56,7 +56,7 @@ export class GuestConnection extends Connection {
   private lastMessage = { id: "", order: "" };
   private admitted = false;
   private hasSeat = false;
-  private closings: string[] = [];
+  private closings: string[] | undefined;
   private ticketInForce: string | undefined;
   private tracks = new Map<Track, { seal: FrameSeal; number: number; sentAt: number }>();
   private readonly ownKeys: OwnKeys;
@@ -87,7 +87,10 @@ export class GuestConnection extends Connection {
     this.timer = window.setInterval(() => this.hosts.tick(performance.now()), TICK_MS);
     setInterval(() => this.report(), STATUS_MS);
     setInterval(() => this.admitted && this.unsent.repeatNext(), REPEAT_MS);
-    addEventListener("pagehide", () => this.hosts.host?.send(ask.depart()));
+    addEventListener("pagehide", () => {
+      this.endStay();
+      this.hosts.host?.send(ask.depart());
+    });
   }
 
   get problem(): string {
@@ -246,9 +249,11 @@ export class GuestConnection extends Connection {
     this.admitted = this.connected = false;
     this.refusedBy = null;
     this.closed.raise();
-    if (line && this.joined) this.author.arrive(line);
+    if (!line) return;
+    if (this.joined) return this.author.arrive(line);
+    this.author.repeatGoodbye(line);
     // It is told what a lobby shows.
-    if (line && !this.joined) line.request(request.followMeeting());
+    line.request(request.followMeeting());
   }
 
   private join(): boolean {
@@ -260,10 +265,16 @@ export class GuestConnection extends Connection {
     return true;
   }
 
+  /** But not that of a tab which has taken its place. */
+  private endStay(): void {
+    if (this.joined && this.trouble !== PROBLEMS.displaced) this.author.endStay(this.closings);
+  }
+
   private leave(): boolean {
     const line = this.hosts.host ?? this.refusedBy;
+    this.endStay();
     this.joined = false;
-    this.author.leave(this.closings);
+    this.author.leave(line);
     this.moveTo(null);
     this.left = line;
     setTimeout(() => line?.close(), GOODBYE_MS);
@@ -286,7 +297,7 @@ export class GuestConnection extends Connection {
   }
 
   private followState({ standing, hands, ticket, closings = [] }: MeetingState): void {
-    this.closings = closings;
+    if (this.joined && this.connected && standing === "admitted") this.closings = closings;
     this.ticketInForce = ticket ?? this.ticketInForce;
     const admitted = standing === "admitted";
     if (admitted) this.author.followHand(hands.includes(this.identity.id));
