@@ -12,13 +12,12 @@ For a badge from beyond a cut, only time can tell. The closing travels with its 
 
 ## Doubt lets nobody in
 
-The model let a late badge count unless something spoke against it. So a stranger stayed in if its issuer had restarted, and any member could bring in strangers for ever by signing "old" badges. Three rules narrow that:
+The model let a late badge count unless something spoke against it. So a stranger stayed in if its issuer had restarted, and any member could bring in strangers for ever by signing "old" badges. Two rules narrow that:
 
 | rule | what it ends | what it costs |
 | --- | --- | --- |
 | A date can veto a badge, and never save one | the stranger whose issuer has restarted | A member on a fast clock waits, and is told why. |
 | An issuer is heard out: at the closing if it was linked to the chair with the same badges, or else after three minutes in a chair's list | badges that are made up later | One more order, the amendment. Before it, a lying member can still bring somebody in; the chairs see whose word that was. |
-| A missing page of the roll admits nobody new | the window while a long roll spreads | A newcomer with a badge waits for its page. |
 
 Somebody in doubt waits even at a locked door, where a chair can see them. A first version kept the doubt when an earlier closing had certainly shut that key out, and so showed strangers in the waiting room of a locked meeting.
 
@@ -39,8 +38,22 @@ Each entry takes about 1 kB of every node's memory, so one for each badge made a
 - A closing was repeated to every link ahead of its roll. On the thinnest line no page had left after 2 s.
 - An outsider was sent the orders that shut it out, but not the removal or dismissal that had voided its badge. Two members then took themselves to be in, and met only each other.
 
-## Not done
+## A page that dies with its chair
 
-A page of a roll that dies with its chair is never replaced, and members then disagree about those on it. That broke most of the drawn meetings with a flood that failed, where rolls are long. A chair's node could close the door again by itself, since that opens nothing.
+The first rule was that a missing page admits nobody new, while a node went on serving those whom it served. That made the answer depend on what each node had been doing, for good: drawn seeds 15 and 1149, and model seed 10,659.
+
+| option | result |
+| --- | --- |
+| All on that page wait | On paper: one answer, but a crash empties the meeting, and may leave no chair to admit anybody. |
+| Another chair's node closes the door again | On paper: it needs a chair, and can cross an opening and undo it. |
+| A missing page is an empty one, so badges decide | One answer, and less code. But three `LostOrders` tests failed: a node that could get no long letter served a leaver by an old badge, since it lacked the goodbye too. |
+| **The same, unless somebody has claimed orders that never came** | Those pass. Chairs now hear issuers out even if the roll is not whole. |
+
+## Goodbyes that never came
+
+A guest got past a lock by reloading a first tab after leaving in a second. Its goodbye ended only that tab's own stay, and was sent once, to a host that took it only from a guest who had arrived. So a *Leave* with no host, or a closed tab, ended nothing either.
+A goodbye now takes a new number from the browser's store, is kept there, and goes ahead of each arrival. One who clears that store loses the key with it.
+
+## Not done
 
 A newcomer still fetches every roll and certificate before it plays, and a roll is drawn up on the thread that carries media.

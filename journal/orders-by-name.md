@@ -34,6 +34,9 @@ A dismissal lists the orders that stand, as before, but an order now names its a
 A deputy who is dismissed and appointed again while away gets back its orders that restrict. One that it has itself taken back stays void: seed 18 of the drawn meetings first showed that as a lost removal, and the judge had to learn it.
 All countersigned copies of a removal have one id. A copy whose witness only another term's dismissal had named was kept, did not count, and kept out a copy that did: two logs with one hash disagreed. Such a witness is now stripped.
 
+Two holders of the organiser's key each dismissed a chair and appointed it again (drawn seed 1244). Each appointment was ended by the other's dismissal, in silence. To let an answered dismissal end nothing would have brought void orders back, an opening of the door among them.
+So that rule stays, and a holder's node signs the appointment that both meant. This one signature on its own is safe, since any dismissal that it has not seen still ends it.
+
 ## Old logs and old programs
 
 An old order names nothing, so the old rules, frozen, rank those among themselves, and a new order carries the highest old stamp that it knew.
@@ -47,4 +50,4 @@ A pass carried a stamp that its host chose, so a host with a fast clock could ma
 ## How we know
 
 `Model` plays seven people on the real code, with cuts, kills, old and empty disks, wrong clocks and a cheat, and compares the outcome with what truly happened. It prints how often each property applied, so that none holds for want of cases.
-Of seeds 10,000 to 10,999, 998 held. One showed grounds that were too few, which is mended. Seed 10,659 is the [missing page](badges.md#not-done).
+Of seeds 10,000 to 10,999, 998 held. One showed grounds that were too few, which is mended. Seed 10,659 is the [missing page](badges.md#a-page-that-dies-with-its-chair).

@@ -13,13 +13,10 @@ Admission judge(const Log& log, const PeerId& id, Date today, std::vector<const 
   Clearance clearance{log, veil_of(log.key(), id), &id, today};
   Admission admission;
   bool is_certain = false;
-  bool lacks_only_pages = true;
   for (const Subject& subject : {kDoor, kLink}) {
     for (const Entry* order : log.orders().live(subject)) {
-      const bool clears = clearance.clears(*order);
-      if (clears && !clearance.lacks_page()) continue;
-      lacks_only_pages &= clears;
-      const Doubt doubt = clears ? Doubt::roll_missing : clearance.doubt();
+      if (clearance.clears(*order)) continue;
+      const Doubt doubt = clearance.doubt();
       // Somebody in doubt waits even at a locked door, where a chair can see it.
       const bool is_locked = subject == kDoor && mode_of(*order) == DoorMode::locked && doubt == Doubt::none;
       admission.standing = std::max(admission.standing, is_locked ? Standing::locked_out : Standing::waiting);
@@ -28,7 +25,6 @@ Admission judge(const Log& log, const PeerId& id, Date today, std::vector<const 
       is_certain |= doubt == Doubt::none;
     }
   }
-  admission.has_badge = lacks_only_pages;
   if (is_certain) admission.doubt = Doubt::none;
   if (admission.standing == Standing::admitted) admission.let_in_by = clearance.let_in_by();
   if (grounds) *grounds = clearance.grounds();

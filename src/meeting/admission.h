@@ -10,7 +10,6 @@ enum class Standing : uint8_t { catching_up, admitted, waiting, locked_out, remo
 struct Admission {
   Standing standing = Standing::admitted;  // never catching_up, which only a node itself knows
   Doubt doubt = Doubt::none;
-  bool has_badge = false;             // which will do, unless its page of the roll says otherwise
   bool may_have_just_come = false;    // the chair listed it, and its badge may be on its way
   std::optional<PeerId> let_in_by{};  // if it is in by a late badge
 };

@@ -33,8 +33,7 @@ void Amender::review(Instant now, Date today, bool abreast) {
   }
   for (const Subject& subject : {kDoor, kLink}) {
     for (const Entry* order : log_.orders().live(subject)) {
-      if (order->as<Closing>() && log_.orders().has_whole_roll(*order))
-        held_since_.insert(*held.try_emplace(order->name(), now).first);
+      if (order->as<Closing>()) held_since_.insert(*held.try_emplace(order->name(), now).first);
     }
   }
   for (const auto& [name, since] : held_since_) {

@@ -109,6 +109,22 @@ void Chair::follow_orders(Instant now, Date today) {
   sign(now, Identity{*organiser_key_}, stamp, {std::move(appointment)});
 }
 
+void Chair::merge_appointments(Instant now, Date today) {
+  const Chairs& chairs = log_.orders().chairs();
+  for (const PeerId& id : organiser_key_ ? chairs.all() : std::vector<PeerId>{}) {
+    if (!chairs.is_owed_appointment(id) || log_.is_removed(id)) continue;
+    Reappointment merged{{}, id, chairs.to_follow(id, Reappointment::kMostFollowed), chairs.after_old(id)};
+    for (const Entry* each : chairs.unanswered_appointments(id)) {
+      std::ranges::copy(each->as<Reappointment>()->refused, std::back_inserter(merged.refused));
+      merged.refuses_all |= each->as<Reappointment>()->refuses_all;
+    }
+    sort_unique(merged.refused);
+    merged.refuses_all |= merged.refused.size() > Reappointment::kMostRefused;
+    if (merged.refuses_all) merged.refused.clear();
+    sign(now, Identity{*organiser_key_}, today, {std::move(merged)});
+  }
+}
+
 std::vector<PeerId> Chair::take_half_dismissed(Instant now) {
   std::vector<PeerId> due;
   std::map<PeerId, Instant> earlier = std::exchange(half_dismissed_since_, {});

@@ -24,6 +24,9 @@ class Chair {
   const std::optional<Seed>& organiser_key() const { return organiser_key_; }
   // Call whenever the orders have changed.
   void follow_orders(Instant now, Date today);
+  // Two holders of the organiser's key may each have dismissed a chair and appointed it again. This says what
+  // both have said, in an appointment that follows both dismissals. Call while in touch.
+  void merge_appointments(Instant now, Date today);
   // A crash can leave a dismissal without its last pages. These have been so for a while.
   std::vector<PeerId> take_half_dismissed(Instant now);
 

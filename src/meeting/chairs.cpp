@@ -106,6 +106,27 @@ bool Chairs::is_half_dismissed(const PeerId& id) const {
          });
 }
 
+std::vector<const Entry*> Chairs::unanswered_appointments(const PeerId& id) const {
+  std::vector<const Entry*> appointments = entries_about(id);
+  std::erase_if(appointments, [&](const Entry* word) {
+    const auto names_it = [&](const auto& each) { return contains(each.second.follows, word->id); };
+    return !word->as<Reappointment>() || std::ranges::any_of(people_.at(id).dismissals, names_it);
+  });
+  return appointments;
+}
+
+bool Chairs::is_crossed(const PeerId& id) const {
+  return !term_of(id) && !unanswered_appointments(id).empty();
+}
+
+bool Chairs::is_owed_appointment(const PeerId& id) const {
+  if (!is_crossed(id)) return false;
+  const std::vector<Term>& terms = people_.at(id).terms;
+  return std::ranges::none_of(terms.front().endings, [&](const Dismissed* dismissal) {
+    return std::ranges::all_of(terms, [&](const Term& term) { return contains(term.endings, dismissal); });
+  });
+}
+
 bool Chairs::has_grounds(const Entry& order) const {
   if (founding_ && order.author == founding_->author) return true;
   const auto person = people_.find(order.author);

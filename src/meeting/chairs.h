@@ -29,6 +29,12 @@ class Chairs {
   size_t dismissals_of(const PeerId& id) const;
   // A dismissal of that member has pages missing, and no whole one has followed it.
   bool is_half_dismissed(const PeerId& id) const;
+  // It does not chair, by a dismissal that did not know of one of its appointments.
+  bool is_crossed(const PeerId& id) const;
+  // It does not chair, although an appointment has followed each dismissal: none has followed them all.
+  bool is_owed_appointment(const PeerId& id) const;
+  // Those that came after a dismissal, and that none has named.
+  std::vector<const Entry*> unanswered_appointments(const PeerId& id) const;
 
   // The appointment that it rests on is here.
   bool has_grounds(const Entry& order) const;

@@ -57,7 +57,6 @@ bool Clearance::is_removed(const PeerId& issuer) {
 bool Clearance::clears(const Entry& order) {
   doubt_ = Doubt::none;
   closings_seen_ = 0;
-  lacks_page_ = false;
   if (!order.basis) return clears_old(order.subject(), UINT64_MAX);
   note(&order);
   Chain chain{&order};
@@ -145,10 +144,10 @@ bool Clearance::clears(Chain& chain, std::vector<EntryId> opened) {
     if ((own.row.flags & RollRow::kFree) != 0 || (own.has_page && !is_own_roll)) return true;
   } else {
     note(orders_.redating_of(closing));
-    const Late late = find_late_badge(chain, own, over);
+    // Badges stand in for a page that is lost. A node that cannot get a page may lack the goodbyes too.
+    const Late late = own.has_page || !log_.lacks_orders() ? find_late_badge(chain, own, over) : Late{};
     if (!late.is_in && !own.has_page) doubt_ = Doubt::roll_missing;
     was_listed_ = chain.size() == 1 && (own.row.flags & RollRow::kListed) != 0 && own.row.in == 0;
-    lacks_page_ |= !own.has_page || (!orders_.page_for(closing, name_) && orders_.keeps_annex(closing));
     if (!late.is_in) {
       // There is no doubt about somebody whom an earlier closing shut out.
       const Doubt doubt = doubt_;
@@ -213,15 +212,15 @@ bool Clearance::is_in_time(const Chain& chain, const BadgeBook::Badge& badge, co
     doubt = Doubt::dated_after;
     return false;
   }
-  const bool was_heard = (look_up(chain, badge.issuer->name).row.flags & RollRow::kHeard) != 0 &&
+  const bool was_heard = holder.has_page &&
+                         (look_up(chain, badge.issuer->name).row.flags & RollRow::kHeard) != 0 &&
                          (holder.row.flags & RollRow::kListed) == 0;
   const auto has_heard_it = [&, start = Reader{badge.issuer->name}.u64()](const Entry* amendment) {
     const bool has = contains(amendment->as<Amendment>()->heard, start);
     if (has) note(amendment);
     return has;
   };
-  if (!holder.has_page || !(was_heard || std::ranges::any_of(orders_.amendments_of(closing), has_heard_it)))
-    return true;
+  if (!was_heard && std::ranges::none_of(orders_.amendments_of(closing), has_heard_it)) return true;
   doubt = Doubt::heard_late;
   return false;
 }

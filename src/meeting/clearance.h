@@ -10,7 +10,7 @@ inline constexpr Date kLongestMeeting = 12 * kHour;
 // Why somebody has to be admitted who may well have been in at a closing.
 enum class Doubt : uint8_t {
   none,
-  roll_missing,  // its page of the roll has not come
+  roll_missing,  // its page of the roll has not come, and no badge stands in for it
   dated_after,   // a clock dates its coming after the closing, and no stopwatch has settled that
   said_goodbye,  // before it had heard of the closing
   unvouched,     // only others who have to be admitted saw it
@@ -30,9 +30,6 @@ class Clearance {
 
   // By the last that it did not clear.
   Doubt doubt() const { return doubt_; }
-  // Of the last that it was asked about: its page of the roll is missing, so a badge may be of a stay that is
-  // over.
-  bool lacks_page() const { return lacks_page_; }
   bool was_listed() const { return was_listed_; }
   // The issuer of a late badge by which it has cleared one.
   const std::optional<PeerId>& let_in_by() const { return let_in_by_; }
@@ -74,7 +71,6 @@ class Clearance {
   Doubt doubt_ = Doubt::none;
   std::optional<PeerId> let_in_by_;
   Stay late_stay_ = 0;
-  bool lacks_page_ = false;
   bool was_listed_ = false;
   bool has_used_ticket_ = false;
   size_t closings_seen_ = 0;

@@ -65,7 +65,10 @@ void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs) 
   if (theirs.caught_up && !may_have_waited(now, theirs) && has_had(Section::signals))
     headcount_.note_same_signals(from, theirs.holdings[place_of(Section::signals)].complete,
                                  log_.is_chair(id));
-  if (has_had(Section::orders)) unmet_.erase(id);
+  if (has_had(Section::orders)) {
+    unmet_.erase(id);
+    gone_claimants_.erase(id);
+  }
   // An old summary makes nobody a witness, but its claim is met like any other.
   if (!orders_.done()) orders_shown_[from] = theirs.hashes[place_of(Section::orders)];
   for (const Section section : kAwaited) {
@@ -97,6 +100,7 @@ void Freshness::review_claims() {
   std::erase_if(unmet_, [&](const auto& each) {
     return log_.is_removed(each.first) || each.second == log_.hash(Section::orders);
   });
+  if (orders_.has_witnesses()) gone_claimants_.clear();
   if (!orders_.done() || orders_shown_.empty()) return;
   for (const Peer peer : orders_.claimants()) {
     if (unmet_.size() < kMostUnmet && orders_shown_.contains(peer))
@@ -151,6 +155,8 @@ void Freshness::note_taken(Instant now, Peer from, const Entry& entry, bool push
 }
 
 void Freshness::forget(Peer peer) {
+  if (!orders_.done() && contains(orders_.claimants(), peer) && gone_claimants_.size() < kMostUnmet)
+    gone_claimants_.insert(mesh_.member(peer).id);
   agreed_.erase(peer);
   same_badges_at_.erase(peer);
   orders_shown_.erase(peer);

@@ -20,6 +20,8 @@ class Freshness {
   void note(Instant now, Date today, Peer from, const Summary& theirs);
   // Those whose claim to have more orders it has given up on, and who have not shown the same ones since.
   std::vector<PeerId> unmet_claims() const;
+  // There are such, or one has gone before its claim was met and no witnesses have spoken since.
+  bool lacks_orders() const { return !unmet_.empty() || !gone_claimants_.empty(); }
   // A comparison has shown that member to lack this entry, or has brought this one from it.
   void note_it_lacks(Peer peer, const Entry& entry);
   void note_declined(Peer from, const Entry& entry);
@@ -82,6 +84,7 @@ class Freshness {
   std::set<Peer> agreed_;
   std::map<Peer, Instant> same_badges_at_;
   std::map<PeerId, uint64_t> unmet_;  // the hash of the orders that each claimed
+  std::set<PeerId> gone_claimants_;
 
   bool admitted_ = false;
   // Those who have turned it away since it started or came back. Nothing once that is beyond doubt.

@@ -407,11 +407,6 @@ std::vector<const Entry*> Ledger::pages_of(const Entry& closing) const {
   return pages;
 }
 
-bool Ledger::has_whole_roll(const Entry& closing) const {
-  const Annex* annex = annex_of(closing);
-  return !closing.as<Closing>() || (annex ? annex->pages.size() : 0) >= closing.as<Closing>()->pages;
-}
-
 std::span<const Entry* const> Ledger::amendments_of(const Entry& closing) const {
   const Annex* annex = annex_of(closing);
   return annex ? std::span<const Entry* const>{annex->amendments} : std::span<const Entry* const>{};

@@ -57,7 +57,6 @@ class Ledger {
   std::vector<const Entry*> pages_of(const Entry& closing) const;
   // Whether its roll and amendments are still kept, if they come.
   bool keeps_annex(const Entry& order) const;
-  bool has_whole_roll(const Entry& closing) const;
   std::span<const Entry* const> amendments_of(const Entry& closing) const;
   const Entry* redating_of(const Entry& order) const;
   Date date_of(const Entry& order) const;

@@ -70,6 +70,9 @@ class Log {
   void follow_clock(Stamp theirs);
   // This node's date, and the members'.
   void set_dates(Date own, Date common);
+  // Somebody has claimed orders that never came. So a page of a roll that is missing here may not be lost.
+  void set_lacks_orders(bool lacks) { lacks_orders_ = lacks; }
+  bool lacks_orders() const { return lacks_orders_; }
 
   const Key& key() const { return key_; }
   std::optional<PeerId> organiser() const;
@@ -126,6 +129,7 @@ class Log {
   mutable BadgeBook::Names hidden_with_them_;
   mutable uint64_t hidden_at_ = 0;            // the hash of the orders and the badges
   std::map<uint64_t, const Entry*> unsaved_;  // by version
+  bool lacks_orders_ = false;
   Stamp followed_ = 0;
   Stamp follows_up_to_ = 2 * kLatestDate;
   uint64_t version_ = 0;

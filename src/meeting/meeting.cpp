@@ -208,7 +208,8 @@ void Meeting::follow_log(Instant now) {
   // By an old log, a link that its user has just been given would pass for one that is not in force.
   if (catch_up_.done() || own_standing_ != Standing::admitted || author_.came_by_older_link())
     author_.follow_link();
-  if (ordered || (signalled && log_.find(kLink)) || grace_.is_catching_up == catch_up_.done())
+  if (ordered || (signalled && log_.find(kLink)) || grace_.is_catching_up == catch_up_.done() ||
+      log_.lacks_orders() != replicator_.freshness().lacks_orders())
     review_admission(now);
   guests_rebuilding_.is_stale |= signalled;
   review_guests_if_due(now);
@@ -240,6 +241,7 @@ void Meeting::review_serving(Instant now) {
 void Meeting::review_admission(Instant now) {
   review_certificate_date();
   review_grace(now);
+  log_.set_lacks_orders(replicator_.freshness().lacks_orders());
   badges_followed_ = log_.hash(Section::badges);
   const Standing standing = standing_by(mesh_.self().id, certificate_date());
   floor_changed_ |= std::exchange(own_standing_, standing) != standing;

@@ -59,8 +59,7 @@ Standing Meeting::standing_by(const PeerId& id, Date today) const {
   const bool was_served = grace_.served.contains(id);
   // A node that is catching up serves nobody, and has to fetch the roll from somebody.
   const bool awaits_roll =
-      admission.doubt == Doubt::roll_missing &&
-      (grace_.is_catching_up || (was_served && (grace_.for_roll || admission.has_badge)));
+      admission.doubt == Doubt::roll_missing && (grace_.is_catching_up || (was_served && grace_.for_roll));
   const bool awaits_badge = admission.may_have_just_come && grace_.for_badge && was_served;
   return awaits_roll || awaits_badge ? Standing::admitted : admission.standing;
 }
@@ -116,6 +115,7 @@ void Meeting::review_orders(Instant now) {
   amender_.review(now, members_date(), is_in_touch && freshness.is_abreast());
   if (!is_in_touch) return;
   if (author_.common_date().is_borne_out(log_, today_)) chair_.redate(now, members_date());
+  chair_.merge_appointments(now, members_date());
   for (const PeerId& chair : chair_.take_half_dismissed(now))
     std::ignore = give_order(now, {Verb::dismiss, chair.to_string()});
 }

@@ -75,6 +75,7 @@ struct Dismissal : Lasting<25, Section::orders> {
 
   PeerId who;
   uint64_t number = 0;  // drawn, and the same on all of its pages
+  // The ids of the appointments that it answers, and the numbers of earlier dismissals.
   std::vector<uint64_t> follows;
   bool is_final = false;  // no witness counts any more
   bool mutes = false;     // it puts that member under a muting of everybody

@@ -93,7 +93,9 @@ std::vector<Fingerprint> names_to_keep(const Situation& at, const PeerId& chair,
 // no witnesses, which shuts out one who helps them to add removals.
 Orders dismiss(const Situation& at, const Named& person) {
   const Ledger& orders = at.log.orders();
-  const bool has_term = at.log.is_chair(person.id) || orders.chairs().is_half_dismissed(person.id);
+  const Chairs& chairs = orders.chairs();
+  const bool has_term =
+      at.log.is_chair(person.id) || chairs.is_half_dismissed(person.id) || chairs.is_crossed(person.id);
   // Merely trying again must not shut out the witnesses of the first.
   const auto is_witnessed = [](const Entry* order) { return order->witness.has_value(); };
   if (!has_term && std::ranges::none_of(orders.standing_orders_of(person.id), is_witnessed))
@@ -104,7 +106,10 @@ Orders dismiss(const Situation& at, const Named& person) {
   Dismissal dismissal;
   dismissal.who = person.id;
   dismissal.number = Reader{at.next_ticket.key}.u64();
-  dismissal.follows = orders.chairs().to_follow(person.id, Dismissal::kMostFollowed);
+  std::vector<const Entry*> answered = chairs.unanswered_appointments(person.id);
+  answered.resize(std::min(answered.size(), Dismissal::kMostFollowed - 1));
+  dismissal.follows = chairs.to_follow(person.id, Dismissal::kMostFollowed - answered.size());
+  for (const Entry* appointment : answered) dismissal.follows.push_back(appointment->id);
   dismissal.is_final = !has_term;
   dismissal.mutes = at.log.is_chair(person.id) && is_under_muting_of_all(at.log, person.id);
   std::vector<Draft> pages;

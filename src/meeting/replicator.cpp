@@ -221,7 +221,7 @@ void Replicator::receive(Instant now, Peer from, Entry entry, bool pushed) {
   if (outsider && !takes_from_outsider(from, entry)) return;
   // It cannot tell yet whether the bearer is in the meeting. One that is not in it itself is sent only its
   // grounds.
-  if (is_private(entry.section()) && (admitted_ ? !catch_up_.done() : pushed || outsider)) return;
+  if (is_private(entry.section()) && (admitted_ ? !catch_up_.done() : pushed)) return;
   if (log_.weigh(entry) != Log::Verdict::wanted) {
     if (!pushed) freshness_.note_declined(from, entry);
     return;

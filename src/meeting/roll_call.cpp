@@ -125,8 +125,6 @@ std::vector<Roll> draw_roll(const Log& log, const Subject& subject, const Compan
   const bool is_door = subject == kDoor;
   Drafts listed;
   for (const PeerId& id : company.listed) draft_of(listed, veil_of(log.key(), id));
-  BadgeBook::Names served;
-  for (const auto& [id, stay] : company.served) served[veil_of(log.key(), id)] = true;
   const BadgeBook::Names on_link = on_earlier_rolls(log, kLink);
   Drafts drafts = gather(log, on_link, [&](const Fingerprint& name, const BadgeBook::Badge& badge) -> Stay {
     if (!is_door) return 1;
@@ -164,11 +162,8 @@ std::vector<Roll> draw_roll(const Log& log, const Subject& subject, const Compan
     if (id && log.is_removed(*id)) row.over = kLatestStamp;
     if (row.in > row.over && continues) {
       Clearance clearance{log, row.name, id, today};
-      // A page that is missing might shut it out, so a badge is enough only for one who is here.
-      const bool is_here = listed.contains(row.name) || served.contains(row.name);
-      const bool clears = std::ranges::all_of(live, [&](const Entry* order) {
-        return clearance.clears(*order) && (is_here || !clearance.lacks_page());
-      });
+      const bool clears =
+          std::ranges::all_of(live, [&](const Entry* order) { return clearance.clears(*order); });
       const bool is_free = clears ? clearance.has_used_ticket() : id && is_exempt(log, *id, today);
       if (is_free) row.flags |= RollRow::kFree;
       if (!clears && !is_free) row.in = 0;

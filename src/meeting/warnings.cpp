@@ -58,6 +58,10 @@ std::vector<std::string> crossed_orders(const Log& log) {
     const PeerId& who = order.as<Mute>()->who;
     if (who != kEverybody && have_mutings_crossed(log, who)) add(subjects, describe(order.subject()));
   }
+  for (const PeerId& id : log.orders().chairs().all()) {
+    if (log.orders().chairs().is_crossed(id))
+      add(subjects, fmt::format("whether {:.8} chairs", id.to_string()));
+  }
   return subjects;
 }
 

@@ -49,6 +49,51 @@ TEST_F(Dismissing, ARemovalThatTheOrganiserHadYetToHearOfStaysAndNeverLapses) {
   expect_everywhere(mal, Standing::admitted);
 }
 
+// Cy has a copy of the organiser's key, and dismisses Bo beyond a cut. Ada dismisses him and appoints him
+// again.
+class TwoOrganisers : public Dismissing {
+ protected:
+  TwoOrganisers() {
+    EXPECT_TRUE(cy.run->meeting.import_organiser_key(now, kOrganiserKey));
+    pass(1s);
+    cy.side = di.side = 1;
+    order(cy, Verb::dismiss, bo);
+    order(ada, Verb::dismiss, bo);
+    order(ada, Verb::appoint, bo);
+  }
+  void expect_at_both(bool chairs, size_t warnings) {
+    pass(10s);
+    for (const Laptop* at : {&ada, &cy}) {
+      EXPECT_EQ(at->log().is_chair(bo.id), chairs);
+      EXPECT_EQ(at->run->meeting.view(now).unsure_orders.size(), warnings);
+    }
+  }
+};
+
+TEST_F(TwoOrganisers, WhoHaveEachAppointedAChairAgainHaveThatChair) {
+  order(cy, Verb::appoint, bo);
+  order(bo, {.verb = Verb::door, .door = DoorMode::locked});
+  heal();
+  expect_at_both(true, 0);
+  EXPECT_EQ(door_mode(di.log()), DoorMode::locked);
+  order(cy, Verb::dismiss, bo);
+  expect_at_both(false, 0);
+}
+
+TEST_F(TwoOrganisers, AreToldOfADismissalThatHasCrossedAnAppointmentUntilOneDismissesAgain) {
+  heal();
+  expect_at_both(false, 1);
+  order(ada, Verb::dismiss, bo);
+  expect_at_both(false, 0);
+}
+
+TEST_F(TwoOrganisers, OrAppointsAgain) {
+  heal();
+  expect_at_both(false, 1);
+  order(cy, Verb::appoint, bo);
+  expect_at_both(true, 0);
+}
+
 TEST_F(Dismissing, SoDoesOneThatIsOnlyOnTheDiskOfSomebodyWhoComesTheNextDay) {
   stop(di);
   ada.side = di.side = 1;

@@ -1539,6 +1539,44 @@ TEST_F(Doors, ThoseWhoAreInStayThoughTheChairDiesBeforeItsRollHasLeft) {
   expect_everywhere(mal, Standing::waiting);
 }
 
+class LostRoll : public Doors {
+ protected:
+  void lock_and_die() {
+    ASSERT_TRUE(act(ada, kLock));
+    const Entry lock = *ada.log().find(kDoor);
+    ada.run.reset();
+    push(bo, lock);
+    push(cy, lock);
+    pass(30s);
+  }
+};
+
+TEST_F(LostRoll, ThoseWhoRestartAgreeWithThoseWhoRanOn) {
+  gather(di);
+  lock_and_die();
+  stop(cy);
+  stop(di);
+  di.disk.clear();
+  gather(cy, di, mal);
+  pass(20s);
+  for (const Laptop* each : {&bo, &cy, &di}) {
+    expect_everywhere(*each, Standing::admitted);
+    EXPECT_TRUE(each->run->mesh.is_serving()) << each->name;
+  }
+  expect_everywhere(mal, Standing::waiting);
+}
+
+TEST_F(LostRoll, AnotherChairStillHearsTheMembersOut) {
+  order(ada, Verb::appoint, bo);
+  const Date before = today() - 1000;
+  lock_and_die();
+  pass(200s);
+  push(cy, badge_by(cy, mal.id, before));
+  gather(mal);
+  expect_everywhere(mal, Standing::waiting);
+  expect_everywhere(cy, Standing::admitted);
+}
+
 TEST_F(Doors, ADeputyWhoAdmitsAllUndoesNoRemovalThatItHadMissed) {
   order(ada, Verb::appoint, bo);
   order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});

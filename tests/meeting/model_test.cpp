@@ -379,7 +379,7 @@ void Model::judge_closing(const Given& closing) {
     const PeerId& id = each->id;
     Clearance clearance{log, veil_of(key, id), &id, today()};
     const bool clears = clearance.clears(order);
-    if (clearance.has_used_ticket() || clearance.lacks_page() || id == order.author) continue;
+    if (clearance.has_used_ticket() || id == order.author) continue;
     const Truth& own = truth[id];
     const bool must_stay =
         is_first && !own.was_removed && own.left_at.empty() && has_sound_badge(id, order, closing.at);
