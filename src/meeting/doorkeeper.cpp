@@ -157,6 +157,7 @@ void Doorkeeper::look(const Moment& at) {
     review_at_ = at.now + kReviewEvery;
     std::erase_if(told_, [&](const auto& each) { return !mesh_.find(each.first); });
     withdraw(at);
+    correct_early_dates(at);
     sign_needed(at);
   }
   sign_due(at, false);
@@ -217,6 +218,25 @@ void Doorkeeper::sign(const Moment& at, std::vector<Note*> notes) {
     write(at.now, stamp, std::move(batch));
   }
   withdraw(at);
+}
+
+// A slow clock can have dated a badge before a closing that it followed.
+void Doorkeeper::correct_early_dates(const Moment& at) {
+  if (!is_closed(log_)) return;
+  const std::vector<EntryId> in_force = orders_at_the_door(log_);
+  std::set<Date> early;
+  for (Note& note : notes_ | std::views::values | std::views::join) {
+    if (note.signed_as && *note.signed_as + kLeastCorrection <= started(at) && note.under != in_force)
+      early.insert(*std::exchange(note.signed_as, started(at)));
+  }
+  const Member& self = mesh_.self();
+  std::vector<Badges> batches;
+  for (const Entry& entry : log_.between({kTopic<Badges>, self.id}, {kTopic<Badges>, self.id, UINT64_MAX})) {
+    const Badges& batch = *entry.as<Badges>();
+    if (batch.run == self.run && early.contains(batch.started) && batch.under != in_force)
+      batches.emplace_back(batch).started = started(at);
+  }
+  for (Badges& batch : batches) write(at.now, 0, std::move(batch));
 }
 
 void Doorkeeper::withdraw(const Moment& at) {

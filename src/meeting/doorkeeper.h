@@ -62,6 +62,7 @@ class Doorkeeper {
   void sign_due(const Moment& at, bool all);
   void sign_needed(const Moment& at);
   void sign(const Moment& at, std::vector<Note*> notes);
+  void correct_early_dates(const Moment& at);
   void withdraw(const Moment& at);
   void register_newcomers(const Moment& at, bool all);
   void write(Instant now, Stamp earliest, Body body);

@@ -1503,6 +1503,20 @@ TEST_F(UnseenMembers, DoNotIncludeAStrangerWhoseIssuerHasRestarted) {
   expect_it_to_wait_until_admitted(mal, Doubt::dated_after);
 }
 
+// The lock's age is lost with the runs that knew it, so only the dates are left.
+TEST_F(UnseenMembers, NorOneWhoseIssuerLearnsThatItsClockIsSlow) {
+  stop(cy);
+  order(ada, kLock);
+  stop_all();
+  cy.ahead_ms = -600'000;
+  gather(cy, mal);
+  pass(10s);
+  ASSERT_EQ(standing(mal, cy), Standing::admitted);
+  gather(ada, bo);
+  pass(10s);
+  expect_it_to_wait_until_admitted(mal, Doubt::dated_after);
+}
+
 TEST_F(UnseenMembers, AreShownToTheChairsWithWhoLetThemInAndGoWithThatMember) {
   bo.side = di.side = 1;
   pass(40s);
