@@ -227,8 +227,8 @@ std::vector<StateFolder::KnownMeeting> StateFolder::known_meetings(const std::fi
     const auto secret = [](const KnownMeeting& each) { return each.invitation.secret; };
     if (!meeting || contains(known, meeting->secret, secret)) continue;
     const std::string stem = stem_of(*meeting);
-    const fs::file_time_type used = std::max(fs::last_write_time(path / name, ignored),
-                                             fs::last_write_time(path / (stem + ".log"), ignored));
+    const fs::file_time_type used = std::max(fs::last_write_time(folder.path_ / name, ignored),
+                                             fs::last_write_time(folder.path_ / (stem + ".log"), ignored));
     known.push_back(
         {*meeting, printable(folder.read(stem + ".title").value_or("")), folder.was_hosted(stem), used});
   }

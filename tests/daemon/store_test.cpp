@@ -122,6 +122,13 @@ TEST_P(OldFolder, KeepsWhoChairsWhoIsInAndWhoIsMuted) {
   EXPECT_EQ(standing_of(log, PeerId{Seed{1}}, 0), Standing::locked_out);
 }
 
+TEST_P(OldFolder, StillSaysWhenItsMeetingWasLastUsed) {
+  const std::string state = copy_after(0);
+  const fs::file_time_type used = StateFolder::known_meetings(state).at(0).used;
+  ASSERT_TRUE(StateFolder::open(state));
+  EXPECT_TRUE(StateFolder::known_meetings(state).at(0).used == used);
+}
+
 // An older program finds nothing at the top, whatever becomes of the folder's mode, and starts as a stranger.
 TEST_P(OldFolder, IsNotMixedWithWhatAnOlderProgramWritesAfterwards) {
   const fs::path state = copy_after(0);
