@@ -72,7 +72,7 @@ def check_wire(record, verdicts):
 def check_files(folder, verdicts):
     states = [folder / f"state-{node}" for node in cast.NODES]
     for state in filter(lambda state: state.exists(), states):
-        for path in (state, *state.iterdir()):
+        for path in (state, *state.rglob("*")):
             verdicts["permissions"].expect(not path.stat().st_mode & 0o077, f"others can reach {path}")
     secret, _ = decode_invitation((states[cast.CROWDED] / "store/meeting").read_text().strip())
     for node, state in enumerate(states):

@@ -103,7 +103,7 @@ class Manners:
                 status = browser.getresponse().status
             self.verdicts["page"].expect((status == 200) == allowed, f"{target} with {headers} gave {status}")
         self.verdicts["secrets"].expect(path[1:-1] not in pathlib.Path("first.log").read_text(), "the token was logged")
-        for file in (pathlib.Path("first"), *pathlib.Path("first").iterdir()):
+        for file in (pathlib.Path("first"), *pathlib.Path("first").rglob("*")):
             self.verdicts["permissions"].expect(not file.stat().st_mode & 0o077, f"others can reach {file}")
 
     def bad_disks(self, invitation):

@@ -8,7 +8,8 @@ def settle(name):
     disk, listing = Path(f"{name}.disk"), ""
     shutil.rmtree(disk, ignore_errors=True)
     disk.mkdir()
-    for file in filter(Path.is_file, Path(name).glob("*")):
+    (disk / "top").write_text("store" if Path(name, "store").exists() else "")
+    for file in Path(name).glob("store/*"):
         inode = file.stat().st_ino
         (disk / f"pin-{inode}").hardlink_to(file)
         (disk / f"data-{inode}").write_bytes(file.read_bytes())
@@ -18,7 +19,7 @@ def settle(name):
 
 def lose_unsynced(name):
     """The node must be dead. Each file is replaced whole, since a client may be reading it."""
-    folder, disk = Path(name), Path(f"{name}.disk")
+    folder, disk = Path(name, "store"), Path(f"{name}.disk")
     read = lambda part: (disk / part).read_bytes() if (disk / part).exists() else b""
     kept = {file: read(f"data-{inode}") for inode, file in (line.split(" ", 1) for line in read("names").decode().splitlines())}
     for file in folder.glob("*"):
@@ -28,4 +29,6 @@ def lose_unsynced(name):
         (draft := disk / "restored").touch(0o600)
         draft.write_bytes(data)
         draft.replace(folder / file)
+    if not read("top"):
+        shutil.rmtree(folder, ignore_errors=True)
     settle(name)

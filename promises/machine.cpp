@@ -1,6 +1,7 @@
 // Preloaded into a node, this gives it a disk that can lose power or fill up, and a wall clock that is wrong.
 //   MACHINE_FOLDER   the state folder. FOLDER.disk/ holds what a power cut would leave of it:
-//                    `names`, as of the folder's last sync, and `data-INODE`, as of each file's last sync.
+//                    `top` and `names`, as of its own and its store's last sync, and `data-INODE`, as of each
+//                    file's.
 //                    While FOLDER.full exists, writes to it fail.
 //   MACHINE_SYNC_MS  how long a sync takes. Nothing of it is safe before it ends.
 //   MACHINE_AHEAD_US what is added to the wall clock
@@ -51,8 +52,11 @@ int sync_slowly(int fd) {
   const std::lock_guard lock{one_at_a_time};
   std::ostringstream safe;
   std::string name = "names";
-  if (fs::is_directory(path_of(fd))) {
-    for (const auto& entry : fs::directory_iterator{folder()}) {
+  if (fs::equivalent(path_of(fd), folder())) {
+    name = "top";
+    if (fs::exists(folder() + "/store")) safe << "store";
+  } else if (fs::is_directory(path_of(fd))) {
+    for (const auto& entry : fs::directory_iterator{path_of(fd)}) {
       const std::string inode = pinned_inode(entry.path());
       if (!inode.empty()) safe << inode << ' ' << entry.path().filename().string() << '\n';
     }

@@ -158,9 +158,10 @@ class Meeting:
         self.log("backup")
         for node in self.running:
             os.mkdir(f"old-{node}", 0o700)
-            for name in os.listdir(f"state-{node}"):
+            os.mkdir(f"old-{node}/store", 0o700)
+            for name in os.listdir(f"state-{node}/store"):
                 with contextlib.suppress(OSError):  # the socket, and files that are being replaced
-                    shutil.copy2(f"state-{node}/{name}", f"old-{node}")
+                    shutil.copy2(f"state-{node}/store/{name}", f"old-{node}/store")
 
     def kill(self, *nodes):
         nodes = [node for node in nodes if node in self.running]

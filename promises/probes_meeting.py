@@ -208,7 +208,7 @@ def torn_log(r):
     for number in range(10):
         given(r.run("a", "chat", f"message {number}")[0] == 0, "chat")
     r.stop(*"ab")
-    log = Path(glob.glob("b/store/meeting-*.log")[0])
+    log = Path(glob.glob("b/store/meeting-*.history")[0])
     data = log.read_bytes()
     given(b"message 4" in data and b"message 9" in data, "the log is not readable")
     log.write_bytes(data[:data.index(b"message 9")].replace(b"message 4", b"messagf 4"))
@@ -389,5 +389,5 @@ def old_removed(r):
                 link.act({"do": "say", "text": f"said after the removal, {number}"})
     given(r.stands("c", "removed") and r.stands("d", "admitted"), "they do not catch up")
     time.sleep(1)
-    got = max(len(r.chat("c")), sum(Path(log).read_bytes().count(b"said after") for log in glob.glob("c/store/meeting-*.log")))
+    got = max(len(r.chat("c")), sum(Path(log).read_bytes().count(b"said after") for log in glob.glob("c/store/meeting-*")))
     need(not got, f"the removed member has {got} of 8 messages that were said after its removal")

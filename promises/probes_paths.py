@@ -166,7 +166,7 @@ def strict_receipts(r):
         behind_a_strict_router(r, name)
     r.gather("bcd")
     r.spawn("d", "chat", "far and wide")
-    given(soon(lambda: all(b"far and wide" in log.read_bytes() for log in Path().glob("?/store/meeting-*.log"))), "it is not saved everywhere")
+    given(soon(lambda: all(b"far and wide" in log.read_bytes() for log in Path().glob("?/store/meeting-*.history"))), "it is not saved everywhere")
     states = lambda: [json.loads(line)["state"] for line in r.run("d", "chat", "--json")[1].splitlines()]
     need(soon(lambda: states() == ["sent"], 30), f"30 s after all had saved the message, its state is {states()}")
 
