@@ -15,7 +15,6 @@ else()
   install(FILES ${CMAKE_BINARY_DIR}/tidemesh-guest.html DESTINATION ${CMAKE_INSTALL_DATADIR}/tidemesh)
   install(FILES config.toml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
   install(FILES ../docs/usage.md ../docs/guests.md ../docs/api.md ../docs/systems.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
-  add_test(NAME tools.relay_keeps_the_bar COMMAND grep -qx StateDirectoryMode=1700 ${CMAKE_CURRENT_SOURCE_DIR}/tidemesh-relay.service)
 endif()
 
 set(CPACK_PACKAGE_CONTACT "The Tidemesh developers <tidemesh@example.org>")

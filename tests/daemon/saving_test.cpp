@@ -103,7 +103,8 @@ TEST(DamagedFiles, AreToldOfAndDoNotKeepAMemberOut) {
   RunningNode member{"tidemesh join " + host.invitation() + kLocal, folder / "member"};
   ASSERT_TRUE(has_met(member, 2));
   stop(member, SIGINT);
-  ASSERT_EQ(run("cd " + member.state() + "/store; truncate -s -1 *.log").exit_code, 0);
+  ASSERT_EQ(run("cd " + member.state() + "/store; truncate -s -1 *.history").exit_code, 0);
+  EXPECT_THAT(tell(member, "chat --saved").err, HasSubstr("Some messages may be missing"));
   ASSERT_EQ(
       run("cd " + member.state() + "/store; echo x >meeting; yes | head -c 900 | tee *.history >$(ls *.log)")
           .exit_code,

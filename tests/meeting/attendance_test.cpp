@@ -404,6 +404,32 @@ TEST_F(AnAbsence, ByARemovalDoesNotBeginOnlyWhenTheNodeIsKilled) {
   expect_two_visits(went);
 }
 
+// It is shut out again before all that it wrote on its return has spread.
+TEST_F(AnAbsence, KeepsTheEndOfTheFirstVisitThoughTheReturnIsHalfTold) {
+  const Date went = remove();
+  run_for(5min);
+  const Archive& archive = machines[0]->history().archive();
+  const auto held = [&] {
+    std::vector<Entry> entries;
+    for (const Archive::Item& item : archive.between(Section::visits, {}, kBeyondAll))
+      entries.push_back(*archive.find(item.position.second));
+    return entries;
+  };
+  const std::vector<Entry> before = held();
+  order(Action::Verb::admit);
+  run_for(10s);
+  ASSERT_GT(held().size(), before.size());
+  for (const Entry& only_news : held()) {
+    meeting::Attendance told;
+    for (const Entry& entry : before) told.add(entry);
+    told.add(only_news);
+    const std::vector<Attendee> all = told.rows([](const PeerId&, RunTag) { return false; }, {});
+    const auto first = std::ranges::find(all, machines[1].id(), &Attendee::id);
+    ASSERT_NE(first, all.end());
+    EXPECT_THAT(first->left, AllOf(Ge(went - 1000), Le(went + 1000)));
+  }
+}
+
 TEST_F(AnAbsence, OfOthersDoesNotDateTheGoodbyeOfTheLastToLeave) {
   gather(5);
   run_for(10s);
@@ -576,6 +602,8 @@ TEST_F(AGhost, OfSomebodyWhoOnlyEverWaitedIsOnNoRoll) {
   run_for(8s);
   ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
   EXPECT_NE(standing_of(chair->log(), eve.id(), today()), Standing::admitted);
+  run_for(1500ms);  // for which a badge is waited for
+  EXPECT_NE(chair->standing(eve.id()), Standing::admitted);
 }
 
 TEST_F(AGhost, IsNotSpreadByALaptopThatWakes) {

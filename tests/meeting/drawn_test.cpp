@@ -85,9 +85,10 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     std::vector<std::pair<size_t, OrderCustody::Wait>> spreading{};
     std::optional<OrderCustody::Wait> leaving{};
     Instant gone_at = kNever;
-    Date arrived = 0;          // on its latest visit
+    uint64_t visits = 0;       // that this run has begun
     history::Members heard{};  // since the last glance
     uint64_t archive_version = 0;
+    bool clock_was_wrong = false;
     history::Members served{};
   };
   // What an item is in the log and on the disk.
@@ -204,7 +205,11 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
                    : verb == Verb::remove || verb == Verb::admit ? fmt::format("member {}", about)
                                                                  : fmt::format("microphone {}", about);
     item.value = orders_at(by)[item.subject];
-    item.dated_right = !has_wrong_clocks_;
+    // Two others who agree can talk a chair out of its own date.
+    item.dated_right =
+        !seats_[by].clock_was_wrong && std::ranges::count(seats_, true, &Seat::clock_was_wrong) < 2;
+    item.strictness =
+        verb == Verb::door ? static_cast<int>(action.door) : int{verb == Verb::remove || verb == Verb::mute};
     item.lets_in =
         verb == Verb::admit || verb == Verb::unmute || (verb == Verb::door && action.door == DoorMode::open);
     std::vector<const Entry*> entries;
@@ -289,6 +294,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
       constexpr std::array<int64_t, 6> kErrorsInHours{0, 0, 2, -5, 24 * 30, -24 * 90};
       at(*member).ahead_ms =
           kErrorsInHours[random_.below(kErrorsInHours.size())] * static_cast<int64_t>(kHour);
+      seat.clock_was_wrong |= at(*member).ahead_ms != 0;
       tell(*member, fmt::format("has its clock {} ms ahead", at(*member).ahead_ms));
       meeting(*member).set_date(now, today() + static_cast<Date>(at(*member).ahead_ms));
     }
@@ -350,7 +356,8 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     seat = {.laptop = seat.laptop,
             .runs = seat.runs + 1,
             .backup = std::move(seat.backup),
-            .disk_full_until = seat.disk_full_until};
+            .disk_full_until = seat.disk_full_until,
+            .clock_was_wrong = seat.clock_was_wrong};
     start(at(member), member != 0 || seat.runs > 1);
     hand_flood_to(member);
   }
@@ -498,19 +505,25 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     }
   }
 
-  // Under a wrong clock, the time of arrival is corrected later.
-  void follow_visit(size_t member) {
-    Seat& seat = seats_[member];
+  std::vector<Entry> words_on_visits(size_t member) {
     const Archive& archive = meeting(member).history().archive();
-    if (has_wrong_clocks_ || std::exchange(seat.archive_version, archive.version()) == archive.version())
-      return;
+    std::vector<Entry> words;
     for (const Archive::Item& item : archive.between(Section::visits, {}, kBeyondAll)) {
       const std::optional<Entry> entry = archive.find(item.position.second);
-      const Attended* visit = entry && entry->author == at(member).id ? entry->as<Attended>() : nullptr;
-      if (!visit || visit->run != at(member).run->mesh.self().run || visit->arrived <= seat.arrived) continue;
-      seat.arrived = visit->arrived;
-      note({Item::Kind::visit, member, time_ms(), "visit", name_of_visit(at(member).id, seat.arrived)},
-           {&*entry});
+      if (entry && entry->as<Attended>()) words.push_back(*entry);
+    }
+    return words;
+  }
+
+  void follow_visit(size_t member) {
+    Seat& seat = seats_[member];
+    const uint64_t version = meeting(member).history().archive().version();
+    if (std::exchange(seat.archive_version, version) == version) return;
+    for (const Entry& word : words_on_visits(member)) {
+      const Attended& visit = *word.as<Attended>();
+      if (visit.run != at(member).run->mesh.self().run || visit.visit < seat.visits) continue;
+      seat.visits = visit.visit + 1;
+      note({Item::Kind::visit, member, time_ms(), "visit", name_of_visit(word)}, {&word});
     }
   }
 
@@ -534,9 +547,10 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     }
   }
 
-  // As a user knows it. One run can pay several visits.
-  std::string name_of_visit(const PeerId& id, Date arrived) {
-    return fmt::format("{}/{}", number_of(id), static_cast<int64_t>(arrived - kToday));
+  // One run can pay several visits, and can correct the date of each.
+  std::string name_of_visit(const Entry& word) {
+    const Attended& visit = *word.as<Attended>();
+    return fmt::format("{}/{:x}/{}", number_of(word.author), static_cast<uint32_t>(visit.run), visit.visit);
   }
 
   std::map<std::string, std::string> orders_at(size_t member) {
@@ -564,9 +578,13 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     own.admits = admitted_at(member);
     own.chairs = chairs_at(member);
     own.chat = chat_at(meeting(member));
+    const std::vector<Entry> words = words_on_visits(member);
     for (const Attendee& each : meeting(member).attendance()) {
-      own.visits.push_back(name_of_visit(each.id, each.arrived));
-      own.attendance.push_back(fmt::format("{} {}", own.visits.back(), each.left));
+      const auto word = std::ranges::find_if(words, [&](const Entry& entry) {
+        return entry.author == each.id && entry.as<Attended>()->arrived == each.arrived;
+      });
+      own.visits.push_back(word == words.end() ? "made up" : name_of_visit(*word));
+      own.attendance.push_back(fmt::format("{} {} {}", own.visits.back(), each.arrived, each.left));
     }
     return own;
   }

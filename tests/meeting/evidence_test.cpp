@@ -135,5 +135,24 @@ TEST_F(ATrickleOfOrders, DoesNotKeepTheOrganiserFromDismissingTheChairWhoLetsItT
   EXPECT_TRUE(ada.run->mesh.is_serving());
 }
 
+// No timer ends the wait for two who are vouched for.
+TEST_F(LostOrders, DoNotKeepAChairFromClosingTheDoor) {
+  gather(ada, bo, mal);
+  for (Laptop* liar : {&bo, &mal}) order(ada, Verb::admit, *liar);
+  stop(ada);
+  start(ada);
+  bo.asleep = mal.asleep = true;
+  for (int turn = 0; turn < 200; ++turn) claim(turn % 2 == 0 ? bo : mal, 200ms);
+  ASSERT_EQ(ada.run->meeting.standing(now), Standing::catching_up);
+  EXPECT_FALSE(act(ada, {.verb = Verb::door, .door = DoorMode::open, .at_once = true}));
+  EXPECT_FALSE(act(ada, {.verb = Verb::door, .door = DoorMode::locked}));
+  EXPECT_TRUE(act(ada, {.verb = Verb::door, .door = DoorMode::locked, .at_once = true}));
+}
+
+TEST_F(ATrickleOfOrders, DoesNotKeepAChairFromRemovingSomebody) {
+  EXPECT_TRUE(act(ada, {Verb::remove, cy.id.to_string()}));
+  EXPECT_EQ(standing(cy, ada), Standing::removed);
+}
+
 }  // namespace
 }  // namespace tidemesh::meeting

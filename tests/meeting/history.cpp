@@ -93,11 +93,14 @@ class Checker {
     }
   }
 
-  // Those of its author that it was not given in knowledge of.
+  // Those of its author that it was not given in knowledge of, nor under an appointment that followed them.
   std::vector<const Item*> dismissals_over(const Item& order) const {
     std::vector<const Item*> dismissals;
     for (size_t number = 0; number < items_.size() && !order.needs_no_chair; ++number) {
-      if (items_[number].dismisses == order.by && !order.knew.contains(number))
+      const auto follows_it = [&](size_t known) {
+        return known == number || (items_[known].appoints == order.by && items_[known].knew.contains(number));
+      };
+      if (items_[number].dismisses == order.by && std::ranges::none_of(order.knew, follows_it))
         dismissals.push_back(&items_[number]);
     }
     return dismissals;
@@ -149,15 +152,24 @@ class Checker {
     }
     const std::map<std::string, std::string>& in_force = history_.at_the_end[0].orders;
     for (const auto& [subject, orders] : subjects) {
-      // Of any other two that have crossed, the stricter holds: see model_test.cpp.
       const bool by_time = (subject == "title" || subject == "link") &&
                            std::ranges::all_of(orders, [&](size_t each) { return items_[each].dated_right; });
       std::vector<size_t> counting;
       std::ranges::copy_if(orders, std::back_inserter(counting),
                            [&](size_t each) { return must_count(each); });
       const std::string value = in_force.contains(subject) ? in_force.at(subject) : "";
+      // Of two that have crossed, the stricter holds.
+      int strictest = 0;
+      for (const size_t order : counting) {
+        const auto may_replace = [&](size_t other) {
+          return !must_not_count(other) && overrules(other, order, false);
+        };
+        if (std::ranges::none_of(orders, may_replace))
+          strictest = std::max(strictest, items_[order].strictness);
+      }
       const auto explains = [&](size_t order) {
-        return items_[order].value == value && !must_not_count(order) &&
+        return items_[order].value == value && items_[order].strictness >= strictest &&
+               !must_not_count(order) &&
                std::ranges::none_of(counting, [&](size_t other) { return overrules(other, order, by_time); });
       };
       if (value.empty() ? counting.empty() : std::ranges::any_of(orders, explains)) continue;

@@ -37,6 +37,7 @@ struct Item {
   std::set<size_t> knew;     // the orders that were in force at its node
   bool dated_right = false;  // no wrong clock can have had a say in its date
   bool lets_in = false;      // it opens, admits or unmutes
+  int strictness = 0;
   bool needs_no_chair = false;
   std::optional<size_t> dismisses;
   std::optional<size_t> appoints;

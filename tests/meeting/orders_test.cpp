@@ -361,6 +361,16 @@ TEST_F(ExpiredCertificate, DISABLED_NorIfItsHolderLiesAndNobodyElseIsThere) {
   EXPECT_EQ(standing(mal, di), Standing::waiting);
 }
 
+TEST_F(ExpiredCertificate, IsSaidToRestOnAnUnconfirmedDateUntilAChairComes) {
+  mal.ahead_ms = -kMonth;
+  gather(di, mal);
+  pass(10s);
+  EXPECT_TRUE(di.run->meeting.view(now).date_is_unconfirmed);
+  gather(ada, bo, cy);
+  pass(10s);
+  EXPECT_FALSE(di.run->meeting.view(now).date_is_unconfirmed);
+}
+
 // Bo, Cy and Mal are vouched for, and no chair is there.
 class GoodCertificate : public Room {
  protected:
@@ -396,6 +406,12 @@ TEST_F(GoodCertificate, DISABLED_NorByMostOfTheRegulars) {
   bo.ahead_ms = mal.ahead_ms = 12 * kMonth;
   gather(bo, mal, cy);
   EXPECT_TRUE(is_honoured_at_cy());
+}
+
+TEST_F(GoodCertificate, IsSaidToRestOnAnUnconfirmedDateIfMostRegularsAreAhead) {
+  bo.ahead_ms = mal.ahead_ms = 12 * kMonth;
+  gather(bo, mal, cy);
+  EXPECT_TRUE(cy.run->meeting.view(now).date_is_unconfirmed);
 }
 
 TEST_F(WrongDate, OfAHolderThatKnowsBetterDoesNotShutItOutAtANewcomer) {

@@ -276,7 +276,7 @@ TEST(AHealedPartition, KeepsNobodyWhoHasTheOrdersFromServingForLong) {
     EXPECT_LT(to_seconds(stall_after_healing(seed, 1000)), kLongestStallS) << seed;
 }
 
-TEST(AHealedPartition, DISABLED_NorIfOneSideHasOnlyVeryThinLines) {
+TEST(AHealedPartition, NorIfOneSideHasOnlyVeryThinLines) {
   for (uint64_t seed = 401; seed < 431; ++seed)
     ASSERT_LT(to_seconds(stall_after_healing(seed, 600)), kLongestStallS) << seed;
 }

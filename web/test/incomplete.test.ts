@@ -50,7 +50,7 @@ test("the page does not give a part of the chat or the attendance as the whole",
   await page.getByText("The chat is longer than this page holds").waitFor();
 });
 
-test("the page tells a chair of orders that a wrong date leaves in doubt", async (t) => {
+test("the page tells a chair of orders that have crossed", async (t) => {
   const node = await startNode(t, scratchFolder(), "host");
   const page = await openTab(await launch(t));
   const tap = await Tap.on(page);
@@ -65,7 +65,7 @@ test("the page tells a chair of orders that a wrong date leaves in doubt", async
     return Buffer.concat([message.subarray(0, 1), Buffer.from(JSON.stringify(state))]);
   };
   await enter(page, node.page, "Ada");
-  await page.locator("#notices").getByText("Two chairs gave orders on the door").waitFor();
+  await page.locator("#notices").getByText("Two chairs' orders on the door have crossed").waitFor();
   await page.locator("#notices").getByText("A dismissed chair had removed Mal").waitFor();
   await page.locator("#notices").getByText("your orders on these are void: the title").waitFor();
 });
