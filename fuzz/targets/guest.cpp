@@ -3,6 +3,7 @@
 // honest guest is sent must pass its signature.
 
 #include "../../tests/node/visitor.h"
+#include "receive/guest_inbox.h"
 #include "session/guest_session.h"
 #include "target.h"
 
@@ -48,13 +49,17 @@ void run(ByteView input) {
   node.guests().watch(honest.id, {.all_others = true});
   node.watch(now, {.all_others = true});
   GuestSession session{node, hostile.id};
+  std::deque<Event> events;
+  GuestInbox inbox{events, 150ms, now};
   for (Reader in{input}; !in.empty(); now += 20ms) {
     node.handle_timeout(now);
     while (const std::optional<guest::Outgoing> outgoing = node.guests().poll_notice()) {
       TM_CHECK(!guest::encode(outgoing->notice).empty());
-      if (const auto* frame = std::get_if<guest::Frame>(&outgoing->notice))
-        TM_CHECK(FrameSeal(secret, hostile.pass.who, frame->stream).open(frame->number, frame->sealed));
+      if (const auto* media = std::get_if<guest::Media>(&outgoing->notice))
+        inbox.take(now, outgoing->to, 0ms, media->bytes);
     }
+    while (const std::optional<GuestInbox::Sealed> frame = inbox.poll_sealed())
+      TM_CHECK(FrameSeal(secret, hostile.pass.who, frame->stream).open(frame->number, frame->bytes));
     while (node.poll_event()) {
     }
     session.poll(now);

@@ -12,8 +12,7 @@ Browser::Browser(PeerConnections& connections, const Seed& identity, uint64_t se
       name_(std::move(name)),
       hosts_(connections, invitation, seed),
       tick_(GuestHosts::kTick, now),
-      playout_(events_, invitation.deadline, now),
-      keys_(invitation.secret, invitation.deadline),
+      decoder_(events_, invitation.secret, invitation.deadline, now),
       secrets_(derive_key(identity, std::to_string(seed))) {}
 
 void Browser::read(Instant now) {
@@ -23,10 +22,12 @@ void Browser::read(Instant now) {
 void Browser::read(Instant now, GuestLine& line) {
   while (const std::optional<guest::Notice> notice = line.poll_notice(now)) {
     if (&line != hosts_.host()) continue;
-    std::visit(Overloaded{[&](const guest::Frame& frame) { take(now, frame); },
+    std::visit(Overloaded{[&](const guest::Media& m) {
+                            decoder_.take(now, line.name(), line.most_ahead(now), m.bytes);
+                          },
                           [&](const guest::Answer& answer) { take(now, answer); },
                           [&](const guest::DrawKey& draw) { take(now, draw); },
-                          [&](const guest::SourceKey& given) { take(now, given); },
+                          [&](const guest::SourceKey& m) { decoder_.add_key(now, m.source, m.key); },
                           [&](const guest::Target& target) { events_.emplace_back(TargetRate{target.rate}); },
                           [&](const guest::KeyWanted& wanted) {
                             if (wanted.track == Track::video) events_.emplace_back(KeyFrameWanted{});
@@ -34,38 +35,6 @@ void Browser::read(Instant now, GuestLine& line) {
                           },
                           [](const auto&) {}},
                *notice);
-  }
-}
-
-void Browser::take(Instant now, const guest::Frame& frame) {
-  auto source = sources_.find(frame.stream);
-  if (source == sources_.end()) {
-    if (!frame.source) return;
-    source =
-        sources_
-            .emplace(frame.stream, Source{*frame.source, {invitation_.secret, *frame.source, frame.stream}})
-            .first;
-  }
-  std::optional<PlainFrame> plain = source->second.seal.open(frame.number, frame.sealed);
-  if (!plain) return;
-  if (!keys_.decrypt(source->second.id, frame.stream, frame.number, *plain)) {
-    keyless_.emplace_back(now, frame);
-    return;
-  }
-  const Instant sent_at = std::min(hosts_.host()->to_own_clock(now, plain->sent_at + frame.offset), now);
-  // After a pause in the stream, nothing waits for the frames in between.
-  if (now - playout_.tally(frame.stream).offered_at > invitation_.deadline * 10) playout_.stop(frame.stream);
-  playout_.offer(now,
-                 {source->second.id, frame.stream, frame.number, plain->info, sent_at, sent_at + frame.lasts,
-                  std::move(plain->data)},
-                 plain->since_previous);
-}
-
-void Browser::take(Instant now, const guest::SourceKey& given) {
-  keys_.tidy(now);
-  keys_.add(now, given.source, given.key);
-  for (const auto& [came_at, frame] : std::exchange(keyless_, {})) {
-    if (now < came_at + invitation_.deadline) take(now, frame);
   }
 }
 
@@ -85,7 +54,7 @@ void Browser::take(Instant, guest::Answer answer) {
 }
 
 void Browser::handle_timeout(Instant now) {
-  playout_.handle_timeout(now);
+  decoder_.handle_timeout(now);
   if (!tick_.due(now) || !hosts_.tick(now)) return;
   taken_in_ = false;
   sending_.clear();
@@ -112,7 +81,7 @@ std::optional<Event> Browser::poll_event() {
   return event;
 }
 
-Instant Browser::next_wake() const { return std::min(tick_.next(), playout_.next_wake()); }
+Instant Browser::next_wake() const { return std::min(tick_.next(), decoder_.next_wake()); }
 
 void Browser::watch(Instant, Watch watch) { say(std::move(watch)); }
 void Browser::set_camera(Instant, std::optional<RateRange> range) { say(api::SetCamera{range}); }

@@ -3,10 +3,9 @@
 #include "base/periodic.h"
 #include "base/result.h"
 #include "client/messages.h"
-#include "keys/key_ring.h"
 #include "keys/own_keys.h"
 #include "node/own_tracks.h"
-#include "playout/playout.h"
+#include "sim/guest_decoder.h"
 #include "sim/guest_hosts.h"
 
 namespace tidemesh::lab {
@@ -38,10 +37,6 @@ class Browser {
   StreamId own_stream(Track track) const { return stream_of(run_, track); }
 
  private:
-  struct Source {
-    PeerId id;
-    FrameSeal seal;
-  };
   struct Sending {
     OwnTrack track;
     FrameSeal seal;
@@ -49,10 +44,8 @@ class Browser {
 
   void read(Instant now, GuestLine& line);
   void arrive(GuestLine& host);
-  void take(Instant now, const guest::Frame& frame);
   void take(Instant now, guest::Answer answer);
   void take(Instant now, const guest::DrawKey& draw);
-  void take(Instant now, const guest::SourceKey& given);
   // It is said again to each new host.
   void say(api::Request request);
   void tell_host(const api::Request& request);
@@ -68,11 +61,8 @@ class Browser {
   std::map<size_t, api::Request, std::greater<>> said_;  // by type, so a thumbnail comes before its camera
 
   std::deque<Event> events_;
-  Playout playout_;
-  std::map<StreamId, Source> sources_;
+  GuestDecoder decoder_;
   std::map<Track, Sending> sending_;
-  KeyRing keys_;
-  std::vector<std::pair<Instant, guest::Frame>> keyless_;  // and when each came
   OwnKeys own_keys_;
   KeyNumber own_key_number_ = 0;
   SecretSource secrets_;

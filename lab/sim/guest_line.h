@@ -25,12 +25,14 @@ class GuestLine {
   void greet(bool needs_open_host);
   void ping(Instant now, Rate seats_need);
 
+  // Once it is greeted. No other line has the same.
+  uint32_t name() const { return static_cast<uint32_t>(greeting->run); }
   bool is_reached() const { return connection->is_reached(); }
   bool answers() const { return !closed && rtt_.has_value(); }
   Duration rtt() const { return *rtt_; }
   Duration cost() const;
   // Each errs on the early side, so that no deadline is stretched.
-  Instant to_own_clock(Instant now, Instant hosts) const { return hosts - most_ahead_.at(now, 1); }
+  Duration most_ahead(Instant now) const { return most_ahead_.at(now, 1); }
   Instant hosts_now(Instant now) const { return now + least_ahead_.at(now, -1); }
 
   const Address door;

@@ -79,12 +79,8 @@ std::optional<guest::Notice> decode_notice(ByteView bytes) {
     }
     case 2:
       return guest::Answer{guest::Answer::Verdict{in.u8()}};
-    case 3: {
-      guest::Frame frame{read_stream(in), in.u32(), read_instant(in).time_since_epoch(), Duration{in.u32()}};
-      if (in.u8()) in.fill(frame.source.emplace().key);
-      frame.sealed.assign(in.rest().begin(), in.rest().end());
-      return frame;
-    }
+    case 3:
+      return guest::Media{{in.rest().begin(), in.rest().end()}};
     case 4:
       return guest::Target{Rate::from_kbps(in.u32())};
     case 5:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <optional>
@@ -63,6 +64,8 @@ class Generation {
   struct Row {
     ByteView weights;
     ByteView payload;
+
+    bool is_one_symbol() const { return std::ranges::count(weights, 0) + 1 == std::ssize(weights); }
   };
   std::optional<Row> row(size_t pivot) const {
     return holds(pivot) ? std::optional{Row{weights_of(pivot), payload_of(pivot)}} : std::nullopt;

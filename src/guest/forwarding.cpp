@@ -1,5 +1,7 @@
 #include "guest/guests.h"
 
+#include "receive/guest_records.h"
+
 // Sending guests the frames of the streams that seating.cpp has chosen for them.
 namespace tidemesh::guest {
 namespace {
@@ -56,6 +58,8 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
   const Mesh& mesh = context_.mesh;
   const Bytes sealed = run_of(id) == mesh.self().run ? stream.seal.seal(mesh.identity(), number, frame)
                                                      : stream.seal.reseal(number, frame);
+  const std::vector<Bytes> records =
+      dated_records({header_of(id, number, frame, sealed.size()), sealed}, {frame.sent_at + offset, lasts});
   for (auto& [guest_id, guest] : guests_) {
     const auto taken = guest.taken.find(id);
     if (taken == guest.taken.end()) continue;
@@ -65,13 +69,25 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
     auto& [since, named_at, key] = taken->second;
     give_keys(guest_id, guest, signer, run_of(id), key);
     since = std::min(since, now);
-    const bool named = now < since + kNamingSpan || now >= named_at + kNamingSpan;
-    if (named) named_at = now;
-    outbox_.push_back(
-        {guest_id,
-         Frame{id, number, offset, lasts, named ? std::optional{stream.source} : std::nullopt, sealed},
-         play_by, track_of(id) == Track::speech});
+    const bool urgent = track_of(id) == Track::speech;
+    if (now < since + kNamingSpan || now >= named_at + kNamingSpan) {
+      named_at = now;
+      guest.bundler.add(now, signer_record({id, signer}), play_by, urgent);
+    }
+    for (const Bytes& record : records) guest.bundler.add(now, record, play_by, urgent);
+    send_bundles(now, guest_id, guest);
   }
+}
+
+void Guests::send_bundles(Instant now) {
+  bundles_due_ = kNever;
+  for (auto& [id, guest] : guests_) send_bundles(now, id, guest);
+}
+
+void Guests::send_bundles(Instant now, GuestId id, Guest& guest) {
+  while (std::optional<Bundler::Message> message = guest.bundler.poll(now))
+    outbox_.push_back({id, Media{std::move(message->bytes)}, message->expires, message->urgent});
+  bundles_due_ = std::min(bundles_due_, guest.bundler.next_wake());
 }
 
 }  // namespace tidemesh::guest

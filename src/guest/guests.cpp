@@ -88,6 +88,7 @@ std::optional<Member> Guests::member(GuestId id) const {
 }
 
 void Guests::handle_timeout(Instant now) {
+  if (now >= bundles_due_) send_bundles(now);
   if (now < next_wake() || !tick_.due(now)) return;
   for (auto& [id, guest] : guests_) {
     if (!meeting_.is_admitted() || needs_another_run(now, guest))

@@ -4,6 +4,7 @@
 
 #include "base/algorithms.h"
 #include "base/periodic.h"
+#include "coding/bundler.h"
 #include "control/key_frames.h"
 #include "control/size_changes.h"
 #include "guest/company.h"
@@ -77,7 +78,7 @@ class Guests {
   Instant next_wake() const {
     return !context_.delivered.empty() || (stale_ && !guests_.empty()) ? kLongAgo
            : guests_.empty() && upload_ == Rate{}                      ? kNever
-                                                                       : tick_.next();
+                                                                       : std::min(tick_.next(), bundles_due_);
   }
   // Sends them elsewhere.
   void leave(Instant now);
@@ -120,6 +121,7 @@ class Guests {
 
     std::optional<Seat> seat;  // once it has said what it watches
     Downlink downlink;
+    Bundler bundler;
     std::map<StreamId, Taken> taken;
     KeyFrameAllowance key_frames;
     std::vector<StreamId> fitting;  // those of `taken` that are not the old size of a picture
@@ -193,6 +195,8 @@ class Guests {
   // forwarding.cpp
   void ask_for_key_frame(Instant now, Guest& guest, StreamId stream);
   void tell_delivery();
+  void send_bundles(Instant now);
+  void send_bundles(Instant now, GuestId id, Guest& guest);
 
   // key_duties.cpp
   void ask_for_key(Instant now, GuestId id, Guest& guest);
@@ -220,6 +224,7 @@ class Guests {
   std::map<StreamId, Stream> streams_;
   std::vector<StreamId> wanted_;
   std::deque<Outgoing> outbox_;
+  Instant bundles_due_ = kNever;
   bool stale_ = false;
   size_t guests_cameras_ = 0;  // in the whole meeting
   size_t watches_in_tick_ = 0;

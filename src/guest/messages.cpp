@@ -143,15 +143,7 @@ Bytes encode(const Notice& notice) {
                           write_need(out, m.need);
                         },
                         [&](const Answer& m) { out.u8(static_cast<uint8_t>(m.verdict)); },
-                        [&](const Frame& m) {
-                          write_stream(out, m.stream);
-                          out.u32(m.number);
-                          write_instant(out, Instant{m.offset});
-                          write_us(out, m.lasts);
-                          out.u8(m.source.has_value());
-                          if (m.source) out.bytes(m.source->key);
-                          out.bytes(m.sealed);
-                        },
+                        [&](const Media& m) { out.bytes(m.bytes); },
                         [&](const Target& m) { out.u32(static_cast<uint32_t>(m.rate.kbps())); },
                         [&](const KeyWanted& m) { out.u8(static_cast<uint8_t>(m.track)); },
                         [&](const Receipt& m) { write_text(out, m.refusal); },

@@ -88,13 +88,9 @@ struct Answer {
   enum class Verdict : uint8_t { taken_in, no_room };
   Verdict verdict = Verdict::taken_in;
 };
-struct Frame {
-  StreamId stream{};
-  FrameNumber number = 0;
-  Duration offset{};             // from its source's clock to the host's
-  Duration lasts{};              // the deadline, with the doubt about that taken off
-  std::optional<PeerId> source;  // when a stream begins, and then once a second
-  Bytes sealed;
+// A bundle of symbols, or a mix of several bundles: see coding/bundle.h and receive/guest_records.h.
+struct Media {
+  Bytes bytes;
 };
 struct Target {
   Rate rate;
@@ -143,7 +139,7 @@ struct Refer {
   std::vector<Door> doors;
 };
 
-using Notice = std::variant<Greeting, Pong, Answer, Frame, Target, KeyWanted, Receipt, Company, Proof, Word,
+using Notice = std::variant<Greeting, Pong, Answer, Media, Target, KeyWanted, Receipt, Company, Proof, Word,
                             Ground, DrawKey, SourceKey, Refer>;
 
 Bytes encode(const Request& request);

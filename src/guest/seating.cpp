@@ -41,8 +41,11 @@ void Guests::invalidate() {
 }
 
 void Guests::report(Instant now, GuestId id, const LineReport& report) {
-  if (const auto found = guests_.find(id); found != guests_.end())
-    found->second.downlink.add(now, report, context_.deadline);
+  const auto found = guests_.find(id);
+  if (found == guests_.end()) return;
+  Guest& guest = found->second;
+  guest.downlink.add(now, report, context_.deadline);
+  guest.bundler.note_line(guest.downlink.rtt().value_or(0ms), report);
 }
 
 std::vector<std::pair<PeerId, Track>> Guests::shed_for(GuestId id) const {

@@ -57,7 +57,7 @@ class Unmixer::System {
     Found found;
     for (size_t at = 0; at < name.symbols; ++at) {
       const auto row = solver_->row(first_column(name) + at);
-      if (!row || std::ranges::count(row->weights, 0) + 1 < std::ssize(row->weights)) return std::nullopt;
+      if (!row || !row->is_one_symbol()) return std::nullopt;
       const auto header = header_from(row->payload, name.stream, name.number, name.symbols);
       if (!header || (at > 0 && *header != found.header)) return std::nullopt;
       found.header = *header;

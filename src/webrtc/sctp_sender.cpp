@@ -11,10 +11,6 @@ constexpr size_t kMostInFlight = 4096;
 // A browser acknowledges every second packet, and a lone one after 200 ms unless it is asked to hurry.
 constexpr Duration kAskSpacing = 5ms;
 constexpr int kMostDoublings = 4;
-// Copies go only where something has been lost this lately, and take at most one byte for so many others.
-constexpr Duration kLossMemory = 2s;
-constexpr size_t kBytesForCopiedByte = 3;
-constexpr size_t kMostCopyCredit = 32 << 10;
 
 }  // namespace
 
@@ -121,7 +117,6 @@ void SctpSender::find_losses(Instant now) {
     if (overdue_at > now) review_at_ = std::min(review_at_, overdue_at);
     if (overdue_at > now || !lost_.insert(tsn).second) continue;
     report_.lost_bytes += fragment.bytes.size();
-    lost_at_ = now;
   }
 }
 
@@ -135,18 +130,6 @@ void SctpSender::write_forward(Instant now, Bytes& packet) {
   if (through < first_) return;
   write_chunk(packet, Chunk::forward_tsn, 0, [&] { write32(packet, through); });
   forward_at_ = now + patience();
-}
-
-// A loss shows after one round trip. The fragment then needs another to be of use, since a guest allows that
-// much for the way and for its clock. One that has time for only the second is sent twice at once.
-bool SctpSender::is_worth_a_copy(Instant now, const Fragment& fragment) {
-  const size_t bytes = fragment.bytes.size();
-  copy_credit_ = std::min(copy_credit_ + bytes / kBytesForCopiedByte, kMostCopyCredit);
-  const Duration left = fragment.message->expires - now;
-  if (now - lost_at_ > kLossMemory || left > rtt_ + patience() || left < rtt_ / 2 || copy_credit_ < bytes)
-    return false;
-  copy_credit_ -= bytes;
-  return true;
 }
 
 // False if it has to wait for the next packet.
@@ -189,7 +172,6 @@ void SctpSender::write(Instant now, Bytes& packet) {
     if (*lost_.begin() >= first_ && !write_fragment(now, *lost_.begin(), packet)) return;
   }
   while ((next_ < end() || begin_message(now)) && write_fragment(now, next_, packet)) {
-    if (is_worth_a_copy(now, at(next_))) lost_.insert(next_);
     ++next_;
     probe_at_ = std::min(probe_at_, now + patience());
   }

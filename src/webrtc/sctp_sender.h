@@ -51,7 +51,6 @@ class SctpSender {
   Duration patience() const;
   void find_losses(Instant now);
   void write_forward(Instant now, Bytes& packet);
-  bool is_worth_a_copy(Instant now, const Fragment& fragment);
   bool write_fragment(Instant now, Tsn tsn, Bytes& packet);
 
   std::deque<Message> expiring_;
@@ -62,10 +61,8 @@ class SctpSender {
 
   std::deque<Fragment> flight_;  // from the first that the other end is not yet past
   Tsn first_;
-  Tsn next_;            // the first that has never been sent
-  std::set<Tsn> lost_;  // or to be copied
-  Instant lost_at_ = kLongAgo;
-  size_t copy_credit_ = 0;  // in bytes
+  Tsn next_;  // the first that has never been sent
+  std::set<Tsn> lost_;
   size_t flight_bytes_ = 0;
   size_t window_ = 0;
 

@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "node/visitor.h"
+#include "receive/guest_inbox.h"
 
 namespace tidemesh::test {
 
@@ -28,6 +29,7 @@ class Guests : public testing::Test {
     Rate target;
     KeyNumber key_given = 0;   // the latest, of any source
     KeyNumber key_needed = 0;  // by the latest frame
+    std::optional<GuestInbox> inbox;
   };
 
   explicit Guests(bool earned = false) : earn_runs(earned) {
@@ -148,16 +150,22 @@ class Guests : public testing::Test {
             [&](const guest::Target& m) { guest.target = m.rate; },
             [&](const guest::SourceKey& m) { guest.key_given = m.key.number; },
             [&](const guest::Receipt& m) { guest.receipts.push_back(m.refusal); },
-            [&](const guest::Frame& m) {
-              if (m.source) sources[m.stream] = *m.source;
-              const auto frame = FrameSeal{kSecret, sources.at(m.stream), m.stream}.open(m.number, m.sealed);
-              ASSERT_TRUE(frame);
-              guest.key_needed = frame->key_number;
-              EXPECT_LE(m.offset + m.lasts, 150ms);
-              guest.frames[track_of(m.stream)] += now <= outgoing.expires;
-            },
+            [&](const guest::Media& m) { take_media(guest, m); },
             [](const auto&) {}},
         outgoing.notice);
+  }
+
+  void take_media(Guest& guest, const guest::Media& media) {
+    if (!guest.inbox) guest.inbox.emplace(unplayed, 1s, now);
+    guest.inbox->take(now, guest.id, 0ms, media.bytes);
+    while (const std::optional<GuestInbox::Sealed> m = guest.inbox->poll_sealed()) {
+      const auto frame = FrameSeal{kSecret, m->source, m->stream}.open(m->number, m->bytes);
+      ASSERT_TRUE(frame);
+      guest.key_needed = frame->key_number;
+      const Instant play_by = m->lifetime.sent_at + m->lifetime.lasts;
+      EXPECT_LE(play_by - frame->sent_at, 150ms);
+      guest.frames[track_of(m->stream)] += now <= play_by;
+    }
   }
 
   struct Flying {
@@ -172,7 +180,7 @@ class Guests : public testing::Test {
   std::deque<Guest> guests;
   std::deque<Flying> flying;
   std::array<std::deque<guest::Outgoing>, 4> waiting;
-  std::map<StreamId, PeerId> sources;
+  std::deque<Event> unplayed;
   std::map<Track, size_t> played;  // by the chair
   std::map<PeerId, size_t> played_bytes;
   std::array<size_t, 4> sent_bytes{};

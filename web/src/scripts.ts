@@ -9,7 +9,7 @@ export function withholdScripts(on: boolean): void {
 }
 
 /** Where a worker's script is: beside the page, or inside it if the page is one file. Throws while withheld. */
-export function scriptAt(name: "sound.js" | "screen.js"): string {
+export function scriptAt(name: "sound.js" | "screen.js" | "decoder.js"): string {
   if (withheld) throw new Error("the node is away");
   const text = document.getElementById(name)?.textContent;
   return text ? `data:text/javascript;charset=utf-8,${encodeURIComponent(text)}` : name;

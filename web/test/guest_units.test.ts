@@ -4,104 +4,16 @@ import assert from "node:assert/strict";
 import { createHash, webcrypto } from "node:crypto";
 import { test } from "node:test";
 import { Author } from "../src/guest/author";
-import { Inbox } from "../src/guest/inbox";
 import { deriveKey, Identity } from "../src/guest/keys";
 import type { Line } from "../src/guest/line";
-import type { SealedFrame } from "../src/guest/messages";
 import { readOrder } from "../src/guest/orders";
 import { RoundTrip } from "../src/guest/round_trip";
-import { FrameSeal } from "../src/guest/seal";
-import { Sequencer } from "../src/guest/sequencer";
 import { concat, fromHex, Reader } from "../src/node/bytes";
-import { NodeClock } from "../src/node/clock";
-import { streamOf } from "../src/node/messages";
-import type { Frame } from "../src/node/model";
 import { type FakeNode, knowsRemoved, search } from "./harness/fake_hosts";
 
 Object.defineProperty(globalThis, "crypto", { value: webcrypto });
 
 const DEADLINE_MS = 150;
-
-test("a frame waits for an earlier one only while that could be played, and is never played late or twice", () => {
-  const played: number[] = [];
-  const sequencer = new Sequencer(({ number }) => played.push(number));
-  const offer = (number: number, now: number) =>
-    sequencer.offer({ number, playBy: 30 * number + DEADLINE_MS } as Frame, 30, now);
-  offer(0, 50);
-  offer(2, 110);
-  offer(1, 115);
-  offer(2, 116);
-  offer(4, 170);
-  assert.deepEqual(played, [0, 1, 2]);
-  sequencer.release(sequencer.wake);
-  offer(3, 241);
-  offer(5, 301);
-  offer(7, 302);
-  sequencer.release(361);
-  assert.deepEqual([played, sequencer.missed], [[0, 1, 2, 4], 4]);
-});
-
-test("whatever its host does, a guest plays only what the source has signed, and nothing late", async (t) => {
-  let now = 1000;
-  t.mock.method(performance, "now", () => now);
-  t.mock.method(Date, "now", () => now);
-  const secret = createHash("sha256").digest();
-  const played: number[] = [];
-  const inbox = new Inbox(
-    { text: "", secret, deadlineMs: DEADLINE_MS, doors: [], ticket: null },
-    ({ data }) => played.push(data[0]!),
-  );
-  const [ada, host] = [await Identity.of(new Uint8Array(32).fill(1)), await Identity.of(secret)];
-  const clock = new NodeClock(0);
-  clock.learn({ page: now, wall: now }, now, now);
-  async function offer(
-    label: number,
-    number: number,
-    ageMs: number,
-    { signer = ada, run = 5, lie = {} as Partial<SealedFrame> } = {},
-  ) {
-    now += 200;
-    const stream = streamOf(run, "video");
-    const content = {
-      key: true,
-      layer: 0,
-      codec: "vp8",
-      refersBack: 0,
-      sincePrevious: 9999,
-      captureLead: 0,
-    } as const;
-    const sealed = await new FrameSeal(secret, ada.id, stream).seal(signer, number, {
-      ...content,
-      sentAt: now - ageMs,
-      data: Uint8Array.of(label),
-    });
-    await inbox.take({ stream, number, offset: 0, lasts: 144, source: ada.id, sealed, ...lie }, clock);
-  }
-  await offer(1, 0, 50);
-  await offer(0, 1, 50, { signer: host });
-  await offer(0, 1, 50, { lie: { number: 2 } });
-  await offer(0, 1, 50, { lie: { stream: streamOf(5, "speech") } });
-  await offer(0, 1, 50, { lie: { source: host.id } });
-  assert.equal(inbox.forged, 4);
-  await offer(0, 0, 50);
-  await offer(0, 1, 151, { lie: { lasts: 1000 } });
-  await offer(2, 2, 140);
-  await offer(3, 0, 50, { run: 6 });
-  // From the run before.
-  await offer(0, 3, 201);
-  assert.deepEqual(played, [1, 2, 3]);
-
-  const missedAfterGap = async (expected: boolean, number: number) => {
-    const before = inbox.statusOf(ada.id, "video", now).framesMissed;
-    inbox.expectOnly(expected ? [{ source: ada.id, track: "video" }] : []);
-    now += 3000;
-    // The frame before it is past its time, so nothing is waited for.
-    await offer(4, number, 50, { run: 6 });
-    return inbox.statusOf(ada.id, "video", now).framesMissed - before;
-  };
-  assert.equal(await missedAfterGap(false, 91), 0, "a stream that was not watched");
-  assert.equal(await missedAfterGap(true, 182), 90, "a line that was cut");
-});
 
 const SOME = (): FakeNode[] => [
   { rttMs: 90, priceMs: 0 },

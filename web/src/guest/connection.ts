@@ -205,14 +205,14 @@ export class GuestConnection extends Connection {
   private take(line: Line, told: Told): void {
     if (this.connected) this.heard.raise();
     switch (told.type) {
-      case "frame":
-        return void this.inbox.take(told.frame, line.clock);
+      case "media":
+        return this.inbox.take(told.message, line.clock);
       case "drawKey":
         return void this.ownKeys
           .draw(performance.now(), line.greeting!.run, told.draw)
           .then((key) => line.send(ask.ownKey(key)));
       case "sourceKey":
-        return void this.inbox.keys.add(told.source, told.key);
+        return this.inbox.addKey(told.source, told.key);
       case "target":
         return this.target.raise(told.kbps);
       case "keyWanted":

@@ -1,7 +1,7 @@
 // What a guest and its host say to each other beside the local API: see "Guests" in docs/protocol.md.
 
 import { concat, Reader, write } from "../node/bytes";
-import { readStream, type Stream, TRACKS } from "../node/messages";
+import { TRACKS } from "../node/messages";
 import type { PeerId, Size, Track } from "../node/model";
 import { type Address, readAddress } from "./invitation";
 import type { Bytes } from "./keys";
@@ -56,17 +56,7 @@ export interface Company {
   lacking: boolean;
 }
 
-export interface SealedFrame {
-  stream: Stream;
-  number: number;
-  /** From its source's clock to the host's. */
-  offset: number;
-  /** The deadline, with the doubt about that taken off. */
-  lasts: number;
-  /** Given only now and then. */
-  source: PeerId | null;
-  sealed: Bytes;
-}
+export const trackName = (source: PeerId, track: Track): string => `${source} ${track}`;
 
 const VERDICTS = ["taken_in", "no_room"] as const;
 
@@ -74,7 +64,7 @@ export type Told =
   | { type: "greeting"; greeting: Greeting }
   | { type: "pong"; number: number; now: number; stamp: number; priceMs: number }
   | { type: "answer"; verdict: (typeof VERDICTS)[number] }
-  | { type: "frame"; frame: SealedFrame }
+  | { type: "media"; message: Bytes }
   | { type: "target"; kbps: number }
   | { type: "keyWanted"; size: Size }
   | { type: "company"; company: Company }
@@ -96,17 +86,6 @@ function readGreeting(from: Reader): Greeting {
   return { host: from.id(), hostRun: from.u32(), run: from.u32(), doors: readDoors(from) };
 }
 
-function readFrame(from: Reader): SealedFrame {
-  return {
-    stream: readStream(from),
-    number: from.u32(),
-    offset: from.time(),
-    lasts: from.u32() / 1000,
-    source: from.u8() ? from.id() : null,
-    sealed: from.bytes() as Bytes,
-  };
-}
-
 /** Throws if it is cut short. */
 export function readTold(bytes: Bytes): Told | null {
   const from = new Reader(bytes);
@@ -124,7 +103,7 @@ export function readTold(bytes: Bytes): Told | null {
     case 2:
       return { type: "answer", verdict: VERDICTS[from.u8()] ?? "no_room" };
     case 3:
-      return { type: "frame", frame: readFrame(from) };
+      return { type: "media", message: from.bytes() as Bytes };
     case 4:
       return { type: "target", kbps: from.u32() };
     case 5:

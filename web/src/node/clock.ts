@@ -13,6 +13,10 @@ export interface Reading {
 
 export const readClocks = (): Reading => ({ page: performance.now(), wall: Date.now() });
 
+/** The page's clock may stand still during sleep, while the node's runs on. */
+export const hasSlept = (from: Reading, to: Reading): boolean =>
+  to.wall - from.wall - (to.page - from.page) > SLEEP_MS;
+
 /**
  * Maps between the node's clock and the page's, erring only on the safe side.
  *
@@ -42,13 +46,10 @@ export class NodeClock {
     return now + this.aheadAtLeast(now);
   }
 
-  private aheadAtMost(now: Reading): number {
+  aheadAtMost(now: Reading): number {
     if (!this.most) return Infinity;
     const { ahead, at } = this.most;
-    const elapsed = now.page - at.page;
-    // The page's clock may stand still during sleep, while the node's runs on.
-    if (now.wall - at.wall - elapsed > SLEEP_MS) return Infinity;
-    return ahead + elapsed * this.drift;
+    return hasSlept(at, now) ? Infinity : ahead + (now.page - at.page) * this.drift;
   }
 
   private aheadAtLeast(now: number): number {

@@ -1,0 +1,124 @@
+#include "coding/bundler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "coding/field.h"
+
+namespace tidemesh {
+namespace {
+
+// journal/coding-for-guests.md has the runs that chose these.
+// A record waits for others to fill its datagram: 15% fewer datagrams, for 2 ms. 12 ms saved 1% more.
+constexpr Duration kLongestWait = 6ms;
+constexpr int kSlackForWait = 4;
+// Beyond the least round trip, a loss shows only when the next datagram is acknowledged, through jitter and
+// both ends' batches. 12 ms missed over twice as many frames; 30 ms a third fewer, for 3% more bytes.
+constexpr Duration kResendMargin = 22ms;
+// For this node's batch and queue, and for jitter.
+constexpr Duration kMixMargin = 6ms;
+// Or the transport would put a small mix in the very datagram that it is to make up for.
+constexpr Duration kMixGap = 1ms;
+// A mix goes at the latest when so many losses are to be expected among its new bundles. Twice this missed
+// twice as many frames, and saved 6% of bytes.
+constexpr double kLossesInMix = 0.16;
+constexpr double kMostMixShare = 1.0 / 3;
+constexpr size_t kMostCreditBytes = 32 << 10;
+constexpr double kLeastLoss = 0.001;  // that is worth mixes
+constexpr double kLossKept = 0.97;    // at each report, for a memory of three seconds
+
+}  // namespace
+
+void Bundler::note_line(Duration rtt, const LineReport& report) {
+  rtt_ = rtt;
+  if (report.delivered_bytes == 0) return;
+  sent_bytes_ = sent_bytes_ * kLossKept + static_cast<double>(report.delivered_bytes + report.lost_bytes);
+  lost_bytes_ = lost_bytes_ * kLossKept + static_cast<double>(report.lost_bytes);
+}
+
+void Bundler::add(Instant now, ByteView record, Instant expires, bool urgent) {
+  if (open_.bytes.size() + record.size() > bundle::kFullBytes) close(now);
+  open_.bytes.reserve(bundle::kMaxBytes);
+  Writer{open_.bytes}.bytes(record);
+  open_.expires = std::max(open_.expires, expires);
+  open_.urgent |= urgent;
+
+  const Duration slack = expires - rtt_ - now;
+  const Duration after_resend = slack - rtt_ - kResendMargin;
+  const bool needs_mix = after_resend < 0ms;
+  if (needs_mix) open_needs_mix_by_ = std::min(open_needs_mix_by_, now + slack - kMixMargin);
+  const Duration spare = needs_mix ? slack - kMixMargin : after_resend;
+  close_at_ = std::min(close_at_, now + std::min(spare / kSlackForWait, kLongestWait));
+}
+
+void Bundler::close(Instant now) {
+  if (open_.bytes.empty()) return;
+  Message& closed = ready_.emplace_back(Message{{}, open_.expires, open_.urgent});
+  closed.bytes.reserve(bundle::kMaxBytes);
+  Writer out{closed.bytes};
+  out.u8(bundle::kPlain);
+  out.u16(number_);
+  out.bytes(open_.bytes);
+  const auto earned = static_cast<size_t>(static_cast<double>(open_.bytes.size()) * kMostMixShare);
+  credit_bytes_ = std::min(credit_bytes_ + earned, kMostCreditBytes);
+
+  if (open_needs_mix_by_ != kNever && lost_bytes_ > kLeastLoss * sent_bytes_)
+    expose(now, std::move(open_.bytes));
+  open_ = {};
+  close_at_ = open_needs_mix_by_ = kNever;
+  ++number_;
+  // No mix could hold both the oldest and the next.
+  if (exposed_.empty() || static_cast<bundle::Number>(number_ - exposed_.front().number) < bundle::kMixSpan)
+    return;
+  if (unmixed_ == exposed_.size()) mix(now);
+  exposed_.pop_front();
+}
+
+void Bundler::expose(Instant now, Bytes records) {
+  exposed_.push_back({number_, open_needs_mix_by_ + kMixMargin + rtt_, std::move(records)});
+  mix_at_ = std::min(mix_at_, std::max(open_needs_mix_by_, now + kMixGap));
+  if (static_cast<double>(++unmixed_) * lost_bytes_ >= kLossesInMix * sent_bytes_) mix(now);
+}
+
+void Bundler::mix(Instant now) {
+  mix_at_ = kNever;
+  unmixed_ = 0;
+  const auto is_wanted = [&](const Exposed& each) { return now + rtt_ <= each.expires; };
+  Message message;
+  size_t longest = 0;
+  bundle::Parts parts = 0;
+  for (const Exposed& each : exposed_) {
+    if (!is_wanted(each)) continue;
+    longest = std::max(longest, each.records.size());
+    parts |= 1 << static_cast<bundle::Number>(exposed_.back().number - each.number);
+    message.expires = std::max(message.expires, each.expires);
+  }
+  if (parts == 0 || longest > credit_bytes_) return;
+  credit_bytes_ -= longest;
+
+  seed_ = seed_ == UINT8_MAX ? bundle::kFirstSeed : seed_ + 1;
+  message.bytes.reserve(bundle::kMaxBytes);
+  Writer out{message.bytes};
+  out.u8(seed_);
+  out.u16(exposed_.back().number);
+  out.u16(parts);
+  message.bytes.resize(out.size() + longest);
+  const MutableBytes sum = MutableBytes{message.bytes}.last(longest);
+  const Coefficients row = bundle::row_of(seed_);
+  for (const Exposed& each : exposed_) {
+    if (is_wanted(each))
+      field::add_multiple(sum.first(each.records.size()), bundle::weight_of(each.number, row), each.records);
+  }
+  ready_.push_back(std::move(message));
+}
+
+std::optional<Bundler::Message> Bundler::poll(Instant now) {
+  if (now >= close_at_) close(now);
+  if (now >= mix_at_) mix(now);
+  if (ready_.empty()) return std::nullopt;
+  Message message = std::move(ready_.front());
+  ready_.pop_front();
+  return message;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+
+#include "base/line_report.h"
+#include "coding/bundle.h"
+
+namespace tidemesh {
+
+// The sending end of a line: see bundle.h. What has time to be sent again is left to the transport. The rest
+// is mixed as late as will still do, so that one mix covers as much as it can.
+class Bundler {
+ public:
+  struct Message {
+    Bytes bytes;
+    Instant expires = kLongAgo;
+    bool urgent = false;
+  };
+
+  // Call several times a second.
+  void note_line(Duration rtt, const LineReport& report);
+  // The record must show where it ends, and not begin with a zero. It is of use if it leaves a round trip
+  // before it expires: half for the way, and half for the other end's doubt about this clock.
+  void add(Instant now, ByteView record, Instant expires, bool urgent);
+  std::optional<Message> poll(Instant now);
+  Instant next_wake() const { return ready_.empty() ? std::min(close_at_, mix_at_) : kLongAgo; }
+
+ private:
+  struct Exposed {
+    bundle::Number number;
+    Instant expires;
+    Bytes records;
+  };
+
+  void close(Instant now);
+  void expose(Instant now, Bytes records);
+  void mix(Instant now);
+
+  Duration rtt_{};
+  double sent_bytes_ = 0;  // lately, and how many of them were lost
+  double lost_bytes_ = 0;
+
+  Message open_;  // its records so far
+  Instant close_at_ = kNever;
+  Instant open_needs_mix_by_ = kNever;
+  bundle::Number number_ = 0;  // of the open one
+
+  std::deque<Exposed> exposed_;  // the latest bundles that have no time to be sent again
+  size_t unmixed_ = 0;           // how many of those are in no mix yet
+  Instant mix_at_ = kNever;
+  uint8_t seed_ = bundle::kFirstSeed;
+  size_t credit_bytes_ = 0;  // for mixes
+  std::deque<Message> ready_;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,112 @@
+#include "receive/guest_inbox.h"
+
+namespace tidemesh {
+namespace {
+
+// Each is several times what honest hosts need.
+constexpr size_t kMostLines = 8;
+constexpr size_t kMostSigners = 4096;
+constexpr size_t kMostSlots = 1 << 16;
+constexpr size_t kMostHeldBytes = 32 << 20;
+
+constexpr Duration kTidyInterval = 100ms;
+constexpr Duration kShortestPause = 1500ms;
+
+}  // namespace
+
+void GuestInbox::take(Instant now, LineId line, Duration ahead, ByteView message) {
+  if (now >= tidy_at_) tidy(now);
+  for (const Bytes& records : unbundler_of(now, line).add(message)) {
+    Reader in{records};
+    while (const std::optional<GuestRecord> record = read_guest_record(in, now + ahead)) {
+      if (const auto* signer = std::get_if<Signer>(&*record)) learn(*signer);
+      if (const auto* dated = std::get_if<DatedSymbol>(&*record)) {
+        // Whatever the clocks say, it was sent before it arrived.
+        const auto [sent_at, lasts] = dated->lifetime;
+        absorb(now, dated->symbol, {std::min(sent_at - ahead, now), std::min(lasts, deadline_)});
+      }
+    }
+  }
+}
+
+Unbundler& GuestInbox::unbundler_of(Instant now, LineId line) {
+  if (lines_.size() == kMostLines && !lines_.contains(line))
+    lines_.erase(std::ranges::min_element(lines_, {}, [](const auto& each) { return each.second.heard_at; }));
+  Line& known = lines_[line];
+  known.heard_at = now;
+  return known.unbundler;
+}
+
+void GuestInbox::absorb(Instant now, const Symbol& symbol, const Lifetime& lifetime) {
+  const FrameHeader& header = symbol.frame;
+  const Name name{header.stream, header.number, header.sealed_bytes};
+  auto found = slots_.find(name);
+  if (found == slots_.end()) {
+    if (slots_.size() == kMostSlots || held_bytes_ + header.sealed_bytes > kMostHeldBytes) return;
+    held_bytes_ += header.sealed_bytes;
+    found = slots_.emplace(name, Slot{now, lifetime, Assembly{header}}).first;
+  }
+  Slot& slot = found->second;
+  if (!slot.assembly || !slot.assembly->absorb({}, symbol)) return;
+  slot.lifetime = lifetime;
+  hand_out(slot);
+}
+
+// Frames may have overtaken it.
+void GuestInbox::learn(const Signer& signer) {
+  if (signers_.size() == kMostSigners && !signers_.contains(signer.stream)) signers_.clear();
+  if (!signers_.insert_or_assign(signer.stream, signer.id).second) return;
+  for (auto at = slots_.lower_bound({signer.stream, 0, 0});
+       at != slots_.end() && at->first.stream == signer.stream; ++at)
+    hand_out(at->second);
+}
+
+void GuestInbox::hand_out(Slot& slot) {
+  if (!slot.assembly || !slot.assembly->complete()) return;
+  const FrameHeader header = slot.assembly->header();
+  const auto signer = signers_.find(header.stream);
+  if (signer == signers_.end()) return;
+  Bytes scratch;
+  const ByteView bytes = slot.assembly->sealed(scratch);
+  sealed_.push_back(
+      {signer->second, header.stream, header.number, slot.lifetime, {bytes.begin(), bytes.end()}});
+  slot.assembly.reset();
+  held_bytes_ -= header.sealed_bytes;
+}
+
+void GuestInbox::tidy(Instant now) {
+  tidy_at_ = now + kTidyInterval;
+  std::erase_if(slots_, [&](const auto& each) {
+    const auto& [name, slot] = each;
+    const bool is_over = now - slot.begun_at > deadline_;
+    if (is_over && slot.assembly) held_bytes_ -= name.sealed_bytes;
+    return is_over;
+  });
+}
+
+std::optional<GuestInbox::Sealed> GuestInbox::poll_sealed() {
+  if (sealed_.empty()) return std::nullopt;
+  Sealed sealed = std::move(sealed_.front());
+  sealed_.pop_front();
+  return sealed;
+}
+
+void GuestInbox::accept(Instant now, const Sealed& sealed, PlainFrame frame) {
+  const auto [sent_at, lasts] = sealed.lifetime;
+  playout_.offer(now,
+                 {sealed.source, sealed.stream, sealed.number, frame.info, sent_at, sent_at + lasts,
+                  std::move(frame.data)},
+                 frame.since_previous);
+}
+
+void GuestInbox::reject(const Sealed& sealed) {
+  const auto end = slots_.upper_bound({sealed.stream, sealed.number, UINT32_MAX});
+  for (auto at = slots_.lower_bound({sealed.stream, sealed.number, 0}); at != end;)
+    at = at->second.assembly ? std::next(at) : slots_.erase(at);
+}
+
+void GuestInbox::excuse_pause(Instant now, StreamId stream) {
+  if (now - playout_.tally(stream).offered_at > kShortestPause) playout_.stop(stream);
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,45 @@
+// The decoder on a thread of its own. inbox.ts is the page's side.
+
+import type { Frame, PeerId } from "../node/model";
+import { type Arrival, Decoder, type Tally, type Terms } from "./decoder";
+import type { Bytes } from "./keys";
+
+const TALLY_MS = 100;
+
+export type ToDecoder =
+  | { type: "start"; at: number; terms: Terms }
+  | ({ type: "media" } & Arrival)
+  | { type: "key"; source: PeerId; key: Bytes }
+  | { type: "expect"; tracks: Set<string> };
+
+export type FromDecoder =
+  | { type: "frame"; frame: Frame }
+  | { type: "tallies"; tallies: Map<string, Tally>; forged: number };
+
+const tell = (message: FromDecoder): void => postMessage(message);
+
+/** The page's clock is this thread's, from another start. No message comes before it was sent. */
+let pageAheadMs = -Infinity;
+const pageNow = (): number => performance.now() + pageAheadMs;
+
+async function start(terms: Terms): Promise<Decoder> {
+  const decoder = await Decoder.start(terms, pageNow, (frame) => tell({ type: "frame", frame }));
+  setInterval(
+    () => tell({ type: "tallies", tallies: decoder.takeTallies(), forged: decoder.forged }),
+    TALLY_MS,
+  );
+  return decoder;
+}
+
+let started: Promise<Decoder>;
+
+async function handle(message: ToDecoder): Promise<void> {
+  if ("at" in message) pageAheadMs = Math.max(pageAheadMs, message.at - performance.now());
+  if (message.type === "start") started = start(message.terms);
+  const decoder = await started;
+  if (message.type === "media") await decoder.take(message);
+  if (message.type === "key") await decoder.keys.add(message.source, message.key);
+  if (message.type === "expect") decoder.expectOnly(message.tracks);
+}
+
+addEventListener("message", ({ data }: MessageEvent<ToDecoder>) => void handle(data));
