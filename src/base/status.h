@@ -91,6 +91,7 @@ struct StreamStatus {
   uint64_t frames_missed = 0;
   std::optional<DeadlineBasis> basis;       // once its source's clock is known
   std::optional<Duration> deadline_needed;  // if it is too far for the meeting's: about what would do
+  uint64_t frames_overdue = 0;  // of those missed: speech that was sent, and that no later frame has followed
 };
 
 // What a node has found out about its own line.
@@ -122,6 +123,7 @@ struct Status {
   std::optional<PeerId> site_gateway;  // which of them, or this node, brings the streams in for all
   std::vector<StreamStatus> streams;
   Counters counters;
+  bool reach_unconfirmed = false;  // open, but only to those whom its NAT may have known before
 
   // Only through the local API.
   std::string meeting;  // tells one meeting from another, and gives nothing of either away

@@ -41,6 +41,7 @@ Json write_stream_status(const StreamStatus& stream) {
           {"delay_ms", to_ms(stream.delay)},
           {"frames_played", stream.frames_played},
           {"frames_missed", stream.frames_missed},
+          {"frames_overdue", stream.frames_overdue},
           {"deadline_rests_on",
            stream.basis ? Json(kDeadlineBasisNames[static_cast<size_t>(*stream.basis)]) : Json()},
           {"deadline_needed_ms", stream.deadline_needed ? Json(to_ms(*stream.deadline_needed)) : Json()}};
@@ -52,7 +53,8 @@ StreamStatus read_stream_status(const Json& json) {
                       .state = read_enum<StreamState>(json.at("state"), kStreamStateNames),
                       .delay = read_ms(json.at("delay_ms")),
                       .frames_played = json.at("frames_played"),
-                      .frames_missed = json.at("frames_missed")};
+                      .frames_missed = json.at("frames_missed"),
+                      .frames_overdue = json.value("frames_overdue", uint64_t{0})};
   if (const Json basis = json.value("deadline_rests_on", Json()); !basis.is_null())
     stream.basis = read_enum<DeadlineBasis>(basis, kDeadlineBasisNames);
   if (const Json needed = json.value("deadline_needed_ms", Json()); !needed.is_null())
@@ -93,6 +95,7 @@ Status read_status(const Json& json) {
   for (const Json& id : json.value("site", Json::array())) status.site.push_back(read_id(id));
   if (!json.value("site_gateway", Json()).is_null()) status.site_gateway = read_id(json["site_gateway"]);
   status.out_of_touch = json.value("out_of_touch", size_t{0});
+  status.reach_unconfirmed = json.value("reach_unconfirmed", false);
   status.links_lost = json.value("links_lost", uint64_t{0});
   status.meeting = json.value("meeting", "");
   status.others_camera = json.value("others_camera", false);
@@ -119,6 +122,7 @@ std::string status_to_json(const Status& status) {
             {"name", status.name},
             {"joined", status.joined},
             {"reach", kReachNames[static_cast<size_t>(status.reach)]},
+            {"reach_unconfirmed", status.reach_unconfirmed},
             {"seen_at", status.seen_at ? Json(status.seen_at->to_string()) : Json()},
             {"deadline_ms", to_ms(status.deadline)},
             {"members", status.members},

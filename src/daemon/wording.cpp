@@ -139,6 +139,8 @@ std::string describe_reach(const Status& status) {
     case Reach::unknown:
       return fmt::format("not known yet{}\n", seen);
     case Reach::open:
+      if (status.reach_unconfirmed)
+        return fmt::format("open{}, but unconfirmed: its router may know all who have got in so far\n", seen);
       return fmt::format("open{}: any member can link to this node\n", seen);
     case Reach::cone:
       return fmt::format("behind a NAT or firewall{}: most members can link to this node\n", seen);

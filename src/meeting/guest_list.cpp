@@ -101,7 +101,7 @@ QuietGuests list_quiet_guests(const Log& log, const Mesh& mesh, const Attendance
 
 bool is_same_guest(const GuestMember& a, const GuestMember& b) {
   const auto fields = [](const GuestMember& m) {
-    return std::tie(m.id, m.run, m.host, m.name, m.camera, m.microphone, m.thumbnail);
+    return std::tie(m.id, m.run, m.host, m.name, m.camera, m.microphone, m.thumbnail, m.speech_frames);
   };
   return fields(a) == fields(b);
 }

@@ -64,7 +64,10 @@ bool Directory::learn(Instant now, Announcement announcement) {
   if (other_run && supersedes(now, announcement, entry(*other_run))) remove(now, *other_run);
 
   if (announcement.stage == Announcement::Stage::left || (other_run && is_listed(*other_run))) {
-    if (peer) remove(now, *peer);
+    if (peer) {
+      entries_[index(*peer)].announcement.member.speech_frames = announcement.member.speech_frames;
+      remove(now, *peer);
+    }
     bury(now, {std::move(announcement)});
     return true;
   }

@@ -44,13 +44,18 @@ std::vector<Address> surest_doors(size_t count, const Directory& directory, cons
   const auto add = [&](const Address& door) {
     if (doors.size() < count && std::ranges::count(doors, door) == 0) doors.push_back(door);
   };
-  const auto add_members = [&](std::span<const Peer> peers, Reach reach) {
+  const auto add_members = [&](std::span<const Peer> peers, Reach reach, bool only_confirmed = false) {
     for (const Peer peer : peers) {
       const Directory::Entry& entry = directory.entry(peer);
+      if (only_confirmed && entry.announcement.member.reach_unconfirmed) continue;
       if (suits_as_door(entry, links, peer, reach)) add(entry.announcement.addresses.front());
     }
   };
 
+  if (reachability.reach() == Reach::open && !reachability.is_unconfirmed() &&
+      reachability.address().seen_at())
+    add(*reachability.address().seen_at());
+  add_members(links.up(), Reach::open, true);
   for (const Reach reach : {Reach::open, Reach::unknown}) {
     const bool suits =
         reachability.reach() == reach || (reach == Reach::unknown && reachability.may_be_forwarded());

@@ -303,8 +303,8 @@ void Mesh::set_local_addresses(Instant now, std::vector<Address> addresses) {
   parts_->propagate(now);
 }
 
-void Mesh::leave(Instant now) {
-  parts_->self.leave();
+void Mesh::leave(Instant now, uint32_t speech_frames) {
+  parts_->self.leave(speech_frames);
   parts_->gossip.publish(now);
   parts_->propagate(now);
 }

@@ -196,7 +196,7 @@ class Mesh {
   void set_has_guests(Instant now);
   void set_name(Instant now, std::string name);
   void set_local_addresses(Instant now, std::vector<Address> addresses);
-  void leave(Instant now);
+  void leave(Instant now, uint32_t speech_frames = 0);
 
   void set_tap(PayloadTap* tap) { tap_ = tap; }
 

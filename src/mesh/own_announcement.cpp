@@ -92,9 +92,10 @@ void OwnAnnouncement::set_relays_only(bool relays_only) {
 
 void OwnAnnouncement::set_has_guests() { change(draft_.member.has_guests, true, Haste::leisurely); }
 
-void OwnAnnouncement::set_reach(Reach reach, std::vector<Address> addresses) {
+void OwnAnnouncement::set_reach(Reach reach, bool unconfirmed, std::vector<Address> addresses) {
   addresses.resize(std::min(addresses.size(), kMaxAddresses));
   change(draft_.member.reach, reach, Haste::prompt);
+  change(draft_.member.reach_unconfirmed, unconfirmed, Haste::leisurely);
   change(draft_.addresses, std::move(addresses), Haste::prompt);
 }
 
@@ -104,7 +105,10 @@ void OwnAnnouncement::set_anchors(std::vector<RunTag> anchors) {
 
 void OwnAnnouncement::arrive() { change(draft_.stage, Announcement::Stage::present, Haste::at_once); }
 
-void OwnAnnouncement::leave() { change(draft_.stage, Announcement::Stage::left, Haste::at_once); }
+void OwnAnnouncement::leave(uint32_t speech_frames) {
+  change(draft_.member.speech_frames, speech_frames, Haste::at_once);
+  change(draft_.stage, Announcement::Stage::left, Haste::at_once);
+}
 
 void OwnAnnouncement::refute(Version suspected) {
   if (suspected == announced_.version) haste_ = std::max(haste_, Haste::prompt);

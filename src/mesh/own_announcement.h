@@ -40,10 +40,10 @@ class OwnAnnouncement {
   void set_silent(bool silent);
   void set_relays_only(bool relays_only);
   void set_has_guests();
-  void set_reach(Reach reach, std::vector<Address> addresses);
+  void set_reach(Reach reach, bool unconfirmed, std::vector<Address> addresses);
   void set_anchors(std::vector<RunTag> anchors);
   void arrive();
-  void leave();
+  void leave(uint32_t speech_frames);
   // Somebody suspects this run at that version.
   void refute(Version suspected);
   // Somebody holds an announcement of another run of this identity, and will until this one has named it.

@@ -245,7 +245,8 @@ void Mesh::Parts::propagate(Instant now) {
     neighbourhood.link_changed(now, *peer);
     if (links.view(*peer).up) gossip.link_came_up(now, *peer);
   }
-  if (reachability.take_change()) self.set_reach(reachability.reach(), reachability.address().all());
+  if (reachability.take_change())
+    self.set_reach(reachability.reach(), reachability.is_unconfirmed(), reachability.address().all());
   site_finder.own_address_changed(now);
   next_wake =
       std::max(now, std::min({links.next_wake(), reachability.next_wake(), dialer.next_wake(),

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/algorithms.h"
+
 namespace tidemesh {
 namespace {
 
@@ -98,7 +100,7 @@ void Reachability::observe(Instant now, const OwnAddress::Report& report, size_t
     ask_at_ = test_at_ = now;
     test_pause_ = kFirstTestPause;
     test_rounds_ = 0;
-    proven_open_here_ = false;
+    proven_open_here_ = greeted_past_holes_ = false;
     greeted_by_stranger_ &= !was_seen;
     dial_backs_.note_move(now);
     if (may_have_holes(now)) set_cone();
@@ -130,6 +132,7 @@ bool Reachability::is_colleague(RunTag run) const {
 void Reachability::note_greeted(Instant now, const Address& from, RunTag by) {
   if (!address_.is_outside(from) || !contacted_.is_stranger(now, from) || is_colleague(by)) return;
   greeted_by_stranger_ = true;
+  greeted_past_holes_ = now > started_at_ + kLongNatMemory;
   if (!may_have_holes(now)) return set_open(now);
   greeted_in_doubt_ = true;
 }
@@ -168,6 +171,7 @@ void Reachability::follow_dial_backs(Instant now) {
 
 void Reachability::refute_open() {
   shut_out_ = true;
+  greeted_past_holes_ = false;
   // What misled it once may do so again.
   holes_at_ = address_.seen_at();
   holes_until_ = started_at_ + kLongNatMemory;
@@ -184,6 +188,11 @@ void Reachability::note_announcement(Instant now, const Announcement& other) {
   holes_at_ = address_.seen_at();
   holes_until_ = forgotten_at;
   set_cone();
+}
+
+bool Reachability::is_unconfirmed() const {
+  const std::optional<Address>& seen_at = address_.seen_at();
+  return reach() == Reach::open && !greeted_past_holes_ && seen_at && !contains(address_.local(), *seen_at);
 }
 
 std::optional<Address> Reachability::nat() const {

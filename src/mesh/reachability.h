@@ -42,6 +42,9 @@ class Reachability {
   Reach reach() const { return address_.is_symmetric() ? Reach::symmetric : filter_; }
   // Strangers have got in here, though perhaps only by old holes, and no test has shown them shut out since.
   bool may_be_forwarded() const { return greeted_by_stranger_ && !shut_out_ && !address_.is_symmetric(); }
+  // It passes for open behind a translator, but all who have got in may have been known to that from an
+  // earlier run. Some NATs let in any port of a host that they know.
+  bool is_unconfirmed() const;
   const OwnAddress& address() const { return address_; }
   // Where the next run should expect to find a NAT that this one has left open.
   std::optional<Address> nat() const;
@@ -90,6 +93,7 @@ class Reachability {
   Instant holes_until_;
   bool greeted_in_doubt_ = false;
   bool greeted_by_stranger_ = false;  // at this address, in doubt or not
+  bool greeted_past_holes_ = false;   // by a stranger, when any earlier run's holes had closed
   bool shut_out_ = false;
   OpenCheck open_check_;
   DialBacks dial_backs_;

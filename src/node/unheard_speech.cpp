@@ -9,36 +9,56 @@ constexpr Duration kTimeToConnect = 3s;  // as much as promise 3 gives a newcome
 
 }  // namespace
 
-void UnheardSpeech::handle(Instant now, const MeshEvent& event) {
-  speakers_.resize(std::max(speakers_.size(), index(event.peer) + 1));
-  std::optional<Speaker>& speaker = speakers_[index(event.peer)];
-  if (event.kind == MeshEvent::Kind::gone) {
-    speaker.reset();
-    return;
-  }
-  const Member& member = mesh_.member(event.peer);
-  if (!speaker) {
-    // Once the list has been whole, whoever is new to it came after this node.
-    const bool came_later = mesh_.members_matched_at() != kLongAgo;
-    speaker = came_later ? Speaker{now} : Speaker{now, member.speech_frames, member.microphone};
-  }
-  if (member.microphone) return;
-  const StreamId stream = stream_of(member.run, Track::speech);
-  if (!speaker->came_midway) playout_.miss_start(member.id, stream, speaker->next, member.speech_frames);
-  playout_.miss_end(now, member.id, stream, member.speech_frames);
-  speaker = Speaker{speaker->listed_at, std::max(speaker->next, member.speech_frames)};
+Instant UnheardSpeech::list_whole_at() {
+  if (list_whole_at_ == kNever && mesh_.members_matched_at() != kLongAgo)
+    list_whole_at_ = mesh_.members_matched_at();
+  return list_whole_at_;
 }
 
-void UnheardSpeech::note_frame(Peer source, FrameNumber number, Instant sent_at, Duration since_previous) {
-  if (index(source) >= speakers_.size() || !speakers_[index(source)]) return;
-  Speaker& speaker = *speakers_[index(source)];
+void UnheardSpeech::handle(Instant now, const MeshEvent& event) {
+  const Member& member = mesh_.member(event.peer);
+  const bool is_gone = event.kind == MeshEvent::Kind::gone;
+  // Once the list has been whole, whoever is new to it came after this node.
+  note_count(now, member, !is_gone && list_whole_at() != kNever, is_gone || !member.microphone);
+  if (is_gone) speakers_.erase(member.run);
+}
+
+void UnheardSpeech::review_guests(Instant now) {
+  for (const Member& guest : mesh_.guests())
+    note_count(now, guest, now - kTimeToConnect > list_whole_at(), !guest.microphone);
+  // No event tells of a guest who goes.
+  if (speakers_.size() > 2 * mesh_.heads())
+    std::erase_if(speakers_, [&](const auto& each) { return !mesh_.participant(each.first); });
+}
+
+void UnheardSpeech::note_count(Instant now, const Member& member, bool came_later, bool has_stopped) {
+  const Speaker fresh = came_later ? Speaker{now} : Speaker{now, member.speech_frames, member.microphone};
+  Speaker& speaker = speakers_.try_emplace(member.run, fresh).first->second;
+  if (!has_stopped) return;
+  const StreamId stream = stream_of(member.run, Track::speech);
+  if (!speaker.came_midway) playout_.miss_start(member.id, stream, speaker.next, member.speech_frames);
+  playout_.miss_end(now, member.id, stream, member.speech_frames);
+  speaker = {speaker.listed_at, std::max(speaker.next, member.speech_frames)};
+}
+
+void UnheardSpeech::note_frame(const Member& source, FrameNumber number, Instant sent_at,
+                               Duration since_previous) {
+  const auto found = speakers_.find(source.run);
+  if (found == speakers_.end()) return;
+  Speaker& speaker = found->second;
   const bool lost_previous =
       since_previous < kMaxSincePrevious && sent_at - since_previous > speaker.listed_at + kTimeToConnect;
-  if (!speaker.came_midway || lost_previous) {
-    const Member& member = mesh_.member(source);
-    playout_.miss_start(member.id, stream_of(member.run, Track::speech), speaker.next, number);
-  }
-  speaker = Speaker{speaker.listed_at, std::max(speaker.next, number)};
+  if (!speaker.came_midway || lost_previous)
+    playout_.miss_start(source.id, stream_of(source.run, Track::speech), speaker.next, number);
+  speaker = {speaker.listed_at, std::max(speaker.next, number)};
+}
+
+uint64_t UnheardSpeech::overdue(RunTag run, FrameSpan due) const {
+  const auto found = speakers_.find(run);
+  const FrameNumber first =
+      found == speakers_.end() || found->second.came_midway ? due.first : found->second.next;
+  const uint64_t accounted = std::max<uint64_t>(first, playout_.tally(stream_of(run, Track::speech)).next);
+  return due.end - std::min<uint64_t>(due.end, accounted);
 }
 
 }  // namespace tidemesh

@@ -1,23 +1,26 @@
 #pragma once
 
-#include <optional>
-#include <vector>
+#include <map>
 
 #include "mesh/mesh.h"
 #include "playout/playout.h"
-#include "wire/frame_seal.h"
+#include "route/spoken_count.h"
 
 namespace tidemesh {
 
-// Reports as missed the speech that comes before the first frame that this node hears of a member, or after
+// Reports as missed the speech that comes before the first frame that this node hears of somebody, or after
 // the last. A gap in the numbers shows all the rest. See journal/bug-recorder-in-a-short-cut.md.
 class UnheardSpeech {
  public:
   UnheardSpeech(const Mesh& mesh, Playout& playout) : mesh_(mesh), playout_(playout) {}
 
   void handle(Instant now, const MeshEvent& event);
-  // Call before a member's speech frame is offered to the playout.
-  void note_frame(Peer source, FrameNumber number, Instant sent_at, Duration since_previous);
+  // Call when the guests who send may have changed.
+  void review_guests(Instant now);
+  // Call before a speech frame is offered to the playout.
+  void note_frame(const Member& source, FrameNumber number, Instant sent_at, Duration since_previous);
+  // How many of the frames that are `due` have been neither played nor reported as missed.
+  uint64_t overdue(RunTag run, FrameSpan due) const;
 
  private:
   struct Speaker {
@@ -27,9 +30,13 @@ class UnheardSpeech {
     bool came_midway = false;
   };
 
+  Instant list_whole_at();  // for the first time
+  void note_count(Instant now, const Member& member, bool came_later, bool has_stopped);
+
   const Mesh& mesh_;
   Playout& playout_;
-  std::vector<std::optional<Speaker>> speakers_;  // by peer
+  Instant list_whole_at_ = kNever;
+  std::map<RunTag, Speaker> speakers_;
 };
 
 }  // namespace tidemesh

@@ -115,7 +115,7 @@ void Sequencer::miss_until(uint64_t end) {
 
 void Sequencer::advance_to(uint64_t next) {
   skipped_ >>= next - next_;
-  next_ = next;
+  tally_.next = next_ = next;
 }
 
 }  // namespace tidemesh

@@ -21,7 +21,8 @@ class Sequencer {
   struct Tally {
     uint64_t played = 0;
     uint64_t missed = 0;
-    Duration delay{};  // typical age on arrival, late frames included
+    uint64_t next = 0;  // the first number that is neither
+    Duration delay{};   // typical age on arrival, late frames included
     Instant played_at = kLongAgo;
     Instant offered_at = kLongAgo;
   };

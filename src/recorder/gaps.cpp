@@ -44,10 +44,11 @@ void Gaps::note_status(const Status& status, const std::vector<PeerId>& cameras)
   Losses losses;
   // A host counts as joined though it is alone. But those who leave are no longer listed.
   has_been_linked_ |= status.links > 0;
-  if (status.links == 0 && (has_been_linked_ ? status.members > 1 : !status.joined))
+  if (is_out_ || (status.links == 0 && (has_been_linked_ ? status.members > 1 : !status.joined)))
     losses.emplace(PeerId{}, Loss::out_of_meeting);
   if (status.links > 0 && status.out_of_touch > 0) losses.emplace(PeerId{}, Loss::out_of_touch);
   for (const StreamStatus& stream : status.streams) {
+    if (stream.frames_overdue >= kMissedWorthTelling) found_.emplace(stream.source, Loss::missed_speech);
     if (!contains(std::array{StreamState::shed, StreamState::too_far, StreamState::unreachable},
                   stream.state))
       continue;
@@ -73,8 +74,11 @@ void Gaps::note_scene(const Scene& scene) {
   patience_ = std::move(shown);
 }
 
+// A node that has just started takes a moment to come in, so until then the statuses judge.
 void Gaps::note_standing(bool is_in) {
-  if (!is_in) found_.emplace(PeerId{}, Loss::out_of_meeting);
+  is_out_ = !is_in;
+  has_been_in_ |= is_in;
+  if (is_out_ && has_been_in_) found_.emplace(PeerId{}, Loss::out_of_meeting);
 }
 
 }  // namespace tidemesh::recorder

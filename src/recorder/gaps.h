@@ -26,6 +26,8 @@ class Gaps {
   std::optional<uint64_t> links_lost_;  // by the last status
   std::map<PeerId, int> patience_;      // for each camera that is shown: statuses until a frame is overdue
   bool has_been_linked_ = false;
+  bool has_been_in_ = false;
+  bool is_out_ = false;
   Losses in_last_status_;
   Losses found_;
 };

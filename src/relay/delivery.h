@@ -5,6 +5,7 @@
 #include "mesh/mesh.h"
 #include "relay/key_carrier.h"
 #include "relay/uplink.h"
+#include "route/spoken_count.h"
 #include "wire/frame_seal.h"
 
 namespace tidemesh {
@@ -92,6 +93,8 @@ class Delivery {
   virtual StreamState diagnose(Instant, StreamId) const { return StreamState::connecting; }
   // Fills in what its deadline rests on, and the deadline that it needs if it is too far for this one.
   virtual void explain_deadline(Instant, StreamId, StreamStatus&) const {}
+  // The frames of that speech that should have been played by now.
+  virtual std::optional<FrameSpan> speech_due(Instant, StreamId) const { return std::nullopt; }
   virtual size_t streams_relayed() const { return 0; }
 };
 

@@ -51,6 +51,7 @@ class Overlay : public Delivery {
   const StreamRoute* route_of(StreamId stream) const override { return router_.route(stream); }
 
   StreamState diagnose(Instant now, StreamId stream) const override;
+  std::optional<FrameSpan> speech_due(Instant now, StreamId stream) const override;
   void explain_deadline(Instant now, StreamId stream, StreamStatus& status) const override;
   size_t streams_relayed() const override;
 

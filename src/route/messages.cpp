@@ -181,6 +181,7 @@ void fields(auto& code, Is<Feed> auto& m) {
   each(code, m.stream, m.live, m.refused, m.crossed, m.bridge, m.handover, m.standby, m.clock, m.hidden_queue,
        m.age, m.length, m.following, m.aim, m.range.min, m.range.max, m.fair_rate, m.trunk_rate, m.quote,
        m.entry, m.deputy, m.next_frame, m.newest_age);
+  if (track_of(m.stream) == Track::speech) code(m.spoken);
   code.factor(m.symbol_price);
   code.list(m.path, kMaxPathLength);
   code.list(m.siblings, kMaxSiblings);

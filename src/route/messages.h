@@ -111,6 +111,7 @@ struct Feed {
   std::vector<Quote> quotes;      // a sample of the others
   std::optional<RunTag> deputy;   // the gateway that a weak source asks the others to take from
   Duration hidden_queue{};  // the most that may stand unseen on my uplink, beyond what `clock` allows for
+  FrameNumber spoken = 0;   // of speech: how many frames the source has sent, whether or not I had them
 };
 
 // Gateway to those near it: the streams that I bring into these parts.

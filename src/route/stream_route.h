@@ -12,6 +12,7 @@
 #include "route/messages.h"
 #include "route/shortfall.h"
 #include "route/source_clock.h"
+#include "route/spoken_count.h"
 
 namespace tidemesh {
 
@@ -215,6 +216,7 @@ struct StreamRoute {
   std::vector<RateReport> reports;     // this and the next are as in Subscribe
   std::optional<Rate> typical_rate;
   CopyCount copies;
+  SpokenCount spoken;
 
   // Kept up to date by the relay layer.
   Instant first_symbol_at = kNever;

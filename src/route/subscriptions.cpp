@@ -79,6 +79,7 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
     upstream->live_at = now;
     stream->following = feed.following;
     stream->aim = feed.aim;
+    stream->spoken.note(now, feed.spoken, now + context_.deadline);
     stream->range = feed.range;
     stream->clock.learn(now, feed.clock + context_.mesh.clock_from(from, feed.hidden_queue));
     // With nothing arriving, which may be because it would all be late, this is the only estimate there is.

@@ -113,14 +113,20 @@ TEST_F(Reaches, StandWhereFirewallsLetOutOnlyTheUsualPort) {
 }
 
 // It keeps sending to every member, so no knock of theirs tells its NAT from a forwarded port.
-TEST_F(Reaches, DISABLED_ComeRightBehindANatThatFiltersOnlyByHost) {
+TEST_F(Reaches, AreUnconfirmedBehindANatThatFiltersOnlyByHost) {
   const size_t host = network.add({.nat = Reach::cone});
   network[host].filters_by_host = true;
   network.run_for(5s);
   restart_everybody(false);
   for (size_t other = 0; other < host; ++other) network[other].wants = {host};
   network.run_for(90s);
-  EXPECT_EQ(network[host].mesh->self().reach, Reach::cone);
+  const Member& self = network[host].mesh->self();
+  EXPECT_TRUE(self.reach == Reach::cone || self.reach_unconfirmed);
+  for (size_t each = 0; each <= host; ++each) {
+    EXPECT_EQ(network[each].mesh->self().reach_unconfirmed, each == host && self.reach_unconfirmed);
+    const std::vector<Address> doors = network[each].mesh->invitation(8).doors;
+    EXPECT_EQ(std::count(doors.begin(), doors.end() - 1, *network[host].mesh->seen_at()), 0) << each;
+  }
 }
 
 TEST_F(Reaches, AreNotMisledByANatThatLetsInAnyPortOfAKnownHost) {

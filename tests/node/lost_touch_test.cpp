@@ -116,6 +116,43 @@ TEST(LostTouch, EveryFrameIsPlayedOrMissedThoughTheFirstOrLastWordsFallInACut) {
   }
 }
 
+TEST(LostTouch, WordsInACutShowThoughTheSpeakerThenPauses) {
+  for (const bool is_heard_first : {false, true}) {
+    Gathering call{4};
+    call.machines[3].node.reset();
+    call[0].set_microphone(call.now, true);
+    speak(call, 1s);
+    call.start(3);
+    call.run_for(5s);
+    speak(call, is_heard_first ? 2s : 0s);
+    EXPECT_EQ(status_of(call, 3).streams.at(0).frames_overdue, 0u);
+    call.run_for(200ms);
+    cut(call, true);
+    const size_t unheard = speak(call, 700ms);
+    call.run_for(200ms);
+    cut(call, false);
+    call.run_for(3s);
+    EXPECT_EQ(status_of(call, 3).streams.at(0).frames_overdue, unheard);
+    EXPECT_EQ(status_of(call, 3).streams.at(0).frames_missed, unheard);
+    speak(call, 1s);
+    EXPECT_EQ(status_of(call, 3).streams.at(0).frames_overdue, 0u);
+  }
+}
+
+TEST(LostTouch, OrLeaves) {
+  Gathering call{4};
+  call[0].set_microphone(call.now, true);
+  size_t spoken = speak(call, 2s);
+  cut(call, true);
+  spoken += speak(call, 700ms);
+  call.run_for(200ms);
+  cut(call, false);
+  call[0].leave(call.now);
+  call.run_for(3s);
+  EXPECT_GE(call.machines[3].missed, 35u);
+  EXPECT_EQ(call.machines[3].played + call.machines[3].missed, spoken);
+}
+
 TEST(LostTouch, ANewcomerMissesNothingThatWasSaidBeforeItCame) {
   for (const bool still_speaking : {false, true}) {
     Gathering call{4};

@@ -65,6 +65,24 @@ TEST(Gaps, SoIsANodeThatIsNotLetIn) {
   EXPECT_EQ(gaps.take(), (Losses{{PeerId{}, Loss::out_of_meeting}}));
 }
 
+TEST(Gaps, ANodeThatHasJustStartedHasASecondToComeIn) {
+  for (const bool comes_in : {true, false}) {
+    Gaps gaps;
+    gaps.note_standing(false);
+    gaps.note_status({.joined = true, .links = 1}, {});
+    gaps.note_standing(comes_in);
+    gaps.note_status({.joined = true, .links = 1}, {});
+    EXPECT_EQ(gaps.take().empty(), comes_in);
+  }
+}
+
+TEST(Gaps, SpeechThatWasSentAndNeverCameIsToldOf) {
+  Gaps gaps;
+  const StreamStatus stream{.source = kAda, .track = Track::speech, .frames_overdue = 20};
+  gaps.note_status({.joined = true, .links = 1, .streams = {stream}}, {});
+  EXPECT_EQ(gaps.take(), kAdasSpeech);
+}
+
 TEST(Gaps, SoIsANodeThatIsCutOffButNotAHostWhoWaitsAlone) {
   Gaps gaps;
   for (int times = 0; times < 2; ++times) gaps.note_status({.joined = true}, {});
