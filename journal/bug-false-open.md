@@ -27,6 +27,7 @@ A member says that it has knocked only once such a knock of its has arrived some
 **Cost.** A new message, and a datagram from another port than the node's own. An open node causes four small datagrams every 20 s. With no `nat` file a wrong verdict lasts for 7 s or more.
 
 **Limits.** Some NATs let in any port of a host that they know, and so pass a dial-back. `OpenCheck` is kept for those. In a meeting where such a node is linked to most members, nothing tells it from a forwarded port:
-after a quick restart it can come to pass for open. Members can still link to it, by way of its anchors, but it is no good as a door (`known.nat-by-host`). Only a host that it has never sent to could tell, and there is none. `tidemesh-lab run` carries no dial-backs; `sim` does.
+after a quick restart it can come to pass for open. Members can still link to it, by way of its anchors, but it is no good as a door. Only a host that it has never sent to could tell, and there is none.
+So a node whose address is translated announces `open` as *unconfirmed*, until a stranger greets it five minutes or more after its start, and invitations name it after the confirmed (`Reaches.AreUnconfirmedBehindANatThatFiltersOnlyByHost`, which replaces a test that asked for the impossible verdict). `tidemesh-lab run` carries no dial-backs; `sim` does.
 
 **Found by** the review of b8965d0, in its parts on the core and on outages.

@@ -25,7 +25,16 @@ The first number that it hears says nothing, as the speaker may have spoken befo
 A microphone that was open before the node came has no count to start from. Its first frame says when the one before was sent. If that was after the node had had time to connect, all since the announced count is reported, which can be too much.
 The tests are `LostTouch.SoDoFirstWordsInACutOfUnderASecond` and the three after it. The words that are lost while viewers subscribe to a microphone are now reported on its first use too, as they were on later ones.
 
-**Still open.** A guest's host announces no count. And if all of an open microphone's first speech falls in a cut, and a long pause follows, nothing shows it.
-A tester with real cuts also lost the last 40 frames with no warning when the speaker then left, or fell silent with the microphone on. A goodbye does not bring its count to the playout, and a pause announces none.
+**Last words, and guests.** A tester with real cuts still lost the last 40 frames with no warning when the speaker then left, or fell silent with the microphone on. A goodbye now carries the count, and so does a host's word on its guest. For a pause:
+
+| option | why not |
+| --- | --- |
+| The source announces its count at each pause. | Every member would pass on and check a signed announcement for each sentence. |
+| Report what the upstream's feed names as `missed`, as for an announced count. | A feed is not signed, and a number that is reported is never played. One lie would silence that speaker for good. |
+| **Feeds of speech pass on the source's count,** and the status shows what is overdue (`route/spoken_count.h`). | chosen: one to three bytes in a feed of speech, and a lie costs only a needless warning |
+
+The tests are `LostTouch.WordsInACutShowThoughTheSpeakerThenPauses` and `.OrLeaves`. A member's page counts the same frames, so it names who is unheard on a line that passes only small datagrams.
+
+**Still open.** A speaker who crashes within the cut tells nobody on this side. Nor does a guest who leaves within it.
 
 **Found by** testers of the earlier fixes, with real cuts.

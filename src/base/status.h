@@ -92,6 +92,7 @@ struct StreamStatus {
   std::optional<DeadlineBasis> basis;       // once its source's clock is known
   std::optional<Duration> deadline_needed;  // if it is too far for the meeting's: about what would do
   uint64_t frames_overdue = 0;  // of those missed: speech that was sent, and that no later frame has followed
+  std::optional<Duration> delay_at_most;  // if the way there takes all of the round trip
 };
 
 // What a node has found out about its own line.

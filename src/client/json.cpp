@@ -39,6 +39,7 @@ Json write_stream_status(const StreamStatus& stream) {
           {"track", kTrackNames[static_cast<size_t>(stream.track)]},
           {"state", kStreamStateNames[static_cast<size_t>(stream.state)]},
           {"delay_ms", to_ms(stream.delay)},
+          {"delay_at_most_ms", stream.delay_at_most ? Json(to_ms(*stream.delay_at_most)) : Json()},
           {"frames_played", stream.frames_played},
           {"frames_missed", stream.frames_missed},
           {"frames_overdue", stream.frames_overdue},
@@ -59,6 +60,8 @@ StreamStatus read_stream_status(const Json& json) {
     stream.basis = read_enum<DeadlineBasis>(basis, kDeadlineBasisNames);
   if (const Json needed = json.value("deadline_needed_ms", Json()); !needed.is_null())
     stream.deadline_needed = read_ms(needed);
+  if (const Json most = json.value("delay_at_most_ms", Json()); !most.is_null())
+    stream.delay_at_most = read_ms(most);
   return stream;
 }
 

@@ -108,7 +108,9 @@ class CommandLine {
       return complain(fmt::format("{}; see `tidemesh {}--help`", error.what(), words), 2);
     }
     for (char* argument : std::span{argv, static_cast<size_t>(argc)}) {
-      if (argument == invitation_) std::memset(argument, 'x', invitation_.size());
+      // The parser takes brackets off.
+      if (contains(invitation_, argument) || (!invitation_.empty() && *argument == '['))
+        std::memset(argument, 'x', std::strlen(argument));
     }
     if (options_.socket.empty()) options_.socket = socket_in(options_.state);
     spdlog::set_default_logger(spdlog::stderr_logger_mt("tidemesh"));
@@ -199,14 +201,15 @@ class CommandLine {
 
   Result<> read_invitation() {
     const auto take = [this](Invitation invitation) { options_.invitation = std::move(invitation); };
-    if (invitation_ == "-") return read_invitation_from_input().map(take);
+    std::string text = fmt::to_string(fmt::join(invitation_, "\n"));
+    if (text == "-") return read_invitation_from_input().map(take);
     if (!invitation_file_.empty()) return read_invitation_file(invitation_file_).map(take);
     if (!app_.get_subcommand("join")->count("invitation")) {
       const char* variable = std::getenv(kInvitationVariable);
       if (!variable || !*variable) return {};
-      invitation_ = variable;
+      text = variable;
     }
-    return find_invitation(invitation_).map(take);
+    return find_invitation(text).map(take);
   }
 
   // The file's values go through the same checks as flags, and flags win.
@@ -243,7 +246,7 @@ class CommandLine {
   std::string guest_page_;
   std::string guest_file_ = "tidemesh-guest.html";
   NodeOptions options_{.state = default_state_folder()};
-  std::string invitation_;
+  std::vector<std::string> invitation_;  // in pieces, if mail has wrapped it
   std::filesystem::path invitation_file_;
   std::filesystem::path config_;
   std::string log_level_ = "info";

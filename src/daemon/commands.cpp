@@ -59,6 +59,9 @@ Result<> print_status(const std::filesystem::path& socket, StatusFormat format) 
 }
 
 Result<> print_invitation(const std::filesystem::path& socket, const std::string& guest_page) {
+  if (guest_page.starts_with("http://") && !guest_page.starts_with("http://127.") &&
+      !guest_page.starts_with("http://localhost"))
+    return fail("browsers give no camera or encryption to a page at http://; put it on an https:// site");
   return ask<api::InvitationText>(socket, api::GetInvitation{})
       .map([&](const api::InvitationText& invitation) {
         fmt::print("{}{}{}\n", guest_page, guest_page.empty() ? "" : "#", invitation.text);

@@ -30,7 +30,7 @@ constexpr Duration kRequestPatience = 10s;
 constexpr Duration kAcceptRetry = 100ms;
 // Below the ports that Linux hands out by itself.
 constexpr int kFirstPort = 20'000, kPortCount = 12'000, kPortAttempts = 20;
-constexpr size_t kMaxFormBytes = 16 * 1024;
+constexpr size_t kMaxFormBytes = 1 << 20;  // a whole mail may be pasted; web/src/node/form.ts has it too
 constexpr size_t kReadBytes = 64 * 1024;
 constexpr const char* kPlainText = "text/plain; charset=utf-8";
 constexpr const char* kContentSecurityPolicy =

@@ -80,14 +80,16 @@ std::string describe_site(const Status& status, const std::vector<MemberStatus>&
 
 std::string describe_streams(const Status& status, const std::vector<MemberStatus>& members) {
   if (status.streams.empty()) return "";
-  constexpr auto kRow = "{:<20} {:<9} {:>7} {:>9} {:>7}  {:<12} {}\n";
-  std::string text =
-      "\n" + fmt::format(kRow, "SOURCE", "TRACK", "DELAY", "PLAYED", "MISSED", "IN TIME BY", "STATE");
+  constexpr auto kRow = "{:<20} {:<9} {:>7} {:>8} {:>9} {:>7}  {:<12} {}\n";
+  std::string text = "\n" + fmt::format(kRow, "SOURCE", "TRACK", "DELAY", "AT MOST", "PLAYED", "MISSED",
+                                        "IN TIME BY", "STATE");
   for (const StreamStatus& stream : status.streams) {
-    text += fmt::format(
-        kRow, name_of(stream.source, members), api::kTrackNames[static_cast<size_t>(stream.track)],
-        fmt::format("{:.0f} ms", to_ms(stream.delay)), stream.frames_played, stream.frames_missed,
-        stream.basis ? describe(*stream.basis) : "-", describe_state(stream));
+    text += fmt::format(kRow, name_of(stream.source, members),
+                        api::kTrackNames[static_cast<size_t>(stream.track)],
+                        fmt::format("{:.0f} ms", to_ms(stream.delay)),
+                        stream.delay_at_most ? fmt::format("{:.0f} ms", to_ms(*stream.delay_at_most)) : "-",
+                        stream.frames_played, stream.frames_missed,
+                        stream.basis ? describe(*stream.basis) : "-", describe_state(stream));
   }
   return text;
 }

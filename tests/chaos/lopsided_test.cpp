@@ -61,6 +61,13 @@ TEST(Lopsided, DISABLED_NothingIsLateThoughTheWallClocksWereSetOverTheSamePath) 
   expect_nothing_late(meeting_of_two(155, 5, "wall_error_ms = 75"));
 }
 
+TEST(Lopsided, ButTheStatusGivesARangeThatHoldsTheTrueAge) {
+  const StreamStatus stream = last_status(meeting_of_two(155, 5, "wall_error_ms = 75"));
+  EXPECT_LT(stream.delay, 100ms);
+  EXPECT_GE(stream.delay_at_most, 155ms);
+  EXPECT_LT(stream.delay_at_most, 180ms);
+}
+
 TEST(Lopsided, TheFullProofNeedsNoWallClock) {
   for (const std::string_view clock : {std::string_view{"wall_error_ms = 75"}, kNoWitness}) {
     expect_nothing_late(fmt::format("{}{}", kProof, meeting_of_two(155, 5, clock)));

@@ -72,6 +72,7 @@ TEST(CommandLine, BadInputGivesOneLineThatSaysWhatToDo) {
   expect_one_line("tidemesh join --invitation-file /nonexistent" + kLocal, "cannot read");
   expect_one_line("tidemesh join" + kLocal, "tidemesh join INVITATION");
   expect_one_line("tidemesh status", "tidemesh host");
+  expect_one_line("tidemesh invite --guest-page http://example.org/call.html", "https://");
 }
 
 TEST(CommandLine, AMeetingFromTheStartPageHasTheSettingsOfTheConfigFile) {
@@ -94,7 +95,7 @@ TEST(CommandLine, AMeetingFromTheStartPageHasTheSettingsOfTheConfigFile) {
   EXPECT_EQ(begun.deadline, 300ms);
   EXPECT_TRUE(begun.proves_deadline);
   EXPECT_EQ(begun.names.size(), 1);
-  EXPECT_EQ(choose("deadline-ms = 200", R"({"rejoin":0})").deadline, 300ms);
+  EXPECT_EQ(choose("deadline-ms = 200", R"({"rejoin":0})" + std::string(50'000, ' ')).deadline, 300ms);
 }
 
 TEST(CommandLine, ABusyPortFolderOrSocketIsLeftToItsOwner) {
@@ -143,7 +144,9 @@ TEST(CommandLine, AnInvitationMayBeWrappedOrInUtf16AndItsInputMayStayOpen) {
   ASSERT_EQ(run(fmt::format("{1} >{0}.txt && mkfifo {0}.pipe {0}.open", file, mail)).exit_code, 0);
   const Process writer{fmt::format("exec cat {0}.txt - <>{0}.pipe >{0}.open", file)};
   const RunningNode by_input{fmt::format("tidemesh join - <{}.open {}", file, kLocal), folder / "input"};
-  EXPECT_TRUE(host.comes_to_know(3));
+  const RunningNode unquoted{
+      fmt::format("tidemesh join $(echo {} | fold -w 30){}", host.invitation(), kLocal), folder / "unquoted"};
+  EXPECT_TRUE(host.comes_to_know(4));
 }
 
 TEST(CommandLine, AGuestsLinkIsAnInvitationToo) {

@@ -317,7 +317,7 @@ struct FalseColleague : HostileMember {
         network.link(poser, victim).base_rtt - 1ms};
     bool taken = false;
     every(100ms, 15s, [&] {
-      parts.self.set_reach(Reach::open, {{network[victim].address.ip, 9}, network[poser].address});
+      parts.self.set_reach(Reach::open, false, {{network[victim].address.ip, 9}, network[poser].address});
       parts.propagate(network.clock(poser));
       taken |= !network[victim].mesh->on_site().empty();
     });
