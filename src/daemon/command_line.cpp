@@ -95,6 +95,11 @@ class CommandLine {
   }
 
   int run(int argc, char** argv) {
+    std::string joined;
+    std::vector<char*> words{argv, argv + argc};
+    if (argc > 1 && argv[1] == std::string_view{"join"}) join_pieces(words, joined);
+    argc = static_cast<int>(words.size());
+    argv = words.data();
     try {
       argc == 1 && kStartsByDoubleClick ? app_.parse("start") : app_.parse(arguments_to_parse(argc, argv));
       if (app_.get_subcommands().empty()) throw CLI::CallForHelp{};
@@ -108,9 +113,7 @@ class CommandLine {
       return complain(fmt::format("{}; see `tidemesh {}--help`", error.what(), words), 2);
     }
     for (char* argument : std::span{argv, static_cast<size_t>(argc)}) {
-      // The parser takes brackets off.
-      if (contains(invitation_, argument) || (!invitation_.empty() && *argument == '['))
-        std::memset(argument, 'x', std::strlen(argument));
+      if (argument == invitation_) std::memset(argument, 'x', invitation_.size());
     }
     if (options_.socket.empty()) options_.socket = socket_in(options_.state);
     spdlog::set_default_logger(spdlog::stderr_logger_mt("tidemesh"));
@@ -201,15 +204,14 @@ class CommandLine {
 
   Result<> read_invitation() {
     const auto take = [this](Invitation invitation) { options_.invitation = std::move(invitation); };
-    std::string text = fmt::to_string(fmt::join(invitation_, "\n"));
-    if (text == "-") return read_invitation_from_input().map(take);
+    if (invitation_ == "-") return read_invitation_from_input().map(take);
     if (!invitation_file_.empty()) return read_invitation_file(invitation_file_).map(take);
     if (!app_.get_subcommand("join")->count("invitation")) {
       const char* variable = std::getenv(kInvitationVariable);
       if (!variable || !*variable) return {};
-      text = variable;
+      invitation_ = variable;
     }
-    return find_invitation(text).map(take);
+    return find_invitation(invitation_).map(take);
   }
 
   // The file's values go through the same checks as flags, and flags win.
@@ -246,7 +248,7 @@ class CommandLine {
   std::string guest_page_;
   std::string guest_file_ = "tidemesh-guest.html";
   NodeOptions options_{.state = default_state_folder()};
-  std::vector<std::string> invitation_;  // in pieces, if mail has wrapped it
+  std::string invitation_;
   std::filesystem::path invitation_file_;
   std::filesystem::path config_;
   std::string log_level_ = "info";

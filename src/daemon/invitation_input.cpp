@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+#include <cstring>
 #include <fstream>
 
 #include "platform/sockets.h"
@@ -28,6 +30,20 @@ Result<Invitation> read_invitation_file(const std::filesystem::path& path) {
     return fail("cannot read {} ({}); check --invitation-file", path.string(), errno_text());
   text.resize(static_cast<size_t>(file.gcount()));
   return find_within_limit(text);
+}
+
+void join_pieces(std::vector<char*>& words, std::string& whole) {
+  if (std::ranges::any_of(words, [](const char* word) { return find_invitation(word).has_value(); })) return;
+  for (auto first = words.end(); first != words.begin();) {
+    whole = *--first;
+    for (auto last = first + 1; last != words.end(); ++last) {
+      if (!find_invitation(whole.append("\n").append(*last))) continue;
+      for (char* piece : std::span{first, last + 1}) std::memset(piece, 'x', std::strlen(piece));
+      *first = whole.data();
+      words.erase(first + 1, last + 1);
+      return;
+    }
+  }
 }
 
 Result<Invitation> read_invitation_from_input() {

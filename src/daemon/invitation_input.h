@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "wire/invitation.h"
 
@@ -9,5 +10,8 @@ namespace tidemesh {
 Result<Invitation> read_invitation_file(const std::filesystem::path& path);
 // It reads no further than it must, since a terminal or a program may keep the input open.
 Result<Invitation> read_invitation_from_input();
+// The shell splits an invitation that mail has wrapped. This puts its pieces into `whole`, which takes their
+// place among the words, and wipes them from the list of processes.
+void join_pieces(std::vector<char*>& words, std::string& whole);
 
 }  // namespace tidemesh

@@ -56,6 +56,11 @@ std::vector<Address> surest_doors(size_t count, const Directory& directory, cons
       reachability.address().seen_at())
     add(*reachability.address().seen_at());
   add_members(links.up(), Reach::open, true);
+  const auto is_unconfirmed = [&](Peer peer) { return directory.member(peer).reach_unconfirmed; };
+  if (reachability.is_unconfirmed() || std::ranges::any_of(links.up(), is_unconfirmed))
+    add_members(directory.members(), Reach::open, true);
+  // Its own is still named, since a standing link rests on that.
+  if (reachability.is_unconfirmed() && count > 1 && doors.size() == count) doors.pop_back();
   for (const Reach reach : {Reach::open, Reach::unknown}) {
     const bool suits =
         reachability.reach() == reach || (reach == Reach::unknown && reachability.may_be_forwarded());

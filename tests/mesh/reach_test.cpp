@@ -114,6 +114,9 @@ TEST_F(Reaches, StandWhereFirewallsLetOutOnlyTheUsualPort) {
 
 // It keeps sending to every member, so no knock of theirs tells its NAT from a forwarded port.
 TEST_F(Reaches, AreUnconfirmedBehindANatThatFiltersOnlyByHost) {
+  for (size_t each = 0; each < network.size(); ++each) {
+    if (network[each].spec.nat == Reach::open) network[each].local = network[each].address;
+  }
   const size_t host = network.add({.nat = Reach::cone});
   network[host].filters_by_host = true;
   network.run_for(5s);
