@@ -67,7 +67,7 @@ test("the page tells a chair of orders that have crossed", async (t) => {
   await enter(page, node.page, "Ada");
   await page.locator("#notices").getByText("Two chairs' orders on the door have crossed").waitFor();
   await page.locator("#notices").getByText("A dismissed chair had removed Mal").waitFor();
-  await page.locator("#notices").getByText("your orders on these are void: the title").waitFor();
+  await page.locator("#notices").getByText("so orders on these are void: the title").waitFor();
 });
 
 test("nor while its node has yet to pass on the rest of a long chat", async (t) => {
