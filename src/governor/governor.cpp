@@ -45,10 +45,15 @@ constexpr Duration kLongestDebt = 10s;
 void Governor::observe(Instant now, std::vector<Duration> queues, Duration datagram_takes) {
   if (queues.size() < kFewestNeighbours) {
     lateness_ = {};
+    stragglers_.observe(now, {}, {});
     return;
   }
   std::ranges::sort(queues);
-  lateness_.observe(now, queues[queues.size() / 3], datagram_takes);
+  const Duration common = queues[queues.size() / 3];
+  // Not the very least: a link that opened behind a queue takes it for its own length.
+  const Duration own = queues[std::max<size_t>(queues.size() / 8, 1)];
+  lateness_.observe(now, common, datagram_takes);
+  stragglers_.observe(now, own - datagram_takes, common - datagram_takes);
 }
 
 // Remedies for a real failure, and steps that another's grant has paid for, keep all of their budget. Those
@@ -84,7 +89,7 @@ Governor::Budget Governor::budget_for(Cause cause) const {
 // A token bucket for each cause, in which lateness makes each grant dearer. A full one always has one.
 std::optional<Grant> Governor::ask(Instant now, Cause cause) {
   const Budget budget = budget_for(cause);
-  const double share = std::lerp(1.0, budget.share_when_late, lateness());
+  const double share = std::lerp(1.0, budget.share_when_late, shared_lateness());
   Instant& full_at = full_at_[static_cast<size_t>(cause)];
   const double owed = full_at > now ? to_seconds(full_at - now) * budget.per_second : 0;
   const bool granted = share > 0 && (owed == 0 || owed + 1 / share <= budget.burst);

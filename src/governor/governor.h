@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "governor/grant.h"
 #include "governor/lateness.h"
+#include "governor/stragglers.h"
 
 namespace tidemesh {
 
@@ -25,6 +26,7 @@ class Governor {
   bool poll_drained() { return lateness_.poll_drained(); }
   // From 0 to 1: how far this node's processor, and those of its upstreams too, are towards falling behind.
   void set_processor_lateness(double level) { processor_ = level; }
+  Stragglers& stragglers() { return stragglers_; }
   // Budgets for routes grow with the streams that the node takes. Announcements cost more in a large meeting.
   void set_scale(size_t streams, size_t members) {
     streams_ = streams;
@@ -36,8 +38,13 @@ class Governor {
   // How many of so many spare symbols may be sent.
   size_t ration_spares(size_t wanted);
 
-  // From 0, while all is well, to 1, while this node and most of its neighbours are late together.
+  // From 0, while all is well, to 1, while most of this node's links are late together.
   double lateness() const { return std::max(lateness_.level(), processor_); }
+  // The same, as far as the members that would do the work of a remedy say that they are late too. A download
+  // on this node's own line does not count.
+  double shared_lateness() const {
+    return std::max(lateness_.level() * (1 - stragglers_.others_are_prompt()), processor_);
+  }
   // The part of each round trip that most neighbours share, and that is therefore the fault of none.
   Duration shared_queue() const { return lateness_.queue(); }
   // Whether a missed frame is likelier to have been held up in that queue than to have been lost.
@@ -55,6 +62,7 @@ class Governor {
 
   Counters& counters_;
   Lateness lateness_;
+  Stragglers stragglers_;
   double processor_ = 0;
   size_t streams_ = 0;
   size_t members_ = 0;

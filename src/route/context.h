@@ -148,6 +148,7 @@ struct RouteContext {
   }
 
   Governor& governor() const { return mesh.governor(); }
+  Stragglers& stragglers() const { return governor().stragglers(); }
 
   // The round trip by which peers are ranked. It ignores jitter and passing queues, so that choices do not
   // flap, yet shows at once when a peer has turned badly slow. Loss counts as distance. This node's own

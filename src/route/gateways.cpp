@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kAdvertLifetime = 1300ms;  // outlasts one lost advert
 // Candidates this close to the best count as equal, so that measuring noise cannot split a region's vote.
 constexpr double kEqualWithinMs = 6;
+// A straggler loses to any member in the same town, and to a strong one in the next.
+constexpr double kMsOfStraggler = 30;
 constexpr double kMsPerUnfitness = 1.5;
 constexpr double kMsPerLogStrength = 4;
 // The time that a few copies of a frame take on its uplink counts as distance too. By weight alone, lines of
@@ -38,9 +40,9 @@ Rate strength(const Member& member) {
 
 double log_strength(const Member& member) { return std::log(std::max(strength(member).kbps(), 1.0)); }
 
-double weigh_remoteness_ms(const Member& member, Duration distance) {
+double weigh_remoteness_ms(const Member& member, Duration distance, double straggling) {
   const Duration burst = std::max(member.strength, kLeastStrength).time_for(kBurstBytes);
-  return to_ms(distance + burst) - kMsPerLogStrength * log_strength(member);
+  return to_ms(distance + burst) + kMsOfStraggler * straggling - kMsPerLogStrength * log_strength(member);
 }
 
 // Gumbel noise that everybody draws alike: the highest of these plus log-weights is a weighted choice.
@@ -67,6 +69,7 @@ Gateways::Gateways(RouteContext& context, const Watchdog& watchdog, const RelayP
     : context_(context), watchdog_(watchdog), pool_(pool) {}
 
 void Gateways::handle_advert(Instant now, Peer from, Advert advert) {
+  context_.stragglers().hear(now, from, advert.lag);
   adverts_[from] = {std::move(advert), now};
 }
 
@@ -122,7 +125,8 @@ double Gateways::dearness(Peer peer) const {
 }
 
 double Gateways::remoteness_ms(Peer peer) const {
-  return weigh_remoteness_ms(context_.mesh.member(peer), context_.distance(peer));
+  return weigh_remoteness_ms(context_.mesh.member(peer), context_.distance(peer),
+                             context_.stragglers().level(peer));
 }
 
 std::optional<Gateways::Incumbent> Gateways::incumbent(const StreamRoute& stream) const {
@@ -133,8 +137,8 @@ std::optional<Gateways::Incumbent> Gateways::incumbent(const StreamRoute& stream
     if (entry == heard.advert.streams.end() || !entry->gateway || !usable(stream, peer) ||
         stream.subscriber(peer) || context_.has_withheld(peer))
       continue;
-    const double ms =
-        to_ms(context_.distance(peer)) - kMsPerDoublingOfDependents * std::log2(1 + entry->dependents);
+    const double ms = to_ms(context_.distance(peer)) + kMsOfStraggler * context_.stragglers().level(peer) -
+                      kMsPerDoublingOfDependents * std::log2(1 + entry->dependents);
     if (ms < best_ms) {
       best_ms = ms;
       best = {peer, entry->dependents};
@@ -161,9 +165,11 @@ double Gateways::unfitness(const StreamRoute& stream, const Member& member, doub
 
 std::optional<Peer> Gateways::nominee(const StreamRoute& stream) const {
   const Mesh& mesh = context_.mesh;
-  const double own_ms = weigh_remoteness_ms(
-      mesh.self(), context_.nearest() + kSelfBeyondNearest +
-                       from_ms(RouteContext::kMsPerLoss * context_.excess_stalls(mesh.self())));
+  const double own_ms =
+      weigh_remoteness_ms(mesh.self(),
+                          context_.nearest() + kSelfBeyondNearest +
+                              from_ms(RouteContext::kMsPerLoss * context_.excess_stalls(mesh.self())),
+                          context_.stragglers().own_level());
   const double best_ms = std::min(best_remoteness_ms(stream), own_ms);
 
   std::optional<Peer> best;

@@ -170,7 +170,7 @@ void fields(auto& code, Is<SubscribeByKey> auto& m) {
 }
 void fields(auto& code, Is<Cancel> auto& m) { code(m.stream); }
 void fields(auto& code, Is<Offer> auto& m) {
-  each(code, m.capacity, m.utilisation, m.queue, m.load, m.needed, m.confined, m.carried, m.dozing);
+  each(code, m.capacity, m.utilisation, m.queue, m.load, m.needed, m.confined, m.carried, m.dozing, m.lag);
 }
 void fields(auto& code, Is<Refusal> auto& m) { code(m.relay); }
 void fields(auto& code, Is<Barred> auto& m) { code(m.relay); }
@@ -189,7 +189,7 @@ void fields(auto& code, Is<Feed> auto& m) {
 }
 
 void fields(auto& code, Is<Advert> auto& m) {
-  each(code, m.load, m.relays_load, m.demand, m.closed);
+  each(code, m.load, m.relays_load, m.demand, m.closed, m.lag);
   code.list(m.streams, kMaxAdvertised);
 }
 

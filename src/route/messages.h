@@ -127,6 +127,7 @@ struct Advert {
   float relays_load = 0;
   float demand = 0;     // what serving all my subscribers myself would take, as a share of my upload
   bool closed = false;  // I am leaving, or swamped: go elsewhere if you can
+  Duration lag{};       // as in Offer
   std::vector<Entry> streams;
 };
 
@@ -154,6 +155,7 @@ struct Offer {
   float confined = 0;   // the share of it that only a public member can carry
   Rate carried;         // the typical rate of the cameras that make up the load
   bool dozing = false;  // my next offer will be later than usual, unless you send me a symbol
+  Duration lag{};       // the queue that nearly all my links have lately had
 };
 
 // Subscriber to upstream, and so on to the source.

@@ -93,8 +93,8 @@ void PathChoice::plan(Instant now, StreamRoute& stream) {
     return cost_of(paths.present, context_.deadline) - cost_of(paths.other, context_.deadline);
   };
   const Cause cause = is_singled_out(now, stream) ? Cause::escape : Cause::move;
-  const bool may_add_trunk =
-      cause == Cause::escape || stream.on_trunk() || context_.governor().lateness() <= kTrunksUntilLateness;
+  const bool may_add_trunk = cause == Cause::escape || stream.on_trunk() ||
+                             context_.governor().shared_lateness() <= kTrunksUntilLateness;
   for (const Move& move : candidates(stream)) {
     if (move.trunk && !may_add_trunk) continue;
     const Comparison paths = compare(now, stream, move);

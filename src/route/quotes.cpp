@@ -20,6 +20,8 @@ constexpr double kWeightOfAge = 0.5;
 constexpr double kOwnShareOfRelayed = 0.25;
 // A source that has no room for one more direct copy sends it through a relay.
 constexpr Duration kRelayedBySource = 10ms;
+// What a straggler adds to its quotes: as much as 45 ms more would cost its viewers.
+constexpr Cost kOverheadOfStraggler = 0.3;
 
 // For each review: admitted load fades as the reports take it in, over about a second.
 constexpr double kStillUnseen = 0.9;
@@ -69,7 +71,8 @@ Quote Quotes::quote_for(const StreamRoute& stream) const {
         upstream->trunk
             ? kUpkeepOfTrunk + kCopiesForTrunk * std::min(price_at(upstream->feed.quote.load), 1.0)
             : kUpkeepOfBranch + kCopiesForBranch * std::min(price_at(quote.relays_load), 1.0);
-    quote.overhead = static_cast<float>(upkeep / std::max<double>(stream.dependents(), 2));
+    quote.overhead = static_cast<float>(upkeep / std::max<double>(stream.dependents(), 2) +
+                                        kOverheadOfStraggler * context_.stragglers().own_level());
   }
   return quote;
 }

@@ -31,6 +31,9 @@ constexpr double kOffersInUsualLoad = 25;
 
 // A relay's weight falls by e for each of these that it loses beyond the others.
 constexpr float kLossPerE = 0.025f;
+// A straggler keeps this share of its weight, and as a hub counts as this much further away.
+constexpr double kWeightOfStraggler = 0.02;
+constexpr double kMsOfStragglingHub = 15;
 
 // A relay further off is used less, so it counts for less: by e for each of these in its round trip.
 constexpr Duration kReach = 32ms;
@@ -141,6 +144,7 @@ void RelayPool::handle_offer(Instant now, Peer from, const Offer& offer) {
     context_.send(from, Roster{});  // an empty roster dismisses it
     return;
   }
+  context_.stragglers().hear(now, from, offer.lag);
   const bool first = !relay->has_offer(now);
   relay->usual_load +=
       (offer.load * context_.load_scale - relay->usual_load) / (first ? 1 : kOffersInUsualLoad);
@@ -244,7 +248,8 @@ std::vector<Peer> RelayPool::hubs(Instant now, const std::vector<Peer>& gateways
     if (may_serve(peer)) hubs.push_back(peer);
   }
   std::ranges::stable_sort(hubs, {}, [&](Peer peer) {
-    return context_.distance(peer) - (relays_.find(peer) ? kHubLoyalty : 0ms);
+    return context_.distance(peer) + from_ms(kMsOfStragglingHub * context_.stragglers().level(peer)) -
+           (relays_.find(peer) ? kHubLoyalty : 0ms);
   });
   hubs.resize(std::min(hubs.size(), kHubs));
   for (const Peer gateway : gateways) {
@@ -282,8 +287,10 @@ void RelayPool::review(Instant now) {
   for (Relay& relay : relays_) {
     const LinkView& link = context_.mesh.link(relay.peer);
     const bool alive = relay.is_alive(now, link) && !has_failed(now, relay.peer);
+    const double promptness = std::pow(kWeightOfStraggler, context_.stragglers().level(relay.peer));
     relay.weight = alive ? weight_of(relay, context_.load_scale) *
-                               std::exp(-context_.excess_loss(relay.peer) / kLossPerE)
+                               std::exp(-context_.excess_loss(relay.peer) / kLossPerE) *
+                               static_cast<float>(promptness)
                          : 0;
     // However small its weight, it would still be drawn for those that no other relay can reach.
     if (relay.offer.queue > 2 * queue_ + kCloggedBeyond) relay.weight = 0;

@@ -195,6 +195,7 @@ void Router::handle_gone(Peer peer) {
   }
   std::erase_if(context_.outbox, [&](const Letter& letter) { return letter.to == peer; });
   context_.failures.forget(peer);
+  context_.stragglers().forget(peer);
   watchdog_.forget(peer);
   gateways_.forget(peer);
   crossings_.forget(peer);
@@ -214,6 +215,7 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
     hold_choices_until_ = now + kThaw;
   }
   context_.uplink = uplink;
+  context_.uplink.lag = context_.stragglers().own_lag();
   context_.uplink.load = std::max(uplink.load, static_cast<float>(reserved_for(context_.crossing_load)));
   const bool quick = quick_.due(now);
   if (quick) context_.streams.prefetch_values();
@@ -259,7 +261,7 @@ void Router::inform_governor(Instant now) {
   const Duration datagram_takes = std::max(mesh.self().strength, kSlowestLine).time_for(kMaxDatagramBytes);
   governor.observe(now, std::move(queues), datagram_takes);
   governor.set_scale(context_.streams.size(), mesh.members().size());
-  context_.failures.set_lateness(governor.lateness());
+  context_.failures.set_lateness(governor.shared_lateness());
   if (governor.poll_drained()) mesh.forget_losses();
 }
 

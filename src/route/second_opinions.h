@@ -25,7 +25,7 @@ class SecondOpinions {
   enum class Lack : uint8_t { none, some, all };
   Lack lack_of(Instant now, const StreamRoute& stream) const;
   // An upstream that sends nothing is then left all the same, but is not held to have cheated.
-  bool all_are_late() const { return context_.governor().lateness() > kTooLateToJudge; }
+  bool all_are_late() const { return context_.governor().shared_lateness() > kTooLateToJudge; }
   bool has_excuse(const StreamRoute& stream) const;
   bool is_excused(Instant now, const StreamRoute& stream) const;
   bool is_flowing(Instant now, const StreamRoute& stream, FrameNumber from) const;

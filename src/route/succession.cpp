@@ -13,6 +13,9 @@ constexpr size_t kMostDependentsMerged = 160;
 // Two gateways merge unless the one that would stay is clearly dearer.
 constexpr double kTwinMayCost = 1.3;
 constexpr Cost kTwinMayAdd = 0.04;
+constexpr double kTwinMayStraggle = 0.3;
+// Enough that a straggler hands over half of its streams at each review.
+constexpr Cost kCostOfStraggling = 0.6;
 constexpr Duration kHandoverLasts = 2s;
 // A gateway with more subscribers than it can serve itself costs them a relay's detour. This much, for each
 // time that their demand would fill its uplink.
@@ -57,6 +60,11 @@ void put_in_turn(std::vector<Advert::Entry>& entries, const FlatMap<StreamId, St
   std::ranges::stable_sort(entries, std::greater{}, [&](const Advert::Entry& entry) {
     return std::pair{routes.find(entry.stream)->next_frame > 0, weight[entry.stream]};
   });
+}
+
+// From -1 to 1.
+double straggling_beyond(const Stragglers& stragglers, Peer other) {
+  return stragglers.own_level() - stragglers.level(other);
 }
 
 }  // namespace
@@ -144,7 +152,9 @@ std::optional<RunTag> Succession::choose_deputy() const {
 // Another gateway for the same stream in the same place, to which this one should yield.
 std::optional<Peer> Succession::senior_twin(const StreamRoute& stream) const {
   const auto twin = gateways_.incumbent(stream);
-  if (!twin || !context_.is_near(twin->peer)) return std::nullopt;
+  if (!twin || !context_.is_near(twin->peer) ||
+      straggling_beyond(context_.stragglers(), twin->peer) < -kTwinMayStraggle)
+    return std::nullopt;
   const Reach audience = usual_reach(context_.mesh, stream);
   const PathTerms here{.price = price_of(stream.quote, audience)};
   const PathTerms there{.price = price_of(gateways_.likely_quote(twin->peer), audience)};
@@ -176,7 +186,8 @@ Cost Succession::gain_of_handover(const StreamRoute& stream, Peer standby, Rate 
   const Duration detour = std::max(context_.distance(standby) - context_.nearest(), Duration{});
   return gain_of(path(stream.quote, demand / context_.uplink.capacity, {}),
                  path(there, gateways_.demand_of(standby) + stream.demand() / strength, detour),
-                 context_.deadline);
+                 context_.deadline) +
+         kCostOfStraggling * straggling_beyond(context_.stragglers(), standby);
 }
 
 void Succession::advertise() {
@@ -184,7 +195,8 @@ void Succession::advertise() {
                 .relays_load = static_cast<float>(pool_.priced_load_for(Reach::cone)),
                 .demand = static_cast<float>(context_.demand() /
                                              std::max(context_.uplink.capacity, Rate::from_kbps(1))),
-                .closed = context_.closed()};
+                .closed = context_.closed(),
+                .lag = context_.uplink.lag};
   for (const StreamRoute& stream : context_.streams) {
     const bool lost = !stream.feeding() && stream.source_lost_at != kLongAgo;
     const bool distributes =
@@ -196,7 +208,9 @@ void Succession::advertise() {
                               stream.quote.overhead, stream.on_trunk()});
   }
   if (advert.streams.size() > kSurelyAdvertised) put_in_turn(advert.streams, context_.streams);
-  if (advert.streams.empty() && advert.demand == 0 && !advert.closed) return;
+  // A straggler that has shed all its streams must not be nominated again.
+  const bool warns = advert.closed || context_.stragglers().own_level() > 0;
+  if (advert.streams.empty() && advert.demand == 0 && !warns) return;
 
   std::vector<Peer> hearers;
   const Duration radius = context_.nearest() + kAdvertRadiusBeyondNearest;

@@ -37,7 +37,7 @@ void Watchdog::check(Instant now) {
   const Instant checked_before = std::exchange(checked_at_, now);
   const Governor& governor = context_.governor();
   allowance_ = std::max(context_.failures.allowance(now),
-                        from_ms(to_ms(governor.shared_queue()) * governor.lateness()));
+                        from_ms(to_ms(governor.shared_queue()) * governor.shared_lateness()));
   for (const StreamRoute& stream : context_.streams) {
     const std::optional<Upstream>& upstream = stream.upstream;
     if (upstream && upstream->delivered_at >= checked_before)

@@ -9,8 +9,12 @@ struct AGovernor : testing::Test {
   AGovernor() { governor.set_scale(44, 600); }
 
   void pass(Duration time, Duration queue, Duration datagram_takes = 1ms) {
-    for (const Instant end = now + time; now < end; now += 20ms)
+    for (const Instant end = now + time; now < end; now += 20ms) {
       governor.observe(now, std::vector(12, queue), datagram_takes);
+      Stragglers& stragglers = governor.stragglers();
+      for (const Peer peer : {Peer{1}, Peer{2}, Peer{3}})
+        stragglers.hear(now, peer, others_lag.value_or(stragglers.own_lag()));
+    }
   }
 
   // To a part that asks as often as it is granted.
@@ -28,6 +32,7 @@ struct AGovernor : testing::Test {
   }
 
   Instant now = Instant{} + 1h;
+  std::optional<Duration> others_lag;  // the same as this node's, unless given
   Counters counters;
   Governor governor{counters};
 };
@@ -81,6 +86,50 @@ TEST_F(AGovernor, LetsANodeWithARestlessQueueLeaveBadUpstreams) {
     ASSERT_EQ(governor.lateness(), 1);
     EXPECT_GE(granted_in(1s, 100ms, Cause::escape), 1);
   }
+}
+
+TEST_F(AGovernor, HoldsNothingBackForAQueueThatOthersDoNotHave) {
+  others_lag = 2ms;
+  turn_late();
+  pass(1s, 100ms);
+  EXPECT_EQ(governor.lateness(), 1);
+  EXPECT_EQ(governor.shared_lateness(), 0);
+  EXPECT_EQ(granted_in(20ms, 100ms, Cause::escape), 22);
+}
+
+TEST_F(AGovernor, TakesANewQueueForSharedUntilOthersHaveHadTimeToReport) {
+  others_lag = 2ms;
+  turn_late();
+  pass(400ms, 100ms);
+  EXPECT_EQ(governor.shared_lateness(), 1);
+  EXPECT_EQ(governor.stragglers().own_level(), 0);
+}
+
+TEST_F(AGovernor, StragglesWhileItAloneIsLateAndForUnderTenSecondsMore) {
+  others_lag = 2ms;
+  pass(10s, 2ms);
+  pass(60s, 200ms);
+  EXPECT_EQ(governor.stragglers().own_level(), 1);
+  pass(3s, 2ms);
+  EXPECT_EQ(governor.stragglers().own_level(), 1);
+  pass(7s, 2ms);
+  EXPECT_EQ(governor.stragglers().own_level(), 0);
+}
+
+TEST_F(AGovernor, FindsNoStragglerWhereAllAreLate) {
+  pass(10s, 30ms);
+  EXPECT_EQ(governor.stragglers().own_level(), 0);
+  EXPECT_EQ(governor.stragglers().level(Peer{1}), 0);
+}
+
+TEST_F(AGovernor, BelievesAStragglerOnlyWhileItKeepsSayingSo) {
+  pass(10s, 3ms);
+  governor.stragglers().hear(now, Peer{9}, 20ms);
+  pass(1s, 3ms);
+  EXPECT_EQ(governor.stragglers().level(Peer{9}), 1);
+  EXPECT_EQ(governor.stragglers().level(Peer{1}), 0);
+  pass(1s, 3ms);
+  EXPECT_EQ(governor.stragglers().level(Peer{9}), 0);
 }
 
 TEST_F(AGovernor, LetsALateNodeAnnounceItselfInASmallMeeting) {

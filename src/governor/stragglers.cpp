@@ -1,0 +1,56 @@
+#include "governor/stragglers.h"
+
+#include <utility>
+#include <vector>
+
+#include "base/ramp.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr Duration kCompareEvery = 100ms;
+constexpr Duration kReportLasts = 1300ms;  // outlasts one lost advert
+// What a healthy call's own bursts add.
+constexpr Duration kLeastUsual = 3ms;
+// Times the usual lag. By a difference, noise would single members out whenever all have long queues.
+constexpr double kStragglesFrom = 1.5;
+constexpr double kStragglesAt = 3;
+
+}  // namespace
+
+void Stragglers::observe(Instant now, Duration own_queue, Duration common_queue) {
+  const Duration elapsed = now - std::max(std::exchange(observed_at_, now), now - kCompareEvery);
+  own_.add(elapsed, own_queue);
+  common_.add(elapsed, common_queue);
+  if (now - kCompareEvery >= compared_at_) compare(now);
+}
+
+void Stragglers::compare(Instant now) {
+  compared_at_ = now;
+  std::shift_right(recent_.begin(), recent_.end(), 1);
+  recent_.front() = {own_.value(), common_.value()};
+  lasting_ = {std::ranges::min(recent_, {}, &Lags::own).own,
+              std::ranges::min(recent_, {}, &Lags::common).common};
+
+  reports_.erase_if([&](const Report& report) { return now - report.at > kReportLasts; });
+  std::vector<Duration> lags{own_.value()};
+  for (const Report& report : reports_) lags.push_back(report.lag);
+  const auto quartile = lags.begin() + std::ssize(lags) / 4;
+  std::ranges::nth_element(lags, quartile);
+  usual_ = *quartile;
+}
+
+void Stragglers::forget(Peer peer) {
+  reports_.erase_if([&](const Report& report) { return report.peer == peer; });
+}
+
+double Stragglers::level(Peer peer) const {
+  const Report* report = reports_.find(peer);
+  return report ? level_at(report->lag) : 0;
+}
+
+double Stragglers::level_at(Duration lag) const {
+  return ramp(to_ms(lag) / to_ms(std::max(usual_, kLeastUsual)), kStragglesFrom, kStragglesAt);
+}
+
+}  // namespace tidemesh
