@@ -31,7 +31,8 @@ toml::table draw_group(Dice& dice, const std::string& name, double warmup_s) {
 }
 
 // Half of the time the busiest peer, which is likely to be a host, dies at the same moment.
-void add_accident(Dice& dice, const toml::table& group, double at_s, toml::array& events) {
+void add_accident(Dice& dice, const toml::table& group, double at_s, toml::table& scenario) {
+  toml::array& events = *scenario.emplace<toml::array>("event").first->second.as_array();
   const auto count = static_cast<int>(dice.count(1, *group["count"].value<size_t>()));
   const std::string_view action = dice.one_of({"move", "move", "crash", "pause"});
   toml::table event{{"at_s", at_s},
@@ -55,12 +56,10 @@ std::string add_guests(std::string_view scenario, uint64_t seed) {
   for (toml::node& camera : *table["camera"].as_array()) {
     if (dice.chance(0.7)) camera.as_table()->insert("thumbnail_kbps", 50);
   }
-  table.insert("event", toml::array{});  // unless it has some already
   for (size_t left = dice.count(1, 3); left > 0; --left) {
     toml::table group = draw_group(dice, "guests" + std::to_string(left), warmup_s);
     if (dice.chance(0.5))
-      add_accident(dice, group, std::round(dice.between(warmup_s, duration_s - 10)),
-                   *table["event"].as_array());
+      add_accident(dice, group, std::round(dice.between(warmup_s, duration_s - 10)), table);
     table["group"].as_array()->push_back(std::move(group));
   }
   return (std::ostringstream{} << table << '\n').str();
