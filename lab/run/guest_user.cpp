@@ -19,6 +19,7 @@ GuestUser::GuestUser(const Scenario& scenario, const Cast& cast, PeerIndex peer,
       desk_(desk),
       random_(scramble(scenario.seed ^ kGuestDraws) + peer),
       identity_(draw_seed(random_)),
+      certificate_(identity_),
       application_(scenario, cast, peer, notes_, options_) {}
 
 void GuestUser::open_page(Disk disk, std::string_view invitation) {
@@ -26,7 +27,7 @@ void GuestUser::open_page(Disk disk, std::string_view invitation) {
   invitation_ = Invitation::parse(invitation).value_or(invitation_);
   awake_from_ = true_time();
   const auto connect = [this](const guest::Door& door) {
-    return std::make_unique<WebrtcConnection>(invitation_, door, random_());
+    return std::make_unique<WebrtcConnection>(invitation_, certificate_, door, random_());
   };
   connections_.emplace(connect, spec_.udp_blocked);
   browser_.emplace(*connections_, identity_, random_(), invitation_, spec_.name, clock_.reading(awake_from_));

@@ -4,6 +4,7 @@
 #include "run/user.h"
 #include "sim/application.h"
 #include "sim/browser.h"
+#include "webrtc/dtls.h"
 
 namespace tidemesh::lab {
 
@@ -39,6 +40,8 @@ class GuestUser {
   User::Desk& desk_;
   Random random_;
   Seed identity_;
+  const webrtc::Certificate
+      certificate_;  // a browser makes one for each connection, which takes milliseconds
   Invitation invitation_;
   cue::Watching watching_;
   std::optional<Watch> watch_sent_;

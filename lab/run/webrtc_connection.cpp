@@ -1,7 +1,6 @@
 #include "run/webrtc_connection.h"
 
 #include "base/check.h"
-#include "sim/machine.h"
 #include "webrtc/endpoint.h"
 
 namespace tidemesh::lab {
@@ -20,14 +19,15 @@ bool fill(Datagram& out, const Address& to, ByteView bytes) {
 
 }  // namespace
 
-WebrtcConnection::WebrtcConnection(const Invitation& invitation, const guest::Door& door, uint64_t seed)
+WebrtcConnection::WebrtcConnection(const Invitation& invitation, const webrtc::Certificate& certificate,
+                                   const guest::Door& door, uint64_t seed)
     : PeerConnection(door),
       random_(seed),
       deadline_(invitation.deadline),
       username_(webrtc::ufrag_for(seed, door.via.empty() ? std::nullopt : std::optional{door.run}) + ":page"),
       password_(webrtc::Endpoint::password_of(invitation.secret)),
-      certificate_(draw_seed(random_)),
-      dtls_(certificate_, webrtc::Dtls::Role::client) {}
+      fingerprint_(certificate.fingerprint()),
+      dtls_(certificate, webrtc::Dtls::Role::client) {}
 
 void WebrtcConnection::handle_datagram(Instant now, const Address& from, ByteView bytes) {
   if (Reader in{bytes}; webrtc::read16(in) == kBindingSuccess) {

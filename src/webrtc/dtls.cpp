@@ -97,6 +97,7 @@ Dtls::Dtls(const Certificate& certificate, Role role) : ssl_(SSL_new(certificate
   if (role == Role::server) {
     SSL_set_accept_state(ssl_.get());
   } else {
+    SSL_set1_groups_list(ssl_.get(), "X25519:P-256:P-384");  // as browsers offer them
     SSL_set_connect_state(ssl_.get());
     SSL_do_handshake(ssl_.get());
   }
