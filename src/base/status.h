@@ -63,6 +63,8 @@ struct MemberStatus {
   std::string name;
   bool camera = false;
   bool microphone = false;
+
+  bool operator==(const MemberStatus&) const = default;
 };
 
 enum class StreamState : uint8_t {

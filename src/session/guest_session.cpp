@@ -46,7 +46,8 @@ Bytes GuestSession::poll(Instant now) {
   std::vector<api::Notice> notices = follower_->poll(now, meeting, &*guest);
   if (std::exchange(version_, meeting.version()) != version_ || now >= status_at_) {
     status_at_ = now + kStatusSpacing;
-    notices.push_back(api::Members{node_.members(&*guest)});
+    if (std::vector<MemberStatus> members = node_.members(&*guest); members != members_)
+      notices.push_back(api::Members{members_ = std::move(members)});
     Status status;
     for (const auto& [source, track] : node_.guests().shed_for(id_))
       status.streams.push_back({source, track, StreamState::shed});

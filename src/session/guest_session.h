@@ -1,9 +1,9 @@
 #pragma once
 
 #include "client/codec.h"
-#include "session/meeting_follower.h"
 #include "guest/guests.h"
 #include "node/node.h"
+#include "session/meeting_follower.h"
 #include "webrtc/sctp.h"
 
 namespace tidemesh {
@@ -26,7 +26,8 @@ class GuestSession {
   Node& node_;
   guest::GuestId id_;
   std::optional<MeetingFollower> follower_;
-  std::map<uint8_t, Bytes> told_;  // the last notice of each type
+  std::map<uint8_t, Bytes> told_;      // the last notice of each type
+  std::vector<MemberStatus> members_;  // as last told; comparing is far cheaper than writing them out
   Allowance allowance_;
   Instant lobby_at_ = kLongAgo;
   Instant status_at_ = kLongAgo;
