@@ -248,6 +248,10 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     Trace& trace = traces_.emplace_back();
     for (const Entry* entry : entries) trace.ids.push_back(entry->id);
     trace.last = *entries.back();
+    // A first appointment is the same entry each time that it is given.
+    for (size_t member = 0; member < kMembers && item.appoints; ++member)
+      item.on[member] = item.ever_on[member] =
+          !std::ranges::search(at(member).disk, trace.last.signature).empty();
     trace.obeyed_since.fill(kNever);
     seats_[item.by].unconfirmed.push_back(history_.items.size());
     history_.items.push_back(std::move(item));
@@ -579,12 +583,24 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     own.chairs = chairs_at(member);
     own.chat = chat_at(meeting(member));
     const std::vector<Entry> words = words_on_visits(member);
-    for (const Attendee& each : meeting(member).attendance()) {
+    const std::vector<Attendee> rows = meeting(member).attendance();
+    std::set<std::string> joined;
+    for (const Attendee& each : rows) {
       const auto word = std::ranges::find_if(words, [&](const Entry& entry) {
         return entry.author == each.id && entry.as<Attended>()->arrived == each.arrived;
       });
       own.visits.push_back(word == words.end() ? "made up" : name_of_visit(*word));
       own.attendance.push_back(fmt::format("{} {} {}", own.visits.back(), each.arrived, each.left));
+      // A run that was long alone begins another visit, which shares the row if nobody saw it go.
+      for (const Entry& later : word == words.end() ? std::vector<Entry>{} : words) {
+        const Attended &first = *word->as<Attended>(), &next = *later.as<Attended>();
+        if (next.run == first.run && next.visit > first.visit &&
+            next.arrived > each.arrived + kLongestAbsence && (each.left == 0 || next.arrived < each.left))
+          joined.insert(name_of_visit(later));
+      }
+    }
+    for (const std::string& name : joined) {
+      if (!contains(own.visits, name)) own.visits.push_back(name);
     }
     return own;
   }
