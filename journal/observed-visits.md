@@ -43,9 +43,12 @@ Lists are still rebuilt whole, but at most once in 50 µs for each name. That bo
 
 A node says in its announcement whether anybody has joined at it, because one that waits at the door can publish nothing else. A client that sends, watches or chats joins by doing so: programs that know nothing of `join` go on working, and nobody watches unlisted.
 
-The panel used to say that those who *were* in can come back through a lock, but a goodbye before the lock ends that. The words were changed, not the rule: doubt must let nobody in.
+A stay first lasted as long as the program, so somebody who had pressed *Leave*, or had only sat in the lobby, passed a later lock. It now runs from *Join* to *Leave* too. Such a node still gets a badge, for no stay, since the guests that it hosts must be rooted.
+
+Somebody who restarted as the door was locked was turned away, unseen. To let them in would let in whoever stops with Ctrl-C, whom 0.2.0 put out. So a goodbye says whether anybody pressed *Leave*. If nobody did, and the lock follows within five minutes, they wait at the door and the chairs are told why.
+
+A relay needed no new word in its announcement to be seen at the door: it passes for a person until it is admitted.
 
 ## Left
 
-- A relay that is started by a command counts as a person. If it did not, no chair would see it wait at the door.
 - A guest's ticket is still an entry of its own, which all members get.

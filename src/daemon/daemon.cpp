@@ -270,6 +270,7 @@ class Daemon {
   asio::io_context io_{1};
   StopRequests stop_requests_{io_, [this] {
                                 ++stops_;
+                                loop_.node().meeting().note_stop();
                                 loop_.leave();
                               }};
   asio::steady_timer chores_{io_};
@@ -307,7 +308,8 @@ Result<> run_node(const NodeOptions& options) {
   if (!folder) return tl::unexpected{folder.error()};
   Result<ChosenMeeting> meeting = choose_meeting(options, *folder);
   if (!meeting) return tl::unexpected{meeting.error()};
-  meeting->config.joined = !options.waits_for_join;
+  meeting->config.joined = !options.waits_for_join && !options.is_relay;
+  meeting->config.is_relay = options.is_relay;
   meeting->config.read_history = folder->open_history(meeting->invitation);
   std::this_thread::sleep_for(folder->load_cap_debt().wait(api_now()));
   Result<UdpSocket> socket = UdpSocket::open(options.listen);

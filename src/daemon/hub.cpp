@@ -34,6 +34,7 @@ void Hub::deliver(const Event& event) {
 void Hub::flush() {
   if (host_.now() >= visit_ends_at_) {
     visit_ends_at_ = kNever;
+    node_.meeting().note_stop();
     node_.meeting().set_joined(host_.now(), false);
   }
   for (ApiSession* session : sessions_) session->flush();

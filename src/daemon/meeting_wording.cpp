@@ -20,6 +20,7 @@ std::string describe_doubt(const std::string& doubt) {
   if (doubt == "roll_missing") return "the list of those who were in has not arrived";
   if (doubt == "dated_after") return "a clock says that the order came first, and it may be wrong";
   if (doubt == "said_goodbye") return "left before hearing of the order";
+  if (doubt == "was_restarting") return "was in until just before the order, and may have been restarting";
   if (doubt == "unvouched") return "seen only by others who have to be admitted";
   return "the word of having been in came too late";
 }

@@ -49,6 +49,9 @@ struct NodeOptions {
   // flag; journal/guests.md is about hosting.
   size_t most_guests = SIZE_MAX;
   Duration batch = kUsualBatch;
+  // --relay keeps a machine that only lends its upload out of the people and the attendance, which is no gain
+  // to measure. Off, because most nodes have a person. Use it in a service. See journal/observed-visits.md.
+  bool is_relay = false;
 
   bool page = true;
   bool waits_for_join = false;  // it was started from the start page, so its person is still in the lobby

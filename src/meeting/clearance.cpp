@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMostClosingsSeen = 24;
 // Made-up keys can give each other any number of badges. An honest chain takes a few dozen.
 constexpr size_t kMostBadgesTried = 2048;
+// A computer that installs an update is back by then.
+constexpr Date kLongestRestart = 5 * 60'000;
 
 bool names_any(const std::vector<EntryId>& names, const std::vector<const Entry*>& closings) {
   return std::ranges::any_of(closings, [&](const Entry* each) { return contains(names, each->name()); });
@@ -125,10 +127,17 @@ Clearance::Found Clearance::look_up(const Chain& chain, const Fingerprint& name)
 Stay Clearance::last_stay_over(const Chain& chain, const Found& own) {
   const Entry* goodbye = chain.back()->subject() == kDoor ? log_.badges().goodbye_of(name_) : nullptr;
   if (!goodbye || names_any(goodbye->as<Goodbye>()->knew, chain)) return own.row.over;
+  const Goodbye& word = *goodbye->as<Goodbye>();
+  const Date closed = orders_.date_of(*chain.back());
+  if (word.was_stopped && word.date <= closed && closed < word.date + kLongestRestart &&
+      (own.row.in != 0 || own.row.over == goodbye->stamp)) {
+    note(goodbye);
+    doubt_ = Doubt::was_restarting;
+  }
   // An amendment that repeats it settles no doubt.
   if (goodbye->stamp <= own.row.over && (own.row.in == 0 || goodbye->stamp < own.row.in)) return own.row.over;
   note(goodbye);
-  if (goodbye->as<Goodbye>()->date > orders_.date_of(*chain.back())) doubt_ = Doubt::said_goodbye;
+  if (word.date > closed) doubt_ = Doubt::said_goodbye;
   return std::max(goodbye->stamp, own.row.over);
 }
 
@@ -240,7 +249,7 @@ Clearance::Late Clearance::find_late_badge(const Chain& chain, const Found& own,
   for (size_t next = 0; next < steps.size(); ++next) {
     for (const BadgeBook::Badge& badge : log_.badges().badges_of(steps[next].name)) {
       if (++tried > kMostBadgesTried) return {};
-      if (!badge.given || badge.given->stay <= steps[next].found.row.over ||
+      if (!badge.given || badge.given->stay <= std::max(steps[next].found.row.over, kNoStay) ||
           seen.contains(badge.issuer->name))
         continue;
       Doubt doubt = Doubt::unvouched;

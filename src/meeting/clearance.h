@@ -10,11 +10,12 @@ inline constexpr Date kLongestMeeting = 12 * kHour;
 // Why somebody has to be admitted who may well have been in at a closing.
 enum class Doubt : uint8_t {
   none,
-  roll_missing,  // its page of the roll has not come, and no badge stands in for it
-  dated_after,   // a clock dates its coming after the closing, and no stopwatch has settled that
-  said_goodbye,  // before it had heard of the closing
-  unvouched,     // only others who have to be admitted saw it
-  heard_late,    // its badge came after the chair had heard its issuer out
+  roll_missing,    // its page of the roll has not come, and no badge stands in for it
+  dated_after,     // a clock dates its coming after the closing, and no stopwatch has settled that
+  said_goodbye,    // before it had heard of the closing
+  unvouched,       // only others who have to be admitted saw it
+  heard_late,      // its badge came after the chair had heard its issuer out
+  was_restarting,  // its program or its tab was stopped just before the closing
 };
 
 // Whether one key clears the closings, by their rolls, by a late badge or by a ticket. It does not ask

@@ -17,6 +17,7 @@ struct Config {
   std::string title;                  // for a chair to give the meeting, if that turns out to have none
   std::vector<Seed> earlier_tickets;  // of the links that this node has had, the latest first
   bool joined = true;                 // or else it only relays, until Meeting::set_joined()
+  bool is_relay = false;  // it waits at the door, and stays in through a lock, though nobody has joined at it
   // That part of the history's file, or as much as there is. It is called only while the meeting is made.
   // A host that gives none, such as the simulator, is handed the history with the log's records.
   std::function<Bytes(uint64_t offset, size_t length)> read_history{};

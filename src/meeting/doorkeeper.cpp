@@ -44,19 +44,20 @@ bool may_extend(const Badges& last, const Badges& next) {
 }  // namespace
 
 Doorkeeper::Doorkeeper(const Log& log, const Mesh& mesh, const Stopwatch& ages, Publish publish, Instant now,
-                       Date today)
+                       Date today, bool has_stay)
     : log_(log),
       mesh_(mesh),
       ages_(ages),
       publish_(std::move(publish)),
       random_(static_cast<uint32_t>(mesh.self().run) + 2),
       started_at_(now),
-      own_stay_(today),
+      own_stay_(std::max(today, kNoStay + 1)),
+      has_stay_(has_stay),
       own_name_(veil_of(log.key(), mesh.self().id)) {}
 
 // The date makes a good first guess, since an empty disk knows of no earlier stay.
 void Doorkeeper::follow_own_stay() {
-  const Entry* goodbye = has_left_ ? nullptr : log_.badges().goodbye_of(own_name_);
+  const Entry* goodbye = has_stay_ && !has_left_ ? log_.badges().goodbye_of(own_name_) : nullptr;
   if (!goodbye || goodbye->stamp < own_stay_ || goodbye->stamp == kLatestStamp) return;
   own_stay_ = goodbye->stamp + 1;
   issuers_.clear();
@@ -77,7 +78,7 @@ void Doorkeeper::note(Instant now, const Member& member, const Summary& theirs) 
 }
 
 void Doorkeeper::describe(const PeerId& to, Summary& own) const {
-  own.stay = own_stay_;
+  own.stay = stay();
   own.wants_badge = issuers_.contains(to) && !issuers_.at(to).has_given;
   own.gives_badge = asking_.contains(to);
 }
@@ -111,11 +112,18 @@ std::optional<Peer> Doorkeeper::take_issuer_to_ask(const Moment& at) {
   return best;
 }
 
+// Its announcement tells of a Join sooner than its next summary does.
+Stay Doorkeeper::stay_of(const Member& member) const {
+  const auto told = told_.find(member.run);
+  if (told != told_.end() && told->second != kNoStay) return told->second;
+  return member.relays_only ? kNoStay : 0;
+}
+
 std::map<PeerId, Stay> Doorkeeper::served() const {
-  std::map<PeerId, Stay> served{{mesh_.self().id, own_stay_}};
+  std::map<PeerId, Stay> served{{mesh_.self().id, stay()}};
   for (const Peer peer : mesh_.linked()) {
     const Member& member = mesh_.member(peer);
-    served.emplace(member.id, told_.contains(member.run) ? told_.at(member.run) : 0);
+    served.emplace(member.id, stay_of(member));
   }
   served.insert(guests_.begin(), guests_.end());
   return served;
@@ -185,7 +193,8 @@ void Doorkeeper::sign_needed(const Moment& at) {
   const std::vector<EntryId> in_force = orders_at_the_door(log_);
   std::vector<Note*> needed;
   for (Note& note : notes_ | std::views::values | std::views::join) {
-    if (note.stay == 0 || (note.signed_as && *note.signed_as < started(at) + kLeastCorrection)) continue;
+    if (note.stay <= kNoStay || (note.signed_as && *note.signed_as < started(at) + kLeastCorrection))
+      continue;
     if (note.under == in_force || !is_closed(log_)) continue;
     const Standing standing = standing_of(log_, note.id, at.date);
     const auto is_older = [&](EntryId order) {
@@ -278,7 +287,7 @@ void Doorkeeper::register_newcomers(const Moment& at, bool all) {
         if (badge.entry->as<Register>())
           registered += badge.issuer->id == self ? kEnoughVouchers : badge.issuer->is_rooted;
       }
-      if (registered < kEnoughVouchers) names.push_back(given.name);
+      if (registered < kEnoughVouchers && given.stay != kNoStay) names.push_back(given.name);
     }
   }
   sort_unique(names);
@@ -299,15 +308,32 @@ void Doorkeeper::note_old_visitors(Instant now, const std::set<PeerId>& visitors
   if (!page.listed.empty()) write(now, own_stay_, std::move(page));
 }
 
-void Doorkeeper::say_goodbye(const Moment& at) {
+void Doorkeeper::begin_stay(const Moment& at) {
+  if (has_left_) return;
+  has_stay_ = true;
+  own_stay_ = std::max(own_stay_ + 1, at.date);
+  follow_own_stay();
+  issuers_.clear();
+  ask_at_ = at.now;
+}
+
+void Doorkeeper::close(const Moment& at, bool was_stopped) {
   flush(at);
   if (std::exchange(has_left_, true)) return;
   register_newcomers(at, true);
+  // It goes on telling of the stay that has ended, since it is still listed as a person.
+  const bool had_stay = has_stay_;
+  end_stay(at, was_stopped);
+  has_stay_ = had_stay;
+}
+
+void Doorkeeper::end_stay(const Moment& at, bool was_stopped) {
+  if (!std::exchange(has_stay_, false)) return;
   // A clock that has been set back can have numbered this stay below one that ended in a crash.
   for (const BadgeBook::Badge& badge : log_.badges().badges_of(own_name_)) {
     if (badge.given && badge.given->stay <= kLatestDate) own_stay_ = std::max(own_stay_, badge.given->stay);
   }
-  write(at.now, own_stay_, Goodbye{at.date, closings_cleared(log_, mesh_.self().id, at.date)});
+  write(at.now, own_stay_, Goodbye{at.date, closings_cleared(log_, mesh_.self().id, at.date), was_stopped});
 }
 
 void Doorkeeper::write(Instant now, Stamp earliest, Body body) {

@@ -15,7 +15,7 @@ class Doorkeeper {
  public:
   using Publish = std::function<void(Instant now, Entry entry)>;
   Doorkeeper(const Log& log, const Mesh& mesh, const Stopwatch& ages, Publish publish, Instant now,
-             Date today);
+             Date today, bool has_stay);
 
   // For each summary that comes, and each that leaves.
   void note(Instant now, const Member& from, const Summary& theirs);
@@ -42,7 +42,11 @@ class Doorkeeper {
   std::optional<Peer> take_issuer_to_ask(const Moment& at);
   // Signs all that is owed, however little.
   void flush(const Moment& at);
-  void say_goodbye(const Moment& at);
+  void begin_stay(const Moment& at);
+  // With a goodbye. The node may go on relaying.
+  void end_stay(const Moment& at, bool was_stopped);
+  // The node stops.
+  void close(const Moment& at, bool was_stopped);
   // Itself, its links and its guests.
   std::map<PeerId, Stay> served() const;
 
@@ -57,6 +61,8 @@ class Doorkeeper {
     std::optional<Date> signed_as{};  // Badges::started, if it has been
   };
 
+  Stay stay() const { return has_stay_ ? own_stay_ : kNoStay; }
+  Stay stay_of(const Member& member) const;
   void follow_own_stay();
   void note_service(const Moment& at, const PeerId& id, Stay stay, bool is_guest);
   void sign_due(const Moment& at, bool all);
@@ -75,7 +81,8 @@ class Doorkeeper {
   Publish publish_;
   Random random_;
   Instant started_at_;
-  Stay own_stay_;
+  Stay own_stay_;  // the latest
+  bool has_stay_;
   Fingerprint own_name_;
   std::map<RunTag, Stay> told_;  // by its links
   std::set<PeerId> asking_;

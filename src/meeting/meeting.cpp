@@ -48,10 +48,13 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       visits_(history_, mesh, now),
       order_custody_(log_, mesh, outbox_),
       author_(identity, invitation.ticket, std::move(config.earlier_tickets), log_, mesh, replicator_),
-      doorkeeper_(log_, mesh, outbox_.ages(), publisher(), now, config.date),
+      doorkeeper_(log_, mesh, outbox_.ages(), publisher(), now, config.date,
+                  config.joined || config.is_relay),
       chair_(identity, log_, mesh, publisher()),
       countersigner_(log_, mesh, chair_, publisher()),
       amender_(log_, mesh, chair_),
+      is_joined_(config.joined),
+      is_relay_(config.is_relay),
       date_set_at_(now),
       date_set_(config.date),
       today_(config.date),
@@ -62,7 +65,6 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       [this](Peer to, Summary& own) { doorkeeper_.describe(mesh_.member(to).id, own); });
   log_.set_dates(today_, today_);
   load_records(config.saved, log_);
-  mesh_.set_relays_only(now, !config.joined);
   taken_at_ = log_.version();
   for (const Entry* order : log_.by_id(Section::orders) | std::views::values) {
     if (order->as<Closing>()) outbox_.ages().note(now, order->id, {});
@@ -245,6 +247,7 @@ void Meeting::review_admission(Instant now) {
   badges_followed_ = log_.hash(Section::badges);
   const Standing standing = standing_by(mesh_.self().id, certificate_date());
   floor_changed_ |= std::exchange(own_standing_, standing) != standing;
+  announce_role(now);
   replicator_.freshness().follow_admission(now, is_admitted());
   mesh_.set_admission(now, [this](const PeerId& id) { return this->standing(id) == Standing::admitted; });
   quiet_rebuilding_.is_stale = true;
@@ -294,7 +297,7 @@ tl::unexpected<Error> Meeting::why_silenced(Track own) const {
 }
 
 void Meeting::leave(Instant now) {
-  doorkeeper_.say_goodbye(door_moment(now));
+  doorkeeper_.close(door_moment(now), was_stopped_);
   visits_.close(history_moment(now));
   history_.handover().begin(now);
   follow_log(now);

@@ -79,7 +79,9 @@ class Meeting {
   Result<EntryId> act(Instant now, const Action& action);
   // Whether a person takes part at this node. Otherwise it only relays, and hosts guests.
   void set_joined(Instant now, bool joined);
-  bool is_joined() const { return !mesh_.self().relays_only; }
+  bool is_joined() const { return is_joined_; }
+  // This visit is about to end because the program or its page was stopped, which may be only to restart it.
+  void note_stop() { was_stopped_ = true; }
   // Any kind but a hand, which a chair can lower too and so is an action.
   void set_signal(Instant now, Signal::Kind kind, bool on);
   Result<> import_organiser_key(Instant now, const Seed& key);
@@ -177,6 +179,7 @@ class Meeting {
   Standing standing_by(const PeerId& id, Date today) const;
   void add_orders_to(View& view, const Member* guest, bool inside) const;
   bool serves_members() const;
+  void announce_role(Instant now);
   void review_serving(Instant now);
   void review_admission(Instant now);
   void tell_of_own_guests(Instant now);
@@ -201,6 +204,9 @@ class Meeting {
   Countersigner countersigner_;
   Amender amender_;
   std::string title_to_give_;
+  bool is_joined_;
+  bool is_relay_;
+  bool was_stopped_ = false;
 
   Instant date_set_at_;
   Date date_set_;

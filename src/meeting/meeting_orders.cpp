@@ -180,11 +180,11 @@ Result<> Meeting::check_can_order(Instant now, const Action& action) const {
 
 Company Meeting::company(Instant now) const {
   Company company{.served = doorkeeper_.served()};
-  for (const Peer peer : mesh_.members()) company.listed.push_back(mesh_.member(peer).id);
   for (const Member* person : present()) {
-    if (person != &mesh_.self() && !mesh_.find(person->id)) company.guests.push_back(person->id);
+    if (person == &mesh_.self()) continue;
+    company.listed.push_back(person->id);
+    if (!mesh_.find(person->id)) company.guests.push_back(person->id);
   }
-  company.listed.insert(company.listed.end(), company.guests.begin(), company.guests.end());
   for (const Member& guest : guests_.outside) company.guests.push_back(guest.id);
   for (const Peer peer : mesh_.linked()) {
     if (now < mesh_.link(peer).confirmed_at + kHeardWithin &&

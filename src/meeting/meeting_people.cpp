@@ -66,11 +66,20 @@ void Meeting::set_joined(Instant now, bool joined) {
     std::ignore = author_.raise_hand(moment(now), false);
     visits_.say_goodbye(history_moment(now));
   }
-  mesh_.set_relays_only(now, !joined);
+  if (!is_relay_)
+    joined ? doorkeeper_.begin_stay(door_moment(now)) : doorkeeper_.end_stay(door_moment(now), was_stopped_);
+  is_joined_ = joined;
+  was_stopped_ = false;
+  announce_role(now);
   tick_at_ = now;
   cameras_stale_ = floor_changed_ = true;
   ++changes_;
   follow_log(now);
+}
+
+// The chairs see only people at the door, so a relay passes for one until it is let in.
+void Meeting::announce_role(Instant now) {
+  mesh_.set_relays_only(now, !is_joined_ && (!is_relay_ || is_admitted()));
 }
 
 bool Meeting::is_counting_heads() const {

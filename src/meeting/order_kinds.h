@@ -10,8 +10,10 @@ namespace tidemesh::meeting {
 enum class DoorMode : uint8_t { open, waiting_room, locked };
 enum class Place : uint8_t { line, presenter, barred };
 
-// One start of a node, or one arrival of a guest at a host. Its owner numbers it above all its earlier ones.
+// One Join at a node, or one arrival of a guest at a host. Its owner numbers it above all its earlier ones.
 using Stay = uint64_t;
+// A node at which nobody has joined has this one. A badge for it roots its holder, and clears no closing.
+inline constexpr Stay kNoStay = 1;
 
 // What an order was given in knowledge of. One that has none is an old order: a state folder of 0.1.0 or
 // 0.2.0 held it, and its stamp ranks it among the other old ones.
@@ -259,10 +261,11 @@ struct Goodbye {
 
   Date date = 0;
   std::vector<EntryId> knew;  // the closings of the door under which it was in
+  bool was_stopped = false;   // its program or its tab was, and nobody pressed Leave
 
   uint64_t slot() const { return 1; }
   bool in_range() const { return date <= kLatestDate && knew.size() <= Badges::kMostUnder; }
-  static void fields(auto& code, auto& m) { code(m.date, m.knew); }
+  static void fields(auto& code, auto& m) { code(m.date, m.knew, m.was_stopped); }
 };
 
 // Only in old logs.

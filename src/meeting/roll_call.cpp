@@ -127,6 +127,7 @@ std::vector<Roll> draw_roll(const Log& log, const Subject& subject, const Compan
   for (const PeerId& id : company.listed) draft_of(listed, veil_of(log.key(), id));
   const BadgeBook::Names on_link = on_earlier_rolls(log, kLink);
   Drafts drafts = gather(log, on_link, [&](const Fingerprint& name, const BadgeBook::Badge& badge) -> Stay {
+    if (badge.given && badge.given->stay == kNoStay) return 0;
     if (!is_door) return 1;
     if (!badge.given || badge.date() + kLongestMeeting < today) return 0;
     // One that is dated far ahead would pass every lock until then.
@@ -142,6 +143,7 @@ std::vector<Roll> draw_roll(const Log& log, const Subject& subject, const Compan
     draft.credit = std::max(draft.credit, kCreditOfListed);
   }
   for (const auto& [id, stay] : company.served) {
+    if (stay == kNoStay) continue;
     Draft& draft = draft_of(drafts, veil_of(log.key(), id));
     const Entry* goodbye = log.badges().goodbye_of(draft.row.name);
     const Stay now = stay != 0 ? stay : goodbye ? goodbye->stamp + 1 : 1;

@@ -23,7 +23,8 @@ constexpr std::array kFlagVerbs{"present", "screen", "screen_only", "record"};  
 constexpr std::array kFlagKeys{"present", "screen", "screen_only", "recording"};
 constexpr std::array kPlaces{"line", "presenter", "barred"};
 constexpr std::array kDoors{"open", "waiting_room", "locked"};
-constexpr std::array kDoubts{"", "roll_missing", "dated_after", "said_goodbye", "unvouched", "heard_late"};
+constexpr std::array kDoubts{"",          "roll_missing", "dated_after",   "said_goodbye",
+                             "unvouched", "heard_late",   "was_restarting"};
 constexpr std::array kStandings{"catching_up", "admitted", "waiting", "locked_out", "removed"};
 constexpr std::array kChatStates{"received", "sending", "delivered", "sent"};
 constexpr std::array kEnds{"unknown", "", "left", "last heard"};

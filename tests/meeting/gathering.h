@@ -24,6 +24,7 @@ class Gathering : public testing::Test {
     std::optional<Run> run;  // nothing while it is off
     Bytes disk;
     bool joined = true;  // as it starts
+    bool is_relay = false;
     bool asleep = false;
     bool mute = false;  // its mesh goes on, but it says nothing of the log
     int side = 0;       // of a cut
@@ -64,6 +65,7 @@ class Gathering : public testing::Test {
     Config config{today() + static_cast<Date>(machine.clock_ahead), machine.disk};
     if (machine.number == 0) config.organiser_key = kOrganiserKey;
     config.joined = machine.joined;
+    config.is_relay = machine.is_relay;
     ++starts_;
     const Seed entropy{static_cast<uint8_t>(starts_), 2, static_cast<uint8_t>(starts_ >> 8)};
     machine.run.emplace(MeshConfig{{machine.number, 1}, entropy, link, "", {machine.address()}},

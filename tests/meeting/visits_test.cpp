@@ -13,9 +13,10 @@ using Verb = Action::Verb;
 
 class AVisit : public Gathering {
  protected:
-  Machine& open_lobby() {
+  Machine& open_lobby(bool is_relay = false) {
     Machine& machine = machines.emplace_back(static_cast<uint8_t>(machines.size()));
     machine.joined = false;
+    machine.is_relay = is_relay;
     start(machine);
     run_for(3s);
     return machine;
@@ -83,6 +84,76 @@ TEST_F(AVisit, TakesTheSpotlightAndTheHandWithIt) {
   EXPECT_FALSE(ada->view(now).spotlight);
   set_joined(bo, true);
   EXPECT_THAT(ada->view(now).hands, IsEmpty());
+}
+
+const Action kLock{.verb = Verb::door, .door = DoorMode::locked};
+
+TEST_F(AVisit, IsWhatALockKeepsInAndNotTheRunOfTheProgram) {
+  Machine &ada = add(), &left = open_lobby(), &never_joined = open_lobby(), &back = open_lobby();
+  for (const bool joined : {true, false}) set_joined(left, joined);
+  for (const bool joined : {true, false, true}) set_joined(back, joined);
+  ASSERT_TRUE(act(ada, kLock));
+  set_joined(back, false);
+  for (Machine* each : {&left, &never_joined, &back}) set_joined(*each, true);
+  for (Machine* at : {&ada, &back}) {
+    EXPECT_EQ((*at)->standing(left.id()), Standing::locked_out);
+    EXPECT_EQ((*at)->standing(never_joined.id()), Standing::locked_out);
+    EXPECT_EQ((*at)->standing(back.id()), Standing::admitted);
+  }
+  EXPECT_EQ(left->standing(now), Standing::locked_out);
+}
+
+TEST_F(AVisit, ThatBeginsAMomentBeforeALockIsKeptIn) {
+  Machine &ada = add(), &bo = open_lobby(), &cy = add();
+  set_joined(cy, false);
+  for (Machine* each : {&bo, &cy}) (*each)->set_joined(now, true);
+  run_for(50ms);
+  ASSERT_TRUE(act(ada, kLock));
+  run_for(5s);
+  for (Machine* each : {&bo, &cy}) EXPECT_TRUE(lists(ada, each->id()));
+}
+
+TEST_F(AVisit, IsNeededToComeBackByALinkThatWasReplaced) {
+  Machine &ada = add(), &left = add(), &never_joined = open_lobby();
+  set_joined(left, false);
+  ASSERT_TRUE(act(ada, {Verb::new_link}));
+  run_for(3s);
+  EXPECT_EQ(ada->standing(left.id()), Standing::admitted);
+  EXPECT_EQ(ada->standing(never_joined.id()), Standing::waiting);
+}
+
+TEST_F(AVisit, ThatARestartEndedJustBeforeALockLeavesItsOwnerWaitingInTheChairsSight) {
+  Machine &ada = add(), &long_gone = add(), &bo = add();
+  for (const auto& [each, time] : {std::pair{&long_gone, 310s}, {&bo, 2s}}) {
+    (*each)->note_stop();
+    (*each)->leave(now);
+    run_for(1s);
+    each->run->mesh.leave(now);
+    run_for(200ms);
+    each->run.reset();
+    run_for(time);
+  }
+  ASSERT_TRUE(act(ada, kLock));
+  for (Machine* each : {&long_gone, &bo}) start(*each);
+  run_for(5s);
+  EXPECT_EQ(long_gone->standing(now), Standing::locked_out);
+  EXPECT_EQ(bo->view(now).doubt, Doubt::was_restarting);
+  ASSERT_THAT(ada->view(now).waiting, SizeIs(1));
+  ASSERT_TRUE(act(ada, {.verb = Verb::admit, .all = true, .in_doubt = true}));
+  EXPECT_TRUE(lists(ada, bo.id()));
+}
+
+TEST_F(AVisit, IsNotPaidByARelayWhichStillWaitsAtTheDoorAndStaysThroughALock) {
+  Machine &ada = add(), &early = open_lobby(true);
+  ASSERT_TRUE(act(ada, {.verb = Verb::door, .door = DoorMode::waiting_room}));
+  Machine& late = open_lobby(true);
+  ASSERT_THAT(ada->view(now).waiting, SizeIs(1));
+  ASSERT_TRUE(act(ada, {.verb = Verb::admit, .who = late.id().to_string(), .text = "Relay"}));
+  run_for(5s);
+  EXPECT_TRUE(early->is_admitted() && late->is_admitted());
+  EXPECT_THAT(ada->view(now).relays, SizeIs(2));
+  EXPECT_THAT(ada->view(now).people, SizeIs(1));
+  EXPECT_THAT(ada->attendance(), SizeIs(1));
 }
 
 class QuietGuestsTest : public AVisit {

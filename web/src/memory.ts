@@ -25,8 +25,8 @@ export interface Choices {
   guestKey: string;
   /** The number of that key's latest pass. */
   guestStay: number;
-  /** Its latest Leave. */
-  guestGoodbye: { meeting: string; stay: number; date: number; closings: string[] };
+  /** Its latest Leave, or the closing of its tab. */
+  guestGoodbye: { meeting: string; stay: number; date: number; closings: string[]; wasStopped: boolean };
   /** The latest meeting first. */
   guestDoors: { meeting: string; doors: [host: string, port: number][][] }[];
   /** Where the organisation keeps the guests' page. */

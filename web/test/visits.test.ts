@@ -28,7 +28,8 @@ test("a visit runs from Join to Leave", async (t) => {
   };
 
   const [member, guest] = [await openTab(browser), await openTab(browser)];
-  const node = await startNode(t, scratchFolder(), "start");
+  const folder = scratchFolder();
+  const node = await startNode(t, folder, "start");
   await member.goto(node.page);
   await member.getByLabel("Paste the link").fill(await invitationOf(chair));
   await button(member, "Continue").click();
@@ -132,8 +133,18 @@ test("a visit runs from Join to Leave", async (t) => {
     await tidemesh(chair.state, "chair", "door", "locked");
     await next.goto(link);
     await join(next, "Cy");
-    await next.getByRole("heading", { name: "This meeting is locked" }).waitFor();
+    await next.getByText("while you were away for a moment").waitFor();
+    await eventually("the chair sees it wait", async () => String(await names("waiting")) === "Cy");
+    assert.deepEqual(await names("people"), ["Ada"]);
     await next.goto("about:blank");
+    await eventually("it has gone", async () => (await names("waiting")).length === 0);
+  });
+
+  await t.test("a member who has left is kept out by a later lock, though its node has run on", async () => {
+    await join(member, "Ben");
+    await member.getByRole("heading", { name: "This meeting is locked" }).waitFor();
+    assert.deepEqual(await names("people"), ["Ada"]);
+    await tidemesh(folder, "leave");
   });
 
   await t.test("nobody is at the door before they have given a name and joined", async () => {

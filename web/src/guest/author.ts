@@ -71,8 +71,9 @@ export class Author {
    * Ends every stay of this browser, in whichever tab. `closings` are those of the door under which it was in, if
    * this page has been in. It signs nothing yet, so a page that is closing can call it.
    */
-  endStay(closings = this.lastGoodbye()?.closings ?? []): void {
-    remember("guestGoodbye", { meeting: this.meeting, stay: this.nextStay(), date: Date.now(), closings });
+  endStay(wasStopped: boolean, closings = this.lastGoodbye()?.closings ?? []): void {
+    const { meeting } = this;
+    remember("guestGoodbye", { meeting, stay: this.nextStay(), date: Date.now(), closings, wasStopped });
   }
 
   /** Ends its visit. */
@@ -89,7 +90,7 @@ export class Author {
     const goodbye = this.lastGoodbye();
     if (!goodbye) return;
     const knew = goodbye.closings.map((closing) => fromHex(closing).reverse());
-    const fields = counted(concat([varint(goodbye.date), varint(knew.length), ...knew]));
+    const fields = counted(concat([varint(goodbye.date), varint(knew.length), ...knew, u8(goodbye.wasStopped)]));
     this.inTurn(async () =>
       line.send(await this.sign(goodbye.stay, u8(GOODBYE), u8(BADGES_SECTION), varint(1), fields)),
     );

@@ -88,7 +88,7 @@ export class GuestConnection extends Connection {
     setInterval(() => this.report(), STATUS_MS);
     setInterval(() => this.admitted && this.unsent.repeatNext(), REPEAT_MS);
     addEventListener("pagehide", () => {
-      this.endStay();
+      this.endStay(true);
       this.hosts.host?.send(ask.depart());
     });
   }
@@ -266,13 +266,13 @@ export class GuestConnection extends Connection {
   }
 
   /** But not that of a tab which has taken its place. */
-  private endStay(): void {
-    if (this.joined && this.trouble !== PROBLEMS.displaced) this.author.endStay(this.closings);
+  private endStay(wasStopped: boolean): void {
+    if (this.joined && this.trouble !== PROBLEMS.displaced) this.author.endStay(wasStopped, this.closings);
   }
 
   private leave(): boolean {
     const line = this.hosts.host ?? this.refusedBy;
-    this.endStay();
+    this.endStay(false);
     this.joined = false;
     this.author.leave(line);
     this.moveTo(null);

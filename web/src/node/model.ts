@@ -42,7 +42,13 @@ export interface Member {
   microphone: boolean;
 }
 
-export type Doubt = "roll_missing" | "dated_after" | "said_goodbye" | "unvouched" | "heard_late";
+export type Doubt =
+  | "roll_missing"
+  | "dated_after"
+  | "said_goodbye"
+  | "unvouched"
+  | "heard_late"
+  | "was_restarting";
 
 /** What the meeting's shared state says of somebody. Each flag is there only where it is true. */
 export interface Standing {

@@ -14,6 +14,7 @@ const DOUBTS = {
   said_goodbye: "You left before you had heard that a chair had closed the meeting.",
   unvouched: "A chair has closed the meeting, and nobody whom they knew had seen you in it.",
   heard_late: "A chair has closed the meeting, and heard too late that you were in it.",
+  was_restarting: "A chair closed the meeting while you were away for a moment.",
 };
 
 const OUTSIDE = {
