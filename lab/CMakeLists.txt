@@ -37,7 +37,7 @@ find_package(CLI11 REQUIRED)
 # A hostile member runs a program of its own making, so nothing in its node is private to it.
 tidemesh_module(cheats tm_node)
 target_compile_options(tm_cheats PRIVATE -fno-access-control)
-tidemesh_module(sim tm_director tm_cheats tm_session tm_webrtc Threads::Threads)
+tidemesh_module(sim tm_director tm_roaming tm_cheats tm_session tm_webrtc Threads::Threads)
 if(TARGET test_sim)
   target_link_libraries(test_sim PRIVATE tm_judge)
   set_source_files_properties(${CMAKE_SOURCE_DIR}/tests/sim/guardians_test.cpp PROPERTIES COMPILE_OPTIONS -fno-access-control)

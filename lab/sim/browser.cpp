@@ -21,7 +21,9 @@ void Browser::read(Instant now) {
 
 void Browser::read(Instant now, GuestLine& line) {
   while (const std::optional<guest::Notice> notice = line.poll_notice(now)) {
-    if (&line != hosts_.host()) continue;
+    const bool is_media =
+        holds_alternative<guest::Media>(*notice) || holds_alternative<guest::SourceKey>(*notice);
+    if (is_media ? !line.has_hosted : &line != hosts_.host()) continue;
     std::visit(Overloaded{[&](const guest::Media& m) {
                             decoder_.take(now, line.name(), line.most_ahead(now), m.bytes);
                           },
@@ -49,13 +51,12 @@ void Browser::take(Instant now, const guest::DrawKey& draw) {
 void Browser::take(Instant, guest::Answer answer) {
   taken_in_ = answer.verdict == guest::Answer::Verdict::taken_in;
   hosts_.host()->closed = !taken_in_;
-  tell_host(api::FollowMeeting{});
-  for (const auto& [type, request] : said_) tell_host(request);
+  if (taken_in_) tell_host(api::FollowMeeting{});
 }
 
 void Browser::handle_timeout(Instant now) {
   decoder_.handle_timeout(now);
-  if (!tick_.due(now) || !hosts_.tick(now)) return;
+  if (!tick_.due(now) || !hosts_.tick(now, !sending_.empty())) return;
   taken_in_ = false;
   sending_.clear();
   own_keys_ = {};
@@ -71,6 +72,7 @@ void Browser::arrive(GuestLine& host) {
       identity_.sign(pass.signed_part(derive_key(invitation_.secret, "tidemesh 1 entry"), greeting.host));
   host.send(
       guest::Arrive{pass, identity_.sign(guest::proof_of_arrival(host.connection->fingerprint(), run_))});
+  for (const auto& [type, request] : said_) tell_host(request);
 }
 
 std::optional<Event> Browser::poll_event() {
@@ -94,7 +96,7 @@ void Browser::say(api::Request request) {
 }
 
 void Browser::tell_host(const api::Request& request) {
-  if (!taken_in_) return;
+  if (!hosts_.host()) return;
   Bytes bytes;
   api::encode(request, bytes);
   hosts_.host()->send_api(std::move(bytes));

@@ -1,6 +1,5 @@
 #include "sim/guest_line.h"
 
-#include "guest/room.h"
 #include "sim/guest_wire.h"
 
 namespace tidemesh::lab {
@@ -16,10 +15,10 @@ GuestLine::GuestLine(const Seed& secret, Duration deadline, const guest::Door& t
                      PeerConnections& connections, Instant now)
     : door(to.addresses.front()),
       connection(connections.dial(to)),
-      dialled_at(now),
-      heard_at(now),
       secret_(secret),
-      deadline_(deadline) {}
+      deadline_(deadline),
+      answered_at_(now),
+      received_at_(now) {}
 
 std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
   closed |= connection->has_ended();
@@ -30,13 +29,13 @@ std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
   }
   const std::optional<webrtc::Message> message = connection->poll_message();
   if (!message) return std::nullopt;
+  received_at_ = now;
   if (message->channel == guest::api_channel) return poll_notice(now);
   std::optional<guest::Notice> notice = guest_wire::decode_notice(message->bytes);
   if (!notice) return poll_notice(now);
-  if (holds_alternative<guest::Pong>(*notice) || holds_alternative<guest::Greeting>(*notice)) {
-    heard_at = now;
-    unanswered = 0;
-  }
+  if (holds_alternative<guest::Pong>(*notice) || holds_alternative<guest::Greeting>(*notice))
+    answered_at_ = now;
+  if (const auto* refer = get_if<guest::Refer>(&*notice)) referrals.push_back(*refer);
   if (const auto* latest = get_if<guest::Company>(&*notice)) company = *latest;
   if (const auto* pong = get_if<guest::Pong>(&*notice)) take_pong(now, *pong);
   if (const auto* latest = get_if<guest::Greeting>(&*notice)) {
@@ -61,7 +60,6 @@ void GuestLine::ping(Instant now, Rate seats_need) {
   pings_.erase(next_ping_ - kPingsKept);
   pings_[next_ping_] = now;
   send_timely(now, guest::Ping{next_ping_++, seats_need});
-  ++unanswered;
 }
 
 void GuestLine::take_pong(Instant now, const guest::Pong& pong) {
@@ -72,13 +70,32 @@ void GuestLine::take_pong(Instant now, const guest::Pong& pong) {
   if (!rtt_ || most.ahead < most_ahead_.at(asked_at, 1)) most_ahead_ = most;
   if (!rtt_ || least.ahead > least_ahead_.at(now, -1)) least_ahead_ = least;
   // Near the least, so that a ping that was sent twice does not count.
-  rtt_ = std::min(now - asked_at, rtt_ ? *rtt_ + *rtt_ / 20 + 100us : Duration::max());
+  const double steps = to_seconds(now - std::exchange(measured_at_, now)) * 10;
+  rtt_ =
+      std::min(now - asked_at, rtt_ ? *rtt_ + from_ms(to_ms(*rtt_ / 20 + 100us) * steps) : Duration::max());
   price_ = pong.price;
   if (price_) need = pong.need;
   stamp = pong.stamp;
 }
 
-Duration GuestLine::cost() const { return answers() && price_ ? guest::cost_of(*rtt_, *price_) : kNoRoom; }
+roaming::Reading GuestLine::reading(roaming::DoorId id) const {
+  using Stage = roaming::Reading::Stage;
+  if (closed) return {id, Stage::closed};
+  if (!answers())
+    return {id, greeting ? Stage::greeted : connection->is_reached() ? Stage::reached : Stage::dialling};
+  const auto run = static_cast<uint32_t>(greeting->host_run);
+  return {.door = id,
+          .stage = Stage::answers,
+          .answered_at = answered_at_,
+          .received_at = received_at_,
+          .run = run,
+          .key = run,
+          .rtt = *rtt_,
+          .price = price_,
+          .reached = company.reached,
+          .cut_off = company.cut_off,
+          .lacking = company.lacking};
+}
 
 Duration GuestLine::Bound::at(Instant now, int direction) const {
   return ahead + direction * from_ms(to_ms(now - found_at) * kMostDrift);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "roaming/reading.h"
 #include "sim/peer_connections.h"
 
 namespace tidemesh::lab {
@@ -9,8 +10,6 @@ namespace tidemesh::lab {
 // A lab guest's connection to one node, and what pinging it shows. It follows web/src/guest/line.ts.
 class GuestLine {
  public:
-  static constexpr Duration kNoRoom = Duration::max();
-
   GuestLine(const Seed& secret, Duration deadline, const guest::Door& door, PeerConnections& connections,
             Instant now);
 
@@ -27,24 +26,22 @@ class GuestLine {
 
   // Once it is greeted. No other line has the same.
   uint32_t name() const { return static_cast<uint32_t>(greeting->run); }
-  bool is_reached() const { return connection->is_reached(); }
   bool answers() const { return !closed && rtt_.has_value(); }
   Duration rtt() const { return *rtt_; }
-  Duration cost() const;
+  roaming::Reading reading(roaming::DoorId id) const;
   // Each errs on the early side, so that no deadline is stretched.
   Duration most_ahead(Instant now) const { return most_ahead_.at(now, 1); }
   Instant hosts_now(Instant now) const { return now + least_ahead_.at(now, -1); }
 
   const Address door;
   const std::shared_ptr<PeerConnection> connection;
-  const Instant dialled_at;
   std::optional<guest::Greeting> greeting;
   guest::Company company;
-  Instant heard_at;    // its last answer
-  int unanswered = 0;  // pings since then
+  std::vector<guest::Refer> referrals;  // since it was last emptied
   meeting::Stamp stamp = 0;
   Rate need;  // of this guest's seat, as the node has said
   bool closed = false;
+  bool has_hosted = false;  // its frames are taken until it closes, so that a move leaves no gap
   bool open_only = false;  // as its first hello is to say
 
  private:
@@ -59,6 +56,9 @@ class GuestLine {
 
   const Seed secret_;
   const Duration deadline_;
+  Instant answered_at_;
+  Instant received_at_;
+  Instant measured_at_;
   bool opened_ = false;
   std::map<uint32_t, Instant> pings_;
   uint32_t next_ping_ = 0;

@@ -9,10 +9,6 @@ constexpr Duration kConsentGap = 2500ms;
 
 }  // namespace
 
-IceChecks::IceChecks(const guest::Door& door) : candidates_(door.addresses) {
-  candidates_.insert(candidates_.end(), door.via.begin(), door.via.end());
-}
-
 std::optional<Address> IceChecks::poll(Instant now) {
   if (now < next_at_) return std::nullopt;
   next_at_ = now + (searching_ ? kGapWhileSearching : kConsentGap);
@@ -25,8 +21,12 @@ void IceChecks::handle_answer(Instant now, const Address& from) {
   next_at_ = now + kConsentGap;
 }
 
-void IceChecks::restart() {
-  if (!std::exchange(searching_, true)) next_at_ = kLongAgo;
+void IceChecks::restart(const guest::Door& door) {
+  candidates_ = door.via;
+  candidates_.insert(candidates_.begin() + !door.via.empty(), door.addresses.begin(), door.addresses.end());
+  searching_ = true;
+  sent_ = 0;
+  next_at_ = kLongAgo;
 }
 
 }  // namespace tidemesh::lab

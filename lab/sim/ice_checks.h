@@ -7,12 +7,12 @@ namespace tidemesh::lab {
 // When a browser sends its connectivity checks, and where to.
 class IceChecks {
  public:
-  explicit IceChecks(const guest::Door& door);
+  explicit IceChecks(const guest::Door& door) { restart(door); }
 
   std::optional<Address> poll(Instant now);
   Instant next_wake() const { return next_at_; }
   void handle_answer(Instant now, const Address& from);
-  void restart();
+  void restart(const guest::Door& door);
   // Nothing until one has been answered.
   const std::optional<Address>& path() const { return path_; }
 

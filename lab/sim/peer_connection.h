@@ -25,7 +25,7 @@ class PeerConnection {
   virtual std::optional<webrtc::Message> poll_message() = 0;
   virtual size_t buffered_bytes() const = 0;
   // Looks for a path again, and keeps all else.
-  void restart() { checks_.restart(); }
+  void restart(const guest::Door& door) { checks_.restart(door); }
 
   // For PeerConnections.
 

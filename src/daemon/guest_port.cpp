@@ -14,6 +14,13 @@ constexpr size_t kMostUnreadBytes = 4 << 20;
 // The type of a message that either end passes over.
 constexpr uint8_t kPadding = 0xff;
 
+// A page of any version can read this node's from it.
+Bytes padding() {
+  Bytes bytes(webrtc::kMaxFragmentBytes, kPadding);
+  bytes[1] = guest::kVersion;
+  return bytes;
+}
+
 }  // namespace
 
 GuestPort::GuestPort(asio::io_context& io, const Address& bound, Node& node, std::function<void()> on_work)
@@ -58,7 +65,7 @@ void GuestPort::take_events(Instant now) {
       sessions_.try_emplace(id, node_, id);
       // The greeting waits behind this, so a path that drops large packets fails now, and not in the call.
       if (webrtc::Sctp* association = endpoint_.association(id))
-        association->send({guest::reliable_channel, Bytes(webrtc::kMaxFragmentBytes, kPadding)});
+        association->send({guest::reliable_channel, padding()});
     } else if (kind == Kind::closed) {
       guests.disconnect(now, id);
       sessions_.erase(id);

@@ -31,16 +31,20 @@ bool is_open(const Mesh& mesh, Peer peer) {
   return mesh.member(peer).reach <= Reach::open && !mesh.addresses(peer).empty();
 }
 
+void add_anchors(const Mesh& mesh, const Member& member, std::vector<Address>& via) {
+  for (const RunTag run : member.anchors) {
+    const std::optional<Peer> anchor = mesh.find(run);
+    if (anchor && is_open(mesh, *anchor) && via.size() < kMostVia)
+      via.push_back(mesh.addresses(*anchor).front());
+  }
+}
+
 // This node, if it can do it, and then the member's anchors.
 std::vector<Address> introducers_of(const Mesh& mesh, Peer peer) {
   std::vector<Address> via;
   if (mesh.self().reach == Reach::open && mesh.has_link(peer) && mesh.seen_at())
     via.push_back(*mesh.seen_at());
-  for (const RunTag run : mesh.member(peer).anchors) {
-    const std::optional<Peer> anchor = mesh.find(run);
-    if (anchor && is_open(mesh, *anchor) && via.size() < kMostVia)
-      via.push_back(mesh.addresses(*anchor).front());
-  }
+  add_anchors(mesh, mesh.member(peer), via);
   return via;
 }
 
@@ -90,6 +94,13 @@ Place place_of(const Mesh& mesh, Peer peer, Duration rtt) {
 }
 
 }  // namespace
+
+std::optional<Door> own_door(const Mesh& mesh) {
+  if (mesh.self().reach != Reach::cone || !mesh.seen_at()) return std::nullopt;
+  Door door{mesh.self().run, {*mesh.seen_at()}};
+  add_anchors(mesh, mesh.self(), door.via);
+  return door.via.empty() ? std::nullopt : std::optional{std::move(door)};
+}
 
 std::optional<Door> door_of(const Mesh& mesh, Peer peer, bool open_only) {
   const std::span<const Address> addresses = mesh.addresses(peer);

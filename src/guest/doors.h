@@ -8,6 +8,10 @@
 // The other nodes that a host tells a guest of.
 namespace tidemesh::guest {
 
+// Only if this node is behind a NAT. Its guests need to know who passes checks on now, should their addresses
+// change.
+std::optional<Door> own_door(const Mesh& mesh);
+
 // Nothing if a guest cannot reach that member. Those behind cone NATs are of no use to one that is
 // `open_only`.
 std::optional<Door> door_of(const Mesh& mesh, Peer peer, bool open_only = false);

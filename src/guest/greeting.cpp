@@ -41,10 +41,13 @@ void Guests::send_greeting(GuestId id, Guest& guest) {
   // Nobody can wait for a chair at a node that has no room.
   const bool must_wait_elsewhere =
       mesh.is_serving() && door_mode(meeting_.log()) != meeting::DoorMode::locked && !price_for(guest);
-  tell(id, Greeting{mesh.self().id, mesh.self().run, guest.run,
+  Greeting greeting{mesh.self().id, mesh.self().run, guest.run,
                     !guest.is_owed_doors  ? draw_doors(mesh, random_, guest.open_only)
                     : must_wait_elsewhere ? front_doors(mesh, meeting_.quiet_guests())
-                                          : std::vector<Door>{}});
+                                          : std::vector<Door>{}};
+  if (std::optional<Door> own = guest.is_owed_doors ? std::nullopt : own_door(mesh))
+    greeting.doors.push_back(std::move(*own));
+  tell(id, std::move(greeting));
 }
 
 // Enough greetings give away every open member. Until it shows its key, a guest is anybody who has a link.

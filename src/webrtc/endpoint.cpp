@@ -67,7 +67,8 @@ void Endpoint::handle_check(Instant now, const Path& from, ByteView packet) {
   if (const auto target = target_of(*check);
       target && !from.tcp && pass_on_ && pass_on_(*target, from.address))
     return;
-  const size_t name = std::hash<std::string>{}(check->username);
+  // The browser's own half changes when it restarts ICE.
+  const size_t name = std::hash<std::string>{}(check->username.substr(0, check->username.find(':')));
   std::optional<Id> id = find(name);
   // A path stays with its connection, so a copy of somebody else's check cannot take it away.
   if (const auto taken = paths_.find(from); taken != paths_.end() && taken->second != id) return;

@@ -188,7 +188,7 @@ export class Author {
     return ask.submit(concat([entry, await this.identity.sign(this.key, entry)]));
   }
 
-  private inTurn(work: () => Promise<unknown>): void {
+  inTurn(work: () => Promise<unknown>): void {
     this.queue = this.queue.then(work, work);
   }
 }

@@ -12,13 +12,14 @@ import type {
   Track,
   Watched,
 } from "../node/model";
+import type { Access } from "./association";
 import { Author } from "./author";
 import { Dialling } from "./dialling";
-import { Hosts, TICK_MS } from "./hosts";
+import { type ChoiceModule, Hosts, TICK_MS } from "./hosts";
 import { Inbox } from "./inbox";
 import { type Bytes, Identity, sha256 } from "./keys";
 import { keepDoors } from "./known_doors";
-import { type Access, Line } from "./line";
+import { Line } from "./line";
 import { OwnKeys } from "./media_keys";
 import { ask, type Door, type Told } from "./messages";
 import { FrameSeal } from "./seal";
@@ -68,6 +69,7 @@ export class GuestConnection extends Connection {
   constructor(
     private readonly access: Access,
     private readonly identity: Identity,
+    choice: ChoiceModule,
   ) {
     super();
     const { invitation } = access;
@@ -78,13 +80,15 @@ export class GuestConnection extends Connection {
     this.inbox = new Inbox(invitation, (frame) => this.frame.raise(frame));
     this.dialling = new Dialling(invitation.doors);
     this.hosts = new Hosts(
+      choice,
+      invitation.deadlineMs,
       invitation.doors.map((address) => ({ addresses: [address] })),
-      (door) => this.dial(door),
+      (door, openOnly) => this.dial(door, openOnly),
     );
     void this.meetingId.then((meeting) => keepDoors(meeting, this.hosts));
     this.hosts.moved.listen((line) => this.moveTo(line));
     this.hosts.full.listen((line) => this.beRefusedBy(line));
-    this.timer = window.setInterval(() => this.hosts.tick(performance.now()), TICK_MS);
+    this.timer = window.setInterval(() => this.hosts.tick(performance.now(), this.tracks.size > 0), TICK_MS);
     setInterval(() => this.report(), STATUS_MS);
     setInterval(() => this.admitted && this.unsent.repeatNext(), REPEAT_MS);
     addEventListener("pagehide", () => {
@@ -186,9 +190,11 @@ export class GuestConnection extends Connection {
    * Chromium allows a page 500 connections, and counts the closed ones until it has collected them. A page that
    * is cut off makes too little garbage for that ever to happen, so it makes some.
    */
-  private dial(door: Door): Line | null {
+  private dial(door: Door, openOnly: boolean): Line | null {
     try {
-      return this.listenTo(new Line(this.access, door, this.dialling.next(door, performance.now())));
+      return this.listenTo(
+        new Line(this.access, door, this.dialling.next(door, performance.now()), openOnly),
+      );
     } catch {
       void new ArrayBuffer(GARBAGE_BYTES);
       return null;
@@ -197,7 +203,9 @@ export class GuestConnection extends Connection {
 
   private listenTo(line: Line): Line {
     const isHost = () => line === this.hosts.host && line !== this.left;
-    line.told.listen((told) => isHost() && this.take(line, told));
+    const isFormer = (): boolean => line === this.hosts.former && this.joined && line !== this.left;
+    const isMedia = ({ type }: Told): boolean => type === "media" || type === "sourceKey";
+    line.told.listen((told) => (isHost() || (isFormer() && isMedia(told))) && this.take(line, told));
     line.notice.listen((notice) => isHost() && this.handle(notice));
     return line;
   }
@@ -250,7 +258,11 @@ export class GuestConnection extends Connection {
     this.refusedBy = null;
     this.closed.raise();
     if (!line) return;
-    if (this.joined) return this.author.arrive(line);
+    if (this.joined) {
+      this.author.arrive(line);
+      // It saves a round trip not to wait for the answer.
+      return this.author.inTurn(async () => line.request(request.watch(this.watched)));
+    }
     this.author.repeatGoodbye(line);
     // It is told what a lobby shows.
     line.request(request.followMeeting());

@@ -1,7 +1,7 @@
 // How a door is dialled after the last try has failed, and what the failures say of their cause.
 
 import type { Address } from "./invitation";
-import { type Door, nameOf } from "./messages";
+import { type Door, nameOf, VERSION } from "./messages";
 
 // Until after two more dials, of five seconds each.
 const STALL_REMEMBERED_MS = 15_000;
@@ -14,6 +14,10 @@ const KEEPS_TRYING = "This page keeps trying.";
 const CAUSES = {
   handshake:
     "A computer of the meeting answers, but the handshakes with it keep failing. Something on the way, such as a VPN or a firewall, drops or alters packets. Try without the VPN, or on another network.",
+  olderNode:
+    "The computers that answer run an older Tidemesh than this page. Ask the organiser to update them, or for the guests' page that came with their version.",
+  olderPage:
+    "This page is older than the meeting's Tidemesh. Reload it, or ask the organiser for the new guests' page.",
   offline: `${SILENT}, because this device is offline.`,
   byName: `${SILENT} at the addresses in this link, and Firefox cannot try the names in it. If the meeting has begun, open the link in Chrome or Edge, or ask for a fresh one.`,
   inside: `${SILENT}. This link leads only into a private network, so you must be on that network or its VPN.`,
@@ -33,6 +37,8 @@ export interface Attempt {
   /** The node has answered the browser's check. */
   reached?: boolean;
   greetedAt?: number;
+  /** Of the node's messages. */
+  version?: number;
   /** The browser has found no address of its own to dial from. */
   hasNoSource?: boolean;
 }
@@ -51,6 +57,7 @@ export class Dialling {
   /** By door. */
   private readonly latest = new Map<string, Attempt>();
   private readonly unreached = new Set<string>();
+  private readonly versions = new Map<string, number>();
   private stalledAt = -Infinity;
 
   constructor(private readonly ofLink: Address[]) {}
@@ -58,7 +65,9 @@ export class Dialling {
   /** UDP suits a call better, so it is tried again after each try by TCP alone, even one that worked. */
   next(door: Door, now: number): Attempt {
     const last = this.latest.get(nameOf(door));
-    const stalled = last?.reached === true && last.greetedAt === undefined;
+    if (last?.version !== undefined) this.versions.set(nameOf(door), last.version);
+    const stalled =
+      last?.reached === true && last.greetedAt === undefined && (last.version ?? VERSION) === VERSION;
     if (last && !last.reached && !last.tcpOnly) this.unreached.add(nameOf(door));
     // One failure may be chance. Now both ways have failed.
     if (last?.tcpOnly && last.greetedAt === undefined) this.stalledAt = now;
@@ -70,6 +79,11 @@ export class Dialling {
 
   /** What is known to keep this page out, or nothing. */
   fault(now: number): string {
+    const versions = [...this.latest].flatMap(
+      ([door, { version }]) => version ?? this.versions.get(door) ?? [],
+    );
+    if (versions.length > 0 && !versions.includes(VERSION))
+      return `${Math.max(...versions) > VERSION ? CAUSES.olderPage : CAUSES.olderNode} ${KEEPS_TRYING}`;
     // A node that greets shows that the trouble was with another, or is over.
     const isOver = [...this.latest.values()].some(({ greetedAt = -Infinity }) => greetedAt > this.stalledAt);
     if (now - this.stalledAt < STALL_REMEMBERED_MS && !isOver) return `${CAUSES.handshake} ${KEEPS_TRYING}`;

@@ -1,12 +1,21 @@
-import { fromHex, toHex, utf8 } from "../node/bytes";
+import { utf8 } from "../node/bytes";
 import { NodeClock, readClocks, type Reading } from "../node/clock";
 import { type Notice, readNotices } from "../node/messages";
 import type { PeerId } from "../node/model";
 import { Signal } from "../signal";
+import { type Access, Association } from "./association";
 import type { Attempt } from "./dialling";
-import type { Invitation } from "./invitation";
 import { type Bytes, deriveKey, isSignedBy, macOf } from "./keys";
-import { ask, type Company, type Door, type Greeting, NoticeStream, readTold, type Told } from "./messages";
+import {
+  ask,
+  type Company,
+  type Door,
+  type Greeting,
+  NoticeStream,
+  readTold,
+  type Told,
+  VERSION,
+} from "./messages";
 import { type Order, readOrder } from "./orders";
 import { RoundTrip } from "./round_trip";
 import type { Word } from "./witnesses";
@@ -18,73 +27,27 @@ const MOST_WORDS = 64;
 // Over twice what the longest rolls have. An honest node sends a handful.
 const MOST_GROUNDS = 4096;
 const LONGEST_GROUND_BYTES = 1300;
-const MAX_MESSAGE_BYTES = 263_000;
+const MOST_REFERRALS = 4;
+// A node that has said nothing by then may be of a version that cannot read this hello.
+const PROBE_AFTER_MS = 1000;
 // Frames that would wait behind this much are late anyway.
 const MAX_UNSENT_BYTES = 100_000;
-
-/** What it takes to reach any node of one meeting. */
-export interface Access {
-  invitation: Invitation;
-  fingerprint: Uint8Array;
-}
-
-/**
- * The answer that a signalling server would have brought. UDP comes first, and TCP serves where that is blocked.
- *
- * A host may be a DNS name, which a browser is free to ignore (RFC 8839, 5.1), and Firefox does. A page has no
- * resolver of its own, and to ask one on the web would bring in a server. So the page names the cause, and
- * remembers the addresses that it has learnt.
- */
-function describeHost(
-  { invitation, fingerprint }: Access,
-  { addresses, tcpOnly }: Attempt,
-  { run = 0, via = [] }: Door,
-  mid: string,
-): string {
-  const target = via.length > 0 ? run.toString(16).padStart(8, "0") : "";
-  const candidates = addresses.flatMap(([host, port], i) => [
-    ...(tcpOnly ? [] : [`a=candidate:${2 * i} 1 udp ${2130706431 - i} ${host} ${port} typ host`]),
-    `a=candidate:${2 * i + 1} 1 tcp ${1015021823 - i} ${host} ${port} typ host tcptype passive`,
-  ]);
-  return [
-    "v=0",
-    "o=- 1 1 IN IP4 0.0.0.0",
-    "s=-",
-    "t=0 0",
-    "a=ice-lite",
-    `a=group:BUNDLE ${mid}`,
-    "m=application 9 UDP/DTLS/SCTP webrtc-datachannel",
-    "c=IN IP4 0.0.0.0",
-    `a=mid:${mid}`,
-    `a=ice-ufrag:${toHex(crypto.getRandomValues(new Uint8Array(8)))}${target}`,
-    `a=ice-pwd:${toHex(deriveKey(invitation.secret, "tidemesh 1 ice"))}`,
-    `a=fingerprint:sha-256 ${toHex(fingerprint).toUpperCase().match(/../g)!.join(":")}`,
-    "a=setup:passive",
-    "a=sctp-port:5000",
-    `a=max-message-size:${MAX_MESSAGE_BYTES}`,
-    ...candidates,
-    ...via.map(([host, port], i) => `a=candidate:via${i} 1 udp ${2130706000 - i} ${host} ${port} typ host`),
-    "a=end-of-candidates",
-    "",
-  ].join("\r\n");
-}
 
 /** Data channels to one node, and what pinging it shows: its clock, its distance and its price. */
 export class Line {
   readonly told = new Signal<Told>();
   readonly notice = new Signal<Notice>();
   readonly clock = new NodeClock(MAX_DRIFT);
-  readonly dialledAt = performance.now();
   greeting: Greeting | null = null;
-  /** Of this page's own certificate. */
-  fingerprint: Uint8Array = new Uint8Array();
+  readonly referrals: Door[][] = [];
   /** The node's, once it has proved it. */
   key: PeerId = "";
   company: Company = { reached: 0, cutOff: false, lacking: false };
   readonly words: Word[] = [];
   readonly orders: Order[] = [];
   /** When it last answered. What comes unasked does not show that the way there works. */
-  heardAt = this.dialledAt;
+  heardAt = performance.now();
+  receivedAt = this.heardAt;
   /** The same by the wall clock, which also runs while a phone sleeps. */
   heardDate = Date.now();
   /** Pings sent since then. */
@@ -93,9 +56,10 @@ export class Line {
   priceMs = Infinity;
   /** The earliest that an entry should bear. */
   stamp = 0;
-  closed = false;
+  /** What this guest's seat takes, as the node has said. */
+  needKbps = 0;
 
-  private readonly peer = new RTCPeerConnection();
+  private readonly association: Association;
   private readonly reliable: RTCDataChannel;
   private readonly timely: RTCDataChannel;
   private readonly api: RTCDataChannel;
@@ -112,29 +76,43 @@ export class Line {
     private readonly access: Access,
     readonly door: Door,
     private readonly attempt: Attempt,
+    openOnly: boolean,
   ) {
+    this.association = new Association(access, door, attempt);
     const { deadlineMs } = access.invitation;
     const tell = (bytes: Bytes) => this.take(readTold(bytes));
-    this.reliable = this.open({ id: 0 }, tell);
-    this.timely = this.open({ id: 1, ordered: false, maxPacketLifeTime: Math.ceil(deadlineMs) }, tell);
-    this.api = this.open({ id: 2 }, (bytes) => {
+    this.reliable = this.association.open({ id: 0 }, tell);
+    this.timely = this.association.open(
+      { id: 1, ordered: false, maxPacketLifeTime: Math.ceil(deadlineMs) },
+      tell,
+    );
+    this.api = this.association.open({ id: 2 }, (bytes) => {
       for (const whole of this.notices.add(bytes))
         for (const notice of readNotices(whole)) this.notice.raise(notice);
     });
     this.reliable.onopen = () => {
       // All else waits behind this, so a path that drops large packets fails now, and not in the call.
       this.send(ask.padding());
-      this.greet();
+      this.greet(openOnly);
       this.send(ask.challenge());
+      setTimeout(
+        () => attempt.version === undefined && this.send(ask.earliestHello(this.proof)),
+        PROBE_AFTER_MS,
+      );
     };
-    this.reliable.onclose = () => this.close();
-    this.peer.oniceconnectionstatechange = () => {
-      attempt.reached ||= ["connected", "completed"].includes(this.peer.iceConnectionState);
-    };
-    this.peer.onicecandidate = ({ candidate }) => {
-      attempt.hasNoSource = candidate ? false : (attempt.hasNoSource ?? true);
-    };
-    this.dial().catch(() => this.close());
+  }
+
+  /** Of this page's own certificate. */
+  get fingerprint(): Uint8Array {
+    return this.association.fingerprint;
+  }
+
+  get reached(): boolean {
+    return this.attempt.reached ?? false;
+  }
+
+  get closed(): boolean {
+    return this.association.closed;
   }
 
   get rttMs(): number {
@@ -143,11 +121,6 @@ export class Line {
 
   get answers(): boolean {
     return !this.closed && this.key !== "" && this.company.reached > 0 && this.rttMs < Infinity;
-  }
-
-  /** A guest takes the host where this is least: see src/guest/room.h. */
-  get cost(): number {
-    return this.answers ? this.rttMs + this.priceMs : Infinity;
   }
 
   send(message: Bytes): void {
@@ -160,7 +133,7 @@ export class Line {
     if (
       timely.readyState === "open" &&
       timely.bufferedAmount < MAX_UNSENT_BYTES &&
-      message.length <= this.peer.sctp!.maxMessageSize
+      message.length <= this.association.maxMessageBytes
     )
       timely.send(message);
   }
@@ -170,17 +143,15 @@ export class Line {
   }
 
   /** Each answer brings other doors. */
-  greet(): void {
-    this.send(
-      ask.hello(macOf(deriveKey(this.access.invitation.secret, "tidemesh 1 guest"), this.fingerprint)),
-    );
+  greet(openOnly: boolean): void {
+    this.send(ask.hello(this.proof, openOnly));
   }
 
-  ping(): void {
+  ping(needKbps = 0): void {
     if (!this.greeting) return;
     this.pings.delete(this.nextPing - PINGS_KEPT);
     this.pings.set(this.nextPing, readClocks());
-    this.sendTimely(ask.ping(this.nextPing++));
+    this.sendTimely(ask.ping(this.nextPing++, needKbps));
     this.unanswered++;
   }
 
@@ -188,26 +159,16 @@ export class Line {
     this.sendTimely(ask.inquire(about));
   }
 
+  restart(door: Door): void {
+    this.association.restart(door);
+  }
+
   close(): void {
-    this.closed = true;
-    this.peer.close();
+    this.association.close();
   }
 
-  private open(options: RTCDataChannelInit, take: (bytes: Bytes) => void): RTCDataChannel {
-    const channel = this.peer.createDataChannel("", { ...options, negotiated: true });
-    channel.binaryType = "arraybuffer";
-    channel.onmessage = ({ data }) => {
-      if (!this.closed) take(new Uint8Array(data));
-    };
-    return channel;
-  }
-
-  private async dial(): Promise<void> {
-    await this.peer.setLocalDescription();
-    const { sdp } = this.peer.localDescription!;
-    this.fingerprint = fromHex(sdp.match(/a=fingerprint:sha-256 (\S+)/)![1]!.replace(/:/g, ""));
-    const answer = describeHost(this.access, this.attempt, this.door, sdp.match(/a=mid:(\S+)/)![1]!);
-    await this.peer.setRemoteDescription({ type: "answer", sdp: answer });
+  private get proof(): Bytes {
+    return macOf(deriveKey(this.access.invitation.secret, "tidemesh 1 guest"), this.fingerprint);
   }
 
   /** No node can get another to sign this connection: that would take the key of this page's certificate. */
@@ -228,6 +189,11 @@ export class Line {
   }
 
   private take(told: Told | null): void {
+    this.receivedAt = performance.now();
+    if (told?.type === "version") this.attempt.version = told.version;
+    if (told?.type === "greeting") this.attempt.version ??= 0;
+    if ((this.attempt.version ?? VERSION) !== VERSION) return this.close();
+    if (told?.type === "refer" && this.referrals.length < MOST_REFERRALS) this.referrals.push(told.doors);
     if (told?.type === "greeting" || told?.type === "pong")
       [this.heardAt, this.heardDate, this.unanswered] = [performance.now(), Date.now(), 0];
     if (told?.type === "company") this.company = told.company;
@@ -244,6 +210,7 @@ export class Line {
     if (asked) {
       this.roundTrip.add(this.heardAt - asked.page, this.heardAt);
       [this.priceMs, this.stamp] = [told.priceMs, told.stamp];
+      this.needKbps = told.needKbps ?? this.needKbps;
       this.clock.learn(asked, told.now, this.heardAt);
     }
     if (told) this.told.raise(told);

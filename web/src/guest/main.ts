@@ -8,6 +8,7 @@ import { byId, setHidden } from "../ui/dom";
 import { showMeeting } from "../ui/page";
 import { fingerprintOf } from "./certificate";
 import { GuestConnection } from "./connection";
+import { loadChoice } from "./hosts";
 import { type Invitation, parseInvitation } from "./invitation";
 import { Identity } from "./keys";
 
@@ -36,7 +37,7 @@ async function enter(invitation: Invitation): Promise<void> {
   const identity = able && (await ownIdentity().catch(() => null));
   if (!identity) return setHidden(byId("unsupported"), false);
   const fingerprint = await fingerprintOf(invitation.secret);
-  showMeeting(new Meeting(new GuestConnection({ invitation, fingerprint }, identity)));
+  showMeeting(new Meeting(new GuestConnection({ invitation, fingerprint }, identity, await loadChoice())));
 }
 
 document.body.classList.add("guest");

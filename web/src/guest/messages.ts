@@ -10,11 +10,14 @@ import type { Word } from "./witnesses";
 
 const { u8, u32 } = write;
 
-const VERSION = 1;
+/** src/guest/messages.h has it too. */
+export const VERSION = 1;
 
 export const ask = {
-  hello: (proof: Uint8Array, openOnly = false) => concat([u8(0), proof, u8(VERSION), u8(Number(openOnly))]),
-  ping: (number: number) => concat([u8(1), u32(number)]),
+  hello: (proof: Uint8Array, openOnly: boolean) => concat([u8(0), proof, u8(VERSION), u8(Number(openOnly))]),
+  /** Only to find out that a node is of 0.2.0, which answers no other. */
+  earliestHello: (proof: Uint8Array) => concat([u8(0), proof]),
+  ping: (number: number, needKbps: number) => concat([u8(1), u32(number), u32(needKbps).subarray(0, 2)]),
   arrive: (pass: Uint8Array, proof: Uint8Array) => concat([u8(2), pass, proof]),
   submit: (entry: Uint8Array) => concat([u8(3), entry]),
   publish: (track: Track, number: number, sealed: Uint8Array) =>
@@ -62,7 +65,9 @@ const VERDICTS = ["taken_in", "no_room"] as const;
 
 export type Told =
   | { type: "greeting"; greeting: Greeting }
-  | { type: "pong"; number: number; now: number; stamp: number; priceMs: number }
+  | { type: "pong"; number: number; now: number; stamp: number; priceMs: number; needKbps: number | null }
+  | { type: "refer"; doors: Door[] }
+  | { type: "version"; version: number }
   | { type: "answer"; verdict: (typeof VERDICTS)[number] }
   | { type: "media"; message: Bytes }
   | { type: "target"; kbps: number }
@@ -99,6 +104,7 @@ export function readTold(bytes: Bytes): Told | null {
         now: from.time(),
         stamp: from.varint(),
         priceMs: from.empty ? Infinity : from.u32() / 1000,
+        needKbps: from.empty ? null : from.u16(),
       };
     case 2:
       return { type: "answer", verdict: VERDICTS[from.u8()] ?? "no_room" };
@@ -128,6 +134,10 @@ export function readTold(bytes: Bytes): Told | null {
       };
     case 12:
       return { type: "sourceKey", source: from.id(), key: from.bytes() as Bytes };
+    case 13:
+      return { type: "refer", doors: readDoors(from) };
+    case 255:
+      return { type: "version", version: from.u8() };
     default:
       return null;
   }

@@ -39,8 +39,11 @@ export const onPath = (name: string): string | undefined =>
     .map((folder) => join(folder, name))
     .find(existsSync);
 
-export async function launch(owner: Owner, flags: string[] = []): Promise<Browser> {
-  const executablePath = process.env.CHROMIUM ?? onPath("chromium");
+export async function launch(
+  owner: Owner,
+  flags: string[] = [],
+  executablePath = process.env.CHROMIUM ?? onPath("chromium"),
+): Promise<Browser> {
   const args = ["--use-fake-device-for-media-stream", ...flags];
   const browser = await chromium.launch({ executablePath, args, timeout: PATIENCE_MS });
   owner.after(() => browser.close());

@@ -1,14 +1,21 @@
 // A guest's search for a host, among made-up nodes and in virtual time.
 
-import { type Candidate, Hosts, TICK_MS } from "../../src/guest/hosts";
+import { type Candidate, Hosts, loadChoice, TICK_MS } from "../../src/guest/hosts";
 import type { Company, Door } from "../../src/guest/messages";
 import type { Body, Order } from "../../src/guest/entries";
 import type { Word } from "../../src/guest/witnesses";
+
+const choice = await loadChoice();
+const DEADLINE_MS = 150;
 
 export interface FakeNode {
   rttMs: number;
   priceMs: number;
   dead?: boolean;
+  /** Its IP address, if it shares one. */
+  site?: string;
+  /** It refers its guest to these, once. */
+  refers?: number[];
   company?: Company;
   /** The nodes that it says are not admitted, and the doors that it names if not all. */
   accuses?: number[];
@@ -41,13 +48,14 @@ export const knowsRemoved = (removed: number[]) => ({
 
 /** The link leads to the first few nodes. */
 export function search(nodes: FakeNode[], linksDoors = 1) {
-  const doors: Door[] = nodes.map((_, run) => ({ run, addresses: [["node", run]] }));
+  const doors: Door[] = nodes.map(({ site }, run) => ({ run, addresses: [[site ?? `node${run}`, run]] }));
   const world = {
     now: 0,
     offline: false,
     toldFull: false,
     open: 0,
     dialled: 0,
+    restarts: 0,
     hosts: new Set<number>(),
     lines: [] as Candidate[],
   };
@@ -56,7 +64,11 @@ export function search(nodes: FakeNode[], linksDoors = 1) {
     readonly dialledAt = world.now;
     greeting: Candidate["greeting"] = null;
     heardAt = world.now;
+    receivedAt = world.now;
     unanswered = 0;
+    reached = false;
+    needKbps = 0;
+    readonly referrals: Door[][] = [];
     answers = false;
     closed = false;
     constructor(readonly door: Door) {
@@ -83,8 +95,11 @@ export function search(nodes: FakeNode[], linksDoors = 1) {
     get rttMs() {
       return this.answers ? this.node.rttMs : Infinity;
     }
-    get cost() {
-      return this.answers && !this.closed ? this.node.rttMs + this.node.priceMs : Infinity;
+    get priceMs() {
+      return this.node.priceMs;
+    }
+    restart() {
+      world.restarts++;
     }
     greet() {
       this.greeting = {
@@ -97,6 +112,9 @@ export function search(nodes: FakeNode[], linksDoors = 1) {
       if (this.node.dead || world.offline || world.now < this.dialledAt + 6 * this.node.rttMs) return;
       if (!this.answers) this.greet();
       [this.answers, this.heardAt, this.unanswered] = [true, world.now, 0];
+      this.receivedAt = world.now;
+      if (this.node.refers) this.referrals.push(this.node.refers.map((node) => doors[node]!));
+      delete this.node.refers;
     }
     close() {
       world.open -= Number(!this.closed);
@@ -104,7 +122,7 @@ export function search(nodes: FakeNode[], linksDoors = 1) {
     }
   }
   const given = doors.slice(0, linksDoors).map(({ addresses }) => ({ addresses }));
-  const hosts = new Hosts(given, (door) => new FakeLine(door));
+  const hosts = new Hosts(choice, DEADLINE_MS, given, (door) => new FakeLine(door));
   hosts.moved.listen((line) => line && world.hosts.add(nodes.indexOf(line.node)));
   hosts.full.listen(() => (world.toldFull = true));
   const hostAfter = (ms: number) => {

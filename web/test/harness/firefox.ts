@@ -3,7 +3,7 @@
 import { spawn } from "node:child_process";
 import { existsSync } from "node:fs";
 import { join } from "node:path";
-import puppeteer, { type Page } from "puppeteer-core";
+import puppeteer, { type LaunchOptions, type Page } from "puppeteer-core";
 import { onPath } from "./browser";
 import { scratchFolder, stop } from "./nodes";
 import { eventually, type Owner, PATIENCE_MS } from "./patience";
@@ -22,13 +22,14 @@ async function startSoundServer(owner: Owner): Promise<string> {
 }
 
 /** A blank tab, with Firefox's own stand-ins for a camera and a microphone. */
-export async function openFirefox(owner: Owner): Promise<Page> {
+export async function openFirefox(owner: Owner, options: LaunchOptions = {}): Promise<Page> {
   const browser = await puppeteer.launch({
     browser: "firefox",
     executablePath: onPath("firefox-esr"),
     timeout: PATIENCE_MS,
     env: { ...process.env, PULSE_SERVER: await startSoundServer(owner) },
     extraPrefsFirefox: { "media.navigator.streams.fake": true, "media.navigator.permission.disabled": true },
+    ...options,
   });
   owner.after(() => browser.close());
   const fox = await browser.newPage();

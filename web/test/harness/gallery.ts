@@ -24,7 +24,6 @@ export async function startGallery(owner: Owner, footage: Reels, deadlineMs: num
   return { offices, sources, cameras, link };
 }
 
-/** Joins, and waits until every camera has a picture. Only what Playwright and Puppeteer share is used. */
 export async function watchGallery(
   owner: Owner,
   browser: "chromium" | "firefox",
@@ -35,14 +34,24 @@ export async function watchGallery(
     browser === "chromium"
       ? await openTab(await launch(owner))
       : ((await openFirefox(owner)) as unknown as Page);
-  const viewport = { width: 1440, height: 810 };
+  await enterGallery(page, browser, link, count, { width: 1440, height: 810 });
+  return page;
+}
+
+/** Joins, and waits until every camera has a picture. Only what Playwright and Puppeteer share is used. */
+export async function enterGallery(
+  page: Page,
+  name: string,
+  link: string,
+  count: number,
+  viewport: { width: number; height: number },
+): Promise<void> {
   await (page.setViewportSize ?? Reflect.get(page, "setViewport")).call(page, viewport);
   await (page.addInitScript ?? Reflect.get(page, "evaluateOnNewDocument")).call(page, installWitness);
   await page.goto(link);
   await page.waitForSelector("#lobby:not([hidden]) #name");
-  await page.type("#name", browser);
+  await page.type("#name", name);
   await page.click("#join .primary");
   const live = () => page.evaluate(() => document.querySelectorAll('.tile[data-picture="live"]').length);
   await eventually("every camera is seen at once", async () => (await live()) >= count);
-  return page;
 }

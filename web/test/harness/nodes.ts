@@ -3,13 +3,13 @@ import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { promisify } from "node:util";
 import type { Owner } from "./patience";
 
 export const execute = promisify(execFile);
-export const program = (name: string) => join(process.env.TIDEMESH_BUILD!, name);
+export const program = (name: string) => resolve(process.env.TIDEMESH_BUILD!, name);
 
 const SCRATCH = mkdtempSync(join(tmpdir(), "tidemesh-page-"));
 process.on("exit", () => rmSync(SCRATCH, { recursive: true, force: true }));

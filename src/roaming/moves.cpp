@@ -1,0 +1,103 @@
+#include <algorithm>
+
+#include "roaming/choice.h"
+
+// Taking a host, and leaving it for a better.
+namespace tidemesh::roaming {
+namespace {
+
+using Trust = Reading::Trust;
+
+// A newcomer compares nodes for so long after the first has answered.
+constexpr Duration kCompareFor = 1200ms;
+// The link's doors are the witnesses that no host has chosen.
+constexpr Duration kWaitForLinksDoors = 2s;
+// It is told that there is no room once this many nodes have none, or all that it knows of.
+constexpr size_t kEnoughRefusals = 18;
+// In each round, so that the guests of a host that has become too small leave it one at a time.
+constexpr double kChanceOfMakingRoom = 0.01;
+// The other must also be nearer by this part of what the host's round trip has risen: behind one queue, two
+// figures are never quite alike.
+constexpr int kRisesInDoubt = 4;
+// The other must be nearer for this long without a break, and twice as long after each such move: where the
+// host's own traffic queues on the guest's line, whichever node is the host seems the furthest.
+constexpr Duration kNearerFor = 2s;
+constexpr int kMostDoublings = 16;
+
+}  // namespace
+
+void Choice::choose(Instant now, Line* best) {
+  const std::vector<Line*> answering = others(), trusted = candidates();
+  if (answering.empty()) {
+    wait_until_ = kNever;
+    return;
+  }
+  compare_until_ = std::min(compare_until_, now + kCompareFor);
+  wait_until_ = std::min(wait_until_, now + kWaitForLinksDoors);
+  // A door that has only just answered has yet to speak of the others.
+  const auto is_awaited = [&](const Line& line) {
+    return door_of(line).of_link && !line.is_closed() &&
+           (line.answers() ? line.is_alive() && line.is_needed : now - line.dialled_at < kWaitForLinksDoors);
+  };
+  if (trusted.empty() || (now < wait_until_ && std::ranges::any_of(lines_, is_awaited))) return;
+  const auto is_known = [&](const Line* line) {
+    return line->trust != Trust::unchecked && line->alive_since < now;
+  };
+  const auto has_had_time = [&](const Line& line) {
+    return line.answers() || now - line.dialled_at > kCompareFor;
+  };
+  const auto was_tried = [&](const Known& door) {
+    return door.dialled_at != kLongAgo || is_in_use(door) || is_out_of_reach(door);
+  };
+  const bool done = std::ranges::all_of(answering, is_known) && std::ranges::all_of(lines_, has_had_time) &&
+                    std::ranges::all_of(doors_.all(), was_tried);
+  if (best && best->has_defended && (done || now >= compare_until_)) return move_to(now, best);
+  refused_ |= !best && (done || refusals_.size() >= kEnoughRefusals);
+  if (refused_) order(Kind::full, *trusted.front());
+}
+
+void Choice::watch(Instant now, Line* standby) {
+  const bool replaced = standby && has_outlived_host(now, *standby);
+  const bool overbooked = standby && !host_->has_room() && random_.chance(kChanceOfMakingRoom);
+  const bool stranded = standby && will_do(*standby) && is_stranded(*host_);
+  if (host_->is_closed() || host_->trust == Trust::distrusted || replaced || overbooked || stranded) {
+    dialled_ = 0;
+    return move_to(now, standby);
+  }
+  if (!standby) nearer_since_ = kNever;
+  if (standby && is_worth_moving(now, *standby)) move_to(now, standby);
+}
+
+bool Choice::is_worth_moving(Instant now, const Line& other) {
+  const Line& host = *host_;
+  const bool is_cheaper = will_do(other) && rank(other) >= rank(host) && other.cost() < host.cost();
+  const Duration doubt = (host.rtt - host.least_rtt) / kRisesInDoubt;
+  const bool seems_nearer = is_cheaper && other.rtt + kWorthMoving + doubt < host.rtt;
+  nearer_since_ = seems_nearer ? std::min(nearer_since_, now) : kNever;
+  if (!other.has_defended) return false;
+  if (host.trust == Trust::doubted && rank(other) > std::max(rank(host), 1)) return true;
+  if (is_cheaper && now < referred_at_ + kReferralLasts && other.cost() + kWorthMoving < host.cost())
+    return true;
+  const Duration wait = kNearerFor * (1 << std::min(moves_for_distance_, kMostDoublings));
+  const bool is_nearer = seems_nearer && (now - nearer_since_ >= wait || other.rtt < host.least_rtt / 2);
+  moves_for_distance_ += is_nearer;
+  return is_nearer;
+}
+
+void Choice::move_to(Instant now, Line* line) {
+  if (host_) {
+    if (former_) close(*former_);
+    left_for_silence_ = is_host_silent();
+    former_ = host_;
+    referred_at_ = kLongAgo;
+  }
+  host_ = line;
+  moved_at_ = now;
+  refusals_.clear();
+  refused_ = host_is_cut_off_ = false;
+  tries_left_ = line && line->lacking ? kTriesWhenCutOff : 0;
+  wait_until_ = nearer_since_ = kNever;
+  commands_.push_back(line ? Command{Kind::move, line->door} : Command{Kind::lose});
+}
+
+}  // namespace tidemesh::roaming

@@ -1,0 +1,123 @@
+// One WebRTC connection to a node, made with no signalling: see "Guests" in docs/protocol.md.
+
+import { fromHex, toHex } from "../node/bytes";
+import type { Attempt } from "./dialling";
+import type { Address, Invitation } from "./invitation";
+import { type Bytes, deriveKey } from "./keys";
+import type { Door } from "./messages";
+
+const MAX_MESSAGE_BYTES = 263_000;
+// ICE's usual priorities.
+const [UDP, TCP] = [2130706431, 1015021823];
+
+/** What it takes to reach any node of one meeting. */
+export interface Access {
+  invitation: Invitation;
+  fingerprint: Uint8Array;
+}
+
+export class Association {
+  /** Of this page's own certificate. */
+  fingerprint: Uint8Array = new Uint8Array();
+  closed = false;
+
+  private readonly peer = new RTCPeerConnection();
+  /** It names the connection from any address, and a node behind a NAT to those who pass checks on. */
+  private readonly ufrag: string;
+  private negotiating: Promise<void>;
+
+  constructor(
+    private readonly access: Access,
+    { run = 0, via = [] }: Door,
+    private readonly attempt: Attempt,
+  ) {
+    const target = via.length > 0 ? run.toString(16).padStart(8, "0") : "";
+    this.ufrag = toHex(crypto.getRandomValues(new Uint8Array(8))) + target;
+    this.peer.oniceconnectionstatechange = () => {
+      attempt.reached ||= ["connected", "completed"].includes(this.peer.iceConnectionState);
+    };
+    this.peer.onicecandidate = ({ candidate }) => {
+      attempt.hasNoSource = candidate ? false : (attempt.hasNoSource ?? true);
+    };
+    // Its maker opens the channels first.
+    this.negotiating = Promise.resolve()
+      .then(() => this.negotiate(via))
+      .catch(() => this.close());
+  }
+
+  get maxMessageBytes(): number {
+    return this.peer.sctp!.maxMessageSize;
+  }
+
+  open(options: RTCDataChannelInit, take: (bytes: Bytes) => void): RTCDataChannel {
+    const channel = this.peer.createDataChannel("", { ...options, negotiated: true });
+    channel.binaryType = "arraybuffer";
+    channel.onmessage = ({ data }) => {
+      if (!this.closed) take(new Uint8Array(data));
+    };
+    channel.onclose = () => this.close();
+    return channel;
+  }
+
+  /** Looks for a path from the addresses that this device has now. The channels stay open. */
+  restart({ via = [] }: Door): void {
+    this.negotiating = this.negotiating
+      .then(() => this.peer.restartIce())
+      .then(() => this.negotiate(via))
+      .catch(() => this.close());
+  }
+
+  close(): void {
+    this.closed = true;
+    this.peer.close();
+  }
+
+  private async negotiate(via: Address[]): Promise<void> {
+    await this.peer.setLocalDescription();
+    const { sdp } = this.peer.localDescription!;
+    this.fingerprint = fromHex(sdp.match(/a=fingerprint:sha-256 (\S+)/)![1]!.replace(/:/g, ""));
+    const answer = this.describeNode(via, sdp.match(/a=mid:(\S+)/)![1]!);
+    await this.peer.setRemoteDescription({ type: "answer", sdp: answer });
+  }
+
+  /**
+   * The answer that a signalling server would have brought. UDP comes first, and TCP serves where that is blocked.
+   *
+   * A host may be a DNS name, which a browser is free to ignore (RFC 8839, 5.1), and Firefox does. A page has no
+   * resolver of its own, and to ask one on the web would bring in a server. So the page names the cause, and
+   * remembers the addresses that it has learnt.
+   */
+  private describeNode(via: Address[], mid: string): string {
+    const { invitation, fingerprint } = this.access;
+    const { addresses, tcpOnly } = this.attempt;
+    // A browser checks them in this order, some 50 ms apart, so the NAT is open by the node's turn.
+    const byUdp = [...via.slice(0, 1), ...addresses, ...via.slice(1)];
+    const candidates = [
+      ...(tcpOnly ? [] : byUdp).map(([host, port], i) => `udp ${UDP - i} ${host} ${port} typ host`),
+      // No NAT is opened to TCP.
+      ...(via.length > 0 ? [] : addresses).map(
+        ([host, port], i) => `tcp ${TCP - i} ${host} ${port} typ host tcptype passive`,
+      ),
+    ];
+    return [
+      "v=0",
+      "o=- 1 1 IN IP4 0.0.0.0",
+      "s=-",
+      "t=0 0",
+      "a=ice-lite",
+      `a=group:BUNDLE ${mid}`,
+      "m=application 9 UDP/DTLS/SCTP webrtc-datachannel",
+      "c=IN IP4 0.0.0.0",
+      `a=mid:${mid}`,
+      `a=ice-ufrag:${this.ufrag}`,
+      `a=ice-pwd:${toHex(deriveKey(invitation.secret, "tidemesh 1 ice"))}`,
+      `a=fingerprint:sha-256 ${toHex(fingerprint).toUpperCase().match(/../g)!.join(":")}`,
+      "a=setup:passive",
+      "a=sctp-port:5000",
+      `a=max-message-size:${MAX_MESSAGE_BYTES}`,
+      ...candidates.map((candidate, i) => `a=candidate:${i} 1 ${candidate}`),
+      "a=end-of-candidates",
+      "",
+    ].join("\r\n");
+  }
+}

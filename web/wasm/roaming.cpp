@@ -1,0 +1,78 @@
+// The choice of a host, for web/src/guest/hosts.ts. Lists cross as rows of doubles, and times in
+// milliseconds.
+
+#include <cmath>
+#include <cstring>
+
+#include "exports.h"
+#include "roaming/choice.h"
+
+namespace tidemesh::roaming {
+namespace {
+
+template <size_t kColumns>
+std::vector<std::array<double, kColumns>> given_rows() {
+  std::vector<std::array<double, kColumns>> rows(wasm::input().size() / (kColumns * sizeof(double)));
+  if (!rows.empty()) std::memcpy(rows.data(), wasm::input().data(), rows.size() * sizeof rows[0]);
+  return rows;
+}
+
+uint32_t whole(double number) { return static_cast<uint32_t>(number); }
+
+std::vector<Door> given_doors() {
+  std::vector<Door> doors;
+  for (const auto& [id, run, network, behind_nat] : given_rows<4>())
+    doors.push_back(
+        {whole(id), run < 0 ? std::nullopt : std::optional{whole(run)}, whole(network), behind_nat != 0});
+  return doors;
+}
+
+std::vector<Reading> given_readings() {
+  std::vector<Reading> readings;
+  for (const auto& [door, stage, answered_at, received_at, run, key, rtt, price, reached, cut_off, lacking,
+                    trust, is_needed, has_defended] : given_rows<14>()) {
+    readings.push_back({whole(door), static_cast<Reading::Stage>(whole(stage)), Instant{from_ms(answered_at)},
+                        Instant{from_ms(received_at)}, whole(run), static_cast<uint64_t>(key),
+                        from_ms(std::isfinite(rtt) ? rtt : 0),
+                        std::isfinite(price) ? std::optional{from_ms(price)} : std::nullopt, whole(reached),
+                        cut_off != 0, lacking != 0, static_cast<Reading::Trust>(whole(trust)), is_needed != 0,
+                        has_defended != 0});
+  }
+  return readings;
+}
+
+}  // namespace
+
+// It lasts as long as the page.
+TM_EXPORT(create) Choice* create(double deadline_ms, uint32_t seed) {
+  return new Choice{from_ms(deadline_ms), seed};
+}
+
+TM_EXPORT(add_links_doors) void add_links_doors(Choice* choice) {
+  for (const Door& door : given_doors()) choice->add_links_door(door);
+}
+
+TM_EXPORT(learn) void learn(Choice* choice, DoorId from) { choice->learn(from, given_doors()); }
+TM_EXPORT(refer) void refer(Choice* choice, DoorId from) { choice->refer(from, given_doors()); }
+
+TM_EXPORT(recall) void recall(Choice* choice) {
+  for (const Door& door : given_doors()) choice->recall(door);
+}
+
+TM_EXPORT(tick) void tick(Choice* choice, double now, bool is_sending, bool is_anybody_shut_out) {
+  Writer out{wasm::output() = {}};
+  for (const auto [kind, door] :
+       choice->tick(Instant{from_ms(now)}, given_readings(), {is_sending, is_anybody_shut_out})) {
+    out.u8(static_cast<uint8_t>(kind));
+    out.u32(door);
+  }
+}
+
+TM_EXPORT(is_open_only) bool is_open_only(const Choice* choice) { return choice->is_open_only(); }
+
+TM_EXPORT(doors_worth_keeping) void doors_worth_keeping(const Choice* choice) {
+  Writer out{wasm::output() = {}};
+  for (const DoorId door : choice->doors_worth_keeping()) out.u32(door);
+}
+
+}  // namespace tidemesh::roaming
