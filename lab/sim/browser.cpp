@@ -113,7 +113,7 @@ Result<FrameNumber> Browser::publish(Instant now, Instant handed_at, Track track
   return own.accept(host.hosts_now(now) - (now - handed_at), info, data)
       .map([&](OwnTrack::Numbered accepted) {
         own_keys_.encrypt(now, track, accepted.number, accepted.frame);
-        host.send_timely(
+        host.publish(
             now, guest::Publish{track, accepted.number,
                                 sending_.at(track).seal.seal(identity_, accepted.number, accepted.frame)});
         return accepted.number;

@@ -53,7 +53,7 @@ void GuestHosts::obey(Instant now, roaming::Command command) {
     case Kind::greet:
       return lines_.at(id).greet(choice_.is_open_only());
     case Kind::restart:
-      return lines_.at(id).connection->restart(doors_.at(id));
+      return lines_.at(id).restart(doors_.at(id));
     case Kind::forget:
       ids_.erase(doors_.extract(id).mapped().addresses.front());
       return;

@@ -13,10 +13,10 @@ constexpr uint32_t kPingsKept = 64;
 
 GuestLine::GuestLine(const Seed& secret, Duration deadline, const guest::Door& to,
                      PeerConnections& connections, Instant now)
-    : door(to.addresses.front()),
-      connection(connections.dial(to)),
+    : connection(connections.dial(to)),
       secret_(secret),
       deadline_(deadline),
+      lanes_(connections, to, deadline),
       answered_at_(now),
       received_at_(now) {}
 
@@ -27,6 +27,7 @@ std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
     connection->send({guest::reliable_channel, guest_wire::padding()});
     greet(open_only);
   }
+  lanes_.read(now);
   const std::optional<webrtc::Message> message = connection->poll_message();
   if (!message) return std::nullopt;
   received_at_ = now;
@@ -35,6 +36,7 @@ std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
   if (!notice) return poll_notice(now);
   if (holds_alternative<guest::Pong>(*notice) || holds_alternative<guest::Greeting>(*notice))
     answered_at_ = now;
+  if (const auto* terms = get_if<guest::LaneTerms>(&*notice)) lanes_.terms = *terms;
   if (const auto* refer = get_if<guest::Refer>(&*notice)) referrals.push_back(*refer);
   if (const auto* latest = get_if<guest::Company>(&*notice)) company = *latest;
   if (const auto* pong = get_if<guest::Pong>(&*notice)) take_pong(now, *pong);
@@ -45,8 +47,9 @@ std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
   return notice;
 }
 
-void GuestLine::send_timely(Instant now, const guest::Request& request) {
-  connection->send({guest::timely_channel, guest::encode(request), now + deadline_});
+void GuestLine::restart(const guest::Door& latest) {
+  connection->restart(latest);
+  lanes_.restart(latest);
 }
 
 void GuestLine::greet(bool needs_open_host) {
@@ -59,7 +62,9 @@ void GuestLine::ping(Instant now, Rate seats_need) {
   if (!greeting) return;
   pings_.erase(next_ping_ - kPingsKept);
   pings_[next_ping_] = now;
-  send_timely(now, guest::Ping{next_ping_++, seats_need});
+  connection->send(
+      {guest::timely_channel, guest::encode(guest::Ping{next_ping_++, seats_need}), now + deadline_});
+  lanes_.tick(now);
 }
 
 void GuestLine::take_pong(Instant now, const guest::Pong& pong) {

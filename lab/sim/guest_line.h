@@ -3,7 +3,7 @@
 #include <map>
 
 #include "roaming/reading.h"
-#include "sim/peer_connections.h"
+#include "sim/guest_lanes.h"
 
 namespace tidemesh::lab {
 
@@ -18,11 +18,14 @@ class GuestLine {
   void send(const guest::Request& request) {
     connection->send({guest::reliable_channel, guest::encode(request)});
   }
-  void send_timely(Instant now, const guest::Request& request);
+  void publish(Instant now, const guest::Publish& frame) {
+    lanes_.send(now, frame, *connection, now - received_at_);
+  }
   void send_api(Bytes request) { connection->send({guest::api_channel, std::move(request)}); }
   // Each answer brings other doors.
   void greet(bool needs_open_host);
   void ping(Instant now, Rate seats_need);
+  void restart(const guest::Door& latest);
 
   // Once it is greeted. No other line has the same.
   uint32_t name() const { return static_cast<uint32_t>(greeting->run); }
@@ -33,7 +36,6 @@ class GuestLine {
   Duration most_ahead(Instant now) const { return most_ahead_.at(now, 1); }
   Instant hosts_now(Instant now) const { return now + least_ahead_.at(now, -1); }
 
-  const Address door;
   const std::shared_ptr<PeerConnection> connection;
   std::optional<guest::Greeting> greeting;
   guest::Company company;
@@ -56,6 +58,7 @@ class GuestLine {
 
   const Seed secret_;
   const Duration deadline_;
+  GuestLanes lanes_;
   Instant answered_at_;
   Instant received_at_;
   Instant measured_at_;

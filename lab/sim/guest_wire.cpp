@@ -97,6 +97,8 @@ std::optional<guest::Notice> decode_notice(ByteView bytes) {
     }
     case 13:
       return guest::Refer{read_doors(in)};
+    case 14:
+      return guest::LaneTerms{in.u64(), in.u8(), in.u16() / double{UINT16_MAX}};
     default:
       return std::nullopt;
   }

@@ -81,7 +81,8 @@ void GuestPort::tend(Instant now) {
   if (chores_.due(now)) do_chores(now);
   while (const std::optional<guest::Outgoing> outgoing = node_.guests().poll_notice()) {
     const auto& [to, notice, expires, urgent] = *outgoing;
-    if (std::holds_alternative<guest::Greeting>(notice)) endpoint_.note_proof(to);
+    if (std::holds_alternative<guest::Greeting>(notice) || std::holds_alternative<guest::Pong>(notice))
+      endpoint_.note_proof(to);
     if (webrtc::Sctp* association = endpoint_.association(to))
       association->send({expires == kNever ? guest::reliable_channel : guest::timely_channel,
                          guest::encode(notice), expires, urgent});
@@ -91,7 +92,7 @@ void GuestPort::tend(Instant now) {
 void GuestPort::do_chores(Instant now) {
   for (auto& [id, session] : sessions_) {
     webrtc::Sctp& association = *endpoint_.association(id);
-    endpoint_.set_seated(id, node_.guests().is_here(id));
+    endpoint_.set_seated(id, node_.guests().is_here(id) || node_.guests().is_lane(id));
     node_.guests().report(now, id, association.take_report());
     session.send_news(now, association);
     if (association.reliable_bytes() > kMostUnreadBytes) endpoint_.close(id);

@@ -40,7 +40,7 @@ void Guests::handle(Instant now, GuestId id, Request request) {
   const auto found = guests_.find(id);
   if (found == guests_.end()) return;
   Guest& guest = found->second;
-  if (!guest.greeted && !std::holds_alternative<Hello>(request)) return;
+  if (!guest.greeted && !std::holds_alternative<Hello>(request)) return handle_lane(now, id, guest, request);
   if (guest.is_here()) meeting_.hear_guest(now, guest.run);
   std::visit(
       Overloaded{[&](Hello& m) {
@@ -51,8 +51,8 @@ void Guests::handle(Instant now, GuestId id, Request request) {
                  [&](OwnKey& m) { take_key(now, guest, m.key); },
                  [&](Arrive& m) { take_in(now, id, guest, m); },
                  [&](Submit& m) { submit(now, id, guest, std::move(m.entry)); },
-                 [&](Publish& m) { publish(now, guest, m); },
-                 [&](Depart) { see_off(now, guest, meeting::End::closed); },
+                 [&](Publish& m) { publish(now, guest, m); }, [&](Symbol& m) { take_symbol(now, guest, m); },
+                 [](LanePing) {}, [&](Depart) { see_off(now, guest, meeting::End::closed); },
                  [&](Leave) { see_off(now, guest, meeting::End::goodbye); }},
       request);
 }

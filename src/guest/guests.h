@@ -22,6 +22,7 @@ namespace tidemesh::guest {
 
 // The host's own name for one connection, never used again.
 using GuestId = uint32_t;
+inline constexpr GuestId kNoGuest = UINT32_MAX;
 
 struct Outgoing {
   GuestId to;
@@ -84,6 +85,10 @@ class Guests {
   void leave(Instant now);
   size_t count() const;
   bool is_here(GuestId id) const { return guests_.contains(id) && guests_.at(id).is_here(); }
+  // Its page is of another version. It is never taken in, but is led as far as the lobby, which says why.
+  bool is_outdated(GuestId id) const { return guests_.contains(id) && guests_.at(id).is_outdated; }
+  // It carries frames for a guest who is here.
+  bool is_lane(GuestId id) const;
   // It has shown the invitation, and has yet to say who it is.
   bool is_in_lobby(GuestId id) const {
     return guests_.contains(id) && guests_.at(id).greeted && !guests_.at(id).hosting;
@@ -99,6 +104,8 @@ class Guests {
     Key connection;
     RunTag run;
     bool greeted = false;
+    bool is_outdated = false;
+    GuestId lane_of = kNoGuest;
     Allowance work;
     std::optional<Company> company;           // as it has been told
     std::set<meeting::EntryId> grounds;       // that it has been sent
@@ -175,6 +182,12 @@ class Guests {
   void steer_camera(Instant now, GuestId id, Guest& guest);
   void publish(Instant now, Guest& guest, const Publish& published);
   void forget_rested_cameras(Instant now);
+
+  // lanes.cpp
+  void offer_lanes(GuestId id, Guest& guest);
+  void answer_lane(Instant now, GuestId id, Guest& lane, LanePing ping);
+  void take_symbol(Instant now, Guest& guest, const Symbol& symbol);
+  void handle_lane(Instant now, GuestId id, Guest& lane, const Request& request);
 
   // placing.cpp
   Rate room() const;

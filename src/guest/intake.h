@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "coding/stripe.h"
 #include "control/camera_rate.h"
 #include "control/key_frames.h"
 #include "guest/messages.h"
@@ -30,6 +31,8 @@ class Intake {
   bool microphone = false;
   std::optional<CameraRate> rate;  // while its camera has a place
   std::map<Track, KeyFrameLimiter> key_frames;
+  stripe::Receiver symbols;
+  std::optional<LaneTerms> terms;  // as the guest has been told
 
  private:
   struct Incoming {

@@ -60,28 +60,30 @@ void write_ground(Writer& out, meeting::Entry entry) {
 Bytes encode(const Request& request) {
   Bytes bytes{static_cast<uint8_t>(request.index())};
   Writer out{bytes};
-  std::visit(Overloaded{[&](const Hello& m) {
-                          out.bytes(m.proof);
-                          out.u8(m.version);
-                          out.u8(m.open_only);
-                        },
-                        [&](const Ping& m) {
-                          out.u32(m.number);
-                          write_need(out, m.need);
-                        },
-                        [&](const Arrive& m) {
-                          m.pass.write(out);
-                          out.bytes(m.proof);
-                        },
-                        [&](const Submit& m) { m.entry.write(out); },
-                        [&](const Publish& m) {
-                          out.u8(static_cast<uint8_t>(m.track));
-                          out.u32(m.number);
-                          out.bytes(m.sealed);
-                        },
-                        [&](const OwnKey& m) { m.key.write(out); }, [](Depart) {}, [](Leave) {},
-                        [](Challenge) {}, [&](const Inquire& m) { out.bytes(m.about.key); }},
-             request);
+  std::visit(
+      Overloaded{[&](const Hello& m) {
+                   out.bytes(m.proof);
+                   out.u8(m.version);
+                   out.u8(m.open_only);
+                 },
+                 [&](const Ping& m) {
+                   out.u32(m.number);
+                   write_need(out, m.need);
+                 },
+                 [&](const Arrive& m) {
+                   m.pass.write(out);
+                   out.bytes(m.proof);
+                 },
+                 [&](const Submit& m) { m.entry.write(out); },
+                 [&](const Publish& m) {
+                   out.u8(static_cast<uint8_t>(m.track));
+                   out.u32(m.number);
+                   out.bytes(m.sealed);
+                 },
+                 [&](const OwnKey& m) { m.key.write(out); }, [](Depart) {}, [](Leave) {}, [](Challenge) {},
+                 [&](const Symbol& m) { out.bytes(m.bytes); }, [&](LanePing m) { out.u64(m.token); },
+                 [&](const Inquire& m) { out.bytes(m.about.key); }},
+      request);
   return bytes;
 }
 
@@ -118,6 +120,12 @@ std::optional<Request> decode_request(ByteView bytes) {
       break;
     case 9:
       request = OwnKey{MediaKey::read(in)};
+      break;
+    case 10:
+      Writer{request.emplace<Symbol>().bytes}.bytes(in.bytes(in.rest().size()));
+      break;
+    case 11:
+      request = LanePing{in.u64()};
       break;
     default:
       in.reject();
@@ -167,6 +175,11 @@ Bytes encode(const Notice& notice) {
                           m.key.write(out);
                         },
                         [&](const Refer& m) { write_doors(out, m.doors); },
+                        [&](const LaneTerms& m) {
+                          out.u64(m.token);
+                          out.u8(m.lanes);
+                          out.u16(static_cast<uint16_t>(std::min(m.loss, 1.0) * UINT16_MAX));
+                        },
                         [&](const Ground& m) { write_ground(out, m.entry); }},
              notice);
   return bytes;

@@ -57,8 +57,18 @@ struct OwnKey {
   MediaKey key;
 };
 
+// Part of a Publish: see coding/stripe.h.
+struct Symbol {
+  Bytes bytes;
+};
+// Makes this connection a lane of the guest that was given that token. It is answered with an empty Pong.
+struct LanePing {
+  uint64_t token = 0;
+};
+
 // A message's type on the wire is its place in its list. Only ever append.
-using Request = std::variant<Hello, Ping, Arrive, Submit, Publish, Depart, Challenge, Inquire, Leave, OwnKey>;
+using Request = std::variant<Hello, Ping, Arrive, Submit, Publish, Depart, Challenge, Inquire, Leave, OwnKey,
+                             Symbol, LanePing>;
 
 // From a host.
 
@@ -139,8 +149,15 @@ struct Refer {
   std::vector<Door> doors;
 };
 
+// How a guest is to send its frames.
+struct LaneTerms {
+  uint64_t token = 0;
+  uint8_t lanes = 0;
+  double loss = 0;  // of its symbols, lately
+};
+
 using Notice = std::variant<Greeting, Pong, Answer, Media, Target, KeyWanted, Receipt, Company, Proof, Word,
-                            Ground, DrawKey, SourceKey, Refer>;
+                            Ground, DrawKey, SourceKey, Refer, LaneTerms>;
 
 Bytes encode(const Request& request);
 Bytes encode(const Notice& notice);

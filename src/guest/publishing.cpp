@@ -55,6 +55,7 @@ void Guests::follow_tracks(Instant now, GuestId id, Guest& guest) {
     intake.rate.reset();
     if (intake.camera) tell(id, Target{});
   }
+  offer_lanes(id, guest);
   Hosting& told = *guest.hosting;
   const std::tuple sent{camera, microphone, may_send(guest, Track::thumbnail)};
   auto announced = std::tie(told.camera, told.microphone, told.thumbnail);

@@ -67,8 +67,7 @@ void Endpoint::handle_check(Instant now, const Path& from, ByteView packet) {
   if (const auto target = target_of(*check);
       target && !from.tcp && pass_on_ && pass_on_(*target, from.address))
     return;
-  // The browser's own half changes when it restarts ICE.
-  const size_t name = std::hash<std::string>{}(check->username.substr(0, check->username.find(':')));
+  const size_t name = std::hash<std::string_view>{}(connection_of(*check));
   std::optional<Id> id = find(name);
   // A path stays with its connection, so a copy of somebody else's check cannot take it away.
   if (const auto taken = paths_.find(from); taken != paths_.end() && taken->second != id) return;

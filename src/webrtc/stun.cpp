@@ -76,6 +76,10 @@ std::string ufrag_for(uint64_t connection, std::optional<RunTag> target) {
          (target ? fmt::format("{:08x}", static_cast<uint32_t>(*target)) : "");
 }
 
+std::string_view connection_of(const Check& check) {
+  return std::string_view{check.username}.substr(0, check.username.find(':', kNameDigits));
+}
+
 std::optional<RunTag> target_of(const Check& check) {
   if (check.username.find(':') != kNameDigits + kRunDigits) return std::nullopt;
   const char* digits = check.username.data() + kNameDigits;

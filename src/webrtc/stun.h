@@ -16,13 +16,15 @@ namespace tidemesh::webrtc {
 using Transaction = std::array<uint8_t, 12>;
 
 struct Check {
-  std::string username;  // the same on every path of one connection
+  std::string username;
   Transaction transaction{};
 };
 
 // The page chooses the node's half of the user name: 16 hex digits that name the connection, and, if the node
 // is behind a NAT, 8 more that are its run. Those who pass checks on to it are sent the very same ones.
 std::string ufrag_for(uint64_t connection, std::optional<RunTag> target);
+// That half. The browser's own changes when it restarts ICE.
+std::string_view connection_of(const Check& check);
 std::optional<RunTag> target_of(const Check& check);
 
 bool looks_like_check(ByteView packet);

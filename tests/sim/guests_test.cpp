@@ -109,13 +109,23 @@ TEST(SimulatedGuests, AreHostedByMembersBehindConeNats) {
   EXPECT_GE(call.verdict.figures["served_pairs"], 0.99);
 }
 
-TEST(SimulatedGuests, HaveAnotherHostWithinTwoSecondsOfLosingTheirs) {
+TEST(SimulatedGuests, HaveAnotherHostWithinHalfASecondOfLosingTheirs) {
   const Call call{
       50000, "[[event]]\nat_s = 22\ndo = 'crash'\nwho = { group = 'office', pick = 'busiest', count = 1 }"};
   call.expect_exact_in_time_and_within_caps();
   EXPECT_EQ(call.gaps().size(), 12);
-  EXPECT_GT(std::ranges::max(call.gaps()), 400ms);
-  EXPECT_LT(std::ranges::max(call.gaps()), 2s);
+  EXPECT_GT(std::ranges::max(call.gaps()), 125ms);
+  EXPECT_LT(std::ranges::max(call.gaps()), 500ms);
+}
+
+TEST(SimulatedGuests, LoseUnderHalfASecondWhenTheirOwnAddressesChange) {
+  for (const char* nat : {"cone", "symmetric"}) {
+    const Call call{50000, "[[event]]\nat_s = 22\ndo = 'move'\nwho = { group = 'guest' }", 0, nat};
+    call.expect_exact_in_time_and_within_caps();
+    EXPECT_EQ(call.gaps().size(), 12);
+    EXPECT_GT(std::ranges::max(call.gaps()), 125ms);
+    EXPECT_LT(std::ranges::max(call.gaps()), 500ms) << nat;
+  }
 }
 
 // The island has the best hosts, and goes on reaching the guests.

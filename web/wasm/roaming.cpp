@@ -1,4 +1,4 @@
-// The choice of a host, for web/src/guest/hosts.ts. Lists cross as rows of doubles, and times in
+// For web/src/guest/roaming.ts. Lists cross as rows of doubles, and times in
 // milliseconds.
 
 #include <cmath>
@@ -6,6 +6,7 @@
 
 #include "exports.h"
 #include "roaming/choice.h"
+#include "roaming/lanes.h"
 
 namespace tidemesh::roaming {
 namespace {
@@ -41,6 +42,14 @@ std::vector<Reading> given_readings() {
   return readings;
 }
 
+void give(std::span<const Command> commands) {
+  Writer out{wasm::output() = {}};
+  for (const auto [kind, door] : commands) {
+    out.u8(static_cast<uint8_t>(kind));
+    out.u32(door);
+  }
+}
+
 }  // namespace
 
 // It lasts as long as the page.
@@ -60,12 +69,7 @@ TM_EXPORT(recall) void recall(Choice* choice) {
 }
 
 TM_EXPORT(tick) void tick(Choice* choice, double now, bool is_sending, bool is_anybody_shut_out) {
-  Writer out{wasm::output() = {}};
-  for (const auto [kind, door] :
-       choice->tick(Instant{from_ms(now)}, given_readings(), {is_sending, is_anybody_shut_out})) {
-    out.u8(static_cast<uint8_t>(kind));
-    out.u32(door);
-  }
+  give(choice->tick(Instant{from_ms(now)}, given_readings(), {is_sending, is_anybody_shut_out}));
 }
 
 TM_EXPORT(is_open_only) bool is_open_only(const Choice* choice) { return choice->is_open_only(); }
@@ -73,6 +77,25 @@ TM_EXPORT(is_open_only) bool is_open_only(const Choice* choice) { return choice-
 TM_EXPORT(doors_worth_keeping) void doors_worth_keeping(const Choice* choice) {
   Writer out{wasm::output() = {}};
   for (const DoorId door : choice->doors_worth_keeping()) out.u32(door);
+}
+
+TM_EXPORT(create_lanes) Lanes* create_lanes() { return new Lanes; }
+TM_EXPORT(destroy_lanes) void destroy_lanes(const Lanes* lanes) { delete lanes; }
+
+TM_EXPORT(tick_lanes) void tick_lanes(Lanes* lanes, double now, size_t count, double loss) {
+  std::array<Instant, Lanes::kMost> answered_at;
+  std::ranges::transform(given_rows<Lanes::kMost>().at(0), answered_at.begin(),
+                         [](double at) { return std::isfinite(at) ? Instant{from_ms(at)} : kLongAgo; });
+  give(lanes->tick(Instant{from_ms(now)}, {count, loss}, answered_at));
+}
+
+TM_EXPORT(cut) void cut(Lanes* lanes, double now, double silence) {
+  Writer out{wasm::output() = {}};
+  for (const auto& [lane, bytes] : lanes->cut(Instant{from_ms(now)}, wasm::input(), from_ms(silence))) {
+    out.u8(static_cast<uint8_t>(lane));
+    out.u16(static_cast<uint16_t>(bytes.size()));
+    out.bytes(bytes);
+  }
 }
 
 }  // namespace tidemesh::roaming

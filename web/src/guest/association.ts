@@ -5,8 +5,13 @@ import type { Attempt } from "./dialling";
 import type { Address, Invitation } from "./invitation";
 import { type Bytes, deriveKey } from "./keys";
 import type { Door } from "./messages";
+import type { Roaming } from "./roaming";
 
 const MAX_MESSAGE_BYTES = 263_000;
+// What would wait behind this much is late anyway.
+const MAX_UNSENT_BYTES = 100_000;
+// Twice what sets off a full collection. It is never touched, so it takes no memory.
+const GARBAGE_BYTES = 2 ** 27;
 // ICE's usual priorities.
 const [UDP, TCP] = [2130706431, 1015021823];
 
@@ -14,6 +19,16 @@ const [UDP, TCP] = [2130706431, 1015021823];
 export interface Access {
   invitation: Invitation;
   fingerprint: Uint8Array;
+  roaming: Roaming;
+}
+
+/** Its messages are sent again for one deadline at most. */
+export function timelyChannel({ invitation }: Access): RTCDataChannelInit {
+  return { id: 1, ordered: false, maxPacketLifeTime: Math.ceil(invitation.deadlineMs) };
+}
+
+export function sendTimely(channel: RTCDataChannel, message: Bytes): void {
+  if (channel.readyState === "open" && channel.bufferedAmount < MAX_UNSENT_BYTES) channel.send(message);
 }
 
 export class Association {
@@ -45,8 +60,17 @@ export class Association {
       .catch(() => this.close());
   }
 
-  get maxMessageBytes(): number {
-    return this.peer.sctp!.maxMessageSize;
+  /**
+   * Chromium allows a page 500 connections, and counts the closed ones until it has collected them. A page that
+   * is cut off makes too little garbage for that ever to happen, so it makes some.
+   */
+  static ifAllowed<Made>(make: () => Made): Made | null {
+    try {
+      return make();
+    } catch {
+      void new ArrayBuffer(GARBAGE_BYTES);
+      return null;
+    }
   }
 
   open(options: RTCDataChannelInit, take: (bytes: Bytes) => void): RTCDataChannel {

@@ -12,10 +12,10 @@ import type {
   Track,
   Watched,
 } from "../node/model";
-import type { Access } from "./association";
+import { type Access, Association } from "./association";
 import { Author } from "./author";
 import { Dialling } from "./dialling";
-import { type ChoiceModule, Hosts, TICK_MS } from "./hosts";
+import { Hosts, TICK_MS } from "./hosts";
 import { Inbox } from "./inbox";
 import { type Bytes, Identity, sha256 } from "./keys";
 import { keepDoors } from "./known_doors";
@@ -29,8 +29,6 @@ const STATUS_MS = 500;
 const REPEAT_MS = 500;
 const GOODBYE_MS = 500;
 const COMPLAIN_AFTER_MS = 8000;
-// Twice what sets off a full collection. It is never touched, so it takes no memory.
-const GARBAGE_BYTES = 2 ** 27;
 
 const PROBLEMS = {
   lost: "The computer that brought you the meeting has gone. This page is looking for another.",
@@ -69,7 +67,6 @@ export class GuestConnection extends Connection {
   constructor(
     private readonly access: Access,
     private readonly identity: Identity,
-    choice: ChoiceModule,
   ) {
     super();
     const { invitation } = access;
@@ -80,7 +77,7 @@ export class GuestConnection extends Connection {
     this.inbox = new Inbox(invitation, (frame) => this.frame.raise(frame));
     this.dialling = new Dialling(invitation.doors);
     this.hosts = new Hosts(
-      choice,
+      access.roaming,
       invitation.deadlineMs,
       invitation.doors.map((address) => ({ addresses: [address] })),
       (door, openOnly) => this.dial(door, openOnly),
@@ -167,7 +164,7 @@ export class GuestConnection extends Connection {
     void this.ownKeys
       .encrypt(now, track, number, frame)
       .then((encrypted) => own.seal.seal(identity, number, encrypted))
-      .then((sealed) => line.sendTimely(ask.publish(track, number, sealed)));
+      .then((sealed) => line.publish(ask.publish(track, number, sealed)));
   }
 
   protected send(message: Bytes): void {
@@ -186,19 +183,9 @@ export class GuestConnection extends Connection {
     if (notice.type !== "frame" && notice.type !== "refused") super.handle(notice);
   }
 
-  /**
-   * Chromium allows a page 500 connections, and counts the closed ones until it has collected them. A page that
-   * is cut off makes too little garbage for that ever to happen, so it makes some.
-   */
   private dial(door: Door, openOnly: boolean): Line | null {
-    try {
-      return this.listenTo(
-        new Line(this.access, door, this.dialling.next(door, performance.now()), openOnly),
-      );
-    } catch {
-      void new ArrayBuffer(GARBAGE_BYTES);
-      return null;
-    }
+    const attempt = this.dialling.next(door, performance.now());
+    return Association.ifAllowed(() => this.listenTo(new Line(this.access, door, attempt, openOnly)));
   }
 
   private listenTo(line: Line): Line {

@@ -1,43 +1,15 @@
-import bytes from "wasm/roaming.wasm";
-import { Reader } from "../node/bytes";
 import { Signal } from "../signal";
-import { Wasm } from "../wasm";
 import { type Company, type Door, nameOf } from "./messages";
+import { type Calls, type Command, give, readCommands, type Roaming } from "./roaming";
 import { type Witness, Witnesses } from "./witnesses";
 
-// These three follow src/roaming.
+// These two follow src/roaming.
 export const TICK_MS = 25;
 const STAGES = ["dialling", "reached", "greeted", "answers", "closed"] as const;
-const COMMANDS = [
-  "dial",
-  "close",
-  "ping",
-  "greet",
-  "summon",
-  "restart",
-  "forget",
-  "move",
-  "lose",
-  "full",
-] as const;
 
 const WITNESSES_MS = 90;
 // A witness that has missed so many pings, for so long, is not waited for.
 const [SILENT_PINGS, SILENCE_MS] = [3, 300];
-
-interface Calls {
-  create(deadlineMs: number, seed: number): number;
-  add_links_doors(choice: number): void;
-  learn(choice: number, from: number): void;
-  refer(choice: number, from: number): void;
-  recall(choice: number): void;
-  tick(choice: number, now: number, isSending: boolean, isAnybodyShutOut: boolean): void;
-  is_open_only(choice: number): number;
-  doors_worth_keeping(choice: number): void;
-}
-
-export type ChoiceModule = Wasm<Calls>;
-export const loadChoice = (): Promise<ChoiceModule> => Wasm.load(bytes);
 
 /** As much of a line as the choice needs. */
 export interface Candidate extends Witness {
@@ -91,7 +63,7 @@ export class Hosts<Line extends Candidate> {
   private witnessedAt = -Infinity;
 
   constructor(
-    private readonly wasm: ChoiceModule,
+    private readonly wasm: Roaming,
     deadlineMs: number,
     private readonly given: Door[],
     private readonly dial: (door: Door, openOnly: boolean) => Line | null,
@@ -107,15 +79,15 @@ export class Hosts<Line extends Candidate> {
       STAGES.indexOf(stageOf(line)),
       ...this.read(line),
     ]);
-    this.give(readings).tick(this.choice, now, isSending, this.witnesses.isAnybodyShutOut);
-    const commands = new Reader(this.wasm.take());
+    give(this.wasm, readings).tick(this.choice, now, isSending, this.witnesses.isAnybodyShutOut);
+    const commands = readCommands(this.wasm);
     for (const [id, line] of this.lines) {
       if (!line?.answers) continue;
       const { doors } = line.greeting!;
       if (doors.length > 0) this.giveDoors(doors.splice(0)).learn(this.choice, id);
       for (const referral of line.referrals.splice(0)) this.giveDoors(referral).refer(this.choice, id);
     }
-    while (!commands.empty) this.obey(COMMANDS[commands.u8()]!, commands.u32());
+    for (const [command, id] of commands) this.obey(command, id);
   }
 
   /** The host turned out to have no room after all. */
@@ -134,7 +106,7 @@ export class Hosts<Line extends Candidate> {
     this.giveDoors(doors.filter((door) => !this.ids.has(nameOf(door)))).recall(this.choice);
   }
 
-  private obey(command: (typeof COMMANDS)[number], id: number): void {
+  private obey(command: Command, id: number): void {
     const [door, line] = [this.doors.get(id)!, this.lines.get(id) ?? null];
     const openOnly = this.wasm.calls.is_open_only(this.choice) !== 0;
     switch (command) {
@@ -189,10 +161,6 @@ export class Hosts<Line extends Candidate> {
     ];
   }
 
-  private give(numbers: (number | boolean)[]): Calls {
-    return this.wasm.give(new Uint8Array(Float64Array.from(numbers, Number).buffer));
-  }
-
   private giveDoors(doors: Door[]): Calls {
     const rowOf = (door: Door): number[] => [
       this.keep(door),
@@ -200,7 +168,7 @@ export class Hosts<Line extends Candidate> {
       hashOf(door.addresses[0]![0]),
       door.via?.length ?? 0,
     ];
-    return this.give(doors.filter(({ addresses }) => addresses.length > 0).flatMap(rowOf));
+    return give(this.wasm, doors.filter(({ addresses }) => addresses.length > 0).flatMap(rowOf));
   }
 
   private keep(door: Door): number {

@@ -3,9 +3,10 @@ import { NodeClock, readClocks, type Reading } from "../node/clock";
 import { type Notice, readNotices } from "../node/messages";
 import type { PeerId } from "../node/model";
 import { Signal } from "../signal";
-import { type Access, Association } from "./association";
+import { type Access, Association, sendTimely, timelyChannel } from "./association";
 import type { Attempt } from "./dialling";
 import { type Bytes, deriveKey, isSignedBy, macOf } from "./keys";
+import { Lanes } from "./lanes";
 import {
   ask,
   type Company,
@@ -30,8 +31,6 @@ const LONGEST_GROUND_BYTES = 1300;
 const MOST_REFERRALS = 4;
 // A node that has said nothing by then may be of a version that cannot read this hello.
 const PROBE_AFTER_MS = 1000;
-// Frames that would wait behind this much are late anyway.
-const MAX_UNSENT_BYTES = 100_000;
 
 /** Data channels to one node, and what pinging it shows: its clock, its distance and its price. */
 export class Line {
@@ -60,6 +59,7 @@ export class Line {
   needKbps = 0;
 
   private readonly association: Association;
+  private readonly lanes: Lanes;
   private readonly reliable: RTCDataChannel;
   private readonly timely: RTCDataChannel;
   private readonly api: RTCDataChannel;
@@ -79,13 +79,10 @@ export class Line {
     openOnly: boolean,
   ) {
     this.association = new Association(access, door, attempt);
-    const { deadlineMs } = access.invitation;
+    this.lanes = new Lanes(access, door, attempt, (symbol) => sendTimely(this.timely, symbol));
     const tell = (bytes: Bytes) => this.take(readTold(bytes));
     this.reliable = this.association.open({ id: 0 }, tell);
-    this.timely = this.association.open(
-      { id: 1, ordered: false, maxPacketLifeTime: Math.ceil(deadlineMs) },
-      tell,
-    );
+    this.timely = this.association.open(timelyChannel(access), tell);
     this.api = this.association.open({ id: 2 }, (bytes) => {
       for (const whole of this.notices.add(bytes))
         for (const notice of readNotices(whole)) this.notice.raise(notice);
@@ -127,15 +124,9 @@ export class Line {
     if (this.reliable.readyState === "open") this.reliable.send(message);
   }
 
-  /** It is sent again for one deadline at most. */
-  sendTimely(message: Bytes): void {
-    const { timely } = this;
-    if (
-      timely.readyState === "open" &&
-      timely.bufferedAmount < MAX_UNSENT_BYTES &&
-      message.length <= this.association.maxMessageBytes
-    )
-      timely.send(message);
+  publish(frame: Bytes): void {
+    const now = performance.now();
+    if (!this.closed) this.lanes.send(now, frame, now - this.receivedAt);
   }
 
   request(message: Bytes): void {
@@ -151,20 +142,23 @@ export class Line {
     if (!this.greeting) return;
     this.pings.delete(this.nextPing - PINGS_KEPT);
     this.pings.set(this.nextPing, readClocks());
-    this.sendTimely(ask.ping(this.nextPing++, needKbps));
+    sendTimely(this.timely, ask.ping(this.nextPing++, needKbps));
     this.unanswered++;
+    if (!this.closed) this.lanes.tick(performance.now());
   }
 
   inquire(about: PeerId): void {
-    this.sendTimely(ask.inquire(about));
+    sendTimely(this.timely, ask.inquire(about));
   }
 
   restart(door: Door): void {
     this.association.restart(door);
+    this.lanes.restart(door);
   }
 
   close(): void {
     this.association.close();
+    this.lanes.close();
   }
 
   private get proof(): Bytes {
@@ -196,6 +190,7 @@ export class Line {
     if (told?.type === "refer" && this.referrals.length < MOST_REFERRALS) this.referrals.push(told.doors);
     if (told?.type === "greeting" || told?.type === "pong")
       [this.heardAt, this.heardDate, this.unanswered] = [performance.now(), Date.now(), 0];
+    if (told?.type === "laneTerms") this.lanes.terms = told.terms;
     if (told?.type === "company") this.company = told.company;
     if (told?.type === "proof") void this.check(told.signature);
     if (told?.type === "ground") this.takeGround(told.ground);

@@ -8,9 +8,9 @@ import { byId, setHidden } from "../ui/dom";
 import { showMeeting } from "../ui/page";
 import { fingerprintOf } from "./certificate";
 import { GuestConnection } from "./connection";
-import { loadChoice } from "./hosts";
 import { type Invitation, parseInvitation } from "./invitation";
 import { Identity } from "./keys";
+import { loadRoaming } from "./roaming";
 
 /** This browser's, for good: a chair's word about a guest holds the next day too. */
 function ownIdentity(): Promise<Identity> {
@@ -37,7 +37,8 @@ async function enter(invitation: Invitation): Promise<void> {
   const identity = able && (await ownIdentity().catch(() => null));
   if (!identity) return setHidden(byId("unsupported"), false);
   const fingerprint = await fingerprintOf(invitation.secret);
-  showMeeting(new Meeting(new GuestConnection({ invitation, fingerprint }, identity, await loadChoice())));
+  const roaming = await loadRoaming();
+  showMeeting(new Meeting(new GuestConnection({ invitation, fingerprint, roaming }, identity)));
 }
 
 document.body.classList.add("guest");

@@ -27,6 +27,8 @@ export const ask = {
   inquire: (about: PeerId) => concat([u8(7), write.id(about)]),
   leave: () => concat([u8(8)]),
   ownKey: (key: Uint8Array) => concat([u8(9), key]),
+  symbol: (symbol: Uint8Array) => concat([u8(10), symbol]),
+  lanePing: (token: Uint8Array) => concat([u8(11), token]),
   /** It fills a packet, and the node passes it over. */
   padding: () => new Uint8Array(1200).fill(0xff),
 };
@@ -61,12 +63,20 @@ export interface Company {
 
 export const trackName = (source: PeerId, track: Track): string => `${source} ${track}`;
 
+/** How a guest is to send its frames. */
+export interface LaneTerms {
+  token: Uint8Array;
+  lanes: number;
+  loss: number;
+}
+
 const VERDICTS = ["taken_in", "no_room"] as const;
 
 export type Told =
   | { type: "greeting"; greeting: Greeting }
   | { type: "pong"; number: number; now: number; stamp: number; priceMs: number; needKbps: number | null }
   | { type: "refer"; doors: Door[] }
+  | { type: "laneTerms"; terms: LaneTerms }
   | { type: "version"; version: number }
   | { type: "answer"; verdict: (typeof VERDICTS)[number] }
   | { type: "media"; message: Bytes }
@@ -136,6 +146,11 @@ export function readTold(bytes: Bytes): Told | null {
       return { type: "sourceKey", source: from.id(), key: from.bytes() as Bytes };
     case 13:
       return { type: "refer", doors: readDoors(from) };
+    case 14:
+      return {
+        type: "laneTerms",
+        terms: { token: from.bytes(8), lanes: from.u8(), loss: from.u16() / 0xffff },
+      };
     case 255:
       return { type: "version", version: from.u8() };
     default:

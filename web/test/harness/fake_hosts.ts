@@ -1,11 +1,12 @@
 // A guest's search for a host, among made-up nodes and in virtual time.
 
-import { type Candidate, Hosts, loadChoice, TICK_MS } from "../../src/guest/hosts";
+import { type Candidate, Hosts, TICK_MS } from "../../src/guest/hosts";
 import type { Company, Door } from "../../src/guest/messages";
 import type { Body, Order } from "../../src/guest/entries";
+import { loadRoaming } from "../../src/guest/roaming";
 import type { Word } from "../../src/guest/witnesses";
 
-const choice = await loadChoice();
+const roaming = await loadRoaming();
 const DEADLINE_MS = 150;
 
 export interface FakeNode {
@@ -122,7 +123,7 @@ export function search(nodes: FakeNode[], linksDoors = 1) {
     }
   }
   const given = doors.slice(0, linksDoors).map(({ addresses }) => ({ addresses }));
-  const hosts = new Hosts(choice, DEADLINE_MS, given, (door) => new FakeLine(door));
+  const hosts = new Hosts(roaming, DEADLINE_MS, given, (door) => new FakeLine(door));
   hosts.moved.listen((line) => line && world.hosts.add(nodes.indexOf(line.node)));
   hosts.full.listen(() => (world.toldFull = true));
   const hostAfter = (ms: number) => {

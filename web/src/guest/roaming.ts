@@ -1,0 +1,49 @@
+// The calls of web/wasm/roaming.cpp.
+
+import bytes from "wasm/roaming.wasm";
+import { Reader } from "../node/bytes";
+import { Wasm } from "../wasm";
+
+// In the order of src/roaming/reading.h.
+const COMMANDS = [
+  "dial",
+  "close",
+  "ping",
+  "greet",
+  "summon",
+  "restart",
+  "forget",
+  "move",
+  "lose",
+  "full",
+] as const;
+export type Command = (typeof COMMANDS)[number];
+
+export interface Calls {
+  create(deadlineMs: number, seed: number): number;
+  add_links_doors(choice: number): void;
+  learn(choice: number, from: number): void;
+  refer(choice: number, from: number): void;
+  recall(choice: number): void;
+  tick(choice: number, now: number, isSending: boolean, isAnybodyShutOut: boolean): void;
+  is_open_only(choice: number): number;
+  doors_worth_keeping(choice: number): void;
+  create_lanes(): number;
+  destroy_lanes(lanes: number): void;
+  tick_lanes(lanes: number, now: number, count: number, loss: number): void;
+  cut(lanes: number, now: number, silenceMs: number): void;
+}
+
+export type Roaming = Wasm<Calls>;
+export const loadRoaming = (): Promise<Roaming> => Wasm.load(bytes);
+
+export function give(roaming: Roaming, numbers: (number | boolean)[]): Calls {
+  return roaming.give(new Uint8Array(Float64Array.from(numbers, Number).buffer));
+}
+
+export function readCommands(roaming: Roaming): [Command, number][] {
+  const commands: [Command, number][] = [];
+  for (const from = new Reader(roaming.take()); !from.empty; )
+    commands.push([COMMANDS[from.u8()]!, from.u32()]);
+  return commands;
+}
