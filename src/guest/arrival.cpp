@@ -39,6 +39,7 @@ RunTag Guests::draw_run() {
 }
 
 void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arrival) {
+  if (guest.is_outdated) return;
   const meeting::Pass& pass = arrival.pass;
   const Member& self = context_.mesh.self();
   const bool sound =

@@ -14,6 +14,8 @@ void Guests::greet(GuestId id, Guest& guest, const Hello& hello) {
     ++context_.counters.bad_messages;
     return;
   }
+  if (guest.greeted && guest.is_outdated != (hello.version != kVersion)) return;
+  guest.is_outdated = hello.version != kVersion;
   guest.greeted = true;
   guest.open_only = hello.open_only;
   send_greeting(id, guest);
@@ -26,7 +28,8 @@ void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {
   }
   if (!guest.company || differs(*guest.company, company_)) tell(id, *(guest.company = company_));
   guest.stated_need = ping.need;
-  const Pong pong{ping.number, now, meeting_.next_stamp(now), price_for(guest), guest.need()};
+  const Pong pong{ping.number, now, meeting_.next_stamp(now), guest.is_outdated ? 0ms : price_for(guest),
+                  guest.need()};
   outbox_.push_back({id, pong, now + 1s, true});
 }
 
@@ -39,8 +42,9 @@ void Guests::send_greeting(GuestId id, Guest& guest) {
   const Mesh& mesh = context_.mesh;
   guest.is_owed_doors = !may_know_doors(guest);
   // Nobody can wait for a chair at a node that has no room.
-  const bool must_wait_elsewhere =
-      mesh.is_serving() && door_mode(meeting_.log()) != meeting::DoorMode::locked && !price_for(guest);
+  const bool must_wait_elsewhere = !guest.is_outdated && mesh.is_serving() &&
+                                   door_mode(meeting_.log()) != meeting::DoorMode::locked &&
+                                   !price_for(guest);
   Greeting greeting{mesh.self().id, mesh.self().run, guest.run,
                     !guest.is_owed_doors  ? draw_doors(mesh, random_, guest.open_only)
                     : must_wait_elsewhere ? front_doors(mesh, meeting_.quiet_guests())
@@ -52,7 +56,7 @@ void Guests::send_greeting(GuestId id, Guest& guest) {
 
 // Enough greetings give away every open member. Until it shows its key, a guest is anybody who has a link.
 bool Guests::may_know_doors(const Guest& guest) const {
-  if (!context_.mesh.is_serving()) return false;
+  if (guest.is_outdated || !context_.mesh.is_serving()) return false;
   if (guest.hosting) return meeting_.standing(guest.hosting->pass.who) == meeting::Standing::admitted;
   return door_mode(meeting_.log()) == meeting::DoorMode::open && !current_ticket(meeting_.log());
 }

@@ -6,7 +6,8 @@
 namespace tidemesh::guest {
 namespace {
 
-const uint8_t kLanes = getenv("LANES") ? atoi(getenv("LANES")) : 3;
+// Their least windows together hold a key frame of 400 kbit/s: see journal/guest-camera-lanes.md.
+constexpr uint8_t kLanes = 3;
 // A guest is told of the loss again once that has changed by this share, and this much.
 constexpr double kLossStep = 0.3;
 constexpr double kLeastLossStep = 0.001;
@@ -17,7 +18,7 @@ void Guests::offer_lanes(GuestId id, Guest& guest) {
   Intake& intake = guest.intake;
   if (!intake.terms && !intake.rate && !intake.microphone) return;
   const LaneTerms terms{intake.terms ? intake.terms->token : runs_.next_u64(),
-                        intake.rate ? kLanes : uint8_t{}, getenv("NOFEC") ? 0 : intake.symbols.loss()};
+                        intake.rate ? kLanes : uint8_t{}, intake.symbols.loss()};
   if (intake.terms && intake.terms->lanes == terms.lanes &&
       std::abs(terms.loss - intake.terms->loss) < kLossStep * intake.terms->loss + kLeastLossStep)
     return;

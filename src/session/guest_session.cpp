@@ -14,6 +14,9 @@ constexpr Duration kLongestBurst = 4s;  // the people of a meeting of a thousand
 constexpr size_t kUnsentBytesPerByte = 16;
 // A guest who is this far behind is told nothing new.
 constexpr size_t kBehindBytes = 16 << 10;
+// A title is the only text of a host's that every page shows before it is taken in.
+constexpr std::string_view kOutdatedTitle =
+    "This page is too old for this meeting. Ask the organiser for the new guests' page.";
 
 }  // namespace
 
@@ -38,9 +41,12 @@ Bytes GuestSession::poll(Instant now) {
       follower_ && allowance_.has(now) ? node_.guests().member(id_) : std::nullopt;
   Bytes out;
   const meeting::Meeting& meeting = node_.meeting();
-  if (!guest && follower_ && now >= lobby_at_ && node_.guests().is_in_lobby(id_)) {
+  const bool is_outdated = node_.guests().is_outdated(id_);
+  if (!guest && (follower_ || is_outdated) && now >= lobby_at_ && node_.guests().is_in_lobby(id_)) {
     lobby_at_ = now + kLobbySpacing;
-    tell(api::MeetingState{view_to_json(meeting.lobby())}, out);
+    meeting::View lobby = meeting.lobby();
+    if (is_outdated) lobby.title = kOutdatedTitle;
+    tell(api::MeetingState{view_to_json(lobby)}, out);
   }
   if (!guest) return out;
   std::vector<api::Notice> notices = follower_->poll(now, meeting, &*guest);

@@ -259,3 +259,31 @@ test("a guest on whose line every host's own traffic queues moves ever more rare
   nodes[host]!.dead = true;
   assert.notEqual(hostAfter(800) ?? host, host);
 });
+
+test("a guest's standby is on another line than its host, and takes over within 300 ms", () => {
+  const nodes = row(10, 12, 40);
+  for (const node of nodes.slice(0, 2)) node.site = "office";
+  const { hostAfter } = search(nodes);
+  assert.equal(hostAfter(10_000), 0);
+  for (const node of nodes.slice(0, 2)) node.dead = true;
+  assert.equal(hostAfter(300), 2);
+});
+
+test("a guest restarts its lines as soon as all are silent, and never while they answer", () => {
+  const { world, hostAfter } = search(row(10, 12, 40));
+  hostAfter(60_000);
+  assert.equal(world.restarts, 0);
+  world.offline = true;
+  assert.deepEqual([hostAfter(250), world.restarts], [0, 2]);
+});
+
+test("a guest moves to a cheaper node when its host refers it there, and on no other node's word", () => {
+  const nodes = row(10, 30, 32);
+  const { hostAfter } = search(nodes);
+  assert.equal(hostAfter(10_000), 0);
+  for (const node of nodes.slice(0, 2)) node.priceMs = 60;
+  nodes[1]!.refers = [2];
+  assert.equal(hostAfter(10_000), 0);
+  nodes[0]!.refers = [2];
+  assert.equal(hostAfter(1500), 2);
+});
