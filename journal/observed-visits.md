@@ -21,6 +21,9 @@ A message could also count as a sign of life. It was not taken: somebody who wri
 
 With two members the middle date is a tie, and each took its own. For the history a chair's settles it. At first that was whichever chair had been heard longest ago. With two chairs 90 days apart the date then swung, and members corrected their arrival twice a second for ever; a drawn meeting found that. It is now always the same chair's, and corrections come ever more seldom.
 
+That tie made a slow chair's only companion three hours early. Either rule is wrong half the time, so the visit now says that its date was disputed, and `attendance` warns.
+A node that came back from a power cut with a backup published the note in it, and so left too early. No node can know that its folder is a copy. But each note now names some company, who correct it.
+
 ## Guests
 
 | option | bytes for each guest, to each member | |
@@ -37,7 +40,7 @@ The guest's signature stays in the batch, at 64 of its 130 bytes. Without it any
 
 The page used to signal *present* at Join, which would have made every guest known to all. A guest is now present by definition.
 
-Lists are still rebuilt whole, but at most once in 50 µs for each name. That bounds the cost at a few per cent, and does not make it independent of the meeting's size.
+The list of these guests was rebuilt whole, at most once in 50 µs for each name. It now follows each batch, at the cost of that one host's seats. Behind a closing every badge, and after a new link every signal, had all members judged again. Only a late badge does so now, or a ticket or goodbye that changes its author's standing.
 
 ## Join and Leave
 

@@ -263,6 +263,12 @@ Result<> print_attendance(NodePaths paths) {
   return following->client.ask<api::Attendance>(api::GetAttendance{})
       .and_then([&](const api::Attendance& attendance) {
         fmt::print("{}", attendance.csv);
+        for (const Json& id : following->state.value("attendance_disputed", Json::array())) {
+          fmt::print(stderr,
+                     "A visit of {:.8} is dated by a chair's clock, which disagreed with its own: either may "
+                     "be wrong.\n",
+                     id.get<std::string>());
+        }
         return flush_output();
       })
       .and_then([&] { return check_folder(following->state, paths.state, "attendance"); })

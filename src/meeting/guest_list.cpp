@@ -67,38 +67,6 @@ GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting*
   return list;
 }
 
-QuietGuests list_quiet_guests(const Log& log, const Mesh& mesh, const Attendance& attendance,
-                              const GuestList& known) {
-  QuietGuests quiet;
-  std::map<PeerId, std::pair<const Attendance::Seat*, RunTag>> latest;
-  const auto add_seats_of = [&](const Member& host) {
-    const Attendance::Run* run = attendance.find(host.id, host.run);
-    quiet.lacks_a_host |= host.has_guests && (!run || run->batch == 0);
-    if (!run) return;
-    size_t taken = 0;
-    for (const Attendance::Seat& seat : run->seats | std::views::values) {
-      if (seat.run == RunTag{} || (seat.is_taken() && ++taken > kMostGuestsOfOneHost)) continue;
-      auto& last = latest.try_emplace(seat.who, &seat, host.run).first->second;
-      if (seat.since >= last.first->since) last = {&seat, host.run};
-    }
-    quiet.unlisted += std::max<size_t>(std::min<size_t>(run->guests, kMostGuestsOfOneHost), taken) - taken;
-  };
-  add_seats_of(mesh.self());
-  for (const Peer peer : mesh.members()) add_seats_of(mesh.member(peer));
-
-  for (const auto& [id, last] : latest) {
-    const auto [seat, host] = last;
-    quiet.latest.emplace_hint(quiet.latest.end(), id, QuietGuests::Latest{seat->since, seat->is_taken()});
-    const auto hosting = known.latest.find(id);
-    const bool is_known = hosting != known.latest.end() && (hosting->second.pass.since >= seat->since ||
-                                                            hosting->second.stage == Hosting::Stage::here);
-    if (seat->is_taken() && host != mesh.self().run && !is_known && !mesh.find(id) && id != mesh.self().id &&
-        !log.is_removed(id))
-      quiet.listed.push_back({{.id = id, .run = seat->run, .name = seat->name}, host});
-  }
-  return quiet;
-}
-
 bool is_same_guest(const GuestMember& a, const GuestMember& b) {
   const auto fields = [](const GuestMember& m) {
     return std::tie(m.id, m.run, m.host, m.name, m.camera, m.microphone, m.thumbnail, m.speech_frames);

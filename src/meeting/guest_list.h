@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "meeting/history/attendance.h"
 #include "meeting/log.h"
 #include "mesh/mesh.h"
 
@@ -26,27 +25,6 @@ struct GuestList {
 // `before`.
 GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting* const> own,
                       const std::function<bool(const PeerId&)>& admits, const GuestList& before);
-
-// All the rest, as their hosts' batches tell. They have no streams, so nothing but the list of people, the
-// count and the attendance rests on this.
-struct QuietGuests {
-  struct Latest {
-    Stamp since = 0;
-    bool is_seated = false;
-  };
-  // That guest's latest pass, if it is a later one.
-  const Latest* later_than(const Pass& pass) const {
-    const auto found = latest.find(pass.who);
-    return found != latest.end() && found->second.since > pass.since ? &found->second : nullptr;
-  }
-
-  std::vector<GuestMember> listed;  // by key
-  std::map<PeerId, Latest> latest;  // at a host that is present
-  size_t unlisted = 0;              // whom their hosts count, and whose batches have yet to come
-  bool lacks_a_host = false;        // one has guests, and none of its batches has come
-};
-QuietGuests list_quiet_guests(const Log& log, const Mesh& mesh, const Attendance& attendance,
-                              const GuestList& known);
 
 bool is_same_guest(const GuestMember& a, const GuestMember& b);
 

@@ -62,6 +62,8 @@ struct Attended {
   Date alone_since = 0;
   // Others' word that it was last heard by then is of an absence that it came back from.
   Date outlasts = 0;
+  bool is_date_disputed =
+      false;  // the clocks were evenly split, and it has gone by a chair's against its own
 
   uint64_t slot() const { return 0; }
   bool in_range() const {
@@ -69,7 +71,8 @@ struct Attended {
            std::max({arrived, until, alone_since, outlasts}) <= kLatestDate;
   }
   static void fields(auto& code, auto& m) {
-    code(m.run, m.visit, m.revision, m.name, m.arrived, m.until, m.end, m.alone_since, m.outlasts);
+    code(m.run, m.visit, m.revision, m.name, m.arrived, m.until, m.end, m.alone_since, m.outlasts,
+         m.is_date_disputed);
   }
 };
 
@@ -99,11 +102,15 @@ struct LastHeard {
 
 // On a node's own disk only: its visit was still going on at that date.
 struct StillIn {
+  static constexpr Date kCompanyHeardWithin = 5000;
+  static constexpr size_t kMostCompany = 16;
+
   RunTag run{};  // zero once it has ended
   Date date = 0;
+  std::vector<RunTag> company{};  // some whom it had heard within kCompanyHeardWithin of then
 
   bool operator==(const StillIn&) const = default;
-  static void fields(auto& code, auto& m) { code(m.run, m.date); }
+  static void fields(auto& code, auto& m) { code(m.run, m.date, m.company); }
 };
 
 // A guest's word that it has come to one run of one node.

@@ -95,7 +95,24 @@ const Entry* Log::first_to_go(const Entry& newcomer) const {
   return &*std::ranges::min_element(own, {}, &Entry::order);
 }
 
+bool Log::is_late(const Entry& entry) const {
+  const auto* batch = entry.as<Badges>();
+  if (!batch) return entry.as<Withdrawal>() != nullptr;
+  const auto is_unnamed = [&](const Entry* order) {
+    return order->as<Closing>() && !contains(batch->under, order->name());
+  };
+  return std::ranges::any_of(orders_.live(kDoor), is_unnamed) ||
+         std::ranges::any_of(orders_.live(kLink), is_unnamed);
+}
+
+void Log::note_news(const Entry& entry) {
+  if (entry.as<Ticket>() || entry.as<Goodbye>()) news_.about.insert(entry.author);
+  news_.of_late_badges |= is_late(entry);
+  news_.of_hostings |= entry.as<Hosting>() != nullptr;
+}
+
 const Entry& Log::insert(Entry entry) {
+  note_news(entry);
   Shelf& onto = shelves_[static_cast<size_t>(entry.section())];
   const EntryId id = entry.id;
   const Held& held = onto.held.emplace(id, Held{std::move(entry), ++version_}).first->second;
@@ -106,6 +123,7 @@ const Entry& Log::insert(Entry entry) {
 }
 
 void Log::erase(const Entry& entry) {
+  note_news(entry);
   const EntryId id = entry.id;
   Shelf& from = shelves_[static_cast<size_t>(entry.section())];
   if (entry.section() == Section::badges) badges_.remove(entry);

@@ -63,6 +63,16 @@ class Log {
   // Goes up with every change.
   uint64_t version() const { return version_; }
 
+  // What has changed outside the orders, so that nobody need look at the whole meeting for each entry.
+  struct News {
+    std::set<PeerId> about;       // their own ticket or goodbye has
+    bool of_late_badges = false;  // which can change anybody's standing
+    bool of_hostings = false;
+  };
+  News take_news() { return std::exchange(news_, {}); }
+  // It is a badge that was not given under every live closing, or a withdrawal.
+  bool is_late(const Entry& entry) const;
+
   // The signals' clock, which puts hands and cameras in line whatever their authors' dates say. This is later
   // than all that it could answer.
   Stamp next_stamp(Date today) const;
@@ -81,6 +91,7 @@ class Log {
   const std::set<PeerId>& removed() const { return removed_; }
   // A chair has asked that its messages be hidden, or those of the only members who let it in.
   bool is_hidden(const PeerId& id) const;
+  bool hides_anybody() const { return !hidden_.empty(); }
   Credit credit_of(const PeerId& id) const;
   // A chair has vouched for it or served it, and it has not been removed.
   bool is_regular(const PeerId& id) const { return credit_of(id) == kFullCredit; }
@@ -113,6 +124,7 @@ class Log {
   void add_order(Entry order);
   const Entry* first_to_go(const Entry& newcomer) const;
   Retention::Spares spares() const;
+  void note_news(const Entry& entry);
   const Entry& insert(Entry entry);
   void erase(const Entry& entry);
 
@@ -129,6 +141,7 @@ class Log {
   mutable BadgeBook::Names hidden_with_them_;
   mutable uint64_t hidden_at_ = 0;            // the hash of the orders and the badges
   std::map<uint64_t, const Entry*> unsaved_;  // by version
+  News news_;
   bool lacks_orders_ = false;
   Stamp followed_ = 0;
   Stamp follows_up_to_ = 2 * kLatestDate;

@@ -60,7 +60,8 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       today_(config.date),
       tick_at_(now),
       expiry_(kExpiryCheckEvery, now),
-      roll_call_(kRollCallEvery, now) {
+      roll_call_(kRollCallEvery, now),
+      quiet_(log_, mesh, history_.attendance(), guests_) {
   replicator_.annotate_with(
       [this](Peer to, Summary& own) { doorkeeper_.describe(mesh_.member(to).id, own); });
   log_.set_dates(today_, today_);
@@ -161,7 +162,8 @@ void Meeting::handle_letters(Instant now) {
 
 void Meeting::handle(Instant now, const MeshEvent& event) {
   ++changes_;
-  cameras_stale_ = quiet_rebuilding_.is_stale = true;
+  cameras_stale_ = guests_rebuilding_.is_stale = true;
+  quiet_.handle(event);
   history_.handle(event);
   order_custody_.note(event);
   if (event.kind != MeshEvent::Kind::gone) return replicator_.welcome(now, event.peer);
@@ -190,7 +192,6 @@ void Meeting::handle_timeout(Instant now) {
       review_orders(now);
       log_.tidy();
     }
-    guests_rebuilding_.is_stale |= cameras_stale_;
     review_guests_if_due(now);
     if (cameras_stale_) review_cameras();
   }
@@ -210,10 +211,14 @@ void Meeting::follow_log(Instant now) {
   // By an old log, a link that its user has just been given would pass for one that is not in force.
   if (catch_up_.done() || own_standing_ != Standing::admitted || author_.came_by_older_link())
     author_.follow_link();
-  if (ordered || (signalled && log_.find(kLink)) || grace_.is_catching_up == catch_up_.done() ||
+  const Log::News news = log_.take_news();
+  admission_stale_ |= news.of_late_badges;
+  const bool has_moved_somebody =
+      std::ranges::any_of(news.about, std::bind_front(&Meeting::is_treated_wrongly, this));
+  if (ordered || has_moved_somebody || grace_.is_catching_up == catch_up_.done() ||
       log_.lacks_orders() != replicator_.freshness().lacks_orders())
     review_admission(now);
-  guests_rebuilding_.is_stale |= signalled;
+  guests_rebuilding_.is_stale |= news.of_hostings;
   review_guests_if_due(now);
   cameras_stale_ |= signalled;
   if (ordered) review_cameras();
@@ -240,6 +245,15 @@ void Meeting::review_serving(Instant now) {
   changes_ += std::exchange(shown_counting_, counting) != counting;
 }
 
+// Its standing is no longer what the last review found.
+bool Meeting::is_treated_wrongly(const PeerId& id) const {
+  if (id == mesh_.self().id) return standing_by(id, certificate_date()) != own_standing_;
+  return standing(id) == Standing::admitted
+             ? contains(mesh_.outsiders(), id, [&](Peer peer) { return mesh_.member(peer).id; }) ||
+                   contains(guests_.outside, id, &Member::id)
+             : mesh_.participant(id) != nullptr;
+}
+
 void Meeting::review_admission(Instant now) {
   review_certificate_date();
   review_grace(now);
@@ -250,14 +264,15 @@ void Meeting::review_admission(Instant now) {
   announce_role(now);
   replicator_.freshness().follow_admission(now, is_admitted());
   mesh_.set_admission(now, [this](const PeerId& id) { return this->standing(id) == Standing::admitted; });
-  quiet_rebuilding_.is_stale = true;
+  admission_stale_ = false;
   tell_of_own_guests(now);
   review_guests(now);
+  quiet_.review_exceptions();
   ++changes_;
 }
 
 bool Meeting::has_lost_run(const Pass& pass) const {
-  if (quiet_.later_than(pass)) return true;
+  if (quiet_.has_later_pass_than(pass)) return true;
   const auto latest = guests_.latest.find(pass.who);
   if (latest != guests_.latest.end() && latest->second.pass.since > pass.since) return true;
   const auto holder = guests_.holders.find(pass.run);

@@ -9,6 +9,7 @@
 #include "meeting/guest_list.h"
 #include "meeting/history/visits.h"
 #include "meeting/order_custody.h"
+#include "meeting/quiet_guests.h"
 #include "meeting/saved.h"
 #include "meeting/view.h"
 
@@ -57,7 +58,7 @@ class Meeting {
   void host(Instant now, const Hosting& guest, End end = End::closed);
   void hear_guest(Instant now, RunTag guest) { visits_.guests().hear(now, guest); }
   // Those of other hosts who are not on the mesh's list.
-  std::span<const GuestMember> quiet_guests() const { return quiet_.listed; }
+  std::span<const GuestMember> quiet_guests() const { return quiet_.listed(); }
   // Publishes what a guest has signed.
   Result<> submit(Instant now, Entry entry);
   Standing standing(const PeerId& id) const;
@@ -122,7 +123,7 @@ class Meeting {
   const History& history() const { return history_; }
   // Goes up whenever any of these may have changed.
   uint64_t version() const {
-    return log_.version() + history_.version() + mesh_.outsider_changes() + changes_;
+    return log_.version() + history_.version() + mesh_.outsider_changes() + quiet_.changes() + changes_;
   }
 
   // For the host.
@@ -181,11 +182,11 @@ class Meeting {
   bool serves_members() const;
   void announce_role(Instant now);
   void review_serving(Instant now);
+  bool is_treated_wrongly(const PeerId& id) const;
   void review_admission(Instant now);
   void tell_of_own_guests(Instant now);
   void review_guests(Instant now);
   void review_guests_if_due(Instant now);
-  void review_quiet_guests();
   void review_cameras();
 
   Seed secret_;
@@ -246,8 +247,7 @@ class Meeting {
     Instant not_before = kLongAgo;
   };
   Rebuilding guests_rebuilding_;
-  Rebuilding quiet_rebuilding_;
-  uint64_t batches_listed_ = 0;
+  bool admission_stale_ = false;
   bool cameras_stale_ = false;
   bool floor_changed_ = false;
   uint64_t changes_ = 0;

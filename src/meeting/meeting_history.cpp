@@ -37,6 +37,7 @@ void Meeting::review_hidden() {
   const uint64_t grounds = log_.hash(Section::orders) + log_.hash(Section::badges) + authors.size();
   if (std::exchange(hidden_reviewed_, grounds) == grounds) return;
   history_.review_accounts();
+  if (hidden_.empty() && !log_.hides_anybody()) return;
   std::vector<PeerId> hidden;
   std::ranges::copy_if(authors, std::back_inserter(hidden),
                        [&](const PeerId& id) { return log_.is_hidden(id); });
@@ -51,7 +52,8 @@ void Meeting::tend_history(Instant now) {
   // Somebody who finds nobody has not attended, unless it chairs.
   const bool is_in =
       standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id));
-  visits_.tick(history_moment(now), {is_in, !is_admitted()});
+  const HistoryMoment at = history_moment(now);
+  visits_.tick(at, {is_in, !is_admitted(), at.date != at.own && at.date != members_date()});
   tell_of_own_guests(now);
   const std::array claimants{history_.fetcher(Section::chat).claimants(),
                              history_.fetcher(Section::visits).claimants()};
@@ -79,17 +81,18 @@ void Meeting::add_history_to(View& view, Instant now, bool inside) const {
       const Member* node = guest ? mesh_.participant(guest->host) : person;
       if (!node || !history_.attendance().has_visit_of(*person, *node)) lacking.push_back(person->id);
     }
-    view.attendance_complete = lacking.empty() && !is_list_partial() && quiet_.unlisted == 0;
+    view.attendance_complete = lacking.empty() && !is_list_partial() && quiet_.unlisted() == 0;
     if (!view.attendance_complete && inside) view.attendance_lacks = std::move(lacking);
   }
   view.people_partial = inside && is_list_partial();
-  view.head_count = inside ? present().size() + quiet_.unlisted : 0;
+  view.head_count = inside ? present().size() + quiet_.unlisted() : 0;
   if (!inside) return;
   view.hidden = hidden_;
   for (const Peer peer : mesh_.members()) {
     if (const Member& node = mesh_.member(peer); node.relays_only)
       view.relays.push_back({node.id, node.name});
   }
+  view.attendance_disputed = history_.attendance().disputed();
   view.attendance_missed = shown_claimants_[1];
   view.chat_missed = history_.lasting_gaps();
   std::erase_if(view.chat_missed,

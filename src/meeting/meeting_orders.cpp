@@ -97,7 +97,8 @@ void Meeting::tend_door(Instant now) {
   if (const std::optional<Peer> issuer = doorkeeper_.take_issuer_to_ask(at)) replicator_.ask(now, *issuer);
   const bool grace_ends = (grace_.for_roll && now >= grace_.since + kRollComesWithin) ||
                           (grace_.for_badge && now >= grace_.since + kBadgeComesWithin);
-  if (grace_ends || (log_.hash(Section::badges) != badges_followed_ && is_closed(log_)))
+  // Any badge can put a node that is locked out in doubt.
+  if (grace_ends || admission_stale_ || (!is_admitted() && log_.hash(Section::badges) != badges_followed_))
     review_admission(now);
   const std::vector<PeerId> unmet = replicator_.freshness().unmet_claims();
   changes_ += std::exchange(shown_unmet_, unmet) != unmet;
@@ -124,9 +125,9 @@ void Meeting::review_orders(Instant now) {
 bool Meeting::may_lack_news() const {
   if (replicator_.freshness().is_in_touch()) return false;
   const Attendance& attendance = history_.attendance();
-  return attendance.batches() == 0 || attendance.has_had_other_nodes(mesh_.self().id, [&](const PeerId& id) {
-    return standing(id) != Standing::removed;
-  });
+  return attendance.hosts_of_batches().empty() ||
+         attendance.has_had_other_nodes(mesh_.self().id,
+                                        [&](const PeerId& id) { return standing(id) != Standing::removed; });
 }
 
 Result<> Meeting::check_can_order(Instant now, const Action& action) const {

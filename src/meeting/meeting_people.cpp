@@ -24,12 +24,7 @@ Present Meeting::on_the_mesh() const {
 
 Present Meeting::present() const {
   Present people = on_the_mesh();
-  for (const Member& guest : quiet_.listed) {
-    // That list can be a moment older.
-    const auto known = guests_.latest.find(guest.id);
-    if (known == guests_.latest.end() || known->second.stage != Hosting::Stage::here)
-      people.push_back(&guest);
-  }
+  for (const Member& guest : quiet_.listed()) people.push_back(&guest);
   return people;
 }
 
@@ -55,8 +50,7 @@ View Meeting::lobby() const {
     return each->camera || each->microphone || mesh_.guest(each->run) ||
            signal_of(log_, *each, Signal::Kind::present);
   };
-  view.head_count =
-      static_cast<size_t>(std::ranges::count_if(people, takes_part)) + quiet_.listed.size() + quiet_.unlisted;
+  view.head_count = static_cast<size_t>(std::ranges::count_if(people, takes_part)) + quiet_.count();
   return view;
 }
 
@@ -84,7 +78,7 @@ void Meeting::announce_role(Instant now) {
 
 bool Meeting::is_counting_heads() const {
   if (!is_admitted() || !catch_up_.done()) return false;
-  const bool lacks_guests = quiet_.lacks_a_host || quiet_.unlisted > 0;
+  const bool lacks_guests = quiet_.lacks_a_host() || quiet_.unlisted() > 0;
   return !replicator_.freshness().has_counted_heads() ||
          (lacks_guests && !history_.fetcher(Section::visits).has_caught_up());
 }
@@ -137,12 +131,8 @@ Result<> Meeting::submit(Instant now, Entry entry) {
 
 void Meeting::review_guests_if_due(Instant now) {
   if (guests_rebuilding_.is_stale && now >= guests_rebuilding_.not_before) review_guests(now);
-  const uint64_t batches = history_.attendance().batches();
-  quiet_rebuilding_.is_stale |= std::exchange(batches_listed_, batches) != batches;
-  if (!quiet_rebuilding_.is_stale || now < quiet_rebuilding_.not_before) return;
-  review_quiet_guests();
-  quiet_rebuilding_ = {
-      false, now + std::ssize(quiet_.latest) * kRestPerName + std::ssize(mesh_.members()) * kRestPerName};
+  quiet_.follow_batches();
+  mesh_.set_quiet_guests(quiet_.count());
 }
 
 void Meeting::review_guests(Instant now) {
@@ -154,6 +144,7 @@ void Meeting::review_guests(Instant now) {
     return standing_by(id, certificate_date()) == Standing::admitted;
   };
   guests_ = list_guests(log_, mesh_, own, admits, guests_);
+  quiet_.review_exceptions();
   guests_rebuilding_.not_before = now + std::ssize(guests_.latest) * kRestPerName;
   // Or the others would give its run to the rival.
   for (const Hosting* guest : own) {
@@ -163,19 +154,8 @@ void Meeting::review_guests(Instant now) {
   mesh_.reserve_runs(now, {runs.begin(), runs.end()}, {guests_.owned.begin(), guests_.owned.end()});
   if (std::ranges::equal(guests_.admitted, mesh_.guests(), is_same_guest)) return;
   mesh_.set_guests(guests_.admitted);
-  floor_changed_ = cameras_stale_ = quiet_rebuilding_.is_stale = true;
+  floor_changed_ = cameras_stale_ = true;
   ++changes_;
-}
-
-void Meeting::review_quiet_guests() {
-  QuietGuests quiet = list_quiet_guests(log_, mesh_, history_.attendance(), guests_);
-  changes_ +=
-      quiet.unlisted != quiet_.unlisted || !std::ranges::equal(quiet.listed, quiet_.listed, is_same_guest);
-  quiet_ = std::move(quiet);
-  // As in next_stamp().
-  for (const QuietGuests::Latest& pass : quiet_.latest | std::views::values)
-    log_.follow_clock(pass.since + 1);
-  mesh_.set_quiet_guests(quiet_.listed.size() + quiet_.unlisted);
 }
 
 }  // namespace tidemesh::meeting

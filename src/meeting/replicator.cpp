@@ -48,13 +48,7 @@ Priority priority_of(Section section) {
 
 // It changes nobody's standing, as a late badge or its withdrawal may.
 bool is_routine(const Log& log, const Entry& entry) {
-  const auto* batch = entry.as<Badges>();
-  const auto is_late = [&](const Subject& subject) {
-    const Entry* order = log.find(subject);
-    return order && order->as<Closing>() && !contains(batch->under, order->name());
-  };
-  return entry.section() == Section::badges && !entry.as<Withdrawal>() &&
-         !(batch && (is_late(kDoor) || is_late(kLink)));
+  return entry.section() == Section::badges && !log.is_late(entry);
 }
 
 }  // namespace

@@ -61,6 +61,7 @@ struct View {
   // Those whose word, or whose numbering, shows that there is more than this node could get.
   std::vector<PeerId> chat_missed;
   std::vector<PeerId> attendance_missed;
+  std::vector<PeerId> attendance_disputed;
   std::vector<PeerId> hidden;  // whose messages are not to be shown
   bool chat_trimmed = false;   // only for a guest, who is given the latest
   bool joined = true;

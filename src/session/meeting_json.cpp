@@ -210,6 +210,7 @@ std::string view_to_json(const View& view) {
   if (!view.relays.empty()) state["relays"] = people_to_json(view.relays);
   if (!view.hidden.empty()) state["hidden"] = ids_to_json(view.hidden);
   if (view.people_partial) state["people_partial"] = true;
+  if (!view.attendance_disputed.empty()) state["attendance_disputed"] = ids_to_json(view.attendance_disputed);
   if (view.attendance_lacks) state["attendance_lacks"] = ids_to_json(*view.attendance_lacks);
   for (const auto& [what, ids] :
        {std::pair{"chat", &view.chat_missed}, {"attendance", &view.attendance_missed}}) {

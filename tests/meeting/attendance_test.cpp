@@ -40,6 +40,20 @@ class Attendance : public Gathering {
   }
 };
 
+TEST_F(Attendance, AnOldCopyOfAFolderDoesNotDateACrashThatNobodySawTooEarly) {
+  gather(4);
+  run_for(12s);
+  const Bytes backup = machines[2].disk;
+  run_for(60s);
+  Date crashed = 0;
+  for (Machine& each : machines) crashed = crash(each);
+  machines[2].disk = backup;
+  run_for(20s);
+  for (Machine& each : machines) start(each);
+  run_for(15s);
+  EXPECT_THAT(left(machines[2], machines[0]), AllOf(Ge(crashed - 15'000), Le(crashed)));
+}
+
 TEST_F(Attendance, ThoseWhoWaitAtTheDoorHideNobodysCrash) {
   gather(6);
   ASSERT_TRUE(act(machines[0], {.verb = Action::Verb::door, .door = DoorMode::waiting_room}));

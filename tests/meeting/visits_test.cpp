@@ -273,6 +273,25 @@ TEST_F(QuietGuestsTest, AreListedOnceAsTheyMoveAndNoLongerOnceTheyHaveGoneOrAreR
   EXPECT_FALSE(lists(ada, guest(1).id()));
 }
 
+TEST_F(QuietGuestsTest, AreOnePersonWithOneVisitWhileTwoHostsHaveThem) {
+  Machine &ada = add_strong(), &first = add_strong(), &second = add_strong();
+  const auto expect_one = [&] {
+    run_for(2s);
+    EXPECT_EQ(std::ranges::count(ada->view(now).people, guest(0).id(), &Person::id), 1);
+    EXPECT_EQ(ada->view(now).head_count, 4u);
+    EXPECT_THAT(rows_of(guest(0).id(), ada.run->meeting),
+                ElementsAre(testing::Field(&Attendee::end, Attendee::End::present)));
+  };
+  Hosting earlier = seat(first, 0);
+  expect_one();
+  for (const auto& [from, to] : {std::pair{&first, &second}, {&second, &first}}) {
+    const Hosting later = seat(*to, 0);
+    expect_one();
+    (*from)->host(now, {std::exchange(earlier, later).pass, Hosting::Stage::gone}, End::unheard);
+    expect_one();
+  }
+}
+
 TEST_F(QuietGuestsTest, CannotBeMadeUpUnderAnothersKey) {
   Machine &ada = add_strong(), &mal = add_strong();
   const RunTag run = mal.run->mesh.self().run;

@@ -137,6 +137,16 @@ TEST_F(WrongClock, DoesNotMakeItsOwnersAttendanceFalse) {
   }
 }
 
+TEST_F(WrongClock, OfAChairWithOneCompanionIsSaidToHaveDatedThatVisitUnlessAThirdSettlesIt) {
+  Machine &ada = add(-3 * int64_t{kHour}), &bo = add();
+  run_for(5s);
+  EXPECT_THAT(ada->view(now).attendance_disputed, testing::ElementsAre(bo.id()));
+  add();
+  run_for(30s);
+  EXPECT_THAT(ada->view(now).attendance_disputed, testing::IsEmpty());
+  EXPECT_NEAR(rows_of(bo.id(), ada.run->meeting).at(0).arrived, kToday + 3000, 2000);
+}
+
 TEST_F(WrongClock, ChairsWhoDifferDoNotMakeOthersWriteTheirVisitsOverAndOver) {
   Machine &ada = add(), &bo = add(-kMonth);
   ASSERT_TRUE(act(ada, {Verb::appoint, bo.id().to_string()}));

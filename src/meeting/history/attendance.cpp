@@ -108,6 +108,8 @@ void Attendance::add(const Entry& entry) {
         runs_[{entry.author, visit->run}].visits.try_emplace(visit->visit, *visit, entry.id).first->second;
     if (std::pair{visit->revision, entry.id} > std::pair{known.revision, id})
       std::tie(known, id) = std::tie(*visit, entry.id);
+    disputed_.erase({entry.author, known.run, known.visit});
+    if (known.is_date_disputed) disputed_.emplace(entry.author, known.run, known.visit);
   }
   if (const auto* heard = entry.as<LastHeard>()) {
     for (const LastHeard::Run& each : heard->runs)
@@ -116,7 +118,7 @@ void Attendance::add(const Entry& entry) {
 }
 
 void Attendance::add(const PeerId& host, const GuestVisits& batch) {
-  ++batches_;
+  hosts_of_batches_.push_back(batch.host);
   Run& run = runs_[{host, batch.host}];
   if (batch.number >= run.batch) std::tie(run.batch, run.guests) = std::tie(batch.number, batch.count);
   for (const auto& [number, pass, date] : batch.came) {
@@ -128,6 +130,12 @@ void Attendance::add(const PeerId& host, const GuestVisits& batch) {
     Seat& seat = run.seats[number];
     std::tie(seat.until, seat.end) = std::max(std::pair{seat.until, seat.end}, std::pair{date, end});
   }
+}
+
+std::vector<PeerId> Attendance::disputed() const {
+  std::vector<PeerId> ids;
+  std::ranges::unique_copy(disputed_ | std::views::elements<0>, std::back_inserter(ids));
+  return ids;
 }
 
 const Attendance::Run* Attendance::find(const PeerId& id, RunTag run) const {

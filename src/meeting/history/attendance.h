@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+#include <span>
+
 #include "meeting/history/old_visits.h"
 #include "mesh/peer.h"
 
@@ -48,8 +51,10 @@ class Attendance {
   const Run* find(const PeerId& id, RunTag run) const;
   // `node` is that person's own, or its host.
   bool has_visit_of(const Member& person, const Member& node) const;
-  // Changes with every batch about guests.
-  uint64_t batches() const { return batches_; }
+  // Of those about guests, in the order in which they came.
+  std::span<const RunTag> hosts_of_batches() const { return hosts_of_batches_; }
+  // Those with a visit whose date only a chair's clock has settled, against their own.
+  std::vector<PeerId> disputed() const;
 
   // In the order of their arrival. No name is vouched for.
   std::vector<Attendee> rows(const std::function<bool(const PeerId&, RunTag)>& is_present,
@@ -62,7 +67,8 @@ class Attendance {
 
   std::map<std::pair<PeerId, RunTag>, Run> runs_;
   OldVisits old_;
-  uint64_t batches_ = 0;
+  std::vector<RunTag> hosts_of_batches_;
+  std::set<std::tuple<PeerId, RunTag, uint64_t>> disputed_;
 };
 
 }  // namespace tidemesh::meeting

@@ -53,7 +53,7 @@ History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
                   std::bind_front(&History::show, this));
   for_each_record(config.saved, log.key(), [&](const Record& record, size_t, size_t) {
     if (const auto* sent = std::get_if<WasSent>(&record)) custody_.restore(sent->id);
-    if (const auto* note = std::get_if<StillIn>(&record)) still_in_ = noted_ = *note;
+    if (const auto* note = std::get_if<StillIn>(&record)) last_runs_note_ = still_in_ = noted_ = *note;
     // 0.1.0 and 0.2.0 kept their history in the log.
     const Entry* entry = std::get_if<Entry>(&record);
     if (entry && is_history(entry->section()) && !archive_.contains(entry->id))
@@ -73,12 +73,23 @@ void History::show(const Entry& entry, size_t bytes) {
   handover_.note_message(now_);
 }
 
+// A node that comes back with an older copy of its folder tells of the note in that.
+void History::check_own_word(const Entry& entry) {
+  const auto* word = entry.as<LastHeard>();
+  if (!word || word->runs.size() != 1) return;
+  const LastHeard::Run& told = word->runs.front();
+  if (told.who == entry.author && told.until + kNoteEvery < last_runs_note_.date &&
+      std::erase(last_runs_note_.company, told.run) > 0)
+    understated_.push_back({told.who, told.run, last_runs_note_.date - StillIn::kCompanyHeardWithin});
+}
+
 bool History::take(const Entry& entry) {
   if (archive_.is_choked() || !quotas_.takes(entry.author, entry.section())) return false;
   const uint64_t by_chance = exchange_.is_news(entry) ? kMostOvertaken : 0;
   if (transcript_.skipped_by(entry) > by_chance && now_ >= skipped_at_ + kSkipCountsOnceIn &&
       fetcher(Section::chat).has_caught_up())
     skipped_at_ = now_;
+  check_own_word(entry);
   show(entry, archive_.add(entry));
   return true;
 }
@@ -226,8 +237,9 @@ void History::pump(Instant now) {
 void History::note_still_in(HistoryMoment at, StillIn note) {
   if (still_in_.run != RunTag{} && still_in_.run != mesh_.self().run)
     write(at, LastHeard{{{mesh_.self().id, still_in_.run, still_in_.date}}});
+  if (!understated_.empty()) write(at, LastHeard{std::exchange(understated_, {})});
   const bool is_due = std::max(note.date, still_in_.date) - std::min(note.date, still_in_.date) >= kNoteEvery;
-  if (note.run != still_in_.run || (note.run != RunTag{} && is_due)) still_in_ = note;
+  if (note.run != still_in_.run || (note.run != RunTag{} && is_due)) still_in_ = std::move(note);
 }
 
 bool History::has_unsaved() const {

@@ -66,6 +66,7 @@ class History {
   void confirm_saved();
 
  private:
+  void check_own_word(const Entry& entry);
   void show(const Entry& entry, size_t bytes);
   void publish(Instant now, const Entry& entry);
   Result<> check_room(const PeerId& author) const;
@@ -96,6 +97,8 @@ class History {
   Allowance saying_;
   uint64_t said_ = 0;
   StillIn still_in_;
+  StillIn last_runs_note_;
+  std::vector<LastHeard::Run> understated_;  // by their own next runs, as that note shows
   StillIn noted_;
 };
 

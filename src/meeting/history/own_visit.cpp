@@ -38,7 +38,8 @@ void OwnVisit::look_around(HistoryMoment at, State state) {
   follow_standing(at, state.is_shut_out);
   if (state.is_in && !lost_touch_ && !leap_) heard_until_ = at.date;
   if (state.is_in && !is_open() && !mesh_.self().relays_only) begin(at);
-  if (state.is_in && is_open() && !leap_ && at.now >= written_at_ + kRestateSpacing) restate(at);
+  if (state.is_in && is_open() && !leap_ && at.now >= written_at_ + kRestateSpacing)
+    restate(at, state.is_date_disputed);
 }
 
 // To be alone is not to be away, unless the meeting went on elsewhere. Only the others' word can show that,
@@ -70,7 +71,7 @@ void OwnVisit::follow_standing(HistoryMoment at, bool is_shut_out) {
   write(at.date, End::open);
 }
 
-void OwnVisit::restate(HistoryMoment at) {
+void OwnVisit::restate(HistoryMoment at, bool is_date_disputed) {
   Attended& visit = *visit_;
   bool has_changed = std::exchange(visit.name, mesh_.self().name) != visit.name;
   // More members have come, and show its clock to be wrong.
@@ -83,6 +84,12 @@ void OwnVisit::restate(HistoryMoment at) {
     visit.arrived = arrived_->own + static_cast<Date>(lead);
     visit.outlasts = std::min(visit.outlasts, at.date);
     company_until_ = std::min(company_until_, at.date);
+    has_changed = true;
+  }
+  if (arrived_ && visit.is_date_disputed != is_date_disputed &&
+      (has_changed ||
+       at.now >= written_at_ + static_cast<int64_t>(visit.revision * visit.revision) * kRestateSpacing)) {
+    visit.is_date_disputed = is_date_disputed;
     has_changed = true;
   }
   const Attendance::Run* run = attendance_.find(mesh_.self().id, mesh_.self().run);

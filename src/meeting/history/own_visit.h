@@ -15,6 +15,7 @@ class OwnVisit {
   struct State {
     bool is_in = false;  // it is admitted, and knows that
     bool is_shut_out = false;
+    bool is_date_disputed = false;
   };
   // Call several times a second.
   void look_around(HistoryMoment at, State state);
@@ -28,7 +29,7 @@ class OwnVisit {
  private:
   void follow_company(HistoryMoment at, HistoryMoment last);
   void follow_standing(HistoryMoment at, bool is_shut_out);
-  void restate(HistoryMoment at);
+  void restate(HistoryMoment at, bool is_date_disputed);
   void begin(HistoryMoment at);
   void end(Date date, End how);
   void write(Date until, End how);

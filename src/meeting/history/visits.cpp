@@ -39,7 +39,14 @@ void Visits::write(HistoryMoment at) {
 // Only a run that leaves a visit open, its own or a guest's, has anything for its successor to tell.
 void Visits::note_still_in(HistoryMoment at) {
   const bool is_open = own_.is_open() || guests_.seated() > 0;
-  history_.note_still_in(at, is_open ? StillIn{mesh_.self().run, own_.heard_until()} : StillIn{});
+  if (!is_open) return history_.note_still_in(at, {});
+  StillIn note{mesh_.self().run, own_.heard_until()};
+  for (const Peer peer : mesh_.linked()) {
+    if (note.company.size() == StillIn::kMostCompany) break;
+    if (at.date_of(mesh_.link(peer).confirmed_at) + StillIn::kCompanyHeardWithin >= note.date)
+      note.company.push_back(mesh_.member(peer).run);
+  }
+  history_.note_still_in(at, std::move(note));
 }
 
 }  // namespace tidemesh::meeting

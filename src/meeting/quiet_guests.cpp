@@ -1,0 +1,111 @@
+#include "meeting/quiet_guests.h"
+
+#include <ranges>
+
+namespace tidemesh::meeting {
+
+const QuietGuests::Claim& QuietGuests::Guest::latest() const {
+  return *std::ranges::max_element(claims, {}, [](const Claim& each) {
+    return std::pair{each.seat->since, each.host};
+  });
+}
+
+bool QuietGuests::has_later_pass_than(const Pass& pass) const {
+  const auto guest = guests_.find(pass.who);
+  return guest != guests_.end() && guest->second.latest().seat->since > pass.since;
+}
+
+void QuietGuests::follow_batches() {
+  const std::span<const RunTag> all = attendance_.hosts_of_batches();
+  const std::span<const RunTag> news = all.subspan(std::exchange(batches_followed_, all.size()));
+  for (const RunTag host : std::set<RunTag>{news.begin(), news.end()}) review_host(host);
+}
+
+void QuietGuests::handle(const MeshEvent& event) {
+  const Member& member = mesh_.member(event.peer);
+  if (event.kind == MeshEvent::Kind::gone || !hosts_.contains(member.run)) review_host(member.run);
+  review(member.id);
+}
+
+void QuietGuests::review_exceptions() {
+  for (const PeerId& id : std::exchange(exceptions_, {})) review(id);
+  for (const PeerId& id : known_.latest | std::views::keys) review(id);
+  for (const PeerId& id : log_.removed()) review(id);
+}
+
+void QuietGuests::review_host(RunTag run) {
+  Host before;
+  if (auto earlier = hosts_.extract(run)) before = std::move(earlier.mapped());
+  for (const PeerId& id : before.guests)
+    std::erase_if(guests_.at(id).claims, [&](const Claim& each) { return each.host == run; });
+
+  const std::optional<Peer> peer = mesh_.find(run);
+  const Member* member = run == mesh_.self().run ? &mesh_.self() : peer ? &mesh_.member(*peer) : nullptr;
+  const Attendance::Run* told = member ? attendance_.find(member->id, run) : nullptr;
+  unheard_hosts_.erase(run);
+  Host host;
+  if (told && told->batch != 0) {
+    size_t taken = 0;
+    for (const Attendance::Seat& seat : told->seats | std::views::values) {
+      if (seat.run == RunTag{} || (seat.is_taken() && ++taken > kMostGuestsOfOneHost)) continue;
+      std::vector<Claim>& claims = guests_[seat.who].claims;
+      if (host.guests.insert(seat.who).second) claims.push_back({run, &seat});
+      if (seat.since >= claims.back().seat->since) claims.back().seat = &seat;
+      // As in Meeting::next_stamp().
+      log_.follow_clock(seat.since + 1);
+    }
+    host.unlisted = std::max<size_t>(std::min<size_t>(told->guests, kMostGuestsOfOneHost), taken) - taken;
+    hosts_.emplace(run, host);
+  } else if (member && member->has_guests) {
+    unheard_hosts_.insert(run);
+  }
+  changes_ += host.unlisted != before.unlisted;
+  unlisted_ += host.unlisted;
+  unlisted_ -= before.unlisted;
+  host.guests.merge(before.guests);
+  for (const PeerId& id : host.guests) review(id);
+}
+
+bool QuietGuests::is_exception(const PeerId& id, Stamp since) const {
+  const auto hosting = known_.latest.find(id);
+  const bool is_known = hosting != known_.latest.end() && (hosting->second.pass.since >= since ||
+                                                           hosting->second.stage == Hosting::Stage::here);
+  return is_known || mesh_.find(id) || id == mesh_.self().id || log_.is_removed(id);
+}
+
+void QuietGuests::review(const PeerId& id) {
+  const auto found = guests_.find(id);
+  if (found == guests_.end()) return;
+  Guest& guest = found->second;
+  exceptions_.erase(id);
+  if (guest.claims.empty()) {
+    unlist(guest);
+    guests_.erase(found);
+    return;
+  }
+  const auto [host, seat] = guest.latest();
+  if (!seat->is_taken() || host == mesh_.self().run) return unlist(guest);
+  if (is_exception(id, seat->since)) {
+    exceptions_.insert(id);
+    return unlist(guest);
+  }
+  if (!guest.place) {
+    guest.place = listed_.size();
+    listed_.emplace_back();
+  }
+  GuestMember member{{.id = id, .run = seat->run, .name = seat->name}, host};
+  changes_ += !is_same_guest(member, listed_[*guest.place]);
+  listed_[*guest.place] = std::move(member);
+}
+
+void QuietGuests::unlist(Guest& guest) {
+  if (!guest.place) return;
+  const size_t place = *guest.place;
+  guests_.at(listed_.back().id).place = place;
+  std::swap(listed_[place], listed_.back());
+  listed_.pop_back();
+  guest.place.reset();
+  ++changes_;
+}
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "meeting/guest_list.h"
+#include "meeting/history/attendance.h"
+
+namespace tidemesh::meeting {
+
+// The guests who have no Hosting, as their hosts' batches tell. They have no streams, so nothing but the list
+// of people, the count and the attendance rests on this. A change costs only as much as the host or guest
+// that it is about.
+class QuietGuests {
+ public:
+  QuietGuests(Log& log, const Mesh& mesh, const Attendance& attendance, const GuestList& known)
+      : log_(log), mesh_(mesh), attendance_(attendance), known_(known) {}
+
+  // Takes in those that have come since the last call.
+  void follow_batches();
+  void handle(const MeshEvent& event);
+  // Call when the orders or the known guests have changed.
+  void review_exceptions();
+
+  std::span<const GuestMember> listed() const { return listed_; }
+  // Whom their hosts count, and whose batches have yet to come.
+  size_t unlisted() const { return unlisted_; }
+  size_t count() const { return listed_.size() + unlisted_; }
+  // One has guests, and none of its batches has come.
+  bool lacks_a_host() const { return !unheard_hosts_.empty(); }
+  // That guest has shown one to a host that is present.
+  bool has_later_pass_than(const Pass& pass) const;
+  uint64_t changes() const { return changes_; }
+
+ private:
+  struct Claim {
+    RunTag host;
+    const Attendance::Seat* seat;
+  };
+  struct Guest {
+    std::vector<Claim> claims;    // one for each host
+    std::optional<size_t> place;  // in the list
+
+    const Claim& latest() const;
+  };
+  struct Host {
+    std::set<PeerId> guests;
+    size_t unlisted = 0;
+  };
+
+  void review_host(RunTag run);
+  void review(const PeerId& id);
+  bool is_exception(const PeerId& id, Stamp since) const;
+  void unlist(Guest& guest);
+
+  Log& log_;
+  const Mesh& mesh_;
+  const Attendance& attendance_;
+  const GuestList& known_;
+  std::map<RunTag, Host> hosts_;  // those that are present
+  std::set<RunTag> unheard_hosts_;
+  std::map<PeerId, Guest> guests_;
+  std::set<PeerId> exceptions_;  // they have a seat, but are removed or listed otherwise
+  std::vector<GuestMember> listed_;
+  size_t unlisted_ = 0;
+  size_t batches_followed_ = 0;
+  uint64_t changes_ = 0;
+};
+
+}  // namespace tidemesh::meeting
