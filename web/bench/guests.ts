@@ -1,11 +1,12 @@
 // Guests at 2% loss, a round trip of 30 ms from their nodes, and a deadline of 150 ms: watching 40 cameras as thumbnails
 // and at full size, being seen, and moving when a node is killed. TCP has the loss, but not the round trip.
-// web/isolated bench/guests.ts [SECONDS] [small] [full] [move]
+// web/isolated bench/guests.ts [SECONDS] [small] [full] [far] [move]
+// `far` is twelve thumbnails from a node 80 ms away, which leaves no time to send anything again.
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { ADA, BEN, browserOf, button, joinAs } from "../test/harness/browser";
 import { installWitness, shoot } from "../test/harness/cameras";
-import { startGallery, watchGallery } from "../test/harness/gallery";
+import { CAMERAS, startGallery, watchGallery } from "../test/harness/gallery";
 import {
   BLOCK_BROWSERS_UDP,
   guestLink,
@@ -18,6 +19,7 @@ import {
 import { statusOf, stop } from "../test/harness/nodes";
 import { eventually, type Owner } from "../test/harness/patience";
 import { sees } from "../test/harness/senses";
+import { browserSeconds } from "./processor";
 import { owning, quantile, report, sum } from "./script";
 
 const SECONDS = Number(process.argv[2] ?? 30);
@@ -30,20 +32,22 @@ const MOVES = 5;
 async function watch(owner: Owner, size: string): Promise<void> {
   const video = await shoot("640x360", 30, 400);
   const reels = size === "full" ? { video } : { video, thumbnail: await shoot("320x180", 15, 60) };
-  const { cameras, link, offices } = await startGallery(owner, reels, DEADLINE_MS);
-  await keepBrowsersAway(owner, RTT_MS);
+  const [count, rttMs] = size === "far" ? [12, 80] : [CAMERAS, RTT_MS];
+  const { cameras, link, offices } = await startGallery(owner, reels, DEADLINE_MS, count);
+  await keepBrowsersAway(owner, rttMs);
   const sentToGuests = async () =>
     sum(await Promise.all(offices.map(async (each) => (await statusOf(each)).counters.sent_guest_bytes!)));
   await sleep(SETTLE_MS);
-  for (const run of ["chromium", "firefox", "tcp"])
+  for (const run of ["chromium", "firefox", ...(size === "far" ? [] : ["tcp"])])
     await owning(async (owner) => {
       if (run === "tcp")
         await spoilNetwork(owner, `${BLOCK_BROWSERS_UDP}; tcp sport 7400 numgen random mod 100 < 2 drop`);
-      const page = await watchGallery(owner, run === "firefox" ? run : "chromium", link);
+      const page = await watchGallery(owner, run === "firefox" ? run : "chromium", link, count);
       await sleep(SETTLE_MS / 2);
-      const [from, bytesBefore] = [cameras.mark(), await sentToGuests()];
+      const [before, from, bytesBefore] = [browserSeconds(), cameras.mark(), await sentToGuests()];
       await sleep(SECONDS * 1000);
       const [to, bytes] = [cameras.mark(), (await sentToGuests()) - bytesBefore];
+      const after = browserSeconds();
       await sleep(1000);
       const { shares, delaysMs, ...broken } = cameras.judge(
         await page.evaluate(() => window.sightings),
@@ -52,11 +56,13 @@ async function watch(owner: Owner, size: string): Promise<void> {
         to,
       );
       report(`${size}, ${run}`, {
-        on_time_percent: (100 * sum(shares)) / shares.length,
+        missed_percent: 100 - (100 * sum(shares)) / shares.length,
         worst_camera_percent: 100 * Math.min(...shares),
         delay_p50_ms: quantile(delaysMs, 0.5),
         delay_p99_ms: quantile(delaysMs, 0.99),
         mbit_s: (8 * bytes) / SECONDS / 1e6,
+        browser_cores: (after.all - before.all) / SECONDS,
+        page_thread_percent: (100 * (after.page - before.page)) / SECONDS,
         ...broken,
       });
     });
@@ -99,6 +105,6 @@ async function move(owner: Owner): Promise<void> {
 
 await owning(async (owner) => {
   await spoilNetwork(owner, LOSE_2_PERCENT);
-  for (const size of ["small", "full"].filter(chosen)) await owning((owner) => watch(owner, size));
+  for (const size of ["small", "full", "far"].filter(chosen)) await owning((owner) => watch(owner, size));
   if (chosen("move")) await owning(move);
 });
