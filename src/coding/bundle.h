@@ -16,10 +16,12 @@ inline constexpr size_t kMixSpan = 16;
 inline constexpr uint8_t kPlain = 0;
 inline constexpr uint8_t kFirstSeed = kMaxGenerationSymbols;
 
-// Of records, so that a mix of such bundles fills a data channel's datagram.
+// Of a bundle's body: a mix of full ones fills a data channel's datagram. A record that does not fit goes on
+// in the next bundle, so a body has the end of one record, whole ones, and the start of another. It begins
+// with the lengths of the first two parts.
 inline constexpr size_t kFullBytes = 1158;
-// A longer record travels alone, in two datagrams, up to this.
-inline constexpr size_t kMaxBytes = 1200;
+inline constexpr size_t kRoomBytes = kFullBytes - 2 * sizeof(uint16_t);
+inline constexpr size_t kMaxRecordBytes = 1200;
 
 // These are the rows of a Cauchy matrix, so any mixes of the same bundles make up for as many losses.
 inline uint8_t weight_of(Number number, const Coefficients& row) { return row[number % row.size()]; }

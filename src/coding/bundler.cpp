@@ -3,25 +3,30 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "coding/field.h"
 
 namespace tidemesh {
 namespace {
 
 // journal/coding-for-guests.md has the runs that chose these.
-// A record waits for others to fill its datagram: 15% fewer datagrams, for 2 ms. 12 ms saved 1% more.
+// A record waits for others to fill its datagram: 120 fewer a second, for 3 ms. 10 ms saved 10 more.
 constexpr Duration kLongestWait = 6ms;
 constexpr int kSlackForWait = 4;
+// A record that is cut is lost with either datagram. Speech is shorter than this.
+constexpr size_t kLeastPieceBytes = 200;
+static_assert(bundle::kMaxRecordBytes <= kLeastPieceBytes + bundle::kRoomBytes);
+constexpr size_t kMaxMessageBytes = bundle::kFullBytes + 5;
 // Beyond the least round trip, a loss shows only when the next datagram is acknowledged, through jitter and
 // both ends' batches. 12 ms missed over twice as many frames; 30 ms a third fewer, for 3% more bytes.
 constexpr Duration kResendMargin = 22ms;
-// For this node's batch and queue, and for jitter.
-constexpr Duration kMixMargin = 6ms;
+// For this node's batch and queue, for jitter, and for a browser's checks.
+constexpr Duration kMixMargin = 10ms;
 // Or the transport would put a small mix in the very datagram that it is to make up for.
 constexpr Duration kMixGap = 1ms;
-// A mix goes at the latest when so many losses are to be expected among its new bundles. Twice this missed
-// twice as many frames, and saved 6% of bytes.
-constexpr double kLossesInMix = 0.16;
+// A mix goes at the latest when so many losses are to be expected among its new bundles. 0.16 missed twice as
+// many frames, for 3% fewer bytes, and 0.08 half as many, for 7% more.
+constexpr double kLossesInMix = 0.12;
 constexpr double kMostMixShare = 1.0 / 3;
 constexpr size_t kMostCreditBytes = 32 << 10;
 constexpr double kLeastLoss = 0.001;  // that is worth mixes
@@ -37,9 +42,22 @@ void Bundler::note_line(Duration rtt, const LineReport& report) {
 }
 
 void Bundler::add(Instant now, ByteView record, Instant expires, bool urgent) {
-  if (open_.bytes.size() + record.size() > bundle::kFullBytes) close(now);
-  open_.bytes.reserve(bundle::kMaxBytes);
-  Writer{open_.bytes}.bytes(record);
+  TM_CHECK(record.size() <= bundle::kMaxRecordBytes);
+  const size_t room = bundle::kRoomBytes - open_.bytes.size();
+  if (record.size() > room && room < kLeastPieceBytes) {
+    close(now, 0);
+  } else if (record.size() > room) {
+    append(now, record.first(room), expires, urgent);
+    close(now, room);
+    record = record.subspan(room);
+    continued_bytes_ = record.size();
+  }
+  append(now, record, expires, urgent);
+}
+
+void Bundler::append(Instant now, ByteView bytes, Instant expires, bool urgent) {
+  open_.bytes.reserve(bundle::kRoomBytes);
+  Writer{open_.bytes}.bytes(bytes);
   open_.expires = std::max(open_.expires, expires);
   open_.urgent |= urgent;
 
@@ -51,20 +69,24 @@ void Bundler::add(Instant now, ByteView record, Instant expires, bool urgent) {
   close_at_ = std::min(close_at_, now + std::min(spare / kSlackForWait, kLongestWait));
 }
 
-void Bundler::close(Instant now) {
+void Bundler::close(Instant now, size_t cut_bytes) {
   if (open_.bytes.empty()) return;
   Message& closed = ready_.emplace_back(Message{{}, open_.expires, open_.urgent});
-  closed.bytes.reserve(bundle::kMaxBytes);
+  closed.bytes.reserve(kMaxMessageBytes);
   Writer out{closed.bytes};
   out.u8(bundle::kPlain);
   out.u16(number_);
+  const size_t body_at = out.size();
+  out.u16(static_cast<uint16_t>(continued_bytes_));
+  out.u16(static_cast<uint16_t>(open_.bytes.size() - continued_bytes_ - cut_bytes));
   out.bytes(open_.bytes);
   const auto earned = static_cast<size_t>(static_cast<double>(open_.bytes.size()) * kMostMixShare);
   credit_bytes_ = std::min(credit_bytes_ + earned, kMostCreditBytes);
 
   if (open_needs_mix_by_ != kNever && lost_bytes_ > kLeastLoss * sent_bytes_)
-    expose(now, std::move(open_.bytes));
+    expose(now, ByteView{closed.bytes}.subspan(body_at));
   open_ = {};
+  continued_bytes_ = 0;
   close_at_ = open_needs_mix_by_ = kNever;
   ++number_;
   // No mix could hold both the oldest and the next.
@@ -74,8 +96,8 @@ void Bundler::close(Instant now) {
   exposed_.pop_front();
 }
 
-void Bundler::expose(Instant now, Bytes records) {
-  exposed_.push_back({number_, open_needs_mix_by_ + kMixMargin + rtt_, std::move(records)});
+void Bundler::expose(Instant now, ByteView body) {
+  exposed_.push_back({number_, open_needs_mix_by_ + kMixMargin + rtt_, {body.begin(), body.end()}});
   mix_at_ = std::min(mix_at_, std::max(open_needs_mix_by_, now + kMixGap));
   if (static_cast<double>(++unmixed_) * lost_bytes_ >= kLossesInMix * sent_bytes_) mix(now);
 }
@@ -89,7 +111,7 @@ void Bundler::mix(Instant now) {
   bundle::Parts parts = 0;
   for (const Exposed& each : exposed_) {
     if (!is_wanted(each)) continue;
-    longest = std::max(longest, each.records.size());
+    longest = std::max(longest, each.body.size());
     parts |= 1 << static_cast<bundle::Number>(exposed_.back().number - each.number);
     message.expires = std::max(message.expires, each.expires);
   }
@@ -97,7 +119,7 @@ void Bundler::mix(Instant now) {
   credit_bytes_ -= longest;
 
   seed_ = seed_ == UINT8_MAX ? bundle::kFirstSeed : seed_ + 1;
-  message.bytes.reserve(bundle::kMaxBytes);
+  message.bytes.reserve(kMaxMessageBytes);
   Writer out{message.bytes};
   out.u8(seed_);
   out.u16(exposed_.back().number);
@@ -107,13 +129,13 @@ void Bundler::mix(Instant now) {
   const Coefficients row = bundle::row_of(seed_);
   for (const Exposed& each : exposed_) {
     if (is_wanted(each))
-      field::add_multiple(sum.first(each.records.size()), bundle::weight_of(each.number, row), each.records);
+      field::add_multiple(sum.first(each.body.size()), bundle::weight_of(each.number, row), each.body);
   }
   ready_.push_back(std::move(message));
 }
 
 std::optional<Bundler::Message> Bundler::poll(Instant now) {
-  if (now >= close_at_) close(now);
+  if (now >= close_at_) close(now, 0);
   if (now >= mix_at_) mix(now);
   if (ready_.empty()) return std::nullopt;
   Message message = std::move(ready_.front());

@@ -19,8 +19,8 @@ class Bundler {
 
   // Call several times a second.
   void note_line(Duration rtt, const LineReport& report);
-  // The record must show where it ends, and not begin with a zero. It is of use if it leaves a round trip
-  // before it expires: half for the way, and half for the other end's doubt about this clock.
+  // The record shows where it ends, within kMaxRecordBytes. It is of use if it leaves a round trip before it
+  // expires: half for the way, and half for the other end's doubt about this clock.
   void add(Instant now, ByteView record, Instant expires, bool urgent);
   std::optional<Message> poll(Instant now);
   Instant next_wake() const { return ready_.empty() ? std::min(close_at_, mix_at_) : kLongAgo; }
@@ -29,18 +29,21 @@ class Bundler {
   struct Exposed {
     bundle::Number number;
     Instant expires;
-    Bytes records;
+    Bytes body;
   };
 
-  void close(Instant now);
-  void expose(Instant now, Bytes records);
+  void append(Instant now, ByteView bytes, Instant expires, bool urgent);
+  // Its last `cut_bytes` begin a record that the next one ends.
+  void close(Instant now, size_t cut_bytes);
+  void expose(Instant now, ByteView body);
   void mix(Instant now);
 
   Duration rtt_{};
   double sent_bytes_ = 0;  // lately, and how many of them were lost
   double lost_bytes_ = 0;
 
-  Message open_;  // its records so far
+  Message open_;                // its records so far
+  size_t continued_bytes_ = 0;  // of those, the end of the last bundle's record
   Instant close_at_ = kNever;
   Instant open_needs_mix_by_ = kNever;
   bundle::Number number_ = 0;  // of the open one

@@ -50,7 +50,7 @@ struct Line {
 
   void take(ByteView message) {
     for (const Bytes& records : unbundler.add(message)) {
-      for (ByteView rest = records; !rest.empty() && rest[0] != 0;) {
+      for (ByteView rest = records; !rest.empty();) {
         Reader in{rest.subspan(1)};
         const size_t size = in.u16();
         const uint32_t number = in.u32();
@@ -75,10 +75,10 @@ struct Line {
 // So many that the bundles' numbers come round.
 TEST(Bundles, MixesMakeUpForFourLossesInFiveWhereThereIsNoTimeToSendAgain) {
   Line line{0.02, 35ms};
-  line.carry(130'000);
+  line.carry(160'000);
   EXPECT_GT(line.bundles, size_t{UINT16_MAX});
-  EXPECT_GT(line.in_time.size(), 129'480u);
-  EXPECT_LT(line.sent_bytes, line.offered_bytes * 6 / 5);
+  EXPECT_GT(line.in_time.size(), 159'360u);
+  EXPECT_LT(line.sent_bytes, line.offered_bytes * 5 / 4);
 }
 
 TEST(Bundles, MixesTakeAThirdMoreAtMostHoweverMuchIsLost) {

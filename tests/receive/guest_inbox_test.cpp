@@ -107,7 +107,7 @@ TEST_F(AGuestsInbox, WorksOutTwoLostBundlesOfARecordedLine) {
   bundler.note_line(100ms, {.delivered_bytes = 95, .lost_bytes = 5});
   std::string lines;
   bundler.add(now, signer, now + kDeadline, false);
-  for (FrameNumber number = 0; number < 8; ++number) {
+  for (FrameNumber number = 0; number < 9; ++number) {
     bundler.add(now, records(0, frame(number, 30 + number, ada))[0], now + kDeadline, false);
     while (const std::optional<Bundler::Message> message = bundler.poll(now + 10ms)) {
       if (message->bytes[0] == bundle::kPlain && (number == 1 || number == 2)) continue;
@@ -115,7 +115,7 @@ TEST_F(AGuestsInbox, WorksOutTwoLostBundlesOfARecordedLine) {
       take(0, message->bytes);
     }
   }
-  EXPECT_THAT(played(), ElementsAre(0, 1, 2, 3, 4, 5, 6, 7));
+  EXPECT_THAT(played(), ElementsAre(0, 1, 2, 3, 4, 5, 6, 7, 8));
   std::ifstream recorded{TIDEMESH_SOURCE_DIR "/web/test/bundles.hex"};
   EXPECT_EQ(std::string(std::istreambuf_iterator{recorded}, {}), lines);
 }

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { webcrypto } from "node:crypto";
 import { readFileSync } from "node:fs";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Decoder } from "../src/guest/decoder";
 import { Identity } from "../src/guest/keys";
@@ -33,6 +33,11 @@ class Guest {
   );
   private bundles = 0;
 
+  /** A frame that is still held would wait for ever. */
+  constructor(t: TestContext) {
+    t.after(() => void (this.now += DEADLINE_MS));
+  }
+
   get labels(): number[] {
     return [...concat(this.played)];
   }
@@ -54,18 +59,18 @@ class Guest {
     const sealed = await new FrameSeal(SECRET, ada.id, stream).seal(signer, number, plain);
     const told = { ...TRUTH, stream, number, ...lie };
     const { u8, u16, u32, varint, id } = write;
-    const message = concat([
-      ...[u8(0), u16(this.bundles++)],
+    const records = concat([
       ...[u8(1), writeStream(told.stream), id(told.source)],
       ...[u8(0x90), writeStream(told.stream), varint(told.number), u16(0), varint(sealed.length), u8(0)],
       ...[sealed, u32(ticks(sentAt)), varint(ticks(told.lasts))],
     ]);
+    const message = concat([u8(0), u16(this.bundles++), u16(0), u16(records.length), records]);
     await (await this.decoder).take({ at: this.now, line: 0, aheadMs: 0, message });
   }
 }
 
-await test("a frame waits for an earlier one only while that could be played, and is never played late or twice", async () => {
-  const guest = new Guest();
+await test("a frame waits for an earlier one only while that could be played, and is never played late or twice", async (t) => {
+  const guest = new Guest(t);
   const offer = (number: number, ms: number): Promise<void> => {
     guest.now = 2000 + ms;
     return guest.offer(number, number, ms - 30 * number, { sincePrevious: 30 });
@@ -89,8 +94,8 @@ await test("a frame waits for an earlier one only while that could be played, an
   assert.deepEqual([guest.labels, await guest.missed()], [[0, 1, 2, 4], 4]);
 });
 
-await test("whatever its host does, a guest plays only what the source has signed, and nothing late", async () => {
-  const guest = new Guest();
+await test("whatever its host does, a guest plays only what the source has signed, and nothing late", async (t) => {
+  const guest = new Guest(t);
   const decoder = await guest.decoder;
   const offer: Guest["offer"] = (...frame) => {
     guest.now += 200;
@@ -121,12 +126,12 @@ await test("whatever its host does, a guest plays only what the source has signe
   assert.equal(await missedAfterGap(true, 182), 90, "a line that was cut");
 });
 
-await test("two lost bundles are worked out from the mixes of tests/receive/guest_inbox_test.cpp", async () => {
-  const guest = new Guest();
+await test("two lost bundles are worked out from the mixes of tests/receive/guest_inbox_test.cpp", async (t) => {
+  const guest = new Guest(t);
   const decoder = await guest.decoder;
   guest.now = 1_000_000;
   for (const line of readFileSync("test/bundles.hex", "utf8").trim().split("\n"))
     await decoder.take({ at: guest.now, line: 0, aheadMs: 0, message: fromHex(line) });
-  const sent = Array.from({ length: 8 }, (_, number) => new Uint8Array(30 + number).fill(number + 1));
+  const sent = Array.from({ length: 9 }, (_, number) => new Uint8Array(30 + number).fill(number + 1));
   assert.deepEqual(guest.played, sent);
 });
