@@ -27,6 +27,8 @@ constexpr Duration kMixGap = 1ms;
 // A mix goes at the latest when so many losses are to be expected among its new bundles. 0.16 missed twice as
 // many frames, for 3% fewer bytes, and 0.08 half as many, for 7% more.
 constexpr double kLossesInMix = 0.12;
+// Mixes would lengthen it, and what it drops is no random loss.
+constexpr Duration kStandingQueue = 15ms;
 constexpr double kMostMixShare = 1.0 / 3;
 constexpr size_t kMostCreditBytes = 32 << 10;
 constexpr double kLeastLoss = 0.001;  // that is worth mixes
@@ -36,7 +38,8 @@ constexpr double kLossKept = 0.97;    // at each report, for a memory of three s
 
 void Bundler::note_line(Duration rtt, const LineReport& report) {
   rtt_ = rtt;
-  if (report.delivered_bytes == 0) return;
+  queued_ = report.least_rtt > rtt + kStandingQueue;
+  if (queued_ || report.delivered_bytes == 0) return;
   sent_bytes_ = sent_bytes_ * kLossKept + static_cast<double>(report.delivered_bytes + report.lost_bytes);
   lost_bytes_ = lost_bytes_ * kLossKept + static_cast<double>(report.lost_bytes);
 }
@@ -83,7 +86,7 @@ void Bundler::close(Instant now, size_t cut_bytes) {
   const auto earned = static_cast<size_t>(static_cast<double>(open_.bytes.size()) * kMostMixShare);
   credit_bytes_ = std::min(credit_bytes_ + earned, kMostCreditBytes);
 
-  if (open_needs_mix_by_ != kNever && lost_bytes_ > kLeastLoss * sent_bytes_)
+  if (open_needs_mix_by_ != kNever && !queued_ && lost_bytes_ > kLeastLoss * sent_bytes_)
     expose(now, ByteView{closed.bytes}.subspan(body_at));
   open_ = {};
   continued_bytes_ = 0;

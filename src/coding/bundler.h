@@ -39,6 +39,7 @@ class Bundler {
   void mix(Instant now);
 
   Duration rtt_{};
+  bool queued_ = false;
   double sent_bytes_ = 0;  // lately, and how many of them were lost
   double lost_bytes_ = 0;
 

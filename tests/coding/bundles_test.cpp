@@ -95,6 +95,16 @@ TEST(Bundles, NothingIsMixedWhereThereIsTimeOrNoLoss) {
   }
 }
 
+TEST(Bundles, NothingIsMixedWhileAQueueStandsOnTheLine) {
+  Line line{0.02, 20ms};
+  line.bundler.note_line(kRtt, {.least_rtt = kRtt + 20ms});
+  line.carry(2000);
+  EXPECT_EQ(line.mixes, 0u);
+  line.bundler.note_line(kRtt, {.least_rtt = kRtt});
+  line.carry(2000);
+  EXPECT_GT(line.mixes, 0u);
+}
+
 TEST(Bundles, RecordsWaitForEachOtherOnlyIfTheyHaveTheTime) {
   Line easy{0, 100ms}, hurried{0, 3ms};
   easy.carry(2000);
