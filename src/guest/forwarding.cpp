@@ -50,6 +50,7 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
   if (found == streams_.end() || found->second.source != signer) return;
   Stream& stream = found->second;
   stream.bytes += frame.data.size() + frame.data.size() / kBytesPerOverheadByte + kFrameOverheadBytes;
+  stream.next = std::max(stream.next, number + 1);
   const Duration lasts = usable(context_.deadline) - clock.margin();
   // Whatever the clocks say, it was sent before it arrived.
   const Duration offset = std::min(clock.offset, now - frame.sent_at);
@@ -77,6 +78,18 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
     for (const Bytes& record : records) guest.bundler.add(now, record, play_by, urgent);
     send_bundles(now, guest_id, guest);
   }
+}
+
+std::vector<std::pair<PeerId, FrameNumber>> Guests::spoken_for(Instant now, GuestId id) const {
+  std::vector<std::pair<PeerId, FrameNumber>> counts;
+  for (const auto& [stream, taken] : guests_.at(id).taken) {
+    const auto known = streams_.find(stream);
+    if (is_picture(stream) || known == streams_.end()) continue;
+    const FrameNumber due = delivery_.speech_due(now, stream).value_or(FrameSpan{}).end;
+    if (const FrameNumber count = std::max(due, known->second.next); count > 0)
+      counts.emplace_back(known->second.source, count);
+  }
+  return counts;
 }
 
 void Guests::send_bundles(Instant now) {

@@ -62,6 +62,8 @@ class Guests {
   std::optional<Member> member(GuestId id) const;
   // The cameras and microphones that it wants and is not sent.
   std::vector<std::pair<PeerId, Track>> shed_for(GuestId id) const;
+  // How many frames each voice that it is sent has had, whether or not they reached this node.
+  std::vector<std::pair<PeerId, FrameNumber>> spoken_for(Instant now, GuestId id) const;
 
   // For the node.
 
@@ -146,6 +148,7 @@ class Guests {
     FrameSeal seal;
     Rate rate;
     size_t bytes = 0;  // since the last tick
+    FrameNumber next = 0;
   };
 
   Guest* find_here(GuestId id);

@@ -57,6 +57,12 @@ Bytes GuestSession::poll(Instant now) {
     Status status;
     for (const auto& [source, track] : node_.guests().shed_for(id_))
       status.streams.push_back({source, track, StreamState::shed});
+    // Speech pauses, so nothing else tells a page silence from the loss of every frame.
+    const auto told = std::exchange(spoken_, node_.guests().spoken_for(now, id_));
+    for (const auto& voice : spoken_) {
+      if (!contains(told, voice))
+        status.streams.push_back({voice.first, Track::speech, StreamState::playing, {}, voice.second});
+    }
     notices.push_back(std::move(status));
   }
   size_t written = 0;

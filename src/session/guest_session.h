@@ -28,6 +28,7 @@ class GuestSession {
   std::optional<MeetingFollower> follower_;
   std::map<uint8_t, Bytes> told_;      // the last notice of each type
   std::vector<MemberStatus> members_;  // as last told; comparing is far cheaper than writing them out
+  std::vector<std::pair<PeerId, FrameNumber>> spoken_;
   Allowance allowance_;
   Instant lobby_at_ = kLongAgo;
   Instant status_at_ = kLongAgo;

@@ -111,6 +111,7 @@ TM_EXPORT(tally) void tally() {
   Writer out = begin_output();
   out.varint(counted.played);
   out.varint(counted.missed);
+  out.varint(counted.next);
   write_instant(out, Instant{counted.delay});
   write_instant(out, counted.offered_at);
   write_instant(out, counted.played_at);

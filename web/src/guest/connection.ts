@@ -62,7 +62,7 @@ export class GuestConnection extends Connection {
   private readonly unsent = new Unsent();
   private everybody: Member[] = [];
   private watched: Watched[] = [];
-  private hostsStatus: Status | null = null;
+  private shed = new Set<string>();
 
   constructor(
     private readonly access: Access,
@@ -172,7 +172,7 @@ export class GuestConnection extends Connection {
   }
 
   protected override handle(notice: Notice): void {
-    if (notice.type === "status") return void (this.hostsStatus = notice.status);
+    if (notice.type === "status") return this.followHost(notice.status);
     if (notice.type === "members") this.everybody = notice.members;
     if (notice.type === "meeting") this.followState(notice.state);
     for (const { id, order, from, state, time } of notice.type === "chat" ? notice.messages : []) {
@@ -307,10 +307,18 @@ export class GuestConnection extends Connection {
     this.admitted = admitted;
   }
 
+  private followHost({ streams }: Status): void {
+    this.shed = new Set();
+    for (const { source, track, state, framesPlayed } of streams) {
+      if (state === "shed") this.shed.add(`${source} ${track}`);
+      else this.inbox.noteSpoken(source, framesPlayed);
+    }
+  }
+
   private report(): void {
     const { id } = this.identity;
     const now = performance.now();
-    const shed = new Set(this.hostsStatus?.streams.map(({ source, track }) => `${source} ${track}`));
+    const { shed } = this;
     const streams = this.everybody.flatMap(({ id: source, camera, microphone }) => {
       const speech = microphone ? [this.inbox.statusOf(source, "speech", now)] : [];
       const video =

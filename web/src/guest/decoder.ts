@@ -46,6 +46,8 @@ export interface Arrival {
 export interface Tally {
   played: number;
   missed: number;
+  /** The first number that is neither. */
+  next: number;
   delayMs: number;
   cameAt: number;
   playedAt: number;
@@ -121,7 +123,7 @@ export class Decoder {
     for (const [name, stream] of this.changed) {
       this.wasm.give(writeStream(stream)).tally();
       const from = new Reader(this.wasm.take());
-      const counts = { played: from.varint(), missed: from.varint() };
+      const counts = { played: from.varint(), missed: from.varint(), next: from.varint() };
       tallies.set(name, { ...counts, delayMs: from.time(), cameAt: from.time(), playedAt: from.time() });
     }
     this.changed.clear();

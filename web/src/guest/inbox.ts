@@ -6,8 +6,11 @@ import type { FromDecoder, ToDecoder } from "./decoder_worker";
 import type { Invitation } from "./invitation";
 import type { Bytes } from "./keys";
 import { trackName } from "./messages";
+import { Unheard } from "./unheard";
 
 const RECENT_MS = 1500;
+// Within this, a frame that has come shows in the tallies.
+const COUNTED_MS = 300;
 
 /** Hands what hosts send to the decoder's thread, and plays what comes back. It outlasts a change of host. */
 export class Inbox {
@@ -15,6 +18,7 @@ export class Inbox {
   forged = 0;
   private readonly worker = new Worker(scriptAt("decoder.js"), { type: "module" });
   private readonly tallies = new Map<string, Tally>();
+  private readonly unheard = new Unheard();
   /** Each line has a clock of its own. */
   private readonly lines = new WeakMap<NodeClock, number>();
   private lineCount = 0;
@@ -48,12 +52,16 @@ export class Inbox {
     this.tell({ type: "key", source, key });
   }
 
+  /** The host's word for how many frames a voice has had. */
+  noteSpoken(source: PeerId, count: number): void {
+    setTimeout(() => this.unheard.note(source, count), this.deadlineMs + COUNTED_MS);
+  }
+
   /** Call it a few times a second, with the streams that should be coming. Gaps in others are no misses. */
   expectOnly(streams: { source: PeerId; track: Track }[]): void {
-    this.tell({
-      type: "expect",
-      tracks: new Set(streams.map(({ source, track }) => trackName(source, track))),
-    });
+    const tracks = new Set(streams.map(({ source, track }) => trackName(source, track)));
+    this.unheard.excuse((source) => tracks.has(trackName(source, "speech")));
+    this.tell({ type: "expect", tracks });
   }
 
   statusOf(source: PeerId, track: Track, now: number): StreamStatus {
@@ -65,7 +73,8 @@ export class Inbox {
           ? "too_far"
           : "playing";
     const { played = 0, missed = 0, delayMs = 0 } = tally ?? {};
-    return { source, track, state, delayMs, framesPlayed: played, framesMissed: missed };
+    const overdue = track === "speech" && state === "connecting" ? this.unheard.overdue(source, tally) : 0;
+    return { source, track, state, delayMs, framesPlayed: played, framesMissed: missed + overdue };
   }
 
   /** The size in which a camera came last. */
