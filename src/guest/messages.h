@@ -66,9 +66,14 @@ struct LanePing {
   uint64_t token = 0;
 };
 
+// See Unbundler::ask().
+struct AskByRank {
+  Bytes bytes;
+};
+
 // A message's type on the wire is its place in its list. Only ever append.
 using Request = std::variant<Hello, Ping, Arrive, Submit, Publish, Depart, Challenge, Inquire, Leave, OwnKey,
-                             Symbol, LanePing>;
+                             Symbol, LanePing, AskByRank>;
 
 // From a host.
 
