@@ -56,12 +56,6 @@ void Browser::take(Instant, guest::Answer answer) {
 
 void Browser::handle_timeout(Instant now) {
   decoder_.handle_timeout(now);
-  for (GuestLine& line : hosts_.lines()) {
-    if (!line.has_hosted) continue;
-    if (Bytes ask = decoder_.poll_ask(now, line.name()); !ask.empty())
-      line.connection->send(
-          {guest::timely_channel, guest::encode(guest::AskByRank{std::move(ask)}), now + invitation_.deadline});
-  }
   if (!tick_.due(now) || !hosts_.tick(now, !sending_.empty())) return;
   taken_in_ = false;
   sending_.clear();
@@ -89,13 +83,7 @@ std::optional<Event> Browser::poll_event() {
   return event;
 }
 
-Instant Browser::next_wake() const {
-  Instant ask_at = kNever;
-  for (const GuestLine& line : hosts_.lines()) {
-    if (line.has_hosted) ask_at = std::min(ask_at, decoder_.next_ask(line.name()));
-  }
-  return std::min({tick_.next(), decoder_.next_wake(), ask_at});
-}
+Instant Browser::next_wake() const { return std::min(tick_.next(), decoder_.next_wake()); }
 
 void Browser::watch(Instant, Watch watch) { say(std::move(watch)); }
 void Browser::set_camera(Instant, std::optional<RateRange> range) { say(api::SetCamera{range}); }

@@ -15,8 +15,6 @@ class GuestDecoder {
   void add_key(Instant now, const PeerId& source, const MediaKey& key);
   void handle_timeout(Instant now) { inbox_.handle_timeout(now); }
   Instant next_wake() const { return inbox_.next_wake(); }
-  Bytes poll_ask(Instant now, GuestInbox::LineId line) { return inbox_.poll_ask(now, line); }
-  Instant next_ask(GuestInbox::LineId line) const { return inbox_.next_ask(line); }
 
  private:
   void check(Instant now, GuestInbox::Sealed sealed);

@@ -86,8 +86,6 @@ void Bundler::close(Instant now, size_t cut_bytes) {
   const auto earned = static_cast<size_t>(static_cast<double>(open_.bytes.size()) * kMostMixShare);
   credit_bytes_ = std::min(credit_bytes_ + earned, kMostCreditBytes);
 
-  if (sent_.size() == kMaxGenerationSymbols) sent_.pop_front();
-  sent_.push_back({number_, open_.expires, {closed.bytes.begin() + body_at, closed.bytes.end()}});
   if (open_needs_mix_by_ != kNever && !queued_ && lost_bytes_ > kLeastLoss * sent_bytes_)
     expose(now, ByteView{closed.bytes}.subspan(body_at));
   open_ = {};
@@ -107,14 +105,17 @@ void Bundler::expose(Instant now, ByteView body) {
   if (static_cast<double>(++unmixed_) * lost_bytes_ >= kLossesInMix * sent_bytes_) mix(now);
 }
 
-void Bundler::mix(const std::deque<Exposed>& bundles, bundle::Number newest, const auto& is_wanted) {
+void Bundler::mix(Instant now) {
+  mix_at_ = kNever;
+  unmixed_ = 0;
+  const auto is_wanted = [&](const Exposed& each) { return now + rtt_ <= each.expires; };
   Message message;
   size_t longest = 0;
   bundle::Parts parts = 0;
-  for (const Exposed& each : bundles) {
+  for (const Exposed& each : exposed_) {
     if (!is_wanted(each)) continue;
     longest = std::max(longest, each.body.size());
-    parts |= 1 << static_cast<bundle::Number>(newest - each.number);
+    parts |= 1 << static_cast<bundle::Number>(exposed_.back().number - each.number);
     message.expires = std::max(message.expires, each.expires);
   }
   if (parts == 0 || longest > credit_bytes_) return;
@@ -124,35 +125,16 @@ void Bundler::mix(const std::deque<Exposed>& bundles, bundle::Number newest, con
   message.bytes.reserve(kMaxMessageBytes);
   Writer out{message.bytes};
   out.u8(seed_);
-  out.u16(newest);
+  out.u16(exposed_.back().number);
   out.u16(parts);
   message.bytes.resize(out.size() + longest);
   const MutableBytes sum = MutableBytes{message.bytes}.last(longest);
   const Coefficients row = bundle::row_of(seed_);
-  for (const Exposed& each : bundles) {
+  for (const Exposed& each : exposed_) {
     if (is_wanted(each))
       field::add_multiple(sum.first(each.body.size()), bundle::weight_of(each.number, row), each.body);
   }
   ready_.push_back(std::move(message));
-}
-
-void Bundler::mix(Instant now) {
-  mix_at_ = kNever;
-  unmixed_ = 0;
-  const auto is_wanted = [&](const Exposed& each) { return now + rtt_ <= each.expires; };
-  if (!exposed_.empty()) mix(exposed_, exposed_.back().number, is_wanted);
-}
-
-void Bundler::answer(Instant now, ByteView ask) {
-  Reader in{ask};
-  const bundle::Number newest = in.u16();
-  const bundle::Parts gaps = in.u16();
-  for (int left = std::min<int>(in.u8(), std::popcount(gaps)); left > 0; --left) {
-    mix(sent_, newest, [&](const Exposed& each) {
-      const auto back = static_cast<bundle::Number>(newest - each.number);
-      return back < bundle::kMixSpan && (gaps >> back & 1) && now + rtt_ <= each.expires;
-    });
-  }
 }
 
 std::optional<Bundler::Message> Bundler::poll(Instant now) {

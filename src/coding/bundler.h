@@ -22,8 +22,6 @@ class Bundler {
   // The record shows where it ends, within kMaxRecordBytes. It is of use if it leaves a round trip before it
   // expires: half for the way, and half for the other end's doubt about this clock.
   void add(Instant now, ByteView record, Instant expires, bool urgent);
-  // Sends as many fresh mixes as an Unbundler has asked for.
-  void answer(Instant now, ByteView ask);
   std::optional<Message> poll(Instant now);
   Instant next_wake() const { return ready_.empty() ? std::min(close_at_, mix_at_) : kLongAgo; }
 
@@ -39,7 +37,6 @@ class Bundler {
   void close(Instant now, size_t cut_bytes);
   void expose(Instant now, ByteView body);
   void mix(Instant now);
-  void mix(const std::deque<Exposed>& bundles, bundle::Number newest, const auto& is_wanted);
 
   Duration rtt_{};
   bool queued_ = false;
@@ -52,7 +49,6 @@ class Bundler {
   Instant open_needs_mix_by_ = kNever;
   bundle::Number number_ = 0;  // of the open one
 
-  std::deque<Exposed> sent_;
   std::deque<Exposed> exposed_;  // the latest bundles that have no time to be sent again
   size_t unmixed_ = 0;           // how many of those are in no mix yet
   Instant mix_at_ = kNever;

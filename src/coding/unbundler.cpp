@@ -39,34 +39,6 @@ std::vector<Bytes> Unbundler::add(ByteView message) {
   return std::exchange(found_, {});
 }
 
-bundle::Parts Unbundler::unasked_gaps() const {
-  bundle::Parts gaps = 0;
-  const size_t unasked = std::min<size_t>(static_cast<Number>(newest_ - asked_through_), bundle::kMixSpan);
-  for (size_t back = 0; back < unasked; ++back) gaps |= !find(static_cast<Number>(newest_ - back)) << back;
-  return gaps;
-}
-
-bool Unbundler::has_new_gap() const { return unasked_gaps() != 0; }
-
-Bytes Unbundler::ask() {
-  const bundle::Parts gaps = unasked_gaps();
-  const auto is_of_gaps = [&](const Mix& mix) {
-    return !mix.lacking.empty() && std::ranges::all_of(mix.lacking, [&](Number part) {
-      const auto back = static_cast<Number>(newest_ - part);
-      return back < bundle::kMixSpan && (gaps >> back & 1);
-    });
-  };
-  const ptrdiff_t short_by = std::popcount(gaps) - std::ranges::count_if(mixes_, is_of_gaps);
-  asked_through_ = newest_;
-  Bytes ask;
-  if (short_by <= 0) return ask;
-  Writer out{ask};
-  out.u16(newest_);
-  out.u16(gaps);
-  out.u8(static_cast<uint8_t>(short_by));
-  return ask;
-}
-
 const Bytes* Unbundler::find(Number number) const {
   const Held& held = held_[number % held_.size()];
   return held.number == number ? &held.body : nullptr;

@@ -11,10 +11,6 @@ class Unbundler {
  public:
   // Runs of whole records: all that this message brings, completes, or lets be worked out.
   std::vector<Bytes> add(ByteView message);
-  // Whether a bundle is lacking that has not been asked for.
-  bool has_new_gap() const;
-  // Which those are, and by how much the mixes that are held fall short of them. Empty if by nothing.
-  Bytes ask();
 
  private:
   struct Held {
@@ -37,13 +33,11 @@ class Unbundler {
   void open(bundle::Number number, ByteView body);
   void join(bundle::Number ends_in, bool is_end, ByteView bytes);
   bool is_recent(bundle::Number number) const;
-  bundle::Parts unasked_gaps() const;
   void take_out_known_parts();
   void solve();
 
   std::array<Held, kMaxGenerationSymbols> held_;  // by number
   bundle::Number newest_ = 0;
-  bundle::Number asked_through_ = 0;
   std::deque<Mix> mixes_;
   std::deque<Piece> pieces_;  // that lack their other half
   std::vector<Bytes> found_;

@@ -48,10 +48,6 @@ void Guests::handle(Instant now, GuestId id, Request request) {
                  },
                  [&](Ping& m) { answer(now, id, guest, m); }, [&](Challenge) { prove_self(now, id, guest); },
                  [&](Inquire& m) { bear_witness(now, id, guest, m.about); },
-                 [&](AskByRank& m) {
-                   guest.bundler.answer(now, m.bytes);
-                   send_bundles(now, id, guest);
-                 },
                  [&](OwnKey& m) { take_key(now, guest, m.key); },
                  [&](Arrive& m) { take_in(now, id, guest, m); },
                  [&](Submit& m) { submit(now, id, guest, std::move(m.entry)); },

@@ -80,7 +80,6 @@ Bytes encode(const Request& request) {
                    out.u32(m.number);
                    out.bytes(m.sealed);
                  },
-                 [&](const AskByRank& m) { out.bytes(m.bytes); },
                  [&](const OwnKey& m) { m.key.write(out); }, [](Depart) {}, [](Leave) {}, [](Challenge) {},
                  [&](const Symbol& m) { out.bytes(m.bytes); }, [&](LanePing m) { out.u64(m.token); },
                  [&](const Inquire& m) { out.bytes(m.about.key); }},
@@ -127,9 +126,6 @@ std::optional<Request> decode_request(ByteView bytes) {
       break;
     case 11:
       request = LanePing{in.u64()};
-      break;
-    case 12:
-      in.fill(request.emplace<AskByRank>(Bytes(5)).bytes);
       break;
     default:
       in.reject();

@@ -66,14 +66,9 @@ struct LanePing {
   uint64_t token = 0;
 };
 
-// See Unbundler::ask().
-struct AskByRank {
-  Bytes bytes;
-};
-
 // A message's type on the wire is its place in its list. Only ever append.
 using Request = std::variant<Hello, Ping, Arrive, Submit, Publish, Depart, Challenge, Inquire, Leave, OwnKey,
-                             Symbol, LanePing, AskByRank>;
+                             Symbol, LanePing>;
 
 // From a host.
 

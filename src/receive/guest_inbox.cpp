@@ -9,7 +9,6 @@ constexpr size_t kMostSigners = 4096;
 constexpr size_t kMostSlots = 1 << 16;
 constexpr size_t kMostHeldBytes = 32 << 20;
 
-constexpr Duration kOvertakenBy = 2ms;
 constexpr Duration kTidyInterval = 100ms;
 constexpr Duration kShortestPause = 1500ms;
 
@@ -28,14 +27,6 @@ void GuestInbox::take(Instant now, LineId line, Duration ahead, ByteView message
       }
     }
   }
-  Line& known = lines_.at(line);
-  known.ask_at = known.unbundler.has_new_gap() ? std::min(known.ask_at, now + kOvertakenBy) : kNever;
-}
-
-Bytes GuestInbox::poll_ask(Instant now, LineId line) {
-  if (now < next_ask(line)) return {};
-  lines_.at(line).ask_at = kNever;
-  return lines_.at(line).unbundler.ask();
 }
 
 Unbundler& GuestInbox::unbundler_of(Instant now, LineId line) {

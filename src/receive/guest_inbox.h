@@ -40,19 +40,14 @@ class GuestInbox {
   // If the stream has paused, nothing waits for the frames in between, and they do not count as missed.
   void excuse_pause(Instant now, StreamId stream);
 
-  // What to send to that host, if anything.
-  Bytes poll_ask(Instant now, LineId line);
-
   void handle_timeout(Instant now) { playout_.handle_timeout(now); }
   Instant next_wake() const { return playout_.next_wake(); }
-  Instant next_ask(LineId line) const { return lines_.contains(line) ? lines_.at(line).ask_at : kNever; }
   Playout::Tally tally(StreamId stream) const { return playout_.tally(stream); }
 
  private:
   struct Line {
     Unbundler unbundler;
     Instant heard_at;
-    Instant ask_at = kNever;
   };
   // Until it is checked a header is only a claim, so each size that is claimed is assembled by itself.
   struct Name {
