@@ -28,7 +28,7 @@ constexpr Duration kMixGap = 1ms;
 // many frames, for 3% fewer bytes, and 0.08 half as many, for 7% more.
 constexpr double kLossesInMix = 0.12;
 // Mixes would lengthen it, and what it drops is no random loss.
-constexpr Duration kStandingQueue = 15ms;
+constexpr Duration kStandingQueue = 6ms;
 constexpr double kMostMixShare = 1.0 / 3;
 constexpr size_t kMostCreditBytes = 32 << 10;
 constexpr double kLeastLoss = 0.001;  // that is worth mixes
