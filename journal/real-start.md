@@ -86,3 +86,15 @@ The eighth was to tell whether the seventh's collapse came from leaving the budg
 
 **The answer is no.** The call now keeps its rate on hosts where the old node collapses, but a few hosts that stay late still cost everybody frames, and on the slowest it collapses as before.
 Viewers do not get away from a gateway or relay that stays late, and such a node sheds no work. A node that costs less would help most.
+
+## Nodes that stay late
+
+**The question:** if a node that stays late sheds its work for others, do the rest keep their frames? One machine cannot tell, since all its nodes are late together.
+
+| in this order, on one cluster | seed | pairs served | on time | longest freeze | the lab's lag |
+| --- | --- | --- | --- | --- | --- |
+| a80ff30a, which sheds | 21 | 50.8% | 97.01% | 9.5 s | 27.4 ms, not valid |
+| its parent | 21 | 97.7% | 99.63% | 2.7 s | 11.2 ms, not valid |
+| a80ff30a | 22 | 95.2% | 99.49% | 5.1 s | 17.6 ms, not valid |
+
+That shows no gain, and perhaps a loss. As the cameras come on, a node still sends 1,750 datagrams a second for the mesh alone, which is half of a healthy call's.
