@@ -40,6 +40,6 @@ A link's offset is worked out for the next 400 ms. Working it out for 120 ms (`L
 | `daily-call`, seed 5103 | | 99.96%; 99.967%; 1.313 | 99.98%; 99.981%; 1.291; one pair broke promise 3 |
 
 Both forms lose the daily call's 100%, and cost every meeting 2 to 7% more upload. So neither is in the code.
-Only the clocks at a path's two ends matter, since a relay's drift cancels. Charging the doubt once for a path, and not on each link, was not tried.
+Only the clocks at a path's two ends matter, since a relay's drift cancels. But charged once for a path, the doubt still grows with the age of a feed as well as of a timing. By reckoning that is 3 to 5 ms, no less than the last column's, so it was not built.
 
 **Found by** somebody during the round's mending. Who it was is not recorded.

@@ -79,9 +79,9 @@ TEST_F(NatTest, AHostBehindASilentRouterIsToldThatNobodyCanReachIt) {
   build("home_machine home 2");
   EXPECT_THAT(run("ip netns exec home tidemesh netcheck").out, HasSubstr("opens no port"));
   const RunningNode home = start("home", kHost);
-  ASSERT_TRUE(eventually([&] { return home.out().find("tidemesh join") != std::string::npos; }));
+  ASSERT_TRUE(eventually([&] { return home.out().find("forward UDP port 7400") != std::string::npos; }));
   EXPECT_THAT(home.out(), HasSubstr("Nobody outside your own network"));
-  EXPECT_THAT(home.out(), HasSubstr("forward UDP port 7400"));
+  EXPECT_THAT(home.out(), HasSubstr("tidemesh join"));
 }
 
 TEST_F(NatTest, ADeviceThatIsNotTheDefaultGatewayIsNotTakenForTheRouter) {

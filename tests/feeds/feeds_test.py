@@ -41,13 +41,17 @@ INTO_FILES = [
 ]
 
 
-def free_ports():
-    """The first of eight in a row, below those that the kernel hands out."""
+def free_ports(test):
+    """The first of eight in a row, below those that the kernel hands out.
+
+    They lie unused for a while, so a TCP port of that number keeps other tests from choosing them meanwhile.
+    """
     while True:
         first = random.randrange(10_000, 30_000, 8)
         with contextlib.suppress(OSError), contextlib.ExitStack() as held:
             for port in range(first, first + 8):
                 held.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("0.0.0.0", port))
+            test.enterContext(socket.socket()).bind(("127.0.0.1", first))
             return first
 
 
@@ -56,7 +60,7 @@ class Meeting(unittest.TestCase):
 
     def setUp(self):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        self.ports = dict(zip(["5004", "5006", "6004", "6006"], range(first := free_ports(), first + 8, 2)))
+        self.ports = dict(zip(["5004", "5006", "6004", "6006"], range(first := free_ports(self), first + 8, 2)))
         flags = "--listen 127.0.0.1:0 --no-page --no-port-mapping --cap-kbps 20000 --quiet"
         self.start("Drone", f"tidemesh host --name Drone --deadline-ms 2000 {flags}")
         invitation = self.wait_for(lambda: self.run_as("Drone", "tidemesh invite").stdout.split())[-1]
