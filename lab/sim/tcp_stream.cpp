@@ -39,6 +39,12 @@ void TcpStream::handle_segment(Instant now, ByteView segment) {
   Reader in{segment};
   if (const uint32_t checksum = in.u32(); checksum != checksum_of(in.rest())) return;
   heard_at_ = now;
+  if (in.empty()) {
+    if (carrier_.is_open()) *this = TcpStream{Role::dials};
+    return;
+  }
+  const webrtc::Chunk first{in.rest()[webrtc::kPacketHeaderBytes]};
+  owes_reset_ = !carrier_.is_open() && (first == webrtc::Chunk::data || first == webrtc::Chunk::sack);
   carrier_.handle_packet(now, in.rest());
   if (carrier_.is_open()) connect_at_ = kNever;
   while (const std::optional<webrtc::Message> piece = carrier_.poll_message())
@@ -77,7 +83,7 @@ bool TcpStream::poll_segment(Instant now, Datagram& out) {
     sent_bytes_ += size;
   }
   const Bytes packet = carrier_.poll_packet(now);
-  if (packet.empty()) return false;
+  if (packet.empty() && !std::exchange(owes_reset_, false)) return false;
   Bytes segment;
   Writer{segment}.u32(checksum_of(packet));
   Writer{segment}.bytes(packet);
@@ -87,7 +93,7 @@ bool TcpStream::poll_segment(Instant now, Datagram& out) {
 }
 
 Instant TcpStream::next_wake() const {
-  return may_send() ? kLongAgo : std::min(connect_at_, carrier_.next_wake());
+  return may_send() || owes_reset_ ? kLongAgo : std::min(connect_at_, carrier_.next_wake());
 }
 
 TcpStream* TcpStreams::find(const Address& far) {

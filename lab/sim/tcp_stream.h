@@ -9,6 +9,8 @@ namespace tidemesh::lab {
 // segment holds up all that follow it, and narrows the window as CUBIC's does on a short, lossy path.
 // Segments travel in one ordered channel of our SCTP, which finds losses as Linux's TCP does (RFC 8985), and
 // has headers of about the same size.
+// After a change of address the other end resets it, with an empty segment, and it dials again as Chromium
+// does.
 class TcpStream {
  public:
   enum class Role : uint8_t { dials, accepts };
@@ -32,6 +34,7 @@ class TcpStream {
   webrtc::Sctp carrier_{1};
   Instant connect_at_;
   Instant heard_at_ = kLongAgo;
+  bool owes_reset_ = false;
   std::deque<uint8_t> unsent_;
   Bytes unread_;
   double window_bytes_ = 10 * webrtc::kMaxFragmentBytes;

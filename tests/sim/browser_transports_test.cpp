@@ -77,5 +77,19 @@ TEST(TcpStream, DeliversAllInOrderAtTheRateThatLossLeavesTcp) {
   EXPECT_NEAR(mbits_over_tcp(40ms, 0.02), 2.5, 0.5);
 }
 
+TEST(TcpStream, DialsAgainWhenTheOtherEndNoLongerKnowsIt) {
+  TcpStream guest{TcpStream::Role::dials};
+  Instant now = kStart;
+  for (const uint8_t address : {1, 2}) {
+    TcpStream node{TcpStream::Role::accepts};
+    for (const Instant end = now + 100ms; now < end; now += 10ms) {
+      guest.send(Bytes{address});
+      for (Datagram out; guest.poll_segment(now, out);) node.handle_segment(now, out.view());
+      for (Datagram out; node.poll_segment(now, out);) guest.handle_segment(now, out.view());
+    }
+    EXPECT_EQ(node.poll_packet(), Bytes{address});
+  }
+}
+
 }  // namespace
 }  // namespace tidemesh::lab
