@@ -20,9 +20,9 @@ constexpr Duration kAgeLapses = 1s;
 constexpr Duration kKeyRequestInterval = 400ms;
 constexpr Duration kRelayHop = 12ms;  // what going through a relay typically adds
 
-// To the furthest of those that can be reached in the time that is left.
+// To the furthest of those that can be reached in the time that is left. Guests count too.
 Duration onward(const StreamRoute& stream, Duration left) {
-  Duration longest{};
+  Duration longest = std::clamp(left, Duration{}, stream.guests_lead);
   for (const Subscriber& s : stream.subscribers) {
     if (s.hop + s.terms.onward > left) continue;
     longest = std::max(longest, s.hop + s.terms.onward + (s.direct ? Duration{} : kRelayHop));
