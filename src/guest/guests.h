@@ -136,8 +136,7 @@ class Guests {
     std::vector<StreamId> fitting;  // those of `taken` that are not the old size of a picture
     SizeChanges size_changes;
 
-    // Its word counts only for its own price, before it is taken in.
-    Rate need() const { return seat ? seat->need() : is_here() ? Rate{} : stated_need; }
+    Rate need() const;
     // Spends from its allowance of work.
     bool afford(Instant now);
     bool is_here() const { return hosting && hosting->stage == meeting::Hosting::Stage::here; }
@@ -197,6 +196,7 @@ class Guests {
   Rate booking_of(const Guest& guest) const;
   Demand demand_without(const Guest* guest) const;
   std::optional<Duration> price_for(const Guest& guest) const;
+  Duration own_delay() const;
   void refer_to_nearer(Instant now, GuestId id, Guest& guest);
   void make_room(Instant now);
 

@@ -7,14 +7,28 @@ namespace {
 
 // Two large tiles and fourteen small. It is booked for a guest whose wishes cannot be known yet.
 constexpr Rate kUsualSeat = Rate::from_kbps(2800);
+// A guest's camera leaves its host once for each region that watches.
+constexpr double kCopiesOfACamera = 12;
 // With fewer cameras than this on, what guests watch says little about what they will.
 constexpr size_t kTellingCameras = 6;
 // Of an open host, for a guest who can reach the others too. It is less than the way to the next town.
 constexpr Duration kSurcharge = 6ms;
 // Of the room. Below this, no other host's price can be enough lower to be worth a move.
 constexpr double kCrowdedAbove = 0.6;
+// A node whose nearest peer is further is alone in its town, and need not have a slow line.
+constexpr Duration kLongestLastMile = 12ms;
+constexpr double kKeyFrameBytes = 12'000;
+// Fibre has about 7 ms, and a cable line 14.
+constexpr Duration kSlowHostAbove = 10ms;
 
 }  // namespace
+
+// A guest's word counts only for its own price, before it is taken in.
+Rate Guests::Guest::need() const {
+  if (!is_here()) return stated_need;
+  const Rate sent = intake.camera ? (intake.camera->max + std::min(intake.thumbnail, intake.camera->max)) * kCopiesOfACamera : Rate{};
+  return sent + (seat ? seat->need() : Rate{});
+}
 
 Rate Guests::room() const { return room_in(context_.uplink.capacity_with_guests()); }
 
@@ -44,8 +58,15 @@ std::optional<Duration> Guests::price_for(const Guest& guest) const {
   ++demand.seats;
   demand.booked = demand.booked + booking_of(guest);
   std::optional<Duration> price = price_of(demand, room(), context_.deadline);
-  if (price && context_.mesh.self().reach <= Reach::open && !guest.open_only) *price += kSurcharge;
-  return price;
+  if (!price) return std::nullopt;
+  const bool is_kept = context_.mesh.self().reach <= Reach::open && !guest.open_only;
+  return *price + own_delay() + (is_kept ? kSurcharge : 0ms);
+}
+
+// What this node's line adds to a frame's way beyond the guest's round trip, even while it is idle.
+Duration Guests::own_delay() const {
+  return std::min(context_.mesh.hidden_queue().nearest_rtt() / 2, kLongestLastMile) +
+         context_.uplink.capacity_with_guests().time_for(kKeyFrameBytes);
 }
 
 void Guests::refer_to_nearer(Instant now, GuestId id, Guest& guest) {
@@ -55,6 +76,9 @@ void Guests::refer_to_nearer(Instant now, GuestId id, Guest& guest) {
   if (!rtt || !may_know_doors(guest)) return;
   guest.was_handed_on = true;
   std::vector<Door> doors = guest.referrals.poll_nearer(now, context_.mesh, random_, *rtt, guest.open_only);
+  // Once as it comes, and once as its camera starts, while a move still costs little.
+  if (guest.is_here() && own_delay() > kSlowHostAbove && guest.referrals.poll_neighbours(guest.intake.camera.has_value()))
+    std::ranges::copy(draw_near_doors(context_.mesh, random_, guest.open_only), std::back_inserter(doors));
   if (!doors.empty()) tell(id, Refer{std::move(doors)});
 }
 

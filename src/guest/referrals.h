@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "guest/doors.h"
 
 namespace tidemesh::guest {
@@ -11,6 +13,9 @@ class Referrals {
   // Nodes in places that may be nearer to a guest with that round trip. No place is named twice, so in the
   // end only those are that a member has since come to.
   std::vector<Door> poll_nearer(Instant now, const Mesh& mesh, Random& random, Duration rtt, bool open_only);
+
+  // True the first time, with a camera and without.
+  bool poll_neighbours(bool has_camera) { return !std::exchange(neighbours_named_[has_camera ? 1 : 0], true); }
 
   // Whether it is time to ask this guest again to make room.
   bool may_be_asked(Instant now) const { return now >= asked_at_ + asking_gap_; }
@@ -24,6 +29,7 @@ class Referrals {
   static constexpr Duration kFirstAskingGap = 750ms;
 
   std::set<Place> named_;
+  std::array<bool, 2> neighbours_named_{};
   Instant search_at_ = kLongAgo;
   Duration search_gap_ = 400ms;
   Instant asked_at_ = kLongAgo;
