@@ -84,6 +84,9 @@ void GuestUser::take_turn(std::span<const GuestSockets::Packet> received) {
     desk_.lag.add(now - std::max(at, awake_from_));
     connections_->handle_datagram(reading, socket, from, bytes);
   }
+  const auto date = std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch());
+  const Duration dated_at = true_time();
+  browser_->set_wall_clock(clock_.reading(dated_at), date + clock_.wall_reading(dated_at) - dated_at);
   browser_->read(reading);
   application_.hand_over(now, *browser_);
   browser_->handle_timeout(reading);

@@ -20,6 +20,7 @@ class Browser {
 
   // Takes what its connections have received.
   void read(Instant now);
+  void set_wall_clock(Instant now, Duration reading) { hosts_.wall_lead = reading - now.time_since_epoch(); }
   void handle_timeout(Instant now);
   std::optional<Event> poll_event();
   Instant next_wake() const;

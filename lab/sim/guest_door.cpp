@@ -13,7 +13,7 @@ constexpr size_t kTcpExtraBytes = 26;
 GuestDoor::GuestDoor(Node& node, Instant now)
     : node_(node), guests_(node.guests()), chores_(kChoreGap, now) {}
 
-void GuestDoor::handle_datagram(Instant now, const Address& from, ByteView bytes) {
+void GuestDoor::handle_datagram(Instant now, Instant arrived, const Address& from, ByteView bytes) {
   const std::optional<guest_wire::Packet> packet = guest_wire::read(bytes);
   if (!packet) return;
   const auto* flight = get_if<guest_wire::Flight>(&packet->content);
@@ -37,7 +37,7 @@ void GuestDoor::handle_datagram(Instant now, const Address& from, ByteView bytes
     return;
   }
   const bool was_open = connection.sctp.is_open();
-  connection.sctp.handle_packet(now, get<ByteView>(packet->content));
+  connection.sctp.handle_packet(webrtc::time_of_arrival(now, arrived), get<ByteView>(packet->content));
   if (connection.sctp.is_open() && !was_open)
     connection.sctp.send({guest::reliable_channel, guest_wire::padding()});
   while (const std::optional<webrtc::Message> message = connection.sctp.poll_message()) {
@@ -51,7 +51,8 @@ void GuestDoor::handle_datagram(Instant now, const Address& from, ByteView bytes
 
 void GuestDoor::handle_segment(Instant now, const Address& from, ByteView bytes) {
   streams_.open(from, TcpStream::Role::accepts);
-  for (const Bytes& packet : streams_.handle_segment(now, from, bytes)) handle_datagram(now, from, packet);
+  for (const Bytes& packet : streams_.handle_segment(now, from, bytes))
+    handle_datagram(now, now, from, packet);
 }
 
 void GuestDoor::do_chores(Instant now) {

@@ -16,7 +16,7 @@ class GuestDoor {
  public:
   GuestDoor(Node& node, Instant now);
 
-  void handle_datagram(Instant now, const Address& from, ByteView bytes);
+  void handle_datagram(Instant now, Instant arrived, const Address& from, ByteView bytes);
   void handle_segment(Instant now, const Address& from, ByteView bytes);
   void tend(Instant now);
   bool poll_transmit(Instant now, Datagram& out);

@@ -42,7 +42,9 @@ void GuestHosts::obey(Instant now, roaming::Command command) {
   const auto [kind, id] = command;
   switch (kind) {
     case Kind::dial:
-      lines_.try_emplace(id, invitation_.secret, invitation_.deadline, doors_.at(id), connections_, now)
+      lines_
+          .try_emplace(id, invitation_.secret, invitation_.deadline, doors_.at(id), connections_, wall_lead,
+                       now)
           .first->second.open_only = choice_.is_open_only();
       return;
     case Kind::close:

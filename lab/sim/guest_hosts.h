@@ -23,6 +23,8 @@ class GuestHosts {
   auto lines() { return std::views::values(lines_); }
   auto lines() const { return std::views::values(lines_); }
 
+  Duration wall_lead{};  // of the wall clock over the page's own
+
  private:
   std::vector<roaming::Door> keep(std::span<const guest::Door> doors);
   void obey(Instant now, roaming::Command command);

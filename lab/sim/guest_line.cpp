@@ -12,10 +12,11 @@ constexpr uint32_t kPingsKept = 64;
 }  // namespace
 
 GuestLine::GuestLine(const Seed& secret, Duration deadline, const guest::Door& to,
-                     PeerConnections& connections, Instant now)
+                     PeerConnections& connections, const Duration& wall_lead, Instant now)
     : connection(connections.dial(to)),
       secret_(secret),
       deadline_(deadline),
+      wall_lead_(wall_lead),
       lanes_(connections, to, deadline),
       answered_at_(now),
       received_at_(now) {}
@@ -62,8 +63,9 @@ void GuestLine::ping(Instant now, Rate seats_need) {
   if (!greeting) return;
   pings_.erase(next_ping_ - kPingsKept);
   pings_[next_ping_] = now;
-  connection->send(
-      {guest::timely_channel, guest::encode(guest::Ping{next_ping_++, seats_need}), now + deadline_});
+  connection->send({guest::timely_channel,
+                    guest::encode(guest::Ping{next_ping_++, seats_need, now.time_since_epoch() + wall_lead_}),
+                    now + deadline_});
   lanes_.tick(now);
 }
 
@@ -71,7 +73,11 @@ void GuestLine::take_pong(Instant now, const guest::Pong& pong) {
   const auto asked = pings_.find(pong.number);
   if (asked == pings_.end()) return;
   const Instant asked_at = asked->second;
-  const Bound most{pong.now - asked_at + kBlur, asked_at}, least{pong.now - now - kBlur, now};
+  const guest::Ways before = std::exchange(ways_, pong.least);
+  most_ahead_.ahead += std::max(before.up - ways_.up, 0us);
+  least_ahead_.ahead -= std::max(before.down - ways_.down, 0us);
+  const auto [up, down] = pong.least.up + pong.least.down <= now - asked_at ? pong.least : guest::Ways{};
+  const Bound most{pong.now - up - asked_at + kBlur, asked_at}, least{pong.now + down - now - kBlur, now};
   if (!rtt_ || most.ahead < most_ahead_.at(asked_at, 1)) most_ahead_ = most;
   if (!rtt_ || least.ahead > least_ahead_.at(now, -1)) least_ahead_ = least;
   // Near the least, so that a ping that was sent twice does not count.

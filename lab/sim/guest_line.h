@@ -11,7 +11,7 @@ namespace tidemesh::lab {
 class GuestLine {
  public:
   GuestLine(const Seed& secret, Duration deadline, const guest::Door& door, PeerConnections& connections,
-            Instant now);
+            const Duration& wall_lead, Instant now);
 
   std::optional<guest::Notice> poll_notice(Instant now);
 
@@ -58,6 +58,7 @@ class GuestLine {
 
   const Seed secret_;
   const Duration deadline_;
+  const Duration& wall_lead_;
   GuestLanes lanes_;
   Instant answered_at_;
   Instant received_at_;
@@ -67,6 +68,7 @@ class GuestLine {
   uint32_t next_ping_ = 0;
   std::optional<Duration> rtt_;
   std::optional<Duration> price_;
+  guest::Ways ways_;
   Bound most_ahead_;
   Bound least_ahead_;
 };

@@ -30,7 +30,8 @@ GuestPort::GuestPort(asio::io_context& io, const Address& bound, Node& node, std
       tcp_(io, bound,
            {.on_packet =
                 [this, on_work](const Address& from, ByteView bytes) {
-                  handle_packet(host_now(), {from, true}, bytes);
+                  const Instant at = host_now();
+                  handle_packet(at, at, {from, true}, bytes);
                   on_work();
                 },
             .on_room = on_work,
@@ -45,12 +46,12 @@ GuestPort::GuestPort(asio::io_context& io, const Address& bound, Node& node, std
       can_take_([this](const webrtc::Path& path) { return !path.tcp || tcp_.has_room(path.address); }),
       chores_(kChoreGap, host_now()) {}
 
-bool GuestPort::handle_datagram(Instant now, const Address& from, ByteView bytes) {
-  return handle_packet(now, {from}, bytes);
+bool GuestPort::handle_datagram(Instant now, Instant arrived, const Address& from, ByteView bytes) {
+  return handle_packet(now, webrtc::time_of_arrival(now, arrived), {from}, bytes);
 }
 
-bool GuestPort::handle_packet(Instant now, const webrtc::Path& from, ByteView bytes) {
-  if (!endpoint_.handle_packet(now, from, bytes)) return false;
+bool GuestPort::handle_packet(Instant now, Instant arrived, const webrtc::Path& from, ByteView bytes) {
+  if (!endpoint_.handle_packet(arrived, from, bytes)) return false;
   take_events(now);
   return true;
 }

@@ -14,7 +14,7 @@ class GuestPort {
   GuestPort(asio::io_context& io, const Address& bound, Node& node, std::function<void()> on_work);
 
   // False if it is the mesh's.
-  bool handle_datagram(Instant now, const Address& from, ByteView bytes);
+  bool handle_datagram(Instant now, Instant arrived, const Address& from, ByteView bytes);
   // Passes on what the guests and the node have for each other.
   void tend(Instant now);
   // Like the node's. What goes by TCP is sent here and now.
@@ -22,7 +22,7 @@ class GuestPort {
   Instant next_wake() const;
 
  private:
-  bool handle_packet(Instant now, const webrtc::Path& from, ByteView bytes);
+  bool handle_packet(Instant now, Instant arrived, const webrtc::Path& from, ByteView bytes);
   void take_events(Instant now);
   void do_chores(Instant now);
 

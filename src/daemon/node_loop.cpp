@@ -98,7 +98,7 @@ size_t NodeLoop::receive() {
       if (may_be_members(arrival.bytes)) node_.expect_datagram(arrival.bytes);
     }
     for (const auto& [from, at, bytes] : arrivals) {
-      if (!guests_.handle_datagram(now, from, bytes) && may_be_members(bytes))
+      if (!guests_.handle_datagram(now, at, from, bytes) && may_be_members(bytes))
         node_.handle_datagram(now, at, from, bytes);
     }
     count += arrivals.size();

@@ -11,7 +11,9 @@ constexpr size_t kFrameOverheadBytes = 180;
 constexpr size_t kBytesPerOverheadByte = 12;
 // Of the deadline. Planning for a guest who is further would only cost the others their time to ask for
 // repair.
-constexpr double kMostLead = 0.4;
+constexpr double kMostLead = 0.5;
+// A batch, and the queue behind the other guests' copies.
+constexpr Duration kTimeInHost = 10ms;
 constexpr Duration kNamingSpan = 1s;
 
 }  // namespace
@@ -29,16 +31,18 @@ void Guests::ask_for_key_frame(Instant now, Guest& guest, StreamId stream) {
   if (guest.key_frames.may_ask(now, stream)) delivery_.request_key_frame(now, stream);
 }
 
-// A guest needs a round trip: half for the way, and half because it knows this node's clock no better.
+// A guest allows for the whole round trip, less what it knows the way back to take.
 void Guests::tell_delivery() {
   for (const auto& [stream, known] : streams_) {
     size_t count = 0;
     Duration lead{};
     for (const auto& [id, guest] : guests_) {
       const std::optional<Duration> rtt = guest.downlink.rtt();
-      if (!guest.taken.contains(stream) || !rtt || *rtt > context_.deadline * kMostLead) continue;
+      if (!guest.taken.contains(stream) || !rtt) continue;
+      const Duration needs = *rtt - guest.least_ways.up + kTimeInHost;
+      if (needs > context_.deadline * kMostLead) continue;
       ++count;
-      lead = std::max(lead, *rtt);
+      lead = std::max(lead, needs);
     }
     delivery_.set_guests(stream, count, lead);
   }
@@ -65,17 +69,18 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
     const auto taken = guest.taken.find(id);
     if (taken == guest.taken.end()) continue;
     if (guest.size_changes.awaits_key_frame(id, frame.info.key)) ask_for_key_frame(now, guest, id);
+    const Instant expires = play_by + guest.least_ways.up;
     // What is late already would count against its line.
-    if (play_by < now + guest.downlink.rtt().value_or(0ms)) continue;
+    if (expires < now + guest.downlink.rtt().value_or(0ms)) continue;
     auto& [since, named_at, key] = taken->second;
     give_keys(guest_id, guest, signer, run_of(id), key);
     since = std::min(since, now);
     const bool urgent = track_of(id) == Track::speech;
     if (now < since + kNamingSpan || now >= named_at + kNamingSpan) {
       named_at = now;
-      guest.bundler.add(now, signer_record({id, signer}), play_by, urgent);
+      guest.bundler.add(now, signer_record({id, signer}), expires, urgent);
     }
-    for (const Bytes& record : records) guest.bundler.add(now, record, play_by, urgent);
+    for (const Bytes& record : records) guest.bundler.add(now, record, expires, urgent);
     send_bundles(now, guest_id, guest);
   }
 }

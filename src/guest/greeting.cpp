@@ -6,6 +6,8 @@ namespace tidemesh::guest {
 namespace {
 
 constexpr Duration kCompanyLasts = 50ms;
+// For the part of a round trip that is spent at its two ends.
+constexpr Duration kAnswerTime = 1ms;
 
 }  // namespace
 
@@ -28,9 +30,20 @@ void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {
   }
   if (!guest.company || differs(*guest.company, company_)) tell(id, *(guest.company = company_));
   guest.stated_need = ping.need;
-  const Pong pong{ping.number, now, meeting_.next_stamp(now), guest.is_outdated ? 0ms : price_for(guest),
-                  guest.need()};
+  if (ping.wall != Duration{}) guest.last_hop.add_wall_reading(now, ping.wall);
+  Pong pong{ping.number, now, meeting_.next_stamp(now), guest.is_outdated ? 0ms : price_for(guest),
+            guest.need()};
+  guest.least_ways = pong.least = pong.price ? least_ways_of(guest) : Ways{};
   outbox_.push_back({id, pong, now + 1s, true});
+}
+
+Ways Guests::least_ways_of(const Guest& guest) const {
+  if (context_.proves_deadline) return {};
+  const HiddenQueue& hidden = context_.mesh.hidden_queue();
+  Duration queue{};
+  for (const auto direction : {DelaySample::Direction::in, DelaySample::Direction::out})
+    queue = std::max(queue, hidden.at_most(direction) + hidden.untested(direction));
+  return guest.last_hop.least(queue / 2 + kAnswerTime);
 }
 
 void Guests::prove_self(Instant now, GuestId id, Guest& guest) {

@@ -10,6 +10,7 @@
 #include "guest/company.h"
 #include "guest/intake.h"
 #include "guest/key_duties.h"
+#include "guest/last_hop.h"
 #include "guest/receipts.h"
 #include "guest/referrals.h"
 #include "guest/room.h"
@@ -130,6 +131,8 @@ class Guests {
 
     std::optional<Seat> seat;  // once it has said what it watches
     Downlink downlink;
+    LastHop last_hop;
+    Ways least_ways;  // as it has been told
     Bundler bundler;
     std::map<StreamId, Taken> taken;
     KeyFrameAllowance key_frames;
@@ -158,6 +161,7 @@ class Guests {
   // greeting.cpp
   void greet(GuestId id, Guest& guest, const Hello& hello);
   void answer(Instant now, GuestId id, Guest& guest, Ping ping);
+  Ways least_ways_of(const Guest& guest) const;
   void prove_self(Instant now, GuestId id, Guest& guest);
   void send_greeting(GuestId id, Guest& guest);
   bool may_know_doors(const Guest& guest) const;

@@ -36,6 +36,15 @@ Hello read_hello(Reader& in) {
   return hello;
 }
 
+Ping read_ping(Reader& in) {
+  Ping ping{in.u32()};
+  if (in.empty()) return ping;
+  ping.need = Rate::from_kbps(in.u16());
+  ping.wall = std::chrono::seconds{in.u32()};
+  ping.wall += Duration{in.u32()};
+  return ping;
+}
+
 Publish read_publish(Reader& in) {
   Publish publish{Track{in.u8()}, in.u32()};
   const ByteView sealed = in.bytes(in.rest().size());
@@ -69,6 +78,8 @@ Bytes encode(const Request& request) {
                  [&](const Ping& m) {
                    out.u32(m.number);
                    write_need(out, m.need);
+                   out.u32(static_cast<uint32_t>(m.wall / 1s));
+                   out.u32(static_cast<uint32_t>((m.wall % 1s).count()));
                  },
                  [&](const Arrive& m) {
                    m.pass.write(out);
@@ -95,7 +106,7 @@ std::optional<Request> decode_request(ByteView bytes) {
       request = read_hello(in);
       break;
     case 1:
-      request = Ping{in.u32(), Rate::from_kbps(in.empty() ? 0 : in.u16())};
+      request = read_ping(in);
       break;
     case 2:
       in.fill(request.emplace<Arrive>(Arrive{meeting::Pass::read(in)}).proof);
@@ -149,6 +160,8 @@ Bytes encode(const Notice& notice) {
                           if (!m.price) return;
                           write_us(out, *m.price);
                           write_need(out, m.need);
+                          write_us(out, m.least.up);
+                          write_us(out, m.least.down);
                         },
                         [&](const Answer& m) { out.u8(static_cast<uint8_t>(m.verdict)); },
                         [&](const Media& m) { out.bytes(m.bytes); },

@@ -27,6 +27,7 @@ struct Hello {
 struct Ping {
   uint32_t number = 0;
   Rate need{};  // as its host last said, so that all nodes price the same seat
+  Duration wall{};  // its wall clock, since 1970; zero if it does not say
 };
 // Asks to be taken in, or, from one who is, to go by another name.
 struct Arrive {
@@ -86,6 +87,10 @@ struct Greeting {
   RunTag run{};  // the guest's, should it stay
   std::vector<Door> doors;
 };
+struct Ways {
+  Duration up{};  // from the guest to its host
+  Duration down{};
+};
 struct Pong {
   uint32_t number = 0;
   Instant now;
@@ -93,6 +98,7 @@ struct Pong {
   // What to add to the round trip in comparing hosts. Nothing: there is no room for this guest.
   std::optional<Duration> price;
   Rate need{};  // what that seat takes, or zero if unknown
+  Ways least{};  // see last_hop.h
 };
 struct Answer {
   enum class Verdict : uint8_t { taken_in, no_room };

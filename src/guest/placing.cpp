@@ -26,7 +26,9 @@ constexpr Duration kSlowHostAbove = 10ms;
 // A guest's word counts only for its own price, before it is taken in.
 Rate Guests::Guest::need() const {
   if (!is_here()) return stated_need;
-  const Rate sent = intake.camera ? (intake.camera->max + std::min(intake.thumbnail, intake.camera->max)) * kCopiesOfACamera : Rate{};
+  const Rate sent =
+      intake.camera ? (intake.camera->max + std::min(intake.thumbnail, intake.camera->max)) * kCopiesOfACamera
+                    : Rate{};
   return sent + (seat ? seat->need() : Rate{});
 }
 
@@ -77,7 +79,8 @@ void Guests::refer_to_nearer(Instant now, GuestId id, Guest& guest) {
   guest.was_handed_on = true;
   std::vector<Door> doors = guest.referrals.poll_nearer(now, context_.mesh, random_, *rtt, guest.open_only);
   // Once as it comes, and once as its camera starts, while a move still costs little.
-  if (guest.is_here() && own_delay() > kSlowHostAbove && guest.referrals.poll_neighbours(guest.intake.camera.has_value()))
+  if (guest.is_here() && own_delay() > kSlowHostAbove &&
+      guest.referrals.poll_neighbours(guest.intake.camera.has_value()))
     std::ranges::copy(draw_near_doors(context_.mesh, random_, guest.open_only), std::back_inserter(doors));
   if (!doors.empty()) tell(id, Refer{std::move(doors)});
 }

@@ -15,7 +15,9 @@ class Referrals {
   std::vector<Door> poll_nearer(Instant now, const Mesh& mesh, Random& random, Duration rtt, bool open_only);
 
   // True the first time, with a camera and without.
-  bool poll_neighbours(bool has_camera) { return !std::exchange(neighbours_named_[has_camera ? 1 : 0], true); }
+  bool poll_neighbours(bool has_camera) {
+    return !std::exchange(neighbours_named_[has_camera ? 1 : 0], true);
+  }
 
   // Whether it is time to ask this guest again to make room.
   bool may_be_asked(Instant now) const { return now >= asked_at_ + asking_gap_; }

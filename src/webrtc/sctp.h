@@ -5,6 +5,10 @@
 
 namespace tidemesh::webrtc {
 
+// The time to hand a packet in with. Round trips then leave out a batch's wait, and yet the clock does not go
+// back by a whole pause.
+inline Instant time_of_arrival(Instant now, Instant arrived) { return std::max(arrived, now - 10ms); }
+
 // As much of SCTP (RFC 9260) as carries data channels that both ends have agreed on beforehand. It runs
 // inside DTLS, which has proved who is at the other end and that its packets are whole. A value with no
 // clock.

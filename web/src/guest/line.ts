@@ -142,7 +142,7 @@ export class Line {
     if (!this.greeting) return;
     this.pings.delete(this.nextPing - PINGS_KEPT);
     this.pings.set(this.nextPing, readClocks());
-    sendTimely(this.timely, ask.ping(this.nextPing++, needKbps));
+    sendTimely(this.timely, ask.ping(this.nextPing++, needKbps, Date.now()));
     this.unanswered++;
     if (!this.closed) this.lanes.tick(performance.now());
   }
@@ -206,7 +206,7 @@ export class Line {
       this.roundTrip.add(this.heardAt - asked.page, this.heardAt);
       [this.priceMs, this.stamp] = [told.priceMs, told.stamp];
       this.needKbps = told.needKbps ?? this.needKbps;
-      this.clock.learn(asked, told.now, this.heardAt);
+      this.clock.learn(asked, told.now, this.heardAt, told.least);
     }
     if (told) this.told.raise(told);
   }

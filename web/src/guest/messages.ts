@@ -1,6 +1,7 @@
 // What a guest and its host say to each other beside the local API: see "Guests" in docs/protocol.md.
 
 import { concat, Reader, write } from "../node/bytes";
+import { NO_WAYS, type Ways } from "../node/clock";
 import { TRACKS } from "../node/messages";
 import type { PeerId, Size, Track } from "../node/model";
 import { type Address, readAddress } from "./invitation";
@@ -17,7 +18,10 @@ export const ask = {
   hello: (proof: Uint8Array, openOnly: boolean) => concat([u8(0), proof, u8(VERSION), u8(Number(openOnly))]),
   /** Only to find out that a node is of 0.2.0, which answers no other. */
   earliestHello: (proof: Uint8Array) => concat([u8(0), proof]),
-  ping: (number: number, needKbps: number) => concat([u8(1), u32(number), u32(needKbps).subarray(0, 2)]),
+  ping(number: number, needKbps: number, wallMs: number) {
+    const wall = [u32(Math.floor(wallMs / 1000)), u32((wallMs % 1000) * 1000)];
+    return concat([u8(1), u32(number), u32(needKbps).subarray(0, 2), ...wall]);
+  },
   arrive: (pass: Uint8Array, proof: Uint8Array) => concat([u8(2), pass, proof]),
   submit: (entry: Uint8Array) => concat([u8(3), entry]),
   publish: (track: Track, number: number, sealed: Uint8Array) =>
@@ -74,7 +78,15 @@ const VERDICTS = ["taken_in", "no_room"] as const;
 
 export type Told =
   | { type: "greeting"; greeting: Greeting }
-  | { type: "pong"; number: number; now: number; stamp: number; priceMs: number; needKbps: number | null }
+  | {
+      type: "pong";
+      number: number;
+      now: number;
+      stamp: number;
+      priceMs: number;
+      needKbps: number | null;
+      least: Ways;
+    }
   | { type: "refer"; doors: Door[] }
   | { type: "laneTerms"; terms: LaneTerms }
   | { type: "version"; version: number }
@@ -115,6 +127,7 @@ export function readTold(bytes: Bytes): Told | null {
         stamp: from.varint(),
         priceMs: from.empty ? Infinity : from.u32() / 1000,
         needKbps: from.empty ? null : from.u16(),
+        least: from.empty ? NO_WAYS : { up: from.u32() / 1000, down: from.u32() / 1000 },
       };
     case 2:
       return { type: "answer", verdict: VERDICTS[from.u8()] ?? "no_room" };

@@ -11,6 +11,13 @@ export interface Reading {
   wall: number;
 }
 
+/** The least that a question takes to the node, and its answer back, in milliseconds. */
+export interface Ways {
+  up: number;
+  down: number;
+}
+export const NO_WAYS: Ways = { up: 0, down: 0 };
+
 export const readClocks = (): Reading => ({ page: performance.now(), wall: Date.now() });
 
 /** The page's clock may stand still during sleep, while the node's runs on. */
@@ -27,11 +34,18 @@ export const hasSlept = (from: Reading, to: Reading): boolean =>
 export class NodeClock {
   private most: { ahead: number; at: Reading } | null = null;
   private least = { ahead: -Infinity, at: 0 };
+  private ways = NO_WAYS;
 
   constructor(private readonly drift = MAX_DRIFT) {}
 
-  learn(asked: Reading, nodeMs: number, heard: number): void {
-    const [most, least] = [nodeMs - asked.page + BLUR_MS, nodeMs - heard - BLUR_MS];
+  learn(asked: Reading, nodeMs: number, heard: number, ways = NO_WAYS): void {
+    // What the node takes back is taken out of the bounds that rest on it.
+    if (this.most) this.most.ahead += Math.max(this.ways.up - ways.up, 0);
+    this.least.ahead -= Math.max(this.ways.down - ways.down, 0);
+    this.ways = ways;
+    // A shorter round trip has taken another path.
+    const { up, down } = ways.up + ways.down <= heard - asked.page ? ways : NO_WAYS;
+    const [most, least] = [nodeMs - up - asked.page + BLUR_MS, nodeMs + down - heard - BLUR_MS];
     if (most < this.aheadAtMost(asked)) this.most = { ahead: most, at: asked };
     if (least > this.aheadAtLeast(heard)) this.least = { ahead: least, at: heard };
   }
