@@ -15,6 +15,8 @@ constexpr Duration kAskEvery = 1s;
 constexpr Duration kAnswerComesWithin = 5s;
 constexpr Duration kBatchSpacing = 2s;
 constexpr int kBatchBurst = 3;
+// Among 5,000, an entry for each guest cost every member 620 bytes. See journal/observed-visits.md.
+constexpr Duration kFillingPerPerson = 5ms;
 // So a door's roll keeps somebody who crashed for 11 to 12 hours.
 constexpr Duration kRenewalEvery = 1h;
 constexpr Duration kReviewEvery = 2s;
@@ -136,16 +138,19 @@ void Doorkeeper::note_service(const Moment& at, const PeerId& id, Stay stay, boo
   }
   std::vector<Note>& notes = notes_[id];
   const bool is_asked = asking_.contains(id);
-  const bool is_owed = is_asked || is_guest || log_.is_chair(mesh_.self().id);
+  Instant owed_from = is_asked || log_.is_chair(mesh_.self().id) ? at.now : kNever;
+  if (is_guest)
+    owed_from =
+        at.now + std::min(static_cast<int64_t>(mesh_.heads()) * kFillingPerPerson, kGuestsAreBadgedWithin);
   if (!notes.empty() &&
       (notes.back().stay == stay || (stay == 0 && at.now < notes.back().since + kReviewEvery)) &&
       at.now < notes.back().since + (is_asked ? kRenewalEvery / 2 : kRenewalEvery)) {
-    notes.back().is_owed |= is_owed;
+    notes.back().owed_from = std::min(notes.back().owed_from, owed_from);
     return;
   }
   std::erase_if(notes, [](const Note& note) { return note.stay == 0; });
   if (notes.size() == kMostNotesOfOne) notes.erase(notes.begin() + 1);
-  notes.push_back({id, veil_of(log_.key(), id), stay, at.now, orders_at_the_door(log_), is_owed});
+  notes.push_back({id, veil_of(log_.key(), id), stay, at.now, orders_at_the_door(log_), owed_from});
 }
 
 void Doorkeeper::look(const Moment& at) {
@@ -181,9 +186,9 @@ void Doorkeeper::sign_due(const Moment& at, bool all) {
   if (!all && !batches_.has(at.now)) return;
   std::vector<Note*> owed;
   for (Note& note : notes_ | std::views::values | std::views::join) {
-    if (note.is_owed && !note.signed_as && note.stay != 0) owed.push_back(&note);
+    if (note.owed_from != kNever && !note.signed_as && note.stay != 0) owed.push_back(&note);
   }
-  if (owed.empty()) return;
+  if (std::ranges::none_of(owed, [&](const Note* note) { return all || at.now >= note->owed_from; })) return;
   batches_.spend(at.now, kBatchSpacing, kBatchBurst * kBatchSpacing);
   sign(at, std::move(owed));
 }

@@ -57,7 +57,7 @@ class Doorkeeper {
     Stay stay = 0;  // zero until it has told
     Instant since;
     std::vector<EntryId> under;
-    bool is_owed = false;
+    Instant owed_from = kNever;
     std::optional<Date> signed_as{};  // Badges::started, if it has been
   };
 

@@ -180,7 +180,10 @@ Result<> Meeting::check_can_order(Instant now, const Action& action) const {
 }
 
 Company Meeting::company(Instant now) const {
-  Company company{.served = doorkeeper_.served()};
+  const Date today = members_date();
+  Company company{
+      .served = doorkeeper_.served(),
+      .seated = quiet_.seated_since(today - std::min<Date>(today, 2 * kGuestsAreBadgedWithin / 1ms))};
   for (const Member* person : present()) {
     if (person == &mesh_.self()) continue;
     company.listed.push_back(person->id);

@@ -15,6 +15,16 @@ bool QuietGuests::has_later_pass_than(const Pass& pass) const {
   return guest != guests_.end() && guest->second.latest().seat->since > pass.since;
 }
 
+std::map<PeerId, Stay> QuietGuests::seated_since(Date date) const {
+  std::map<PeerId, Stay> seated;
+  for (const auto& [id, guest] : guests_) {
+    const auto [run, seat] = guest.latest();
+    const Member* host = seat->arrived >= date ? mesh_.participant(run) : nullptr;
+    if (host && log_.has_been_seen(host->id)) seated.emplace(id, seat->since);
+  }
+  return seated;
+}
+
 void QuietGuests::follow_batches() {
   const std::span<const RunTag> all = attendance_.hosts_of_batches();
   const std::span<const RunTag> news = all.subspan(std::exchange(batches_followed_, all.size()));

@@ -27,6 +27,8 @@ class QuietGuests {
   bool lacks_a_host() const { return !unheard_hosts_.empty(); }
   // That guest has shown one to a host that is present.
   bool has_later_pass_than(const Pass& pass) const;
+  // The stays of all guests, quiet or not, whom a rooted host has seated since then.
+  std::map<PeerId, Stay> seated_since(Date date) const;
   uint64_t changes() const { return changes_; }
 
  private:

@@ -142,6 +142,10 @@ std::vector<Roll> draw_roll(const Log& log, const Subject& subject, const Compan
     draft.row.flags |= RollRow::kListed;
     draft.credit = std::max(draft.credit, kCreditOfListed);
   }
+  for (const auto& [id, stay] : company.seated) {
+    RollRow& row = draft_of(drafts, veil_of(log.key(), id)).row;
+    row.in = is_door ? std::max(row.in, stay) : 1;
+  }
   for (const auto& [id, stay] : company.served) {
     if (stay == kNoStay) continue;
     Draft& draft = draft_of(drafts, veil_of(log.key(), id));

@@ -1,16 +1,21 @@
 #pragma once
 
+#include "base/time.h"
 #include "meeting/admission.h"
 
 // Draws up the lists that go with a closing or a dismissal. They are made of badges that lead back to a
 // chair, a certificate or an earlier roll: to be listed by the mesh earns nothing.
 namespace tidemesh::meeting {
 
+// Until then a guest's seat, which its host has signed too, stands in for its badge.
+inline constexpr Duration kGuestsAreBadgedWithin = 25s;
+
 // Whom a chair's node has around it.
 struct Company {
   std::vector<PeerId> listed;
   std::vector<PeerId> guests;
   std::map<PeerId, Stay> served;  // itself too. Zero if that member has yet to tell its stay.
+  std::map<PeerId, Stay> seated;  // lately, by a host who is rooted
   std::vector<PeerId> heard;      // it has all the badges that these have given
 };
 

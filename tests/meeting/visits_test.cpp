@@ -292,6 +292,21 @@ TEST_F(QuietGuestsTest, AreOnePersonWithOneVisitWhileTwoHostsHaveThem) {
   }
 }
 
+TEST_F(QuietGuestsTest, AreKeptInByALockThoughTheirHostDiesBeforeItHasBadgedThem) {
+  for (int each = 0; each < 5; ++each) add_strong();
+  for (uint64_t number = 1; number < 240; ++number) seat(machines[1 + number % 4], number);
+  run_for(10s);
+  Machine &ada = machines[0], &host = machines[1];
+  seat(host, 0);
+  run_for(500ms);
+  host.run.reset();
+  ASSERT_THAT(ada->log().badges().badges_of(veil_of(ada->log().key(), guest(0).id())), IsEmpty());
+  ASSERT_TRUE(act(ada, kLock));
+  run_for(5s);
+  EXPECT_EQ(machines[2]->standing(guest(0).id()), Standing::admitted);
+  EXPECT_EQ(machines[2]->standing(guest(240).id()), Standing::locked_out);
+}
+
 TEST_F(QuietGuestsTest, CannotBeMadeUpUnderAnothersKey) {
   Machine &ada = add_strong(), &mal = add_strong();
   const RunTag run = mal.run->mesh.self().run;
