@@ -15,24 +15,14 @@ using Priority = Outbox::Priority;
 constexpr Duration kCompareEvery = 500ms;
 constexpr uint64_t kRoundsInSlowRound = 4;  // for badges, and for those who are not admitted
 constexpr Duration kFetchIsOver = 100ms;
-// A signature takes 50 µs to check, and the largest answer ten times that to make. So one member can take a
-// twentieth of a core, and one that is not admitted a fortieth of that.
-constexpr Duration kEntryCost = 1ms;
-constexpr Duration kAnswerCost = 5ms;
-constexpr int kOutsidersPay = 40;
+constexpr int kOutsidersPay = 40;  // times as much for a signature
 constexpr Duration kTurnAwayEvery = 250ms;
-// A little more than an honest node lets its user send. The rest spreads only by comparisons.
-constexpr Duration kNewsSpacing = 150ms;
-constexpr int kNewsBurst = 40;
 constexpr Duration kBarriersRepeatedFor = 10s;
 constexpr size_t kMostRepeated = 4;
 constexpr Duration kShowBarrierEvery = 1s;  // it is twice as long as the summary
 constexpr uint64_t kGreatestAgeMs = 3650 * kDay;
 // One lights the sign, but a newcomer may have yet to hear of its author.
 constexpr size_t kMostRecordersShown = 4;
-constexpr size_t kMostAuthors = 4096;
-// However thin its line, a node gets what it writes to so many members, who pass it on.
-constexpr size_t kFirstHolders = 3;
 constexpr size_t kMostUnspread = 64;
 // A node that is catching up fetches different sixteenths of the orders from several members at once.
 constexpr size_t kAskedAtOnce = 3;
@@ -220,7 +210,7 @@ void Replicator::receive(Instant now, Peer from, Entry entry, bool pushed) {
     if (!pushed) freshness_.note_declined(from, entry);
     return;
   }
-  contact(from).work.spend(now, kEntryCost * (outsider ? kOutsidersPay : 1));
+  contact(from).work.spend(now, kSignatureCost * (outsider ? kOutsidersPay : 1));
   if (!entry.is_authentic(log_.key())) {
     ++counters_.bad_messages;
     return;
@@ -239,12 +229,8 @@ bool Replicator::may_pass_on(Instant now, const Entry& entry, bool pushed) {
   const Section section = entry.section();
   if (!pushed && !has_been_in_step(section)) return false;
   if (section == Section::orders) return true;
-  if (authors_.size() >= kMostAuthors) authors_.clear();
   // Badges share one allowance: when hundreds arrive at once, comparing is far cheaper than pushing.
-  Allowance& author = authors_[is_routine(log_, entry) ? kEverybody : entry.author];
-  if (!author.has(now)) return false;
-  author.spend(now, kNewsSpacing, kNewsBurst * kNewsSpacing);
-  return true;
+  return pushes_.spend(now, is_routine(log_, entry) ? kEverybody : entry.author);
 }
 
 void Replicator::handle(Instant now, Date today, Peer from, const Summary& theirs) {

@@ -4,7 +4,7 @@
 #include "meeting/log.h"
 #include "meeting/outbox.h"
 #include "meeting/parting.h"
-#include "mesh/allowance.h"
+#include "meeting/spreading.h"
 
 namespace tidemesh::meeting {
 
@@ -98,7 +98,7 @@ class Replicator {
   Parting parting_;
   Random random_;
   std::vector<Contact> contacts_;  // by peer
-  std::map<PeerId, Allowance> authors_;
+  PushBudget pushes_;
   std::array<bool, kSections> been_in_step_{};
   std::vector<EntryId> removals_;
   std::deque<Unspread> unspread_;  // the latest that have too few holders

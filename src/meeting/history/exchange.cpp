@@ -7,16 +7,6 @@ namespace {
 
 using Priority = Outbox::Priority;
 
-// A signature takes 50 µs to check, and the largest answer ten times that to make. So one member can take a
-// twentieth of a core.
-constexpr Duration kSignatureCost = 1ms;
-constexpr Duration kAnswerCost = 5ms;
-// A little more than an honest node lets its user send. The rest spreads by its ids.
-constexpr Duration kPushSpacing = 150ms;
-constexpr int kPushBurst = 40;
-constexpr size_t kMostAuthors = 4096;
-// However thin its line, a node gets what it writes to so many members, who pass it on.
-constexpr size_t kFirstHolders = 3;
 // A letter's headers are as long as six ids, and news takes about five such steps to reach 1,000 members.
 constexpr Duration kTellEvery = 200ms;
 // On a thin line it tells less often, so that those headers take an eighth of the pace at most.
@@ -71,14 +61,6 @@ bool Exchange::afford(Instant now, Peer from, Duration cost) {
   return true;
 }
 
-bool Exchange::may_push(Instant now, const PeerId& author) {
-  if (authors_.size() >= kMostAuthors) authors_.clear();
-  Allowance& pushes = authors_[author];
-  if (!pushes.has(now)) return false;
-  pushes.spend(now, kPushSpacing, kPushBurst * kPushSpacing);
-  return true;
-}
-
 bool Exchange::is_news(const Entry& entry) const { return entry.stamp + kNewsComesWithin >= date_; }
 
 void Exchange::receive(Instant now, Peer from, const Entry& entry, bool pushed) {
@@ -100,7 +82,7 @@ void Exchange::receive(Instant now, Peer from, const Entry& entry, bool pushed) 
   // What a newcomer fetches is news only to those who are fetching too.
   if (is_old || !(pushed || fetcher(section).has_caught_up()))
     return announce(fetcher(section).companions(), id, from);
-  if (section != Section::chat || !may_push(now, entry.author)) return announce(partners(now), id, from);
+  if (section != Section::chat || !pushes_.spend(now, entry.author)) return announce(partners(now), id, from);
   for (const Peer partner : partners(now)) {
     if (partner != from) outbox_.send(partner, Pushed{entry}, Priority::news);
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "meeting/history/fetcher.h"
-#include "mesh/allowance.h"
+#include "meeting/spreading.h"
 
 namespace tidemesh::meeting {
 
@@ -49,7 +49,6 @@ class Exchange {
 
   std::vector<Peer> partners(Instant now) const;
   bool afford(Instant now, Peer from, Duration cost);
-  bool may_push(Instant now, const PeerId& author);
   bool take_on(Instant now, EntryId id);
   void announce(const std::vector<Peer>& peers, EntryId id, std::optional<Peer> from);
   void tell_news(Instant now);
@@ -67,7 +66,7 @@ class Exchange {
   std::map<Peer, Contact> contacts_;
   std::deque<std::pair<Peer, AskPart>> first_questions_;
   Allowance answering_;
-  std::map<PeerId, Allowance> authors_;
+  PushBudget pushes_;
   std::map<EntryId, Instant> on_its_way_;  // until then
   std::map<Peer, std::vector<EntryId>> untold_;
   Date date_ = 0;  // the members', at the last tick
