@@ -215,6 +215,7 @@ bool Clearance::is_in_time(const Chain& chain, const BadgeBook::Badge& badge, co
       log_.find({kTopic<Withdrawal>, issuer, Withdrawal{closing.name(), batch.run}.slot()});
   if (withdrawal && badge.given->at_ms >= withdrawal->as<Withdrawal>()->from_ms) {
     note(withdrawal);
+    if (!withdrawal->as<Withdrawal>()->is_sure) doubt = Doubt::dated_after;
     return false;
   }
   if (badge.date() > closed) {

@@ -171,6 +171,7 @@ void Doorkeeper::look(const Moment& at) {
     std::erase_if(told_, [&](const auto& each) { return !mesh_.find(each.first); });
     withdraw(at);
     correct_early_dates(at);
+    doubt_earlier_runs(at);
     sign_needed(at);
   }
   sign_due(at, false);
@@ -251,6 +252,30 @@ void Doorkeeper::correct_early_dates(const Moment& at) {
       batches.emplace_back(batch).started = started(at);
   }
   for (Badges& batch : batches) write(at.now, 0, std::move(batch));
+}
+
+// The same for a run whose stopwatch is lost.
+void Doorkeeper::doubt_earlier_runs(const Moment& at) {
+  if (at.date < at.own_date + kLeastCorrection) return;
+  const Member& self = mesh_.self();
+  std::map<uint64_t, Withdrawal> owed;
+  for (const Entry* closing : closings_in_effect(log_.orders())) {
+    const Date closed = log_.orders().date_of(*closing);
+    for (const Entry& entry :
+         log_.between({kTopic<Badges>, self.id}, {kTopic<Badges>, self.id, UINT64_MAX})) {
+      const Badges& batch = *entry.as<Badges>();
+      const Date started = batch.started + (at.date - at.own_date);
+      const Withdrawal withdrawal{closing->name(), batch.run, closed - std::min(closed, started), false};
+      const auto may_be_younger = [&](const Badges::Given& given) {
+        return given.at_ms >= withdrawal.from_ms && batch.started + given.at_ms <= closed;
+      };
+      if (batch.run != self.run && !contains(batch.under, closing->name()) &&
+          std::ranges::any_of(batch.given, may_be_younger) &&
+          !log_.find<Withdrawal>(self.id, withdrawal.slot()))
+        owed.emplace(withdrawal.slot(), withdrawal);
+    }
+  }
+  for (const Withdrawal& withdrawal : owed | std::views::values) write(at.now, at.date, withdrawal);
 }
 
 void Doorkeeper::withdraw(const Moment& at) {

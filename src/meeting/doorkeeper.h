@@ -35,6 +35,7 @@ class Doorkeeper {
     Date date;        // the members'
     bool is_in;       // this node is admitted, and knows who else is
     bool is_abreast;  // it has had all the badges that another member had
+    Date own_date;
   };
   // Call often, and whenever the orders have changed.
   void look(const Moment& at);
@@ -69,6 +70,7 @@ class Doorkeeper {
   void sign_needed(const Moment& at);
   void sign(const Moment& at, std::vector<Note*> notes);
   void correct_early_dates(const Moment& at);
+  void doubt_earlier_runs(const Moment& at);
   void withdraw(const Moment& at);
   void register_newcomers(const Moment& at, bool all);
   void write(Instant now, Stamp earliest, Body body);

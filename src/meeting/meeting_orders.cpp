@@ -43,7 +43,8 @@ Date Meeting::members_date() const { return std::min(author_.common_date().from(
 
 Doorkeeper::Moment Meeting::door_moment(Instant now) {
   moment(now);
-  return {now, members_date(), standing(now) == Standing::admitted, replicator_.freshness().is_abreast()};
+  return {now, members_date(), standing(now) == Standing::admitted, replicator_.freshness().is_abreast(),
+          today_};
 }
 
 // Nobody is taken to be in by a certificate that it takes for expired itself. But a chair's date is what the

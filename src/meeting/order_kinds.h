@@ -248,10 +248,11 @@ struct Withdrawal {
   EntryId closing = 0;
   RunTag run{};
   uint64_t from_ms = 0;
+  bool is_sure = true;  // or else only if its clock was as slow in that run as it is now
 
   uint64_t slot() const { return (closing ^ static_cast<uint32_t>(run)) / 2 + 1; }
   bool in_range() const { return true; }
-  static void fields(auto& code, auto& m) { code(Fixed{m.closing}, m.run, m.from_ms); }
+  static void fields(auto& code, auto& m) { code(Fixed{m.closing}, m.run, m.from_ms, m.is_sure); }
 };
 
 // Ends all its author's stays up to the entry's stamp.

@@ -1517,6 +1517,20 @@ TEST_F(UnseenMembers, NorOneWhoseIssuerLearnsThatItsClockIsSlow) {
   expect_it_to_wait_until_admitted(mal, Doubt::dated_after);
 }
 
+TEST_F(UnseenMembers, NorIfThatIssuerHasRestartedSince) {
+  stop(cy);
+  order(ada, kLock);
+  stop_all();
+  cy.ahead_ms = -600'000;
+  gather(cy, mal);
+  stop(cy);
+  gather(cy);
+  ASSERT_EQ(standing(mal, cy), Standing::admitted);
+  gather(ada, bo);
+  pass(10s);
+  expect_it_to_wait_until_admitted(mal, Doubt::dated_after);
+}
+
 TEST_F(UnseenMembers, AreShownToTheChairsWithWhoLetThemInAndGoWithThatMember) {
   bo.side = di.side = 1;
   pass(40s);

@@ -95,6 +95,7 @@ export interface MeetingState {
   doubt?: Doubt;
   /** They claimed to have more orders, and none came. */
   mayLackOrdersOf?: PeerId[];
+  dateUnconfirmed?: boolean;
   /** For a guest's goodbye: the closings of the door under which it is in. */
   closings?: string[];
   /** What two chairs gave different orders on, neither knowing of the other's. */

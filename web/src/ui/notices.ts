@@ -140,6 +140,10 @@ function forChairs(meeting: Meeting, panels: Panels): Notice[] {
         `Not on the chair's list when the door or the link changed, but here before: ${late.slice(0, 5).join(", ")}${late.length > 5 ? ` and ${late.length - 5} more` : ""}.`,
     ),
     warning(state.mayLackOrdersOf && "This computer may lack orders that another member claims to have."),
+    warning(
+      state.dateUnconfirmed &&
+        "No chair has confirmed today's date, by which admissions expire. Check this computer's clock.",
+    ),
     offering(
       inDoubt > 0
         ? `${count(inDoubt, "person", "people")} may have been in before the door or the link changed.`
