@@ -23,6 +23,7 @@ constexpr Duration kAskEveryWhileDown = 250ms;
 
 // A new link asks this often at once, to find the floor under the jitter.
 constexpr uint32_t kFirstRoundTrips = 6;
+constexpr uint32_t kFirstRoundTripsAtRest = 2;
 constexpr Duration kFirstAskEvery = 20ms;
 
 Duration relearning_interval(const LinkMeter& meter) {
@@ -32,8 +33,9 @@ Duration relearning_interval(const LinkMeter& meter) {
 }  // namespace
 
 Instant Link::question_due(const LinkView& view) const {
-  if (meter.round_trips() < kFirstRoundTrips && asked_at < keyed_at + kWorryAfter) {
-    return asked_at + std::max(kFirstAskEvery, view.rtt / 4);
+  if (meter.round_trips() < (resting ? kFirstRoundTripsAtRest : kFirstRoundTrips) &&
+      asked_at < keyed_at + kWorryAfter) {
+    return asked_at + std::max(resting ? kAskEvery : kFirstAskEvery, view.rtt / 4);
   }
   if (!view.up) return asked_at + kAskEveryWhileDown;
   return std::max(worry_at(view), asked_at + kAskEvery);
@@ -45,11 +47,12 @@ Instant Link::missed_due(const LinkView& view) const {
 }
 
 bool Link::is_short_of_timings(Instant now) const {
-  return meter.clock().is_relearning(now) && now > meter.timing_arrived_at() + kKeepAliveWhileRelearning;
+  return !resting && meter.clock().is_relearning(now) &&
+         now > meter.timing_arrived_at() + kKeepAliveWhileRelearning;
 }
 
 Instant Link::keep_alive_due() const {
-  if (meter.clock().is_relearning(timed_at)) return timed_at + relearning_interval(meter);
+  if (!resting && meter.clock().is_relearning(timed_at)) return timed_at + relearning_interval(meter);
   return std::clamp(meter.timing_arrived_at() + kTurnAfter, timed_at + kSoonestKeepAlive,
                     timed_at + kLatestKeepAlive);
 }

@@ -51,6 +51,7 @@ struct Link {
   bool timing_queued = false;
   bool peer_wants = true;
   bool peer_gossips = false;
+  bool resting = false;  // it is one of many, and not in use, so its clock may stay vague
   Path path;
   LinkMeter meter;
   Instant asked_at = kLongAgo;

@@ -18,6 +18,10 @@ constexpr Duration kOwnUpEvery = 1s;
 constexpr Duration kLocalRoundTrip = 1500us;
 constexpr Duration kLocalRoundTripIfPrivate = 10ms;
 
+// Beyond its neighbours and a few more, a node has links in case they are needed. Keeping all their clocks
+// sharp took a seventh of the datagrams at the start of a call of 600.
+constexpr size_t kMostLinksKeptSharp = 32;
+
 // Links that fall due within this of each other share a wake-up.
 constexpr Duration kWakeSpacing = 20ms;
 
@@ -267,6 +271,7 @@ std::optional<Instant> Links::tend(Instant now, Peer peer) {
   }
   refresh(now, peer);
   if (const std::optional<Address> candidate = link.path.unconfirmed(now)) check_path(now, peer, *candidate);
+  link.resting = up_.size() > kMostLinksKeptSharp && now - kWantLasts > link.used_at;
   if (!link.peer_wants &&
       now > std::max({own.wanted_until, link.used_at + kWantLasts, link.keyed_at + kWantLasts / 2})) {
     outbox_.push_pressing({.to = peer, .body = encode(Close{}), .is_last = true});
