@@ -12,6 +12,10 @@ constexpr Duration kBurstOfChanges = OwnAnnouncement::kLastingSpacing * OwnAnnou
 using Stage = Announcement::Stage;
 
 constexpr Duration kFlushEvery = 15ms;
+// While a crowd joins there is news all the time. Told at every flush, it took 400 datagrams a node and
+// second among 600.
+constexpr Duration kRumourPausePerMember = 150us;
+constexpr Duration kLongestRumourPause = 90ms;
 constexpr Duration kCompareEvery = 1s;
 // When news has lately come, other news may have been lost.
 constexpr Duration kCompareAfterNews = 500ms;
@@ -369,16 +373,21 @@ void Gossip::spread_rumour(Instant now, const Rumour& rumour, std::optional<Peer
 }
 
 void Gossip::flush(Instant now) {
-  for (const Peer partner : news_.empty() ? std::vector<Peer>{} : audience(now)) {
+  const bool tells = !news_.empty() && now >= next_rumours_at_;
+  for (const Peer partner : tells ? audience(now) : std::vector<Peer>{}) {
     std::vector<Rumour> rumours;
     for (const News& news : news_) {
       if (news.from != partner) rumours.push_back(news.rumour);
     }
     tell(links_, partner, rumours);
   }
-  news_.clear();
+  if (tells) {
+    news_.clear();
+    next_rumours_at_ =
+        now + std::min(kRumourPausePerMember * std::ssize(directory_.members()), kLongestRumourPause);
+  }
   wishes_.ask(now);
-  flush_at_ = wishes_.empty() ? kNever : now + kFlushEvery;
+  flush_at_ = wishes_.empty() && news_.empty() ? kNever : now + kFlushEvery;
 }
 
 void Gossip::compare_with(Instant now, Peer peer) {

@@ -103,6 +103,7 @@ class Gossip {
   uint64_t comparisons_ = 0;
   bool knows_everybody_ = false;  // it has had the same directory as a partner, or it began the meeting
   Instant flush_at_ = kNever;
+  Instant next_rumours_at_ = kLongAgo;
   Instant compare_at_;
   Instant news_at_ = kLongAgo;
   Instant matched_at_ = kLongAgo;      // when another's digest was last the same as its own
