@@ -24,7 +24,6 @@ constexpr std::array<Tally, kCauses> kTallies{{
     {&Counters::announcements_granted, &Counters::announcements_refused},
     {&Counters::inquiries_granted, &Counters::inquiries_refused},
     {&Counters::probes_granted, &Counters::probes_refused},
-    {&Counters::spares_granted, &Counters::spares_refused},
 }};
 
 // With fewer, a shared queue cannot be told from the chance of jitter, or from one or two thin lines.
@@ -34,8 +33,9 @@ constexpr size_t kFewestStreams = 24;
 // Every member checks each announcement, so the work of a wave of them grows as the square of the meeting.
 constexpr double kSmallMeeting = 24;
 constexpr double kLargeMeeting = 64;
-// Spares lengthen a queue that is overflowing. With none at all, far viewers would miss what it had spared.
-constexpr double kShareOfSparesInOverflow = 0.5;
+// Spares alone keep a bottleneck full that the call fills to 90%: 87% of frames played with no surcharge.
+constexpr double kMostSurcharge = 24;
+constexpr double kLatenessThatExplainsMisses = 0.9;
 // No budget stays spent for longer than this.
 constexpr Duration kLongestDebt = 10s;
 
@@ -80,7 +80,6 @@ Governor::Budget Governor::budget_for(Cause cause) const {
     case Cause::inquiry:
       return {1, 9, 0.05};
     case Cause::probe:  // they bring rates back after a cut, so some must go on
-    case Cause::spare:
       break;
   }
   return {50, 50, 0.2};
@@ -93,27 +92,19 @@ std::optional<Grant> Governor::ask(Instant now, Cause cause) {
   Instant& full_at = full_at_[static_cast<size_t>(cause)];
   const double owed = full_at > now ? to_seconds(full_at - now) * budget.per_second : 0;
   const bool granted = share > 0 && (owed == 0 || owed + 1 / share <= budget.burst);
-  count(cause, granted, !granted);
+  const Tally& tally = kTallies[static_cast<size_t>(cause)];
+  ++(counters_.*(granted ? tally.granted : tally.refused));
   if (!granted) return std::nullopt;
   full_at = now + from_seconds(std::min((owed + 1 / share) / budget.per_second, to_seconds(kLongestDebt)));
   return Grant{cause};
 }
 
-size_t Governor::ration_spares(size_t wanted) {
-  spare_credit_ +=
-      static_cast<double>(wanted) * std::lerp(1.0, kShareOfSparesInOverflow, lateness_.overflow());
-  const size_t granted = std::min(static_cast<size_t>(spare_credit_), wanted);
-  spare_credit_ -= static_cast<double>(granted);
-  count(Cause::spare, granted, wanted - granted);
-  return granted;
+double Governor::surcharge_on_spares() const {
+  return std::pow(kMostSurcharge, lateness_.pressure() * (1 - stragglers_.others_are_prompt()));
 }
 
-bool Governor::queue_explains_misses() const { return lateness_.overflow() > 0 || lateness_.level() == 1; }
-
-void Governor::count(Cause cause, size_t granted, size_t refused) {
-  const Tally& tally = kTallies[static_cast<size_t>(cause)];
-  counters_.*tally.granted += granted;
-  counters_.*tally.refused += refused;
+bool Governor::queue_explains_misses() const {
+  return lateness_.overflow() > 0 || shared_lateness() >= kLatenessThatExplainsMisses;
 }
 
 }  // namespace tidemesh

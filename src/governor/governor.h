@@ -35,8 +35,8 @@ class Governor {
 
   // Ask when the work is ready to be done, and ask again later if refused.
   std::optional<Grant> ask(Instant now, Cause cause);
-  // How many of so many spare symbols may be sent.
-  size_t ration_spares(size_t wanted);
+  // How many times its usual price a spare symbol costs. A price takes away the spares that are worth least.
+  double surcharge_on_spares() const;
 
   // From 0, while all is well, to 1, while most of this node's links are late together.
   double lateness() const { return std::max(lateness_.level(), processor_); }
@@ -58,7 +58,6 @@ class Governor {
   };
 
   Budget budget_for(Cause cause) const;
-  void count(Cause cause, size_t granted, size_t refused);
 
   Counters& counters_;
   Lateness lateness_;
@@ -67,7 +66,6 @@ class Governor {
   size_t streams_ = 0;
   size_t members_ = 0;
   std::array<Instant, kCauses> full_at_{};  // when each cause will have its whole burst again
-  double spare_credit_ = 0;                 // the part of a spare that has been granted, and not yet sent
 };
 
 }  // namespace tidemesh

@@ -17,9 +17,8 @@ enum class Cause : uint8_t {
   announcement,  // to tell the whole meeting of a new strength, or of stalls
   inquiry,       // to ask other members about a stream or an upstream
   probe,         // to measure a line with padding
-  spare,         // to send a spare symbol, or to ask twice for one
 };
-inline constexpr size_t kCauses = static_cast<size_t>(Cause::spare) + 1;
+inline constexpr size_t kCauses = static_cast<size_t>(Cause::probe) + 1;
 
 // Leave to do one such thing. Only the Governor makes one, and whatever does the work takes it by value.
 class [[nodiscard]] Grant {

@@ -17,11 +17,17 @@ constexpr double kLateFrom = 1.3;
 constexpr double kLateAt = 3.3;
 constexpr double kOverflowsFrom = 3;
 constexpr double kOverflowsAt = 8;
+// A healthy call on busy machines has short queues too. So they count only after the mean has risen this far.
+constexpr double kStandsFrom = 3;
+constexpr double kPressedFrom = 0.7;
+constexpr double kPressedAt = 2;
 
 // The ages and clock doubts that a long queue leaves behind take 8 s to fade. A hold of 2 s relapsed.
 constexpr double kMostHeld = 2;
 constexpr Duration kLevelFadesIn = 4s;
 constexpr Duration kQueueMemory = 1s;
+constexpr Duration kPressureRisesIn = 500ms;
+constexpr Duration kPressureFadesIn = 10s;
 constexpr Duration kSpan = 5s;
 // New links read no queue at all, since their first round trip is also their least.
 constexpr Duration kFirstReadingsPass = 700ms;
@@ -45,6 +51,11 @@ void Lateness::observe(Instant now, Duration queue, Duration datagram_takes) {
   overflow_ =
       std::max(ramp(rise, kOverflowsFrom, kOverflowsAt), overflow_ - to_ms(elapsed) / to_ms(kQueueMemory));
   overflowed_ |= overflow_ == 1;
+
+  if (pressure_ == 0 && to_ms(mean_ - usual) < kStandsFrom * to_ms(noise)) return;
+  const double per_ms =
+      ramp(rise, kPressedFrom, kPressedAt) / to_ms(kPressureRisesIn) - 1 / to_ms(kPressureFadesIn);
+  pressure_ = std::clamp(pressure_ + per_ms * to_ms(elapsed), 0.0, 1.0);
 }
 
 Duration Lateness::learn_usual(Instant now, Duration elapsed, Duration queue) {

@@ -21,6 +21,8 @@ class Lateness {
   double level() const;
   // From 0 to 1: the queue is so long that it may be dropping datagrams, or was a moment ago.
   double overflow() const { return overflow_; }
+  // From 0 to 1: a queue has stood, and since then has kept coming back.
+  double pressure() const { return pressure_; }
   // True once, when such a queue has gone.
   bool poll_drained();
 
@@ -35,6 +37,7 @@ class Lateness {
   Instant span_began_at_ = kLongAgo;
   double held_ = 0;  // the level, and beyond 1 the time for which it will stay there
   double overflow_ = 0;
+  double pressure_ = 0;
   bool overflowed_ = false;
 };
 

@@ -15,6 +15,9 @@ constexpr Duration kLeastUsual = 3ms;
 // Times the usual lag. By a difference, noise would single members out whenever all have long queues.
 constexpr double kStragglesFrom = 1.5;
 constexpr double kStragglesAt = 3;
+// Others report the queue on nearly all their links, which is shorter than that on most, even if all share
+// it.
+constexpr double kOwnPerCommon = 0.75;
 
 }  // namespace
 
@@ -28,7 +31,7 @@ void Stragglers::observe(Instant now, Duration own_queue, Duration common_queue)
 void Stragglers::compare(Instant now) {
   compared_at_ = now;
   std::shift_right(recent_.begin(), recent_.end(), 1);
-  recent_.front() = {own_.value(), common_.value()};
+  recent_.front() = {own_.value(), from_ms(to_ms(common_.value()) * kOwnPerCommon)};
   lasting_ = {std::ranges::min(recent_, {}, &Lags::own).own,
               std::ranges::min(recent_, {}, &Lags::common).common};
 

@@ -40,10 +40,8 @@ struct AGovernor : testing::Test {
 TEST_F(AGovernor, CountsEachGrantUnderItsCause) {
   EXPECT_TRUE(governor.ask(now, Cause::failover));
   EXPECT_TRUE(governor.ask(now, Cause::probe));
-  EXPECT_EQ(governor.ration_spares(3), 3u);
   EXPECT_EQ(counters.failovers_granted, 1u);
   EXPECT_EQ(counters.probes_granted, 1u);
-  EXPECT_EQ(counters.spares_granted, 3u);
   EXPECT_EQ(counters.moves_granted, 0u);
 }
 
@@ -94,6 +92,7 @@ TEST_F(AGovernor, HoldsNothingBackForAQueueThatOthersDoNotHave) {
   pass(1s, 100ms);
   EXPECT_EQ(governor.lateness(), 1);
   EXPECT_EQ(governor.shared_lateness(), 0);
+  EXPECT_EQ(governor.surcharge_on_spares(), 1);
   EXPECT_EQ(granted_in(20ms, 100ms, Cause::escape), 22);
 }
 
@@ -144,12 +143,20 @@ TEST_F(AGovernor, HasEveryBudgetBackSoonAfterTheQueueHasGone) {
   pass(10s, 3ms);
   EXPECT_EQ(granted_in(20ms, 3ms, Cause::move), 11);
   EXPECT_FALSE(governor.queue_explains_misses());
-  EXPECT_EQ(governor.ration_spares(4), 4u);
+  EXPECT_NEAR(governor.surcharge_on_spares(), 1, 0.01);
+}
+
+TEST_F(AGovernor, MakesSparesDearerForAShortQueueOnlyAfterALongOne) {
+  pass(10s, 3ms);
+  pass(5s, 9ms);
+  EXPECT_EQ(governor.surcharge_on_spares(), 1);
+  pass(1s, 100ms);
+  pass(12s, 9ms);
+  EXPECT_GT(governor.surcharge_on_spares(), 10);
 }
 
 TEST_F(AGovernor, SaysOnceThatAnOverflowingQueueHasDrained) {
   turn_late();
-  EXPECT_EQ(governor.ration_spares(4), 2u);
   EXPECT_TRUE(governor.queue_explains_misses());
   EXPECT_FALSE(governor.poll_drained());
   pass(1200ms, 3ms);
