@@ -17,9 +17,7 @@ constexpr double kMostLoss = 0.6;
 constexpr double kWeightWhenLate = 0.1;
 // Longer than its adverts last, so that a failover does not lead straight back to it.
 constexpr int kDeadlinesOfFirstVerdict = 10;
-constexpr int kMostDoublings = 3;
-// So that no verdict outlives its cause by 10 s. A trial lasts as long, unless work ends it sooner.
-constexpr int kDeadlinesOfLongestVerdict = 60;
+constexpr int kMostDoublings = 5;
 
 // The allowance grows by half and by this share of the deadline with each false verdict: one costs next to
 // nothing, and ten in a row reach the most.
@@ -43,8 +41,7 @@ void FailureDetector::on_missed(Instant now, Peer peer, Duty duty, double chance
   own.witness = witness;
   own.evidence += static_cast<float>(weight_of_miss(chance) * std::lerp(1.0, kWeightWhenLate, lateness_));
   if (own.evidence < kThreshold) return;
-  own.failed_until =
-      now + deadline_ * std::min(kDeadlinesOfFirstVerdict << own.verdicts, kDeadlinesOfLongestVerdict);
+  own.failed_until = now + deadline_ * (kDeadlinesOfFirstVerdict << own.verdicts);
   own.verdicts += own.verdicts < kMostDoublings;
   own.evidence = kThreshold / 2;
 }
@@ -65,7 +62,7 @@ bool FailureDetector::is_suspected(Peer peer, Duty duty) const {
 }
 
 bool FailureDetector::is_on_trial(Instant now, Peer peer) const {
-  const Instant since = now - deadline_ * kDeadlinesOfLongestVerdict;
+  const Instant since = now - deadline_ * (kDeadlinesOfFirstVerdict << kMostDoublings);
   return index(peer) < records_.size() && std::ranges::any_of(records_[index(peer)], [&](const Record& own) {
            return own.failed_until > since;
          });

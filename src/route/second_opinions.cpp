@@ -22,7 +22,6 @@ constexpr Duration kLateMargin = 25ms;
 // An upstream's word that a stream comes across a cut is taken for as long as Crossings needs to test it: a
 // second for the link to the source to fail, 2.5 s to be sure, and a margin.
 constexpr Duration kCutTestedWithin = 4s;
-constexpr Duration kCutClaimedEvery = 30s;
 // On a line that loses more, frames are missed whoever sends them.
 constexpr float kMostUsualLoss = 0.1f;
 
@@ -36,7 +35,7 @@ constexpr size_t kMostAwaited = 16;
 constexpr Duration kFlowingWithin = 250ms;
 // The last few frames before a pause may just have been lost.
 constexpr FrameNumber kLeastAhead = 4;
-constexpr Duration kAvoidedFor = 10s;
+constexpr Duration kAvoidedFor = 30s;
 // Time to find another upstream. If there is none, this one is better than nothing.
 constexpr Duration kDisbelievedFor = 1500ms;
 // By then a stream's age is that of its new way, whether frames come or not.
@@ -105,8 +104,7 @@ void SecondOpinions::review(Instant now) {
     if (has_excuse(stream) && now > std::exchange(upstream.excused_at, now) + kExcuseRenewedAfter)
       upstream.excused_since = now;
     // It may be a lie, so saying it again soon gains no more time.
-    if (upstream.feed.crossed && now > upstream.claimed_cut_at + kCutClaimedEvery)
-      upstream.claimed_cut_at = now;
+    if (upstream.feed.crossed && now > upstream.claimed_cut_at + kAvoidedFor) upstream.claimed_cut_at = now;
     relent_if_no_better_off(now, stream);
     const Lack lack = lack_of(now, stream);
     if (lack == Lack::none) {
