@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "base/rate.h"
 
@@ -16,16 +17,23 @@ class Inflow {
  public:
   // Every datagram, counted as an IP packet.
   void add(Instant arrived, size_t packet_bytes);
+  // See DownlinkStrain.
+  void set_strain(Duration strain) { strain_ = strain; }
 
   // The highest rate of the last few seconds.
   Rate shown() const;
+  // That, or more while nothing else says that it is the line which sets that rate.
+  Rate capacity() const;
   // For how long datagrams have now been arriving at about that rate. None has queued for longer.
   Duration full_for(Instant now) const;
   uint64_t total_bytes() const { return total_bytes_; }
 
  private:
   void end_window();
+  double certainty() const;
 
+  std::optional<Duration> strain_;
+  Instant surely_full_at_ = kLongAgo;
   uint64_t total_bytes_ = 0;
   // The window under way holds what came after `began_`, up to `last_at_`.
   Instant began_ = kLongAgo;

@@ -94,6 +94,7 @@ bool LastMile::may_be_overflowing(DelaySample::Direction direction) const {
 void LastMile::add_arrival(Instant arrived, size_t bytes) {
   busy_.add(arrived, bytes);
   use_.add(arrived, bytes);
+  inflow_.set_strain(strain_.usual());
   inflow_.add(arrived, bytes + kIpv4UdpBytes);
   junk_share_ -= junk_share_ / kJunkMemory;
 }

@@ -44,6 +44,22 @@ TEST_P(InflowTest, AnAmpleLineShowsWellOverWhatItIsSent) {
   EXPECT_LT(inflow.full_for(last_arrival), 50ms);
 }
 
+TEST_P(InflowTest, ALineWithNoQueueIsNotTakenForFullHoweverEvenItsLoad) {
+  inflow.set_strain(300us);
+  for (int look = 0; look < 500; ++look) {
+    run(10ms, 40'000, 16'000);
+    ASSERT_EQ(inflow.full_for(last_arrival), 0ms);
+  }
+  EXPECT_GT(inflow.capacity().kbps(), 30'000);
+}
+
+TEST_P(InflowTest, ALineThatOverflowsIsFullThoughItsDelaysShowNothing) {
+  inflow.set_strain(300us);
+  run(600ms, 9000, 20'000);
+  EXPECT_GT(inflow.full_for(last_arrival), 300ms);
+  EXPECT_NEAR(inflow.capacity().kbps(), 9000, 500);
+}
+
 TEST_P(InflowTest, ALineThatShrinksIsSoonKnownToBeFullAndByHowMuch) {
   run(5s, 50'000, 12'000);
   run(600ms, 9000, 20'000);
