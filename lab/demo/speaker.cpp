@@ -61,6 +61,8 @@ Result<> Speaker::listen_until(Instant until) {
     if (!notice) return tl::unexpected{notice.error()};
     if (!*notice) return {};
     if (const auto* target = std::get_if<TargetRate>(&**notice)) target_ = target->rate;
+    if (const auto* limit = std::get_if<FrameRateLimit>(&**notice))
+      most_per_second_ = limit->per_second > 0 ? limit->per_second : kFramesPerSecond;
     if (std::holds_alternative<KeyFrameWanted>(**notice)) next_key_frame_ = kLongAgo;
     if (std::holds_alternative<ThumbnailKeyWanted>(**notice)) next_thumbnail_key_ = kLongAgo;
   }
@@ -68,14 +70,17 @@ Result<> Speaker::listen_until(Instant until) {
 
 Result<> Speaker::send_picture() {
   const Instant at = take_tick(next_picture_, kPictureInterval);
-  if (target_ == Rate{}) return {};
+  pictures_due_ = pictures_due_ % kFramesPerSecond + most_per_second_;
+  if (target_ == Rate{} || pictures_due_ < kFramesPerSecond) return {};
+  // The encoders divide their rates as if they were given every picture.
+  const double larger = static_cast<double>(kFramesPerSecond) / most_per_second_;
   const Canvas& picture = portrait_.draw(at - start_, conversation_.loudness(index_, at - start_));
   const Result<> sent =
-      publish(Track::video, video_.encode(picture, target_, take_key(next_key_frame_, at)), at);
+      publish(Track::video, video_.encode(picture, target_ * larger, take_key(next_key_frame_, at)), at);
   if (!sent || pictures_++ % 2 == 1) return sent;
   small_picture_.copy(picture);
   const bool key = take_key(next_thumbnail_key_, at);
-  return publish(Track::thumbnail, thumbnail_.encode(small_picture_, kUsualThumbnailRate, key), at);
+  return publish(Track::thumbnail, thumbnail_.encode(small_picture_, kUsualThumbnailRate * larger, key), at);
 }
 
 Result<> Speaker::send_speech() {

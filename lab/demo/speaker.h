@@ -35,6 +35,8 @@ class Speaker {
   size_t pictures_ = 0;
   SpeechEncoder speech_;
   Rate target_;
+  int most_per_second_ = kFramesPerSecond;
+  int pictures_due_ = 0;  // times kFramesPerSecond
   Instant next_picture_;
   Instant next_speech_;
   Instant next_key_frame_ = kLongAgo;

@@ -25,7 +25,8 @@ void Performer::start(Duration now) {
   coming_targets_.clear();
   // Cameras that are switched on together still do not tick together.
   first_video_at_ = now + from_seconds(random_.unit() / camera_.fps);
-  video_ticks_ = 0;
+  video_ticks_ = pictures_ = 0;
+  most_per_second_ = 0;
   if (camera_.talking) next_speech_at_ = now + from_ms(random_.unit() * to_ms(kSpeechInterval));
 }
 
@@ -54,13 +55,21 @@ std::optional<CapturedFrame> Performer::capture() {
   }
   // A trace has a frame for each picture, so each of half as many is twice the size.
   if (at == std::exchange(next_thumbnail_at_, Duration::max()))
-    return encode(at, Track::thumbnail, camera_.thumbnail * 2);
+    return encode(at, Track::thumbnail, camera_.thumbnail * (2 / share_kept()));
   ++video_ticks_;
   for (; !coming_targets_.empty() && coming_targets_.front().first <= at; coming_targets_.pop_front())
     target_ = coming_targets_.front().second;
+  pictures_due_ += share_kept();
+  if (pictures_due_ < 1) return std::nullopt;
+  pictures_due_ -= 1;
+  ++pictures_;
   if (target_ == Rate{}) return std::nullopt;
-  if (camera_.thumbnail > Rate{} && video_ticks_ % 2 == 1) next_thumbnail_at_ = at;
-  return encode(at, Track::video, target_ * camera_.overshoot * habits_.overshoot);
+  if (camera_.thumbnail > Rate{} && pictures_ % 2 == 1) next_thumbnail_at_ = at;
+  return encode(at, Track::video, target_ * camera_.overshoot * habits_.overshoot * (1 / share_kept()));
+}
+
+double Performer::share_kept() const {
+  return most_per_second_ == 0 ? 1 : std::min(most_per_second_ / camera_.fps, 1.0);
 }
 
 CapturedFrame Performer::encode(Duration at, Track picture, Rate scale) {

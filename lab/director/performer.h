@@ -40,6 +40,8 @@ class Performer {
   void stop();
   // Zero: no video, though speech goes on. Anything else is kept within the camera's range.
   void set_target(Duration now, Rate target);
+  // As in FrameRateLimit. It leaves pictures out, and makes the rest larger.
+  void limit_frame_rate(uint8_t per_second) { most_per_second_ = per_second; }
   // The next frame of that track is its trace's next key frame.
   void request_key_frame(Track picture);
 
@@ -58,6 +60,7 @@ class Performer {
   };
 
   Duration next_video_at() const;
+  double share_kept() const;  // of the pictures
   CapturedFrame encode(Duration at, Track picture, Rate scale);
   FrameInfo describe(Encoder& encoder, bool key) const;
   Encoder& encoder_of(Track picture) { return picture == Track::video ? video_ : thumbnail_; }
@@ -73,6 +76,9 @@ class Performer {
   bool on_ = false;
   Duration first_video_at_{};
   uint64_t video_ticks_ = 0;
+  uint8_t most_per_second_ = 0;
+  double pictures_due_ = 0;
+  uint64_t pictures_ = 0;  // that were not left out
   Duration next_thumbnail_at_ = Duration::max();
   Duration next_speech_at_ = Duration::max();
 };

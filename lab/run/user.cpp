@@ -147,6 +147,8 @@ void User::note(const api::Notice& notice, Duration since) {
   } else if (const auto* target = get_if<TargetRate>(&notice); target && filming_) {
     notes_.targets.push_back({now, target->rate});
     performer_->set_target(now, target->rate);
+  } else if (const auto* limit = get_if<FrameRateLimit>(&notice); limit && filming_) {
+    performer_->limit_frame_rate(limit->per_second);
   } else if (holds_alternative<KeyFrameWanted>(notice) && filming_) {
     performer_->request_key_frame(Track::video);
   } else if (holds_alternative<ThumbnailKeyWanted>(notice) && filming_) {

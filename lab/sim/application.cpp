@@ -71,6 +71,8 @@ void Application::take_events(Duration now, NodeOrBrowser& node) {
     } else if (const auto* target = get_if<TargetRate>(&*event); target && performer_) {
       log_.targets.push_back({now, target->rate});
       performer_->set_target(now, target->rate);
+    } else if (const auto* limit = get_if<FrameRateLimit>(&*event); limit && performer_) {
+      performer_->limit_frame_rate(limit->per_second);
     } else if (holds_alternative<KeyFrameWanted>(*event) && performer_) {
       performer_->request_key_frame(Track::video);
     } else if (holds_alternative<ThumbnailKeyWanted>(*event) && performer_) {

@@ -30,7 +30,10 @@ void Browser::read(Instant now, GuestLine& line) {
                           [&](const guest::Answer& answer) { take(now, answer); },
                           [&](const guest::DrawKey& draw) { take(now, draw); },
                           [&](const guest::SourceKey& m) { decoder_.add_key(now, m.source, m.key); },
-                          [&](const guest::Target& target) { events_.emplace_back(TargetRate{target.rate}); },
+                          [&](const guest::Target& target) {
+                            events_.emplace_back(TargetRate{target.rate});
+                            events_.emplace_back(target.frames);
+                          },
                           [&](const guest::KeyWanted& wanted) {
                             if (wanted.track == Track::video) events_.emplace_back(KeyFrameWanted{});
                             if (wanted.track == Track::thumbnail) events_.emplace_back(ThumbnailKeyWanted{});

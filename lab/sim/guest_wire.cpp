@@ -83,7 +83,7 @@ std::optional<guest::Notice> decode_notice(ByteView bytes) {
     case 3:
       return guest::Media{{in.rest().begin(), in.rest().end()}};
     case 4:
-      return guest::Target{Rate::from_kbps(in.u32())};
+      return guest::Target{Rate::from_kbps(in.u32()), {in.u8()}};
     case 5:
       return guest::KeyWanted{Track{in.u8()}};
     case 7:

@@ -52,6 +52,12 @@ struct TargetRate {
   Rate rate;
 };
 
+// The most frames a second that this node's camera should now send, and twice what its thumbnail should.
+// The target stays as it is, so each frame may be larger. Zero: as many as it likes.
+struct FrameRateLimit {
+  uint8_t per_second = 0;
+};
+
 // Viewers of this node's camera need a key frame. Already merged and limited.
 struct KeyFrameWanted {};
 // The same, for its thumbnail.
@@ -61,8 +67,8 @@ struct ThumbnailKeyWanted {};
 struct MembersChanged {};
 
 // What a node has to tell its application, in order.
-using Event =
-    std::variant<PlayFrame, MissedFrames, TargetRate, KeyFrameWanted, MembersChanged, ThumbnailKeyWanted>;
+using Event = std::variant<PlayFrame, MissedFrames, TargetRate, KeyFrameWanted, MembersChanged,
+                           ThumbnailKeyWanted, FrameRateLimit>;
 
 // The cameras that a user wants. Speech is always heard.
 struct Watch {

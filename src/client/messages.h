@@ -120,6 +120,6 @@ struct Attendance {
 
 using Notice = std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted,
                             MembersChanged, Members, Status, InvitationText, ClockReading, Done, MeetingState,
-                            Chat, Attendance, ThumbnailKeyWanted>;
+                            Chat, Attendance, ThumbnailKeyWanted, FrameRateLimit>;
 
 }  // namespace tidemesh::api

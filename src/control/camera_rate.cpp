@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
+
+#include "control/slowdown.h"
 
 namespace tidemesh {
 namespace {
@@ -20,13 +23,15 @@ constexpr Duration kLeniencyReturnsAfter = 5s;  // one that overruns even that f
 
 }  // namespace
 
-CameraRate::CameraRate(RateRange range, Rate start, Instant now) : range_(range), target_(range, start, now) {
+CameraRate::CameraRate(RateRange range, Rate start, Instant now)
+    : range_(range), target_(levels_of(range), start, now) {
   meter_.update(now, start);
 }
 
 void CameraRate::set_range(RateRange range, Instant now) {
   range_ = range;
-  target_.set_range(range, now);
+  target_.set_range(levels_of(range), now);
+  if (limits_frame_rate()) told_frame_rate_ = 0;
   told_.reset();
 }
 
@@ -44,6 +49,7 @@ bool CameraRate::admit(Instant now, size_t bytes) {
 void CameraRate::update(Instant now, const RateLimit& limit, Rate spare) {
   // It hears of no limit while it is stopped, and must start again gently.
   target_.update(now, suspended_ ? RateLimit{.own = Rate{}} : limit);
+  slowed_by_ = limit.slowed_by;
 
   const bool no_room = spare < range_.min * (suspended_ ? kResumeAt : 1);
   in_doubt_since_ = no_room != suspended_ ? std::min(in_doubt_since_, now) : kNever;
@@ -65,9 +71,24 @@ void CameraRate::count_heads(Instant now, size_t people, size_t cameras) {
   cameras_ = cameras;
 }
 
+Rate CameraRate::level() const { return std::min(target_.rate(), Slowdown::level_after(slowed_by_, range_)); }
+
 Rate CameraRate::wanted() const {
   if (suspended_) return Rate{};
-  return std::clamp(most_.value_or(range_.max), range_.min, target_.rate());
+  return std::max(std::min(most_.value_or(range_.max), level()), range_.min);
+}
+
+Rate CameraRate::following() const {
+  const Rate rate = meter_.following();
+  return told_frame_rate_ == 0 || rate > range_.min || rate == Rate{}
+             ? rate
+             : std::min(rate, level_at(told_frame_rate_, range_.min));
+}
+
+std::optional<FrameRateLimit> CameraRate::poll_frame_rate() {
+  const uint8_t per_second = frame_rate_at(level(), range_.min);
+  if (std::exchange(told_frame_rate_, per_second) == per_second) return std::nullopt;
+  return frame_rate();
 }
 
 std::optional<Rate> CameraRate::poll_target() {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "control/encoder_meter.h"
+#include "control/frame_rate.h"
 #include "control/policer.h"
 #include "control/target.h"
 
@@ -30,10 +31,15 @@ class CameraRate {
   // The target, each time that it has moved enough to tell the application. Zero: stop for now.
   std::optional<Rate> poll_target();
   Rate target() const { return told_.value_or(Rate{}); }
-  // The target that the encoder is in fact following.
-  Rate following() const { return meter_.following(); }
+  // Likewise, once the target is at its floor. A camera begins with no limit.
+  std::optional<FrameRateLimit> poll_frame_rate();
+  FrameRateLimit frame_rate() const { return {limits_frame_rate() ? told_frame_rate_ : uint8_t{0}}; }
+  bool limits_frame_rate() const { return told_frame_rate_ != kFrameRates.front(); }
+  // The target that the encoder is in fact following, or with fewer frames a second, their level.
+  Rate following() const;
 
  private:
+  Rate level() const;
   Rate wanted() const;
 
   RateRange range_;
@@ -45,6 +51,8 @@ class CameraRate {
   Instant refused_at_ = kLongAgo;
   std::optional<Rate> most_;
   std::optional<Rate> told_;
+  uint8_t told_frame_rate_ = kFrameRates.front();  // zero if it is to be told again
+  uint8_t slowed_by_ = 0;
   bool suspended_ = false;
   Duration resumes_after_{};  // of room
   Instant cramped_at_ = kLongAgo;

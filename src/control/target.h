@@ -13,6 +13,7 @@ struct RateLimit {
   std::optional<Rate> own;      // by the uplinks that the stream must leave through
   std::optional<Rate> worst;    // by those of its worst-off viewers
   std::optional<Rate> typical;  // by those of the viewer in the middle
+  uint8_t slowed_by = 0;        // steps, for their processors: see Slowdown
 };
 
 // Turns a noisy limit into a camera's target, which is promised to be steady from 10 s after a change. So it

@@ -24,7 +24,7 @@ bool wants_in_full(const Watch& watch, const PeerId& camera) {
 
 void Hub::deliver(const Event& event) {
   if (std::holds_alternative<TargetRate>(event) || std::holds_alternative<KeyFrameWanted>(event) ||
-      std::holds_alternative<ThumbnailKeyWanted>(event)) {
+      std::holds_alternative<ThumbnailKeyWanted>(event) || std::holds_alternative<FrameRateLimit>(event)) {
     if (ApiSession* camera = publishers_[slot(Track::video)]) camera->deliver(event);
     return;
   }

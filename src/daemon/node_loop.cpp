@@ -141,7 +141,7 @@ void NodeLoop::deliver_events() {
 
 void NodeLoop::on_beat(Duration late) {
   batch_.on_turn(late);
-  if (batch_.overrun()) node_.report_overrun();
+  node_.report_turn(late, batch_.overrun());
   turn_soon();
 }
 

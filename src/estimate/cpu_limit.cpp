@@ -24,11 +24,6 @@ constexpr double kBlend = 0.15;
 // What an overrun counts as. With 11, a machine that was a tenth short played 90 to 95% of frames, not 94 to
 // 96%.
 constexpr double kOverrunMs = 14;
-// After one it stays swamped for some updates. Otherwise parity came straight back and filled the machine
-// again, every 9 s: 92 to 94% played, against 97% in three runs of four with this.
-constexpr double kWaryMs = 7.5;
-constexpr int kWaryPerOverrun = 10;
-constexpr int kMostWary = 100;
 // Of the ceiling in one update, at the longest wait and at none. With a rise of 5% the meeting's rates swung.
 constexpr double kMostFall = 0.04;
 constexpr double kMostRise = 0.015;
@@ -41,7 +36,21 @@ constexpr Rate kLeastCeiling = Rate::from_kbps(5000);
 // Any lower and gateways read as swamped. Where all were, their viewers moved 50 times a second, for good.
 constexpr double kLeastShare = 1.0 / 3;
 
+// With this, a pause is not taken for a shortage.
+constexpr Duration kLatestCounted = 10ms;
+constexpr double kWaitBlend = 0.3;
+// Upload is cheap once cameras have slowed down, and parity would take up the time that they had freed.
+constexpr double kLeastSharedPressure = 0.3;
+constexpr double kSharedPressureFades = 0.05;
+// Until a return to full rate has proved itself. Otherwise its failure cost parity for 10 s.
+constexpr int kSharedLasts = 50;
+
 }  // namespace
+
+void CpuLimit::on_turn(Duration late) {
+  turns_late_ += std::min(late, kLatestCounted);
+  ++turns_;
+}
 
 void CpuLimit::on_datagram(Duration waited) {
   waited_ += waited;
@@ -53,25 +62,42 @@ void CpuLimit::update(Rate upload, Rate uplink) {
   means_ms_.front() = to_ms(std::exchange(waited_, {})) / std::max(std::exchange(datagrams_, 0), 1);
   const double mean_ms = median(means_ms_);
   stall_ = from_ms(mean_ms * ramp(mean_ms, kBearableMs, kStallingMs));
-  const double least_ms = overrun_ ? kOverrunMs : wary_for_ > 0 ? kWaryMs : 0;
-  wary_for_ = std::clamp(wary_for_ + (std::exchange(overrun_, false) ? kWaryPerOverrun : -1), 0, kMostWary);
+  measure_wait(mean_ms);
+  shared_for_ = std::max(shared_for_ - 1, 0);
+  const bool shared = shared_for_ > 0;
+  if (!shared) shared_lateness_ = 0;
+  // Where all are short, nobody could take over its streams.
+  if (shared) stall_ = {};
+  const double least_ms = std::exchange(overrun_, false) && !shared ? kOverrunMs : 0;
   late_ms_ += (std::clamp(mean_ms, least_ms, kLongestMs) - late_ms_) * kBlend;
 
   const double pressed = ramp(late_ms_, kPressedFromMs, kPressedToMs);
-  pressure_ = std::max(pressed, pressure_ - kPressureFades);
+  pressure_ = shared ? std::max({shared_lateness_, kLeastSharedPressure, pressure_ - kSharedPressureFades})
+                     : std::max(pressed, pressure_ - kPressureFades);
 
-  relapses_.update(late_ms_ > kBearableMs,
-                   std::min(upload * (1 / kUsualUtilisation), ceiling_.value_or(uplink)));
-  if (late_ms_ > kBearableMs) {
+  if (shared) {
+    ceiling_.reset();
+  } else if (late_ms_ > kBearableMs) {
     const Rate before = ceiling_.value_or(uplink);
     const Rate present = std::clamp(upload * (1 / kUsualUtilisation), before * (1 - kLongestStep), before);
     const double fall = kMostFall * (late_ms_ - kBearableMs) / (kLongestMs - kBearableMs);
     ceiling_ = std::max({present * (1 - fall), kLeastCeiling, uplink * kLeastShare});
   } else if (ceiling_) {
-    const Rate most = std::max(*ceiling_, relapses_.limit().value_or(uplink));
-    ceiling_ = std::min(*ceiling_ * (1 + kMostRise * (1 - late_ms_ / kBearableMs)), most);
+    ceiling_ = *ceiling_ * (1 + kMostRise * (1 - late_ms_ / kBearableMs));
   }
   if (ceiling_ >= uplink) ceiling_.reset();
+}
+
+// A datagram's wait holds half a batch, and so tells little until it is long, or the node keeps no beat.
+void CpuLimit::measure_wait(double in_socket_ms) {
+  const int turns = std::exchange(turns_, 0);
+  const double late_ms = turns > 0 ? to_ms(std::exchange(turns_late_, {})) / turns : in_socket_ms;
+  wait_ms_ += (std::min(std::max(late_ms, to_ms(stall_)), to_ms(kLatestCounted)) - wait_ms_) * kWaitBlend;
+}
+
+void CpuLimit::on_shared_shortage(double lateness) {
+  shared_for_ = kSharedLasts;
+  shared_lateness_ = lateness;
 }
 
 bool CpuLimit::swamped() const { return late_ms_ > kSwampedMs; }

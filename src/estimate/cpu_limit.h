@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "base/rate.h"
-#include "estimate/relapses.h"
 
 namespace tidemesh {
 
@@ -16,6 +15,11 @@ class CpuLimit {
   // The host has seen that its machine cannot keep up. Where many share the shortage, each waits only a
   // little.
   void on_overrun() { overrun_ = true; }
+  // For each turn by the metronome, which began this long after its beat.
+  void on_turn(Duration late);
+  // Most members are short, and cameras have slowed down for it. Then nobody could take over any work.
+  // `lateness` is from 0 to 1: how far this node is still falling behind.
+  void on_shared_shortage(double lateness);
   // Call ten times a second, with what the node has lately been sending and what its uplink could carry.
   void update(Rate upload, Rate uplink);
 
@@ -28,19 +32,27 @@ class CpuLimit {
   Duration stall() const { return stall_; }
   // It is far behind.
   bool swamped() const;
+  // For a core, at each turn.
+  double wait_ms() const { return wait_ms_; }
+  bool explains_misses() const { return shared_lateness_ > 0; }
 
  private:
+  void measure_wait(double in_socket_ms);
+
   Duration waited_{};  // in all, since the last update
   int datagrams_ = 0;
   // Their median counts. A pause shows in one or two, and used to cost a phone its parity for the next 4 s.
   std::array<double, 5> means_ms_{};
   bool overrun_ = false;
-  int wary_for_ = 0;  // updates
   double late_ms_ = 0;
   Duration stall_{};
   double pressure_ = 0;
   std::optional<Rate> ceiling_;
-  Relapses relapses_;
+  Duration turns_late_{};  // in all, since the last update
+  int turns_ = 0;
+  double wait_ms_ = 0;
+  int shared_for_ = 0;  // updates
+  double shared_lateness_ = 0;
 };
 
 }  // namespace tidemesh

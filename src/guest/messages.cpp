@@ -165,7 +165,10 @@ Bytes encode(const Notice& notice) {
                         },
                         [&](const Answer& m) { out.u8(static_cast<uint8_t>(m.verdict)); },
                         [&](const Media& m) { out.bytes(m.bytes); },
-                        [&](const Target& m) { out.u32(static_cast<uint32_t>(m.rate.kbps())); },
+                        [&](const Target& m) {
+                          out.u32(static_cast<uint32_t>(m.rate.kbps()));
+                          out.u8(m.frames.per_second);
+                        },
                         [&](const KeyWanted& m) { out.u8(static_cast<uint8_t>(m.track)); },
                         [&](const Receipt& m) { write_text(out, m.refusal); },
                         [&](const Company& m) {

@@ -110,6 +110,7 @@ struct Media {
 };
 struct Target {
   Rate rate;
+  FrameRateLimit frames{};
 };
 struct KeyWanted {
   Track track = Track::video;

@@ -74,7 +74,8 @@ void Guests::steer_camera(Instant now, GuestId id, Guest& guest) {
   const Mesh& mesh = context_.mesh;
   rate.count_heads(now, mesh.heads(), mesh.cameras());
   rate.update(now, limit, context_.uplink.spare());
-  if (const std::optional<Rate> target = rate.poll_target()) tell(id, Target{*target});
+  const bool has_new_target = rate.poll_target().has_value();
+  if (rate.poll_frame_rate() || has_new_target) tell(id, Target{rate.target(), rate.frame_rate()});
   if (const Rate small = guest.intake.thumbnail; small > Rate{})
     delivery_.steer_guests_camera(other_size(stream), small, {small, small});
   for (const Track size : {Track::video, Track::thumbnail}) {

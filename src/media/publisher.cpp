@@ -22,6 +22,8 @@ Result<> Publisher::turn_on(Track track, Codec codec, Rate rate) {
 }
 
 void Publisher::publish(Track track, const FeedFrame& frame) {
+  // A feed cannot be told to make fewer frames, and only these can go without spoiling the rest.
+  if (frame_rate_limited_ && frame.role == Role::disposable && !frame.after_loss) return;
   Labeller& labeller = labellers_.at(track);
   const Instant now = client_.now();
   const Instant handed_at = backed_up_since_.value_or(now);
@@ -70,6 +72,8 @@ Result<> Publisher::wait(std::span<const int> inputs, Instant until) {
 Result<> Publisher::read_notices() {
   const Result<> alive = client_.pump();
   while (const std::optional<api::Notice> notice = client_.next()) {
+    if (const auto* limit = std::get_if<FrameRateLimit>(&*notice))
+      frame_rate_limited_ = limit->per_second > 0;
     const auto* refused = std::get_if<api::Refused>(&*notice);
     if (refused && refused->request != api::type_of(api::Publish{})) return fail("{}", refused->reason);
   }

@@ -32,6 +32,7 @@ class Publisher {
   Instant warned_at_ = kLongAgo;
   std::optional<Instant> stuck_since_;  // video has been left out since then
   Duration key_frame_time_{};           // of the camera's latest, by the feed's clock
+  bool frame_rate_limited_ = false;
   bool told_of_few_key_frames_ = false;
 };
 

@@ -66,8 +66,9 @@ class Node {
   void set_wall_clock(Instant now, Duration reading);
   // Whether a time daemon holds it. The members around cannot outvote such a clock.
   void set_wall_clock_synchronised(bool synchronised);
-  // For each turn that the host takes while its processors cannot keep up. The node then takes on less work.
-  void report_overrun();
+  // For each turn that the host takes by its metronome: how late it began, and whether its processors cannot
+  // keep up. The node then takes on less work.
+  void report_turn(Duration late, bool overrun);
 
   // From the application.
   void set_camera(Instant now, std::optional<RateRange> range);  // nothing turns it off

@@ -64,6 +64,7 @@ class Overlay : public Delivery {
   void handle_ask(Instant now, Peer from, const Ask& ask);
   StreamFrames& frames_of(const StreamRoute& route);
   void ask_for_repairs(Instant now);
+  void follow_processor();
   void deal_out_downlink(Instant now);
   void tidy(Instant now);
   void post_letters(Instant now);

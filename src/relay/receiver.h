@@ -25,6 +25,8 @@ class Receiver {
   void expire(Instant now, const StreamRoute& route, StreamFrames& frames);
   // See LossWeight.
   float weigh_losses(Instant now, const StreamRoute& route, StreamFrames& frames);
+  // Of the last few hundred frames of all streams, whatever the cause.
+  double share_missed() const { return share_missed_; }
 
  private:
   // A frame's time on this host's clock, as its header claims it.
@@ -52,6 +54,7 @@ class Receiver {
   Repair& repair_;
   Router& router_;
   Bytes scratch_;
+  double share_missed_ = 0;
   LossWeight loss_weight_ = LossWeight::of_viewer();
 };
 

@@ -63,6 +63,9 @@ struct RouteContext {
   double cpu_pressure = 0;  // for this and the next, see CpuLimit
   Duration cpu_stall{};
   bool cpu_swamped = false;
+  ViewerLoad own_load;
+  bool are_cameras_slowed = false;  // enough of them to show that most members are short of processor
+  uint8_t cameras_slowed_by = 0;    // the median of those here: see Slowdown
   // Prices go by the load that cameras would make at their aims, so that a cut does not take away the reason
   // to move. This is that load over the present one.
   double load_scale = 1;

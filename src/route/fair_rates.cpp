@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/smoothing.h"
+#include "route/processor_loads.h"
 
 namespace tidemesh {
 namespace {
@@ -74,6 +75,7 @@ void FairRates::review(Instant now) {
   share_out_own_uplink(now);
   share_out_crossing();
   weigh_upstreams();
+  review_processor_loads(now, context_);
   for (StreamRoute& stream : context_.streams) {
     if (stream.own() && track_of(stream.id) == Track::video)
       (stream.guest ? stream.guests_limit : limit_) = judge_reports(now, stream);
@@ -225,7 +227,8 @@ RateReport FairRates::own_report(Instant at_source, const StreamRoute& stream, R
 
 RateLimit FairRates::judge_reports(Instant now, const StreamRoute& camera) {
   const Mesh& mesh = context_.mesh;
-  RateLimit limit{.own = camera.own_trunk_rate, .typical = typical_rate(camera)};
+  RateLimit limit{
+      .own = camera.own_trunk_rate, .typical = typical_rate(camera), .slowed_by = camera.slowed_by};
   std::vector<RateReport> reports;
   for (const Subscriber& subscriber : camera.subscribers) {
     reports.insert(reports.end(), subscriber.terms.reports.begin(), subscriber.terms.reports.end());
@@ -287,7 +290,12 @@ std::optional<double> FairRates::room() const {
       rooms.push_back(context_.ration *
                       load_ratio(std::max(*told, least_at_relays_.value_or(Rate{})), stream.following));
   }
-  return median(std::move(rooms));
+  const std::optional<double> at_relays = median(std::move(rooms));
+  const double shortage = context_.own_load.shortage();
+  if (context_.cameras_slowed_by < Slowdown::kMostSteps || shortage == 0) return at_relays;
+  // A wait grows faster than the work that causes it.
+  const double at_processor = context_.ration / std::sqrt(shortage);
+  return std::min(at_relays.value_or(at_processor), at_processor);
 }
 
 }  // namespace tidemesh

@@ -159,7 +159,7 @@ class Decoder {
 void fields(auto& code, Is<Subscribe> auto& m) {
   each(code, m.stream, m.trunk, m.cut_off, m.bridge, m.dependents, m.onward, m.first_ask, m.last_ask,
        m.clock_doubt, m.guarded_within, m.to_wards, m.layers, m.resume_at, m.limit, m.trunk_rate,
-       m.typical_rate, m.persistence, m.spare_rate);
+       m.typical_rate, m.persistence, m.spare_rate, m.viewers.wait_ms, m.viewers.missed);
   code.factor(m.loss_weight);
   code.list(m.reports, kMaxRateReports);
   code.list(m.quotes, kMaxQuotes);
@@ -180,7 +180,7 @@ void fields(auto& code, Is<KeyRequest> auto& m) { code(m.stream); }
 void fields(auto& code, Is<Feed> auto& m) {
   each(code, m.stream, m.live, m.refused, m.crossed, m.bridge, m.handover, m.standby, m.clock, m.hidden_queue,
        m.age, m.length, m.following, m.aim, m.range.min, m.range.max, m.fair_rate, m.trunk_rate, m.quote,
-       m.entry, m.deputy, m.next_frame, m.newest_age);
+       m.entry, m.deputy, m.next_frame, m.newest_age, m.slowed_by);
   if (track_of(m.stream) == Track::speech) code(m.spoken);
   code.factor(m.symbol_price);
   code.list(m.path, kMaxPathLength);

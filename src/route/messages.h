@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "control/shedder.h"
+#include "control/slowdown.h"
 #include "mesh/peer.h"
 #include "receive/limits.h"
 
@@ -61,6 +62,7 @@ struct Subscribe {
   Rate trunk_rate;  // the camera rate that my own uplink can bear on its trunks; zero if I serve none
   Rate typical_rate;  // the camera rate that the one in the middle of my dependents can bear; zero for no
                       // limit
+  ViewerLoad viewers;               // the medians of theirs
   std::vector<RateReport> reports;  // the lowest of theirs
   std::vector<Quote> quotes;        // mine, and a public subscriber's
   float persistence = 0;  // the chance that one of your datagrams to me is lost if the one before was
@@ -102,6 +104,7 @@ struct Feed {
   std::vector<Sibling> siblings;  // for gateways and standbys
   Rate following;                 // the target that the source's encoder is following
   Rate aim;                       // and the one that it could have if load were even
+  uint8_t slowed_by = 0;          // the steps that it has taken for its viewers' processors: see Slowdown
   RateRange range;                // within which that moves
   Rate fair_rate;                 // the camera rate that my relays can bear; zero for no limit
   Rate trunk_rate;                // and that the trunks between the source and you can; zero for no limit

@@ -7,6 +7,7 @@
 #include "base/algorithms.h"
 #include "base/ramp.h"
 #include "control/price.h"
+#include "control/slowdown.h"
 #include "control/spare_allowance.h"
 #include "control/target.h"
 #include "route/messages.h"
@@ -215,6 +216,9 @@ struct StreamRoute {
   std::optional<Rate> bearable;        // by this node as a viewer
   std::vector<RateReport> reports;     // this and the next are as in Subscribe
   std::optional<Rate> typical_rate;
+  ViewerLoad viewers;     // as in Subscribe
+  Slowdown slowdown;      // if it is this node's own
+  uint8_t slowed_by = 0;  // as in Feed
   CopyCount copies;
   SpokenCount spoken;
 

@@ -35,6 +35,16 @@ FrameNumber resume_at(Instant now, const StreamRoute& stream) {
   return !stream.feeding() && now - stream.pushed_at < kResumeWithin ? stream.next_frame : 0;
 }
 
+// A stream comes twice while it moves, and spares take half a second to give way. One at a time may always.
+bool has_room_to_double(const RouteContext& context, const StreamRoute& stream) {
+  Rate doubled;
+  for (const StreamRoute& other : context.streams) {
+    if (other.previous && other.previous->live()) doubled = doubled + other.rate;
+  }
+  return stream.previous || !is_picture(stream.id) || doubled == Rate{} ||
+         context.downlink.has_room_for((doubled + stream.rate) * 2);
+}
+
 }  // namespace
 
 void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
@@ -79,6 +89,7 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
     upstream->live_at = now;
     stream->following = feed.following;
     stream->aim = feed.aim;
+    stream->slowed_by = feed.slowed_by;
     stream->spoken.note(now, feed.spoken, now + context_.deadline);
     stream->range = feed.range;
     stream->clock.learn(now, feed.clock + context_.mesh.clock_from(from, feed.hidden_queue));
@@ -139,7 +150,9 @@ Cause Subscriptions::cause_of_leaving(const StreamRoute& stream) const {
   return stream.avoids(upstream.peer) || !watchdog_.prompt(upstream.peer) ? Cause::escape : Cause::reroute;
 }
 
-void Subscriptions::change(Instant now, StreamRoute& stream, const Choice& choice, Grant) {
+void Subscriptions::change(Instant now, StreamRoute& stream, const Choice& choice, Grant grant) {
+  const bool can_wait = grant.cause() == Cause::move || grant.cause() == Cause::escape;
+  if (can_wait && !has_room_to_double(context_, stream)) return;
   ++context_.counters.route_changes;
   take_from(now, stream, choice);
 }
@@ -254,6 +267,7 @@ void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& 
                   .limit = static_cast<float>(upstream.live() || !stream.feeding() ? 0 : upstream.limit),
                   .trunk_rate = stream.own_trunk_rate.value_or(Rate{}),
                   .typical_rate = stream.typical_rate.value_or(Rate{}),
+                  .viewers = stream.viewers,
                   .reports = stream.reports,
                   .quotes = stream.quotes_to_pass_up,
                   .persistence = context_.mesh.link(upstream.peer).persistence_in};

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <utility>
-
 namespace tidemesh {
 namespace {
 
@@ -80,29 +78,35 @@ TEST_F(CpuLimitTest, AFullMachineCutsTheOfferThoughNoWaitIsLong) {
   EXPECT_LT(upload(), kAskedOfIt * 0.8);
 
   run_waiting(8s, 1ms);
-  EXPECT_TRUE(limit.swamped());
-  run_waiting(15s, 1ms);
+  EXPECT_FALSE(limit.swamped());
   EXPECT_FALSE(limit.ceiling());
 }
 
-// Where many share a machine, nothing warns of the edge, and the load follows the offer seconds later.
-TEST_F(CpuLimitTest, ALoadThatWasTooMuchTwiceIsNotTriedAgainForMinutes) {
-  int overrun_for = 0;
-  int spells = 0;
-  const auto wait = [&] {
-    if (upload() > kAskedOfIt * 0.8) spells += std::exchange(overrun_for, 30) == 0;
-    if (overrun_for > 0 && overrun_for--) limit.on_overrun();
-    return 3ms;
-  };
-  run(60s, wait);
-  const Rate settled = upload();
-  run(240s, wait);
-  EXPECT_EQ(spells, 2);
-  EXPECT_EQ(upload(), settled);
-  EXPECT_GT(upload(), kAskedOfIt * 0.6);
-
-  run_waiting(120s, 1ms);
+TEST_F(CpuLimitTest, ANodeWhoseNeighboursAreAsLateKeepsItsOfferAndHasParityAgainSoonAfter) {
+  run(30s, [&] {
+    limit.on_overrun();
+    limit.on_shared_shortage(1);
+    return 15ms;
+  });
   EXPECT_FALSE(limit.ceiling());
+  EXPECT_EQ(limit.stall(), 0ms);
+  EXPECT_GT(limit.wait_ms(), 9);
+  EXPECT_EQ(limit.pressure(), 1);
+
+  limit.on_shared_shortage(0);
+  run_waiting(9s, 1ms);
+  EXPECT_LT(limit.wait_ms(), 1.1);
+  EXPECT_EQ(limit.pressure(), 0);
+  EXPECT_FALSE(limit.swamped());
+}
+
+TEST_F(CpuLimitTest, ACeilingIsGoneWithinTenSecondsHoweverOftenTheNodeWasLate) {
+  for (int spell = 0; spell < 4; ++spell) {
+    run_waiting(10s, 20ms);
+    EXPECT_TRUE(limit.ceiling());
+    run_waiting(10s, 1ms);
+    EXPECT_FALSE(limit.ceiling());
+  }
 }
 
 TEST_F(CpuLimitTest, ANodeThatIsLateWhateverItSendsStillOffersSomething) {

@@ -66,6 +66,41 @@ TEST(Publisher, SaysOnceThatAFeedHasTooFewKeyFrames) {
   EXPECT_THAT(warnings_with_key_frames_every(100), testing::MatchesRegex("[^\n]*no key frame[^\n]*\n"));
 }
 
+TEST(Publisher, LeavesOutFramesThatNothingNeedsWhileTheFrameRateIsLimited) {
+  int ends[2];
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends), 0);
+  const Fd node{ends[1]};
+  Client client{Fd{ends[0]}, [] { return Instant{100s}; }};
+  Publisher publisher{client};
+  ASSERT_TRUE(publisher.turn_on(Track::video, Codec::vp8, Rate::from_kbps(400)));
+  const auto tell = [&](const api::Notice& notice) {
+    Bytes bytes;
+    api::encode(notice, bytes);
+    EXPECT_EQ(write(node.get(), bytes.data(), bytes.size()), std::ssize(bytes));
+  };
+  const auto references_sent_under = [&](FrameRateLimit limit) {
+    tell(limit);
+    EXPECT_TRUE(publisher.wait({}, kLongAgo));
+    for (const Role role : {Role::key, Role::disposable, Role::reference}) {
+      tell(api::Published{});
+      publisher.publish(Track::video, {Bytes(40), role, 0s});
+    }
+    Bytes bytes(1000);
+    bytes.resize(static_cast<size_t>(read(node.get(), bytes.data(), bytes.size())));
+    api::Splitter requests{api::kMaxRequestBytes};
+    requests.append(bytes);
+    std::vector<int> references;
+    while (const auto message = requests.next()) {
+      const api::Request request = api::decode_request(*message).value();
+      if (const auto* sent = std::get_if<api::Publish>(&request))
+        references.push_back(sent->info.refers_back);
+    }
+    return references;
+  };
+  EXPECT_THAT(references_sent_under({15}), testing::ElementsAre(0, 1));
+  EXPECT_THAT(references_sent_under({}), testing::ElementsAre(0, 1, 2));
+}
+
 TEST(Publisher, FramesAreDatedRightlyAfterTheNodeHasKeptOneWaiting) {
   int ends[2];
   ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends), 0);

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Layers } from "../src/capture/layers";
 import { CaptureClock } from "../src/capture/read_track";
-import { Overspend } from "../src/capture/video_plan";
+import { Overspend, Thinner } from "../src/capture/video_plan";
 import { VoiceGate } from "../src/capture/voice_gate";
 import { Chat, MOST_KEPT } from "../src/chat";
 import { splitLinks } from "../src/text";
@@ -147,6 +147,14 @@ test("an encoder that makes double its target is held to it", () => {
     (i) => !overspend.tooMuch(i * 40) && (overspend.spend(2000, 200, i * 40), true),
   );
   assert.ok(Math.abs((sent.length * 2000 * 8) / 10_000 - 200) < 15);
+});
+
+test("a limit on frames a second is met by uneven pictures too", () => {
+  for (const perSecond of [20, 15, 10, 5]) {
+    const thinner = new Thinner();
+    const kept = range(300).filter((i) => thinner.keeps((i * 100) / 3 + ((i * 7) % 9), perSecond));
+    assert.ok(Math.abs(kept.length - 10 * perSecond) <= 2, `${kept.length} in 10 s, at ${perSecond}`);
+  }
 });
 
 test("H.264 is named by its own parameter set", () => {

@@ -37,6 +37,8 @@ export class OwnMedia {
   /** When the target last began or ceased to be zero, or the camera was changed. */
   private changedAt = 0;
   private video: VideoSender | null = null;
+  /** As the node last set it. It lapses with the target. */
+  private frameRateLimit = 0;
   /** It is sending, or has been and is changing device: to tell the node of that gap would cost the place. */
   private hasCamera = false;
   private readonly layers = { video: new Layers(), thumbnail: new Layers() };
@@ -53,6 +55,10 @@ export class OwnMedia {
     this.screen.changed.listen(() => this.followScreen());
     this.microphone.changed.listen(() => this.followMicrophone());
     node.target.listen((kbps) => this.setTarget(kbps));
+    node.frameRateLimit.listen((perSecond) => {
+      this.frameRateLimit = perSecond;
+      this.video?.limitFrameRate(perSecond);
+    });
     node.keyFrameWanted.listen((size) => {
       this.video?.requestKeyFrame(size);
       if (size === "video") this.sharing?.repeat();
@@ -186,7 +192,9 @@ export class OwnMedia {
     const target = this.showing ? kbps : null;
     if (Math.sign(target ?? -1) !== Math.sign(this.targetKbps ?? -1)) this.changedAt = performance.now();
     this.targetKbps = target;
+    if (target === null) this.frameRateLimit = 0;
     this.video?.setTarget(this.shares.camera);
+    this.video?.limitFrameRate(this.frameRateLimit);
     this.sharing?.setTarget(this.shares.screen);
   }
 }

@@ -18,7 +18,8 @@ export class PictureEncoder {
 
   constructor(
     private readonly size: Size,
-    private readonly fps: number,
+    /** How many pictures it is given a second, and so how it divides its target. */
+    public fps: number,
     private readonly layers: Layers,
     private readonly send: (frame: OwnFrame) => void,
   ) {}
@@ -67,7 +68,7 @@ export class PictureEncoder {
     const bitrate = Math.round(this.targetKbps) * 1000;
     const resized = width !== this.config?.width || height !== this.config.height;
     if (resized) this.requestKeyFrame();
-    if (resized || bitrate !== this.config?.bitrate) {
+    if (resized || bitrate !== this.config?.bitrate || this.fps !== this.config.framerate) {
       this.config = {
         codec: "vp8",
         width,

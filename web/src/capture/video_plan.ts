@@ -30,6 +30,18 @@ export function fit(width: number, height: number, pixels: number): { width: num
   return { width: even(width), height: even(height) };
 }
 
+/** Leaves pictures out, so that no more than so many a second are kept. They come unevenly. */
+export class Thinner {
+  private due = -Infinity;
+
+  keeps(capturedAt: number, perSecond: number): boolean {
+    const gapMs = 1000 / perSecond;
+    if (capturedAt < this.due - 500 / FPS) return false;
+    this.due = Math.max(this.due, capturedAt - gapMs / 2) + gapMs;
+    return true;
+  }
+}
+
 const MAX_DEBT_MS = 500;
 
 /** Counts what an encoder makes beyond its target. Skipping pictures before it repays that without harm. */

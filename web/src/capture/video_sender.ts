@@ -2,17 +2,14 @@ import type { OwnFrame, Size } from "../node/model";
 import type { Layers } from "./layers";
 import { PictureEncoder } from "./picture_encoder";
 import { readPictures } from "./read_track";
-import { FPS, PIXELS, THUMBNAIL, wantsReduced } from "./video_plan";
-
-// Pictures come unevenly, so one that is a little early for the thumbnail is taken all the same.
-const THUMBNAIL_GAP_MS = 0.8 * (1000 / THUMBNAIL.fps);
+import { FPS, PIXELS, Thinner, THUMBNAIL, wantsReduced } from "./video_plan";
 
 /** Sends a camera in two sizes: its video at the node's target, and its thumbnail at a steady rate. */
 export class VideoSender {
   private readonly stopped = new AbortController();
   private readonly encoders: Record<Size, PictureEncoder>;
+  private readonly thinners = { video: new Thinner(), thumbnail: new Thinner() };
   private reduced = false;
-  private thumbnailAt = -Infinity;
 
   constructor(track: MediaStreamTrack, layers: Record<Size, Layers>, send: (frame: OwnFrame) => void) {
     this.encoders = {
@@ -29,6 +26,13 @@ export class VideoSender {
     this.encoders.thumbnail.setTarget(kbps > 0 ? THUMBNAIL.kbps : 0, THUMBNAIL.pixels);
   }
 
+  /** Zero lifts the limit. The thumbnail keeps its share of the pictures. */
+  limitFrameRate(perSecond: number): void {
+    const share = perSecond > 0 ? Math.min(1, perSecond / FPS) : 1;
+    this.encoders.video.fps = FPS * share;
+    this.encoders.thumbnail.fps = THUMBNAIL.fps * share;
+  }
+
   requestKeyFrame(size: Size): void {
     this.encoders[size].requestKeyFrame();
   }
@@ -39,9 +43,10 @@ export class VideoSender {
   }
 
   private take(picture: VideoFrame, capturedAt: number): void {
-    this.encoders.video.take(picture, capturedAt);
-    if (capturedAt - this.thumbnailAt < THUMBNAIL_GAP_MS) return;
-    this.thumbnailAt = capturedAt;
-    this.encoders.thumbnail.take(picture, capturedAt);
+    for (const size of ["video", "thumbnail"] as const) {
+      const encoder = this.encoders[size];
+      if (encoder.fps >= FPS || this.thinners[size].keeps(capturedAt, encoder.fps))
+        encoder.take(picture, capturedAt);
+    }
   }
 }

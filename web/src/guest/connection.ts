@@ -209,7 +209,8 @@ export class GuestConnection extends Connection {
       case "sourceKey":
         return this.inbox.addKey(told.source, told.key);
       case "target":
-        return this.target.raise(told.kbps);
+        this.target.raise(told.kbps);
+        return this.frameRateLimit.raise(told.perSecond);
       case "keyWanted":
         return this.keyFrameWanted.raise(told.size);
       case "receipt":

@@ -92,7 +92,7 @@ export type Told =
   | { type: "version"; version: number }
   | { type: "answer"; verdict: (typeof VERDICTS)[number] }
   | { type: "media"; message: Bytes }
-  | { type: "target"; kbps: number }
+  | { type: "target"; kbps: number; perSecond: number }
   | { type: "keyWanted"; size: Size }
   | { type: "company"; company: Company }
   | { type: "proof"; signature: Bytes }
@@ -134,7 +134,7 @@ export function readTold(bytes: Bytes): Told | null {
     case 3:
       return { type: "media", message: from.bytes() as Bytes };
     case 4:
-      return { type: "target", kbps: from.u32() };
+      return { type: "target", kbps: from.u32(), perSecond: from.u8() };
     case 5:
       return { type: "keyWanted", size: from.u8() === 0 ? "video" : "thumbnail" };
     case 6:

@@ -28,6 +28,8 @@ export abstract class Connection {
   readonly heard = new Signal();
   readonly frame = new Signal<Frame>();
   readonly target = new Signal<number>();
+  /** The most frames a second that the camera should send. Zero: no limit. */
+  readonly frameRateLimit = new Signal<number>();
   readonly keyFrameWanted = new Signal<Size>();
   readonly trackRefused = new Signal();
   readonly members = new Signal<Member[]>();
@@ -102,6 +104,8 @@ export abstract class Connection {
     switch (notice.type) {
       case "target":
         return this.target.raise(notice.kbps);
+      case "frameRateLimit":
+        return this.frameRateLimit.raise(notice.perSecond);
       case "keyFrameWanted":
         return this.keyFrameWanted.raise(notice.size);
       case "membersChanged":

@@ -72,6 +72,7 @@ export type Notice =
   | { type: "refused"; request: number; reason: string }
   | { type: "frame"; frame: Frame }
   | { type: "target"; kbps: number }
+  | { type: "frameRateLimit"; perSecond: number }
   | { type: "keyFrameWanted"; size: Size }
   | { type: "membersChanged" | "done" }
   | { type: "members"; members: Member[] }
@@ -162,6 +163,8 @@ function readNotice(from: Reader): Notice | null {
       return { type: "attendance", text: from.text() };
     case 17:
       return { type: "keyFrameWanted", size: "thumbnail" };
+    case 18:
+      return { type: "frameRateLimit", perSecond: from.u8() };
     default:
       // That includes `missed`: a frame names its reference, which tells a player more.
       return null;
