@@ -91,6 +91,16 @@ TEST_F(TheChat, ShowsAMessageThatNobodyHasAsMissing) {
   EXPECT_THAT(ada->view(now).chat_missed, IsEmpty());
 }
 
+TEST_F(TheChat, KeepsNoLatecomerWaitingForAMessageThatNobodyHas) {
+  Machine& ada = add_strong();
+  for (const uint64_t number : {0, 2}) give(ada.run->meeting, post(kCy, number, "report"));
+  run_for(70s);
+  Machine& late = add_strong();
+  run_for(5s);
+  EXPECT_TRUE(late->is_complete(Section::chat, now));
+  EXPECT_THAT(late->view(now).chat_missed, ElementsAre(kCy.id()));
+}
+
 // A host's real guests and a flooder's keys write the same entries, so only the chair's order tells them
 // apart.
 struct AHostsGuests : TheChat {

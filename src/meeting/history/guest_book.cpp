@@ -12,7 +12,7 @@ constexpr Duration kGuestsGoWithin = 15s;
 // What a host reads this soon after it wakes may have waited in its socket.
 constexpr Duration kBacklogLasts = 2s;
 constexpr Duration kLongestLapse = 4s;
-// At 5,000 people a batch fills for 1 s, and all have it 2.8 s later. At 2.5 s it saved no bytes.
+// At 5,000 people a batch fills for 1 s, and all have it 2.1 s later. At 2.5 s it saved no bytes.
 constexpr Duration kFillingPerPerson = 200us;
 // The batches come out of this node's quota, and anybody with the link can come and go all day.
 constexpr Duration kSpacing = 5s;

@@ -216,11 +216,12 @@ void History::review_gaps(Instant now) {
   std::map<PeerId, Instant> earlier = std::exchange(gaps_since_, {});
   std::vector<PeerId> lasting;
   bool has_fresh_gap = false;
+  const bool had_caught_up = std::exchange(had_chat_, fetcher(Section::chat).has_caught_up()) && had_chat_;
   for (const PeerId& author : transcript_.authors_with_gaps()) {
     const Instant since = gaps_since_[author] = earlier.try_emplace(author, now).first->second;
     has_fresh_gap |= now >= since + kOvertakenFor && now < since + kGapsAreAwaitedFor;
     // What is still lacking when it has caught up, nobody has.
-    if (!fetcher(Section::chat).has_caught_up()) gaps_since_[author] = kLongAgo;
+    if (!had_caught_up) gaps_since_[author] = kLongAgo;
     if (now >= since + kGapsFillWithin && fetcher(Section::chat).is_complete()) lasting.push_back(author);
   }
   if (has_fresh_gap && now >= awaiting_since_ + kGapsCountOnceIn) awaiting_since_ = now;

@@ -90,6 +90,7 @@ class History {
   std::optional<uint64_t> absences_;
   Instant skipped_at_ = kLongAgo;
   Instant awaiting_since_ = kLongAgo;
+  bool had_chat_ = false;  // it had caught up with that when it last looked for gaps
   bool awaits_gap_ = false;
   std::map<PeerId, Instant> gaps_since_;
   std::vector<PeerId> lasting_gaps_;
