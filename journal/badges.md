@@ -54,6 +54,10 @@ The first rule was that a missing page admits nobody new, while a node went on s
 A guest got past a lock by reloading a first tab after leaving in a second. Its goodbye ended only that tab's own stay, and was sent once, to a host that took it only from a guest who had arrived. So a *Leave* with no host, or a closed tab, ended nothing either.
 A goodbye now takes a new number from the browser's store, is kept there, and goes ahead of each arrival. One who clears that store loses the key with it.
 
+## An issuer whose clock was slow
+
+One that had missed a lock, and had restarted since, let a stranger in by its slow date. Once it learns how slow it is, it now withdraws the badges that this error would move past the closing, as a doubt. To date them afresh was rejected on paper: if the clock has only just gone wrong, last month's badges would become today's, and pass the next lock.
+
 ## Not done
 
-A newcomer still fetches every roll and certificate before it plays, and a roll is drawn up on the thread that carries media.
+A newcomer still fetches every roll and certificate before it plays, and a roll is drawn up on the thread that carries media. To play sooner it would take all whose page or certificate has yet to come for outsiders, sources among them. So each link would have to show its own credential first. That was not tried.

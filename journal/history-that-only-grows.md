@@ -64,6 +64,7 @@ A visit takes longer now. How much of that is the handover, and how much the his
 
 ## Left
 
+- The log and the history still have a comparison each, and share only their limits. A walk needs a set that only grows, and the log's entries replace each other. No merge was tried.
 - Every member fetches every visit of every day: about 45 MB after 30 calls of 5,000. Who fetches can change without a change of format.
 - Quotas last as long as the meeting, and a key that two members have served has its own. Through an open door a flooder can still fill the disks, until a chair closes it.
 - The simulator has no file for the history, so it holds every entry in memory.

@@ -33,8 +33,17 @@ A node that came back from a power cut with a backup published the note in it, a
 | **One batch that is the visit, the name and the count, announced by its id** | 755, of which a third is badges | Measured: 1,000 guests at 50 a second on 20 hosts, in virtual time. All had all 2.5 s after the last came. |
 
 So batching was the smaller part. At 50 arrivals a second a host seldom has two to put in one batch. What paid was to send ids instead of entries, and to write one entry instead of four.
-**With 4,900 guests on 100 hosts it missed both aims:** 1,025 bytes against 1,000, and 6.6 s until every node had every name, against 5. Before, the median member had 2,025 of 5,000 after 18 s, though that was in the simulator, with 500 members and media.
-A batch fills for 2.5 s at that size, so a shorter filling is the first thing to try. That run takes a quarter of an hour, and was made once.
+With 4,900 guests on 100 hosts it first missed both aims, which were 1,000 bytes and 5 s until every node has every name. Before, the median member had 2,025 of 5,000 after 18 s, though that was in the simulator, with 500 members and media. One run of each, in virtual time:
+
+| a batch of seats fills for | guests are badged | bytes | all listed after |
+| --- | --- | --- | --- |
+| 2.5 s | within 2 s | 1,175 | 6.2 s |
+| 1 s | within 2 s | 1,171 | 3.8 s |
+| 2.5 s | within 25 s | 798 | 5.6 s |
+| **1 s** | **within 25 s** | **796** | **3.1 s** |
+
+The first row had been 1,025 bytes and 6.6 s on earlier code; the rise was not traced. The guess that badges were a third was wrong at this size. They were 620 bytes: each guest made a new version of its host's entry, too many to push, so comparisons had to find them.
+A lock in a rush would now call for a late badge from every host at once, so a fresh seat at a rooted host stands in on the roll. With many more hosts the batches are smaller, and the gain will be too.
 
 The guest's signature stays in the batch, at 64 of its 130 bytes. Without it any host could list an absent key, with the name that a chair has vouched for.
 
