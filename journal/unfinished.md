@@ -4,8 +4,6 @@ Each is in the history with its own journal entries and figures.
 
 | design | commit | why it is not in use |
 | --- | --- | --- |
-| A record that does not rest on dates: orders that name what they replace, badges, chat that stays on disk, observed attendance | 76dfa4d9 | A chair who dies between a closing and its roll splits the meeting's view. A guest with two tabs got past a lock. Twelve of about 720 fresh drawn seeds failed. |
-| A new media key for each source at a removal | d4cf8456 | It rests on that record. |
 | Each receiver deals out its downlink to its senders | b13f8d4d; with later mends, f723c714 | See below. |
 | A shortage costs rate, then frames a second | e0706c07 | Its last form was never built. An earlier one played 99.2% with 38 real nodes on cores that carry 25, but its rates swung with 31. |
 
