@@ -147,10 +147,11 @@ bool Choice::is_stranded(const Line& line) const {
   return line.lacking && line.reached < kStrandedBelow * most_reached_;
 }
 
-// A guest that is in keeps one other. One that is not keeps two that have room, or one to be refused by.
+// A guest that only watches keeps one other. Any other keeps two that have room, or one to be refused by.
 void Choice::prune() {
   std::vector<Line*> kept = candidates();
-  kept.resize(std::min<size_t>(kept.size(), !host_ && kept.size() > 1 && kept[1]->has_room() ? 2 : 1));
+  kept.resize(std::min<size_t>(
+      kept.size(), (!host_ || situation_.is_sending) && kept.size() > 1 && kept[1]->has_room() ? 2 : 1));
   for (Line* line : others()) {
     if (std::ranges::count(kept, line) == 0 && !line->is_needed) close(*line);
   }

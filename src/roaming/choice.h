@@ -102,6 +102,7 @@ class Choice {
   Instant wait_until_ = kNever;
   Instant referred_at_ = kLongAgo;
   Instant nearer_since_ = kNever;
+  int referrals_taken_ = 0;  // in quick succession
   int moves_for_distance_ = 0;
 
   uint32_t most_reached_ = 0;

@@ -18,6 +18,8 @@ class DoorBook {
     Instant referred_at = kLongAgo;
     std::optional<Duration> rtt;
     bool distrusted = false;
+
+    bool has_had_room() const { return rtt && cost != kNoRoom && !distrusted; }
   };
 
   Known& learn(const Door& door, Duration cost);

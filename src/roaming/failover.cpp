@@ -12,10 +12,9 @@ constexpr Duration kQuiet = 50ms;
 constexpr Duration kHurryFor = 700ms;
 // For a host whose frames still come, but that does not hear the guest.
 constexpr Duration kDeafAfter = 500ms;
-// Patience doubles when a host turns out to have been alive, so that guests do not stampede between busy
-// nodes.
-constexpr Duration kMostPatience = 500ms;
-constexpr Duration kPatienceLasts = 60s;
+// Patience grows when a host turns out to have been alive: it was busy, or TCP was waiting to send again.
+constexpr Duration kMostPatience = 1s;
+constexpr Duration kPatienceLasts = 120s;
 // A new host has fetched the streams by then.
 constexpr Duration kOverlap = 1500ms;
 // After a change of address, the host's line may come back this much later than the standby's.
@@ -38,19 +37,27 @@ bool Choice::needs_new_lines() const {
 bool Choice::has_outlived_host(Instant now, const Line& standby) const {
   if (host_->is_alive() || standby.overdue > 0) return false;
   if (situation_.is_sending && now < standby.alive_since + kWaitForRestart) return false;
-  if (is_host_silent()) return standby.answered_at - host_->received_at > patience_ / 2;
-  return now - host_->answered_at > kDeafAfter && standby.answered_at - host_->answered_at > kDeafAfter / 2 &&
-         now - standby.alive_since > kDeafAfter / 2;
+  // The worse the standby, the more a mistake would cost.
+  const Duration doubt = std::clamp(standby.least_rtt - host_->least_rtt, Duration{}, patience_);
+  if (is_host_silent())
+    return host_->silence >= patience_ + doubt && standby.answered_at - host_->received_at > patience_ / 2;
+  const Duration deaf_after = std::max(kDeafAfter, patience_);
+  return now - host_->answered_at > deaf_after && standby.answered_at - host_->answered_at > deaf_after / 2 &&
+         now - standby.alive_since > deaf_after / 2;
 }
 
 void Choice::see_former_host_off(Instant now) {
   if (now > moved_at_ + kPatienceLasts) patience_ = least_patience_;
-  if (!former_) return;
-  if (former_->is_alive() && std::exchange(left_for_silence_, false) &&
-      former_->restarted_at < moved_at_ - kRestartEvery)
-    patience_ = std::min(2 * patience_, kMostPatience);
-  if (former_->is_closed() || former_->trust == Reading::Trust::distrusted || now >= moved_at_ + kOverlap)
-    close(*std::exchange(former_, nullptr));
+  if (!former_ ||
+      (!former_->is_closed() && former_->trust != Reading::Trust::distrusted && now < moved_at_ + kOverlap))
+    return;
+  if (left_for_silence_ && former_->received_at > moved_at_ && host_) {
+    // If the standby had to be restarted too, the silence was the guest's own.
+    if (host_->restarted_at < moved_at_ - kRestartEvery) patience_ = std::min(3 * patience_, kMostPatience);
+    // It may go back, by a new line.
+    referred_at_ = door_of(*former_).referred_at = now;
+  }
+  close(*std::exchange(former_, nullptr));
 }
 
 // A restart keeps the line's keys, and so the guest's seat and run. If the old path still works, it costs

@@ -23,6 +23,13 @@ constexpr int kRisesInDoubt = 4;
 // host's own traffic queues on the guest's line, whichever node is the host seems the furthest.
 constexpr Duration kNearerFor = 2s;
 constexpr int kMostDoublings = 16;
+// The move of a guest who sends costs its viewers 300 ms, so it must gain more, and is made once, to the
+// best.
+constexpr Duration kWorthInterrupting = 25ms;
+constexpr Duration kViewersFollowIn = 1s;
+constexpr Duration kDialTakes = 700ms;
+// Prices swing while a crowd arrives. So each referral that follows another within this must gain more.
+constexpr Duration kSettlesIn = 10s;
 
 }  // namespace
 
@@ -71,13 +78,25 @@ void Choice::watch(Instant now, Line* standby) {
 bool Choice::is_worth_moving(Instant now, const Line& other) {
   const Line& host = *host_;
   const bool is_cheaper = will_do(other) && rank(other) >= rank(host) && other.cost() < host.cost();
+  const Duration gain =
+      situation_.is_sending && now > moved_at_ + kViewersFollowIn ? kWorthInterrupting : kWorthMoving;
   const Duration doubt = (host.rtt - host.least_rtt) / kRisesInDoubt;
-  const bool seems_nearer = is_cheaper && other.rtt + kWorthMoving + doubt < host.rtt;
+  const bool seems_nearer = is_cheaper && other.rtt + gain + doubt < host.rtt;
   nearer_since_ = seems_nearer ? std::min(nearer_since_, now) : kNever;
   if (!other.has_defended) return false;
   if (host.trust == Trust::doubted && rank(other) > std::max(rank(host), 1)) return true;
-  if (is_cheaper && now < referred_at_ + kReferralLasts && other.cost() + kWorthMoving < host.cost())
+  const auto is_awaited = [&](const Line& line) {
+    return !line.answers() && !line.is_closed() && now < line.dialled_at + kDialTakes;
+  };
+  if (situation_.is_sending && std::ranges::any_of(lines_, is_awaited) && now < referred_at_ + kDialTakes)
+    return false;
+  // Only the host's round trip has its frames' queue in it, so the least of each is compared.
+  const Duration margin = gain + kWorthMoving * (now < moved_at_ + kSettlesIn ? referrals_taken_ : 0);
+  if (is_cheaper && now < referred_at_ + kReferralLasts &&
+      (!host.price || other.least_rtt + *other.price + margin < host.least_rtt + *host.price)) {
+    referrals_taken_ = now < moved_at_ + kSettlesIn ? referrals_taken_ + 1 : 1;
     return true;
+  }
   const Duration wait = kNearerFor * (1 << std::min(moves_for_distance_, kMostDoublings));
   const bool is_nearer = seems_nearer && (now - nearer_since_ >= wait || other.rtt < host.least_rtt / 2);
   moves_for_distance_ += is_nearer;
@@ -86,6 +105,8 @@ bool Choice::is_worth_moving(Instant now, const Line& other) {
 
 void Choice::move_to(Instant now, Line* line) {
   if (host_) {
+    // If the new host has turned it away, the old one is the likeliest to have room.
+    if (former_ && !line) door_of(*former_).referred_at = now;
     if (former_) close(*former_);
     left_for_silence_ = is_host_silent();
     former_ = host_;

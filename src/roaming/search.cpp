@@ -11,6 +11,7 @@ constexpr size_t kMostLines = 6;
 constexpr size_t kLinesForReferrals = 2;
 constexpr size_t kMostDoors = 200;
 constexpr Duration kDialAgainAfter = 5s;
+constexpr Duration kRedialAfter = 1s;  // for a guest that has lost its host
 constexpr size_t kSlowRounds = 10;
 constexpr size_t kDoorsRounds = 30;
 // A greeting also says through whom its own node is reached now, which a restart needs.
@@ -37,8 +38,13 @@ void Choice::dial_more(Instant now) {
     return !is_beside_host(door.network) && !is_out_of_reach(door) &&
            (door.dialled_at == kLongAgo || door.cost != kNoRoom);
   };
+  const auto is_spare = [&](const Known& door) {
+    return door.has_had_room() && !is_in_use(door) && !is_out_of_reach(door);
+  };
+  // All its viewers would wait while a guest who sends looked for a third node.
+  const int standbys_wanted = situation_.is_sending && std::ranges::any_of(doors_.all(), is_spare) ? 2 : 1;
   const bool has_standby =
-      host_ && tries_left_ == 0 && std::ranges::any_of(answering, stands_by) &&
+      host_ && tries_left_ == 0 && std::ranges::count_if(answering, stands_by) >= standbys_wanted &&
       (std::ranges::any_of(answering, is_apart) || std::ranges::none_of(doors_.all(), may_be_apart));
   if (rounds_ % (has_standby ? kRefreshRounds : kDoorsRounds) == 0) {
     for (const Line& line : lines_) {
@@ -67,10 +73,12 @@ void Choice::dial_more(Instant now) {
 
 std::vector<Choice::Known*> Choice::doors_to_dial(Instant now, bool has_standby, bool is_far) {
   std::vector<Known*> doors;
+  const bool has_lost_host = host_ ? is_host_silent() : moved_at_ != kLongAgo;
   // Now and then it makes sure that they are out of reach: a few members may have gone together.
   const bool tries_all = !has_standby && rounds_ % kDoorsRounds == 0;
   for (Known& door : doors_.all()) {
-    if (now <= door.dialled_at + kDialAgainAfter || is_in_use(door) || (is_out_of_reach(door) && !tries_all))
+    if (now <= door.dialled_at + (has_lost_host && door.has_had_room() ? kRedialAfter : kDialAgainAfter) ||
+        is_in_use(door) || (is_out_of_reach(door) && !tries_all))
       continue;
     if (!has_standby || (door.rtt ? std::max(*door.rtt + kWorthMoving, kFar) < host_->rtt : is_far))
       doors.push_back(&door);
@@ -80,6 +88,10 @@ std::vector<Choice::Known*> Choice::doors_to_dial(Instant now, bool has_standby,
                ? std::tie(a->cost, a->dialled_at, a->id) < std::tie(b->cost, b->dialled_at, b->id)
                : std::tie(a->dialled_at, a->cost, a->id) < std::tie(b->dialled_at, b->cost, b->id);
   });
+  if (has_lost_host) {
+    std::ranges::stable_sort(doors, {},
+                             [](const Known* door) { return door->has_had_room() ? door->cost : kNoRoom; });
+  }
   // Until it has passed a NAT, every second try is one that cannot fail for that.
   for (size_t place = 0; !doors_.passes_nats() && place < std::min(doors.size(), kMostLines); place += 2) {
     const auto from = doors.begin() + static_cast<ptrdiff_t>(place);

@@ -1,5 +1,5 @@
-// Ten guests and all their hosts behind real NATs, at 2% loss and a deadline of 150 ms. The cameras are slight, so
-// that four cores can run ten browsers. Run it with ./isolated.
+// Ten guests and all their hosts behind real NATs, at 2% loss and a deadline of 150 ms. Though the cameras are
+// slight, ten browsers need about seven cores. Run it with ./isolated.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
