@@ -96,7 +96,8 @@ std::vector<Bytes> seeds() {
   }
   for (const guest::Request& request : std::initializer_list<guest::Request>{
            guest::Hello{}, guest::Ping{}, guest::Arrive{}, guest::Submit{}, guest::Publish{},
-           guest::Challenge{}, guest::Inquire{}, guest::Depart{}})
+           guest::Challenge{}, guest::Inquire{}, guest::Depart{}, guest::LanePing{},
+           guest::Symbol{stripe::Sender{}.cut(guest::encode(guest::Publish{}), 0).front()}})
     add(message, guest::encode(request));
   add(arrive_again, {});
   return {script};

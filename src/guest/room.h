@@ -24,9 +24,6 @@ struct Demand {
 // Of one of those seats. Nothing if there is no room even for their speech.
 std::optional<Duration> price_of(const Demand& demand, Rate room, Duration deadline);
 
-// A guest takes the host where this is least. web/src/guest/hosts.ts does the same.
-inline Duration cost_of(Duration rtt, Duration price) { return rtt + price; }
-
 // What one guest's downlink carries. Random loss does not lower it; a queue or heavy loss does.
 class Downlink {
  public:

@@ -41,7 +41,7 @@ void Guests::bear_witness(Instant now, GuestId id, Guest& guest, const PeerId& a
   Word word{about, shut_out};
   if (meeting_.standing(about) == meeting::Standing::admitted)
     word.verdict = meeting_.standing(now) == meeting::Standing::catching_up ? cannot_tell : admitted;
-  if (word.verdict != shut_out && about != context_.mesh.self().id)
+  if (guest.is_outdated || (word.verdict != shut_out && about != context_.mesh.self().id))
     return outbox_.push_back({id, word, now + 1s, true});
 
   for (const meeting::Entry* entry :

@@ -45,7 +45,10 @@ Bytes GuestSession::poll(Instant now) {
   if (!guest && (follower_ || is_outdated) && now >= lobby_at_ && node_.guests().is_in_lobby(id_)) {
     lobby_at_ = now + kLobbySpacing;
     meeting::View lobby = meeting.lobby();
-    if (is_outdated) lobby.title = kOutdatedTitle;
+    if (is_outdated) {
+      lobby.title = kOutdatedTitle;
+      told_.clear();  // it listens only once it has chosen a host, and does not say when
+    }
     tell(api::MeetingState{view_to_json(lobby)}, out);
   }
   if (!guest) return out;
