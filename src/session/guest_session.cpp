@@ -14,6 +14,8 @@ constexpr Duration kLongestBurst = 4s;  // the people of a meeting of a thousand
 constexpr size_t kUnsentBytesPerByte = 16;
 // A guest who is this far behind is told nothing new.
 constexpr size_t kBehindBytes = 16 << 10;
+// A long list changes for all of a host's guests together, and sent at once it filled the uplink for 0.3 s.
+constexpr size_t kMostBytesAtOnce = 5 * webrtc::kMaxFragmentBytes;
 // A title is the only text of a host's that every page shows before it is taken in.
 constexpr std::string_view kOutdatedTitle =
     "This page is too old for this meeting. Ask the organiser for the new guests' page.";
@@ -79,13 +81,17 @@ Bytes GuestSession::poll(Instant now) {
 }
 
 void GuestSession::send_news(Instant now, webrtc::Sctp& association) {
-  const Bytes news = association.reliable_bytes() < kBehindBytes ? poll(now) : Bytes{};
+  const bool is_first = members_.empty();
+  if (unsent_.empty() && association.reliable_bytes() < kBehindBytes) unsent_ = poll(now);
+  // A newcomer has no frames yet that could be held up.
+  const size_t due = is_first ? unsent_.size() : std::min(unsent_.size(), kMostBytesAtOnce);
   // In pieces, between which frames can go.
-  for (ByteView rest = news; !rest.empty();) {
+  for (ByteView rest = ByteView{unsent_}.first(due); !rest.empty();) {
     const ByteView piece = rest.first(std::min(rest.size(), webrtc::kMaxFragmentBytes));
     association.send({guest::api_channel, {piece.begin(), piece.end()}});
     rest = rest.subspan(piece.size());
   }
+  unsent_.erase(unsent_.begin(), unsent_.begin() + static_cast<ptrdiff_t>(due));
 }
 
 // Only what lies between the beginning and the end that it shares with the last of its type.

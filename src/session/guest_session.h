@@ -18,6 +18,7 @@ class GuestSession {
   void handle(Instant now, ByteView request);
   // What has changed since the last call, as bytes for the API channel. It keeps to a modest rate.
   Bytes poll(Instant now);
+  // Call it ten times a second.
   void send_news(Instant now, webrtc::Sctp& association);
 
  private:
@@ -29,6 +30,7 @@ class GuestSession {
   std::map<uint8_t, Bytes> told_;      // the last notice of each type
   std::vector<MemberStatus> members_;  // as last told; comparing is far cheaper than writing them out
   std::vector<std::pair<PeerId, FrameNumber>> spoken_;
+  Bytes unsent_;
   Allowance allowance_;
   Instant lobby_at_ = kLongAgo;
   Instant status_at_ = kLongAgo;
