@@ -59,12 +59,15 @@ void Downlink::add(Instant now, const LineReport& report, Duration deadline) {
     if (limit_ > kAmple) limit_.reset();
     return;
   }
+  // Among a few pongs, one that is lost or held up would pass for a full line.
+  const Rate least = least_.value_or(kSpeechAndControl + kOneCamera);
+  if (strained_since_ == kNever && Rate::of(static_cast<double>(bytes), now - since) < least * 0.5) return;
   if (strained_since_ == kNever) strained_since_ = since, strained_bytes_ = 0;
   strained_bytes_ += report.delivered_bytes;
   if (now - strained_since_ < deadline * kStrainInDeadlines) return;
   const Rate carried =
       Rate::of(static_cast<double>(strained_bytes_), now - std::exchange(strained_since_, kNever));
-  limit_ = std::max(carried * kBackOff, least_.value_or(kSpeechAndControl + kOneCamera));
+  limit_ = std::max(carried * kBackOff, least);
 }
 
 }  // namespace tidemesh::guest

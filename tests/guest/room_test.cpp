@@ -41,6 +41,12 @@ TEST(Room, WhatTheModestLeaveGoesToTheOthersEqually) {
   EXPECT_DOUBLE_EQ(fair_share({kbps(5000), kbps(1000)}, kbps(9000)).kbps(), 8000);
 }
 
+TEST(Downlink, IsNotJudgedByAFewPongs) {
+  Downlink downlink;
+  for (Instant now{1000s}; now < Instant{1002s}; now += 100ms) downlink.add(now, {30ms, 40, 40}, kDeadline);
+  EXPECT_FALSE(downlink.limit());
+}
+
 TEST(Downlink, HeedsAQueueButNotRandomLoss) {
   Downlink downlink;
   Instant now{1000s};
