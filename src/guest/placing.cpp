@@ -9,6 +9,8 @@ namespace {
 constexpr Rate kUsualSeat = Rate::from_kbps(2800);
 // A guest's camera leaves its host once for each region that watches.
 constexpr double kCopiesOfACamera = 12;
+// The rest of what a host sends to members moves to other relays as its guests grow.
+constexpr double kRelayingThatStays = 0.3;
 // With fewer cameras than this on, what guests watch says little about what they will.
 constexpr size_t kTellingCameras = 6;
 // Of an open host, for a guest who can reach the others too. It is less than the way to the next town.
@@ -42,7 +44,7 @@ Rate Guests::booking_of(const Guest& guest) const {
 
 // Those who wait or have been removed are sent no media, so they need none of the room.
 Demand Guests::demand_without(const Guest* guest) const {
-  Demand demand;
+  Demand demand{.booked = (context_.uplink.upload() - upload_) * kRelayingThatStays};
   for (const auto& [id, other] : guests_) {
     if (other.seat) demand.speech = std::max(demand.speech, other.seat->speech());
     if (&other == guest || !other.is_here() ||
