@@ -158,7 +158,7 @@ TEST(SimulatedGuests, AllHearAndSeeTheSpeakerWhereThereIsNoRoomForEveryTile) {
       for (const PlayedFrame& frame : call.record.peers[peer].played)
         per_second[track_of(frame.stream)] += frame.at > 15s ? 1.0 / 17 : 0;
       EXPECT_GT(per_second[Track::speech], 0.97 * 50) << start_s;
-      EXPECT_GT(per_second[Track::video] + per_second[Track::thumbnail], 0.9 * 30) << start_s;
+      EXPECT_GT(per_second[Track::video], 0.9 * 30) << start_s;
     }
   }
 }
