@@ -11,7 +11,7 @@ constexpr size_t kFrameOverheadBytes = 180;
 constexpr size_t kBytesPerOverheadByte = 12;
 // Of the deadline. Planning for a guest who is further would only cost the others their time to ask for
 // repair.
-constexpr double kMostLead = 0.5;
+constexpr double kMostLead = 0.6;
 // A batch, and the queue behind the other guests' copies.
 constexpr Duration kTimeInHost = 10ms;
 constexpr Duration kNamingSpan = 1s;
