@@ -3,9 +3,6 @@ find_package(Threads REQUIRED)
 find_package(fmt REQUIRED)
 find_package(OpenSSL REQUIRED COMPONENTS Crypto SSL)
 find_library(IPSEC_MB IPSec_MB)  # optional: see wire/gcm.h
-if(NOT WIN32)  # see wire/field25519.cpp
-  pkg_check_modules(gmp REQUIRED IMPORTED_TARGET gmp)
-endif()
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 

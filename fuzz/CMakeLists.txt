@@ -16,6 +16,7 @@ function(fuzz_target name mutations)
 endfunction()
 
 fuzz_target(wire 5000 tm_wire)
+fuzz_target(signatures 200 tm_wire)
 fuzz_target(records 20000 tm_keys)
 fuzz_target(timings 2000 tm_mesh)
 fuzz_target(mesh 100 tm_mesh)

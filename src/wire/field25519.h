@@ -1,7 +1,9 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
+#include <cstring>
 
 // Arithmetic modulo 2^255 - 19, in five limbs of 51 bits, as in Bernstein and others, "High-speed
 // high-security signatures". It is for public values only: nothing here hides its timing.
@@ -10,6 +12,7 @@ namespace tidemesh::field25519 {
 using Encoding = std::array<uint8_t, 32>;
 __extension__ using Wide = unsigned __int128;
 inline constexpr uint64_t kLimbMask = (uint64_t{1} << 51) - 1;
+constexpr uint64_t modulus_limb(int limb) { return kLimbMask - (limb == 0 ? 18 : 0); }
 
 // A product has limbs below 2^52. Sums and differences do not carry, and a factor's may be up to 2^54.
 struct Element {
@@ -58,6 +61,19 @@ inline Element operator-(const Element& left, const Element& right) {
 Element inverse(const Element& value);
 // Of a value that has one.
 Element square_root(const Element& value);
+
+inline void read_words(const Encoding& bytes, uint64_t* words) {
+  static_assert(std::endian::native == std::endian::little);
+  std::memcpy(words, bytes.data(), bytes.size());
+}
+
+// Of four words, or four vectors of them.
+template <typename Word>
+[[gnu::always_inline]] inline std::array<Word, 5> limbs_of(const Word* words) {
+  return {words[0] & kLimbMask, (words[0] >> 51 | words[1] << 13) & kLimbMask,
+          (words[1] >> 38 | words[2] << 26) & kLimbMask, (words[2] >> 25 | words[3] << 39) & kLimbMask,
+          words[3] >> 12 & kLimbMask};
+}
 
 // Low byte first. The top bit is ignored, and is written as zero.
 Element decode(const Encoding& bytes);

@@ -80,9 +80,10 @@ TEST(Verifier, AcceptsTheSecondExampleOfRfc8032) {
 
 TEST(Verifier, GivesLibsodiumsVerdictOnGoodSignaturesAndOnEachFlippedBit) {
   Random random{2};
-  for (int key = 0; key < 16; ++key) {
+  const std::vector<curve25519::Sum> sums = curve25519::sums();
+  for (size_t key = 0; key < 16 * sums.size(); ++key) {
     const Identity identity{noise<Seed>(random)};
-    const Verifier verifier{identity.id()};
+    const Verifier verifier{identity.id(), sums[key % sums.size()]};
     for (size_t bit = 0; bit < 8 * sizeof(Signature); bit += 1 + random.below(4)) {
       const Bytes message = noise(random, Bytes(1 + random.below(200)));
       Signature signature = identity.sign(message);
