@@ -12,32 +12,34 @@ constexpr Duration kReceiptPatience = 3s;
 
 }  // namespace
 
-Answer Answer::once_saved(Instant now, MeetingKeeper& keeper, std::string json, const char* unsaved) {
-  Answer answer{std::move(json)};
+ActionReply ActionReply::once_saved(Instant now, MeetingKeeper& keeper, std::string json,
+                                    const char* unsaved) {
+  ActionReply answer{std::move(json)};
   answer.wait_ = Write{&keeper, keeper.ask_for_write(), now, unsaved};
   return answer;
 }
 
-Answer Answer::once_message_is_saved(Instant now, MeetingKeeper& keeper, std::string json,
-                                     meeting::EntryId message) {
-  Answer answer = once_saved(now, keeper, std::move(json),
-                             "the message is on its way, so do not send it again, but nobody has saved it");
+ActionReply ActionReply::once_message_is_saved(Instant now, MeetingKeeper& keeper, std::string json,
+                                               meeting::EntryId message) {
+  ActionReply answer =
+      once_saved(now, keeper, std::move(json),
+                 "the message is on its way, so do not send it again, but nobody has saved it");
   std::get<Write>(answer.wait_).message = message;
   return answer;
 }
 
-Answer Answer::once_orders_are_held(Instant now, meeting::Meeting& meeting) {
-  Answer answer{done_json()};
+ActionReply ActionReply::once_orders_are_held(Instant now, meeting::Meeting& meeting) {
+  ActionReply answer{done_json()};
   answer.wait_ = meeting.order_custody().begin_wait(now);
   return answer;
 }
 
-bool Answer::may_be_overtaken_by_state() const {
+bool ActionReply::may_be_overtaken_by_state() const {
   const auto* write = std::get_if<Write>(&wait_);
   return write && !write->message;
 }
 
-std::optional<Result<>> Answer::Write::poll(Instant now, const meeting::Meeting& meeting) const {
+std::optional<Result<>> ActionReply::Write::poll(Instant now, const meeting::Meeting& meeting) const {
   std::optional<Result<>> saved = keeper->outcome_of(number);
   if (message ? meeting.is_on_a_disk(*message) : saved && *saved) return Result<>{};
   if (saved && *saved)
@@ -48,7 +50,7 @@ std::optional<Result<>> Answer::Write::poll(Instant now, const meeting::Meeting&
   return fail("{}: {}; the node keeps trying while it runs", unsaved, saved->error().message);
 }
 
-std::optional<Answer::Outcome> Answer::poll(Instant now, meeting::Meeting& meeting) {
+std::optional<ActionReply::Outcome> ActionReply::poll(Instant now, meeting::Meeting& meeting) {
   std::optional<Result<>> safe = Result<>{};
   if (const auto* write = std::get_if<Write>(&wait_)) safe = write->poll(now, meeting);
   if (auto* wait = std::get_if<meeting::OrderCustody::Wait>(&wait_)) {

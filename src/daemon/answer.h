@@ -6,7 +6,7 @@
 namespace tidemesh {
 
 // The answer to an action. A confirmation means that it is safe, so `done` may have to wait.
-class Answer {
+class ActionReply {
  public:
   // The JSON of `done`, or a refusal.
   using Outcome = Result<std::string>;
@@ -15,13 +15,13 @@ class Answer {
       "you have been dismissed as a chair meanwhile, so the order may not stand; ask the organiser";
 
   // This gives `done` once all that the node has now is on its disk. `unsaved` says how things stand if not.
-  static Answer once_saved(Instant now, MeetingKeeper& keeper, std::string json, const char* unsaved);
+  static ActionReply once_saved(Instant now, MeetingKeeper& keeper, std::string json, const char* unsaved);
   // Other members' disks will do as well for a message, so that a full one does not end the chat.
-  static Answer once_message_is_saved(Instant now, MeetingKeeper& keeper, std::string json,
-                                      meeting::EntryId message);
+  static ActionReply once_message_is_saved(Instant now, MeetingKeeper& keeper, std::string json,
+                                           meeting::EntryId message);
   // This gives it once another member holds the orders that the node has now.
-  static Answer once_orders_are_held(Instant now, meeting::Meeting& meeting);
-  explicit Answer(Outcome at_once) : outcome_(std::move(at_once)) {}
+  static ActionReply once_orders_are_held(Instant now, meeting::Meeting& meeting);
+  explicit ActionReply(Outcome at_once) : outcome_(std::move(at_once)) {}
 
   // The meeting's state may show what the action did before its answer is given.
   bool may_be_overtaken_by_state() const;

@@ -216,14 +216,14 @@ void ApiSession::report_leaving(const Result<>& outcome) {
 Result<> ApiSession::handle(const api::Act& request) {
   const Result<ActRequest> act = parse_act(request.json);
   answers_.push_back(act ? std::visit([this](const auto& which) { return hub_.act(*this, which); }, *act)
-                         : Answer{tl::unexpected{act.error()}});
+                         : ActionReply{tl::unexpected{act.error()}});
   give_answers();
   return {};
 }
 
 void ApiSession::give_answers() {
   for (; !answers_.empty() && !ended_; answers_.pop_front()) {
-    const std::optional<Answer::Outcome> outcome =
+    const std::optional<ActionReply::Outcome> outcome =
         answers_.front().poll(hub_.host().now(), hub_.node().meeting());
     if (!outcome) return;
     if (*outcome) reply(api::Done{**outcome});

@@ -92,7 +92,7 @@ class ApiSession {
   std::optional<Watch> watch_;  // a client that has sent none is sent no frames, not even speech
   Rate thumbnail_;
   std::optional<MeetingFollower> follower_;
-  std::deque<Answer> answers_;  // to its actions, in order
+  std::deque<ActionReply> answers_;  // to its actions, in order
   std::deque<Instant> invitations_asked_at_;
   HeldFrames held_;
   bool asked_to_leave_ = false;

@@ -96,10 +96,10 @@ class CommandLine {
 
   int run(int argc, char** argv) {
     std::string joined;
-    std::vector<char*> words{argv, argv + argc};
-    if (argc > 1 && argv[1] == std::string_view{"join"}) join_pieces(words, joined);
-    argc = static_cast<int>(words.size());
-    argv = words.data();
+    std::vector<char*> given{argv, argv + argc};
+    if (argc > 1 && argv[1] == std::string_view{"join"}) join_pieces(given, joined);
+    argc = static_cast<int>(given.size());
+    argv = given.data();
     try {
       argc == 1 && kStartsByDoubleClick ? app_.parse("start") : app_.parse(arguments_to_parse(argc, argv));
       if (app_.get_subcommands().empty()) throw CLI::CallForHelp{};

@@ -156,25 +156,26 @@ void Hub::merge_watches() {
   node_.watch(host_.now(), std::move(merged));
 }
 
-Answer Hub::once_saved(Answer::Outcome outcome, const char* unsaved) {
-  if (!outcome || !keeper_) return Answer{std::move(outcome)};
-  return Answer::once_saved(host_.now(), *keeper_, std::move(*outcome), unsaved);
+ActionReply Hub::once_saved(ActionReply::Outcome outcome, const char* unsaved) {
+  if (!outcome || !keeper_) return ActionReply{std::move(outcome)};
+  return ActionReply::once_saved(host_.now(), *keeper_, std::move(*outcome), unsaved);
 }
 
-Answer Hub::act(ApiSession& session, const meeting::Action& action) {
+ActionReply Hub::act(ApiSession& session, const meeting::Action& action) {
   using Verb = meeting::Action::Verb;
   host_.read_date();
   // Its user may have been removed, and would be told that a message is on its way which nobody will get.
   if (const Result<> caught_up = node_.meeting().check_caught_up(host_.now()); !caught_up)
-    return Answer{tl::unexpected{caught_up.error()}};
+    return ActionReply{tl::unexpected{caught_up.error()}};
   if (action.verb == Verb::say || (action.verb == Verb::hand && action.on)) take_part(session);
   const Result<meeting::EntryId> done = node_.meeting().act(host_.now(), action);
-  if (!done) return Answer{tl::unexpected{done.error()}};
+  if (!done) return ActionReply{tl::unexpected{done.error()}};
   // A hand goes down when the node stops, whatever its disk says.
-  if (action.verb == Verb::hand) return Answer{done_json()};
+  if (action.verb == Verb::hand) return ActionReply{done_json()};
   if (action.verb == Verb::say) {
     const std::string json = done_json("id", message_id(*done));
-    return keeper_ ? Answer::once_message_is_saved(host_.now(), *keeper_, json, *done) : Answer{json};
+    return keeper_ ? ActionReply::once_message_is_saved(host_.now(), *keeper_, json, *done)
+                   : ActionReply{json};
   }
   if (action.verb != Verb::new_link)
     return once_saved(done_json(), "the order is in force, but is not saved");
@@ -182,8 +183,8 @@ Answer Hub::act(ApiSession& session, const meeting::Action& action) {
                     "the link is replaced, and `tidemesh invite` prints the new one, but it is not saved");
 }
 
-Answer Hub::act(ApiSession&, SpreadRequest) {
-  return Answer::once_orders_are_held(host_.now(), node_.meeting());
+ActionReply Hub::act(ApiSession&, SpreadRequest) {
+  return ActionReply::once_orders_are_held(host_.now(), node_.meeting());
 }
 
 bool Hub::is_anybody_joined() const {
@@ -196,15 +197,15 @@ void Hub::take_part(const ApiSession& session) {
   node_.meeting().set_joined(host_.now(), true);
 }
 
-Answer Hub::act(ApiSession& session, JoinRequest request) {
+ActionReply Hub::act(ApiSession& session, JoinRequest request) {
   host_.read_date();
   has_joined_[&session] = request.joins;
   visit_ends_at_ = kNever;
   node_.meeting().set_joined(host_.now(), is_anybody_joined());
-  return Answer{done_json()};
+  return ActionReply{done_json()};
 }
 
-Answer Hub::act(ApiSession& session, const FlagRequest& request) {
+ActionReply Hub::act(ApiSession& session, const FlagRequest& request) {
   for (const auto& [kind, on] : request.flags) {
     std::set<const ApiSession*>& holders = flags_[kind];
     if (on) take_part(session);
@@ -212,7 +213,7 @@ Answer Hub::act(ApiSession& session, const FlagRequest& request) {
     if (!on) holders.erase(&session);
     signal_flag(kind);
   }
-  return Answer{done_json()};
+  return ActionReply{done_json()};
 }
 
 // Only the client that publishes the video knows what is in it.
@@ -225,7 +226,7 @@ void Hub::signal_flag(meeting::Signal::Kind kind) {
                              is_publishers ? holders.contains(publisher) : !holders.empty());
 }
 
-Answer Hub::act(ApiSession&, const OrganiserKeyRequest& request) {
+ActionReply Hub::act(ApiSession&, const OrganiserKeyRequest& request) {
   meeting::Meeting& meeting = node_.meeting();
   if (request.verb == OrganiserKeyRequest::Verb::import_key) {
     return once_saved(
@@ -237,12 +238,12 @@ Answer Hub::act(ApiSession&, const OrganiserKeyRequest& request) {
             }),
         "the key is in use, but is not saved, so keep your copy");
   }
-  if (!meeting.organiser_key()) return Answer{fail("this node does not hold the organiser's key")};
+  if (!meeting.organiser_key()) return ActionReply{fail("this node does not hold the organiser's key")};
   if (request.verb == OrganiserKeyRequest::Verb::export_key) {
     key_exported_ |= request.kept;
-    return Answer{done_json("key", organiser_key_to_text(*meeting.organiser_key()))};
+    return ActionReply{done_json("key", organiser_key_to_text(*meeting.organiser_key()))};
   }
-  if (!key_exported_) return Answer{fail("this may be the only copy; export the key first")};
+  if (!key_exported_) return ActionReply{fail("this may be the only copy; export the key first")};
   meeting.forget_organiser_key();
   return once_saved(done_json(), "the key is out of use, but may still be on the disk");
 }

@@ -51,11 +51,11 @@ class Hub {
   void set_cap(std::optional<Rate> cap);
   Result<> check_caught_up();
   void merge_watches();
-  Answer act(ApiSession& session, const meeting::Action& action);
-  Answer act(ApiSession& session, const FlagRequest& request);
-  Answer act(ApiSession& session, const OrganiserKeyRequest& request);
-  Answer act(ApiSession& session, SpreadRequest);
-  Answer act(ApiSession& session, JoinRequest request);
+  ActionReply act(ApiSession& session, const meeting::Action& action);
+  ActionReply act(ApiSession& session, const FlagRequest& request);
+  ActionReply act(ApiSession& session, const OrganiserKeyRequest& request);
+  ActionReply act(ApiSession& session, SpreadRequest);
+  ActionReply act(ApiSession& session, JoinRequest request);
   // A client that sends, speaks or watches has joined, unless it has said that it leaves.
   void take_part(const ApiSession& session);
   // A frame that one client has published goes to the others that watch this node by its id, as a recorder
@@ -77,7 +77,7 @@ class Hub {
   Result<> claim(ApiSession& session, Track track, bool on);
   bool is_anybody_joined() const;
   void signal_flag(meeting::Signal::Kind kind);
-  Answer once_saved(Answer::Outcome outcome, const char* unsaved);
+  ActionReply once_saved(ActionReply::Outcome outcome, const char* unsaved);
 
   Node& node_;
   MeetingKeeper* keeper_ = nullptr;

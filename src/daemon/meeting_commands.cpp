@@ -119,7 +119,8 @@ Result<Json> act(Client& client, const Json& action) {
 // An order that is saved takes effect, however this ends. To fail would tell a script that it was refused.
 Result<> wait_until_spread(Client& client, bool warn_if_alone) {
   const Result<Json> spread = act(client, {{"do", "spread"}});
-  if (!spread && spread.error().message == Answer::kDismissedMeanwhile) return tl::unexpected{spread.error()};
+  if (!spread && spread.error().message == ActionReply::kDismissedMeanwhile)
+    return tl::unexpected{spread.error()};
   if (!spread) {
     fmt::print(stderr, "Saved here, but not known to have spread: {}.\n", spread.error().message);
     return {};

@@ -12,7 +12,7 @@ std::optional<Duration> PortLease::renew(Instant now) {
   if (const auto lasts = router_ ? ask(now, *router_) : std::nullopt) return lasts;
   // A router that has restarted may answer in another way, or at another port.
   for (const auto find : {nat_pmp_router, find_upnp_router}) {
-    std::unique_ptr<Router> router = find(network_->gateway, network_->inside);
+    std::unique_ptr<HomeRouter> router = find(network_->gateway, network_->inside);
     const Address before = outside_;
     const std::optional<Duration> lasts = router ? ask(now, *router) : std::nullopt;
     if (!lasts) continue;
@@ -29,7 +29,7 @@ std::optional<PortMapping> PortLease::mapping(Instant now) const {
   return router_ && now < expires_ ? std::optional{PortMapping{outside_, router_->protocol()}} : std::nullopt;
 }
 
-std::optional<Duration> PortLease::ask(Instant now, Router& router) {
+std::optional<Duration> PortLease::ask(Instant now, HomeRouter& router) {
   const auto grant = router.map(mapping(now) ? std::optional{outside_} : std::nullopt);
   if (!grant || grant->lasts <= 0s) return std::nullopt;
   outside_ = grant->outside;

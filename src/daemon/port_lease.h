@@ -32,12 +32,12 @@ class PortLease {
   };
 
   void follow_network();
-  std::optional<Duration> ask(Instant now, Router& router);
+  std::optional<Duration> ask(Instant now, HomeRouter& router);
   void release();
 
   uint16_t port_;
   std::optional<Network> network_;
-  std::unique_ptr<Router> router_;  // the one that granted it
+  std::unique_ptr<HomeRouter> router_;  // the one that granted it
   Address outside_;
   Instant expires_ = kLongAgo;
 };

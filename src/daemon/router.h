@@ -8,7 +8,7 @@
 namespace tidemesh {
 
 // One way to ask one router to forward one UDP port. Every call blocks, for a few seconds at most.
-class Router {
+class HomeRouter {
  public:
   // Short, so that a killed node's mapping soon goes.
   static constexpr std::chrono::seconds kLease = 10min;
@@ -21,10 +21,10 @@ class Router {
     Duration lasts;
   };
 
-  Router() = default;
-  Router(const Router&) = delete;
-  Router& operator=(const Router&) = delete;
-  virtual ~Router() = default;
+  HomeRouter() = default;
+  HomeRouter(const HomeRouter&) = delete;
+  HomeRouter& operator=(const HomeRouter&) = delete;
+  virtual ~HomeRouter() = default;
 
   virtual const char* protocol() const = 0;
   // `held` is what it granted last, if that has not run out.
@@ -36,9 +36,9 @@ class Router {
 std::optional<Address> default_gateway();
 
 // `inside` is this machine's address and port. The first goes on by PCP if the router speaks only that.
-std::unique_ptr<Router> nat_pmp_router(const Address& gateway, const Address& inside);
-std::unique_ptr<Router> pcp_router(const Address& gateway, const Address& inside);
+std::unique_ptr<HomeRouter> nat_pmp_router(const Address& gateway, const Address& inside);
+std::unique_ptr<HomeRouter> pcp_router(const Address& gateway, const Address& inside);
 // Null if the gateway does not answer a search.
-std::unique_ptr<Router> find_upnp_router(const Address& gateway, const Address& inside);
+std::unique_ptr<HomeRouter> find_upnp_router(const Address& gateway, const Address& inside);
 
 }  // namespace tidemesh

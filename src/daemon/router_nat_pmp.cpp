@@ -41,9 +41,9 @@ class Exchange {
   std::optional<natpmpresp_t> answer_to(int sent, uint16_t type) {
     natpmpresp_t answer{};
     result_ = sent < 0 ? sent : NATPMP_TRYAGAIN;
-    for (int i = 0; i < Router::kPolls && result_ == NATPMP_TRYAGAIN; ++i) {
+    for (int i = 0; i < HomeRouter::kPolls && result_ == NATPMP_TRYAGAIN; ++i) {
       Awaited router{.fd = client_.s};
-      wait_for({&router, 1}, Router::kPoll);
+      wait_for({&router, 1}, HomeRouter::kPoll);
       result_ = readnatpmpresponseorretry(&client_, &answer);
       if (result_ != 0 || answer.type == type) continue;
       // The library repeats a request after 250 ms, so a slow router answers the last one twice.
@@ -58,7 +58,7 @@ class Exchange {
   int result_ = 0;
 };
 
-class NatPmp final : public Router {
+class NatPmp final : public HomeRouter {
  public:
   NatPmp(const Address& gateway, const Address& inside) : gateway_(gateway), inside_(inside) {}
 
@@ -87,14 +87,14 @@ class NatPmp final : public Router {
  private:
   Address gateway_;
   Address inside_;
-  std::unique_ptr<Router> pcp_;
+  std::unique_ptr<HomeRouter> pcp_;
 };
 
 }  // namespace
 
 std::optional<Address> default_gateway() { return Exchange{std::nullopt}.gateway(); }
 
-std::unique_ptr<Router> nat_pmp_router(const Address& gateway, const Address& inside) {
+std::unique_ptr<HomeRouter> nat_pmp_router(const Address& gateway, const Address& inside) {
   return std::make_unique<NatPmp>(gateway, inside);
 }
 

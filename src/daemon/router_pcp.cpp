@@ -22,7 +22,7 @@ constexpr size_t kNonceBytes = 12;
 constexpr size_t kLongestMessage = 1100;
 constexpr int kPollsForARepeat = 3;
 
-class Pcp final : public Router {
+class Pcp final : public HomeRouter {
  public:
   Pcp(const Address& gateway, const Address& inside) : gateway_(gateway), inside_(inside) {}
 
@@ -87,7 +87,7 @@ class Pcp final : public Router {
 
 }  // namespace
 
-std::unique_ptr<Router> pcp_router(const Address& gateway, const Address& inside) {
+std::unique_ptr<HomeRouter> pcp_router(const Address& gateway, const Address& inside) {
   return std::make_unique<Pcp>(gateway, inside);
 }
 

@@ -28,7 +28,7 @@ bool is_at(const char* url, const Address& host) {
   return text.starts_with(start + ":") || text.starts_with(start + "/");
 }
 
-class Upnp final : public Router {
+class Upnp final : public HomeRouter {
  public:
   explicit Upnp(const Address& inside) : inside_(inside) {}
   ~Upnp() override { FreeUPNPUrls(&urls_); }
@@ -116,7 +116,7 @@ class Upnp final : public Router {
 
 }  // namespace
 
-std::unique_ptr<Router> find_upnp_router(const Address& gateway, const Address& inside) {
+std::unique_ptr<HomeRouter> find_upnp_router(const Address& gateway, const Address& inside) {
   auto router = std::make_unique<Upnp>(inside);
   return router->find(gateway) ? std::move(router) : nullptr;
 }

@@ -10,7 +10,7 @@ namespace {
 using Verb = meeting::Action::Verb;
 
 Result<std::string> spread(Gathering& call, size_t index) {
-  Answer answer = Answer::once_orders_are_held(call.now, call[index].meeting());
+  ActionReply answer = ActionReply::once_orders_are_held(call.now, call[index].meeting());
   for (;; call.run_for(10ms)) {
     if (const auto outcome = answer.poll(call.now, call[index].meeting())) return *outcome;
   }

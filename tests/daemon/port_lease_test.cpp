@@ -123,10 +123,10 @@ TEST_F(APortLease, ByPcpIsGrantedRenewedAndClosedByARealRouter) {
   const auto pcp = pcp_router(default_gateway().value(), Address::parse("192.168.1.2:7400").value());
   const Address outside = Address::parse("11.0.0.2:7400").value();
   for (const std::optional<Address>& held : {std::optional<Address>{}, {outside}}) {
-    std::optional<Router::Grant> grant;
+    std::optional<HomeRouter::Grant> grant;
     ASSERT_TRUE(eventually([&] { return (grant = pcp->map(held)).has_value(); })) << router->err();
     EXPECT_EQ(grant->outside, outside);
-    EXPECT_EQ(grant->lasts, Router::kLease);
+    EXPECT_EQ(grant->lasts, HomeRouter::kLease);
   }
   const auto is_open = [] {
     return run("ip netns exec home-gw nft list ruleset").out.find("7400") != std::string::npos;
