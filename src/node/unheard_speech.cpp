@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/frame_seal.h"
+
 namespace tidemesh {
 namespace {
 
