@@ -7,6 +7,8 @@ namespace {
 
 // Speech or a thumbnail, with their signatures.
 constexpr Rate kMostForOthers = Rate::from_kbps(256);
+// A queue of 15 ms is 1.5% more than the line carries in a second.
+constexpr Duration kQueueThatStopsRepair = 15ms;
 
 }  // namespace
 
@@ -41,6 +43,9 @@ std::optional<PlainFrame> Intake::open(Instant now, const Seed& secret, const me
 }
 
 std::optional<Rate> Intake::limit(Instant now, Duration deadline) {
+  if (video_.least_rtt && uplink_.rtt())
+    is_queued_ = *video_.least_rtt - *uplink_.rtt() >
+                 (is_queued_ ? kQueueThatStopsRepair * 2 / 3 : kQueueThatStopsRepair);
   uplink_.add(now, std::exchange(video_, {}), deadline);
   return uplink_.limit();
 }

@@ -18,7 +18,7 @@ void Guests::offer_lanes(GuestId id, Guest& guest) {
   Intake& intake = guest.intake;
   if (!intake.terms && !intake.rate && !intake.microphone) return;
   const LaneTerms terms{intake.terms ? intake.terms->token : runs_.next_u64(),
-                        intake.rate ? kLanes : uint8_t{}, intake.symbols.loss()};
+                        intake.rate ? kLanes : uint8_t{}, intake.loss_to_repair()};
   if (intake.terms && intake.terms->lanes == terms.lanes &&
       std::abs(terms.loss - intake.terms->loss) < kLossStep * intake.terms->loss + kLeastLossStep)
     return;
