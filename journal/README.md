@@ -128,6 +128,9 @@ All the other entries follow, by subject.
 - [screen](screen.md): a shared screen as blocks that stand alone, and not as video.
 - [guests](guests.md): a browser in the meeting, with no signalling server, and an SCTP that random loss does not slow.
 - [guest-dialling](guest-dialling.md): browsers' growing packets, trying another way, and remembering the way in.
+- [guests-through-nats](guests-through-nats.md): hosts behind cone NATs, with no signalling and no amplification.
+- [guest-failover](guest-failover.md): one choice of host for the page and the lab, and what a quick failover mistakes for death.
+- [guest-camera-lanes](guest-camera-lanes.md): thin connections and repair, of which neither is enough alone.
 - [feed-framing](feed-framing.md): where a feed's picture ends, and what a burst of sound is.
 - [recorder](recorder.md): a film that outlives its recorder.
 - [history-that-only-grows](history-that-only-grows.md): chat and visits that are never dropped, and how thin lines fetch them.
