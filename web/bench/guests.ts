@@ -35,6 +35,8 @@ async function watch(owner: Owner, size: string): Promise<void> {
   const [count, rttMs] = size === "far" ? [12, 80] : [CAMERAS, RTT_MS];
   const { cameras, link, offices } = await startGallery(owner, reels, DEADLINE_MS, count);
   await keepBrowsersAway(owner, rttMs);
+  // A browser may begin by TCP, which is not delayed here, and its node then takes the 80 ms for a queue.
+  if (size === "far") await spoilNetwork(owner, "tcp dport 7400 drop");
   const sentToGuests = async () =>
     sum(await Promise.all(offices.map(async (each) => (await statusOf(each)).counters.sent_guest_bytes!)));
   await sleep(SETTLE_MS);
