@@ -2,10 +2,12 @@
 
 #include <usrsctp.h>
 
+#include <memory>
+#include <mutex>
+#include <shared_mutex>
 #include <utility>
 
 #include "base/check.h"
-#include "fleet/ticker.h"
 
 namespace tidemesh::lab {
 namespace {
@@ -21,8 +23,8 @@ void set_option(struct socket* socket, int level, int name, const auto& value) {
 
 }  // namespace
 
-// The library's own locks do not keep a timer from an association that is being closed, so this one guards
-// every call.
+// The library's own locks do not keep a timer from an association that is being closed, so timers, openings
+// and closings each run alone. Packets must not: the threads would spend their time handing the lock round.
 struct Usrsctp {
   Usrsctp() {
     usrsctp_init_nothreads(0, on_packet, nullptr);
@@ -59,7 +61,7 @@ struct Usrsctp {
     return 1;
   }
 
-  LendingMutex mutex;
+  std::shared_mutex mutex;
   std::optional<Instant> timed_until;
 };
 
@@ -95,13 +97,13 @@ void UsrsctpAssociation::handle_timeouts(Instant now) {
 }
 
 void UsrsctpAssociation::handle_packet(ByteView packet) {
-  const std::lock_guard lock{Usrsctp::get().mutex};
+  const std::shared_lock lock{Usrsctp::get().mutex};
   usrsctp_conninput(this, packet.data(), packet.size(), 0);
   flush();
 }
 
 Bytes UsrsctpAssociation::take_packet() {
-  const std::lock_guard lock{Usrsctp::get().mutex};
+  const std::shared_lock lock{Usrsctp::get().mutex};
   Bytes packet = std::move(packets_.front());
   packets_.pop_front();
   has_packet_ = !packets_.empty();
@@ -110,7 +112,7 @@ Bytes UsrsctpAssociation::take_packet() {
 
 void UsrsctpAssociation::send(webrtc::Message message) {
   unsent_.push_back(std::move(message));
-  const std::lock_guard lock{Usrsctp::get().mutex};
+  const std::shared_lock lock{Usrsctp::get().mutex};
   flush();
 }
 
