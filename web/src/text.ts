@@ -61,3 +61,14 @@ export function splitLinks(text: string): { text: string; link: boolean }[] {
     .map((part, i) => ({ text: part, link: i % 2 === 1 }))
     .filter((part) => part.text);
 }
+
+const DIGIT = "[0-9٠-٩۰-۹]";
+// It begins with a plus or with an area's zero, which a date and a list of amounts do not.
+const TELEPHONE = new RegExp(
+  String.raw`(?<!${DIGIT}[ .,-]?)(\(?(?:\+${DIGIT}|[0٠۰]${DIGIT}{2})(?:\)?[ \u00a0-]?\(?${DIGIT}){6,14})`,
+  "u",
+);
+
+/** Picks out telephone numbers, whose groups a line that is written from the right would turn round. */
+export const splitNumbers = (text: string): { text: string; number: boolean }[] =>
+  text.split(TELEPHONE).map((part, i) => ({ text: part, number: i % 2 === 1 }));

@@ -129,6 +129,32 @@ test("a guest on a phone", async (t) => {
     await button(phone, "Close").click();
   });
 
+  await t.test("sideways beside the chat, a warning on the map is clear of the header", async () => {
+    await open(phone, "Chat");
+    const top = await phone.locator("#large .tile-note").evaluate((note) => {
+      const warning = note.appendChild(new Text("A warning"));
+      const { top } = note.getBoundingClientRect();
+      return (warning.remove(), top);
+    });
+    const header = await boxOf(phone, "#meeting header");
+    assert.ok(top >= header.y + header.height);
+  });
+
+  await t.test("sideways under the keyboard, no control covers another", async () => {
+    await phone.setViewportSize({ ...SIDEWAYS, height: 140 });
+    const boxes = await phone
+      .locator("footer > button:visible > svg, #chat-text, #chat-log")
+      .evaluateAll((all) => all.map((each) => each.getBoundingClientRect()));
+    assert.equal(boxes.length, 9);
+    for (const [i, a] of boxes.entries()) {
+      assert.ok(a.top >= 0 && a.bottom <= 140 && a.right <= SIDEWAYS.width && a.height >= 36);
+      for (const b of boxes.slice(i + 1))
+        assert.ok(a.right <= b.left || b.right <= a.left || a.bottom <= b.top || b.bottom <= a.top);
+    }
+    await phone.setViewportSize(SIDEWAYS);
+    await button(phone, "Close").click();
+  });
+
   await t.test(
     "shares a screen with no WebP, which can be read and is recorded; and is told of another",
     async () => {

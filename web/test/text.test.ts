@@ -51,20 +51,39 @@ test("text", async (t) => {
     }
   });
 
+  /** The groups as they are drawn, from the left. */
+  const drawn = (hasText: string, groups: string[]) =>
+    page
+      .locator(".message .text", { hasText })
+      .first()
+      .evaluate((message, groups) => {
+        const leftOf = (group: string) => {
+          const texts = document.createTreeWalker(message, NodeFilter.SHOW_TEXT);
+          while (!texts.nextNode()!.textContent!.includes(group));
+          const [range, at] = [new Range(), texts.currentNode.textContent!.indexOf(group)];
+          range.setStart(texts.currentNode, at);
+          range.setEnd(texts.currentNode, at + 1);
+          return range.getBoundingClientRect().left;
+        };
+        return groups.sort((a, b) => leftOf(a) - leftOf(b));
+      }, groups);
+
   await t.test("a telephone number that is pasted into Arabic keeps its order", async () => {
-    const message = page.locator(".message .text", { hasText: "اتصل" }).first();
-    const lefts = await message.evaluate(({ firstChild }) =>
-      ["+", "254", "700", "000000"].map((group) => {
-        const [range, at] = [new Range(), firstChild!.textContent!.indexOf(group)];
-        range.setStart(firstChild!, at);
-        range.setEnd(firstChild!, at + 1);
-        return range.getBoundingClientRect().left;
-      }),
-    );
-    assert.deepEqual(
-      lefts,
-      [...lefts].sort((a, b) => a - b),
-    );
+    const groups = ["+", "254", "700", "000000"];
+    assert.deepEqual(await drawn("اتصل", groups), groups);
+  });
+
+  await t.test("so does one that is typed, while a list of amounts reads from the right", async () => {
+    const box = page.getByLabel("Write to everybody");
+    for (const [typed, ...groups] of [
+      ["رقمي +249 91 234 5678 شكرا", "+", "249", "91", "234", "5678"],
+      ["هاتف ٠٩١٢ ٣٤٥ ٦٧٨", "٠٩١٢", "٣٤٥", "٦٧٨"],
+      ["خيام 1050 300 450 600", "600", "450", "300", "1050"],
+    ]) {
+      await box.fill(typed!);
+      await box.press("Enter");
+      assert.deepEqual(await drawn(typed!, groups), groups);
+    }
   });
 
   await t.test("a link ends where its sentence goes on", async () => {

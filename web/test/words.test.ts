@@ -7,6 +7,7 @@ import { pixelsIn } from "../src/screen/picture_file";
 import { initialsOf, isolated, lettersOver, splitLinks } from "../src/text";
 import { describeReach } from "../src/ui/invitation";
 import { arrangeUpright, capacity, compose } from "../src/ui/layout";
+import { describeMisses } from "../src/ui/stream_words";
 
 test("a link keeps what belongs to it, in any script", () => {
   for (const [text, link] of [
@@ -102,4 +103,13 @@ test("a PNG or a JPEG cannot hide its size", () => {
   const png = Buffer.from("89504e470d0a1a0a0000000d494844520000400000002000", "hex");
   const jpeg = (frame: string) => Buffer.from(`ffd8ff${frame}000b084000200001011100ffda`, "hex");
   assert.deepEqual([png, jpeg("c0"), jpeg("c2")].map(pixelsIn), [2 ** 27, 2 ** 27, Infinity]);
+});
+
+test("a share of misses is rounded neither to none nor to all", () => {
+  const said = (played: number, missed: number) => describeMisses("speech", { played, missed });
+  assert.equal(said(500, 0), "");
+  assert.match(said(499, 1), /^Under 1% of their speech/);
+  assert.match(said(495, 5), /^1% /);
+  assert.match(said(1, 499), /^99% /);
+  assert.match(said(0, 500), /^All /);
 });

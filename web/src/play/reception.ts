@@ -9,6 +9,8 @@ export interface Tally {
   missed: number;
 }
 
+export const missedShare = ({ played, missed }: Tally): number => missed / (played + missed);
+
 /** Of one source, in the last seconds. */
 export interface Recent {
   speech: Tally;

@@ -1,7 +1,7 @@
 import type { Meeting } from "../meeting";
 import { recall, remember } from "../memory";
 import type { ChatMessage } from "../node/model";
-import { asTyped, MAX_MESSAGE_BYTES, splitLinks } from "../text";
+import { asTyped, MAX_MESSAGE_BYTES, splitLinks, splitNumbers } from "../text";
 import { byId, element, List, nameElement, setAttribute, setHidden, setText, vouchedMark } from "./dom";
 import { limit } from "./text_box";
 
@@ -31,6 +31,12 @@ function link(address: string): HTMLAnchorElement {
   });
 }
 
+function words(text: string): (HTMLElement | string)[] {
+  return splitNumbers(text).map((part) =>
+    part.number ? Object.assign(element("bdo", "", part.text), { dir: "ltr" }) : part.text,
+  );
+}
+
 class Entry {
   private readonly vouched = vouchedMark();
   private readonly state = element("span", "state");
@@ -48,7 +54,7 @@ class Entry {
     const body = element(
       "p",
       "text",
-      ...splitLinks(text).map((part) => (part.link ? link(part.text) : part.text)),
+      ...splitLinks(text).flatMap((part) => (part.link ? link(part.text) : words(part.text))),
     );
     this.root = element("li", "message", head, body);
   }

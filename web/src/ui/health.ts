@@ -1,10 +1,9 @@
 import { type Meeting, withoutReplaced } from "../meeting";
 import type { Tone } from "../news";
 import type { Status } from "../node/model";
-import type { Tally } from "../play/reception";
 import { byId, element, List, nameElement, setAttribute, setHidden, setText } from "./dom";
-import { describeBasis, explainStream } from "./stream_words";
-import { isTooFar, judge, missedShare, type Quality, type Source, sourcesOf } from "./verdict";
+import { describeBasis, describeMisses, explainStream } from "./stream_words";
+import { isTooFar, judge, type Quality, type Source, sourcesOf } from "./verdict";
 import {
   count,
   describeConnection,
@@ -24,13 +23,6 @@ const QUALITIES: [Quality, string, Tone | ""][] = [
 ];
 const rankOf = ({ quality }: Source) =>
   QUALITIES.findIndex(([each]) => each === quality.speech || each === quality.video);
-
-function describeMisses(what: string, tally: Tally): string {
-  if (tally.missed === 0) return "";
-  const percent = 100 * missedShare(tally);
-  const share = tally.played === 0 ? "All" : percent < 1 ? "Under 1%" : `${Math.floor(percent)}%`;
-  return `${share} of their ${what} could not be played in time.`;
-}
 
 /** How well one person is coming through. */
 class Row {

@@ -1,4 +1,12 @@
 import type { StreamStatus } from "../node/model";
+import { missedShare, type Tally } from "../play/reception";
+
+export function describeMisses(what: string, tally: Tally): string {
+  if (tally.missed === 0) return "";
+  const percent = 100 * missedShare(tally);
+  const share = tally.played === 0 ? "All" : percent < 1 ? "Under 1%" : `${Math.floor(percent)}%`;
+  return `${share} of their ${what} could not be played in time.`;
+}
 
 /** Why a stream is not all that it should be; nothing if it is. */
 export function explainStream(stream: StreamStatus, deadlineMs: number): string {

@@ -4,7 +4,7 @@ import { hasReachedMeeting } from "../capture/company";
 import { type Meeting, withoutReplaced } from "../meeting";
 import type { Tone } from "../news";
 import type { PeerId, Status, StreamStatus } from "../node/model";
-import type { Recent, Tally } from "../play/reception";
+import { missedShare, type Recent, type Tally } from "../play/reception";
 import { count } from "./words";
 
 // The meeting promises 98% of frames. The header speaks up only where anybody would notice.
@@ -26,8 +26,6 @@ export interface Source extends Recent {
   quality: { speech: Quality; video: Quality };
   tooBusy: boolean;
 }
-
-export const missedShare = ({ played, missed }: Tally): number => missed / (played + missed);
 
 const isTooBusy = (dropped: number, of: number) => dropped >= Math.max(LEAST_MISSES, NOTICEABLE_MISSES * of);
 
