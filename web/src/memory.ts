@@ -20,6 +20,8 @@ export interface Choices {
   microphoneDevice: string;
   speakerDevice: string;
   audioOnly: boolean;
+  /** The upload cap to go back to when Audio only ends. */
+  capBeforeThrift: { kbps: number | null } | null;
   name: string;
   guestName: string;
   guestKey: string;

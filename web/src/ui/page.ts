@@ -1,4 +1,5 @@
 import type { Meeting } from "../meeting";
+import { endThriftIfDue } from "../thrift";
 import { Announcer } from "./announcer";
 import { Controls } from "./controls";
 import { Devices } from "./devices";
@@ -49,6 +50,7 @@ export function showMeeting(meeting: Meeting): void {
     updateHeader(meeting, now);
     for (const view of views) view.update(now);
     updateStageNote(meeting);
+    endThriftIfDue(meeting);
   };
   meeting.changed.listen(() => {
     if (!pending) queueMicrotask(redraw);
