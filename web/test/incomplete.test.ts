@@ -69,7 +69,7 @@ test("the page tells a chair of orders that have crossed", async (t) => {
   await page.locator("#notices").getByText("Two chairs' orders on the door have crossed").waitFor();
   await page.locator("#notices").getByText("A dismissed chair had removed Mal").waitFor();
   await page.locator("#notices").getByText("so orders on these are void: the title").waitFor();
-  await page.locator("#notices").getByText("No chair has confirmed the date").waitFor();
+  await page.locator("#notices").getByText("No chair has confirmed today's date").waitFor();
 });
 
 test("nor while its node has yet to pass on the rest of a long chat", async (t) => {
