@@ -20,7 +20,7 @@ constexpr size_t kGuardians = 3;
 constexpr Duration kRenewal = 500ms;
 constexpr Duration kRetry = 100ms;
 constexpr Duration kAnswerLifetime = 1100ms;
-constexpr Duration kDismissedFor = 20s;
+constexpr Duration kDismissedFor = 10s;
 constexpr double kLeastCover = 0.5;
 // The same weight that gateways are chosen by, for a choice that spreads wards over all the strong.
 constexpr double kMsPerLogStrength = 4;
