@@ -61,8 +61,6 @@ inline constexpr auto kCounterFields = std::to_array<CounterField>({
     {"inquiries_refused", &Counters::inquiries_refused},
     {"probes_granted", &Counters::probes_granted},
     {"probes_refused", &Counters::probes_refused},
-    {"spares_granted", &Counters::spares_granted},
-    {"spares_refused", &Counters::spares_refused},
 });
 static_assert(sizeof(Counters) == kCounterFields.size() * sizeof(uint64_t), "list every counter above");
 

@@ -55,7 +55,6 @@ struct Counters {
   uint64_t announcements_granted = 0, announcements_refused = 0;
   uint64_t inquiries_granted = 0, inquiries_refused = 0;
   uint64_t probes_granted = 0, probes_refused = 0;
-  uint64_t spares_granted = 0, spares_refused = 0;
 };
 
 struct MemberStatus {

@@ -83,8 +83,6 @@ inline constexpr CounterField kCounterFields[] = {
     {"inquiries_refused", &Counters::inquiries_refused, "Times that the governor refused inquiries."},
     {"probes_granted", &Counters::probes_granted, "Measurements of a line with padding."},
     {"probes_refused", &Counters::probes_refused, "Times that the governor refused probes."},
-    {"spares_granted", &Counters::spares_granted, "Spare symbols and repeated requests."},
-    {"spares_refused", &Counters::spares_refused, "Times that the governor refused spares."},
 };
 
 }  // namespace tidemesh::api
