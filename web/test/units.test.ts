@@ -316,3 +316,15 @@ test("a flood of chat does not grow the page without end, and the newest message
   assert.deepEqual([chat.messages.length, chat.unread.length], [MOST_KEPT, MOST_KEPT]);
   assert.equal(chat.messages.at(-1)!.id, `${2 * MOST_KEPT - 1}`);
 });
+
+test("a clock gains the least time that each way takes, until the node takes that back", () => {
+  const clock = new NodeClock(0);
+  const asked = { page: 0, wall: 0 };
+  const bounds = () => [clock.nodeNow(0), clock.aheadAtMost(asked)];
+  clock.learn(asked, 1020, 40, { up: 30, down: 30 });
+  assert.deepEqual(bounds(), [979, 1021], "the round trip refutes those");
+  clock.learn(asked, 1020, 40, { up: 19, down: 15 });
+  assert.deepEqual(bounds(), [994, 1002]);
+  clock.learn(asked, 1100, 200);
+  assert.deepEqual(bounds(), [979, 1021]);
+});
