@@ -483,10 +483,18 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
   void deliver(const Laptop& from, Laptop& to, Instant arrived, Datagram& datagram) override {
     if (random_.chance(loss_)) return;
     if (arrived == now) seats_[number_of(to.id)].heard.set(number_of(from.id));
-    const auto secrets = [&] { return to.run->meeting.history().archive().arrivals(); };
-    const uint64_t before = secrets();
+    const Archive& archive = to.run->meeting.history().archive();
+    const uint64_t before = archive.arrivals();
     Room::deliver(from, to, arrived, datagram);
-    if (secrets() != before && arrived == now) seats_[number_of(from.id)].served.set(number_of(to.id));
+    // A letter can also prompt a node to write an entry of its own.
+    const auto has_come = [&](const Archive::Item& item) {
+      return item.arrival >= before && archive.find(item.position.second)->author != to.id;
+    };
+    for (const Section section : kHistorySections) {
+      if (archive.arrivals() != before && arrived == now &&
+          std::ranges::any_of(archive.between(section, {}, kBeyondAll), has_come))
+        seats_[number_of(from.id)].served.set(number_of(to.id));
+    }
   }
 
   void glance() {
