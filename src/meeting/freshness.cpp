@@ -68,6 +68,7 @@ void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs) 
   if (has_had(Section::orders)) {
     unmet_.erase(id);
     gone_claimants_.erase(id);
+    if (theirs.caught_up && log_.is_chair(id)) gone_claimants_.clear();
   }
   // An old summary makes nobody a witness, but its claim is met like any other.
   if (!orders_.done()) orders_shown_[from] = theirs.hashes[place_of(Section::orders)];
@@ -100,6 +101,7 @@ void Freshness::review_claims() {
   std::erase_if(unmet_, [&](const auto& each) {
     return log_.is_removed(each.first) || each.second == log_.hash(Section::orders);
   });
+  std::erase_if(gone_claimants_, [&](const PeerId& id) { return log_.is_removed(id); });
   if (orders_.has_witnesses()) gone_claimants_.clear();
   if (!orders_.done() || orders_shown_.empty()) return;
   for (const Peer peer : orders_.claimants()) {

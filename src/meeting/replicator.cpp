@@ -368,13 +368,18 @@ void Replicator::welcome(Instant now, Peer peer) {
 }
 
 void Replicator::send_grounds(Instant now, Peer to, const PeerId& about) {
-  for (const Entry* entry : grounds_for(log_, about, today_)) {
+  const std::vector<const Entry*> grounds = grounds_for(log_, about, today_);
+  // The pages of a few dismissals are more than the queue holds, so it goes on from where that was full.
+  size_t& next = contact(to).next_ground[about == mesh_.self().id];
+  for (next = next < grounds.size() ? next : 0; next < grounds.size(); ++next) {
+    const Entry* entry = grounds[next];
     // Badges name those who are inside.
     if (entry->as<Badges>() && mesh_.is_outsider(to)) continue;
-    outbox_.send(to, Fetched{*entry}, Priority::news);
+    if (!outbox_.send(to, Fetched{*entry}, Priority::news)) return;
     if (entry->as<Closing>())
       outbox_.send(to, Aged::of(*entry, outbox_.ages().age(now, entry->id)), Priority::news);
   }
+  next = 0;
 }
 
 void Replicator::summarise(Instant now, Peer to, Summary summary) {

@@ -53,8 +53,9 @@ class Replicator {
     Instant shown_recorders_at = kLongAgo;
     bool has_caught_up = false;  // by its last summary
     size_t barriers_shown = 0;
-    bool is_blank = false;   // it could not check an order, and gives up no claim
-    bool is_behind = false;  // by its last summary, it is catching up and has other orders
+    std::array<size_t, 2> next_ground{};  // of its own, and of this node's
+    bool is_blank = false;                // it could not check an order, and gives up no claim
+    bool is_behind = false;               // by its last summary, it is catching up and has other orders
   };
 
   // An entry of this node's own, or of a guest's, but no order.
