@@ -247,6 +247,9 @@ void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& 
   upstream.told_of_rate = stream.bearable;
   // During a move, two upstreams share it.
   upstream.granted = context_.downlink.grant(stream.id) * (stream.previous ? 0.5 : 1);
+  // Spares for frames that cannot be played only crowd the probes that would clear the clock's doubt.
+  if (stream.subscribers.empty() && stream.age + stream.uncertainty > context_.deadline)
+    upstream.granted = {};
   upstream.told_of_asking |= stream.last_ask > Duration{};
   Subscribe terms{.stream = stream.id,
                   .trunk = upstream.trunk,
