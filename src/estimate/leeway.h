@@ -22,8 +22,6 @@ class Leeway {
   void lengthen() { until_ = opened_at_ + kLong; }
   void put_off_retry(Instant now) { retry_at_ = std::max(retry_at_, now + retry_.wait()); }
   bool is_open(Instant now) const { return now < until_; }
-  // The 10 s may in truth be over.
-  bool is_at_risk(Instant now) const { return is_open(now) && now >= opened_at_ + kShort; }
   Instant until() const { return until_; }
 
   // For one round of probes.

@@ -137,13 +137,6 @@ std::vector<size_t> Prober::poll_probe(Instant now, LineEstimator& line, std::op
   return sizes_of(padding, round_->bytes);
 }
 
-bool Prober::may_overfill(Instant now, Rate line) const {
-  // What follows a short probe can make room for it, so that is not worth the risk.
-  if (leeway_.is_at_risk(now) && probed_.between(now - 500ms, now) < line.bytes_in(kLongestUnderCap))
-    return false;
-  return leeway_.is_open(now) || (round_ && round_->overfills);
-}
-
 std::optional<Rate> Prober::caution_before_look(Instant now) const {
   const bool due = !has_looked_ && !round_ && now < started_at_ + kLookBeginsWithin;
   return due ? std::optional{kUnseenPace} : std::nullopt;
@@ -192,8 +185,6 @@ void Prober::weigh_cut(Instant at, const LineEstimator& line) {
 // A probe waits for room in the last second. Under a deep bucket there may never be any, and only the hope of
 // a better line is worth overfilling a second for.
 bool Prober::has_room(Instant now, const LineEstimator& line, double bytes, bool capped) {
-  if (line.is_measured() && leeway_.is_at_risk(now) && bytes < line.rate().bytes_in(kLongestUnderCap))
-    return line.passed().between(now - 1s, now) + bytes < line.rate().bytes_in(950ms);
   if (round_->overfills) return true;
   const Rate rate = std::max(line.rate(), round_->shown);
   if (line.is_measured()) {

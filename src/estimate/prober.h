@@ -51,7 +51,7 @@ class Prober {
   void on_cut(Instant now);
 
   // Whether the latest probe may put more into a second than the line carries.
-  bool may_overfill(Instant now, Rate line) const;
+  bool may_overfill(Instant now) const { return leeway_.is_open(now) || (round_ && round_->overfills); }
   // Even then it keeps within this, since the line may have come back to it, or never have fallen.
   std::optional<Rate> before_fall() const { return before_fall_; }
   // What to keep to while the first look at a line may yet prove the cap wrong.

@@ -68,8 +68,7 @@ std::optional<Rate> UplinkCapacity::estimate() const {
 
 std::optional<Rate> UplinkCapacity::limit_around_probe(Instant now) const {
   if (const std::optional<Rate> caution = prober_.caution()) return std::max(*caution, kLeastPace) * 2;
-  const std::optional<Rate> line =
-      prober_.may_overfill(now, line_.rate()) ? prober_.before_fall() : estimate();
+  const std::optional<Rate> line = prober_.may_overfill(now) ? prober_.before_fall() : estimate();
   if (!line) return std::nullopt;
   return *line * (cap_ ? kShareUnderCapWithProbes : kShareWithoutCap * kForError);
 }
