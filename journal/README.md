@@ -147,6 +147,7 @@ All the other entries follow, by subject.
 - [unfinished](unfinished.md): designs that are built and not in use, and what each lacks.
 - [real-start](real-start.md): every run of the daily call's start on 600 real processes.
 - [simulator](simulator.md): 600 peers on many threads, with the same result on any number.
+- [real-guests-in-the-lab](real-guests-in-the-lab.md): a browser's window in the simulator, real WebRTC guests in `run`, and what chaos finds with guests.
 - [simulated-guests](simulated-guests.md): how many guests a call bears, and five faults that cost them half of their pairs.
 - [seats](seats.md): what a seat costs, how a guest finds a near host, and what else the browser call lacked.
 - [guests-clocks](guests-clocks.md): why guests no longer always prove their last hop, and a plateau that passed for an idle line.
