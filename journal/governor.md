@@ -114,7 +114,7 @@ A tester found that a download's queue passes for shared lateness. With 18 peers
 | `lines/download-failover`: median longest freeze, 36 seeds | 0.69 s | 2.18 s |
 
 Three rules share the blame. Without the watchdog's allowance for the shared queue the first figure was 2.0 s, and with the whole budget of escapes as well, 1.4 s. Asking for second opinions while all are late brought the worst pair back to 95 to 98%.
-Each of those rules holds the collapse back, so none was taken out. The node must learn to tell another program's queue from one that its remedies feed. That is open.
+Each of those rules holds the collapse back, so none was taken out. The node must learn to tell another program's queue from one that its remedies feed. [Stragglers](stragglers.md) does that, and brings the surcharge back.
 
 ## A phone lost its mixes in a shortage
 
