@@ -41,6 +41,19 @@ A gateway chose direct copies and relays by its subscribers' slack, which left o
 
 The last two were not measured apart either.
 
+## Where it stands
+At 73e1ca40, on seeds that no tuning had seen:
+
+| scenario, seed | served | `recovery_s` | verdict |
+| --- | --- | --- | --- |
+| `browser-small` 21, 22, 23 | 1, 1 | 0.2 to 0.4 | all held |
+| `browser-small` 42, chosen because a real run had failed | .996, .916 | 19.7 | London's only open member died |
+| `browser-call` 21 | 1, .9994 | 2.5 | five starved pairs, and five slow recoveries |
+| `browser-call` 22 | .9999, .9984 | 2.8 | two slow recoveries |
+| `browser-call` 23 | .9997, 1 | 1.1 | held |
+
+Just before the last two changes, `browser-small` held on seeds 11 and 13, missed `switch_s` on 12 (1.45 s), and broke promise 3 on seed 1, which now holds.
+
 ## What we guessed wrong
 - **That upload was the limit.** Once cones hosted, no host was short of room. What was missed came too late, nearly all of it from guests' own cameras.
 - **That joins of 21 and 1,000 s were guests with no seat.** The spotlight had moved while they joined, and the judge waited for a size that they no longer watched. It now takes either size.
