@@ -124,6 +124,8 @@ All the other entries follow, by subject.
 - [page-playout](page-playout.md): when the page plays a frame, and lip sync.
 - [mouth-to-ear](mouth-to-ear.md): from 198 ms to 141, without touching the overlay.
 - [page-truth](page-truth.md): saying only what was measured, and lists that hold still under the pointer.
+- [specifications](specifications.md): each mismatch with a specification, and its mend or its reason.
+- [audio-only-upload](audio-only-upload.md): why one voice took 1 Mbit/s, and the cap that the page offers.
 - [page-devices](page-devices.md): turned cameras, one-sided microphones, screens without WebP, and a phone's layout.
 - [pasted-text](pasted-text.md): tabs, direction marks, long names and where a link ends.
 - [screen](screen.md): a shared screen as blocks that stand alone, and not as video.

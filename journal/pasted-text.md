@@ -11,7 +11,7 @@ A guest's page turned the same into spaces. A name of 40 Cyrillic letters passed
 | --- | --- | --- |
 | Tabs in a message | kept | A space, which makes the cells 12 and 300 read as 12 300. |
 | Embeddings, overrides and isolates | left out | Keeping them. One that is left open reorders what follows, in a terminal too, and can disguise a link. Joiners and the two plain direction marks were always kept: Persian and emoji need them. |
-| Such a mark before a number, in a message with letters that are written from the right | becomes the plain left-to-right mark | Leaving it out too, which was the first rule: a screenshot then showed +254 700 123 456 as "456 123 700 254+". The tests had compared the characters, and not where they were drawn. A number that has no marks is shown as its writer saw it in the box. |
+| Such a mark before a number, in a message with letters that are written from the right | becomes the plain left-to-right mark | Leaving it out too, which was the first rule: a screenshot then showed +254 700 123 456 as "456 123 700 254+". The tests had compared the characters, and not where they were drawn. A typed number has no marks, so the page draws one that begins with a plus or an area's zero from the left. Other groups of digits may be a list, and are left alone. |
 | Escape and its kin | refused by a node; a space in the page | The page's user cannot see one in the box, so a refusal would be a riddle. |
 | Long names | "This is 13 letters too long" | A larger limit. Every member's name is gossiped to all, and is in both stored formats. 64 bytes is only 21 Amharic letters, so this may have to be paid for later. |
 | A name inside a sentence | isolated, if it has a letter that is written from the right | Isolating all, which puts unseen marks into every name that is copied from the page. |
