@@ -9,10 +9,6 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/websocket.hpp>
-#include <fstream>
-
-#include <sodium.h>
-#include <unistd.h>
 
 #include "daemon/api_session.h"
 #include "daemon/hub.h"
@@ -47,23 +43,7 @@ struct Site {
   Hub* hub = nullptr;
   HttpServer::Form form;
   uint16_t port = 0;
-  // The page's host name and its token. Both die with the run.
-  std::string run = fmt::format("{:08x}{:08x}{:08x}{:08x}", randombytes_random(), randombytes_random(),
-                                randombytes_random(), randombytes_random());
 };
-
-// Linux only.
-bool is_own_user(uint16_t from, uint16_t to) {
-  std::ifstream table{"/proc/net/tcp"};
-  const std::string ends = fmt::format("0100007F:{:04X} 0100007F:{:04X} 01", from, to);
-  for (std::string row; std::getline(table, row);) {
-    const size_t at = row.find(ends);
-    unsigned user = 0;
-    if (at != std::string::npos && std::sscanf(&row[at + ends.size()], "%*s %*s %*s %u", &user) == 1)
-      return user == getuid();
-  }
-  return false;
-}
 
 const char* content_type(std::string_view name) {
   if (name.ends_with(".html")) return "text/html; charset=utf-8";
@@ -133,18 +113,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     const PageRequest request = describe(request_);
     if (const std::optional<std::string> proof = answer_challenge(request, site_.token, site_.port))
       return respond(response_of(http::status::ok, *proof));
-    const std::string own_host = fmt::format("{}.localhost:{}", site_.run, site_.port);
-    error_code ignored;
-    // A bookmark or a reload leads to this run's origin, which no earlier page can read.
-    if (site_.hub && request_["Sec-Fetch-Dest"] == "document" && request.host != own_host &&
-        is_own_user(socket().remote_endpoint(ignored).port(), site_.port)) {
-      Response onward = response_of(http::status::found, "");
-      onward.set(http::field::location, fmt::format("http://{}/{}/", own_host, site_.run));
-      return respond(std::move(onward));
-    }
-    Result<std::string_view> name = admit(request, site_.token);
-    if (!name) name = admit(request, site_.run);
-    if (name && *name == "key") return respond(response_of(http::status::ok, site_.token));
+    const Result<std::string_view> name = admit(request, site_.token);
     if (name && *name == "api" && request.websocket && site_.hub) return upgrade();
     if (name && *name == "form" && request_.method() == http::verb::post && site_.form) {
       return site_.form(request_.body(), [self = shared_from_this()](const Result<std::string>& reply) {
@@ -233,9 +202,7 @@ class Listener : public HttpServer {
     }
   }
 
-  std::string url() const override {
-    return fmt::format("http://127.0.0.1:{}/{}/", site_.port, site_.hub ? "open" : site_.token);
-  }
+  std::string url() const override { return fmt::format("http://127.0.0.1:{}/{}/", site_.port, site_.token); }
 
  private:
   void accept() {

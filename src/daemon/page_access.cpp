@@ -13,7 +13,7 @@ namespace {
 bool is_loopback(std::string_view host) {
   const std::string_view name = host.substr(0, host.find(':'));
   const std::string_view port = host.substr(std::min(name.size() + 1, host.size()));
-  return (name == "127.0.0.1" || name == "localhost" || name.ends_with(".localhost")) &&
+  return (name == "127.0.0.1" || name == "localhost") &&
          std::ranges::all_of(port, [](char c) { return c >= '0' && c <= '9'; });
 }
 
