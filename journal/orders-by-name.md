@@ -50,4 +50,17 @@ A pass carried a stamp that its host chose, so a host with a fast clock could ma
 ## How we know
 
 `Model` plays seven people on the real code, with cuts, kills, old and empty disks, wrong clocks and a cheat, and compares the outcome with what truly happened. It prints how often each property applied, so that none holds for want of cases.
-Of seeds 10,000 to 10,999, 998 held. One showed grounds that were too few, which is mended. Seed 10,659 is the [missing page](badges.md#a-page-that-dies-with-its-chair).
+On seeds 30,000 to 30,999 all held (7540f86a).
+
+`Drawn` judges what users see, among torn writes, sleeps and power cuts. Of seeds 3,000 to 3,999, 996 held:
+
+| seed | cause |
+| --- | --- |
+| 3464 | A removed member's claim to have more orders kept badges from standing in for a lost roll, for good. Mended. |
+| 3742 | A member's grounds were longer than the queue, so it never got the page that voided its certificate. Mended. |
+| 3871 | By reading, the judge took a node's own entry for one that it had been served. The judge was changed. |
+| 3711 | One node was not complete after 45 s. It passed after those changes, and was not traced. |
+
+After that, 909 of the first 910 seeds from 5,000 held. In 5547 a second lock, by a chair who had just lost its disk, let in a member whom the first had kept out. That is not traced. With a flood, 19 of seeds 100 to 119 held; 114 showed a latecomer waiting a minute for a message that nobody had, which is mended.
+
+Earlier, of `Model`'s seeds 10,000 to 10,999, 998 held. One showed grounds that were too few, which is mended. Seed 10,659 is the [missing page](badges.md#a-page-that-dies-with-its-chair).
