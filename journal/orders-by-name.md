@@ -28,6 +28,8 @@ The first three were weighed on paper. The last was played in a model of some hu
 
 **Tallies went.** A node that catches up believes any claim to have more for 30 s, as before, and now says whose claim it gave up on. Nothing can do better: a chair's machine may die with the only copy.
 
+A newcomer at overrun doors served a removed member for over 2 s, on one of 21 seeds. Two of its three links failed, and the third's answer of 4 s before was then all that it had, so all agreed. That now needs an answer of the last 1.5 s. On that seed it took 2.24 s to under 1; the rest were not played again.
+
 ## Chairs
 
 A dismissal lists the orders that stand, as before, but an order now names its author's appointment, so no date decides which term it belongs to.

@@ -17,6 +17,8 @@ constexpr Duration kPatience = 30s;
 constexpr Duration kLongestFetch = 30s;  // a full log, at the pace at which history is sent
 constexpr Duration kAnswerGrace = 50ms;
 constexpr Duration kLongestPause = 1s;
+// Over that pause. Links that fail at an overrun door must not leave an old answer to decide alone.
+constexpr Duration kAgreementLasts = 1500ms;
 
 }  // namespace
 
@@ -27,6 +29,7 @@ void CatchUp::note(Instant now, Peer from, Answer answer) {
   if (done_) return;
   Asked& asked = asked_[from];
   asked.answer = answer;
+  if (answer.in_step) agreed_at_ = now;
   // Patience that a lesser claim or mere silence has used up is not charged to a better one.
   const Claim claim = !asked.is_ahead() ? Claim::none
                       : answer.chair    ? Claim::a_chairs
@@ -118,7 +121,7 @@ void CatchUp::review(Instant now) {
     done_ = ahead == 0 || has_stalled(now, vouched_ahead > 0 ? kPatience : kPatienceAgainstWitnesses);
   } else if (all_agree) {
     // Everybody may have started at once, or there may be only one other member.
-    done_ = searched;
+    done_ = searched && now <= agreed_at_ + kAgreementLasts;
   } else {
     const bool surely_lacks = vouched_ahead >= kWitnesses || (blank_ && ahead > 0);
     done_ = in_reach > 0 && !surely_lacks && has_stalled(now, kPatience);

@@ -93,6 +93,7 @@ class CatchUp {
   Instant disputed_since_ = kNever;  // with no new entry
   Instant held_since_ = kLongAgo;    // with no long break
   Instant held_at_ = kLongAgo;
+  Instant agreed_at_ = kLongAgo;
   std::map<Peer, Asked> asked_;
 };
 
