@@ -98,3 +98,5 @@ Viewers do not get away from a gateway or relay that stays late, and such a node
 | a80ff30a | 22 | 95.2% | 99.49% | 5.1 s | 17.6 ms, not valid |
 
 That shows no gain, and perhaps a loss. As the cameras come on, a node still sends 1,750 datagrams a second for the mesh alone, which is half of a healthy call's.
+
+**The question:** do a quieter mesh and cheaper signatures bring the start through, beside that parent on the same hosts?
