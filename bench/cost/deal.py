@@ -58,7 +58,8 @@ def main() -> None:
     for shift in range(options.runs or len(options.programs)):
         cores, on_time = play(options.lab, options.programs, shift)
         means = [statistics.mean(each) for each in cores]
-        cells = (f"{p.name} {mean:.4f} ({mean / means[0]:.3f})" for p, mean in zip(options.programs, means, strict=True))
+        named = zip(options.programs, means, strict=True)
+        cells = (f"{program.name} {mean:.4f} ({mean / means[0]:.3f})" for program, mean in named)
         print(f"{on_time:.2%} on time; cores a node:", ", ".join(cells), flush=True)
 
 

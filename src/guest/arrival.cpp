@@ -75,8 +75,8 @@ void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arriva
 }
 
 // Between two claims that are as good, each node goes by the first that it heard of. An early rival may
-// have won that race anywhere, and a node that joins later cannot tell. So the guest is sent on, and comes back under a run that this node
-// will hear of before any copy.
+// have won that race anywhere, and a node that joins later cannot tell. So the guest is sent on, and comes
+// back under a run that this node will hear of before any copy.
 bool Guests::needs_another_run(Instant now, Guest& guest) const {
   if (!guest.is_here()) return false;
   if (meeting_.has_lost_run(guest.hosting->pass)) return true;
@@ -84,7 +84,8 @@ bool Guests::needs_another_run(Instant now, Guest& guest) const {
       meeting_.is_contested(guest.hosting->pass) || context_.mesh.is_claimed_by_a_node(guest.run);
   if (contested) guest.contested_at = std::min(guest.contested_at, now);
   if (!contested || now < guest.arrived_at + kShortestContestedStay) return false;
-  if (guest.announced_at != kNever && guest.contested_at < guest.announced_at + kNewsSpreadsWithin) return true;
+  if (guest.announced_at != kNever && guest.contested_at < guest.announced_at + kNewsSpreadsWithin)
+    return true;
   for (const Peer peer : context_.mesh.members()) {
     const RunTag run = context_.mesh.member(peer).run;
     if (std::ranges::binary_search(guest.present_at_arrival, run)) continue;

@@ -47,8 +47,7 @@ Ways Guests::least_ways_of(const Guest& guest) const {
 }
 
 void Guests::prove_self(Instant now, GuestId id, Guest& guest) {
-  if (guest.afford(now))
-    tell(id, Proof{context_.mesh.identity().sign(proof_of_host(guest.connection))});
+  if (guest.afford(now)) tell(id, Proof{context_.mesh.identity().sign(proof_of_host(guest.connection))});
 }
 
 void Guests::send_greeting(GuestId id, Guest& guest) {

@@ -1,5 +1,8 @@
 // Only this file is compiled for these instructions.
 #ifdef __AVX2__
+#ifndef __clang__
+#pragma GCC optimize("no-tree-reassoc", "no-tree-ter")  // or it spills a product's terms
+#endif
 #include <immintrin.h>
 
 #include "wire/curve_lanes.h"
