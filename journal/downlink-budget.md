@@ -66,6 +66,37 @@ What was offered to it after the first 20 s, in kbit/s: the voice 76 to 87, padd
 
 Skipping a load probe is safe for promise 2: the deadline then rests on the proof. The line is still 93% full, a quarter of that with control traffic, so a second voice or a large meeting does not fit.
 
+## Why three tests were marginal
+The budget was first [left out](unfinished.md), since tests failed by turns. Each had a cause. All figures are simulated.
+
+**An ample line passed for a full one.** In `cameras-together`, phones on 30 to 50 Mbit/s showed only 22 to 26, and chance runs of level windows halved their grants to about 50 kbit/s a camera. A line with no queue is now given the doubt.
+
+| seeds 1 to 4 | held | on time | worst pair |
+| --- | --- | --- | --- |
+| every level window counts | 1 | 99.80 to 99.84% | 97.8 to 98.3% |
+| **only with a queue, or after 300 ms** | 4 | 99.86 to 99.88% | 98.04 to 98.7% |
+
+The margin is still thin. We first saw a gain on three seeds before this was wired in at all: that was noise.
+
+**Over half of the worst pairs' misses fell in the call's first 2 s**, before any loss weight can rise. A phone now weighs a new camera at 20 for 3 s. On six seeds of `quick/cameras-together`, slow viewers then missed 0.37% of their first 4 s, not 0.68%,
+and phones 0.75%, not 0.97%. Rates were 2% lower meanwhile. A weight of at least 3 for good gained nothing.
+
+**Mixes that were taken in a panic stayed for as long as all were late.** In an untold shortage they took a sixth of all upload for 9 s, just while targets settle. Only seats held beforehand are now kept.
+On six seeds the cameras rested at 197 to 233 kbit/s, 224 on average, against 184 to 220 and 205. We had suspected the forgetting of misses.
+
+## Doubled streams
+After the delay in `parity-fills-downlink`, each slow viewer began ten moves in a second, and its line was offered 1.37 times its rate. A move now waits for room. On six seeds the scenario held 6 times against 3, with 99.0 to 99.5% on time against 98.7 to 99.3%.
+It was not run again on real nodes, where one viewer of 18 had played 92.7%.
+
+## Far viewers who wait for a load probe
+They play nothing until one passes, and spares for those frames only crowd it. With none granted, `crowded-shaped-downlinks` played 91.9% from 13 to 21 s on twelve seeds, against 89.1%, and 90.3% before the budget. Shorter pauses between probes gave 88.5%.
+
+The meeting of `StandingQueues.AreNotChargedToASlowDownlinkThatWasFoundFree` serves every pair on 2 seeds of 8, against 5 before the budget. On the one seed that we looked at, the misses fall in the first 2 s that count. Our guess is load probes of 5 Mbit/s on lines of 3. That is open.
+
+## A line overrun 10 s after it shrank
+`told-after-a-dip` breached its line on 3 of 60 seeds and timings. Holding short probes within the line late in the leeway (commit 2f282fbd) gave 5 of 60.
+A trace showed the cause: the estimate came down in two runs of cuts, 2 s apart, and the second opened the leeway afresh, since the gap was measured from the first run's first cut.
+
 ## What is left
 The strain and `DownlinkRoom` stay, with delays as their only input. They belong with the governor, as its measure of a shared queue.
 `BusyPeriod` and `DownlinkUse` stay. They bound the line's rate from above, which "never late" needs, and the busiest window bounds it only from below.

@@ -34,6 +34,7 @@ Each row adds to the one before. The figures are frames on time over the whole r
 | --- | --- | --- |
 | Step up after 1.2 s of room, by two if the wait is near nothing | 98.96, 98.15, 97.97, 98.31% | Swung every 4 s. The wait was still falling when a try began, so the next lull passed for relief. |
 | Wait 2.5 s after a shortage, and stop before the step that failed until the wait has halved. The simulator counts a turn's queue for its core. | 99.26, 98.84, 99.45, 99.50% | A third of the cameras made room before the rest heard. The shortage then did not count as shared, and all parity was dropped for 10 s, once after the relief. |
+| It is shared once one camera in eight has slowed; parity is no longer held off after an overrun; quick steps up only under 0.8 ms | 99.13 to 99.61% on the scoreboard's nine runs | Rates still move while the shortage lasts, which breaks promise 4. The three changes were not measured apart. |
 
 **A wait alone is no sign.** 27 real nodes in two near regions waited 3 ms at each turn, and played 99.3 to 100%. So a viewer is short only if it also misses 1% of its frames. That keeps a call of three on busy laptops at full rate, too.
 
@@ -41,3 +42,14 @@ Each row adds to the one before. The figures are frames on time over the whole r
 
 **Parity takes what was freed.** At 100 kbit/s upload is cheap and loss weights are high: a real node sent 50 to 150 kB/s of parity. With its worth halved, and misses forgotten while it is short, that was 10 to 55.
 
+## On real processes
+The target, 98% with one and a half times the nodes, **is not shown.** All runs shared a busy machine whose speed changed by a factor of two or more from minute to minute, and only one was valid. One run each, by `bench/short_of_cores.sh`.
+
+| rule | nodes, cores | on time | what happened | the lab's lag |
+| --- | --- | --- | --- | --- |
+| by the wait alone | 33 on 2 | 87.9% | It shed a quarter of the cameras. | 12.4 ms, not valid |
+| the second row above | 33 on 2 | 94.8% | Mostly over 99% at 10 to 15 frames a second, with seconds of 83 to 93% after steps up. Full rate was not back 14 s after the relief, which was onto the lab's own cores. | 11.7 ms, not valid |
+| the third | 18 on 1 | 99.7% | At the core's edge. Parity gave way, and no camera slowed. | 3.7 ms |
+| the third | 25 on 1 | 85.8% | Two cores had not carried these even at 100 kbit/s, so this was far over one and a half times. Speech played 94.9%. | 24.8 ms, not valid |
+
+It was not run on 600 processes. That a few late hosts slow no camera follows from the medians, and has no run of its own.

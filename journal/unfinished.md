@@ -1,11 +1,6 @@
 # Designs that are built, and not in use
 
-Each is in the history with its own journal entries and figures.
-
-| design | commit | why it is not in use |
-| --- | --- | --- |
-| Each receiver deals out its downlink to its senders | b13f8d4d; with later mends, f723c714 | See below. |
-| A shortage costs rate, then frames a second | e0706c07 | Its last form was never built. An earlier one played 99.2% with 38 real nodes on cores that carry 25, but its rates swung with 31. |
+None is left. The downlink's budget is [now in use](downlink-budget.md), and [another design](frame-rate.md) replaced e0706c07. This is why the budget was first left out.
 
 ## The downlink's budget
 
