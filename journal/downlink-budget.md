@@ -95,7 +95,7 @@ The meeting of `StandingQueues.AreNotChargedToASlowDownlinkThatWasFoundFree` ser
 
 ## A line overrun 10 s after it shrank
 `told-after-a-dip` breached its line on 3 of 60 seeds and timings. Holding short probes within the line late in the leeway (commit 2f282fbd) gave 5 of 60.
-A trace showed the cause: the estimate came down in two runs of cuts, 2 s apart, and the second opened the leeway afresh, since the gap was measured from the first run's first cut.
+A trace showed the cause: the estimate came down in two runs of cuts, 2 s apart, and the second opened the leeway afresh, since the gap was measured from the first run's first cut. Measured from its last, none of the 60 breaches.
 
 ## What is left
 The strain and `DownlinkRoom` stay, with delays as their only input. They belong with the governor, as its measure of a shared queue.

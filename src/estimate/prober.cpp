@@ -175,10 +175,11 @@ bool Prober::fits_cap(Instant now, const LineEstimator& line, double bytes, Rate
 // A probe or a key frame can cause a small cut, which is no change, and buys no time.
 void Prober::weigh_cut(Instant at, const LineEstimator& line) {
   const Instant earlier = std::exchange(weighed_cut_at_, at);
+  const Instant earlier_ended = std::exchange(weighed_cuts_ended_at_, last_cut_at_);
   if (!has_fallen(line)) return leeway_.put_off_retry(at);
   settled_.reset();
   // The change dates from a cut just before, which was wrongly undone or fell short.
-  leeway_.open(at < earlier + kVerdictTakes ? earlier : at);
+  leeway_.open(at < earlier_ended + kVerdictTakes ? earlier : at);
   growth_check_at_ = std::min(growth_check_at_, leeway_.until() - kLastLook);
 }
 
@@ -471,6 +472,7 @@ Duration Prober::dithered(Duration pause) { return from_ms(to_ms(pause) * random
 
 void Prober::on_cut(Instant now) {
   cut_at_ = std::min(cut_at_, now);
+  last_cut_at_ = now;
   has_been_cut_ = true;
   remembered_ = false;
   most_passed_ = 0;

@@ -130,6 +130,8 @@ class Prober {
   bool has_been_cut_ = false;
   Instant cut_at_ = kNever;  // until the drain is over
   Instant weighed_cut_at_ = kLongAgo;
+  Instant weighed_cuts_ended_at_ = kLongAgo;  // those of one drain are weighed together
+  Instant last_cut_at_ = kLongAgo;
   Instant raised_at_ = kLongAgo;
   Backoff distrust_{500ms, 30s};  // while probes keep finding what the line does not sustain
 };
