@@ -154,6 +154,7 @@ All the other entries follow, by subject.
 - [simulated-guests](simulated-guests.md): how many guests a call bears, and five faults that cost them half of their pairs.
 - [seats](seats.md): what a seat costs, how a guest finds a near host, and what else the browser call lacked.
 - [guests-clocks](guests-clocks.md): why guests no longer always prove their last hop, and a plateau that passed for an idle line.
+- [guests-under-faults](guests-under-faults.md): orders, chat and recordings while real guests lose their hosts.
 - [real-lab](real-lab.md): the same scenarios on real processes.
 - [real-runs](real-runs.md): the large real runs up to 1148763, the bad ones too. Later ones did worse.
 - [unseen-meetings](unseen-meetings.md): meetings that nobody tuned for.
