@@ -299,6 +299,7 @@ export class GuestConnection extends Connection {
   private followState({ standing, hands, ticket, closings = [] }: MeetingState): void {
     if (this.joined && this.connected && standing === "admitted") this.closings = closings;
     this.ticketInForce = ticket ?? this.ticketInForce;
+    this.hosts.isRemoved = standing === "removed";
     const admitted = standing === "admitted";
     if (admitted) this.author.followHand(hands.includes(this.identity.id));
     if (admitted && !this.admitted) {
