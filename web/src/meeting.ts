@@ -272,12 +272,10 @@ export class Meeting {
     };
   }
 
-  /** Those in the first state are from before the user came. One that passes a chair by can stop it until it is lifted. */
-  private newStops({ stops = [], allMuted }: MeetingState): NonNullable<MeetingState["stops"]> {
+  /** Those in the first state are from before the user came. */
+  private newStops({ stops = [] }: MeetingState): NonNullable<MeetingState["stops"]> {
     const seen = this.stopsSeen;
-    const ids = stops
-      .filter(({ microphone, camera }) => microphone || camera || !allMuted)
-      .map(({ id }) => id);
+    const ids = stops.map(({ id }) => id);
     this.stopsSeen = [...(seen ?? []).filter((id) => !ids.includes(id)), ...ids].slice(-MOST_STOPS_SEEN);
     remember("stopsSeen", this.stopsSeen);
     return seen ? stops.filter(({ id }) => !seen.includes(id)) : [];

@@ -129,7 +129,7 @@ test("a guest is back after a cut in which it has dialled as often as its browse
 });
 
 test("a removed member who goes on as if it were not", async (t) => {
-  const chair = await startMember(t, "Ada", ...HOST, "--cap-kbps", "500");
+  const chair = await startMember(t, "Ada", ...HOST, "--cap-kbps", "280");
   const mal = await startMember(t, "Mal", "join", await invitationOf(chair));
   const link = guestLink(await invitationOf(mal));
   const ben = await browserOf(t, BEN);

@@ -238,11 +238,11 @@ test("a tab that is left on the air", async (t) => {
     await settle("All muted");
     assert.ok(await button(ada, "Mute").isVisible());
     if (!inCut) await chair("unmute", "--all").then(() => settle("All unmuted"));
-    // As a node says of a former chair.
+    // As a node says of a former chair. Only a dismissal while all are muted is a stop.
     tap.toPage = (message, notice) => {
       if (notice?.type !== "meeting") return message;
       const told = JSON.parse(message.subarray(1).toString());
-      told.stops[0].microphone = true;
+      if (inCut) told.stops.unshift({ id: "of its dismissal", microphone: true, camera: false });
       return told.all_muted ? null : jsonMessage(message[0]!, told);
     };
     if (inCut) await chair("unmute", "--all");
