@@ -100,3 +100,13 @@ Viewers do not get away from a gateway or relay that stays late, and such a node
 That shows no gain, and perhaps a loss. As the cameras come on, a node still sends 1,750 datagrams a second for the mesh alone, which is half of a healthy call's.
 
 **The question:** do a quieter mesh and cheaper signatures bring the start through, beside that parent on the same hosts?
+
+| in this order, on one cluster | scenario, seed | pairs served | on time | lowest rate | longest freeze | cores a node | the lab's lag |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5ac06b0d, that parent | `daily-call`, 23 | 79.6% | 96.93% | 369 | 31.9 s | 0.140 | 44.8 ms, not valid |
+| 438e4837 | `daily-call`, 23 | 93.2% | 99.50% | 400 | 4.0 s | 0.112 | 19.2 ms, not valid |
+| | `daily-call`, 24 | 95.1% | 99.48% | 396 | 2.1 s | 0.115 | 21.4 ms, not valid |
+| | `daily-call`, 25 | 99.93% | 99.86% | 400 | 1.2 s | 0.108 | 11.7 ms, not valid |
+| | `daily-call-jolted`, 23 | 89.4% | 99.10% | 376 | 1.8 s | 0.119 | 17.4 ms, not valid |
+
+None collapsed, one reached 99.5%, and none was valid. The first run was the worst on both of these clusters, whichever code it had, so a fresh host may be slower and the comparison is weak. Pairs served follow the lab's own lag.
