@@ -71,6 +71,22 @@ Draft& draft_of(Drafts& drafts, const Fingerprint& name) {
   return draft;
 }
 
+// The latest stays that the closings in effect have as over. Their rolls are let go in time, and a later one
+// then stands in. Its chair may never have had the goodbyes.
+FingerprintMap<Stay> over_on_earlier_rolls(const Ledger& orders, const Subject& subject) {
+  FingerprintMap<Stay> over;
+  const auto add = [&](const RollRow& row) {
+    if (row.over != 0) over[row.name] = std::max(over[row.name], row.over);
+  };
+  for (const Entry* closing : closings_in_effect(orders)) {
+    if (closing->subject() != subject || !orders.counts(*closing)) continue;
+    for (const Entry* page : orders.pages_of(*closing)) std::ranges::for_each(page->as<Roll>()->rows, add);
+    for (const Entry* amendment : orders.amendments_of(*closing))
+      std::ranges::for_each(amendment->as<Amendment>()->late, add, &Amendment::Late::row);
+  }
+  return over;
+}
+
 // The keys that an order or a ticket is about, by their veiled names.
 FingerprintMap<PeerId> named_keys(const Log& log, bool only_removed) {
   FingerprintMap<PeerId> keys = only_removed ? FingerprintMap<PeerId>{} : ticket_holders(log);
@@ -156,6 +172,8 @@ std::vector<Roll> draw_roll(const Log& log, const Subject& subject, const Compan
   }
   for (const PeerId& id : company.heard)
     draft_of(drafts, veil_of(log.key(), id)).row.flags |= RollRow::kHeard;
+  const FingerprintMap<Stay> over = over_on_earlier_rolls(log.orders(), subject);
+  for (const auto& [name, stay] : over) draft_of(drafts, name);
 
   const auto live = log.orders().live(subject);
   const bool continues = !live.empty() && (!is_door || door_mode(log) != DoorMode::open);
@@ -176,6 +194,7 @@ std::vector<Roll> draw_roll(const Log& log, const Subject& subject, const Compan
     }
     // One that is in needs no word of its earlier stays.
     (row.in > row.over ? row.over : row.in) = 0;
+    if (row.in == 0 && over.contains(row.name)) row.over = std::max(row.over, over.at(row.name));
     if (row.in != 0 || row.over != 0 || row.flags != 0) rows.push_back(row);
   }
   return paginate(std::move(rows));

@@ -662,6 +662,9 @@ INSTANTIATE_TEST_SUITE_P(BeforeTheWitness, Drawn, testing::Values(25000194),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(VoidRoll, Drawn, testing::Values(512), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(AddsNoLeaver, Drawn, testing::Values(909, 1120), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(RemovedClaimant, Drawn, testing::Values(3464), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(LongGrounds, Drawn, testing::Values(3742), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(RollLetGo, Drawn, testing::Values(5547), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnWithAFlood, testing::ValuesIn(seeds(3)),
                          testing::PrintToStringParamName());
 
