@@ -63,6 +63,16 @@ On seeds 30,000 to 30,999 all held (7540f86a).
 | 3871 | By reading, the judge took a node's own entry for one that it had been served. The judge was changed. |
 | 3711 | One node was not complete after 45 s. It passed after those changes, and was not traced. |
 
-After that, 909 of the first 910 seeds from 5,000 held. In 5547 a second lock, by a chair who had just lost its disk, let in a member whom the first had kept out. That is not traced. With a flood, 19 of seeds 100 to 119 held; 114 showed a latecomer waiting a minute for a message that nobody had, which is mended.
+After that, 909 of the first 910 seeds from 5,000 held. In 5547 a second lock, by a chair who had just lost its disk, let in a member whom the first had kept out. That is [mended](#a-roll-that-is-let-go). With a flood, 19 of seeds 100 to 119 held; 114 showed a latecomer waiting a minute for a message that nobody had, which is mended.
 
 Earlier, of `Model`'s seeds 10,000 to 10,999, 998 held. One showed grounds that were too few, which is mended. Seed 10,659 is the [missing page](badges.md#a-page-that-dies-with-its-chair).
+
+## A roll that is let go
+
+In seed 5547 a deputy's roll had a member's first stay as over. The organiser came back with an empty disk, and had that roll and an old badge for the stay, but not yet the goodbye. So its own rolls said nothing of the member.
+Its second lock let the deputy's roll go. The next roll stood in for it, and the old badge passed as a late one.
+
+A roll now takes over the stays that the rolls and amendments in effect have as over, for each key that it does not have as in. Such a row gains no credit, so it is among the first to be left off a full roll. To keep more rolls would only have put the fault off.
+`Doors.SomebodyWhoHasLeftStaysOutThoughItsGoodbyeAndTheFirstRollAreGone` fails without the change, whatever the timing. Seeds 3464, 3742 and 5547 are now always played.
+
+Who had been heard out is lost with a roll in the same way. In a trial, a badge came after its issuer had been heard out, the issuer crashed, and the chair locked again and again. The holder waited through two more locks, and was in after the third. That is not mended.

@@ -67,6 +67,24 @@ TEST_F(Doors, NorDoesASecondNewLink) {
   expect_everywhere(cy, Standing::admitted);
 }
 
+TEST_F(Doors, SomebodyWhoHasLeftStaysOutThoughItsGoodbyeAndTheFirstRollAreGone) {
+  leave(cy);
+  order(ada, kLock);
+  Bytes disk;
+  for (const Section section : {Section::orders, Section::badges}) {
+    for (const auto& [id, entry] : ada.log().by_id(section)) {
+      if (!entry->as<Goodbye>()) append_record(disk, key, *entry);
+    }
+  }
+  stop_all();
+  ada.disk = disk;
+  gather(ada);
+  for (int lock = 0; lock < 6; ++lock) {
+    order(ada, kLock);
+    EXPECT_EQ(standing(cy, ada), Standing::locked_out) << lock;
+  }
+}
+
 TEST_F(Doors, SomebodyWhoHasLeftStaysOutThoughAnEarlierRunCrashed) {
   stop(cy);
   gather(cy);
