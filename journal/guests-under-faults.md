@@ -51,3 +51,8 @@ The chair records, a guest speaks, and all of the browser's packets are dropped 
 After the longer cuts `tidemesh status` counts the guest's speech from zero, with no frame missed, as if it had left and come again.
 
 While the cores were overfull, the recorder said three times, with no fault, that more of a guest's speech came at once than there was time for. Whether that was true was not checked.
+
+## A removed guest stays where it was told
+
+Once its host has said that it is removed, the page no longer leaves that host for being cut off. With the steps above, three runs of three then stayed removed, against three of nine before. It has no test of its own.
+A muted guest must still be able to leave the small side of a cut, so the same rule would not do for it.

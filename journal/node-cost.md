@@ -24,3 +24,14 @@ Of the last, about 2 µs is the inversion, and 2.5 the sum. `fuzz/targets/signat
 ## A whole node
 
 `bench/cost/deal.py` deals several builds out among the 42 nodes of one call, since whole runs differ by more than most changes gain.
+These are cores a node, on a quiet EPYC of 32 cores that has AVX2 and no IFMA. Every run played at least 99.99% of its frames.
+
+| | old | new |
+| --- | --- | --- |
+| the check alone, dealt out in two runs | 0.1195, 0.1174 | 0.1101, 0.1094 |
+| 5079439 against 2108adb8, whole runs in turn | 0.1170, 0.1137, 0.1089 | 0.1017, 0.1126, 0.1029 |
+
+So the lanes save 7% there, and a node costs 0.91 of what it did by the medians, with ranges that overlap. The goal is 0.6, and the floor about 0.4. With IFMA a whole node has not been timed on a quiet machine.
+A profile on a busy one has the kernel at 27%, the check's own arithmetic and fetches at 12%, and hashing at up to 7%. The rest is thin, and seems mostly to wait for memory.
+
+A script in d2301f87 builds from the profile of a simulated call, with link-time optimisation. It has not been run to its end, so it is not in the tree. Linking that way did find two pairs of classes with one name each, `Router` and `Answer`.

@@ -1,6 +1,8 @@
 # Designs that are built, and not in use
 
-None is left. The downlink's budget is [now in use](downlink-budget.md), and [another design](frame-rate.md) replaced e0706c07. This is why the budget was first left out.
+One is left: c277cc2f puts a flag on a roll's row, so that somebody who waits as `heard_late` is not let in by three more locks. It passed the meeting's own tests, and has yet to meet the others.
+
+The downlink's budget is [now in use](downlink-budget.md), and [another design](frame-rate.md) replaced e0706c07. This is why the budget was first left out.
 
 ## The downlink's budget
 
