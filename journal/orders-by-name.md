@@ -75,4 +75,7 @@ Its second lock let the deputy's roll go. The next roll stood in for it, and the
 A roll now takes over the stays that the rolls and amendments in effect have as over, for each key that it does not have as in. Such a row gains no credit, so it is among the first to be left off a full roll. To keep more rolls would only have put the fault off.
 `Doors.SomebodyWhoHasLeftStaysOutThoughItsGoodbyeAndTheFirstRollAreGone` fails without the change, whatever the timing. Seeds 3464, 3742 and 5547 are now always played.
 
-Who had been heard out is lost with a roll in the same way. In a trial, a badge came after its issuer had been heard out, the issuer crashed, and the chair locked again and again. The holder waited through two more locks, and was in after the third. That is not mended.
+Who had been heard out was lost with a roll in the same way. In a trial, a badge came after its issuer had been heard out, the issuer crashed, and the chair locked again and again. The holder waited through two more locks, and was in after the third.
+A row now says that its key was heard out earlier, which counts only where its roll stands in for another (`Doors.AnIssuerStaysHeardOutThoughTheFirstRollIsGone`). It does not say at which closing, so somebody whom that roll lacks may have to wait though its badge had come in time.
+
+With the first change, all of 958 fresh seeds of `Drawn` held. With both, 361 of 362 more held, and all of 201 of `Model`. In 74019 a member takes itself to be in while the others keep it out. It does so without either change too, and is not traced.

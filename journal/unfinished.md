@@ -1,6 +1,6 @@
 # Designs that are built, and not in use
 
-One is left: c277cc2f puts a flag on a roll's row, so that somebody who waits as `heard_late` is not let in by three more locks. It passed the meeting's own tests, and has yet to meet the others.
+None is left. The flag on a roll's row (c277cc2f), which keeps three more locks from letting in somebody who waits as `heard_late`, is back in use.
 
 The downlink's budget is [now in use](downlink-budget.md), and [another design](frame-rate.md) replaced e0706c07. This is why the budget was first left out.
 

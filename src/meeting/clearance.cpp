@@ -222,8 +222,9 @@ bool Clearance::is_in_time(const Chain& chain, const BadgeBook::Badge& badge, co
     doubt = Doubt::dated_after;
     return false;
   }
-  const bool was_heard = holder.has_page &&
-                         (look_up(chain, badge.issuer->name).row.flags & RollRow::kHeard) != 0 &&
+  const bool is_own_roll = orders_.page_for(closing, badge.issuer->name) != nullptr;
+  const int heard = is_own_roll ? RollRow::kHeard : RollRow::kHeard | RollRow::kHeardEarlier;
+  const bool was_heard = holder.has_page && (look_up(chain, badge.issuer->name).row.flags & heard) != 0 &&
                          (holder.row.flags & RollRow::kListed) == 0;
   const auto has_heard_it = [&, start = Reader{badge.issuer->name}.u64()](const Entry* amendment) {
     const bool has = contains(amendment->as<Amendment>()->heard, start);

@@ -150,6 +150,8 @@ struct RollRow {
   static constexpr uint8_t kFree = 1;    // it need not clear the closings that this one continues
   static constexpr uint8_t kHeard = 2;   // the chair had all the badges that it had given
   static constexpr uint8_t kListed = 4;  // it was listed, so a badge for it may have been on its way
+  // It was heard out at a closing that this one continues.
+  static constexpr uint8_t kHeardEarlier = 8;
 
   Fingerprint name{};  // veiled
   Stay in = 0;         // its latest stay that was in

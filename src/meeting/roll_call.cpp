@@ -87,6 +87,23 @@ FingerprintMap<Stay> over_on_earlier_rolls(const Ledger& orders, const Subject& 
   return over;
 }
 
+// By the start of their names, as amendments have them.
+std::set<uint64_t> heard_at_earlier_closings(const Ledger& orders, const Subject& subject) {
+  std::set<uint64_t> heard;
+  for (const Entry* closing : closings_in_effect(orders)) {
+    if (closing->subject() != subject || !orders.counts(*closing)) continue;
+    for (const Entry* page : orders.pages_of(*closing)) {
+      for (const RollRow& row : page->as<Roll>()->rows) {
+        if ((row.flags & (RollRow::kHeard | RollRow::kHeardEarlier)) != 0)
+          heard.insert(Reader{row.name}.u64());
+      }
+    }
+    for (const Entry* amendment : orders.amendments_of(*closing))
+      heard.insert(amendment->as<Amendment>()->heard.begin(), amendment->as<Amendment>()->heard.end());
+  }
+  return heard;
+}
+
 // The keys that an order or a ticket is about, by their veiled names.
 FingerprintMap<PeerId> named_keys(const Log& log, bool only_removed) {
   FingerprintMap<PeerId> keys = only_removed ? FingerprintMap<PeerId>{} : ticket_holders(log);
@@ -174,10 +191,15 @@ std::vector<Roll> draw_roll(const Log& log, const Subject& subject, const Compan
     draft_of(drafts, veil_of(log.key(), id)).row.flags |= RollRow::kHeard;
   const FingerprintMap<Stay> over = over_on_earlier_rolls(log.orders(), subject);
   for (const auto& [name, stay] : over) draft_of(drafts, name);
+  const std::set<uint64_t> heard = heard_at_earlier_closings(log.orders(), subject);
 
   const auto live = log.orders().live(subject);
   const bool continues = !live.empty() && (!is_door || door_mode(log) != DoorMode::open);
   const FingerprintMap<PeerId> keys = named_keys(log, !continues);
+  // The badges of a chair or a certificate's holder count though it is not in.
+  for (const auto& [name, id] : keys) {
+    if (heard.contains(Reader{name}.u64())) draft_of(drafts, name);
+  }
   std::vector<RollRow> rows;
   for (auto [row, credit] : best_of(drafts, is_door ? kMostAtTheDoor : kMostOnALink)) {
     const PeerId* id = keys.contains(row.name) ? &keys.at(row.name) : nullptr;
@@ -195,6 +217,7 @@ std::vector<Roll> draw_roll(const Log& log, const Subject& subject, const Compan
     // One that is in needs no word of its earlier stays.
     (row.in > row.over ? row.over : row.in) = 0;
     if (row.in == 0 && over.contains(row.name)) row.over = std::max(row.over, over.at(row.name));
+    if (heard.contains(Reader{row.name}.u64())) row.flags |= RollRow::kHeardEarlier;
     if (row.in != 0 || row.over != 0 || row.flags != 0) rows.push_back(row);
   }
   return paginate(std::move(rows));

@@ -85,6 +85,20 @@ TEST_F(Doors, SomebodyWhoHasLeftStaysOutThoughItsGoodbyeAndTheFirstRollAreGone) 
   }
 }
 
+TEST_F(Doors, AnIssuerStaysHeardOutThoughTheFirstRollIsGone) {
+  pass(30s);
+  order(ada, kLock);
+  pass(3s);
+  push(cy, badge_by(bo, mal.id, today() - 10'000));
+  pass(3s);
+  stop(bo);
+  pass(30s);
+  for (int lock = 0; lock < 6; ++lock) {
+    order(ada, kLock);
+    EXPECT_EQ(standing(mal, ada), Standing::waiting) << lock;
+  }
+}
+
 TEST_F(Doors, SomebodyWhoHasLeftStaysOutThoughAnEarlierRunCrashed) {
   stop(cy);
   gather(cy);
