@@ -1,6 +1,6 @@
 #include "webrtc/sctp.h"
 
-#include <boost/crc.hpp>
+#include <isa-l/crc.h>
 
 namespace tidemesh::webrtc {
 namespace {
@@ -12,8 +12,6 @@ constexpr size_t kLongestEcho = 512;
 // has an acknowledgement and a few chunks of data.
 constexpr size_t kUsualSteps = 1024;
 enum Parameter : uint16_t { cookie = 7, extensions = 0x8008, forward_tsn_supported = 0xc000 };
-
-using Crc32c = boost::crc_optimal<32, 0x1edc6f41, 0xffffffff, 0xffffffff, true, true>;
 
 void write_parameter(Bytes& out, Parameter type, const Bytes& value) {
   out.resize(padded(out.size()));
@@ -123,9 +121,7 @@ Bytes Sctp::poll_packet(Instant now) {
     sender_.write(now, packet);
   }
   if (packet.size() == kPacketHeaderBytes) return {};
-  Crc32c crc;
-  crc.process_bytes(packet.data(), packet.size());
-  const uint32_t checksum = crc.checksum();
+  const uint32_t checksum = ~crc32_iscsi(packet.data(), static_cast<int>(packet.size()), UINT32_MAX);
   std::memcpy(&packet[8], &checksum, sizeof checksum);
   return packet;
 }
