@@ -2,11 +2,16 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/hex.hpp>
 #include <charconv>
 
 namespace tidemesh {
 
-std::string PeerId::to_string() const { return fmt::format("{:02x}", fmt::join(key, "")); }
+std::string PeerId::to_string() const {
+  std::string hex(2 * key.size(), 0);
+  boost::algorithm::hex_lower(key, hex.begin());
+  return hex;
+}
 
 std::optional<PeerId> PeerId::parse(std::string_view hex) {
   PeerId id;
