@@ -18,17 +18,13 @@ void GuestDoor::handle_datagram(Instant now, Instant arrived, const Address& fro
   if (!packet) return;
   const auto* flight = get_if<guest_wire::Flight>(&packet->content);
   if (flight && flight->target != RunTag{} && node_.pass_check(flight->target, from)) return;
-  auto found =
-      std::ranges::find(connections_, packet->connection, [](const auto& each) { return each.second.name; });
-  if (found == connections_.end()) {
+  if (!ids_.contains(packet->connection)) {
     if (!flight || flight->number > 0) return;
-    found = connections_
-                .emplace(next_id_,
-                         Connection{from, packet->connection, webrtc::Sctp{next_id_}, {node_, next_id_}})
-                .first;
-    guests_.connect(next_id_++, guest_wire::fingerprint_of(packet->connection));
+    open(from, packet->connection);
   }
-  auto& [id, connection] = *found;
+  const guest::GuestId id = ids_.at(packet->connection);
+  Connection& connection = connections_.at(id);
+  turns_.touch(id);
   if (flight) connection.from = from;
   if (from != connection.from) return;
   connection.heard_at = now;
@@ -49,6 +45,19 @@ void GuestDoor::handle_datagram(Instant now, Instant arrived, const Address& fro
   }
 }
 
+void GuestDoor::open(const Address& from, uint32_t name) {
+  const guest::GuestId id = ids_[name] = next_id_++;
+  connections_.emplace(id, Connection{from, name, webrtc::Sctp{id}, {node_, id}});
+  guests_.connect(id, guest_wire::fingerprint_of(name));
+}
+
+void GuestDoor::forget(Instant now, guest::GuestId id) {
+  guests_.disconnect(now, id);
+  ids_.erase(connections_.at(id).name);
+  connections_.erase(id);
+  turns_.erase(id);
+}
+
 void GuestDoor::handle_segment(Instant now, const Address& from, ByteView bytes) {
   streams_.open(from, TcpStream::Role::accepts);
   for (const Bytes& packet : streams_.handle_segment(now, from, bytes))
@@ -57,12 +66,11 @@ void GuestDoor::handle_segment(Instant now, const Address& from, ByteView bytes)
 
 void GuestDoor::do_chores(Instant now) {
   for (auto at = connections_.begin(); at != connections_.end();) {
-    auto& [id, connection] = *at;
+    auto& [id, connection] = *at++;
+    turns_.touch(id);
     guests_.report(now, id, connection.sctp.take_report());
     connection.session.send_news(now, connection.sctp);
-    const bool over = connection.sctp.has_ended() || now - connection.heard_at > kSilence;
-    if (over) guests_.disconnect(now, id);
-    at = over ? connections_.erase(at) : std::next(at);
+    if (connection.sctp.has_ended() || now - connection.heard_at > kSilence) forget(now, id);
   }
   streams_.close_those_silent_since(now - kSilence);
 }
@@ -72,9 +80,11 @@ void GuestDoor::tend(Instant now) {
   if (chores_.due(now)) do_chores(now);
   while (const std::optional<guest::Outgoing> outgoing = guests_.poll_notice()) {
     const auto& [to, notice, expires, urgent] = *outgoing;
-    if (const auto found = connections_.find(to); found != connections_.end())
-      found->second.sctp.send({expires == kNever ? guest::reliable_channel : guest::timely_channel,
-                               guest::encode(notice), expires, urgent});
+    const auto found = connections_.find(to);
+    if (found == connections_.end()) continue;
+    found->second.sctp.send({expires == kNever ? guest::reliable_channel : guest::timely_channel,
+                             guest::encode(notice), expires, urgent});
+    turns_.touch(to);
   }
 }
 
@@ -93,35 +103,28 @@ bool GuestDoor::poll_datagram(Instant now, Datagram& out) {
   return false;
 }
 
-// The connections take turns.
 bool GuestDoor::poll_packet(Instant now, Datagram& out) {
-  auto at = connections_.upper_bound(served_last_);
-  for (size_t tried = 0; tried < connections_.size(); ++tried, ++at) {
-    if (at == connections_.end()) at = connections_.begin();
-    auto& [id, connection] = *at;
-    if (!streams_.has_room(connection.from)) continue;
+  const auto send = [&](guest::GuestId id) {
+    Connection& connection = connections_.at(id);
     if (const auto flight = std::exchange(connection.flight, std::nullopt)) {
       guest_wire::write({connection.name, *flight}, connection.from, out);
-    } else if (const Bytes packet =
-                   now < connection.sctp.next_wake() ? Bytes{} : connection.sctp.poll_packet(now);
-               !packet.empty()) {
-      guest_wire::write({connection.name, packet}, connection.from, out);
-    } else {
-      continue;
+      return true;
     }
-    served_last_ = id;
-    return true;
-  }
-  return false;
+    const Bytes packet = connection.sctp.poll_packet(now);
+    if (!packet.empty()) guest_wire::write({connection.name, packet}, connection.from, out);
+    return !packet.empty();
+  };
+  return turns_.take(now, std::bind_front(&GuestDoor::due_at, this),
+                     std::bind_front(&GuestDoor::has_room, this), send);
+}
+
+Instant GuestDoor::due_at(guest::GuestId id) const {
+  const Connection& connection = connections_.at(id);
+  return connection.flight ? kLongAgo : connection.sctp.next_wake();
 }
 
 Instant GuestDoor::next_packet_at() const {
-  Instant at = kNever;
-  for (const auto& [id, connection] : connections_) {
-    const Instant own = connection.flight ? kLongAgo : connection.sctp.next_wake();
-    if (own < at && streams_.has_room(connection.from)) at = own;
-  }
-  return at;
+  return turns_.next(std::bind_front(&GuestDoor::due_at, this), std::bind_front(&GuestDoor::has_room, this));
 }
 
 Instant GuestDoor::next_wake() const {

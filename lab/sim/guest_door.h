@@ -8,6 +8,7 @@
 #include "session/guest_session.h"
 #include "sim/guest_wire.h"
 #include "sim/tcp_stream.h"
+#include "webrtc/turns.h"
 
 namespace tidemesh::lab {
 
@@ -32,17 +33,22 @@ class GuestDoor {
     std::optional<guest_wire::Flight> flight;  // to be answered
   };
 
+  void open(const Address& from, uint32_t name);
+  void forget(Instant now, guest::GuestId id);
   void do_chores(Instant now);
   bool poll_datagram(Instant now, Datagram& out);
   bool poll_packet(Instant now, Datagram& out);
+  Instant due_at(guest::GuestId id) const;
+  bool has_room(guest::GuestId id) const { return streams_.has_room(connections_.at(id).from); }
   Instant next_packet_at() const;
 
   Node& node_;
   guest::Guests& guests_;
   std::map<guest::GuestId, Connection> connections_;
+  boost::container::flat_map<uint32_t, guest::GuestId> ids_;  // by name
   TcpStreams streams_;
   guest::GuestId next_id_ = 1;
-  guest::GuestId served_last_ = 0;
+  webrtc::Turns turns_;
   Periodic chores_;
 };
 
