@@ -129,8 +129,10 @@ std::optional<std::string> Crew::invitation_for(PeerIndex newcomer, Waiting& wai
     return latest->second.text;
   if (clock_.now() < waiting.at + kInvitationPatience) return std::nullopt;
 
-  const auto neighbour = std::ranges::find(awake_, record_.cast.peers[newcomer].region,
-                                           [&](PeerIndex peer) { return record_.cast.peers[peer].region; });
+  const auto neighbour = std::ranges::find_if(awake_, [&](PeerIndex peer) {
+    const PeerSpec& spec = record_.cast.peers[peer];
+    return !spec.guest && spec.region == record_.cast.peers[newcomer].region;
+  });
   if (waiting.asked_a_neighbour || neighbour == awake_.end()) return first_invitation_;
   waiting.start.inviter = *neighbour;
   waiting.at = clock_.now();
