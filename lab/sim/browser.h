@@ -35,6 +35,7 @@ class Browser {
   void leave();
 
   PeerId id() const { return identity_.id(); }
+  GuestStatus status() const { return hosts_.status(); }
   StreamId own_stream(Track track) const { return stream_of(run_, track); }
 
  private:

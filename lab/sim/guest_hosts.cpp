@@ -26,6 +26,16 @@ bool GuestHosts::tick(Instant now, bool is_sending) {
   return host_ != before;
 }
 
+GuestStatus GuestHosts::status() const {
+  GuestStatus status{.lines = lines_.size(), .dials = dials_, .moves = moves_};
+  if (!host_ || !lines_.contains(*host_)) return status;
+  const roaming::Reading reading = lines_.at(*host_).reading(*host_);
+  status.host = peer_seen_at(doors_.at(*host_).addresses.front());
+  status.rtt = reading.rtt;
+  status.price = reading.price;
+  return status;
+}
+
 std::vector<roaming::Door> GuestHosts::keep(std::span<const guest::Door> doors) {
   std::vector<roaming::Door> kept;
   for (const guest::Door& door : doors) {
@@ -42,6 +52,7 @@ void GuestHosts::obey(Instant now, roaming::Command command) {
   const auto [kind, id] = command;
   switch (kind) {
     case Kind::dial:
+      ++dials_;
       lines_
           .try_emplace(id, invitation_.secret, invitation_.deadline, doors_.at(id), connections_, wall_lead,
                        now)
@@ -60,6 +71,7 @@ void GuestHosts::obey(Instant now, roaming::Command command) {
       ids_.erase(doors_.extract(id).mapped().addresses.front());
       return;
     case Kind::move:
+      ++moves_;
       host_ = id;
       lines_.at(id).has_hosted = true;
       return;

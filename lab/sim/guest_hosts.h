@@ -5,6 +5,7 @@
 
 #include "roaming/choice.h"
 #include "sim/guest_line.h"
+#include "sim/guest_status.h"
 #include "wire/invitation.h"
 
 namespace tidemesh::lab {
@@ -22,6 +23,7 @@ class GuestHosts {
   GuestLine* host() { return host_ && lines_.contains(*host_) ? &lines_.at(*host_) : nullptr; }
   auto lines() { return std::views::values(lines_); }
   auto lines() const { return std::views::values(lines_); }
+  GuestStatus status() const;
 
   Duration wall_lead{};  // of the wall clock over the page's own
 
@@ -37,6 +39,8 @@ class GuestHosts {
   std::map<roaming::DoorId, GuestLine> lines_;
   std::optional<roaming::DoorId> host_;
   roaming::DoorId next_id_ = 0;
+  size_t dials_ = 0;
+  size_t moves_ = 0;
 };
 
 }  // namespace tidemesh::lab
