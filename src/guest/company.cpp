@@ -20,6 +20,15 @@ constexpr double kWorthTelling = 0.1;
 
 double weight_of(const Member& member) { return member.camera || member.microphone ? kSenderWeight : 1; }
 
+// A node looks only while guests ask, so its first guest may come after the cut.
+std::vector<RunTag> lately_linked(Instant now, const Mesh& mesh) {
+  std::vector<RunTag> runs;
+  for (const Peer peer : mesh.members()) {
+    if (mesh.link(peer).up || mesh.is_link_lost(now, peer)) runs.push_back(mesh.member(peer).run);
+  }
+  return runs;
+}
+
 }  // namespace
 
 Company CompanyMeter::measure(Instant now, const Mesh& mesh, size_t senders) {
@@ -30,7 +39,7 @@ Company CompanyMeter::measure(Instant now, const Mesh& mesh, size_t senders) {
     return now > mesh.link(peer).confirmed_at + mesh.link(peer).rtt + kSilentAfter;
   };
   // Those of the last look, because a silent link is soon down. One that was closed had answered until then.
-  if (now > std::exchange(looked_at_, now) + kLongestPause) answered_.clear();
+  if (now > std::exchange(looked_at_, now) + kLongestPause) answered_ = lately_linked(now, mesh);
   for (const RunTag run : std::exchange(answered_, {})) {
     if (const std::optional<Peer> peer = mesh.find(run); peer && is_silent(*peer)) lost_at_[run] = now;
   }

@@ -155,8 +155,9 @@ size_t Mesh::cameras() const { return parts_->gate.cameras(); }
 const LinkView& Mesh::link(Peer peer) const { return is_outsider(peer) ? kNoLink : parts_->links.view(peer); }
 bool Mesh::is_stale(Peer peer) const { return parts_->directory.entry(peer).stale; }
 bool Mesh::is_suspected(Peer peer) const { return parts_->directory.entry(peer).suspected_at != kNever; }
+bool Mesh::is_link_lost(Instant now, Peer peer) const { return parts_->links.is_lost(now, peer); }
 bool Mesh::is_out_of_touch(Instant now, Peer peer) const {
-  return (is_suspected(peer) && !link(peer).up) || parts_->links.is_lost(now, peer);
+  return (is_suspected(peer) && !link(peer).up) || is_link_lost(now, peer);
 }
 uint64_t Mesh::links_lost() const { return parts_->links.lost(); }
 std::optional<Peer> Mesh::find(RunTag run) const { return parts_->gate.hide(parts_->directory.find(run)); }

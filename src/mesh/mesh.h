@@ -118,7 +118,9 @@ class Mesh {
   bool is_stale(Peer peer) const;
   // It has fallen silent with no goodbye, and has yet to be given up.
   bool is_suspected(Peer peer) const;
-  // It has no link, and is suspected or has lately fallen silent on one that this node wanted.
+  // It has lately fallen silent on a link that this node wanted.
+  bool is_link_lost(Instant now, Peer peer) const;
+  // That, or it has no link and is suspected.
   bool is_out_of_touch(Instant now, Peer peer) const;
   // How often a wanted link to a member has fallen silent.
   uint64_t links_lost() const;

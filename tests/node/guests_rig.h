@@ -27,6 +27,7 @@ class Guests : public testing::Test {
     std::map<Track, size_t> frames;  // that have passed their signatures
     std::vector<std::string> receipts;
     Rate target;
+    guest::Company company;
     KeyNumber key_given = 0;   // the latest, of any source
     KeyNumber key_needed = 0;  // by the latest frame
     std::optional<GuestInbox> inbox;
@@ -147,6 +148,7 @@ class Guests : public testing::Test {
         Overloaded{
             [&](const guest::Answer& m) { guest.verdict = m.verdict; },
             [&](const guest::Greeting& m) { guest.doors = m.doors; },
+            [&](const guest::Company& m) { guest.company = m; },
             [&](const guest::Target& m) { guest.target = m.rate; },
             [&](const guest::SourceKey& m) { guest.key_given = m.key.number; },
             [&](const guest::Receipt& m) { guest.receipts.push_back(m.refusal); },

@@ -65,6 +65,15 @@ TEST_F(Guests, AreSentOnAtOnceByAHostThatLeavesOrIsRemoved) {
   for (const Guest& guest : guests) EXPECT_EQ(guest.verdict, Verdict::no_room);
 }
 
+TEST_F(Guests, AreToldWhomANodeHasLostThoughItHadNoGuestAtTheTime) {
+  for (const size_t node : {1, 2}) nodes[node].reset();
+  run_for(3s);
+  Guest& guest = add(3);
+  guest.send(now, guest::Ping{});
+  run_for(10ms);
+  EXPECT_EQ(guest.company.reached, 6);  // itself, and a chair that counts fivefold
+}
+
 TEST_F(Guests, TheLastOfTooManySignalsHolds) {
   using meeting::Signal;
   Guest& guest = add(1);
