@@ -32,13 +32,17 @@ Choice::Choice(Duration deadline, uint64_t seed)
 void Choice::learn(DoorId from, std::span<const Door> doors) {
   const Known* teller = doors_.find(from);
   const Duration guess = teller ? teller->rtt.value_or(kNoRoom) : kNoRoom;
-  for (const Door& door : doors) doors_.learn(door, guess);
+  for (const Door& door : doors) {
+    if (!just_forgotten_.contains(door.id)) doors_.learn(door, guess);
+  }
 }
 
 void Choice::refer(DoorId from, std::span<const Door> doors) {
   if (host_ && host_->door != from) return learn(from, doors);
   referred_at_ = ticked_at_;
-  for (const Door& door : doors) doors_.learn(door, {}).referred_at = ticked_at_;
+  for (const Door& door : doors) {
+    if (!just_forgotten_.contains(door.id)) doors_.learn(door, {}).referred_at = ticked_at_;
+  }
 }
 
 void Choice::recall(const Door& door) {
@@ -47,6 +51,7 @@ void Choice::recall(const Door& door) {
 
 std::vector<Command> Choice::tick(Instant now, std::span<const Reading> readings, Situation situation) {
   situation_ = situation;
+  just_forgotten_.clear();
   read(now, readings);
   const bool is_round = now >= round_at_ + kRound - kTick / 2;
   if (is_round || (host_ && (host_->is_closed() || is_host_silent()))) {

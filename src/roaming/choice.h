@@ -82,6 +82,7 @@ class Choice {
 
   Random random_;
   DoorBook doors_;
+  std::set<DoorId> just_forgotten_;  // the caller may name them until it has obeyed this tick's commands
   std::list<Line> lines_;
   std::vector<Command> commands_;
   Situation situation_;

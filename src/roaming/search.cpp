@@ -127,6 +127,7 @@ void Choice::forget_old_doors() {
     });
     if (oldest == doors_.all().end()) return;
     commands_.push_back({Kind::forget, oldest->id});
+    just_forgotten_.insert(oldest->id);
     doors_.forget(oldest->id);
   }
 }

@@ -1,0 +1,31 @@
+#include <gtest/gtest.h>
+
+#include "roaming/choice.h"
+
+namespace tidemesh::roaming {
+namespace {
+
+TEST(AGuestsSearch, NeverDialsADoorThatItHasToldItsCallerToForget) {
+  Choice choice{150ms, 1};
+  std::vector<Door> doors;
+  for (DoorId id = 0; id < 250; ++id) doors.push_back({id, id, id});
+  choice.learn(0, doors);
+
+  std::set<DoorId> forgotten;
+  size_t dials = 0;
+  for (Instant now{}; now < Instant{20s}; now += Choice::kTick) {
+    const std::vector<Command> commands = choice.tick(now, {}, {});
+    // A node names them again, in the very tick in which they are given up.
+    if (forgotten.empty()) choice.refer(0, std::span{doors}.first(50));
+    for (const auto [kind, id] : commands) {
+      ASSERT_FALSE(forgotten.contains(id));
+      if (kind == Command::Kind::forget) forgotten.insert(id);
+      if (kind == Command::Kind::dial) ++dials;
+    }
+  }
+  EXPECT_EQ(forgotten.size(), 50);
+  EXPECT_GT(dials, 12);
+}
+
+}  // namespace
+}  // namespace tidemesh::roaming
