@@ -22,14 +22,14 @@ An open tab is mended: `page.squatter`. A reload is open: `known.squatter-reload
 The squatter is sent that very request, and its answer runs in the same browser under the same origin, where it can repeat the request later. The node sees the same user, headers and storage either way.
 Only an address that dies with its run would do, and then the owner must fetch a new one after each restart.
 
-**An origin for each run** is in 080d2966, and was taken out again. It compiles, but neither it nor its trial, `web/bench/origin_per_run.ts`, was run, so what follows is reasoning.
+**An origin for each run** is in 080d2966, and was taken out again. Its trial, `web/bench/origin_per_run.ts`, restarts a node under Chromium. The open tab carried on, a reload and a bookmark worked, and the squatter's page got 403. But the camera's permission and the stored choices were gone, and the reload led to the lobby.
 The argument above has a gap: the request that opens the next run need not be one whose answer the squatter's page can read.
 
 - The page lives at `RUN.localhost`, under a token that dies with the run.
 - The printed address holds no secret. It, and any earlier run's address, redirects there if the kernel says that the browser is this user's. A page of another origin cannot read where it led.
 - The lasting token is fetched into the tab's memory, so an open tab still carries on. Programs read it from the state folder.
 
-That should keep a squatter out of the node, even one whose page stays open. But a browser keeps permissions, storage and the ids of devices by origin. So everybody, on an unshared laptop too, would allow the camera and choose devices again after every start.
+That keeps a squatter out of the node, even one whose page stays open. But a browser keeps permissions, storage and the ids of devices by origin. So everybody, on an unshared laptop too, would allow the camera and choose devices again after every start.
 A program that adds `api` to the printed address would break, as would a port forwarded to another number, and Windows needs its own way to ask who is there. And the squatter's page would still have the camera permission of the tab that was reloaded. We judged that users lose on the whole.
 
 A token for each run on one origin costs less, and would pass `known.squatter-reload`. It was not built: the squatter's page could leave a service worker, which sees the next run's address.

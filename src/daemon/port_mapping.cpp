@@ -9,8 +9,8 @@ namespace tidemesh {
 namespace {
 
 // So a router that has restarted has the mapping again within this time. It may announce that at once
-// (RFC 6886, 3.2.1), but hearing it takes a port that other programs hold, and UPnP has nothing alike.
-// Meanwhile links punch their own way through, and only newcomers at this door wait.
+// (RFC 6886, 3.2.1), but UPnP has nothing alike, and listening for it would gain little:
+// meanwhile links punch their own way through, and only newcomers at this door wait.
 constexpr Duration kRenewal = 2min;
 // It doubles from here. A route can come after the address, and a router's service after its DHCP.
 constexpr Duration kFirstRetry = 5s;

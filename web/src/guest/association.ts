@@ -107,7 +107,7 @@ export class Association {
   /**
    * The answer that a signalling server would have brought. UDP comes first, and TCP serves where that is blocked.
    *
-   * A host may be a DNS name, which a browser is free to ignore (RFC 8839, 5.1), and Firefox does. A page has no
+   * A host may be a DNS name, which Chromium takes and Firefox ignores (RFC 8839, 5.1). A page has no
    * resolver of its own, and to ask one on the web would bring in a server. So the page names the cause, and
    * remembers the addresses that it has learnt.
    */
