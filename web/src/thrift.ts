@@ -5,7 +5,7 @@ import type { Meeting } from "./meeting";
 import { recall, remember } from "./memory";
 
 /** A voice then leaves as one copy, for relays to pass on. Ten listeners missed none of it. */
-export const THRIFTY_CAP_KBPS = 300;
+const THRIFTY_CAP_KBPS = 300;
 
 export const maySpareUpload = ({ audioOnly, node, status }: Meeting): boolean =>
   audioOnly && !node.isGuest && node.inTouch && !!status && (status.capKbps ?? Infinity) > THRIFTY_CAP_KBPS;

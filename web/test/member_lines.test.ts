@@ -40,7 +40,7 @@ test("with Audio only a member can spare its upload too, until it wants video ag
   };
 
   await choose(true);
-  await button(ben, "Limit it to 300 kbit/s").click();
+  await button(ben, "Limit it").click();
   await capIs(300);
   await button(ben, "Unmute").click();
   await hears(ada, BEN);

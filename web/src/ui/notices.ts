@@ -1,13 +1,13 @@
 import { canCapture } from "../capture/read_track";
 import type { Meeting } from "../meeting";
 import type { Tone } from "../news";
-import { maySpareUpload, spareUpload, THRIFTY_CAP_KBPS } from "../thrift";
+import { maySpareUpload, spareUpload } from "../thrift";
 import { button, byId, element, icon, setChildren } from "./dom";
 import type { Grid } from "./grid";
 import { screenKey } from "./layout";
 import type { Panels } from "./panels";
 import { isTooFar } from "./verdict";
-import { count, describeOtherVersions, ownVideoTrouble, rate, sentFromElsewhere } from "./words";
+import { count, describeOtherVersions, ownVideoTrouble, sentFromElsewhere } from "./words";
 
 const LEAVE_SHOWN_MS = 20_000;
 
@@ -79,7 +79,7 @@ function aboutTheUser(meeting: Meeting): Notice[] {
       maySpareUpload(meeting)
         ? "Audio only spares your download. Speaking and relaying can still upload 1 Mbit/s or more."
         : "",
-      `Limit it to ${rate(THRIFTY_CAP_KBPS)}`,
+      "Limit it",
       () => spareUpload(meeting),
     ),
     ...news.recent,
