@@ -79,3 +79,11 @@ Who had been heard out was lost with a roll in the same way. In a trial, a badge
 A row now says that its key was heard out earlier, which counts only where its roll stands in for another (`Doors.AnIssuerStaysHeardOutThoughTheFirstRollIsGone`). It does not say at which closing, so somebody whom that roll lacks may have to wait though its badge had come in time.
 
 With the first change, all of 958 fresh seeds of `Drawn` held. With both, 361 of 362 more held, and all of 201 of `Model`. In 74019 a member takes itself to be in while the others keep it out. It does so without either change too, and is not traced.
+
+## A badge whose date was put right
+
+In seed 74019 two wrong clocks made a deputy date a badge five hours early, and so before another chair's lock. The deputy later signed that batch again with the right date, which put the holder out.
+But the holder had been away. Badges name those who are inside, so nobody sent an outsider the new batch, and by its old copy it was still in. Its older disk had nothing to do with it.
+
+An outsider shows the badges that it goes by. If one is an earlier date's copy of a batch, it is now sent the later one, unless it has been removed. To send every badge that bears on an outsider would have told it who has come since.
+`UnseenMembers.OneWhoKeptTheBadgeWithItsWrongDateIsToldTheRightOne` fails without the change, and that seed is now always played.

@@ -41,6 +41,14 @@ bool is_routine(const Log& log, const Entry& entry) {
   return entry.section() == Section::badges && !log.is_late(entry);
 }
 
+// Its issuer has found that it dated that batch too early.
+bool redates(const Entry& later, const Entry& earlier) {
+  const Badges *right = later.as<Badges>(), *wrong = earlier.as<Badges>();
+  return right != nullptr && wrong != nullptr && right->run == wrong->run && right->under == wrong->under &&
+         right->started > wrong->started && !wrong->given.empty() && !right->given.empty() &&
+         right->given[0].name == wrong->given[0].name && right->given[0].at_ms == wrong->given[0].at_ms;
+}
+
 }  // namespace
 
 Replicator::Replicator(Log& log, Mesh& mesh, Outbox& outbox, CatchUp& catch_up, Counters& counters,
@@ -203,9 +211,17 @@ bool Replicator::takes_from_outsider(Peer from, const Entry& entry) const {
 void Replicator::receive(Instant now, Peer from, Entry entry, bool pushed) {
   const bool outsider = mesh_.is_outsider(from);
   if (outsider && !takes_from_outsider(from, entry)) return;
+  const Entry* held = entry.as<Badges>() ? log_.find(entry.subject()) : nullptr;
+  // An outsider is sent no other badges, and would go on believing this one.
+  if (outsider && held != nullptr && redates(*held, entry) && !log_.is_removed(mesh_.member(from).id)) {
+    contact(from).work.spend(now, kSignatureCost * kOutsidersPay);
+    if (entry.is_authentic(log_.key())) outbox_.send(from, Fetched{*held}, Priority::news);
+    return;
+  }
   // It cannot tell yet whether the bearer is in the meeting. One that is not in it itself is sent only its
   // grounds.
-  if (is_private(entry.section()) && (admitted_ ? !catch_up_.done() : pushed)) return;
+  const bool is_correction = held != nullptr && redates(entry, *held);
+  if (is_private(entry.section()) && !is_correction && (admitted_ ? !catch_up_.done() : pushed)) return;
   if (log_.weigh(entry) != Log::Verdict::wanted) {
     if (!pushed) freshness_.note_declined(from, entry);
     return;

@@ -1549,6 +1549,21 @@ TEST_F(UnseenMembers, NorOneWhoseIssuerLearnsThatItsClockIsSlow) {
   expect_it_to_wait_until_admitted(mal, Doubt::dated_after);
 }
 
+TEST_F(UnseenMembers, OneWhoKeptTheBadgeWithItsWrongDateIsToldTheRightOne) {
+  stop(cy);
+  pass(120s);
+  order(ada, kLock);
+  stop_all();
+  cy.ahead_ms = -600'000;
+  gather(cy, mal);
+  pass(10s);
+  ASSERT_EQ(standing(mal, mal), Standing::admitted);
+  stop(mal);
+  gather(ada, bo);
+  pass(10s);
+  expect_it_to_wait_until_admitted(mal, Doubt::dated_after);
+}
+
 TEST_F(UnseenMembers, NorIfThatIssuerHasRestartedSince) {
   stop(cy);
   order(ada, kLock);

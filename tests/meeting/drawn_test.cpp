@@ -665,6 +665,7 @@ INSTANTIATE_TEST_SUITE_P(AddsNoLeaver, Drawn, testing::Values(909, 1120), testin
 INSTANTIATE_TEST_SUITE_P(RemovedClaimant, Drawn, testing::Values(3464), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(LongGrounds, Drawn, testing::Values(3742), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(RollLetGo, Drawn, testing::Values(5547), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(BadgeRedated, Drawn, testing::Values(74019), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnWithAFlood, testing::ValuesIn(seeds(3)),
                          testing::PrintToStringParamName());
 
