@@ -50,6 +50,12 @@ The chair records, a guest speaks, and all of the browser's packets are dropped 
 
 After the longer cuts `tidemesh status` counts the guest's speech from zero, with no frame missed, as if it had left and come again.
 
+**Cause.** A host gives a guest up after 5 s. The guest comes back under a new run, whose frames are numbered from zero, so no gap shows.
+
+**Fix.** The page counts the frames of speech since its host last answered, and the next run skips as many numbers. Listeners report those as missed, like any first words, and a move to a better host costs only the few that were really not sent.
+That needs the guest to come back and speak. So a host that gives up a guest whose microphone was on says so in its last word on it, and every node counts that in `links_lost`.
+To warn at every change of run would have been simpler, but every move would then have brought a warning. The tests are `page.guest_recorded` and `Guests.OneWhoFallsSilent...`.
+
 While the cores were overfull, the recorder said three times, with no fault, that more of a guest's speech came at once than there was time for. Whether that was true was not checked.
 
 ## A removed guest stays where it was told

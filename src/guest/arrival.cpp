@@ -97,7 +97,9 @@ bool Guests::needs_another_run(Instant now, Guest& guest) const {
 
 void Guests::see_off(Instant now, Guest& guest, meeting::End end) {
   if (!guest.hosting || guest.hosting->stage == Hosting::Stage::gone) return;
-  guest.hosting = Hosting{guest.hosting->pass, Hosting::Stage::gone};
+  guest.hosting = Hosting{.pass = guest.hosting->pass,
+                          .stage = Hosting::Stage::gone,
+                          .microphone = guest.hosting->microphone && end == meeting::End::unheard};
   guest.intake.camera.reset();
   guest.intake.rate.reset();
   guest.intake.microphone = false;
@@ -109,6 +111,7 @@ void Guests::see_off(Instant now, Guest& guest, meeting::End end) {
 
 void Guests::dismiss(Instant now, GuestId id, Guest& guest, Answer::Verdict why) {
   if (!guest.is_here()) return;
+  guest.hosting->microphone = false;  // it is told, and goes on elsewhere at once
   see_off(now, guest, meeting::End::unheard);
   tell(id, Answer{why});
 }

@@ -25,6 +25,13 @@ GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting*
     if (host && host->id == entry.author) add(*entry.as<Hosting>());
   }
 
+  list.speakers_lost = before.speakers_lost;
+  for (const auto& [id, hosting] : list.latest) {
+    if (hosting.stage != Hosting::Stage::gone || !hosting.microphone) continue;
+    const auto was = before.latest.find(id);
+    if (was != before.latest.end() && was->second.stage == Hosting::Stage::here) ++list.speakers_lost;
+  }
+
   const auto is_owned = [&](const Pass& pass) {
     return is_under(pass.host, pass.run) && mesh.is_earned(pass.host);
   };

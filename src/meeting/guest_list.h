@@ -20,6 +20,7 @@ struct GuestList {
   std::set<RunTag> contested;                  // another pass has as good a claim
   std::set<RunTag> rivalled;                   // more than one pass names it
   std::set<RunTag> owned;                      // by their holders' hosts: see guest_run.h
+  uint64_t speakers_lost = 0;                  // how often one has fallen silent with its microphone on
 };
 // Anybody can sign a pass for any run. It goes to the host that owns it, or else stays with whoever had it
 // `before`.

@@ -184,7 +184,7 @@ struct Hosting {
   Pass pass;
   Stage stage = Stage::here;
   bool camera = false;
-  bool microphone = false;
+  bool microphone = false;  // of one who is gone: it fell silent with it on, and may still be speaking
   bool thumbnail = false;
   uint64_t speech_frames = 0;  // the number of its next, when its microphone last went on or off
 

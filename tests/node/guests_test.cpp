@@ -42,6 +42,25 @@ TEST_F(Guests, SeeMembersAndEachOtherAtOneHostOrTwo) {
   EXPECT_EQ(chair().members().size(), nodes.size() + guests.size());
 }
 
+// The recorder warns when this count rises.
+TEST_F(Guests, OneWhoFallsSilentWithItsMicrophoneOnCountsAsALostLink) {
+  const Guest &speaker = add(1, true), &listener = add(1);
+  Guest &leaver = add(1, true), &mover = add(1, true);
+  run_for(2s);
+  const guest::GuestId first_line = mover.id;
+  leaver.send(now, guest::Depart{});
+  arrive(mover, 2);
+  run_for(1500ms);
+  for (const guest::GuestId id : {listener.id, leaver.id, first_line}) nodes[1]->guests().disconnect(now, id);
+  run_for(2s);
+  EXPECT_EQ(chair().status(now).links_lost, 0u);
+
+  nodes[1]->guests().disconnect(now, speaker.id);
+  run_for(2s);
+  EXPECT_EQ(chair().status(now).links_lost, 1u);
+  EXPECT_EQ(nodes[1]->status(now).links_lost, 1u);
+}
+
 TEST_F(Guests, SeeAndAreSeenASecondAfterTheyTurnToAnotherHost) {
   Guest& guest = add(1, true);
   run_for(2s);

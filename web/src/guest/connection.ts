@@ -58,6 +58,8 @@ export class GuestConnection extends Connection {
   private closings: string[] | undefined;
   private ticketInForce: string | undefined;
   private tracks = new Map<Track, { seal: FrameSeal; number: number; sentAt: number }>();
+  /** Frames of speech since the host last answered. The next run skips as many numbers, so listeners know. */
+  private unconfirmedSpeech: number | null = null;
   private readonly ownKeys: OwnKeys;
   private readonly unsent = new Unsent();
   private everybody: Member[] = [];
@@ -149,12 +151,14 @@ export class GuestConnection extends Connection {
 
   publish({ track, capturedAt, ...content }: OwnFrame): void {
     const line = this.hosts.host;
-    if (!this.connected || !line) return;
+    const isSent = this.connected && line !== null;
+    const skipped = track === "speech" ? this.countSpeech(isSent) : 0;
+    if (!isSent) return;
     const { identity } = this;
     const stream = streamOf(line.greeting!.run, track);
     const own = this.tracks.get(track) ?? {
       seal: new FrameSeal(this.access.invitation.secret, identity.id, stream),
-      number: 0,
+      number: skipped,
       sentAt: -Infinity,
     };
     const [now, number] = [performance.now(), own.number];
@@ -183,6 +187,12 @@ export class GuestConnection extends Connection {
     if (notice.type !== "frame" && notice.type !== "refused") super.handle(notice);
   }
 
+  /** Returns the count before this frame. It begins with the first that a visit sends. */
+  private countSpeech(isSent: boolean): number {
+    if (isSent) this.unconfirmedSpeech ??= 0;
+    return this.unconfirmedSpeech === null ? 0 : this.unconfirmedSpeech++;
+  }
+
   private dial(door: Door, openOnly: boolean): Line | null {
     const attempt = this.dialling.next(door, performance.now());
     return Association.ifAllowed(() => this.listenTo(new Line(this.access, door, attempt, openOnly)));
@@ -199,6 +209,7 @@ export class GuestConnection extends Connection {
 
   private take(line: Line, told: Told): void {
     if (this.connected) this.heard.raise();
+    if (told.type === "pong" && this.tracks.has("speech")) this.unconfirmedSpeech = 0;
     switch (told.type) {
       case "media":
         return this.inbox.take(told.message, line.clock);
@@ -274,6 +285,7 @@ export class GuestConnection extends Connection {
     const line = this.hosts.host ?? this.refusedBy;
     this.endStay(false);
     this.joined = false;
+    this.unconfirmedSpeech = null;
     this.author.leave(line);
     this.moveTo(null);
     this.left = line;
