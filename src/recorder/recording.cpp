@@ -139,7 +139,9 @@ void Recording::note_loss(const PeerId& source, Loss loss) {
     return warnings_.push_back(
         "this node has lost touch with some members: if they are still there, what they say meanwhile is not "
         "recorded");
-  const std::string& name = scene_.names[source];
+  // One who has just come is only in a scene that the movie has yet to reach.
+  const bool is_new = !coming_.empty() && coming_.back().second.names.contains(source);
+  const std::string& name = (is_new ? coming_.back().second : scene_).names[source];
   warnings_.push_back(fmt::format("some of what {} sends is not being recorded: {}",
                                   name.empty() ? source.to_string().substr(0, 8) : name, words_for(loss)));
 }
