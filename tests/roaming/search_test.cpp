@@ -12,19 +12,19 @@ TEST(AGuestsSearch, NeverDialsADoorThatItHasToldItsCallerToForget) {
   choice.learn(0, doors);
 
   std::set<DoorId> forgotten;
-  size_t dials = 0;
+  std::vector<Reading> dialled;
   for (Instant now{}; now < Instant{20s}; now += Choice::kTick) {
-    const std::vector<Command> commands = choice.tick(now, {}, {});
+    const std::vector<Command> commands = choice.tick(now, dialled, {});
     // A node names them again, in the very tick in which they are given up.
     if (forgotten.empty()) choice.refer(0, std::span{doors}.first(50));
     for (const auto [kind, id] : commands) {
       ASSERT_FALSE(forgotten.contains(id));
       if (kind == Command::Kind::forget) forgotten.insert(id);
-      if (kind == Command::Kind::dial) ++dials;
+      if (kind == Command::Kind::dial) dialled.push_back({id, Reading::Stage::dialling, now, now});
     }
   }
   EXPECT_EQ(forgotten.size(), 50);
-  EXPECT_GT(dials, 12);
+  EXPECT_GT(dialled.size(), 12);
 }
 
 }  // namespace
