@@ -58,6 +58,15 @@ A goodbye now takes a new number from the browser's store, is kept there, and go
 
 One that had missed a lock, and had restarted since, let a stranger in by its slow date. Once it learns how slow it is, it now withdraws the badges that this error would move past the closing, as a doubt. To date them afresh was rejected on paper: if the clock has only just gone wrong, last month's badges would become today's, and pass the next lock.
 
+That left the issuer whose clock is put right as it restarts, and the one who never comes back. Two minutes slow and a minute after the lock, it signs the very bytes that it would with a right clock a minute before. So whoever keeps the one out must make the other wait.
+
+| option | result |
+| --- | --- |
+| An issuer doubts all late badges of its earlier runs | It ends the first case only. `UnseenMembers.AlsoIfItHadOnlyOneWitness` and `TwoChairs.AndItsLinkAlsoAfterARestart` failed: people who had been in had to wait. |
+| **A badge says whether a second clock had agreed during that run. If none had, it counts only once that run has timed the closing.** | Both cases end, and those tests pass: their issuers had been in the call before the cut. |
+
+A stranger now needs two members whose clocks are equally slow, or keys of its own that lie about the date to one who is slow. The price is that somebody waits whom a member served that had met nobody else since it started, if that run ends before it hears of the closing.
+
 ## Not done
 
 A newcomer still fetches every roll and certificate before it plays, and a roll is drawn up on the thread that carries media. To play sooner it would take all whose page or certificate has yet to come for outsiders, sources among them. So each link would have to show its own credential first. That was not tried.

@@ -4,7 +4,7 @@ A guest keeps a second host ready. The question was whether a move can lose or d
 
 The trials used real nodes and Chromium, built at about c879844b, in the network of `web/isolated`, with `--deadline-ms 2000`, no loss and a busy machine.
 The chair had `--guests 0`, and two or three members hosted. To *cut off* a member, nftables dropped all between it and the other members, and nothing to or from the browsers.
-Firefox, TCP, NATs and large calls were not tried. Neither fault below has a test yet.
+Firefox, TCP, NATs and large calls were not tried.
 
 ## What held, in one run each
 
@@ -58,7 +58,14 @@ To warn at every change of run would have been simpler, but every move would the
 
 While the cores were overfull, the recorder said three times, with no fault, that more of a guest's speech came at once than there was time for. Whether that was true was not checked.
 
-## A removed guest stays where it was told
+## The guest carries its orders
 
-Once its host has said that it is removed, the page no longer leaves that host for being cut off. With the steps above, three runs of three then stayed removed, against three of nine before. It has no test of its own.
-A muted guest must still be able to leave the small side of a cut, so the same rule would not do for it.
+| option | result |
+| --- | --- |
+| A removed guest no longer leaves a host for being cut off | Three runs of three stayed removed, against three of nine. But it did nothing if the host died, and a muted guest must still be able to leave the small side of a cut. Deleted. |
+| The page takes no host that lacks an order which it has seen | On paper: a muted guest would have no host at all, and the cut-off side learns nothing. |
+| **The page keeps its signed orders, and shows them to each host** | That host obeys, and tells its side. It needs no rule in the page, and also carries an admission across. `AHostThatIsCutOff`, `page.guest_faults` |
+
+A newcomer who only ever meets the cut-off side, or a changed page, still gets in there, as a member would. So that is marked afterwards.
+Working the mark out from the closings at each query was rejected on paper: rolls and tickets are let go, so it would come and go. The node that gave the badge writes it into the history instead.
+A message is dated by its author, so none can be shown to precede a removal. All of a removed author's messages are marked.

@@ -118,8 +118,9 @@ std::string describe_message(const Json& message) {
   const auto time = static_cast<std::time_t>(message["time"].get<uint64_t>() / 1000);
   const std::string state = message["state"];
   std::string text =
-      fmt::format("{:%F %R}  {:.8}  {}{}: ", fmt::localtime(time), message["from"].get<std::string>(),
-                  message["name"].get<std::string>(), state == "sending" ? " (not sent yet)" : "");
+      fmt::format("{:%F %R}  {:.8}  {}{}{}: ", fmt::localtime(time), message["from"].get<std::string>(),
+                  message["name"].get<std::string>(), message.contains("removed") ? " (removed)" : "",
+                  state == "sending" ? " (not sent yet)" : "");
   for (const char c : message["text"].get<std::string>()) text += c == '\n' ? "\n    " : std::string{c};
   return text + "\n";
 }

@@ -49,6 +49,7 @@ void Guests::handle(Instant now, GuestId id, Request request) {
                  [&](Ping& m) { answer(now, id, guest, m); }, [&](Challenge) { prove_self(now, id, guest); },
                  [&](Inquire& m) { bear_witness(now, id, guest, m.about); },
                  [&](OwnKey& m) { take_key(now, guest, m.key); },
+                 [&](OwnOrders& m) { take_own_orders(now, guest, m); },
                  [&](Arrive& m) { take_in(now, id, guest, m); },
                  [&](Submit& m) { submit(now, id, guest, std::move(m.entry)); },
                  [&](Publish& m) { publish(now, guest, m); }, [&](Symbol& m) { take_symbol(now, guest, m); },
@@ -96,6 +97,7 @@ void Guests::handle_timeout(Instant now) {
     submit_signals(now, guest);
     give_receipts(now, id, guest);
     if (guest.is_owed_doors && may_know_doors(guest)) send_greeting(id, guest);
+    if (guest.is_here()) give_own_orders(id, guest);
     if (guest.is_here()) follow_tracks(now, id, guest);
     if (guest.intake.rate) steer_camera(now, id, guest);
     refer_to_nearer(now, id, guest);

@@ -113,6 +113,8 @@ class Guests {
     std::optional<Company> company;           // as it has been told
     std::set<meeting::EntryId> grounds;       // that it has been sent
     std::optional<meeting::Hosting> hosting;  // as the meeting has been told
+    uint64_t orders_seen = 0;                 // the sum of the ids of all, when its own were last picked out
+    uint64_t orders_given = 0;                // and of those
     Intake intake;
     KeyDuties keys;
     bool is_owed_doors = false;  // they were left out of its last greeting
@@ -168,6 +170,10 @@ class Guests {
 
   // testimony.cpp
   void bear_witness(Instant now, GuestId id, Guest& guest, const PeerId& about);
+
+  // own_orders.cpp
+  void give_own_orders(GuestId id, Guest& guest);
+  void take_own_orders(Instant now, Guest& guest, const OwnOrders& own);
 
   // arrival.cpp
   RunTag draw_run();

@@ -93,6 +93,7 @@ Bytes encode(const Request& request) {
                  },
                  [&](const OwnKey& m) { m.key.write(out); }, [](Depart) {}, [](Leave) {}, [](Challenge) {},
                  [&](const Symbol& m) { out.bytes(m.bytes); }, [&](LanePing m) { out.u64(m.token); },
+                 [&](const OwnOrders& m) { out.bytes(m.entries); },
                  [&](const Inquire& m) { out.bytes(m.about.key); }},
       request);
   return bytes;
@@ -137,6 +138,10 @@ std::optional<Request> decode_request(ByteView bytes) {
       break;
     case 11:
       request = LanePing{in.u64()};
+      break;
+    case 12:
+      if (in.rest().size() > OwnOrders::kMostBytes) return std::nullopt;
+      Writer{request.emplace<OwnOrders>().entries}.bytes(in.bytes(in.rest().size()));
       break;
     default:
       in.reject();
@@ -196,6 +201,7 @@ Bytes encode(const Notice& notice) {
                           out.u8(m.lanes);
                           out.u16(static_cast<uint16_t>(std::min(m.loss, 1.0) * UINT16_MAX));
                         },
+                        [&](const OwnOrders& m) { out.bytes(m.entries); },
                         [&](const Ground& m) { write_ground(out, m.entry); }},
              notice);
   return bytes;

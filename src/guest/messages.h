@@ -67,9 +67,16 @@ struct LanePing {
   uint64_t token = 0;
 };
 
+// Both ways: the signed orders that bear on a guest, one after the other. It keeps the latest that it was
+// sent, and shows them before each arrival, so it gains nothing by a host that has missed them.
+struct OwnOrders {
+  static constexpr size_t kMostBytes = 32 << 10;
+  Bytes entries;
+};
+
 // A message's type on the wire is its place in its list. Only ever append.
 using Request = std::variant<Hello, Ping, Arrive, Submit, Publish, Depart, Challenge, Inquire, Leave, OwnKey,
-                             Symbol, LanePing>;
+                             Symbol, LanePing, OwnOrders>;
 
 // From a host.
 
@@ -164,7 +171,7 @@ struct LaneTerms {
 };
 
 using Notice = std::variant<Greeting, Pong, Answer, Media, Target, KeyWanted, Receipt, Company, Proof, Word,
-                            Ground, DrawKey, SourceKey, Refer, LaneTerms>;
+                            Ground, DrawKey, SourceKey, Refer, LaneTerms, OwnOrders>;
 
 Bytes encode(const Request& request);
 Bytes encode(const Notice& notice);

@@ -31,6 +31,21 @@ Admission judge(const Log& log, const PeerId& id, Date today, std::vector<const 
   return admission;
 }
 
+void add_once(std::vector<const Entry*>& grounds, const Entry* entry) {
+  if (entry && !contains(grounds, entry)) grounds.push_back(entry);
+}
+
+// An order comes after those that show that its author chaired.
+void add_after_term(std::vector<const Entry*>& grounds, const Chairs& chairs, const Entry* entry) {
+  if (entry && entry->section() == Section::orders && !Chairs::is_about(*entry)) {
+    for (const Entry* word : chairs.entries_about(entry->author)) {
+      if (!roll_of(word->body)) add_once(grounds, word);
+    }
+    for (const Entry* page : chairs.pages_for(*entry)) add_once(grounds, page);
+  }
+  add_once(grounds, entry);
+}
+
 }  // namespace
 
 Admission admission_of(const Log& log, const PeerId& id, Date today) {
@@ -49,18 +64,8 @@ const Certificate* certificate_of(const Log& log, const PeerId& id, Date today) 
 std::vector<const Entry*> grounds_for(const Log& log, const PeerId& id, Date today) {
   const Ledger& orders = log.orders();
   std::vector<const Entry*> grounds;
-  const auto add = [&](const Entry* entry) {
-    if (entry && !contains(grounds, entry)) grounds.push_back(entry);
-  };
-  const auto add_with_term = [&](const Entry* entry) {
-    if (!entry) return;
-    if (entry->section() != Section::orders || Chairs::is_about(*entry)) return add(entry);
-    for (const Entry* word : orders.chairs().entries_about(entry->author)) {
-      if (!roll_of(word->body)) add(word);
-    }
-    std::ranges::for_each(orders.chairs().pages_for(*entry), add);
-    add(entry);
-  };
+  const auto add = [&](const Entry* entry) { add_once(grounds, entry); };
+  const auto add_with_term = [&](const Entry* entry) { add_after_term(grounds, orders.chairs(), entry); };
   add(orders.chairs().founding());
   // One page is enough to end a term.
   std::set<Stamp> dismissals;
@@ -94,6 +99,20 @@ std::vector<const Entry*> grounds_for(const Log& log, const PeerId& id, Date tod
   add_with_term(log.find({kTopic<Title>}));
   add(log.find({kTopic<Ticket>, id}));
   return grounds;
+}
+
+std::vector<const Entry*> orders_about(const Log& log, const PeerId& id, Date today) {
+  std::vector<const Entry*> orders = grounds_for(log, id, today);
+  for (const Subject& subject :
+       {Subject{kTopic<Mute>, id}, Subject{kTopic<Mute>, kEverybody}, Subject{kTopic<CameraOrder>, id}}) {
+    for (const Entry* order : log.orders().live(subject))
+      add_after_term(orders, log.orders().chairs(), order);
+  }
+  // A node that lacks the founding has never been in the meeting, and must not take itself to have been.
+  std::erase_if(orders, [](const Entry* each) {
+    return each->section() != Section::orders || each->as<Title>() || each->as<Founding>();
+  });
+  return orders;
 }
 
 std::vector<EntryId> closings_cleared(const Log& log, const PeerId& id, Date today) {

@@ -24,6 +24,8 @@ const Certificate* certificate_of(const Log& log, const PeerId& id, Date today);
 // The entries from which the standing follows, each after those that it depends on. They are all that
 // somebody who is not admitted is told.
 std::vector<const Entry*> grounds_for(const Log& log, const PeerId& id, Date today);
+// The same for whether it is in, heard and seen, but only the orders. A guest carries them from host to host.
+std::vector<const Entry*> orders_about(const Log& log, const PeerId& id, Date today);
 
 // For its goodbye: the door's live closings, unless they shut it out.
 std::vector<EntryId> closings_cleared(const Log& log, const PeerId& id, Date today);

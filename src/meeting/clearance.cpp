@@ -65,6 +65,13 @@ bool Clearance::clears(const Entry& order) {
   return !order.as<Closing>() || clears(chain, {});
 }
 
+bool Clearance::may_have_been_in_at(const Entry& closing) {
+  const Chain chain{&closing};
+  const Found own = look_up(chain, name_);
+  return !own.has_page || own.row.in != 0 || (closing.subject() == kLink && has_ticket_for(closing)) ||
+         find_late_badge(chain, own, own.row.over).is_in;
+}
+
 bool Clearance::clears_old(const Subject& subject, Stamp end) {
   const Entry* page = orders_.latest_old(subject, name_, end);
   note(page);
@@ -218,7 +225,12 @@ bool Clearance::is_in_time(const Chain& chain, const BadgeBook::Badge& badge, co
     if (!withdrawal->as<Withdrawal>()->is_sure) doubt = Doubt::dated_after;
     return false;
   }
-  if (badge.date() > closed) {
+  // That clock may have been slow. But somebody whom the chair listed came before the closing in any case.
+  const bool rests_on_one_clock = batch.has_one_clock && holder.has_page &&
+                                  (holder.row.flags & RollRow::kListed) == 0 &&
+                                  !(withdrawal && withdrawal->as<Withdrawal>()->is_sure);
+  if (batch.has_one_clock) note(rests_on_one_clock ? badge.entry : withdrawal);
+  if (badge.date() > closed || rests_on_one_clock) {
     doubt = Doubt::dated_after;
     return false;
   }

@@ -28,6 +28,8 @@ class Clearance {
 
   // Of a live order on the door or the link.
   bool clears(const Entry& order);
+  // Whether or not it has left since. It may, if its page of the roll is missing.
+  bool may_have_been_in_at(const Entry& closing);
 
   // By the last that it did not clear.
   Doubt doubt() const { return doubt_; }

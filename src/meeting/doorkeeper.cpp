@@ -26,6 +26,10 @@ constexpr size_t kMostNoted = 4096;
 // A reading of the members' date is as old as its letter, which can wait some seconds on a thin line.
 constexpr Date kLeastCorrection = 5000;
 
+bool is_same_date(std::optional<Date> a, Date b) {
+  return a && *a < b + kLeastCorrection && b < *a + kLeastCorrection;
+}
+
 std::vector<EntryId> orders_at_the_door(const Log& log) {
   std::vector<EntryId> names;
   for (const Subject& subject : {kDoor, kLink}) {
@@ -40,7 +44,8 @@ bool may_extend(const Badges& last, const Badges& next) {
   constexpr size_t kMostSentAgain = 5;
   constexpr Date kRounding = 2;
   return last.given.size() <= kMostSentAgain && last.run == next.run && last.under == next.under &&
-         last.started <= next.started + kRounding && next.started <= last.started + kRounding;
+         last.has_one_clock == next.has_one_clock && last.started <= next.started + kRounding &&
+         next.started <= last.started + kRounding;
 }
 
 }  // namespace
@@ -53,6 +58,7 @@ Doorkeeper::Doorkeeper(const Log& log, const Mesh& mesh, const Stopwatch& ages, 
       publish_(std::move(publish)),
       random_(static_cast<uint32_t>(mesh.self().run) + 2),
       started_at_(now),
+      start_(today),
       own_stay_(std::max(today, kNoStay + 1)),
       has_stay_(has_stay),
       own_name_(veil_of(log.key(), mesh.self().id)) {}
@@ -65,6 +71,14 @@ void Doorkeeper::follow_own_stay() {
   issuers_.clear();
 }
 
+// Or by an earlier run of this node.
+bool Doorkeeper::is_vouched_for_by_another(const PeerId& id) const {
+  return std::ranges::any_of(log_.badges().badges_of(veil_of(log_.key(), id)), [&](const auto& badge) {
+    return badge.issuer->is_rooted && badge.issuer->id != id &&
+           !(badge.given && badge.entry->template as<Badges>()->run == mesh_.self().run);
+  });
+}
+
 void Doorkeeper::note(Instant now, const Member& member, const Summary& theirs) {
   const PeerId& from = member.id;
   if (const auto issuer = issuers_.find(from);
@@ -72,6 +86,10 @@ void Doorkeeper::note(Instant now, const Member& member, const Summary& theirs) 
     issuer->second.has_given = true;
     ask_at_ = now;
   }
+  const Date by_their_date = theirs.date - std::min(theirs.date, stopwatch_ms(now));
+  if (!is_same_date(confirmed_start_, start_) && is_same_date(by_their_date, start_) &&
+      log_.has_been_seen(from) && (log_.is_chair(from) || is_vouched_for_by_another(from)))
+    confirmed_start_ = start_;
   if (theirs.stay == 0 || theirs.stay > kLatestStamp) return;
   told_[member.run] = theirs.stay;
   if (const auto notes = notes_.find(from); notes != notes_.end() && notes->second.back().stay == 0)
@@ -155,6 +173,7 @@ void Doorkeeper::note_service(const Moment& at, const PeerId& id, Stay stay, boo
 
 void Doorkeeper::look(const Moment& at) {
   follow_own_stay();
+  start_ = started(at);
   const bool has_new_orders = std::exchange(orders_seen_, log_.hash(Section::orders)) != orders_seen_;
   if (at.is_in && !has_left_) {
     for (const auto& [id, stay] : served()) {
@@ -223,6 +242,7 @@ void Doorkeeper::sign(const Moment& at, std::vector<Note*> notes) {
     const uint64_t place = (last ? last->as<Badges>()->place : random_()) % Badges::kPlaces + 1;
     const Stamp stamp = std::max(at.date, last ? last->stamp + 1 : 0);
     Badges batch{place, mesh_.self().run, started(at), (*next)->under};
+    batch.has_one_clock = !is_same_date(confirmed_start_, batch.started);
     if (last && may_extend(*last->as<Badges>(), batch)) batch = *last->as<Badges>();
     for (; next != notes.end() && (*next)->under == batch.under && batch.given.size() < Badges::kMostGiven;
          ++next) {
@@ -231,6 +251,7 @@ void Doorkeeper::sign(const Moment& at, std::vector<Note*> notes) {
     }
     if (log_.find({kTopic<Badges>, self, batch.place % Badges::kPlaces + 1})) register_newcomers(at, true);
     write(at.now, stamp, std::move(batch));
+    ++batches_signed_;
   }
   withdraw(at);
 }
@@ -297,7 +318,9 @@ void Doorkeeper::withdraw(const Moment& at) {
       };
       return batch.run == self.run && std::ranges::none_of(closings, is_under) &&
              std::ranges::any_of(batch.given, [&](const Badges::Given& given) {
-               return given.at_ms >= withdrawal.from_ms && (!earlier || given.at_ms < earlier->from_ms);
+               // Those that one clock has dated count only once a stopwatch has had its say.
+               return earlier ? given.at_ms >= withdrawal.from_ms && given.at_ms < earlier->from_ms
+                              : given.at_ms >= withdrawal.from_ms || batch.has_one_clock;
              });
     };
     if (std::ranges::any_of(own, has_younger)) owed.push_back(withdrawal);

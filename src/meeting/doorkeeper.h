@@ -50,6 +50,7 @@ class Doorkeeper {
   void close(const Moment& at, bool was_stopped);
   // Itself, its links and its guests.
   std::map<PeerId, Stay> served() const;
+  uint64_t batches_signed() const { return batches_signed_; }
 
  private:
   struct Note {
@@ -64,6 +65,7 @@ class Doorkeeper {
 
   Stay stay() const { return has_stay_ ? own_stay_ : kNoStay; }
   Stay stay_of(const Member& member) const;
+  bool is_vouched_for_by_another(const PeerId& id) const;
   void follow_own_stay();
   void note_service(const Moment& at, const PeerId& id, Stay stay, bool is_guest);
   void sign_due(const Moment& at, bool all);
@@ -83,6 +85,8 @@ class Doorkeeper {
   Publish publish_;
   Random random_;
   Instant started_at_;
+  Date start_;                           // the date of that, as it now seems
+  std::optional<Date> confirmed_start_;  // as it seemed when another member's clock agreed
   Stay own_stay_;  // the latest
   bool has_stay_;
   Fingerprint own_name_;
@@ -101,6 +105,7 @@ class Doorkeeper {
   Instant review_at_ = kLongAgo;
   Instant register_at_ = kLongAgo;
   uint64_t orders_seen_ = 0;
+  uint64_t batches_signed_ = 0;
   bool has_left_ = false;
 };
 

@@ -100,6 +100,19 @@ struct LastHeard {
   static void fields(auto& code, auto& m) { code(m.runs); }
 };
 
+// A node's word that it served that key at that date, because it had missed a closing that kept it out.
+struct Unadmitted {
+  static constexpr uint8_t kKind = 53;
+  static constexpr Section kSection = Section::visits;
+
+  PeerId who;
+  Date date = 0;
+
+  uint64_t slot() const { return 0; }
+  bool in_range() const { return date <= kLatestDate; }
+  static void fields(auto& code, auto& m) { code(m.who, m.date); }
+};
+
 // On a node's own disk only: its visit was still going on at that date.
 struct StillIn {
   static constexpr Date kCompanyHeardWithin = 5000;

@@ -190,6 +190,7 @@ void Meeting::handle_timeout(Instant now) {
     tend_history(now);
     if (roll_call_.due(now)) {
       review_orders(now);
+      report_unadmitted(now);
       log_.tidy();
     }
     review_guests_if_due(now);

@@ -61,6 +61,8 @@ class Meeting {
   std::span<const GuestMember> quiet_guests() const { return quiet_.listed(); }
   // Publishes what a guest has signed.
   Result<> submit(Instant now, Entry entry);
+  // Publishes those that it has missed. `afford` is asked before each signature is checked.
+  void take_orders(Instant now, std::vector<Entry> orders, const std::function<bool()>& afford);
   Standing standing(const PeerId& id) const;
   // A later pass hides it. Or somebody else has its run here, or claims it and may have it at other nodes.
   bool has_lost_run(const Pass& pass) const;
@@ -108,7 +110,9 @@ class Meeting {
   View lobby() const;
   // The people who are in: those who have joined at a node, and all guests.
   Present present() const;
+  const GuestList& guest_list() const { return guests_; }
   // As in the view.
+  size_t head_count() const { return on_the_mesh().size() + quiet_.count(); }
   std::vector<std::string> void_orders() const;
   // The name that a chair has vouched for, or null.
   const std::string* vouched_name(const PeerId& id) const;
@@ -158,6 +162,7 @@ class Meeting {
   Quotas::Account account_of(const PeerId& id) const;
   void review_hidden();
   void tend_history(Instant now);
+  void report_unadmitted(Instant now);
   void add_history_to(View& view, Instant now, bool inside) const;
   void review_certificate_date();
   void note_date(Instant now, Peer from, const Summary& summary);
@@ -220,6 +225,7 @@ class Meeting {
   uint64_t orders_followed_ = 0;  // the hashes of those sections when they were last looked at
   uint64_t signals_followed_ = 0;
   uint64_t badges_followed_ = 0;
+  uint64_t unadmitted_sought_ = 0;              // the hash of the orders then, plus its batches of badges
   Standing own_standing_ = Standing::admitted;  // as the log has it
   Standing shown_standing_ = Standing::catching_up;
   std::array<bool, 2> shown_complete_{};  // chat and visits

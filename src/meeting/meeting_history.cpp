@@ -1,6 +1,7 @@
 // The part of Meeting that joins the chat and the attendance to the orders.
 
 #include "meeting/meeting.h"
+#include "meeting/unadmitted.h"
 
 namespace tidemesh::meeting {
 
@@ -60,6 +61,16 @@ void Meeting::tend_history(Instant now) {
   changes_ += std::exchange(shown_claimants_, claimants) != claimants;
 }
 
+// Another's badge may yet show that somebody was in.
+void Meeting::report_unadmitted(Instant now) {
+  const uint64_t grounds = log_.hash(Section::orders) + doorkeeper_.batches_signed();
+  if (!is_admitted() || !replicator_.freshness().is_abreast() ||
+      std::exchange(unadmitted_sought_, grounds) == grounds)
+    return;
+  for (const Unadmitted& word : find_unadmitted(log_, history_.attendance(), mesh_.self().id, today_))
+    history_.write(history_moment(now), word);
+}
+
 bool Meeting::is_complete(Section section, Instant now) const {
   if (standing(now) != Standing::admitted) return false;
   const Freshness& freshness = replicator_.freshness();
@@ -85,7 +96,7 @@ void Meeting::add_history_to(View& view, Instant now, bool inside) const {
     if (!view.attendance_complete && inside) view.attendance_lacks = std::move(lacking);
   }
   view.people_partial = inside && is_list_partial();
-  view.head_count = inside ? present().size() + quiet_.unlisted() : 0;
+  view.head_count = inside ? head_count() : 0;
   if (!inside) return;
   view.hidden = hidden_;
   for (const Peer peer : mesh_.members()) {
@@ -122,6 +133,7 @@ std::vector<Attendee> Meeting::attendance() const {
   std::vector<Attendee> rows = history_.attendance().rows(is_present, may_have_been_out);
   for (Attendee& row : rows) {
     const std::string* name = vouched_name(row.id);
+    row.admitted &= !outlasts_removal(log_.orders(), row);
     row.vouched = name != nullptr;
     if (name) row.name = *name;
   }

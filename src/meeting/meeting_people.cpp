@@ -129,6 +129,15 @@ Result<> Meeting::submit(Instant now, Entry entry) {
   return outcome;
 }
 
+void Meeting::take_orders(Instant now, std::vector<Entry> orders, const std::function<bool()>& afford) {
+  for (Entry& order : orders) {
+    if (order.section() != Section::orders || log_.weigh(order) != Log::Verdict::wanted) continue;
+    if (!afford() || !order.is_authentic(log_.key())) break;
+    replicator_.publish(now, std::move(order));
+  }
+  follow_log(now);
+}
+
 void Meeting::review_guests_if_due(Instant now) {
   if (guests_rebuilding_.is_stale && now >= guests_rebuilding_.not_before) review_guests(now);
   quiet_.follow_batches();

@@ -227,10 +227,13 @@ struct Badges {
   Date started = 0;            // when that run's stopwatch did
   std::vector<EntryId> under;  // the orders on the door and the link that were in force
   std::vector<Given> given;
+  bool has_one_clock = false;  // no other member's had agreed with `started`
 
   uint64_t slot() const { return place; }
   bool in_range() const;
-  static void fields(auto& code, auto& m) { code(m.place, m.run, m.started, m.under, m.given); }
+  static void fields(auto& code, auto& m) {
+    code(m.place, m.run, m.started, m.under, m.given, m.has_one_clock);
+  }
 };
 
 // The same for good, and with no dates: those who had never been in before.

@@ -251,9 +251,11 @@ static Json message_to_json(const Entry& entry, Transcript::Place place, const s
 
 std::string chat_to_json(const Meeting& meeting, const std::vector<Entry>& messages, const Member* guest) {
   Json json = Json::array();
-  for (const Entry& entry : messages)
+  for (const Entry& entry : messages) {
     json.push_back(message_to_json(entry, meeting.history().transcript().place_of(entry.id),
                                    meeting.vouched_name(entry.author), meeting.state_of(entry.id, guest)));
+    if (meeting.log().is_removed(entry.author)) json.back()["removed"] = true;
+  }
   return dump(json);
 }
 
@@ -262,11 +264,11 @@ std::string saved_message_to_json(const Entry& message, Transcript::Place place)
 }
 
 std::string attendance_to_csv(const std::vector<Attendee>& attendees) {
-  std::string csv = "name,id,vouched,arrived,left,end\n";
+  std::string csv = "name,id,vouched,arrived,left,end,admitted\n";
   for (const Attendee& each : attendees) {
-    csv += fmt::format("{},{},{},{},{},{}\n", csv_text(each.name), each.id.to_string(),
+    csv += fmt::format("{},{},{},{},{},{},{}\n", csv_text(each.name), each.id.to_string(),
                        each.vouched ? "yes" : "no", csv_time(each.arrived), csv_time(each.left),
-                       word_for(each.end, kEnds));
+                       word_for(each.end, kEnds), each.admitted ? "yes" : "no");
   }
   return csv;
 }

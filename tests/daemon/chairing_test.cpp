@@ -255,8 +255,8 @@ TEST_F(ChairingTest, AttendanceListsEveryVisitAndIsSafeInASpreadsheet) {
   const RunningNode sly{"tidemesh join " + link + " --name '=1+\"1'" + kLocal, folder / "sly"};
   stop(bo, SIGTERM);
   const auto fits = testing::AllOf(
-      testing::StartsWith("name,id,vouched,arrived,left,end\n\"Ada\","),
-      testing::ContainsRegex("\"Bo\",[0-9a-f]{64},no,20[-0-9T:]+Z,20[-0-9T:]+Z,left\n"),
+      testing::StartsWith("name,id,vouched,arrived,left,end,admitted\n\"Ada\","),
+      testing::ContainsRegex("\"Bo\",[0-9a-f]{64},no,20[-0-9T:]+Z,20[-0-9T:]+Z,left,yes\n"),
       testing::ContainsRegex("\"Cy\",[0-9a-f]{64},no,20[-0-9T:]+Z,,\n"), HasSubstr(R"("'=1+""1")"));
   EXPECT_TRUE(eventually([&] { return testing::Value(tell(cy, "attendance").out, fits); }))
       << tell(cy, "attendance").out;

@@ -535,11 +535,11 @@ class LongMeeting : public testing::Test {
     for (size_t number = 1; number <= kEach; ++number)
       place = chat.out.find(fmt::format("report {}.", number), place);
     EXPECT_NE(place, std::string::npos);
-    EXPECT_EQ(run(fmt::format("tidemesh attendance --state {} | grep -c '^\"Bo, .*Z,1970.*Z,last heard$'",
+    EXPECT_EQ(run(fmt::format("tidemesh attendance --state {} | grep -c '^\"Bo, .*Z,1970.*Z,last heard,yes$'",
                               node.state()))
                   .out,
               fmt::format("{}\n", kEach));
-    EXPECT_THAT(attendance.out, HasSubstr(",no,1970-01-01T00:00:10Z,1970-01-01T00:00:15Z,last heard\n"));
+    EXPECT_THAT(attendance.out, HasSubstr(",no,1970-01-01T00:00:10Z,1970-01-01T00:00:15Z,last heard,yes\n"));
   }
 
   void expect_told_of_a_gap(const std::string& why) {

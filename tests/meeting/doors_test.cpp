@@ -1578,6 +1578,62 @@ TEST_F(UnseenMembers, NorIfThatIssuerHasRestartedSince) {
   expect_it_to_wait_until_admitted(mal, Doubt::dated_after);
 }
 
+TEST_F(UnseenMembers, NorIfItsClockWasPutRightAsItRestarted) {
+  stop(cy);
+  pass(5min);
+  order(ada, kLock);
+  stop_all();
+  cy.ahead_ms = -120'000;
+  gather(cy, mal);
+  stop(cy);
+  cy.ahead_ms = 0;
+  gather(cy);
+  ASSERT_EQ(standing(mal, cy), Standing::admitted);
+  gather(ada, bo);
+  pass(10s);
+  expect_it_to_wait_until_admitted(mal, Doubt::dated_after);
+}
+
+TEST_F(UnseenMembers, NorIfThatIssuerNeverMeetsTheOthers) {
+  stop(cy);
+  pass(5min);
+  order(ada, kLock);
+  stop_all();
+  cy.ahead_ms = -120'000;
+  gather(cy, mal);
+  stop(cy);
+  gather(ada, bo);
+  pass(10s);
+  expect_it_to_wait_until_admitted(mal, Doubt::dated_after);
+}
+
+TEST_F(UnseenMembers, StayInIfALoneIssuerHearsOfTheLockBeforeItRestarts) {
+  stop(bo);
+  bo.side = di.side = 1;
+  gather(bo, di);
+  pass(40s);
+  order(ada, kLock);
+  heal();
+  expect_everywhere(di, Standing::admitted);
+  stop(bo);
+  gather(bo);
+  expect_everywhere(di, Standing::admitted);
+}
+
+TEST_F(Doors, TheAttendanceMarksWhoeverSlippedPastALockAndStillDoesOnceItIsOpen) {
+  let_mal_slip_past(kLock);
+  for (int round = 0; round < 4; ++round) {
+    order(ada, kLock);
+    order(ada, {.verb = Verb::door, .door = DoorMode::open});
+  }
+  pass(20s);
+  std::vector<std::string> unadmitted;
+  for (const Attendee& row : ada.run->meeting.attendance()) {
+    if (!row.admitted) unadmitted.push_back(row.name);
+  }
+  EXPECT_THAT(unadmitted, testing::ElementsAre("Mal"));
+}
+
 TEST_F(UnseenMembers, AreShownToTheChairsWithWhoLetThemInAndGoWithThatMember) {
   bo.side = di.side = 1;
   pass(40s);

@@ -24,6 +24,7 @@ class Gathering {
     bool deaf = false;                  // nothing reaches it
     bool walled = false;                // nothing reaches it from another that is
     std::vector<std::string> receipts;  // to its guests
+    guest::OwnOrders own_orders;        // the latest that it has given one
   };
 
   explicit Gathering(size_t count) : machines(count) {
@@ -90,6 +91,7 @@ class Gathering {
     while (const std::optional<guest::Outgoing> outgoing = node.guests().poll_notice()) {
       if (const auto* receipt = std::get_if<guest::Receipt>(&outgoing->notice))
         machine.receipts.push_back(receipt->refusal);
+      if (const auto* own = std::get_if<guest::OwnOrders>(&outgoing->notice)) machine.own_orders = *own;
     }
     if (!machine.disk_works || !node.meeting().has_unsaved()) return;
     const meeting::Meeting::Unsaved unsaved = node.meeting().take_unsaved();

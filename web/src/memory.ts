@@ -31,6 +31,8 @@ export interface Choices {
   guestGoodbye: { meeting: string; stay: number; date: number; closings: string[]; wasStopped: boolean };
   /** The latest meeting first. */
   guestDoors: { meeting: string; doors: [host: string, port: number][][] }[];
+  /** The signed orders that bear on it, in hex. The latest meeting first. */
+  guestOrders: { meeting: string; entries: string }[];
   /** Where the organisation keeps the guests' page. */
   guestPage: string;
 }

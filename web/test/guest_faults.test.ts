@@ -128,6 +128,29 @@ test("a guest is back after a cut in which it has dialled as often as its browse
   await lost.waitFor({ state: "detached" });
 });
 
+test("a removed guest stays out at a host that has missed the order", async (t) => {
+  const chair = await startMember(t, "Ada", ...HOST, "--guests", "0");
+  const join = async (name: string) => startMember(t, name, "join", await invitationOf(chair));
+  const offices = [await join("Geneva"), await join("Nairobi")];
+  const ben = await browserOf(t, BEN);
+  await enter(ben, guestLink(await invitationOf(chair)), BEN.name);
+  await button(ben, "Health").click();
+  const host = await hostAmong(ben, offices);
+  const other = offices.find((office) => office !== host)!;
+  await eventually("the chair lists it", async () => /Ben/.test(await tidemesh(chair.state, "attendance")));
+  await t.test("it is given the order", async (meanwhile) => {
+    await spoilNetwork(meanwhile, `ip saddr ${BROWSERS} ip daddr ${other.address} drop`);
+    await cutOff(t, [other]);
+    await tidemesh(chair.state, "chair", "remove", BEN.name);
+    await ben.getByText("has removed you").first().waitFor();
+    await ben.waitForFunction(() => localStorage.getItem("guestOrders"));
+  });
+  host.child.kill("SIGKILL");
+  await eventually("the other host has the order", async () =>
+    /Removed[^]*Ben/.test(await tidemesh(other.state, "chair", "show")),
+  );
+});
+
 test("a removed member who goes on as if it were not", async (t) => {
   const chair = await startMember(t, "Ada", ...HOST, "--cap-kbps", "280");
   const mal = await startMember(t, "Mal", "join", await invitationOf(chair));

@@ -103,6 +103,7 @@ Date Attendance::Run::seen_to_go() const {
 void Attendance::add(const Entry& entry) {
   old_.add(entry);
   if (const auto* batch = entry.as<GuestVisits>()) add(entry.author, *batch);
+  if (const auto* word = entry.as<Unadmitted>()) unadmitted_.emplace(word->who, word->date);
   if (const auto* visit = entry.as<Attended>()) {
     auto& [known, id] =
         runs_[{entry.author, visit->run}].visits.try_emplace(visit->visit, *visit, entry.id).first->second;
@@ -138,6 +139,22 @@ std::vector<PeerId> Attendance::disputed() const {
   return ids;
 }
 
+std::set<PeerId> Attendance::arrivals_since(Date date) const {
+  std::set<PeerId> ids;
+  for (const auto& [key, run] : runs_) {
+    if (run.last_visit() && run.last_visit()->arrived + kDatesDifferBy >= date) ids.insert(key.first);
+    for (const Seat& seat : run.seats | std::views::values) {
+      if (seat.run != RunTag{} && seat.arrived + kDatesDifferBy >= date) ids.insert(seat.who);
+    }
+  }
+  return ids;
+}
+
+bool Attendance::was_unadmitted(const PeerId& id, Date from, Date until) const {
+  const auto next = unadmitted_.lower_bound({id, from - std::min(from, kDatesDifferBy)});
+  return next != unadmitted_.end() && next->first == id && next->second <= until + kDatesDifferBy;
+}
+
 const Attendance::Run* Attendance::find(const PeerId& id, RunTag run) const {
   const auto found = runs_.find({id, run});
   return found == runs_.end() ? nullptr : &found->second;
@@ -161,6 +178,8 @@ std::vector<Attendee> Attendance::rows(const std::function<bool(const PeerId&, R
     }
   }
   add_guests(rows, std::move(seats));
+  for (Attendee& row : rows)
+    row.admitted = !was_unadmitted(row.id, row.arrived, std::max(row.arrived, row.left));
   std::ranges::stable_sort(rows, {}, &Attendee::arrived);
   return rows;
 }

@@ -10,6 +10,8 @@ namespace tidemesh::meeting {
 
 // Whoever is back sooner has not left.
 inline constexpr Date kLongestAbsence = 5 * 60'000;
+// Between nodes that each go by the members' date.
+inline constexpr Date kDatesDifferBy = 5000;
 
 // Who came and when, as a function of the entries about visits, in whatever order those came. Each tells of
 // an interval in which somebody heard a run. A visit is their union, and only a goodbye makes its end exact.
@@ -55,6 +57,10 @@ class Attendance {
   std::span<const RunTag> hosts_of_batches() const { return hosts_of_batches_; }
   // Those with a visit whose date only a chair's clock has settled, against their own.
   std::vector<PeerId> disputed() const;
+  // Those who may have begun a visit, or taken a seat, since then.
+  std::set<PeerId> arrivals_since(Date date) const;
+  // Some node has said that it wrongly served that key at about that time.
+  bool was_unadmitted(const PeerId& id, Date from, Date until) const;
 
   // In the order of their arrival. No name is vouched for.
   std::vector<Attendee> rows(const std::function<bool(const PeerId&, RunTag)>& is_present,
@@ -67,6 +73,7 @@ class Attendance {
 
   std::map<std::pair<PeerId, RunTag>, Run> runs_;
   OldVisits old_;
+  std::set<std::pair<PeerId, Date>> unadmitted_;
   std::vector<RunTag> hosts_of_batches_;
   std::set<std::tuple<PeerId, RunTag, uint64_t>> disputed_;
 };

@@ -18,6 +18,7 @@ struct Attendee {
   Date left = 0;
   End end = End::unknown;
   bool vouched = false;
+  bool admitted = true;  // throughout
 };
 
 }  // namespace tidemesh::meeting

@@ -10,6 +10,7 @@ import type { Invitation } from "./invitation";
 
 /** Nodes follow no stamp beyond this plus today's date: see meeting/log.cpp. */
 const LATEST_DATE = 253_402_300_799_000;
+const [MOST_ORDER_BYTES, MEETINGS_KEPT] = [32 << 10, 8];
 const [SIGNAL, TICKET, GOODBYE, POST] = [12, 13, 33, 48];
 const [CHAT_SECTION, BADGES_SECTION] = [2, 4];
 const SIGNALS = ["hand", "camera", "present", "screen", "screen_only"] as const;
@@ -50,6 +51,7 @@ export class Author {
   arrive(line: Line): void {
     // It is down at a new host until it is restated.
     if (line !== this.line && this.hand === "up") this.hand = "unseen";
+    if (line !== this.line) this.showOrders(line);
     this.line = line;
     this.repeatGoodbye(line);
     const { host, hostRun, run } = line.greeting!;
@@ -94,6 +96,14 @@ export class Author {
     this.inTurn(async () =>
       line.send(await this.sign(goodbye.stay, u8(GOODBYE), u8(BADGES_SECTION), varint(1), fields)),
     );
+  }
+
+  /** Those that bear on this guest. Its next host may have missed them. */
+  keepOrders(entries: Bytes): void {
+    if (entries.length > MOST_ORDER_BYTES) return;
+    const { meeting } = this;
+    const others = (recall("guestOrders") ?? []).filter((each) => each.meeting !== meeting);
+    remember("guestOrders", [{ meeting, entries: toHex(entries) }, ...others].slice(0, MEETINGS_KEPT));
   }
 
   showTicket(): void {
@@ -153,6 +163,11 @@ export class Author {
       this.inTurn(async () => line?.send(await message));
     };
     return { stamp, send };
+  }
+
+  private showOrders(line: Line): void {
+    const kept = recall("guestOrders")?.find(({ meeting }) => meeting === this.meeting);
+    if (kept) line.send(ask.ownOrders(fromHex(kept.entries)));
   }
 
   private lastGoodbye(): Choices["guestGoodbye"] | undefined {

@@ -217,6 +217,8 @@ export class GuestConnection extends Connection {
         return void this.ownKeys
           .draw(performance.now(), line.greeting!.run, told.draw)
           .then((key) => line.send(ask.ownKey(key)));
+      case "ownOrders":
+        return this.author.keepOrders(told.entries);
       case "sourceKey":
         return this.inbox.addKey(told.source, told.key);
       case "target":
@@ -311,7 +313,6 @@ export class GuestConnection extends Connection {
   private followState({ standing, hands, ticket, closings = [] }: MeetingState): void {
     if (this.joined && this.connected && standing === "admitted") this.closings = closings;
     this.ticketInForce = ticket ?? this.ticketInForce;
-    this.hosts.isRemoved = standing === "removed";
     const admitted = standing === "admitted";
     if (admitted) this.author.followHand(hands.includes(this.identity.id));
     if (admitted && !this.admitted) {

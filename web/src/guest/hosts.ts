@@ -51,8 +51,6 @@ export class Hosts<Line extends Candidate> {
   host: Line | null = null;
   /** Its frames are still taken while its line is open, so that a move leaves no gap. */
   former: Line | null = null;
-  /** It then stays though its host is cut off, since the others may only have yet to hear of that order. */
-  isRemoved = false;
 
   private readonly choice: number;
   private readonly ids = new Map<string, number>();
@@ -158,7 +156,7 @@ export class Hosts<Line extends Candidate> {
         : 0;
     return [
       ...[line.heardAt, line.receivedAt, line.greeting!.hostRun, parseInt(line.key.slice(0, 13), 16)],
-      ...[line.rttMs, line.priceMs, reached, cutOff, lacking && !this.isRemoved],
+      ...[line.rttMs, line.priceMs, reached, cutOff, lacking],
       ...[trust, witnesses.needs(line), this.summoned.has(line) && witnesses.summon(line)],
     ];
   }

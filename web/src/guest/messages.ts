@@ -33,6 +33,7 @@ export const ask = {
   ownKey: (key: Uint8Array) => concat([u8(9), key]),
   symbol: (symbol: Uint8Array) => concat([u8(10), symbol]),
   lanePing: (token: Uint8Array) => concat([u8(11), token]),
+  ownOrders: (entries: Uint8Array) => concat([u8(12), entries]),
   /** It fills a packet, and the node passes it over. */
   padding: () => new Uint8Array(1200).fill(0xff),
 };
@@ -97,6 +98,7 @@ export type Told =
   | { type: "company"; company: Company }
   | { type: "proof"; signature: Bytes }
   | { type: "ground"; ground: Bytes }
+  | { type: "ownOrders"; entries: Bytes }
   | { type: "word"; word: Word }
   | { type: "drawKey"; draw: DrawKey }
   | { type: "sourceKey"; source: PeerId; key: Bytes }
@@ -164,6 +166,8 @@ export function readTold(bytes: Bytes): Told | null {
         type: "laneTerms",
         terms: { token: from.bytes(8), lanes: from.u8(), loss: from.u16() / 0xffff },
       };
+    case 15:
+      return { type: "ownOrders", entries: from.bytes() as Bytes };
     case 255:
       return { type: "version", version: from.u8() };
     default:

@@ -1,6 +1,6 @@
 import type { Meeting } from "../meeting";
 import { recall, remember } from "../memory";
-import type { ChatMessage } from "../node/model";
+import type { ChatMessage, PeerId } from "../node/model";
 import { asTyped, MAX_MESSAGE_BYTES, splitLinks, splitNumbers } from "../text";
 import { byId, element, List, nameElement, setAttribute, setHidden, setText, vouchedMark } from "./dom";
 import { limit } from "./text_box";
@@ -40,14 +40,19 @@ function words(text: string): (HTMLElement | string)[] {
 class Entry {
   private readonly vouched = vouchedMark();
   private readonly state = element("span", "state");
+  private readonly removed = element("span", "removed");
   readonly root: HTMLElement;
 
-  constructor({ name, time, text }: ChatMessage) {
+  constructor(
+    { name, time, text }: ChatMessage,
+    private readonly isRemoved: (id: PeerId) => boolean,
+  ) {
     const head = element(
       "p",
       "named",
       nameElement("b", name),
       this.vouched,
+      this.removed,
       element("time", "", when(time)),
       this.state,
     );
@@ -59,7 +64,8 @@ class Entry {
     this.root = element("li", "message", head, body);
   }
 
-  update({ vouched, state }: ChatMessage): void {
+  update({ from, vouched, state }: ChatMessage): void {
+    setText(this.removed, this.isRemoved(from) ? "Removed by a chair" : "");
     setHidden(this.vouched, !vouched);
     setText(this.state, STATES[state][0]);
     setAttribute(this.state, "title", STATES[state][1]);
@@ -80,13 +86,14 @@ export class ChatPanel {
   private readonly list: List<ChatMessage>;
   private shown = SHOWN_AT_FIRST;
   private sending = false;
+  private removed = new Set<PeerId>();
   /** Words that were not confirmed, and how many messages with them came earlier but were not yet listed. */
   private unconfirmed: (Words & { earlier: number }) | null = null;
   /** The node confirms a message before it lists it. */
   private lastConfirmed: Words | null = null;
 
   constructor(private readonly meeting: Meeting) {
-    this.list = new List(byId("chat-list"), (message) => new Entry(message));
+    this.list = new List(byId("chat-list"), (message) => new Entry(message, (id) => this.removed.has(id)));
     byId("chat-earlier").addEventListener("click", () => (this.shown += SHOWN_AT_FIRST));
     this.text.form!.addEventListener("submit", (event) => {
       event.preventDefault();
@@ -111,6 +118,7 @@ export class ChatPanel {
   update(): void {
     const { chat, state } = this.meeting;
     this.noticeIfSaved();
+    this.removed = new Set(state.removed.map(({ id }) => id));
     setText(byId("chat-send"), this.sending ? "Sending…" : "Send");
     if (!document.hidden) chat.unread = [];
     // The log is laid out from its end, so it stays at the newest message unless the user has scrolled.

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "meeting/history/attendance.h"
+#include "meeting/log.h"
+
+// Visits that an order should have prevented, and that a member who had missed it allowed. Dates decide which
+// they are, but only for a mark in the attendance.
+namespace tidemesh::meeting {
+
+// Those whom that issuer badged after a closing that it had missed, and of whom nobody has said so yet. Only
+// the closings that still have their rolls can tell.
+std::vector<Unadmitted> find_unadmitted(const Log& log, const Attendance& attendance, const PeerId& issuer,
+                                        Date today);
+
+// The visit began or went on while its person was removed.
+bool outlasts_removal(const Ledger& orders, const Attendee& visit);
+
+}  // namespace tidemesh::meeting
