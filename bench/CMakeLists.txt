@@ -8,3 +8,4 @@ endfunction()
 
 tidemesh_bench(frame_path tm_coding tm_wire tm_playout benchmark::benchmark_main)
 tidemesh_bench(generation_size tm_coding tm_scenario)
+tidemesh_bench(soak tm_sim)

@@ -121,6 +121,7 @@ All the other entries follow, by subject.
 - [failure-detector](failure-detector.md): one test for the dead, the mute and the lying, the overload after a failover, and what still breaks in chaos.
 - [bytes](bytes.md): headers, control traffic and packing.
 - [page-tiles](page-tiles.md): forty tiles at thirty frames a second.
+- [many-microphones](many-microphones.md): sources flood their levels, and only the loudest send.
 - [thumbnails](thumbnails.md): a small picture beside each camera, and one key frame for 600 who switch.
 - [page-playout](page-playout.md): when the page plays a frame, and lip sync.
 - [mouth-to-ear](mouth-to-ear.md): from 198 ms to 141, without touching the overlay.

@@ -30,6 +30,7 @@ void Browser::read(Instant now, GuestLine& line) {
                           [&](const guest::Answer& answer) { take(now, answer); },
                           [&](const guest::DrawKey& draw) { take(now, draw); },
                           [&](const guest::SourceKey& m) { decoder_.add_key(now, m.source, m.key); },
+                          [&](const guest::HoldSpeech& hold) { is_speech_held_ = hold.held; },
                           [&](const guest::Target& target) {
                             events_.emplace_back(TargetRate{target.rate});
                             events_.emplace_back(target.frames);
@@ -60,7 +61,7 @@ void Browser::take(Instant, guest::Answer answer) {
 void Browser::handle_timeout(Instant now) {
   decoder_.handle_timeout(now);
   if (!tick_.due(now) || !hosts_.tick(now, !sending_.empty())) return;
-  taken_in_ = false;
+  taken_in_ = is_speech_held_ = false;
   sending_.clear();
   own_keys_ = {};
   if (hosts_.host()) arrive(*hosts_.host());
@@ -108,6 +109,11 @@ void Browser::tell_host(const api::Request& request) {
 Result<FrameNumber> Browser::publish(Instant now, Instant handed_at, Track track, const FrameInfo& info,
                                      ByteView data) {
   if (!taken_in_) return fail("no node has taken this guest in");
+  if (track == Track::speech && is_speech_held_) {
+    constexpr size_t kFramesPerLevel = 10;
+    if (held_frames_++ % kFramesPerLevel == 0) tell_host(api::SetSpeechLevel{});
+    return fail("others are louder");
+  }
   if (!sending_.contains(track))
     sending_.emplace(track, Sending{{}, {invitation_.secret, id(), own_stream(track)}});
   auto& [own, seal] = sending_.at(track);

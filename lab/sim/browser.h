@@ -60,6 +60,8 @@ class Browser {
   RunTag run_{};  // each host gives it another
   meeting::Stamp stamp_ = 0;
   bool taken_in_ = false;
+  bool is_speech_held_ = false;
+  size_t held_frames_ = 0;
   std::map<size_t, api::Request, std::greater<>> said_;  // by type, so a thumbnail comes before its camera
 
   std::deque<Event> events_;

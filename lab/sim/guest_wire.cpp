@@ -100,6 +100,8 @@ std::optional<guest::Notice> decode_notice(ByteView bytes) {
       return guest::Refer{read_doors(in)};
     case 14:
       return guest::LaneTerms{in.u64(), in.u8(), in.u16() / double{UINT16_MAX}};
+    case 16:
+      return guest::HoldSpeech{in.u8() != 0};
     default:
       return std::nullopt;
   }

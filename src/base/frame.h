@@ -15,6 +15,11 @@ inline constexpr size_t kMaxFrameBytes = 256 * 1024;
 // For 320x180 at 15 frames a second.
 inline constexpr Rate kUsualThumbnailRate = Rate::from_kbps(60);
 
+// In dB below full scale, as in RFC 6464: the lower, the louder.
+using AudioLevel = uint8_t;
+inline constexpr AudioLevel kSilentLevel = 127;
+inline constexpr AudioLevel kUsualSpeechLevel = 26;  // of a client that gives none
+
 enum class Codec : uint8_t { opaque, vp8, h264, opus };
 
 // What an application says about a frame. It is sealed with the frame and reaches receivers unchanged.

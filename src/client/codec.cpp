@@ -30,6 +30,7 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, WatchTiles>)        code(m.all_others, m.tiles);
   else if constexpr (Is<M, WatchTiles::Tile>)  code(m.source, m.small);
   else if constexpr (Is<M, SetThumbnail>)      code(m.rate);
+  else if constexpr (Is<M, SetSpeechLevel>)    code(m.level);
   else if constexpr (Is<M, RequestKeyFrame>)   code(m.source);
   else if constexpr (Is<M, SetCap>)            code(m.cap);
   else if constexpr (Is<M, SetName>)           code(m.name);
@@ -209,6 +210,11 @@ Result<> check(const Watch& request) {
 }
 
 Result<> check(const WatchTiles& request) { return check(watch_of(request)); }
+
+Result<> check(const SetSpeechLevel& request) {
+  if (request.level > kSilentLevel) return fail("a level must be 0 to {} dB below full scale", kSilentLevel);
+  return {};
+}
 
 Result<> check(const SetThumbnail& request) {
   if (request.rate > kMaxThumbnailRate)

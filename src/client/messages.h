@@ -66,11 +66,14 @@ Watch watch_of(const WatchTiles& request);
 struct SetThumbnail {
   Rate rate;  // zero turns it off
 };
+struct SetSpeechLevel {
+  AudioLevel level = kUsualSpeechLevel;
+};
 
 // A message's type on the wire is its place in its list, counted from 1. Only ever append.
 using Request = std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap,
                              SetName, GetMembers, GetStatus, GetInvitation, GetClock, Leave, Act,
-                             FollowMeeting, GetAttendance, WatchTiles, SetThumbnail>;
+                             FollowMeeting, GetAttendance, WatchTiles, SetThumbnail, SetSpeechLevel>;
 
 enum class RequestType : uint8_t { unreadable };
 inline RequestType type_of(const Request& request) { return static_cast<RequestType>(request.index() + 1); }

@@ -53,7 +53,6 @@ std::optional<std::vector<StreamId>> WatchList::refresh() {
   if (!std::exchange(stale_, false)) return std::nullopt;
   std::vector<StreamId> streams;
   std::vector<std::pair<size_t, StreamId>> chosen;
-  std::vector<StreamId> silent;
   std::vector<StreamId> others;
   std::vector<const Member*> sources;
   if (guest_) sources.push_back(&mesh_.self());
@@ -63,8 +62,8 @@ std::optional<std::vector<StreamId>> WatchList::refresh() {
   }
   for (const Member* source : sources) {
     const Member& member = *source;
-    if (member.microphone && may_send_(member, Track::speech))
-      (member.silent ? silent : streams).push_back(stream_of(member.run, Track::speech));
+    if (member.microphone && speakers_.is_fetched(member.run) && may_send_(member, Track::speech))
+      streams.push_back(stream_of(member.run, Track::speech));
     if (!member.camera || !may_send_(member, Track::video)) continue;
     const size_t place = std::ranges::find(watch_.cameras, member.id) - watch_.cameras.begin();
     if (place < watch_.cameras.size()) {
@@ -75,15 +74,10 @@ std::optional<std::vector<StreamId>> WatchList::refresh() {
     }
   }
   std::ranges::sort(chosen);
-  crowded_ = streams.size() + silent.size() >= kUsualMicrophones;
   left_out_ = streams;
-  left_out_.insert(left_out_.end(), silent.begin(), silent.end());
   for (const auto& [place, stream] : chosen) left_out_.push_back(stream);
   left_out_.insert(left_out_.end(), others.begin(), others.end());
 
-  keep_likeliest(streams, most_microphones_);
-  keep_likeliest(silent, kUsualMicrophones - std::min(streams.size(), kUsualMicrophones));
-  streams.insert(streams.end(), silent.begin(), silent.end());
   chosen.resize(std::min(chosen.size(), kMaxCameras));
   for (const auto& [place, stream] : chosen) streams.push_back(stream);
   keep_likeliest(others, kMaxCameras - chosen.size());

@@ -157,6 +157,12 @@ Result<> ApiSession::handle(const api::SetThumbnail& request) {
   return {};
 }
 
+Result<> ApiSession::handle(const api::SetSpeechLevel& request) {
+  if (!hub_.publishes(*this, Track::speech)) return fail("turn the microphone on before giving its level");
+  hub_.node().set_speech_level(hub_.host().now(), request.level);
+  return {};
+}
+
 Result<> ApiSession::handle(const api::RequestKeyFrame& request) {
   if (request.source == hub_.node().id()) hub_.deliver(KeyFrameWanted{});
   hub_.node().request_key_frame(hub_.host().now(), request.source);

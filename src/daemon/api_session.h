@@ -57,6 +57,7 @@ class ApiSession {
   Result<> handle(const Watch& request);
   Result<> handle(const api::WatchTiles& request);
   Result<> handle(const api::SetThumbnail& request);
+  Result<> handle(const api::SetSpeechLevel& request);
   Result<> handle(const api::RequestKeyFrame& request);
   Result<> handle(const api::SetCap& request);
   Result<> handle(const api::SetName& request);

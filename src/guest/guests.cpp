@@ -21,16 +21,17 @@ bool Guests::Guest::afford(Instant now) {
 }
 
 Guests::Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meeting& meeting, MediaKeys& keys,
-               size_t most, const Key& secret, Instant now)
+               OwnVoices& voices, size_t most, const Key& secret, Instant now)
     : context_(context),
       delivery_(delivery),
       meeting_(meeting),
       keys_(keys),
+      voices_(voices),
       most_(std::min(most, meeting::kMostGuestsOfOneHost)),
       runs_(secret),
       random_(~context.seed),
       tick_(kTick, now),
-      senders_(context.mesh, std::bind_front(&meeting::Meeting::may_send, &meeting)) {}
+      senders_(context.mesh, voices.speakers(), std::bind_front(&meeting::Meeting::may_send, &meeting)) {}
 
 void Guests::connect(GuestId id, const Key& connection) {
   guests_.emplace(id, Guest{connection, draw_run()});
@@ -99,6 +100,7 @@ void Guests::handle_timeout(Instant now) {
     if (guest.is_owed_doors && may_know_doors(guest)) send_greeting(id, guest);
     if (guest.is_here()) give_own_orders(id, guest);
     if (guest.is_here()) follow_tracks(now, id, guest);
+    follow_voice(id, guest);
     if (guest.intake.rate) steer_camera(now, id, guest);
     refer_to_nearer(now, id, guest);
   }

@@ -6,6 +6,7 @@
 #include "base/periodic.h"
 #include "coding/bundler.h"
 #include "control/key_frames.h"
+#include "control/own_voices.h"
 #include "control/size_changes.h"
 #include "guest/company.h"
 #include "guest/intake.h"
@@ -38,7 +39,7 @@ struct Outgoing {
 class Guests {
  public:
   Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meeting& meeting, MediaKeys& keys,
-         size_t most, const Key& secret, Instant now);
+         OwnVoices& voices, size_t most, const Key& secret, Instant now);
 
   // For the transport. Calls about an unknown id do nothing.
 
@@ -58,6 +59,7 @@ class Guests {
   void set_camera(Instant now, GuestId id, std::optional<RateRange> range);
   void set_thumbnail(Instant now, GuestId id, Rate rate);
   void set_microphone(Instant now, GuestId id, bool on);
+  void set_speech_level(Instant now, GuestId id, AudioLevel level);
   void request_key_frame(Instant now, GuestId id, const PeerId& source);
   // Nothing until it has been taken in.
   std::optional<Member> member(GuestId id) const;
@@ -116,6 +118,7 @@ class Guests {
     uint64_t orders_seen = 0;                 // the sum of the ids of all, when its own were last picked out
     uint64_t orders_given = 0;                // and of those
     Intake intake;
+    bool is_speech_held = false;  // as it has been told
     KeyDuties keys;
     bool is_owed_doors = false;  // they were left out of its last greeting
     Instant arrived_at = kLongAgo;
@@ -195,6 +198,9 @@ class Guests {
   void publish(Instant now, Guest& guest, const Publish& published);
   void forget_rested_cameras(Instant now);
 
+  // voices.cpp
+  void follow_voice(GuestId id, Guest& guest);
+
   // lanes.cpp
   void offer_lanes(GuestId id, Guest& guest);
   void answer_lane(Instant now, GuestId id, Guest& lane, LanePing ping);
@@ -234,6 +240,7 @@ class Guests {
   Delivery& delivery_;
   meeting::Meeting& meeting_;
   MediaKeys& keys_;
+  OwnVoices& voices_;
   size_t most_;
   SecretSource runs_;              // whoever could foresee a run could claim it first
   std::deque<RunTag> spent_runs_;  // by the latest arrivals

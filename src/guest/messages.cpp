@@ -175,6 +175,7 @@ Bytes encode(const Notice& notice) {
                           out.u8(m.frames.per_second);
                         },
                         [&](const KeyWanted& m) { out.u8(static_cast<uint8_t>(m.track)); },
+                        [&](const HoldSpeech& m) { out.u8(m.held ? 1 : 0); },
                         [&](const Receipt& m) { write_text(out, m.refusal); },
                         [&](const Company& m) {
                           out.u32(m.reached);

@@ -170,8 +170,13 @@ struct LaneTerms {
   double loss = 0;  // of its symbols, lately
 };
 
+// Many microphones are on. While held, the guest is to send the level of its speech, but no frames of it.
+struct HoldSpeech {
+  bool held = false;
+};
+
 using Notice = std::variant<Greeting, Pong, Answer, Media, Target, KeyWanted, Receipt, Company, Proof, Word,
-                            Ground, DrawKey, SourceKey, Refer, LaneTerms, OwnOrders>;
+                            Ground, DrawKey, SourceKey, Refer, LaneTerms, OwnOrders, HoldSpeech>;
 
 Bytes encode(const Request& request);
 Bytes encode(const Notice& notice);

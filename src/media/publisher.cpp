@@ -50,6 +50,7 @@ void Publisher::publish(Track track, const FeedFrame& frame) {
   if (client_.now() - now > kLongestUsualAnswer) backed_up_since_ = handed_at;
   if (published) return;
   labeller.break_chain();
+  if (track == Track::speech) return warn(fmt::format("speech was left out: {}", published.error().message));
   warn(fmt::format("a frame was left out: {}. The feed must keep to --kbps {:.0f}, in real time (-re)",
                    published.error().message, rate_.kbps()));
 }

@@ -13,10 +13,10 @@ constexpr uint8_t kTopStrengthStep = 50;
 // In the same byte.
 constexpr uint8_t kThumbnailFlag = 0x80;
 constexpr uint8_t kEarlierRunsFlag = 0x40;
+// Beside the number of anchors.
 constexpr uint8_t kRelaysOnlyFlag = 0x08;
 constexpr uint8_t kHasGuestsFlag = 0x10;
 constexpr uint8_t kUnconfirmedFlag = 0x04;
-constexpr uint8_t kSilentFlag = 0x80;  // beside the number of anchors
 
 uint8_t strength_step(Rate upload) {
   return static_cast<uint8_t>(
@@ -47,7 +47,7 @@ void write_signed_part(Writer& out, const Announcement& announcement) {
   out.u8(static_cast<uint8_t>(member.name.size()));
   out.bytes({reinterpret_cast<const uint8_t*>(member.name.data()), member.name.size()});
   out.u8(static_cast<uint8_t>(member.anchors.size() | (member.relays_only ? kRelaysOnlyFlag : 0) |
-                              (member.has_guests ? kHasGuestsFlag : 0) | (member.silent ? kSilentFlag : 0) |
+                              (member.has_guests ? kHasGuestsFlag : 0) |
                               (member.reach_unconfirmed ? kUnconfirmedFlag : 0)));
   for (const RunTag anchor : member.anchors) out.u32(static_cast<uint32_t>(anchor));
   out.varint(member.speech_frames);
@@ -101,11 +101,10 @@ Announcement Announcement::read(Reader& in) {
   member.name.assign(name.begin(), name.end());
   if (member.name != printable(member.name)) in.reject();
   const uint8_t anchors = in.u8();
-  member.silent = anchors & kSilentFlag;
   member.relays_only = anchors & kRelaysOnlyFlag;
   member.has_guests = anchors & kHasGuestsFlag;
   member.reach_unconfirmed = anchors & kUnconfirmedFlag;
-  member.anchors.resize(anchors & ~(kSilentFlag | kRelaysOnlyFlag | kHasGuestsFlag | kUnconfirmedFlag));
+  member.anchors.resize(anchors & ~(kRelaysOnlyFlag | kHasGuestsFlag | kUnconfirmedFlag));
   if (member.anchors.size() > kMaxAnchors) in.reject();
   for (RunTag& anchor : member.anchors) anchor = RunTag{in.u32()};
   const uint64_t speech_frames = in.varint();

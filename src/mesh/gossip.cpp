@@ -49,8 +49,7 @@ bool is_pressing(const Directory::Entry* before, const Announcement& after) {
   const Announcement& old = before->announcement;
   return (is_walled_source(after.member) && old.member.anchors != after.member.anchors) ||
          old.member.camera != after.member.camera || old.member.microphone != after.member.microphone ||
-         old.member.thumbnail != after.member.thumbnail || old.addresses != after.addresses ||
-         (old.member.silent && !after.member.silent);
+         old.member.thumbnail != after.member.thumbnail || old.addresses != after.addresses;
 }
 
 uint64_t hash_of(const Rumour& rumour) {
@@ -360,8 +359,10 @@ void Gossip::publish(Instant now) {
 void Gossip::spread(Instant now, const Announcement& announcement, bool pressing, std::optional<Peer> from) {
   // The rumour follows pressing news too, in case that is lost.
   spread_rumour(now, {announcement.member.run, announcement.version}, from);
-  if (!pressing) return;
-  const Bytes message = encode(announcement);
+  if (pressing) push(now, encode(announcement), from);
+}
+
+void Gossip::push(Instant now, const Bytes& message, std::optional<Peer> from) {
   for (const Peer partner : audience(now)) {
     if (partner != from) links_.gossip(partner, message);
   }

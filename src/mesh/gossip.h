@@ -52,6 +52,8 @@ class Gossip {
   void tell_of_suspicion(Peer outsider);
   // Signs and sends this node's own announcement. handle_timeout() does so whenever one is due.
   void publish(Instant now);
+  // To every partner but the one that it came from, or while this node is swamped, to a few.
+  void push(Instant now, const Bytes& message, std::optional<Peer> from);
 
   std::vector<Peer> partners(Instant now) const;
 

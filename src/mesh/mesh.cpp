@@ -278,10 +278,11 @@ void Mesh::set_tracks(Instant now, bool camera, bool microphone, bool thumbnail,
   parts_->propagate(now);
 }
 
-void Mesh::set_silent(Instant now, bool silent) {
-  parts_->self.set_silent(silent);
-  parts_->propagate(now);
+void Mesh::publish_levels(Instant now, std::vector<SpeechLevel> voices) {
+  parts_->level_gossip.publish(now, std::move(voices));
 }
+
+std::optional<SpeechLevels> Mesh::poll_levels() { return parts_->level_gossip.poll(); }
 
 void Mesh::set_relays_only(Instant now, bool relays_only) {
   parts_->self.set_relays_only(relays_only);

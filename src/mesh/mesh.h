@@ -10,6 +10,7 @@
 #include "mesh/earned_run.h"
 #include "mesh/hidden_queue.h"
 #include "mesh/inflow.h"
+#include "mesh/speech_levels.h"
 #include "wire/invitation.h"
 #include "wire/keys.h"
 
@@ -193,12 +194,15 @@ class Mesh {
   void set_stalls(Instant now, double share);
   void set_tracks(Instant now, bool camera, bool microphone, bool thumbnail = false,
                   uint32_t speech_frames = 0);
-  void set_silent(Instant now, bool silent);
   void set_relays_only(Instant now, bool relays_only);
   void set_has_guests(Instant now);
   void set_name(Instant now, std::string name);
   void set_local_addresses(Instant now, std::vector<Address> addresses);
   void leave(Instant now, uint32_t speech_frames = 0);
+
+  // To the whole meeting, this node included.
+  void publish_levels(Instant now, std::vector<SpeechLevel> voices);
+  std::optional<SpeechLevels> poll_levels();
 
   void set_tap(PayloadTap* tap) { tap_ = tap; }
 

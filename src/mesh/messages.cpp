@@ -153,6 +153,27 @@ void read(Reader& in, DialBack& dial_back) {
 void write(Writer& out, const PassedCheck& passed) { write_address(out, passed.seen); }
 void read(Reader& in, PassedCheck& passed) { passed.seen = read_address(in); }
 
+void write(Writer& out, const SpeechLevels& levels) {
+  out.u32(static_cast<uint32_t>(levels.origin));
+  out.u32(levels.version);
+  out.u8(static_cast<uint8_t>(levels.voices.size()));
+  for (const auto& [speaker, level] : levels.voices) {
+    out.u32(static_cast<uint32_t>(speaker));
+    out.u8(level);
+  }
+  out.bytes(levels.signature);
+}
+void read(Reader& in, SpeechLevels& levels) {
+  levels.origin = RunTag{in.u32()};
+  levels.version = in.u32();
+  read_size(in, levels.voices);
+  for (SpeechLevel& voice : levels.voices) {
+    voice = {RunTag{in.u32()}, in.u8()};
+    if (voice.level > kSilentLevel) in.reject();
+  }
+  in.fill(levels.signature);
+}
+
 template <size_t kKind = 0>
 std::optional<MeshMessage> blank_message(size_t kind) {
   if constexpr (kKind == std::variant_size_v<MeshMessage>) {

@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "mesh/directory.h"
+#include "mesh/speech_levels.h"
 #include "wire/greeting.h"
 
 // What the mesh says on a link. A datagram holds any number of these, each led by its place in MeshMessage.
@@ -110,7 +111,7 @@ struct PassedCheck {
 
 using MeshMessage = std::variant<Close, PathCheck, PathReply, PassedKnock, AskIntroductions, Announcement,
                                  Have, Want, Digest, MeetingLetter, AskLoad, Load, LoadEcho, Probing, Probed,
-                                 WallReading, Runaway, DialBack, PassedCheck>;
+                                 WallReading, Runaway, DialBack, PassedCheck, SpeechLevels>;
 
 Bytes encode(const MeshMessage& message);
 std::optional<MeshMessage> decode(Reader& in);

@@ -37,7 +37,6 @@ class OwnAnnouncement {
   void set_strength(Rate upload, Grant grant);
   void set_stalls(double share, Grant grant);
   void set_tracks(bool camera, bool microphone, bool thumbnail = false, uint32_t speech_frames = 0);
-  void set_silent(bool silent);
   void set_relays_only(bool relays_only);
   void set_has_guests();
   void set_reach(Reach reach, bool unconfirmed, std::vector<Address> addresses);

@@ -24,6 +24,7 @@ Errand errand_of(const MeshMessage& message) {
                  [](const PassedCheck&) { return Errand::passed_knock; },
                  [](const DialBack&) { return Errand::passed_knock; },
                  [](const Announcement&) { return Errand::announcement; },
+                 [](const SpeechLevels&) { return Errand::announcement; },
                  [](const Have&) { return Errand::rumours; }, [](const Want&) { return Errand::lookup; },
                  [](const Digest&) { return Errand::lookup; },
                  [](const MeetingLetter&) { return Errand::letter; },
@@ -209,6 +210,7 @@ void Mesh::Parts::handle_message(Instant now, Instant arrived, Peer peer, const 
                  [&](DialBack& dial_back) { reachability.handle(now, peer, dial_back); },
                  [&](Runaway& runaway) { links.handle(peer, runaway); },
                  [&](WallReading& reading) { wall_witness.handle(peer, reading); },
+                 [&](SpeechLevels& levels) { level_gossip.handle(now, peer, std::move(levels)); },
                  [&](auto& other) { gossip.handle(now, peer, other); },
              },
              message);
@@ -284,6 +286,7 @@ void Mesh::Parts::member_gone(Instant now, Peer peer) {
   budgets.forget(peer);
   vetting.forget(peer);
   dialer.forget(peer);
+  level_gossip.forget(peer);
   vigil.forget(peer);
   survey.forget(peer);
   site_finder.forget(peer);

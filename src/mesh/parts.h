@@ -3,6 +3,7 @@
 #include "governor/governor.h"
 #include "mesh/gate.h"
 #include "mesh/hole_puncher.h"
+#include "mesh/level_gossip.h"
 #include "mesh/load_probe.h"
 #include "mesh/mesh.h"
 #include "mesh/neighbourhood.h"
@@ -51,6 +52,7 @@ struct Mesh::Parts {
   Seeker seeker;
   Vetting vetting;
   Gossip gossip;
+  LevelGossip level_gossip{self, directory, links, gossip, counters};
   Vigil vigil;
   Survey survey;
   Neighbourhood neighbourhood;

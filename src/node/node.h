@@ -76,6 +76,8 @@ class Node {
   // viewers begin by taking the video.
   void set_thumbnail(Instant now, Rate rate);
   void set_microphone(Instant now, bool on);
+  // Of the speech that follows. Among many open microphones, only the loudest are sent.
+  void set_speech_level(Instant now, AudioLevel level);
   // The track must be on. `handed_at`, at or before `now`, is where the frame's deadline runs from.
   Result<FrameNumber> publish(Instant now, Instant handed_at, Track track, const FrameInfo& info,
                               ByteView data);

@@ -30,6 +30,7 @@ void GuestSession::handle(Instant now, ByteView bytes) {
   std::visit(Overloaded{[&](const api::SetCamera& m) { guests.set_camera(now, id_, m.range); },
                         [&](const api::SetMicrophone& m) { guests.set_microphone(now, id_, m.on); },
                         [&](const api::SetThumbnail& m) { guests.set_thumbnail(now, id_, m.rate); },
+                        [&](const api::SetSpeechLevel& m) { guests.set_speech_level(now, id_, m.level); },
                         [&](const api::WatchTiles& m) { guests.watch(id_, api::watch_of(m)); },
                         [&](const Watch& m) { guests.watch(id_, m); },
                         [&](const api::RequestKeyFrame& m) { guests.request_key_frame(now, id_, m.source); },

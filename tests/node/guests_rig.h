@@ -22,6 +22,8 @@ class Guests : public testing::Test {
   struct Guest : Visitor {
     using Visitor::Visitor;
     bool sends = false;
+    bool is_held = false;
+    std::map<PeerId, size_t> heard;  // frames of speech
     FrameNumber number = 0;
     std::optional<Verdict> verdict;
     std::map<Track, size_t> frames;  // that have passed their signatures
@@ -129,6 +131,9 @@ class Guests : public testing::Test {
     }
     while (const std::optional<Event> event = node.poll_event()) {
       const auto* frame = std::get_if<PlayFrame>(&*event);
+      if (frame && index == 3 && !is_picture(frame->stream)) ++heard[frame->source];
+      const auto* gap = std::get_if<MissedFrames>(&*event);
+      if (gap && !is_picture(gap->stream)) missed_speech += gap->last - gap->first + 1;
       if (!frame || (index > 0 && track_of(frame->stream) == Track::speech)) continue;
       EXPECT_EQ(index, 0u) << "a host played what only its guests watch";
       EXPECT_EQ(frame->data, Bytes(frame->data.size(), 1));
@@ -144,17 +149,15 @@ class Guests : public testing::Test {
     node.guests().count_sent(now, bytes, !waiting[index].empty());
     sent_bytes[index] += bytes;
     Guest& guest = guests[outgoing.to % 256];
-    std::visit(
-        Overloaded{
-            [&](const guest::Answer& m) { guest.verdict = m.verdict; },
-            [&](const guest::Greeting& m) { guest.doors = m.doors; },
-            [&](const guest::Company& m) { guest.company = m; },
-            [&](const guest::Target& m) { guest.target = m.rate; },
-            [&](const guest::SourceKey& m) { guest.key_given = m.key.number; },
-            [&](const guest::Receipt& m) { guest.receipts.push_back(m.refusal); },
-            [&](const guest::Media& m) { take_media(guest, m); },
-            [](const auto&) {}},
-        outgoing.notice);
+    std::visit(Overloaded{[&](const guest::Answer& m) { guest.verdict = m.verdict; },
+                          [&](const guest::Greeting& m) { guest.doors = m.doors; },
+                          [&](const guest::Company& m) { guest.company = m; },
+                          [&](const guest::HoldSpeech& m) { guest.is_held = m.held; },
+                          [&](const guest::Target& m) { guest.target = m.rate; },
+                          [&](const guest::SourceKey& m) { guest.key_given = m.key.number; },
+                          [&](const guest::Receipt& m) { guest.receipts.push_back(m.refusal); },
+                          [&](const guest::Media& m) { take_media(guest, m); }, [](const auto&) {}},
+               outgoing.notice);
   }
 
   void take_media(Guest& guest, const guest::Media& media) {
@@ -167,6 +170,7 @@ class Guests : public testing::Test {
       const Instant play_by = m->lifetime.sent_at + m->lifetime.lasts;
       EXPECT_LE(play_by - frame->sent_at, 150ms);
       guest.frames[track_of(m->stream)] += now <= play_by;
+      if (!is_picture(m->stream)) guest.heard[m->source] += now <= play_by;
     }
   }
 
@@ -185,6 +189,8 @@ class Guests : public testing::Test {
   std::deque<Event> unplayed;
   std::map<Track, size_t> played;  // by the chair
   std::map<PeerId, size_t> played_bytes;
+  std::map<PeerId, size_t> heard;  // frames of speech, by the last node
+  size_t missed_speech = 0;        // by any
   std::array<size_t, 4> sent_bytes{};
 };
 

@@ -412,28 +412,6 @@ std::vector<std::pair<PeerId, Track>> shed_among_a_crowd(Instant now, const Visi
   return guest.host->guests().shed_for(guest.id);
 }
 
-TEST_F(Guests, LoseNoCameraOrSpeakerToSilentMicrophones) {
-  const Guest& guest = add(1);
-  run_for(2s);
-  const auto shed = shed_among_a_crowd(now, guest, 300, {.microphone = true, .silent = true});
-  EXPECT_EQ(shed.size(), 45u);
-  EXPECT_EQ(std::ranges::count(shed, chair().id(), &std::pair<PeerId, Track>::first), 0);
-}
-
-TEST_F(Guests, AreSentAllOfThreeHundredMicrophonesAndACamera) {
-  const Guest& guest = add(1);
-  run_for(2s);
-  EXPECT_EQ(shed_among_a_crowd(now, guest, 300, {.microphone = true}).size(), 0u);
-}
-
-TEST_F(Guests, AreToldOfTheStreamsThatAreBeyondTheirLimit) {
-  const Guest& guest = add(1);
-  run_for(2s);
-  const auto shed = shed_among_a_crowd(now, guest, 642, {.microphone = true});
-  EXPECT_EQ(shed.size(), 3u);  // the chair's microphone is on too
-  EXPECT_EQ(std::ranges::count(shed, Track::speech, &std::pair<PeerId, Track>::second), 3);
-}
-
 TEST_F(Guests, AreToldOfTheCamerasThatAreLeftOut) {
   const Guest& guest = add(1);
   run_for(2s);

@@ -168,7 +168,10 @@ export class OwnMedia {
   private followMicrophone(): void {
     const { track, wanted, device } = this.microphone;
     this.speech?.stop();
-    this.speech = track && new SpeechSender(track, (frame) => this.publish(frame));
+    const sendLevel = (db: number): void => {
+      if (this.announced.audible) this.node.setSpeechLevel(db);
+    };
+    this.speech = track && new SpeechSender(track, (frame) => this.publish(frame), sendLevel);
     remember("microphone", wanted);
     remember("microphoneDevice", device);
     this.announce();

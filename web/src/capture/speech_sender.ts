@@ -1,4 +1,5 @@
 import type { OwnFrame } from "../node/model";
+import { LevelReports } from "./level_reports";
 import { bytesOf, monoSound, readSound } from "./read_track";
 import { levelOf, VoiceGate } from "./voice_gate";
 
@@ -23,6 +24,7 @@ export class SpeechSender {
 
   private readonly stopped = new AbortController();
   private readonly gate = new VoiceGate();
+  private readonly reports = new LevelReports();
   private encoder: AudioEncoder | null = null;
   private sampleRate = 0;
   // The encoder invents its own timestamps, so a packet's capture time is counted back from the newest sound.
@@ -32,6 +34,7 @@ export class SpeechSender {
   constructor(
     track: MediaStreamTrack,
     private readonly send: (frame: OwnFrame) => void,
+    private readonly sendLevel: (db: number) => void,
   ) {
     void readSound(track, this.stopped.signal, (sound, at) => this.encode(sound, at));
   }
@@ -54,6 +57,8 @@ export class SpeechSender {
     const samples = mixDown(sound);
     this.level = levelOf(samples);
     this.gate.hear(this.level, endAt);
+    const report = this.gate.isOpen(endAt) ? this.reports.hear(this.level, endAt) : null;
+    if (report !== null) this.sendLevel(report);
 
     const { sampleRate, numberOfFrames, timestamp } = sound;
     // A wireless headset changes its rate with its mode.

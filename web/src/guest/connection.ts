@@ -55,6 +55,7 @@ export class GuestConnection extends Connection {
   private lastMessage = { id: "", order: "" };
   private admitted = false;
   private hasSeat = false;
+  private isSpeechHeld = false;
   private closings: string[] | undefined;
   private ticketInForce: string | undefined;
   private tracks = new Map<Track, { seal: FrameSeal; number: number; sentAt: number }>();
@@ -151,6 +152,7 @@ export class GuestConnection extends Connection {
 
   publish({ track, capturedAt, ...content }: OwnFrame): void {
     const line = this.hosts.host;
+    if (track === "speech" && this.isSpeechHeld) return;
     const isSent = this.connected && line !== null;
     const skipped = track === "speech" ? this.countSpeech(isSent) : 0;
     if (!isSent) return;
@@ -226,6 +228,9 @@ export class GuestConnection extends Connection {
         return this.frameRateLimit.raise(told.perSecond);
       case "keyWanted":
         return this.keyFrameWanted.raise(told.size);
+      case "holdSpeech":
+        this.isSpeechHeld = told.held;
+        return;
       case "receipt":
         if (!this.unsent.takeReceipt(told.refusal)) return;
         this.author.noteRefusal();
@@ -255,7 +260,7 @@ export class GuestConnection extends Connection {
     this.tracks.clear();
     this.ownKeys.clear();
     this.trouble = this.joined ? PROBLEMS.lost : "";
-    this.admitted = this.connected = false;
+    this.admitted = this.connected = this.isSpeechHeld = false;
     this.refusedBy = null;
     this.closed.raise();
     if (!line) return;

@@ -95,6 +95,7 @@ export type Told =
   | { type: "media"; message: Bytes }
   | { type: "target"; kbps: number; perSecond: number }
   | { type: "keyWanted"; size: Size }
+  | { type: "holdSpeech"; held: boolean }
   | { type: "company"; company: Company }
   | { type: "proof"; signature: Bytes }
   | { type: "ground"; ground: Bytes }
@@ -168,6 +169,8 @@ export function readTold(bytes: Bytes): Told | null {
       };
     case 15:
       return { type: "ownOrders", entries: from.bytes() as Bytes };
+    case 16:
+      return { type: "holdSpeech", held: from.u8() === 1 };
     case 255:
       return { type: "version", version: from.u8() };
     default:

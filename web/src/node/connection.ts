@@ -75,6 +75,8 @@ export abstract class Connection {
     this.changeSelf(request.setCamera(range));
   }
   setMicrophone = (on: boolean) => this.changeSelf(request.setMicrophone(on));
+  /** In dB of full scale. Among many open microphones, only the loudest are heard. */
+  setSpeechLevel = (db: number): void => this.send(request.setSpeechLevel(db));
   /** Before the camera is turned on, or viewers begin by taking its video. Zero: none. */
   setThumbnail = (kbps: number) => this.send(request.setThumbnail(kbps));
   watch(cameras: Watched[]): void {
@@ -139,7 +141,7 @@ export abstract class Connection {
 
   protected noteRefusal(type: number, reason: string): void {
     // Viewers see a refused frame as a lost one, and ask for a key frame if they need it.
-    if (type === RequestType.publish) return;
+    if (type === RequestType.publish || type === RequestType.setSpeechLevel) return;
     this.refused = { reason: `Tidemesh refused: ${reason}`, at: performance.now() };
     if (type === RequestType.setCamera || type === RequestType.setMicrophone) this.trackRefused.raise();
     // Tidemesh was upgraded under this page, and has a newer one to serve.

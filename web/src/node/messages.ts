@@ -20,12 +20,20 @@ import type {
 
 const VERSION = 1;
 const MAX_CAPTURE_LEAD_MS = 1000;
+const SILENT_LEVEL = 127;
 export const CODECS: Codec[] = ["opaque", "vp8", "h264", "opus"];
 export const TRACKS: Track[] = ["video", "speech", "thumbnail"];
 // In place of a stream. The source's run comes next.
 const THUMBNAIL_FOLLOWS = 1;
 
-export const RequestType = { hello: 1, setCamera: 2, setMicrophone: 3, publish: 4, act: 14 };
+export const RequestType = {
+  hello: 1,
+  setCamera: 2,
+  setMicrophone: 3,
+  publish: 4,
+  act: 14,
+  setSpeechLevel: 19,
+};
 
 function message(type: number, ...fields: Uint8Array[]): Uint8Array<ArrayBuffer> {
   const length = fields.reduce((sum, field) => sum + field.length, 1);
@@ -51,6 +59,8 @@ export const request = {
     return message(RequestType.publish, u8(TRACKS.indexOf(frame.track)), ...info, time(handedAt), frame.data);
   },
   setThumbnail: (kbps: number) => message(18, u32(kbps)),
+  setSpeechLevel: (db: number) =>
+    message(RequestType.setSpeechLevel, u8(Math.round(Math.max(0, Math.min(-db, SILENT_LEVEL))))),
   watch: (cameras: Watched[]) =>
     message(17, u8(false), ...cameras.flatMap(({ source, small }) => [id(source), u8(small)])),
   requestKeyFrame: (source: PeerId) => message(6, id(source)),

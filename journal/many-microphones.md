@@ -1,0 +1,26 @@
+# Many microphones cost no more than a few
+
+**Problem.** Every node fetched every open microphone. One that sends costs each listener about 87 kbit/s with its signatures and headers, and a silent one 3 kbit/s of subscription.
+So 200 noisy rooms would take 17 Mbit/s of every downlink, a phone's too. [An earlier mend](bug-microphones.md) had raised the limit, which made that worse.
+
+**Options.** Only the last was built. The figures for the others are reckoned.
+
+| | why not |
+| --- | --- |
+| Gateways forward only the loudest | Each source still sends to every region, and each listener still renews 200 subscriptions: 600 kbit/s. |
+| Gateways mix | A mix bears no source's signature, and relays have no media keys. |
+| The level goes in the announcement, and in a guest's entry in the log | Each change would make every page fetch the list of people again, and fill the log. |
+| The node decodes Opus to measure the level | It would serve ffmpeg too, but puts a codec in the node. A client that gives no level counts as ordinary speech instead. |
+| **Sources flood their levels, and hold back while others are louder** | |
+
+**Two limits, not one.** Subscribing takes a flood and a round trip or two, and a frame that is late is never played. If only those who are heard were fetched, every turn in a conversation would lose its first word.
+So 16 are fetched, and six send. The other ten places go to whoever last spoke or unmuted, which is mostly whoever speaks next. Up to 16 open microphones nothing changes, and no level is sent.
+
+**A free place is seen by all who wait,** and 194 floods would follow. They draw exponential timers, as multicast receivers do to suppress feedback. One who has only just begun goes at once.
+
+**Held frames take no numbers,** or listeners and the recorder would report them as missed. A guest numbers and signs its own, so its host tells it to hold them.
+
+**Costs.** Somebody whose microphone has long been open and unused, among over 16, loses the first moments: that is reported as missed. A member can claim to be loud.
+We thought of believing only those whose frames arrive, but silent frames would defeat that.
+
+**Tests.** `ManyMicrophones.*`, and `page.many_microphones` with real pages and 19 real nodes.
