@@ -35,6 +35,6 @@ The tests are `LostTouch.SoDoFirstWordsInACutOfUnderASecond` and the three after
 
 The tests are `LostTouch.WordsInACutShowThoughTheSpeakerThenPauses` and `.OrLeaves`. A member's page counts the same frames, so it names who is unheard on a line that passes only small datagrams.
 
-**Still open.** A speaker who crashes within the cut tells nobody on this side. Nor does a guest who leaves within it.
+**Still open.** A speaker who crashes within the cut tells nobody on this side. For a guest who leaves within it, its host's last word now carries the count (`Guests.LastWords...`).
 
 **Found by** testers of the earlier fixes, with real cuts.

@@ -99,7 +99,8 @@ void Guests::see_off(Instant now, Guest& guest, meeting::End end) {
   if (!guest.hosting || guest.hosting->stage == Hosting::Stage::gone) return;
   guest.hosting = Hosting{.pass = guest.hosting->pass,
                           .stage = Hosting::Stage::gone,
-                          .microphone = guest.hosting->microphone && end == meeting::End::unheard};
+                          .microphone = guest.hosting->microphone && end == meeting::End::unheard,
+                          .speech_frames = guest.intake.next_number(Track::speech)};
   guest.intake.camera.reset();
   guest.intake.rate.reset();
   guest.intake.microphone = false;

@@ -70,7 +70,7 @@ class Meeting {
     return guests_.claims.contains({pass.run, host});
   }
   bool is_contested(const Pass& pass) const { return guests_.contested.contains(pass.run); }
-  uint64_t speakers_lost() const { return guests_.speakers_lost; }
+  const GuestList& guests() const { return guests_; }
   // The earliest stamp that a guest's next entry should have.
   Stamp next_stamp(Instant now);
 

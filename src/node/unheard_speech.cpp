@@ -25,9 +25,19 @@ void UnheardSpeech::handle(Instant now, const MeshEvent& event) {
   if (is_gone) speakers_.erase(member.run);
 }
 
-void UnheardSpeech::review_guests(Instant now) {
-  for (const Member& guest : mesh_.guests())
+void UnheardSpeech::review_guests(Instant now, const meeting::GuestList& guests) {
+  for (Member& guest : std::exchange(speaking_guests_, {})) {
+    const auto word = guests.latest.find(guest.id);
+    if (word == guests.latest.end() || word->second.pass.run != guest.run ||
+        word->second.stage != meeting::Hosting::Stage::gone)
+      continue;
+    guest.speech_frames = static_cast<FrameNumber>(word->second.speech_frames);
+    note_count(now, guest, false, true);
+  }
+  for (const Member& guest : mesh_.guests()) {
     note_count(now, guest, now - kTimeToConnect > list_whole_at(), !guest.microphone);
+    if (guest.microphone) speaking_guests_.push_back(guest);
+  }
   // No event tells of a guest who goes.
   if (speakers_.size() > 2 * mesh_.heads())
     std::erase_if(speakers_, [&](const auto& each) { return !mesh_.participant(each.first); });

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "meeting/guest_list.h"
 #include "mesh/mesh.h"
 #include "playout/playout.h"
 #include "route/spoken_count.h"
@@ -16,7 +17,7 @@ class UnheardSpeech {
 
   void handle(Instant now, const MeshEvent& event);
   // Call when the guests who send may have changed.
-  void review_guests(Instant now);
+  void review_guests(Instant now, const meeting::GuestList& guests);
   // Call before a speech frame is offered to the playout.
   void note_frame(const Member& source, FrameNumber number, Instant sent_at, Duration since_previous);
   // How many of the frames that are `due` have been neither played nor reported as missed.
@@ -37,6 +38,7 @@ class UnheardSpeech {
   Playout& playout_;
   Instant list_whole_at_ = kNever;
   std::map<RunTag, Speaker> speakers_;
+  std::vector<Member> speaking_guests_;  // by the last review
 };
 
 }  // namespace tidemesh

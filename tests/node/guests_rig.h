@@ -130,6 +130,8 @@ class Guests : public testing::Test {
       }
     }
     while (const std::optional<Event> event = node.poll_event()) {
+      const auto* gap = std::get_if<MissedFrames>(&*event);
+      if (gap != nullptr && index == 0) missed[track_of(gap->stream)] += gap->last - gap->first + 1;
       const auto* frame = std::get_if<PlayFrame>(&*event);
       if (frame && index == 3 && !is_picture(frame->stream)) ++heard[frame->source];
       const auto* gap = std::get_if<MissedFrames>(&*event);
@@ -188,6 +190,7 @@ class Guests : public testing::Test {
   std::array<std::deque<guest::Outgoing>, 4> waiting;
   std::deque<Event> unplayed;
   std::map<Track, size_t> played;  // by the chair
+  std::map<Track, size_t> missed;  // the same
   std::map<PeerId, size_t> played_bytes;
   std::map<PeerId, size_t> heard;  // frames of speech, by the last node
   size_t missed_speech = 0;        // by any

@@ -61,6 +61,23 @@ TEST_F(Guests, OneWhoFallsSilentWithItsMicrophoneOnCountsAsALostLink) {
   EXPECT_EQ(nodes[1]->status(now).links_lost, 1u);
 }
 
+TEST_F(Guests, LastWordsThatAShortCutHasCostAreReportedThoughTheSpeakerLeavesWithinIt) {
+  Guest& speaker = add(1, true);
+  run_for(3s);
+  missed.clear();
+  const auto run_cut_off = [&](Duration time) {
+    for (const Instant end = now + time; now < end; run_for(1ms))
+      std::erase_if(flying, [](const Flying& each) { return each.datagram.to == address_of(0); });
+  };
+  run_cut_off(20 * kFrameGap);
+  speaker.sends = false;
+  speaker.send(now, guest::Leave{});
+  run_cut_off(200ms);
+  run_for(10s);
+  EXPECT_GE(missed[Track::speech], 20u);
+  EXPECT_LE(missed[Track::speech], 21u);
+}
+
 TEST_F(Guests, SeeAndAreSeenASecondAfterTheyTurnToAnotherHost) {
   Guest& guest = add(1, true);
   run_for(2s);
