@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Holds a meeting of 30 real nodes, breaks it as the seed says, and holds the record against the promises of LIST.md.
+"""Holds a meeting of 30 or 36 real nodes, breaks it as a seed or a story says, and holds the record against the promises of LIST.md.
 
 Run it from the root of a checkout. Exit 0: nothing broke. 1: a promise did. 2: it could not set itself up.
 3: nothing broke, but the machine was too slow for timing to count.
@@ -15,17 +15,21 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
+import audit_cast
+import audit_story
+import chaired_story
 import judge
 import listing
 import selftest
 import story
+from meeting import Meeting
 
 HERE = Path(__file__).resolve().parent
 CORES = 6
+STORIES = {"audit": (audit_cast.plain, audit_story.tell), "chaired": (audit_cast.chaired, chaired_story.tell)}
 
 
 def play(options, folder):
-    from meeting import Meeting
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     shutil.copy(options.program, folder / "tidemesh")  # Restarts run the same build, whatever is rebuilt meanwhile.
@@ -33,9 +37,10 @@ def play(options, folder):
     subprocess.run(["g++", "-std=c++20", "-O2", HERE / "wan.cpp", "-o", "wan"], check=True)
     if options.power_cuts:
         subprocess.run(["g++", "-std=c++20", "-O2", "-shared", "-fPIC", HERE / "machine.cpp", "-o", "machine"], check=True)
-    meeting = Meeting(story.draw_cast(options.seed), options.power_cuts)
+    cast, tell = STORIES.get(options.story) or (lambda: story.draw_cast(options.seed), lambda meeting: story.Story(meeting).tell(options.episodes))
+    meeting = Meeting(cast(), options.power_cuts)
     try:
-        story.Story(meeting).tell(options.episodes)
+        tell(meeting)
     except (OSError, KeyError) as error:
         meeting.log("stopped", f"a node did not answer: {error!r}")
     finally:
@@ -54,7 +59,7 @@ def report(record, folder, only):
             print(f"{name}: {len(verdict.breaches):,} of {verdict.checked:,} checks failed" + ", but timing does not count" * (found.outcome(name) != "BROKEN"))
             print(*(f"    {breach}" for breach in verdict.breaches[:4]), sep="\n")
     (folder / "breaches.txt").write_text("".join(f"{name}: {breach}\n" for name, verdict in found.verdicts.items() for breach in verdict.breaches))
-    results = {f"seeded:{name}": found.outcome(name) for name in only}
+    results = {f"story:{name}": found.outcome(name) for name in only}
     (folder / "results.json").write_text(json.dumps(results))
     print()
     listing.show(results, everything=len(only) == len(found.verdicts))
@@ -74,6 +79,8 @@ def main():
     words = lambda text: [word for word in text.split(",") if word]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--audit", dest="story", action="store_const", const="audit", help="play the audit's story, and no seed")
+    parser.add_argument("--chaired", dest="story", action="store_const", const="chaired", help="its second story: thumbnails, orders and chat")
     parser.add_argument("--episodes", type=words, help=f"play these instead of the seed's own: {', '.join(story.EPISODES)}")
     parser.add_argument("--judges", type=words, default=judge.ALWAYS + judge.TIMING, help="count only these; exit 2 if one has no evidence")
     # It shows whether what was confirmed had reached the disk; that gain has no figure. Off, so that a plain seed is the
@@ -100,7 +107,7 @@ def main():
         if subprocess.run([*unshare, "true"]).returncode:
             return 2
         os.execvpe("unshare", [*unshare, sys.executable, *sys.argv], os.environ | {"PROMISES_INSIDE": "1"})
-    folder = (options.out or Path(f"build/promises/seed-{options.seed}")).resolve()
+    folder = (options.out or Path("build/promises", options.story or f"seed-{options.seed}")).resolve()
     if folder.exists() and any(folder.iterdir()) and not (folder / "wan").exists():
         parser.error(f"{folder} holds something else than a record")
     if options.episodes is None:

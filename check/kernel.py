@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Usage: check.py TIDEMESH [NAME...]     Runs the cases below, or those named, and prints what falls short."""
+"""Usage: kernel.py TIDEMESH [NAME...]     Runs the cases below, or those named, and prints what falls short."""
 import json, os, shutil, subprocess, sys, tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -32,7 +32,7 @@ CASES = {
 def shortfalls(binary, name, experiment, least, most, folder):
     out = Path(folder) / name
     with open(f'{out}.txt', 'w') as report:
-        subprocess.run([HERE / 'run.py', binary, HERE.parents[1] / 'lab/traces', out, *experiment.split()], stdout=report, stderr=report,
+        subprocess.run([HERE / 'kernel_stories.py', binary, HERE.parent / 'lab/traces', out, *experiment.split()], stdout=report, stderr=report,
                        env=os.environ | dict(PYTHONDONTWRITEBYTECODE='1'))
     if not (out / 'figures.json').exists():
         return ['did not run']

@@ -8,7 +8,7 @@ def promises():
     for line in Path(__file__).with_name("LIST.md").read_text().splitlines():
         if re.match(r"\| P\d+ \|", line) and line.count("|") == 6:
             cells = [cell.strip() for cell in line.split("|")[1:-1]]
-            yield cells[0], cells[1], [f"{tool}:{name}" for tool, names in re.findall(r"(\w+): `([^`]+)`", cells[4]) for name in names.split()]
+            yield cells[0], cells[1], [f"{tool}:{name}" for tool, names in re.findall(r"([\w-]+): `([^`]+)`", cells[4]) for name in names.split()]
 
 
 def verdict(checks, results):

@@ -2,9 +2,7 @@
 import contextlib
 import json
 import mmap
-import multiprocessing
 import os
-import pickle
 import random
 import shutil
 import signal
@@ -13,13 +11,16 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import clients
 import disk
+import stranger
 import wire
 from wire import MS, S, clock
 
 WIDTH = 64  # kNodes in wan.cpp
+MAP_BYTES = 4 * (3 * WIDTH * WIDTH + WIDTH + 1)
 RULES = """table ip wan {
   chain out {
     type filter hook output priority 0;
@@ -37,11 +38,11 @@ def array(code, count):
 
 class Shared:
     """What the clients' processes can see of the harness."""
-    OVER, HUSH = 0, 1
+    OVER, HUSH, STALL, EVEN, FLOOD = range(5)
 
     def __init__(self):
         self.zero, self.ids = clock(), mmap.mmap(-1, 33 * WIDTH)
-        self.flags, self.urge, self.ahead, self.upload = array("b", 2), array("b", WIDTH), array("q", WIDTH), array("q", WIDTH)
+        self.flags, self.urge, self.ahead, self.upload = array("b", 5), array("b", WIDTH), array("q", WIDTH), array("q", WIDTH)
 
     def set_id(self, node, value):
         self.ids[33 * node + 32] = 0
@@ -63,17 +64,14 @@ class Meeting:
         subprocess.run("ip link set lo up && ip route add local 198.18.0.0/24 dev lo", shell=True, check=True)
         subprocess.run(["nft", "-f", "-"], input=RULES, text=True, check=True)
         with open("wan.map", "w+b") as file:
-            file.truncate(4 * (2 * WIDTH * WIDTH + WIDTH + 1))
+            file.truncate(MAP_BYTES)
             self.map = memoryview(mmap.mmap(file.fileno(), 0)).cast("i")
         self.rewire()
+        Path("tap.txt").touch()
         self.wan = subprocess.Popen(["./wan", "carry", "wan.map", "wan.json", str(self.shared.zero)], stdout=subprocess.PIPE)
         if self.wan.stdout.readline() != b"ready\n":
             raise RuntimeError("the forwarder did not start")
-        fork = multiprocessing.get_context("fork").Process
-        self.children = [fork(target=clients.media, args=(node, cast, self.shared)) for node in cast["nodes"]]
-        self.children.append(fork(target=clients.clerk, args=(cast, self.shared)))
-        for child in self.children:
-            child.start()
+        self.children = [*clients.start_media(cast, self.shared), clients.fork(clients.clerk, cast, self.shared), clients.fork(stranger.run, self.shared)]
 
     def now(self):
         return clock() - self.shared.zero
@@ -92,6 +90,10 @@ class Meeting:
             for node, process in list(self.running.items()):
                 if process.poll() is not None:
                     self.log("died", node, self.running.pop(node).returncode)
+
+    def at(self, seconds, what):
+        self.wait(seconds - self.now() / S)
+        self.note(what)
 
     def background(self, function, *arguments):
         self.threads.append(threading.Thread(target=function, args=arguments, daemon=True))
@@ -132,12 +134,16 @@ class Meeting:
     # Nodes
 
     def start(self, node, folder, invitation=None):
-        """`folder` is new, own, old or empty. Each run has another clock, as after a reboot."""
+        """`folder` is new, own, old, empty, or damaged, which counts as empty. Each run has another clock, as after a reboot."""
         state = f"state-{node}"
         if folder in ("old", "empty"):
             shutil.rmtree(state)
         if folder == "old":
             shutil.copytree(f"old-{node}", state)
+        if folder == "damaged":
+            Path(state, "store/identity").write_bytes(b"\xff" * 7)
+            os.truncate(f"{state}/store/meeting", 30)
+            folder = "empty"
         environment = self.environment | ({"TIDEMESH_INVITATION": invitation} if invitation else {})
         if self.power_cuts:
             disk.settle(state)
@@ -147,7 +153,7 @@ class Meeting:
         address = f"198.18.0.{node + 1}:7400"
         how = ["host", "--title", "call"] if (node, folder) == (0, "new") else ["host"] if node == 0 else ["join"]
         flags = ["--state", state, "--listen", address, "--advertise", address, "--no-port-mapping", "--no-page", "--quiet",
-                 "--cap-kbps", str(self.caps[node]), "--name", f"n{node}"]
+                 "--cap-kbps", str(self.caps[node]), "--name", f"n{node} {clients.MARKER.decode()}"]
         self.log("start", node, folder, self.caps[node])
         with open(f"node-{node}.log", "a") as output:
             self.running[node] = subprocess.Popen(
@@ -202,7 +208,7 @@ class Meeting:
             self.paused.remove(node)
             self.log("resume", node)
 
-    def starve(self, node, seconds):
+    def starve(self, node, seconds, at_last=lambda: None):
         """It runs for 5 ms in every 40."""
         self.log("starve", node, True)
         process, until = self.running[node], self.now() + seconds * S
@@ -211,6 +217,7 @@ class Meeting:
             time.sleep(0.035)
             process.send_signal(signal.SIGCONT)
             time.sleep(0.005)
+        at_last()
         self.log("starve", node, False)
 
     def set_cap(self, node, kbps):
@@ -254,7 +261,22 @@ class Meeting:
         self.log("line", node, kbps)
         self.map[2 * WIDTH * WIDTH + node] = kbps
 
+    def mixes_to(self, node):
+        """How many datagrams of a mix's length each node has sent it so far."""
+        first = (2 * WIDTH + 1 + node) * WIDTH
+        return list(self.map[first:first + WIDTH])
+
     # Orders and questions
+
+    def poll(self):
+        """Records each node's status and memory, and returns the statuses."""
+        statuses = {}
+        for node in self.awake():
+            with self.connect(node) as link:
+                statuses[node] = link.status()
+            pages = int(Path(f"/proc/{self.running[node].pid}/statm").read_text().split()[1])
+            self.log("status", node, statuses[node], pages * mmap.PAGESIZE)
+        return statuses
 
     def order(self, chair, do, who=None, remark="", **others):
         """`remark` is "void" for one that must not count, and "kill" for one after which its chair is killed at once."""
@@ -296,6 +318,16 @@ class Meeting:
                 for final in self.finals.values() if final and final["view"]["standing"] in ("admitted", "catching_up")]
         return len(set(held)) == 1 and not held[0][2]
 
+    def settle(self):
+        """Ends the story, and waits until everybody agrees."""
+        self.shared.flags[Shared.HUSH] = 1
+        self.log("end")
+        for _ in range(15):
+            self.survey()
+            if self.agreed():
+                break
+            self.wait(2)
+
     def end(self):
         """Stops everything, and returns the record."""
         self.wait(0.01)
@@ -309,13 +341,15 @@ class Meeting:
             process.wait()
         if any(child.exitcode for child in self.children) or self.wan.returncode:
             raise RuntimeError("a part of the harness died, so the record is not whole")
+        return clients.collect_media(self.cast) | dict(
+            cast=self.cast, wall_zero=self.wall_zero, story=sorted(self.story, key=lambda row: row[1]), finals=self.finals,
+            office=clients.take("clerk.pickle"), wan=clients.take("wan.json", json.load), floods=clients.take("stranger.pickle"),
+            files={node: files_of(node) for node in self.running if Path(f"state-{node}/store/meeting").exists()})
 
-        def take(name, load):
-            with open(name, "rb") as file:
-                os.remove(name)
-                return load(file)
 
-        media = {node: take(f"media-{node}.pickle", pickle.load) for node in self.cast["nodes"]}
-        return dict(cast=self.cast, wall_zero=self.wall_zero, story=sorted(self.story, key=lambda row: row[1]), finals=self.finals,
-                    media={node: rows for node, (rows, _) in media.items()}, office=take("clerk.pickle", pickle.load),
-                    client_lag_ms=[sum(counts) for counts in zip(*(lags for _, lags in media.values()))], wan=take("wan.json", json.load))
+def files_of(node):
+    """The modes in its folder, its log, and what that must not hold."""
+    state = Path(f"state-{node}")
+    secret, _ = wire.open_invitation((state / "store/meeting").read_text().strip())
+    keys = [word for word in (state / "store/identity").read_text().split() if len(word) > 30]
+    return {str(path): path.stat().st_mode for path in (state, *state.rglob("*"))}, Path(f"node-{node}.log").read_text(), ["tidemesh1_", secret.hex(), *keys]

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import wire
-from meeting import RULES, WIDTH
+from meeting import MAP_BYTES, RULES, WIDTH
 from probes_meeting import film, ivf_frames
 from room import given, need, probe, soon
 from wire import DEADLINE, MS
@@ -20,7 +20,7 @@ from wire import DEADLINE, MS
 def wide_area(r):
     """Sends all datagrams through wan.cpp. Returns its table: the delays, and then the losses."""
     with open("wan.map", "w+b") as file:
-        file.truncate(4 * (2 * WIDTH * WIDTH + WIDTH + 1))
+        file.truncate(MAP_BYTES)
         table = memoryview(mmap.mmap(file.fileno(), 0)).cast("i")
     r.filter("wan", RULES)
     r.others.append(subprocess.Popen([r.build("wan.cpp"), "carry", "wan.map", "wan.json", str(wire.clock())], stdout=subprocess.PIPE))

@@ -1,47 +1,52 @@
 """Somebody without the invitation, who has tapped the wire and floods the nodes with junk and with replays."""
 import collections
+import pickle
 import random
 import socket
+import struct
 import time
-
-import cast
-from network import NODE_PORT
-from record import Log
 
 BURST, PAUSE_S = 50, 0.01
 REPLAYS = ("knock", "answer", "hello", "welcome", "sealed")
 
 
+def address(node):
+    return f"198.18.0.{node + 1}"
+
+
+def direct(kind, protocol=0):
+    """A socket whose datagrams do not go by way of wan.cpp."""
+    line = socket.socket(socket.AF_INET, kind | socket.SOCK_NONBLOCK, protocol)
+    line.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, 1)
+    return line
+
+
 class Stranger:
     """Each kind of datagram leaves from its own socket, so that any reply shows what drew it."""
 
-    def __init__(self, network, folder, log):
-        self.network, self.log, self.rng = network, log, random.Random(1)
-        self.taps = [open(path) for path in sorted(folder.glob("tap-*.txt"))]
+    def __init__(self):
+        self.rng, self.tap, self.raw = random.Random(1), open("tap.txt"), direct(socket.SOCK_RAW, socket.IPPROTO_RAW)
         self.heard, self.fresh = [], []
         self.sent, self.answered = collections.Counter(), collections.Counter()
         self.sockets = {}
         for index, kind in enumerate(("junk", "altered", *REPLAYS)):
-            self.sockets[kind] = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-            self.sockets[kind].bind((f"127.3.0.{index + 1}", 9000))
+            self.sockets[kind] = direct(socket.SOCK_DGRAM)
+            self.sockets[kind].bind((address(200 + index), 9000))
 
     def listen(self):
-        """Only datagrams that were delivered are tapped, so no copy overtakes its original."""
-        lines = [line.split() for tap in self.taps for line in tap.readlines() if line.endswith("\n")]
+        lines = [line.split() for line in self.tap.readlines() if line.endswith("\n")]
         news = [(int(line[0]), int(line[1]), bytes.fromhex(line[2])) for line in lines if len(line) == 3]
         self.heard += news
         self.fresh = (self.fresh + news)[-200:]
         for kind, line in self.sockets.items():
             try:
                 while True:
-                    reply, (host, _) = line.recvfrom(4096)
-                    self.answered[kind] += max(1, len(reply))
-                    self.log.write("reply", kind, host, len(reply), reply[:2].hex())
+                    self.answered[kind] += max(1, len(line.recv(4096)))
             except BlockingIOError:
                 pass
 
     def send(self, kind, datagram, node):
-        self.sent[kind] += self.sockets[kind].sendto(datagram, (cast.address(node), NODE_PORT))
+        self.sent[kind] += self.sockets[kind].sendto(datagram, (address(node), 7400))
 
     def attack(self):
         sender, receiver, datagram = self.rng.choice(self.rng.choice((self.heard, self.fresh)))
@@ -55,19 +60,19 @@ class Stranger:
         elif choice == 2:
             self.send(REPLAYS[min(4, int.from_bytes(datagram[:2], "little"))], datagram, receiver)
         else:
-            self.sent["spoofed"] += self.network.sockets[sender].sendto(datagram, (cast.address(receiver), NODE_PORT))
+            ends = socket.inet_aton(address(sender)) + socket.inet_aton(address(receiver))
+            headers = struct.pack("!B7xBB2x8sHHH2x", 0x45, 64, socket.IPPROTO_UDP, ends, 7400, 7400, 8 + len(datagram))
+            self.sent["spoofed"] += self.raw.sendto(headers + datagram, (address(receiver), 0))
 
 
-def run(network, folder, flooding, over):
-    while not flooding() and not over():
+def run(shared):
+    stranger = Stranger()
+    while not shared.flags[shared.FLOOD] and not shared.flags[shared.OVER]:
         time.sleep(0.1)
-    log = Log(folder / "stranger.jsonl")
-    stranger = Stranger(network, folder, log)
-    while not over():
+    while not shared.flags[shared.OVER]:
         stranger.listen()
-        for _ in range(BURST if flooding() and stranger.heard else 0):
+        for _ in range(BURST if shared.flags[shared.FLOOD] and stranger.heard else 0):
             stranger.attack()
         time.sleep(PAUSE_S)
-    for kind, sent in stranger.sent.items():
-        log.write("flood", kind, sent, stranger.answered[kind])
-    log.close()
+    with open("stranger.pickle", "wb") as file:
+        pickle.dump({kind: (sent, stranger.answered[kind]) for kind, sent in stranger.sent.items()}, file)

@@ -1,6 +1,6 @@
 # The audit's runs
 
-[The audit](../audit/README.md) was written from the documents alone. This is every run of it, bad ones included.
+[The audit](../check/audit.md) was written from the documents alone. This is every run of it, bad ones included.
 All were on a 32-core machine, which other work kept busy (load 20 to 80) until run 7. Lag is the audit's own 99.9th percentile; above 10 ms timing does not count.
 
 | run | nodes built from | lag | frames played | on time | promises 1-4 | other checks that failed |
@@ -265,7 +265,7 @@ Two runs of the first story, with its limits, timing and seeds unchanged but for
 - **A phone counted six corrupt frames,** some time between 76 and 132 s, though every member was honest. It played none of them. That is not traced either.
 - The distant node plays again after it joins.
 
-**The second story** ([thumbnails, orders and chat](../audit/README.md#the-second-story-thumbnails-orders-and-chat)) is new, and has run twice.
+**The second story** ([thumbnails, orders and chat](../check/audit.md)) is new, and has run twice.
 At 2d11017 all 17 checks held: 592,619 frames played, 99.962% of thumbnails on time, and no confirmed message lost or order disobeyed. Its first run, at 09b21b8, was invalid for timing (15 ms).
 It also failed `stalled-client`, through the audit's own fault: this story kills that client's node, so the check is left to the first. All else held.
 A node that restarts from an old folder accepts its own client's frames for a tenth of a second, before it learns of the order against it. Nobody received one.

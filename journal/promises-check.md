@@ -1,6 +1,6 @@
 # The promises, checked at a85b432
 
-Every node was its own process, and what the clients sent and got was held against [the list](../promises/LIST.md). No part was run again to make it pass.
+Every node was its own process, and what the clients sent and got was held against [the list](../check/LIST.md). No part was run again to make it pass.
 
 The **first check** is `promises/all 43102 43103 43104`, with the list, probes, seeded runs and outside cases as they were first written, for b8965d0. The audit is that of a85b432. Its last line was:
 
