@@ -4,19 +4,25 @@
 
 #include "wire/session.h"
 
+#include "overview/digest.h"
+
 namespace tidemesh::lab {
 namespace {
 
 constexpr Duration kLongestBurst = 10ms;
 
 // Calls back with each record and its bytes. Returns the rest: padding, or what a rival design wrote.
-ByteView for_each_record(ByteView payload, const auto& on_message, const auto& on_media) {
+ByteView for_each_record(ByteView payload, const auto& on_message, const auto& on_media,
+                         const auto& on_digest) {
   while (!payload.empty()) {
     Reader in{payload};
     if (payload.front() < kFirstRelayRecord) {
       std::optional<Message> message = read_message(in);
       if (!message) break;
       on_message(*message);
+    } else if (payload.front() == kDigestRecord) {
+      if (!overview::read_digest(in)) break;
+      on_digest(payload.first(payload.size() - in.rest().size()));
     } else {
       const std::optional<MediaRecord> record = read_media_record(in);
       if (!record) break;
@@ -82,7 +88,7 @@ void Cheat::opened(Instant now, Peer from, ByteView payload) {
   if (!overlay()) return;
   for_each_record(
       payload, [&](const Message& message) { hear(now, from, message); },
-      [&](const MediaRecord& record, ByteView) { hear(now, from, record); });
+      [&](const MediaRecord& record, ByteView) { hear(now, from, record); }, [](ByteView) {});
 }
 
 ByteView Cheat::sealing(Instant now, Peer to, ByteView payload) {
@@ -97,7 +103,8 @@ ByteView Cheat::sealing(Instant now, Peer to, ByteView payload) {
       [&](const MediaRecord& record, ByteView written) {
         Bytes copy{written.begin(), written.end()};
         if (pass(now, to, record, copy)) out.bytes(copy);
-      });
+      },
+      [&](ByteView digest) { out.bytes(digest); });
   out.bytes(rest);
   return passed_.size() <= kMaxPayloadBytes ? passed_ : ByteView{};
 }

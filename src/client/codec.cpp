@@ -32,6 +32,8 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, SetThumbnail>)      code(m.rate);
   else if constexpr (Is<M, SetSpeechLevel>)    code(m.level);
   else if constexpr (Is<M, RequestKeyFrame>)   code(m.source);
+  else if constexpr (Is<M, Playback>)          code(m.delay_ms, m.dropped, m.lag_ms, m.streams);
+  else if constexpr (Is<M, Playback::Stream>)  code(m.source, m.is_speech, m.state, m.played, m.missed);
   else if constexpr (Is<M, SetCap>)            code(m.cap);
   else if constexpr (Is<M, SetName>)           code(m.name);
   else if constexpr (Is<M, Welcome>)           code(m.version, m.id, m.deadline, m.video, m.speech);
@@ -219,6 +221,12 @@ Result<> check(const SetSpeechLevel& request) {
 Result<> check(const SetThumbnail& request) {
   if (request.rate > kMaxThumbnailRate)
     return fail("a thumbnail may have at most {} kbit/s", kMaxThumbnailRate.kbps());
+  return {};
+}
+
+Result<> check(const Playback& request) {
+  if (request.streams.size() > Playback::kMostStreams)
+    return fail("list at most {} streams", Playback::kMostStreams);
   return {};
 }
 

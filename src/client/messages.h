@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "base/frame.h"
+#include "base/playback.h"
 #include "base/status.h"
 
 // The messages of the local API. docs/api.md gives their meaning and their bytes.
@@ -69,11 +70,16 @@ struct SetThumbnail {
 struct SetSpeechLevel {
   AudioLevel level = kUsualSpeechLevel;
 };
+// Only a chair is answered.
+struct GetOverview {
+  std::string json = "{}";
+};
 
 // A message's type on the wire is its place in its list, counted from 1. Only ever append.
-using Request = std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap,
-                             SetName, GetMembers, GetStatus, GetInvitation, GetClock, Leave, Act,
-                             FollowMeeting, GetAttendance, WatchTiles, SetThumbnail, SetSpeechLevel>;
+using Request =
+    std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap, SetName,
+                 GetMembers, GetStatus, GetInvitation, GetClock, Leave, Act, FollowMeeting, GetAttendance,
+                 WatchTiles, SetThumbnail, SetSpeechLevel, Playback, GetOverview>;
 
 enum class RequestType : uint8_t { unreadable };
 inline RequestType type_of(const Request& request) { return static_cast<RequestType>(request.index() + 1); }
@@ -120,9 +126,12 @@ struct Chat {
 struct Attendance {
   std::string csv;
 };
+struct Overview {
+  std::string json;
+};
 
 using Notice = std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted,
                             MembersChanged, Members, Status, InvitationText, ClockReading, Done, MeetingState,
-                            Chat, Attendance, ThumbnailKeyWanted, FrameRateLimit>;
+                            Chat, Attendance, ThumbnailKeyWanted, FrameRateLimit, Overview>;
 
 }  // namespace tidemesh::api

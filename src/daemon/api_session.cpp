@@ -6,6 +6,8 @@
 
 #include "base/text.h"
 #include "daemon/hub.h"
+#include "overview/overseer.h"
+#include "session/overview_json.h"
 
 namespace tidemesh {
 namespace {
@@ -246,6 +248,16 @@ Result<> ApiSession::handle(api::FollowMeeting) {
 
 Result<> ApiSession::handle(api::GetAttendance) {
   return reply(api::Attendance{attendance_to_csv(hub_.node().meeting().attendance())});
+}
+
+Result<> ApiSession::handle(const Playback& request) {
+  hub_.node().overseer().note_playback(request);
+  return {};
+}
+
+Result<> ApiSession::handle(const api::GetOverview& request) {
+  return answer_overview(hub_.host().now(), hub_.node(), hub_.node().id(), request)
+      .and_then([this](const api::Overview& overview) { return reply(overview); });
 }
 
 void ApiSession::pass_on(const PlayFrame& frame) {

@@ -69,6 +69,8 @@ class ApiSession {
   Result<> handle(const api::Act& request);
   Result<> handle(api::FollowMeeting);
   Result<> handle(api::GetAttendance);
+  Result<> handle(const Playback& request);
+  Result<> handle(const api::GetOverview& request);
 
   Result<> publish(const api::Publish& request, Instant arrived);
   void release_frames();

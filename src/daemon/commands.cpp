@@ -55,6 +55,10 @@ Result<> print_status(const std::filesystem::path& socket, StatusFormat format) 
   }
   fmt::print("{}",
              format == StatusFormat::json ? api::status_to_json(*status) + "\n" : render_metrics(*status));
+  if (format != StatusFormat::prometheus) return {};
+  // Only a chair is given it.
+  if (const Result<api::Overview> overview = ask<api::Overview>(socket, api::GetOverview{}))
+    fmt::print("{}", render_overview_metrics(overview->json));
   return {};
 }
 

@@ -51,7 +51,8 @@ class Daemon {
                .hosts = options.hosts,
                .earlier_nat = folder_.load_nat(),
                .run_proof = earn_run(invitation_.secret, Identity{folder_.identity()}.id(),
-                                     SecretSource{fresh_seed()}.next_u64())},
+                                     SecretSource{fresh_seed()}.next_u64()),
+               .place = options.place},
               options.batch) {}
 
   Result<> run() {

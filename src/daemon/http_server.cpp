@@ -16,6 +16,7 @@
 #include "daemon/page_access.h"
 #include "daemon/page_files.h"
 #include "platform/listeners.h"
+#include "session/overview_json.h"
 
 namespace tidemesh {
 namespace {
@@ -63,6 +64,11 @@ Response response_of(http::status status, std::string_view body, const char* typ
   response.keep_alive(false);
   response.prepare_payload();
   return response;
+}
+
+std::string metrics_of(Hub& hub) {
+  const Result<api::Overview> overview = answer_overview(hub.host().now(), hub.node(), hub.node().id(), {});
+  return render_metrics(hub.status()) + (overview ? render_overview_metrics(overview->json) : "");
 }
 
 PageRequest describe(const http::request<http::string_body>& request) {
@@ -132,8 +138,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Response answer(std::string_view name) const {
     if (request_.method() != http::verb::get)
       return response_of(http::status::method_not_allowed, "Use GET.");
-    if (name == "metrics" && site_.hub)
-      return response_of(http::status::ok, render_metrics(site_.hub->status()));
+    if (name == "metrics" && site_.hub) return response_of(http::status::ok, metrics_of(*site_.hub));
     if (name == "index.html" && !site_.hub) name = "start.html";
     if (const auto file = page_file(name)) return response_of(http::status::ok, *file, content_type(name));
     return response_of(http::status::not_found, "There is no such page.");

@@ -7,6 +7,7 @@
 #include "client/client.h"
 #include "daemon/answer.h"
 #include "daemon/meeting_wording.h"
+#include "daemon/overview_wording.h"
 #include "daemon/saved_history.h"
 #include "daemon/state_folder.h"
 #include "daemon/whole_number.h"
@@ -340,8 +341,12 @@ class ActionCommand {
 void add_chair(const AddCommand& add, const Path& socket) {
   const auto as_json = std::make_shared<bool>();
   const auto show = [as_json, &socket] {
-    return follow_meeting(socket, has_people).and_then([&](const Following& following) -> Result<> {
+    return follow_meeting(socket, has_people).and_then([&](Following following) -> Result<> {
+      // Only a chair is given it.
+      const Result<api::Overview> overview = following.client.ask<api::Overview>(api::GetOverview{});
+      if (overview) following.state["overview"] = Json::parse(overview->json);
       fmt::print("{}", *as_json ? following.state.dump() + "\n" : describe_meeting(following.state));
+      if (overview && !*as_json) fmt::print("{}", describe_overview(following.state["overview"]));
       if (has_people(following.state)) return {};
       return fail("{}, so that may be only a part; try again in a moment", meeting::Meeting::kStillCounting);
     });

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "client/json.h"
 
@@ -72,6 +73,33 @@ std::string render_metrics(const Status& status) {
         metric(fmt::format("{}_total", field.name), "counter", field.meaning, status.counters.*field.value);
   }
   return text + stream_metrics(status.streams);
+}
+
+std::string render_overview_metrics(const std::string& overview) {
+  const nlohmann::json all = nlohmann::json::parse(overview);
+  std::string text = gauge("call_unreported", "People of whom no word has come.", all["unreported"].dump());
+  text += heading("call_troubled", "gauge", "People who hear or see badly, by cause.");
+  for (const nlohmann::json& each : all["causes"])
+    text +=
+        fmt::format("tidemesh_call_troubled{{cause={}}} {}\n", each["cause"].dump(), each["people"].dump());
+
+  const auto for_each_region = [&](std::string_view name, const char* key, std::string_view help,
+                                   double unit) {
+    text += heading(name, "gauge", help);
+    for (size_t number = 1; const nlohmann::json& region : all["regions"]) {
+      // A place is printable, and so is escaped as JSON does it.
+      const std::string label =
+          region["place"] == "" ? fmt::format("\"#{}\"", number) : region["place"].dump();
+      text += fmt::format("tidemesh_{}{{region={}}} {}\n", name, label, region[key].get<double>() / unit);
+      ++number;
+    }
+  };
+  for_each_region("call_people", "people", "People in the call.", 1);
+  for_each_region("call_guests", "guests", "Those of them who are in a browser.", 1);
+  for_each_region("call_hear_badly", "hear_badly", "Those who miss speech.", 1);
+  for_each_region("call_see_badly", "see_badly", "Those who miss video.", 1);
+  for_each_region("call_delay_seconds", "delay_ms", "The mean of their typical delays.", 1000);
+  return text;
 }
 
 }  // namespace tidemesh

@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "client/messages.h"
 #include "daemon/whole_number.h"
+#include "overview/digest.h"
 
 namespace tidemesh {
 namespace {
@@ -44,11 +45,13 @@ void add_switch(CLI::App& command, const std::string& name, bool& value, const s
   command.add_flag(fmt::format("--{0},!--no-{0}", name), value, help + " (default: yes)");
 }
 
-std::string check_name(const std::string& name) {
-  const std::string typed = as_typed(name);
-  if (typed.size() > api::kMaxNameBytes) return fmt::format("use at most {} bytes", api::kMaxNameBytes);
+std::string check_text(const std::string& text, size_t most_bytes) {
+  const std::string typed = as_typed(text);
+  if (typed.size() > most_bytes) return fmt::format("use at most {} bytes", most_bytes);
   return printable(typed) == typed ? "" : "use plain text";
 }
+
+std::string check_name(const std::string& name) { return check_text(name, api::kMaxNameBytes); }
 
 }  // namespace
 
@@ -65,6 +68,11 @@ void add_node_flags(CLI::App& command, NodeOptions& options) {
           "--name", [&](const std::string& name) { options.name = as_typed(name); },
           "What others see you as (default: as last time, or your user name)")
       ->check(check_name);
+  command
+      .add_option_function<std::string>(
+          "--place", [&](const std::string& place) { options.place = as_typed(place); },
+          "Where this machine is, such as Miami. The chairs see the members near it under that name")
+      ->check([](const std::string& place) { return check_text(place, overview::kMaxPlaceBytes); });
   add_number(command, "--cap-kbps", {api::kMinCap.kbps(), 1e8},
              "Never upload more than this (default: as set on the page, or what the link can spare)",
              [&](double kbps) { options.cap = Rate::from_kbps(kbps); });

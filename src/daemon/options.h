@@ -40,6 +40,7 @@ struct NodeOptions {
   std::vector<Address> advertise;  // instead of the machine's own addresses
   bool port_mapping = true;
   std::optional<std::string> name;  // nothing: the one that it had last time
+  std::string place;                // what the chairs are told that its region is called
   // --cap-kbps bounds the upload from 1 s after the node is told, where a line that shrinks untold may be
   // overrun for 10 s or more. What it gains in frames was not measured. Off, because a node measures its
   // line. Set it on a metered or shared line. See journal/line-estimator.md and journal/bug-overrun-lines.md.

@@ -24,6 +24,7 @@ void Guests::greet(GuestId id, Guest& guest, const Hello& hello) {
 }
 
 void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {
+  guest.spoke_at = now;
   if (now >= company_measured_at_ + kCompanyLasts) {
     company_ = company_meter_.measure(now, context_.mesh, senders_.senders());
     company_measured_at_ = now;

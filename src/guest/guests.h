@@ -4,6 +4,7 @@
 
 #include "base/algorithms.h"
 #include "base/periodic.h"
+#include "base/playback.h"
 #include "coding/bundler.h"
 #include "control/key_frames.h"
 #include "control/own_voices.h"
@@ -31,6 +32,15 @@ struct Outgoing {
   Notice notice;
   Instant expires = kNever;  // it is of no use if it arrives later; otherwise it must arrive, and in order
   bool urgent = false;
+};
+
+// What a host knows of how one guest is doing.
+struct Reading {
+  GuestId id;
+  ShortId who;
+  bool is_walled;  // it can reach only open members
+  Circumstances around{};
+  Playback sent{};  // its pictures, as far as the host can tell
 };
 
 // The guests of one node: whom it takes in, what it sends them, and what it passes on for them. A value with
@@ -89,6 +99,11 @@ class Guests {
   // Sends them elsewhere.
   void leave(Instant now);
   size_t count() const;
+  // For the chairs' overview. Nothing for one who is not admitted.
+  std::optional<Reading> reading(Instant now, GuestId id) const;
+  std::vector<Reading> readings(Instant now) const;
+  // The upload that guests could have here.
+  Rate usable_room() const;
   bool is_here(GuestId id) const { return guests_.contains(id) && guests_.at(id).is_here(); }
   // Its page is of another version. It is never taken in, but is led as far as the lobby, which says why.
   bool is_outdated(GuestId id) const { return guests_.contains(id) && guests_.at(id).is_outdated; }
@@ -122,8 +137,9 @@ class Guests {
     KeyDuties keys;
     bool is_owed_doors = false;  // they were left out of its last greeting
     Instant arrived_at = kLongAgo;
-    Instant announced_at = kNever;  // when the meeting was first told of a track of its
-    Instant contested_at = kNever;  // when another claim to its run was first heard of
+    Instant spoke_at = kNever;
+    Instant announced_at = kNever;             // when the meeting was first told of a track of its
+    Instant contested_at = kNever;             // when another claim to its run was first heard of
     std::vector<RunTag> present_at_arrival{};  // of the members, in order
     OwedReceipts receipts;
     std::optional<std::pair<RunTag, uint64_t>> refused{};     // the run and number of a message

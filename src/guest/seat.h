@@ -15,6 +15,7 @@ class Seat {
   Seat(const Mesh& mesh, WatchList list) : mesh_(mesh), list_(std::move(list)) {}
 
   WatchList& list() { return list_; }
+  const std::vector<StreamId>& wishes() const { return list_.streams(); }
   // Brings its wishes up to date, and reckons need().
   void refresh(const CostOf& cost_of);
   // The cost of all that it watches.

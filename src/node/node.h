@@ -21,6 +21,9 @@ class Meeting;
 namespace guest {
 class Guests;
 }
+namespace overview {
+class Overseer;
+}
 class Delivery;
 class MediaKeys;
 class Mesh;
@@ -44,6 +47,7 @@ struct NodeConfig {
   bool hosts = false;  // it is in the meeting even if nobody else is, and others come in at its address
   std::optional<Address> earlier_nat;  // Node::nat() of the run before
   std::optional<RunProof> run_proof;   // as in MeshConfig
+  std::string place{};                 // what the chairs are told that its region is called
 };
 
 // One participant, as a value with no clock, socket or thread. After feeding it anything, the host
@@ -94,6 +98,8 @@ class Node {
   const meeting::Meeting& meeting() const;
   // Those who join through this node from a browser. The same holds for what is done to them.
   guest::Guests& guests();
+  // How everybody hears and sees, for the chairs.
+  overview::Overseer& overseer();
   // A guest's check names the member that it is dialling. False if that is this node.
   bool pass_check(RunTag target, const Address& seen);
   // Hands its duties over and says goodbye. The host keeps it running until has_left(). That takes under a

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/tuning.h"
 #include "control/target.h"
 #include "mesh/mesh.h"
@@ -19,6 +21,11 @@ inline constexpr Duration kAsymmetryMargin = 5600us;
 
 // The part of a deadline in which a frame can be played, before the clocks' own uncertainty.
 constexpr Duration usable(Duration deadline) { return deadline - kAsymmetryMargin; }
+
+// The first byte of a record for the chairs' overview, and what takes one. It returns false for a malformed
+// one.
+inline constexpr uint8_t kDigestRecord = 0x52;
+using DigestHandler = std::function<bool(Instant now, Peer from, Reader& in)>;
 
 // A frame that has been decoded and has passed its seal.
 struct DeliveredFrame {
@@ -84,6 +91,9 @@ class Delivery {
   // Media keys follow the streams' routes. Under a delivery that carries none, no source draws any.
   virtual bool carry_keys(KeyCarrier&) { return false; }
   virtual const StreamRoute* route_of(StreamId) const { return nullptr; }
+
+  // Digests share datagrams with other records. Under a delivery that carries none, none is sent.
+  virtual bool carry_digests(DigestHandler) { return false; }
 
   // Starts to hand over whatever others depend on this node for. It can go once handed_over().
   virtual void leave(Instant) {}

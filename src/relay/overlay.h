@@ -44,6 +44,10 @@ class Overlay : public Delivery {
   bool poll_guests_key_request(StreamId stream) override { return router_.poll_key_request(stream); }
   RateLimit steer_guests_camera(StreamId stream, Rate following, RateRange range) override;
 
+  bool carry_digests(DigestHandler handler) override {
+    handle_digest_ = std::move(handler);
+    return true;
+  }
   bool carry_keys(KeyCarrier& keys) override {
     keys_ = &keys;
     return true;
@@ -78,6 +82,7 @@ class Overlay : public Delivery {
   Receiver receiver_{context_, distributor_, repair_, router_};
   Unmixer unmixer_{context_.counters, frames_};
   KeyCarrier* keys_ = nullptr;
+  DigestHandler handle_digest_;
   size_t media_in_payload_ = 0;  // records, so far
   Instant next_ask_ = kNever;
   Periodic tidying_;

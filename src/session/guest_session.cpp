@@ -1,7 +1,9 @@
 #include "session/guest_session.h"
 
 #include "base/overloaded.h"
+#include "overview/overseer.h"
 #include "session/meeting_json.h"
+#include "session/overview_json.h"
 
 namespace tidemesh {
 namespace {
@@ -10,6 +12,7 @@ constexpr Duration kStatusSpacing = 500ms;
 constexpr Duration kLobbySpacing = 1s;
 constexpr Rate kMostRate = Rate::from_kbps(400);
 constexpr Duration kLongestBurst = 4s;  // the people of a meeting of a thousand
+constexpr Rate kMostForOverview = Rate::from_kbps(40);
 // Writing out a list that has hardly changed costs no upload, but it does cost the processor.
 constexpr size_t kUnsentBytesPerByte = 16;
 // A guest who is this far behind is told nothing new.
@@ -34,6 +37,8 @@ void GuestSession::handle(Instant now, ByteView bytes) {
                         [&](const api::WatchTiles& m) { guests.watch(id_, api::watch_of(m)); },
                         [&](const Watch& m) { guests.watch(id_, m); },
                         [&](const api::RequestKeyFrame& m) { guests.request_key_frame(now, id_, m.source); },
+                        [&](const Playback& m) { node_.overseer().note_playback(now, id_, m); },
+                        [&](const api::GetOverview& m) { overview_asked_ = m; },
                         [&](api::GetMembers) { status_at_ = kLongAgo; },
                         [&](api::FollowMeeting) { follower_.emplace(); }, [](const auto&) {}},
              *request);
@@ -78,7 +83,16 @@ Bytes GuestSession::poll(Instant now) {
   }
   allowance_.spend(now, kMostRate.time_for(static_cast<double>(out.size() + written / kUnsentBytesPerByte)),
                    kLongestBurst);
+  tell_overview(now, guest->id, out);
   return out;
+}
+
+void GuestSession::tell_overview(Instant now, const PeerId& guest, Bytes& out) {
+  if (!overview_asked_ || !overview_allowance_.has(now)) return;
+  const size_t before = out.size();
+  if (const auto overview = answer_overview(now, node_, guest, *std::exchange(overview_asked_, {})))
+    tell(*overview, out);
+  overview_allowance_.spend(now, kMostForOverview.time_for(static_cast<double>(out.size() - before)));
 }
 
 void GuestSession::send_news(Instant now, webrtc::Sctp& association) {

@@ -23,6 +23,7 @@ class GuestSession {
 
  private:
   void tell(const api::Notice& notice, Bytes& out);
+  void tell_overview(Instant now, const PeerId& guest, Bytes& out);
 
   Node& node_;
   guest::GuestId id_;
@@ -32,6 +33,8 @@ class GuestSession {
   std::vector<std::pair<PeerId, FrameNumber>> spoken_;
   Bytes unsent_;
   Allowance allowance_;
+  std::optional<api::GetOverview> overview_asked_;
+  Allowance overview_allowance_;
   Instant lobby_at_ = kLongAgo;
   Instant status_at_ = kLongAgo;
   uint64_t version_ = 0;

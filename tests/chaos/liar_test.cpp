@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "judge/judge.h"
+#include "overview/digest.h"
 #include "relay/overlay.h"
 #include "sim/simulation.h"
 
@@ -40,7 +41,12 @@ class Liar : public Overlay {
  private:
   static std::optional<Forward> forward_in(ByteView payload) {
     Reader in{payload};
-    while (!in.empty() && in.rest().front() < kFirstRelayRecord) read_message(in).value();
+    while (!in.empty() && (in.rest().front() < kFirstRelayRecord || in.rest().front() == kDigestRecord)) {
+      if (in.rest().front() == kDigestRecord)
+        overview::read_digest(in).value();
+      else
+        read_message(in).value();
+    }
     if (in.empty()) return std::nullopt;
     const MediaRecord record = read_media_record(in).value();
     const Forward* order = std::get_if<Forward>(&record);

@@ -1,3 +1,4 @@
+import type { Overview } from "../overview/model";
 import { Signal } from "../signal";
 import { type Notice, request, RequestType } from "./messages";
 import type {
@@ -8,6 +9,7 @@ import type {
   Member,
   OwnFrame,
   PeerId,
+  Playback,
   RateRange,
   Size,
   Status,
@@ -36,6 +38,7 @@ export abstract class Connection {
   readonly status = new Signal<Status>();
   readonly invitation = new Signal<string>();
   readonly attendance = new Signal<string>();
+  readonly overview = new Signal<Overview>();
   readonly meeting = new Signal<MeetingState>();
   readonly chat = new Signal<ChatMessage[]>();
 
@@ -91,6 +94,8 @@ export abstract class Connection {
     this.send(request.getInvitation());
   }
   requestAttendance = () => this.send(request.getAttendance());
+  requestOverview = (asked: object) => this.send(request.getOverview(asked));
+  tellPlayback = (playback: Playback) => this.send(request.playback(playback));
 
   /** Says whether it was done. If not, `refusal` or `problem` has the reason. */
   abstract act(action: Action): Promise<boolean>;
@@ -120,6 +125,8 @@ export abstract class Connection {
         return this.invitation.raise(notice.text);
       case "attendance":
         return this.attendance.raise(notice.text);
+      case "overview":
+        return this.overview.raise(notice.overview);
       case "meeting":
         return this.meeting.raise(notice.state);
       case "chat":

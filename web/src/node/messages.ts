@@ -1,5 +1,6 @@
 // The messages of docs/api.md that the page uses.
 
+import type { Overview } from "../overview/model";
 import { contain } from "../signal";
 import { concat, Reader, utf8, write } from "./bytes";
 import type {
@@ -11,9 +12,11 @@ import type {
   Member,
   OwnFrame,
   PeerId,
+  Playback,
   RateRange,
   Size,
   Status,
+  StreamState,
   Track,
   Watched,
 } from "./model";
@@ -23,6 +26,7 @@ const MAX_CAPTURE_LEAD_MS = 1000;
 const SILENT_LEVEL = 127;
 export const CODECS: Codec[] = ["opaque", "vp8", "h264", "opus"];
 export const TRACKS: Track[] = ["video", "speech", "thumbnail"];
+const STATES: StreamState[] = ["connecting", "playing", "thinned", "shed", "too_far", "unreachable"];
 // In place of a stream. The source's run comes next.
 const THUMBNAIL_FOLLOWS = 1;
 
@@ -73,6 +77,17 @@ export const request = {
   act: (action: Action) => message(RequestType.act, new TextEncoder().encode(JSON.stringify(action))),
   followMeeting: () => message(15),
   getAttendance: () => message(16),
+  playback({ delayMs, dropped, lagMs, streams }: Playback) {
+    const counts = (...all: number[]) => all.map((n) => u16(Math.max(0, Math.min(Math.ceil(n), 0xffff))));
+    const rows = streams.flatMap(({ source, track, state, played, missed }) => [
+      id(source).subarray(0, 4),
+      u8(track === "speech"),
+      u8(STATES.indexOf(state)),
+      ...counts(played, missed),
+    ]);
+    return message(20, ...counts(delayMs, dropped, lagMs), ...rows);
+  },
+  getOverview: (asked: object) => message(21, utf8(JSON.stringify(asked))),
 };
 
 export type Stream = Pick<Frame, "stream" | "track">;
@@ -90,6 +105,7 @@ export type Notice =
   | { type: "invitation" | "attendance"; text: string }
   | { type: "meeting"; state: MeetingState }
   | { type: "chat"; messages: ChatMessage[] }
+  | { type: "overview"; overview: Overview }
   | { type: "clock"; now: number };
 
 export const streamOf = (run: number, track: Track): Stream => ({
@@ -175,6 +191,8 @@ function readNotice(from: Reader): Notice | null {
       return { type: "keyFrameWanted", size: "thumbnail" };
     case 18:
       return { type: "frameRateLimit", perSecond: from.u8() };
+    case 19:
+      return { type: "overview", overview: readJson(from) };
     default:
       // That includes `missed`: a frame names its reference, which tells a player more.
       return null;

@@ -160,6 +160,14 @@ export type Action =
 
 export type StreamState = "connecting" | "playing" | "thinned" | "shed" | "too_far" | "unreachable";
 
+/** How well the page has played since it last said. */
+export interface Playback {
+  delayMs: number;
+  dropped: number;
+  lagMs: number;
+  streams: { source: PeerId; track: Track; state: StreamState; played: number; missed: number }[];
+}
+
 export interface StreamStatus {
   source: PeerId;
   track: Track;

@@ -1,5 +1,6 @@
 import type { Connection } from "../node/connection";
 import type { Frame, PeerId, Standing, Watched } from "../node/model";
+import { PlaybackReporter } from "../overview/playback";
 import { isScreen } from "../screen/format";
 import { ScreenPlayer } from "../screen/player";
 import { Signal } from "../signal";
@@ -26,11 +27,13 @@ export class Players {
   /** Its one listener takes the picture over. */
   readonly pictureDue = new Signal<{ source: PeerId; picture: VideoFrame }>();
   private readonly sources = new Map<PeerId, SourcePlayer>();
+  private readonly reporter: PlaybackReporter;
   private watched: Watched[] = [];
   private sharers: PeerId[] = [];
   private listening = false;
 
   constructor(private readonly node: Connection) {
+    this.reporter = new PlaybackReporter(node);
     node.frame.listen((frame) => this.take(frame));
     node.status.listen(({ streams }) => this.reception.note(streams, performance.now()));
     node.opened.listen(() => node.watch(this.watched));
@@ -70,8 +73,10 @@ export class Players {
     if (!(Math.abs(frame.capturedAt * 1000) <= Number.MAX_SAFE_INTEGER)) return;
     const source = this.sources.get(frame.source) ?? this.add(frame.source);
     const [player, now] = [this.playerFor(frame, source), performance.now()];
-    if (player?.take(frame) === false) this.reception.noteDrop(frame.source, now);
-    else if (player instanceof VideoPlayer && player.state(now) === "held")
+    if (player?.take(frame) === false) {
+      this.reception.noteDrop(frame.source, now);
+      this.reporter.noteDrop();
+    } else if (player instanceof VideoPlayer && player.state(now) === "held")
       this.reception.noteHeld(frame.source, now);
   }
 

@@ -90,7 +90,7 @@ function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] 
       return { badge: [hands.length + (chair ? waiting.length : 0), "with a hand up or at the door"] };
     }),
     panel("chat", "Chat", "c", () => ({ badge: [meeting.chat.unread.length, "unread"] })),
-    panel("chair", "Chair", "o", () => ({ hidden: !meeting.state.chair })),
+    panel("chair", "Chair", "o", () => ({ hidden: !meeting.state.chair, badge: panels.chairTabs.badge })),
     panel("devices", "Devices", "d"),
     panel("health", "Health", "h"),
     {
@@ -108,6 +108,7 @@ function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] 
         icon: "more",
         label: "More",
         expanded: more.isOpen,
+        badge: panels.chairTabs.badge,
         look: more.isOpen ? "active" : undefined,
       }),
       run: () => more.show(!more.isOpen),

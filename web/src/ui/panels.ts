@@ -1,4 +1,5 @@
 import type { Meeting } from "../meeting";
+import { ChairTabs } from "../overview/tabs";
 import { ChairPanel } from "./chair_panel";
 import { ChatPanel } from "./chat_panel";
 import { byId, setHidden } from "./dom";
@@ -11,9 +12,11 @@ export type PanelName = (typeof NAMES)[number];
 /** The side panel, which shows one view at most. */
 export class Panels {
   open: PanelName | null = null;
+  readonly chairTabs: ChairTabs;
   private readonly views: Partial<Record<PanelName, { update(): void }>>;
 
   constructor(private readonly meeting: Meeting) {
+    this.chairTabs = new ChairTabs(meeting);
     this.views = {
       people: new People(meeting),
       chat: new ChatPanel(meeting),
@@ -44,5 +47,6 @@ export class Panels {
   update(): void {
     if (this.open === "chair" && !this.meeting.state.chair) this.close();
     if (this.open) this.views[this.open]?.update();
+    if (this.open === "chair") this.chairTabs.update();
   }
 }

@@ -1,7 +1,7 @@
 // Members and browsers behind the kernel's own NATs, each in a network namespace within that of ../../isolated.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
 import { writeFileSync } from "node:fs";
 import { type AddressInfo, createServer } from "node:net";
@@ -27,6 +27,7 @@ export class Home {
   private number = ++addresses;
   private readonly name = `h${this.number}`;
   private readonly router = `${this.name}-gw`;
+  private wire?: ChildProcess;
 
   private constructor(
     private readonly owner: Owner,
@@ -47,12 +48,32 @@ export class Home {
       ip link set ${router} nomaster
       ip link add ${name}-port up master internet type veth peer name ${name}-wire
       ip link set ${name}-wire up`);
+    await home.setDelay(delayMs);
+    return home;
+  }
+
+  async setDelay(delayMs: number): Promise<void> {
+    const { name, router, owner } = this;
     const wire = spawn("python3", ["test/harness/wire.py", router, `${name}-wire`, String(delayMs)], {
       stdio: ["ignore", "pipe", "inherit"],
     });
     owner.after(() => stop(wire));
     await once(wire.stdout, "data");
-    return home;
+    if (this.wire) await stop(this.wire);
+    this.wire = wire;
+  }
+
+  /** Puts a queue of 200 ms in front of that rate. */
+  async narrow(way: "up" | "down", kbps: number): Promise<void> {
+    const device = way === "up" ? "wan" : "lan";
+    await shell(
+      `tc -n ${this.router} qdisc replace dev ${device} root tbf rate ${kbps}kbit burst 3k latency 200ms`,
+    );
+  }
+
+  /** The processes that run on this machine. */
+  async pids(): Promise<number[]> {
+    return (await execute("ip", ["netns", "pids", this.name])).stdout.split("\n").filter(Boolean).map(Number);
   }
 
   get address(): string {

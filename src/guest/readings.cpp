@@ -1,0 +1,54 @@
+#include "guest/guests.h"
+
+// What a host can tell the chairs' overview about its guests.
+namespace tidemesh::guest {
+namespace {
+
+constexpr Duration kSilentAfter = 2s;
+// Of the deadline, for the round trip. The frames of most sources have used up the rest before they are here.
+constexpr double kFarAbove = 0.6;
+// A limit is raised until it is reached again, so one that is a little above the need has lately been below.
+constexpr double kLimitTellsWithin = 2;
+constexpr Rate kThinLine = Rate::from_kbps(1000);
+// More than any page asks for.
+constexpr Rate kLargestSeat = Rate::from_kbps(3000);
+
+}  // namespace
+
+std::optional<Reading> Guests::reading(Instant now, GuestId id) const {
+  const auto found = guests_.find(id);
+  if (found == guests_.end() || !admitted(found->second)) return std::nullopt;
+  const Guest& guest = found->second;
+  Reading reading{id, short_id(guest.hosting->pass.who), guest.open_only};
+  Circumstances& around = reading.around;
+  around.is_silent = now > guest.spoke_at + kSilentAfter;
+  around.is_far = guest.downlink.rtt().value_or(0ms) > context_.deadline * kFarAbove;
+  if (!guest.seat) return reading;
+
+  const std::optional<Rate> limit = guest.downlink.limit();
+  around.has_short_downlink = limit && *limit < std::max(guest.seat->need() * kLimitTellsWithin, kThinLine);
+  const bool is_in_time = guest.downlink.rtt().value_or(0ms) < context_.deadline;
+  for (const StreamId stream : guest.seat->wishes()) {
+    const Member* source = is_picture(stream) ? context_.mesh.participant(run_of(stream)) : nullptr;
+    if (!source) continue;
+    const bool is_shed = contains(guest.seat->held_back(), stream);
+    around.reduced += !is_shed && contains(guest.fitting, other_size(stream));
+    const StreamState state = is_shed      ? StreamState::shed
+                              : is_in_time ? StreamState::playing
+                                           : StreamState::too_far;
+    reading.sent.streams.push_back({short_id(source->id), false, state, state == StreamState::playing});
+  }
+  return reading;
+}
+
+std::vector<Reading> Guests::readings(Instant now) const {
+  std::vector<Reading> all;
+  for (const auto& [id, guest] : guests_) {
+    if (std::optional<Reading> each = reading(now, id)) all.push_back(std::move(*each));
+  }
+  return all;
+}
+
+Rate Guests::usable_room() const { return std::min(room(), kLargestSeat * static_cast<double>(most_)); }
+
+}  // namespace tidemesh::guest

@@ -1,0 +1,159 @@
+#include "overview/overseer.h"
+
+#include <cmath>
+
+#include "mesh/announcement.h"
+
+namespace tidemesh::overview {
+namespace {
+
+constexpr Duration kReadEvery = 500ms;
+constexpr Duration kPictureLasts = 250ms;
+// When its root changes, or dies.
+constexpr Duration kTreeMendsWithin = 3s;
+// A page that is well speaks every 2 s.
+constexpr Duration kWordLasts = 5s;
+constexpr Duration kLeastBetweenWords = 100ms;
+// Of the deadline. A queue that long on a last mile costs frames.
+constexpr double kLongQueue = 0.25;
+// Of the deadline, for the round trip to the nearest member.
+constexpr double kFarAbove = 0.8;
+
+uint16_t narrowed(uint64_t count) { return static_cast<uint16_t>(std::min<uint64_t>(count, UINT16_MAX)); }
+uint32_t in_units(Rate rate) { return static_cast<uint32_t>(std::lround(rate / kUploadUnit)); }
+
+// A way that has only just become long may be a queue.
+bool is_far_from_all(const Mesh& mesh, Duration deadline, bool has_queue) {
+  return !mesh.linked().empty() && std::ranges::all_of(mesh.linked(), [&](Peer peer) {
+    const LinkView& link = mesh.link(peer);
+    return (has_queue ? link.base_rtt : 2 * link.way_in()) > deadline * kFarAbove;
+  });
+}
+
+}  // namespace
+
+Overseer::Overseer(const DeliveryContext& context, Delivery& delivery, const meeting::Meeting& meeting,
+                   const guest::Guests& guests, std::function<Reception(Instant)> reception,
+                   std::string place, Instant now)
+    : context_(context),
+      meeting_(meeting),
+      guests_(guests),
+      reception_(std::move(reception)),
+      place_(std::move(place)),
+      collector_(context, delivery, meeting, now),
+      reading_(kReadEvery, now) {}
+
+void Overseer::note_playback(const Playback& playback) {
+  player_.dropped = narrowed(uint64_t{player_.dropped} + playback.dropped);
+  player_.lag_ms = std::max(player_.lag_ms, playback.lag_ms);
+}
+
+void Overseer::note_playback(Instant now, guest::GuestId id, const Playback& playback) {
+  std::optional<guest::Reading> guest = guests_.reading(now, id);
+  if (!guest || now < examined_[id].told_at + kLeastBetweenWords) return;
+  guest->around.is_busy = is_poor_host_;
+  examined_[id].examiner.add(now, playback, guest->around);
+  examined_[id].told_at = now;
+}
+
+Playback Overseer::take_playback(const std::vector<StreamStatus>& streams, Circumstances& around) {
+  Playback playback{.lag_ms = player_.lag_ms};
+  Duration delays{};
+  uint64_t played = 0;
+  for (const StreamStatus& stream : streams) {
+    const auto is_its = [&](Track track) {
+      return [&, track](const StreamStatus& each) {
+        return each.track == track && each.source == stream.source;
+      };
+    };
+    // A camera counts once: in the size that is coming.
+    if (stream.track != Track::speech) {
+      const Track other_track = stream.track == Track::video ? Track::thumbnail : Track::video;
+      const auto other = std::ranges::find_if(streams, is_its(other_track));
+      if (other != streams.end() &&
+          (other->state == StreamState::playing || stream.state == StreamState::shed) &&
+          (stream.state != other->state || stream.track == Track::video)) {
+        around.reduced += stream.state == StreamState::shed;
+        continue;
+      }
+    }
+    const auto known = std::ranges::find_if(streams_, is_its(stream.track));
+    const StreamStatus& before = known == streams_.end() ? stream : *known;
+    const auto since = [&](auto count) {
+      return narrowed(stream.*count - std::min(stream.*count, before.*count));
+    };
+    playback.streams.push_back({short_id(stream.source), stream.track == Track::speech, stream.state,
+                                since(&StreamStatus::frames_played), since(&StreamStatus::frames_missed)});
+    played += playback.streams.back().played;
+    delays += stream.delay * playback.streams.back().played;
+  }
+  if (played > 0) playback.delay_ms = narrowed(std::max(std::lround(to_ms(delays) / played), 1L));
+  // A slow player speaks seldom, so what it says is spread over the readings that follow.
+  playback.dropped = std::min(player_.dropped, narrowed(played));
+  player_.dropped = (player_.dropped - playback.dropped) / 2;
+  player_.lag_ms /= 2;
+  return playback;
+}
+
+// The host's own knowledge stands in for a guest who says nothing.
+void Overseer::add_guests(Instant now, Digest& digest) {
+  std::map<guest::GuestId, Examined> present;
+  for (guest::Reading& guest : guests_.readings(now)) {
+    Examined& examined = present[guest.id] = std::move(examined_[guest.id]);
+    guest.around.is_busy = is_poor_host_;
+    if (guest.around.is_silent || now > examined.told_at + kWordLasts)
+      examined.examiner.add(now, guest.sent, guest.around);
+    digest.add(examined.examiner.diagnosis(guest.who));
+    digest.regions.front().totals += {.guests = 1, .walled = guest.is_walled};
+  }
+  examined_ = std::move(present);
+}
+
+Totals Overseer::own_supply() const {
+  const Reach reach = context_.mesh.self().reach;
+  const uint32_t upload = in_units(context_.uplink.capacity_with_guests());
+  return {.walled = reach == Reach::symmetric && meeting_.is_joined(),
+          .nodes = 1,
+          .open_nodes = reach == Reach::open,
+          .upload = reach == Reach::symmetric ? 0 : upload,
+          .open_upload = reach == Reach::open ? upload : 0,
+          .guest_upload = reach == Reach::symmetric ? 0 : in_units(guests_.usable_room())};
+}
+
+void Overseer::handle_timeout(Instant now) {
+  if (reading_.due(now)) {
+    const Mesh& mesh = context_.mesh;
+    const ShortId self = short_id(mesh.self().id);
+    Reception reception = reception_(now);
+    const auto long_queue = context_.deadline * kLongQueue;
+    Circumstances around{.is_busy = context_.uplink.cpu().swamped(),
+                         .has_short_downlink = reception.line.down || reception.line.busy_down ||
+                                               mesh.downlink_strain() > long_queue};
+    around.is_far = is_far_from_all(mesh, context_.deadline, around.has_short_downlink);
+    is_poor_host_ = around.is_busy || around.has_short_downlink;
+    const Playback playback = take_playback(reception.streams, around);
+    own_.add(now, playback, around);
+    streams_ = std::move(reception.streams);
+
+    Digest digest{.regions = {{self, place_, own_supply()}}};
+    if (meeting_.is_joined()) digest.add(own_.diagnosis(self));
+    if (is_source(mesh.self()) && (reception.line.busy_up || context_.uplink.state().queue > long_queue))
+      digest.add(Suspect{.source = self, .admits = true});
+    add_guests(now, digest);
+    collector_.set_own(std::move(digest));
+  }
+  collector_.handle_timeout(now);
+}
+
+Result<Picture> Overseer::picture_for(Instant now, const PeerId& person) {
+  if (!meeting_.log().is_chair(person)) return fail("only a chair is told how the others hear and see");
+  if (now < pictured_at_ + kPictureLasts) return picture_;
+  Digest whole = collector_.whole();
+  const bool lacks_many = whole.totals().nodes < picture_.totals.nodes * 3 / 4;
+  if (lacks_many && now < pictured_at_ + kTreeMendsWithin) return picture_;
+  picture_ = portray(std::move(whole), context_.mesh, meeting_);
+  pictured_at_ = now;
+  return picture_;
+}
+
+}  // namespace tidemesh::overview

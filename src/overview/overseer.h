@@ -1,0 +1,61 @@
+#pragma once
+
+#include "guest/guests.h"
+#include "overview/collector.h"
+#include "overview/picture.h"
+
+namespace tidemesh::overview {
+
+// A node's part in the chairs' overview: it judges its own person and its guests, and passes the sums on.
+// Nothing else in a node reads any of it, since all of it is other members' own word.
+class Overseer {
+ public:
+  // How the streams of the node's own person stand, and its line.
+  struct Reception {
+    std::vector<StreamStatus> streams;
+    LineStatus line;
+  };
+
+  Overseer(const DeliveryContext& context, Delivery& delivery, const meeting::Meeting& meeting,
+           const guest::Guests& guests, std::function<Reception(Instant)> reception, std::string place,
+           Instant now);
+
+  // From a player at this node, which knows only what it was too slow for.
+  void note_playback(const Playback& playback);
+  void note_playback(Instant now, guest::GuestId guest, const Playback& playback);
+  void handle_gone(Peer peer) { collector_.handle_gone(peer); }
+  void handle_timeout(Instant now);
+
+  // Fails unless that person chairs.
+  Result<Picture> picture_for(Instant now, const PeerId& person);
+  const Collector& collector() const { return collector_; }
+
+ private:
+  struct Examined {
+    Examiner examiner{true};
+    Instant told_at = kLongAgo;
+  };
+
+  Playback take_playback(const std::vector<StreamStatus>& streams, Circumstances& around);
+  void add_guests(Instant now, Digest& digest);
+  Totals own_supply() const;
+
+  const DeliveryContext context_;
+  const meeting::Meeting& meeting_;
+  const guest::Guests& guests_;
+  std::function<Reception(Instant)> reception_;
+  std::string place_;
+  Collector collector_;
+  Periodic reading_;
+
+  Examiner own_{false};
+  std::vector<StreamStatus> streams_;  // at the last reading
+  Playback player_;                    // since then
+  bool is_poor_host_ = false;
+  std::map<guest::GuestId, Examined> examined_;
+
+  Picture picture_;
+  Instant pictured_at_ = kLongAgo;
+};
+
+}  // namespace tidemesh::overview

@@ -1,0 +1,40 @@
+// What a chair is told of the others' troubles. Run it with ./isolated. bench/overview.ts times the same.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { assertAccessible } from "./harness/accessibility";
+import { tidemesh } from "./harness/nodes";
+import { eventually } from "./harness/patience";
+import { rowOf, setCap, startCall } from "./harness/troubles";
+
+test("a chair sees the whole call", async (t) => {
+  const call = await startCall(t, 1000);
+  const { chair, chairsNode, relay } = call;
+  const guest = await call.addViewer(t, "<i>Carmen</i>", "guest");
+
+  await t.test("and nobody is named while all is well", async () => {
+    const verdict = chair.locator(".verdict", { hasText: "4 people, 1 in a browser" });
+    await verdict.getByText("Everybody hears and sees well").waitFor();
+    await chair.getByRole("rowheader", { name: "Miami" }).waitFor();
+  });
+
+  await t.test(
+    "and a guest whose host is full, on the page, in the terminal and in the metrics",
+    async () => {
+      await setCap(relay, 900);
+      await rowOf(chair, guest.name, "No host has room").waitFor();
+      await assertAccessible(chair);
+      await eventually("the terminal names her", async () =>
+        /No host has room for them.*<i>Carmen/.test(await tidemesh(chairsNode.state, "chair", "show")),
+      );
+      await eventually("the metrics count her", async () =>
+        (await tidemesh(chairsNode.state, "status", "--prometheus")).includes('troubled{cause="no_host"} 1'),
+      );
+    },
+  );
+
+  await t.test("but nobody else does", async () => {
+    assert.doesNotMatch(await tidemesh(relay.state, "chair", "show"), /Reception/);
+    assert.doesNotMatch(await tidemesh(relay.state, "status", "--prometheus"), /tidemesh_call/);
+  });
+});
