@@ -31,6 +31,9 @@ constexpr Duration kPatience = 1500ms;  // for samples from the end of a drain
 constexpr double kAlike = 0.15;
 constexpr Duration kFlat = 2ms;
 constexpr Duration kFlatFor = 1s;
+// With a transfer's backoff, rates stayed cut for over 10 s after a shock. With 1 s, a start never got the
+// lull in which clocks are proven.
+constexpr Duration kCommonQueueCounts = 2500ms;
 // Random loss takes the same share at any rate. A share that improves by this much was a full buffer's.
 constexpr double kLessLoss = 1.4;
 
@@ -147,7 +150,7 @@ LineEstimator::Event LineEstimator::watch(Instant now, QueueReading reading, Rat
   if (!standing && !overflowing) return Event::none;
 
   if (is_shared(now) && !lasting_loss) {
-    shared_until_ = now + shared_for_.wait();
+    go_on_sharing(now);
     return Event::none;
   }
   if (reading.growth < kFalling) expect_queue(reading.to, reading.queued);
@@ -254,7 +257,11 @@ LineEstimator::Event LineEstimator::end_drain(Instant now, Verdict verdict) {
 
 void LineEstimator::share(Instant now) {
   now < shared_until_ + 2 * shared_for_.wait() ? shared_for_.lengthen() : shared_for_.reset();
-  shared_until_ = now + shared_for_.wait();
+  go_on_sharing(now);
+}
+
+void LineEstimator::go_on_sharing(Instant now) {
+  shared_until_ = now + (others_late_ ? kCommonQueueCounts : shared_for_.wait());
 }
 
 bool LineEstimator::on_probe(Instant now, RateSample sample) {

@@ -46,6 +46,8 @@ class LineEstimator {
   void expect_queue(Instant at, Duration length);
   // Nor is what a burst loses.
   void expect_loss(Instant at) { monitor_.expect_loss(at); }
+  // Other members report a queue too, so one that is not this node's is hardly a transfer on its line.
+  void set_others_late(bool late) { others_late_ = late; }
   // Forgets all that was measured.
   void assume(Rate rate);
   // The same, for a rate that nobody vouches for.
@@ -97,6 +99,7 @@ class LineEstimator {
   Event weigh_loss(Instant now, const QueueReading& reading, double loss);
   Event end_drain(Instant now, Verdict verdict);
   void share(Instant now);
+  void go_on_sharing(Instant now);
 
   Config config_;
   QueueMonitor monitor_{config_.span};
@@ -120,6 +123,7 @@ class LineEstimator {
   Instant lossy_since_ = kNever;
   Instant lossy_at_ = kLongAgo;
   Instant shared_until_ = kLongAgo;
+  bool others_late_ = false;
   Backoff shared_for_{3s, 24s};  // a loss-based flow lets the queue empty for a while after each loss
 };
 

@@ -33,6 +33,7 @@ class UplinkCapacity {
   void on_sample(const DelaySample& sample) { line_.on_sample(sample); }
   // Call every few tens of milliseconds.
   void update(Instant now);
+  void set_others_late(bool late) { line_.set_others_late(late); }
 
   // The sizes of a probe's packets, if one is to leave now. It must be answered with on_probe_result().
   // No second may then hold more than `most`, with all that on_sent() has been told of.

@@ -34,7 +34,11 @@ constexpr size_t kFewestStreams = 24;
 constexpr double kSmallMeeting = 24;
 constexpr double kLargeMeeting = 64;
 // Spares alone keep a bottleneck full that the call fills to 90%: 87% of frames played with no surcharge.
-constexpr double kMostSurcharge = 24;
+// With 12 for good, far pairs went bare. So most of it lasts only as long as a burst's queue.
+constexpr double kSurcharge = 3;
+constexpr double kSurchargeInSurge = 12;
+constexpr double kPressureThatVoidsWeights = 0.2;
+constexpr double kPressureOfScarcity = 1.0 / 3;
 constexpr double kLatenessThatExplainsMisses = 0.9;
 // No budget stays spent for longer than this.
 constexpr Duration kLongestDebt = 10s;
@@ -88,7 +92,9 @@ Governor::Budget Governor::budget_for(Cause cause) const {
 // A token bucket for each cause, in which lateness makes each grant dearer. A full one always has one.
 std::optional<Grant> Governor::ask(Instant now, Cause cause) {
   const Budget budget = budget_for(cause);
-  const double share = std::lerp(1.0, budget.share_when_late, shared_lateness());
+  // These two double a stream for a while. Let go as lateness faded, they filled the bottleneck again.
+  const bool only_saves = cause == Cause::move || cause == Cause::handover;
+  const double share = std::lerp(1.0, budget.share_when_late, only_saves ? scarcity() : shared_lateness());
   Instant& full_at = full_at_[static_cast<size_t>(cause)];
   const double owed = full_at > now ? to_seconds(full_at - now) * budget.per_second : 0;
   const bool granted = share > 0 && (owed == 0 || owed + 1 / share <= budget.burst);
@@ -99,8 +105,14 @@ std::optional<Grant> Governor::ask(Instant now, Cause cause) {
   return Grant{cause};
 }
 
-double Governor::surcharge_on_spares() const {
-  return std::pow(kMostSurcharge, lateness_.pressure() * (1 - stragglers_.others_are_prompt()));
+double Governor::scarcity() const {
+  return std::max(shared_lateness(), ramp(pressure(), 0, kPressureOfScarcity));
+}
+
+// The misses that it causes raise loss weights, which would buy all the spares back.
+double Governor::surcharge_on_spares(double loss_weight) const {
+  return std::pow(kSurcharge * std::pow(kSurchargeInSurge, lateness_.surge()), pressure()) *
+         std::pow(std::max(loss_weight, 1.0), ramp(pressure(), 0, kPressureThatVoidsWeights));
 }
 
 bool Governor::queue_explains_misses() const {

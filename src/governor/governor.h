@@ -35,8 +35,9 @@ class Governor {
 
   // Ask when the work is ready to be done, and ask again later if refused.
   std::optional<Grant> ask(Instant now, Cause cause);
-  // How many times its usual price a spare symbol costs. A price takes away the spares that are worth least.
-  double surcharge_on_spares() const;
+  // How many times its usual price a spare symbol costs, for a subscriber with this loss weight. A price
+  // takes away the spares that are worth least.
+  double surcharge_on_spares(double loss_weight) const;
 
   // From 0, while all is well, to 1, while most of this node's links are late together.
   double lateness() const { return std::max(lateness_.level(), processor_); }
@@ -45,6 +46,10 @@ class Governor {
   double shared_lateness() const {
     return std::max(lateness_.level() * (1 - stragglers_.others_are_prompt()), processor_);
   }
+  // From 0 to 1: a bottleneck that others share has been full, and has had little room ever since.
+  double pressure() const { return lateness_.pressure() * (1 - stragglers_.others_are_prompt()); }
+  // From 0 to 1: work that can wait should do so, because all are late or would be with a little more.
+  double scarcity() const;
   // The part of each round trip that most neighbours share, and that is therefore the fault of none.
   Duration shared_queue() const { return lateness_.queue(); }
   // Whether a missed frame is likelier to have been held up in that queue than to have been lost.

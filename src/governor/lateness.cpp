@@ -21,6 +21,8 @@ constexpr double kOverflowsAt = 8;
 constexpr double kStandsFrom = 3;
 constexpr double kPressedFrom = 0.7;
 constexpr double kPressedAt = 2;
+constexpr double kSurgesFrom = 1;
+constexpr double kSurgesAt = 3;
 
 // The ages and clock doubts that a long queue leaves behind take 8 s to fade. A hold of 2 s relapsed.
 constexpr double kMostHeld = 2;
@@ -50,6 +52,7 @@ void Lateness::observe(Instant now, Duration queue, Duration datagram_takes) {
   held_ = std::max(late, held_ - to_ms(elapsed) / to_ms(kLevelFadesIn));
   overflow_ =
       std::max(ramp(rise, kOverflowsFrom, kOverflowsAt), overflow_ - to_ms(elapsed) / to_ms(kQueueMemory));
+  surge_ = ramp(rise, kSurgesFrom, kSurgesAt);
   overflowed_ |= overflow_ == 1;
 
   if (pressure_ == 0 && to_ms(mean_ - usual) < kStandsFrom * to_ms(noise)) return;

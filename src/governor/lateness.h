@@ -23,6 +23,8 @@ class Lateness {
   double overflow() const { return overflow_; }
   // From 0 to 1: a queue has stood, and since then has kept coming back.
   double pressure() const { return pressure_; }
+  // From 0 to 1: there is a queue at this very moment.
+  double surge() const { return surge_; }
   // True once, when such a queue has gone.
   bool poll_drained();
 
@@ -38,6 +40,7 @@ class Lateness {
   double held_ = 0;  // the level, and beyond 1 the time for which it will stay there
   double overflow_ = 0;
   double pressure_ = 0;
+  double surge_ = 0;
   bool overflowed_ = false;
 };
 

@@ -21,12 +21,15 @@ class DownlinkUse {
     latest_.quickest = std::max(latest_.quickest, Rate::of(bytes, gap));
   }
 
-  // That rate, if this node's own traffic takes over half of it.
-  std::optional<Rate> rate_if_crowded(Instant now) const {
+  std::optional<Rate> line_at_most() const {
     if (counted_ <= kDatagrams) return std::nullopt;
-    const Rate line = std::max(before_.quickest, latest_.quickest);
+    return std::max(before_.quickest, latest_.quickest);
+  }
+  // This node's own traffic takes over half of that.
+  bool is_crowded(Instant now) const {
+    const std::optional<Rate> line = line_at_most();
     const Rate used = Rate::of(before_.bytes + latest_.bytes, std::max(now - before_.since, Duration{1}));
-    return used > line * 0.5 ? std::optional{line} : std::nullopt;
+    return line && used > *line * 0.5;
   }
 
  private:

@@ -86,8 +86,9 @@ class LoadProbe {
     std::optional<Lighter> lighter;
     Duration pause = kShortestPause;
     int failures = 1;  // that no pass has made up for. It begins at one, since other traffic can fake a pass
-    bool seconds = false;  // the running one is only to bear another peer's out
-    bool adds_up = false;  // the running one is only for the Tally
+    bool seconds = false;           // the running one is only to bear another peer's out
+    bool is_share_of_line = false;  // the running one has been lightened to a rate that a heavier one showed
+    bool adds_up = false;           // the running one is only for the Tally
   };
   // A probe that is too light or too noisy to tell is repeated, since the mean of many rises is sharper.
   struct Sums {
@@ -128,7 +129,8 @@ class LoadProbe {
   void conclude_overrun(Instant now, Direction direction, Lighter lighter);
   bool is_only_peer(Peer peer) const;
   bool wants_second_opinion(Instant now, Direction direction) const;
-  std::optional<Rate> crowded_line(Instant now, Direction direction, Peer peer) const;
+  bool has_risen_lately(Instant now, Direction direction) const;
+  std::optional<Rate> known_line(Instant now, Direction direction, Peer peer) const;
   Duration telling_rise(Instant now, Direction direction, Peer peer, Rate load) const;
   void begin_if_wanted(Instant now, Direction direction);
   Rate room_on_downlink() const;
@@ -144,6 +146,7 @@ class LoadProbe {
   void take_result(Instant now, const Probed& probed, Duration nearest_rtt, bool decisive);
   // Returns about how many bytes that will be.
   size_t plan(Instant now, Peer to, const AskLoad& ask, bool wants_echo);
+  void send_echoes();
   void note(Instant arrived, Direction direction, Peer from, Load::Phase phase, uint32_t delay);
   Trial& trial(Direction direction) { return trials_[static_cast<size_t>(direction)]; }
 
@@ -164,6 +167,8 @@ class LoadProbe {
   Floor padding_lag_;  // behind the small datagrams, in all probes of the uplink since a conclusive one
   std::deque<Planned> planned_;  // soonest first
   std::deque<Planned> due_;
+  std::vector<std::pair<Peer, LoadEcho>> echoes_;
+  Instant echoes_due_ = kNever;
   std::vector<Obliged> obliged_;
   size_t most_obliged_ = 1;
 };

@@ -53,6 +53,13 @@ void Repair::note_symbol(Duration beyond_usual) {
   behind_ += beyond_usual > behind_ ? kStepBehind : -kStepBehind;
 }
 
+// At a bottleneck with little room, a few needless answers are enough to make a passing queue stand.
+Duration Repair::wait_for_queue() const {
+  const Governor& governor = context_.mesh.governor();
+  const Duration wait = behind_ * (governor.pressure() > 0 ? 2 : governor.lateness() > 0 ? 1 : 0);
+  return wait > kLeastBehind ? wait : Duration{};
+}
+
 void Repair::note_ages(StreamRoute& route, const StreamFrames& frames) const {
   route.overdue = frames.arrival.beyond(kSureDeviations);
   const Duration last = last_age(route);
@@ -150,8 +157,8 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
   if (!upstream || now > last + kAnswerMargin) return;
 
   // All streams are behind, so this frame is not overdue yet. Asking for each would lengthen their queue.
-  if (context_.mesh.governor().lateness() > 0 && behind_ > kLeastBehind &&
-      now < slot.sent_at + route.first_ask + behind_) {
+  if (const Duration wait = wait_for_queue();
+      wait > Duration{} && now < slot.sent_at + route.first_ask + wait) {
     slot.ask_at = now + kPause / 2;
     return;
   }

@@ -18,7 +18,7 @@ constexpr double kCostOfNewLink = 0.03;
 constexpr Duration kBetweenLooks = 400ms;
 // A trunk crosses the fewest queues, so under a shared one it is everybody's best path, and adds the most to
 // it.
-constexpr double kTrunksUntilLateness = 0.3;
+constexpr double kTrunksUntilScarcity = 0.3;
 // Another's trunk is paid for whether this viewer joins it or not. Charged half of that, two lone viewers
 // never merged. With these, the trunks that a cut leaves are gone in 10 s, and not in 18.
 constexpr double kSunkShare = 0.75;
@@ -93,8 +93,8 @@ void PathChoice::plan(Instant now, StreamRoute& stream) {
     return cost_of(paths.present, context_.deadline) - cost_of(paths.other, context_.deadline);
   };
   const Cause cause = is_singled_out(now, stream) ? Cause::escape : Cause::move;
-  const bool may_add_trunk = cause == Cause::escape || stream.on_trunk() ||
-                             context_.governor().shared_lateness() <= kTrunksUntilLateness;
+  const bool may_add_trunk =
+      cause == Cause::escape || stream.on_trunk() || context_.governor().scarcity() <= kTrunksUntilScarcity;
   for (const Move& move : candidates(stream)) {
     if (move.trunk && !may_add_trunk) continue;
     const Comparison paths = compare(now, stream, move);

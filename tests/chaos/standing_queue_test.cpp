@@ -202,7 +202,7 @@ event = [
 
 // Each has a floor of 70 to 80 ms, and so no time for half of its round trip. Its media leave no floor level,
 // and the probe's own load makes it lose as a full buffer does.
-TEST(StandingQueues, DISABLED_AreNotChargedToASlowDownlinkThatWasFoundFree) {
+TEST(StandingQueues, AreNotChargedToASlowDownlinkThatWasFoundFree) {
   const Trial trial = try_scenario(R"(
 duration_s = 25
 warmup_s = 10
@@ -215,6 +215,21 @@ camera = [{ who = { group = "cable", count = 1 } }]
 )");
   expect_nothing_late(trial);
   EXPECT_EQ(trial.figures["served_pairs"], 1);
+}
+
+// The full load raises such a line's delay too, so the next is fitted to it, and must fail.
+TEST(StandingQueues, MakeNothingLateOnASlowDownlink) {
+  expect_nothing_late(try_scenario(R"(
+duration_s = 25
+warmup_s = 6
+network = { regions = ["a"], rtt_ms = [[2]], loss = 0, jitter_ms = 2 }
+group = [
+  { name = "cable", count = 6, up_kbps = 90000, down_kbps = 100000, access_ms = 2, nat = "none" },
+  { name = "slow", count = 10, up_kbps = 1000, down_kbps = [2800, 38000], access_ms = 5, buffer_ms = [60, 400], wall_error_ms = [-3600000, 3600000] },
+]
+camera = [{ who = { group = "cable", count = 1 } }]
+event = [{ at_s = 0, do = "bulk", direction = "down", who = { group = "slow" } }]
+)"));
 }
 
 // Nine cameras take most of each line, and leave about as much as a lighter load would need.

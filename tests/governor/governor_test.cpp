@@ -92,7 +92,7 @@ TEST_F(AGovernor, HoldsNothingBackForAQueueThatOthersDoNotHave) {
   pass(1s, 100ms);
   EXPECT_EQ(governor.lateness(), 1);
   EXPECT_EQ(governor.shared_lateness(), 0);
-  EXPECT_EQ(governor.surcharge_on_spares(), 1);
+  EXPECT_EQ(governor.surcharge_on_spares(1), 1);
   EXPECT_EQ(granted_in(20ms, 100ms, Cause::escape), 22);
 }
 
@@ -143,16 +143,35 @@ TEST_F(AGovernor, HasEveryBudgetBackSoonAfterTheQueueHasGone) {
   pass(10s, 3ms);
   EXPECT_EQ(granted_in(20ms, 3ms, Cause::move), 11);
   EXPECT_FALSE(governor.queue_explains_misses());
-  EXPECT_NEAR(governor.surcharge_on_spares(), 1, 0.01);
+  EXPECT_NEAR(governor.surcharge_on_spares(1), 1, 0.01);
 }
 
 TEST_F(AGovernor, MakesSparesDearerForAShortQueueOnlyAfterALongOne) {
   pass(10s, 3ms);
   pass(5s, 9ms);
-  EXPECT_EQ(governor.surcharge_on_spares(), 1);
+  EXPECT_EQ(governor.surcharge_on_spares(1), 1);
   pass(1s, 100ms);
   pass(12s, 9ms);
-  EXPECT_GT(governor.surcharge_on_spares(), 10);
+  EXPECT_GT(governor.surcharge_on_spares(1), 10);
+}
+
+TEST_F(AGovernor, LetsNoLossWeightBuySparesBackAtAFullBottleneck) {
+  pass(10s, 3ms);
+  EXPECT_EQ(governor.surcharge_on_spares(40), 1);
+  pass(1s, 100ms);
+  EXPECT_DOUBLE_EQ(governor.surcharge_on_spares(40), 40 * governor.surcharge_on_spares(1));
+}
+
+TEST_F(AGovernor, HoldsMovesButNotEscapesWhileABottleneckHasLittleRoom) {
+  pass(10s, 3ms);
+  pass(1s, 100ms);
+  pass(12s, 6500us);
+  ASSERT_EQ(governor.lateness(), 0);
+  EXPECT_EQ(granted_in(20ms, 6500us, Cause::move), 1);
+  EXPECT_EQ(granted_in(20ms, 6500us, Cause::escape), 22);
+  const double between_bursts = governor.surcharge_on_spares(1);
+  pass(20ms, 15ms);
+  EXPECT_GT(governor.surcharge_on_spares(1), 5 * between_bursts);
 }
 
 TEST_F(AGovernor, SaysOnceThatAnOverflowingQueueHasDrained) {

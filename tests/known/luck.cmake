@@ -10,5 +10,3 @@ known_lucky_test(shallow-cut Rates.DISABLED_WithNoCapsEachNode*)
 known_lucky_test(shallow-cut-for-loss Shortage.DISABLED_TheRateAnswersExtraLoss*)
 known_lucky_test(forging-gateway Forgery.DISABLED_AGatewayThatAlters*)
 known_lucky_test(phone-without-guardians Guardians.DISABLED_AreKeptWhileRelaysTurnSlow*)
-known_bug(far-slow-downlink sometimes "(?s)^(?!.*: Failure.*: Failure).*served_pairs"
-  $<TARGET_FILE:test_chaos> --gtest_also_run_disabled_tests --gtest_filter=StandingQueues.DISABLED_AreNotChargedToASlowDownlink*)
