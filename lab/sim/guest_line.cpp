@@ -76,7 +76,7 @@ void GuestLine::take_pong(Instant now, const guest::Pong& pong) {
   const guest::Ways before = std::exchange(ways_, pong.least);
   most_ahead_.ahead += std::max(before.up - ways_.up, 0us);
   least_ahead_.ahead -= std::max(before.down - ways_.down, 0us);
-  const auto [up, down] = pong.least.up + pong.least.down <= now - asked_at ? pong.least : guest::Ways{};
+  const auto [up, down] = 2 * std::max(ways_.up, ways_.down) <= now - asked_at ? ways_ : guest::Ways{};
   const Bound most{pong.now - up - asked_at + kBlur, asked_at}, least{pong.now + down - now - kBlur, now};
   if (!rtt_ || most.ahead < most_ahead_.at(asked_at, 1)) most_ahead_ = most;
   if (!rtt_ || least.ahead > least_ahead_.at(now, -1)) least_ahead_ = least;

@@ -11,15 +11,6 @@ constexpr Duration kChoreGap = 100ms;
 constexpr size_t kTcpExtraBytes = 26;
 // A guest who is this far behind is cut off.
 constexpr size_t kMostUnreadBytes = 4 << 20;
-// The type of a message that either end passes over.
-constexpr uint8_t kPadding = 0xff;
-
-// A page of any version can read this node's from it.
-Bytes padding() {
-  Bytes bytes(webrtc::kMaxFragmentBytes, kPadding);
-  bytes[1] = guest::kVersion;
-  return bytes;
-}
 
 }  // namespace
 
@@ -66,7 +57,7 @@ void GuestPort::take_events(Instant now) {
       sessions_.try_emplace(id, node_, id);
       // The greeting waits behind this, so a path that drops large packets fails now, and not in the call.
       if (webrtc::Sctp* association = endpoint_.association(id))
-        association->send({guest::reliable_channel, padding()});
+        association->send({guest::reliable_channel, guest::encode(guest::Padding{webrtc::kMaxFragmentBytes})});
     } else if (kind == Kind::closed) {
       guests.disconnect(now, id);
       sessions_.erase(id);

@@ -99,7 +99,10 @@ std::vector<std::pair<PeerId, FrameNumber>> Guests::spoken_for(Instant now, Gues
 
 void Guests::send_bundles(Instant now) {
   bundles_due_ = kNever;
-  for (auto& [id, guest] : guests_) send_bundles(now, id, guest);
+  for (auto& [id, guest] : guests_) {
+    send_probe(now, id, guest);
+    send_bundles(now, id, guest);
+  }
 }
 
 void Guests::send_bundles(Instant now, GuestId id, Guest& guest) {

@@ -105,11 +105,13 @@ void Guests::handle_timeout(Instant now) {
     refer_to_nearer(now, id, guest);
   }
   make_room(now);
+  begin_probes(now);
   forget_rested_cameras(now);
   const auto follow = [](Rate& rate, size_t& bytes) {
     rate = rate + (Rate::of(static_cast<double>(std::exchange(bytes, 0)), kTick) - rate) * kBlend;
   };
   for (auto& [id, stream] : streams_) follow(stream.rate, stream.bytes);
+  sent_bytes_ -= std::min(std::exchange(probed_bytes_, 0), sent_bytes_);
   follow(upload_, sent_bytes_);
   if (guests_.empty()) upload_ = {};
   context_.uplink.set_aside(upload_);

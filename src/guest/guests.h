@@ -246,6 +246,10 @@ class Guests {
   void send_bundles(Instant now);
   void send_bundles(Instant now, GuestId id, Guest& guest);
 
+  // probing.cpp
+  void begin_probes(Instant now);
+  void send_probe(Instant now, GuestId id, Guest& guest);
+
   // key_duties.cpp
   void ask_for_key(Instant now, GuestId id, Guest& guest);
   void take_key(Instant now, Guest& guest, const MediaKey& key);
@@ -278,6 +282,7 @@ class Guests {
   size_t guests_cameras_ = 0;  // in the whole meeting
   size_t watches_in_tick_ = 0;
   size_t sent_bytes_ = 0;  // since the last tick
+  size_t probed_bytes_ = 0;  // of those, what will not last and so needs nothing set aside
   Rate upload_;
 };
 

@@ -20,6 +20,12 @@ constexpr Duration kLongestTrusted = 75ms;
 
 }  // namespace
 
+void LastHop::add(Instant now, const LineReport& report, const WallLeads& own) {
+  if (report.least_rtt) add_round_trip(now, *report.least_rtt, own);
+  for (const LineReport::Timing& timing : report.timings) probe_.add(timing);
+  probe_.review(now);
+}
+
 void LastHop::add_round_trip(Instant now, Duration rtt, const WallLeads& own) {
   if (now >= period_ends_) {
     floors_.push_front(rtt_);
@@ -34,6 +40,8 @@ void LastHop::add_round_trip(Instant now, Duration rtt, const WallLeads& own) {
   // What passed for the base held a queue, or this is another path.
   if (rtt + kNear < base_) {
     floors_.clear();
+    probe_ = {};
+    since_ = now;
     is_level_ = was_idle_ = false;
   }
   base_ = std::min(base_, rtt);
@@ -72,9 +80,11 @@ void LastHop::hear_witnesses(const WallLeads& own) {
 }
 
 Ways LastHop::least(Duration doubt) const {
-  if (!(is_level_ || was_idle_) || base_ > kLongestTrusted) return {};
+  // The wall clocks have had their say once a whole period is over.
+  const bool has_idle_downlink = probe_.is_idle() && period_ends_ > since_ + kPeriod;
+  const bool has_idle_uplink = (is_level_ || was_idle_) && base_ <= kLongestTrusted;
   const auto way = [&](Duration witnessed) { return std::max(std::min(base_ / 2, witnessed) - doubt, 0us); };
-  return {way(witnessed_.up), way(witnessed_.down)};
+  return {has_idle_downlink ? way(witnessed_.up) : 0us, has_idle_uplink ? way(witnessed_.down) : 0us};
 }
 
 }  // namespace tidemesh::guest

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "guest/line_probe.h"
 #include "guest/messages.h"
 #include "mesh/peer.h"
 
@@ -12,20 +13,30 @@ namespace tidemesh::guest {
 //
 // As between members, the two ways are taken to be alike only once the line has been seen idle, and only as
 // far as the two wall clocks do not say otherwise. See "What the deadline rests on" in docs/promises.md.
+// What a guest plays rests on its downlink, which is probed. What it sends rests on its uplink, which a host
+// cannot load, so there the round trip must have been short and level.
 class LastHop {
  public:
-  // The least of some round trips. Call it several times a second. `own` is this node's wall clock.
-  void add_round_trip(Instant now, Duration rtt, const WallLeads& own);
+  // Call it several times a second. `own` is this node's wall clock.
+  void add(Instant now, const LineReport& report, const WallLeads& own);
   // A ping has come that left when the guest's wall clock showed this.
   void add_wall_reading(Instant now, Duration reading);
 
   // `doubt` comes off each way.
   Ways least(Duration doubt) const;
 
+  LineProbe& probe() { return probe_; }
+  // The least round trip, and when it was first about that.
+  Duration base() const { return base_; }
+  Instant since() const { return since_; }
+
  private:
+  void add_round_trip(Instant now, Duration rtt, const WallLeads& own);
   bool are_floors_level() const;
   void hear_witnesses(const WallLeads& own);
 
+  LineProbe probe_;
+  Instant since_ = kLongAgo;
   std::deque<Duration> floors_;  // of the latest calm periods in a row, newest first
   Duration base_ = Duration::max();
   bool is_level_ = false;

@@ -203,6 +203,10 @@ Bytes encode(const Notice& notice) {
                           out.u16(static_cast<uint16_t>(std::min(m.loss, 1.0) * UINT16_MAX));
                         },
                         [&](const OwnOrders& m) { out.bytes(m.entries); },
+                        [&](const Padding& m) {
+                          bytes.assign(m.bytes, UINT8_MAX);
+                          bytes.at(1) = kVersion;
+                        },
                         [&](const Ground& m) { write_ground(out, m.entry); }},
              notice);
   return bytes;

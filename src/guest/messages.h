@@ -26,7 +26,7 @@ struct Hello {
 };
 struct Ping {
   uint32_t number = 0;
-  Rate need{};  // as its host last said, so that all nodes price the same seat
+  Rate need{};      // as its host last said, so that all nodes price the same seat
   Duration wall{};  // its wall clock, since 1970; zero if it does not say
 };
 // Asks to be taken in, or, from one who is, to go by another name.
@@ -104,7 +104,7 @@ struct Pong {
   meeting::Stamp stamp = 0;
   // What to add to the round trip in comparing hosts. Nothing: there is no room for this guest.
   std::optional<Duration> price;
-  Rate need{};  // what that seat takes, or zero if unknown
+  Rate need{};   // what that seat takes, or zero if unknown
   Ways least{};  // see last_hop.h
 };
 struct Answer {
@@ -175,8 +175,13 @@ struct HoldSpeech {
   bool held = false;
 };
 
+// The page passes it over, but can read this node's version from it.
+struct Padding {
+  size_t bytes = 2;
+};
+
 using Notice = std::variant<Greeting, Pong, Answer, Media, Target, KeyWanted, Receipt, Company, Proof, Word,
-                            Ground, DrawKey, SourceKey, Refer, LaneTerms, OwnOrders, HoldSpeech>;
+                            Ground, DrawKey, SourceKey, Refer, LaneTerms, OwnOrders, HoldSpeech, Padding>;
 
 Bytes encode(const Request& request);
 Bytes encode(const Notice& notice);

@@ -45,7 +45,7 @@ void Guests::report(Instant now, GuestId id, const LineReport& report) {
   if (found == guests_.end()) return;
   Guest& guest = found->second;
   guest.downlink.add(now, report, context_.deadline);
-  if (report.least_rtt) guest.last_hop.add_round_trip(now, *report.least_rtt, context_.mesh.wall_leads());
+  guest.last_hop.add(now, report, context_.mesh.wall_leads());
   guest.bundler.note_line(guest.downlink.rtt().value_or(0ms), report);
 }
 

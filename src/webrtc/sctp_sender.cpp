@@ -10,6 +10,7 @@ constexpr size_t kMostWaiting = 2048;
 constexpr size_t kMostInFlight = 4096;
 // A browser acknowledges every second packet, and a lone one after 200 ms unless it is asked to hurry.
 constexpr Duration kAskSpacing = 5ms;
+constexpr size_t kMostTimedBytes = 4;
 constexpr int kMostDoublings = 4;
 
 }  // namespace
@@ -74,6 +75,8 @@ void SctpSender::handle_ack(Instant now, Reader body) {
         continue;
       report_.delivered_bytes += fragment.bytes.size();
       if (fragment.sends == 1) rtt = now - fragment.sent_at;
+      if (fragment.sends == 1 && fragment.message->bytes.size() <= kMostTimedBytes)
+        report_.timings.push_back({fragment.sent_at, now - fragment.sent_at});
       if (fragment.sends == 1 || now - fragment.sent_at >= rtt_ / 2)
         acked_turn_ = std::max(acked_turn_, fragment.turn);
     }
@@ -137,7 +140,8 @@ bool SctpSender::write_fragment(Instant now, Tsn tsn, Bytes& packet) {
   Fragment& fragment = at(tsn);
   if (fragment.acked || fragment.message->expires < now) return true;
   if (packet.size() + kDataHeaderBytes + fragment.bytes.size() > kMaxPacketBytes) return false;
-  const bool ask = fragment.sends > 0 || ((fragment.flags & kEnds) && now >= asked_at_ + kAskSpacing);
+  const bool ask = fragment.sends > 0 || fragment.message->bytes.size() <= kMostTimedBytes ||
+                   ((fragment.flags & kEnds) && now >= asked_at_ + kAskSpacing);
   if (ask) asked_at_ = now;
   write_chunk(packet, Chunk::data, fragment.flags | (ask ? kAckAtOnce : 0), [&] {
     write32(packet, tsn);

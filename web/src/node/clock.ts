@@ -44,7 +44,7 @@ export class NodeClock {
     this.least.ahead -= Math.max(this.ways.down - ways.down, 0);
     this.ways = ways;
     // A shorter round trip has taken another path.
-    const { up, down } = ways.up + ways.down <= heard - asked.page ? ways : NO_WAYS;
+    const { up, down } = 2 * Math.max(ways.up, ways.down) <= heard - asked.page ? ways : NO_WAYS;
     const [most, least] = [nodeMs - up - asked.page + BLUR_MS, nodeMs + down - heard - BLUR_MS];
     if (most < this.aheadAtMost(asked)) this.most = { ahead: most, at: asked };
     if (least > this.aheadAtLeast(heard)) this.least = { ahead: least, at: heard };

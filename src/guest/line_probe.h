@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "base/line_report.h"
+#include "base/rate.h"
+
+namespace tidemesh::guest {
+
+// Tells a guest's long path from a queue on its downlink that keeps still, as mesh/load_probe.h does for a
+// member. A standing queue grows in proportion to any load. An idle line delays nothing until it is overrun.
+//
+// Each round times small messages before, under and after a short load. The browser's own acknowledgements
+// answer them, so the page takes no part. The load doubles from round to round, which spares a slow line.
+class LineProbe {
+ public:
+  static constexpr Rate kMostLoad = Rate::from_kbps(5600);
+  static constexpr size_t kPaddingBytes = 1160;
+
+  // When the next round may begin. Never while one runs, or once the line has been shown idle.
+  Instant wanted_at() const { return round_ || is_idle_ ? kNever : rested_at_; }
+  // `most` is the load that the host can spare.
+  void begin(Instant now, Duration rtt, Rate most);
+  bool is_running() const { return round_.has_value(); }
+  int rounds() const { return rounds_; }
+
+  // If a small message is due: how many paddings are to follow it.
+  std::optional<size_t> poll(Instant now);
+  Instant next_wake() const;
+  void add(const LineReport::Timing& timing);
+  // Ends a round whose timings have had time to come. Call it after each report.
+  void review(Instant now);
+
+  bool is_idle() const { return is_idle_; }
+
+ private:
+  enum Phase : uint8_t { kBefore, kLoaded, kAfter, kPhases };
+
+  struct Round {
+    Instant begun_at;
+    Duration rtt{};
+    Instant next_at;
+    size_t paddings = 0;
+    std::array<std::vector<Duration>, kPhases> timings{};
+
+    Instant start_of(int phase) const;
+    Instant end_of(int phase) const;
+  };
+  struct Result {
+    double rise_ms;
+    double drift_ms;  // from before the load to after it
+  };
+
+  void judge(Result result);
+  bool shows_no_queue() const;
+
+  std::optional<Round> round_;
+  Instant rested_at_ = kLongAgo;
+  int rounds_ = 0;
+  Rate most_;
+  Rate load_;
+  std::optional<double> overrun_ms_;  // the rise under twice the present load, if that was plain
+  std::deque<Result> results_;        // the latest under the present load
+  size_t spoilt_rounds_ = 0;
+  bool is_idle_ = false;
+};
+
+}  // namespace tidemesh::guest

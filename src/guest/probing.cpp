@@ -1,0 +1,52 @@
+#include "governor/governor.h"
+#include "guest/guests.h"
+
+// Which guests' downlinks are probed, and when: see line_probe.h.
+namespace tidemesh::guest {
+namespace {
+
+constexpr double kShareOfSpareUpload = 0.5;
+constexpr Rate kLeastWorthSending = Rate::from_kbps(700);
+// A guest closes the lines that it only compares sooner than this, and all of those together would overrun it.
+constexpr Duration kStandbyAfter = 3s;
+constexpr Duration kPaddingLasts = 30ms;
+
+}  // namespace
+
+// Those who are here come first, and then those who are furthest on.
+void Guests::begin_probes(Instant now) {
+  if (context_.proves_deadline || context_.mesh.governor().lateness() > 0) return;
+  Rate spare = (context_.uplink.capacity_with_guests() - context_.uplink.upload()) * kShareOfSpareUpload;
+  const Rate each = std::min(spare, LineProbe::kMostLoad);
+  if (each < kLeastWorthSending) return;
+  std::vector<std::tuple<bool, int, GuestId>> waiting;
+  for (auto& [id, guest] : guests_) {
+    const LineProbe& probe = guest.last_hop.probe();
+    if (probe.is_running()) spare = spare - each;
+    const bool is_standby = guest.greeted && !guest.hosting && now > guest.last_hop.since() + kStandbyAfter;
+    if (now >= probe.wanted_at() && guest.last_hop.base() / 2 < context_.deadline &&
+        (is_standby || admitted(guest) != nullptr))
+      waiting.emplace_back(is_standby, -probe.rounds(), id);
+  }
+  std::ranges::sort(waiting);
+  for (const auto& [is_standby, progress, id] : waiting) {
+    if (spare < each) break;
+    spare = spare - each;
+    LastHop& hop = guests_.at(id).last_hop;
+    hop.probe().begin(now, hop.base(), each);
+    bundles_due_ = now;
+  }
+}
+
+void Guests::send_probe(Instant now, GuestId id, Guest& guest) {
+  LineProbe& probe = guest.last_hop.probe();
+  if (const std::optional<size_t> paddings = probe.poll(now)) {
+    const Instant expires = now + guest.last_hop.base() + kPaddingLasts;
+    outbox_.push_back({id, Padding{}, expires + context_.deadline});
+    outbox_.insert(outbox_.end(), *paddings, {id, Padding{LineProbe::kPaddingBytes}, expires});
+    probed_bytes_ += *paddings * LineProbe::kPaddingBytes;
+  }
+  bundles_due_ = std::min(bundles_due_, probe.next_wake());
+}
+
+}  // namespace tidemesh::guest
