@@ -74,7 +74,8 @@ void LineProbe::review(Instant now) {
   if (!round_ || now < round_->end_of(kAfter) + round_->rtt) return;
   auto timings = std::move(round_->timings);
   round_.reset();
-  rested_at_ = rounds_ < kQuickRounds ? now : now + 1s * (1 << std::min(rounds_ - kQuickRounds, kMostDoublings));
+  rested_at_ =
+      rounds_ < kQuickRounds ? now : now + 1s * (1 << std::min(rounds_ - kQuickRounds, kMostDoublings));
   if (std::ranges::any_of(timings, [](const auto& phase) { return phase.size() < kFewestTimings; })) return;
   const double before = floor_ms(timings[kBefore]), after = floor_ms(timings[kAfter]);
   judge({floor_ms(timings[kLoaded]) - (before + after) / 2, after - before});

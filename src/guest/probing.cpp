@@ -7,7 +7,8 @@ namespace {
 
 constexpr double kShareOfSpareUpload = 0.5;
 constexpr Rate kLeastWorthSending = Rate::from_kbps(700);
-// A guest closes the lines that it only compares sooner than this, and all of those together would overrun it.
+// A guest closes the lines that it only compares sooner than this, and all of those together would overrun
+// it.
 constexpr Duration kStandbyAfter = 3s;
 constexpr Duration kPaddingLasts = 30ms;
 

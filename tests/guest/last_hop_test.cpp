@@ -12,22 +12,46 @@ class AGuestsLastHop : public testing::Test {
   void time_for(Duration time, Duration up, Duration down) {
     for (const Instant end = now_ + time; now_ < end; now_ += 100ms) {
       hop_.add_wall_reading(now_, now_.time_since_epoch() + kWallLead + wall_error_ - up);
-      hop_.add_round_trip(now_, up + down, {kWallLead, std::nullopt});
-      was_trusted_ |= hop_.least(0ms).up > 0ms;
+      hop_.add(now_, {.least_rtt = up + down, .timings = std::exchange(timings_, {})},
+               {kWallLead, std::nullopt});
+      was_trusted_ |= ways() != of(0ms, 0ms);
+      play_probe(up + down);
+    }
+  }
+  // A transfer's queue holds whatever was added within its last round trip. An idle line holds only what it
+  // has had no time for.
+  void play_probe(Duration rtt) {
+    LineProbe& probe = hop_.probe();
+    if (now_ >= probe.wanted_at()) probe.begin(now_, hop_.base(), LineProbe::kMostLoad);
+    const Duration each = line_.time_for(LineProbe::kPaddingBytes);
+    for (Instant at = probe.next_wake(); at < now_ + 100ms; at = probe.next_wake()) {
+      std::erase_if(paddings_, [&](Instant sent_at) { return sent_at + rtt < at; });
+      free_at_ = std::max(free_at_, at);
+      timings_.push_back({at, rtt + (is_downloading_ ? each * std::ssize(paddings_) : free_at_ - at)});
+      const size_t count = probe.poll(at).value_or(0);
+      paddings_.insert(paddings_.end(), count, at);
+      free_at_ += each * count;
     }
   }
   std::pair<Duration, Duration> ways() const { return {hop_.least(1ms).up, hop_.least(1ms).down}; }
   static std::pair<Duration, Duration> of(Duration up, Duration down) { return {up, down}; }
 
   LastHop hop_;
+  Rate line_ = Rate::from_kbps(100'000);
+  bool is_downloading_ = false;
+  std::vector<LineReport::Timing> timings_;
+  std::vector<Instant> paddings_;
+  Instant free_at_;
   bool was_trusted_ = false;
   Instant now_{1000s};
   Duration wall_error_ = 2s;
 };
 
-TEST_F(AGuestsLastHop, IsTakenToBeEvenOnceItHasBeenLevelForEightSeconds) {
-  time_for(7500ms, 20ms, 20ms);
+TEST_F(AGuestsLastHop, IsTakenToBeEvenForPlayingOnceProbedAndForSendingOnceLevelForEightSeconds) {
+  time_for(1500ms, 20ms, 20ms);
   EXPECT_EQ(ways(), of(0ms, 0ms));
+  time_for(6s, 20ms, 20ms);
+  EXPECT_EQ(ways(), of(19ms, 0ms));
   time_for(1s, 20ms, 20ms);
   EXPECT_EQ(ways(), of(19ms, 19ms));
 }
@@ -43,18 +67,40 @@ TEST_F(AGuestsLastHop, DoesNotTakeALaterQueueForDistanceAndBeginsAfreshOnAShorte
 }
 
 TEST_F(AGuestsLastHop, IsNotTrustedBehindATransfersQueue) {
+  is_downloading_ = true;
   for (int second = 0; second < 60; ++second) time_for(1s, 5ms, 30ms + 1ms * (second % 12));
   EXPECT_FALSE(was_trusted_);
 }
 
 TEST_F(AGuestsLastHop, NorOnThePlateauOfAFastOne) {
+  is_downloading_ = true;
   for (int tenth = -90; tenth < 90; ++tenth) time_for(100ms, 5ms, 40ms + 16us * tenth * tenth * tenth / 1000);
   EXPECT_FALSE(was_trusted_);
 }
 
 TEST_F(AGuestsLastHop, NorBehindALongQueueThatKeepsStill) {
+  is_downloading_ = true;
   time_for(60s, 5ms, 85ms);
   EXPECT_EQ(ways(), of(0ms, 0ms));
+}
+
+TEST_F(AGuestsLastHop, NorForPlayingBehindAShortOne) {
+  is_downloading_ = true;
+  for (const double kbps : {3000, 20'000, 150'000}) {
+    hop_ = {};
+    line_ = Rate::from_kbps(kbps);
+    time_for(300s, 5ms, 45ms);
+    EXPECT_EQ(ways().first, 0ms) << kbps;
+  }
+}
+
+TEST_F(AGuestsLastHop, IsTrustedForPlayingOnALongPathEvenIfTheProbeOverrunsIt) {
+  for (const double kbps : {1000, 2000, 4000, 100'000}) {
+    hop_ = {};
+    line_ = Rate::from_kbps(kbps);
+    time_for(6s, 60ms, 60ms);
+    EXPECT_EQ(ways(), of(59ms, 0ms)) << kbps;
+  }
 }
 
 TEST_F(AGuestsLastHop, WallClocksShowThatItIsLopsidedAndAStepDoesNotUndoThat) {
