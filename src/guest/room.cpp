@@ -17,8 +17,13 @@ constexpr int kQueuesInDeadline = 4;
 constexpr int kStrainInDeadlines = 3;
 constexpr double kBackOff = 0.8;
 constexpr double kGrowthPerSecond = 0.08;
+// Once the limit is so far above what the line carried, headers and all, the line is no longer what it was.
+constexpr double kRecoveredAbove = 1.3;
+constexpr double kQuickGrowthPerSecond = 0.5;
 constexpr Rate kAmple = Rate::from_kbps(100'000);
 constexpr Duration kRttMemory = 15s;
+constexpr Duration kLevelWithin = 5ms;
+constexpr Duration kLevelFor = 280ms;
 
 }  // namespace
 
@@ -41,33 +46,52 @@ std::optional<Duration> Downlink::rtt() const {
   return least == Duration::max() ? std::nullopt : std::optional{least};
 }
 
-void Downlink::add(Instant now, const LineReport& report, Duration deadline) {
-  const Instant since = std::exchange(reported_at_, now);
+// A queue that this node causes grows, sways or overflows. A round trip that jumps and then stays is a path.
+void Downlink::follow_path(Instant now, Duration rtt, bool is_lossy) {
   if (now >= forget_at_) {
     least_rtt_before_ = std::exchange(least_rtt_, Duration::max());
     forget_at_ = now + kRttMemory;
   }
-  least_rtt_ = std::min(least_rtt_, report.least_rtt.value_or(least_rtt_));
-  const size_t bytes = report.delivered_bytes + report.lost_bytes;
-  if (since == kLongAgo || bytes == 0) return;
+  least_rtt_ = std::min(least_rtt_, rtt);
+  if (std::chrono::abs(rtt - level_) > kLevelWithin) {
+    stepped_at_ = rtt > level_ + 2 * kLevelWithin ? now : kNever;
+    level_ = rtt;
+  } else if (is_lossy) {
+    stepped_at_ = std::max(stepped_at_, now);
+  } else if (now - kLevelFor >= stepped_at_) {
+    stepped_at_ = kNever;
+    least_rtt_ = least_rtt_before_ = std::min(level_, rtt);
+  }
+}
 
-  const bool queued = report.least_rtt && *report.least_rtt - std::min(least_rtt_, least_rtt_before_) >
-                                              deadline / kQueuesInDeadline;
-  if (!queued && static_cast<double>(report.lost_bytes) <= kHeavyLoss * static_cast<double>(bytes)) {
-    strained_since_ = kNever;
-    if (limit_) limit_ = *limit_ * (1 + kGrowthPerSecond * to_seconds(now - since));
-    if (limit_ > kAmple) limit_.reset();
-    return;
+void Downlink::grow(Duration time) {
+  if (!limit_) return;
+  const double growth = *limit_ > carried_ * kRecoveredAbove ? kQuickGrowthPerSecond : kGrowthPerSecond;
+  limit_ = *limit_ * (1 + growth * to_seconds(time));
+  if (limit_ > kAmple) limit_.reset();
+}
+
+void Downlink::add(Instant now, const LineReport& report, Duration deadline) {
+  const Instant since = std::exchange(reported_at_, now);
+  const auto bytes = static_cast<double>(report.delivered_bytes + report.lost_bytes);
+  const bool is_lossy = static_cast<double>(report.lost_bytes) > kHeavyLoss * bytes;
+  if (report.least_rtt) follow_path(now, *report.least_rtt, is_lossy);
+  // An outage says nothing of what the line carries.
+  if (since == kLongAgo || report.delivered_bytes == 0) return;
+
+  const bool queued = report.least_rtt && *report.least_rtt - *rtt() > deadline / kQueuesInDeadline;
+  if (!queued && !is_lossy) {
+    strain_ = {};
+    return grow(now - since);
   }
   // Among a few pongs, one that is lost or held up would pass for a full line.
   const Rate least = least_.value_or(kSpeechAndControl + kOneCamera);
-  if (strained_since_ == kNever && Rate::of(static_cast<double>(bytes), now - since) < least * 0.5) return;
-  if (strained_since_ == kNever) strained_since_ = since, strained_bytes_ = 0;
-  strained_bytes_ += report.delivered_bytes;
-  if (now - strained_since_ < deadline * kStrainInDeadlines) return;
-  const Rate carried =
-      Rate::of(static_cast<double>(strained_bytes_), now - std::exchange(strained_since_, kNever));
-  limit_ = std::max(carried * kBackOff, least);
+  if (strain_.bytes == 0 && Rate::of(bytes, now - since) < least * 0.5) return;
+  strain_ = {strain_.time + (now - since), strain_.bytes + report.delivered_bytes};
+  if (strain_.time < deadline * kStrainInDeadlines) return;
+  carried_ = Rate::of(static_cast<double>(strain_.bytes), strain_.time);
+  limit_ = std::max(carried_ * kBackOff, least);
+  strain_ = {};
 }
 
 }  // namespace tidemesh::guest

@@ -40,11 +40,21 @@ class Downlink {
   std::optional<Duration> rtt() const;
 
  private:
+  struct Strain {
+    Duration time{};
+    size_t bytes = 0;  // delivered
+  };
+
+  void follow_path(Instant now, Duration rtt, bool is_lossy);
+  void grow(Duration time);
+
   std::optional<Rate> limit_;
   std::optional<Rate> least_;
   Instant reported_at_ = kLongAgo;
-  Instant strained_since_ = kNever;
-  size_t strained_bytes_ = 0;
+  Strain strain_;
+  Rate carried_;                 // in the last strain that lowered the limit
+  Duration level_{};             // near which the round trip has been lately
+  Instant stepped_at_ = kNever;  // up to that
   // The least round trip lately and before that, so that a longer path is believed in the end.
   Duration least_rtt_ = Duration::max();
   Duration least_rtt_before_ = Duration::max();

@@ -44,7 +44,8 @@ void Guests::report(Instant now, GuestId id, const LineReport& report) {
   const auto found = guests_.find(id);
   if (found == guests_.end()) return;
   Guest& guest = found->second;
-  guest.downlink.add(now, report, context_.deadline);
+  // A standby's line carries only probes, which would pass for all that it can.
+  guest.downlink.add(now, guest.taken.empty() ? LineReport{report.least_rtt} : report, context_.deadline);
   guest.last_hop.add(now, report, context_.mesh.wall_leads());
   guest.bundler.note_line(guest.downlink.rtt().value_or(0ms), report);
 }

@@ -47,21 +47,53 @@ TEST(Downlink, IsNotJudgedByAFewPongs) {
   EXPECT_FALSE(downlink.limit());
 }
 
-TEST(Downlink, HeedsAQueueButNotRandomLoss) {
-  Downlink downlink;
-  Instant now{1000s};
-  const auto carry = [&](Duration time, Duration rtt) {
-    for (const Instant end = now + time; now < end;)
-      downlink.add(now += 100ms, {rtt, 50'000, 2500}, kDeadline);
-  };
+class AGuestsDownlink : public testing::Test {
+ protected:
+  // 4 Mbit/s, with 5% loss.
+  void carry(Duration time, Duration rtt, Duration growth = 0ms) {
+    for (const Instant end = now_ + time; now_ < end; rtt += growth) add({rtt, 50'000, 2500});
+  }
+  void add(const LineReport& report) { downlink_.add(now_ += 100ms, report, kDeadline); }
+  const Downlink& downlink() const { return downlink_; }
+  double limit_kbps() const { return downlink_.within_limit(Rate::from_kbps(1e6)).kbps(); }
+
+ private:
+  Downlink downlink_;
+  Instant now_{1000s};
+};
+
+TEST_F(AGuestsDownlink, HeedsAQueueButNotRandomLoss) {
   carry(5s, 30ms);
   carry(200ms, 130ms);
   carry(5s, 30ms);
-  EXPECT_FALSE(downlink.limit());
+  EXPECT_FALSE(downlink().limit());
+  carry(1s, 40ms, 10ms);
+  EXPECT_LT(limit_kbps(), 4000);
+  carry(2s, 30ms);
+  EXPECT_LT(limit_kbps(), 4000);
+  carry(8s, 30ms);
+  EXPECT_GT(limit_kbps(), 20'000);
+}
+
+TEST_F(AGuestsDownlink, HeedsAQueueThatHasFilledItsBuffer) {
+  carry(5s, 30ms);
+  for (int i = 0; i < 5; ++i) add({130ms, 50'000, 20'000});
+  EXPECT_LT(limit_kbps(), 4000);
+}
+
+TEST_F(AGuestsDownlink, TakesALongerPathForNoQueue) {
+  carry(5s, 30ms);
   carry(1s, 130ms);
-  EXPECT_LT(downlink.limit().value(), Rate::from_kbps(4000));
-  carry(10s, 30ms);
-  EXPECT_GT(downlink.limit().value(), Rate::from_kbps(4000));
+  EXPECT_FALSE(downlink().limit());
+  EXPECT_EQ(downlink().rtt(), 130ms);
+}
+
+TEST_F(AGuestsDownlink, IsNotJudgedByAnOutage) {
+  carry(5s, 30ms);
+  add({30ms, 10'000, 5000});
+  for (int i = 0; i < 5; ++i) add({});
+  add({30ms, 10'000, 40'000});
+  EXPECT_FALSE(downlink().limit());
 }
 
 }  // namespace
