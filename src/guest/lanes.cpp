@@ -6,8 +6,9 @@
 namespace tidemesh::guest {
 namespace {
 
-// Their least windows together hold a key frame of 400 kbit/s: see journal/guest-camera-lanes.md.
-constexpr uint8_t kLanes = 3;
+// The least windows of three hold a key frame of 400 kbit/s, which leaves one for speech and thumbnails. See
+// journal/guest-camera-lanes.md.
+constexpr uint8_t kLanes = 4;
 // A guest is told of the loss again once that has changed by this share, and this much.
 constexpr double kLossStep = 0.3;
 constexpr double kLeastLossStep = 0.001;

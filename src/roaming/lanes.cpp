@@ -1,5 +1,9 @@
 #include "roaming/lanes.h"
 
+#include <algorithm>
+
+#include "base/rate.h"
+
 namespace tidemesh::roaming {
 namespace {
 
@@ -10,6 +14,10 @@ constexpr Duration kDeadAfter = 2500ms;
 constexpr int kMostDoublings = 4;
 // The path is then down, and frames would fill the main line's window, which its pings need to restart it.
 constexpr Duration kMainLineDownAfter = 150ms;
+// A larger message could close every window, and speech would wait a round trip. So it leaves one lane alone.
+constexpr size_t kLargeBytes = 8000;
+// What the least window carries over 40 ms.
+constexpr Rate kLeastRate = Rate::from_kbps(950);
 
 }  // namespace
 
@@ -38,18 +46,27 @@ std::vector<Command> Lanes::tick(Instant now, Terms terms, std::span<const Insta
 
 std::vector<Lanes::Symbol> Lanes::cut(Instant now, ByteView message, Duration silence) {
   std::vector<Symbol> symbols;
-  for (Bytes& bytes : sender_.cut(message, terms_.loss))
-    symbols.push_back({next_lane(now, silence), std::move(bytes)});
+  const std::vector<DoorId> lanes = lanes_for(now, message.size(), silence);
+  for (Bytes& bytes : sender_.cut(message, terms_.loss)) {
+    // Never two in a row by one lane, or a symbol could share a packet with its repair.
+    const DoorId id = lanes.empty() ? kMainLine : lanes[symbols.size() % lanes.size()];
+    if (id != kMainLine)
+      lanes_[id].free_at =
+          std::max(lanes_[id].free_at, now) + kLeastRate.time_for(static_cast<double>(bytes.size()));
+    symbols.push_back({id, std::move(bytes)});
+  }
   return symbols;
 }
 
-DoorId Lanes::next_lane(Instant now, Duration silence) {
+std::vector<DoorId> Lanes::lanes_for(Instant now, size_t bytes, Duration silence) const {
   const Duration patience = silence > kMainLineDownAfter ? kDeadAfter : kStalledAfter;
-  for (size_t tried = 0; tried < kMost; ++tried) {
-    turn_ = (turn_ + 1) % kMost;
-    if (now < lanes_[turn_].answered_at + patience) return turn_;
+  std::vector<DoorId> ids;
+  for (DoorId id = 0; id < kMost; ++id) {
+    if (now < lanes_[id].answered_at + patience) ids.push_back(id);
   }
-  return kMainLine;
+  std::ranges::sort(ids, {}, [&](DoorId id) { return std::pair{lanes_[id].free_at, id}; });
+  if (bytes > kLargeBytes && ids.size() == kMost) ids.pop_back();
+  return ids;
 }
 
 }  // namespace tidemesh::roaming

@@ -36,16 +36,17 @@ class Lanes {
     bool is_dialled = false;
     Instant dialled_at = kLongAgo;
     Instant answered_at = kLongAgo;
-    int failures = 0;  // in a row
+    int failures = 0;            // in a row
+    Instant free_at = kLongAgo;  // of what it has been given, at a guess
   };
 
-  DoorId next_lane(Instant now, Duration silence);
+  // The least busy first.
+  std::vector<DoorId> lanes_for(Instant now, size_t bytes, Duration silence) const;
 
   Terms terms_;
   std::array<Lane, kMost> lanes_;
   stripe::Sender sender_;
   Instant pinged_at_ = kLongAgo;
-  DoorId turn_ = 0;
 };
 
 }  // namespace tidemesh::roaming

@@ -24,9 +24,10 @@ class AGuestsLanes : public testing::Test {
     return dials;
   }
 
-  std::set<DoorId> used_for_a_key_frame() {
+  std::set<DoorId> used_for_a_key_frame() { return used_for(10'000); }
+  std::set<DoorId> used_for(size_t bytes) {
     std::set<DoorId> used;
-    for (const Lanes::Symbol& symbol : lanes_.cut(now_, Bytes(10'000), 0ms)) used.insert(symbol.lane);
+    for (const Lanes::Symbol& symbol : lanes_.cut(now_, Bytes(bytes), 0ms)) used.insert(symbol.lane);
     return used;
   }
 
@@ -46,6 +47,12 @@ TEST_F(AGuestsLanes, CarryFramesOnlyWhileTheyAnswer) {
   EXPECT_THAT(used_for_a_key_frame(), ElementsAre(0, 2));
   pass(100ms, 0, {0, 2});
   EXPECT_THAT(used_for_a_key_frame(), ElementsAre(Lanes::kMainLine));
+}
+
+TEST_F(AGuestsLanes, KeepOneFreeOfAKeyFrameAndSpeechApartFromItsRepair) {
+  pass(1s, 4, {0, 1, 2, 3});
+  EXPECT_THAT(used_for_a_key_frame(), ElementsAre(0, 1, 2));
+  EXPECT_THAT(used_for(100), ElementsAre(testing::_, 3));
 }
 
 TEST_F(AGuestsLanes, ThatNeverOpenAreDialledEverMoreRarely) { EXPECT_LT(pass(600s, 3, {}), 60u); }
