@@ -101,6 +101,8 @@ void Choice::review(Instant now, Line& line) {
   if (line.answers() ? !line.is_alive() && now - line.answered_at > kDeadAfter
                      : age > kDeadAfter * (line.stage == Stage::greeted ? 2 : 1))
     close(line);
+  // A node that leaves has no room, and then falls silent. It may soon be back at the same door.
+  if (line.answers() && !line.is_alive() && !line.has_room() && &line != host_) close(line);
   Known& known = door_of(line);
   known.cost = line.is_alive() ? line.cost() : kNoRoom;
   if (!line.answers()) return;
