@@ -105,6 +105,9 @@ class Guests {
   // The upload that guests could have here.
   Rate usable_room() const;
   bool is_here(GuestId id) const { return guests_.contains(id) && guests_.at(id).is_here(); }
+  bool is_sent_pictures(GuestId id) const {
+    return is_here(id) && std::ranges::any_of(guests_.at(id).fitting, is_picture);
+  }
   // Its page is of another version. It is never taken in, but is led as far as the lobby, which says why.
   bool is_outdated(GuestId id) const { return guests_.contains(id) && guests_.at(id).is_outdated; }
   // It carries frames for a guest who is here.
@@ -281,7 +284,7 @@ class Guests {
   bool stale_ = false;
   size_t guests_cameras_ = 0;  // in the whole meeting
   size_t watches_in_tick_ = 0;
-  size_t sent_bytes_ = 0;  // since the last tick
+  size_t sent_bytes_ = 0;    // since the last tick
   size_t probed_bytes_ = 0;  // of those, what will not last and so needs nothing set aside
   Rate upload_;
 };

@@ -96,9 +96,9 @@ void GuestSession::tell_overview(Instant now, const PeerId& guest, Bytes& out) {
 }
 
 void GuestSession::send_news(Instant now, webrtc::Sctp& association) {
-  const bool is_first = members_.empty();
+  const bool is_first = members_.empty() && !node_.guests().is_sent_pictures(id_);
   if (unsent_.empty() && association.reliable_bytes() < kBehindBytes) unsent_ = poll(now);
-  // A newcomer has no frames yet that could be held up.
+  // A newcomer has no frames yet that could be held up. Those who have lost a host have, and come in a crowd.
   const size_t due = is_first ? unsent_.size() : std::min(unsent_.size(), kMostBytesAtOnce);
   // In pieces, between which frames can go.
   for (ByteView rest = ByteView{unsent_}.first(due); !rest.empty();) {
