@@ -6,7 +6,6 @@ namespace {
 // As in the daemon.
 constexpr Duration kChoreGap = 100ms;
 constexpr Duration kSilence = 5s;
-constexpr size_t kTcpExtraBytes = 26;
 
 }  // namespace
 
@@ -89,14 +88,16 @@ void GuestDoor::tend(Instant now) {
 }
 
 bool GuestDoor::poll_transmit(Instant now, Datagram& out) {
-  return poll_datagram(now, out) || streams_.poll_segment(now, out);
+  return streams_.poll_segment(now, out) || poll_datagram(now, out) || streams_.poll_segment(now, out);
 }
 
 // As in the daemon, what goes by TCP is counted when the system takes it, and not when it is sent.
 bool GuestDoor::poll_datagram(Instant now, Datagram& out) {
+  if (const size_t bytes = streams_.take_uncounted_bytes()) guests_.count_sent(now, bytes, false);
   while (!connections_.empty() && guests_.has_turn(now) && poll_packet(now, out)) {
     TcpStream* stream = streams_.find(out.to);
-    guests_.count_sent(now, out.packet_bytes() + (stream ? kTcpExtraBytes : 0), next_packet_at() <= now);
+    guests_.count_sent(now, out.packet_bytes() + (stream ? webrtc::kTcpExtraBytes : 0),
+                       next_packet_at() <= now);
     if (!stream) return true;
     stream->send(out.view());
   }

@@ -6,8 +6,8 @@ namespace tidemesh::lab {
 namespace {
 
 constexpr Duration kRepeatSynAfter = 1s;
-// The system's buffer and the daemon's own: see daemon/guest_tcp.cpp.
-constexpr size_t kBufferBytes = (64 + 16) << 10;
+// See daemon/guest_tcp.cpp.
+constexpr size_t kBufferBytes = 64 << 10;
 // RFC 9438, 4.3 and 4.6. A real segment has 1,448 bytes.
 constexpr double kKeptAfterLoss = 0.7;
 constexpr double kGainEachRttBytes = 0.53 * 1448;
@@ -17,10 +17,13 @@ uint32_t checksum_of(ByteView bytes) { return XXH32(bytes.data(), bytes.size(), 
 
 }  // namespace
 
-bool TcpStream::has_room() const { return unsent_.size() + carrier_.reliable_bytes() < kBufferBytes; }
+bool TcpStream::has_room() const {
+  return unsent_.size() < webrtc::kMostUnsentTcpBytes && carrier_.reliable_bytes() < kBufferBytes;
+}
 
 void TcpStream::send(ByteView packet) {
-  if (!has_room()) return;
+  if (unsent_.size() > kBufferBytes) return;
+  cost_.hand_over(packet.size());
   unsent_.insert(unsent_.end(),
                  {static_cast<uint8_t>(packet.size() >> 8), static_cast<uint8_t>(packet.size())});
   unsent_.insert(unsent_.end(), packet.begin(), packet.end());
@@ -88,6 +91,7 @@ bool TcpStream::poll_segment(Instant now, Datagram& out) {
   Writer{segment}.u32(checksum_of(packet));
   Writer{segment}.bytes(packet);
   out.size = segment.size();
+  wire_bytes_ += out.packet_bytes();
   std::ranges::copy(segment, out.bytes.begin());
   return true;
 }
@@ -126,6 +130,12 @@ Instant TcpStreams::next_wake() const {
   Instant at = kNever;
   for (const auto& [far, stream] : streams_) at = std::min(at, stream.next_wake());
   return at;
+}
+
+size_t TcpStreams::take_uncounted_bytes() {
+  size_t bytes = 0;
+  for (auto& [far, stream] : streams_) bytes += stream.take_uncounted_bytes();
+  return bytes;
 }
 
 void TcpStreams::close_those_silent_since(Instant then) {

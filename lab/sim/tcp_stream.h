@@ -2,6 +2,7 @@
 
 #include "base/datagram.h"
 #include "webrtc/sctp.h"
+#include "webrtc/tcp_cost.h"
 
 namespace tidemesh::lab {
 
@@ -17,7 +18,7 @@ class TcpStream {
   explicit TcpStream(Role role) : connect_at_(role == Role::dials ? kLongAgo : kNever) {}
 
   bool has_room() const;
-  // Without room, it is dropped.
+  // It is dropped if the buffer is full.
   void send(ByteView packet);
   std::optional<Bytes> poll_packet();
 
@@ -26,6 +27,7 @@ class TcpStream {
   bool poll_segment(Instant now, Datagram& out);
   Instant next_wake() const;
   Instant heard_at() const { return heard_at_; }
+  size_t take_uncounted_bytes() { return cost_.take_uncounted(wire_bytes_ + unsent_.size()); }
 
  private:
   bool may_send() const;
@@ -38,6 +40,8 @@ class TcpStream {
   std::deque<uint8_t> unsent_;
   Bytes unread_;
   double window_bytes_ = 10 * webrtc::kMaxFragmentBytes;
+  webrtc::TcpCost cost_;
+  uint64_t wire_bytes_ = 0;
   size_t sent_bytes_ = 0;
   size_t acked_bytes_ = 0;
   size_t recovered_at_ = 0;  // in bytes; zero until the first loss
@@ -58,6 +62,7 @@ class TcpStreams {
   std::vector<Bytes> handle_segment(Instant now, const Address& from, ByteView segment);
   bool poll_segment(Instant now, Datagram& out);
   Instant next_wake() const;
+  size_t take_uncounted_bytes();
   void close_those_silent_since(Instant then);
 
  private:

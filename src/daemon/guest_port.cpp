@@ -2,13 +2,12 @@
 
 #include "daemon/state_folder.h"
 #include "platform/clock.h"
+#include "webrtc/tcp_cost.h"
 
 namespace tidemesh {
 namespace {
 
 constexpr Duration kChoreGap = 100ms;
-// TCP's header with its options, and a packet's length, beyond UDP's header.
-constexpr size_t kTcpExtraBytes = 26;
 // A guest who is this far behind is cut off.
 constexpr size_t kMostUnreadBytes = 4 << 20;
 
@@ -57,7 +56,8 @@ void GuestPort::take_events(Instant now) {
       sessions_.try_emplace(id, node_, id);
       // The greeting waits behind this, so a path that drops large packets fails now, and not in the call.
       if (webrtc::Sctp* association = endpoint_.association(id))
-        association->send({guest::reliable_channel, guest::encode(guest::Padding{webrtc::kMaxFragmentBytes})});
+        association->send(
+            {guest::reliable_channel, guest::encode(guest::Padding{webrtc::kMaxFragmentBytes})});
     } else if (kind == Kind::closed) {
       guests.disconnect(now, id);
       sessions_.erase(id);
@@ -95,12 +95,13 @@ void GuestPort::do_chores(Instant now) {
 }
 
 bool GuestPort::poll_transmit(Instant now, Datagram& out) {
+  if (const size_t bytes = tcp_.take_uncounted_bytes()) node_.guests().count_sent(now, bytes, false);
   while (!endpoint_.is_idle() && node_.guests().has_turn(now)) {
     const std::optional<webrtc::Endpoint::Packet> packet = endpoint_.poll_packet(now, can_take_);
     if (!packet) break;
     out.to = packet->to.address;
     out.size = packet->bytes.size();
-    node_.guests().count_sent(now, out.packet_bytes() + (packet->to.tcp ? kTcpExtraBytes : 0),
+    node_.guests().count_sent(now, out.packet_bytes() + (packet->to.tcp ? webrtc::kTcpExtraBytes : 0),
                               endpoint_.next_packet_at(can_take_) <= now);
     if (!packet->to.tcp) {
       std::ranges::copy(packet->bytes, out.bytes.begin());

@@ -8,6 +8,8 @@
 #include "daemon/crowding.h"
 #include "platform/accept_loop.h"
 #include "platform/clock.h"
+#include "platform/tcp_progress.h"
+#include "webrtc/tcp_cost.h"
 
 namespace tidemesh {
 namespace {
@@ -40,6 +42,8 @@ struct GuestTcp::Stream {
   Bytes input = Bytes(2);
   Bytes waiting;
   Bytes writing;
+  webrtc::TcpCost cost;
+  bool is_held_back = false;  // by its congestion window
 
   void close() {
     ErrorCode ignored;
@@ -107,15 +111,22 @@ void GuestTcp::read(const std::shared_ptr<Stream>& stream) {
     asio::async_read(stream->socket, asio::buffer(stream->input, length),
                      [this, stream](ErrorCode failure, size_t size) {
                        if (!stream->goes_on_after(failure)) return;
+                       measure(*stream);
                        owner_.on_packet(stream->address, ByteView{stream->input}.first(size));
                        owner_.is_known(stream->address) ? read(stream) : stream->close();
                      });
   });
 }
 
+void GuestTcp::measure(Stream& stream) {
+  const auto [sent, unsent] = tcp_progress(static_cast<int>(stream.socket.native_handle()));
+  uncounted_bytes_ += stream.cost.take_uncounted(sent + unsent);
+  stream.is_held_back = unsent >= webrtc::kMostUnsentTcpBytes;
+}
+
 bool GuestTcp::has_room(const Address& to) const {
   const auto found = streams_.find(to);
-  return found != streams_.end() && found->second->socket.is_open() &&
+  return found != streams_.end() && found->second->socket.is_open() && !found->second->is_held_back &&
          found->second->waiting.size() < kMostWaitingBytes;
 }
 
@@ -125,6 +136,7 @@ void GuestTcp::send(const Address& to, ByteView packet) {
   stream->waiting.push_back(static_cast<uint8_t>(packet.size() >> 8));
   stream->waiting.push_back(static_cast<uint8_t>(packet.size()));
   Writer{stream->waiting}.bytes(packet);
+  stream->cost.hand_over(packet.size());
   write(stream);
 }
 
@@ -134,6 +146,7 @@ void GuestTcp::write(const std::shared_ptr<Stream>& stream) {
   asio::async_write(stream->socket, asio::buffer(stream->writing), [this, stream](ErrorCode error, size_t) {
     if (!stream->goes_on_after(error)) return;
     stream->writing.clear();
+    measure(*stream);
     if (stream->waiting.size() >= kMostWaitingBytes) owner_.on_room();
     write(stream);
   });
@@ -142,6 +155,7 @@ void GuestTcp::write(const std::shared_ptr<Stream>& stream) {
 void GuestTcp::sweep(Instant now) {
   std::erase_if(streams_, [&](const auto& each) {
     Stream& stream = *each.second;
+    if (stream.is_held_back) measure(stream);
     if (!owner_.is_known(stream.address) && now - stream.opened_at > kStrangersPatience) stream.close();
     return !stream.socket.is_open();
   });

@@ -3,6 +3,7 @@
 #include "platform/listeners.h"
 
 #include <map>
+#include <utility>
 
 #include "base/address.h"
 #include "base/bytes.h"
@@ -26,6 +27,8 @@ class GuestTcp {
   // While a stream has none, its packets should wait where they can still be dropped for lateness.
   bool has_room(const Address& to) const;
   void send(const Address& to, ByteView packet);
+  // What the system has sent of its own accord since the last call: see webrtc/tcp_cost.h.
+  size_t take_uncounted_bytes() { return std::exchange(uncounted_bytes_, 0); }
   // Closes the streams of strangers and of those who have gone.
   void sweep(Instant now);
 
@@ -35,11 +38,13 @@ class GuestTcp {
   bool close_a_stranger();
   void read(const std::shared_ptr<Stream>& stream);
   void write(const std::shared_ptr<Stream>& stream);
+  void measure(Stream& stream);
 
   Owner owner_;
   asio::ip::tcp::acceptor acceptor_;
   asio::steady_timer pause_;
   std::map<Address, std::shared_ptr<Stream>> streams_;
+  size_t uncounted_bytes_ = 0;
 };
 
 }  // namespace tidemesh
