@@ -108,8 +108,9 @@ class Choice {
 
   uint32_t most_reached_ = 0;
   bool host_is_cut_off_ = false;
-  int tries_left_ = 0;  // of the search that that began
-  int dialled_ = 0;     // since it last lost a host
+  int tries_left_ = 0;      // of the search that that began
+  int dialled_ = 0;         // since it last lost a host
+  int standbys_tried_ = 0;  // since it took this host
   size_t visited_in_round_ = 0;
 };
 

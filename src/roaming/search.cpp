@@ -20,6 +20,9 @@ constexpr size_t kRefreshRounds = 300;
 // new door for each further millisecond, and again and again those that were nearer, but full or dear.
 constexpr Duration kFar = 60ms;
 constexpr Duration kRttForEachTry = 1ms;
+// Beyond the host's round trip, with a usual price of 20 ms.
+constexpr Duration kStandbyWithin = 35ms;
+constexpr int kTriesForANearStandby = 6;
 // A guest goes back to a door of the link this often, and less often in proportion beyond so many members.
 constexpr size_t kVisitRounds = 200;
 constexpr size_t kMembersForVisits = 250;
@@ -43,8 +46,14 @@ void Choice::dial_more(Instant now) {
   };
   // All its viewers would wait while a guest who sends looked for a third node.
   const int standbys_wanted = situation_.is_sending && std::ranges::any_of(doors_.all(), is_spare) ? 2 : 1;
+  // Far cameras would come too late by a far one, and the link's doors would be everybody's standbys.
+  const auto is_near = [&](const Line* line) {
+    return stands_by(line) && line->least_rtt + *line->price < host_->least_rtt + kStandbyWithin;
+  };
   const bool has_standby =
-      host_ && tries_left_ == 0 && std::ranges::count_if(answering, stands_by) >= standbys_wanted &&
+      host_ && tries_left_ == 0 &&
+      (standbys_tried_ >= kTriesForANearStandby || std::ranges::any_of(answering, is_near)) &&
+      std::ranges::count_if(answering, stands_by) >= standbys_wanted &&
       (std::ranges::any_of(answering, is_apart) || std::ranges::none_of(doors_.all(), may_be_apart));
   if (rounds_ % (has_standby ? kRefreshRounds : kDoorsRounds) == 0) {
     for (const Line& line : lines_) {
@@ -65,6 +74,7 @@ void Choice::dial_more(Instant now) {
   if (!has_place() || (!hurry && rounds_ % (has_standby ? kDoorsRounds : kSlowRounds) != 0)) return;
   for (Known* door : doors_to_dial(now, has_standby, is_far)) {
     ++dialled_;
+    ++standbys_tried_;
     tries_left_ = std::max(tries_left_ - 1, 0);
     dial(now, *door);
     if (!hurry || !has_place()) break;

@@ -27,5 +27,25 @@ TEST(AGuestsSearch, NeverDialsADoorThatItHasToldItsCallerToForget) {
   EXPECT_GT(dialled.size(), 12);
 }
 
+TEST(AGuestsSearch, GoesOnUntilItsStandbyIsNearToo) {
+  Choice choice{150ms, 1};
+  const std::array<Duration, 3> rtts{20ms, 110ms, 25ms};
+  for (const DoorId id : {0, 1}) choice.add_links_door({id, id, id});
+
+  std::set<DoorId> open;
+  for (Instant now{}; now < Instant{8s}; now += Choice::kTick) {
+    if (now == Instant{4s}) choice.learn(0, std::array{Door{2, 2, 2}});
+    std::vector<Reading> readings;
+    readings.reserve(open.size());
+    for (const DoorId id : open)
+      readings.push_back({id, Reading::Stage::answers, now, now, id, id, rtts[id], 15ms, 3});
+    for (const auto [kind, id] : choice.tick(now, readings, {})) {
+      if (kind == Command::Kind::dial) open.insert(id);
+      if (kind == Command::Kind::close) open.erase(id);
+    }
+  }
+  EXPECT_EQ(open, (std::set<DoorId>{0, 2}));
+}
+
 }  // namespace
 }  // namespace tidemesh::roaming
