@@ -6,8 +6,8 @@ namespace tidemesh::lab {
 namespace {
 
 constexpr Duration kRepeatSynAfter = 1s;
-// See daemon/guest_tcp.cpp.
-constexpr size_t kBufferBytes = 64 << 10;
+// The system's buffer and the daemon's own: see daemon/guest_tcp.cpp.
+constexpr size_t kBufferBytes = (64 + 16) << 10;
 // RFC 9438, 4.3 and 4.6. A real segment has 1,448 bytes.
 constexpr double kKeptAfterLoss = 0.7;
 constexpr double kGainEachRttBytes = 0.53 * 1448;
@@ -17,12 +17,10 @@ uint32_t checksum_of(ByteView bytes) { return XXH32(bytes.data(), bytes.size(), 
 
 }  // namespace
 
-bool TcpStream::has_room() const {
-  return unsent_.size() < webrtc::kMostUnsentTcpBytes && carrier_.reliable_bytes() < kBufferBytes;
-}
+bool TcpStream::has_room() const { return unsent_.size() + carrier_.reliable_bytes() < kBufferBytes; }
 
 void TcpStream::send(ByteView packet) {
-  if (unsent_.size() > kBufferBytes) return;
+  if (!has_room()) return;
   cost_.hand_over(packet.size());
   unsent_.insert(unsent_.end(),
                  {static_cast<uint8_t>(packet.size() >> 8), static_cast<uint8_t>(packet.size())});
@@ -106,7 +104,7 @@ TcpStream* TcpStreams::find(const Address& far) {
 }
 
 bool TcpStreams::has_room(const Address& far) const {
-  return !streams_.contains(far) || streams_.at(far).has_room();
+  return !streams_.contains(far) || (streams_.at(far).has_room() && !streams_.at(far).is_held_back());
 }
 
 std::vector<Bytes> TcpStreams::handle_segment(Instant now, const Address& from, ByteView segment) {

@@ -18,7 +18,8 @@ class TcpStream {
   explicit TcpStream(Role role) : connect_at_(role == Role::dials ? kLongAgo : kNever) {}
 
   bool has_room() const;
-  // It is dropped if the buffer is full.
+  bool is_held_back() const { return unsent_.size() >= webrtc::kMostUnsentTcpBytes; }
+  // Without room, it is dropped.
   void send(ByteView packet);
   std::optional<Bytes> poll_packet();
 
