@@ -9,6 +9,10 @@ namespace {
 constexpr Rate kMostForOthers = Rate::from_kbps(256);
 // A queue of 15 ms is 1.5% more than the line carries in a second.
 constexpr Duration kQueueThatStopsRepair = 15ms;
+// About five seconds, and so two key frames.
+constexpr size_t kBytesThatShowRoom = 250'000;
+// A frame that is lost here is lost to every viewer. At 2% loss this makes that ten times rarer.
+constexpr double kLossWithRoom = 1.75;
 
 }  // namespace
 
@@ -42,10 +46,15 @@ std::optional<PlainFrame> Intake::open(Instant now, const Seed& secret, const me
   return frame;
 }
 
+double Intake::loss_to_repair() const {
+  return is_queued_ ? 0 : symbols.loss() * (calm_bytes_ > kBytesThatShowRoom ? kLossWithRoom : 1);
+}
+
 std::optional<Rate> Intake::limit(Instant now, Duration deadline) {
   if (video_.least_rtt && uplink_.rtt())
     is_queued_ = *video_.least_rtt - *uplink_.rtt() >
                  (is_queued_ ? kQueueThatStopsRepair * 2 / 3 : kQueueThatStopsRepair);
+  calm_bytes_ = is_queued_ ? 0 : calm_bytes_ + video_.delivered_bytes;
   uplink_.add(now, std::exchange(video_, {}), deadline);
   return uplink_.limit();
 }

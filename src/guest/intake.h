@@ -26,8 +26,9 @@ class Intake {
   // The most video that the guest's own uplink carries beside all else. Call several times a second.
   std::optional<Rate> limit(Instant now, Duration deadline);
 
-  // The loss that the guest should send repair for: none while that would queue on its uplink.
-  double loss_to_repair() const { return is_queued_ ? 0 : symbols.loss(); }
+  // The loss that the guest should send repair for: none while that would queue on its uplink, and more than
+  // it has if not even its key frames do.
+  double loss_to_repair() const;
 
   std::optional<RateRange> camera;  // as its user has them
   Rate thumbnail;
@@ -46,6 +47,7 @@ class Intake {
   std::map<Track, Incoming> tracks_;
   LineReport video_;  // with the frames' ages for round trips
   bool is_queued_ = false;
+  size_t calm_bytes_ = 0;  // of video, since it last queued
   Downlink uplink_{Rate::from_kbps(50)};
 };
 
