@@ -7,6 +7,7 @@
 #include "client/client.h"
 #include "daemon/answer.h"
 #include "daemon/meeting_wording.h"
+#include "daemon/overview_commands.h"
 #include "daemon/overview_wording.h"
 #include "daemon/saved_history.h"
 #include "daemon/state_folder.h"
@@ -338,7 +339,8 @@ class ActionCommand {
   CLI::App& command_;
 };
 
-void add_chair(const AddCommand& add, const Path& socket) {
+void add_chair(const AddCommand& add, NodePaths paths) {
+  const Path& socket = paths.socket;
   const auto as_json = std::make_shared<bool>();
   const auto show = [as_json, &socket] {
     return follow_meeting(socket, has_people).and_then([&](Following following) -> Result<> {
@@ -354,6 +356,7 @@ void add_chair(const AddCommand& add, const Path& socket) {
   CLI::App& chair = add(nullptr, "chair", "Show the meeting, or give a chair's order", show);
   add(&chair, "show", "Who is in, who waits, hands and the line for cameras", show)
       .add_flag("--json", *as_json, "As JSON");
+  add_overview_commands(add, chair, paths);
   const auto order = [&](const std::string& name, const std::string& purpose) {
     return ActionCommand{add, &chair, socket, name, purpose};
   };
@@ -424,7 +427,7 @@ void add_chat(const AddCommand& add, NodePaths paths) {
 }  // namespace
 
 void add_meeting_commands(const AddCommand& add, NodePaths paths) {
-  add_chair(add, paths.socket);
+  add_chair(add, paths);
   add_chat(add, paths);
   ActionCommand{add, nullptr, paths.socket, "hand", "Raise your hand"}.flag("--down", "on", false,
                                                                             "Lower it");

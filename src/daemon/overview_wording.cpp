@@ -57,4 +57,35 @@ std::string describe_overview(const Json& overview) {
   return text;
 }
 
+std::string describe_forecast(const Json& forecast) {
+  const Json& expected = forecast["expected"];
+  const char* verdict = forecast["verdict"] == "yes" ? "Yes, it should work"
+                        : forecast["verdict"] == "tight"
+                            ? "It is tight: pictures may be softer, and some people may miss some"
+                            : "No: many would miss pictures, or not get in";
+  std::string text = fmt::format("For {}, {} in a browser and {} on camera:\n{}.\n\n{:<30}{:>8}{:>8}\n",
+                                 count_people(expected["people"]), expected["guests"].dump(),
+                                 expected["cameras"].dump(), verdict, "", "has", "needs");
+  for (const auto& [label, key, unit] : {std::tuple{"Upload, Mbit/s", "upload_kbps", 1000.0},
+                                         {"Members with an open port", "open_nodes", 1.0},
+                                         {"Places for guests", "guest_places", 1.0}}) {
+    text += fmt::format("  {:<28}{:>8.0f}{:>8.0f}\n", label, forecast[key]["has"].get<double>() / unit,
+                        forecast[key]["needs"].get<double>() / unit);
+  }
+  if (forecast["unheard_nodes"] > 0)
+    text += fmt::format("No word has come from {} of the members, who are not counted.\n",
+                        forecast["unheard_nodes"].dump());
+  if (forecast["relays"].empty()) return text;
+  text += "\nWhat to do\n";
+  for (const Json& each : forecast["relays"]) {
+    const std::string where = each["place"] == "" ? each["near"] : each["place"];
+    text += fmt::format("  Start {} more relay{} {}\n", each["count"].dump(), each["count"] == 1 ? "" : "s",
+                        where.empty() ? "elsewhere" : "near " + where);
+  }
+  if (forecast.contains("fewer_cameras"))
+    text +=
+        fmt::format("  Or allow fewer cameras: tidemesh chair places {}\n", forecast["fewer_cameras"].dump());
+  return text + "A relay has an open port and 100 Mbit/s of upload, and runs `tidemesh join LINK --relay`.\n";
+}
+
 }  // namespace tidemesh

@@ -7,5 +7,6 @@
 namespace tidemesh {
 
 std::string describe_overview(const nlohmann::json& overview);
+std::string describe_forecast(const nlohmann::json& forecast);
 
 }  // namespace tidemesh

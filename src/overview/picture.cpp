@@ -48,6 +48,10 @@ Picture portray(Digest whole, const Mesh& mesh, const meeting::Meeting& meeting)
   Picture picture{.totals = whole.totals(), .causes = whole.causes};
   const size_t heads = meeting.present().size();
   picture.unreported = heads - std::min<size_t>(heads, picture.totals.people);
+  const size_t nodes = mesh.members().size() + 1;
+  picture.unheard_nodes = nodes - std::min<size_t>(nodes, picture.totals.nodes);
+  picture.cameras = mesh.cameras() + mesh.self().camera +
+                    static_cast<size_t>(std::ranges::count(mesh.guests(), true, &Member::camera));
   const auto count_of = [&](Trouble cause) -> uint32_t& {
     return picture.causes[static_cast<size_t>(cause)];
   };

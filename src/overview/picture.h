@@ -24,6 +24,8 @@ struct Picture {
   Totals totals;
   size_t unreported = 0;    // people who are in the meeting, and in no digest
   std::vector<Area> areas;  // the largest first
+  size_t unheard_nodes = 0;
+  size_t cameras = 0;
   std::array<uint32_t, kTroubles> causes{};
   std::vector<Person> troubled;  // speakers, and then the worst
 };

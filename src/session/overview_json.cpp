@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "overview/forecast.h"
 #include "overview/overseer.h"
 
 namespace tidemesh {
@@ -38,6 +39,50 @@ Json picture_to_json(const Picture& picture) {
   return json;
 }
 
+// What is not said is as it is now. Those who have yet to come are guests, who ask the most of a meeting.
+Result<overview::Expected> read_expected(const Json& asked, const Picture& picture) {
+  using overview::Expected;
+  const std::map<std::string, size_t> limits{{"people", Expected::kMostPeople},
+                                             {"guests", Expected::kMostPeople},
+                                             {"cameras", Expected::kMostCameras},
+                                             {"large", Expected::kMostCameras}};
+  if (!asked.is_object()) return fail("`expect` must be an object; see docs/api.md");
+  for (const auto& [key, count] : asked.items()) {
+    if (!limits.contains(key)) return fail("`expect` has only people, guests, cameras and large");
+    if (!count.is_number_unsigned() || count > limits.at(key))
+      return fail("for {}, give a whole number from 0 to {}", key, limits.at(key));
+  }
+  const overview::Totals& here = picture.totals;
+  const size_t members = here.people - std::min(here.guests, here.people);
+  const size_t guests = asked.value("guests", size_t{here.guests});
+  const size_t people = asked.value("people", std::min(members + guests, Expected::kMostPeople));
+  const Expected expected{people, asked.value("guests", people - std::min(members, people)),
+                          asked.value("cameras", std::min(picture.cameras, Expected::kMostCameras)),
+                          asked.value("large", Expected{}.large)};
+  if (expected.guests > expected.people)
+    return fail("the guests are among the people, so they cannot be more");
+  return expected;
+}
+
+Json forecast_to_json(const Picture& picture, const overview::Expected& expected) {
+  const overview::Forecast forecast = overview::forecast(picture.areas, expected);
+  const auto balance = [](overview::Forecast::Balance of) {
+    return Json{{"has", of.has}, {"needs", of.needs}};
+  };
+  Json json{
+      {"expected", {{"people", expected.people}, {"guests", expected.guests}, {"cameras", expected.cameras}}},
+      {"verdict", overview::kVerdictNames[static_cast<size_t>(forecast.verdict)]},
+      {"upload_kbps", balance(forecast.upload_kbps)},
+      {"open_nodes", balance(forecast.open_nodes)},
+      {"guest_places", balance(forecast.guest_places)},
+      {"unheard_nodes", picture.unheard_nodes},
+      {"relays", Json::array()}};
+  for (const auto& [place, member, count] : forecast.relays)
+    json["relays"].push_back({{"place", place}, {"near", member}, {"count", count}});
+  if (forecast.fewer_cameras) json["fewer_cameras"] = *forecast.fewer_cameras;
+  return json;
+}
+
 }  // namespace
 
 Result<api::Overview> answer_overview(Instant now, Node& node, const PeerId& asker,
@@ -47,6 +92,11 @@ Result<api::Overview> answer_overview(Instant now, Node& node, const PeerId& ask
   const Result<Picture> picture = node.overseer().picture_for(now, asker);
   if (!picture) return tl::unexpected{picture.error()};
   Json json = picture_to_json(*picture);
+  if (asked.contains("expect")) {
+    const Result<overview::Expected> expected = read_expected(asked["expect"], *picture);
+    if (!expected) return tl::unexpected{expected.error()};
+    json["forecast"] = forecast_to_json(*picture, *expected);
+  }
   return api::Overview{json.dump(-1, ' ', false, Json::error_handler_t::replace)};
 }
 

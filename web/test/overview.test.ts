@@ -33,6 +33,18 @@ test("a chair sees the whole call", async (t) => {
     },
   );
 
+  await t.test("and whether a larger call would work", async () => {
+    await chair.getByRole("tab", { name: "Will it work?" }).click();
+    await chair.getByLabel("People in all").fill("600");
+    await chair.getByText("Not as it is").waitFor();
+    await chair.getByText(/Start \d+ more relays near .?Miami/).waitFor();
+    await assertAccessible(chair);
+    const check = (...flags: string[]): Promise<string> =>
+      tidemesh(chairsNode.state, "chair", "check", ...flags);
+    await assert.rejects(check("--people", "600"), { stdout: /No: .*Start \d+ more relays near/s });
+    await assert.rejects(check("--people", "5", "--guests", "6"), { stderr: /cannot be more/ });
+  });
+
   await t.test("but nobody else does", async () => {
     assert.doesNotMatch(await tidemesh(relay.state, "chair", "show"), /Reception/);
     assert.doesNotMatch(await tidemesh(relay.state, "status", "--prometheus"), /tidemesh_call/);

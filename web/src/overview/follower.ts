@@ -7,7 +7,10 @@ const ASK_EVERY_MS = 500;
 export class OverviewFollower {
   private latest: Overview | null = null;
 
-  constructor(private readonly meeting: Meeting) {
+  constructor(
+    private readonly meeting: Meeting,
+    private readonly question: () => object,
+  ) {
     meeting.node.overview.listen((overview) => {
       this.latest = overview;
       meeting.changed.raise();
@@ -23,6 +26,6 @@ export class OverviewFollower {
 
   private ask(): void {
     const { node, state, joined } = this.meeting;
-    if (joined && state.chair && node.inTouch) node.requestOverview({});
+    if (joined && state.chair && node.inTouch) node.requestOverview(this.question());
   }
 }

@@ -37,9 +37,31 @@ export interface Troubled {
   viewers: number;
 }
 
+export interface Expected {
+  people: number;
+  guests: number;
+  cameras: number;
+}
+
+export interface Balance {
+  has: number;
+  needs: number;
+}
+
+export interface Forecast {
+  expected: Expected;
+  verdict: "yes" | "tight" | "no";
+  uploadKbps: Balance;
+  openNodes: Balance;
+  guestPlaces: Balance;
+  relays: (Whereabouts & { count: number })[];
+  fewerCameras?: number;
+}
+
 export interface Overview extends Totals {
   unreported: number;
   regions: (Totals & Whereabouts)[];
   causes: { cause: Cause; people: number }[];
   worst: Troubled[];
+  forecast?: Forecast;
 }

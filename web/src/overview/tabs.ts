@@ -1,11 +1,12 @@
 import type { Meeting } from "../meeting";
 import { button, byId, element, setAttribute, setHidden, setText } from "../ui/dom";
 import { OverviewFollower } from "./follower";
+import { ForecastView } from "./forecast_view";
 import { redraw } from "./parts";
 import { drawReception } from "./reception_view";
 import { words } from "./words";
 
-const NAMES = ["controls", "reception"] as const;
+const NAMES = ["controls", "reception", "forecast"] as const;
 type Name = (typeof NAMES)[number];
 
 /** Puts the overview in the Chair panel, in tabs beside the chair's controls. */
@@ -13,14 +14,19 @@ export class ChairTabs {
   private readonly follower: OverviewFollower;
   private readonly count = element("b", "count");
   private readonly reception = element("div", "parts");
+  private readonly forecast = new ForecastView();
   private readonly tabs: { name: Name; tab: HTMLElement; view: HTMLElement }[];
   private shown: Name = "controls";
 
   constructor(meeting: Meeting) {
-    this.follower = new OverviewFollower(meeting);
+    this.follower = new OverviewFollower(meeting, () => {
+      const expect = this.shown === "forecast" && this.forecast.expected;
+      return expect ? { expect } : {};
+    });
     const views: Record<Name, HTMLElement> = {
       controls: byId("chair").querySelector(".scrolls")!,
       reception: Object.assign(element("div", "scrolls", this.reception), { tabIndex: 0 }),
+      forecast: this.forecast.root,
     };
     this.tabs = NAMES.map((name) => {
       const tab = button(words.tabs[name], () => this.show(name));
@@ -49,6 +55,7 @@ export class ChairTabs {
     setText(this.count, words.number(troubled));
     setHidden(this.count, troubled === 0);
     if (this.shown === "reception") redraw(this.reception, drawReception(this.follower.overview));
+    if (this.shown === "forecast") this.forecast.update(this.follower.overview?.forecast);
   }
 
   private show(shown: Name): void {

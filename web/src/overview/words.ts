@@ -2,7 +2,7 @@
 
 import { isolated } from "../text";
 import { count } from "../ui/words";
-import type { Cause, Totals, Troubled, Whereabouts } from "./model";
+import type { Cause, Expected, Totals, Troubled, Whereabouts } from "./model";
 
 const people = (n: number): string => count(n, "person", "people");
 const number = (n: number): string => n.toLocaleString("en");
@@ -51,7 +51,12 @@ function harm({ viewers, speechLost, videoLost }: Troubled): string {
 }
 
 export const words = {
-  tabs: { label: "The chair’s views", controls: "Controls", reception: "Reception" },
+  tabs: {
+    label: "The chair’s views",
+    controls: "Controls",
+    reception: "Reception",
+    forecast: "Will it work?",
+  },
   badge: "in trouble",
 
   waiting: "Waiting for news…",
@@ -83,4 +88,26 @@ export const words = {
   regionName: ({ place, near }: Whereabouts): string =>
     place ? isolated(place) : near ? `Near ${isolated(near)}` : "Elsewhere",
   ownWord: "This is what each person’s computer says of itself.",
+
+  youExpect: "The call that you expect",
+  expected: { people: "People in all", guests: "In a browser", cameras: "On camera" },
+  checkNumbers: "Check those numbers",
+  possibleNumbers: (most: Expected): string =>
+    `Up to ${people(most.people)} and ${most.cameras} cameras. Those in a browser count among the people.`,
+  verdicts: {
+    yes: { title: "Yes, it should work", detail: "There is room for everybody, at full quality." },
+    tight: { title: "It is tight", detail: "Pictures may be softer, and some people may miss some." },
+    no: { title: "Not as it is", detail: "Many would miss pictures, or not get in." },
+  },
+  upload: "Upload, Mbit/s",
+  openNodes: "Members with an open port",
+  guestPlaces: "Places for guests",
+  megabits: (kbps: number): string => number(Math.round(kbps / 1000)),
+  balance: (has: string, needs: string): string => `has ${has}, needs ${needs}`,
+  addRelays: (n: number, { place, near }: Whereabouts): string =>
+    `Start ${count(n, "more relay")} ${place || near ? `near ${isolated(place || near)}` : "elsewhere"}`,
+  whatARelayIs: "A relay is a computer that runs Tidemesh, with an open port and 100\u00a0Mbit/s of upload.",
+  fewerCameras: (n: number): string => `Or allow only ${count(n, "camera")}, under Controls.`,
+  assumptions:
+    "This goes by the members and relays who are connected now. Those yet to come are taken to be near them.",
 };
