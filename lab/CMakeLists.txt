@@ -17,7 +17,7 @@ tidemesh_module(scenario tm_base tomlplusplus::tomlplusplus)
 target_include_directories(tm_scenario PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 tidemesh_module(record tm_scenario nlohmann_json::nlohmann_json PkgConfig::xxhash)
 tidemesh_module(judge tm_record Threads::Threads)
-tidemesh_module(report tm_judge)
+tidemesh_module(report tm_judge tm_plot)
 tidemesh_module(network tm_scenario)
 tidemesh_module(director tm_network tm_record)
 

@@ -3,8 +3,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "plot/plot.h"
 #include "record/counters.h"
-#include "report/plot.h"
 
 namespace tidemesh::lab {
 namespace {

@@ -1,8 +1,8 @@
 #include "report/html_report.h"
 
+#include "plot/plot.h"
+#include "plot/style_sheet.h"
 #include "report/charts.h"
-#include "report/plot.h"
-#include "report/style_sheet.h"
 #include "report/summary.h"
 
 namespace tidemesh::lab {

@@ -13,7 +13,9 @@
 #include "daemon/meeting_keeper.h"
 #include "daemon/node_loop.h"
 #include "daemon/port_mapping.h"
+#include "daemon/saved_calls.h"
 #include "daemon/wording.h"
+#include "overview/overseer.h"
 #include "platform/clock.h"
 #include "platform/heap.h"
 #include "platform/output.h"
@@ -65,6 +67,7 @@ class Daemon {
     keeper_.emplace(folder_, loop_.node(), invitation_,
                     [this] { asio::post(io_, [this] { loop_.turn_soon(); }); });
     loop_.hub().save_with(*keeper_);
+    calls_.emplace(options_.state, invitation_.secret, loop_.node().overseer().timeline());
     spdlog::info("listening on UDP {}", bound_.to_string());
     if (const std::optional<Rate> cap = loop_.hub().status().cap; cap && !options_.cap)
       spdlog::info("keeping the cap of {:.0f} kbit/s that was set on the page", cap->kbps());
@@ -217,6 +220,7 @@ class Daemon {
     std::vector<Address> own = addresses_;
     if (status.seen_at) own.push_back(*status.seen_at);
     keeper_->look_around(host_now(), status, own);
+    calls_->tend(host_now());
     loop_.node().meeting().set_date(host_now(), wall_clock());
     alone_ = status.links == 0;
     report_standing();
@@ -283,6 +287,7 @@ class Daemon {
   ApiServer api_{io_, loop_.hub()};
   std::unique_ptr<HttpServer> page_;
   std::optional<MeetingKeeper> keeper_;
+  std::optional<CallKeeper> calls_;
   std::vector<Address> on_lan_;  // those for which the router has been asked
   std::optional<PortMapper> mapper_;
   DoorFinder door_finder_{invitation_.names};

@@ -41,7 +41,8 @@ Overseer::Overseer(const DeliveryContext& context, Delivery& delivery, const mee
       reception_(std::move(reception)),
       place_(std::move(place)),
       collector_(context, delivery, meeting, now),
-      reading_(kReadEvery, now) {}
+      reading_(kReadEvery, now),
+      recording_(1s, now) {}
 
 void Overseer::note_playback(const Playback& playback) {
   player_.dropped = narrowed(uint64_t{player_.dropped} + playback.dropped);
@@ -143,10 +144,23 @@ void Overseer::handle_timeout(Instant now) {
     collector_.set_own(std::move(digest));
   }
   collector_.handle_timeout(now);
+  if (recording_.due(now)) record(now);
+}
+
+// The page of a guest who chairs keeps asking.
+void Overseer::record(Instant now) {
+  if (!meeting_.log().is_chair(context_.mesh.self().id) && now > asked_at_ + kWordLasts) return;
+  if (const auto* title = meeting_.log().find<meeting::Title>()) timeline_.title = title->text;
+  timeline_.add((now.time_since_epoch() + wall_lead_) / 1s, picture(now));
 }
 
 Result<Picture> Overseer::picture_for(Instant now, const PeerId& person) {
   if (!meeting_.log().is_chair(person)) return fail("only a chair is told how the others hear and see");
+  asked_at_ = now;
+  return picture(now);
+}
+
+const Picture& Overseer::picture(Instant now) {
   if (now < pictured_at_ + kPictureLasts) return picture_;
   Digest whole = collector_.whole();
   const bool lacks_many = whole.totals().nodes < picture_.totals.nodes * 3 / 4;

@@ -2,7 +2,7 @@
 
 #include "guest/guests.h"
 #include "overview/collector.h"
-#include "overview/picture.h"
+#include "overview/timeline.h"
 
 namespace tidemesh::overview {
 
@@ -28,6 +28,9 @@ class Overseer {
 
   // Fails unless that person chairs.
   Result<Picture> picture_for(Instant now, const PeerId& person);
+  // It grows while there is a chair at this node.
+  Timeline& timeline() { return timeline_; }
+  void set_wall_lead(Duration lead) { wall_lead_ = lead; }
   const Collector& collector() const { return collector_; }
 
  private:
@@ -39,6 +42,8 @@ class Overseer {
   Playback take_playback(const std::vector<StreamStatus>& streams, Circumstances& around);
   void add_guests(Instant now, Digest& digest);
   Totals own_supply() const;
+  const Picture& picture(Instant now);
+  void record(Instant now);
 
   const DeliveryContext context_;
   const meeting::Meeting& meeting_;
@@ -56,6 +61,10 @@ class Overseer {
 
   Picture picture_;
   Instant pictured_at_ = kLongAgo;
+  Instant asked_at_ = kLongAgo;
+  Periodic recording_;
+  Duration wall_lead_{};
+  Timeline timeline_;
 };
 
 }  // namespace tidemesh::overview

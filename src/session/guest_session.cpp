@@ -92,7 +92,9 @@ void GuestSession::tell_overview(Instant now, const PeerId& guest, Bytes& out) {
   const size_t before = out.size();
   if (const auto overview = answer_overview(now, node_, guest, *std::exchange(overview_asked_, {})))
     tell(*overview, out);
-  overview_allowance_.spend(now, kMostForOverview.time_for(static_cast<double>(out.size() - before)));
+  // Only a report is so long, and the news must not stop for it.
+  const Duration takes = kMostForOverview.time_for(static_cast<double>(out.size() - before));
+  overview_allowance_.spend(now, std::min<Duration>(takes, 3s));
 }
 
 void GuestSession::send_news(Instant now, webrtc::Sctp& association) {

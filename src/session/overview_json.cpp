@@ -4,6 +4,7 @@
 
 #include "overview/forecast.h"
 #include "overview/overseer.h"
+#include "overview/report.h"
 
 namespace tidemesh {
 namespace {
@@ -97,6 +98,8 @@ Result<api::Overview> answer_overview(Instant now, Node& node, const PeerId& ask
     if (!expected) return tl::unexpected{expected.error()};
     json["forecast"] = forecast_to_json(*picture, *expected);
   }
+  if (asked.contains("report"))
+    json["report"] = overview::render_report(node.overseer().timeline()).value_or("");
   return api::Overview{json.dump(-1, ' ', false, Json::error_handler_t::replace)};
 }
 

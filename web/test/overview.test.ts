@@ -1,9 +1,10 @@
 // What a chair is told of the others' troubles. Run it with ./isolated. bench/overview.ts times the same.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { assertAccessible } from "./harness/accessibility";
-import { tidemesh } from "./harness/nodes";
+import { scratchFolder, stop, tidemesh } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { rowOf, setCap, startCall } from "./harness/troubles";
 
@@ -48,5 +49,20 @@ test("a chair sees the whole call", async (t) => {
   await t.test("but nobody else does", async () => {
     assert.doesNotMatch(await tidemesh(relay.state, "chair", "show"), /Reception/);
     assert.doesNotMatch(await tidemesh(relay.state, "status", "--prometheus"), /tidemesh_call/);
+  });
+
+  await t.test("and has a report, from the page, and after the node has stopped", async () => {
+    const named = /Morning call.*<svg.*&#60;i&#62;Carmen.*No host has room/s;
+    await chair.getByRole("tab", { name: "Reception" }).click();
+    const [saved] = await Promise.all([
+      chair.waitForEvent("download"),
+      chair.getByText("Download a report").click(),
+    ]);
+    assert.match(readFileSync(await saved.path(), "utf8"), named);
+    await stop(chairsNode.child);
+    const file = `${scratchFolder()}/report.html`;
+    await tidemesh(chairsNode.state, "chair", "report", file);
+    assert.match(readFileSync(file, "utf8"), named);
+    await assert.rejects(tidemesh(chairsNode.state, "chair", "report", file), /is there already/);
   });
 });

@@ -64,4 +64,6 @@ export interface Overview extends Totals {
   causes: { cause: Cause; people: number }[];
   worst: Troubled[];
   forecast?: Forecast;
+  /** HTML, or empty if there has been no call. */
+  report?: string;
 }

@@ -4,6 +4,7 @@ import { OverviewFollower } from "./follower";
 import { ForecastView } from "./forecast_view";
 import { redraw } from "./parts";
 import { drawReception } from "./reception_view";
+import { ReportButton } from "./report";
 import { words } from "./words";
 
 const NAMES = ["controls", "reception", "forecast"] as const;
@@ -19,13 +20,14 @@ export class ChairTabs {
   private shown: Name = "controls";
 
   constructor(meeting: Meeting) {
+    const report = new ReportButton(meeting);
     this.follower = new OverviewFollower(meeting, () => {
       const expect = this.shown === "forecast" && this.forecast.expected;
-      return expect ? { expect } : {};
+      return { ...(expect && { expect }), ...(report.isWanted && { report: true }) };
     });
     const views: Record<Name, HTMLElement> = {
       controls: byId("chair").querySelector(".scrolls")!,
-      reception: Object.assign(element("div", "scrolls", this.reception), { tabIndex: 0 }),
+      reception: Object.assign(element("div", "scrolls", this.reception, report.root), { tabIndex: 0 }),
       forecast: this.forecast.root,
     };
     this.tabs = NAMES.map((name) => {

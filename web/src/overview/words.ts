@@ -89,6 +89,10 @@ export const words = {
     place ? isolated(place) : near ? `Near ${isolated(near)}` : "Elsewhere",
   ownWord: "This is what each person’s computer says of itself.",
 
+  downloadReport: "Download a report",
+  noReport: "There is no report yet: nobody has had anything to hear or see.",
+  reportFile: (day: string): string => `report-${day}.html`,
+
   youExpect: "The call that you expect",
   expected: { people: "People in all", guests: "In a browser", cameras: "On camera" },
   checkNumbers: "Check those numbers",

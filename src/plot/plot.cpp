@@ -1,11 +1,11 @@
-#include "report/plot.h"
+#include "plot/plot.h"
 
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <cmath>
 
-namespace tidemesh::lab {
+namespace tidemesh {
 namespace {
 
 constexpr double kWidth = 560;
@@ -104,4 +104,4 @@ std::string Plot::svg() const {
   return out + marks_ + "</svg>";
 }
 
-}  // namespace tidemesh::lab
+}  // namespace tidemesh

@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-namespace tidemesh::lab {
+namespace tidemesh {
 
 std::string escape_markup(std::string_view text);
 
@@ -51,4 +51,4 @@ class Plot {
   double labelled_to_ = 0;  // where the last rule's name ends, so that the next cannot overprint it
 };
 
-}  // namespace tidemesh::lab
+}  // namespace tidemesh

@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-namespace tidemesh::lab {
+namespace tidemesh {
 
 inline constexpr std::string_view kStyleSheet = R"css(
 :root { --page: #f4f6f8; --card: #fff; --ink: #17232e; --soft: #5d6b78; --edge: #e1e6eb; --lit: 80% }
@@ -61,4 +61,4 @@ details tr + tr { border-top: 1px solid var(--edge) }
            background: hsl(var(--hue) 60% var(--lit)) }
 )css";
 
-}  // namespace tidemesh::lab
+}  // namespace tidemesh

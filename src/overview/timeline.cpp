@@ -1,0 +1,86 @@
+#include "overview/timeline.h"
+
+#include "overview/words.h"
+
+namespace tidemesh::overview {
+namespace {
+
+using Sample = Timeline::Sample;
+using Episode = Timeline::Episode;
+
+// Trouble that is back within so many seconds is the same trouble.
+constexpr int64_t kRelapseWithin = 20;
+// A region that has no name goes by a member's, and so gets another when that one leaves.
+constexpr size_t kMostRegionNames = 64;
+
+void keep_most(Sample& sample, const Sample& other) {
+  for (const auto field : {&Sample::people, &Sample::guests, &Sample::hear_badly, &Sample::see_badly,
+                           &Sample::delay_ms, &Sample::slowest_region_ms})
+    sample.*field = std::max(sample.*field, other.*field);
+}
+
+void add_sample(Timeline& timeline, const Sample& sample) {
+  std::vector<Sample>& samples = timeline.samples;
+  if (!samples.empty() && sample.at < samples.back().at + timeline.step)
+    return keep_most(samples.back(), sample);
+  samples.push_back(sample);
+  if (samples.size() <= Timeline::kMostSamples) return;
+  timeline.step *= 2;
+  for (const Sample& each : std::exchange(samples, {})) add_sample(timeline, each);
+}
+
+void add_episode(Timeline& timeline, int64_t at, const Picture::Person& person) {
+  std::vector<Episode>& episodes = timeline.episodes;
+  const std::string id = person.id.to_string();
+  const auto is_open = [at](const Episode& each) { return at <= each.to + kRelapseWithin; };
+  auto episode = std::ranges::find_if(episodes, [&](const Episode& each) {
+    return is_open(each) && each.cause == person.cause && each.id == id;
+  });
+  if (episode == episodes.end()) {
+    if (episodes.size() >= Timeline::kMostEpisodes) {
+      ++timeline.episodes_left_out;
+      episodes.erase(std::ranges::min_element(episodes, {}, [&](const Episode& each) {
+        return std::pair{is_open(each), each.to - each.from};
+      }));
+    }
+    episode = episodes.insert(episodes.end(), {id, person.name, person.cause, at});
+  }
+  episode->to = at + 1;
+  episode->speech_lost = std::max(episode->speech_lost, person.speech_lost);
+  episode->video_lost = std::max(episode->video_lost, person.video_lost);
+  episode->viewers = std::max(episode->viewers, person.viewers);
+}
+
+}  // namespace
+
+void Timeline::Sums::add(const Totals& totals) {
+  most_people = std::max(most_people, totals.people);
+  people += totals.people;
+  hear_badly += totals.hear_badly;
+  see_badly += totals.see_badly;
+  playing += totals.playing;
+  delay_ms += totals.delay_ms;
+}
+
+void Timeline::add(int64_t at, const Picture& picture) {
+  const Totals& totals = picture.totals;
+  if (totals.receiving == 0) return;
+  if (std::abs(at - last_at) > kLongestBreak) *this = {.title = title};
+  last_at = at = std::max(at, last_at);  // the clock may have been set back
+
+  Sample sample{
+      at, totals.people, totals.guests, totals.hear_badly, totals.see_badly, totals.mean_delay_ms()};
+  all.add(totals);
+  for (const Picture::Area& area : picture.areas) {
+    if (area.totals.people == 0) continue;
+    sample.slowest_region_ms = std::max(sample.slowest_region_ms, area.totals.mean_delay_ms());
+    const std::string name = describe_region(area.place, area.member);
+    const bool has_room = regions.contains(name) || regions.size() < kMostRegionNames;
+    regions[has_room ? name : describe_region("", "")].add(area.totals);
+  }
+  add_sample(*this, sample);
+  for (size_t i = 0; i < kTroubles; ++i) causes[i] += picture.causes[i];
+  for (const Picture::Person& person : picture.troubled) add_episode(*this, at, person);
+}
+
+}  // namespace tidemesh::overview

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "overview/picture.h"
+
+namespace tidemesh::overview {
+
+// One call as a chair's node saw it, for the report. Times are in seconds since 1970. Its size is bounded.
+struct Timeline {
+  // A call begins when somebody has something to hear or see, and is over once nobody has had for so long.
+  static constexpr int64_t kLongestBreak = 900;
+  static constexpr size_t kMostSamples = 720;
+  static constexpr size_t kMostEpisodes = 500;
+
+  // The most that each was, from `at` until the next.
+  struct Sample {
+    int64_t at = 0;
+    uint32_t people = 0;
+    uint32_t guests = 0;
+    uint32_t hear_badly = 0;
+    uint32_t see_badly = 0;
+    uint32_t delay_ms = 0;
+    uint32_t slowest_region_ms = 0;
+  };
+  // One person's time on the chair's list, with the worst that it came to.
+  struct Episode {
+    std::string id;
+    std::string name;
+    Trouble cause = Trouble::network;
+    int64_t from = 0;
+    int64_t to = 0;
+    uint8_t speech_lost = 0;
+    uint8_t video_lost = 0;
+    uint32_t viewers = 0;
+  };
+  // Each but the first is summed over the seconds.
+  struct Sums {
+    uint32_t most_people = 0;
+    uint64_t people = 0;
+    uint64_t hear_badly = 0;
+    uint64_t see_badly = 0;
+    uint64_t playing = 0;
+    uint64_t delay_ms = 0;
+
+    void add(const Totals& totals);
+  };
+
+  std::string title{};
+  int64_t last_at = 0;
+  int64_t step = 1;  // between samples
+  std::vector<Sample> samples{};
+  std::vector<Episode> episodes{};  // in the order in which they began
+  uint64_t episodes_left_out = 0;   // the shortest
+  Sums all{};
+  std::map<std::string, Sums> regions{};
+  std::array<uint64_t, kTroubles> causes{};  // people, summed over the seconds
+
+  // Once a second. After a long break it begins anew.
+  void add(int64_t at, const Picture& picture);
+};
+
+}  // namespace tidemesh::overview

@@ -1,0 +1,46 @@
+#include "daemon/saved_calls.h"
+
+#include <gtest/gtest.h>
+
+#include "daemon/state_folder.h"
+
+namespace tidemesh {
+namespace {
+
+class SavedCalls : public testing::Test {
+ protected:
+  static constexpr int64_t kMorning = 1'800'000'000;
+  ~SavedCalls() override { std::filesystem::remove_all(state); }
+
+  // One run of a node, which sees one second of a call.
+  void attend(uint8_t meeting, int64_t at, uint32_t people) const {
+    overview::Timeline timeline;
+    const CallKeeper keeper{state, Seed{meeting}, timeline};
+    timeline.add(at, {.totals = {.people = people, .receiving = people}});
+  }
+
+  const std::filesystem::path state =
+      std::filesystem::temp_directory_path() / PeerId{fresh_seed()}.to_string();
+};
+
+TEST_F(SavedCalls, GoOnThroughARestartButNotIntoAnotherDayOrMeeting) {
+  attend(1, kMorning, 5);
+  attend(1, kMorning + 60, 7);
+  attend(2, kMorning + 120, 3);
+  attend(1, kMorning + 86'400, 9);
+  std::vector<uint64_t> people;
+  for (const overview::Timeline& call : read_saved_calls(state, "", 10)) people.push_back(call.all.people);
+  EXPECT_EQ(people, (std::vector<uint64_t>{9, 3, 5 + 7}));
+}
+
+TEST_F(SavedCalls, ThatAreDamagedArePassedOverAndLeftAlone) {
+  attend(1, kMorning, 5);
+  const std::filesystem::path file = *std::filesystem::directory_iterator{state / "calls"};
+  std::filesystem::resize_file(file, 40);
+  attend(1, kMorning + 60, 7);
+  ASSERT_EQ(read_saved_calls(state, "", 10).size(), 1);
+  EXPECT_EQ(std::filesystem::file_size(file), 40);
+}
+
+}  // namespace
+}  // namespace tidemesh
