@@ -11,6 +11,9 @@ constexpr Duration kReadEvery = 500ms;
 constexpr Duration kPictureLasts = 250ms;
 // When its root changes, or dies.
 constexpr Duration kTreeMendsWithin = 3s;
+// A node has at least ten turns a second.
+constexpr Duration kLongestTurn = 250ms;
+constexpr Duration kStallExplains = 2s;
 // A page that is well speaks every 2 s.
 constexpr Duration kWordLasts = 5s;
 constexpr Duration kLeastBetweenWords = 100ms;
@@ -42,6 +45,7 @@ Overseer::Overseer(const DeliveryContext& context, Delivery& delivery, const mee
       place_(std::move(place)),
       collector_(context, delivery, meeting, now),
       reading_(kReadEvery, now),
+      ran_at_(now),
       recording_(1s, now) {}
 
 void Overseer::note_playback(const Playback& playback) {
@@ -122,12 +126,13 @@ Totals Overseer::own_supply() const {
 }
 
 void Overseer::handle_timeout(Instant now) {
+  if (now > std::exchange(ran_at_, now) + kLongestTurn) stalled_at_ = now;
   if (reading_.due(now)) {
     const Mesh& mesh = context_.mesh;
     const ShortId self = short_id(mesh.self().id);
     Reception reception = reception_(now);
     const auto long_queue = context_.deadline * kLongQueue;
-    Circumstances around{.is_busy = context_.uplink.cpu().swamped(),
+    Circumstances around{.is_busy = context_.uplink.cpu().swamped() || now < stalled_at_ + kStallExplains,
                          .has_short_downlink = reception.line.down || reception.line.busy_down ||
                                                mesh.downlink_strain() > long_queue};
     around.is_far = is_far_from_all(mesh, context_.deadline, around.has_short_downlink);

@@ -52,6 +52,8 @@ class Overseer {
   std::string place_;
   Collector collector_;
   Periodic reading_;
+  Instant ran_at_;
+  Instant stalled_at_ = kLongAgo;
 
   Examiner own_{false};
   std::vector<StreamStatus> streams_;  // at the last reading

@@ -6,6 +6,8 @@ import { words } from "./words";
 
 // Of the people. Above this it is the call that is in trouble, and not a few of them.
 const MANY = 0.1;
+// With more, a chair wants the sums before the names.
+const FEW_NAMES = 6;
 
 const toneOf = (bad: number, of: number): Tone => (bad === 0 ? "good" : bad > MANY * of ? "bad" : "warn");
 
@@ -86,6 +88,7 @@ function regionsOf({ regions }: Overview): HTMLElement {
 export function drawReception(all: Overview | null): HTMLElement[] {
   if (!all?.people) return [verdictBox("plain", words.waiting, all ? "" : words.waitingDetail)];
   if (all.receiving === 0 && all.troubled === 0) return [verdictOf(all)];
+  const isLong = all.worst.length > FEW_NAMES;
   const figures = [
     figure(words.hearWell, all.hearBadly, all.people),
     figure(words.seeWell, all.seeBadly, all.people),
@@ -93,9 +96,10 @@ export function drawReception(all: Overview | null): HTMLElement[] {
   return [
     verdictOf(all),
     element("div", "figures", ...figures),
-    ...worstOf(all),
+    ...(isLong ? [] : worstOf(all)),
     ...remediesOf(all),
     regionsOf(all),
+    ...(isLong ? worstOf(all) : []),
     element("p", "small-print", words.ownWord),
   ];
 }
