@@ -17,8 +17,8 @@ constexpr double kLargeTileAtItsFloor = 190;
 constexpr double kSmallTile = 120;
 constexpr double kSpeechAndControl = 250;
 constexpr size_t kTilesOfAGuest = 16;
-// Of the upload. Above this, cameras come down.
-constexpr double kUsable = 0.7;
+// Of the upload. With 0.7, three of fifteen simulated days that were given a yes went less than well.
+constexpr double kUsable = 0.6;
 // A member who has yet to come is taken to bring a modest home line.
 constexpr double kUsualUpload = 10'000;
 // Behind symmetric NATs, as on most mobile networks.
