@@ -134,7 +134,6 @@ class Guests : public testing::Test {
       if (gap != nullptr && index == 0) missed[track_of(gap->stream)] += gap->last - gap->first + 1;
       const auto* frame = std::get_if<PlayFrame>(&*event);
       if (frame && index == 3 && !is_picture(frame->stream)) ++heard[frame->source];
-      const auto* gap = std::get_if<MissedFrames>(&*event);
       if (gap && !is_picture(gap->stream)) missed_speech += gap->last - gap->first + 1;
       if (!frame || (index > 0 && track_of(frame->stream) == Track::speech)) continue;
       EXPECT_EQ(index, 0u) << "a host played what only its guests watch";
