@@ -11,6 +11,11 @@ constexpr Rate kUsualSeat = Rate::from_kbps(2800);
 constexpr double kCopiesOfACamera = 12;
 // The rest of what a host sends to members moves to other relays as its guests grow.
 constexpr double kRelayingThatStays = 0.3;
+// Of the seat of a guest who keeps this node ready. Were that free, all of a host's guests would pick the
+// same standby, and overfill it when their host died. See journal/surge.md.
+constexpr double kStandbysShare = 0.3;
+// Of the room. Anybody with the link can stand by.
+constexpr double kMostForStandbys = 0.3;
 // With fewer cameras than this on, what guests watch says little about what they will.
 constexpr size_t kTellingCameras = 6;
 // Of an open host, for a guest who can reach the others too. It is less than the way to the next town.
@@ -25,7 +30,7 @@ constexpr Duration kSlowHostAbove = 10ms;
 
 }  // namespace
 
-// A guest's word counts only for its own price, before it is taken in.
+// A guest's word counts only before it is taken in.
 Rate Guests::Guest::need() const {
   if (!is_here()) return stated_need;
   const Rate sent =
@@ -60,7 +65,12 @@ std::optional<Duration> Guests::price_for(const Guest& guest) const {
   if (count() + (guest.is_here() ? 0 : 1) > most_ || !meeting_.is_admitted()) return std::nullopt;
   Demand demand = demand_without(&guest);
   ++demand.seats;
-  demand.booked = demand.booked + booking_of(guest);
+  Rate standing_by;
+  for (const auto& [id, other] : guests_) {
+    if (&other != &guest && !other.hosting) standing_by = standing_by + std::min(other.need(), kUsualSeat);
+  }
+  demand.booked =
+      demand.booked + booking_of(guest) + std::min(standing_by * kStandbysShare, room() * kMostForStandbys);
   std::optional<Duration> price = price_of(demand, room(), context_.deadline);
   if (!price) return std::nullopt;
   const bool is_kept = context_.mesh.self().reach <= Reach::open && !guest.open_only;
