@@ -18,11 +18,14 @@ constexpr size_t kFrontDoors = 3;
 constexpr size_t kSample = 128;
 // A member is drawn e times less often for each of these that it is from where it is looked for.
 constexpr Duration kDistancePerE = 6ms;
-// By how much a guest's last mile lengthens a round trip more than a good host's: usually, and at the
-// extremes.
+// By how much a guest's last mile lengthens a round trip more than a good host's: usually, on a mobile
+// network, and at the extremes.
 constexpr Duration kUsualLastMile = 8ms;
+constexpr Duration kMobileLastMile = 32ms;
 constexpr Duration kShortestLastMile = -15ms;
 constexpr Duration kLongestLastMile = 50ms;
+// A member that is nearer to this node than this could not be enough nearer to a guest.
+constexpr Duration kSameTown = 14ms;
 
 // One may have died.
 constexpr size_t kMostVia = 2;
@@ -140,9 +143,13 @@ std::vector<Door> draw_doors_around(const Mesh& mesh, Random& random, Duration g
   };
   std::vector<Peer> peers = sample_members(mesh, random);
   std::erase_if(peers, [&](Peer peer) {
-    return last_mile(peer) < kShortestLastMile || last_mile(peer) > kLongestLastMile;
+    return last_mile(peer) < kShortestLastMile || last_mile(peer) > kLongestLastMile ||
+           mesh.likely_rtt(peer).value_or(kSameTown) < kSameTown;
   });
-  const auto off = [&](Peer peer) { return std::chrono::abs(last_mile(peer) - kUsualLastMile); };
+  const auto off = [&](Peer peer) {
+    return std::min(std::chrono::abs(last_mile(peer) - kUsualLastMile),
+                    std::chrono::abs(last_mile(peer) - kMobileLastMile));
+  };
   std::vector<Door> doors;
   for (const Peer peer : shuffle_by_merit(mesh, random, peers, off)) {
     const Place place = place_of(mesh, peer, guests_rtt - last_mile(peer));

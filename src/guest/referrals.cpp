@@ -6,6 +6,10 @@ namespace {
 // No host could be enough nearer than this to be worth a move.
 constexpr Duration kNearEnough = 20ms;
 constexpr Duration kLongestSearchGap = 10s;
+// A large meeting has hundreds of places. A guest is shown one for each of these that it might gain, and
+// further ones only now and then.
+constexpr Duration kGainForEachPlace = 2ms;
+constexpr Duration kIdleSearchGap = 60s;
 constexpr Duration kLongestAskingGap = 60s;
 
 }  // namespace
@@ -15,7 +19,8 @@ std::vector<Door> Referrals::poll_nearer(Instant now, const Mesh& mesh, Random& 
   if (rtt < kNearEnough || now < search_at_) return {};
   std::vector<Door> doors = draw_doors_around(mesh, random, rtt, open_only, named_);
   if (!doors.empty()) search_gap_ = std::min(search_gap_ * 3 / 2, kLongestSearchGap);
-  search_at_ = now + search_gap_;
+  const bool has_seen_enough = std::ssize(named_) > (rtt - kNearEnough) / kGainForEachPlace;
+  search_at_ = now + (has_seen_enough ? kIdleSearchGap : search_gap_);
   return doors;
 }
 
