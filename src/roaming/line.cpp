@@ -7,6 +7,11 @@ namespace {
 
 // Beyond the least round trip: jitter, and a busy node's batch.
 constexpr Duration kPongSlack = 15ms;
+// Everybody comes through the link's doors. So the more other members there are, the dearer a seat at a door
+// is taken to be, until it only hands newcomers on. In a small meeting it may be a region's only open member.
+constexpr int64_t kMembersThatNeedDoors = 300;
+constexpr Duration kDoorsSurchargeForEach = 100us;
+constexpr Duration kMostDoorsSurcharge = 40ms;
 
 }  // namespace
 
@@ -21,6 +26,8 @@ void Line::update(Instant now, const Reading& reading, Duration waited) {
   silence =
       std::min(reading.received_at == received_at ? silence + waited : waited, now - reading.received_at);
   static_cast<Reading&>(*this) = reading;
+  if (of_link && price)
+    *price += std::clamp((reached - kMembersThatNeedDoors) * kDoorsSurchargeForEach, 0us, kMostDoorsSurcharge);
   if (answers()) least_rtt = std::min(least_rtt, rtt);
   overdue = static_cast<int>(
       std::ranges::count_if(pings_, [&](Instant at) { return now >= at + rtt + kPongSlack; }));

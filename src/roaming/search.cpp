@@ -155,7 +155,8 @@ bool Choice::is_in_use(const Known& door) const {
 
 void Choice::dial(Instant now, Known& door) {
   door.dialled_at = now;
-  order(Kind::dial, lines_.emplace_back(door, now));
+  lines_.emplace_back(door, now).of_link = door.of_link;
+  order(Kind::dial, lines_.back());
 }
 
 }  // namespace tidemesh::roaming
