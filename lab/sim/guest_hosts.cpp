@@ -33,6 +33,10 @@ GuestStatus GuestHosts::status() const {
   status.host = peer_seen_at(doors_.at(*host_).addresses.front());
   status.rtt = reading.rtt;
   status.price = reading.price;
+  status.need = lines_.at(*host_).need;
+  for (const auto& [id, line] : lines_) {
+    if (line.answers() && !line.has_hosted) status.standby = peer_seen_at(doors_.at(id).addresses.front());
+  }
   return status;
 }
 
