@@ -83,7 +83,8 @@ void Director::take(const Entry& entry, const RecentBytes& recent_bytes) {
 
 void Director::arrive(PeerIndex peer) {
   const PeerSpec& spec = cast_.peers[peer];
-  const bool late = !spec.door && scenario_.groups[spec.group].start_s.high > 0;
+  const auto& group = scenario_.groups[spec.group];
+  const bool late = !spec.door && group.start_s.high > 0 && !group.first_invitation;
   const cue::Entry entry = late ? cue::Entry::fresh_invitation : cue::Entry::first_invitation;
   start(peer, peer == cast_.doors.front() ? cue::Entry::founds : entry, Disk::empty);
 }

@@ -97,6 +97,7 @@ Group read_group(Fields fields, const Scenario& scenario) {
   group.guest = fields.flag("guest").value_or(false);
   if (group.guest && scenario.groups.empty())
     fields.reject("guest", "the first group founds the meeting, and needs nodes");
+  group.first_invitation = fields.flag("first_invitation").value_or(false);
   group.udp_blocked = fields.flag("udp_blocked").value_or(false);
   if (group.udp_blocked && !group.guest) fields.reject("udp_blocked", "is only for guests: a node needs UDP");
   if (group.guest) group.cap = Cap::none;

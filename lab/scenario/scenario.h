@@ -89,6 +89,7 @@ struct Group {
   // node. Set it to try hosting. See journal/simulated-guests.md.
   bool guest = false;
   bool udp_blocked = false;
+  bool first_invitation = false;  // though they start late
   uint32_t pins = 0;  // how many of those are its own choice
   std::optional<Range> wall_error_ms;
   Range slew_ppm;
