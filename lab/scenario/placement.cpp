@@ -9,6 +9,8 @@ namespace {
 
 // However wide its uplink, a node relays only so much. In the daily call the widest are 3 times the mean.
 constexpr double kMostRelayed = 3;
+// With its share of the switch a guest takes 0.04 of a core, and the mean node, whose work is 2, takes 0.2.
+constexpr double kGuestsWork = 0.4;
 
 struct LineWork {
   PeerIndex first = 0;
@@ -19,9 +21,11 @@ struct LineWork {
 std::map<RegionIndex, std::vector<LineWork>> lines_by_region(const Cast& cast) {
   double all_kbps = 0;
   for (PeerIndex peer = 0; peer < cast.peers.size(); ++peer) {
-    if (cast.first_on_line_of(peer) == peer) all_kbps += cast.peers[peer].link.up.kbps();
+    const PeerSpec& spec = cast.peers[peer];
+    if (cast.first_on_line_of(peer) == peer && !spec.guest) all_kbps += spec.link.up.kbps();
   }
-  const double mean_kbps = all_kbps / static_cast<double>(cast.peers.size());
+  const double mean_kbps =
+      all_kbps / static_cast<double>(std::ranges::count(cast.peers, false, &PeerSpec::guest));
 
   std::map<RegionIndex, std::vector<LineWork>> regions;
   for (PeerIndex peer = 0; peer < cast.peers.size(); ++peer) {
@@ -29,7 +33,7 @@ std::map<RegionIndex, std::vector<LineWork>> lines_by_region(const Cast& cast) {
     const PeerSpec& spec = cast.peers[peer];
     const auto nodes = static_cast<double>(cast.on_line_of(peer).size());
     const double relayed = std::min(spec.link.up.kbps() / mean_kbps, kMostRelayed * nodes);
-    regions[spec.region].push_back({peer, nodes + relayed});
+    regions[spec.region].push_back({peer, spec.guest ? nodes * kGuestsWork : nodes + relayed});
   }
   return regions;
 }
