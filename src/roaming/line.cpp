@@ -27,7 +27,8 @@ void Line::update(Instant now, const Reading& reading, Duration waited) {
       std::min(reading.received_at == received_at ? silence + waited : waited, now - reading.received_at);
   static_cast<Reading&>(*this) = reading;
   if (of_link && price)
-    *price += std::clamp((reached - kMembersThatNeedDoors) * kDoorsSurchargeForEach, 0us, kMostDoorsSurcharge);
+    *price +=
+        std::clamp((reached - kMembersThatNeedDoors) * kDoorsSurchargeForEach, 0us, kMostDoorsSurcharge);
   if (answers()) least_rtt = std::min(least_rtt, rtt);
   overdue = static_cast<int>(
       std::ranges::count_if(pings_, [&](Instant at) { return now >= at + rtt + kPongSlack; }));
