@@ -25,6 +25,10 @@ struct RunFlags {
   // the lab's lag. Off, because the hosts' network is the shared bottleneck that the daily call must survive.
   // Turn it on to measure anything else on many hosts. See journal/real-start.md.
   bool share_packets = false;
+  // Datagrams pass between the nodes and the switch without the kernel, so a host carries far more nodes. Off,
+  // because a node then seems cheaper than it is. Turn it on when the hosts are short of cores, and a node's
+  // cost is not the question. See journal/lab-cost.md.
+  bool share_memory = false;
 };
 
 // One line that is rewritten on a terminal, and one for each 10 s elsewhere.
@@ -52,6 +56,7 @@ Result<int> run_for_real(const RunFlags& flags) {
   RunOptions options{.program = flags.program,
                      .node_flags = flags.node_flags,
                      .logs = flags.logs,
+                     .shares_memory = flags.share_memory,
                      .on_second = std::bind_front(show_progress, std::cref(*record))};
   if (!flags.hosts.empty()) {
     const Result<HostList> hosts = resolve_hosts(flags.hosts, flags.host_index, flags.mtu);
@@ -79,6 +84,8 @@ Command add_run_command(CLI::App& app) {
       ->allow_extra_args(false);
   parser->add_option("--logs", flags->logs,
                      "Keep what each node printed, and its last status, in this folder");
+  parser->add_flag("--share-memory", flags->share_memory,
+                   "Pass the nodes' datagrams through memory, which spares the kernel");
   auto* hosts =
       parser
           ->add_option("--hosts", flags->hosts, "A,B,C: share the run between these, each NAME or NAME:PORT")

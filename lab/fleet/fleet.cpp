@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "client/client.h"
+#include "shim/cable.h"
 #include "wire/invitation.h"
 
 namespace tidemesh::lab {
@@ -102,6 +103,8 @@ Invocation Fleet::invocation_for(PeerIndex peer, const Launch& launch) const {
                     // Keeps the settings of whoever runs the lab out of it.
                     fmt::format("XDG_CONFIG_HOME={}", folder_.string())},
       .log = log(peer)};
+  if (const std::string& cable = members_[peer].cable_path; !cable.empty())
+    invocation.variables.push_back(fmt::format("{}={}", kCableVariable, cable));
   if (launch.cap)
     invocation.words.push_back(fmt::format("--cap-kbps={:.0f}", std::floor(launch.cap->kbps())));
   // The LAN leads through the switch too, so the node must name an address there as its own.

@@ -29,6 +29,8 @@ class Fleet {
                                                std::filesystem::path program = program_beside_this_one());
   ~Fleet();
 
+  // For all of its runs from now on.
+  void plug_in(PeerIndex peer, std::string cable_path) { members_[peer].cable_path = std::move(cable_path); }
   // Kills the peer's last run if that is still there. The socket appears a few milliseconds later.
   Result<> start(PeerIndex peer, const Launch& launch);
   // After SIGKILL or SIGTERM its end is expected.
@@ -55,6 +57,7 @@ class Fleet {
     PeerClock clock;
     std::optional<Process> process;
     bool told_to_end = false;
+    std::string cable_path;
   };
 
   Fleet(const Scenario& scenario, const Cast& cast) : scenario_(scenario), cast_(cast) {}

@@ -3,14 +3,16 @@
 #include <sys/epoll.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "fleet/parcel.h"
 
 namespace tidemesh::lab {
 namespace {
 
-constexpr size_t kMaxMailboxBytes = 64 << 20;
+constexpr size_t kMostInMailbox = 64 << 10;
 // About a millisecond's work, after which what is due must have its turn.
 constexpr int kMaxBatchesPerTick = 16;
 
@@ -43,8 +45,14 @@ Shard::Shard(const Scenario& scenario, const Cast& cast, std::span<const PeerInd
   }
 }
 
+void Shard::plug_in(PeerIndex peer, Cable& cable) {
+  lines_[peer]->cable = &cable;
+  cabled_.push_back(peer);
+}
+
 void Shard::tick() {
   read_sockets();
+  read_cables();
   for (auto& [guest, sockets] : guests_) {
     for (const auto& [at, socket, to, bytes] : sockets.sent.take()) offer(guest, socket, at, to, bytes);
   }
@@ -68,6 +76,16 @@ void Shard::read_sockets() {
   std::array<epoll_event, kBatchSize> ready;
   const int count = epoll_wait(epoll_.get(), ready.data(), ready.size(), 0);
   for (int i = 0; i < count; ++i) read(ready[i].data.u32);
+}
+
+void Shard::read_cables() {
+  for (const PeerIndex peer : cabled_) {
+    lines_[peer]->cable->to_switch.take(kMaxBatchesPerTick * kBatchSize, [&](const auto& to, ByteView bytes) {
+      if (to.port < plan_.port || to.port >= plan_.port + sockets_.size()) return;
+      const Duration sent_at = clock_.at(Instant{Duration{to.at_ns / 1000}});
+      offer(peer, 0, std::max(sent_at, Duration{}), Address::v4(to.ip, to.port), bytes);
+    });
+  }
 }
 
 // The journey starts at the kernel's stamp, so the wait for this tick is part of the path's own delay.
@@ -95,15 +113,15 @@ void Shard::offer(PeerIndex sender, SocketIndex socket, Duration sent_at, const 
 void Shard::put_on_air(PeerIndex sender, SocketIndex socket, Duration now, const Address& to,
                        ByteView datagram) {
   for (const Envelope& envelope : lines_[sender]->port.send(now, to, datagram.size(), false, socket))
-    append_parcel(envelope, datagram, batch_);
+    batch_.push_back(std::make_unique<Held>(envelope, Bytes{datagram.begin(), datagram.end()}));
 }
 
-void Shard::post(const Envelope& envelope, ByteView datagram) {
+void Shard::post(std::span<std::unique_ptr<Held>> batch) {
   const std::lock_guard lock{mailbox_mutex_};
-  if (mailbox_.size() < kMaxMailboxBytes) {
-    append_parcel(envelope, datagram, mailbox_);
+  if (mailbox_.size() < kMostInMailbox) {
+    std::ranges::move(batch, std::back_inserter(mailbox_));
   } else {
-    ++mailbox_overflows_;
+    mailbox_overflows_ += batch.size();
   }
 }
 
@@ -112,9 +130,11 @@ void Shard::empty_mailbox() {
     const std::lock_guard lock{mailbox_mutex_};
     std::swap(mailbox_, batch_);
   }
-  for_each_parcel(batch_, [&](const Envelope& envelope, ByteView datagram) {
-    hold(envelope.due, std::make_unique<Held>(envelope, Bytes{datagram.begin(), datagram.end()}));
-  });
+  for (const auto& held : batch_) prefetch(held->envelope.due);
+  for (auto& held : batch_) {
+    const Duration due = held->envelope.due;
+    hold(due, std::move(held));
+  }
   batch_.clear();
 }
 
@@ -139,17 +159,27 @@ void Shard::release(Duration now) {
     std::pop_heap(waiting_.begin(), waiting_.end(), std::greater{});
     Waiting next = std::move(waiting_.back());
     waiting_.pop_back();
+    // Those near the top have waited long enough to have left the cache.
+    for (const Waiting& soon : waiting_ | std::views::take(7)) prefetch(*soon.held);
     if (const Held& held = *next.held; held.stalled_at) {
       put_on_air(*held.stalled_at, held.socket, next.until, held.envelope.to,
                  held.datagram);  // for the next tick
-    } else if (held.past_last_mile && guests_.contains(held.envelope.receiver)) {
-      deliver_to_guest(next.until, *next.held);
-    } else if (held.past_last_mile) {
-      due_.push_back(std::move(next));
-    } else {
+    } else if (!held.past_last_mile) {
       cross_last_mile(std::move(next.held));
+    } else if (guests_.contains(held.envelope.receiver)) {
+      deliver_to_guest(next.until, *next.held);
+    } else {
+      prefetch(held.datagram.data(), held.datagram.size());
+      due_.push_back(std::move(next));
     }
   }
+  const int64_t wall_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
+  const Duration cabled_at = clock_.now();
+  std::erase_if(due_, [&](const Waiting& each) {
+    const bool is_cabled = deliver_by_cable(*each.held, wall_ns);
+    if (is_cabled) tally_.lag.add(cabled_at - each.until);
+    return is_cabled;
+  });
   // Each goes out by the socket whose port it seems to come from.
   const auto from_port = [](const Waiting& waiting) { return waiting.held->envelope.from.port; };
   for (auto first = due_.begin(); first != due_.end();) {
@@ -178,6 +208,17 @@ void Shard::deliver_to_guest(Duration at, Held& held) {
   if (const std::optional<SocketIndex> socket = lines_[guest]->port.socket_for(held.envelope))
     guests_.at(guest).received.push({at, *socket, held.envelope.from, std::move(held.datagram)});
   ++tally_.delivered;
+}
+
+// A node that has stopped reading loses what does not fit, as it would in its socket.
+bool Shard::deliver_by_cable(const Held& held, int64_t wall_ns) {
+  Cable* cable = lines_[held.envelope.receiver]->cable;
+  if (!cable || !cable->is_polled) return false;
+  const Address& from = held.envelope.from;
+  cable->to_node.push({wall_ns, from.v4_ip(), from.port, static_cast<uint16_t>(held.datagram.size())},
+                      held.datagram.data());
+  ++tally_.delivered;
+  return true;
 }
 
 void Shard::deliver(std::span<const Waiting> due) {

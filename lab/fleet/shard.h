@@ -12,6 +12,7 @@
 #include "fleet/udp.h"
 #include "network/stranger.h"
 #include "record/record.h"
+#include "shim/cable.h"
 
 namespace tidemesh::lab {
 
@@ -27,19 +28,31 @@ struct SwitchTally {
   void merge(const SwitchTally& other);
 };
 
+// A datagram in the switch. It is copied once as it comes in, and from then on only this changes hands.
+struct Held {
+  Envelope envelope;
+  Bytes datagram;
+  bool forged = false;
+  bool past_last_mile = false;
+  std::optional<PeerIndex> stalled_at;  // its sender, which it has yet to leave
+  SocketIndex socket = 0;               // by which it will
+};
+using HeldBatch = std::vector<std::unique_ptr<Held>>;
+
 // One thread's share of the switch: some lines' ports, and the datagrams on their way to those peers.
 // Only post() may be called while another thread is inside.
 class Shard {
  public:
-  // Takes a batch of parcels that have left their senders.
-  using Dispatch = std::function<void(ByteView batch)>;
+  // Takes those that have left their senders.
+  using Dispatch = std::function<void(HeldBatch& batch)>;
 
   Shard(const Scenario& scenario, const Cast& cast, std::span<const PeerIndex> peers, AddressPlan plan,
         std::vector<Fd> sockets, const TrueClock& clock, Dispatch dispatch);
 
   // Reads what the peers have sent, and gives them what is due.
   void tick();
-  void post(const Envelope& envelope, ByteView datagram);
+  void post(std::span<std::unique_ptr<Held>> batch);
+  void plug_in(PeerIndex peer, Cable& cable);
 
   void apply(const Cue& cue);
   const OfferedBytes& offered(PeerIndex peer) const { return lines_[peer]->offered; }
@@ -53,14 +66,7 @@ class Shard {
     Stranger stranger;
     OfferedBytes offered;
     OfferedBytes inbound;
-  };
-  struct Held {
-    Envelope envelope;
-    Bytes datagram;
-    bool forged = false;
-    bool past_last_mile = false;
-    std::optional<PeerIndex> stalled_at;  // its sender, which it has yet to leave
-    SocketIndex socket = 0;               // by which it will
+    Cable* cable = nullptr;
   };
   struct Waiting {
     Duration until;
@@ -73,6 +79,7 @@ class Shard {
   };
 
   void read_sockets();
+  void read_cables();
   void take_in(const Received& received, uint16_t to_port);
   void offer(PeerIndex sender, SocketIndex socket, Duration sent_at, const Address& to, ByteView datagram);
   void put_on_air(PeerIndex sender, SocketIndex socket, Duration now, const Address& to, ByteView datagram);
@@ -82,6 +89,7 @@ class Shard {
   void release(Duration now);
   void cross_last_mile(std::unique_ptr<Held> held);
   void deliver_to_guest(Duration at, Held& held);
+  bool deliver_by_cable(const Held& held, int64_t wall_ns);
   void deliver(std::span<const Waiting> due);
 
   AddressPlan plan_;
@@ -92,17 +100,18 @@ class Shard {
   UdpReader reader_;
   std::vector<std::unique_ptr<Line>> lines_;  // by peer; null for those of other shards
   std::map<PeerIndex, GuestSockets> guests_;
+  std::vector<PeerIndex> cabled_;
   std::vector<PeerIndex> flooded_;
   std::vector<Waiting> waiting_;  // a heap, soonest first; the links' buffers and delays bound it
   uint64_t turns_ = 0;
   SwitchTally tally_;
   // Kept from tick to tick only for their room.
-  Bytes batch_;
+  HeldBatch batch_;
   std::vector<Waiting> due_;
   std::vector<Outgoing> outgoing_;
 
   std::mutex mailbox_mutex_;
-  Bytes mailbox_;
+  HeldBatch mailbox_;
   std::atomic<uint64_t> mailbox_overflows_ = 0;
 };
 

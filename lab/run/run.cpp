@@ -51,12 +51,15 @@ class Production {
       peers = hosts_->own_peers();
       part = {peers, std::bind_front(&Hosts::send_away, hosts_.get())};
     }
-    return keep(Switch::start(record_.scenario, record_.cast, clock_, part), network_)
+    return keep(Switch::start(record_.scenario, record_.cast, clock_, part, options_.shares_memory), network_)
         .and_then([&] {
           return keep(Fleet::create(record_.scenario, record_.cast, network_->plan(), options_.program),
                       fleet_);
         })
-        .map([&] { crew_.emplace(record_, peers, clock_, *network_, *fleet_, options_.node_flags); });
+        .map([&] {
+          for (const auto& [peer, cable] : network_->cables()) fleet_->plug_in(peer, cable.path());
+          crew_.emplace(record_, peers, clock_, *network_, *fleet_, options_.node_flags);
+        });
   }
 
   template <typename T>
@@ -173,6 +176,10 @@ Result<> run_scenario(Record& record, const RunOptions& options) {
   if (record.scenario.hosts)
     return fail("{}: only `sim` can play [hosts]; real ones are named with --hosts", record.scenario.file);
   record.real_processes = true;
+  if (options.shares_memory) {
+    record.remarks.push_back(
+        "datagrams passed through shared memory, so a node's processor time lacks the kernel's work on them");
+  }
   const Interrupts interrupts;
   // On a thread of its own, so that its raised priority ends with it.
   std::future<Result<>> outcome = std::async(std::launch::async, [&] {

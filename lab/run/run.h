@@ -13,6 +13,7 @@ struct RunOptions {
   std::vector<std::string> node_flags;        // for every node, after the lab's own
   std::optional<HostList> hosts;              // for a run on several
   std::optional<std::filesystem::path> logs;  // a folder for what the nodes said
+  bool shares_memory = false;                 // with the nodes, for their datagrams
   std::function<void(Duration now, const HostUsage&)> on_second = [](Duration, const HostUsage&) {};
 };
 
