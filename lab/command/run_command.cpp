@@ -25,9 +25,9 @@ struct RunFlags {
   // the lab's lag. Off, because the hosts' network is the shared bottleneck that the daily call must survive.
   // Turn it on to measure anything else on many hosts. See journal/real-start.md.
   bool share_packets = false;
-  // Datagrams pass between the nodes and the switch without the kernel, so a host carries far more nodes. Off,
-  // because a node then seems cheaper than it is. Turn it on when the hosts are short of cores, and a node's
-  // cost is not the question. See journal/lab-cost.md.
+  // Datagrams pass between the nodes and the switch without the kernel, so a host carries far more nodes.
+  // Off, because a node then seems cheaper than it is. Turn it on when the hosts are short of cores, and a
+  // node's cost is not the question. See journal/lab-cost.md.
   bool share_memory = false;
 };
 

@@ -122,6 +122,11 @@ class SlewedClocks(Story):
         report = self.report_of(self.start(HERE / "slewed.toml"))
         self.assertGreater(report["figures"]["on_time"], 0)
 
+    def test_nor_through_shared_memory(self):
+        report = self.report_of(self.start(HERE / "slewed.toml", "--share-memory", "--node-flag=--batch-ms=5"))
+        self.assertGreater(report["figures"]["on_time"], 0)
+        self.assertIn("shared memory", report["remarks"][0])
+
 
 class Interrupted(Story):
     def interrupt_with(self, number):
