@@ -1,4 +1,4 @@
-import { spawn } from "node:child_process";
+import { type ChildProcess, spawn } from "node:child_process";
 import { mkdirSync, readdirSync, symlinkSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { scratchFolder, stop } from "../../test/harness/nodes";
@@ -7,12 +7,18 @@ import { eventually, type Owner } from "../../test/harness/patience";
 const API = "http://127.0.0.1:8088/janus";
 export const ROOM = 1;
 
-/** Janus with its own defaults, but for one video room at Tidemesh's rate. */
-export async function startJanus(owner: Owner): Promise<void> {
+const ONE_ROOM = `room-${ROOM}: { publishers = 8; bitrate = 400000; videocodec = "vp8"; opus_fec = true }`;
+
+/** Janus with its own defaults and one plugin: unless told otherwise, a video room at Tidemesh's rate. */
+export async function startJanus(
+  owner: Owner,
+  plugin = "videoroom",
+  settings = ONE_ROOM,
+): Promise<ChildProcess> {
   const folder = scratchFolder();
   const installed = readdirSync("/usr/lib").find((name) => name.endsWith("-linux-gnu"))!;
   for (const [kind, library] of Object.entries({
-    plugins: "libjanus_videoroom.so",
+    plugins: `libjanus_${plugin}.so`,
     transports: "libjanus_http.so",
   })) {
     mkdirSync(join(folder, kind));
@@ -22,7 +28,7 @@ export async function startJanus(owner: Owner): Promise<void> {
     janus: `general: { plugins_folder = "${folder}/plugins"; transports_folder = "${folder}/transports"
               loggers_folder = "${folder}"; session_timeout = 0 }`,
     "janus.transport.http": `general: { http = true; port = 8088 }`,
-    "janus.plugin.videoroom": `room-${ROOM}: { publishers = 8; bitrate = 400000; videocodec = "vp8"; opus_fec = true }`,
+    [`janus.plugin.${plugin}`]: settings,
   };
   for (const [name, text] of Object.entries(files)) writeFileSync(join(folder, `${name}.jcfg`), text + "\n");
   const child = spawn("janus", ["--configs-folder", folder, "--config", join(folder, "janus.jcfg")], {
@@ -30,6 +36,7 @@ export async function startJanus(owner: Owner): Promise<void> {
   });
   owner.after(() => stop(child, "SIGKILL"));
   await eventually("Janus answers", () => fetch(`${API}/info`).catch(() => null));
+  return child;
 }
 
 async function post(url: string, request: object) {
@@ -37,10 +44,10 @@ async function post(url: string, request: object) {
   return (await fetch(url, { method: "POST", body })).json();
 }
 
-/** A line to the video room. Each call sends it a request and gives its answer. */
-export async function attach() {
+/** A line to a plugin. Each call sends it a request and gives its answer. */
+export async function attach(plugin = "videoroom") {
   const session = `${API}/${(await post(API, { janus: "create" })).data.id}`;
-  const handle = `${session}/${(await post(session, { janus: "attach", plugin: "janus.plugin.videoroom" })).data.id}`;
+  const handle = `${session}/${(await post(session, { janus: "attach", plugin: `janus.plugin.${plugin}` })).data.id}`;
   return async (body: object, jsep?: RTCSessionDescriptionInit): Promise<{ sdp: string }> => {
     await post(handle, { janus: "message", body, jsep });
     for (;;) {
