@@ -48,7 +48,8 @@ void run(ByteView input) {
   honest.send(now, first);
   node.guests().watch(honest.id, {.all_others = true});
   node.watch(now, {.all_others = true});
-  GuestSession session{node, hostile.id};
+  Outline outline;
+  GuestSession session{node, outline, hostile.id};
   std::deque<Event> events;
   GuestInbox inbox{events, 150ms, now};
   for (Reader in{input}; !in.empty(); now += 20ms) {

@@ -46,7 +46,7 @@ void GuestDoor::handle_datagram(Instant now, Instant arrived, const Address& fro
 
 void GuestDoor::open(const Address& from, uint32_t name) {
   const guest::GuestId id = ids_[name] = next_id_++;
-  connections_.emplace(id, Connection{from, name, webrtc::Sctp{id}, {node_, id}});
+  connections_.emplace(id, Connection{from, name, webrtc::Sctp{id}, {node_, outline_, id}});
   guests_.connect(id, guest_wire::fingerprint_of(name));
 }
 

@@ -44,6 +44,7 @@ class GuestDoor {
 
   Node& node_;
   guest::Guests& guests_;
+  Outline outline_;
   std::map<guest::GuestId, Connection> connections_;
   boost::container::flat_map<uint32_t, guest::GuestId> ids_;  // by name
   TcpStreams streams_;

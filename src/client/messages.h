@@ -74,12 +74,16 @@ struct SetSpeechLevel {
 struct GetOverview {
   std::string json = "{}";
 };
+// From now on the client is told of a large meeting only what it has in sight.
+struct Browse {
+  std::string json = "{}";
+};
 
 // A message's type on the wire is its place in its list, counted from 1. Only ever append.
 using Request =
     std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap, SetName,
                  GetMembers, GetStatus, GetInvitation, GetClock, Leave, Act, FollowMeeting, GetAttendance,
-                 WatchTiles, SetThumbnail, SetSpeechLevel, Playback, GetOverview>;
+                 WatchTiles, SetThumbnail, SetSpeechLevel, Playback, GetOverview, Browse>;
 
 enum class RequestType : uint8_t { unreadable };
 inline RequestType type_of(const Request& request) { return static_cast<RequestType>(request.index() + 1); }

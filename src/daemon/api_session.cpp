@@ -182,7 +182,11 @@ Result<> ApiSession::handle(const api::SetName& request) {
   return {};
 }
 
-Result<> ApiSession::handle(api::GetMembers) { return reply(api::Members{hub_.node().members()}); }
+Result<> ApiSession::handle(api::GetMembers) {
+  const meeting::Roster& roster = hub_.node().meeting().roster();
+  return reply(api::Members{
+      hub_.node().members(browsing_ && roster.is_large() ? roster.senders() : roster.everybody())});
+}
 
 Result<> ApiSession::handle(api::GetStatus) { return reply(hub_.status_for(*this)); }
 
@@ -243,7 +247,15 @@ void ApiSession::give_answers() {
 
 Result<> ApiSession::handle(api::FollowMeeting) {
   follower_.emplace();
+  if (browsing_) follower_->browse(outline_, *browsing_);
   return {};
+}
+
+Result<> ApiSession::handle(const api::Browse& request) {
+  return parse_browsing(request.json).map([this](const Browsing& browsing) {
+    browsing_ = browsing;
+    if (follower_) follower_->browse(outline_, browsing);
+  });
 }
 
 Result<> ApiSession::handle(api::GetAttendance) {
@@ -300,6 +312,7 @@ void ApiSession::flush() {
   give_invitations();
   if (follower_ && !ended_ && !stalled()) {
     for (const api::Notice& notice : follower_->poll(hub_.host().now(), hub_.node().meeting())) reply(notice);
+    if (follower_->has_more()) hub_.host().on_request();
   }
   if (ended_ || !output_.empty()) on_output_();
 }

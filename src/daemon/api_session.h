@@ -71,6 +71,7 @@ class ApiSession {
   Result<> handle(api::GetAttendance);
   Result<> handle(const Playback& request);
   Result<> handle(const api::GetOverview& request);
+  Result<> handle(const api::Browse& request);
 
   Result<> publish(const api::Publish& request, Instant arrived);
   void release_frames();
@@ -94,6 +95,8 @@ class ApiSession {
   bool ended_ = false;
   std::optional<Watch> watch_;  // a client that has sent none is sent no frames, not even speech
   Rate thumbnail_;
+  std::optional<Browsing> browsing_;
+  Outline outline_;
   std::optional<MeetingFollower> follower_;
   std::deque<ActionReply> answers_;  // to its actions, in order
   std::deque<Instant> invitations_asked_at_;

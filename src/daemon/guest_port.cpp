@@ -53,7 +53,7 @@ void GuestPort::take_events(Instant now) {
     const auto& [kind, id, message, fingerprint] = *event;
     if (kind == Kind::opened) {
       guests.connect(id, fingerprint);
-      sessions_.try_emplace(id, node_, id);
+      sessions_.try_emplace(id, node_, outline_, id);
       // The greeting waits behind this, so a path that drops large packets fails now, and not in the call.
       if (webrtc::Sctp* association = endpoint_.association(id))
         association->send(

@@ -30,6 +30,7 @@ class GuestPort {
   webrtc::Endpoint endpoint_;
   GuestTcp tcp_;
   webrtc::Endpoint::CanTake can_take_;
+  Outline outline_;
   std::map<guest::GuestId, GuestSession> sessions_;
   Periodic chores_;
 };

@@ -13,7 +13,7 @@
 #include "daemon/state_folder.h"
 #include "daemon/whole_number.h"
 #include "platform/output.h"
-#include "session/meeting_follower.h"
+#include "session/chat_feed.h"
 #include "session/meeting_json.h"
 
 namespace tidemesh {
@@ -229,7 +229,7 @@ Result<> print_chat(NodePaths paths, bool keep_following, bool as_json) {
     for (const Json& message : messages) {
       if (seen.insert(message["id"]).second) unprinted[message["order"]] = message;
     }
-    has_all = messages.size() < MeetingFollower::kMostMessagesAtOnce;
+    has_all = messages.size() < ChatFeed::kMostMessagesAtOnce;
     return true;
   };
   Result<> folder_is_whole = check_folder(ready->state, paths.state, "chat");

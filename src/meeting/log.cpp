@@ -118,6 +118,8 @@ const Entry& Log::insert(Entry entry) {
   const Held& held = onto.held.emplace(id, Held{std::move(entry), ++version_}).first->second;
   onto.by_id.emplace(id, &held);
   onto.hash += id;
+  if (const auto* signal = held.as<Signal>(); signal && signal->on)
+    raised_[static_cast<size_t>(signal->kind)].emplace(id, &held);
   unsaved_.emplace(held.version, &held);
   return held;
 }
@@ -131,6 +133,7 @@ void Log::erase(const Entry& entry) {
     retentions_[bound_of(entry)].remove(entry);
     current_.erase(entry.subject());
   }
+  if (const auto* signal = entry.as<Signal>()) raised_[static_cast<size_t>(signal->kind)].erase(id);
   from.by_id.erase(id);
   from.hash -= id;
   unsaved_.erase(from.held.at(id).version);

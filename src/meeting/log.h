@@ -58,6 +58,8 @@ class Log {
 
   using ById = std::map<EntryId, const Entry*>;
   const ById& by_id(Section section) const { return shelf(section).by_id; }
+  // The signals of that kind that are on, whether or not their authors are still there.
+  const ById& raised(Signal::Kind kind) const { return raised_[static_cast<size_t>(kind)]; }
   // The same wherever the section holds the same entries.
   uint64_t hash(Section section) const { return shelf(section).hash; }
   // Goes up with every change.
@@ -132,6 +134,7 @@ class Log {
   Key key_;
   std::array<Shelf, kSections> shelves_;
   std::map<Subject, const Entry*> current_;
+  std::array<ById, Signal::kKinds> raised_;
   Ledger orders_;
   BadgeBook badges_;
   IsThere is_there_;

@@ -61,7 +61,8 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       tick_at_(now),
       expiry_(kExpiryCheckEvery, now),
       roll_call_(kRollCallEvery, now),
-      quiet_(log_, mesh, history_.attendance(), guests_) {
+      quiet_(log_, mesh, history_.attendance(), guests_),
+      roster_(log_, mesh, guests_, quiet_, is_joined_) {
   replicator_.annotate_with(
       [this](Peer to, Summary& own) { doorkeeper_.describe(mesh_.member(to).id, own); });
   log_.set_dates(today_, today_);
@@ -129,7 +130,7 @@ void Meeting::note_date(Instant now, Peer from, const Summary& summary) {
 
 bool Meeting::is_there(const Entry& entry) const {
   return mesh_.participant(entry.author) ||
-         (entry.as<Ticket>() && contains(outside(), entry.author, &Member::id));
+         (entry.as<Ticket>() && contains(roster_.outside(), entry.author, &Member::id));
 }
 
 void Meeting::notice_absence(Instant now) {
@@ -164,6 +165,7 @@ void Meeting::handle(Instant now, const MeshEvent& event) {
   ++changes_;
   cameras_stale_ = guests_rebuilding_.is_stale = true;
   quiet_.handle(event);
+  roster_.handle(event);
   history_.handle(event);
   order_custody_.note(event);
   if (event.kind != MeshEvent::Kind::gone) return replicator_.welcome(now, event.peer);
@@ -286,7 +288,7 @@ void Meeting::review_cameras() {
   cameras_stale_ = false;
   std::optional<std::vector<PeerId>> placed;
   if (const std::optional<size_t> count = places(log_))
-    placed = place_cameras(log_, on_the_mesh(), *count).placed;
+    placed = place_cameras(log_, roster_.camera_claimants(), *count).placed;
   floor_changed_ |= std::exchange(placed_, placed) != placed;
 }
 
@@ -376,32 +378,6 @@ Standing Meeting::standing(Instant now) const {
   const bool is_unsure = is_admitted() ? !catch_up_.done() && !alone
                                        : awaits_roll || replicator_.freshness().may_have_been_admitted(now);
   return is_unsure ? Standing::catching_up : own_standing_;
-}
-
-View Meeting::view(Instant now, const Member* guest) const {
-  const Member& viewer = guest ? *guest : mesh_.self();
-  // A node that is catching up cannot tell whether its guest is still in the meeting.
-  const bool unsure = guest && standing(now) == Standing::catching_up;
-  const bool inside =
-      own_standing_ == Standing::admitted && standing(viewer.id) == Standing::admitted && !unsure;
-  Present people = inside ? present() : Present{};
-  std::erase_if(people, [&](const Member* each) { return each->id == viewer.id; });
-  people.insert(people.begin(), &viewer);
-  View view = view_of(log_, people, inside ? outside() : Present{}, certificate_date());
-  view.standing = guest && !unsure ? standing(guest->id) : standing(now);
-  add_history_to(view, now, inside);
-  view.joined = guest || is_joined();
-  add_orders_to(view, guest, inside);
-  for (Person& person : view.people) {
-    person.guest =
-        person.id == viewer.id ? guest != nullptr : !mesh_.find(person.id) && person.id != mesh_.self().id;
-    person.chair &= !person.guest;
-    if (person.guest) person.signals.set(static_cast<size_t>(Signal::Kind::present));
-  }
-  for (const auto& [id, latest] : guests_.latest) {
-    if (inside && latest.stage == Hosting::Stage::no_room) view.no_room.push_back({id, latest.pass.name});
-  }
-  return view;
 }
 
 const std::string* Meeting::vouched_name(const PeerId& id) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/periodic.h"
+#include "base/status.h"
 #include "meeting/amender.h"
 #include "meeting/author.h"
 #include "meeting/barriers.h"
@@ -106,13 +107,25 @@ class Meeting {
   bool is_list_partial() const;
   // As this node's user sees it, or else one of its guests.
   View view(Instant now, const Member* guest = nullptr) const;
+  // That viewer is told who else is there.
+  bool is_inside(Instant now, const Member* guest) const;
+  // It takes no longer in a large meeting.
+  View view_without_crowd(Instant now, const Member* guest) const;
+  // Until then, a view's attendance may be called complete though it lacks somebody who is there.
+  void check_attendance(View& view, bool inside) const;
   // For a guest who has yet to say who it is. It names nobody.
   View lobby() const;
-  // The people who are in: those who have joined at a node, and all guests.
-  Present present() const;
+  const Roster& roster() const { return roster_; }
+  Present present() const { return roster_.everybody(); }
+  std::vector<Person> guests_without_room() const;
   const GuestList& guest_list() const { return guests_; }
+  MemberStatus status_of(const Member& member) const;
+  bool shows_members_to(const Member& guest) const {
+    return mesh_.guest(guest.run, guest.id) && serves_guests();
+  }
+  const Member& self() const { return mesh_.self(); }
   // As in the view.
-  size_t head_count() const { return on_the_mesh().size() + quiet_.count(); }
+  size_t head_count() const { return roster_.head_count(); }
   std::vector<std::string> void_orders() const;
   // The name that a chair has vouched for, or null.
   const std::string* vouched_name(const PeerId& id) const;
@@ -166,9 +179,7 @@ class Meeting {
   void add_history_to(View& view, Instant now, bool inside) const;
   void review_certificate_date();
   void note_date(Instant now, Peer from, const Summary& summary);
-  // Those who are present, and can send or signal.
-  Present on_the_mesh() const;
-  Present outside() const;
+  Crowd crowd(const Present& people) const;
   bool may_lack_news() const;
   bool is_there(const Entry& entry) const;
   void give_title(Instant now);
@@ -184,7 +195,7 @@ class Meeting {
   void review_orders(Instant now);
   void review_grace(Instant now);
   Standing standing_by(const PeerId& id, Date today) const;
-  void add_orders_to(View& view, const Member* guest, bool inside) const;
+  void add_orders_to(View& view, const Member* guest) const;
   bool serves_members() const;
   void announce_role(Instant now);
   void review_serving(Instant now);
@@ -248,6 +259,7 @@ class Meeting {
   std::vector<PeerId> shown_unmet_;
   GuestList guests_;
   QuietGuests quiet_;
+  Roster roster_;
   // A list is rebuilt at once while it is short, and otherwise no more often than its length allows.
   struct Rebuilding {
     bool is_stale = false;

@@ -81,28 +81,25 @@ bool Meeting::is_complete(Section section, Instant now) const {
   return history_.is_complete(section, freshness.question());
 }
 
+// Those who agree with this node may lack the same. With nobody to ask, it may not have attended itself.
+void Meeting::check_attendance(View& view, bool inside) const {
+  if (!view.attendance_complete || !catch_up_.done()) return;
+  std::vector<PeerId> lacking;
+  for (const Member* person : roster_.on_the_mesh()) {
+    const GuestMember* guest = mesh_.guest(person->run, person->id);
+    const Member* node = guest ? mesh_.participant(guest->host) : person;
+    if (!node || !history_.attendance().has_visit_of(*person, *node)) lacking.push_back(person->id);
+  }
+  view.attendance_complete = lacking.empty() && !is_list_partial() && quiet_.unlisted() == 0;
+  if (!view.attendance_complete && inside) view.attendance_lacks = std::move(lacking);
+}
+
 void Meeting::add_history_to(View& view, Instant now, bool inside) const {
   view.chat_complete = is_complete(Section::chat, now);
   view.attendance_complete = is_complete(Section::visits, now);
-  // Those who agree with this node may lack the same. With nobody to ask, it may not have attended itself.
-  if (view.attendance_complete && catch_up_.done()) {
-    std::vector<PeerId> lacking;
-    for (const Member* person : on_the_mesh()) {
-      const GuestMember* guest = mesh_.guest(person->run, person->id);
-      const Member* node = guest ? mesh_.participant(guest->host) : person;
-      if (!node || !history_.attendance().has_visit_of(*person, *node)) lacking.push_back(person->id);
-    }
-    view.attendance_complete = lacking.empty() && !is_list_partial() && quiet_.unlisted() == 0;
-    if (!view.attendance_complete && inside) view.attendance_lacks = std::move(lacking);
-  }
   view.people_partial = inside && is_list_partial();
-  view.head_count = inside ? head_count() : 0;
   if (!inside) return;
   view.hidden = hidden_;
-  for (const Peer peer : mesh_.members()) {
-    if (const Member& node = mesh_.member(peer); node.relays_only)
-      view.relays.push_back({node.id, node.name});
-  }
   view.attendance_disputed = history_.attendance().disputed();
   view.attendance_missed = shown_claimants_[1];
   view.chat_missed = history_.lasting_gaps();

@@ -208,7 +208,7 @@ Result<> Meeting::give_order(Instant now, const Action& action) {
   // Members who lie about the date can only make a certificate last longer, and not for ever.
   const Date today = action.verb == Verb::admit ? std::clamp(members_date(), today_, today_ + kSlowestClock)
                                                 : members_date();
-  Situation situation{log_, present(), outside(), today};
+  Situation situation{log_, present(), roster_.outside(), today};
   std::erase(situation.present, &mesh_.self());
   situation.present.insert(situation.present.begin(), &mesh_.self());
   if (has_roll(action) || action.verb == Verb::appoint) situation.company = company(now);
@@ -224,21 +224,18 @@ std::vector<std::string> Meeting::void_orders() const {
   return meeting::void_orders(log_, mesh_.self().id, today_);
 }
 
-void Meeting::add_orders_to(View& view, const Member* guest, bool inside) const {
+void Meeting::add_orders_to(View& view, const Member* guest) const {
   const PeerId& viewer = (guest ? *guest : mesh_.self()).id;
   if (view.standing == Standing::waiting) view.doubt = admission_of(log_, viewer, certificate_date()).doubt;
   if (!guest && log_.is_chair(viewer)) {
     view.unsure_orders = crossed_orders(log_);
     view.lost_removals = lost_removals(log_);
     view.witnessed_removals = witnessed_removals(log_);
-    for (Person& person : view.people)
-      person.let_in_by = admission_of(log_, person.id, certificate_date()).let_in_by;
   }
   if (const Entry* order = unmuting_of(log_, viewer)) view.unmuting = order->id;
   if (const Entry* order = unbarring_of(log_, viewer)) view.unbarring = order->id;
   view.stops = stops_of(log_, viewer);
   if (guest) {
-    if (!inside) view.removed.clear();
     view.ticket = current_ticket(log_);
     view.closings = closings_cleared(log_, viewer, certificate_date());
     return;

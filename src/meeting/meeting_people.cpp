@@ -12,48 +12,6 @@ constexpr Duration kRestPerName = 50us;
 
 }  // namespace
 
-Present Meeting::on_the_mesh() const {
-  Present people;
-  if (is_joined()) people.push_back(&mesh_.self());
-  for (const Peer peer : mesh_.members()) {
-    if (!mesh_.member(peer).relays_only) people.push_back(&mesh_.member(peer));
-  }
-  for (const Member& guest : mesh_.guests()) people.push_back(&guest);
-  return people;
-}
-
-Present Meeting::present() const {
-  Present people = on_the_mesh();
-  for (const Member& guest : quiet_.listed()) people.push_back(&guest);
-  return people;
-}
-
-Present Meeting::outside() const {
-  Present people;
-  for (const Peer peer : mesh_.outsiders()) {
-    if (!mesh_.member(peer).relays_only) people.push_back(&mesh_.member(peer));
-  }
-  for (const Member& guest : guests_.outside) people.push_back(&guest);
-  return people;
-}
-
-View Meeting::lobby() const {
-  const Title* title = log_.find<Title>();
-  View view{
-      .title = title ? title->text : "", .door = door_mode(log_), .people = {Person{}}, .joined = false};
-  view.people_partial = !serves_guests() || view.door != DoorMode::open || current_ticket(log_);
-  if (view.people_partial) return view;
-  const Present people = on_the_mesh();
-  view.recording = signalling(log_, people, Signal::Kind::recording);
-  // As the page counts them.
-  const auto takes_part = [&](const Member* each) {
-    return each->camera || each->microphone || mesh_.guest(each->run) ||
-           signal_of(log_, *each, Signal::Kind::present);
-  };
-  view.head_count = static_cast<size_t>(std::ranges::count_if(people, takes_part)) + quiet_.count();
-  return view;
-}
-
 void Meeting::set_joined(Instant now, bool joined) {
   if (joined == is_joined()) return;
   if (!joined) {
@@ -163,6 +121,7 @@ void Meeting::review_guests(Instant now) {
   mesh_.reserve_runs(now, {runs.begin(), runs.end()}, {guests_.owned.begin(), guests_.owned.end()});
   if (std::ranges::equal(guests_.admitted, mesh_.guests(), is_same_guest)) return;
   mesh_.set_guests(guests_.admitted);
+  roster_.follow_guests();
   floor_changed_ = cameras_stale_ = true;
   ++changes_;
 }

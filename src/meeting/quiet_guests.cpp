@@ -10,6 +10,11 @@ const QuietGuests::Claim& QuietGuests::Guest::latest() const {
   });
 }
 
+const GuestMember* QuietGuests::find(const PeerId& id) const {
+  const auto guest = guests_.find(id);
+  return guest != guests_.end() && guest->second.place ? &listed_[*guest->second.place] : nullptr;
+}
+
 bool QuietGuests::has_later_pass_than(const Pass& pass) const {
   const auto guest = guests_.find(pass.who);
   return guest != guests_.end() && guest->second.latest().seat->since > pass.since;

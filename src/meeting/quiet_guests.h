@@ -20,6 +20,10 @@ class QuietGuests {
   void review_exceptions();
 
   std::span<const GuestMember> listed() const { return listed_; }
+  // Null unless it is listed.
+  const GuestMember* find(const PeerId& id) const;
+  // In order. Some are not listed.
+  auto ids() const { return guests_ | std::views::keys; }
   // Whom their hosts count, and whose batches have yet to come.
   size_t unlisted() const { return unlisted_; }
   size_t count() const { return listed_.size() + unlisted_; }

@@ -3,7 +3,7 @@
 #include <bitset>
 
 #include "meeting/admission.h"
-#include "meeting/floor.h"
+#include "meeting/roster.h"
 #include "meeting/stops.h"
 
 namespace tidemesh::meeting {
@@ -25,17 +25,9 @@ struct Person {
   bool operator==(const Person&) const = default;
 };
 
-// The meeting as its user sees it. docs/api.md says what each field means.
-struct View {
-  std::string title;
-  Standing standing = Standing::catching_up;
-  Doubt doubt = Doubt::none;  // why the user waits
-  bool organiser = false;
-  DoorMode door = DoorMode::open;
-  bool all_muted = false;
-  std::optional<PeerId> spotlight;
-  std::optional<size_t> places;
-  std::vector<Person> people;  // this node first
+// The part of a view that is the same for all who are in.
+struct Crowd {
+  std::vector<Person> people;  // in a view, its user first
   std::vector<Person> relays;  // nodes at which nobody has joined
   std::vector<Person> waiting;
   std::vector<Person> removed;
@@ -43,6 +35,21 @@ struct View {
   std::vector<PeerId> hands;
   std::vector<PeerId> line;
   std::vector<PeerId> recording;
+  std::optional<PeerId> spotlight;
+  size_t head_count = 0;  // it can be ahead of `people`
+
+  bool operator==(const Crowd&) const = default;
+};
+
+// The meeting as its user sees it. docs/api.md says what each field means.
+struct View : Crowd {
+  std::string title;
+  Standing standing = Standing::catching_up;
+  Doubt doubt = Doubt::none;  // why the user waits
+  bool organiser = false;
+  DoorMode door = DoorMode::open;
+  bool all_muted = false;
+  std::optional<size_t> places;
   std::vector<std::string> unsure_orders;       // only for a chair
   std::vector<std::string> lost_removals;       // the same
   std::vector<std::string> witnessed_removals;  // the same
@@ -65,12 +72,15 @@ struct View {
   std::vector<PeerId> hidden;  // whose messages are not to be shown
   bool chat_trimmed = false;   // only for a guest, who is given the latest
   bool joined = true;
-  size_t head_count = 0;  // it can be ahead of `people`
 
   bool operator==(const View&) const = default;
 };
 
-// All but `standing`, `organiser` and what is complete, which the log does not tell.
-View view_of(const Log& log, const Present& present, const Present& outside, Date today);
+// `placed` are the cameras that have a place, in order.
+Person person_of(const Log& log, const Member& member, bool is_guest, std::span<const PeerId> placed,
+                 Date today);
+// As far as those people show it: all but the relays, those at the door and the count.
+Crowd crowd_of(const Log& log, const Roster& roster, const Present& present, Date today);
+std::vector<Person> those_who_wait(const Log& log, const Present& outside, Date today);
 
 }  // namespace tidemesh::meeting

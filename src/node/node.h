@@ -120,8 +120,9 @@ class Node {
   StreamId own_stream(Track track) const;
   bool has_left() const;
   Status status(Instant now) const;
-  // Guests too. The first is this node, or else the guest that asks.
-  std::vector<MemberStatus> members(const Member* guest = nullptr) const;
+  // Guests too. The first is this node.
+  std::vector<MemberStatus> members() const;
+  std::vector<MemberStatus> members(std::span<const Member* const> others) const;
   // A fresh invitation with up to `doors` members that are up and easy to reach. Three suit a person.
   Invitation invitation(size_t doors) const;
   // What a host stores, and starts from after a restart: an invitation whose last doors may be open to this

@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "overview/overseer.h"
+#include "client/json.h"
 #include "session/meeting_json.h"
 #include "session/overview_json.h"
 
@@ -11,7 +12,7 @@ namespace {
 constexpr Duration kStatusSpacing = 500ms;
 constexpr Duration kLobbySpacing = 1s;
 constexpr Rate kMostRate = Rate::from_kbps(400);
-constexpr Duration kLongestBurst = 4s;  // the people of a meeting of a thousand
+constexpr Duration kLongestBurst = 4s;  // the outline, and the latest of the chat
 constexpr Rate kMostForOverview = Rate::from_kbps(40);
 // Writing out a list that has hardly changed costs no upload, but it does cost the processor.
 constexpr size_t kUnsentBytesPerByte = 16;
@@ -30,18 +31,35 @@ void GuestSession::handle(Instant now, ByteView bytes) {
       bytes.size() > 4 ? api::decode_request(bytes.subspan(4)) : fail("empty");
   if (!request) return;
   guest::Guests& guests = node_.guests();
-  std::visit(Overloaded{[&](const api::SetCamera& m) { guests.set_camera(now, id_, m.range); },
-                        [&](const api::SetMicrophone& m) { guests.set_microphone(now, id_, m.on); },
-                        [&](const api::SetThumbnail& m) { guests.set_thumbnail(now, id_, m.rate); },
-                        [&](const api::SetSpeechLevel& m) { guests.set_speech_level(now, id_, m.level); },
-                        [&](const api::WatchTiles& m) { guests.watch(id_, api::watch_of(m)); },
-                        [&](const Watch& m) { guests.watch(id_, m); },
-                        [&](const api::RequestKeyFrame& m) { guests.request_key_frame(now, id_, m.source); },
-                        [&](const Playback& m) { node_.overseer().note_playback(now, id_, m); },
-                        [&](const api::GetOverview& m) { overview_asked_ = m; },
-                        [&](api::GetMembers) { status_at_ = kLongAgo; },
-                        [&](api::FollowMeeting) { follower_.emplace(); }, [](const auto&) {}},
-             *request);
+  std::visit(
+      Overloaded{[&](const api::SetCamera& m) { guests.set_camera(now, id_, m.range); },
+                 [&](const api::SetMicrophone& m) { guests.set_microphone(now, id_, m.on); },
+                 [&](const api::SetThumbnail& m) { guests.set_thumbnail(now, id_, m.rate); },
+                 [&](const api::SetSpeechLevel& m) { guests.set_speech_level(now, id_, m.level); },
+                 [&](const api::WatchTiles& m) { guests.watch(id_, api::watch_of(m)); },
+                 [&](const Watch& m) { guests.watch(id_, m); },
+                 [&](const api::RequestKeyFrame& m) { guests.request_key_frame(now, id_, m.source); },
+                 [&](const Playback& m) { node_.overseer().note_playback(now, id_, m); },
+                 [&](const api::GetOverview& m) { overview_asked_ = m; },
+                 [&](api::GetMembers) { status_at_ = kLongAgo; }, [&](const api::Browse& m) { browse(m); },
+                 [&](api::FollowMeeting) { follower_.emplace().browse(outline_, browsing_); },
+                 [](const auto&) {}},
+      *request);
+}
+
+void GuestSession::browse(const api::Browse& request) {
+  browsing_ = parse_browsing(request.json).value_or(browsing_);
+  if (follower_) follower_->browse(outline_, browsing_);
+}
+
+void GuestSession::tell_members(Instant now, const Member& guest, Bytes& out) {
+  const bool is_inside = node_.meeting().shows_members_to(guest);
+  const MemberStatus own = node_.meeting().status_of(guest);
+  const std::pair latest{own, is_inside ? std::optional{outline_.members_edition()} : std::nullopt};
+  if (std::exchange(members_, latest) == latest) return;
+  const std::string json = is_inside ? outline_.members_json(own) : api::members_to_json({own});
+  tell(static_cast<uint8_t>(api::Notice{api::Members{}}.index() + 1), {json.begin(), json.end()}, out);
+  status_at_ = now;
 }
 
 Bytes GuestSession::poll(Instant now) {
@@ -61,10 +79,9 @@ Bytes GuestSession::poll(Instant now) {
   }
   if (!guest) return out;
   std::vector<api::Notice> notices = follower_->poll(now, meeting, &*guest);
-  if (std::exchange(version_, meeting.version()) != version_ || now >= status_at_) {
+  tell_members(now, *guest, out);
+  if (now >= status_at_) {
     status_at_ = now + kStatusSpacing;
-    if (std::vector<MemberStatus> members = node_.members(&*guest); members != members_)
-      notices.push_back(api::Members{members_ = std::move(members)});
     Status status;
     for (const auto& [source, track] : node_.guests().shed_for(id_))
       status.streams.push_back({source, track, StreamState::shed});
@@ -98,7 +115,7 @@ void GuestSession::tell_overview(Instant now, const PeerId& guest, Bytes& out) {
 }
 
 void GuestSession::send_news(Instant now, webrtc::Sctp& association) {
-  const bool is_first = members_.empty() && !node_.guests().is_sent_pictures(id_);
+  const bool is_first = !members_ && !node_.guests().is_sent_pictures(id_);
   if (unsent_.empty() && association.reliable_bytes() < kBehindBytes) unsent_ = poll(now);
   // A newcomer has no frames yet that could be held up. Those who have lost a host have, and come in a crowd.
   const size_t due = is_first ? unsent_.size() : std::min(unsent_.size(), kMostBytesAtOnce);
@@ -111,12 +128,16 @@ void GuestSession::send_news(Instant now, webrtc::Sctp& association) {
   unsent_.erase(unsent_.begin(), unsent_.begin() + static_cast<ptrdiff_t>(due));
 }
 
-// Only what lies between the beginning and the end that it shares with the last of its type.
 void GuestSession::tell(const api::Notice& notice, Bytes& out) {
   Bytes body;
   api::encode(notice, body);
   const uint8_t type = body[4];
   body.erase(body.begin(), body.begin() + 5);
+  tell(type, std::move(body), out);
+}
+
+// Only what lies between the beginning and the end that it shares with the last of its type.
+void GuestSession::tell(uint8_t type, Bytes body, Bytes& out) {
   Bytes& last = told_[type];
   if (body == last) return;
   const auto front = std::ranges::mismatch(body, last).in1 - body.begin();

@@ -12,7 +12,8 @@ namespace tidemesh {
 // says what it watches and sends, and is told how the meeting stands.
 class GuestSession {
  public:
-  GuestSession(Node& node, guest::GuestId id) : node_(node), id_(id) {}
+  // All of a node's guests share one outline.
+  GuestSession(Node& node, Outline& outline, guest::GuestId id) : node_(node), outline_(outline), id_(id) {}
 
   // One request, with its length in front.
   void handle(Instant now, ByteView request);
@@ -22,14 +23,20 @@ class GuestSession {
   void send_news(Instant now, webrtc::Sctp& association);
 
  private:
+  void browse(const api::Browse& request);
+  void tell_members(Instant now, const Member& guest, Bytes& out);
   void tell(const api::Notice& notice, Bytes& out);
   void tell_overview(Instant now, const PeerId& guest, Bytes& out);
+  void tell(uint8_t type, Bytes body, Bytes& out);
 
   Node& node_;
+  Outline& outline_;
   guest::GuestId id_;
   std::optional<MeetingFollower> follower_;
   std::map<uint8_t, Bytes> told_;      // the last notice of each type
-  std::vector<MemberStatus> members_;  // as last told; comparing is far cheaper than writing them out
+  Browsing browsing_;
+  // As last told: the guest itself, and the outline's edition if it was inside.
+  std::optional<std::pair<MemberStatus, std::optional<uint64_t>>> members_;
   std::vector<std::pair<PeerId, FrameNumber>> spoken_;
   Bytes unsent_;
   Allowance allowance_;
@@ -37,7 +44,6 @@ class GuestSession {
   Allowance overview_allowance_;
   Instant lobby_at_ = kLongAgo;
   Instant status_at_ = kLongAgo;
-  uint64_t version_ = 0;
 };
 
 }  // namespace tidemesh

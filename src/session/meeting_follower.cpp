@@ -1,96 +1,124 @@
 #include "session/meeting_follower.h"
 
-#include <ranges>
-
+#include "base/algorithms.h"
 #include "session/meeting_json.h"
 
 namespace tidemesh {
 namespace {
 
 constexpr Duration kSpacing = 100ms;
-// A third of a second of a guest's allowance, for which a change of the state has to wait.
-constexpr size_t kMostBytesForAGuest = 16 << 10;
-constexpr size_t kBytesAroundAText = 250;
+// To list somebody takes about 3 µs, so a client that is told of everybody costs 2% of a core at most.
+constexpr Duration kRestPerPerson = 150us;
+constexpr Duration kSearchLasts = 2s;
+constexpr Duration kSearchSpacing = 200ms;
 
 }  // namespace
 
+void MeetingFollower::browse(Outline& outline, Browsing browsing) {
+  outline_ = &outline;
+  browsing_ = std::move(browsing);
+  chat_.want(browsing_.messages);
+  sought_.is_stale = true;
+  version_.reset();
+}
+
+void MeetingFollower::repeat_state() {
+  version_.reset();
+  told_.reset();
+  state_at_ = kLongAgo;
+}
+
+Instant MeetingFollower::next_search() const {
+  return sought_.at + (sought_.is_stale ? kSearchSpacing : kSearchLasts);
+}
+
+void MeetingFollower::search(Instant now, const meeting::Meeting& meeting, bool is_chair) {
+  sought_ = {.at = now, .is_stale = false};
+  if (browsing_.page && outline_->is_partial()) {
+    const PageOfPeople page = find_page(meeting, browsing_);
+    sought_.found = page.found;
+    for (const Member* each : page.people) sought_.page.push_back(each->id);
+  }
+  for (const Member* each : is_chair&& is_closed(meeting.log()) ? meeting.present() : meeting::Present{}) {
+    if (const auto by = admission_of(meeting.log(), each->id, meeting.certificate_date()).let_in_by)
+      sought_.late.emplace_back(each->id, *by);
+    if (sought_.late.size() == meeting::kMostListedInFull) break;
+  }
+}
+
+Outline::Own MeetingFollower::own_part(Instant now, const meeting::Meeting& meeting, const Member* guest) {
+  const Member& viewer = guest ? *guest : meeting.self();
+  const bool is_chair = meeting.log().is_chair(viewer.id);
+  if (!outline_->is_partial() || now >= next_search()) search(now, meeting, is_chair);
+  Outline::Own own{.view = meeting.view_without_crowd(now, guest), .found = sought_.found};
+  meeting::View& view = own.view;
+  const auto add = [&](std::vector<meeting::Person>& people, const PeerId& id) {
+    const Member* member = meeting.roster().find_with_relays(id);
+    if (member && !contains(people, id, &meeting::Person::id))
+      people.push_back(outline_->describe(meeting, *member));
+  };
+  view.people.push_back(outline_->describe(meeting, viewer));
+  for (const PeerId& id : sought_.page) add(own.page, id);
+  for (const auto& [id, by] : sought_.late) {
+    add(view.people, id);
+    if (view.people.back().id == id) view.people.back().let_in_by = by;
+  }
+  for (const PeerId& id : outline_->is_partial() ? browsing_.also : std::vector<PeerId>{})
+    add(view.people, id);
+  view.attendance_complete &= is_chair;
+  if (!is_chair) return own;
+
+  meeting.check_attendance(view, true);
+  view.waiting = those_who_wait(meeting.log(), meeting.roster().outside(), meeting.certificate_date());
+  view.no_room = meeting.guests_without_room();
+  own.waiting = view.waiting.size();
+  own.no_room = view.no_room.size();
+  for (const meeting::Person& each : view.waiting) own.in_doubt += each.doubt != meeting::Doubt::none;
+  std::erase_if(view.waiting, [&](const auto& each) {
+    return own.waiting > Browsing::kPerPage && !is_found_by(browsing_.search, each.name);
+  });
+  for (auto* list : {&view.waiting, &view.no_room}) list->resize(std::min(list->size(), Browsing::kPerPage));
+  return own;
+}
+
+bool MeetingFollower::is_due(Instant now, const meeting::Meeting& meeting) const {
+  return version_ != meeting.version() ||
+         (outline_ && (edition_ != outline_->state_edition() || now >= next_search()));
+}
+
 std::vector<api::Notice> MeetingFollower::poll(Instant now, const meeting::Meeting& meeting,
                                                const Member* guest) {
-  if (now < again_at_ || version_ == meeting.version()) return {};
+  if (now < again_at_ && !is_in_backlog_) return {};
+  if (outline_) outline_->refresh(now, meeting);
+  if (!is_due(now, meeting)) return {};
   again_at_ = now + kSpacing;
   version_ = meeting.version();
+  const bool is_inside = meeting.is_inside(now, guest);
+  const bool gets_chat = !guest || is_inside;
+  if (gets_chat) chat_.follow(meeting, (guest ? *guest : meeting.self()).id);
+
   std::vector<api::Notice> notices;
-  meeting::View view = meeting.view(now, guest);
-  if (guest && more_to_tell_) view.chat_complete = false;
-  view.chat_trimmed = is_trimmed_;
-  if (view != view_) {
-    notices.push_back(api::MeetingState{view_to_json(view)});
-    view_ = std::move(view);
+  if (now < state_at_) version_.reset();
+  if (now >= state_at_) {
+    const bool is_outlined = outline_ && is_inside;
+    Outline::Own own = is_outlined ? own_part(now, meeting, guest) : Outline::Own{meeting.view(now, guest)};
+    if (!is_outlined) sought_ = {.at = now, .is_stale = false};
+    own.view.chat_complete &= !guest || !chat_.has_more();
+    own.view.chat_trimmed = chat_.is_trimmed();
+    state_at_ = now + std::max(kSpacing, std::ssize(own.view.people) * kRestPerPerson);
+    const bool has_new_outline = outline_ && std::exchange(edition_, outline_->state_edition()) != edition_;
+    if (own != told_ || (is_outlined && has_new_outline))
+      notices.emplace_back(
+          api::MeetingState{is_outlined ? outline_->state_json(own) : view_to_json(own.view)});
+    told_ = std::move(own);
   }
-  if (guest && view_->standing != meeting::Standing::admitted) return notices;
-  list_untold(meeting, guest);
-  if (std::optional<api::Chat> chat = poll_chat(meeting, guest)) notices.push_back(std::move(*chat));
+  if (!gets_chat) return notices;
+
+  const bool had_more = chat_.has_more();
+  if (std::optional<api::Chat> chat = chat_.poll(meeting, guest)) notices.emplace_back(std::move(*chat));
+  if (chat_.has_more() || chat_.awaits_disk() || (guest && had_more)) version_.reset();
+  is_in_backlog_ = !guest && chat_.has_more();
   return notices;
-}
-
-void MeetingFollower::list_untold(const meeting::Meeting& meeting, const Member* guest) {
-  const meeting::Transcript& transcript = meeting.history().transcript();
-  const std::vector<PeerId>& hidden = meeting.hidden_authors();
-  std::vector<meeting::Transcript::Place> news;
-  const auto add = [&](meeting::EntryId id) {
-    if (!std::ranges::binary_search(hidden, transcript.author_of(id)))
-      news.push_back(transcript.place_of(id));
-  };
-  // Others' messages may be back in sight, or among the latest now.
-  const bool begins = !changes_ || hidden != hidden_;
-  if (begins) {
-    untold_.clear();
-    is_untold_.clear();
-    is_trimmed_ = false;
-    hidden_ = hidden;
-    for (const meeting::Transcript::Place& place : transcript.order() | std::views::reverse) {
-      if ((is_trimmed_ = guest && news.size() == kMostMessagesForAGuest)) break;
-      add(place.id);
-    }
-  } else {
-    std::ranges::for_each(transcript.changes() | std::views::drop(*changes_), add);
-  }
-  changes_ = transcript.changes().size();
-  std::ranges::sort(news);
-  for (const meeting::Transcript::Place& place : news) {
-    if (is_untold_.insert(place.id).second) untold_.push_back(place.id);
-  }
-  for (; guest && untold_.size() > kMostMessagesForAGuest; untold_.pop_front()) {
-    is_untold_.erase(untold_.front());
-    is_trimmed_ = true;
-  }
-}
-
-std::optional<api::Chat> MeetingFollower::poll_chat(const meeting::Meeting& meeting, const Member* guest) {
-  const meeting::Archive& archive = meeting.history().archive();
-  std::vector<meeting::Entry> news;
-  size_t taken = 0;
-  size_t bytes = 0;
-  bool awaits_disk = false;
-  // It asks the disk for the next notice's too.
-  for (const meeting::EntryId id : untold_ | std::views::take(2 * kMostMessagesAtOnce)) {
-    archive.prefetch(id);
-    if (news.size() == kMostMessagesAtOnce || (guest && bytes >= kMostBytesForAGuest)) continue;
-    ++taken;
-    const std::optional<meeting::Entry> message = archive.find(id);
-    awaits_disk |= !message && archive.contains(id);
-    if (message) news.push_back(*message);
-    if (message) bytes += kBytesAroundAText + said_in(*message)->text.size();
-  }
-  if (awaits_disk) {
-    version_.reset();
-    return std::nullopt;
-  }
-  for (; taken > 0; --taken, untold_.pop_front()) is_untold_.erase(untold_.front());
-  const bool awaited = std::exchange(more_to_tell_, !untold_.empty() || news.size() == kMostMessagesAtOnce);
-  if (more_to_tell_ || (guest && awaited)) version_.reset();
-  if (news.empty() && !awaited) return std::nullopt;
-  return api::Chat{chat_to_json(meeting, news, guest)};
 }
 
 }  // namespace tidemesh

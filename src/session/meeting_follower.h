@@ -1,43 +1,48 @@
 #pragma once
 
-#include <deque>
-#include <unordered_set>
-
-#include "client/messages.h"
-#include "meeting/meeting.h"
+#include "session/browsing.h"
+#include "session/chat_feed.h"
+#include "session/outline.h"
 
 namespace tidemesh {
 
 // Remembers what one client has been told of the meeting, and tells it what has changed since.
 class MeetingFollower {
  public:
-  // A millisecond of the loop's time. A longer history comes in several notices, the oldest first, and the
-  // last of them has fewer. A guest's are shorter, so its state says `chat_complete` only after the last.
-  static constexpr size_t kMostMessagesAtOnce = 500;
-  // Of those from before it came: a minute of its allowance.
-  static constexpr size_t kMostMessagesForAGuest = 8192;
-
+  // From now on it is told the outline and what it has in sight, instead of everything.
+  void browse(Outline& outline, Browsing browsing);
   // The client is this node's user, or else that guest.
   std::vector<api::Notice> poll(Instant now, const meeting::Meeting& meeting, const Member* guest = nullptr);
+  // The next poll would give more of the chat, however soon it came.
+  bool has_more() const { return is_in_backlog_ && !chat_.awaits_disk(); }
   // Tells the state again, changed or not.
-  void repeat_state() {
-    version_.reset();
-    view_.reset();
-  }
+  void repeat_state();
 
  private:
-  void list_untold(const meeting::Meeting& meeting, const Member* guest);
-  std::optional<api::Chat> poll_chat(const meeting::Meeting& meeting, const Member* guest);
+  // Those whom it takes a look at everybody to find.
+  struct Sought {
+    Instant at = kLongAgo;
+    bool is_stale = true;
+    std::optional<size_t> found;
+    std::vector<PeerId> page;
+    std::vector<std::pair<PeerId, PeerId>> late;  // and who let each in
+  };
 
+  bool is_due(Instant now, const meeting::Meeting& meeting) const;
+  Instant next_search() const;
+  void search(Instant now, const meeting::Meeting& meeting, bool is_chair);
+  Outline::Own own_part(Instant now, const meeting::Meeting& meeting, const Member* guest);
+
+  Outline* outline_ = nullptr;
+  Browsing browsing_;
+  Sought sought_;
+  ChatFeed chat_;
+  bool is_in_backlog_ = false;
   std::optional<uint64_t> version_;
-  bool more_to_tell_ = true;
+  uint64_t edition_ = 0;  // of the outline
   Instant again_at_ = kLongAgo;
-  std::optional<meeting::View> view_;
-  std::optional<size_t> changes_;  // of the transcript's, so many are listed or told
-  std::vector<PeerId> hidden_;     // as it was then
-  std::deque<meeting::EntryId> untold_;
-  std::unordered_set<meeting::EntryId> is_untold_;
-  bool is_trimmed_ = false;
+  Instant state_at_ = kLongAgo;
+  std::optional<Outline::Own> told_;
 };
 
 }  // namespace tidemesh

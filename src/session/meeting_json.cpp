@@ -121,7 +121,7 @@ Json ids_to_json(const std::vector<PeerId>& ids) {
   return json;
 }
 
-Json people_to_json(const std::vector<Person>& people) {
+Json list_of(std::span<const Person> people) {
   Json all = Json::array();
   for (const Person& person : people) {
     Json& json = all.emplace_back(Json{{"id", person.id.to_string()}, {"name", person.name}});
@@ -185,7 +185,9 @@ std::string done_json(const char* key, const std::string& value) { return key ? 
 
 std::string message_id(EntryId id) { return fmt::format("{:016x}", id); }
 
-std::string view_to_json(const View& view) {
+std::string people_to_json(std::span<const Person> people) { return dump(list_of(people)); }
+
+static Json rest_of(const View& view) {
   Json state({{"title", view.title},
               {"standing", word_for(view.standing, kStandings)},
               {"chair", view.people.front().chair},
@@ -194,10 +196,8 @@ std::string view_to_json(const View& view) {
               {"all_muted", view.all_muted},
               {"spotlight", view.spotlight ? Json(view.spotlight->to_string()) : Json()},
               {"places", view.places ? Json(*view.places) : Json()},
-              {"people", people_to_json(view.people)},
-              {"waiting", people_to_json(view.waiting)},
-              {"removed", people_to_json(view.removed)},
-              {"no_room", people_to_json(view.no_room)},
+              {"waiting", list_of(view.waiting)},
+              {"no_room", list_of(view.no_room)},
               {"hands", ids_to_json(view.hands)},
               {"line", ids_to_json(view.line)},
               {"recording", ids_to_json(view.recording)},
@@ -207,7 +207,6 @@ std::string view_to_json(const View& view) {
               {"attendance_trimmed", false},
               {"joined", view.joined},
               {"head_count", view.head_count}});
-  if (!view.relays.empty()) state["relays"] = people_to_json(view.relays);
   if (!view.hidden.empty()) state["hidden"] = ids_to_json(view.hidden);
   if (view.people_partial) state["people_partial"] = true;
   if (!view.attendance_disputed.empty()) state["attendance_disputed"] = ids_to_json(view.attendance_disputed);
@@ -233,6 +232,16 @@ std::string view_to_json(const View& view) {
   if (!view.lost_removals.empty()) state["lost_removals"] = view.lost_removals;
   if (!view.witnessed_removals.empty()) state["witnessed_removals"] = view.witnessed_removals;
   if (!view.void_orders.empty()) state["void_orders"] = view.void_orders;
+  return state;
+}
+
+std::string rest_of_view_to_json(const View& view) { return dump(rest_of(view)); }
+
+std::string view_to_json(const View& view) {
+  Json state = rest_of(view);
+  state["removed"] = list_of(view.removed);
+  if (!view.relays.empty()) state["relays"] = list_of(view.relays);
+  state["people"] = list_of(view.people);
   return dump(state);
 }
 

@@ -30,6 +30,9 @@ Result<ActRequest> parse_act(std::string_view json);
 std::string done_json(const char* key = nullptr, const std::string& value = "");
 std::string message_id(meeting::EntryId id);
 std::string view_to_json(const meeting::View& view);
+// All but `people`, `removed` and `relays`.
+std::string rest_of_view_to_json(const meeting::View& view);
+std::string people_to_json(std::span<const meeting::Person> people);
 std::string chat_to_json(const meeting::Meeting& meeting, const std::vector<meeting::Entry>& messages,
                          const Member* guest = nullptr);
 std::string saved_message_to_json(const meeting::Entry& message, meeting::Transcript::Place place);

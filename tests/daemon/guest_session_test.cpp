@@ -27,7 +27,8 @@ TEST(GuestSession, AGuestCannotUseItsHostsNodeNameOrLink) {
   visitor.send(now, visitor.greet(now, node));
   ASSERT_TRUE(node.guests().member(visitor.id));
 
-  GuestSession session{node, visitor.id};
+  Outline outline;
+  GuestSession session{node, outline, visitor.id};
   const auto ask = [&](const api::Request& request) {
     Bytes bytes;
     api::encode(request, bytes);
@@ -60,9 +61,14 @@ class AGuestWhoComesToALongChat : public test::Guests {
     }
     run_for(10s);
     ASSERT_TRUE(nodes[1]->meeting().view(now).chat_complete);
-    session.emplace(*nodes[1], add(1).id);
+    session.emplace(*nodes[1], outline, add(1).id);
+    ask(api::FollowMeeting{});
+  }
+
+  void ask_for(size_t count) { ask(api::Browse{fmt::format(R"({{"messages": {}}})", count)}); }
+  void ask(const api::Request& request) {
     Bytes bytes;
-    api::encode(api::FollowMeeting{}, bytes);
+    api::encode(request, bytes);
     session->handle(now, bytes);
   }
 
@@ -83,6 +89,7 @@ class AGuestWhoComesToALongChat : public test::Guests {
     }
   }
 
+  Outline outline;
   std::optional<GuestSession> session;
   std::map<uint8_t, Bytes> told;
   nlohmann::json state;
@@ -90,6 +97,7 @@ class AGuestWhoComesToALongChat : public test::Guests {
 };
 
 TEST_F(AGuestWhoComesToALongChat, IsToldOfEachChangeWithinASecondMeanwhile) {
+  ask_for(kMessages);
   for (int turn = 0; turn < 20; ++turn) {
     const std::string title = std::to_string(turn);
     ASSERT_TRUE(chair().meeting().act(now, {.verb = test::Verb::title, .text = title}));
@@ -99,9 +107,24 @@ TEST_F(AGuestWhoComesToALongChat, IsToldOfEachChangeWithinASecondMeanwhile) {
 }
 
 TEST_F(AGuestWhoComesToALongChat, IsToldThatItIsCompleteOnlyOnceItHasItAll) {
+  ask_for(kMessages);
   for (const Instant end = now + 40s; now < end && state["chat_complete"] != true;) listen(20ms);
   EXPECT_EQ(state["chat_complete"], true);
   EXPECT_EQ(messages, kMessages);
+}
+
+TEST_F(AGuestWhoComesToALongChat, IsGivenTheLatestPageAndEachEarlierOneOnce) {
+  listen(5s);
+  EXPECT_EQ(messages, Browsing::kUsualMessages);
+  EXPECT_EQ(state["chat_complete"], true);
+  for (const size_t count : {size_t{400}, kMessages}) {
+    EXPECT_EQ(state["chat_trimmed"], true);
+    ask_for(count);
+    for (const Instant end = now + 30s; now < end && messages < count;) listen(1s);
+    listen(1s);
+    EXPECT_EQ(messages, count);
+  }
+  EXPECT_EQ(state["chat_trimmed"], false);
 }
 
 }  // namespace

@@ -105,7 +105,7 @@ TEST_P(AnyClaims, SomebodyWhoIsLockedOutGetsNothingUnderTheRunOfOneWhoIsIn) {
   eve.send(now, arrival);
   nodes[1]->guests().watch(eve.id, {.all_others = true});
   const Member self = nodes[1]->guests().member(eve.id).value();
-  EXPECT_EQ(nodes[1]->members(&self).size(), 1u);
+  EXPECT_FALSE(nodes[1]->meeting().shows_members_to(self));
   run_for(3s);
   EXPECT_TRUE(eve.frames.empty());
 }

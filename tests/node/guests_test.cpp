@@ -250,7 +250,7 @@ TEST_F(Guests, CannotIgnoreAChair) {
   EXPECT_TRUE(guest.frames.empty());
   EXPECT_EQ(guest.receipts, std::vector<std::string>{"a chair has removed you from this meeting"});
   const Member self = nodes[2]->guests().member(guest.id).value();
-  EXPECT_EQ(nodes[2]->members(&self).size(), 1u);
+  EXPECT_FALSE(nodes[2]->meeting().shows_members_to(self));
   EXPECT_EQ(nodes[2]->meeting().view(now, &self).people.size(), 1u);
 }
 

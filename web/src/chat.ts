@@ -2,7 +2,8 @@ import type { Connection } from "./node/connection";
 import type { ChatMessage } from "./node/model";
 
 const MOST_IN_A_NOTICE = 500;
-// A node passes on all that was ever said, the oldest first.
+// These two follow src/session/browsing.h.
+const PER_PAGE = 200;
 export const MOST_KEPT = 20_000;
 
 /** The meeting's messages, in the order that everybody has. */
@@ -14,12 +15,16 @@ export class Chat {
   moreFollows = true;
   /** It has been given more than it keeps. */
   hasDropped = false;
+  /** So many of the latest are shown. */
+  wanted = PER_PAGE;
+  /** What sorts before this was asked for, and is no news. */
+  private historyUntil = "";
   private readonly byId = new Map<string, ChatMessage>();
   private hidden: string[] = [];
   private hasHistory = false;
   private nodeHasAll = false;
 
-  constructor(node: Connection) {
+  constructor(private readonly node: Connection) {
     node.opened.listen(() => (this.moreFollows = true));
     node.meeting.listen(({ chatComplete, hidden = [] }) => {
       if (String(hidden) !== String(this.hidden)) this.hide(hidden);
@@ -28,14 +33,9 @@ export class Chat {
     });
     node.chat.listen((messages) => {
       for (const message of messages) {
-        if (this.hasHistory && !this.byId.has(message.id) && message.state === "received")
-          this.unread.push(message);
+        const isNews = this.hasHistory && message.order > this.historyUntil && !this.byId.has(message.id);
+        if (isNews && message.state === "received") this.unread.push(message);
         this.byId.set(message.id, message);
-      }
-      for (const id of this.byId.keys()) {
-        if (this.byId.size <= MOST_KEPT) break;
-        this.byId.delete(id);
-        this.hasDropped = true;
       }
       this.unread = this.unread.slice(-MOST_KEPT);
       this.moreFollows = messages.length >= MOST_IN_A_NOTICE;
@@ -44,7 +44,18 @@ export class Chat {
       this.messages = [...this.byId.values()].sort(
         (a, b) => Number(a.order > b.order) - Number(a.order < b.order),
       );
+      for (const { id } of this.messages.splice(0, this.messages.length - MOST_KEPT)) {
+        this.byId.delete(id);
+        this.hasDropped = true;
+      }
     });
+  }
+
+  fetchEarlier(): void {
+    if (this.wanted >= MOST_KEPT) return;
+    this.historyUntil = this.messages.slice(-this.wanted)[0]?.order ?? "";
+    this.moreFollows = true;
+    this.node.browse({ messages: (this.wanted += PER_PAGE) });
   }
 
   /** If they are shown again, the node passes them on again. */

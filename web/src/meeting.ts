@@ -36,6 +36,7 @@ const SILENT_AFTER_MS = 1500;
 const AFTER_BREAK_MS = 5000;
 // A node that has restarted, or a guest's next host, may name an earlier one.
 const MOST_STOPS_SEEN = 64;
+const MOST_KEPT_LISTED = 64;
 
 const byName = new Intl.Collator(undefined, { numeric: true }).compare;
 
@@ -62,7 +63,7 @@ export class Meeting {
   readonly news = new News();
   state = UNKNOWN;
   status: Status | null = null;
-  /** By name. */
+  /** By name. Of a large meeting, only those who matter to the call and some others. */
   people: Person[] = [];
   /** The key of a tile. */
   pinned: string | null = null;
@@ -112,6 +113,7 @@ export class Meeting {
     node.meeting.listen((state) => this.follow(state));
     node.status.listen((status) => {
       this.status = status;
+      this.keepListed();
       this.changed.raise();
     });
     void node.meetingId.then((id) => {
@@ -134,6 +136,16 @@ export class Meeting {
   get reached(): "waiting" | "admitted" | undefined {
     const reached = recall("reached");
     return reached?.meeting === this.id ? reached.standing : undefined;
+  }
+
+  /** Those who take part. */
+  get headCount(): number {
+    return this.state.listedUpTo ? this.state.headCount! : this.people.filter(takesPart).length;
+  }
+
+  /** The state may list only the first. */
+  countOf(list: "waiting" | "noRoom" | "hands" | "line"): number {
+    return Math.max(this.state.counts?.[list] ?? 0, this.state[list].length);
   }
 
   person(id: PeerId): Person | undefined {
@@ -178,6 +190,7 @@ export class Meeting {
 
   togglePin(key: string): void {
     this.pinned = this.pinned === key ? null : key;
+    this.keepListed();
     this.changed.raise();
   }
 
@@ -196,6 +209,12 @@ export class Meeting {
     return screen
       ? streams.find(({ track }) => track === "video")
       : withoutReplaced(streams).find(({ track }) => track !== "speech");
+  }
+
+  /** A large meeting's state would leave them out. */
+  private keepListed(): void {
+    const ids = [this.pinned, this.status?.guest?.host, ...(this.status?.site ?? [])];
+    this.node.browse({ also: ids.flatMap((id) => id?.match(/[0-9a-f]{64}/) ?? []).slice(0, MOST_KEPT_LISTED) });
   }
 
   /** After a reload. */
@@ -284,12 +303,15 @@ export class Meeting {
   private merge(members: Member[], state: MeetingState): void {
     [this.members, this.state] = [members, state];
     const standings = new Map(
-      [...(state.relays ?? []), ...state.people].map((standing) => [standing.id, standing]),
+      [...(state.relays ?? []), ...(state.page ?? []), ...state.people].map((each) => [each.id, each]),
+    );
+    const listed = new Set(members.map(({ id }) => id));
+    const others = (state.listedUpTo ? [...standings.values()] : (state.relays ?? [])).filter(
+      ({ id }) => !listed.has(id),
     );
     for (const id of state.line) standings.set(id, { ...standings.get(id)!, present: true });
-    const relays = (state.relays ?? []).filter(({ id }) => !members.some((member) => member.id === id));
-    if (relays.some(({ id }) => id === this.pinned)) this.pinned = null;
-    this.people = [...members, ...relays.map((relay) => ({ ...relay, camera: false, microphone: false }))]
+    if (others.some(({ id, present }) => id === this.pinned && !present)) this.pinned = null;
+    this.people = [...members, ...others.map((other) => ({ ...other, camera: false, microphone: false }))]
       .map((member) => ({ ...member, ...standings.get(member.id), camera: member.camera }))
       .sort((a, b) => byName(a.name, b.name) || byName(a.id, b.id));
     this.byId = new Map(this.people.map((person) => [person.id, person]));

@@ -42,6 +42,10 @@ export class Absences {
     return hasHealed;
   }
 
+  keepFollowing(only: (id: PeerId) => boolean): void {
+    for (const [id, { until }] of this.latest) if (until === LASTS && !only(id)) this.latest.delete(id);
+  }
+
   forget(): void {
     for (const [id, { until }] of this.latest) if (until < LASTS) this.latest.delete(id);
   }

@@ -16,6 +16,7 @@ export interface SavedCompany {
 /** Who the user is in the meeting with. A host may wait alone, but nobody can tell a cut from the others' leaving. */
 export class Company {
   private people: Standing[] = [];
+  private listedUpTo: PeerId | undefined;
   private recording: PeerId[] = [];
   private senders: PeerId[] = [];
   private hadAnybody = false;
@@ -34,8 +35,8 @@ export class Company {
     this.absences = new Absences(new Map(stays));
   }
 
-  follow({ people, recording }: MeetingState): void {
-    [this.people, this.recording] = [people, recording];
+  follow({ people, recording, listedUpTo }: MeetingState): void {
+    [this.people, this.recording, this.listedUpTo] = [people, recording, listedUpTo];
   }
 
   noteSenders(members: Member[]): void {
@@ -50,8 +51,11 @@ export class Company {
 
   /** The rest of the meeting has just come back, after a long time in which the user was with a part of it. */
   isBackFromCut({ id: self, streams }: Status, now: number): boolean {
+    // Others come onto a large meeting's list, and go off it, without coming or going.
+    const isSampled = (id: PeerId): boolean => id === self || id <= (this.listedUpTo ?? id);
+    this.absences.keepFollowing(isSampled);
     // A sender stays listed long after it is lost.
-    const listed = new Set([self, ...this.people.map(({ id }) => id)]);
+    const listed = new Set([self, ...this.people.map(({ id }) => id).filter(isSampled)]);
     const reached = new Set(listed);
     const coming = new Set(streams.filter(({ state }) => state !== "unreachable").map(({ source }) => source));
     for (const { source } of streams) if (source !== self && !coming.has(source)) reached.delete(source);

@@ -311,7 +311,7 @@ export class GuestConnection extends Connection {
     if (this.connected || !this.joined) return;
     this.connected = true;
     this.author.showTicket();
-    this.send(request.followMeeting());
+    this.followMeeting();
     this.opened.raise();
   }
 

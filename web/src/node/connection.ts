@@ -3,6 +3,7 @@ import { Signal } from "../signal";
 import { type Notice, request, RequestType } from "./messages";
 import type {
   Action,
+  Browsing,
   ChatMessage,
   Frame,
   MeetingState,
@@ -48,6 +49,8 @@ export abstract class Connection {
   abstract readonly isGuest: boolean;
   /** Tells this meeting from any other. A connection never passes from one to another. */
   abstract readonly meetingId: Promise<string>;
+  private browsing: Browsing = {};
+  private isLarge = false;
   private membersStale = false;
   private refused = { reason: "", at: -Infinity };
   private heardAt = -Infinity;
@@ -96,11 +99,22 @@ export abstract class Connection {
   requestAttendance = () => this.send(request.getAttendance());
   requestOverview = (asked: object) => this.send(request.getOverview(asked));
   tellPlayback = (playback: Playback) => this.send(request.playback(playback));
+  browse(change: Browsing): void {
+    const before = JSON.stringify(this.browsing);
+    this.browsing = { ...this.browsing, ...change };
+    if (JSON.stringify(this.browsing) !== before) this.send(request.browse(this.browsing));
+  }
 
   /** Says whether it was done. If not, `refusal` or `problem` has the reason. */
   abstract act(action: Action): Promise<boolean>;
   abstract publish(frame: OwnFrame): void;
   protected abstract send(message: Uint8Array<ArrayBuffer>): void;
+
+  protected followMeeting(): void {
+    this.send(request.browse(this.browsing));
+    this.send(request.getMembers());
+    this.send(request.followMeeting());
+  }
 
   private changeSelf(message: Uint8Array<ArrayBuffer>): void {
     this.send(message);
@@ -128,6 +142,9 @@ export abstract class Connection {
       case "overview":
         return this.overview.raise(notice.overview);
       case "meeting":
+        // In a large meeting `members` has only those who send.
+        if (this.isLarge !== !!notice.state.listedUpTo) this.refreshMembers();
+        this.isLarge = !!notice.state.listedUpTo;
         return this.meeting.raise(notice.state);
       case "chat":
         return this.chat.raise(notice.messages);

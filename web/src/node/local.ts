@@ -139,8 +139,7 @@ export class LocalConnection extends Connection {
     if (this.connected) return;
     this.connected = true;
     this.lost = "";
-    this.send(request.getMembers());
-    this.send(request.followMeeting());
+    this.followMeeting();
     this.opened.raise();
   }
 }

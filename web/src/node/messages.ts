@@ -5,6 +5,7 @@ import { contain } from "../signal";
 import { concat, Reader, utf8, write } from "./bytes";
 import type {
   Action,
+  Browsing,
   ChatMessage,
   Codec,
   Frame,
@@ -76,6 +77,7 @@ export const request = {
   getClock: () => message(12),
   act: (action: Action) => message(RequestType.act, new TextEncoder().encode(JSON.stringify(action))),
   followMeeting: () => message(15),
+  browse: (browsing: Browsing) => message(22, utf8(JSON.stringify(browsing))),
   getAttendance: () => message(16),
   playback({ delayMs, dropped, lagMs, streams }: Playback) {
     const counts = (...all: number[]) => all.map((n) => u16(Math.max(0, Math.min(Math.ceil(n), 0xffff))));

@@ -117,7 +117,7 @@ export interface MeetingState {
   attendanceComplete: boolean;
   /** Those who are here and whose visit nobody has shown, if that is all that the attendance lacks. */
   attendanceLacks?: string[];
-  /** For a guest, who is given only the latest messages. */
+  /** There are earlier messages than the page has asked for. */
   chatTrimmed: boolean;
   /** Somebody has shown that there is more, and it has not come. */
   chatMissed?: boolean;
@@ -130,6 +130,23 @@ export interface MeetingState {
   peoplePartial?: boolean;
   /** It can be ahead of `people`. */
   headCount?: number;
+  /** The meeting is large: `people` has all up to this id, and beyond it only those who matter to the call. */
+  listedUpTo?: PeerId;
+  /** The page of people that was asked for, and how many there are on all pages. Only in a large meeting. */
+  page?: Standing[];
+  found?: number;
+  /** Of lists that may have been cut short. */
+  counts?: Partial<
+    Record<"waiting" | "inDoubt" | "noRoom" | "hands" | "line" | "aheadInLine" | "muted" | "relays", number>
+  >;
+}
+
+/** What the page has in sight: see "A large meeting" in docs/api.md. */
+export interface Browsing {
+  page?: number;
+  search?: string[];
+  also?: PeerId[];
+  messages?: number;
 }
 
 export interface ChatMessage {

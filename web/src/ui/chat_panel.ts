@@ -1,11 +1,10 @@
+import { MOST_KEPT } from "../chat";
 import type { Meeting } from "../meeting";
 import { recall, remember } from "../memory";
 import type { ChatMessage, PeerId } from "../node/model";
 import { asTyped, MAX_MESSAGE_BYTES, splitLinks, splitNumbers } from "../text";
 import { byId, element, List, nameElement, setAttribute, setHidden, setText, vouchedMark } from "./dom";
 import { limit } from "./text_box";
-
-const SHOWN_AT_FIRST = 200;
 
 const STATES = {
   received: ["", ""],
@@ -84,7 +83,6 @@ export class ChatPanel {
   private readonly text = byId<HTMLTextAreaElement>("chat-text");
   private readonly checkLength = limit(this.text, MAX_MESSAGE_BYTES);
   private readonly list: List<ChatMessage>;
-  private shown = SHOWN_AT_FIRST;
   private sending = false;
   private removed = new Set<PeerId>();
   /** Words that were not confirmed, and how many messages with them came earlier but were not yet listed. */
@@ -94,7 +92,7 @@ export class ChatPanel {
 
   constructor(private readonly meeting: Meeting) {
     this.list = new List(byId("chat-list"), (message) => new Entry(message, (id) => this.removed.has(id)));
-    byId("chat-earlier").addEventListener("click", () => (this.shown += SHOWN_AT_FIRST));
+    byId("chat-earlier").addEventListener("click", () => meeting.chat.fetchEarlier());
     this.text.form!.addEventListener("submit", (event) => {
       event.preventDefault();
       void this.send();
@@ -122,11 +120,13 @@ export class ChatPanel {
     setText(byId("chat-send"), this.sending ? "Sending…" : "Send");
     if (!document.hidden) chat.unread = [];
     // The log is laid out from its end, so it stays at the newest message unless the user has scrolled.
-    this.list.show(chat.messages.slice(-this.shown));
-    setHidden(byId("chat-earlier"), chat.messages.length <= this.shown);
+    this.list.show(chat.messages.slice(-chat.wanted));
+    const hasEarlier = state.chatTrimmed || chat.hasDropped || chat.messages.length > chat.wanted;
+    const canFetch = chat.wanted < MOST_KEPT && (chat.messages.length >= chat.wanted || !chat.isComplete);
+    setHidden(byId("chat-earlier"), !hasEarlier || !canFetch);
     setHidden(byId("chat-empty"), chat.messages.length > 0 || !chat.isComplete);
     setHidden(byId("chat-incomplete"), chat.isComplete);
-    setHidden(byId("chat-trimmed"), !state.chatTrimmed && !chat.hasDropped);
+    setHidden(byId("chat-trimmed"), !hasEarlier || canFetch);
     setHidden(byId("chat-missed"), !state.chatMissed);
   }
 

@@ -86,8 +86,8 @@ function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] 
       run: () => meeting.hand.toggle(),
     },
     panel("people", "People", "p", () => {
-      const { hands, waiting, chair } = meeting.state;
-      return { badge: [hands.length + (chair ? waiting.length : 0), "with a hand up or at the door"] };
+      const waiting = meeting.state.chair ? meeting.countOf("waiting") : 0;
+      return { badge: [meeting.countOf("hands") + waiting, "with a hand up or at the door"] };
     }),
     panel("chat", "Chat", "c", () => ({ badge: [meeting.chat.unread.length, "unread"] })),
     panel("chair", "Chair", "o", () => ({ hidden: !meeting.state.chair, badge: panels.chairTabs.badge })),

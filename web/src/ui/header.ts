@@ -1,4 +1,4 @@
-import { type Meeting, takesPart } from "../meeting";
+import type { Meeting } from "../meeting";
 import { byId, setAttribute, setHidden, setText } from "./dom";
 import { showsFace } from "./layout";
 import { judge } from "./verdict";
@@ -15,7 +15,7 @@ export function updateHeader(meeting: Meeting, now: number): void {
   setText(byId("title"), title);
   if (document.title !== title) document.title = title;
 
-  const [present, cameras] = [people.filter(takesPart).length, people.filter(showsFace).length];
+  const [present, cameras] = [meeting.headCount, people.filter(showsFace).length];
   const isKnown = meeting.node.inTouch && present > 0;
   setText(
     byId("headcount"),

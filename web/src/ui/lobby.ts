@@ -114,7 +114,7 @@ export class Lobby {
     if (node.isGuest && (state.peoplePartial || state.headCount === undefined)) return "";
     const others = node.isGuest
       ? state.headCount!
-      : people.filter((person) => takesPart(person) && person.id !== status.id).length;
+      : this.meeting.headCount - Number(people.some((person) => takesPart(person) && person.id === status.id));
     return others > 0
       ? `${count(others, "other person is", "other people are")} here.`
       : "Nobody else is here yet.";

@@ -103,7 +103,9 @@ function aboutScreens(meeting: Meeting, grid: Grid): Notice[] {
 
 function forChairs(meeting: Meeting, panels: Panels): Notice[] {
   const { state } = meeting;
-  const inDoubt = state.chair ? state.waiting.filter(({ doubt }) => doubt).length : 0;
+  const inDoubt = state.chair
+    ? Math.max(state.counts?.inDoubt ?? 0, state.waiting.filter(({ doubt }) => doubt).length)
+    : 0;
   const nameOf = (id: string): string => state.people.find((each) => each.id === id)?.name ?? id.slice(0, 8);
   const late = state.people.flatMap(({ name, letInBy }) =>
     letInBy ? [`${name} (says ${nameOf(letInBy)})`] : [],
@@ -122,7 +124,7 @@ function forChairs(meeting: Meeting, panels: Panels): Notice[] {
     warning(
       chair &&
         noRoom.length > 0 &&
-        `${count(noRoom.length, "guest", "guests")} cannot get in: no member that browsers can reach has upload to spare. Raise an upload cap, or start Tidemesh on a well-connected computer.`,
+        `${count(meeting.countOf("noRoom"), "guest", "guests")} cannot get in: no member that browsers can reach has upload to spare. Raise an upload cap, or start Tidemesh on a well-connected computer.`,
     ),
     ...unsureOrders.map((subject) =>
       warning(
@@ -160,7 +162,7 @@ function forChairs(meeting: Meeting, panels: Panels): Notice[] {
       () => meeting.act({ do: "admit", in_doubt: true }),
     ),
     offering(
-      atTheDoor ? `${count(waiting.length, "person is", "people are")} waiting to be let in.` : "",
+      atTheDoor ? `${count(meeting.countOf("waiting"), "person is", "people are")} waiting to be let in.` : "",
       "See who",
       () => panels.toggle("people"),
     ),

@@ -31,6 +31,7 @@ export class Panels {
   toggle(name: PanelName): void {
     this.open = this.open === name ? null : name;
     for (const each of NAMES) setHidden(byId(each), each !== this.open);
+    if (this.open !== "people") this.meeting.node.browse({ page: undefined, search: undefined });
     // On a phone a box would bring up the keyboard, over what the user came to read.
     const box = matchMedia("(pointer: coarse)").matches
       ? null

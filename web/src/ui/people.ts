@@ -18,15 +18,14 @@ import { showsFace } from "./layout";
 import { Pager } from "./pager";
 import { PersonMenu } from "./person_menu";
 import { Aim } from "./pointer";
+import { lettersOf, plain } from "./search";
 import { count } from "./words";
 
 const PER_PAGE = 50;
 /** From the top. */
 const SECTIONS = ["waiting", "hands", "line", "people"] as const;
 type Section = (typeof SECTIONS)[number];
-
-/** So that "jose" finds José. */
-const plain = (text: string) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+type Queue = Exclude<Section, "people">;
 
 /** A chair's button in a row, and what it does to that row's person. */
 type Shortcut = [label: string, run: (who: PeerId) => void];
@@ -154,17 +153,28 @@ export class People {
     this.showQueue("hands", "Hands up", query ? [] : known(state.hands), held);
     this.showQueue("line", "Waiting for a camera place", query ? [] : known(state.line), held);
 
+    const { rows, found } = state.listedUpTo ? this.fetchPage() : this.pickPage(people.filter(matches));
+    this.lists.people.show(rows, held.people);
+    const present = this.meeting.headCount;
+    const all = state.listedUpTo ? present + (state.counts?.relays ?? 0) : people.length;
+    const relays = present < all ? ` · ${all - present} only relaying` : "";
+    setText(byId("people-count"), query ? `${found} of ${all} found` : count(present, "person", "people") + relays);
+    this.meeting.node.browse({ page: this.pager.page, search: lettersOf(this.search.value.trim()) });
+  }
+
+  private pickPage(found: Person[]): { rows: Person[]; found: number } {
     // Whoever can be heard comes before the silent hundreds, so a chair finds a barking dog at once.
     const rank = (person: Person) => (person.chair ? 0 : person.microphone ? 1 : takesPart(person) ? 2 : 3);
-    const found = people.filter(matches).sort((a, b) => rank(a) - rank(b));
+    found.sort((a, b) => rank(a) - rank(b));
     this.pager.update(Math.ceil(found.length / PER_PAGE));
-    this.lists.people.show(found.slice(this.pager.page * PER_PAGE).slice(0, PER_PAGE), held.people);
-    const present = people.filter(takesPart).length;
-    const relays = present < people.length ? ` · ${people.length - present} only relaying` : "";
-    setText(
-      byId("people-count"),
-      query ? `${found.length} of ${people.length} found` : count(present, "person", "people") + relays,
-    );
+    return { rows: found.slice(this.pager.page * PER_PAGE).slice(0, PER_PAGE), found: found.length };
+  }
+
+  /** In a large meeting the node does the same. */
+  private fetchPage(): { rows: Person[]; found: number } {
+    const { page, found = 0 } = this.meeting.state;
+    if (page) this.pager.update(Math.ceil(found / PER_PAGE));
+    return { rows: (page ?? []).flatMap(({ id }) => this.meeting.person(id) ?? []), found };
   }
 
   /** Nothing may move under the pointer, so a section above the one that it is in may not even grow. */
@@ -178,9 +188,10 @@ export class People {
     return Object.fromEntries(pairs);
   }
 
-  private showQueue(name: Section, title: string, people: Standing[], held: Record<Section, number>): void {
+  private showQueue(name: Queue, title: string, people: Standing[], held: Record<Section, number>): void {
     this.lists[name].show(people.slice(0, PER_PAGE), held[name]);
     setHidden(byId(name), this.lists[name].isEmpty);
-    setText(byId(`${name}-title`), `${title} · ${people.length}`);
+    const length = this.search.value.trim() ? people.length : this.meeting.countOf(name);
+    setText(byId(`${name}-title`), `${title} · ${length}`);
   }
 }

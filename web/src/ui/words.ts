@@ -111,7 +111,7 @@ const SLOW_SCREEN_KBPS = 150;
 export function ownVideoTrouble({ own, state, status, node }: Meeting): string {
   if (!status || !node.inTouch || own.targetKbps === null) return "";
   const what = own.sharing ? "screen" : "camera";
-  const place = state.line.indexOf(status.id);
+  const place = state.counts?.aheadInLine ?? state.line.indexOf(status.id);
   if (place >= 0)
     return `All ${state.places} camera places are taken. You are number ${place + 1} in the line.`;
   if (own.sharing?.failed) return "Your screen is not getting through: this browser cannot encode it.";

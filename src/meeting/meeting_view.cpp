@@ -1,0 +1,84 @@
+// The part of Meeting that tells a person how it stands.
+
+#include "meeting/meeting.h"
+
+namespace tidemesh::meeting {
+
+// A node that is catching up cannot tell whether its guest is still in the meeting.
+bool Meeting::is_inside(Instant now, const Member* guest) const {
+  return is_admitted() && standing((guest ? *guest : self()).id) == Standing::admitted &&
+         !(guest && standing(now) == Standing::catching_up);
+}
+
+MemberStatus Meeting::status_of(const Member& member) const {
+  const std::string* vouched = vouched_name(member.id);
+  return {member.id, vouched ? *vouched : member.name, member.camera && may_send(member, Track::video),
+          member.microphone && may_send(member, Track::speech)};
+}
+
+std::vector<Person> Meeting::guests_without_room() const {
+  std::vector<Person> guests;
+  for (const auto& [id, latest] : guests_.latest) {
+    if (latest.stage == Hosting::Stage::no_room) guests.push_back({id, latest.pass.name});
+  }
+  return guests;
+}
+
+Crowd Meeting::crowd(const Present& people) const {
+  Crowd crowd = crowd_of(log_, roster_, people, certificate_date());
+  crowd.waiting = those_who_wait(log_, roster_.outside(), certificate_date());
+  crowd.no_room = guests_without_room();
+  for (const Member* node : roster_.relays()) crowd.relays.push_back({node->id, node->name});
+  crowd.head_count = head_count();
+  return crowd;
+}
+
+View Meeting::view_without_crowd(Instant now, const Member* guest) const {
+  View view;
+  if (const auto* title = log_.find<Title>()) view.title = title->text;
+  view.standing = guest && standing(now) != Standing::catching_up ? standing(guest->id) : standing(now);
+  view.door = door_mode(log_);
+  view.all_muted = all_muted(log_);
+  view.places = places(log_);
+  view.joined = guest || is_joined();
+  add_history_to(view, now, is_inside(now, guest));
+  add_orders_to(view, guest);
+  return view;
+}
+
+View Meeting::view(Instant now, const Member* guest) const {
+  const Member& viewer = guest ? *guest : self();
+  const bool inside = is_inside(now, guest);
+  Present people = inside ? present() : Present{};
+  std::erase_if(people, [&](const Member* each) { return each->id == viewer.id; });
+  people.insert(people.begin(), &viewer);
+  View view = view_without_crowd(now, guest);
+  static_cast<Crowd&>(view) = inside ? crowd(people) : crowd_of(log_, roster_, people, certificate_date());
+  check_attendance(view, inside);
+  if (guest && !inside) view.removed.clear();
+  if (guest || !log_.is_chair(viewer.id)) return view;
+  for (Person& person : view.people)
+    person.let_in_by = admission_of(log_, person.id, certificate_date()).let_in_by;
+  return view;
+}
+
+View Meeting::lobby() const {
+  View view;
+  if (const auto* title = log_.find<Title>()) view.title = title->text;
+  view.door = door_mode(log_);
+  view.people = {Person{}};
+  view.joined = false;
+  view.people_partial = !serves_guests() || view.door != DoorMode::open || current_ticket(log_);
+  if (view.people_partial) return view;
+  view.recording = signalling(log_, roster_.signallers(Signal::Kind::recording), Signal::Kind::recording);
+  view.head_count = head_count();
+  if (roster_.is_large()) return view;
+  // As the page counts them.
+  for (const Member* each : roster_.on_the_mesh()) {
+    view.head_count -= !each->camera && !each->microphone && !mesh_.guest(each->run) &&
+                       !signal_of(log_, *each, Signal::Kind::present);
+  }
+  return view;
+}
+
+}  // namespace tidemesh::meeting

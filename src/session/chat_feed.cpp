@@ -1,0 +1,92 @@
+#include "session/chat_feed.h"
+
+#include <ranges>
+
+#include "session/meeting_json.h"
+
+namespace tidemesh {
+namespace {
+
+// A third of a second of a guest's allowance, for which a change of the state has to wait.
+constexpr size_t kMostBytesForAGuest = 16 << 10;
+constexpr size_t kBytesAroundAText = 250;
+
+}  // namespace
+
+void ChatFeed::want(size_t messages) {
+  if (messages > std::exchange(wanted_, messages)) wants_more_ = more_to_tell_ = true;
+}
+
+std::vector<ChatFeed::Place> ChatFeed::find_latest(const meeting::Transcript& transcript) {
+  std::vector<Place> latest;
+  floor_.reset();
+  since_floor_ = 0;
+  for (const Place& place : transcript.order() | std::views::reverse) {
+    if (is_hidden(transcript.author_of(place.id))) continue;
+    if (latest.size() == wanted_) floor_ = place;
+    if (floor_) break;
+    latest.push_back(place);
+  }
+  return latest;
+}
+
+void ChatFeed::follow(const meeting::Meeting& meeting, const PeerId& viewer) {
+  const meeting::Transcript& transcript = meeting.history().transcript();
+  const std::span<const meeting::EntryId> changes = transcript.changes();
+  std::vector<Place> news;
+  // Others' messages may be back in sight, or among the latest now.
+  if (!changes_ || meeting.hidden_authors() != hidden_) {
+    untold_.clear();
+    is_untold_.clear();
+    hidden_ = meeting.hidden_authors();
+    changes_ = changes.size();
+    news = find_latest(transcript);
+  } else if (const std::optional<Place> given_above = floor_; wants_more_ && given_above) {
+    news = find_latest(transcript);
+    std::erase_if(news, [&](const Place& place) { return place > *given_above; });
+  }
+  wants_more_ = false;
+
+  // Its own are told wherever they stand, since it waits to hear that they are sent.
+  const auto is_too_early = [&](meeting::EntryId id) {
+    return transcript.place_of(id) <= floor_ && transcript.author_of(id) != viewer;
+  };
+  const auto fresh = changes.subspan(std::exchange(*changes_, changes.size()));
+  if ((since_floor_ += fresh.size()) > wanted_) {
+    find_latest(transcript);
+    std::erase_if(untold_, is_too_early);
+    std::erase_if(is_untold_, is_too_early);
+  }
+  for (const meeting::EntryId id : fresh) {
+    if (!is_hidden(transcript.author_of(id)) && !is_too_early(id)) news.push_back(transcript.place_of(id));
+  }
+  std::ranges::sort(news);
+  for (const Place& place : news) {
+    if (is_untold_.insert(place.id).second) untold_.push_back(place.id);
+  }
+}
+
+std::optional<api::Chat> ChatFeed::poll(const meeting::Meeting& meeting, const Member* guest) {
+  const meeting::Archive& archive = meeting.history().archive();
+  std::vector<meeting::Entry> news;
+  size_t taken = 0;
+  size_t bytes = 0;
+  awaits_disk_ = false;
+  // It asks the disk for the next notice's too.
+  for (const meeting::EntryId id : untold_ | std::views::take(2 * kMostMessagesAtOnce)) {
+    archive.prefetch(id);
+    if (news.size() == kMostMessagesAtOnce || (guest && bytes >= kMostBytesForAGuest)) continue;
+    ++taken;
+    const std::optional<meeting::Entry> message = archive.find(id);
+    awaits_disk_ |= !message && archive.contains(id);
+    if (message) news.push_back(*message);
+    if (message) bytes += kBytesAroundAText + said_in(*message)->text.size();
+  }
+  if (awaits_disk_) return std::nullopt;
+  for (; taken > 0; --taken, untold_.pop_front()) is_untold_.erase(untold_.front());
+  const bool awaited = std::exchange(more_to_tell_, !untold_.empty() || news.size() == kMostMessagesAtOnce);
+  if (news.empty() && !awaited) return std::nullopt;
+  return api::Chat{chat_to_json(meeting, news, guest)};
+}
+
+}  // namespace tidemesh
