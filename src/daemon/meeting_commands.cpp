@@ -52,9 +52,9 @@ bool is_kept_out(const Json& state) {
 
 // A node that has long been cut off believes the same.
 bool is_alone(const Json& state) {
-  return !state.contains("relays") && std::ranges::count_if(state["people"], [](const Json& each) {
-                                        return !each.contains("guest");
-                                      }) <= 1;
+  const auto is_member = [](const Json& each) { return !each.contains("guest"); };
+  return !state.contains("relays") && !state.contains("listed_up_to") &&
+         std::ranges::count_if(state["people"], is_member) <= 1;
 }
 
 using Readiness = bool (*)(const Json& state);
@@ -68,6 +68,7 @@ bool has_people(const Json& state) { return !state.contains("people_partial"); }
 Result<Following> follow_meeting(const Path& socket, Readiness is_ready = nullptr) {
   Result<Client> client = Client::connect(socket);
   if (!client) return tl::unexpected{client.error()};
+  if (!is_ready || is_ready == has_chat) client->send(api::Browse{R"({"messages": 0})"});
   client->send(api::FollowMeeting{});
   Json state;
   const Result<bool> waited = follow<api::MeetingState>(*client, kCatchUpPatience, [&](const Json& latest) {

@@ -1,8 +1,8 @@
 #include "session/guest_session.h"
 
 #include "base/overloaded.h"
-#include "overview/overseer.h"
 #include "client/json.h"
+#include "overview/overseer.h"
 #include "session/meeting_json.h"
 #include "session/overview_json.h"
 
