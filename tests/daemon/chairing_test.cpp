@@ -257,7 +257,7 @@ TEST_F(ChairingTest, AttendanceListsEveryVisitAndIsSafeInASpreadsheet) {
   const auto fits = testing::AllOf(
       testing::StartsWith("name,id,vouched,arrived,left,end,admitted\n\"Ada\","),
       testing::ContainsRegex("\"Bo\",[0-9a-f]{64},no,20[-0-9T:]+Z,20[-0-9T:]+Z,left,yes\n"),
-      testing::ContainsRegex("\"Cy\",[0-9a-f]{64},no,20[-0-9T:]+Z,,\n"), HasSubstr(R"("'=1+""1")"));
+      testing::ContainsRegex("\"Cy\",[0-9a-f]{64},no,20[-0-9T:]+Z,,,yes\n"), HasSubstr(R"("'=1+""1")"));
   EXPECT_TRUE(eventually([&] { return testing::Value(tell(cy, "attendance").out, fits); }))
       << tell(cy, "attendance").out;
 }
