@@ -110,3 +110,7 @@ That shows no gain, and perhaps a loss. As the cameras come on, a node still sen
 | | `daily-call-jolted`, 23 | 89.4% | 99.10% | 376 | 1.8 s | 0.119 | 17.4 ms, not valid |
 
 None collapsed, one reached 99.5%, and none was valid. The first run was the worst on both of these clusters, whichever code it had, so a fresh host may be slower and the comparison is weak. Pairs served follow the lab's own lag.
+
+## A cheaper lab
+
+**The questions:** once the lab's switch is cheap, are the runs valid, and does the call then serve 99.5% where the old node still collapses? And what do 2,000 people, 1,600 of them guests, meet on real processes? One machine carries neither.
