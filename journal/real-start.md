@@ -114,3 +114,11 @@ None collapsed, one reached 99.5%, and none was valid. The first run was the wor
 ## A cheaper lab
 
 **The questions:** once the lab's switch is cheap, are the runs valid, and does the call then serve 99.5% where the old node still collapses? And what do 2,000 people, 1,600 of them guests, meet on real processes? One machine carries neither.
+
+All of these had `--share-memory`, so a node's datagrams did not cross its host's kernel on the way to the switch. That makes a host's work lighter than in the runs above.
+
+| at 7cb32a7a, in this order | hosts | pairs served | on time | longest freeze | the lab's lag |
+| --- | --- | --- | --- | --- | --- |
+| `daily-call`, 31, with shared packets | 48 | 99.37% | 99.89% | 0.3 s | 8.4 ms, valid |
+| `daily-call`, 32 | 48 | 99.82% | 99.94% | 0.6 s | 5.4 ms, valid |
+| `surge-2000`, 31, with shared packets | 68 | 71.8% at the peak, 86.7% after the failure | 98.45% | 2.7 s | 9.8 ms, valid |
