@@ -19,6 +19,8 @@ constexpr double kVagueMs = 1.6;
 constexpr Duration kVagueness = 2s;
 constexpr double kMiddleKeptMs = 300;       // past a burst, but no longer than HiddenQueue recalls a queue
 constexpr double kMostUnprovenMs = 10'000;  // a spell proves nothing until it has timed both ways
+// A range up to this wide costs no frame, and may be the proof that a short route takes.
+constexpr double kAffordableMs = 60;
 // Those further down a chain age a reading only as a crystal would, and have a new one this soon.
 constexpr double kPassedOnWithinMs = 1000;
 
@@ -129,7 +131,9 @@ ClockOffset LinkClock::offset(Instant now) const {
   }
   OffsetRange range =
       range_.aged_to(to_ms(now - first_at_)).joined(range_.aged_to(to_ms(now + holds_for() - first_at_)));
-  range.low = std::max(range.low, std::min(clear_way_.low(to_ms(now + holds_for() - first_at_)), range.high));
+  if (range.width() > kAffordableMs)
+    range.low =
+        std::max(range.low, std::min(clear_way_.low(to_ms(now + holds_for() - first_at_)), range.high));
   // The way back may only seem to have a queue on it.
   if (bounds_.is_in_doubt()) {
     const Duration way_back =

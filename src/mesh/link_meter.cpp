@@ -77,6 +77,7 @@ bool LinkMeter::add(Instant now, Instant arrived, const Timing& timing, LastMile
   rough_offset_ = arrived - timing.sent_at;
   // In a link's first moments, a peer tells of a queue merely because it cannot yet rule one out.
   if (timing.queues > kExcusingQueue && now > opened_at_ + FloorHistory::kPeriod) peer_queued_at_ = now;
+  view.tells_of_queue = is_excused(now);
   uplink_is_clear_ = last_mile.is_clear(now, kOut);
   clock_.set_way_in_clear(timing.uplink_is_clear && last_mile.is_clear(now, kIn));
 
