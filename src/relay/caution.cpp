@@ -8,6 +8,8 @@ constexpr Duration kWallTolerance = 10ms;
 // A route that takes up to this part of the deadline can afford the full proof. A fifth would take in
 // nasty/three-people, whose thin uplinks leave no time for it.
 constexpr int kShortRouteDivisor = 10;
+// The bound on the way back grows by this much between two readings, and the route is no longer for that.
+constexpr Duration kMostAgeing = 3ms;
 
 // The most that the wall clocks say that a frame is older by. Nothing unless both are witnesses.
 std::optional<Duration> older_by_wall_clocks(const ClockOffset& clock, const Mesh& mesh) {
@@ -26,7 +28,7 @@ std::optional<Duration> older_by_wall_clocks(const ClockOffset& clock, const Mes
 }
 
 Duration doubt_without_witnesses(const ClockOffset& clock, const DeliveryContext& context) {
-  if (clock.way_back < context.deadline / kShortRouteDivisor) return clock.way_back;
+  if (clock.way_back < context.deadline / kShortRouteDivisor + kMostAgeing) return clock.way_back;
   // Half of a queue goes into the offset. A relay's cancels, so only the two ends' count.
   const Duration own = context.mesh.hidden_queue().untested(DelaySample::Direction::in);
   return clock.margin() + (clock.untested_queue + own) / 2;
