@@ -1,8 +1,10 @@
 #include "mesh/directory.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/algorithms.h"
+#include "base/random.h"
 
 namespace tidemesh {
 namespace {
@@ -32,6 +34,8 @@ std::optional<Peer> look_up(const auto& map, const auto& key) {
 }
 
 }  // namespace
+
+uint64_t Rumour::hash() const { return scramble(uint64_t{version} << 32 | static_cast<uint32_t>(run)); }
 
 bool reaches_allow_link(Reach a, Reach b) {
   const auto behind_nat = [](Reach reach) { return reach == Reach::cone || reach == Reach::symmetric; };
@@ -128,17 +132,26 @@ std::optional<Peer> Directory::list(Instant now, Entry entry) {
 }
 
 void Directory::store(Peer peer, Entry entry) {
-  living_[index(peer)] = entry.is_worth_telling() ? entry.rumour() : Rumour{};
+  set_living(peer, entry.is_worth_telling() ? entry.rumour() : Rumour{});
+  not_living_.erase(peer);
+  if (!entry.is_living()) not_living_.insert(peer);
   reaches_[index(peer)] = entry.announcement.member.reach;
   cameras_ += entry.announcement.member.camera;
   cameras_ -= is_listed(peer) && member(peer).camera;
   entries_[index(peer)] = std::move(entry);
 }
 
-std::vector<Rumour> Directory::living() const {
-  std::vector<Rumour> rumours = living_;
-  std::erase(rumours, Rumour{});
-  return rumours;
+void Directory::set_living(Peer peer, Rumour rumour) {
+  const Rumour before = std::exchange(living_[index(peer)], rumour);
+  if (before != Rumour{}) sums_[part_of(before.run)] -= before.hash();
+  if (rumour != Rumour{}) sums_[part_of(rumour.run)] += rumour.hash();
+}
+
+void Directory::list_living(size_t part, std::vector<Rumour>& rumours) const {
+  for (auto each = by_run_.lower_bound(RunTag{static_cast<uint32_t>(part * kRunsInPart)});
+       each != by_run_.end() && part_of(each->first) == part; ++each) {
+    if (const Rumour& rumour = living_[index(each->second)]; rumour != Rumour{}) rumours.push_back(rumour);
+  }
 }
 
 void Directory::remove(Instant now, Peer peer) {
@@ -146,7 +159,8 @@ void Directory::remove(Instant now, Peer peer) {
   by_id_.erase(member(peer).id);
   cameras_ -= member(peer).camera;
   listed_[index(peer)] = false;
-  living_[index(peer)] = {};
+  set_living(peer, {});
+  not_living_.erase(peer);
   std::erase(members_, peer);
   const Duration missed_for = now - std::min(now, entry(peer).suspected_at);
   bury(now, entry(peer));
@@ -171,7 +185,7 @@ void Directory::bury(Instant now, Entry entry) {
 void Directory::doubt_all() {
   for (const Peer peer : members_) {
     entries_[index(peer)].stale = true;
-    living_[index(peer)] = {};
+    set_living(peer, {});
   }
 }
 

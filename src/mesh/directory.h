@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 #include <deque>
 #include <map>
 
@@ -18,7 +19,13 @@ struct Rumour {
   bool suspected = false;
 
   auto operator<=>(const Rumour&) const = default;
+  uint64_t hash() const;
 };
+
+// Directories are compared in parts, by the top bits of the run.
+inline constexpr size_t kDirectoryParts = 64;
+inline constexpr uint32_t kRunsInPart = (1u << 31) / kDirectoryParts;
+constexpr size_t part_of(RunTag run) { return static_cast<uint32_t>(run) / kRunsInPart % kDirectoryParts; }
 
 // Every other member's newest announcement, and the last ones of those who have gone. It checks no
 // signatures.
@@ -68,8 +75,12 @@ class Directory {
   size_t cameras() const { return cameras_; }
   std::span<const Peer> members() const { return members_; }
   const ByRun& by_run() const { return by_run_; }
-  // One for each member that is present, and neither suspected nor stale.
-  std::vector<Rumour> living() const;
+  // Appends one for each member in that part that is present, and neither suspected nor stale.
+  void list_living(size_t part, std::vector<Rumour>& rumours) const;
+  // The sum of their hashes.
+  uint64_t sum_of(size_t part) const { return sums_[part]; }
+  // The members that are suspected, or have yet to arrive.
+  const boost::container::flat_set<Peer>& not_living() const { return not_living_; }
   const std::map<RunTag, Entry>& departed() const { return departed_; }
   // Some who fell silent too long ago to be among the departed. They may be beyond a cut that has not healed.
   struct LastSeen {
@@ -91,11 +102,14 @@ class Directory {
   std::optional<Peer> list(Instant now, Entry entry);
   void drop_false_claim(Instant now, const Announcement& owners);
   void store(Peer peer, Entry entry);
+  void set_living(Peer peer, Rumour rumour);
 
   std::deque<Entry> entries_;   // by handle; a deque, so that references outlive its growth
-  std::vector<Rumour> living_;  // by handle, without a run if it is not; compact, as digests go through it
+  std::vector<Rumour> living_;  // by handle, without a run if it is not
   std::vector<Reach> reaches_;  // by handle; compact, as it is read for every datagram
   size_t cameras_ = 0;          // among the listed
+  std::array<uint64_t, kDirectoryParts> sums_{};
+  boost::container::flat_set<Peer> not_living_;
   std::vector<bool> listed_;
   std::vector<bool> event_waiting_;
   std::vector<Peer> members_;

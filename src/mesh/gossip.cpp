@@ -52,21 +52,6 @@ bool is_pressing(const Directory::Entry* before, const Announcement& after) {
          old.member.thumbnail != after.member.thumbnail || old.addresses != after.addresses;
 }
 
-uint64_t hash_of(const Rumour& rumour) {
-  return scramble(uint64_t{rumour.version} << 32 | static_cast<uint32_t>(rumour.run));
-}
-
-size_t part_of(const Rumour& rumour) {
-  return static_cast<size_t>(rumour.run) % std::tuple_size_v<Digest::Hashes>;
-}
-
-Digest digest_of(std::span<const Rumour> rumours, uint16_t salt) {
-  Digest digest{.salt = salt};
-  for (const Rumour& rumour : rumours)
-    digest.hashes[part_of(rumour)] ^= static_cast<uint16_t>(scramble(hash_of(rumour) + salt));
-  return digest;
-}
-
 }  // namespace
 
 void tell(Links& links, Peer peer, std::span<const Rumour> rumours) {
@@ -260,17 +245,20 @@ void Gossip::handle(Instant now, Peer from, const Want& want) {
 }
 
 void Gossip::handle(Instant now, Peer from, const Digest& digest) {
-  std::vector<Rumour> rumours = living();
-  Digest own = digest_of(rumours, digest.salt);
+  Digest own = own_digest(digest.salt);
   if (own.hashes == digest.hashes) {
     if (now >= back_at_ + kGoodbyeFetchedIn || suspects().empty()) matched_at_ = now;
     give_up_stale(now);
     return note_knows_everybody();
   }
   own.is_reply = true;
-  std::erase_if(rumours, [&](const Rumour& rumour) {
-    return own.hashes[part_of(rumour)] == digest.hashes[part_of(rumour)];
-  });
+  std::vector<Rumour> rumours;
+  for (size_t part = 0; part < kDirectoryParts; ++part) {
+    if (own.hashes[part] == digest.hashes[part]) continue;
+    directory_.list_living(part, rumours);
+    if (self_.is_present() && part_of(self_.run()) == part)
+      rumours.push_back({self_.run(), self_.announced().version});
+  }
   if (links_.is_swamped(now) && rumours.size() > kHandful) {
     const auto runs = rumours | std::views::transform(&Rumour::run);
     return send_handful(from, std::vector<RunTag>{runs.begin(), runs.end()});
@@ -392,14 +380,14 @@ void Gossip::flush(Instant now) {
 }
 
 void Gossip::compare_with(Instant now, Peer peer) {
-  links_.send(peer, digest_of(living(), static_cast<uint16_t>(random_())));
+  links_.send(peer, own_digest(static_cast<uint16_t>(random_())));
   ask_after_stale(now, peer);
   ask_after_suspects(now, peer);
 }
 
 std::vector<Peer> Gossip::suspects() const {
   std::vector<Peer> peers;
-  std::ranges::copy_if(directory_.members(), std::back_inserter(peers),
+  std::ranges::copy_if(directory_.not_living(), std::back_inserter(peers),
                        [&](Peer peer) { return directory_.entry(peer).rumour().suspected; });
   return peers;
 }
@@ -469,10 +457,15 @@ bool Gossip::has_strong_partner(Instant now) const {
   });
 }
 
-std::vector<Rumour> Gossip::living() const {
-  std::vector<Rumour> rumours = directory_.living();
-  if (self_.is_present()) rumours.push_back({self_.run(), self_.announced().version});
-  return rumours;
+Digest Gossip::own_digest(uint16_t salt) const {
+  Digest digest{.salt = salt};
+  const Rumour own{self_.run(), self_.announced().version};
+  for (size_t part = 0; part < kDirectoryParts; ++part) {
+    const bool has_own = self_.is_present() && part_of(own.run) == part;
+    digest.hashes[part] =
+        static_cast<uint16_t>(scramble(directory_.sum_of(part) + (has_own ? own.hash() : 0) + salt));
+  }
+  return digest;
 }
 
 }  // namespace tidemesh

@@ -86,8 +86,8 @@ class Gossip {
   void give_up_stale(Instant now);
   std::vector<Peer> suspects() const;
   void ask_after_suspects(Instant now, Peer peer);
-  // One for each member that is present and not suspected, this node among them.
-  std::vector<Rumour> living() const;
+  // Of the members that are present and not suspected, this node among them.
+  Digest own_digest(uint16_t salt) const;
 
   OwnAnnouncement& self_;
   Directory& directory_;

@@ -92,6 +92,12 @@ std::optional<Address> Links::address(Peer peer) const {
   return link ? std::optional{link->path.address()} : std::nullopt;
 }
 
+std::vector<Address> Links::addresses() const {
+  std::vector<Address> all;
+  for (const Alarm& alarm : alarms_) all.push_back(find(alarm.peer)->path.address());
+  return all;
+}
+
 Slot Links::reserve_slot() {
   if (free_slots_.empty()) {
     TM_CHECK(channels_.size() <= UINT16_MAX);  // five for each member, and a bounded number of handshakes

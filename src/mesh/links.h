@@ -110,6 +110,7 @@ class Links {
   bool are_all_silent() const { return up_.empty() || heard_at_ <= unanswered_since_; }
   bool is_partner(Instant now, Peer peer) const;
   std::optional<Address> address(Peer peer) const;
+  std::vector<Address> addresses() const;  // of all that have keys
   // The mean change from one timing to the next.
   Duration jitter(Peer peer) const { return find(peer) ? find(peer)->meter.clock().floors().jitter() : 0s; }
   LastMile& last_mile() { return last_mile_; }

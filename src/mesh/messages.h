@@ -44,7 +44,7 @@ struct Want {
 
 // A hash of each part of the sender's directory.
 struct Digest {
-  using Hashes = std::array<uint16_t, 64>;
+  using Hashes = std::array<uint16_t, kDirectoryParts>;
   uint16_t salt = 0;  // fresh each time, or a collision of such short hashes would hide a part for good
   Hashes hashes{};
   bool is_reply = false;

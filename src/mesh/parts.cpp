@@ -62,7 +62,7 @@ Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
       seeker(invitation, self.run(), directory, links, gate, greeter, handshakes, secrets.next_u64(), now),
       vetting(self, directory, links, knocker, reachability),
       gossip(self, directory, links, vetting, counters, secrets.next_u64(), now),
-      vigil(self, directory, links, dialer, gossip, now),
+      vigil(self, directory, links, gate, dialer, gossip, now),
       survey(self.run(), directory, links, knocker, dialer, reachability),
       neighbourhood(self, directory, links, dialer, survey, secrets.next_u64(), now),
       load_probe(directory, links, budgets, governor, static_cast<uint32_t>(self.run())) {
@@ -260,6 +260,7 @@ void Mesh::Parts::member_changed(Instant now, Peer peer) {
   const Announcement& announcement = directory.entry(peer).announcement;
   review_admission(now, peer);
   survey.member_changed(peer);
+  vigil.member_changed(peer);
   reachability.note_member(now);
   site_finder.member_changed(now, peer);
   dialer.member_changed(now, peer);

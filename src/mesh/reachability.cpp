@@ -111,10 +111,7 @@ void Reachability::observe(Instant now, const OwnAddress::Report& report, size_t
 // Payloads and keep-alives are not noted as they leave, but they keep the NAT open too.
 void Reachability::review_contacts(Instant now) {
   contacts_reviewed_at_ = now;
-  for (const Peer peer : directory_.members()) {
-    const std::optional<Address> address = links_.address(peer);
-    if (address) contacted_.note(now, *address);
-  }
+  for (const Address& address : links_.addresses()) contacted_.note(now, address);
   if (contacted_.is_crowded()) contacted_.forget_old(now);
 }
 

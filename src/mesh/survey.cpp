@@ -16,6 +16,8 @@ constexpr Duration kGiveUpAfter = 1500ms;
 constexpr Duration kDisregardFor = 5s;
 // Knocks a round at members that hold no promise, so that a search which began badly still ends well.
 constexpr size_t kLongShots = 1;
+// Members a round. A newcomer's search gets through the largest directory in 160 ms.
+constexpr size_t kWindow = 1024;
 
 }  // namespace
 
@@ -102,12 +104,14 @@ std::optional<Duration> Survey::likely_rtt(Peer peer) const {
   return rtt;
 }
 
+size_t Survey::window_end() const { return std::min(window_start_ + kWindow, records_.size()); }
+
 size_t Survey::explore(Instant now, float cost_to_beat_ms, size_t most) {
   if (knocker_.is_backed_up()) return most;
   const Reach own_reach = reachability_.reach();
   std::vector<std::pair<float, Peer>> promising;
   size_t long_shots = 0;
-  for (size_t i = 0; i < records_.size(); ++i) {
+  for (size_t i = window_start_; i < window_end(); ++i) {
     const Record& record = records_[i];
     const auto peer = static_cast<Peer>(i);
     if (!record.present || now < record.knock_again_at || !reaches_allow_link(own_reach, record.reach))
@@ -152,12 +156,23 @@ Candidates Survey::candidates(Instant now) {
   const Reach own_reach = reachability_.reach();
   const bool has_site = !links_.on_site().empty();
   Candidates timed;
-  for (size_t i = 0; i < records_.size(); ++i) {
-    const Record& record = records_[i];
+  const auto consider = [&](Peer peer) {
+    const Record& record = records_[index(peer)];
     if (record.present && record.rtt_ms != kUnknown && reaches_allow_link(own_reach, record.reach) &&
-        !(has_site && links_.view(static_cast<Peer>(i)).on_site)) {
-      timed.push_back({static_cast<Peer>(i), record.rtt_ms - record.bonus_ms, record.reach});
+        !(has_site && links_.view(peer).on_site)) {
+      timed.push_back({peer, record.rtt_ms - record.bonus_ms, record.reach});
     }
+  };
+  window_start_ = window_end() < records_.size() ? window_end() : 0;
+  for (size_t i = window_start_; i < window_end(); ++i) consider(static_cast<Peer>(i));
+  const auto is_outside = [&](Peer peer) {
+    return index(peer) < window_start_ || index(peer) >= window_end();
+  };
+  for (const Peer peer : links_.up()) {
+    if (is_outside(peer)) consider(peer);
+  }
+  for (const auto& [peer, since] : pursued_since_) {
+    if (is_outside(peer)) consider(peer);
   }
   return timed;
 }

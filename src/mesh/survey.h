@@ -37,6 +37,7 @@ class Survey {
   // Knocks at up to `most` members, those first that are likeliest to cost less than `cost_to_beat_ms`.
   // Returns at how many of those, counting any that must wait for the uplink.
   size_t explore(Instant now, float cost_to_beat_ms, size_t most);
+  // Those that are linked or pursued, and those in the next window, which explore() then goes through too.
   Candidates candidates(Instant now);
   // Its own, if it has been timed. Otherwise that of its nearest anchor that has.
   std::optional<Duration> likely_rtt(Peer peer) const;
@@ -48,7 +49,7 @@ class Survey {
  private:
   static constexpr float kUnknown = std::numeric_limits<float>::infinity();
 
-  // Compact, because all of them are gone through several times a second.
+  // Compact, because a window of them is gone through several times a second.
   struct Record {
     float rtt_ms = kUnknown;
     float bonus_ms = 0;
@@ -60,6 +61,7 @@ class Survey {
     uint8_t unanswered = 0;
   };
 
+  size_t window_end() const;
   float likely_cost_ms(const Record& record) const;
   void find_anchor(Peer peer);
   void knock(Instant now, Peer peer);
@@ -71,6 +73,7 @@ class Survey {
   Dialer& dialer_;
   const Reachability& reachability_;
   std::vector<Record> records_;  // by handle
+  size_t window_start_ = 0;
   std::map<Peer, Instant> pursued_since_;
 };
 

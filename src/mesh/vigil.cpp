@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "mesh/gate.h"
+#include "base/algorithms.h"
 
 namespace tidemesh {
 namespace {
@@ -34,6 +34,12 @@ constexpr Duration kSuspectsKept = 15s;
 constexpr Duration kSuspectedSourcesKept = 75s;
 
 }  // namespace
+
+void Vigil::member_changed(Peer peer) {
+  const Member& member = directory_.member(peer);
+  walled_here_.erase(peer);
+  if (member.reach == Reach::symmetric && contains(member.anchors, self_.run())) walled_here_.insert(peer);
+}
 
 void Vigil::notice_sleep(Instant now) {
   if (now > next_wake_ + kLongSleep) gossip_.note_long_sleep();
@@ -129,6 +135,7 @@ void Vigil::watch_doubted_partners(Instant now) {
 // two members, of those that can, keep a link to it. They are the first on the ring, and the next two only
 // for a crowd. If its own run or key chose them, it could meet them all by coming again and again.
 void Vigil::keep_outsiders(Instant now) {
+  if (gate_.outsiders().empty()) return;
   std::vector<Peer> outsiders;
   std::map<Reach, size_t> members, before;
   for (const auto& [run, peer] : directory_.by_run()) {
@@ -169,7 +176,10 @@ void Vigil::keep_outsiders(Instant now) {
 
 void Vigil::sweep(Instant now) {
   std::vector<Peer> dead;
-  for (const Peer peer : directory_.members()) {
+  std::set<Peer> in_question = walled_here_;
+  in_question.insert(directory_.not_living().begin(), directory_.not_living().end());
+  in_question.insert(gate_.outsiders().begin(), gate_.outsiders().end());
+  for (const Peer peer : in_question) {
     const Directory::Entry& entry = directory_.entry(peer);
     const Member& member = entry.announcement.member;
     const bool up = links_.view(peer).up;
@@ -179,7 +189,7 @@ void Vigil::sweep(Instant now) {
         dead.push_back(peer);
     } else if (entry.announcement.stage == Announcement::Stage::arriving) {
       if (!links_.address(peer)) dead.push_back(peer);
-    } else if (member.reach == Reach::symmetric && std::ranges::count(member.anchors, self_.run()) > 0) {
+    } else if (walled_here_.contains(peer)) {
       watch(now, peer, up);
     } else if (links_.is_outsider(peer) && (up || watched_.contains(peer))) {
       // It is told of no members, so only those whom it has reached can tell whether it is still there.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "mesh/dialer.h"
+#include "mesh/gate.h"
 #include "mesh/gossip.h"
 
 namespace tidemesh {
@@ -14,16 +15,19 @@ namespace tidemesh {
 // waits for it.
 class Vigil {
  public:
-  Vigil(const OwnAnnouncement& self, Directory& directory, const Links& links, Dialer& dialer, Gossip& gossip,
-        Instant now)
+  Vigil(const OwnAnnouncement& self, Directory& directory, const Links& links, const Gate& gate,
+        Dialer& dialer, Gossip& gossip, Instant now)
       : self_(self),
         directory_(directory),
         links_(links),
+        gate_(gate),
         dialer_(dialer),
         gossip_(gossip),
         next_wake_(now) {}
 
+  void member_changed(Peer peer);
   void forget(Peer peer) {
+    walled_here_.erase(peer);
     watched_.erase(peer);
     missed_.erase(peer);
   }
@@ -54,10 +58,12 @@ class Vigil {
   const OwnAnnouncement& self_;
   Directory& directory_;
   const Links& links_;
+  const Gate& gate_;
   Dialer& dialer_;
   Gossip& gossip_;
   std::map<Peer, Watched> watched_;
   std::set<Peer> missed_;  // watched members that may have fallen silent, and are not suspected yet
+  std::set<Peer> walled_here_;  // behind symmetric NATs, with this node for an anchor
   Instant next_wake_;
   Instant sweep_at_ = kLongAgo;
 };
