@@ -17,6 +17,7 @@ constexpr Duration kWakeSpacing = 10ms;
 }  // namespace
 
 void Dialer::want(Instant now, Peer peer, std::optional<Peer> via, Cause cause) {
+  if (cause == Cause::spare_dial && links_.is_full(now, peer)) return;
   links_.want(now, peer);
   if (!links_.view(peer).up && directory_.is_listed(peer)) dial(now, peer, via, cause);
 }
@@ -42,7 +43,7 @@ void Dialer::begin(Instant now, Peer peer, std::optional<Peer> via, Grant) {
 
 void Dialer::link_changed(Instant now, Peer peer) {
   if (!links_.view(peer).up) {
-    if (links_.is_wanted(now, peer)) dial(now, peer, std::nullopt, Cause::dial);
+    if (links_.is_wanted(now, peer) && !links_.is_full(now, peer)) dial(now, peer, std::nullopt, Cause::dial);
     return;
   }
   const auto finished = dials_.extract(peer);

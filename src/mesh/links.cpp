@@ -22,6 +22,10 @@ constexpr Duration kLocalRoundTripIfPrivate = 10ms;
 // sharp took a seventh of the datagrams at the start of a call of 600.
 constexpr size_t kMostLinksKeptSharp = 32;
 
+// An answer may be on its way for this long. Use alone keeps no link: adverts go to all who are linked and
+// near, so a gateway never lost one, and had up to 477 among 1,000 members.
+constexpr Duration kUseLasts = 200ms;
+
 // Links that fall due within this of each other share a wake-up.
 constexpr Duration kWakeSpacing = 20ms;
 
@@ -32,7 +36,10 @@ Links::Tie& Links::tie(Peer peer) {
   return ties_[index(peer)];
 }
 
-void Links::want(Instant now, Peer peer) { tie(peer).wanted_until = now + kWantLasts; }
+void Links::want(Instant now, Peer peer) {
+  Tie& own = tie(peer);
+  if (now >= std::exchange(own.wanted_until, now + kWantLasts)) own.wanted_since = now;
+}
 
 void Links::want_partner(Instant now, Peer peer) { tie(peer).partner_until = now + kWantLasts; }
 
@@ -266,6 +273,7 @@ void Links::handle_timeout(Instant now) {
   }
   for (const Peer peer : silent) drop(peer);
   own_up_to_drift(now);
+  shed_surplus(now);
 }
 
 std::optional<Instant> Links::tend(Instant now, Peer peer) {
@@ -279,7 +287,7 @@ std::optional<Instant> Links::tend(Instant now, Peer peer) {
   if (const std::optional<Address> candidate = link.path.unconfirmed(now)) check_path(now, peer, *candidate);
   link.resting = up_.size() > kMostLinksKeptSharp && now - kWantLasts > link.used_at;
   if (!link.peer_wants &&
-      now > std::max({own.wanted_until, link.used_at + kWantLasts, link.keyed_at + kWantLasts / 2})) {
+      now > std::max({own.wanted_until, link.used_at + kUseLasts, link.keyed_at + kWantLasts / 2})) {
     outbox_.push_pressing({.to = peer, .body = encode(Close{}), .is_last = true});
   } else if (now >= link.question_due(own.view)) {
     link.asked_at = now;

@@ -75,6 +75,11 @@ class Links {
   void handle(Peer from, const Address& address, const PathReply& reply);
   void handle(Peer from, const Runaway& runaway);
   void drop(Peer peer);
+  void handle_close(Instant now, Peer from);
+  // It has lately closed a link that this node wanted, so it has too many.
+  bool is_full(Instant now, Peer peer) const {
+    return index(peer) < ties_.size() && now < ties_[index(peer)].full_until;
+  }
 
   void handle_timeout(Instant now);
   Instant next_wake() const { return next_wake_; }
@@ -122,9 +127,12 @@ class Links {
   struct Tie {
     std::unique_ptr<Link> link;
     LinkView view;
+    Instant wanted_since = kLongAgo;
     Instant wanted_until = kLongAgo;
     Instant partner_until = kLongAgo;
     Instant shunned_until = kLongAgo;
+    Instant full_until = kLongAgo;
+    Instant shed_at = kLongAgo;
     Instant lost_at = kLongAgo;
     bool outsider = false;
     bool expected_on_site = false;
@@ -146,6 +154,7 @@ class Links {
   void set_up(Peer peer, bool up);
   void survey_last_mile(Instant now);
   void own_up_to_drift(Instant now);
+  void shed_surplus(Instant now);
   void place(Peer peer);
   // Returns when to tend it again, or nothing if the link is to be dropped.
   std::optional<Instant> tend(Instant now, Peer peer);
@@ -172,6 +181,7 @@ class Links {
   Instant swamped_until_ = kLongAgo;
   LastMile last_mile_;
   Instant survey_at_ = kLongAgo;
+  Instant shed_at_ = kLongAgo;
   Instant own_up_at_ = kLongAgo;
   std::optional<Runaway> own_runaway_;
   Instant heard_at_ = kLongAgo;          // on any link

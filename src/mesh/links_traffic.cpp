@@ -82,7 +82,7 @@ void Links::seal(Instant now, Peer to, Session::Contents contents, Datagram& out
     timing.answer_now = std::exchange(link.must_ask, false);
     if (timing.answer_now && own.view.heard_at >= link.unanswered_since) link.unanswered_since = now;
     timing.answer_now |= link.is_short_of_timings(now);
-    timing.wanted = now < std::max(own.wanted_until, link.used_at + kWantLasts);
+    timing.wanted = now < own.wanted_until;
     timing.partner = now < own.partner_until;
     timing.queues = last_mile_.queues(now, link.keyed_at);
     packed = timing.pack();

@@ -174,7 +174,7 @@ void Mesh::Parts::handle_messages(Instant now, Instant arrived, Peer peer, const
 void Mesh::Parts::handle_message(Instant now, Instant arrived, Peer peer, const Address& from,
                                  MeshMessage& message) {
   std::visit(Overloaded{
-                 [&](Close&) { links.drop(peer); },
+                 [&](Close&) { links.handle_close(now, peer); },
                  [&](PathCheck& check) {
                    links.handle(peer, from, check);
                    reachability.observe(now, {directory.member(peer).run, from, check.sent_to});

@@ -189,7 +189,9 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
     slot.asked_at = now;
   }
   const Instant retry_at = slot.asked_at + rtt + kRetryMargin;
-  const bool time_to_remind = now + kReminderAfter + kRetryMargin < retry_at;
+  // A steady viewer with time for two more rounds can afford to find out.
+  const bool is_pressed = !upstream->steady || retry_at + rtt > last;
+  const bool time_to_remind = is_pressed && now + kReminderAfter + kRetryMargin < retry_at;
   if (!slot.asked_last) slot.ask_at = std::min(time_to_remind ? now + kReminderAfter : retry_at, last);
 }
 

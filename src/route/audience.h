@@ -19,7 +19,7 @@ class Audience {
   void remove(StreamRoute& stream, Peer peer);
 
   // Tells one peer, or all subscribers, how the stream stands at this node.
-  void send_feed(Instant now, const StreamRoute& stream, Peer to);
+  void send_feed(Instant now, const StreamRoute& stream, Peer to, Duration may_wait = {});
   void tell_all(Instant now, StreamRoute& stream);
   // Tells all subscribers if the stream has come alive or gone dead here since they were last told.
   void tell_if_changed(Instant now, StreamRoute& stream);

@@ -74,7 +74,10 @@ void Gateways::handle_advert(Instant now, Peer from, Advert advert) {
 }
 
 void Gateways::expire(Instant now) {
-  std::erase_if(adverts_, [&](const auto& entry) { return now - entry.second.at > kAdvertLifetime; });
+  std::erase_if(adverts_, [&](const auto& entry) {
+    return now - entry.second.at >
+           kAdvertLifetime * (entry.second.advert.steady ? Advert::kSlowerWhenSteady : 1);
+  });
 }
 
 float Gateways::demand_of(Peer peer) const {

@@ -66,7 +66,12 @@ struct Subscribe {
   std::vector<RateReport> reports;  // the lowest of theirs
   std::vector<Quote> quotes;        // mine, and a public subscriber's
   float persistence = 0;  // the chance that one of your datagrams to me is lost if the one before was
+  bool steady = false;    // all is well, so I may renew later than usual, and your answer can wait
 };
+
+// A steady subscription is renewed up to this much later, and its answer may wait for a symbol to ride with.
+inline constexpr Duration kSteadyRenewalLater = 750ms;
+inline constexpr Duration kSteadyFeedMayWait = 40ms;
 
 // Subscriber to upstream: stop.
 struct Cancel {
@@ -131,7 +136,10 @@ struct Advert {
   float demand = 0;     // what serving all my subscribers myself would take, as a share of my upload
   bool closed = false;  // I am leaving, or swamped: go elsewhere if you can
   Duration lag{};       // as in Offer
+  bool steady = false;  // nothing has changed lately, so the next will come later than usual
   std::vector<Entry> streams;
+
+  static constexpr int kSlowerWhenSteady = 4;
 };
 
 // Distributor to relay: the subscribers that I may ask you to pass symbols to, by seat. Zero is an empty

@@ -15,6 +15,9 @@ constexpr Duration kOfferMayWait = 30ms;
 // So that offers grow with the work and not with the region, those doze. In a small region they do not: a
 // dozing relay's death is noticed later, and among a few relays its stale offer unsettles the price.
 constexpr size_t kDozeAboveSeats = 64;
+// So does one that many have recruited, while its price is next to nothing.
+constexpr size_t kDozeAboveDuties = 8;
+constexpr float kDozeBelowLoad = 0.5f;
 constexpr int kReviewsPerDoze = 3;
 constexpr Duration kUnhurried = 130ms;
 // What a relay offers as it leaves. An offer of nothing would be refused, with the rest of its datagram.
@@ -23,6 +26,11 @@ constexpr Rate kTokenCapacity = Rate::from_kbps(1);
 // room.
 constexpr double kShareOfOne = 0.25;
 constexpr Duration kDeclineLasts = 30s;
+// With this many links a relay opens no more to its seats, and it lets those go at a few more.
+constexpr size_t kMostLinksForFarSeats = 160;
+constexpr size_t kMostLinksForNearSeats = 220;
+constexpr size_t kLinkLoyalty = 50;
+constexpr Duration kNearSeatWithin = 20ms;  // beyond the nearest neighbour
 
 }  // namespace
 
@@ -69,7 +77,8 @@ void RelayDuty::review(Instant now) {
 }
 
 void RelayDuty::renew_offer(Duty& duty) {
-  const bool sparing = duty.seats.size() > kDozeAboveSeats || context_.crossing_load > 0;
+  const bool sparing = duty.seats.size() > kDozeAboveSeats || context_.crossing_load > 0 ||
+                       (duties_.size() > kDozeAboveDuties && context_.priced_load() < kDozeBelowLoad);
   const bool dozing = !std::exchange(duty.worked, false) && sparing && !context_.leaving();
   const bool was_dozing = duty.reviews_to_doze > 0;
   if (dozing && was_dozing && --duty.reviews_to_doze > 0) return;
@@ -103,8 +112,18 @@ void RelayDuty::open_links(Instant now, Duty& duty) {
   for (const RunTag run : duty.roster.seats) {
     std::optional<Peer>& peer = duty.seats.emplace_back(mesh.find(run));
     if (peer && declined_until_.contains({duty.distributor, *peer})) peer.reset();
-    if (peer && mesh.could_link(*peer)) mesh.want_link(now, *peer, duty.distributor, Cause::spare_dial);
+    if (peer && mesh.could_link(*peer) && has_room_for_link(*peer))
+      mesh.want_link(now, *peer, duty.distributor, Cause::spare_dial);
   }
+}
+
+// Its distributor is told of each seat that it cannot reach, and draws others for those.
+bool RelayDuty::has_room_for_link(Peer seat) const {
+  const Mesh& mesh = context_.mesh;
+  const size_t loyalty = mesh.link(seat).up ? kLinkLoyalty : 0;
+  if (mesh.linked().size() < kMostLinksForFarSeats + loyalty) return true;
+  return mesh.linked().size() < kMostLinksForNearSeats + loyalty &&
+         mesh.likely_rtt(seat).value_or(Duration::max()) <= context_.nearest() + kNearSeatWithin;
 }
 
 void RelayDuty::report(Instant now, Duty& duty) {

@@ -44,6 +44,7 @@ class RelayDuty {
   };
 
   void open_links(Instant now, Duty& duty);
+  bool has_room_for_link(Peer seat) const;
   void report(Instant now, Duty& duty);
   void renew_offer(Duty& duty);
   Offer offer() const;

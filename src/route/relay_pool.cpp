@@ -64,6 +64,13 @@ constexpr Rate kWeakestRelayWithCamera = Rate::from_kbps(1800);
 // A relay in use counts as this much nearer, so that the choice does not flap.
 constexpr Duration kHubLoyalty = 2ms;
 
+constexpr size_t kRelaysAlwaysKept = 14;     // in a cell
+constexpr double kSupplyOverDemand = 2;      // prices are next to nothing up to half load
+constexpr double kSupplyOverOwnDemand = 25;  // which for a gateway of the daily call is its whole region
+constexpr double kRelayLoyalty = 1.3;
+
+size_t cells_for(size_t receivers) { return std::bit_ceil(divide_up(receivers, kCellSize)); }
+
 float weight_of(const Relay& relay, double load_scale) {
   const double surge = std::clamp(relay.offer.load * load_scale - relay.usual_load, -1.0, 2.0);
   const double dearness = relative_price(std::min(relay.usual_load, 1.5), load_goal());
@@ -194,7 +201,7 @@ void RelayPool::recruit(Instant now) {
   if (!gateways.empty()) {
     for (const Peer hub : hubs(now, gateways)) rosters[hub] = gateways;
   }
-  const size_t cells = std::bit_ceil(divide_up(receivers.size(), kCellSize));
+  const size_t cells = cells_for(receivers.size());
   const auto cell_of = [&](Peer peer) {
     return static_cast<uint32_t>(context_.mesh.member(peer).run) % cells;
   };
@@ -270,9 +277,22 @@ std::vector<Peer> RelayPool::local_relays(const std::vector<Peer>& receivers) {
   for (const Peer peer : receivers) {
     if (fit(peer) && is_local(peer)) relays.push_back(peer);
   }
-  std::ranges::stable_sort(relays, std::greater{},
-                           [&](Peer peer) { return context_.mesh.member(peer).strength; });
+  // In an order on which the gateways here agree, so that they share the relays' links.
+  std::ranges::sort(relays, std::greater{}, [&](Peer peer) {
+    const Member& member = context_.mesh.member(peer);
+    return std::tuple{context_.is_near(peer), member.strength, member.run};
+  });
+  keep_enough(relays, receivers, demand_of_region(receivers.size()) * kSupplyOverDemand);
   relays.resize(std::min(relays.size(), most));
+  // Each of those that it takes sends it offers. So one with little to send takes a sample.
+  const auto own_run = uint64_t{static_cast<uint32_t>(context_.mesh.self().run)};
+  std::ranges::sort(relays, {}, [&](Peer peer) {
+    return scramble(own_run << 32 | static_cast<uint32_t>(context_.mesh.member(peer).run));
+  });
+  Rate own_demand;
+  for (const StreamRoute& stream : context_.streams)
+    own_demand = own_demand + stream.full_rate() * static_cast<double>(stream.subscribers.size());
+  keep_enough(relays, receivers, own_demand * kSupplyOverOwnDemand);
 
   for (const Peer peer : context_.mesh.neighbours()) {
     const bool needed = relays.size() < std::min(kFewestRelays, receivers.size());
@@ -280,6 +300,41 @@ std::vector<Peer> RelayPool::local_relays(const std::vector<Peer>& receivers) {
     if (fit(peer) && (local || needed) && !contains(relays, peer)) relays.push_back(peer);
   }
   return relays;
+}
+
+// What its relays carry, or would if every receiver took what this node does.
+Rate RelayPool::demand_of_region(size_t receivers) const {
+  Rate taken, carried;
+  for (const StreamRoute& stream : context_.streams) {
+    if (!stream.own()) taken = taken + stream.full_rate();
+  }
+  for (const Relay& relay : relays_) carried = carried + relay.offer.capacity * relay.usual_load;
+  return std::max(carried, taken * static_cast<double>(receivers));
+}
+
+// Cuts the list off where it has that much upload. Those who fail or straggle do not count.
+void RelayPool::keep_enough(std::vector<Peer>& relays, const std::vector<Peer>& receivers,
+                            Rate enough) const {
+  const Mesh& mesh = context_.mesh;
+  const auto fewest = static_cast<double>(kRelaysAlwaysKept * cells_for(receivers.size()));
+  const bool needs_open =
+      std::ranges::any_of(receivers, [&](Peer peer) { return mesh.reach(peer) == Reach::symmetric; });
+
+  std::vector<Peer> kept;
+  Rate supply;
+  double count = 0;
+  for (const Peer peer : relays) {
+    const Relay* relay = relays_.find(peer);
+    const double loyalty = relay ? kRelayLoyalty : 1;
+    const bool has_enough = count >= fewest * loyalty && supply >= enough * loyalty;
+    if (has_enough && !(needs_open && mesh.reach(peer) == Reach::open)) continue;
+    kept.push_back(peer);
+    const bool has_offered = relay && relay->offered_at != kLongAgo;
+    if ((has_offered && relay->weight == 0) || context_.stragglers().level(peer) > 0) continue;
+    supply = supply + (has_offered ? relay->offer.capacity : mesh.member(peer).strength);
+    ++count;
+  }
+  relays = std::move(kept);
 }
 
 void RelayPool::review(Instant now) {

@@ -102,6 +102,8 @@ class RelayPool {
   };
 
   std::vector<Peer> local_relays(const std::vector<Peer>& receivers);
+  void keep_enough(std::vector<Peer>& relays, const std::vector<Peer>& receivers, Rate enough) const;
+  Rate demand_of_region(size_t receivers) const;
   std::vector<Peer> hubs(Instant now, const std::vector<Peer>& gateways) const;
   void limit_trials(Instant now);
   bool has_failed(Instant now, Peer relay) const;

@@ -14,6 +14,7 @@ constexpr size_t kMostRoutesOnTrust = 40;
 
 // A tick this overdue means that the node itself was frozen, and what it knows of its links is stale.
 constexpr Duration kFrozenAfter = 200ms;
+constexpr Duration kSteadyPeriodPerStream = 31ms;  // about 32 renewals a second in all
 constexpr Duration kThaw = 300ms;
 constexpr Rate kSlowestLine = Rate::from_kbps(100);
 // Until measured.
@@ -158,7 +159,7 @@ std::optional<Resumption> Router::handle_subscribe(Instant now, Peer from, const
     audience_grew_ = true;
     if (!stream->own() && !stream->on_trunk() && may_choose(now)) subscriptions_.reconsider(now, *stream);
   }
-  audience_.send_feed(now, *stream, from);
+  audience_.send_feed(now, *stream, from, terms.steady && !is_new ? kSteadyFeedMayWait : 0ms);
   if (!is_new || !has_frames || terms.resume_at == 0) return std::nullopt;
   return Resumption{stream, stream->subscriber(from)};
 }
@@ -175,7 +176,7 @@ void Router::handle_feed(Instant now, Peer from, Feed feed) {
 }
 
 void Router::set_site_gateway(Instant now, std::optional<Peer> gateway) {
-  if (std::exchange(context_.site_gateway, gateway) != gateway) renew(now, true);
+  if (std::exchange(context_.site_gateway, gateway) != gateway) renew_all(now);
 }
 
 void Router::handle_gone(Peer peer) {
@@ -224,7 +225,7 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
   if (!quick) return;
 
   // At once, since a few more strikes would have that upstream shunned.
-  if (context_.subscribes_by_key && !std::exchange(renewed_by_key_, true)) renew(now, true);
+  if (context_.subscribes_by_key && !std::exchange(renewed_by_key_, true)) renew_all(now);
   const bool half = half_.due(now);
   const bool tenth = tenth_.due(now);
   if (half) context_.measure_usual_loss();
@@ -242,7 +243,7 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
     trust_.review(now);
     if (std::exchange(audience_grew_, false) || half) pool_.recruit(now);
   }
-  if (quarter_.due(now)) renew(now, half);
+  if (quarter_.due(now)) renew_in_turn(now, half);
   if (half || (tenth && succession_.urgent())) {
     succession_.review(now);
   }
@@ -275,13 +276,31 @@ void Router::follow_up(Instant now) {
   }
 }
 
-// Those that others depend on renew twice as often.
-void Router::renew(Instant now, bool all) {
+void Router::renew_all(Instant now) {
   gateways_.expire(now);
   for (StreamRoute& stream : context_.streams) {
-    if (stream.own() || (!all && stream.subscribers.empty())) continue;
+    if (stream.own()) continue;
     if (may_choose(now)) subscriptions_.reconsider(now, stream);
     subscriptions_.renew(now, stream);
+  }
+}
+
+// Those that others depend on renew every quarter of a second, and the rest at every other. The more streams
+// there are, the fewer turns the steady ones take, and they take them together, to share datagrams.
+void Router::renew_in_turn(Instant now, bool half) {
+  gateways_.expire(now);
+  const Duration steady_period =
+      std::min(kSteadyPeriodPerStream * std::ssize(context_.streams), 500ms + kSteadyRenewalLater);
+  const bool has_many = steady_period >= 750ms;
+  const bool is_steady_turn = ++quarters_since_steady_ >= steady_period / 250ms;
+  if (is_steady_turn) quarters_since_steady_ = 0;
+  for (StreamRoute& stream : context_.streams) {
+    if (stream.own()) continue;
+    const bool is_turn = half || !stream.subscribers.empty();
+    if (is_turn && may_choose(now)) subscriptions_.reconsider(now, stream);
+    const bool steady = has_many && subscriptions_.is_steady(now, stream);
+    if (steady && stream.upstream->steady ? is_steady_turn : is_turn)
+      subscriptions_.renew(now, stream, steady);
   }
 }
 

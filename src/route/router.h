@@ -98,7 +98,8 @@ class Router {
   void handle_refusal(Instant now, Peer from, const Refusal& refusal);
   void inform_governor(Instant now);
   void follow_up(Instant now);
-  void renew(Instant now, bool all);
+  void renew_all(Instant now);
+  void renew_in_turn(Instant now, bool half);
   StreamRoute* open_route_for_subscriber(StreamId stream, Peer subscriber);
   bool is_full() const;
   bool take_route_from_greediest(Peer taker);
@@ -131,6 +132,7 @@ class Router {
   Instant hold_choices_until_ = kLongAgo;
   bool renewed_by_key_ = false;
   bool audience_grew_ = false;
+  int quarters_since_steady_ = 0;
 };
 
 }  // namespace tidemesh

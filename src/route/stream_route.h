@@ -118,12 +118,14 @@ struct Upstream {
   Instant since;
   Instant asked_at = kLongAgo;       // of the latest Subscribe
   Instant answered_at = kLongAgo;    // of the latest Feed
+  Instant lapses_at = kLongAgo;      // unless another comes
   Instant live_since = kNever;       // while its Feeds say that it gets the stream
   Instant live_at = kLongAgo;        // when one last did
   Cost limit = 0;                    // as in Subscribe
   std::optional<Rate> told_of_rate;  // the last that this node reported
   Rate granted;                      // likewise, for spares
   bool told_of_asking = false;       // that this node has time to ask for repair
+  bool steady = false;               // as in the latest Subscribe
   Feed feed;
   // Kept up to date by the relay layer.
   Instant delivered_at = kLongAgo;  // when a symbol last came in its name

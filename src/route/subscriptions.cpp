@@ -9,6 +9,8 @@ namespace tidemesh {
 namespace {
 
 constexpr Duration kFeedLifetime = 2s;
+constexpr Duration kSteadyAfter = 3s;
+constexpr float kSteadyBelowLoad = 0.6f;
 constexpr Duration kRetryMargin = 30ms;
 constexpr Duration kQuickRetriesFor = 1500ms;
 // The old upstream's last symbols and the new one's first may each be half-way through a frame.
@@ -103,6 +105,7 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
   stream->deputy = lapsed ? std::nullopt : feed.deputy;
   if (!feed.siblings.empty()) stream->siblings = std::exchange(feed.siblings, {});
   upstream->answered_at = now;
+  upstream->lapses_at = now + kFeedLifetime + (upstream->steady ? kSteadyRenewalLater : 0ms);
   upstream->feed = std::move(feed);
   if (&upstream == &stream->upstream) watchdog_.audit(now, *stream, *upstream);
   if (!upstream->trunk) prepare_for_failure(now, *stream, from, upstream->feed.standby);
@@ -177,7 +180,7 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
     if (!*each || !(*each)->live()) continue;
     const Peer peer = (*each)->peer;
     const bool works = peer == stream.source ? watchdog_.responsive(peer) : watchdog_.delivers(peer);
-    if (now - (*each)->answered_at > kFeedLifetime || !works) {
+    if (now > (*each)->lapses_at || !works) {
       (*each)->live_since = kNever;
     }
   }
@@ -202,7 +205,9 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
                                        : now - std::max(upstream.since, upstream.live_at) < kQuickRetriesFor;
   // Each frame counts after a failure, so the first request is repeated without waiting for its answer.
   const bool urgent = upstream.asked_at == upstream.since && resume_at(now, stream) > 0;
-  const Duration patience = urgent ? 0ms : context_.mesh.link(upstream.peer).rtt + kRetryMargin;
+  const Duration patience = urgent ? 0ms
+                                   : context_.mesh.link(upstream.peer).rtt + kRetryMargin +
+                                         (upstream.steady ? kSteadyFeedMayWait : 0ms);
   // Until its upstream hears this, every frame comes with parity.
   const bool can_ask_now = stream.last_ask > Duration{} && !upstream.told_of_asking;
   const bool overloaded_now =
@@ -236,13 +241,27 @@ bool Subscriptions::settled(Instant now, const StreamRoute& stream) const {
          stream.upstream->feed.handover != Handover::required;
 }
 
-void Subscriptions::renew(Instant now, StreamRoute& stream) {
-  if (stream.upstream) subscribe(now, stream, *stream.upstream);
+// Nobody waits for what its renewals say, and it has no reason to move. Speech never is: its answers count
+// what was spoken.
+bool Subscriptions::is_steady(Instant now, const StreamRoute& stream) const {
+  if (!is_picture(stream.id) || stream.passed_on() || stream.previous || !settled(now, stream)) return false;
+  const Upstream& upstream = *stream.upstream;
+  const bool has_room = upstream.feed.quote.relays_load < kSteadyBelowLoad &&
+                        stream.following >= stream.range.max && stream.layers == kAllLayers &&
+                        context_.downlink.has_room_for(stream.rate * 2);
+  return has_room && !upstream.trunk && upstream.feed.handover == Handover::none &&
+         now - upstream.live_since > kSteadyAfter && now - stream.pushed_at < kAgeLapses &&
+         stream.last_ask > Duration{} && context_.governor().lateness() == 0;
+}
+
+void Subscriptions::renew(Instant now, StreamRoute& stream, bool steady) {
+  if (stream.upstream) subscribe(now, stream, *stream.upstream, steady);
   if (stream.previous) subscribe(now, stream, *stream.previous);
 }
 
-void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& upstream) {
+void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& upstream, bool steady) {
   context_.mesh.want_link(now, upstream.peer);
+  upstream.steady = steady;
   upstream.asked_at = now;
   upstream.told_of_rate = stream.bearable;
   // During a move, two upstreams share it.
@@ -273,7 +292,8 @@ void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& 
                   .viewers = stream.viewers,
                   .reports = stream.reports,
                   .quotes = stream.quotes_to_pass_up,
-                  .persistence = context_.mesh.link(upstream.peer).persistence_in};
+                  .persistence = context_.mesh.link(upstream.peer).persistence_in,
+                  .steady = steady};
   if (!context_.subscribes_by_key) return context_.send(upstream.peer, std::move(terms));
   const PeerId& signer = stream.guest ? *stream.guest : context_.mesh.member(*stream.source).id;
   context_.send(upstream.peer, SubscribeByKey{std::move(terms), signer});

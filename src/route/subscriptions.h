@@ -21,7 +21,8 @@ class Subscriptions {
   // Call every few tens of milliseconds: sees changes through, and repeats what went unanswered.
   void follow_up(Instant now, StreamRoute& stream);
   // Call a few times a second, for all streams at once, so that their records share datagrams.
-  void renew(Instant now, StreamRoute& stream);
+  void renew(Instant now, StreamRoute& stream, bool steady = false);
+  bool is_steady(Instant now, const StreamRoute& stream) const;
 
   void request_key_frame(Instant now, StreamRoute& stream);
   void cancel(StreamRoute& stream);
@@ -32,7 +33,7 @@ class Subscriptions {
   Cause cause_of_leaving(const StreamRoute& stream) const;
   void change(Instant now, StreamRoute& stream, const Choice& choice, Grant grant);
   void take_from(Instant now, StreamRoute& stream, const Choice& choice);
-  void subscribe(Instant now, const StreamRoute& stream, Upstream& upstream);
+  void subscribe(Instant now, const StreamRoute& stream, Upstream& upstream, bool steady = false);
   void drop(const StreamRoute& stream, std::optional<Upstream>& upstream);
   void open_ways_to_anchors(Instant now, Peer source);
   void prepare_for_failure(Instant now, const StreamRoute& stream, Peer gateway, RunTag standby);

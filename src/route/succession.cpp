@@ -33,6 +33,9 @@ constexpr float kSwampedBeyondRelays = 0.3f;
 constexpr Duration kStallBeyondRelays = 8ms;
 constexpr Duration kAdvertRadiusBeyondNearest = 24ms;
 constexpr Duration kAdvertMayWait = 40ms;
+constexpr size_t kLargeAudience = 64;
+constexpr Cost kPriceWorthTelling = 0.07;
+constexpr Duration kAgeWorthTelling = 10ms;  // which costs as much
 // Of its ceiling. With one threshold, gateways went back and forth every 2 s.
 constexpr double kCopiesOfAWeakSource = 7;
 constexpr double kCopiesThatEndADeputy = 10;
@@ -60,6 +63,20 @@ void put_in_turn(std::vector<Advert::Entry>& entries, const FlatMap<StreamId, St
   std::ranges::stable_sort(entries, std::greater{}, [&](const Advert::Entry& entry) {
     return std::pair{routes.find(entry.stream)->next_frame > 0, weight[entry.stream]};
   });
+}
+
+bool is_news(const Advert& advert, const Advert& before) {
+  const auto price_moved = [](float a, float b) {
+    return std::abs(price_at(a) - price_at(b)) > kPriceWorthTelling;
+  };
+  const auto same = [](const Advert::Entry& a, const Advert::Entry& b) {
+    return a.stream == b.stream && a.gateway == b.gateway &&
+           std::chrono::abs(a.age - b.age) < kAgeWorthTelling &&
+           4 * std::abs(a.dependents - b.dependents) <= b.dependents;
+  };
+  return advert.closed || before.closed || price_moved(advert.load, before.load) ||
+         price_moved(advert.relays_load, before.relays_load) ||
+         !std::ranges::equal(advert.streams, before.streams, same);
 }
 
 // From -1 to 1.
@@ -210,7 +227,8 @@ void Succession::advertise() {
   if (advert.streams.size() > kSurelyAdvertised) put_in_turn(advert.streams, context_.streams);
   // A straggler that has shed all its streams must not be nominated again.
   const bool warns = advert.closed || context_.stragglers().own_level() > 0;
-  if (advert.streams.empty() && advert.demand == 0 && !warns) return;
+  // And a steady advert would be believed for long.
+  if (advert.streams.empty() && advert.demand == 0 && !warns && steady_hearers_.empty()) return;
 
   std::vector<Peer> hearers;
   const Duration radius = context_.nearest() + kAdvertRadiusBeyondNearest;
@@ -224,7 +242,24 @@ void Succession::advertise() {
     }
   }
   sort_unique(hearers);
-  for (const Peer peer : hearers) context_.send(peer, advert, context_.closed() ? 0ms : kAdvertMayWait);
+  send_advert(std::move(advert), std::move(hearers));
+}
+
+// News goes to all, twice. After that a large audience hears it in turns, but for those who are new.
+void Succession::send_advert(Advert advert, std::vector<Peer> hearers) {
+  ++adverts_since_news_;
+  if (is_news(advert, last_news_) || context_.governor().lateness() > 0 ||
+      context_.stragglers().own_level() > 0) {
+    last_news_ = advert;
+    adverts_since_news_ = 0;
+  }
+  advert.steady = adverts_since_news_ >= 2 && hearers.size() > kLargeAudience;
+  for (const Peer peer : hearers) {
+    const bool has_turn = (adverts_since_news_ + index(peer)) % Advert::kSlowerWhenSteady == 0;
+    if (!advert.steady || has_turn || !std::ranges::binary_search(steady_hearers_, peer))
+      context_.send(peer, advert, advert.closed ? 0ms : kAdvertMayWait);
+  }
+  steady_hearers_ = advert.steady ? std::move(hearers) : std::vector<Peer>{};
 }
 
 }  // namespace tidemesh
