@@ -122,6 +122,7 @@ All the other entries follow, by subject.
 - [bytes](bytes.md): headers, control traffic and packing.
 - [page-tiles](page-tiles.md): forty tiles at thirty frames a second.
 - [many-microphones](many-microphones.md): sources flood their levels, and only the loudest send.
+- [bounded-control](bounded-control.md): relays by need, steady subscriptions and a limit on links; hours of churn.
 - [thumbnails](thumbnails.md): a small picture beside each camera, and one key frame for 600 who switch.
 - [page-playout](page-playout.md): when the page plays a frame, and lip sync.
 - [mouth-to-ear](mouth-to-ear.md): from 198 ms to 141, without touching the overlay.

@@ -43,3 +43,32 @@ against the record that leads it. The second column also has all that changed el
 
 What is left follows the number of links: 67 in the daily call and 209 here, though a cell holds at most 128. My guess is that gateways with different audiences cut
 them into different cells. `thousand.toml` had 202 kbit/s from 15 to 20 s. The meeting of 3,000 was not run again.
+
+## A gallery, and the floor
+
+The aims became 1.40 in `gallery` and 1.22 in the daily call. **Neither is met.** These are three regions of each, with 150 members, on seed 1. The whole calls are about 0.02 higher.
+
+| for each useful byte | gallery | daily call |
+| --- | --- | --- |
+| the pictures | 1 | 1 |
+| signatures, 64 bytes a frame | 0.138 | 0.045 |
+| speech, which the figure does not count as useful | 0.042 | 0.008 |
+| headers of frames and symbols, and copies for relays that do not watch | 0.049 | 0.027 |
+| IP, UDP and link sealing, on those alone | 0.109 | 0.068 |
+| repair | 0.031 | 0.038 |
+| **the floor, with no parity and no control** | **1.369** | **1.186** |
+| parity and mixes | 0.058 | 0.031 |
+| control, [after halving the routing](bounded-control.md) | 0.062 | 0.018 |
+| headers on parity, repair and requests | 0.016 | 0.007 |
+| in all | 1.505 | 1.243 |
+
+So 1.40 leaves a gallery 95 kbit/s for all its parity and control, and one spare on each trunk takes 80. The signatures are what stops it.
+
+| tried | upload per useful byte | p99, ms | why not |
+| --- | --- | --- | --- |
+| a thumbnail waits up to 12 ms for another to the same viewer, if it has 70 to spare | 1.505 to 1.496, and 9% fewer datagrams | 81.9 to 89.0 | The 99th percentile is the typical repaired frame, and a loss is noticed that much later. A gateway brings a viewer only three streams, so most wait in vain. |
+| spares cost three times as much on an idle uplink | 1.505 to 1.486; 1.243 to 1.237 | 81.9 to 84.0; 105.7 to 108.1 | The worst viewer's went from 111 to 123 ms, and frames on time from 99.999 to 99.996%. |
+
+Reckoned, and not built: a 12-byte tag would save 0.011 and 0.006, and the shortest symbol header 0.007 and 0.004.
+
+With upload at 1.6 times demand, those three regions of the daily call served 99.9% of pairs, but at 388 kbit/s and not 400, with the strong lines 86% busy.
