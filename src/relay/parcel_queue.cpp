@@ -15,7 +15,8 @@ constexpr auto leaves_later = [](const Parcel& a, const Parcel& b) { return a.le
 // for.
 bool may_share(const Parcel& a, const Parcel& b) {
   using enum Parcel::Purpose;
-  return a.purpose != parity && b.purpose != parity && (a.purpose == needed || b.purpose == needed);
+  return a.to == b.to && a.purpose != parity && b.purpose != parity &&
+         (a.purpose == needed || b.purpose == needed);
 }
 
 }  // namespace
@@ -26,18 +27,12 @@ void ParcelQueue::push(Parcel parcel) {
   std::ranges::push_heap(heap_, leaves_later);
 }
 
-void ParcelQueue::take_company(Instant now, std::vector<Parcel>& company, size_t room) {
-  const Peer to = company.front().to;
-  const auto may_join = [&](const Parcel& other) {
-    return other.to == to && other.expires >= now && other.record->size() <= room &&
-           std::ranges::all_of(company, [&](const Parcel& each) { return may_share(each, other); });
-  };
-  for (;;) {
-    const auto searched = std::span{heap_}.first(std::min(heap_.size(), kMostSearched));
-    const auto found = std::ranges::find_if(searched, may_join);
-    if (found == searched.end()) return;
-    room -= company.emplace_back(take(static_cast<size_t>(found - searched.begin()))).record->size();
+std::optional<Parcel> ParcelQueue::take_company(Instant now, const Parcel& first, size_t room) {
+  for (size_t place = 0; place < std::min(heap_.size(), kMostSearched); ++place) {
+    const Parcel& other = heap_[place];
+    if (may_share(first, other) && other.expires >= now && other.record->size() <= room) return take(place);
   }
+  return std::nullopt;
 }
 
 // It is first raised to the top of the heap.

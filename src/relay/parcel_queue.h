@@ -25,8 +25,8 @@ class ParcelQueue {
   void push(Parcel parcel);
   // It must not be empty.
   Parcel pop() { return take(0); }
-  // Adds those that may share a datagram with all of `company`, as far as they fit in `room`.
-  void take_company(Instant now, std::vector<Parcel>& company, size_t room);
+  // Another parcel that may share `first`'s datagram, and is no larger than `room`.
+  std::optional<Parcel> take_company(Instant now, const Parcel& first, size_t room);
 
   bool empty() const { return heap_.empty(); }
   size_t size() const { return heap_.size(); }

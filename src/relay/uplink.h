@@ -144,7 +144,6 @@ class Uplink {
   std::priority_queue<Reminder, std::vector<Reminder>, std::greater<>> reminders_;
   std::queue<std::pair<Peer, Bytes>> full_mailboxes_;
   Bytes payload_;
-  std::vector<Parcel> company_;
   bool mesh_went_last_ = false;
   Allowance mesh_precedence_;
   uint64_t handed_bytes_ = 0;
