@@ -56,6 +56,7 @@ bool Collector::handle_record(Instant now, Peer from, Reader& in) {
 void Collector::handle_gone(Peer peer) {
   tree_.forget(peer);
   std::erase(recipients_, peer);
+  std::erase(former_, peer);
   may_have_news_ |= heard_.erase(peer) > 0;
 }
 
@@ -95,10 +96,15 @@ void Collector::review_recipients(Instant now) {
     }
     sort_unique(recipients);
   }
+  const auto withdraw_from = [&](const std::vector<Peer>& peers) {
+    for (const Peer peer : peers) {
+      if (!contains(recipients, peer)) send(now, peer, {}, kWaitOfNews);
+    }
+  };
+  // Twice, since one that was lost would leave a whole branch counted double.
+  withdraw_from(std::exchange(former_, {}));
   if (recipients == recipients_) return;
-  for (const Peer former : std::exchange(recipients_, recipients)) {
-    if (!contains(recipients, former)) send(now, former, {}, kWaitOfNews);
-  }
+  withdraw_from(former_ = std::exchange(recipients_, recipients));
   sent_ = {};
   may_have_news_ = true;
 }

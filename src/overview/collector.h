@@ -49,6 +49,7 @@ class Collector {
   Digest own_{.regions = {Region{}}};
   std::map<Peer, Heard> heard_;
   std::vector<Peer> recipients_;  // the parent, or at the root the chairs' nodes
+  std::vector<Peer> former_;
   Digest sent_;
   bool may_have_news_ = false;
   Instant sent_at_ = kLongAgo;

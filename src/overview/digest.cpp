@@ -149,7 +149,7 @@ Totals Digest::totals() const {
 bool Digest::is_news_after(const Digest& earlier) const {
   return causes != earlier.causes ||
          !std::ranges::equal(suspects, earlier.suspects, {}, &Suspect::viewers, &Suspect::viewers) ||
-         totals().nodes != earlier.totals().nodes;
+         totals().nodes != earlier.totals().nodes || totals().people != earlier.totals().people;
 }
 
 Bytes write_digest(const Digest& digest) {
