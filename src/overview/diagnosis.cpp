@@ -19,6 +19,8 @@ constexpr Duration kShowsAfter = 1300ms;
 constexpr Duration kFrozenAfter = 1400ms;
 // It usually takes under 2 s, and longer while a crowd is coming in.
 constexpr Duration kCameraStarts = 8s;
+// Pictures that a short downlink has shed come back one by one.
+constexpr Duration kRecoveryTakes = 4s;
 constexpr Duration kPauseInSpeech = 5s;
 constexpr uint16_t kLaggingMs = 50;
 constexpr double kVotesKept = 0.6;
@@ -71,7 +73,7 @@ Trouble Examiner::cause_of(const Playback& playback, const Circumstances& around
   if (playback.lag_ms > kLaggingMs) return Trouble::computer;
   if (around.is_busy) return is_guest_ ? Trouble::no_host : Trouble::computer;
   if (around.is_far) return Trouble::too_far;
-  if (around.has_short_downlink) return Trouble::download;
+  if (added_at_ < short_downlink_at_ + kRecoveryTakes) return Trouble::download;
   if (around.reduced > 0 || has_state(playback, StreamState::shed) ||
       has_state(playback, StreamState::thinned))
     return is_guest_ ? Trouble::no_host : Trouble::shortage;
@@ -81,6 +83,7 @@ Trouble Examiner::cause_of(const Playback& playback, const Circumstances& around
 
 void Examiner::add(Instant now, const Playback& playback, const Circumstances& around) {
   const Duration elapsed = now - std::exchange(added_at_, now);
+  if (around.has_short_downlink) short_downlink_at_ = now;
   const Trouble cause = cause_of(playback, around);
   std::map<ShortId, Picture> pictures;
   std::map<ShortId, double> by_source;

@@ -71,6 +71,7 @@ class Examiner {
 
   bool is_guest_;
   Instant added_at_ = kLongAgo;
+  Instant short_downlink_at_ = kLongAgo;
   std::map<ShortId, Picture> pictures_;
   Symptom speech_;
   Symptom video_;
