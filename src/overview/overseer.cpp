@@ -143,7 +143,9 @@ void Overseer::handle_timeout(Instant now) {
 
     Digest digest{.regions = {{self, place_, own_supply()}}};
     if (meeting_.is_joined()) digest.add(own_.diagnosis(self));
-    if (is_source(mesh.self()) && (reception.line.busy_up || context_.uplink.state().queue > long_queue))
+    const Offer uplink = context_.uplink.state();
+    if (reception.line.busy_up || uplink.queue > long_queue || uplink.utilisation > 1) uplink_full_at_ = now;
+    if (is_source(mesh.self()) && now < uplink_full_at_ + kStallExplains)
       digest.add(Suspect{.source = self, .admits = true});
     add_guests(now, digest);
     collector_.set_own(std::move(digest));

@@ -54,6 +54,7 @@ class Overseer {
   Periodic reading_;
   Instant ran_at_;
   Instant stalled_at_ = kLongAgo;
+  Instant uplink_full_at_ = kLongAgo;
 
   Examiner own_{false};
   std::vector<StreamStatus> streams_;  // at the last reading

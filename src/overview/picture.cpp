@@ -39,7 +39,8 @@ void lessen(uint32_t& count, uint32_t by) { count -= std::min(count, by); }
 // A camera may be on only some pages. But a whole far region can find a source too far, with no fault of its.
 bool is_to_blame(const Suspect& suspect, uint32_t receiving) {
   constexpr uint32_t kMany = 10;
-  const bool are_most = 2 * suspect.viewers >= receiving && suspect.viewers >= (suspect.admits ? 1 : 2);
+  if (suspect.admits && suspect.viewers >= std::max(receiving / 10, 1u)) return true;
+  const bool are_most = 2 * suspect.viewers >= receiving && suspect.viewers >= 2;
   return are_most || suspect.viewers >= suspect.as_too_far + std::max(kMany, receiving / 5);
 }
 
