@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kReadEvery = 500ms;
 constexpr Duration kPictureLasts = 250ms;
-// When a branch or the root changes, or dies.
+// When its root changes, or dies.
 constexpr Duration kTreeMendsWithin = 2500ms;
 // A node has at least ten turns a second.
 constexpr Duration kLongestTurn = 250ms;
@@ -171,8 +171,7 @@ const Picture& Overseer::picture(Instant now) {
   if (now < pictured_at_ + kPictureLasts) return picture_;
   Digest whole = collector_.whole();
   const bool lacks_many = whole.totals().nodes < picture_.totals.nodes * 3 / 4;
-  const bool counts_some_twice = whole.totals().people > meeting_.head_count() * 101 / 100;
-  if ((lacks_many || counts_some_twice) && now < pictured_at_ + kTreeMendsWithin) return picture_;
+  if (lacks_many && now < pictured_at_ + kTreeMendsWithin) return picture_;
   picture_ = portray(std::move(whole), context_.mesh, meeting_);
   pictured_at_ = now;
   return picture_;

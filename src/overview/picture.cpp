@@ -49,6 +49,10 @@ Picture portray(Digest whole, const Mesh& mesh, const meeting::Meeting& meeting)
   Picture picture{.totals = whole.totals(), .causes = whole.causes};
   const size_t heads = meeting.present().size();
   picture.unreported = heads - std::min<size_t>(heads, picture.totals.people);
+  // For a moment, those whose parent has died are counted both there and at their next.
+  for (const auto count : {&Totals::people, &Totals::guests, &Totals::receiving, &Totals::troubled,
+                           &Totals::hear_badly, &Totals::see_badly})
+    picture.totals.*count = std::min(picture.totals.*count, static_cast<uint32_t>(heads));
   const size_t nodes = mesh.members().size() + 1;
   picture.unheard_nodes = nodes - std::min<size_t>(nodes, picture.totals.nodes);
   picture.cameras = mesh.cameras() + mesh.self().camera +
