@@ -9,6 +9,7 @@ constexpr Duration kReviewEvery = 1s;
 // A leaf speaks for a few people, and others for many, who would all be missed together.
 constexpr Duration kLeafRepeats = 2s;
 constexpr Duration kBranchRepeats = 1s;
+constexpr Duration kNewsRepeats = 400ms;  // once, in case it was lost
 constexpr Duration kExpiresAfter = 7500ms;
 constexpr Duration kSilentAfter = 2500ms;
 // For a datagram that goes anyway.
@@ -116,18 +117,20 @@ void Collector::handle_timeout(Instant now) {
     review_recipients(now);
   }
   const Duration repeats = sent_.depth == 0 && sent_.cases.empty() ? kLeafRepeats : kBranchRepeats;
-  const bool is_due = now >= sent_at_ + repeats;
+  const bool is_due = now >= sent_at_ + (sent_news_ ? kNewsRepeats : repeats);
   if (!(is_due || (may_have_news_ && now >= sent_at_ + kNewsSpacing)) || !allowance_.has(now)) return;
   may_have_news_ = false;
   Digest digest = sum();
   const bool is_news = digest.is_news_after(sent_);
   if (!is_due && !is_news) return;
   const uint64_t before = bytes_sent_;
-  for (const Peer peer : recipients_) send(now, peer, digest, is_news ? kWaitOfNews : kUsualWait);
+  for (const Peer peer : recipients_)
+    send(now, peer, digest, is_news || sent_news_ ? kWaitOfNews : kUsualWait);
   const size_t bytes_each = (bytes_sent_ - before) / std::max<size_t>(recipients_.size(), 1);
   allowance_.spend(now, kMostRate.time_for(static_cast<double>(bytes_each)), kLongestBurst);
   sent_ = std::move(digest);
   sent_at_ = now;
+  sent_news_ = is_news;
 }
 
 void Collector::send(Instant now, Peer to, const Digest& digest, Duration may_wait) {

@@ -52,6 +52,7 @@ class Collector {
   std::vector<Peer> former_;
   Digest sent_;
   bool may_have_news_ = false;
+  bool sent_news_ = false;
   Instant sent_at_ = kLongAgo;
   Allowance allowance_;
   uint64_t bytes_sent_ = 0;

@@ -16,7 +16,7 @@ constexpr double kBearableFromOneSource = 0.2;
 constexpr double kLossOfReduced = 0.25;
 constexpr Duration kLongestReading = 600ms;
 constexpr Duration kShowsAfter = 1300ms;
-constexpr Duration kFrozenAfter = 1400ms;
+constexpr Duration kFrozenAfter = 900ms;
 // It usually takes under 2 s, and longer while a crowd is coming in.
 constexpr Duration kCameraStarts = 8s;
 // Pictures that a short downlink has shed come back one by one.
