@@ -6,7 +6,7 @@
 
 **Fix.** The network that holds the most unproven places loses one. A stranger now needs about as many networks as there are places, and by TCP it cannot forge them.
 
-**Attacked.** A stranger with an address for each connection still won, and an ordinary home has 256 networks of IPv6. Now the most crowded block is found first, and then the most crowded part of it (`src/daemon/crowding.h`).
+**Attacked.** A stranger with an address for each connection still won, and an ordinary home has 256 networks of IPv6. Now the most crowded block is found first, and then the most crowded part of it (`src/base/crowding.h`).
 
 **Tests.** `GuestsByTcp`.
 

@@ -7,8 +7,8 @@ endforeach()
 string(REPLACE "\"" "'" logo "${logo}")
 string(REPLACE "#" "%23" logo "${logo}")
 string(REPLACE "\"logo.svg\"" "\"data:image/svg+xml,${logo}\"" page "${page}")
-# It fetches nothing from anywhere.
-set(policy "default-src 'none'; script-src 'unsafe-inline' 'wasm-unsafe-eval' data:; style-src 'unsafe-inline'; img-src data: blob:")
+# It fetches nothing from anywhere, and opens WebSockets only to the web doors of its link.
+set(policy "default-src 'none'; script-src 'unsafe-inline' 'wasm-unsafe-eval' data:; style-src 'unsafe-inline'; img-src data: blob:; connect-src wss:")
 string(REPLACE "<link rel=\"stylesheet\" href=\"page.css\" />" "<style>\n${page.css}</style>" page "${page}")
 string(REPLACE "<title>" "<meta http-equiv=\"Content-Security-Policy\" content=\"${policy}\" />
     <meta name=\"referrer\" content=\"no-referrer\" />\n    <title>" page "${page}")

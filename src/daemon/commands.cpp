@@ -68,7 +68,8 @@ Result<> print_invitation(const std::filesystem::path& socket, const std::string
     return fail("browsers give no camera or encryption to a page at http://; put it on an https:// site");
   return ask<api::InvitationText>(socket, api::GetInvitation{})
       .map([&](const api::InvitationText& invitation) {
-        fmt::print("{}{}{}\n", guest_page, guest_page.empty() ? "" : "#", invitation.text);
+        fmt::print("{}\n",
+                   guest_page.empty() ? link_for(invitation.text) : guest_page + "#" + invitation.text);
       });
 }
 

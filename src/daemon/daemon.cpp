@@ -14,6 +14,7 @@
 #include "daemon/node_loop.h"
 #include "daemon/port_mapping.h"
 #include "daemon/saved_calls.h"
+#include "daemon/web_flags.h"
 #include "daemon/wording.h"
 #include "overview/overseer.h"
 #include "platform/clock.h"
@@ -62,6 +63,7 @@ class Daemon {
     const bool no_room =
         options_.socket.parent_path() == options_.state && !std::filesystem::exists(options_.state, ignored);
     if (Result<> listening = api_.listen(options_.socket, no_room); !listening) return listening;
+    if (Result<> opened = open_web_door_or_tunnel(); !opened) return opened;
     if (Result<> serving = serve_page(); !serving) return serving;
     // Last of all that can fail, so that a node which does not start leaves the stored meeting alone.
     keeper_.emplace(folder_, loop_.node(), invitation_,
@@ -141,6 +143,19 @@ class Daemon {
         });
   }
 
+  Result<> open_web_door_or_tunnel() {
+    const auto& [chain, key] = options_.certificate;
+    if (options_.https.has_value() == chain.empty())
+      return fail("give both --https and --certificate, or neither");
+    if (options_.https)
+      return loop_.open_web_door(*options_.https, {chain, key.empty() ? chain : key}, options_.most_guests);
+    if (invitation_.web_doors.empty()) return {};
+    loop_.keep_tunnel_ready(
+        {invitation_.secret, invitation_.web_doors, proxy_of(options_), folder_.identity(), fresh_seed()},
+        std::bind_front(&DoorFinder::set_told, &door_finder_));
+    return {};
+  }
+
   std::vector<Address> own_addresses() const {
     std::vector<Address> addresses = options_.advertise.empty() ? addresses_of(bound_) : options_.advertise;
     // A router that is itself behind a NAT maps the port to an address that is no use.
@@ -191,9 +206,11 @@ class Daemon {
                       loop_.hub().status().links > 0 ? "" : ", as far as this node knows");
     show(link ? fmt::format("{}:\n\n  tidemesh join {}\n\nAnyone who has that line can join, so pass it on "
                             "privately.\n",
-                            opening, *link)
+                            opening, link_for(*link))
               : fmt::format("Back in the meeting, but {}.\n", link.error().message));
-    show("Those with only a browser can use it too: see `tidemesh guest-page`.\n");
+    show(invitation_.web_doors.empty()
+             ? "Those with only a browser can use it too: see `tidemesh guest-page`.\n"
+             : "Those with only a browser just open the link in it.\n");
     if (invitation_.names.empty())
       show("For a link that outlasts this machine's address, add --door NAME:PORT with a DNS name.\n");
     show(describe_addresses(addresses_, bound_.port));
@@ -219,6 +236,7 @@ class Daemon {
     refresh_addresses();
     std::vector<Address> own = addresses_;
     if (status.seen_at) own.push_back(*status.seen_at);
+    if (WebDoor* door = loop_.web_door()) door->set_addresses(own);
     keeper_->look_around(host_now(), status, own);
     calls_->tend(host_now());
     loop_.node().meeting().set_date(host_now(), wall_clock());

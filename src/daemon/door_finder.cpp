@@ -47,8 +47,8 @@ DoorFinder::DoorFinder(const std::vector<DoorName>& names) {
 }
 
 std::optional<std::vector<Address>> DoorFinder::poll(Instant now, bool alone) {
-  bool changed = false;
-  std::vector<Address> all;
+  bool changed = std::exchange(is_told_anew_, false);
+  std::vector<Address> all = told_;
   for (Lookup& lookup : lookups_) {
     if (lookup.coming.valid() && lookup.coming.wait_for(0s) == std::future_status::ready) {
       const std::vector<Address> found = lookup.coming.get();

@@ -18,6 +18,11 @@ class DoorFinder {
 
   // All the addresses, if any have changed. A lookup that fails leaves the last ones.
   std::optional<std::vector<Address>> poll(Instant now, bool alone);
+  // Those that a web door has given for itself.
+  void set_told(const std::vector<Address>& addresses) {
+    told_ = addresses;
+    is_told_anew_ = true;
+  }
 
  private:
   struct Lookup {
@@ -28,6 +33,8 @@ class DoorFinder {
   };
 
   std::vector<Lookup> lookups_;
+  std::vector<Address> told_;
+  bool is_told_anew_ = false;
 };
 
 }  // namespace tidemesh

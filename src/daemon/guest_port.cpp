@@ -8,6 +8,8 @@ namespace tidemesh {
 namespace {
 
 constexpr Duration kChoreGap = 100ms;
+// For each seat, a guest who has it, one that stands by and one that is looking.
+constexpr size_t kMostWebSockets = 192;
 // A guest who is this far behind is cut off.
 constexpr size_t kMostUnreadBytes = 4 << 20;
 
@@ -17,6 +19,7 @@ GuestPort::GuestPort(asio::io_context& io, const Address& bound, Node& node, std
     : node_(node),
       endpoint_(node.invitation(0).secret, SecretSource{fresh_seed()}.next_u64(),
                 std::bind_front(&Node::pass_check, &node)),
+      on_work_(on_work),
       tcp_(io, bound,
            {.on_packet =
                 [this, on_work](const Address& from, ByteView bytes) {
@@ -33,8 +36,43 @@ GuestPort::GuestPort(asio::io_context& io, const Address& bound, Node& node, std
                 [this](const Address& from) {
                   return endpoint_.is_proven({from, true});
                 }}),
-      can_take_([this](const webrtc::Path& path) { return !path.tcp || tcp_.has_room(path.address); }),
+      can_take_(std::bind_front(&GuestPort::has_room, this)),
       chores_(kChoreGap, host_now()) {}
+
+GuestPort::~GuestPort() {
+  for (const auto& [path, socket] : web_sockets_) socket->close();
+}
+
+void GuestPort::take(const Address& from, const Key& connection,
+                     const std::shared_ptr<https::PacketSocket>& socket) {
+  const webrtc::Path path{.address = from, .tcp = true, .web = true};
+  if (web_sockets_.size() >= kMostWebSockets || web_sockets_.contains(path) ||
+      !endpoint_.open_on_web(host_now(), path, connection))
+    return socket->close();
+  web_sockets_[path] = socket;
+  const auto on_packet = [this, path](ByteView packet) {
+    const Instant now = host_now();
+    if (packet.size() <= webrtc::kMaxPacketBytes) endpoint_.handle_web_packet(now, path, packet);
+    take_events(now);
+    on_work_();
+  };
+  socket->hand_to({on_packet, on_work_});
+}
+
+bool GuestPort::has_room(const webrtc::Path& path) const {
+  return path.web ? web_sockets_.at(path)->has_room() : !path.tcp || tcp_.has_room(path.address);
+}
+
+// A socket and its connection end together.
+void GuestPort::sweep_web_sockets() {
+  std::erase_if(web_sockets_, [this](const auto& each) {
+    const auto& [path, socket] = each;
+    if (socket->is_open() && endpoint_.has_connection(path)) return false;
+    endpoint_.close(path);
+    socket->close();
+    return true;
+  });
+}
 
 bool GuestPort::handle_datagram(Instant now, Instant arrived, const Address& from, ByteView bytes) {
   return handle_packet(now, webrtc::time_of_arrival(now, arrived), {from}, bytes);
@@ -90,6 +128,7 @@ void GuestPort::do_chores(Instant now) {
     if (association.reliable_bytes() > kMostUnreadBytes) endpoint_.close(id);
   }
   endpoint_.handle_timeout(now);
+  sweep_web_sockets();
   take_events(now);
   tcp_.sweep(now);
 }
@@ -101,13 +140,14 @@ bool GuestPort::poll_transmit(Instant now, Datagram& out) {
     if (!packet) break;
     out.to = packet->to.address;
     out.size = packet->bytes.size();
-    node_.guests().count_sent(now, out.packet_bytes() + (packet->to.tcp ? webrtc::kTcpExtraBytes : 0),
-                              endpoint_.next_packet_at(can_take_) <= now);
+    const size_t bytes = packet->to.web ? out.size + https::PacketSocket::kHeaderBytes
+                                        : out.packet_bytes() + (packet->to.tcp ? webrtc::kTcpExtraBytes : 0);
+    node_.guests().count_sent(now, bytes, endpoint_.next_packet_at(can_take_) <= now);
     if (!packet->to.tcp) {
       std::ranges::copy(packet->bytes, out.bytes.begin());
       return true;
     }
-    tcp_.send(out.to, packet->bytes);
+    packet->to.web ? web_sockets_.at(packet->to)->send(packet->bytes) : tcp_.send(out.to, packet->bytes);
   }
   return false;
 }

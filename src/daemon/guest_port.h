@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/guest_tcp.h"
+#include "https/packet_socket.h"
 #include "session/guest_session.h"
 #include "webrtc/endpoint.h"
 
@@ -12,7 +13,11 @@ class GuestPort {
  public:
   // `on_work` asks for a turn of the node.
   GuestPort(asio::io_context& io, const Address& bound, Node& node, std::function<void()> on_work);
+  GuestPort(const GuestPort&) = delete;
+  ~GuestPort();
 
+  // A guest who has come by the web door. The socket's packets are those of SCTP.
+  void take(const Address& from, const Key& connection, const std::shared_ptr<https::PacketSocket>& socket);
   // False if it is the mesh's.
   bool handle_datagram(Instant now, Instant arrived, const Address& from, ByteView bytes);
   // Passes on what the guests and the node have for each other.
@@ -25,10 +30,14 @@ class GuestPort {
   bool handle_packet(Instant now, Instant arrived, const webrtc::Path& from, ByteView bytes);
   void take_events(Instant now);
   void do_chores(Instant now);
+  bool has_room(const webrtc::Path& path) const;
+  void sweep_web_sockets();
 
   Node& node_;
   webrtc::Endpoint endpoint_;
+  std::function<void()> on_work_;
   GuestTcp tcp_;
+  std::map<webrtc::Path, std::shared_ptr<https::PacketSocket>> web_sockets_;
   webrtc::Endpoint::CanTake can_take_;
   Outline outline_;
   std::map<guest::GuestId, GuestSession> sessions_;

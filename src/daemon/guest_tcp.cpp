@@ -5,11 +5,12 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
-#include "daemon/crowding.h"
+#include "base/crowding.h"
 #include "platform/accept_loop.h"
 #include "platform/clock.h"
 #include "platform/tcp_progress.h"
 #include "webrtc/tcp_cost.h"
+#include "platform/tcp_endpoint.h"
 
 namespace tidemesh {
 namespace {
@@ -22,16 +23,6 @@ constexpr Duration kStrangersPatience = 3s;
 // 5 Mbit/s over 100 ms. Whatever the system holds beyond that is late, and cannot be taken back.
 constexpr int kSystemBufferBytes = 64 << 10;
 constexpr size_t kMostWaitingBytes = 16 << 10;
-
-Tcp::endpoint endpoint_of(const Address& address) {
-  if (address.is_v4()) return {asio::ip::address_v4{address.v4_ip()}, address.port};
-  return {asio::ip::address_v6{address.ip}, address.port};
-}
-
-Address address_of(const Tcp::endpoint& endpoint) {
-  if (endpoint.address().is_v4()) return Address::v4(endpoint.address().to_v4().to_uint(), endpoint.port());
-  return {endpoint.address().to_v6().to_bytes(), endpoint.port()};
-}
 
 }  // namespace
 

@@ -4,6 +4,7 @@
 
 #include "daemon/meeting_keeper.h"
 #include "meeting/entry.h"
+#include "platform/udp_socket.h"
 
 namespace tidemesh {
 namespace {
@@ -71,9 +72,7 @@ ChosenMeeting found(const NodeOptions& options) {
           true};
 }
 
-}  // namespace
-
-Result<ChosenMeeting> choose_meeting(const NodeOptions& options, StateFolder& folder) {
+Result<ChosenMeeting> find_or_found(const NodeOptions& options, StateFolder& folder) {
   if (!options.hosts)
     return to_join(options, folder).map([&](Invitation invitation) {
       return recall(std::move(invitation), folder);
@@ -93,10 +92,25 @@ Result<ChosenMeeting> choose_meeting(const NodeOptions& options, StateFolder& fo
         chosen.invitation = with_doors_of({.secret = old.secret,
                                            .deadline = old.deadline,
                                            .names = options.doors,
-                                           .proves_deadline = old.proves_deadline},
+                                           .proves_deadline = old.proves_deadline,
+                                           .web_doors = options.web_doors},
                                           old);
         return chosen;
       });
+}
+
+}  // namespace
+
+Result<ChosenMeeting> choose_meeting(const NodeOptions& options, StateFolder& folder) {
+  Result<ChosenMeeting> chosen = find_or_found(options, folder);
+  if (chosen && options.https) {
+    // After those of the link: a browser keeps its guest's key for each site, so the first should stay first.
+    Invitation own{.secret = chosen->invitation.secret, .web_doors = {*options.https}};
+    if (const uint16_t port = options.listen ? options.listen->port : kUsualPort; port != 0)
+      own.names = {{options.https->host, port}};
+    chosen->invitation = with_doors_of(chosen->invitation, own);
+  }
+  return chosen;
 }
 
 uint64_t wall_clock() {

@@ -28,9 +28,11 @@ Invitation with_doors_of(Invitation meeting, const Invitation& earlier) {
   for (const Address& door : earlier.doors) {
     if (meeting.doors.size() < kStoredDoors && !contains(meeting.doors, door)) meeting.doors.push_back(door);
   }
-  for (const DoorName& name : earlier.names) {
-    if (meeting.names.size() < DoorName::kMostInLink && !contains(meeting.names, name))
-      meeting.names.push_back(name);
+  for (const auto list : {&Invitation::names, &Invitation::web_doors}) {
+    std::vector<DoorName>& names = meeting.*list;
+    for (const DoorName& name : earlier.*list) {
+      if (names.size() < DoorName::kMostInLink && !contains(names, name)) names.push_back(name);
+    }
   }
   if (!meeting.ticket) meeting.ticket = earlier.ticket;
   meeting.proves_deadline |= earlier.proves_deadline;

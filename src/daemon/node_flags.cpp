@@ -4,8 +4,10 @@
 
 #include "base/text.h"
 #include "client/messages.h"
+#include "daemon/web_flags.h"
 #include "daemon/whole_number.h"
 #include "overview/digest.h"
+#include "platform/udp_socket.h"
 
 namespace tidemesh {
 namespace {
@@ -85,6 +87,7 @@ void add_node_flags(CLI::App& command, NodeOptions& options) {
   add_addresses(command, "--advertise",
                 "Where others reach this node, if you forward a port; may be repeated",
                 [&](Address address) { options.advertise.push_back(address); });
+  add_web_flags(command, options);
   add_switch(command, "page", options.page, "Serve the meeting's page to this machine");
   add_number(command, "--page-port", {0, UINT16_MAX}, "The page's port", [&](double port) {
     options.page_port = static_cast<uint16_t>(port);
@@ -107,20 +110,24 @@ void add_title_flag(CLI::App& command, NodeOptions& options, const char* help) {
 void add_meeting_flags(CLI::App& command, NodeOptions& options) {
   const auto take_doors = [&](const std::vector<std::string>& texts) {
     for (const std::string& text : texts) {
-      const std::optional<DoorName> name = DoorName::parse(text);
+      const std::optional<DoorName> web =
+          text.starts_with("https://") ? DoorName::parse_url(text) : std::nullopt;
+      const std::optional<DoorName> name = web ? DoorName{web->host, kUsualPort} : DoorName::parse(text);
       if (!name || options.doors.size() == DoorName::kMostInLink) {
-        throw CLI::ValidationError{
-            "--door",
-            fmt::format("write a DNS name and a port, such as call.example.org:7400, up to {} times",
-                        DoorName::kMostInLink)};
+        throw CLI::ValidationError{"--door",
+                                   fmt::format("write a DNS name and a port, such as call.example.org:7400 "
+                                               "or https://call.example.org, up to {} times",
+                                               DoorName::kMostInLink)};
       }
       options.doors.push_back(*name);
+      if (web) options.web_doors.push_back(*web);
     }
   };
   command
       .add_option_function<std::vector<std::string>>(
           "--door", take_doors,
-          "A DNS name of a member that can be reached, so that the link outlasts addresses; may be repeated")
+          "A DNS name of a member that can be reached, so that the link outlasts addresses; https://NAME if "
+          "it runs with --https; may be repeated")
       ->option_text("NAME:PORT")
       ->allow_extra_args(false);
   add_number(command, "--deadline-ms", {20, 2000},

@@ -36,6 +36,27 @@ NodeLoop::NodeLoop(asio::io_context& io, UdpSocket socket, NodeConfig config, Du
       metronome_(io, [this](Duration late) { on_beat(late); }),
       wake_rule_(host_now()) {}
 
+Result<> NodeLoop::open_web_door(const DoorName& name, const https::Certificate::Files& files,
+                                 size_t most_guests) {
+  return WebDoor::open({io_, socket_.bound(), node_, guests_, most_guests, [this] { turn_soon(); }}, name,
+                       files)
+      .map([this](std::unique_ptr<WebDoor> door) { web_door_ = std::move(door); });
+}
+
+void NodeLoop::keep_tunnel_ready(https::Tunnel::Config config,
+                                 std::function<void(const std::vector<Address>&)> on_doors) {
+  const auto on_datagram = [this](const Address& from, MutableBytes bytes) {
+    const Instant now = host_now();
+    node_.handle_datagram(now, now, from, bytes);
+    turn_soon();
+  };
+  tunnel_.emplace(io_, std::move(config), https::Tunnel::Owner{on_datagram, std::move(on_doors)}, host_now());
+}
+
+Instant NodeLoop::next_wake() const {
+  return std::min({node_.next_wake(), guests_.next_wake(), web_door_ ? web_door_->next_wake() : kNever});
+}
+
 void NodeLoop::run(const std::function<void(Instant)>& after_turn) {
   ask_for_prompt_turns();
   for (turn(); !node_.has_left() && host_now() < give_up_at_; turn()) {
@@ -47,7 +68,7 @@ void NodeLoop::run(const std::function<void(Instant)>& after_turn) {
       wait_for_beat();
     } else {
       socket_.watch(io_, [this] { turn_soon(); });
-      wait(std::min(std::min(node_.next_wake(), guests_.next_wake()) - host_now(), kLongestWait));
+      wait(std::min(next_wake() - host_now(), kLongestWait));
     }
   }
 }
@@ -70,7 +91,9 @@ void NodeLoop::turn() {
   if (now >= node_.next_wake()) node_.handle_timeout(now);
   guests_.tend(now);
   if (nat64_.poll(now)) socket_.set_nat64(nat64_.found());
+  if (tunnel_) tunnel_->tend(now);
   transmit();
+  if (web_door_) web_door_->serve_strangers(host_now());
   // What follows may ask for another: a held frame that is published now has yet to be sent.
   turn_wanted_ = datagrams >= kMaxDatagramsPerTurn;
   deliver_events();
@@ -98,6 +121,9 @@ size_t NodeLoop::receive() {
       if (may_be_members(arrival.bytes)) node_.expect_datagram(arrival.bytes);
     }
     for (const auto& [from, at, bytes] : arrivals) {
+      if ((tunnel_ && tunnel_->handle_datagram(now, from, bytes)) ||
+          (web_door_ && web_door_->handle_datagram(from, bytes)))
+        continue;
       if (!guests_.handle_datagram(now, at, from, bytes) && may_be_members(bytes))
         node_.handle_datagram(now, at, from, bytes);
     }
@@ -111,13 +137,22 @@ void NodeLoop::transmit() {
   for (size_t count = outbox_.size(); count == outbox_.size();) {
     const Instant now = host_now();
     // The node's turn may come to nothing, and so end the guests' wait for theirs.
+    const auto poll_guests = [&](Datagram& out) {
+      return (web_door_ && web_door_->poll_transmit(now, out)) || guests_.poll_transmit(now, out);
+    };
     const auto poll = [&](Datagram& out) {
       out.through_nat64 = nat64_.found().has_value();
-      return guests_.poll_transmit(now, out) || node_.poll_transmit(now, out) ||
-             guests_.poll_transmit(now, out);
+      if (tunnel_ && tunnel_->has_probe() && node_.guests().has_turn(now)) {
+        tunnel_->take_probe(out);
+        node_.guests().count_sent(now, out.packet_bytes(), false);
+        return true;
+      }
+      return poll_guests(out) || node_.poll_transmit(now, out) || poll_guests(out);
     };
     for (count = 0; count < outbox_.size() && poll(outbox_[count]);) {
-      if (std::exchange(outbox_[count].from_fresh_port, false)) {
+      const bool from_fresh_port = std::exchange(outbox_[count].from_fresh_port, false);
+      if (tunnel_ && tunnel_->divert(outbox_[count])) continue;
+      if (from_fresh_port) {
         socket_.send_from_fresh_port(outbox_[count]);
       } else {
         ++count;

@@ -9,6 +9,8 @@
 #include "daemon/guest_port.h"
 #include "daemon/hub.h"
 #include "daemon/nat64_finder.h"
+#include "daemon/web_door.h"
+#include "https/tunnel.h"
 #include "platform/metronome.h"
 #include "platform/udp_socket.h"
 
@@ -27,6 +29,12 @@ class NodeLoop {
   Node& node() { return node_; }
   Hub& hub() { return hub_; }
 
+  Result<> open_web_door(const DoorName& name, const https::Certificate::Files& files, size_t most_guests);
+  WebDoor* web_door() { return web_door_.get(); }
+  // For when UDP does not get out. `on_doors` is told where to knock once the tunnel is in use.
+  void keep_tunnel_ready(https::Tunnel::Config config,
+                         std::function<void(const std::vector<Address>&)> on_doors);
+
   // Takes turns, and runs `io` between them, until the node has left.
   void run(const std::function<void(Instant)>& after_turn);
   // For after a call to the node from outside a turn.
@@ -36,6 +44,7 @@ class NodeLoop {
 
  private:
   void turn();
+  Instant next_wake() const;
   void read_wall_clock();
   size_t receive();
   void transmit();
@@ -52,6 +61,8 @@ class NodeLoop {
   Node node_;
   Hub hub_;
   GuestPort guests_;
+  std::unique_ptr<WebDoor> web_door_;
+  std::optional<https::Tunnel> tunnel_;
   Batch batch_;
   Metronome metronome_;
   std::vector<Datagram> outbox_{UdpSocket::kBatch};

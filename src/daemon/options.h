@@ -8,6 +8,8 @@
 
 #include "base/rate.h"
 #include "base/wake_rule.h"
+#include "https/certificate.h"
+#include "https/proxy.h"
 #include "wire/invitation.h"
 
 namespace tidemesh {
@@ -29,6 +31,7 @@ struct NodeOptions {
   // --door lets a link outlast its members' addresses; that gain has no figure. Off, because it needs DNS
   // names. Use it for a link that goes in a calendar. See journal/removal.md.
   std::vector<DoorName> doors;           // for the link of the meeting that it hosts
+  std::vector<DoorName> web_doors;       // likewise
   std::optional<Invitation> invitation;  // nothing: rejoin the stored meeting
 
   std::filesystem::path state;
@@ -53,6 +56,11 @@ struct NodeOptions {
   // --relay keeps a machine that only lends its upload out of the people and the attendance, which is no gain
   // to measure. Off, because most nodes have a person. Use it in a service. See journal/observed-visits.md.
   bool is_relay = false;
+  // --https gives guests a link with no web host, and lets in those whose network passes only TLS. Off,
+  // because it needs a DNS name and a certificate. Use it on two or more relays. See journal/web-doors.md.
+  std::optional<DoorName> https;
+  https::Certificate::Files certificate;
+  std::optional<https::Proxy> proxy;
 
   bool page = true;
   bool waits_for_join = false;  // it was started from the start page, so its person is still in the lobby

@@ -112,8 +112,8 @@ void Guests::handle_timeout(Instant now) {
   };
   for (auto& [id, stream] : streams_) follow(stream.rate, stream.bytes);
   sent_bytes_ -= std::min(std::exchange(probed_bytes_, 0), sent_bytes_);
+  if (guests_.empty() && sent_bytes_ == 0) upload_ = {};
   follow(upload_, sent_bytes_);
-  if (guests_.empty()) upload_ = {};
   context_.uplink.set_aside(upload_);
   watches_in_tick_ = 0;
   stale_ = true;

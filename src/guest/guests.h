@@ -62,6 +62,7 @@ class Guests {
   bool has_turn(Instant now) const { return context_.uplink.is_guests_turn(now); }
   Instant next_turn() const { return context_.uplink.ready_at(); }
   void count_sent(Instant now, size_t packet_bytes, bool more_waits);
+  Rate room() const;
 
   // What a guest asks through the local API, once it has been taken in.
 
@@ -93,7 +94,7 @@ class Guests {
   void handle_timeout(Instant now);
   Instant next_wake() const {
     return !context_.delivered.empty() || (stale_ && !guests_.empty()) ? kLongAgo
-           : guests_.empty() && upload_ == Rate{}                      ? kNever
+           : guests_.empty() && upload_ == Rate{} && sent_bytes_ == 0  ? kNever
                                                                        : std::min(tick_.next(), bundles_due_);
   }
   // Sends them elsewhere.
@@ -227,7 +228,6 @@ class Guests {
   void handle_lane(Instant now, GuestId id, Guest& lane, const Request& request);
 
   // placing.cpp
-  Rate room() const;
   Rate booking_of(const Guest& guest) const;
   Demand demand_without(const Guest* guest) const;
   std::optional<Duration> price_for(const Guest& guest) const;

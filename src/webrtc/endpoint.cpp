@@ -60,6 +60,32 @@ bool Endpoint::handle_packet(Instant now, const Path& from, ByteView packet) {
   return true;
 }
 
+bool Endpoint::open_on_web(Instant now, const Path& path, const Key& name) {
+  close(path);
+  if (!make_room(now)) return false;
+  connections_.emplace(next_id_, Connection{.name = Reader{name}.u64(),
+                                            .sctp = Sctp{static_cast<uint32_t>(random_())},
+                                            .path = path,
+                                            .heard_at = now,
+                                            .proven = true,
+                                            .web_name = name});
+  add_path(next_id_++, path);
+  return true;
+}
+
+void Endpoint::handle_web_packet(Instant now, const Path& from, ByteView packet) {
+  const auto known = paths_.find(from);
+  if (known == paths_.end()) return;
+  Connection& connection = connections_.at(known->second);
+  connection.heard_at = now;
+  if (connection.work.has(now) || common_work_.has(now)) handle_text(now, connection, known->second, packet);
+  if (connection.sctp.has_ended()) close(known->second);
+}
+
+void Endpoint::close(const Path& path) {
+  if (const auto known = paths_.find(path); known != paths_.end()) close(known->second);
+}
+
 void Endpoint::handle_check(Instant now, const Path& from, ByteView packet) {
   const std::optional<Check> check =
       answers_.size() < kMostAnswers ? read_check(packet, password_) : std::nullopt;
@@ -103,15 +129,16 @@ std::optional<Endpoint::Id> Endpoint::find(size_t name) const {
 std::optional<Endpoint::Id> Endpoint::open(Instant now, const Path& from, size_t name,
                                            Openings::Sender sender) {
   if (find(name) || !openings_.take(now, from.address, name, sender) || !make_room(now)) return std::nullopt;
-  Connection fresh{name, {certificate_, Dtls::Role::server}, Sctp{static_cast<uint32_t>(random_())}, from, {},
-                   now};
+  Connection fresh{
+      name, Dtls{certificate_, Dtls::Role::server}, Sctp{static_cast<uint32_t>(random_())}, from, {}, now};
   return connections_.emplace(next_id_++, std::move(fresh)).first->first;
 }
 
 // Until there are keys, any path of a connection can spoil its handshake. So a copy of a check adds none.
 bool Endpoint::join(Id id, const Path& from, const Transaction& check) {
   Connection& connection = connections_.at(id);
-  if (!connection.dtls.is_established()) {
+  if (!connection.dtls) return false;
+  if (!connection.has_keys()) {
     const bool is_new = !contains(connection.checks, check) && connection.checks.size() < kMostEarlyChecks;
     if (is_new) connection.checks.push_back(check);
     if (!is_new && !paths_.contains(from)) return false;
@@ -136,7 +163,7 @@ void Endpoint::add_path(Id id, const Path& path) {
 bool Endpoint::make_room(Instant now) {
   if (connections_.size() < kMostConnections) return true;
   auto oldest = std::ranges::find_if(connections_, [&](const auto& each) {
-    return !each.second.dtls.is_established() && now - each.second.heard_at > kSlowHandshake;
+    return !each.second.has_keys() && now - each.second.heard_at > kSlowHandshake;
   });
   if (oldest == connections_.end())
     oldest = std::ranges::find_if(connections_, [](const auto& each) { return !each.second.proven; });
@@ -147,23 +174,26 @@ bool Endpoint::make_room(Instant now) {
 
 void Endpoint::handle_records(Instant now, Id id, const Path& from, ByteView packet) {
   Connection& connection = connections_.at(id);
-  if (!connection.dtls.is_established()) connection.path = from;
-  for (const Bytes& text : connection.dtls.open(packet)) {
+  if (!connection.dtls->is_established()) connection.path = from;
+  for (const Bytes& text : connection.dtls->open(packet)) {
     connection.path = from;
     connection.heard_at = now;
     if (!connection.proven && (connection.unproven_bytes += text.size()) > kMostUnprovenBytes)
       return close(id);
     if (connection.work.has(now) || common_work_.has(now)) handle_text(now, connection, id, text);
   }
-  if (Bytes flight = connection.dtls.poll_handshake(); !flight.empty())
+  if (Bytes flight = connection.dtls->poll_handshake(); !flight.empty())
     connection.handshake = std::move(flight);
-  if (connection.dtls.has_failed() || connection.sctp.has_ended()) close(id);
+  if (connection.dtls->has_failed() || connection.sctp.has_ended()) close(id);
 }
 
 void Endpoint::handle_text(Instant now, Connection& connection, Id id, ByteView text) {
   size_t steps = connection.sctp.handle_packet(now, text);
   if (connection.sctp.is_open() && !std::exchange(connection.announced, true))
-    events_.push_back({Event::Kind::opened, id, {}, connection.dtls.peer_fingerprint()});
+    events_.push_back({Event::Kind::opened,
+                       id,
+                       {},
+                       connection.dtls ? connection.dtls->peer_fingerprint() : connection.web_name});
   for (std::optional<Message> message; (message = connection.sctp.poll_message()); steps += kStepsForAMessage)
     events_.push_back({Event::Kind::message, id, std::move(*message)});
   if (connection.work.has(now)) {
@@ -193,7 +223,8 @@ void Endpoint::handle_timeout(Instant now) {
   std::vector<Id> silent;
   for (auto& [id, connection] : connections_) {
     if (now - connection.heard_at > kSilence) silent.push_back(id);
-    if (Bytes flight = connection.dtls.poll_handshake(); !flight.empty())
+    if (!connection.dtls) continue;
+    if (Bytes flight = connection.dtls->poll_handshake(); !flight.empty())
       connection.handshake = std::move(flight);
   }
   for (const Id id : silent) forget(id);  // it no longer consents even to an alert
@@ -211,8 +242,8 @@ std::optional<Endpoint::Packet> Endpoint::poll_packet(Instant now, const CanTake
     served_last_ = at->first;
     if (!connection.handshake.empty())
       return Packet{connection.path, std::exchange(connection.handshake, {})};
-    if (const Bytes text = connection.sctp.poll_packet(now); !text.empty())
-      return Packet{connection.path, connection.dtls.seal(text)};
+    if (Bytes text = connection.sctp.poll_packet(now); !text.empty())
+      return Packet{connection.path, connection.dtls ? connection.dtls->seal(text) : std::move(text)};
   }
   if (answers_.empty()) return std::nullopt;
   Packet answer = std::move(answers_.front());
@@ -245,8 +276,8 @@ void Endpoint::close(Id id) {
   const auto found = connections_.find(id);
   if (found == connections_.end()) return;
   Connection& connection = found->second;
-  if (connection.dtls.is_established() && answers_.size() < kMostAnswers) {
-    if (Bytes alert = connection.dtls.close(); !alert.empty())
+  if (connection.dtls && connection.has_keys() && answers_.size() < kMostAnswers) {
+    if (Bytes alert = connection.dtls->close(); !alert.empty())
       answers_.push_back({connection.path, std::move(alert)});
   }
   forget(id);

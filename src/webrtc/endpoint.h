@@ -17,6 +17,7 @@ namespace tidemesh::webrtc {
 struct Path {
   Address address;
   bool tcp = false;
+  bool web = false;  // by WebSocket, where TLS does what DTLS would
   auto operator<=>(const Path&) const = default;
 };
 
@@ -42,6 +43,11 @@ class Endpoint {
 
   // False if the packet is not WebRTC's.
   bool handle_packet(Instant now, const Path& from, ByteView packet);
+  // Takes a path on the web, whose other end has shown that it has the meeting's secret. `name` stands for
+  // the fingerprint. False if there is no room.
+  bool open_on_web(Instant now, const Path& path, const Key& name);
+  void handle_web_packet(Instant now, const Path& from, ByteView packet);
+  void close(const Path& path);
   // Call it every few tens of milliseconds.
   void handle_timeout(Instant now);
   std::optional<Event> poll_event();
@@ -70,8 +76,8 @@ class Endpoint {
 
  private:
   struct Connection {
-    size_t name;  // a hash of its user name
-    Dtls dtls;
+    size_t name;               // a hash of its user name
+    std::optional<Dtls> dtls;  // nothing on the web
     Sctp sctp;
     // Where its last authentic packet came from. A browser sends by the pair that it has nominated, so this
     // follows USE-CANDIDATE (RFC 8445, 7.3.2) without believing a check, which anybody can copy.
@@ -85,6 +91,9 @@ class Endpoint {
     size_t unproven_bytes = 0;
     Allowance work;
     std::vector<Transaction> checks;  // those that came while it was shaking hands
+    Key web_name{};
+
+    bool has_keys() const { return !dtls || dtls->is_established(); }
   };
 
   void handle_check(Instant now, const Path& from, ByteView packet);

@@ -19,6 +19,8 @@ constexpr uint64_t kLongestDeadlineUs = 60'000'000;
 constexpr uint8_t kTicketTag = 1;
 constexpr uint8_t kNameTag = 2;
 constexpr uint8_t kProofTag = 3;
+constexpr uint8_t kWebDoorTag = 5;
+constexpr uint16_t kHttpsPort = 443;
 
 bool is_host_name(std::string_view text) {
   const auto fits = [](uint8_t c) { return std::isalnum(c) || c == '.' || c == '-' || c == '_'; };
@@ -27,7 +29,7 @@ bool is_host_name(std::string_view text) {
 
 void read_item(Reader& in, Invitation& invitation) {
   const uint8_t tag = in.rest().front();
-  if (tag != kTicketTag && tag != kNameTag && tag != kProofTag)
+  if (tag != kTicketTag && tag != kNameTag && tag != kProofTag && tag != kWebDoorTag)
     return invitation.doors.push_back(read_address(in));
   in.u8();
   if (tag == kProofTag) {
@@ -36,8 +38,16 @@ void read_item(Reader& in, Invitation& invitation) {
   }
   if (tag == kTicketTag) return in.fill(invitation.ticket.emplace());
   const ByteView host = in.bytes(in.u8());
-  const DoorName& name = invitation.names.emplace_back(DoorName{{host.begin(), host.end()}, in.u16()});
-  if (!is_host_name(name.host) || invitation.names.size() > DoorName::kMostInLink) in.reject();
+  std::vector<DoorName>& names = tag == kNameTag ? invitation.names : invitation.web_doors;
+  const DoorName& name = names.emplace_back(DoorName{{host.begin(), host.end()}, in.u16()});
+  if (!is_host_name(name.host) || names.size() > DoorName::kMostInLink) in.reject();
+}
+
+void write_name(Writer& out, uint8_t tag, const DoorName& name) {
+  out.u8(tag);
+  out.u8(static_cast<uint8_t>(name.host.size()));
+  out.bytes({reinterpret_cast<const uint8_t*>(name.host.data()), name.host.size()});
+  out.u16(name.port);
 }
 
 Mac checksum_of(ByteView body) { return mac_of(derive_key({}, "invitation"), body); }
@@ -84,6 +94,19 @@ std::optional<DoorName> DoorName::parse(std::string_view text) {
   return good && is_host_name(name.host) ? std::optional{name} : std::nullopt;
 }
 
+std::optional<DoorName> DoorName::parse_url(std::string_view text) {
+  constexpr std::string_view kScheme = "https://";
+  std::string plain;
+  for (const char c : text) plain += static_cast<char>(std::tolower(static_cast<uint8_t>(c)));
+  if (plain.starts_with(kScheme)) plain.erase(0, kScheme.size());
+  if (plain.ends_with('/')) plain.pop_back();
+  return parse(plain.find(':') == plain.npos ? fmt::format("{}:{}", plain, kHttpsPort) : plain);
+}
+
+std::string DoorName::url() const {
+  return port == kHttpsPort ? fmt::format("https://{}/", host) : fmt::format("https://{}:{}/", host, port);
+}
+
 std::string Invitation::to_string() const {
   Bytes bytes;
   Writer out{bytes};
@@ -91,12 +114,8 @@ std::string Invitation::to_string() const {
   out.varint(static_cast<uint64_t>(deadline.count()));
   if (proves_deadline) out.u8(kProofTag);
   for (const Address& door : doors) write_address(out, door);
-  for (const DoorName& name : names) {
-    out.u8(kNameTag);
-    out.u8(static_cast<uint8_t>(name.host.size()));
-    out.bytes({reinterpret_cast<const uint8_t*>(name.host.data()), name.host.size()});
-    out.u16(name.port);
-  }
+  for (const DoorName& name : names) write_name(out, kNameTag, name);
+  for (const DoorName& name : web_doors) write_name(out, kWebDoorTag, name);
   if (ticket) {
     out.u8(kTicketTag);
     out.bytes(*ticket);
@@ -132,6 +151,11 @@ Result<Invitation> Invitation::parse(std::string_view text) {
   invitation.deadline = Duration{static_cast<int64_t>(deadline_us)};
   invitation.proves_deadline |= invitation.secret == marked_as_proving(invitation.secret);
   return invitation;
+}
+
+std::string link_for(const std::string& word) {
+  const std::vector<DoorName> doors = Invitation::parse(word).value_or(Invitation{}).web_doors;
+  return doors.empty() ? word : fmt::format("{}#{}", doors.front().url(), word);
 }
 
 }  // namespace tidemesh

@@ -22,6 +22,9 @@ struct DoorName {
   bool operator==(const DoorName&) const = default;
   // "call.example.org:7400". An IP address will do for the name.
   static std::optional<DoorName> parse(std::string_view text);
+  // A web door's: "https://call.example.org/". The scheme may be left out, and the port is 443 unless given.
+  static std::optional<DoorName> parse_url(std::string_view text);
+  std::string url() const;
 };
 
 // The secret of a meeting that proves its deadline ends in a mark, so no link to it can leave that out.
@@ -39,10 +42,15 @@ struct Invitation {
   // Off unless the host asks. NodeOptions::proves_deadline says what it gains and costs, from
   // journal/bug-late-on-lopsided-paths.md.
   bool proves_deadline = false;  // frames are played only if causality alone shows them to be in time
+  // Members that serve the guests' page and take WebSockets.
+  std::vector<DoorName> web_doors;
 
   std::string to_string() const;  // one shell-safe word, with a checksum
   // Only that word. find_invitation() reads what people give.
   static Result<Invitation> parse(std::string_view text);
 };
+
+// An invitation's word, after the address of its first web door if it has one.
+std::string link_for(const std::string& word);
 
 }  // namespace tidemesh

@@ -5,7 +5,7 @@
 #include <boost/asio/write.hpp>
 #include <list>
 
-#include "daemon/crowding.h"
+#include "base/crowding.h"
 
 namespace tidemesh {
 namespace {

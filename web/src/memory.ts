@@ -1,4 +1,5 @@
 import type { SavedCompany } from "./capture/company";
+import type { Address } from "./guest/invitation";
 
 export interface Choices {
   joined: boolean;
@@ -30,7 +31,7 @@ export interface Choices {
   /** Its latest Leave, or the closing of its tab. */
   guestGoodbye: { meeting: string; stay: number; date: number; closings: string[]; wasStopped: boolean };
   /** The latest meeting first. */
-  guestDoors: { meeting: string; doors: [host: string, port: number][][] }[];
+  guestDoors: { meeting: string; doors: Address[][] }[];
   /** The signed orders that bear on it, in hex. The latest meeting first. */
   guestOrders: { meeting: string; entries: string }[];
   /** Where the organisation keeps the guests' page. */

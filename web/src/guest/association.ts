@@ -22,16 +22,34 @@ export interface Access {
   roaming: Roaming;
 }
 
+/** As much of a data channel as a line needs. */
+export interface Channel {
+  readonly readyState: string;
+  readonly bufferedAmount: number;
+  onopen: ((event: Event) => unknown) | null;
+  send(message: Bytes): void;
+}
+
+/** What carries a line's channels: WebRTC, or else a WebSocket. */
+export interface Carrier {
+  /** Names the connection to the node. */
+  readonly fingerprint: Uint8Array;
+  readonly closed: boolean;
+  open(options: RTCDataChannelInit, take: (bytes: Bytes) => void): Channel;
+  restart(door: Door): void;
+  close(): void;
+}
+
 /** Its messages are sent again for one deadline at most. */
 export function timelyChannel({ invitation }: Access): RTCDataChannelInit {
   return { id: 1, ordered: false, maxPacketLifeTime: Math.ceil(invitation.deadlineMs) };
 }
 
-export function sendTimely(channel: RTCDataChannel, message: Bytes): void {
+export function sendTimely(channel: Channel, message: Bytes): void {
   if (channel.readyState === "open" && channel.bufferedAmount < MAX_UNSENT_BYTES) channel.send(message);
 }
 
-export class Association {
+export class Association implements Carrier {
   /** Of this page's own certificate. */
   fingerprint: Uint8Array = new Uint8Array();
   closed = false;

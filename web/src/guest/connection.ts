@@ -24,6 +24,7 @@ import { OwnKeys } from "./media_keys";
 import { ask, type Door, type Told } from "./messages";
 import { FrameSeal } from "./seal";
 import { Unsent } from "./unsent";
+import { fallBackTo } from "./web_doors";
 
 const STATUS_MS = 500;
 const REPEAT_MS = 500;
@@ -86,6 +87,7 @@ export class GuestConnection extends Connection {
       (door, openOnly) => this.dial(door, openOnly),
     );
     void this.meetingId.then((meeting) => keepDoors(meeting, this.hosts));
+    fallBackTo(invitation.webDoors ?? [], this.hosts);
     this.hosts.moved.listen((line) => this.moveTo(line));
     this.hosts.full.listen((line) => this.beRefusedBy(line));
     this.timer = window.setInterval(() => this.hosts.tick(performance.now(), this.tracks.size > 0), TICK_MS);

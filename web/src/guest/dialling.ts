@@ -2,6 +2,7 @@
 
 import type { Address } from "./invitation";
 import { type Door, nameOf, VERSION } from "./messages";
+import { isWebDoor } from "./web_doors";
 
 // Until after two more dials, of five seconds each.
 const STALL_REMEMBERED_MS = 15_000;
@@ -67,7 +68,10 @@ export class Dialling {
     const last = this.latest.get(nameOf(door));
     if (last?.version !== undefined) this.versions.set(nameOf(door), last.version);
     const stalled =
-      last?.reached === true && last.greetedAt === undefined && (last.version ?? VERSION) === VERSION;
+      !isWebDoor(door) &&
+      last?.reached === true &&
+      last.greetedAt === undefined &&
+      (last.version ?? VERSION) === VERSION;
     if (last && !last.reached && !last.tcpOnly) this.unreached.add(nameOf(door));
     // One failure may be chance. Now both ways have failed.
     if (last?.tcpOnly && last.greetedAt === undefined) this.stalledAt = now;

@@ -101,6 +101,17 @@ export class Hosts<Line extends Candidate> {
     return [...new Uint32Array(this.wasm.take().buffer)].map((id) => this.doors.get(id)!);
   }
 
+  get isAnswered(): boolean {
+    return [...this.lines.values()].some((line) => line?.answers);
+  }
+
+  /** Further doors of the link. */
+  add(doors: Door[]): void {
+    const fresh = doors.filter((door) => !this.isOfLink(door));
+    this.given.push(...fresh);
+    this.giveDoors(fresh).add_links_doors(this.choice);
+  }
+
   /** Those of an earlier visit. */
   recall(doors: Door[]): void {
     this.giveDoors(doors.filter((door) => !this.ids.has(nameOf(door)))).recall(this.choice);

@@ -2,20 +2,22 @@ import { Reader, toHex } from "../node/bytes";
 import { deriveKey, fromBase64, macOf } from "./keys";
 
 const PREFIX = "tidemesh1_";
-const [TICKET, NAME, PROOF] = [1, 2, 3];
+const [TICKET, NAME, PROOF, WEB_DOOR] = [1, 2, 3, 5];
 // src/wire/pasted_invitation.cpp has the reasons for these.
 const MOST_LETTERS = 4096;
 const MOST_TRIED = 64;
 const MOST_ESCAPES = 4;
 
-/** An IP address or a DNS name, and a port. */
-export type Address = [host: string, port: number];
+/** An IP address or a DNS name, and a port. A web door's is marked. */
+export type Address = [host: string, port: number, web?: "web"];
 
 export interface Invitation {
   text: string;
   secret: Uint8Array;
   deadlineMs: number;
   doors: Address[];
+  /** Members that serve the guests' page and take WebSockets. */
+  webDoors?: Address[];
   ticket: Uint8Array | null;
 }
 
@@ -74,9 +76,10 @@ function readInvitation(text: string): Invitation | null {
       // A guest always allows for all of its own way back, and its host for the rest.
       if (tag === PROOF) continue;
       if (tag === TICKET) invitation.ticket = from.bytes(32);
+      else if (tag === WEB_DOOR) (invitation.webDoors ??= []).push([from.text(from.u8()), from.u16(), "web"]);
       else invitation.doors.push(tag === NAME ? [from.text(from.u8()), from.u16()] : readAddress(from, tag));
     }
-    if (!invitation.doors.every(isAddress)) return null;
+    if (![...invitation.doors, ...(invitation.webDoors ?? [])].every(isAddress)) return null;
     // Last, as it takes the longest.
     const checksum = macOf(deriveKey(new Uint8Array(32), "invitation"), body).subarray(0, 4);
     return toHex(checksum) === toHex(bytes.subarray(-4)) ? invitation : null;

@@ -3,7 +3,14 @@ import { NodeClock, readClocks, type Reading } from "../node/clock";
 import { type Notice, readNotices } from "../node/messages";
 import type { PeerId } from "../node/model";
 import { Signal } from "../signal";
-import { type Access, Association, sendTimely, timelyChannel } from "./association";
+import {
+  type Access,
+  Association,
+  type Carrier,
+  type Channel,
+  sendTimely,
+  timelyChannel,
+} from "./association";
 import type { Attempt } from "./dialling";
 import { type Bytes, deriveKey, isSignedBy, macOf } from "./keys";
 import { Lanes } from "./lanes";
@@ -19,6 +26,8 @@ import {
 } from "./messages";
 import { type Order, readOrder } from "./orders";
 import { RoundTrip } from "./round_trip";
+import { isWebDoor } from "./web_doors";
+import { WebSocketCarrier } from "./web_socket";
 import type { Word } from "./witnesses";
 
 // Two machines' clocks, each up to 1,000 ppm out.
@@ -31,6 +40,8 @@ const LONGEST_GROUND_BYTES = 1300;
 const MOST_REFERRALS = 4;
 // A node that has said nothing by then may be of a version that cannot read this hello.
 const PROBE_AFTER_MS = 1000;
+// By TCP one loss holds up all that follows, so any near host that WebRTC reaches is better.
+const WEB_PRICE_MS = 40;
 
 /** Data channels to one node, and what pinging it shows: its clock, its distance and its price. */
 export class Line {
@@ -58,11 +69,11 @@ export class Line {
   /** What this guest's seat takes, as the node has said. */
   needKbps = 0;
 
-  private readonly association: Association;
+  private readonly association: Carrier;
   private readonly lanes: Lanes;
-  private readonly reliable: RTCDataChannel;
-  private readonly timely: RTCDataChannel;
-  private readonly api: RTCDataChannel;
+  private readonly reliable: Channel;
+  private readonly timely: Channel;
+  private readonly api: Channel;
   private readonly notices = new NoticeStream();
   private readonly pings = new Map<number, Reading>();
   private readonly roundTrip = new RoundTrip();
@@ -78,7 +89,9 @@ export class Line {
     private readonly attempt: Attempt,
     openOnly: boolean,
   ) {
-    this.association = new Association(access, door, attempt);
+    this.association = isWebDoor(door)
+      ? new WebSocketCarrier(access, door.addresses[0]!, attempt)
+      : new Association(access, door, attempt);
     this.lanes = new Lanes(access, door, attempt, (symbol) => sendTimely(this.timely, symbol));
     const tell = (bytes: Bytes) => this.take(readTold(bytes));
     this.reliable = this.association.open({ id: 0 }, tell);
@@ -190,7 +203,8 @@ export class Line {
     if (told?.type === "refer" && this.referrals.length < MOST_REFERRALS) this.referrals.push(told.doors);
     if (told?.type === "greeting" || told?.type === "pong")
       [this.heardAt, this.heardDate, this.unanswered] = [performance.now(), Date.now(), 0];
-    if (told?.type === "laneTerms") this.lanes.terms = told.terms;
+    // Lanes get round a browser's own congestion control, which a WebSocket has not.
+    if (told?.type === "laneTerms" && !isWebDoor(this.door)) this.lanes.terms = told.terms;
     if (told?.type === "company") this.company = told.company;
     if (told?.type === "proof") void this.check(told.signature);
     if (told?.type === "ground") this.takeGround(told.ground);
@@ -204,7 +218,7 @@ export class Line {
     const asked = told?.type === "pong" && this.pings.get(told.number);
     if (asked) {
       this.roundTrip.add(this.heardAt - asked.page, this.heardAt);
-      [this.priceMs, this.stamp] = [told.priceMs, told.stamp];
+      [this.priceMs, this.stamp] = [told.priceMs + (isWebDoor(this.door) ? WEB_PRICE_MS : 0), told.stamp];
       this.needKbps = told.needKbps ?? this.needKbps;
       this.clock.learn(asked, told.now, this.heardAt, told.least);
     }

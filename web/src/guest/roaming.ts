@@ -3,6 +3,7 @@
 import bytes from "wasm/roaming.wasm";
 import { Reader } from "../node/bytes";
 import { Wasm } from "../wasm";
+import type { ChannelCalls } from "./web_socket";
 
 // In the order of src/roaming/reading.h.
 const COMMANDS = [
@@ -19,7 +20,7 @@ const COMMANDS = [
 ] as const;
 export type Command = (typeof COMMANDS)[number];
 
-export interface Calls {
+export interface Calls extends ChannelCalls {
   create(deadlineMs: number, seed: number): number;
   add_links_doors(choice: number): void;
   learn(choice: number, from: number): void;

@@ -1,7 +1,17 @@
 import { parseInvitation } from "../guest/invitation";
+import { urlOf } from "../guest/web_doors";
+import type { Meeting } from "../meeting";
 import { recall, remember } from "../memory";
-import type { Connection } from "../node/connection";
 import { button, byId, element, setHidden, setText } from "./dom";
+import { linkExtras } from "./link_extras";
+
+const USES = {
+  link: "They open it in a browser, or paste it into Tidemesh:",
+  file: "They need this page’s file too, and paste the line into it:",
+  command: "If they have Tidemesh installed, they run it in a terminal:",
+};
+const PRIVATE_PAGE =
+  "Nobody outside your own network can open this link: the name of its page is not a public one.";
 
 const linkTo = (page: string, invitation: string) => `${page.split("#")[0]}#${invitation}`;
 
@@ -13,7 +23,7 @@ const copy = (text: string): Promise<boolean> =>
   );
 
 /** Returns what shows the link for an invitation. */
-function guestLinkOffer(): (invitation: string) => void {
+function guestLinkOffer(offerExtras: (link: string) => void): (invitation: string) => void {
   const [page, link] = [byId<HTMLInputElement>("guest-page"), byId<HTMLTextAreaElement>("guest-link")];
   const complaint = element("p", "complaint");
   const copier = button("", () => void copy(link.value).then((done) => done && setText(copier, "Copied")));
@@ -34,6 +44,7 @@ function guestLinkOffer(): (invitation: string) => void {
     setText(complaint, works || !typed ? "" : "For guests to get in, the address must begin with https://");
     setText(copier, "Copy the guests’ link");
     for (const each of [link, copier]) setHidden(each, !works);
+    offerExtras(works ? link.value : "");
   }
 }
 
@@ -41,11 +52,13 @@ const OF_THIS_MACHINE = /^(127\.|0\.0\.0\.0$|(0000:){7}000[01]$|fe[89ab][\da-f]:
 // RFC 1918, carrier-grade NAT and link-local, and RFC 4193. As in src/daemon/interfaces.cpp.
 const OF_ONE_NETWORK =
   /^((10|172\.(1[6-9]|2\d|3[01])|192\.168|100\.(6[4-9]|[7-9]\d|1[01]\d|12[0-7])|169\.254)(\.\d+)+$|f[cd][\da-f]{2}:)/;
+// A name of one word, or one that is set aside for a network's own use.
+const PRIVATE_NAME = /^[^.:]+$|\.(local|localhost|internal|lan|home|corp|home\.arpa)\.?$/;
 
 /** Says who cannot use a link that leads to these hosts; nothing if anybody may be able to. */
 export function describeReach(hosts: string[]): string {
   const beyond = hosts.filter((host) => !OF_THIS_MACHINE.test(host));
-  const open = beyond.filter((host) => !OF_ONE_NETWORK.test(host));
+  const open = beyond.filter((host) => !OF_ONE_NETWORK.test(host) && !PRIVATE_NAME.test(host));
   const remedy =
     "Let somebody with a public address host the meeting, or run “tidemesh netcheck” to see how to open a port.";
   if (beyond.length === 0)
@@ -57,25 +70,28 @@ export function describeReach(hosts: string[]): string {
 }
 
 /** Copies each invitation that the node sends, and shows it too in case the clipboard is refused. */
-export function showInvitations(node: Connection): void {
+export function showInvitations(meeting: Meeting): void {
+  const { node } = meeting;
   const box = byId<HTMLTextAreaElement>("invitation-line");
-  const offerGuestLink = guestLinkOffer();
+  const offerExtras = linkExtras(() => meeting.state.title);
+  const offerGuestLink = guestLinkOffer(offerExtras);
   let use = "";
   const copyAndTell = async () =>
     setText(byId("invitation-note"), `${(await copy(box.value)) ? "Copied." : "Copy this line."} ${use}`);
   byId("invitation-copy").addEventListener("click", copyAndTell);
   node.invitation.listen(async (invitation) => {
+    const { doors = [], webDoors = [] } = parseInvitation(invitation) ?? {};
     const hosted = node.isGuest && location.protocol !== "file:";
-    box.value = hosted ? linkTo(location.href, invitation) : `tidemesh join ${invitation}`;
-    use = hosted
-      ? "They open it in a browser:"
-      : node.isGuest
-        ? "They need this page’s file too, and paste the line into it:"
-        : "If they have Tidemesh installed, they run it in a terminal:";
+    const page = hosted ? location.href : webDoors[0] && urlOf(webDoors[0]);
+    box.value = page ? linkTo(page, invitation) : `tidemesh join ${invitation}`;
+    use = page ? USES.link : node.isGuest ? USES.file : USES.command;
     await copyAndTell();
-    const hosts = parseInvitation(invitation)?.doors.map(([host]) => host);
-    setText(byId("invitation-reach"), hosts ? describeReach(hosts) : "");
-    offerGuestLink(invitation);
+    const isPagePrivate = page && describeReach([new URL(page).hostname]) !== "";
+    const reach = describeReach([...doors, ...webDoors].map(([host]) => host));
+    setText(byId("invitation-reach"), reach || (isPagePrivate ? PRIVATE_PAGE : ""));
+    setHidden(byId("own-site"), !!page || node.isGuest);
+    if (page || node.isGuest) offerExtras(page ? box.value : "");
+    else offerGuestLink(invitation);
     const dialog = byId<HTMLDialogElement>("invitation");
     if (!dialog.open) dialog.showModal();
   });

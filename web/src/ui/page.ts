@@ -39,7 +39,7 @@ export function showMeeting(meeting: Meeting): void {
     grid,
     new Announcer(meeting),
   ];
-  showInvitations(meeting.node);
+  showInvitations(meeting);
   guardDoubleClicks();
 
   let pending = false;

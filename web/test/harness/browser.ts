@@ -22,7 +22,7 @@ export function sceneOf({ rgb }: Person): string {
   return `${wall};color=white:s=40x40[square];[wall][square]overlay='mod(t,4)*70':70,format=yuv420p`;
 }
 
-async function recordDevices(person: Person): Promise<string[]> {
+export async function recordDevices(person: Person): Promise<string[]> {
   const folder = scratchFolder();
   const [video, audio] = [join(folder, "camera.y4m"), join(folder, "microphone.wav")];
   const make = (source: string, file: string) =>

@@ -3,13 +3,12 @@
 import assert from "node:assert/strict";
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
-import { writeFileSync } from "node:fs";
-import { type AddressInfo, createServer } from "node:net";
 import { join } from "node:path";
 import type { Page } from "playwright-core";
 import { launch, onPath, openTab } from "./browser";
 import { openFirefox } from "./firefox";
 import type { MemberNode } from "./guests";
+import { inside, sharePort } from "./namespaces";
 import { execute, program, scratchFolder, start, stop } from "./nodes";
 import type { Owner } from "./patience";
 
@@ -96,38 +95,23 @@ export class Home {
       ...["--listen", `0.0.0.0:${PORT}`, "--no-port-mapping"],
       ...(this.nat === "forwarded" ? ["--advertise", `${address}:${PORT}`] : []),
     ];
-    const { child, printed } = await start(this.owner, this.inside(program("tidemesh")), flags, /http:\/\//);
+    const { child, printed } = await start(
+      this.owner,
+      inside(this.name, program("tidemesh")),
+      flags,
+      /http:\/\//,
+    );
     return { child, page: printed, name, address, state, socket: join(state, "api.sock") };
   }
 
   /** A browser of its own, with a blank tab. */
   async openBrowser(kind: "chromium" | "firefox"): Promise<Page> {
-    if (kind === "chromium") return openTab(await launch(this.owner, [], this.inside(onPath("chromium")!)));
+    if (kind === "chromium")
+      return openTab(await launch(this.owner, [], inside(this.name, onPath("chromium")!)));
     const options = {
-      executablePath: this.inside(onPath("firefox-esr")!),
-      debuggingPort: await this.sharePort(),
+      executablePath: inside(this.name, onPath("firefox-esr")!),
+      debuggingPort: await sharePort(this.name),
     };
     return (await openFirefox(this.owner, options)) as unknown as Page;
-  }
-
-  /** Makes a program that runs that one on this machine. */
-  private inside(path: string): string {
-    const wrapper = join(scratchFolder(), "inside");
-    writeFileSync(wrapper, `#!/bin/sh\nexec nsenter --net=/run/netns/${this.name} '${path}' "$@"\n`, {
-      mode: 0o700,
-    });
-    return wrapper;
-  }
-
-  /** A port of the test's loopback that leads to the same on this machine's. Puppeteer drives Firefox by one. */
-  private async sharePort(): Promise<number> {
-    const server = createServer((socket) => {
-      const script = `process.stdin.pipe(net.connect(${socket.localPort}, "127.0.0.1")).pipe(process.stdout)`;
-      const far = spawn(this.inside(process.execPath), ["-e", script], { stdio: ["pipe", "pipe", "ignore"] });
-      socket.on("error", () => {}).pipe(far.stdin.on("error", () => {}));
-      far.stdout.pipe(socket.on("close", () => far.kill()));
-    });
-    await once(server.unref().listen(0, "127.0.0.1"), "listening");
-    return (server.address() as AddressInfo).port;
   }
 }

@@ -1,4 +1,4 @@
-#include "daemon/crowding.h"
+#include "base/crowding.h"
 
 #include <algorithm>
 
@@ -20,6 +20,13 @@ Address network_of(Address address, size_t level) {
 
 void Crowding::add(const Address& address) {
   for (size_t level = 0; level < networks_.size(); ++level) ++networks_[level][network_of(address, level)];
+}
+
+void Crowding::remove(const Address& address) {
+  for (size_t level = 0; level < networks_.size(); ++level) {
+    const Address network = network_of(address, level);
+    if (--networks_[level][network] <= 0) networks_[level].erase(network);
+  }
 }
 
 Crowding::Counts Crowding::around(const Address& address) const {

@@ -15,6 +15,7 @@ class Crowding {
   using Counts = std::array<int, 4>;
 
   void add(const Address& address);
+  void remove(const Address& address);
   Counts around(const Address& address) const;
 
  private:

@@ -1,0 +1,7 @@
+#include "platform/authorities.h"
+
+namespace tidemesh {
+
+std::vector<Bytes> further_authorities() { return {}; }
+
+}  // namespace tidemesh

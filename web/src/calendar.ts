@@ -1,0 +1,90 @@
+// A meeting as an iCalendar file (RFC 5545), in this device's time zone.
+
+import { utf8 } from "./node/bytes";
+
+const MINUTE_MS = 60_000;
+const DAY_MS = 24 * 60 * MINUTE_MS;
+// A call that repeats keeps its hour through the changes of the clocks, for this long.
+const DAYS_OF_ZONE = 10 * 366;
+const LINE_BYTES = 75;
+
+export interface Appointment {
+  id: string;
+  title: string;
+  description: string;
+  link: string;
+  start: Date;
+  minutes: number;
+  /** A recurrence rule, or nothing. */
+  repeats: string;
+}
+
+const asText = (text: string): string =>
+  text
+    .replace(/[\\;,]/g, "\\$&")
+    .replace(/\r\n?|\n/g, "\\n")
+    .replace(/\p{Cc}/gu, " ");
+
+function folded(line: string): string {
+  const pieces = [""];
+  for (const letter of line) {
+    if (utf8(pieces.at(-1) + letter).length > LINE_BYTES) pieces.push(" ");
+    pieces[pieces.length - 1] += letter;
+  }
+  return pieces.join("\r\n");
+}
+
+/** In minutes ahead of UTC. */
+const offsetAt = (time: number): number => -new Date(time).getTimezoneOffset();
+
+const asTime = (time: number, offset: number): string =>
+  new Date(time + offset * MINUTE_MS).toISOString().replace(/[-:]|\..*/g, "");
+
+const asOffset = (offset: number): string =>
+  (offset < 0 ? "-" : "+") + asTime(0, Math.abs(offset)).slice(9, 13);
+
+function observance(time: number, before: number): string[] {
+  const after = offsetAt(time);
+  const kind = after > before ? "DAYLIGHT" : "STANDARD";
+  const offsets = [`TZOFFSETFROM:${asOffset(before)}`, `TZOFFSETTO:${asOffset(after)}`];
+  return [`BEGIN:${kind}`, `DTSTART:${asTime(time, before)}`, ...offsets, `END:${kind}`];
+}
+
+function describeZone(name: string, from: number): string[] {
+  const lines = observance(from, offsetAt(from));
+  for (let day = from; day < from + DAYS_OF_ZONE * DAY_MS; day += DAY_MS) {
+    const before = offsetAt(day);
+    if (offsetAt(day + DAY_MS) === before) continue;
+    let change = day;
+    while (offsetAt(change) === before) change += MINUTE_MS;
+    lines.push(...observance(change, before));
+  }
+  return ["BEGIN:VTIMEZONE", `TZID:${name}`, ...lines, "END:VTIMEZONE"];
+}
+
+export function calendarFile({ id, title, description, link, start, minutes, repeats }: Appointment): string {
+  const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
+  const begins = start.getTime();
+  const local = (time: number): string => `TZID=${zone}:${asTime(time, offsetAt(time))}`;
+  const lines = [
+    "BEGIN:VCALENDAR",
+    "VERSION:2.0",
+    "PRODID:-//Tidemesh//Invitation//EN",
+    ...describeZone(zone, begins - DAY_MS),
+    "BEGIN:VEVENT",
+    `UID:${id}`,
+    `DTSTAMP:${asTime(Date.now(), 0)}Z`,
+    `DTSTART;${local(begins)}`,
+    `DTEND;${local(begins + minutes * MINUTE_MS)}`,
+    ...(repeats ? [`RRULE:${repeats}`] : []),
+    `SUMMARY:${asText(title)}`,
+    `DESCRIPTION:${asText(description)}`,
+    `LOCATION:${asText(link)}`,
+    `URL:${new URL(link).href}`,
+    // The link is the key to the meeting.
+    "CLASS:PRIVATE",
+    "END:VEVENT",
+    "END:VCALENDAR",
+  ];
+  return lines.map((line) => `${folded(line)}\r\n`).join("");
+}

@@ -1,0 +1,24 @@
+// A web door is a member that serves this page by HTTPS, and takes guests by WebSocket.
+
+import type { Candidate, Hosts } from "./hosts";
+import type { Address } from "./invitation";
+import type { Door } from "./messages";
+
+// WebRTC has its answer within a second from the other side of an ocean.
+const UNANSWERED_MS = 2000;
+const LOOK_MS = 250;
+
+export const isWebDoor = ({ addresses }: Door): boolean => addresses[0]?.[2] === "web";
+
+export const urlOf = ([host, port]: Address): string => `https://${host}${port === 443 ? "" : `:${port}`}/`;
+
+/** They are dialled only once WebRTC has reached nobody for a while. */
+export function fallBackTo<Line extends Candidate>(webDoors: Address[], hosts: Hosts<Line>): void {
+  let answeredAt = performance.now();
+  const timer = setInterval(() => {
+    if (hosts.isAnswered) answeredAt = performance.now();
+    if (performance.now() - answeredAt < UNANSWERED_MS) return;
+    clearInterval(timer);
+    hosts.add(webDoors.map((address) => ({ addresses: [address] })));
+  }, LOOK_MS);
+}

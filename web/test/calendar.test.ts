@@ -1,0 +1,31 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { calendarFile } from "../src/calendar";
+
+const LINK = `https://call.example.org/#tidemesh1_${"x".repeat(200)}`;
+
+function fileOf(title: string, start: string): string {
+  const when = { start: new Date(start), minutes: 45, repeats: "FREQ=DAILY" };
+  return calendarFile({ id: "1", title, description: LINK, link: LINK, ...when });
+}
+
+const linesOf = (file: string): string[] => file.replaceAll("\r\n ", "").split("\r\n");
+
+void test("a title stays text, in lines of at most 75 bytes that split no letter", () => {
+  const file = fileOf(`${"🌊".repeat(30)};a,b\\\r\nATTENDEE:x\rEND:VEVENT`, "2027-01-11T09:00");
+  for (const line of file.split("\r\n"))
+    assert(Buffer.byteLength(line) <= 75 && Buffer.from(line).toString() === line && !/[\r\n]/.test(line));
+  assert(linesOf(file).includes(`SUMMARY:${"🌊".repeat(30)}\\;a\\,b\\\\\\nATTENDEE:x\\nEND:VEVENT`));
+  assert(linesOf(file).includes(`URL:${LINK}`));
+});
+
+void test("a daily call keeps its hour when the clocks change", () => {
+  process.env.TZ = "America/New_York";
+  const text = linesOf(fileOf("Daily call", "2027-01-11T09:00")).join(" ");
+  for (const part of [
+    "DTSTART;TZID=America/New_York:20270111T090000 DTEND;TZID=America/New_York:20270111T094500",
+    "BEGIN:DAYLIGHT DTSTART:20270314T020000 TZOFFSETFROM:-0500 TZOFFSETTO:-0400",
+    "BEGIN:STANDARD DTSTART:20271107T020000 TZOFFSETFROM:-0400 TZOFFSETTO:-0500",
+  ])
+    assert(text.includes(part), part);
+});
