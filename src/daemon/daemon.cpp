@@ -166,6 +166,9 @@ class Daemon {
 
   void refresh_addresses() {
     std::vector<Address> addresses = own_addresses();
+    // Or the mesh would take a return to one of these for a second view of the node, and not for a move.
+    if (is_seen_in_tunnel_)
+      std::erase_if(addresses, [](const Address& own) { return scope_of(own) == Scope::internet; });
     if (addresses == addresses_) return;
     addresses_ = addresses;
     loop_.node().set_local_addresses(host_now(), std::move(addresses));
@@ -233,6 +236,7 @@ class Daemon {
     if (finishing_since_) return;
     const Status status = loop_.hub().status();
     map_port();
+    is_seen_in_tunnel_ = status.seen_at && loop_.is_tunnels_end(*status.seen_at);
     refresh_addresses();
     std::vector<Address> own = addresses_;
     if (status.seen_at) own.push_back(*status.seen_at);
@@ -313,6 +317,7 @@ class Daemon {
   std::string standing_;  // why this node is not admitted
   std::vector<std::string> void_orders_;
   bool alone_ = true;
+  bool is_seen_in_tunnel_ = false;
   bool knows_addresses_ = false;
   bool invited_ = false;
   bool link_shown_ = false;

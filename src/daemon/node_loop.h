@@ -34,6 +34,7 @@ class NodeLoop {
   // For when UDP does not get out. `on_doors` is told where to knock once the tunnel is in use.
   void keep_tunnel_ready(https::Tunnel::Config config,
                          std::function<void(const std::vector<Address>&)> on_doors);
+  bool is_tunnels_end(const Address& address) const { return tunnel_ && tunnel_->has_ended_at(address); }
 
   // Takes turns, and runs `io` between them, until the node has left.
   void run(const std::function<void(Instant)>& after_turn);

@@ -130,7 +130,7 @@ void Tunnel::probe(Instant now) {
   enter(Stage::in_use, now);
   pause_ = {};
   complaints_.clear();
-  owner_.on_doors(far_addresses_);
+  owner_.on_doors(used_addresses_ = far_addresses_);
 }
 
 void Tunnel::take_probe(Datagram& out) {

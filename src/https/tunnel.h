@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/algorithms.h"
 #include "base/datagram.h"
 #include "https/dial.h"
 #include "https/opening.h"
@@ -35,6 +36,10 @@ class Tunnel {
   bool divert(const Datagram& datagram);
   // Call it a few times a second.
   void tend(Instant now);
+  // Whether that is on the machine through which it goes, or last went.
+  bool has_ended_at(const Address& address) const {
+    return contains(used_addresses_, address.ip, &Address::ip);
+  }
   // Probes are to be sent by UDP.
   bool has_probe() const { return !probes_due_.empty(); }
   void take_probe(Datagram& out);
@@ -62,6 +67,7 @@ class Tunnel {
   std::shared_ptr<PacketSocket> socket_;
   Key token_{};
   std::vector<Address> far_addresses_;
+  std::vector<Address> used_addresses_;
   std::vector<Address> probes_due_;
   Instant probed_at_ = kLongAgo;
   Instant far_end_heard_at_ = kLongAgo;

@@ -48,6 +48,7 @@ async function seenAt(state: string): Promise<string> {
 }
 
 void test("one link gets anybody in", async (t) => {
+  await buildOffice(t);
   const authority = await Authority.found();
   Object.assign(process.env, { SSL_CERT_FILE: authority.certificate, https_proxy: "", HTTPS_PROXY: "" });
   const names = ["call.example", "standby.example"];
@@ -83,8 +84,6 @@ void test("one link gets anybody in", async (t) => {
     assert(lines.includes(`URL:${given}`) && lines.includes("SUMMARY:Água\\, food\\; END:VEVENT"));
     await button(ada, "Done").click();
   });
-
-  await buildOffice(t);
 
   await t.test("Chromium sees, hears and speaks", async (t) => {
     const ben = await chromiumInOffice(t, BEN);

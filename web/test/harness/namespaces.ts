@@ -19,7 +19,7 @@ export function inside(namespace: string, path: string): string {
 /** A port of the test's loopback that leads to the same there. Puppeteer drives Firefox by one. */
 export async function sharePort(namespace: string): Promise<number> {
   const server = createServer((socket) => {
-    const script = `process.stdin.pipe(net.connect(${socket.localPort}, "127.0.0.1")).pipe(process.stdout)`;
+    const script = `process.stdin.pipe(net.connect(${socket.localPort}, "127.0.0.1").on("close", () => process.stdin.destroy())).pipe(process.stdout)`;
     const far = spawn(inside(namespace, process.execPath), ["-e", script], {
       stdio: ["pipe", "pipe", "ignore"],
     });

@@ -75,15 +75,22 @@ export async function buildOffice(owner: Owner): Promise<void> {
   await execute("bash", [
     "-ec",
     `ip netns add ${OFFICE}
-     ip link add wall up type veth peer name lan netns ${OFFICE}
+     ip link add wall type veth peer name lan netns ${OFFICE}
+     ip link set wall addrgenmode none
+     ip link set wall up
      ip address add 10.9.0.1/24 dev wall
      ip -n ${OFFICE} -batch - <<< 'link set lo up
+       link set lan addrgenmode none
        link set lan up
        address add 10.9.0.2/24 dev lan
        route add default via 10.9.0.1'
      nft 'table inet wall {
        chain arriving { type filter hook prerouting priority 0; ip daddr 10.9.0.1 tcp dport 3128 accept; iifname wall drop; }; }'`,
   ]);
+  // A browser drops its connections when the network changes, so that has no IPv6 to come, and has settled.
+  await eventually("the office is connected", async () =>
+    (await execute("ip", ["-n", OFFICE, "link", "show", "lan"])).stdout.includes("state UP"),
+  );
   const [settings, allowed] = [join(scratchFolder(), "tinyproxy.conf"), join(scratchFolder(), "allowed")];
   writeFileSync(allowed, "^[a-z.]*:443$\n");
   const filter = [`Filter "${allowed}"`, "FilterURLs On", "FilterDefaultDeny Yes"];
