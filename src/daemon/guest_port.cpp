@@ -129,6 +129,9 @@ void GuestPort::do_chores(Instant now) {
   }
   endpoint_.handle_timeout(now);
   sweep_web_sockets();
+  for (const auto& [path, socket] : web_sockets_) {
+    if (const size_t bytes = socket->take_uncounted_bytes()) node_.guests().count_sent(now, bytes, false);
+  }
   take_events(now);
   tcp_.sweep(now);
 }

@@ -8,9 +8,9 @@
 #include "base/crowding.h"
 #include "platform/accept_loop.h"
 #include "platform/clock.h"
+#include "platform/tcp_endpoint.h"
 #include "platform/tcp_progress.h"
 #include "webrtc/tcp_cost.h"
-#include "platform/tcp_endpoint.h"
 
 namespace tidemesh {
 namespace {

@@ -83,7 +83,10 @@ bool WebDoor::handle_datagram(const Address& from, ByteView bytes) {
 bool WebDoor::poll_transmit(Instant now, Datagram& out) {
   if (chores_.due(now)) {
     tunnels_.remove_if([](const Tunnel& each) { return !each.exit->is_open(); });
-    for (Tunnel& tunnel : tunnels_) tunnel.is_admitted = is_admitted(tunnel.node);
+    for (Tunnel& tunnel : tunnels_) {
+      tunnel.is_admitted = is_admitted(tunnel.node);
+      if (const size_t bytes = tunnel.exit->take_uncounted_bytes()) count_sent(now, bytes);
+    }
   }
   // They take turns at going first.
   if (!tunnels_.empty() && has_turn(now)) tunnels_.splice(tunnels_.end(), tunnels_, tunnels_.begin());

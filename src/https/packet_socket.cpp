@@ -1,6 +1,7 @@
 #include "https/packet_socket.h"
 
 #include "https/streams.h"
+#include "platform/tcp_progress.h"
 
 namespace tidemesh::https {
 namespace {
@@ -22,6 +23,7 @@ class OpenSocket : public PacketSocket, public std::enable_shared_from_this<Open
     stream_->binary(true);
     stream_->auto_fragment(false);
     stream_->read_message_max(kStrangersLongestMessage);
+    counted_ = taken_by_tcp();
   }
 
   void hand_to(Owner owner) override {
@@ -38,10 +40,16 @@ class OpenSocket : public PacketSocket, public std::enable_shared_from_this<Open
 
   void send(ByteView packet) override {
     if (!has_room()) return;
+    counted_ += packet.size() + kHeaderBytes;
     Writer out{waiting_};
     out.u16(static_cast<uint16_t>(packet.size()));
     out.bytes(packet);
     write();
+  }
+
+  size_t take_uncounted_bytes() override {
+    const uint64_t all = std::max(is_open() ? taken_by_tcp() : 0, counted_);
+    return all - std::exchange(counted_, all);
   }
 
   bool is_open() const override { return tcp().socket().is_open(); }
@@ -49,6 +57,11 @@ class OpenSocket : public PacketSocket, public std::enable_shared_from_this<Open
 
  private:
   TcpStream& tcp() const { return beast::get_lowest_layer(*stream_); }
+
+  uint64_t taken_by_tcp() const {
+    const auto [sent, unsent] = tcp_progress(static_cast<int>(tcp().socket().native_handle()));
+    return sent + unsent;
+  }
 
   // One type for all handlers, so that Beast's templates are compiled once.
   std::function<void(ErrorCode, size_t)> then(void (OpenSocket::*next)()) {
@@ -89,6 +102,7 @@ class OpenSocket : public PacketSocket, public std::enable_shared_from_this<Open
   beast::flat_buffer input_;
   Bytes waiting_;
   Bytes writing_;
+  uint64_t counted_ = 0;
 };
 
 }  // namespace

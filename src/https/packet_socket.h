@@ -30,6 +30,8 @@ class PacketSocket {
   // While there is none, packets should wait where they can still be dropped for lateness.
   virtual bool has_room() const = 0;
   virtual void send(ByteView packet) = 0;
+  // What TCP has sent of its own accord since the last call: acknowledgements and resends.
+  virtual size_t take_uncounted_bytes() = 0;
   virtual bool is_open() const = 0;
   virtual void close() = 0;
 };

@@ -24,6 +24,7 @@ class TunnelExit {
   void tend(Instant now, bool is_admitted, Upload& upload);
   // When something may be sent, if the upload has a turn for it then.
   Instant next_wake() const;
+  size_t take_uncounted_bytes() { return socket_->take_uncounted_bytes(); }
   bool is_open() const { return socket_->is_open(); }
 
  private:
