@@ -12,6 +12,7 @@
 #include "daemon/meeting_choice.h"
 #include "daemon/meeting_keeper.h"
 #include "daemon/node_loop.h"
+#include "daemon/page_recorder.h"
 #include "daemon/port_mapping.h"
 #include "daemon/saved_calls.h"
 #include "daemon/web_flags.h"
@@ -128,14 +129,15 @@ class Daemon {
   Result<> serve_page() {
     if (!options_.page) return {};
     // The page posts {} to learn whether it can go back to the start page, and anything else to go.
-    const HttpServer::Form go_back = [this](const std::string& body, const HttpServer::Reply& reply) {
+    const HttpServer::Form form = [this](const std::string& body, const HttpServer::Reply& reply) {
+      if (const std::optional<Result<std::string>> state = recorder_.answer(body)) return reply(*state);
+      if (!options_.reopen_start_page) return reply(fail("this node was not started from the start page"));
       if (body == "{}") return reply("");
       const Result<std::string> url = options_.reopen_start_page();
       reply(url);
       if (url) loop_.leave();
     };
-    return HttpServer::start(io_, loop_.hub(), options_.page_port, folder_.page_token(),
-                             options_.reopen_start_page ? go_back : nullptr)
+    return HttpServer::start(io_, loop_.hub(), options_.page_port, folder_.page_token(), form)
         .map([this](auto server) {
           page_ = std::move(server);
           show(fmt::format("Open the meeting in Chrome, Edge or Firefox on this computer:\n\n  {}\n\n",
@@ -307,6 +309,7 @@ class Daemon {
   std::vector<Address> addresses_;
   NodeLoop loop_;
   ApiServer api_{io_, loop_.hub()};
+  PageRecorder recorder_{options_.socket};
   std::unique_ptr<HttpServer> page_;
   std::optional<MeetingKeeper> keeper_;
   std::optional<CallKeeper> calls_;

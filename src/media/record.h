@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "base/result.h"
 
@@ -14,6 +15,10 @@ struct RecordOptions {
   bool grid = false;
   int height = 1080;
 };
+
+inline constexpr const char* kRecorder = "tidemesh-record";
+std::vector<std::string> recorders_arguments(const std::filesystem::path& api_socket,
+                                             const RecordOptions& options);
 
 // `tidemesh record`: this process becomes tidemesh-record, from the same folder. It returns only on failure.
 Result<> run_record(const std::filesystem::path& api_socket, const RecordOptions& options);

@@ -5,6 +5,7 @@ import { recall, remember } from "./memory";
 import { News } from "./news";
 import type { Connection } from "./node/connection";
 import type { Action, MeetingState, Member, PeerId, Person, Status, StreamStatus } from "./node/model";
+import { Recorder } from "./node/recorder";
 import { Players } from "./play/players";
 import { Signal } from "./signal";
 import { isolated } from "./text";
@@ -61,6 +62,7 @@ export class Meeting {
   readonly chat: Chat;
   readonly hand: Hand;
   readonly news = new News();
+  readonly recorder = new Recorder();
   state = UNKNOWN;
   status: Status | null = null;
   /** By name. Of a large meeting, only those who matter to the call and some others. */
@@ -109,6 +111,7 @@ export class Meeting {
     node.opened.listen(() => (this.awayAt = performance.now()));
     node.opened.listen(() => this.introduce());
     node.opened.listen(() => this.news.withdraw("not done"));
+    if (!node.isGuest) node.opened.listen(() => this.recorder.ask("look"));
     node.members.listen((members) => this.merge(members, this.state));
     node.meeting.listen((state) => this.follow(state));
     node.status.listen((status) => {
@@ -164,6 +167,7 @@ export class Meeting {
   }
 
   leave(): void {
+    if (this.recorder.on) this.recorder.ask("stop");
     if (this.hand.isUp) this.act({ do: "hand", on: false });
     this.act({ do: "present", on: false });
     this.setJoined(false);

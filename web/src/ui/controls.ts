@@ -94,6 +94,14 @@ function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] 
     panel("devices", "Devices", "d"),
     panel("health", "Health", "h"),
     {
+      action: "record",
+      face: () =>
+        meeting.recorder.on
+          ? { icon: "record", label: "Stop recording", short: "Stop", look: "off" }
+          : { icon: "record", label: "Record", hidden: meeting.node.isGuest },
+      run: () => meeting.recorder.ask(meeting.recorder.on ? "stop" : "start"),
+    },
+    {
       action: "invite",
       key: "i",
       face: () => ({ icon: "invite", label: "Invite" }),

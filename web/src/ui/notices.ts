@@ -42,6 +42,7 @@ function aboutThisPage(meeting: Meeting): Notice[] {
     { tone: node.isGuest ? "warn" : "bad", text: node.problem },
     { ...warning(sentFromElsewhere(meeting)), stays: true },
     warning(node.refusal),
+    meeting.recorder.note,
     warning(status && node.inTouch && describeOtherVersions(status)),
     ...[own.camera, own.microphone].map(
       (input): Notice => ({ ...warning(input.problem), offer: ["Try again", () => input.retry()] }),

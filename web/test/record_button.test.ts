@@ -1,0 +1,65 @@
+import assert from "node:assert/strict";
+import { readdirSync, statSync, writeFileSync, rmSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { assertAccessible } from "./harness/accessibility";
+import { ADA, browserOf, button, enter, joinAs } from "./harness/browser";
+import { press } from "./harness/chairing";
+import { execute, scratchFolder, startPair } from "./harness/nodes";
+import { eventually } from "./harness/patience";
+
+void test("the Record button", async (t) => {
+  const videos = join((process.env.HOME = scratchFolder()), "Videos");
+  const { host, guest } = await startPair(t);
+  const ada = await browserOf(t, ADA);
+  const ben = await ada.context().newPage();
+  await joinAs(ada, host.page, ADA.name);
+  await enter(ben, guest.page, "Ben");
+
+  await t.test("says why it cannot record", async () => {
+    writeFileSync(videos, "");
+    await press(ben, "Record");
+    await ben.getByText(`Tidemesh cannot record: cannot make ${videos}`).waitFor();
+    rmSync(videos);
+  });
+
+  await t.test("records in everybody's sight, through a reload, to a file that plays", async () => {
+    await press(ben, "Record");
+    await ada.locator("#recording").waitFor();
+    await ben.reload();
+    await button(ben, "Stop recording").waitFor();
+    await assertAccessible(ben);
+    const file = join(videos, await eventually("there is a file", () => readdirSync(videos)[0]));
+    const peak = async (): Promise<number> => {
+      const { stderr } = await execute("ffmpeg", [
+        "-i",
+        file,
+        "-vn",
+        "-af",
+        "volumedetect",
+        "-f",
+        "null",
+        "-",
+      ]);
+      assert.match(stderr, /Video: h264/);
+      return Number(/max_volume: (\S+)/.exec(stderr)?.[1]);
+    };
+    await eventually(
+      "her voice is in it",
+      async () => statSync(file).size > 0 && (await peak().catch(() => NaN)) > -40,
+    );
+    await press(ben, "Stop recording");
+    await ben.getByText(`The recording is saved as ${file}`).waitFor();
+    await ada.locator("#recording").waitFor({ state: "hidden" });
+    assert((await peak()) > -40);
+  });
+
+  await t.test("stops when its user leaves", async () => {
+    await press(ben, "Record");
+    await ada.locator("#recording").waitFor();
+    await button(ben, "Stop recording").waitFor();
+    await press(ben, "Leave");
+    await ben.getByText("The recording is saved").waitFor();
+    assert.equal(readdirSync(videos).length, 2);
+  });
+});
