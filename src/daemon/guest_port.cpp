@@ -99,6 +99,10 @@ void GuestPort::take_events(Instant now) {
     } else if (kind == Kind::closed) {
       guests.disconnect(now, id);
       sessions_.erase(id);
+      chairs_.erase(id);
+    } else if (message.channel == guest::chair_channel) {
+      if (const std::optional<Member> guest = guests.member(id))
+        chairs_.try_emplace(id, node_.meeting()).first->second.handle(now, guest->id, message.bytes);
     } else if (message.channel == guest::api_channel) {
       sessions_.at(id).handle(now, message.bytes);
     } else if (std::optional<guest::Request> request = guest::decode_request(message.bytes)) {
@@ -109,6 +113,9 @@ void GuestPort::take_events(Instant now) {
 
 void GuestPort::tend(Instant now) {
   if (chores_.due(now)) do_chores(now);
+  for (auto& [id, chair] : chairs_) {
+    if (webrtc::Sctp* association = endpoint_.association(id)) chair.send_answers(now, *association);
+  }
   while (const std::optional<guest::Outgoing> outgoing = node_.guests().poll_notice()) {
     const auto& [to, notice, expires, urgent] = *outgoing;
     if (std::holds_alternative<guest::Greeting>(notice) || std::holds_alternative<guest::Pong>(notice))

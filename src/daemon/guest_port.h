@@ -2,6 +2,7 @@
 
 #include "daemon/guest_tcp.h"
 #include "https/packet_socket.h"
+#include "session/guest_chair.h"
 #include "session/guest_session.h"
 #include "webrtc/endpoint.h"
 
@@ -41,6 +42,7 @@ class GuestPort {
   webrtc::Endpoint::CanTake can_take_;
   Outline outline_;
   std::map<guest::GuestId, GuestSession> sessions_;
+  std::map<guest::GuestId, GuestChair> chairs_;  // those that have asked for anything
   Periodic chores_;
 };
 

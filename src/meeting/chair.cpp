@@ -72,13 +72,34 @@ Result<std::optional<Seed>> Chair::give(Instant now, Situation situation, const 
   const Identity signer{for_organiser ? *organiser_key_ : seed_};
   const Stamp stamp = stamp_for(orders->front().body, situation.today);
   for (Draft& order : *orders) {
-    if (sign(now, signer, stamp, std::move(order)) != 0) continue;
-    if (action.verb == Verb::admit)
-      return fail("this meeting has had all of its {} admissions; open the door, or start a new meeting",
-                  Ledger::kMostCertificates);
-    return fail("the meeting takes no more orders from this chair; have another give that one");
+    if (sign(now, signer, stamp, std::move(order)) == 0) return why_not_taken(action.verb == Verb::admit);
   }
   return action.verb == Verb::new_link ? std::optional{ticket} : std::nullopt;
+}
+
+tl::unexpected<Error> Chair::why_not_taken(bool is_admission) {
+  if (is_admission)
+    return fail("this meeting has had all of its {} admissions; open the door, or start a new meeting",
+                Ledger::kMostCertificates);
+  return fail("the meeting takes no more orders from this chair; have another give that one");
+}
+
+std::vector<Entry> Chair::leave_unsigned(const PeerId& chair, Date today, std::vector<Draft> orders) const {
+  const Stamp stamp = stamp_for(orders.front().body, today);
+  std::vector<Entry> entries;
+  const auto add = [&](Body body, Basis basis) {
+    basis.term = log_.orders().chairs().term_of(chair)->id;
+    return entries.emplace_back(Entry::compose(chair, log_.key(), stamp, std::move(body), std::move(basis)))
+        .id;
+  };
+  for (Draft& order : orders) {
+    const EntryId id = add(std::move(order.body), order.basis.value_or(Basis{}));
+    for (Roll& page : order.roll) {
+      page.closing = id;
+      add(std::move(page), {});
+    }
+  }
+  return entries;
 }
 
 void Chair::take_organiser_key(Instant now, Date today, const Seed& key, bool insist) {

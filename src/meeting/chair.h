@@ -16,6 +16,9 @@ class Chair {
   Result<std::optional<Seed>> give(Instant now, Situation situation, const Action& action);
   // One that its user has not asked for. False if the log did not take it.
   bool give(Instant now, Date today, Draft order);
+  // For a chair whose key is elsewhere.
+  std::vector<Entry> leave_unsigned(const PeerId& chair, Date today, std::vector<Draft> orders) const;
+  static tl::unexpected<Error> why_not_taken(bool is_admission);
 
   // The key must be this meeting's. Its holder becomes a chair, unless it has been dismissed and `insist` is
   // not set.

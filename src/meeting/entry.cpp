@@ -193,13 +193,19 @@ Pass Pass::read(Reader& in) {
   return pass;
 }
 
+Entry Entry::compose(const PeerId& author, const Key& meeting, Stamp stamp, Body body,
+                     std::optional<Basis> basis) {
+  if (RollPage* roll = roll_of(body)) roll->veil(meeting);
+  Entry entry{author, std::min(stamp, kLatestStamp), std::move(body)};
+  entry.basis = std::move(basis);
+  entry.id = id_of(entry);
+  return entry;
+}
+
 Entry Entry::sign(const Identity& author, const Key& meeting, Stamp stamp, Body body,
                   std::optional<Basis> basis) {
-  if (RollPage* roll = roll_of(body)) roll->veil(meeting);
-  Entry entry{author.id(), std::min(stamp, kLatestStamp), std::move(body)};
-  entry.basis = std::move(basis);
+  Entry entry = compose(author.id(), meeting, stamp, std::move(body), std::move(basis));
   entry.signature = author.sign(signed_part(entry, meeting));
-  entry.id = id_of(entry);
   return entry;
 }
 

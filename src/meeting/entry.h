@@ -63,6 +63,9 @@ struct Entry {
   // `meeting` keeps an entry from being carried to another meeting. A roll is veiled.
   static Entry sign(const Identity& author, const Key& meeting, Stamp stamp, Body body,
                     std::optional<Basis> basis = std::nullopt);
+  // The same but for its signature, on which its id does not depend.
+  static Entry compose(const PeerId& author, const Key& meeting, Stamp stamp, Body body,
+                       std::optional<Basis> basis);
   void countersign(const Identity& member, const Key& meeting);
   Entry without_witness() const;
   // By which other entries speak of it: its id, were it not countersigned.

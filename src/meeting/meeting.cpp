@@ -328,7 +328,9 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
   const auto no_id = [] { return EntryId{}; };
   Result<EntryId> outcome;
   if (action.verb > Action::Verb::hand) {
-    outcome = check_can_order(now, action).and_then([&] { return give_order(now, action); }).map(no_id);
+    outcome = check_can_order(now, mesh_.self().id, action)
+                  .and_then([&] { return give_order(now, action); })
+                  .map(no_id);
     if (outcome) order_custody_.note_own(now);
   } else if ((is_say || action.on) && !is_joined()) {
     return fail("you have not joined the meeting; join first");

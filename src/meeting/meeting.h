@@ -64,6 +64,10 @@ class Meeting {
   Result<> submit(Instant now, Entry entry);
   // Publishes those that it has missed. `afford` is asked before each signature is checked.
   void take_orders(Instant now, std::vector<Entry> orders, const std::function<bool()>& afford);
+  // The orders for an action of a guest who chairs, with no signatures yet. `ticket` is for a new link.
+  Result<std::vector<Entry>> draft_for(Instant now, const PeerId& guest, const Action& action,
+                                       const PeerId& ticket);
+  Result<> give_guests_orders(Instant now, std::vector<Entry> orders);
   Standing standing(const PeerId& id) const;
   // A later pass hides it. Or somebody else has its run here, or claims it and may have it at other nodes.
   bool has_lost_run(const Pass& pass) const;
@@ -188,7 +192,8 @@ class Meeting {
   Date members_date() const;
   Doorkeeper::Moment door_moment(Instant now);
   Company company(Instant now) const;
-  Result<> check_can_order(Instant now, const Action& action) const;
+  Result<> check_can_order(Instant now, const PeerId& chair, const Action& action) const;
+  Situation situation_for(Instant now, const Action& action);
   Result<> give_order(Instant now, const Action& action);
   void tend_door(Instant now);
   void review_removals(Instant now);

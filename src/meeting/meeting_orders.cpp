@@ -131,12 +131,12 @@ bool Meeting::may_lack_news() const {
                                         [&](const PeerId& id) { return standing(id) != Standing::removed; });
 }
 
-Result<> Meeting::check_can_order(Instant now, const Action& action) const {
+Result<> Meeting::check_can_order(Instant now, const PeerId& chair, const Action& action) const {
   // Leaving waits only for the orders that there were when it began.
   if (replicator_.parting().has_begun())
     return fail("this node is leaving the meeting; join again to give that order");
   const Freshness& freshness = replicator_.freshness();
-  const bool chairs = log_.is_chair(mesh_.self().id);
+  const bool chairs = log_.is_chair(chair);
   const bool closes_door = action.verb == Verb::door && action.door != DoorMode::open;
   const bool is_new_link = action.verb == Verb::new_link;
   // A roll that is drawn up too soon leaves off those whose badges have yet to come. The door is urgent, so
@@ -199,7 +199,7 @@ Company Meeting::company(Instant now) const {
   return company;
 }
 
-Result<> Meeting::give_order(Instant now, const Action& action) {
+Situation Meeting::situation_for(Instant now, const Action& action) {
   moment(now);
   if (has_roll(action)) {
     tend_door(now);
@@ -211,11 +211,15 @@ Result<> Meeting::give_order(Instant now, const Action& action) {
   Situation situation{log_, present(), roster_.outside(), today};
   std::erase(situation.present, &mesh_.self());
   situation.present.insert(situation.present.begin(), &mesh_.self());
-  if (has_roll(action) || action.verb == Verb::appoint) situation.company = company(now);
+  if (has_roll(action)) situation.company = company(now);
   if (!action.who.empty()) {
     for (Attendee& row : attendance()) situation.visitors.push_back({row.id, std::move(row.name)});
   }
-  return chair_.give(now, std::move(situation), action).map([&](const std::optional<Seed>& ticket) {
+  return situation;
+}
+
+Result<> Meeting::give_order(Instant now, const Action& action) {
+  return chair_.give(now, situation_for(now, action), action).map([&](const std::optional<Seed>& ticket) {
     if (ticket) author_.take_ticket(*ticket);
   });
 }
@@ -227,7 +231,7 @@ std::vector<std::string> Meeting::void_orders() const {
 void Meeting::add_orders_to(View& view, const Member* guest) const {
   const PeerId& viewer = (guest ? *guest : mesh_.self()).id;
   if (view.standing == Standing::waiting) view.doubt = admission_of(log_, viewer, certificate_date()).doubt;
-  if (!guest && log_.is_chair(viewer)) {
+  if (log_.is_chair(viewer)) {
     view.unsure_orders = crossed_orders(log_);
     view.lost_removals = lost_removals(log_);
     view.witnessed_removals = witnessed_removals(log_);
@@ -236,6 +240,7 @@ void Meeting::add_orders_to(View& view, const Member* guest) const {
   if (const Entry* order = unbarring_of(log_, viewer)) view.unbarring = order->id;
   view.stops = stops_of(log_, viewer);
   if (guest) {
+    if (log_.is_chair(viewer)) view.void_orders = meeting::void_orders(log_, viewer, today_);
     view.ticket = current_ticket(log_);
     view.closings = closings_cleared(log_, viewer, certificate_date());
     return;

@@ -64,13 +64,17 @@ void Meeting::tell_of_own_guests(Instant now) {
   const HistoryMoment at = history_moment(now);
   visits_.guests().review(at, {[this](const PeerId& id) { return standing(id) == Standing::admitted; },
                                standing(now) == Standing::admitted, door_mode(log_) == DoorMode::open});
+  // Every node must be able to find a chair's host.
+  for (const Hosting* guest : visits_.guests().here()) {
+    if (log_.is_chair(guest->pass.who)) visits_.guests().make_known(guest->pass.who);
+  }
   for (const Hosting& hosting : visits_.guests().take_hostings()) author_.host(moment(now), hosting);
   visits_.write(at);
 }
 
 Result<> Meeting::submit(Instant now, Entry entry) {
   if (!entry.as<Post>() && !entry.as<Signal>() && !entry.as<Ticket>() && !entry.as<Goodbye>())
-    return fail("a guest cannot say that; to chair, install Tidemesh");
+    return fail("a guest cannot say that");
   if (!entry.is_authentic(log_.key())) return fail("that is not signed by its author");
   if (const Result<> admitted = check_standing(standing(entry.author)); !admitted && !entry.as<Ticket>())
     return admitted;

@@ -56,7 +56,7 @@ View Meeting::view(Instant now, const Member* guest) const {
   static_cast<Crowd&>(view) = inside ? crowd(people) : crowd_of(log_, roster_, people, certificate_date());
   check_attendance(view, inside);
   if (guest && !inside) view.removed.clear();
-  if (guest || !log_.is_chair(viewer.id)) return view;
+  if (!log_.is_chair(viewer.id)) return view;
   for (Person& person : view.people)
     person.let_in_by = admission_of(log_, person.id, certificate_date()).let_in_by;
   return view;

@@ -68,8 +68,6 @@ Orders remove(const Situation& at, const Action& action, const Named& person) {
 Orders appoint(const Situation& at, const Named& person) {
   if (at.log.is_chair(person.id)) return fail("{} is already a chair", person.name);
   if (at.log.is_removed(person.id)) return fail("{} has been removed; admit them first", person.name);
-  if (contains(at.company.guests, person.id))
-    return fail("{} is a guest, and guests cannot chair; they need Tidemesh itself", person.name);
   return std::vector{Draft{appointment_of(at.log, person.id)}};
 }
 

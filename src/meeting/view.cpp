@@ -9,7 +9,7 @@ Person person_of(const Log& log, const Member& member, bool is_guest, std::span<
   const Certificate* certificate = certificate_of(log, member.id, today);
   Person person{.id = member.id,
                 .name = certificate ? certificate->name : member.name,
-                .chair = log.is_chair(member.id) && !is_guest,
+                .chair = log.is_chair(member.id),
                 .guest = is_guest,
                 .vouched_until = certificate ? certificate->until : 0,
                 .muted = is_muted(log, member.id),

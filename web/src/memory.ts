@@ -34,6 +34,8 @@ export interface Choices {
   guestDoors: { meeting: string; doors: Address[][] }[];
   /** The signed orders that bear on it, in hex. The latest meeting first. */
   guestOrders: { meeting: string; entries: string }[];
+  /** The keys of the links that it has made as a chair, the latest first. */
+  guestTickets: string[];
   /** Where the organisation keeps the guests' page. */
   guestPage: string;
 }

@@ -1,5 +1,5 @@
 import { recall, remember } from "../memory";
-import { toHex, utf8 } from "../node/bytes";
+import { concat, toHex, utf8 } from "../node/bytes";
 import { Connection } from "../node/connection";
 import { type Notice, request, RequestType, streamOf } from "../node/messages";
 import type {
@@ -14,6 +14,7 @@ import type {
 } from "../node/model";
 import { type Access, Association } from "./association";
 import { Author } from "./author";
+import { Deputy, reasonOf } from "./deputy";
 import { Dialling } from "./dialling";
 import { Hosts, TICK_MS } from "./hosts";
 import { Inbox } from "./inbox";
@@ -44,6 +45,7 @@ export class GuestConnection extends Connection {
   private readonly hosts: Hosts<Line>;
   private readonly dialling: Dialling;
   private readonly author: Author;
+  private readonly deputy: Deputy;
   private readonly inbox: Inbox;
   private readonly timer: number;
   private readonly startedAt = performance.now();
@@ -58,6 +60,7 @@ export class GuestConnection extends Connection {
   private hasSeat = false;
   private isSpeechHeld = false;
   private closings: string[] | undefined;
+  private waiting: MeetingState["waiting"] = [];
   private ticketInForce: string | undefined;
   private tracks = new Map<Track, { seal: FrameSeal; number: number; sentAt: number }>();
   /** Frames of speech since the host last answered. The next run skips as many numbers, so listeners know. */
@@ -86,6 +89,7 @@ export class GuestConnection extends Connection {
       invitation.doors.map((address) => ({ addresses: [address] })),
       (door, openOnly) => this.dial(door, openOnly),
     );
+    this.deputy = new Deputy(identity, invitation, () => this.hosts.answering);
     void this.meetingId.then((meeting) => keepDoors(meeting, this.hosts));
     fallBackTo(invitation.webDoors ?? [], this.hosts);
     this.hosts.moved.listen((line) => this.moveTo(line));
@@ -128,13 +132,17 @@ export class GuestConnection extends Connection {
     if (line && this.joined && line !== this.left) this.author.arrive(line);
   }
 
-  /** Only the link that it came with, unless that has been replaced. */
+  /** Only the link that it came with or has made, unless that has been replaced. */
   override async requestInvitation(): Promise<void> {
-    const { text, ticket } = this.access.invitation;
-    if (!this.ticketInForce || (ticket && (await Identity.of(ticket)).id === this.ticketInForce))
-      return this.invitation.raise(text);
+    const text = await this.deputy.linkWith(this.ticketInForce);
+    if (text) return this.invitation.raise(text);
     this.noteRefusal(RequestType.act, "a chair has replaced the link; ask them for the new one");
   }
+
+  override requestAttendance = (): void =>
+    void this.askHost(async ({ chair }) =>
+      this.attendance.raise(new TextDecoder().decode(concat(await chair.ask("attendance")))),
+    );
 
   async act(action: Action): Promise<boolean> {
     if (action.do === "join") return this.join();
@@ -147,7 +155,7 @@ export class GuestConnection extends Connection {
       return this.unsent.say(stamp, send);
     }
     if (action.do === "screen") this.author.setSignal("screen_only", action.on && action.only);
-    if (!("on" in action)) return false;
+    if (!("on" in action)) return this.askHost((host) => this.order(host, action));
     this.author.setSignal(action.do, action.on);
     return true;
   }
@@ -195,6 +203,24 @@ export class GuestConnection extends Connection {
   private countSpeech(isSent: boolean): number {
     if (isSent) this.unconfirmedSpeech ??= 0;
     return this.unconfirmedSpeech === null ? 0 : this.unconfirmedSpeech++;
+  }
+
+  private async askHost(work: (host: Line) => Promise<void>): Promise<boolean> {
+    const { host } = this.hosts;
+    if (!this.connected || !host) return false;
+    try {
+      await work(host);
+      return true;
+    } catch (failure) {
+      this.noteRefusal(RequestType.act, reasonOf(failure));
+      return false;
+    }
+  }
+
+  private async order(host: Line, action: Action): Promise<void> {
+    const ticket = await this.deputy.order(host, action, this.waiting);
+    // The state that says so may be a moment behind.
+    if (action.do === "new_link") this.ticketInForce = ticket;
   }
 
   private dial(door: Door, openOnly: boolean): Line | null {
@@ -317,7 +343,8 @@ export class GuestConnection extends Connection {
     this.opened.raise();
   }
 
-  private followState({ standing, hands, ticket, closings = [] }: MeetingState): void {
+  private followState({ standing, hands, ticket, waiting, closings = [] }: MeetingState): void {
+    this.waiting = waiting;
     if (this.joined && this.connected && standing === "admitted") this.closings = closings;
     this.ticketInForce = ticket ?? this.ticketInForce;
     const admitted = standing === "admitted";

@@ -103,7 +103,7 @@ function readRow(from: Reader): Row {
   return { name: readName(from), stayIn: from.varint(), stayOver: from.varint(), free: !!(from.u8() & FREE) };
 }
 
-function readBasis(from: Reader): Basis {
+export function readBasis(from: Reader): Basis {
   const basis = { term: readId(from), replaces: readIds(from), afterOld: from.varint() };
   readIds(from); // the rest says nothing of who is in
   from.u8();

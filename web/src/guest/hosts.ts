@@ -101,8 +101,8 @@ export class Hosts<Line extends Candidate> {
     return [...new Uint32Array(this.wasm.take().buffer)].map((id) => this.doors.get(id)!);
   }
 
-  get isAnswered(): boolean {
-    return [...this.lines.values()].some((line) => line?.answers);
+  get answering(): Line[] {
+    return [...this.lines.values()].filter((line): line is Line => !!line?.answers);
   }
 
   /** Further doors of the link. */

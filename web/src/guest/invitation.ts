@@ -1,4 +1,4 @@
-import { Reader, toHex } from "../node/bytes";
+import { concat, Reader, toHex, write } from "../node/bytes";
 import { deriveKey, fromBase64, macOf } from "./keys";
 
 const PREFIX = "tidemesh1_";
@@ -59,6 +59,17 @@ export function parseInvitation(within: string): Invitation | null {
 export const isAddress = ([host, port]: Address): boolean =>
   /^[\w.:-]+$/.test(host) && Number.isInteger(port);
 
+const checksumOf = (body: Uint8Array): Uint8Array =>
+  macOf(deriveKey(new Uint8Array(32), "invitation"), body).subarray(0, 4);
+
+/** The same doors, with another link's key. A node writes that last. */
+export function withTicket({ text, ticket: old }: Invitation, ticket: Uint8Array): string {
+  const rest = fromBase64(text.slice(PREFIX.length)).subarray(0, -4 - (old ? 1 + old.length : 0));
+  const body = concat([rest, write.u8(TICKET), ticket]);
+  const letters = btoa(String.fromCharCode(...body, ...checksumOf(body)));
+  return PREFIX + letters.replace(/\+/g, "-").replace(/\//g, "_").replace(/=/g, "");
+}
+
 function readInvitation(text: string): Invitation | null {
   try {
     const bytes = fromBase64(text.slice(PREFIX.length));
@@ -81,8 +92,7 @@ function readInvitation(text: string): Invitation | null {
     }
     if (![...invitation.doors, ...(invitation.webDoors ?? [])].every(isAddress)) return null;
     // Last, as it takes the longest.
-    const checksum = macOf(deriveKey(new Uint8Array(32), "invitation"), body).subarray(0, 4);
-    return toHex(checksum) === toHex(bytes.subarray(-4)) ? invitation : null;
+    return toHex(checksumOf(body)) === toHex(bytes.subarray(-4)) ? invitation : null;
   } catch {
     return null;
   }

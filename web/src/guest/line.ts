@@ -11,6 +11,7 @@ import {
   sendTimely,
   timelyChannel,
 } from "./association";
+import { ChairChannel } from "./chair_channel";
 import type { Attempt } from "./dialling";
 import { type Bytes, deriveKey, isSignedBy, macOf } from "./keys";
 import { Lanes } from "./lanes";
@@ -48,6 +49,7 @@ export class Line {
   readonly told = new Signal<Told>();
   readonly notice = new Signal<Notice>();
   readonly clock = new NodeClock(MAX_DRIFT);
+  readonly chair: ChairChannel;
   greeting: Greeting | null = null;
   readonly referrals: Door[][] = [];
   /** The node's, once it has proved it. */
@@ -100,6 +102,7 @@ export class Line {
       for (const whole of this.notices.add(bytes))
         for (const notice of readNotices(whole)) this.notice.raise(notice);
     });
+    this.chair = new ChairChannel(this.association);
     this.reliable.onopen = () => {
       // All else waits behind this, so a path that drops large packets fails now, and not in the call.
       this.send(ask.padding());
@@ -172,6 +175,7 @@ export class Line {
   close(): void {
     this.association.close();
     this.lanes.close();
+    this.chair.close();
   }
 
   private get proof(): Bytes {

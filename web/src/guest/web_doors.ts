@@ -16,7 +16,7 @@ export const urlOf = ([host, port]: Address): string => `https://${host}${port =
 export function fallBackTo<Line extends Candidate>(webDoors: Address[], hosts: Hosts<Line>): void {
   let answeredAt = performance.now();
   const timer = setInterval(() => {
-    if (hosts.isAnswered) answeredAt = performance.now();
+    if (hosts.answering.length > 0) answeredAt = performance.now();
     if (performance.now() - answeredAt < UNANSWERED_MS) return;
     clearInterval(timer);
     hosts.add(webDoors.map((address) => ({ addresses: [address] })));

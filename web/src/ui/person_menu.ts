@@ -67,7 +67,6 @@ export class PersonMenu {
         : other && ["Stop their camera and screen", { do: "camera", who, place: "barred" }],
       organiser &&
         other &&
-        !person.guest &&
         (person.chair
           ? ["Dismiss as chair", { do: "dismiss", who }]
           : ["Make a chair", { do: "appoint", who }]),

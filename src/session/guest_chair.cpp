@@ -1,0 +1,127 @@
+#include "session/guest_chair.h"
+
+#include "guest/messages.h"
+#include "session/meeting_json.h"
+
+namespace tidemesh {
+namespace {
+
+// As for a node's own orders.
+constexpr Duration kDraftsSpacing = 50ms;
+// For whatever takes a walk over everybody.
+constexpr Duration kListsSpacing = 500ms;
+constexpr Duration kChairsBurst = 10s;
+// Their signatures must fit one message. Whoever admits more at once does it again.
+constexpr size_t kMostDrafts = 4000;
+constexpr size_t kPieceBytes = webrtc::kMaxFragmentBytes - 5;
+constexpr size_t kMostBytesInFlight = 32 << 10;
+// One who has left this many unread is not heard.
+constexpr size_t kMostUnreadAnswers = 20'000;
+
+ByteView bytes_of(std::string_view text) {
+  return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
+}
+
+}  // namespace
+
+void GuestChair::handle(Instant now, const PeerId& guest, ByteView request) {
+  if (answers_.size() > kMostUnreadAnswers) return;
+  Reader in{request};
+  const uint32_t number = in.u32();
+  const Request kind{in.u8()};
+  const Result<> taken = !meeting_.log().is_chair(guest) ? fail("only a chair can do that; ask the organiser")
+                         : kind == Request::draft        ? draft(now, number, guest, in)
+                         : kind == Request::signatures   ? take_signatures(now, number, guest, in)
+                         : kind == Request::attendance   ? give_attendance(now, number)
+                                                         : fail("there is no such request");
+  if (!taken) conclude(number, taken);
+}
+
+Result<> GuestChair::afford(Instant now, Duration cost) {
+  if (!work_.has(now)) return fail("you are giving orders too fast; wait a moment");
+  work_.spend(now, cost, kChairsBurst);
+  return {};
+}
+
+Result<> GuestChair::draft(Instant now, uint32_t number, const PeerId& guest, Reader in) {
+  drafts_.clear();
+  PeerId ticket;
+  in.fill(ticket.key);
+  const Result<ActRequest> act = parse_act(std::string{in.rest().begin(), in.rest().end()});
+  if (!act) return tl::unexpected{act.error()};
+  const auto* action = std::get_if<meeting::Action>(&*act);
+  if (!action) return fail("that is no order");
+  return afford(now, has_roll(*action) ? kListsSpacing : kDraftsSpacing)
+      .and_then([&] { return meeting_.draft_for(now, guest, *action, ticket); })
+      .map([&](std::vector<meeting::Entry> drafts) {
+        drafts_ = std::move(drafts);
+        if (drafts_.size() > kMostDrafts) drafts_.resize(kMostDrafts);
+        for (const meeting::Entry& each : drafts_) {
+          Bytes bytes;
+          Writer out{bytes};
+          each.write(out);
+          answer(number, Answer::piece, ByteView{bytes}.first(bytes.size() - sizeof(Signature)));
+        }
+        answer(number, Answer::done);
+      });
+}
+
+Result<> GuestChair::take_signatures(Instant now, uint32_t number, const PeerId& guest, Reader in) {
+  std::vector<meeting::Entry> orders = std::exchange(drafts_, {});
+  for (meeting::Entry& order : orders) in.fill(order.signature);
+  // It admits none who came after it had looked.
+  std::erase_if(orders, [](const meeting::Entry& order) { return order.signature == Signature{}; });
+  if (!in.ok() || !in.empty() || orders.empty()) return fail("those signatures fit no drafts");
+  return meeting_.give_guests_orders(now, std::move(orders)).map([&] {
+    given_.push_back({number, guest, meeting_.order_custody().begin_wait(now)});
+  });
+}
+
+Result<> GuestChair::give_attendance(Instant now, uint32_t number) {
+  return meeting_.check_caught_up(now).and_then([&] { return afford(now, 4 * kListsSpacing); }).map([&] {
+    const std::string csv = attendance_to_csv(meeting_.attendance());
+    for (size_t from = 0; from < csv.size(); from += kPieceBytes)
+      answer(number, Answer::piece, bytes_of(std::string_view{csv}.substr(from, kPieceBytes)));
+    answer(number, Answer::done);
+  });
+}
+
+void GuestChair::answer(uint32_t number, Answer kind, ByteView body) {
+  Writer out{answers_.emplace_back()};
+  out.u32(number);
+  out.u8(static_cast<uint8_t>(kind));
+  out.bytes(body);
+}
+
+void GuestChair::conclude(uint32_t number, const Result<>& outcome) {
+  outcome ? answer(number, Answer::done) : answer(number, Answer::refused, bytes_of(outcome.error().message));
+}
+
+std::optional<Bytes> GuestChair::poll_answer(Instant now) {
+  // A page keeps nothing, so its order is done only once it would outlast this node.
+  while (answers_.empty() && !given_.empty()) {
+    Given& given = given_.front();
+    const std::optional<Result<>> held = meeting_.order_custody().outcome(now, given.wait);
+    if (!held) break;
+    conclude(given.number,
+             !meeting_.log().is_chair(given.by)
+                 ? fail("you have been dismissed as a chair, so that order may be void")
+             : *held ? *held
+                     : fail("that order is in force at your host, but no other member has confirmed it yet"));
+    given_.pop_front();
+  }
+  if (answers_.empty()) return std::nullopt;
+  Bytes next = std::move(answers_.front());
+  answers_.pop_front();
+  return next;
+}
+
+void GuestChair::send_answers(Instant now, webrtc::Sctp& association) {
+  while (association.reliable_bytes() < kMostBytesInFlight) {
+    std::optional<Bytes> next = poll_answer(now);
+    if (!next) return;
+    association.send({guest::chair_channel, std::move(*next)});
+  }
+}
+
+}  // namespace tidemesh

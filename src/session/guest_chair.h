@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "meeting/meeting.h"
+#include "webrtc/sctp.h"
+
+namespace tidemesh {
+
+// What a guest who chairs asks of its host, on a channel of its own: see "A guest who chairs" in
+// docs/protocol.md. A value with no clock or socket.
+class GuestChair {
+ public:
+  enum class Request : uint8_t { draft, signatures, attendance };
+  enum class Answer : uint8_t { piece, done, refused };
+
+  explicit GuestChair(meeting::Meeting& meeting) : meeting_(meeting) {}
+
+  // `guest` has proved that it is at the other end.
+  void handle(Instant now, const PeerId& guest, ByteView request);
+  std::optional<Bytes> poll_answer(Instant now);
+  void send_answers(Instant now, webrtc::Sctp& association);
+
+ private:
+  struct Given {
+    uint32_t number;
+    PeerId by;
+    meeting::OrderCustody::Wait wait;
+  };
+
+  Result<> draft(Instant now, uint32_t number, const PeerId& guest, Reader in);
+  Result<> take_signatures(Instant now, uint32_t number, const PeerId& guest, Reader in);
+  Result<> give_attendance(Instant now, uint32_t number);
+  Result<> afford(Instant now, Duration cost);
+  void answer(uint32_t number, Answer kind, ByteView body = {});
+  void conclude(uint32_t number, const Result<>& outcome);
+
+  meeting::Meeting& meeting_;
+  std::vector<meeting::Entry> drafts_;  // the latest, until they are signed
+  std::list<Given> given_;              // until another member holds them
+  std::deque<Bytes> answers_;
+  Allowance work_;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,87 @@
+// Whether the orders that a host has drafted are those that this page's user asked for. The kinds and their
+// fields are in "The meeting's log" in docs/protocol.md.
+
+import { Reader } from "../node/bytes";
+import type { Action, PeerId, Standing } from "../node/model";
+import { readBasis } from "./entries";
+
+const BASIS_FOLLOWS = 254;
+const [TITLE, CERTIFICATE, REMOVAL, DOOR, MUTE, LOWER_HAND] = [2, 3, 4, 5, 7, 8];
+const [SPOTLIGHT, CAMERA, PLACES, CLOSING, ROLL] = [9, 10, 11, 26, 27];
+const DOORS = ["open", "waiting_room", "locked"];
+const CAMERA_PLACES = ["line", "presenter", "barred"];
+const EVERYBODY = "0".repeat(64);
+
+export interface Wish {
+  action: Action;
+  chair: PeerId;
+  /** The public half of the key that a new link would carry. */
+  ticket: PeerId;
+  /** As the page showed them. */
+  waiting: Standing[];
+}
+
+/** Says which of them to sign. Throws if one is not what was asked for. */
+export function reviewDrafts(drafts: Uint8Array[], wish: Wish): boolean[] {
+  return drafts.map((draft, place) => {
+    const from = new Reader(draft);
+    const [author] = [from.id(), from.varint()];
+    if (author !== wish.chair || from.u8() !== BASIS_FOLLOWS)
+      throw new Error("that is no order of this chair's");
+    readBasis(from);
+    const kind = from.u8();
+    const { action, waiting } = wish;
+    // More may have come to the door since its user looked.
+    if (action.do === "admit" && !("who" in action) && kind === CERTIFICATE) {
+      const [who, given] = [from.id(), from.text(from.varint())];
+      return waiting.some(
+        ({ id, name, doubt }) => id === who && name === given && ("all" in action || !!doubt),
+      );
+    }
+    if (place === 0 ? leads(kind, from, wish) : follows(kind, from, action)) return true;
+    throw new Error("that is another order");
+  });
+}
+
+function leads(kind: number, from: Reader, { action, ticket }: Wish): boolean {
+  const isAbout = (wanted: number): boolean =>
+    kind === wanted && from.id() === (("who" in action && action.who) || EVERYBODY);
+  const says = (text: string): boolean => from.text(from.varint()) === text;
+  const closes = (door: string, key: PeerId): boolean => {
+    // After its section, slot and length.
+    const [, , , mode] = [from.u8(), from.varint(), from.varint(), from.u8()];
+    return kind === CLOSING && DOORS[mode] === door && from.id() === key;
+  };
+  switch (action.do) {
+    case "title":
+      return kind === TITLE && says(action.text);
+    case "mute":
+    case "unmute":
+      return isAbout(MUTE) && from.u8() === Number(action.do === "mute");
+    case "lower_hand":
+      return isAbout(LOWER_HAND);
+    case "spotlight":
+      return isAbout(SPOTLIGHT);
+    case "camera":
+      return isAbout(CAMERA) && CAMERA_PLACES[from.u8()] === action.place;
+    case "places":
+      return kind === PLACES && from.varint() === action.count;
+    case "admit":
+      return isAbout(CERTIFICATE) && (!("name" in action && action.name) || says(action.name));
+    case "remove":
+      return isAbout(REMOVAL);
+    case "door":
+      return action.door === "open" ? kind === DOOR && from.u8() === 0 : closes(action.door, EVERYBODY);
+    case "new_link":
+      return closes("waiting_room", ticket);
+    default:
+      return false;
+  }
+}
+
+function follows(kind: number, from: Reader, action: Action): boolean {
+  if (action.do === "new_link" || (action.do === "door" && action.door !== "open")) return kind === ROLL;
+  // One for each who is muted by name.
+  const [, on] = [from.id(), from.u8()];
+  return action.do === "unmute" && "all" in action && kind === MUTE && on === 0;
+}
