@@ -136,6 +136,7 @@ All the other entries follow, by subject.
 - [coding-for-guests](coding-for-guests.md): bundles and mixes on the last hop, decoded in WebAssembly, and why guests do not ask by rank.
 - [guest-dialling](guest-dialling.md): browsers' growing packets, trying another way, and remembering the way in.
 - [web-doors](web-doors.md): one link, SCTP on a WebSocket, a tunnel for nodes, and what a stranger may cost.
+- [guests-who-chair](guests-who-chair.md): the host drafts an order, and the page checks and signs it. And the Record button.
 - [guests-through-nats](guests-through-nats.md): hosts behind cone NATs, with no signalling and no amplification.
 - [guest-failover](guest-failover.md): one choice of host for the page and the lab, and what a quick failover mistakes for death.
 - [guest-camera-lanes](guest-camera-lanes.md): thin connections and repair, of which neither is enough alone.
