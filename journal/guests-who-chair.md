@@ -17,7 +17,7 @@ Only the last was built.
 | **The host drafts, and the page checks and signs** | The drafting is the code that a node uses for its own chair. Other nodes see ordinary orders, and no rule of the log changes. | The host chooses what is on a roll. |
 
 The page reads the kind of each draft, whom it is about and what it says, and signs nothing that its user did not ask for.
-*Admit all* is the one case in which an honest host drafts more than that, since people keep coming to the door. The page then signs for those whom it showed, and leaves the rest.
+*Admit all* is the one case in which an honest host drafts more than that, since people keep coming to the door. The page then signs for those whom it showed or counted, and leaves the rest.
 
 An entry's id does not depend on its signature. So the pages of a roll can name their closing before it is signed, and any order takes one round trip of drafts and one of signatures.
 

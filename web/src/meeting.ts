@@ -218,7 +218,9 @@ export class Meeting {
   /** A large meeting's state would leave them out. */
   private keepListed(): void {
     const ids = [this.pinned, this.status?.guest?.host, ...(this.status?.site ?? [])];
-    this.node.browse({ also: ids.flatMap((id) => id?.match(/[0-9a-f]{64}/) ?? []).slice(0, MOST_KEPT_LISTED) });
+    this.node.browse({
+      also: ids.flatMap((id) => id?.match(/[0-9a-f]{64}/) ?? []).slice(0, MOST_KEPT_LISTED),
+    });
   }
 
   /** After a reload. */

@@ -14,10 +14,11 @@ const [NOBODY, CHAIR, ADA, BEN, TICKET] = ["0", "1", "a", "b", "c"].map((digit) 
   string,
 ];
 const BASIS = `fe${"00".repeat(12)}`;
+const door = { waiting: [{ id: ADA, name: "A" }], counts: { waiting: 2 } };
 
 function review(action: Action, ...bodies: string[]): boolean[] {
   const drafts = bodies.map((body) => fromHex(`${CHAIR}01${BASIS}${body}`));
-  return reviewDrafts(drafts, { action, chair: CHAIR, ticket: TICKET, waiting: [{ id: ADA, name: "A" }] });
+  return reviewDrafts(drafts, { action, chair: CHAIR, ticket: TICKET, door });
 }
 
 const mute = (who: string, on: boolean): string => `07${who}0${Number(on)}`;
@@ -48,7 +49,12 @@ void test("another order is not, nor one about somebody else, nor a further one"
   for (const [action, ...bodies] of cases) assert.throws(() => review(action, ...bodies), /another order/);
 });
 
-void test("Admit all is for those who were shown, under those names", () => {
-  const drafts = [certificate(ADA, "A"), certificate(ADA, "B"), certificate(BEN, "B")];
-  assert.deepEqual(review({ do: "admit", all: true }, ...drafts), [true, false, false]);
+void test("Admit all is for those who were shown, under those names, and as many as were only counted", () => {
+  const drafts = [
+    certificate(ADA, "A"),
+    certificate(ADA, "B"),
+    certificate(BEN, "B"),
+    certificate(TICKET, "C"),
+  ];
+  assert.deepEqual(review({ do: "admit", all: true }, ...drafts), [true, false, true, false]);
 });

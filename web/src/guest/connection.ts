@@ -16,6 +16,7 @@ import { type Access, Association } from "./association";
 import { Author } from "./author";
 import { Deputy, reasonOf } from "./deputy";
 import { Dialling } from "./dialling";
+import type { AtTheDoor } from "./drafts";
 import { Hosts, TICK_MS } from "./hosts";
 import { Inbox } from "./inbox";
 import { type Bytes, Identity, sha256 } from "./keys";
@@ -60,7 +61,7 @@ export class GuestConnection extends Connection {
   private hasSeat = false;
   private isSpeechHeld = false;
   private closings: string[] | undefined;
-  private waiting: MeetingState["waiting"] = [];
+  private atTheDoor: AtTheDoor = { waiting: [] };
   private ticketInForce: string | undefined;
   private tracks = new Map<Track, { seal: FrameSeal; number: number; sentAt: number }>();
   /** Frames of speech since the host last answered. The next run skips as many numbers, so listeners know. */
@@ -218,7 +219,7 @@ export class GuestConnection extends Connection {
   }
 
   private async order(host: Line, action: Action): Promise<void> {
-    const ticket = await this.deputy.order(host, action, this.waiting);
+    const ticket = await this.deputy.order(host, action, this.atTheDoor);
     // The state that says so may be a moment behind.
     if (action.do === "new_link") this.ticketInForce = ticket;
   }
@@ -343,8 +344,8 @@ export class GuestConnection extends Connection {
     this.opened.raise();
   }
 
-  private followState({ standing, hands, ticket, waiting, closings = [] }: MeetingState): void {
-    this.waiting = waiting;
+  private followState({ standing, hands, ticket, waiting, counts, closings = [] }: MeetingState): void {
+    this.atTheDoor = { waiting, counts };
     if (this.joined && this.connected && standing === "admitted") this.closings = closings;
     this.ticketInForce = ticket ?? this.ticketInForce;
     const admitted = standing === "admitted";

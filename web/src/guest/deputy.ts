@@ -2,9 +2,9 @@
 
 import { recall, remember } from "../memory";
 import { concat, fromHex, toHex, utf8, write } from "../node/bytes";
-import type { Action, Standing } from "../node/model";
+import type { Action } from "../node/model";
 import { Refusal, Silence } from "./chair_channel";
-import { reviewDrafts } from "./drafts";
+import { type AtTheDoor, reviewDrafts } from "./drafts";
 import { type Invitation, withTicket } from "./invitation";
 import { type Bytes, deriveKey, Identity } from "./keys";
 import type { Line } from "./line";
@@ -37,9 +37,9 @@ export class Deputy {
   ) {}
 
   /** It is over once a member other than the host holds the order. Gives the ticket of a new link. */
-  async order(host: Line, action: Action, waiting: Standing[]): Promise<string> {
+  async order(host: Line, action: Action, door: AtTheDoor): Promise<string> {
     // An order names those that it replaces, so it is drafted only once the last is signed.
-    const signed = this.queue.then(() => this.sign(host, action, waiting));
+    const signed = this.queue.then(() => this.sign(host, action, door));
     this.queue = signed.catch(reasonOf);
     const { held, ticket } = await signed;
     await held;
@@ -58,12 +58,12 @@ export class Deputy {
   private async sign(
     host: Line,
     action: Action,
-    waiting: Standing[],
+    door: AtTheDoor,
   ): Promise<{ held: Promise<Bytes[]>; ticket: string }> {
     const seed = crypto.getRandomValues(new Uint8Array(32));
     const ticket = (await Identity.of(seed)).id;
     const drafts = await host.chair.ask("draft", [write.id(ticket), utf8(JSON.stringify(action))]);
-    const wanted = reviewDrafts(drafts, { action, chair: this.identity.id, ticket, waiting });
+    const wanted = reviewDrafts(drafts, { action, chair: this.identity.id, ticket, door });
     const key = deriveKey(this.invitation.secret, "tidemesh 1 entry");
     const signatures = await Promise.all(
       drafts.map(async (draft, place) => (wanted[place] ? this.identity.sign(key, draft) : UNSIGNED)),

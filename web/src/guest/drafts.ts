@@ -2,7 +2,7 @@
 // fields are in "The meeting's log" in docs/protocol.md.
 
 import { Reader } from "../node/bytes";
-import type { Action, PeerId, Standing } from "../node/model";
+import type { Action, MeetingState, PeerId } from "../node/model";
 import { readBasis } from "./entries";
 
 const BASIS_FOLLOWS = 254;
@@ -12,17 +12,21 @@ const DOORS = ["open", "waiting_room", "locked"];
 const CAMERA_PLACES = ["line", "presenter", "barred"];
 const EVERYBODY = "0".repeat(64);
 
+/** Those who wait, as the page showed them. Of a crowd it lists only some, and counts the rest. */
+export type AtTheDoor = Pick<MeetingState, "waiting" | "counts">;
+
 export interface Wish {
   action: Action;
   chair: PeerId;
   /** The public half of the key that a new link would carry. */
   ticket: PeerId;
-  /** As the page showed them. */
-  waiting: Standing[];
+  door: AtTheDoor;
 }
 
 /** Says which of them to sign. Throws if one is not what was asked for. */
 export function reviewDrafts(drafts: Uint8Array[], wish: Wish): boolean[] {
+  const { waiting, counts } = wish.door;
+  let unlisted = (counts?.waiting ?? 0) - waiting.length;
   return drafts.map((draft, place) => {
     const from = new Reader(draft);
     const [author] = [from.id(), from.varint()];
@@ -30,10 +34,11 @@ export function reviewDrafts(drafts: Uint8Array[], wish: Wish): boolean[] {
       throw new Error("that is no order of this chair's");
     readBasis(from);
     const kind = from.u8();
-    const { action, waiting } = wish;
+    const { action } = wish;
     // More may have come to the door since its user looked.
     if (action.do === "admit" && !("who" in action) && kind === CERTIFICATE) {
       const [who, given] = [from.id(), from.text(from.varint())];
+      if (!waiting.some(({ id }) => id === who)) return unlisted-- > 0;
       return waiting.some(
         ({ id, name, doubt }) => id === who && name === given && ("all" in action || !!doubt),
       );

@@ -6,7 +6,7 @@ import { button, byId, element, setHidden, setText } from "./dom";
 import { linkExtras } from "./link_extras";
 
 const USES = {
-  link: "They open it in a browser, or paste it into Tidemesh:",
+  link: "It opens in a browser, and in Tidemesh:",
   file: "They need this page’s file too, and paste the line into it:",
   command: "If they have Tidemesh installed, they run it in a terminal:",
 };
@@ -94,5 +94,6 @@ export function showInvitations(meeting: Meeting): void {
     else offerGuestLink(invitation);
     const dialog = byId<HTMLDialogElement>("invitation");
     if (!dialog.open) dialog.showModal();
+    dialog.scrollTop = 0;
   });
 }

@@ -163,7 +163,9 @@ function forChairs(meeting: Meeting, panels: Panels): Notice[] {
       () => meeting.act({ do: "admit", in_doubt: true }),
     ),
     offering(
-      atTheDoor ? `${count(meeting.countOf("waiting"), "person is", "people are")} waiting to be let in.` : "",
+      atTheDoor
+        ? `${count(meeting.countOf("waiting"), "person is", "people are")} waiting to be let in.`
+        : "",
       "See who",
       () => panels.toggle("people"),
     ),
