@@ -40,7 +40,9 @@ At first those probes went through the tunnel with everything else, and no node 
 
 The server runs on the node's one thread, as DTLS does. A thread of its own would spare the meeting the handshakes, but every frame for a guest would cross threads, and the cap would need a lock.
 Instead each cost has a ration: accepting, handshakes, bytes read and bytes written. The page is sent in pieces of 2 ms, and only when the pacer has nothing else.
-Asio's usual `async_write` of the whole page would have put 220 kB in front of the speech.
+Asio's usual `async_write` of the whole page would have put 260 kB in front of the speech.
+
+A relay with a cap of 250 Mbit/s and an RSA key served 450 pages to `curl`, 300 at a time, in 26 s, with no failure. That took 4.7 s of its processor, and left it at 60 MB. It was one run, on a busy machine, with no media on.
 
 ## Who may serve the page
 

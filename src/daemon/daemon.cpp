@@ -218,7 +218,7 @@ class Daemon {
              : "Those with only a browser just open the link in it.\n");
     if (invitation_.names.empty())
       show("For a link that outlasts this machine's address, add --door NAME:PORT with a DNS name.\n");
-    show(describe_addresses(addresses_, bound_.port));
+    if (invitation_.web_doors.empty() || options_.https) show(describe_addresses(addresses_, bound_.port));
   }
 
   void find_doors(Instant now) {
