@@ -6,6 +6,7 @@ namespace {
 // As in the daemon.
 constexpr Duration kChoreGap = 100ms;
 constexpr Duration kSilence = 5s;
+constexpr size_t kMostConnections = 512;
 
 }  // namespace
 
@@ -18,7 +19,7 @@ void GuestDoor::handle_datagram(Instant now, Instant arrived, const Address& fro
   const auto* flight = get_if<guest_wire::Flight>(&packet->content);
   if (flight && flight->target != RunTag{} && node_.pass_check(flight->target, from)) return;
   if (!ids_.contains(packet->connection)) {
-    if (!flight || flight->number > 0) return;
+    if (!flight || flight->number > 0 || !make_room(now, from, packet->connection)) return;
     open(from, packet->connection);
   }
   const guest::GuestId id = ids_.at(packet->connection);
@@ -42,6 +43,19 @@ void GuestDoor::handle_datagram(Instant now, Instant arrived, const Address& fro
       guests_.handle(now, id, std::move(*request));
     }
   }
+}
+
+// By webrtc::Endpoint's rations, but with no round trip for a cookie.
+bool GuestDoor::make_room(Instant now, const Address& from, uint32_t name) {
+  using Sender = webrtc::Openings::Sender;
+  if (!openings_.take(now, from, name, Sender::unknown) && !openings_.take(now, from, name, Sender::reached))
+    return false;
+  if (connections_.size() < kMostConnections) return true;
+  const auto unproven =
+      std::ranges::find_if(connections_, [](const auto& each) { return !each.second.sctp.is_open(); });
+  if (unproven == connections_.end()) return false;
+  forget(now, unproven->first);
+  return true;
 }
 
 void GuestDoor::open(const Address& from, uint32_t name) {

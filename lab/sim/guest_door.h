@@ -8,6 +8,7 @@
 #include "session/guest_session.h"
 #include "sim/guest_wire.h"
 #include "sim/tcp_stream.h"
+#include "webrtc/openings.h"
 #include "webrtc/turns.h"
 
 namespace tidemesh::lab {
@@ -33,6 +34,7 @@ class GuestDoor {
     std::optional<guest_wire::Flight> flight;  // to be answered
   };
 
+  bool make_room(Instant now, const Address& from, uint32_t name);
   void open(const Address& from, uint32_t name);
   void forget(Instant now, guest::GuestId id);
   void do_chores(Instant now);
@@ -49,6 +51,7 @@ class GuestDoor {
   boost::container::flat_map<uint32_t, guest::GuestId> ids_;  // by name
   TcpStreams streams_;
   guest::GuestId next_id_ = 1;
+  webrtc::Openings openings_;
   webrtc::Turns turns_;
   Periodic chores_;
 };
