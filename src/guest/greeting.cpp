@@ -34,6 +34,7 @@ void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {
   if (ping.wall != Duration{}) guest.last_hop.add_wall_reading(now, ping.wall);
   Pong pong{ping.number, now, meeting_.next_stamp(now), guest.is_outdated ? 0ms : price_for(guest),
             guest.need()};
+  if (pong.price) guest.offered_seat_at = now;
   guest.least_ways = pong.least = pong.price ? least_ways_of(guest) : Ways{};
   outbox_.push_back({id, pong, now + 1s, true});
 }

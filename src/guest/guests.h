@@ -152,6 +152,7 @@ class Guests {
     bool open_only = false;  // as its latest hello said
     Rate stated_need;        // and its latest ping
     bool was_handed_on = false;
+    Instant offered_seat_at = kLongAgo;
     Referrals referrals;
 
     std::optional<Seat> seat;  // once it has said what it watches
