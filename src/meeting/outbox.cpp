@@ -14,13 +14,13 @@ constexpr Duration kBurst = 100ms;
 constexpr double kLeastBurstBytes = 4000;
 constexpr Duration kAMoment = 50ms;
 // By priority.
-constexpr std::array<Duration, 5> kLongestQueue{1s, 1s, 1s, 500ms, 500ms};
+constexpr std::array<Duration, 6> kLongestQueue{1s, 1s, 1s, 500ms, 500ms, 1s};
 constexpr double kLeastQueueBytes = 8000;
 // For each member. Four rolls of the largest meeting; and what it asks for in a few round trips.
 constexpr size_t kMostOrdersPassedOn = 2048;
 constexpr size_t kMostOrdersFetched = 128;
 // By lane: when all are busy, each gets bytes in inverse proportion to this.
-constexpr std::array<double, 7> kCostOfAByte{1, 1, 1, 2, 4, 12, 12};
+constexpr std::array<double, 8> kCostOfAByte{1, 1, 1, 2, 4, 12, 12, 2};
 constexpr size_t kHeaderBytes = kIpv4UdpBytes + kMaxDatagramBytes - kMaxLetterBytes;
 static_assert(kMaxLetterBytes >= kMaxChatBytes + kMaxLabelBytes + 128, "the longest entry must fit");
 

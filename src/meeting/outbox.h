@@ -20,8 +20,9 @@ class Outbox {
     own,
     news,
     history,
-    archive
-  };  // the last is for old chat and visits
+    archive,  // old chat and visits
+    senders,  // where a guest with a camera or microphone is hosted: it is dark until that has spread
+  };
 
   Outbox(const Log& log, Mesh& mesh, Counters& counters, Instant now)
       : mesh_(mesh),
@@ -69,8 +70,8 @@ class Outbox {
     std::deque<Item> items;
     size_t bytes = 0;
   };
-  enum class Lane : uint8_t { talk, fetched, certificates, own, news, history, archive, urgent };
-  static constexpr size_t kSharingLanes = 7;  // all but the last
+  enum class Lane : uint8_t { talk, fetched, certificates, own, news, history, archive, senders, urgent };
+  static constexpr size_t kSharingLanes = 8;  // all but the last
 
   static size_t queue_of(Lane lane);
   bool is_waiting(Lane lane) const;
@@ -80,7 +81,7 @@ class Outbox {
 
   Mesh& mesh_;
   Counters& counters_;
-  std::array<Queue, 5> queues_;  // by priority
+  std::array<Queue, 6> queues_;  // by priority
   Stopwatch ages_;
   OwedOrders urgent_;
   OwedOrders certificates_;

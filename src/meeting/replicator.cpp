@@ -36,6 +36,11 @@ Priority priority_of(Section section) {
   return section == Section::orders ? Priority::order : Priority::news;
 }
 
+Priority priority_of_news(const Entry& entry) {
+  const auto* hosting = entry.as<Hosting>();
+  return hosting != nullptr && (hosting->camera || hosting->microphone) ? Priority::senders : Priority::news;
+}
+
 // It changes nobody's standing, as a late badge or its withdrawal may.
 bool is_routine(const Log& log, const Entry& entry) {
   return entry.section() == Section::badges && !log.is_late(entry);
@@ -109,7 +114,7 @@ void Replicator::push(Instant now, const Entry& entry, std::optional<Peer> from)
       // A push that waits for long is stale when it leaves, and keeps the comparisons back.
       const bool can_wait = is_routine(log_, entry);
       if (can_wait && outbox_.is_backed_up(Priority::history)) continue;
-      outbox_.send(target, Pushed{entry}, can_wait ? Priority::history : Priority::news);
+      outbox_.send(target, Pushed{entry}, can_wait ? Priority::history : priority_of_news(entry));
     }
   }
   if (from || section == Section::orders || own.holders.size() == kFirstHolders) return;
