@@ -14,8 +14,6 @@ constexpr Duration kNewsSpreadsWithin = 1500ms;
 // With the most connections, well over a third of a host's runs are still free.
 constexpr size_t kMostSpentRuns = kRunsOfAHost / 2;
 constexpr int kMostDraws = 64;
-// A guest who asks later than this after it was last offered a seat knows that there is none.
-constexpr Duration kOfferLasts = 2s;
 
 std::vector<RunTag> sorted_runs(const Mesh& mesh) {
   std::vector<RunTag> runs;
@@ -60,9 +58,12 @@ void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arriva
       dismiss(now, other_id, other, Answer::Verdict::no_room);
   }
   const bool fits = guest.is_here() || price_for(guest);
-  // It has only lost a race for the last seat, and tries elsewhere. In a rush hundreds do.
-  if (!fits && !guest.hosting && now < guest.offered_seat_at + kOfferLasts)
+  guest.outrun.reset();
+  // It has only lost a race for the last seat. In a rush hundreds do, so the meeting is not told.
+  if (!fits && !guest.hosting && now < guest.offer_lasts_until) {
+    guest.outrun = arrival;
     return tell(id, Answer{Answer::Verdict::no_room});
+  }
   if (!guest.hosting) {
     if (spent_runs_.size() == kMostSpentRuns) spent_runs_.pop_front();
     spent_runs_.push_back(guest.run);

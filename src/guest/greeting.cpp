@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kCompanyLasts = 50ms;
 // For the part of a round trip that is spent at its two ends.
 constexpr Duration kAnswerTime = 1ms;
+// A guest who asks later than this after it was last offered a seat knows that there is none.
+constexpr Duration kOfferLasts = 2s;
 
 }  // namespace
 
@@ -34,9 +36,11 @@ void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {
   if (ping.wall != Duration{}) guest.last_hop.add_wall_reading(now, ping.wall);
   Pong pong{ping.number, now, meeting_.next_stamp(now), guest.is_outdated ? 0ms : price_for(guest),
             guest.need()};
-  if (pong.price) guest.offered_seat_at = now;
   guest.least_ways = pong.least = pong.price ? least_ways_of(guest) : Ways{};
   outbox_.push_back({id, pong, now + 1s, true});
+  if (pong.price) guest.offer_lasts_until = now + kOfferLasts;
+  // It is still here, so it has found no room elsewhere either.
+  if (guest.outrun && now >= guest.offer_lasts_until) take_in(now, id, guest, Arrive{*guest.outrun});
 }
 
 Ways Guests::least_ways_of(const Guest& guest) const {

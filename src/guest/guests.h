@@ -152,7 +152,8 @@ class Guests {
     bool open_only = false;  // as its latest hello said
     Rate stated_need;        // and its latest ping
     bool was_handed_on = false;
-    Instant offered_seat_at = kLongAgo;
+    Instant offer_lasts_until = kLongAgo;
+    std::optional<Arrive> outrun;  // it came too late for the seat that it had been offered
     Referrals referrals;
 
     std::optional<Seat> seat;  // once it has said what it watches

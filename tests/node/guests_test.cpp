@@ -329,6 +329,26 @@ TEST_F(Guests, AreToldWhenThereIsNoRoomAndSoIsTheChair) {
   EXPECT_TRUE(chair().meeting().view(now).no_room.empty());
 }
 
+TEST_F(Guests, OneWhoLosesARaceForTheLastSeatIsNamedToTheChairOnlyIfItStays) {
+  nodes[1]->set_cap(now, Rate::from_kbps(1100));
+  Guest& loser = guests.emplace_back(kSecret, 0);
+  const auto arrival = loser.greet(now, *nodes[1]);
+  loser.send(now, guest::Ping{});
+  run_for(1ms);
+  for (int i = 0; i < 3; ++i) {
+    add(1);
+    run_for(100ms);
+  }
+  loser.send(now, arrival);
+  run_for(3s);
+  EXPECT_EQ(loser.verdict, Verdict::no_room);
+  EXPECT_TRUE(chair().meeting().view(now).no_room.empty());
+
+  loser.send(now, guest::Ping{});
+  run_for(1s);
+  EXPECT_EQ(chair().meeting().view(now).no_room.size(), 1u);
+}
+
 TEST_F(Guests, AreSeenAndHeardThoughTheirHostHasNoRoomForTheirPictures) {
   nodes[1]->set_cap(now, Rate::from_kbps(1500));
   for (int i = 0; i < 3; ++i) add(1);
