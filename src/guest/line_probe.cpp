@@ -38,16 +38,14 @@ double floor_ms(std::vector<Duration>& timings) {
 
 }  // namespace
 
-Instant LineProbe::Round::start_of(int phase) const {
-  return begun_at + phase * (kPhase + rtt + kTransfersPath);
-}
+Instant LineProbe::Round::start_of(int phase) const { return begun_at + phase * (kPhase + lead); }
 
 Instant LineProbe::Round::end_of(int phase) const { return start_of(phase) + kPhase; }
 
 void LineProbe::begin(Instant now, Duration rtt, Rate most) {
   most_ = std::min(most, kMostLoad);
   load_ = std::min(rounds_++ == 0 ? kFirstLoad : load_, most_);
-  round_ = Round{now, rtt, now};
+  round_ = Round{now, rtt, kTransfersPath + (is_rising() ? 0ms : rtt), now};
 }
 
 std::optional<size_t> LineProbe::poll(Instant now) {
@@ -90,7 +88,7 @@ void LineProbe::judge(Result result) {
     overrun_ms_ = result.rise_ms;
     load_ = load_ * 0.5;
     results_.clear();
-  } else if (!overrun_ms_ && load_ < most_ * 0.75) {
+  } else if (is_rising()) {
     load_ = load_ * 2;
     results_.clear();
   } else {

@@ -42,6 +42,7 @@ class LineProbe {
   struct Round {
     Instant begun_at;
     Duration rtt{};
+    Duration lead{};  // from one phase to the next
     Instant next_at;
     size_t paddings = 0;
     std::array<std::vector<Duration>, kPhases> timings{};
@@ -54,6 +55,8 @@ class LineProbe {
     double drift_ms;  // from before the load to after it
   };
 
+  // The round is only to see whether the line takes this load, and so may be given a heavier.
+  bool is_rising() const { return !overrun_ms_ && load_ < most_ * 0.75; }
   void judge(Result result);
   bool shows_no_queue() const;
 
