@@ -25,7 +25,6 @@ class LineProbe {
   // `most` is the load that the host can spare.
   void begin(Instant now, Duration rtt, Rate most);
   bool is_running() const { return round_.has_value(); }
-  int rounds() const { return rounds_; }
 
   // If a small message is due: how many paddings are to follow it.
   std::optional<size_t> poll(Instant now);

@@ -6,6 +6,9 @@ namespace tidemesh::guest {
 namespace {
 
 constexpr double kShareOfSpareUpload = 0.5;
+// A load lasts for less of its round than this, so two probes take the room of one.
+constexpr double kShareOfRound = 0.5;
+constexpr double kMostLateness = 0.5;
 constexpr Rate kLeastWorthSending = Rate::from_kbps(700);
 // A guest closes the lines that it only compares sooner than this, and all of those together would overrun
 // it.
@@ -14,25 +17,25 @@ constexpr Duration kPaddingLasts = 30ms;
 
 }  // namespace
 
-// Those who are here come first, and then those who are furthest on.
+// Those who are here come first, and the furthest first, since they gain most.
 void Guests::begin_probes(Instant now) {
-  if (context_.proves_deadline || context_.mesh.governor().lateness() > 0) return;
+  if (context_.proves_deadline || context_.mesh.governor().lateness() > kMostLateness) return;
   Rate spare = (context_.uplink.capacity_with_guests() - context_.uplink.upload()) * kShareOfSpareUpload;
   const Rate each = std::min(spare, LineProbe::kMostLoad);
   if (each < kLeastWorthSending) return;
-  std::vector<std::tuple<bool, int, GuestId>> waiting;
+  std::vector<std::tuple<bool, Duration, GuestId>> waiting;
   for (auto& [id, guest] : guests_) {
     const LineProbe& probe = guest.last_hop.probe();
-    if (probe.is_running()) spare = spare - each;
+    if (probe.is_running()) spare = spare - each * kShareOfRound;
     const bool is_standby = guest.greeted && !guest.hosting && now > guest.last_hop.since() + kStandbyAfter;
     if (now >= probe.wanted_at() && guest.last_hop.base() / 2 < context_.deadline &&
         (is_standby || admitted(guest) != nullptr))
-      waiting.emplace_back(is_standby, -probe.rounds(), id);
+      waiting.emplace_back(is_standby, -guest.last_hop.base(), id);
   }
   std::ranges::sort(waiting);
-  for (const auto& [is_standby, progress, id] : waiting) {
+  for (const auto& [is_standby, nearness, id] : waiting) {
     if (spare < each) break;
-    spare = spare - each;
+    spare = spare - each * kShareOfRound;
     LastHop& hop = guests_.at(id).last_hop;
     hop.probe().begin(now, hop.base(), each);
     bundles_due_ = now;
