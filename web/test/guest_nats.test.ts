@@ -68,7 +68,7 @@ test("ten guests behind NATs", async (t) => {
 
   /** For each guest, the share that it has played of what was sent meanwhile, and the most that it has lost of one camera. */
   async function judge(meanwhile: () => Promise<unknown>): Promise<{ share: number; lostMs: number }[]> {
-    const from = cameras.mark();
+    const [from, began] = [cameras.mark(), Date.now()];
     await meanwhile();
     const to = cameras.mark();
     await sleep(2 * DEADLINE_MS);
@@ -81,9 +81,12 @@ test("ten guests behind NATs", async (t) => {
       const lostMs = Math.round(
         Math.max(...shares.map((each, i) => (1 - each) * (to[i]! - from[i]!))) * (1000 / FPS),
       );
-      t.diagnostic(
-        `${guest.name} at ${(await hostOf(guest)).name}: played ${share.toFixed(4)}, lost ${lostMs} ms`,
-      );
+      const darkMs = await guest.page.evaluate((since) => {
+        const times = window.sightings.map(([, , , at]) => at).filter((at) => at > since);
+        return Math.max(0, ...times.slice(1).map((at, i) => at - times[i]!));
+      }, began - DEADLINE_MS);
+      const outcome = `played ${share.toFixed(4)}, lost ${lostMs} ms, longest gap ${darkMs} ms`;
+      t.diagnostic(`${guest.name} at ${(await hostOf(guest)).name}: ${outcome}`);
       results.push({ share, lostMs });
     }
     return results;
