@@ -70,7 +70,7 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
     if (taken == guest.taken.end()) continue;
     if (guest.size_changes.awaits_key_frame(id, frame.info.key)) ask_for_key_frame(now, guest, id);
     const Instant expires = play_by + guest.least_ways.up;
-    //  What is late already would count against its line.
+    //   What is late already would count against its line.
     if (expires < now + guest.downlink.rtt().value_or(0ms)) continue;
     auto& [since, named_at, key] = taken->second;
     give_keys(guest_id, guest, signer, run_of(id), key);

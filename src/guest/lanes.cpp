@@ -9,6 +9,9 @@ namespace {
 // The least windows of three hold a key frame of 400 kbit/s, which leaves one for speech and thumbnails. See
 // journal/guest-camera-lanes.md.
 constexpr uint8_t kLanes = 4;
+// Over a longer round trip, the frames before it still take up much of those windows.
+constexpr Duration kLongHop = 45ms;
+constexpr uint8_t kLanesOfALongHop = 6;
 // A guest is told of the loss again once that has changed by this share, and this much.
 constexpr double kLossStep = 0.3;
 constexpr double kLeastLossStep = 0.001;
@@ -18,8 +21,9 @@ constexpr double kLeastLossStep = 0.001;
 void Guests::offer_lanes(GuestId id, Guest& guest) {
   Intake& intake = guest.intake;
   if (!intake.terms && !intake.rate && !intake.microphone) return;
+  const uint8_t lanes = guest.last_hop.base() > kLongHop ? kLanesOfALongHop : kLanes;
   const LaneTerms terms{intake.terms ? intake.terms->token : runs_.next_u64(),
-                        intake.rate ? kLanes : uint8_t{}, intake.loss_to_repair()};
+                        intake.rate ? lanes : uint8_t{}, intake.loss_to_repair()};
   if (intake.terms && intake.terms->lanes == terms.lanes &&
       std::abs(terms.loss - intake.terms->loss) < kLossStep * intake.terms->loss + kLeastLossStep)
     return;
@@ -37,7 +41,7 @@ void Guests::answer_lane(Instant now, GuestId id, Guest& lane, LanePing ping) {
     });
     if (owner == guests_.end()) return;
     const auto is_owners = [&](const auto& each) { return each.second.lane_of == owner->first; };
-    if (std::ranges::count_if(guests_, is_owners) >= kLanes)
+    if (std::ranges::count_if(guests_, is_owners) >= kLanesOfALongHop)
       std::ranges::find_if(guests_, is_owners)->second.lane_of = kNoGuest;
     lane.lane_of = owner->first;
   }

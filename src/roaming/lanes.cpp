@@ -16,6 +16,7 @@ constexpr int kMostDoublings = 4;
 constexpr Duration kMainLineDownAfter = 150ms;
 // A larger message could close every window, and speech would wait a round trip. So it leaves one lane alone.
 constexpr size_t kLargeBytes = 8000;
+constexpr size_t kFewestForLarge = 3;
 // What the least window carries over 40 ms.
 constexpr Rate kLeastRate = Rate::from_kbps(950);
 
@@ -65,7 +66,7 @@ std::vector<DoorId> Lanes::lanes_for(Instant now, size_t bytes, Duration silence
     if (now < lanes_[id].answered_at + patience) ids.push_back(id);
   }
   std::ranges::sort(ids, {}, [&](DoorId id) { return std::pair{lanes_[id].free_at, id}; });
-  if (bytes > kLargeBytes && ids.size() == kMost) ids.pop_back();
+  if (bytes > kLargeBytes && ids.size() > kFewestForLarge) ids.pop_back();
   return ids;
 }
 

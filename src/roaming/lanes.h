@@ -12,7 +12,7 @@ namespace tidemesh::roaming {
 class Lanes {
  public:
   // Whatever a host asks for. With the camera's target and the limit on repair, this bounds their sum.
-  static constexpr size_t kMost = 4;
+  static constexpr size_t kMost = 6;
   // In place of a lane: the guest's first connection.
   static constexpr DoorId kMainLine = kMost;
 

@@ -37,7 +37,7 @@ class AGuestsLanes : public testing::Test {
   std::array<Instant, Lanes::kMost> answered_at_;
 };
 
-TEST_F(AGuestsLanes, AreFewWhateverTheHostAsksFor) { EXPECT_EQ(pass(60s, 255, {0, 1, 2, 3}), 4u); }
+TEST_F(AGuestsLanes, AreFewWhateverTheHostAsksFor) { EXPECT_EQ(pass(60s, 255, {0, 1, 2, 3, 4, 5}), 6u); }
 
 TEST_F(AGuestsLanes, CarryFramesOnlyWhileTheyAnswer) {
   EXPECT_THAT(used_for_a_key_frame(), ElementsAre(Lanes::kMainLine));

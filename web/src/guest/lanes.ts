@@ -7,7 +7,7 @@ import type { Bytes } from "./keys";
 import { ask, type Door, type LaneTerms } from "./messages";
 import { give, readCommands } from "./roaming";
 
-const MOST_LANES = 4;
+const MOST_LANES = 6;
 
 class Lane {
   readonly association: Association;
