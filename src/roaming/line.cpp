@@ -26,7 +26,7 @@ void Line::update(Instant now, const Reading& reading, Duration waited) {
   silence =
       std::min(reading.received_at == received_at ? silence + waited : waited, now - reading.received_at);
   static_cast<Reading&>(*this) = reading;
-  if (of_link && price)
+  if (only_hands_on && price)
     *price +=
         std::clamp((reached - kMembersThatNeedDoors) * kDoorsSurchargeForEach, 0us, kMostDoorsSurcharge);
   if (answers()) least_rtt = std::min(least_rtt, rtt);

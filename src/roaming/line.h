@@ -27,7 +27,7 @@ struct Line : Reading {
 
   uint32_t network;
   bool behind_nat;
-  bool of_link = false;
+  bool only_hands_on = false;
   Instant dialled_at;
   Instant restarted_at = kLongAgo;
   Instant alive_since = kNever;

@@ -155,7 +155,8 @@ bool Choice::is_in_use(const Known& door) const {
 
 void Choice::dial(Instant now, Known& door) {
   door.dialled_at = now;
-  lines_.emplace_back(door, now).of_link = door.of_link;
+  // Open members are too few to spare any from those who can reach no others.
+  lines_.emplace_back(door, now).only_hands_on = door.of_link && !is_open_only();
   order(Kind::dial, lines_.back());
 }
 
