@@ -41,6 +41,7 @@ async function narrow({ home }: Viewer, way: "up" | "down", kbps: number): Promi
 try {
   const member = await call.addViewer(owner, "Ben", "member");
   const guest = await call.addViewer(owner, "Carmen", "guest");
+  await chair.getByRole("button", { name: "Unmute", exact: true }).click();
   await chair.getByText("5 people, 1 in a browser").waitFor();
   await sleep(5000);
   const named = new Set<string>();
