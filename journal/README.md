@@ -103,6 +103,8 @@ All the other entries follow, by subject.
 ## Chairing
 
 - [shared-state](shared-state.md): orders, chat and attendance that everybody agrees on, with no leader.
+- [chairs-overview](chairs-overview.md): who is in trouble and why, summed up along a tree.
+- [will-it-work](will-it-work.md): a verdict before the call, checked on drawn days.
 - [removal](removal.md): shutting somebody out without a new secret, and a link that lasts.
 - [orders-by-name](orders-by-name.md): orders that name what they replace, so that no date ranks them, and the move of old state folders.
 - [badges](badges.md): who was in when the door closed, and why doubt lets nobody in.

@@ -1,0 +1,16 @@
+# Will it work?
+
+Nothing told an organiser beforehand whether there was enough upload. The [digests](chairs-overview.md) carry each region's upload, open members and room for guests, and [some arithmetic](../docs/overview.md#will-it-work) sets those against the expected call.
+Simulating that call in the node was not tried: a call of 600 takes tens of minutes of a core.
+
+`bench/overview/days.py` draws days of 50 to 110 people, up to three quarters of them guests, with 0.8 to 6 times the upload that their payload needs. The chair asks before any guest or camera has come.
+The one constant that was tuned is the share of upload that counts as usable. The first guess was 0.7, which the drawn days of 600 ask for in a shortage.
+
+| usable | seeds | yes: well, between, badly | tight | no |
+| --- | --- | --- | --- | --- |
+| 0.7 | 1 to 40 | 12, 2, 1 | 0, 10, 3 | 0, 3, 9 |
+| 0.6 | 101 to 148, fresh | 17, 2, 0 | 5, 8, 0 | 0, 3, 13 |
+
+At 0.7, the three wrong yeses had only 2 to 15% to spare, and one served 21% of pairs. At 0.6 the two that fell short served 93.5 and 94.5% at full rate. The price is five needless warnings, which cost less than a failed call.
+
+At full size there is one point: `browser-call` is given a yes, with 3,500 Mbit/s for a need of 2,208. The advice on where to put relays is checked only against the same arithmetic, and not by playing a day again with them.
