@@ -12,6 +12,8 @@ GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting*
   GuestList list;
   const auto add = [&](const Hosting& hosting) {
     const Pass& pass = hosting.pass;
+    list.keys_named.insert(pass.who);
+    list.runs_named.insert({pass.run, pass.host});
     // A guest can displace no node, by its key or by its run.
     if (mesh.find(pass.who) || pass.who == mesh.self().id) return;
     const auto [known, is_new] = list.latest.try_emplace(pass.who, hosting);
@@ -72,6 +74,11 @@ GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting*
     (admits(id) ? list.admitted : list.outside).push_back({member, pass.host});
   }
   return list;
+}
+
+bool may_depend_on(const GuestList& list, const Log& log, const Member& member) {
+  return list.keys_named.contains(member.id) || list.runs_named.contains(member.run) ||
+         !log.between({kTopic<Hosting>, member.id}, {kTopic<Hosting>, member.id, UINT64_MAX}).empty();
 }
 
 bool is_same_guest(const GuestMember& a, const GuestMember& b) {

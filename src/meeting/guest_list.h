@@ -21,12 +21,16 @@ struct GuestList {
   std::set<RunTag> rivalled;                   // more than one pass names it
   std::set<RunTag> owned;                      // by their holders' hosts: see guest_run.h
   uint64_t speakers_lost = 0;                  // how often one has fallen silent with its microphone on
+  std::set<PeerId> keys_named;                 // by any pass, whether or not it counts
+  std::set<RunTag> runs_named;
 };
 // Anybody can sign a pass for any run. It goes to the host that owns it, or else stays with whoever had it
 // `before`.
 GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting* const> own,
                       const std::function<bool(const PeerId&)>& admits, const GuestList& before);
 
+// That member has come, changed or gone, and the list may now be another.
+bool may_depend_on(const GuestList& list, const Log& log, const Member& member);
 bool is_same_guest(const GuestMember& a, const GuestMember& b);
 
 }  // namespace tidemesh::meeting

@@ -67,6 +67,7 @@ void Log::add(Entry entry) {
 void Log::add_order(Entry order) {
   if (by_id(Section::orders).contains(order.id)) return;
   const Entry& held = insert(std::move(order));
+  urgent_orders_ += !held.as<Certificate>() && !held.as<Roll>();
   // A guest stamps its hand as its host says, and it must come after the last lowering.
   if (held.as<LowerHand>()) follow_clock(held.stamp + 1);
   const std::optional<PeerId> about = Chairs::is_about(held);

@@ -64,6 +64,8 @@ class Log {
   uint64_t hash(Section section) const { return shelf(section).hash; }
   // Goes up with every change.
   uint64_t version() const { return version_; }
+  // How many it has taken, but for certificates and the pages of rolls.
+  uint64_t urgent_orders() const { return urgent_orders_; }
 
   // What has changed outside the orders, so that nobody need look at the whole meeting for each entry.
   struct News {
@@ -149,6 +151,7 @@ class Log {
   Stamp followed_ = 0;
   Stamp follows_up_to_ = 2 * kLatestDate;
   uint64_t version_ = 0;
+  uint64_t urgent_orders_ = 0;
   uint64_t saved_through_ = 0;
   uint64_t orders_saved_through_ = 0;
 };

@@ -62,7 +62,8 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       expiry_(kExpiryCheckEvery, now),
       roll_call_(kRollCallEvery, now),
       quiet_(log_, mesh, history_.attendance(), guests_),
-      roster_(log_, mesh, guests_, quiet_, is_joined_) {
+      roster_(log_, mesh, guests_, quiet_, is_joined_),
+      counts_(mesh, outbox_, quiet_) {
   replicator_.annotate_with(
       [this](Peer to, Summary& own) { doorkeeper_.describe(mesh_.member(to).id, own); });
   log_.set_dates(today_, today_);
@@ -153,6 +154,8 @@ void Meeting::handle_letters(Instant now) {
       }
       if (!message) {
         ++counters_.bad_messages;
+      } else if (const auto* counts = std::get_if<GuestCounts>(&*message)) {
+        counts_.handle(now, from, *counts);
       } else if (!history_.handle(now, from, *message)) {
         replicator_.handle(now, moment(now).today, from, std::move(*message));
       }
@@ -163,11 +166,13 @@ void Meeting::handle_letters(Instant now) {
 
 void Meeting::handle(Instant now, const MeshEvent& event) {
   ++changes_;
-  cameras_stale_ = guests_rebuilding_.is_stale = true;
+  cameras_stale_ = true;
+  guests_rebuilding_.is_stale |= may_depend_on(guests_, log_, mesh_.member(event.peer));
   quiet_.handle(event);
   roster_.handle(event);
   history_.handle(event);
   order_custody_.note(event);
+  if (event.kind != MeshEvent::Kind::gone) visits_.see_come(now, event.peer);
   if (event.kind != MeshEvent::Kind::gone) return replicator_.welcome(now, event.peer);
   outbox_.forget(event.peer);
   replicator_.forget(event.peer);
@@ -194,6 +199,7 @@ void Meeting::handle_timeout(Instant now) {
       review_orders(now);
       report_unadmitted(now);
       log_.tidy();
+      history_.review_accounts();
     }
     review_guests_if_due(now);
     if (cameras_stale_) review_cameras();
@@ -205,11 +211,17 @@ void Meeting::handle_timeout(Instant now) {
 void Meeting::follow_log(Instant now) {
   review_removals(now);
   parting().follow_log(now);
-  if (log_.hash(Section::orders) != orders_followed_) {
+  // Each review looks at everybody, and a roll or an admission of all comes in hundreds of letters.
+  const bool can_wait = mesh_.heads() + guests_.outside.size() > kLargeMeeting &&
+                        now < orders_followed_at_ + kTick && log_.urgent_orders() == urgent_orders_followed_;
+  const bool ordered = log_.hash(Section::orders) != orders_followed_ && !can_wait;
+  if (ordered) {
     chair_.follow_orders(now, members_date());
     doorkeeper_.look(door_moment(now));
+    orders_followed_ = log_.hash(Section::orders);
+    urgent_orders_followed_ = log_.urgent_orders();
+    orders_followed_at_ = now;
   }
-  const bool ordered = std::exchange(orders_followed_, log_.hash(Section::orders)) != orders_followed_;
   const bool signalled = std::exchange(signals_followed_, log_.hash(Section::signals)) != signals_followed_;
   // By an old log, a link that its user has just been given would pass for one that is not in force.
   if (catch_up_.done() || own_standing_ != Standing::admitted || author_.came_by_older_link())

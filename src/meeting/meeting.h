@@ -7,6 +7,7 @@
 #include "meeting/barriers.h"
 #include "meeting/config.h"
 #include "meeting/countersigner.h"
+#include "meeting/guest_counts.h"
 #include "meeting/guest_list.h"
 #include "meeting/history/visits.h"
 #include "meeting/order_custody.h"
@@ -242,6 +243,8 @@ class Meeting {
   uint64_t signals_followed_ = 0;
   uint64_t badges_followed_ = 0;
   uint64_t unadmitted_sought_ = 0;              // the hash of the orders then, plus its batches of badges
+  uint64_t urgent_orders_followed_ = 0;
+  Instant orders_followed_at_ = kLongAgo;
   Standing own_standing_ = Standing::admitted;  // as the log has it
   Standing shown_standing_ = Standing::catching_up;
   std::array<bool, 2> shown_complete_{};  // chat and visits
@@ -265,6 +268,7 @@ class Meeting {
   GuestList guests_;
   QuietGuests quiet_;
   Roster roster_;
+  CountSpreader counts_;
   // A list is rebuilt at once while it is short, and otherwise no more often than its length allows.
   struct Rebuilding {
     bool is_stale = false;

@@ -37,7 +37,8 @@ void Meeting::review_hidden() {
   const auto authors = history_.transcript().authors();
   const uint64_t grounds = log_.hash(Section::orders) + log_.hash(Section::badges) + authors.size();
   if (std::exchange(hidden_reviewed_, grounds) == grounds) return;
-  history_.review_accounts();
+  // That takes a pass over all authors, so in a large meeting it waits for the roll call.
+  if (mesh_.heads() <= kLargeMeeting) history_.review_accounts();
   if (hidden_.empty() && !log_.hides_anybody()) return;
   std::vector<PeerId> hidden;
   std::ranges::copy_if(authors, std::back_inserter(hidden),
@@ -56,6 +57,9 @@ void Meeting::tend_history(Instant now) {
   const HistoryMoment at = history_moment(now);
   visits_.tick(at, {is_in, !is_admitted(), at.date != at.own && at.date != members_date()});
   tell_of_own_guests(now);
+  const auto [batch, guests] = visits_.guests().last_told();
+  counts_.tick(now, {mesh_.self().run, batch, static_cast<uint8_t>(guests)},
+               !history_.fetcher(Section::visits).has_caught_up());
   const std::array claimants{history_.fetcher(Section::chat).claimants(),
                              history_.fetcher(Section::visits).claimants()};
   changes_ += std::exchange(shown_claimants_, claimants) != claimants;

@@ -105,10 +105,29 @@ struct PassedOn {
   Mac proof{};  // of an answer, by a key that only its two ends have
 };
 
+// How many guests some hosts have, by hearsay. See guest_counts.h.
+struct GuestCounts {
+  static constexpr size_t kMost = 64;
+  struct Count {
+    RunTag host{};
+    uint64_t batch = 0;  // the number of the one that says so
+    uint8_t guests = 0;
+
+    static void fields(auto& code, auto& m) { code(m.host, m.batch, m.guests); }
+  };
+  std::vector<Count> counts;  // with none, it asks for all
+  bool is_news = false;       // and so is passed on
+
+  static void fields(auto& code, auto& m) {
+    code(m.counts, m.is_news);
+    code.require(m.counts.size() <= kMost);
+  }
+};
+
 using Message = std::variant<Pushed, Fetched, Summary, Branches, Listing, AskReceipts, Receipts, TurnedAway,
                              PassedOn, Aged, Doubted,
                              // The history's.
-                             AskPart, PartHolds, Have, Want, TakeOver, TookOver>;
+                             AskPart, PartHolds, Have, Want, TakeOver, TookOver, GuestCounts>;
 
 Bytes encode(const Message& message);
 std::optional<Message> decode(Reader& in);

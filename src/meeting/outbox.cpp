@@ -1,6 +1,7 @@
 #include "meeting/outbox.h"
 
 #include "base/algorithms.h"
+#include "meeting/spreading.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -130,7 +131,9 @@ void Outbox::charge(Lane lane, double bytes) {
   // It was the furthest behind of those that wait. One that has been idle saves nothing up.
   const double least = lead_bytes_[place];
   for (double& lead : lead_bytes_) lead = std::max(lead - least, 0.0);
-  lead_bytes_[place] = bytes * kCostOfAByte[place];
+  // People wait for the list of guests, and nobody for the badges that come with it.
+  const bool goes_ahead = lane == Lane::archive && mesh_.heads() > kLargeMeeting;
+  lead_bytes_[place] = bytes * kCostOfAByte[place] / (goes_ahead ? 3 : 1);
 }
 
 void Outbox::flush(Instant now) {

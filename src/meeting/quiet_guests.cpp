@@ -30,6 +30,39 @@ std::map<PeerId, Stay> QuietGuests::seated_since(Date date) const {
   return seated;
 }
 
+int64_t QuietGuests::Tally::surplus() const {
+  const bool is_behind = is_present && (lacks_batches || hearsay.batch > told.batch);
+  return is_behind ? std::min<int64_t>(latest().guests, kMostGuestsOfOneHost) - known : 0;
+}
+
+void QuietGuests::change_tally(RunTag host, const std::function<void(Tally&)>& change) {
+  if (host == RunTag{}) return;
+  Tally& tally = tallies_[host];
+  const int64_t before = tally.surplus();
+  change(tally);
+  surplus_ += tally.surplus() - before;
+  changes_ += tally.surplus() != before;
+  if (!tally.is_present && tally.known == 0 && tally.hearsay.batch == 0) tallies_.erase(host);
+}
+
+void QuietGuests::count_at(Guest& guest, RunTag host) {
+  if (guest.counted_at == host) return;
+  change_tally(std::exchange(guest.counted_at, host), [](Tally& tally) { --tally.known; });
+  change_tally(host, [](Tally& tally) { ++tally.known; });
+}
+
+void QuietGuests::set_hearsay(const GuestCounts::Count& count) {
+  change_tally(count.host, [&](Tally& tally) { tally.hearsay = count; });
+}
+
+std::vector<GuestCounts::Count> QuietGuests::counts() const {
+  std::vector<GuestCounts::Count> all;
+  for (const Tally& tally : tallies_ | std::views::values) {
+    if (tally.is_present && tally.latest().batch != 0) all.push_back(tally.latest());
+  }
+  return all;
+}
+
 void QuietGuests::follow_batches() {
   const std::span<const RunTag> all = attendance_.hosts_of_batches();
   const std::span<const RunTag> news = all.subspan(std::exchange(batches_followed_, all.size()));
@@ -59,8 +92,8 @@ void QuietGuests::review_host(RunTag run) {
   const Attendance::Run* told = member ? attendance_.find(member->id, run) : nullptr;
   unheard_hosts_.erase(run);
   Host host;
+  size_t taken = 0;
   if (told && told->batch != 0) {
-    size_t taken = 0;
     for (const Attendance::Seat& seat : told->seats | std::views::values) {
       if (seat.run == RunTag{} || (seat.is_taken() && ++taken > kMostGuestsOfOneHost)) continue;
       std::vector<Claim>& claims = guests_[seat.who].claims;
@@ -74,6 +107,13 @@ void QuietGuests::review_host(RunTag run) {
   } else if (member && member->has_guests) {
     unheard_hosts_.insert(run);
   }
+  change_tally(run, [&](Tally& tally) {
+    tally.is_present = member != nullptr;
+    if (told)
+      tally.told = {run, told->batch,
+                    static_cast<uint8_t>(std::min<uint64_t>(told->guests, kMostGuestsOfOneHost))};
+    tally.lacks_batches = tally.told.guests != taken;
+  });
   changes_ += host.unlisted != before.unlisted;
   unlisted_ += host.unlisted;
   unlisted_ -= before.unlisted;
@@ -95,10 +135,12 @@ void QuietGuests::review(const PeerId& id) {
   exceptions_.erase(id);
   if (guest.claims.empty()) {
     unlist(guest);
+    count_at(guest, {});
     guests_.erase(found);
     return;
   }
   const auto [host, seat] = guest.latest();
+  count_at(guest, seat->is_taken() ? host : RunTag{});
   if (!seat->is_taken() || host == mesh_.self().run) return unlist(guest);
   if (is_exception(id, seat->since)) {
     exceptions_.insert(id);

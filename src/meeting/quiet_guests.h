@@ -2,6 +2,7 @@
 
 #include "meeting/guest_list.h"
 #include "meeting/history/attendance.h"
+#include "meeting/messages.h"
 
 namespace tidemesh::meeting {
 
@@ -26,7 +27,11 @@ class QuietGuests {
   auto ids() const { return guests_ | std::views::keys; }
   // Whom their hosts count, and whose batches have yet to come.
   size_t unlisted() const { return unlisted_; }
-  size_t count() const { return listed_.size() + unlisted_; }
+  size_t count() const { return listed_.size() + static_cast<size_t>(std::max<int64_t>(surplus_, 0)); }
+  // Batch zero ends it.
+  void set_hearsay(const GuestCounts::Count& count);
+  // The latest word on each host that is present.
+  std::vector<GuestCounts::Count> counts() const;
   // One has guests, and none of its batches has come.
   bool lacks_a_host() const { return !unheard_hosts_.empty(); }
   // That guest has shown one to a host that is present.
@@ -43,6 +48,7 @@ class QuietGuests {
   struct Guest {
     std::vector<Claim> claims;    // one for each host
     std::optional<size_t> place;  // in the list
+    RunTag counted_at{};
 
     const Claim& latest() const;
   };
@@ -50,7 +56,19 @@ class QuietGuests {
     std::set<PeerId> guests;
     size_t unlisted = 0;
   };
+  struct Tally {
+    GuestCounts::Count told;  // by its latest batch
+    GuestCounts::Count hearsay;
+    bool is_present = false;
+    bool lacks_batches = false;  // its seats do not add up to its count
+    int64_t known = 0;           // guests whose latest seat is there
 
+    const GuestCounts::Count& latest() const { return hearsay.batch > told.batch ? hearsay : told; }
+    int64_t surplus() const;
+  };
+
+  void change_tally(RunTag host, const std::function<void(Tally&)>& change);
+  void count_at(Guest& guest, RunTag host);
   void review_host(RunTag run);
   void review(const PeerId& id);
   bool is_exception(const PeerId& id, Stamp since) const;
@@ -65,6 +83,8 @@ class QuietGuests {
   std::map<PeerId, Guest> guests_;
   std::set<PeerId> exceptions_;  // they have a seat, but are removed or listed otherwise
   std::vector<GuestMember> listed_;
+  std::map<RunTag, Tally> tallies_;
+  int64_t surplus_ = 0;  // of them all. One who has moved may be known only at its old host.
   size_t unlisted_ = 0;
   size_t batches_followed_ = 0;
   uint64_t changes_ = 0;

@@ -251,7 +251,8 @@ bool Replicator::may_pass_on(Instant now, const Entry& entry, bool pushed) {
   if (!pushed && !has_been_in_step(section)) return false;
   if (section == Section::orders) return true;
   // Badges share one allowance: when hundreds arrive at once, comparing is far cheaper than pushing.
-  return pushes_.spend(now, is_routine(log_, entry) ? kEverybody : entry.author);
+  if (is_routine(log_, entry)) return mesh_.heads() <= kLargeMeeting && pushes_.spend(now, kEverybody);
+  return pushes_.spend(now, entry.author);
 }
 
 void Replicator::handle(Instant now, Date today, Peer from, const Summary& theirs) {

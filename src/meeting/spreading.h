@@ -14,6 +14,8 @@ inline constexpr Duration kSignatureCost = 1ms;
 inline constexpr Duration kAnswerCost = 5ms;
 // However thin its line, a node gets what it writes to so many members, who pass it on.
 inline constexpr size_t kFirstHolders = 3;
+// Among more people, a rush brings more visits and badges than a node's share of its uplink carries at once.
+inline constexpr size_t kLargeMeeting = 256;
 
 // How much of each author's news is pushed on: a little more than an honest node lets its user send.
 class PushBudget {

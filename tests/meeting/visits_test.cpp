@@ -226,6 +226,36 @@ TEST_F(ACrowd, OfAThousandGuestsIsListedEverywhereInSecondsForAKilobyteEach) {
   EXPECT_LT(gather(20, 1000, 20ms), 1000);
 }
 
+TEST_F(ACrowd, IsCountedLongBeforeThinLinesHaveBroughtItsNames) {
+  gather(12, 300, 5ms);
+  for (Machine& each : machines) each.run->mesh.set_strength(now, Rate::from_kbps(1000));
+  run_for(30s);
+  for (uint64_t number = 300; number < 720; ++number) seat(machines[number % 12], number);
+  run_for(5s);
+  for (Machine& each : machines) EXPECT_EQ(each->head_count(), 732u);
+  EXPECT_LT(machines[0]->present().size(), 600u);
+  run_for(60s);
+  for (Machine& each : machines) EXPECT_EQ(each->present().size(), 732u);
+  for (Machine& each : machines) EXPECT_EQ(each->head_count(), 732u);
+}
+
+TEST_F(ACrowd, IsNeverCountedShortByHearsayAndTooHighOnlyForAMinute) {
+  gather(6, 300, 5ms);
+  Mesh& liar = machines[1].run->mesh;
+  const auto say_of_a_host = [&](uint64_t batch, uint8_t guests) {
+    for (const Peer peer : liar.linked())
+      liar.post(peer, encode(GuestCounts{{{machines[2].run->mesh.self().run, batch, guests}}}));
+    run_for(2s);
+  };
+  say_of_a_host(1000, 0);
+  EXPECT_EQ(machines[0]->head_count(), 306u);
+  say_of_a_host(1001, 255);
+  EXPECT_EQ(machines[0]->head_count(), 306u - 50 + kMostGuestsOfOneHost);
+  EXPECT_TRUE(machines[0]->view(now).attendance_complete);
+  run_for(60s);
+  EXPECT_EQ(machines[0]->head_count(), 306u);
+}
+
 // Takes minutes: run it with --gtest_also_run_disabled_tests.
 TEST_F(ACrowd, DISABLED_OfFiveThousandToo) { EXPECT_LT(gather(100, 4900, 20ms), 1000); }
 

@@ -15,6 +15,9 @@ constexpr double kTellingBytes = 8 * 56;
 constexpr double kAnsweringBytes = 4 * 100;
 constexpr size_t kMostNews = 4 * kMostIdsOfAPart;
 constexpr Duration kComesWithin = 700ms;
+// In a rush an entry waits behind others. To ask somebody else too would only lengthen every queue.
+constexpr Duration kEachTakes = 10ms;
+constexpr Duration kLongestWait = 8s;
 // With the 5 s by which a clock may be off and not be corrected.
 constexpr Date kNewsComesWithin = 10'000;
 constexpr size_t kMostOnItsWay = 4096;
@@ -130,6 +133,7 @@ bool Exchange::take_on(Instant now, EntryId id) {
   Instant& until = on_its_way_.try_emplace(id, kLongAgo).first->second;
   if (now < until) return false;
   until = now + kComesWithin;
+  if (mesh_.heads() > kLargeMeeting) until += std::min(std::ssize(on_its_way_) * kEachTakes, kLongestWait);
   return true;
 }
 

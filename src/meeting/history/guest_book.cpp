@@ -85,7 +85,8 @@ void GuestBook::close(HistoryMoment at) {
 std::optional<GuestVisits> GuestBook::poll_batch(Instant now, size_t people) {
   if ((came_.empty() && went_.empty()) || (!is_closed_ && (now < batch_at_ || !writing_.has(now))))
     return std::nullopt;
-  GuestVisits batch{host_, ++batches_, seated()};
+  told_count_ = seated();
+  GuestVisits batch{host_, ++batches_, told_count_};
   while (!came_.empty() && batch.came.size() < GuestVisits::kMostCame)
     batch.came.push_back(std::move(came_.extract(came_.begin()).mapped()));
   while (!went_.empty() && batch.went.size() < GuestVisits::kMostWent)

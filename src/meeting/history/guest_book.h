@@ -40,6 +40,8 @@ class GuestBook {
   // Those who are here, with or without a Hosting.
   std::vector<const Hosting*> here() const;
   size_t seated() const;
+  // The number and the count of the latest batch.
+  std::pair<uint64_t, size_t> last_told() const { return {batches_, told_count_}; }
   bool has_ever_seated() const { return seats_ > 0; }
 
  private:
@@ -61,6 +63,7 @@ class GuestBook {
   std::map<uint64_t, GuestVisits::Went> went_;
   uint64_t seats_ = 0;
   uint64_t batches_ = 0;
+  size_t told_count_ = 0;
   Instant batch_at_ = kLongAgo;
   Allowance writing_;
   bool is_closed_ = false;

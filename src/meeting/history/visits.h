@@ -19,6 +19,7 @@ class Visits {
 
   // Call about ten times a second.
   void tick(HistoryMoment at, OwnVisit::State state);
+  void see_come(Instant now, Peer peer) { watcher_.see_come(now, peer); }
   void see_go(HistoryMoment at, const MeshEvent& gone, bool is_admitted);
   // The person leaves. The node may go on relaying, and hosting guests.
   void say_goodbye(HistoryMoment at);

@@ -20,6 +20,7 @@ constexpr Date kForgottenAfter = 30 * 60'000;
 constexpr Duration kSuspectedWithin = 15s;
 // A time of leaving may be this late.
 constexpr Date kLatestDeparture = 30'000;
+constexpr size_t kListingsInATurn = 64;
 constexpr size_t kMostDue = 4096;
 constexpr Duration kSpacing = 500ms;
 constexpr int kBurst = 10;
@@ -50,16 +51,19 @@ void Watcher::look_around(Instant now) {
   }
 }
 
+void Watcher::see_come(Instant now, Peer peer) {
+  if (index(peer) >= listings_.size()) listings_.resize(index(peer) + 1);
+  Listing& listing = listings_[index(peer)];
+  const RunTag run = mesh_.member(peer).run;
+  if (listing.run != run) listing = {run, now};
+  listing.has_answered |= mesh_.link(peer).confirmed_at > listing.since || now > listing.since + kDoubtLasts;
+  listing.is_real |= mesh_.link(peer).up || now > listing.since + kDoubtLasts;
+}
+
 void Watcher::note_listings(Instant now) {
-  for (const Peer peer : mesh_.members()) {
-    if (index(peer) >= listings_.size()) listings_.resize(index(peer) + 1);
-    Listing& listing = listings_[index(peer)];
-    const RunTag run = mesh_.member(peer).run;
-    if (listing.run != run) listing = {run, now};
-    listing.has_answered |=
-        mesh_.link(peer).confirmed_at > listing.since || now > listing.since + kDoubtLasts;
-    listing.is_real |= mesh_.link(peer).up || now > listing.since + kDoubtLasts;
-  }
+  const std::span<const Peer> members = mesh_.members();
+  for (size_t left = std::min(members.size(), kListingsInATurn); left > 0; --left)
+    see_come(now, members[next_listing_++ % members.size()]);
 }
 
 // An old announcement, from a laptop that wakes or from a cheat, lists a run that ended long ago until the

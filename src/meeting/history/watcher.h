@@ -16,6 +16,7 @@ class Watcher {
 
   // Call several times a second, and before the next.
   void look_around(Instant now);
+  void see_come(Instant now, Peer peer);
   void see_go(HistoryMoment at, const MeshEvent& gone);
   // Those that are due to be written.
   std::optional<LastHeard> poll(Instant now);
@@ -47,6 +48,7 @@ class Watcher {
   std::set<RunTag> heard_since_;
   std::vector<Listing> listings_;  // by peer
   std::multimap<Instant, Seen> due_;
+  size_t next_listing_ = 0;
   Allowance writing_;
 };
 

@@ -1,0 +1,75 @@
+#include "meeting/guest_counts.h"
+
+#include "meeting/spreading.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+// News takes about five such steps to reach 1,000 members.
+constexpr Duration kTellCountsEvery = 300ms;
+constexpr Duration kAskForCountsEvery = 1500ms;
+constexpr size_t kTimesAskedForCounts = 4;
+constexpr Duration kCountsAnswerCost = 250ms;
+constexpr Duration kHearsayLasts = 1min;
+constexpr size_t kMostHearsay = 32'768;
+
+}  // namespace
+
+void CountSpreader::handle(Instant now, Peer from, const GuestCounts& message) {
+  if (mesh_.is_outsider(from) || mesh_.heads() <= kLargeMeeting) return;
+  for (const GuestCounts::Count& count : message.counts) {
+    // A batch that has come already may be stuck on its way to others.
+    if (count.host != mesh_.self().run && note(now, count) && message.is_news) untold_.insert(count.host);
+  }
+  if (!message.counts.empty() || !answering_.has(now)) return;
+  answering_.spend(now, kCountsAnswerCost);
+  send(from, quiet_.counts(), false);
+}
+
+bool CountSpreader::note(Instant now, const GuestCounts::Count& count) {
+  const auto known = heard_.find(count.host);
+  if (count.batch <= (known == heard_.end() ? 0 : known->second.count.batch) ||
+      by_age_.size() == kMostHearsay)
+    return false;
+  heard_[count.host] = {count, now};
+  by_age_.emplace_back(now, count.host);
+  quiet_.set_hearsay(count);
+  return true;
+}
+
+void CountSpreader::let_lapse(Instant now) {
+  for (; !by_age_.empty() && now >= by_age_.front().first + kHearsayLasts; by_age_.pop_front()) {
+    const auto [at, host] = by_age_.front();
+    if (!heard_.contains(host) || heard_.at(host).at != at) continue;
+    heard_.erase(host);
+    untold_.erase(host);
+    quiet_.set_hearsay({host});
+  }
+}
+
+void CountSpreader::tick(Instant now, const GuestCounts::Count& own, bool lacks_batches) {
+  let_lapse(now);
+  if (mesh_.heads() <= kLargeMeeting || now < tell_at_) return;
+  tell_at_ = now + kTellCountsEvery;
+  if (std::exchange(own_batch_, own.batch) != own.batch && note(now, own)) untold_.insert(own.host);
+  const std::vector<Peer> partners = mesh_.partners(now);
+  if (partners.empty()) return;
+  std::vector<GuestCounts::Count> news;
+  for (const RunTag host : std::exchange(untold_, {})) news.push_back(heard_.at(host).count);
+  for (const Peer partner : partners) send(partner, news, true);
+
+  if (!std::exchange(lacked_batches_, lacks_batches) && lacks_batches) asked_ = 0;
+  if (asked_ == kTimesAskedForCounts || now < ask_at_) return;
+  ask_at_ = now + kAskForCountsEvery;
+  outbox_.send(partners[asked_++ % partners.size()], GuestCounts{}, Outbox::Priority::news);
+}
+
+void CountSpreader::send(Peer to, std::span<const GuestCounts::Count> counts, bool is_news) {
+  while (!counts.empty()) {
+    const auto some = counts.first(std::min(counts.size(), GuestCounts::kMost));
+    outbox_.send(to, GuestCounts{{some.begin(), some.end()}, is_news}, Outbox::Priority::news);
+    counts = counts.subspan(some.size());
+  }
+}
+
+}  // namespace tidemesh::meeting
