@@ -1,4 +1,4 @@
-// Plays a scenario of any length, and prints a row every five simulated minutes: a node's memory and links,
+// Plays a scenario of any length, and prints 24 rows as it goes: a node's memory and links,
 // and the delay of what it plays. The record is dropped each second, so nothing is judged.
 //
 //   bench_soak scenarios/two-hours.toml THREADS
@@ -15,7 +15,7 @@
 namespace tidemesh::lab {
 namespace {
 
-constexpr Duration kRowEvery = 5min;
+constexpr int kRows = 24;
 constexpr Duration kKept = 10s;  // of the record
 
 // Its slots are indexed by time, so the old ones keep their addresses and give up their pages.
@@ -29,7 +29,9 @@ void release_past(OfferedBytes& bytes) {
 
 class Soak {
  public:
-  explicit Soak(Record& record) : record_(record) {
+  explicit Soak(Record& record)
+      : record_(record),
+        row_every_(std::chrono::ceil<std::chrono::seconds>(record.scenario.duration / kRows)) {
     const auto slots = static_cast<size_t>((record.scenario.duration + kKept) / OfferedBytes::kSlot);
     for (PeerLog& log : record.peers) {
       log.offered.slots.reserve(slots);
@@ -44,9 +46,9 @@ class Soak {
     options.on_second = std::bind_front(&Soak::on_second, this);
     options.on_machine = [this](const Node*, size_t disk_bytes) { disk_bytes_ += disk_bytes; };
     options.on_status = [this](Duration, PeerIndex, const Status& status) { links_.push_back(status.links); };
-    for (Duration at = kRowEvery; at <= record_.scenario.duration; at += kRowEvery)
+    for (Duration at = row_every_; at <= record_.scenario.duration; at += row_every_)
       options.status_at.insert(at - 1s);
-    fmt::print("minute  kB_a_node  mean_links  most_links  upload_kbps   played  p50_ms  p99_ms\n");
+    fmt::print("second  kB_a_node  mean_links  most_links  upload_kbps   played  p50_ms  p99_ms\n");
     simulate(record_, options);
   }
 
@@ -59,7 +61,7 @@ class Soak {
     }
     for (PeerLog& log : record_.peers) drain(now, log);
     std::erase_if(sent_at_, [&](const auto& each) { return each.second < now - kKept; });
-    if (now > 0s && now % kRowEvery == 0s) print_row(now);
+    if (now > 0s && now % row_every_ == 0s) print_row(now);
     disk_bytes_ = 0;
   }
 
@@ -90,10 +92,10 @@ class Soak {
   void print_row(Duration now) {
     const struct mallinfo2 heap = mallinfo2();
     const size_t nodes = record_.peers.size();
-    fmt::print("{:6} {:10} {:11} {:11} {:12.1f} {:8} {:7} {:7}\n", now / 1min,
+    fmt::print("{:6} {:10} {:11} {:11} {:12.1f} {:8} {:7} {:7}\n", now / 1s,
                (heap.uordblks + heap.hblkhd - reserved_bytes_ - disk_bytes_) / nodes / 1000,
                std::reduce(links_.begin(), links_.end()) / links_.size(), std::ranges::max(links_),
-               Rate::of(static_cast<double>(sent_bytes_), kRowEvery).kbps() / static_cast<double>(nodes),
+               Rate::of(static_cast<double>(sent_bytes_), row_every_).kbps() / static_cast<double>(nodes),
                played_, delay_ms(50), delay_ms(99));
     std::ignore = std::fflush(stdout);
     links_.clear();
@@ -102,6 +104,7 @@ class Soak {
   }
 
   Record& record_;
+  Duration row_every_;
   size_t reserved_bytes_ = 0;
   size_t disk_bytes_ = 0;
   std::map<std::pair<StreamId, FrameNumber>, Duration> sent_at_;

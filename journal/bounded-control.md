@@ -45,3 +45,15 @@ The survey takes a window of 1,024 members a round. What still walks them all: a
 
 `bench/soak.cpp` plays `scenarios/two-hours.toml` and drops the record as it goes. Even with one camera at a frame a second, a simulated node takes about 10 ms of processor a second, with no part above 5% of that.
 So two hours of 600 are eleven hours of a core.
+We played the whole two hours, with all of its churn, among 40:
+
+| minute | 5 | 30 | 60 | 90 | 120 |
+| --- | --- | --- | --- | --- | --- |
+| links: mean; most | 30; 38 | 29; 38 | 30; 38 | 30; 38 | 29; 38 |
+| delay in ms: median; 99th percentile | 42; 85 | 40; 80 | 40; 80 | 40; 83 | 39; 83 |
+| frames played in five minutes | 11,262 | 11,414 | 11,431 | 11,446 | 11,434 |
+| upload, kbit/s | 119 | 115 | 119 | 122 | 126 |
+| heap, kB a node | 713 | 1,208 | 1,793 | 2,404 | 2,985 |
+
+Links and delay are flat. **Memory is not:** it grows by 2.5 kB for each visit. That is what [the attendance takes](bug-memory-with-newcomers.md) in a simulated node, which has no file for its history, but we did not profile it again.
+The upload creeps too, probably because each newcomer fetches a longer history.

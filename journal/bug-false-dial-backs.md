@@ -12,3 +12,6 @@ Members who had moved behind such a firewall did the same with no liar. And a me
 **Cost.** The message that a knock has arrived is 8 bytes longer.
 
 **Found by** somebody during the round's mending. Who it was is not recorded.
+
+**Still open.** That first test failed once for another reason. As all restarted together, an open member behind a translated address had to speak to its only witness, and so presumed a cone, which no dial-back could overturn.
+One of 400 such members did in 50 other runs. We tried asking fresh witnesses first. The test then passed, but only because that changed its timing: applied to that one member alone, it found none left to ask.
