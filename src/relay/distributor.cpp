@@ -258,13 +258,6 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
     if (job.parity && onward > Duration{})
       parcel.leave_by += context_.uplink.capacity().time_for(kTrunkParityLagBytes);
     context_.uplink.carry(adapting, packet_bytes);
-    // It waits in the peer's mailbox, and so counts as routing.
-    if (send.seats.empty() && !job.parity && track_of(route.id) == Track::thumbnail &&
-        slot.assembly->layout().symbols == 1 && send.neediest->terms.dependents == 1 &&
-        send.neediest->slack > 70ms) {
-      context_.uplink.send_control(now, send.to, *record, 12ms);
-      continue;
-    }
     context_.uplink.send(now, std::move(parcel));
   }
 }
