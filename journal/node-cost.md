@@ -1,4 +1,4 @@
-# A cheaper node: signatures in vector lanes
+# A cheaper node
 
 **The problem.** A node that watches 40 cameras took twice the processor time that it did before frames were signed. Checking signatures was a third of it.
 
@@ -34,4 +34,54 @@ These are cores a node, on a quiet EPYC of 32 cores that has AVX2 and no IFMA. E
 So the lanes save 7% there, and a node costs 0.91 of what it did by the medians, with ranges that overlap. The goal is 0.6, and the floor about 0.4. With IFMA a whole node has not been timed on a quiet machine.
 A profile on a busy one has the kernel at 27%, the check's own arithmetic and fetches at 12%, and hashing at up to 7%. The rest is thin, and seems mostly to wait for memory.
 
-A script in d2301f87 builds from the profile of a simulated call, with link-time optimisation. It has not been run to its end, so it is not in the tree. Linking that way did find two pairs of classes with one name each, `Router` and `Answer`.
+## A build from a profile
+
+`./dev build` and `./dev package` compile the node twice more: with counters, which a call of 16 real nodes and 3 guests fills, and then from that profile with link-time optimisation (`packaging/guided/`).
+The simulator would train it the same way each time, but it runs neither the daemon nor the real cipher. A profile in the tree would go stale with each change. Code that the call never runs is optimised as before.
+
+Dealt out in two runs, a node took 0.0986 and 0.1013 of a core without it, and **0.0900 and 0.0915** with it: 9 and 10% less. The build takes 184 s more on 32 cores, after 110. The other commands of `./dev` skip it, and so do the builds for Windows and arm64.
+So the tests run the plain build, and the bytes of a package differ from one build to the next.
+
+| whole runs in turn, 22 s each | cores a node | pairs served | on time, % | p99, ms |
+| --- | --- | --- | --- | --- |
+| 5079439 | 0.104, 0.120, 0.114 | all | 99.997, 99.997, 99.996 | 118.1, 118.6, 117.1 |
+| 02d7d840 | **0.095, 0.097, 0.092** | all but one, twice; all | 99.981, 99.974, 99.983 | 116.6, 118.6, 118.6 |
+
+That is **0.83 by the medians, where the goal was 0.6.** An earlier set gave 0.108, 0.105 and 0.113 against 0.092, 0.095 and 0.117. Its last run was not valid, as the machine was waiting for its own host.
+
+## What was left out
+
+| | gain | why not |
+| --- | --- | --- |
+| turns of 4 ms, not 2.5 | 0.082 against 0.092 and 0.095, in one run | See below. `--batch-ms 4` gives it to whoever wants it. |
+| datagrams of 1,420 bytes on every path, which bounds what finding the path's MTU could give | 9 and 8% fewer datagrams; upload per useful byte 1.334 and 1.319 to 1.320 and 1.315 | That is perhaps 3% of a node. A source cuts its symbols once for all viewers, so narrow paths would need each split in two, which doubles their losses. Datagrams stay at 1,232 bytes, and fit an MTU of 1,280. |
+| any number of parcels in a datagram, not two (2513b379) | 0.8 and 0.2% fewer datagrams in `quick/gallery` | Three seldom wait for one peer, since symbols are spread on purpose. |
+| the program's own code on huge pages; 24 MB of heap on them; the kernel's usual time slices | 4, 2 and 4% dearer, in four deals that differed by up to a fifth | We had guessed that a cold turn mostly waits for page tables. |
+| one inversion for a turn's signatures | not built; about 2% by the figures above | Frames would be checked, and so passed on, only at the turn's end. |
+| one signature for several frames | not built | A frame would wait 33 ms for the next, or be played unchecked. |
+
+The rows with two figures are seeds 1 and 2 in the simulator, of `quick/daily-call` unless they say otherwise. So are these:
+
+| turn, ms | frames missed, % | p99, ms | upload per useful byte |
+| --- | --- | --- | --- |
+| **2.5** | 0.011, 0.018 | 121.4, 121.7 | 1.320, 1.314 |
+| 4 | 0.037, 0.039 | 123.3, 125.5 | 1.338, 1.331 |
+| 5 | 0.073, 0.085 | 125.6, 126.6 | 1.338, 1.344 |
+
+For that table the simulator reported each beat to its node, as the daemon does. It otherwise does so only on shared hosts, so a node takes half a turn for a wait for its core, and `sim --batch-ms 3.3` cuts a calm call's rates.
+
+## What stops it
+
+The longer turns put one at about 70 µs before any work, or 0.03 of a core. It makes six system calls, of which one could go. A model with no protocol at all takes 0.055 for the same datagrams, ciphers and signatures, of which 0.005 is waking; that was on a Xeon.
+Together that is about 0.08 of today's 0.095, and the goal was 0.068. So no tuning of the protocol's code reaches it. It would take both longer turns and fewer signatures, and each costs delay.
+
+## A guest, beside a viewer of Janus
+
+`web/isolated bench/janus/cost.ts` gives the same eight cameras of 400 kbit/s to Chromium viewers of Janus 1.1.2's streaming plugin, and to guests of one host, at the same time and with no loss. All had 30 frames a second.
+
+| thousandths of a core, in three runs on the EPYC | with one watching | with eight | each further one |
+| --- | --- | --- | --- |
+| Janus | 31, 40, 34 | 322, 316, 273 | 41.7, 39.5, 34.2 |
+| a host | 42, 39, 37 | 154, 124, 118 | **16.1, 12.1, 11.7** |
+
+So a guest costs 0.31 to 0.39 of a viewer, where the aim was a half. The first run had the plain build of e9d2d1a2, and the others the guided one of 02d7d840. Loss, which both answer with more packets, was not tried.
