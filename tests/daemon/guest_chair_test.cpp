@@ -34,8 +34,8 @@ class AGuestWhoChairs : public Guests {
     return take_reply();
   }
   Reply draft(std::string_view action) {
-    Bytes fields(sizeof(PeerId), 7);
-    fields.insert(fields.end(), action.begin(), action.end());
+    Bytes fields(sizeof(PeerId) + action.size(), 7);
+    std::ranges::copy(action, fields.begin() + sizeof(PeerId));
     return ask(Request::draft, fields);
   }
   Reply sign(const Reply& drafts, const Identity& signer) {
