@@ -87,7 +87,8 @@ bool Choice::is_worth_moving(Instant now, const Line& other) {
   const Duration doubt = (host.rtt - host.least_rtt) / kRisesInDoubt;
   const bool seems_nearer = is_cheaper && other.rtt + gain + doubt < host.rtt;
   nearer_since_ = seems_nearer ? std::min(nearer_since_, now) : kNever;
-  if (!other.has_defended) return false;
+  // What has crowded the host may be the death of this very standby.
+  if (!other.has_defended || other.answered_at < referred_at_) return false;
   if (host.trust == Trust::doubted && rank(other) > std::max(rank(host), 1)) return true;
   const auto is_awaited = [&](const Line& line) {
     return !line.answers() && !line.is_closed() && now < line.dialled_at + kDialTakes;
