@@ -34,6 +34,9 @@ A quarter of the 1,256 datagrams a second that a gallery's node sent held no med
 | `quick/gallery-town`, with its crash | 388, 249 | 1,331, 1,163 | 56; 65, 37; 65 | 1.571, 1.522 | 70.5, 68.8 | 99.87, 99.88% |
 | three regions of `daily-call` | 284, 286 | 3,078, 3,067 | 55; 124, 56; 126 | 1.242, 1.243 | 106.1, 105.7 | 99.99, 99.997% |
 
+The whole `gallery` then served every pair, with 220 kbit/s of control, 59 links on average and 174 at most, against 230, and a p99 of 93.4 ms.
+At first no lone viewer with time to spare repeated its requests early. That seemed to cost `quick/cameras-together` 3% of its rate, over four shakes, so now only the steady do without.
+
 The daily call needs all its relays, and is too full to be steady, so it gains nothing.
 
 **Walks over all members.** A digest hashed the whole directory twice a second: each part now keeps a running sum. The vigil goes through only the suspects, the arriving, outsiders and those whom it anchors.
@@ -57,3 +60,4 @@ We played the whole two hours, with all of its churn, among 40:
 
 Links and delay are flat. **Memory is not:** it grows by 2.5 kB for each visit. That is what [the attendance takes](bug-memory-with-newcomers.md) in a simulated node, which has no file for its history, but we did not profile it again.
 The upload creeps too, probably because each newcomer fetches a longer history.
+A run of 600 was begun, and stopped for want of cores before its first row.

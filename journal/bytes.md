@@ -46,7 +46,7 @@ them into different cells. `thousand.toml` had 202 kbit/s from 15 to 20 s. The m
 
 ## A gallery, and the floor
 
-The aims became 1.40 in `gallery` and 1.22 in the daily call. **Neither is met.** These are three regions of each, with 150 members, on seed 1. The whole calls are about 0.02 higher.
+The aims became 1.40 in `gallery` and 1.22 in the daily call. **Neither is met.** These are three regions of each, with 150 members, on seed 1. The whole `gallery` now takes 1.531, against 1.57 in 0.2.0. The whole daily call was not played again.
 
 | for each useful byte | gallery | daily call |
 | --- | --- | --- |
@@ -66,7 +66,7 @@ So 1.40 leaves a gallery 95 kbit/s for all its parity and control, and one spare
 
 | tried | upload per useful byte | p99, ms | why not |
 | --- | --- | --- | --- |
-| a thumbnail waits up to 12 ms for another to the same viewer, if it has 70 to spare | 1.505 to 1.496, and 9% fewer datagrams | 81.9 to 89.0 | The 99th percentile is the typical repaired frame, and a loss is noticed that much later. A gateway brings a viewer only three streams, so most wait in vain. |
+| a thumbnail waits up to 12 ms for another to the same viewer, if it has 70 to spare (ad4f22a7) | 1.505 to 1.496, and 9% fewer datagrams | 81.9 to 89.0 | The 99th percentile is the typical repaired frame, and a loss is noticed that much later. A gateway brings a viewer only three streams, so most wait in vain. |
 | spares cost three times as much on an idle uplink | 1.505 to 1.486; 1.243 to 1.237 | 81.9 to 84.0; 105.7 to 108.1 | The worst viewer's went from 111 to 123 ms, and frames on time from 99.999 to 99.996%. |
 
 Reckoned, and not built: a 12-byte tag would save 0.011 and 0.006, and the shortest symbol header 0.007 and 0.004.
