@@ -77,6 +77,7 @@ void Endpoint::handle_web_packet(Instant now, const Path& from, ByteView packet)
   const auto known = paths_.find(from);
   if (known == paths_.end()) return;
   Connection& connection = connections_.at(known->second);
+  turns_.touch(known->second);
   connection.heard_at = now;
   if (connection.work.has(now) || common_work_.has(now)) handle_text(now, connection, known->second, packet);
   if (connection.sctp.has_ended()) close(known->second);
@@ -174,6 +175,7 @@ bool Endpoint::make_room(Instant now) {
 
 void Endpoint::handle_records(Instant now, Id id, const Path& from, ByteView packet) {
   Connection& connection = connections_.at(id);
+  turns_.touch(id);
   if (!connection.dtls->is_established()) connection.path = from;
   for (const Bytes& text : connection.dtls->open(packet)) {
     connection.path = from;
@@ -224,6 +226,7 @@ void Endpoint::handle_timeout(Instant now) {
   for (auto& [id, connection] : connections_) {
     if (now - connection.heard_at > kSilence) silent.push_back(id);
     if (!connection.dtls) continue;
+    turns_.touch(id);
     if (Bytes flight = connection.dtls->poll_handshake(); !flight.empty())
       connection.handshake = std::move(flight);
   }
@@ -233,31 +236,32 @@ void Endpoint::handle_timeout(Instant now) {
 std::optional<Endpoint::Packet> Endpoint::poll_packet(Instant now, const CanTake& can_take) {
   // Answers have every second turn at most, so that copies of a check cannot crowd media out.
   answered_last_ = !answered_last_ && !answers_.empty();
-  auto at = connections_.upper_bound(served_last_);
-  for (size_t tried = 0; !answered_last_ && tried < connections_.size(); ++tried, ++at) {
-    if (at == connections_.end()) at = connections_.begin();
-    Connection& connection = at->second;
-    if ((connection.handshake.empty() && now < connection.sctp.next_wake()) || !can_take(connection.path))
-      continue;
-    served_last_ = at->first;
-    if (!connection.handshake.empty())
-      return Packet{connection.path, std::exchange(connection.handshake, {})};
-    if (Bytes text = connection.sctp.poll_packet(now); !text.empty())
-      return Packet{connection.path, connection.dtls ? connection.dtls->seal(text) : std::move(text)};
-  }
+  std::optional<Packet> packet;
+  const auto has_room = [&](Id id) { return can_take(connections_.at(id).path); };
+  const auto send = [&](Id id) { return (packet = poll_packet(now, connections_.at(id))).has_value(); };
+  if (!answered_last_ && turns_.take(now, std::bind_front(&Endpoint::due_at, this), has_room, send))
+    return packet;
   if (answers_.empty()) return std::nullopt;
   Packet answer = std::move(answers_.front());
   answers_.pop_front();
   return answer;
 }
 
+std::optional<Endpoint::Packet> Endpoint::poll_packet(Instant now, Connection& connection) {
+  if (!connection.handshake.empty()) return Packet{connection.path, std::exchange(connection.handshake, {})};
+  Bytes text = connection.sctp.poll_packet(now);
+  if (text.empty()) return std::nullopt;
+  return Packet{connection.path, connection.dtls ? connection.dtls->seal(text) : std::move(text)};
+}
+
+Instant Endpoint::due_at(Id id) const {
+  const Connection& connection = connections_.at(id);
+  return connection.handshake.empty() ? connection.sctp.next_wake() : kLongAgo;
+}
+
 Instant Endpoint::next_packet_at(const CanTake& can_take) const {
-  Instant at = answers_.empty() ? kNever : kLongAgo;
-  for (const auto& [id, connection] : connections_) {
-    const Instant own = connection.handshake.empty() ? connection.sctp.next_wake() : kLongAgo;
-    if (own < at && can_take(connection.path)) at = own;
-  }
-  return at;
+  const auto has_room = [&](Id id) { return can_take(connections_.at(id).path); };
+  return answers_.empty() ? turns_.next(std::bind_front(&Endpoint::due_at, this), has_room) : kLongAgo;
 }
 
 std::optional<Endpoint::Event> Endpoint::poll_event() {
@@ -269,7 +273,9 @@ std::optional<Endpoint::Event> Endpoint::poll_event() {
 
 Sctp* Endpoint::association(Id id) {
   const auto found = connections_.find(id);
-  return found == connections_.end() ? nullptr : &found->second.sctp;
+  if (found == connections_.end()) return nullptr;
+  turns_.touch(id);
+  return &found->second.sctp;
 }
 
 void Endpoint::close(Id id) {
@@ -288,6 +294,7 @@ void Endpoint::forget(Id id) {
   for (const Path& path : connection.paths) paths_.erase(path);
   if (connection.announced) events_.push_back({Event::Kind::closed, id});
   connections_.erase(id);
+  turns_.erase(id);
 }
 
 }  // namespace tidemesh::webrtc

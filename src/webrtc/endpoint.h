@@ -10,6 +10,7 @@
 #include "webrtc/openings.h"
 #include "webrtc/sctp.h"
 #include "webrtc/stun.h"
+#include "webrtc/turns.h"
 
 namespace tidemesh::webrtc {
 
@@ -69,7 +70,7 @@ class Endpoint {
   std::optional<Packet> poll_packet(Instant now, const CanTake& can_take);
   Instant next_packet_at(const CanTake& can_take) const;
 
-  // Null once it has closed.
+  // Null once it has closed. Ask again after each poll, or what is sent on it may wait.
   Sctp* association(Id id);
   // It tells the browser, which then stops sending at once (RFC 7675, 5.2).
   void close(Id id);
@@ -105,6 +106,8 @@ class Endpoint {
   void handle_records(Instant now, Id id, const Path& from, ByteView packet);
   void handle_text(Instant now, Connection& connection, Id id, ByteView text);
   bool make_room(Instant now);
+  static std::optional<Packet> poll_packet(Instant now, Connection& connection);
+  Instant due_at(Id id) const;
   void forget(Id id);
 
   Certificate certificate_;
@@ -119,7 +122,7 @@ class Endpoint {
   std::deque<Packet> answers_;
   std::deque<Event> events_;
   Id next_id_ = 1;
-  Id served_last_ = 0;
+  Turns turns_;
   bool answered_last_ = false;
 };
 
