@@ -8,6 +8,7 @@ namespace {
 
 // Leaves a new viewer a picture within 2 s.
 constexpr Duration kKeyFrameGap = 1s;
+constexpr Duration kQuietSpell = 2 * kKeyFrameGap;
 // A request can be lost, so it may be repeated for this long as part of the same plea.
 constexpr Duration kPleaLength = 900ms;
 constexpr Duration kPleaCost = 6s;
@@ -28,8 +29,9 @@ bool KeyFrameLimiter::poll(Instant now) {
   if (now < asked_at_ + 2 * crossing_) wanted_ = false;
   if (!wanted_) return false;
   wanted_since_ = std::min(wanted_since_, now);
-  if (now < wanted_since_ + crossing_ || now < asked_at_ + kKeyFrameGap) return false;
+  if (now < wanted_since_ + crossing_ || (now < asked_at_ + kKeyFrameGap && !may_follow_up_)) return false;
   key_frame_sent();
+  may_follow_up_ = follows_up_ && now >= asked_at_ + kQuietSpell;
   asked_at_ = now;
   return true;
 }

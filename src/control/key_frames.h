@@ -13,7 +13,10 @@ namespace tidemesh {
 class KeyFrameLimiter {
  public:
   // `crossing` is the longest that a frame, or a request, takes between the source and a viewer.
-  explicit KeyFrameLimiter(Duration crossing = {}) : crossing_(crossing) {}
+  // With `follows_up`, a second key frame need not wait after a quiet spell: it is for those who just missed
+  // the first.
+  explicit KeyFrameLimiter(Duration crossing = {}, bool follows_up = false)
+      : crossing_(crossing), follows_up_(follows_up) {}
 
   void request() { wanted_ = true; }
   void key_frame_sent();
@@ -22,6 +25,8 @@ class KeyFrameLimiter {
 
  private:
   Duration crossing_;
+  bool follows_up_;
+  bool may_follow_up_ = false;
   bool wanted_ = false;
   Instant wanted_since_ = kNever;
   Instant asked_at_ = kLongAgo;

@@ -79,7 +79,9 @@ void Guests::steer_camera(Instant now, GuestId id, Guest& guest) {
   if (const Rate small = guest.intake.thumbnail; small > Rate{})
     delivery_.steer_guests_camera(other_size(stream), small, {small, small});
   for (const Track size : {Track::video, Track::thumbnail}) {
-    KeyFrameLimiter& limiter = guest.intake.key_frames.try_emplace(size, context_.deadline).first->second;
+    // A guest's key frames have the least time to spare, and so are missed by the most.
+    KeyFrameLimiter& limiter =
+        guest.intake.key_frames.try_emplace(size, context_.deadline, /*follows_up=*/true).first->second;
     if (delivery_.poll_guests_key_request(stream_of(guest.run, size))) limiter.request();
     if (limiter.poll(now)) tell(id, KeyWanted{size});
   }

@@ -23,6 +23,16 @@ int key_frames_forced_by(size_t viewers) {
   return made;
 }
 
+TEST(AKeyFrameLimiterThatFollowsUp, DoesSoOnceAfterAQuietSpell) {
+  KeyFrameLimiter limiter{150ms, true};
+  std::vector<Duration> asked;
+  for (Duration at{}; at < 3s; at += 10ms) {
+    limiter.request();
+    if (limiter.poll(Instant{at})) asked.push_back(at);
+  }
+  EXPECT_EQ(asked, (std::vector<Duration>{150ms, 600ms, 1600ms, 2600ms}));
+}
+
 TEST(KeyFrames, SixHundredViewersGetOneASecondBetweenThem) { EXPECT_LE(key_frames_forced_by(599), 60); }
 
 TEST(KeyFrames, OneViewerAskingWithoutEndForcesFewerThanAnEncoderMakesByHabit) {
