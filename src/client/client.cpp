@@ -35,6 +35,7 @@ std::span<const Exchange> exchanges() {
                               exchange_of<api::GetInvitation, api::InvitationText>(),
                               exchange_of<api::GetClock, api::ClockReading>(),
                               exchange_of<api::GetAttendance, api::Attendance>(),
+                              exchange_of<api::GetAttendancePart, api::Attendance>(),
                               exchange_of<api::GetOverview, api::Overview>(),
                               exchange_of<api::Act, api::Done>(),
                               exchange_of<api::Leave, api::Done>()};

@@ -78,12 +78,14 @@ struct GetOverview {
 struct Browse {
   std::string json = "{}";
 };
+// The next rows of the attendance, as it was when the first were asked for. An empty answer ends it.
+struct GetAttendancePart {};
 
 // A message's type on the wire is its place in its list, counted from 1. Only ever append.
 using Request =
     std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap, SetName,
                  GetMembers, GetStatus, GetInvitation, GetClock, Leave, Act, FollowMeeting, GetAttendance,
-                 WatchTiles, SetThumbnail, SetSpeechLevel, Playback, GetOverview, Browse>;
+                 WatchTiles, SetThumbnail, SetSpeechLevel, Playback, GetOverview, Browse, GetAttendancePart>;
 
 enum class RequestType : uint8_t { unreadable };
 inline RequestType type_of(const Request& request) { return static_cast<RequestType>(request.index() + 1); }

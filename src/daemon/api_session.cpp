@@ -18,6 +18,7 @@ constexpr size_t kStalledBytes = 2 << 20;
 // Answers cannot be dropped, so a client that asks and never reads has to be cut off.
 constexpr size_t kMaxOutputBytes = 16 << 20;
 constexpr size_t kMaxWaitingAnswers = 65536;
+constexpr size_t kAttendeesAtOnce = 1000;  // about a millisecond of the loop's time
 constexpr size_t kMaxOwedStreams = 16384;
 // Further ahead than this, a client's time is no estimate of the node's clock, but some other clock.
 constexpr Duration kMaxClockLead = 10s;
@@ -259,7 +260,23 @@ Result<> ApiSession::handle(const api::Browse& request) {
 }
 
 Result<> ApiSession::handle(api::GetAttendance) {
-  return reply(api::Attendance{attendance_to_csv(hub_.node().meeting().attendance())});
+  std::string csv = attendance_to_csv(hub_.node().meeting().attendance());
+  if (csv.size() >= api::kMaxNoticeBytes)
+    return fail(
+        "the attendance is too long for one answer; use get_attendance_part, or `tidemesh attendance`");
+  return reply(api::Attendance{std::move(csv)});
+}
+
+Result<> ApiSession::handle(api::GetAttendancePart) {
+  const bool begins = !attendance_;
+  if (begins)
+    std::tie(attendance_, attendees_given_) = std::pair{hub_.node().meeting().attendance(), size_t{0}};
+  const auto rows = std::span{*attendance_}.subspan(
+      attendees_given_, std::min(attendance_->size() - attendees_given_, kAttendeesAtOnce));
+  attendees_given_ += rows.size();
+  api::Attendance part{attendance_to_csv(rows, begins)};
+  if (part.csv.empty()) attendance_.reset();
+  return reply(std::move(part));
 }
 
 Result<> ApiSession::handle(const Playback& request) {

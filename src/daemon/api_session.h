@@ -69,6 +69,7 @@ class ApiSession {
   Result<> handle(const api::Act& request);
   Result<> handle(api::FollowMeeting);
   Result<> handle(api::GetAttendance);
+  Result<> handle(api::GetAttendancePart);
   Result<> handle(const Playback& request);
   Result<> handle(const api::GetOverview& request);
   Result<> handle(const api::Browse& request);
@@ -100,6 +101,8 @@ class ApiSession {
   std::optional<MeetingFollower> follower_;
   std::deque<ActionReply> answers_;  // to its actions, in order
   std::deque<Instant> invitations_asked_at_;
+  std::optional<std::vector<meeting::Attendee>> attendance_;  // while it is given in parts
+  size_t attendees_given_ = 0;
   HeldFrames held_;
   bool asked_to_leave_ = false;
 

@@ -261,12 +261,20 @@ Result<> print_saved_chat(const Path& state, bool as_json) {
                          });
 }
 
+Result<> print_attendance_parts(Client& client) {
+  while (true) {
+    const Result<api::Attendance> part = client.ask<api::Attendance>(api::GetAttendancePart{});
+    if (!part) return tl::unexpected{part.error()};
+    if (part->csv.empty()) return {};
+    fmt::print("{}", part->csv);
+  }
+}
+
 Result<> print_attendance(NodePaths paths) {
   Result<Following> following = follow_meeting(paths.socket, has_attendance);
   if (!following) return tl::unexpected{following.error()};
-  return following->client.ask<api::Attendance>(api::GetAttendance{})
-      .and_then([&](const api::Attendance& attendance) {
-        fmt::print("{}", attendance.csv);
+  return print_attendance_parts(following->client)
+      .and_then([&] {
         for (const Json& id : following->state.value("attendance_disputed", Json::array())) {
           fmt::print(stderr,
                      "A visit of {:.8} is dated by a chair's clock, which disagreed with its own: either may "

@@ -212,7 +212,8 @@ Situation Meeting::situation_for(Instant now, const Action& action) {
   std::erase(situation.present, &mesh_.self());
   situation.present.insert(situation.present.begin(), &mesh_.self());
   if (has_roll(action)) situation.company = company(now);
-  if (!action.who.empty()) {
+  const std::optional<PeerId> id = PeerId::parse(action.who);
+  if (!action.who.empty() && !(id && roster_.find(*id))) {
     for (Attendee& row : attendance()) situation.visitors.push_back({row.id, std::move(row.name)});
   }
   return situation;

@@ -272,8 +272,8 @@ std::string saved_message_to_json(const Entry& message, Transcript::Place place)
   return dump(message_to_json(message, place, nullptr, meeting::ChatState::received));
 }
 
-std::string attendance_to_csv(const std::vector<Attendee>& attendees) {
-  std::string csv = "name,id,vouched,arrived,left,end,admitted\n";
+std::string attendance_to_csv(std::span<const Attendee> attendees, bool with_heading) {
+  std::string csv = with_heading ? "name,id,vouched,arrived,left,end,admitted\n" : "";
   for (const Attendee& each : attendees) {
     csv += fmt::format("{},{},{},{},{},{},{}\n", csv_text(each.name), each.id.to_string(),
                        each.vouched ? "yes" : "no", csv_time(each.arrived), csv_time(each.left),

@@ -36,6 +36,6 @@ std::string people_to_json(std::span<const meeting::Person> people);
 std::string chat_to_json(const meeting::Meeting& meeting, const std::vector<meeting::Entry>& messages,
                          const Member* guest = nullptr);
 std::string saved_message_to_json(const meeting::Entry& message, meeting::Transcript::Place place);
-std::string attendance_to_csv(const std::vector<meeting::Attendee>& attendees);
+std::string attendance_to_csv(std::span<const meeting::Attendee> attendees, bool with_heading = true);
 
 }  // namespace tidemesh

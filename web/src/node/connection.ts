@@ -50,12 +50,14 @@ export abstract class Connection {
   /** Tells this meeting from any other. A connection never passes from one to another. */
   abstract readonly meetingId: Promise<string>;
   private browsing: Browsing = {};
+  private attendanceSoFar: string[] | null = null;
   private isLarge = false;
   private membersStale = false;
   private refused = { reason: "", at: -Infinity };
   private heardAt = -Infinity;
 
   constructor() {
+    this.closed.listen(() => (this.attendanceSoFar = null));
     this.heard.listen(() => (this.heardAt = performance.now()));
   }
 
@@ -96,7 +98,11 @@ export abstract class Connection {
   requestInvitation(): void {
     this.send(request.getInvitation());
   }
-  requestAttendance = () => this.send(request.getAttendance());
+  requestAttendance = (): void => {
+    if (this.attendanceSoFar || !this.connected) return;
+    this.attendanceSoFar = [];
+    this.send(request.getAttendancePart());
+  };
   requestOverview = (asked: object) => this.send(request.getOverview(asked));
   tellPlayback = (playback: Playback) => this.send(request.playback(playback));
   browse(change: Browsing): void {
@@ -138,7 +144,7 @@ export abstract class Connection {
       case "invitation":
         return this.invitation.raise(notice.text);
       case "attendance":
-        return this.attendance.raise(notice.text);
+        return this.takeAttendance(notice.text);
       case "overview":
         return this.overview.raise(notice.overview);
       case "meeting":
@@ -151,6 +157,13 @@ export abstract class Connection {
       case "refused":
         return this.noteRefusal(notice.request, notice.reason);
     }
+  }
+
+  private takeAttendance(part: string): void {
+    this.attendanceSoFar?.push(part);
+    if (part) return this.send(request.getAttendancePart());
+    if (this.attendanceSoFar) this.attendance.raise(this.attendanceSoFar.join(""));
+    this.attendanceSoFar = null;
   }
 
   /** Six hundred people joining at once make one request now and then, not six hundred. */

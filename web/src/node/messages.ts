@@ -78,7 +78,7 @@ export const request = {
   act: (action: Action) => message(RequestType.act, new TextEncoder().encode(JSON.stringify(action))),
   followMeeting: () => message(15),
   browse: (browsing: Browsing) => message(22, utf8(JSON.stringify(browsing))),
-  getAttendance: () => message(16),
+  getAttendancePart: () => message(23),
   playback({ delayMs, dropped, lagMs, streams }: Playback) {
     const counts = (...all: number[]) => all.map((n) => u16(Math.max(0, Math.min(Math.ceil(n), 0xffff))));
     const rows = streams.flatMap(({ source, track, state, played, missed }) => [
