@@ -19,7 +19,7 @@ That halves the tables, so a key's digits can have 7 bits, and the 63 terms fit 
 | AVX2, with GCC left to reorder the products | 11.5, 12.7, 20.7 |
 | IFMA | 6.1, 7.1, 8.0 |
 
-Of the last, about 2 µs is the inversion, and 2.5 the sum. `fuzz/targets/signatures.cpp` holds each of the three to libsodium's verdict, and to each other at the edges of their limbs.
+Of the last, about 2 µs is the inversion, and 2.5 the sum. `fuzz/targets/signatures.cpp` holds each of the three to libsodium's verdict, and to each other at the edges of their limbs. It found no fault in 96,000 inputs, which took 55 minutes on a busy Xeon. It has not been run on arm64.
 
 ## A whole node
 
@@ -48,6 +48,9 @@ So the tests run the plain build, and the bytes of a package differ from one bui
 | 02d7d840 | **0.095, 0.097, 0.092** | all but one, twice; all | 99.981, 99.974, 99.983 | 116.6, 118.6, 118.6 |
 
 That is **0.83 by the medians, where the goal was 0.6.** An earlier set gave 0.108, 0.105 and 0.113 against 0.092, 0.095 and 0.117. Its last run was not valid, as the machine was waiting for its own host.
+
+The new code's extra misses are large frames at far viewers, and do not come from this build. In four plain runs each, 1deb839f served every pair, and 0e00af76 left one to three unserved in three.
+The simulator shows them too. They came with 68b2b87d or later, perhaps with 048c98dc; that was not bisected.
 
 ## What was left out
 
