@@ -107,6 +107,7 @@ All the other entries follow, by subject.
 - [will-it-work](will-it-work.md): a verdict before the call, checked on drawn days.
 - [removal](removal.md): shutting somebody out without a new secret, and a link that lasts.
 - [orders-by-name](orders-by-name.md): orders that name what they replace, so that no date ranks them, and the move of old state folders.
+- [state-of-thousands](state-of-thousands.md): outlines for pages, and a head count that runs ahead of the names.
 - [badges](badges.md): who was in when the door closed, and why doubt lets nobody in.
 - [record-review](record-review.md): a second reader tries the new record on real nodes, and checks which tests cover it.
 
