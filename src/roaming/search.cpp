@@ -22,7 +22,7 @@ constexpr Duration kFar = 60ms;
 constexpr Duration kRttForEachTry = 1ms;
 // Beyond the host's round trip, with a usual price of 20 ms.
 constexpr Duration kStandbyWithin = 35ms;
-constexpr int kTriesForANearStandby = 6;
+constexpr int kTriesForANearStandby = 5;  // one a second
 // A guest goes back to a door of the link this often, and less often in proportion beyond so many members.
 constexpr size_t kVisitRounds = 200;
 constexpr size_t kMembersForVisits = 250;
