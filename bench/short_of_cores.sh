@@ -9,8 +9,9 @@ fi
 lab_cores=$1 ample_cores=$2 few_cores=$3 from_s=$4 for_s=$5
 shift 5
 
+# A child may end between being listed and being moved.
 give_nodes() {
-  { pgrep --parent "$lab" || true; } | xargs -r -n1 taskset --all-tasks --cpu-list --pid "$1" >/dev/null
+  pgrep --parent "$lab" | xargs -r -n1 taskset --all-tasks --cpu-list --pid "$1" >/dev/null || true
 }
 
 taskset --cpu-list "$lab_cores" "$@" &
