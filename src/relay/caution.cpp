@@ -8,8 +8,8 @@ constexpr Duration kWallTolerance = 10ms;
 // A route that takes up to this part of the deadline can afford the full proof. A fifth would take in
 // nasty/three-people, whose thin uplinks leave no time for it.
 constexpr int kShortRouteDivisor = 10;
-// The bound on the way back grows by this much between two readings, and the route is no longer for that.
-constexpr Duration kMostAgeing = 3ms;
+// The bound on the way back grows between readings, and by this much more when one is late.
+constexpr Duration kMostAgeing = 1ms;
 
 // The most that the wall clocks say that a frame is older by. Nothing unless both are witnesses.
 std::optional<Duration> older_by_wall_clocks(const ClockOffset& clock, const Mesh& mesh) {
