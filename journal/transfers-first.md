@@ -1,0 +1,43 @@
+# Proving a line sooner, and a transfer that came first
+
+All figures are simulated.
+
+## A slow downlink took too long to prove
+
+**The problem.** Far viewers on 3 Mbit/s missed frames for their first seconds, on 12 seeds of 20; at 5079439 on 5. The [load probe](standing-queues.md) needed five to eight tries.
+Its own full load made the line seem crowded, so the next load was fitted to the line. By the end of that one the line no longer seemed so, and the pass was wasted.
+
+**The mend.** A load that overruns a line shows its rate just as a crowd does. For 8 s after a plain rise, loads are fitted to that rate and judged by it. By itself that held on 20 seeds of 20, and the final code holds on 30 of 30.
+
+## A transfer on the way back
+
+**The problem.** Of 240 drawn meetings (310000 and `--lines` 320000, 120 each), 18 froze a pair for over 3 s and 49 were `BROKEN`. In 7 of those freezes a transfer was older than a node.
+A link that opens behind one is never calm, so its clock gives only the proof, and a frame needs the whole round trip. That held even where the probes had shown the frames' own way idle.
+
+**The mend.** A timing now says whether its sender's uplink is shown idle. If that and the receiver's downlink both are, a queue can only be on the way back, where it makes frames seem older. The lowest recent middle of a round trip is then a safe low end (`mesh/clear_way.h`).
+
+| longest freeze, s | 320008 | 320046 | 320062 | 320064 | 320096 | 320028 |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 6.3 | 10.2 | 19.2 | 6.3 | 15.8 | 18.9 |
+| only while no queue at all is told that way, and with the old doubts on top | 7.2 | 10.2 | 0.4 | 6.3 | 15.8 | 18.9 |
+| while that way's floor has been met all along, and without those doubts | 3.5 | 3.5 | 0.2 | 0.04 | 7.6 | |
+| and probes go to peers with no queue of their own | 2.9 | | | 0.04 | 4.6 | |
+
+The first try failed since a floor that loosens takes in a queue, and nothing shows which way's did. 320028 has a buffer of 250 ms, of which even half is too much. The freezes that are left are mostly the wait for the probes.
+In `lines/download-first` the worst pair played 69%. It now plays 96.7% or more, and two seeds of four keep every promise.
+
+No frame was late, or could have been, in 400 meetings of `chaos --queues`, 30 of `--still-queues`, 12 of `--late-queues` and 100 of `--clocks`. Those ran before the last row.
+
+CHAOSLINE
+
+## Two tests that this upset
+
+**A cliff in the short route's proof.** `Lopsided.AShortRouteNeedsNoWitnesses` could have played one frame 3.9 ms late. We blamed the new low end, and then a coarser unit in the timing; both guesses were wrong.
+The bound on a way back of 12 ms had aged to 15.01, past the tenth of the deadline under which a route takes the proof. That limit now allows 1 ms for a late reading. With 3 ms, longer routes took the proof too.
+
+**A late overrun.** In `overload/parity-fills-downlink` clumps hide the line's rate, and a viewer whose probes had dragged on bore out its overrun with two full loads, beside a call that nearly filled the line.
+That load is now just over what the line has left. The worst pair on four seeds went from 95.2, 98.7, 98.7 and 95.1% to 97.8, 98.7, 98.9 and 98.7%. Shortening the pause after an overrun gained nothing.
+
+## Seen and not mended
+
+In `field-line`, 3 or 4 seeds of 48 overrun the satellite's uplink at about 14 s, before these changes and after. On the one that we traced, the node took its own queue for a transfer's, and went back to its first guess of the line.
