@@ -25,13 +25,11 @@ class DownlinkUse {
     if (counted_ <= kDatagrams) return std::nullopt;
     return std::max(before_.quickest, latest_.quickest);
   }
-  Rate used(Instant now) const {
-    return Rate::of(before_.bytes + latest_.bytes, std::max(now - before_.since, Duration{1}));
-  }
-  // This node's own traffic takes over half of the line.
+  // This node's own traffic takes over half of that.
   bool is_crowded(Instant now) const {
     const std::optional<Rate> line = line_at_most();
-    return line && used(now) > *line * 0.5;
+    const Rate used = Rate::of(before_.bytes + latest_.bytes, std::max(now - before_.since, Duration{1}));
+    return line && used > *line * 0.5;
   }
 
  private:
