@@ -25,10 +25,9 @@ A link that opens behind one is never calm, so its clock gives only the proof, a
 
 The first try failed since a floor that loosens takes in a queue, and nothing shows which way's did. 320028 has a buffer of 250 ms, of which even half is too much. The freezes that are left are mostly the wait for the probes.
 In `lines/download-first` the worst pair played 69%. It now plays 96.7% or more, and two seeds of four keep every promise.
+With a transfer at both ends, 7 seeds of 12 still miss frames after 15 s, and none after 40.
 
 No frame was late, or could have been, in 400 meetings of `chaos --queues`, 30 of `--still-queues`, 12 of `--late-queues` and 100 of `--clocks`. Those ran before the last row.
-
-CHAOSLINE
 
 ## Two tests that this upset
 
@@ -36,7 +35,8 @@ CHAOSLINE
 The bound on a way back of 12 ms had aged to 15.01, past the tenth of the deadline under which a route takes the proof. That limit now allows 1 ms for a late reading. With 3 ms, longer routes took the proof too.
 
 **A late overrun.** In `overload/parity-fills-downlink` clumps hide the line's rate, and a viewer whose probes had dragged on bore out its overrun with two full loads, beside a call that nearly filled the line.
-That load is now just over what the line has left. The worst pair on four seeds went from 95.2, 98.7, 98.7 and 95.1% to 97.8, 98.7, 98.9 and 98.7%. Shortening the pause after an overrun gained nothing.
+With a load just over what the line had left, the worst pair on four seeds went from 95.2, 98.7, 98.7 and 95.1% to 97.8, 98.7, 98.9 and 98.7%. But its rise was then never plain and the doubt stayed, so it was taken back.
+Shorter pauses, after an overrun or after a probe that raised nothing, did not mend the first seed either. **This is not mended.** It needs a bound on the line's rate from above that clumps do not hide.
 
 ## Seen and not mended
 

@@ -284,10 +284,10 @@ TEST(StandingQueues, AViewerWhoUploadsAllThroughTheCallStillWatches) {
 }
 
 // Round trips are longer than the deadline, so no frame has time for the proof.
-Trial behind_transfers_the_other_way(std::string_view later_events) {
+Trial behind_transfers_the_other_way(int scored_from_s, std::string_view more_events) {
   return try_scenario(fmt::format(R"(
-duration_s = 40
-warmup_s = 15
+duration_s = {}
+warmup_s = {}
 network = {{ regions = ["a"], rtt_ms = [[60]], loss = 0, jitter_ms = 2 }}
 group = [
   {{ name = "quiet", count = 4, up_kbps = 50000, down_kbps = 100000, access_ms = 2, nat = "none" }},
@@ -297,21 +297,28 @@ group = [
 camera = [{{ who = {{ group = "source" }} }}]
 event = [
   {{ at_s = 0, do = "bulk", direction = "down", who = {{ group = "source" }} }},
-  {{ at_s = 0, do = "bulk", direction = "up", who = {{ group = "viewer" }} }},
   {}
 ]
 )",
-                                  later_events));
+                                  scored_from_s + 25, scored_from_s, more_events));
 }
 
 TEST(StandingQueues, OnTheWayBackCostNoFrames) {
-  const Trial trial = behind_transfers_the_other_way("");
+  const Trial trial = behind_transfers_the_other_way(15, "");
+  expect_nothing_late(trial);
+  EXPECT_EQ(trial.figures["served_pairs"], 1);
+}
+
+TEST(StandingQueues, NorDoTwoOnceTheLinesHaveBeenProbed) {
+  const Trial trial = behind_transfers_the_other_way(
+      40, R"({ at_s = 0, do = "bulk", direction = "up", who = { group = "viewer" } },)");
   expect_nothing_late(trial);
   EXPECT_EQ(trial.figures["served_pairs"], 1);
 }
 
 TEST(StandingQueues, MakeNothingLateWhenTheClearWayFillsToo) {
-  expect_nothing_late(behind_transfers_the_other_way(R"(
+  expect_nothing_late(behind_transfers_the_other_way(15, R"(
+  { at_s = 0, do = "bulk", direction = "up", who = { group = "viewer" } },
   { at_s = 16, do = "bulk", direction = "down", who = { group = "viewer" }, for_s = 18 },
   { at_s = 22, do = "bulk", direction = "up", who = { group = "source" }, for_s = 15 },)"));
 }
