@@ -37,7 +37,10 @@ A quarter of the 1,256 datagrams a second that a gallery's node sent held no med
 The whole `gallery` then served every pair, with 220 kbit/s of control, 59 links on average and 174 at most, against 230, and a p99 of 93.4 ms.
 At first no lone viewer with time to spare repeated its requests early. That seemed to cost `quick/cameras-together` 3% of its rate, over four shakes, so now only the steady do without.
 
-The daily call needs all its relays, and is too full to be steady, so it gains nothing.
+Full pictures could be steady too when all that was measured. But in `bench/cost/forty-cameras.toml` far viewers then missed 5 to 12 frames a second, against 1 to 5, and real runs left a few pairs unserved.
+We did not trace which stale term did that. Only thumbnails are steady now. So the daily call, which needs all its relays, gains nothing.
+
+**The limit of 300 links does not hold in a rush.** With all 5,000 people of `surge-call`, 10 s after they began to join, the median was 210 and the most 911, and a fifth of the members had over 300.
 
 **Walks over all members.** A digest hashed the whole directory twice a second: each part now keeps a running sum. The vigil goes through only the suspects, the arriving, outsiders and those whom it anchors.
 The survey takes a window of 1,024 members a round. What still walks them all: answering a newcomer's request for introductions, a status, and the list of the admitted while somebody waits at the door.

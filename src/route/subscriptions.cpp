@@ -242,9 +242,11 @@ bool Subscriptions::settled(Instant now, const StreamRoute& stream) const {
 }
 
 // Nobody waits for what its renewals say, and it has no reason to move. Speech never is: its answers count
-// what was spoken.
+// what was spoken. Nor is a full picture: far viewers then missed five times as many frames.
 bool Subscriptions::is_steady(Instant now, const StreamRoute& stream) const {
-  if (!is_picture(stream.id) || stream.passed_on() || stream.previous || !settled(now, stream)) return false;
+  if (track_of(stream.id) != Track::thumbnail || stream.passed_on() || stream.previous ||
+      !settled(now, stream))
+    return false;
   const Upstream& upstream = *stream.upstream;
   const bool has_room = upstream.feed.quote.relays_load < kSteadyBelowLoad &&
                         stream.following >= stream.range.max && stream.layers == kAllLayers &&
