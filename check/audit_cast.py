@@ -16,6 +16,11 @@ FAR, LOPSIDED, SWITCHER, CROWDED = 27, 28, 29, 30
 PHONES = range(32, 36)
 # The cap of every strong member during the shortage. It leaves three times what all watching needs at the floor.
 SHORT_KBPS = 4_500
+# The judges that must find something to look at.
+BOTH_SHOW = "exact order never-late missed-told only-watched answered clock no-crash none-corrupt memory cap-1s on-time"
+FIRST_SHOWS = """stalled-client identity rejoins leave strangers wire permissions secrets members target-range status
+    recovery steady full-rate rate-cut fair mixes starved still longer-path"""
+SECOND_SHOWS = "silenced shut-out chat-exact chat-kept"
 
 
 def region(node: int) -> int:
@@ -48,6 +53,7 @@ def plain() -> dict[str, Any]:
         bystanders=[(CROWDED, mode) for mode in ("speech", "idle", "stalled")],
         delay=[[delay(a, b) for b in NODES] for a in NODES],
         loss=[[0.03 if a in PHONES or b in PHONES else 0.01 for b in NODES] for a in NODES],
+        must_show=f"{BOTH_SHOW} {FIRST_SHOWS}".split(),
         rests=True,  # nothing happens untold, so targets must not move at all between changes
     )
 
@@ -56,4 +62,5 @@ def chaired() -> dict[str, Any]:
     """Every camera has a thumbnail, half of the viewers change sizes, and orders get less time than elsewhere."""
     modes = ["switch" if node % 2 else "small" for node in NODES]
     modes[SWITCHER] = "three"
-    return plain() | dict(seed="chaired", thumbnail=60, modes=modes, order_arrives=2 * S, chats_within_s=4, rests=False)
+    bounds = dict(order_arrives=2 * S, rests=False, must_show=f"{BOTH_SHOW} {SECOND_SHOWS}".split())
+    return plain() | bounds | dict(seed="chaired", thumbnail=60, modes=modes, chats_within_s=4)

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Holds a meeting of 30 or 36 real nodes, breaks it as a seed or a story says, and holds the record against the promises of LIST.md.
 
-Run it from the root of a checkout. Exit 0: nothing broke. 1: a promise did. 2: it could not set itself up.
+Run it from the root of a checkout. Exit 0: nothing broke. 1: a promise did, or a story
+gave no evidence of one that it is for. 2: it could not set itself up.
 3: nothing broke, but the machine was too slow for timing to count.
 """
 import argparse
@@ -70,8 +71,10 @@ def report(record, folder, only):
     print(f"seed {record['cast']['seed']}:", ", ".join(f"{name} {len(found.verdicts[name].breaches)} of {found.verdicts[name].checked}" for name in broken) or "nothing broke")
     if broken:
         return 1
-    if len(only) < len(found.verdicts) and "no evidence" in results.values():
-        return 2
+    needed = only if len(only) < len(found.verdicts) else record["cast"].get("must_show", ())
+    if idle := [name for name in needed if found.outcome(name) == "no evidence" and (needed is only or found.kept_up or name in judge.ALWAYS)]:
+        print("no evidence for:", *idle)
+        return 2 if needed is only else 1
     return 0 if found.kept_up or not set(only) & set(judge.TIMING) else 3
 
 

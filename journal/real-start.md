@@ -122,3 +122,15 @@ All of these had `--share-memory`, so a node's datagrams did not cross its host'
 | `daily-call`, 31, with shared packets | 48 | 99.37% | 99.89% | 0.3 s | 8.4 ms, valid |
 | `daily-call`, 32 | 48 | 99.82% | 99.94% | 0.6 s | 5.4 ms, valid |
 | `surge-2000`, 31, with shared packets | 68 | 71.8% at the peak, 86.7% after the failure | 98.45% | 2.7 s | 9.8 ms, valid |
+
+| at 466db8aa, in this order, on 48 other hosts | pairs served | on time | longest freeze | the lab's lag |
+| --- | --- | --- | --- | --- |
+| `daily-call`, 41 | 100% | 99.96% | 0.5 s | 4.7 ms, valid |
+| `daily-call`, 42 | 100% | 99.95% | 0.4 s | 4.8 ms, valid |
+| `daily-call`, 43 | 97.95% | 99.83% | 0.6 s | 9.2 ms, valid |
+| `daily-call-jolted`, 41 | 99.91% | 99.79% | 52 s | 6.3 ms, not valid: nothing from one host arrived after 35 s |
+| the node of 5079439, 41 | 96.24% | 99.65% | 17.6 s | 8.6 ms, not valid |
+| `daily-call`, 44, without shared memory | 95.65% | 99.43% | 15.2 s | 31.3 ms, not valid |
+
+**The runs are now valid, and two of three served everybody and kept every promise.** But the old node no longer collapses either in this lighter lab, so much of the gain is the lab's.
+With kernel sockets the same hosts are still too slow. The two good runs wasted 5.6 and 6.1% of coded bytes, where the scenario allows 5.

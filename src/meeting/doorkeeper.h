@@ -87,7 +87,7 @@ class Doorkeeper {
   Instant started_at_;
   Date start_;                           // the date of that, as it now seems
   std::optional<Date> confirmed_start_;  // as it seemed when another member's clock agreed
-  Stay own_stay_;  // the latest
+  Stay own_stay_;                        // the latest
   bool has_stay_;
   Fingerprint own_name_;
   std::map<RunTag, Stay> told_;  // by its links

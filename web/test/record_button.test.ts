@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { readdirSync, statSync, writeFileSync, rmSync } from "node:fs";
+import { readdirSync, readFileSync, statSync, writeFileSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { assertAccessible } from "./harness/accessibility";
@@ -61,5 +61,15 @@ void test("the Record button", async (t) => {
     await press(ben, "Leave");
     await ben.getByText("The recording is saved").waitFor();
     assert.equal(readdirSync(videos).length, 2);
+  });
+
+  await t.test("tells of a recording that broke off while the page was closed", async () => {
+    await press(ada, "Record");
+    await button(ada, "Stop recording").waitFor();
+    await ada.goto("about:blank");
+    const recorder = () => readFileSync(`/proc/${host.child.pid}/task/${host.child.pid}/children`, "utf8");
+    process.kill(Number(await eventually("it runs", recorder)), "SIGKILL");
+    await ada.goto(host.page);
+    await ada.getByText("The recording has broken off").waitFor();
   });
 });

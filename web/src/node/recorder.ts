@@ -43,8 +43,8 @@ export class Recorder {
     if (on && complaint) this.note = { tone: "warn", text: WORDS.complains(complaint) };
     else if (on) this.note = { tone: "good", text: WORDS.started(file) };
     // A node that has been restarted knows of no file.
-    else if (this.on && (failed || !file))
-      this.note = { tone: "warn", text: WORDS.failed(this.file, complaint) };
+    else if (failed || (this.on && !file))
+      this.note = { tone: "warn", text: WORDS.failed(file || this.file, complaint) };
     else if (this.on) this.note = { tone: "good", text: WORDS.saved(file) };
     [this.on, this.file] = [on, file];
   }
