@@ -166,6 +166,8 @@ All the other entries follow, by subject.
 - [surge](surge.md): what failed only at 5,000 people, and why guests' cameras were dark.
 - [seats](seats.md): what a seat costs, how a guest finds a near host, and what else the browser call lacked.
 - [guests-clocks](guests-clocks.md): why guests no longer always prove their last hop, and a plateau that passed for an idle line.
+- [guests-probe](guests-probe.md): loading a guest's downlink to tell a far guest from a queued one.
+- [browser-call](browser-call.md): what still failed among 450 guests, what TCP hid from the cap, and the sweep of who installs.
 - [guests-under-faults](guests-under-faults.md): orders, chat and recordings while real guests lose their hosts.
 - [real-lab](real-lab.md): the same scenarios on real processes.
 - [real-runs](real-runs.md): the large real runs up to 1148763, the bad ones too. Later ones did worse.

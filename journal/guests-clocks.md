@@ -2,6 +2,8 @@
 
 **Decision:** a host takes a guest's last hop to be even once it has been seen idle, and the two wall clocks are witnesses. Until then, and under `--prove-deadline`, the guest keeps the proof.
 
+This rule now covers only what a guest sends. What it plays rests on [a probe](guests-probe.md).
+
 ## The problem
 A guest took the early bound of its host's clock, both for what it sent and for what it played. That costs half a round trip at each end: 45 to 50 ms between two cellular guests.
 A pair is eligible with a floor of up to 90 ms, so promise 3 could not hold. In `browser-small` the worst window of four seeds served 94.9% of pairs, and 99.2% in a trial with the clocks at the middle of their bounds.
