@@ -7,6 +7,7 @@ import { pixelsIn } from "../src/screen/picture_file";
 import { initialsOf, isolated, lettersOver, splitLinks } from "../src/text";
 import { describeReach } from "../src/ui/invitation";
 import { arrangeUpright, capacity, compose } from "../src/ui/layout";
+import { lettersOf, plain } from "../src/ui/search";
 import { describeMisses } from "../src/ui/stream_words";
 
 test("a link keeps what belongs to it, in any script", () => {
@@ -112,4 +113,20 @@ test("a share of misses is rounded neither to none nor to all", () => {
   assert.match(said(495, 5), /^1% /);
   assert.match(said(1, 499), /^99% /);
   assert.match(said(0, 500), /^All /);
+});
+
+test("a name is found as another keyboard types it, by the page and by its node", () => {
+  for (const [typed, name] of [
+    ["jose", "José"],
+    ["n’diaye", "N'Diaye"],
+    ["n'diaye", "N’Diaye"],
+    ["lukasz", "Łukasz"],
+    ["soren", "Søren"],
+    ["yildiz", "Yıldız"],
+    ["duc", "Đức"],
+  ] as const) {
+    assert.equal(plain(typed), plain(name));
+    for (const [at, letters] of lettersOf(typed).entries()) assert(letters.includes(name[at]!), name);
+  }
+  assert.notEqual(plain("ليلى"), plain("سلمى"));
 });

@@ -1,8 +1,17 @@
-/** So that "jose" finds José. */
-export const plain = (text: string): string => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+// What Unicode does not split into a letter and a mark. A phone's keyboard curls an apostrophe by itself.
+const ALIKE = { "'": "‘’ʻʼ", b: "ɓ", d: "đɗ", h: "ħ", i: "ı", k: "ƙ", l: "ł", o: "ø", σ: "ς" };
+const BASES = new Map(Object.entries(ALIKE).flatMap(([base, all]) => [...all].map((each) => [each, base])));
 
-// The alphabets with cases and accents end here.
-const LAST_LETTER = 0x1fff;
+/** So that "jose" finds José. */
+export const plain = (text: string): string =>
+  text
+    .normalize("NFD")
+    .replace(/\p{M}/gu, "")
+    .toLowerCase()
+    .replace(/\P{ASCII}/gu, (letter) => BASES.get(letter) ?? letter);
+
+// The alphabets with cases and accents, and the apostrophes, end here.
+const LAST_LETTER = 0x2019;
 const MOST_LETTERS = 64;
 const variants = new Map<string, string>();
 
