@@ -7,6 +7,7 @@ const DAY_MS = 24 * 60 * MINUTE_MS;
 // A call that repeats keeps its hour through the changes of the clocks, for this long.
 const DAYS_OF_ZONE = 10 * 366;
 const LINE_BYTES = 75;
+const DAYS = ["SU", "MO", "TU", "WE", "TH", "FR", "SA"];
 
 export interface Appointment {
   id: string;
@@ -62,9 +63,16 @@ function describeZone(name: string, from: number): string[] {
   return ["BEGIN:VTIMEZONE", `TZID:${name}`, ...lines, "END:VTIMEZONE"];
 }
 
+/** Calendars show the start as one of the calls, even on a day that the rule leaves out. */
+function firstCall(start: Date, repeats: string): number {
+  const days = /BYDAY=([^;]+)/.exec(repeats)?.[1]!.split(",") ?? DAYS;
+  const wait = Math.min(...days.map((day) => (DAYS.indexOf(day) - start.getDay() + 7) % 7));
+  return new Date(start).setDate(start.getDate() + wait);
+}
+
 export function calendarFile({ id, title, description, link, start, minutes, repeats }: Appointment): string {
   const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
-  const begins = start.getTime();
+  const begins = firstCall(start, repeats);
   const local = (time: number): string => `TZID=${zone}:${asTime(time, offsetAt(time))}`;
   const lines = [
     "BEGIN:VCALENDAR",

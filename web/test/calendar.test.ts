@@ -4,8 +4,8 @@ import { calendarFile } from "../src/calendar";
 
 const LINK = `https://call.example.org/#tidemesh1_${"x".repeat(200)}`;
 
-function fileOf(title: string, start: string): string {
-  const when = { start: new Date(start), minutes: 45, repeats: "FREQ=DAILY" };
+function fileOf(title: string, start: string, repeats = "FREQ=DAILY"): string {
+  const when = { start: new Date(start), minutes: 45, repeats };
   return calendarFile({ id: "1", title, description: LINK, link: LINK, ...when });
 }
 
@@ -28,4 +28,19 @@ void test("a daily call keeps its hour when the clocks change", () => {
     "BEGIN:STANDARD DTSTART:20271107T020000 TZOFFSETFROM:-0400 TZOFFSETTO:-0500",
   ])
     assert(text.includes(part), part);
+});
+
+void test("a call on weekdays that is set up for a weekend begins on the Monday", () => {
+  process.env.TZ = "America/New_York";
+  const weekdays = "FREQ=WEEKLY;BYDAY=MO,TU,WE,TH,FR";
+  for (const [chosen, repeats, first] of [
+    ["12", weekdays, "12"],
+    ["13", weekdays, "15"],
+    ["14", weekdays, "15"],
+    ["13", "FREQ=WEEKLY", "13"],
+    ["13", "", "13"],
+  ]) {
+    const lines = linesOf(fileOf("Daily call", `2027-03-${chosen}T09:00`, repeats));
+    assert(lines.includes(`DTSTART;TZID=America/New_York:202703${first}T090000`), `${chosen} ${repeats}`);
+  }
 });
