@@ -10,7 +10,7 @@ So 200 noisy rooms would take 17 Mbit/s of every downlink, a phone's too. [An ea
 | Gateways forward only the loudest | Each source still sends to every region, and each listener still renews 200 subscriptions: 600 kbit/s. |
 | Gateways mix | A mix bears no source's signature, and relays have no media keys. |
 | The level goes in the announcement, and in a guest's entry in the log | Each change would make every page fetch the list of people again, and fill the log. |
-| The node decodes Opus to measure the level | It would serve ffmpeg too, but puts a codec in the node. A client that gives no level counts as ordinary speech instead. |
+| The node decodes Opus to measure the level | It would serve ffmpeg too, but puts a codec in the node. |
 | **Sources flood their levels, and hold back while others are louder** | |
 
 **Two limits, not one.** Subscribing takes a flood and a round trip or two, and a frame that is late is never played. If only those who are heard were fetched, every turn in a conversation would lose its first word.
@@ -19,6 +19,9 @@ So 16 are fetched, and six send. The other ten places go to whoever last spoke o
 **A free place is seen by all who wait,** and 194 floods would follow. They draw exponential timers, as multicast receivers do to suppress feedback. One who has only just begun goes at once.
 
 **Held frames take no numbers,** or listeners and the recorder would report them as missed. A guest numbers and signs its own, so its host tells it to hold them.
+
+**A wrong guess.** A client that gave no level first counted as ordinary speech. But ffmpeg sends frames of silence too, so six silent feeds shut a quieter speaker out for good.
+Such voices now rank after all who state a level, by the size of their frames. ffmpeg's silence takes 35 bytes at a variable 32 kbit/s. At a constant rate it takes all 80, and is not padded with zeros as we had hoped.
 
 **Result.** Simulated, with 151 members and 120 guests, 2% loss, seed 1. With six microphones sending, the mean download was 796 kbit/s. With 200 sending all the time, half of them guests', it was 843, and six were heard.
 The lab's judge knows nothing of levels, and counts the frames that were held back as missed.

@@ -18,7 +18,8 @@ class OwnVoices {
 
   // It also shows that a voice which is held back still has something to say.
   void set_level(Instant now, RunTag speaker, AudioLevel level);
-  void note_frame(Instant now, RunTag speaker);
+  // A voice that has stated no level is ranked by the size of its frames, after all that have.
+  void note_frame(Instant now, RunTag speaker, ByteView frame);
   bool is_held(RunTag speaker) const;
   // Call every few tens of milliseconds.
   void handle_timeout(Instant now);
@@ -29,7 +30,8 @@ class OwnVoices {
   enum class State : uint8_t { quiet, held, sent };
   struct Voice {
     State state = State::quiet;
-    AudioLevel level = kUsualSpeechLevel;
+    bool states_level = false;
+    AudioLevel level = kSilentLevel;
     // The level that the meeting was last told, or while it is held, the one that was last too quiet.
     AudioLevel last_level = kSilentLevel;
     Instant active_at = kLongAgo;
@@ -37,6 +39,7 @@ class OwnVoices {
     Duration wait{};              // from then, for each voice that is louder
   };
 
+  void note_activity(Instant now, RunTag speaker, Voice& voice);
   void review(Instant now, RunTag speaker, Voice& voice);
   bool has_turn(Instant now, RunTag speaker, Voice& voice);
   void report(Instant now);

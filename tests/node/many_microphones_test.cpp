@@ -35,16 +35,18 @@ class ManyMicrophones : public Guests {
     return speaker < kMembers ? nodes[1 + speaker]->id() : guest_of(speaker).identity.id();
   }
 
-  // As a page does.
+  // As a page does, or a feed that gives no level.
   void speak(size_t speaker) {
+    const bool is_feed = feeds.contains(speaker);
+    const Bytes frame = is_feed ? feeds.at(speaker) : Bytes(80, 1);
     if (speaker < kMembers) {
-      nodes[1 + speaker]->set_speech_level(now, levels[speaker]);
-      std::ignore = nodes[1 + speaker]->publish(now, now, Track::speech, {.key = true}, Bytes(80, 1));
+      if (!is_feed) nodes[1 + speaker]->set_speech_level(now, levels[speaker]);
+      std::ignore = nodes[1 + speaker]->publish(now, now, Track::speech, {.key = true}, frame);
       return;
     }
     Guest& guest = guest_of(speaker);
-    guest.host->guests().set_speech_level(now, guest.id, levels[speaker]);
-    if (!guest.is_held) guest.send(now, guest.frame(now, Track::speech, guest.number++, Bytes(80, 1)));
+    if (!is_feed) guest.host->guests().set_speech_level(now, guest.id, levels[speaker]);
+    if (is_feed || !guest.is_held) guest.send(now, guest.frame(now, Track::speech, guest.number++, frame));
   }
 
   // Counts afresh what is heard and sent.
@@ -55,7 +57,7 @@ class ManyMicrophones : public Guests {
     sent_bytes = {};
     for (const Instant end = now + time; now < end; run_for(kFrameGap)) {
       for (size_t speaker = 0; speaker < levels.size(); ++speaker) {
-        if (levels[speaker] != kSilentLevel) speak(speaker);
+        if (levels[speaker] != kSilentLevel || feeds.contains(speaker)) speak(speaker);
       }
     }
   }
@@ -64,6 +66,7 @@ class ManyMicrophones : public Guests {
   size_t all_bytes() const { return std::accumulate(sent_bytes.begin(), sent_bytes.end(), size_t{0}); }
 
   std::vector<AudioLevel> levels;  // by speaker
+  std::map<size_t, Bytes> feeds;   // the frame that each keeps sending
 };
 
 TEST_F(ManyMicrophones, SixteenAreAllHeard) {
@@ -132,6 +135,27 @@ TEST_F(ManyMicrophones, SpeechThatWasHeldBackIsNotMissedAndGoesOnOnceThereIsRoom
   EXPECT_EQ(missed_speech, 0U);
   for (const size_t speaker : {0, 5})
     EXPECT_GE(heard_by_both(id_of(speaker)), 2 * kFramesInASecond) << speaker;
+}
+
+TEST_F(ManyMicrophones, FeedsThatGiveNoLevelShutOutNobodyWhoDoes) {
+  open(30);
+  for (size_t speaker = 10; speaker < 20; ++speaker) feeds[speaker] = Bytes(400, 1);
+  talk_for(2s);
+  levels[0] = levels[5] = kNoise + 20;
+  talk_for(400ms);
+  talk_for(2s);
+  for (const size_t speaker : {0, 5})
+    EXPECT_EQ(heard_by_both(id_of(speaker)), 2 * kFramesInASecond) << speaker;
+}
+
+TEST_F(ManyMicrophones, SilentFeedsShutOutNoFeedThatSpeaks) {
+  open(30);
+  for (size_t speaker = 10; speaker < 24; ++speaker) feeds[speaker] = Bytes(35, 1);  // as from ffmpeg
+  talk_for(2s);
+  feeds[0] = Bytes(70, 1);
+  talk_for(400ms);
+  talk_for(2s);
+  EXPECT_EQ(heard_by_both(id_of(0)), 2 * kFramesInASecond);
 }
 
 TEST_F(ManyMicrophones, NobodySpeaksForAnothersMicrophone) {
