@@ -73,7 +73,6 @@ function firstCall(start: Date, repeats: string): number {
 export function calendarFile({ id, title, description, link, start, minutes, repeats }: Appointment): string {
   const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
   const begins = firstCall(start, repeats);
-  const local = (time: number): string => `TZID=${zone}:${asTime(time, offsetAt(time))}`;
   const lines = [
     "BEGIN:VCALENDAR",
     "VERSION:2.0",
@@ -82,8 +81,8 @@ export function calendarFile({ id, title, description, link, start, minutes, rep
     "BEGIN:VEVENT",
     `UID:${id}`,
     `DTSTAMP:${asTime(Date.now(), 0)}Z`,
-    `DTSTART;${local(begins)}`,
-    `DTEND;${local(begins + minutes * MINUTE_MS)}`,
+    `DTSTART;TZID=${zone}:${asTime(begins, offsetAt(begins))}`,
+    `DURATION:PT${minutes}M`,
     ...(repeats ? [`RRULE:${repeats}`] : []),
     `SUMMARY:${asText(title)}`,
     `DESCRIPTION:${asText(description)}`,

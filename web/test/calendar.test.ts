@@ -23,7 +23,7 @@ void test("a daily call keeps its hour when the clocks change", () => {
   process.env.TZ = "America/New_York";
   const text = linesOf(fileOf("Daily call", "2027-01-11T09:00")).join(" ");
   for (const part of [
-    "DTSTART;TZID=America/New_York:20270111T090000 DTEND;TZID=America/New_York:20270111T094500",
+    "DTSTART;TZID=America/New_York:20270111T090000 DURATION:PT45M",
     "BEGIN:DAYLIGHT DTSTART:20270314T020000 TZOFFSETFROM:-0500 TZOFFSETTO:-0400",
     "BEGIN:STANDARD DTSTART:20271107T020000 TZOFFSETFROM:-0400 TZOFFSETTO:-0500",
   ])
@@ -43,4 +43,10 @@ void test("a call on weekdays that is set up for a weekend begins on the Monday"
     const lines = linesOf(fileOf("Daily call", `2027-03-${chosen}T09:00`, repeats));
     assert(lines.includes(`DTSTART;TZID=America/New_York:202703${first}T090000`), `${chosen} ${repeats}`);
   }
+});
+
+void test("a call keeps its length if the clocks change during it", () => {
+  process.env.TZ = "Europe/Zurich";
+  const ends = linesOf(fileOf("Night", "2027-10-31T02:30")).filter((line) => /^(DTEND|DURATION)/.test(line));
+  assert.deepEqual(ends, ["DURATION:PT45M"]);
 });
