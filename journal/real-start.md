@@ -134,3 +134,10 @@ All of these had `--share-memory`, so a node's datagrams did not cross its host'
 
 **The runs are now valid, and two of three served everybody and kept every promise.** But the old node no longer collapses either in this lighter lab, so much of the gain is the lab's.
 With kernel sockets the same hosts are still too slow. The two good runs wasted 5.6 and 6.1% of coded bytes, where the scenario allows 5.
+
+| `surge-2000` at afe1a689, on 90 hosts, with shared memory | pairs served | after the failure | on time | longest freeze | the lab's lag |
+| --- | --- | --- | --- | --- | --- |
+| seed 31 | 99.64% | every expectation met | 99.86% | 1.2 s | 5.9 ms, valid |
+| seed 52 | 97.39% | 95.7%, and `recovery_s` 15.8 | 99.76% | 0.9 s | 7.0 ms, valid |
+
+Seed 31 had been studied since its first run, and 52 was fresh. The code, the number of hosts and shared packets all changed since then, so their gains are not told apart.

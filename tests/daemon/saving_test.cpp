@@ -102,6 +102,8 @@ TEST(DamagedFiles, AreToldOfAndDoNotKeepAMemberOut) {
   const RunningNode host{kHost + kLocal, folder / "host"};
   RunningNode member{"tidemesh join " + host.invitation() + kLocal, folder / "member"};
   ASSERT_TRUE(has_met(member, 2));
+  ASSERT_TRUE(
+      eventually([&] { return run("test -s " + member.state() + "/store/*.history").exit_code == 0; }));
   stop(member, SIGINT);
   ASSERT_EQ(run("cd " + member.state() + "/store; truncate -s -1 *.history").exit_code, 0);
   EXPECT_THAT(tell(member, "chat --saved").err, HasSubstr("Some messages may be missing"));
