@@ -10,7 +10,6 @@ constexpr Duration kShortestPeriod = 100ms;
 constexpr Duration kLongestPeriod = 1s;
 constexpr Duration kQueueRemembered = 3s;
 constexpr Duration kIdleLinkAwaited = 2s;  // by when it has been timed, or is down
-constexpr Duration kFloorMetEvery = 900ms;
 constexpr int kSamplesPerPeriod = 4;
 constexpr Duration kFirstTimings = 50ms;  // that a new link takes to make a few
 constexpr Duration kMostNoise = 4ms;      // 5 ms of jitter looked like a queue of 2.1 to a new link
@@ -112,18 +111,6 @@ Duration LastMile::queues(Instant now, Instant link_opened) const {
   // Links that opened behind a queue see none, and a node that started behind one has no others.
   const Duration busy = busy_.length(now);
   return busy < kPassingBurst ? total : std::max(total, std::min(busy, kLongestQueue));
-}
-
-bool LastMile::is_clear(Instant now, DelaySample::Direction direction) const {
-  const Queue& queue = ways_[static_cast<size_t>(direction)];
-  return hidden_queue_.at_most(direction) + hidden_queue_.untested(direction) == Duration{} &&
-         now < queue.clear_until;
-}
-
-// A floor loosens, and so in time takes in any queue. It tells of none only while it has been met all along.
-void LastMile::on_floor_met(Instant now, DelaySample::Direction direction, bool holds_no_queue) {
-  Instant& until = ways_[static_cast<size_t>(direction)].clear_until;
-  if (holds_no_queue || now < until) until = now + kFloorMetEvery;
 }
 
 std::optional<DelaySample> LastMile::poll_delay_sample() {

@@ -39,9 +39,6 @@ class LastMile {
   // And while some whose floors have been `shown_idle` are heard, only from those: another's floor may hold
   // its peer's queue, and so hide one here when that drains.
   void add_queue(Instant now, Instant link_opened, bool shown_idle, const DelaySample& sample);
-  // By a link that was shown idle. Beside a queue the other way, it cannot tell which floor has taken that
-  // in.
-  void on_floor_met(Instant now, DelaySample::Direction direction, bool holds_no_queue);
   void await_idle_links(Instant now, DelaySample::Direction direction) {
     ways_[static_cast<size_t>(direction)].idle_link_heard_at = now;
   }
@@ -54,8 +51,6 @@ class LastMile {
   // What is waiting in the uplink and the downlink together: the least that any link has just seen each way.
   // Never zero until both have been seen empty since the link that asks was opened.
   Duration queues(Instant now, Instant link_opened) const;
-  // A probe that could tell has shown that direction idle, and links that watch it see no queue there now.
-  bool is_clear(Instant now, DelaySample::Direction direction) const;
   // What those links may have missed in their turn.
   HiddenQueue& hidden_queue() { return hidden_queue_; }
   const HiddenQueue& hidden_queue() const { return hidden_queue_; }
@@ -90,7 +85,6 @@ class LastMile {
     Instant idle_link_heard_at = kLongAgo;
     Instant empty_at = kLongAgo;     // links that were open by then have seen it empty
     Instant eldest_opened = kNever;  // of the others, while none of those is heard
-    Instant clear_until = kLongAgo;
     LossTally recent_losses;
   };
 

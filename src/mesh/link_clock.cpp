@@ -19,8 +19,6 @@ constexpr double kVagueMs = 1.6;
 constexpr Duration kVagueness = 2s;
 constexpr double kMiddleKeptMs = 300;       // past a burst, but no longer than HiddenQueue recalls a queue
 constexpr double kMostUnprovenMs = 10'000;  // a spell proves nothing until it has timed both ways
-// A range up to this wide costs no frame, and may be the proof that a short route takes.
-constexpr double kAffordableMs = 60;
 // Those further down a chain age a reading only as a crystal would, and have a new one this soon.
 constexpr double kPassedOnWithinMs = 1000;
 
@@ -69,11 +67,8 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
 void LinkClock::note_middle(const Spell::Sample& sample) {
   if (sample.way == Way::in) {
     latest_in_ = sample.apparent;
-    return;
-  }
-  const double middle = (latest_in_ - sample.apparent) / 2;
-  clear_way_.add_middle(sample.now, middle, way_in_is_clear_ && !sample.calm);
-  if (middle > highest_middle_ || sample.now > highest_middle_at_ + kMiddleKeptMs) {
+  } else if (const double middle = (latest_in_ - sample.apparent) / 2;
+             middle > highest_middle_ || sample.now > highest_middle_at_ + kMiddleKeptMs) {
     highest_middle_ = middle;
     highest_middle_at_ = sample.now;
   }
@@ -108,10 +103,7 @@ void LinkClock::reckon(double now) {
   const bool borne_out = other.width() == OffsetRange::kUnbounded ||
                          (other.low <= surer.middle() && surer.middle() <= other.high);
   range_ = borne_out ? surer : surer.joined(other);
-  if (ready()) {
-    const double sure = std::max(spell_.proven(now).low, clear_way_.low(now));
-    unproven_ = from_ms(std::clamp(range_.low - sure, 0.0, kMostUnprovenMs));
-  }
+  if (ready()) unproven_ = from_ms(std::clamp(range_.low - spell_.proven(now).low, 0.0, kMostUnprovenMs));
   // A round trip that has shortened on the way in alone may have had a queue in it, and so may what is
   // carried.
   const bool shortened = spell_.round_trip() < carried_round_trip_;
@@ -131,9 +123,6 @@ ClockOffset LinkClock::offset(Instant now) const {
   }
   OffsetRange range =
       range_.aged_to(to_ms(now - first_at_)).joined(range_.aged_to(to_ms(now + holds_for() - first_at_)));
-  if (range.width() > kAffordableMs)
-    range.low =
-        std::max(range.low, std::min(clear_way_.low(to_ms(now + holds_for() - first_at_)), range.high));
   // The way back may only seem to have a queue on it.
   if (bounds_.is_in_doubt()) {
     const Duration way_back =

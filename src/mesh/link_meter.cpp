@@ -15,7 +15,6 @@ constexpr Duration kMostJitter = 10ms;
 // A peer's own queue excuses its link for as long as it may be in that link's history.
 constexpr Duration kExcusingQueue = 3ms;
 constexpr Duration kExcuseLasts = FloorHistory::kPeriod * static_cast<int>(FloorHistory::kLeastLevelPeriods);
-constexpr Duration kVerdictIsFresh = 750ms;   // every link is timed in this time
 constexpr Duration kMeetsFloorEvery = 800ms;  // on an idle line; every link is timed in that time
 constexpr float kLossMemory = 1000;
 // A buffer that is always full has a level floor too, but loses this much more than the other way does.
@@ -78,8 +77,6 @@ bool LinkMeter::add(Instant now, Instant arrived, const Timing& timing, LastMile
   // In a link's first moments, a peer tells of a queue merely because it cannot yet rule one out.
   if (timing.queues > kExcusingQueue && now > opened_at_ + FloorHistory::kPeriod) peer_queued_at_ = now;
   view.tells_of_queue = is_excused(now);
-  uplink_is_clear_ = last_mile.is_clear(now, kOut);
-  clock_.set_way_in_clear(timing.uplink_is_clear && last_mile.is_clear(now, kIn));
 
   const DelaySample sample{.direction = kIn,
                            .peer = peer_,
@@ -206,12 +203,7 @@ void LinkMeter::add_one_way(Instant now, DelaySample sample, Duration apparent, 
   // An upload at each end looks like a longer path, and one of the two is on this last mile.
   const DelayFloors& floors = clock_.floors();
   if (floors.has_lengthened() && !(idle_rtt && floors.base_rtt() <= *idle_rtt + kLeastQueue)) return;
-  const bool met_floor = sample.queued <= std::clamp(history_.jitter(), kLeastQueue, kMostJitter);
   sample.queued = beyond_noise(sample.queued, idle_rtt);
-  if (idle_rtt && met_floor) {
-    const bool just_shown = now < verdict_at_[static_cast<size_t>(sample.direction)] + kVerdictIsFresh;
-    last_mile.on_floor_met(now, sample.direction, just_shown || sample.queued <= 0ms);
-  }
   last_mile.add_queue(now, opened_at_, idle_rtt.has_value(), sample);
   if (verdict_holds_[static_cast<size_t>(sample.direction)] && sample.queued <= 0ms)
     last_mile.hidden_queue().set_watched(sample.direction, true);
@@ -255,7 +247,7 @@ bool LinkMeter::read_clock(Instant now, LinkView& view) const {
 }
 
 Timing LinkMeter::report(Instant now) const {
-  Timing timing{.sent_at = now, .uplink_is_clear = uplink_is_clear_, .missing = missing_};
+  Timing timing{.sent_at = now, .missing = missing_};
   if (newest_arrived_ != kLongAgo) timing.echo = Timing::Echo{newest_sent_at_, now - newest_arrived_};
   return timing;
 }
