@@ -44,6 +44,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [left-between-locks](bug-left-between-locks.md): Somebody who had left came through a lock that followed a waiting room.
 - [upgrade-strands](bug-upgrade-strands.md): After an upgrade, a new link stranded those who had come while the chair was away.
 - [unknown-witness](bug-unknown-witness.md): A removal is lost at its chair's dismissal, if only members whom the organiser has never heard of hold it (open).
+- [restart-between-pages](bug-restart-between-pages.md): A witness that restarted between two pages of a dismissal forgot the removal that it had obeyed.
+- [former-chair-unmarked](bug-former-chair-unmarked.md): The attendance never marked a former chair as not admitted.
 - [lost-removal-unshown](bug-lost-removal-unshown.md): The chairs were not shown a lost removal of somebody who had once been admitted, or once the door was locked.
 - [relock-admits](bug-relock-admits.md): Closing the door a second time let in somebody whom the first order had shut out.
 - [left-but-on-roll](bug-left-but-on-roll.md): Somebody who had left passed a lock, if their node had crashed earlier that day.

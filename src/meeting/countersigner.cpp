@@ -1,10 +1,32 @@
 #include "meeting/countersigner.h"
 
+#include "meeting/saved.h"
+
 namespace tidemesh::meeting {
 
 // They hear of a dismissal as this node does, and their signatures then have to come back, perhaps by a
 // retry.
 constexpr Duration kWitnessesSignWithin = 2s;
+
+void Countersigner::load(ByteView saved) {
+  bool any_is_void = false;
+  for (const auto& [id, order] : log_.by_id(Section::orders)) {
+    if (!order->as<Removal>()) continue;
+    const bool counts = log_.orders().counts(*order);
+    if (counts) obeyed_.insert(order->name());
+    any_is_void |= !counts;
+  }
+  if (!any_is_void) return;
+  for_each_record(saved, log_.key(), [&](const Record& record, size_t, size_t) {
+    const Entry* entry = std::get_if<Entry>(&record);
+    if (entry && entry->witness && entry->witness->by == mesh_.self().id) obeyed_.insert(entry->name());
+  });
+}
+
+std::span<const Entry> Countersigner::take_unsaved(bool everything) {
+  const size_t taken = std::exchange(taken_, held_back_.size());
+  return std::span{held_back_}.subspan(everything ? 0 : taken);
+}
 
 bool Countersigner::review(Instant now, Date today, bool can_witness) {
   const Ledger& orders = log_.orders();
@@ -36,7 +58,10 @@ void Countersigner::keep(Instant now, Date today, Entry removal) {
     return publish_(now, std::move(removal));
   }
   // The page that names this node may be on its way.
-  if (!chairs.is_half_dismissed(removal.author) && removal.author != self && !log_.is_removed(who)) {
+  if (chairs.is_half_dismissed(removal.author)) {
+    if (std::ranges::find(held_back_, removal.name(), &Entry::name) == held_back_.end())
+      held_back_.emplace_back(removal).countersign(mesh_.identity(), log_.key());
+  } else if (removal.author != self && !log_.is_removed(who)) {
     Draft own{removal.body, removal.basis.value_or(Basis{.after_old = removal.stamp + 1})};
     if (chair_.give(now, today, std::move(own))) obeyed_.erase(removal.name());
   }

@@ -11,14 +11,21 @@ class Countersigner {
   Countersigner(const Log& log, const Mesh& mesh, Chair& chair, Chair::Publish publish)
       : log_(log), mesh_(mesh), chair_(chair), publish_(std::move(publish)) {}
 
-  // For each removal that comes, and with `obeyed` for each from this node's own disk.
-  void note(EntryId removal, bool obeyed = false) { (obeyed ? obeyed_ : new_).insert(removal); }
+  // Call once the log has been loaded from that file.
+  void load(ByteView saved);
+  // For each removal that comes.
+  void note(EntryId removal) { new_.insert(removal); }
   // Call whenever the orders have changed, and often. A node that has only just come, or woken, may have been
   // handed a removal by a chair who was dismissed long ago, and so cannot witness. Returns whether
   // awaits_witness() may have changed.
   bool review(Instant now, Date today, bool can_witness);
   // Its removal has just become void, and some other member may yet keep it.
   bool awaits_witness(const PeerId& id) const;
+
+  // Its countersignatures that wait for the page which names this node. They go to the disk ahead of the
+  // other pages, after which nothing else there would show that it had obeyed.
+  const std::vector<Entry>& held_back() const { return held_back_; }
+  std::span<const Entry> take_unsaved(bool everything);
 
  private:
   struct Awaited {
@@ -35,6 +42,8 @@ class Countersigner {
   std::set<EntryId> new_;
   std::set<EntryId> obeyed_;
   std::set<EntryId> lapsed_;
+  std::vector<Entry> held_back_;
+  size_t taken_ = 0;  // of those
   std::map<PeerId, Awaited> awaited_;
   uint64_t orders_seen_ = 0;
 };

@@ -71,8 +71,8 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
   taken_at_ = log_.version();
   for (const Entry* order : log_.by_id(Section::orders) | std::views::values) {
     if (order->as<Closing>()) outbox_.ages().note(now, order->id, {});
-    if (order->as<Removal>() && log_.orders().counts(*order)) countersigner_.note(order->name(), true);
   }
+  countersigner_.load(config.saved);
   if (config.organiser_key && is_behind(secret_, *config.organiser_key))
     chair_.take_organiser_key(now, today_, *config.organiser_key, false);
   doorkeeper_.note_old_visitors(now, older_visitors(config.saved, log_.key()));
@@ -401,6 +401,7 @@ const std::string* Meeting::vouched_name(const PeerId& id) const {
 
 Meeting::Unsaved Meeting::unsaved_orders() const {
   Unsaved unsaved{.version = log_.version()};
+  for (const Entry& removal : countersigner_.held_back()) append_record(unsaved.records, log_.key(), removal);
   for (const Entry* order : log_.unsaved_orders()) append_record(unsaved.records, log_.key(), *order);
   return unsaved;
 }
@@ -408,6 +409,8 @@ Meeting::Unsaved Meeting::unsaved_orders() const {
 Meeting::Unsaved Meeting::take_unsaved(bool everything) {
   Unsaved unsaved{.version = log_.version()};
   taken_at_ = log_.version();
+  for (const Entry& removal : countersigner_.take_unsaved(everything))
+    append_record(unsaved.records, log_.key(), removal);
   for (const Entry* entry : take_entries_to_save(log_, everything))
     append_record(unsaved.records, log_.key(), *entry);
   if (!std::exchange(has_marked_log_, true) || everything)

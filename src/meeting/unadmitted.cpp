@@ -21,12 +21,30 @@ Date replaced_at(const Ledger& orders, const Entry& order) {
   return first;
 }
 
+bool appoints(const Entry& word) {
+  return word.as<Reappointment>() || (word.as<Appointment>() && word.as<Appointment>()->chair);
+}
+
+// The first date, from that one on, at which that member did not chair. A first appointment bears no date,
+// and so counts from the beginning.
+Date out_of_chair_from(const Chairs& chairs, const PeerId& id, Date date) {
+  std::vector<const Entry*> words = chairs.entries_about(id);
+  std::ranges::sort(words, {}, &Entry::stamp);
+  for (auto word = words.begin(); word != words.end() && (*word)->stamp <= date + kDatesDifferBy; ++word) {
+    if (!appoints(**word)) continue;
+    const auto end = std::find_if(word, words.end(), [](const Entry* each) { return !appoints(*each); });
+    if (end == words.end() || *word == chairs.term_of(id)) return kLatestDate;
+    date = std::max(date, std::min<Date>((*end)->stamp, kLatestDate) + kRemovalTakes);
+  }
+  return date;
+}
+
 bool was_exempt(const Ledger& orders, const PeerId& id, Date date) {
   const auto covers = [&](const Entry* order) {
     const auto* certificate = order->as<Certificate>();
     return certificate && orders.date_of(*order) <= date + kDatesDifferBy && date < certificate->until;
   };
-  return orders.chairs().has_chaired(id) ||
+  return out_of_chair_from(orders.chairs(), id, date) > date ||
          std::ranges::any_of(orders.counting({kTopic<Certificate>, id}), covers);
 }
 
@@ -85,9 +103,10 @@ std::vector<Unadmitted> find_unadmitted(const Log& log, const Attendance& attend
 
 bool outlasts_removal(const Ledger& orders, const Attendee& visit) {
   return std::ranges::any_of(orders.counting({kTopic<Certificate>, visit.id}), [&](const Entry* order) {
-    const Date from = std::max(visit.arrived, orders.date_of(*order) + kRemovalTakes);
+    const Date from = out_of_chair_from(orders.chairs(), visit.id,
+                                        std::max(visit.arrived, orders.date_of(*order) + kRemovalTakes));
     return order->as<Removal>() && from <= std::max(visit.arrived, visit.left) &&
-           from + kDatesDifferBy < replaced_at(orders, *order) && !orders.chairs().has_chaired(visit.id);
+           from + kDatesDifferBy < replaced_at(orders, *order);
   });
 }
 

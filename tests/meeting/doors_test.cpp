@@ -336,6 +336,60 @@ TEST_F(Doors, NorBecauseSomebodyElseInThatLogCameToday) {
   expect_everywhere(mal, Standing::locked_out);
 }
 
+// One page of Bo's dismissal makes his removal of Mal void. Another names Cy as a witness.
+class PagesApart : public Doors {
+ protected:
+  PagesApart() {
+    order(ada, Verb::appoint, bo);
+    removal = ordered_by(bo, Removal{mal.id, "Mallory"});
+    while (page_of(removal_name()) == page_of(witness_)) pages_ *= 2;
+  }
+  void send_page_that_voids() { send({pages_, page_of(removal_name()), {}, true}); }
+  void restart_cy_and_name_her() {
+    stop(cy);
+    gather(cy);
+    cy.disk = cy.run->meeting.take_unsaved(true).records;
+    stop(cy);
+    gather(cy);
+    send({pages_, page_of(witness_), {witness_}, true});
+  }
+
+  Entry removal;
+
+ private:
+  Fingerprint removal_name() const { return veil_of(key, removal.fingerprint()); }
+  uint64_t page_of(const Fingerprint& name) const { return RollPage::page_of(name, pages_); }
+  void send(RollPage page) {
+    Dismissal dismissal;
+    dismissal.who = bo.id;
+    dismissal.number = 1;
+    dismissal.roll = std::move(page);
+    push(ada, Entry::sign(kOrganiser, key, removal.stamp, dismissal));
+    pass(4s);
+  }
+
+  Fingerprint witness_ = veil_of(key, cy.id);
+  uint64_t pages_ = 2;
+};
+
+TEST_F(PagesApart, AWitnessThatRestartsBetweenThemStillKeepsTheRemoval) {
+  push(bo, removal);
+  pass(3s);
+  send_page_that_voids();
+  ASSERT_FALSE(cy.log().is_removed(mal.id));
+  restart_cy_and_name_her();
+  expect_everywhere(mal, Standing::removed);
+}
+
+TEST_F(PagesApart, ButNotOneThatWasVoidWhenItCame) {
+  send_page_that_voids();
+  push(bo, removal);
+  pass(3s);
+  ASSERT_TRUE(cy.log().orders().find(removal.name()));
+  restart_cy_and_name_her();
+  expect_everywhere(mal, Standing::admitted);
+}
+
 // Di might be a key of Bo's own: see journal/bug-unknown-witness.md.
 TEST_F(Doors, DISABLED_ARemovalOutlastsItsChairThoughOnlyNewcomersHoldIt) {
   order(ada, Verb::appoint, bo);
@@ -1632,6 +1686,53 @@ TEST_F(Doors, TheAttendanceMarksWhoeverSlippedPastALockAndStillDoesOnceItIsOpen)
     if (!row.admitted) unadmitted.push_back(row.name);
   }
   EXPECT_THAT(unadmitted, testing::ElementsAre("Mal"));
+}
+
+class FormerChair : public Doors {
+ protected:
+  FormerChair() {
+    gather(mal);
+    order(ada, Verb::appoint, mal);
+  }
+  std::vector<bool> admitted_in_each_visit() const {
+    std::vector<bool> marks;
+    for (const Attendee& row : ada.run->meeting.attendance()) {
+      if (row.id == mal.id) marks.push_back(row.admitted);
+    }
+    return marks;
+  }
+};
+
+TEST_F(FormerChair, IsMarkedInTheAttendanceIfServedAfterItsRemoval) {
+  order(ada, Verb::dismiss, mal);
+  cy.side = mal.side = 1;
+  order(ada, Verb::remove, mal);
+  pass(20s);
+  ASSERT_EQ(standing(mal, cy), Standing::admitted);
+  heal();
+  EXPECT_THAT(admitted_in_each_visit(), testing::ElementsAre(false));
+}
+
+TEST_F(FormerChair, OrIfItSlipsPastALock) {
+  order(ada, Verb::dismiss, mal);
+  leave(mal);
+  pass(6min);
+  let_mal_slip_past(kLock);
+  EXPECT_THAT(admitted_in_each_visit(), testing::ElementsAre(true, false));
+}
+
+TEST_F(Doors, ARemovalThatCrossedAnAppointmentMarksNoVisitOfThatTerm) {
+  gather(mal);
+  order(ada, Verb::appoint, bo);
+  bo.side = 1;
+  order(bo, Verb::remove, mal);
+  order(ada, Verb::appoint, mal);
+  heal();
+  expect_everywhere(mal, Standing::admitted);
+  order(ada, Verb::dismiss, mal);
+  pass(30s);
+  expect_everywhere(mal, Standing::removed);
+  EXPECT_THAT(ada.run->meeting.attendance(), testing::Each(testing::Field(&Attendee::admitted, true)));
 }
 
 TEST_F(UnseenMembers, AreShownToTheChairsWithWhoLetThemInAndGoWithThatMember) {
