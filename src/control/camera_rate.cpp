@@ -20,6 +20,8 @@ constexpr Duration kRoomProvedAfter = 5s;  // of sending, by when the viewers ar
 // encoder that budgets for half of the frame rate that it gets.
 constexpr double kLeniencyAtCeiling = 1.6;
 constexpr Duration kLeniencyReturnsAfter = 5s;  // one that overruns even that forfeits it
+// In a shortage it also forfeits half of the policer's tolerance.
+constexpr double kStrictness = 0.85;
 
 }  // namespace
 
@@ -36,9 +38,11 @@ void CameraRate::set_range(RateRange range, Instant now) {
 }
 
 bool CameraRate::admit(Instant now, size_t bytes) {
-  const Rate target = std::max(meter_.highest_recent_target(), wanted());
-  const bool lenient = target == range_.max && now - refused_at_ > kLeniencyReturnsAfter;
-  if (!policer_.admit(now, bytes, target * (lenient ? kLeniencyAtCeiling : 1))) {
+  // One that has just overrun its target is given no time to follow a cut: the others would be cut for it.
+  const bool is_trusted = now - refused_at_ > kLeniencyReturnsAfter;
+  const Rate target = is_trusted ? std::max(meter_.highest_recent_target(), wanted()) : wanted();
+  const double at_ceiling = is_trusted ? kLeniencyAtCeiling : 1, in_shortage = is_trusted ? 1 : kStrictness;
+  if (!policer_.admit(now, bytes, target * (target == range_.max ? at_ceiling : in_shortage))) {
     refused_at_ = now;
     return false;
   }
