@@ -121,6 +121,7 @@ Result<> MeetingKeeper::finish(Instant now, const std::function<void()>& wait) {
     cramped_ = false;  // nor any message, as there will be no more
     start_writing(now);
   } while (!await_write());
+  folder_.close_history(stored_);
   return outcome_ ? history_outcome_ : outcome_;
 }
 

@@ -438,6 +438,13 @@ Result<size_t> StateFolder::save_history(const Invitation& meeting, ByteView rec
   return *size;
 }
 
+void StateFolder::close_history(const Invitation& meeting) {
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(history_path(top_path_, meeting), error);
+  if (!error && size > due_bytes(meeting, kHistorySuffix))
+    write(stem_of(meeting) + ".history-length", std::to_string(size), Need::handy);
+}
+
 uintmax_t StateFolder::due_bytes(const Invitation& meeting, std::string_view suffix) const {
   if (suffix == ".log") return 0;
   const char* note = suffix == kHistorySuffix ? ".history-length"

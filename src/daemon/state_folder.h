@@ -105,6 +105,8 @@ class StateFolder {
   ReadPart open_history(const Invitation& meeting);
   // Appends, and waits for the disk. Returns the file's size.
   Result<size_t> save_history(const Invitation& meeting, ByteView records);
+  // Notes its whole length, so that an end that goes missing is not taken for a torn write.
+  void close_history(const Invitation& meeting);
   // The next save leaves a gap, for check_history() to find.
   void note_lost_history() { has_lost_history_ = true; }
   // A flood has brought the disk so near to full that the rest is for orders.
