@@ -61,6 +61,6 @@ def plain() -> dict[str, Any]:
 def chaired() -> dict[str, Any]:
     """Every camera has a thumbnail, half of the viewers change sizes, and orders get less time than elsewhere."""
     modes = ["switch" if node % 2 else "small" for node in NODES]
-    modes[SWITCHER] = "three"
+    modes[SWITCHER], modes[CROWDED] = "three", "full"  # a node takes one size, and its stalled client wants the full
     bounds = dict(order_arrives=2 * S, rests=False, must_show=f"{BOTH_SHOW} {SECOND_SHOWS}".split())
     return plain() | bounds | dict(seed="chaired", thumbnail=60, modes=modes, chats_within_s=4)

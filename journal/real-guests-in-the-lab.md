@@ -65,3 +65,7 @@ The second row's are not traced: 9041, 9048, 9062, 9083, 9143, 9145, 9147, 9178 
 **Hosts of guests on TCP break their caps,** in nine of the second row's seeds, by up to 19% when they first do. A node counts what it hands to the system, and not the system's acknowledgements and resends.
 Charging an acknowledgement for each segment received took three seeds from 12, 9 and 10 breaches to 2, 3 and 3, and gave a fourth a new one, so it was not kept. The node would have to ask the system what it has sent.
 In the other seven, a guest offers more than its own thin uplink carries.
+
+## `browser-small` on real processes at 7d4a200d
+
+On 12 cores, seeds 51 and 53 kept every promise and met every expectation, with 100 and 99.9% of pairs served. Seed 52 served 99.7%, left one cellular pair at 94.6%, and was not valid: the lab lagged 12 ms.
