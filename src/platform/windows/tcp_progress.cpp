@@ -1,3 +1,8 @@
+// TCP_INFO came with Windows 10, version 1703.
+#undef _WIN32_WINNT
+#define _WIN32_WINNT 0x0A00
+#define NTDDI_VERSION 0x0A000003
+
 #include "platform/tcp_progress.h"
 
 #include <ws2tcpip.h>
