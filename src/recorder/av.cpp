@@ -40,10 +40,6 @@ Decoder::Decoder(AVCodecID codec, int64_t max_pixels)
     context_->opaque = memory_.get();
     context_->get_buffer2 = get_claimed_buffer;
   }
-  if (codec == AV_CODEC_ID_OPUS) {
-    context_->sample_rate = kSampleRate;
-    av_channel_layout_default(&context_->ch_layout, 1);
-  }
   avcodec_open2(context_.get(), nullptr, nullptr);  // one that is not open refuses every packet
 }
 

@@ -31,7 +31,7 @@ struct AvFree {
 template <typename T>
 using Av = std::unique_ptr<T, AvFree>;
 
-// For codecs that give one picture or one run of sound for each packet. What it is fed may be hostile.
+// For codecs that give one picture for each packet. What it is fed may be hostile.
 class Decoder {
  public:
   static constexpr int64_t kMaxPixels = 4096 * 2304;

@@ -20,8 +20,6 @@ constexpr Duration kLongestGap = 1min;
 constexpr Duration kCutGap = 2s;
 constexpr Duration kGapWorthTelling = kCutGap + Recording::kLag;
 
-int64_t samples_in(Duration time) { return time.count() * kSampleRate / 1'000'000; }
-
 const char* words_for(Loss loss) {
   if (loss == Loss::too_slow) return "this machine cannot decode their video in time";
   if (loss == Loss::undecodable) return "their camera's pictures are damaged, or need too much memory";
@@ -79,7 +77,7 @@ void Recording::add(PlayFrame frame) {
     if (const auto feed = feeds_.find(frame.source); feed != feeds_.end()) feed->second.add(std::move(frame));
   } else if (frame.info.codec == Codec::opus) {
     cut_gap_before(captured_at(frame));
-    if (!sound_.add(frame.source, samples_in(captured_at(frame) - start_), frame.data,
+    if (!sound_.add(frame.source, sound_.samples_in(captured_at(frame) - start_), frame.data,
                     frame.sent_at - start_))
       note_loss(frame.source, Loss::burst);
   }
@@ -88,7 +86,7 @@ void Recording::add(PlayFrame frame) {
 // The machine has slept, or this program was stopped. Hours of silence would take gigabytes to mix and
 // minutes to encode, and nothing would be saved or shown meanwhile.
 void Recording::cut_gap_before(Instant next) {
-  const Duration gap = next - start_ - Duration{sound_.end() * 1'000'000 / kSampleRate};
+  const Duration gap = next - start_ - sound_.time_of(sound_.end());
   if (gap <= kLongestGap) return;
   start_ += gap - kCutGap;
   warnings_.push_back(
@@ -108,9 +106,9 @@ Result<> Recording::advance(Instant now) {
   // Some players want the first picture at the very beginning.
   Result<> done = file_.add_picture(draw(), next_picture_ == 0s ? 0s : time);
   next_picture_ = (time / MovieFile::kPictureInterval + 1) * MovieFile::kPictureInterval;
-  for (std::array<float, MovieFile::kSamplesPerRun> run; done && sound_.taken() < samples_in(time);) {
-    sound_.take(run);
-    done = file_.add_sound(run);
+  while (done && sound_.taken() < sound_.samples_in(time)) {
+    const std::vector<float> run = limiter_.limit(sound_.take(MovieFile::kSamplesPerRun).all);
+    done = file_.add_sound(std::span{run}.first<MovieFile::kSamplesPerRun>());
   }
   if (!done || time - saved_ < kSaveInterval) return done;
   saved_ = time;

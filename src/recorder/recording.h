@@ -5,7 +5,8 @@
 #include "recorder/feed.h"
 #include "recorder/movie_file.h"
 #include "recorder/scene.h"
-#include "recorder/sound_mix.h"
+#include "sound/limiter.h"
+#include "sound/mixer.h"
 
 namespace tidemesh::recorder {
 
@@ -49,7 +50,8 @@ class Recording {
   Scene scene_;
   std::deque<std::pair<Instant, Scene>> coming_;  // those of the last kLag
   std::vector<Box> tiles_;                        // of its subjects
-  SoundMix sound_;
+  sound::Mixer sound_{kSampleRate, media::SpeechLag::Burst::batch};
+  sound::Limiter limiter_{kSampleRate};
   std::map<PeerId, Feed> feeds_;
   std::map<std::pair<std::string, int>, Picture> labels_;  // by their text and their tile's width
   Losses losses_;

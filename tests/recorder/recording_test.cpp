@@ -559,8 +559,8 @@ TEST(SoundMix, DoesNotDecodeMoreOfAVoiceThanThereIsTimeFor) {
     for (int copy = 0; copy < 10'000; ++copy) work();
     return std::clock() - began;
   };
-  Decoder decoder{AV_CODEC_ID_OPUS};
-  SoundMix mix;
+  sound::Decoder decoder;
+  sound::Mixer mix{kSampleRate, media::SpeechLag::Burst::batch};
   EXPECT_LT(time_for([&] { mix.add(kAda, 0, packet, {}); }), time_for([&] { decoder.decode(packet); }) / 3);
 }
 
