@@ -4,6 +4,7 @@ find_package(fmt REQUIRED)
 find_package(OpenSSL REQUIRED COMPONENTS Crypto SSL)
 find_library(IPSEC_MB IPSec_MB)  # optional: see wire/gcm.h
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+pkg_check_modules(opus REQUIRED IMPORTED_TARGET opus)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 
 if(TIDEMESH_TESTS)

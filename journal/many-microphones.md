@@ -21,7 +21,10 @@ So 16 are fetched, and six send. The other ten places go to whoever last spoke o
 **Held frames take no numbers,** or listeners and the recorder would report them as missed. A guest numbers and signs its own, so its host tells it to hold them.
 
 **A wrong guess.** A client that gave no level first counted as ordinary speech. But ffmpeg sends frames of silence too, so six silent feeds shut a quieter speaker out for good.
-Such voices now rank after all who state a level, by the size of their frames. ffmpeg's silence takes 35 bytes at a variable 32 kbit/s. At a constant rate it takes all 80, and is not padded with zeros as we had hoped.
+Such voices then ranked after all who state a level, by the size of their frames. ffmpeg's silence takes 35 bytes at a variable 32 kbit/s. At a constant rate it takes all 80, and is not padded with zeros as we had hoped.
+
+**So the node decodes after all.** Under that rule (last in e37e0025) a feed that spoke was unheard while six pages sent, or six silent feeds at a constant rate, and no listener was told.
+The daemon now measures the level of each client that gives none, with libopus at 16 kHz, and the guess by size is gone. The protocol itself still has no codec.
 
 **Result.** Simulated, with 151 members and 120 guests, 2% loss, seed 1. With six microphones sending, the mean download was 796 kbit/s. With 200 sending all the time, half of them guests', it was 843, and six were heard.
 The lab's judge knows nothing of levels, and counts the frames that were held back as missed.
@@ -29,4 +32,4 @@ The lab's judge knows nothing of levels, and counts the frames that were held ba
 **Costs.** Somebody whose microphone has long been open and unused, among over 16, loses the first moments: that is reported as missed. A member can claim to be loud.
 We thought of believing only those whose frames arrive, but silent frames would defeat that.
 
-**Tests.** `ManyMicrophones.*`, and `page.many_microphones` with real pages and 19 real nodes.
+**Tests.** `ManyMicrophones.*`, `SpeechMeterOnAFeed.*`, and `page.many_microphones` with real pages, ffmpeg and 20 real nodes.

@@ -11,18 +11,9 @@ constexpr int kMargin = 3;
 // For each voice that is louder.
 constexpr Duration kLongestWait = 600ms;
 
-// A stated level below this is silence. Guessed ones lie between it and kQuietest.
+// A stated level below this is silence.
 constexpr AudioLevel kLeastAudible = 90;
 constexpr AudioLevel kQuietest = kSilentLevel - kMargin;
-
-// At a variable 32 kbit/s, Opus codes silence in 35 bytes or fewer, and speech in about 80.
-AudioLevel guess_level(ByteView frame) {
-  constexpr double kFewestBytes = 8;
-  constexpr double kStepsPerDoubling = 6;
-  const auto bytes = static_cast<double>(frame.size());
-  const double steps = kStepsPerDoubling * std::log2(std::max(bytes / kFewestBytes, 1.0));
-  return static_cast<AudioLevel>(std::max<double>(kQuietest - steps, kLeastAudible + kMargin + 1));
-}
 
 bool has_risen(AudioLevel level, AudioLevel from) { return level + kMargin <= from; }
 
@@ -30,16 +21,13 @@ bool has_risen(AudioLevel level, AudioLevel from) { return level + kMargin <= fr
 
 void OwnVoices::set_level(Instant now, RunTag speaker, AudioLevel level) {
   Voice& voice = voices_[speaker];
-  voice.states_level = true;
   voice.level = level > kLeastAudible ? kQuietest : level;
   note_activity(now, speaker, voice);
 }
 
-void OwnVoices::note_frame(Instant now, RunTag speaker, ByteView frame) {
+void OwnVoices::note_frame(Instant now, RunTag speaker) {
   Voice& voice = voices_[speaker];
-  // It fades by a step a frame, and so outlasts the gaps between words.
-  if (!voice.states_level)
-    voice.level = std::min(guess_level(frame), static_cast<AudioLevel>(voice.level + 1));
+  voice.level = std::min(voice.level, kQuietest);
   note_activity(now, speaker, voice);
 }
 
@@ -63,7 +51,7 @@ void OwnVoices::review(Instant now, RunTag speaker, Voice& voice) {
     if (voice.state == State::sent) voice.last_level = kSilentLevel;
   } else if (!is_free && voice.last_level != kSilentLevel &&
              speakers_.count_louder({speaker, std::min(voice.level, voice.last_level)}) >= kMostHeard) {
-    voice = {State::held, voice.states_level, voice.level, voice.level, now};
+    voice = {State::held, voice.level, voice.level, now};
   }
 }
 
@@ -89,8 +77,7 @@ void OwnVoices::handle_timeout(Instant now) {
   constexpr Duration kQuietAfter = 600ms;  // three of a page's levels
   for (auto each = voices_.begin(); each != voices_.end();) {
     Voice& voice = each->second;
-    if (now > voice.active_at + kQuietAfter)
-      voice = {.states_level = voice.states_level, .level = voice.level};
+    if (now > voice.active_at + kQuietAfter) voice = {.level = voice.level};
     const bool is_gone = voice.state == State::quiet && !speakers_.is_open(each->first);
     each = is_gone ? voices_.erase(each) : std::next(each);
   }

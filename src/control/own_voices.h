@@ -18,8 +18,8 @@ class OwnVoices {
 
   // It also shows that a voice which is held back still has something to say.
   void set_level(Instant now, RunTag speaker, AudioLevel level);
-  // A voice that has stated no level is ranked by the size of its frames, after all that have.
-  void note_frame(Instant now, RunTag speaker, ByteView frame);
+  // A voice that has stated no level ranks last.
+  void note_frame(Instant now, RunTag speaker);
   bool is_held(RunTag speaker) const;
   // Call every few tens of milliseconds.
   void handle_timeout(Instant now);
@@ -30,7 +30,6 @@ class OwnVoices {
   enum class State : uint8_t { quiet, held, sent };
   struct Voice {
     State state = State::quiet;
-    bool states_level = false;
     AudioLevel level = kSilentLevel;
     // The level that the meeting was last told, or while it is held, the one that was last too quiet.
     AudioLevel last_level = kSilentLevel;

@@ -136,6 +136,8 @@ Result<> ApiSession::publish(const api::Publish& request, Instant arrived) {
   if (claimed > arrived + kMaxClockLead) return fail("handed_at is in the future; use the node's clock");
   // A browser only estimates this clock. A frame from the future would be given more than its deadline.
   const Instant handed_at = std::clamp(claimed, arrived - 1h, arrived);
+  if (request.track == Track::speech && meter_)
+    hub_.node().set_speech_level(now, meter_->measure(request.data));
   return hub_.node()
       .publish(now, handed_at, request.track, request.info, request.data)
       .and_then([&](FrameNumber number) {
@@ -162,6 +164,7 @@ Result<> ApiSession::handle(const api::SetThumbnail& request) {
 
 Result<> ApiSession::handle(const api::SetSpeechLevel& request) {
   if (!hub_.publishes(*this, Track::speech)) return fail("turn the microphone on before giving its level");
+  meter_.reset();
   hub_.node().set_speech_level(hub_.host().now(), request.level);
   return {};
 }

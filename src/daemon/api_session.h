@@ -8,6 +8,7 @@
 #include "daemon/answer.h"
 #include "daemon/held_frames.h"
 #include "session/meeting_follower.h"
+#include "sound/speech_meter.h"
 
 namespace tidemesh {
 
@@ -96,6 +97,7 @@ class ApiSession {
   bool ended_ = false;
   std::optional<Watch> watch_;  // a client that has sent none is sent no frames, not even speech
   Rate thumbnail_;
+  std::optional<sound::SpeechMeter> meter_{std::in_place};  // until the client gives a level itself
   std::optional<Browsing> browsing_;
   Outline outline_;
   std::optional<MeetingFollower> follower_;

@@ -148,16 +148,6 @@ TEST_F(ManyMicrophones, FeedsThatGiveNoLevelShutOutNobodyWhoDoes) {
     EXPECT_EQ(heard_by_both(id_of(speaker)), 2 * kFramesInASecond) << speaker;
 }
 
-TEST_F(ManyMicrophones, SilentFeedsShutOutNoFeedThatSpeaks) {
-  open(30);
-  for (size_t speaker = 10; speaker < 24; ++speaker) feeds[speaker] = Bytes(35, 1);  // as from ffmpeg
-  talk_for(2s);
-  feeds[0] = Bytes(70, 1);
-  talk_for(400ms);
-  talk_for(2s);
-  EXPECT_EQ(heard_by_both(id_of(0)), 2 * kFramesInASecond);
-}
-
 TEST_F(ManyMicrophones, NobodySpeaksForAnothersMicrophone) {
   open(30);
   std::vector<SpeechLevel> claimed;

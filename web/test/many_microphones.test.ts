@@ -1,11 +1,12 @@
 // Among many open microphones, real pages are heard if they are louder. Run it with ./isolated.
 
+import { spawn } from "node:child_process";
 import { connect, type Socket } from "node:net";
 import { test } from "node:test";
 import { request } from "../src/node/messages";
-import { ADA, BEN, browserOf, button, enter } from "./harness/browser";
+import { ADA, BEN, browserOf, button, CY, enter } from "./harness/browser";
 import { guestLink, invitationOf, type MemberNode, startMember } from "./harness/guests";
-import { statusOf } from "./harness/nodes";
+import { freePort, program, statusOf, stop } from "./harness/nodes";
 import { eventually, type Owner } from "./harness/patience";
 import { hears, hearsNobody } from "./harness/senses";
 
@@ -25,7 +26,18 @@ function openMicrophone(owner: Owner, node: MemberNode, level: () => number): vo
   });
 }
 
-await test("a member and a guest are heard among many microphones while they are louder", async (t) => {
+/** It sends a tone at a constant rate, and no levels. */
+async function startFeed(owner: Owner, node: MemberNode): Promise<void> {
+  const port = await freePort();
+  const tone = `-v error -re -f lavfi -i sine=${CY.hertz} -c:a libopus -b:a 32k -vbr off -f rtp rtp://127.0.0.1:${port}`;
+  const feed = [
+    spawn(program("tidemesh"), ["publish", "--state", node.state, "--opus", String(port)], { stdio: "ignore" }),
+    spawn("ffmpeg", tone.split(" "), { stdio: "ignore" }),
+  ];
+  owner.after(() => Promise.all(feed.map((child) => stop(child, "SIGKILL"))));
+}
+
+await test("a member, a guest and a feed are heard among many microphones while they are louder", async (t) => {
   const invitation = await invitationOf(await startMember(t, "Chair", "host", "--deadline-ms", "1000"));
   const home = await startMember(t, "Ada", "join", invitation);
   let crowdDb = -70;
@@ -43,4 +55,8 @@ await test("a member and a guest are heard among many microphones while they are
 
   crowdDb = -70;
   await Promise.all([hears(ada, BEN), hears(ben, ADA)]);
+
+  for (const page of [ada, ben]) await button(page, "Mute").click();
+  await startFeed(t, await startMember(t, CY.name, "join", invitation));
+  await Promise.all([hears(ada, CY), hears(ben, CY)]);
 });
