@@ -47,3 +47,8 @@ A relay with a cap of 250 Mbit/s and an RSA key served 450 pages to `curl`, 300 
 ## Who may serve the page
 
 Whoever serves the page can take a guest's key, and that guest may be a chair. So a member cannot put its name into the others' links by announcing it. A name gets into a link from the organiser's `--door`, or into the links that the door itself makes.
+
+## A link names a door that answers
+
+A browser opens only the address before the `#`, and *Invite* went on giving the first door's while it was down. The node now dials every door when a link is asked for, and puts first the earliest that answers with a good certificate.
+Trying them all the time was not built: a thousand members who each tried every 10 s would cost a door 100 handshakes a second. Nor can the page try them, since its policy lets it connect only to its own node.

@@ -204,7 +204,8 @@ Result<> ApiSession::handle(api::GetInvitation) {
 void ApiSession::give_invitations() {
   for (; !invitations_asked_at_.empty() && !ended_; invitations_asked_at_.pop_front()) {
     const Result<> caught_up = hub_.check_caught_up();
-    if (!caught_up && hub_.host().now() < invitations_asked_at_.front() + kInvitationPatience) return;
+    const bool is_ready = hub_.check_web_doors() && caught_up;
+    if (!is_ready && hub_.host().now() < invitations_asked_at_.front() + kInvitationPatience) return;
     const Result<std::string> link = caught_up.and_then([this] { return hub_.invitation(); });
     if (link) reply(api::InvitationText{*link});
     if (!link) reply(api::Refused{api::type_of(api::GetInvitation{}), link.error().message});

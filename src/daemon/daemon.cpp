@@ -17,6 +17,7 @@
 #include "daemon/saved_calls.h"
 #include "daemon/web_flags.h"
 #include "daemon/wording.h"
+#include "https/door_check.h"
 #include "overview/overseer.h"
 #include "platform/clock.h"
 #include "platform/heap.h"
@@ -149,6 +150,8 @@ class Daemon {
     const auto& [chain, key] = options_.certificate;
     if (options_.https.has_value() == chain.empty())
       return fail("give both --https and --certificate, or neither");
+    if (invitation_.web_doors.size() > 1)
+      loop_.hub().choose_web_door_with(std::bind_front(&https::DoorCheck::poll, &door_check_));
     if (options_.https)
       return loop_.open_web_door(*options_.https, {chain, key.empty() ? chain : key}, options_.most_guests);
     if (invitation_.web_doors.empty()) return {};
@@ -316,6 +319,7 @@ class Daemon {
   std::vector<Address> on_lan_;  // those for which the router has been asked
   std::optional<PortMapper> mapper_;
   DoorFinder door_finder_{invitation_.names};
+  https::DoorCheck door_check_{io_, invitation_.web_doors, proxy_of(options_)};
 
   std::string standing_;  // why this node is not admitted
   std::vector<std::string> void_orders_;

@@ -248,10 +248,18 @@ ActionReply Hub::act(ApiSession&, const OrganiserKeyRequest& request) {
   return once_saved(done_json(), "the key is out of use, but may still be on the disk");
 }
 
+bool Hub::check_web_doors() {
+  if (!choose_web_door_) return true;
+  web_door_ = choose_web_door_(host_.now());
+  return web_door_.has_value();
+}
+
 Result<std::string> Hub::invitation() const {
   if (!node_.meeting().has_current_link())
     return fail("a chair has replaced the link; ask them for the new one");
-  return node_.invitation(kDoorsForAPerson).to_string();
+  Invitation fresh = node_.invitation(kDoorsForAPerson);
+  std::ranges::stable_partition(fresh.web_doors, [this](const DoorName& door) { return door == web_door_; });
+  return fresh.to_string();
 }
 
 }  // namespace tidemesh

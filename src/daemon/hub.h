@@ -37,6 +37,10 @@ class Hub {
   // From then on, what is to last is confirmed only once that keeper has written it. A node with none has no
   // disk.
   void save_with(MeetingKeeper& keeper) { keeper_ = &keeper; }
+  // From then on, links name first the web door that `choose` gives. It gives none until it has tried them.
+  void choose_web_door_with(std::function<std::optional<DoorName>(Instant)> choose) {
+    choose_web_door_ = std::move(choose);
+  }
   // Tells the clients that asked it to leave how that went.
   void report_leaving(const Result<>& outcome);
   bool was_asked_to_leave() const;
@@ -71,6 +75,7 @@ class Hub {
   }
   Status status() const { return node_.status(host_.now()); }
   Status status_for(const ApiSession& session) const;
+  bool check_web_doors();                  // false until they have been tried
   Result<std::string> invitation() const;  // a fresh one, for a person
 
  private:
@@ -82,6 +87,8 @@ class Hub {
   Node& node_;
   MeetingKeeper* keeper_ = nullptr;
   Host host_;
+  std::function<std::optional<DoorName>(Instant)> choose_web_door_;
+  std::optional<DoorName> web_door_;
   Duration deadline_;
   // A node that was started from the command line is a person with no client too.
   bool stays_joined_;

@@ -152,5 +152,8 @@ void test("one link gets anybody in", async (t) => {
     await stop(used.child, "SIGKILL");
     await eventually("the node has moved", async () => (await seenAt(state)) === other.address);
     await Promise.all([sees(guest, ADA), sees(cy, ADA), sees(ada, CY), sees(ada, { ...CY, name: "Eve" })]);
+    await eventually("a fresh link names the web door that is left", async () =>
+      (await invitationOf(host)).startsWith(`https://${other.name}/#`),
+    );
   });
 });
