@@ -9,6 +9,7 @@ import { Recorder } from "./node/recorder";
 import { Players } from "./play/players";
 import { Signal } from "./signal";
 import { isolated } from "./text";
+import { t } from "./words";
 
 const UNKNOWN: MeetingState = {
   title: "",
@@ -157,7 +158,7 @@ export class Meeting {
 
   /** For use inside a sentence. */
   nameOf(id: PeerId): string {
-    return isolated(this.person(id)?.name || "somebody");
+    return isolated(this.person(id)?.name || t("somebody"));
   }
 
   join(name: string): void {
@@ -177,13 +178,13 @@ export class Meeting {
   /** A refusal is shown as a notice. */
   act(action: Action): void {
     void this.node.act(action).then((done) => {
-      if (!done && !this.node.connected) this.tellNotDone("That may not have been done");
+      if (!done && !this.node.connected) this.tellNotDone(t("That may not have been done"));
     });
   }
 
   /** Whatever the user presses gets an answer. */
   tellNotDone(what: string): void {
-    if (this.joined) this.news.tell("not done", "warn", `${what}: this page is not connected.`);
+    if (this.joined) this.news.tell("not done", "warn", t("{what}: this page is not connected.", { what }));
   }
 
   setAudioOnly(on: boolean): void {
@@ -275,9 +276,9 @@ export class Meeting {
       this.news.tell(
         "role",
         "good",
-        "You are now a chair. Your orders are under Chair, and beside each name in People.",
+        t("You are now a chair. Your orders are under Chair, and beside each name in People."),
       );
-    if (this.wasChair && !chair) this.news.tell("role", "warn", "You are no longer a chair.");
+    if (this.wasChair && !chair) this.news.tell("role", "warn", t("You are no longer a chair."));
     this.wasChair = chair;
   }
 

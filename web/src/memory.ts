@@ -21,6 +21,8 @@ export interface Choices {
   microphoneDevice: string;
   speakerDevice: string;
   audioOnly: boolean;
+  /** Only once the user has used the switch. */
+  language: string;
   /** The upload cap to go back to when Audio only ends. */
   capBeforeThrift: { kbps: number | null } | null;
   name: string;

@@ -2,12 +2,15 @@
 import { post } from "./node/form";
 import { MAX_NAME_BYTES } from "./text";
 import { button, byId, element, nameElement } from "./ui/dom";
+import { offerLanguages } from "./ui/language_switch";
 import { limit } from "./ui/text_box";
+import { dateTime, fromNode, live, liveAttribute, t } from "./words";
 
+offerLanguages();
 const problem = byId("problem");
 
 function complain({ message }: Error): void {
-  problem.textContent = `${message.charAt(0).toUpperCase()}${message.slice(1)}.`;
+  problem.replaceChildren(live(() => `${fromNode(message).replace(/^./, (first) => first.toUpperCase())}.`));
   problem.hidden = false;
 }
 
@@ -34,15 +37,14 @@ interface Known {
 
 /** Two meetings may have one title. */
 function offer({ title, hosted, seconds_ago }: Known, place: number): HTMLButtonElement {
-  const name = title || "A meeting with no title";
-  const when = new Date(Date.now() - 1000 * seconds_ago).toLocaleString(undefined, {
-    dateStyle: "medium",
-    timeStyle: "short",
-  });
-  const detail = `${hosted ? "You hosted it" : "You were invited"} · ${when}`;
+  const name = (): string => title || t("A meeting with no title");
+  const time = Date.now() - 1000 * seconds_ago;
+  const detail = (): string => `${t(hosted ? "You hosted it" : "You were invited")} · ${dateTime(time)}`;
   const made = button("", () => choose({ rejoin: place }));
-  made.append(nameElement("span", name), element("small", "", detail));
-  return Object.assign(made, { ariaLabel: name, ariaDescription: detail });
+  made.append(nameElement("span", live(name)), element("small", "", live(detail)));
+  liveAttribute(made, "aria-label", name);
+  liveAttribute(made, "aria-description", detail);
+  return made;
 }
 
 post({}).then((json) => {

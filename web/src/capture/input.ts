@@ -1,5 +1,6 @@
 import { Signal } from "../signal";
 import { SCREEN_FPS } from "../screen/format";
+import { t } from "../words";
 import { FPS } from "./video_plan";
 
 export type InputKind = "camera" | "microphone" | "screen";
@@ -33,21 +34,27 @@ async function open(kind: InputKind, device: string): Promise<MediaStream> {
   }
 }
 
-function explain(kind: InputKind, error: unknown): string {
-  const name = nameOf(error);
-  if (kind === "screen") return name === "NotAllowedError" ? "" : "Your screen could not be shared.";
+function explain(kind: InputKind, name: string): string {
+  if (kind === "screen") return name === "NotAllowedError" ? "" : t("Your screen could not be shared.");
   if (name === "NotAllowedError")
-    return `The browser is blocking your ${kind}. Allow it with the icon in the address bar, and it goes on.`;
-  if (name === "NotFoundError") return `No ${kind} was found. It goes on when you plug one in.`;
-  return `Your ${kind} would not start. Another program may be using it. Close that, or choose another under Devices.`;
+    return t(
+      "The browser is blocking your {device}. Allow it with the icon in the address bar, and it goes on.",
+      { device: t(kind) },
+    );
+  if (name === "NotFoundError")
+    return t("No {device} was found. It goes on when you plug one in.", { device: t(kind) });
+  return t(
+    "Your {device} would not start. Another program may be using it. Close that, or choose another under Devices.",
+    { device: t(kind) },
+  );
 }
 
 /** A camera, a microphone or a shared screen. While it is off, the device is released. */
 export class Input {
   readonly changed = new Signal();
   track: MediaStreamTrack | null = null;
-  /** Why there is no track although the user asked for one, in words for the user. */
-  problem = "";
+  /** The name of the error with which it last failed to start. */
+  private failure: string | null = null;
   /**
    * It is on, or goes on as soon as it can. Off until a person turns the device on, so that nobody is on the
    * air unasked. There is no gain to measure. See journal/bug-on-air-unasked.md.
@@ -70,6 +77,11 @@ export class Input {
     );
   }
 
+  /** Why there is no track although the user asked for one, in words for the user. */
+  get problem(): string {
+    return this.failure === null ? "" : explain(this.kind, this.failure);
+  }
+
   /** A camera that looks at the user is shown to them as a mirror would. One on a phone's back is not. */
   get facesUser(): boolean {
     return this.kind === "camera" && this.track?.getSettings().facingMode !== "environment";
@@ -78,18 +90,18 @@ export class Input {
   async turn(on: boolean): Promise<void> {
     const attempt = ++this.attempts;
     this.wanted = on;
-    this.settle(null, "");
+    this.settle(null);
     if (!on) return;
     try {
       const track = (await open(this.kind, this.device)).getTracks()[0]!;
       if (attempt !== this.attempts) return track.stop();
       track.addEventListener("ended", () => void this.turn(this.kind !== "screen"));
-      this.settle(track, "");
+      this.settle(track);
     } catch (error) {
       if (attempt !== this.attempts) return;
       // Only a click can ask for a screen again.
       this.wanted = this.kind !== "screen";
-      this.settle(null, explain(this.kind, error));
+      this.settle(null, nameOf(error));
     }
   }
 
@@ -115,10 +127,10 @@ export class Input {
     if (isBack && this.track && this.track.getSettings().deviceId !== this.device) await this.turn(true);
   }
 
-  private settle(track: MediaStreamTrack | null, problem: string): void {
+  private settle(track: MediaStreamTrack | null, failure: string | null = null): void {
     this.track?.stop();
     this.track = track;
-    this.problem = problem;
+    this.failure = failure;
     this.changed.raise();
   }
 }

@@ -12,6 +12,7 @@ import type {
   Track,
   Watched,
 } from "../node/model";
+import { type Label, t } from "../words";
 import { type Access, Association } from "./association";
 import { Author } from "./author";
 import { Deputy, reasonOf } from "./deputy";
@@ -37,7 +38,7 @@ const PROBLEMS = {
   lost: "The computer that brought you the meeting has gone. This page is looking for another.",
   full: "The meeting has no room for another guest: no member has upload to spare. The chair has been told, and this page goes on by itself when there is room.",
   displaced: "You have opened this meeting somewhere else. Reload this page to go on here.",
-};
+} as const;
 
 /** The page's line to the meeting when it has no node of its own. It does the signing and checking itself. */
 export class GuestConnection extends Connection {
@@ -50,7 +51,7 @@ export class GuestConnection extends Connection {
   private readonly inbox: Inbox;
   private readonly timer: number;
   private readonly startedAt = performance.now();
-  private trouble = "";
+  private trouble: Label | "" = "";
   private refusedBy: Line | null = null;
   /** Until then no node is told who this is, and it takes no guest's place. */
   private joined = false;
@@ -80,7 +81,7 @@ export class GuestConnection extends Connection {
     const { invitation } = access;
     // Of the whole link, since one with the same secret may lead to other doors.
     this.meetingId = sha256(utf8(invitation.text)).then(toHex);
-    this.author = new Author(identity, invitation, recall("guestName") ?? "Guest");
+    this.author = new Author(identity, invitation, recall("guestName") ?? t("Guest"));
     this.ownKeys = new OwnKeys(identity, invitation.secret);
     this.inbox = new Inbox(invitation, (frame) => this.frame.raise(frame));
     this.dialling = new Dialling(invitation.doors);
@@ -107,9 +108,9 @@ export class GuestConnection extends Connection {
   get problem(): string {
     if (this.connected || this.hosts.host?.closed === false) return "";
     const now = performance.now();
-    if (this.trouble && this.trouble !== PROBLEMS.lost) return this.trouble;
+    if (this.trouble && this.trouble !== PROBLEMS.lost) return t(this.trouble);
     const guess = now - this.startedAt > COMPLAIN_AFTER_MS ? this.dialling.guess() : "";
-    return this.dialling.fault(now) || this.trouble || guess;
+    return this.dialling.fault(now) || (this.trouble && t(this.trouble)) || guess;
   }
 
   override get hasFoundMeeting(): boolean {

@@ -3,6 +3,7 @@
 import { recall, remember } from "../memory";
 import { concat, fromHex, toHex, utf8, write } from "../node/bytes";
 import type { Action } from "../node/model";
+import { type Label } from "../words";
 import { Refusal, Silence } from "./chair_channel";
 import { type AtTheDoor, reviewDrafts } from "./drafts";
 import { type Invitation, withTicket } from "./invitation";
@@ -16,7 +17,7 @@ const UNSIGNED = new Uint8Array(64);
 const REASONS = {
   silence: "the computer that brings you the meeting did not answer; look whether it was done, and try again",
   otherOrder: "the computer that brings you the meeting drew up another order than yours, so none was given",
-};
+} satisfies Record<string, Label>;
 
 /** In words for the user. */
 export const reasonOf = (failure: unknown): string =>

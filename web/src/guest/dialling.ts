@@ -1,5 +1,6 @@
 // How a door is dialled after the last try has failed, and what the failures say of their cause.
 
+import { type Label, t } from "../words";
 import type { Address } from "./invitation";
 import { type Door, nameOf, VERSION } from "./messages";
 import { isWebDoor } from "./web_doors";
@@ -10,8 +11,6 @@ const PRIVATE =
   /^(10\.|192\.168\.|172\.(1[6-9]|2\d|3[01])\.|169\.254\.|100\.(6[4-9]|[7-9]\d|1[01]\d|12[0-7])\.|f[cd]\w\w:)/;
 const IPV4 = /^[\d.]+$/;
 
-const SILENT = "Nobody in the meeting answers";
-const KEEPS_TRYING = "This page keeps trying.";
 const CAUSES = {
   handshake:
     "A computer of the meeting answers, but the handshakes with it keep failing. Something on the way, such as a VPN or a firewall, drops or alters packets. Try without the VPN, or on another network.",
@@ -19,16 +18,22 @@ const CAUSES = {
     "The computers that answer run an older Tidemesh than this page. Ask the organiser to update them, or for the guests' page that came with their version.",
   olderPage:
     "This page is older than the meeting's Tidemesh. Reload it, or ask the organiser for the new guests' page.",
-  offline: `${SILENT}, because this device is offline.`,
-  byName: `${SILENT} at the addresses in this link, and Firefox cannot try the names in it. If the meeting has begun, open the link in Chrome or Edge, or ask for a fresh one.`,
-  inside: `${SILENT}. This link leads only into a private network, so you must be on that network or its VPN.`,
-  unknown: `${SILENT}. It may not have begun, the link may be out of date, or this network may block it.`,
-};
+  offline: "Nobody in the meeting answers, because this device is offline.",
+  byName:
+    "Nobody in the meeting answers at the addresses in this link, and Firefox cannot try the names in it. If the meeting has begun, open the link in Chrome or Edge, or ask for a fresh one.",
+  inside:
+    "Nobody in the meeting answers. This link leads only into a private network, so you must be on that network or its VPN.",
+  unknown:
+    "Nobody in the meeting answers. It may not have begun, the link may be out of date, or this network may block it.",
+} as const;
 // Chromium may still get through by TCP, so this is not sure to be the cause.
 const NO_SOURCE =
   "This browser also holds back direct connections (WebRTC), by a setting, an extension or a policy: try another.";
 const PERMISSION =
   "If you are on the host's own network, allow this site access to the local network in your browser's settings.";
+
+const explain = (...causes: (Label | false)[]): string =>
+  [...causes.flatMap((cause) => (cause ? t(cause) : [])), t("This page keeps trying.")].join(" ");
 
 /** One try at one door. Its line fills in how far it gets. */
 export interface Attempt {
@@ -87,11 +92,11 @@ export class Dialling {
       ([door, { version }]) => version ?? this.versions.get(door) ?? [],
     );
     if (versions.length > 0 && !versions.includes(VERSION))
-      return `${Math.max(...versions) > VERSION ? CAUSES.olderPage : CAUSES.olderNode} ${KEEPS_TRYING}`;
+      return explain(Math.max(...versions) > VERSION ? CAUSES.olderPage : CAUSES.olderNode);
     // A node that greets shows that the trouble was with another, or is over.
     const isOver = [...this.latest.values()].some(({ greetedAt = -Infinity }) => greetedAt > this.stalledAt);
-    if (now - this.stalledAt < STALL_REMEMBERED_MS && !isOver) return `${CAUSES.handshake} ${KEEPS_TRYING}`;
-    return navigator.onLine === false ? `${CAUSES.offline} ${KEEPS_TRYING}` : "";
+    if (now - this.stalledAt < STALL_REMEMBERED_MS && !isOver) return explain(CAUSES.handshake);
+    return navigator.onLine === false ? explain(CAUSES.offline) : "";
   }
 
   /** The likeliest reason why nobody has answered. */
@@ -99,11 +104,9 @@ export class Dialling {
     const hosts = this.ofLink.map(([host]) => host);
     const inside = hosts.filter((host) => PRIVATE.test(host));
     const hasNames = hosts.some((host) => !IPV4.test(host) && !host.includes(":"));
-    let cause = inside.length > 0 && inside.length === hosts.length ? CAUSES.inside : CAUSES.unknown;
+    let cause: Label = inside.length > 0 && inside.length === hosts.length ? CAUSES.inside : CAUSES.unknown;
     if (hasNames && navigator.userAgent.includes("Firefox/")) cause = CAUSES.byName;
     const hasNoSource = [...this.latest.values()].some((attempt) => attempt.hasNoSource);
-    return [cause, inside.length > 0 && PERMISSION, hasNoSource && NO_SOURCE, KEEPS_TRYING]
-      .filter(Boolean)
-      .join(" ");
+    return explain(cause, inside.length > 0 && PERMISSION, hasNoSource && NO_SOURCE);
   }
 }

@@ -5,6 +5,7 @@ import { Meeting } from "../meeting";
 import { recall, remember } from "../memory";
 import { fromHex, toHex } from "../node/bytes";
 import { byId, setHidden } from "../ui/dom";
+import { offerLanguages } from "../ui/language_switch";
 import { showMeeting } from "../ui/page";
 import { fingerprintOf } from "./certificate";
 import { GuestConnection } from "./connection";
@@ -41,6 +42,7 @@ async function enter(invitation: Invitation): Promise<void> {
   showMeeting(new Meeting(new GuestConnection({ invitation, fingerprint, roaming }, identity)));
 }
 
+offerLanguages();
 document.body.classList.add("guest");
 addEventListener("hashchange", () => {
   remember("joined", false);

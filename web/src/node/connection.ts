@@ -1,5 +1,6 @@
 import type { Overview } from "../overview/model";
 import { Signal } from "../signal";
+import { fromNode, t } from "../words";
 import { type Notice, request, RequestType } from "./messages";
 import type {
   Action,
@@ -76,7 +77,9 @@ export abstract class Connection {
 
   /** The node's reason for a request that it has just refused. */
   get refusal(): string {
-    return performance.now() - this.refused.at < REFUSAL_SHOWN_MS ? this.refused.reason : "";
+    return performance.now() - this.refused.at < REFUSAL_SHOWN_MS
+      ? t("Tidemesh refused: {why}", { why: fromNode(this.refused.reason) })
+      : "";
   }
 
   setCamera(range: RateRange | null): void {
@@ -179,7 +182,7 @@ export abstract class Connection {
   protected noteRefusal(type: number, reason: string): void {
     // Viewers see a refused frame as a lost one, and ask for a key frame if they need it.
     if (type === RequestType.publish || type === RequestType.setSpeechLevel) return;
-    this.refused = { reason: `Tidemesh refused: ${reason}`, at: performance.now() };
+    this.refused = { reason, at: performance.now() };
     if (type === RequestType.setCamera || type === RequestType.setMicrophone) this.trackRefused.raise();
     // Tidemesh was upgraded under this page, and has a newer one to serve.
     if (type === RequestType.hello) location.reload();

@@ -1,6 +1,7 @@
 import { remember } from "../memory";
 import { withholdScripts } from "../scripts";
 import { contain } from "../signal";
+import { type Label, t } from "../words";
 import { NodeClock, readClocks, type Reading } from "./clock";
 import { Connection } from "./connection";
 import { type Notice, readNotices, request, RequestType } from "./messages";
@@ -18,7 +19,7 @@ const PROBLEMS = {
   frozen: "Tidemesh on this computer is not answering. This page will carry on when it does.",
   stranger:
     "This address no longer opens the meeting. Use the one that Tidemesh printed when it last started.",
-};
+} as const;
 
 /** The line to the node on this computer. It reconnects for as long as that is in the same meeting. */
 export class LocalConnection extends Connection {
@@ -32,7 +33,7 @@ export class LocalConnection extends Connection {
   private clockAsked: Reading[] = [];
   /** Told whether their actions were done, in the order asked. */
   private acting: ((done: boolean) => void)[] = [];
-  private lost = "";
+  private lost: Label | "" = "";
   private readonly proof: NodeProof;
 
   constructor(private readonly url: URL) {
@@ -43,7 +44,7 @@ export class LocalConnection extends Connection {
   }
 
   get problem(): string {
-    return this.clockAsked.length >= MAX_UNANSWERED ? PROBLEMS.frozen : this.lost;
+    return this.clockAsked.length >= MAX_UNANSWERED ? t(PROBLEMS.frozen) : this.lost && t(this.lost);
   }
 
   act(action: Action): Promise<boolean> {

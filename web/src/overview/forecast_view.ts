@@ -1,5 +1,6 @@
 import type { Tone } from "../news";
 import { element } from "../ui/dom";
+import { live, t } from "../words";
 import type { Balance, Expected, Forecast } from "./model";
 import { meter, redraw, section, toned, verdictBox } from "./parts";
 import { words } from "./words";
@@ -29,15 +30,25 @@ function drawForecast(forecast: Forecast): HTMLElement[] {
   const advice = [
     element("ul", "", ...relays),
     ...(forecast.fewerCameras ? [element("p", "", words.fewerCameras(forecast.fewerCameras))] : []),
-    element("p", "quiet", words.whatARelayIs),
+    element(
+      "p",
+      "quiet",
+      t("A relay is a computer that runs Tidemesh, with an open port and 100\u00a0Mbit/s of upload."),
+    ),
   ];
   return [
-    verdictBox(tone, title, detail),
-    balanceRow(words.upload, forecast.uploadKbps, words.megabits, tone),
-    balanceRow(words.openNodes, forecast.openNodes, words.number, tone),
-    balanceRow(words.guestPlaces, forecast.guestPlaces, words.number, tone),
-    ...(relays.length > 0 ? [section(words.whatToDo, ...advice)] : []),
-    element("p", "small-print", words.assumptions),
+    verdictBox(tone, t(title), t(detail)),
+    balanceRow(t("Upload, Mbit/s"), forecast.uploadKbps, words.megabits, tone),
+    balanceRow(t("Members with an open port"), forecast.openNodes, words.number, tone),
+    balanceRow(t("Places for guests"), forecast.guestPlaces, words.number, tone),
+    ...(relays.length > 0 ? [section(t("What to do"), ...advice)] : []),
+    element(
+      "p",
+      "small-print",
+      t(
+        "This goes by the members and relays who are connected now. Those yet to come are taken to be near them.",
+      ),
+    ),
   ];
 }
 
@@ -52,9 +63,9 @@ export class ForecastView {
 
   constructor() {
     const fields = this.boxes.map(({ name, input }) =>
-      element("label", "field", element("span", "", words.expected[name]), input),
+      element("label", "field", element("span", "", live(words.expected[name])), input),
     );
-    const question = section(words.youExpect, element("div", "expected", ...fields));
+    const question = section(live("The call that you expect"), element("div", "expected", ...fields));
     this.root = element("div", "scrolls", question, this.answer);
   }
 
@@ -69,7 +80,12 @@ export class ForecastView {
   update(forecast: Forecast | undefined): void {
     for (const { name, input } of this.boxes) input.placeholder = String(forecast?.expected[name] ?? "");
     if (!this.expected)
-      return redraw(this.answer, [verdictBox("plain", words.checkNumbers, words.possibleNumbers(MOST))]);
-    redraw(this.answer, forecast ? drawForecast(forecast) : [verdictBox("plain", words.waiting, "")]);
+      return redraw(this.answer, [
+        verdictBox("plain", t("Check those numbers"), words.possibleNumbers(MOST)),
+      ]);
+    redraw(
+      this.answer,
+      forecast ? drawForecast(forecast) : [verdictBox("plain", t("Waiting for news…"), "")],
+    );
   }
 }

@@ -11,7 +11,7 @@ export function toned(tone: Tone | "plain", made: HTMLElement): HTMLElement {
 export const verdictBox = (tone: Tone | "plain", title: string, detail: string): HTMLElement =>
   toned(tone, element("div", "verdict", element("b", "", title), element("p", "", detail)));
 
-export const section = (title: string, ...content: HTMLElement[]): HTMLElement =>
+export const section = (title: string | Text, ...content: HTMLElement[]): HTMLElement =>
   element("section", "", element("h3", "", title), ...content);
 
 export function meter(share: number): HTMLElement {

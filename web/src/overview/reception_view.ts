@@ -1,5 +1,6 @@
 import type { Tone } from "../news";
 import { element, nameElement, setAvatar } from "../ui/dom";
+import { t } from "../words";
 import type { Overview, Troubled } from "./model";
 import { meter, section, toned, verdictBox } from "./parts";
 import { words } from "./words";
@@ -18,8 +19,12 @@ function verdictOf(all: Overview): HTMLElement {
     return verdictBox(toneOf(all.troubled, all.people), words.inTrouble(all.troubled), detail);
   if (all.worst.length > 0) return verdictBox("warn", words.poorSpeakers(all.worst.length), detail);
   if (all.receiving === 0)
-    return verdictBox("plain", words.quiet, words.quietDetail(all.people) + unreported);
-  return verdictBox("good", unreported ? words.noneKnown : words.allWell, detail);
+    return verdictBox("plain", t("Nothing to hear or see yet"), words.quietDetail(all.people) + unreported);
+  return verdictBox(
+    "good",
+    unreported ? t("No trouble reported") : t("Everybody hears and sees well"),
+    detail,
+  );
 }
 
 function figure(label: string, bad: number, of: number): HTMLElement {
@@ -35,7 +40,7 @@ function personRow(person: Troubled): HTMLElement {
     "div",
     "who",
     element("p", "named", nameElement("span", person.name)),
-    element("p", "cause", words.causes[person.cause].what),
+    element("p", "cause", t(words.causes[person.cause].what)),
     element("p", "quiet", words.harm(person)),
   );
   const isGrave = person.viewers > 0 || person.speechLost > 0 || person.videoLost > 50;
@@ -46,7 +51,7 @@ function worstOf({ worst, troubled }: Overview): HTMLElement[] {
   if (worst.length === 0) return [];
   const unlisted = worst.reduce((left, { viewers }) => left - (viewers || 1), troubled);
   const more = unlisted > 0 ? [element("p", "quiet", words.andMore(unlisted))] : [];
-  return [section(words.worstFirst, element("ul", "", ...worst.map(personRow)), ...more)];
+  return [section(t("Who, worst first"), element("ul", "", ...worst.map(personRow)), ...more)];
 }
 
 function remediesOf({ causes }: Overview): HTMLElement[] {
@@ -55,14 +60,14 @@ function remediesOf({ causes }: Overview): HTMLElement[] {
     .sort((a, b) => b.people - a.people)
     .map(({ cause, people }) => {
       const { what, remedy } = words.causes[cause];
-      const head = element("p", "spread", what, element("b", "", words.number(people)));
-      return element("li", "remedy", head, element("p", "quiet", remedy));
+      const head = element("p", "spread", t(what), element("b", "", words.number(people)));
+      return element("li", "remedy", head, element("p", "quiet", t(remedy)));
     });
-  return rows.length > 0 ? [section(words.whatToDo, element("ul", "", ...rows))] : [];
+  return rows.length > 0 ? [section(t("What to do"), element("ul", "", ...rows))] : [];
 }
 
 function regionsOf({ regions }: Overview): HTMLElement {
-  const heads = [words.region, words.hearWell, words.seeWell, words.delay];
+  const heads = [t("Region"), t("Hear well"), t("See well"), t("Delay")];
   const rows = regions
     .filter(({ people }) => people > 0)
     .map((region) => {
@@ -86,12 +91,19 @@ function regionsOf({ regions }: Overview): HTMLElement {
 
 /** Who hears and sees well, and who does not. */
 export function drawReception(all: Overview | null): HTMLElement[] {
-  if (!all?.people) return [verdictBox("plain", words.waiting, all ? "" : words.waitingDetail)];
+  if (!all?.people)
+    return [
+      verdictBox(
+        "plain",
+        t("Waiting for news…"),
+        all ? "" : t("Nothing is known while this page is not connected."),
+      ),
+    ];
   if (all.receiving === 0 && all.troubled === 0) return [verdictOf(all)];
   const isLong = all.worst.length > FEW_NAMES;
   const figures = [
-    figure(words.hearWell, all.hearBadly, all.people),
-    figure(words.seeWell, all.seeBadly, all.people),
+    figure(t("Hear well"), all.hearBadly, all.people),
+    figure(t("See well"), all.seeBadly, all.people),
   ];
   return [
     verdictOf(all),
@@ -100,6 +112,6 @@ export function drawReception(all: Overview | null): HTMLElement[] {
     ...remediesOf(all),
     regionsOf(all),
     ...(isLong ? worstOf(all) : []),
-    element("p", "small-print", words.ownWord),
+    element("p", "small-print", t("This is what each person’s computer says of itself.")),
   ];
 }

@@ -1,6 +1,7 @@
 import type { Meeting } from "../meeting";
 import { button, element } from "../ui/dom";
 import { download } from "../ui/download";
+import { live, t } from "../words";
 import { words } from "./words";
 
 /** Saves the report of the call so far. */
@@ -9,14 +10,19 @@ export class ReportButton {
   readonly root = element(
     "div",
     "buttons",
-    button(words.downloadReport, () => (this.isWanted = true), "small"),
+    button(live("Download a report"), () => (this.isWanted = true), "small"),
   );
 
   constructor(meeting: Meeting) {
     meeting.node.overview.listen(({ report }) => {
       if (!this.isWanted || report === undefined) return;
       this.isWanted = false;
-      if (!report) return meeting.news.tell("report", "warn", words.noReport);
+      if (!report)
+        return meeting.news.tell(
+          "report",
+          "warn",
+          t("There is no report yet: nobody has had anything to hear or see."),
+        );
       download(
         words.reportFile(new Date().toISOString().slice(0, 10)),
         new Blob([report], { type: "text/html" }),

@@ -1,5 +1,6 @@
 import type { Meeting } from "../meeting";
 import { button, byId, element, setAttribute, setHidden, setText } from "../ui/dom";
+import { live, liveAttribute, t } from "../words";
 import { OverviewFollower } from "./follower";
 import { ForecastView } from "./forecast_view";
 import { redraw } from "./parts";
@@ -31,7 +32,7 @@ export class ChairTabs {
       forecast: this.forecast.root,
     };
     this.tabs = NAMES.map((name) => {
-      const tab = button(words.tabs[name], () => this.show(name));
+      const tab = button(live(words.tabs[name]), () => this.show(name));
       const view = Object.assign(views[name], { id: `chair-${name}`, role: "tabpanel" });
       Object.assign(tab, { id: `${view.id}-tab`, role: "tab" });
       setAttribute(tab, "aria-controls", view.id);
@@ -40,7 +41,8 @@ export class ChairTabs {
       return { name, tab, view };
     });
     const list = element("div", "tabs", ...this.tabs.map(({ tab }) => tab));
-    Object.assign(list, { role: "tablist", ariaLabel: words.tabs.label });
+    list.role = "tablist";
+    liveAttribute(list, "aria-label", words.tabs.label);
     list.addEventListener("keydown", ({ key }) => this.step({ ArrowLeft: -1, ArrowRight: 1 }[key]));
     byId("chair").append(list, ...this.tabs.map(({ view }) => view));
     this.show(this.shown);
@@ -49,7 +51,7 @@ export class ChairTabs {
   /** How many people want a chair's attention, and what they are. */
   get badge(): [number, string] {
     const { overview } = this.follower;
-    return [overview ? Math.max(overview.troubled, overview.worst.length) : 0, words.badge];
+    return [overview ? Math.max(overview.troubled, overview.worst.length) : 0, t("in trouble")];
   }
 
   update(): void {

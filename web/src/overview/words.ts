@@ -1,14 +1,13 @@
-// Every word of the chair's overview. No other file in this folder has any.
+// The sentences of the chair's overview.
 
 import { isolated } from "../text";
-import { count } from "../ui/words";
+import { type Label, number, t } from "../words";
 import type { Cause, Expected, Totals, Troubled, Whereabouts } from "./model";
 
-const people = (n: number): string => count(n, "person", "people");
-const number = (n: number): string => n.toLocaleString("en");
+const people = (n: number): string => t("{n} person|{n} people", { n });
 
 /** What is wrong, and what a chair can do about it. */
-const causes: Record<Cause, { what: string; remedy: string }> = {
+const causes: Record<Cause, { what: Label; remedy: Label }> = {
   download: {
     what: "Their download is too slow",
     remedy: "Ask them to stop other downloads, or to choose Audio only under Devices.",
@@ -44,10 +43,13 @@ const causes: Record<Cause, { what: string; remedy: string }> = {
 };
 
 function harm({ viewers, speechLost, videoLost }: Troubled): string {
-  if (viewers > 0) return `Breaking up for ${people(viewers)}`;
-  if (speechLost === 100 && videoLost === 100) return "Gets no sound or video";
-  if (speechLost > 0 && videoLost > 0) return `Misses ${speechLost}% of sound, ${videoLost}% of video`;
-  return speechLost > 0 ? `Misses ${speechLost}% of the sound` : `Misses ${videoLost}% of the video`;
+  if (viewers > 0) return t("Breaking up for {people}", { people: people(viewers) });
+  if (speechLost === 100 && videoLost === 100) return t("Gets no sound or video");
+  if (speechLost > 0 && videoLost > 0)
+    return t("Misses {speechLost}% of sound, {videoLost}% of video", { speechLost, videoLost });
+  return speechLost > 0
+    ? t("Misses {speechLost}% of the sound", { speechLost })
+    : t("Misses {videoLost}% of the video", { videoLost });
 }
 
 export const words = {
@@ -57,61 +59,46 @@ export const words = {
     reception: "Reception",
     forecast: "Will it work?",
   },
-  badge: "in trouble",
 
-  waiting: "Waiting for news…",
-  waitingDetail: "Nothing is known while this page is not connected.",
-  quiet: "Nothing to hear or see yet",
-  quietDetail: (here: number): string => `${people(here)} connected. Nobody is speaking or on camera.`,
-  allWell: "Everybody hears and sees well",
-  noneKnown: "No trouble reported",
-  inTrouble: (n: number): string => `${count(n, "person is", "people are")} in trouble`,
-  poorSpeakers: (n: number): string => `${count(n, "speaker is", "speakers are")} breaking up`,
+  quietDetail: (here: number): string =>
+    t("{people} connected. Nobody is speaking or on camera.", { people: people(here) }),
+  inTrouble: (n: number): string => t("{n} person is in trouble|{n} people are in trouble", { n }),
+  poorSpeakers: (n: number): string => t("{n} speaker is breaking up|{n} speakers are breaking up", { n }),
   summary: (all: Totals): string =>
-    `${people(all.people)}, ${number(all.guests)} in a browser.` +
-    (all.delayMs > 0 ? ` Typical delay: ${all.delayMs}\u00a0ms.` : ""),
-  unreported: (n: number): string => `No word yet from ${number(n)} more.`,
-  hearWell: "Hear well",
-  seeWell: "See well",
+    t("{people}, {guests} in a browser.", { people: people(all.people), guests: number(all.guests) }) +
+    (all.delayMs > 0 ? ` ${t("Typical delay: {ms}\u00a0ms.", { ms: all.delayMs })}` : ""),
+  unreported: (n: number): string => t("No word yet from {count} more.", { count: number(n) }),
   number,
-  outOf: (whole: number): string => `of ${number(whole)}`,
+  outOf: (whole: number): string => t("of {whole}", { whole: number(whole) }),
 
-  worstFirst: "Who, worst first",
-  andMore: (n: number): string => `And ${number(n)} more.`,
-  whatToDo: "What to do",
+  andMore: (n: number): string => t("And {count} more.", { count: number(n) }),
   causes,
   harm,
 
-  region: "Region",
-  delay: "Delay",
   milliseconds: (ms: number): string => (ms > 0 ? `${ms}\u00a0ms` : "–"),
   regionName: ({ place, near }: Whereabouts): string =>
-    place ? isolated(place) : near ? `Near ${isolated(near)}` : "Elsewhere",
-  ownWord: "This is what each person’s computer says of itself.",
+    place ? isolated(place) : near ? t("Near {place}", { place: isolated(near) }) : t("Elsewhere"),
 
-  downloadReport: "Download a report",
-  noReport: "There is no report yet: nobody has had anything to hear or see.",
-  reportFile: (day: string): string => `report-${day}.html`,
+  reportFile: (day: string): string => t("report-{day}.html", { day }),
 
-  youExpect: "The call that you expect",
   expected: { people: "People in all", guests: "In a browser", cameras: "On camera" },
-  checkNumbers: "Check those numbers",
   possibleNumbers: (most: Expected): string =>
-    `Up to ${people(most.people)} and ${most.cameras} cameras. Those in a browser count among the people.`,
+    t("Up to {people} and {cameras} cameras. Those in a browser count among the people.", {
+      people: people(most.people),
+      cameras: most.cameras,
+    }),
   verdicts: {
     yes: { title: "Yes, it should work", detail: "There is room for everybody, at full quality." },
     tight: { title: "It is tight", detail: "Pictures may be softer, and some people may miss some." },
     no: { title: "Not as it is", detail: "Many would miss pictures, or not get in." },
   },
-  upload: "Upload, Mbit/s",
-  openNodes: "Members with an open port",
-  guestPlaces: "Places for guests",
   megabits: (kbps: number): string => number(Math.round(kbps / 1000)),
-  balance: (has: string, needs: string): string => `has ${has}, needs ${needs}`,
+  balance: (has: string, needs: string): string => t("has {has}, needs {needs}", { has, needs }),
   addRelays: (n: number, { place, near }: Whereabouts): string =>
-    `Start ${count(n, "more relay")} ${place || near ? `near ${isolated(place || near)}` : "elsewhere"}`,
-  whatARelayIs: "A relay is a computer that runs Tidemesh, with an open port and 100\u00a0Mbit/s of upload.",
-  fewerCameras: (n: number): string => `Or allow only ${count(n, "camera")}, under Controls.`,
-  assumptions:
-    "This goes by the members and relays who are connected now. Those yet to come are taken to be near them.",
-};
+    t("Start {n} more relay {where}|Start {n} more relays {where}", {
+      n,
+      where: place || near ? t("near {place}", { place: isolated(place || near) }) : t("elsewhere"),
+    }),
+  fewerCameras: (n: number): string =>
+    t("Or allow only {n} camera, under Controls.|Or allow only {n} cameras, under Controls.", { n }),
+} as const;

@@ -1,4 +1,5 @@
 import type { Meeting } from "../meeting";
+import { t } from "../words";
 import { byId, element } from "./dom";
 import { recordingNote } from "./header";
 
@@ -22,19 +23,23 @@ export class Announcer {
   private facts(): string[] {
     const { meeting } = this;
     const { state, own, people, chat, self } = meeting;
-    const name = (id: string) => meeting.person(id)?.name ?? "Somebody";
+    const name = (id: string) => meeting.person(id)?.name ?? t("Somebody");
     return [
       recordingNote(meeting),
       self?.muted
         ? ""
         : own.microphone.track
-          ? "Your microphone is on."
-          : "Your microphone is off. Press M to speak.",
-      `Your camera is ${own.camera.track ? "on" : "off"}.`,
-      state.spotlight ? `${name(state.spotlight)} is in the spotlight.` : "",
-      ...people.filter(({ screen }) => screen).map((sharer) => `${sharer.name} is sharing a screen.`),
-      ...(state.chair ? state.hands.map((id) => `${name(id)} has raised a hand.`) : []),
-      ...chat.unread.slice(-1).map((message) => `${message.name} wrote: ${message.text}`),
+          ? t("Your microphone is on.")
+          : t("Your microphone is off. Press M to speak."),
+      t(own.camera.track ? "Your camera is on." : "Your camera is off."),
+      state.spotlight ? t("{name} is in the spotlight.", { name: name(state.spotlight) }) : "",
+      ...people
+        .filter(({ screen }) => screen)
+        .map((sharer) => t("{name} is sharing a screen.", { name: sharer.name })),
+      ...(state.chair ? state.hands.map((id) => t("{name} has raised a hand.", { name: name(id) })) : []),
+      ...chat.unread
+        .slice(-1)
+        .map((message) => t("{name} wrote: {text}", { name: message.name, text: message.text })),
     ];
   }
 }

@@ -3,11 +3,11 @@ import type { Meeting } from "../meeting";
 import { recall, remember } from "../memory";
 import type { ChatMessage, PeerId } from "../node/model";
 import { asTyped, MAX_MESSAGE_BYTES, splitLinks, splitNumbers } from "../text";
+import { dateTime, live, t, timeOfDay } from "../words";
 import { byId, element, List, nameElement, setAttribute, setHidden, setText, vouchedMark } from "./dom";
 import { limit } from "./text_box";
 
 const STATES = {
-  received: ["", ""],
   sending: ["Sending…", "Tidemesh keeps trying, even after a restart."],
   delivered: ["Delivered", "Everybody here has it, but they are fewer than three."],
   sent: ["Sent", "At least three others have saved it."],
@@ -15,10 +15,7 @@ const STATES = {
 
 function when(time: number): string {
   const today = new Date(time).toDateString() === new Date().toDateString();
-  return new Date(time).toLocaleString(undefined, {
-    timeStyle: "short",
-    dateStyle: today ? undefined : "medium",
-  });
+  return today ? timeOfDay(time) : dateTime(time);
 }
 
 function link(address: string): HTMLAnchorElement {
@@ -52,7 +49,11 @@ class Entry {
       nameElement("b", name),
       this.vouched,
       this.removed,
-      element("time", "", when(time)),
+      element(
+        "time",
+        "",
+        live(() => when(time)),
+      ),
       this.state,
     );
     const body = element(
@@ -64,10 +65,10 @@ class Entry {
   }
 
   update({ from, vouched, state }: ChatMessage): void {
-    setText(this.removed, this.isRemoved(from) ? "Removed by a chair" : "");
+    setText(this.removed, this.isRemoved(from) ? t("Removed by a chair") : "");
     setHidden(this.vouched, !vouched);
-    setText(this.state, STATES[state][0]);
-    setAttribute(this.state, "title", STATES[state][1]);
+    setText(this.state, state === "received" ? "" : t(STATES[state][0]));
+    setAttribute(this.state, "title", state === "received" ? "" : t(STATES[state][1]));
     setAttribute(this.root, "data-state", state);
   }
 }
@@ -117,7 +118,7 @@ export class ChatPanel {
     const { chat, state } = this.meeting;
     this.noticeIfSaved();
     this.removed = new Set(state.removed.map(({ id }) => id));
-    setText(byId("chat-send"), this.sending ? "Sending…" : "Send");
+    setText(byId("chat-send"), t(this.sending ? "Sending…" : "Send"));
     if (!document.hidden) chat.unread = [];
     // The log is laid out from its end, so it stays at the newest message unless the user has scrolled.
     this.list.show(chat.messages.slice(-chat.wanted));
@@ -135,7 +136,7 @@ export class ChatPanel {
     const typed = this.text.value;
     const text = asTyped(typed, true);
     if (!text || this.sending) return;
-    if (!this.meeting.node.connected) return this.meeting.tellNotDone("Your message was not sent");
+    if (!this.meeting.node.connected) return this.meeting.tellNotDone(t("Your message was not sent"));
     this.sending = true;
     const before = new Set(this.meeting.chat.messages.map(({ id }) => id));
     const last = this.lastConfirmed;
@@ -151,7 +152,7 @@ export class ChatPanel {
         : { typed, before, earlier };
     if (done) this.lastConfirmed = { typed, before };
     if (done) this.takeFromBox(typed);
-    else if (!this.meeting.node.connected) this.meeting.tellNotDone("Your message may not have been sent");
+    else if (!this.meeting.node.connected) this.meeting.tellNotDone(t("Your message may not have been sent"));
     this.scroller.scrollTop = 0;
   }
 

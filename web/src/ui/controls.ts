@@ -1,14 +1,15 @@
 import type { Input } from "../capture/input";
 import { canCapture } from "../capture/read_track";
 import type { Meeting } from "../meeting";
+import { type Label, t } from "../words";
 import { byId, element, icon, setAttribute, setHidden, setIcon, setText } from "./dom";
 import type { PanelName, Panels } from "./panels";
 
 interface Face {
   icon: string;
-  label: string;
+  label: Label;
   /** For a phone, if the label is too long there. */
-  short?: string;
+  short?: Label;
   look?: "off" | "active" | "pending";
   expanded?: boolean;
   /** How many things wait behind it, and what they are. */
@@ -26,7 +27,7 @@ interface Control {
 
 /** Whatever is on, or will go on by itself, says so and can be stopped. */
 function device(input: Input, key: string, barred: () => boolean | undefined, on: Face, off: Face): Control {
-  const pending: Face = { ...off, label: `Cancel ${input.kind}`, short: "Cancel", look: "pending" };
+  const pending: Face = { ...off, label: `Cancel ${input.kind}`, short: "Cancel#short", look: "pending" };
   const face = () =>
     input.track ? on : input.wanted ? pending : { ...off, disabled: !canCapture() || barred() };
   return { action: input.kind, key, face, run: () => input.toggle() };
@@ -39,8 +40,8 @@ function deviceControls(meeting: Meeting): Control[] {
       microphone,
       "m",
       () => meeting.self?.muted,
-      { icon: "mic", label: "Mute" },
-      { icon: "mic-off", label: "Unmute", look: "off" },
+      { icon: "mic", label: "Mute", short: "Mute#short" },
+      { icon: "mic-off", label: "Unmute", short: "Unmute#short", look: "off" },
     ),
     device(
       camera,
@@ -63,7 +64,7 @@ function deviceControls(meeting: Meeting): Control[] {
 function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] {
   const panel = (
     action: PanelName,
-    label: string,
+    label: Label,
     key: string,
     extra = (): Partial<Face> => ({}),
   ): Control => ({
@@ -87,9 +88,12 @@ function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] 
     },
     panel("people", "People", "p", () => {
       const waiting = meeting.state.chair ? meeting.countOf("waiting") : 0;
-      return { badge: [meeting.countOf("hands") + waiting, "with a hand up or at the door"] };
+      return {
+        short: "People#short",
+        badge: [meeting.countOf("hands") + waiting, t("with a hand up or at the door")],
+      };
     }),
-    panel("chat", "Chat", "c", () => ({ badge: [meeting.chat.unread.length, "unread"] })),
+    panel("chat", "Chat", "c", () => ({ badge: [meeting.chat.unread.length, t("unread")] })),
     panel("chair", "Chair", "o", () => ({ hidden: !meeting.state.chair, badge: panels.chairTabs.badge })),
     panel("devices", "Devices", "d"),
     panel("health", "Health", "h"),
@@ -108,7 +112,7 @@ function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] 
       run: () =>
         meeting.node.connected || meeting.node.isGuest
           ? meeting.node.requestInvitation()
-          : meeting.tellNotDone("There is no link to give"),
+          : meeting.tellNotDone(t("There is no link to give")),
     },
     {
       action: "more",
@@ -154,15 +158,16 @@ function bind(button: HTMLButtonElement, control: Control): () => void {
   return () => {
     const face = control.face();
     setIcon(picture, face.icon);
-    setText(words, face.label);
-    setAttribute(button, "data-short", face.short ?? face.label);
+    const label = t(face.label);
+    setText(words, label);
+    setAttribute(button, "data-short", t(face.short ?? face.label));
     const [waiting, what] = face.badge ?? [0, ""];
     setAttribute(badge, "data-count", String(waiting));
     setHidden(button, face.hidden ?? false);
     button.toggleAttribute("disabled", face.disabled ?? false);
-    setAttribute(button, "aria-label", face.label);
+    setAttribute(button, "aria-label", label);
     setAttribute(button, "aria-description", waiting > 0 ? `${waiting} ${what}` : "");
-    setAttribute(button, "title", control.key ? `${face.label} (${control.key.toUpperCase()})` : face.label);
+    setAttribute(button, "title", control.key ? `${label} (${control.key.toUpperCase()})` : label);
     setAttribute(button, "data-look", face.look ?? "");
     if (face.expanded !== undefined) setAttribute(button, "aria-expanded", face.expanded);
   };

@@ -1,6 +1,7 @@
 import type { Input } from "../capture/input";
 import type { Meeting } from "../meeting";
-import { byId } from "./dom";
+import { live } from "../words";
+import { byId, element } from "./dom";
 
 const METER_RANGE_DB = 60;
 
@@ -13,7 +14,9 @@ function offer(id: string, kind: MediaDeviceKind, inUse: () => string, choose: (
     const options = all
       .filter((device) => device.kind === kind && device.label)
       .map(({ label, deviceId }) => new Option(label, deviceId, false, deviceId === inUse()));
-    select.replaceChildren(...(options.length > 0 ? options : [new Option("The default one")]));
+    select.replaceChildren(
+      ...(options.length > 0 ? options : [element("option", "", live("The default one"))]),
+    );
     select.disabled = options.length === 0;
   };
 }
@@ -57,7 +60,7 @@ export class Devices {
   update(): void {
     const { own, joined, audioOnly } = this.meeting;
     const home = byId(joined ? "devices-in-meeting" : "devices-in-lobby");
-    if (this.form.parentElement !== home) home.append(this.form);
+    if (this.form.parentElement !== home) home.prepend(this.form);
     this.audioOnly.checked = audioOnly;
     const share = Math.max(0, 1 + (own.speech?.level ?? -Infinity) / METER_RANGE_DB);
     byId("level").style.setProperty("--share", String(share));

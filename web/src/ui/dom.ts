@@ -1,5 +1,6 @@
 import type { Member } from "../node/model";
 import { initialsOf } from "../text";
+import { liveAttribute } from "../words";
 
 export function byId<Type extends HTMLElement = HTMLElement>(id: string): Type {
   return document.getElementById(id) as Type;
@@ -17,7 +18,7 @@ export function element<Tag extends keyof HTMLElementTagNameMap>(
 }
 
 /** It is laid out in the direction of its own script. */
-export const nameElement = (tag: "span" | "b", name = ""): HTMLElement =>
+export const nameElement = (tag: "span" | "b", name: string | Text = ""): HTMLElement =>
   Object.assign(element(tag, "name", name), { dir: "auto" });
 
 /** One of the symbols at the top of index.html. */
@@ -81,7 +82,7 @@ export function setAvatar(
   avatar.ariaHidden = "true";
 }
 
-export function button(label: string, run: () => void, className = ""): HTMLButtonElement {
+export function button(label: string | Text, run: () => void, className = ""): HTMLButtonElement {
   const made = element("button", className, label);
   made.type = "button";
   made.addEventListener("click", run);
@@ -92,8 +93,8 @@ export function button(label: string, run: () => void, className = ""): HTMLButt
 export function vouchedMark(): HTMLElement {
   const mark = element("span", "vouched", icon("vouched"));
   mark.setAttribute("role", "img");
-  mark.title = "A chair has vouched for this name";
-  setAttribute(mark, "aria-label", "vouched for");
+  liveAttribute(mark, "title", "A chair has vouched for this name");
+  liveAttribute(mark, "aria-label", "vouched for");
   return mark;
 }
 

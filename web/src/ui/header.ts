@@ -1,12 +1,12 @@
 import type { Meeting } from "../meeting";
+import { list, t } from "../words";
 import { byId, setAttribute, setHidden, setText } from "./dom";
 import { showsFace } from "./layout";
 import { judge } from "./verdict";
-import { count } from "./words";
 
 export function recordingNote(meeting: Meeting): string {
   const names = meeting.state.recording.map((id) => meeting.nameOf(id));
-  return names.length > 0 ? `This meeting is being recorded by ${names.join(" and ")}.` : "";
+  return names.length > 0 ? t("This meeting is being recorded by {names}.", { names: list(names) }) : "";
 }
 
 export function updateHeader(meeting: Meeting, now: number): void {
@@ -19,10 +19,15 @@ export function updateHeader(meeting: Meeting, now: number): void {
   const isKnown = meeting.node.inTouch && present > 0;
   setText(
     byId("headcount"),
-    isKnown ? `${count(present, "person", "people")} · ${count(cameras, "camera")}` : "",
+    isKnown
+      ? `${t("{n} person|{n} people", { n: present })} · ${t("{n} camera|{n} cameras", { n: cameras })}`
+      : "",
   );
   const speaking = people.filter(({ id }) => meeting.isSpeaking(id, now)).map(({ id }) => meeting.nameOf(id));
-  setText(byId("speaking"), speaking.length > 0 ? `Speaking: ${speaking.join(", ")}` : "");
+  setText(
+    byId("speaking"),
+    speaking.length > 0 ? t("Speaking: {names}", { names: speaking.join(", ") }) : "",
+  );
 
   setHidden(byId("recording"), state.recording.length === 0);
   setAttribute(byId("recording"), "title", recordingNote(meeting));

@@ -1,20 +1,14 @@
 import { type Meeting, withoutReplaced } from "../meeting";
 import type { Tone } from "../news";
 import type { Status } from "../node/model";
+import { type Label, t } from "../words";
 import { byId, element, List, nameElement, setAttribute, setHidden, setText } from "./dom";
 import { describeBasis, describeMisses, explainStream } from "./stream_words";
 import { isTooFar, judge, type Quality, type Source, sourcesOf } from "./verdict";
-import {
-  count,
-  describeConnection,
-  describeHost,
-  describeLine,
-  describeOwnVideo,
-  describeUpload,
-} from "./words";
+import { describeConnection, describeHost, describeLine, describeOwnVideo, describeUpload } from "./words";
 
 /** The worst first. */
-const QUALITIES: [Quality, string, Tone | ""][] = [
+const QUALITIES: [Quality, Label, Tone | ""][] = [
   ["lost", "Not coming through", "bad"],
   ["broken", "Breaking up", "warn"],
   ["rough", "A few gaps", "warn"],
@@ -41,12 +35,17 @@ class Row {
       ...coming.map((stream) => explainStream(stream, this.meeting.status!.deadlineMs)),
       describeMisses("speech", source.speech),
       describeMisses("video", source.video),
-      coming.length < streams.length ? "Shown less sharp, to fit your download." : "",
-      tooBusy ? `This device was too busy to play ${count(dropped, "frame")} in time.` : "",
+      coming.length < streams.length ? t("Shown less sharp, to fit your download.") : "",
+      tooBusy
+        ? t(
+            "This device was too busy to play {n} frame in time.|This device was too busy to play {n} frames in time.",
+            { n: dropped },
+          )
+        : "",
       this.describeDelay(source),
     ];
-    setText(this.name, this.meeting.person(id)?.name ?? "Somebody");
-    setText(this.quality, tooBusy && tone === "good" ? "A few gaps" : words);
+    setText(this.name, this.meeting.person(id)?.name ?? t("Somebody"));
+    setText(this.quality, t(tooBusy && tone === "good" ? "A few gaps" : words));
     setText(this.detail, sentences.filter(Boolean).join(" "));
     setAttribute(this.root, "data-tone", tooBusy && tone === "good" ? "warn" : tone);
   }
@@ -56,8 +55,14 @@ class Row {
     const speech = timeline?.speechDelay(now);
     const ms = speech ?? timeline?.pictureDelay(now);
     const networkMs = Math.round(Math.max(...streams.map(({ delayMs }) => delayMs)));
-    const what = speech ? "voice" : "picture";
-    return ms ? `Their ${what} takes ${Math.round(ms)} ms, of which ${networkMs} ms in the network.` : "";
+    const what = t(speech ? "voice" : "picture");
+    return ms
+      ? t("Their {what} takes {ms} ms, of which {networkMs} ms in the network.", {
+          what,
+          ms: Math.round(ms),
+          networkMs,
+        })
+      : "";
   }
 }
 
@@ -106,13 +111,16 @@ export class Health {
     );
     this.rows.show(isTooFar(status) ? [] : sources);
     const none = isTooFar(status)
-      ? "Nothing."
-      : "Nobody else has a microphone on, or a camera that is in sight.";
+      ? t("Nothing.")
+      : t("Nobody else has a microphone on, or a camera that is in sight.");
     setText(byId("health-none"), sources.length > 0 && !isTooFar(status) ? "" : none);
     const playing = status.streams.filter(({ state }) => state === "playing" || state === "thinned");
     setText(
       byId("health-deadline"),
-      `Whatever takes longer than ${status.deadlineMs} ms to reach you is left out, so that the call never lags. ${describeBasis(playing)}`,
+      t("Whatever takes longer than {ms} ms to reach you is left out, so that the call never lags. {basis}", {
+        ms: status.deadlineMs,
+        basis: describeBasis(playing),
+      }),
     );
   }
 

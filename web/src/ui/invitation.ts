@@ -2,6 +2,7 @@ import { parseInvitation } from "../guest/invitation";
 import { urlOf } from "../guest/web_doors";
 import type { Meeting } from "../meeting";
 import { recall, remember } from "../memory";
+import { t } from "../words";
 import { button, byId, element, setHidden, setText } from "./dom";
 import { linkExtras } from "./link_extras";
 
@@ -9,7 +10,7 @@ const USES = {
   link: "It opens in a browser, and in Tidemesh:",
   file: "They need this page’s file too, and paste the line into it:",
   command: "If they have Tidemesh installed, they run it in a terminal:",
-};
+} as const;
 const PRIVATE_PAGE =
   "Nobody outside your own network can open this link: the name of its page is not a public one.";
 
@@ -26,7 +27,7 @@ const copy = (text: string): Promise<boolean> =>
 function guestLinkOffer(offerExtras: (link: string) => void): (invitation: string) => void {
   const [page, link] = [byId<HTMLInputElement>("guest-page"), byId<HTMLTextAreaElement>("guest-link")];
   const complaint = element("p", "complaint");
-  const copier = button("", () => void copy(link.value).then((done) => done && setText(copier, "Copied")));
+  const copier = button("", () => void copy(link.value).then((done) => done && setText(copier, t("Copied"))));
   link.after(complaint, copier);
   return (invitation) => {
     page.value = recall("guestPage") ?? "";
@@ -41,8 +42,11 @@ function guestLinkOffer(offerExtras: (link: string) => void): (invitation: strin
     // A browser gives a page that came by plain HTTP neither decoders nor keys.
     const works = /^https:/i.test(address) && URL.canParse(address);
     link.value = linkTo(address, invitation);
-    setText(complaint, works || !typed ? "" : "For guests to get in, the address must begin with https://");
-    setText(copier, "Copy the guests’ link");
+    setText(
+      complaint,
+      works || !typed ? "" : t("For guests to get in, the address must begin with https://"),
+    );
+    setText(copier, t("Copy the guests’ link"));
     for (const each of [link, copier]) setHidden(each, !works);
     offerExtras(works ? link.value : "");
   }
@@ -59,13 +63,15 @@ const PRIVATE_NAME = /^[^.:]+$|\.(local|localhost|internal|lan|home|corp|home\.a
 export function describeReach(hosts: string[]): string {
   const beyond = hosts.filter((host) => !OF_THIS_MACHINE.test(host));
   const open = beyond.filter((host) => !OF_ONE_NETWORK.test(host) && !PRIVATE_NAME.test(host));
-  const remedy =
-    "Let somebody with a public address host the meeting, or run “tidemesh netcheck” to see how to open a port.";
+  const remedy = t(
+    "Let somebody with a public address host the meeting, or run “tidemesh netcheck” to see how to open a port.",
+  );
   if (beyond.length === 0)
-    return "Nobody can reach you with this link: it leads only to this computer. Connect to a network.";
-  if (open.length === 0) return `Nobody outside your own network can reach you with this link. ${remedy}`;
+    return t("Nobody can reach you with this link: it leads only to this computer. Connect to a network.");
+  if (open.length === 0)
+    return t("Nobody outside your own network can reach you with this link. {remedy}", { remedy });
   return open.every((host) => host.includes(":"))
-    ? `Outside your own network, only people with IPv6 can use this link. ${remedy}`
+    ? t("Outside your own network, only people with IPv6 can use this link. {remedy}", { remedy })
     : "";
 }
 
@@ -77,18 +83,21 @@ export function showInvitations(meeting: Meeting): void {
   const offerGuestLink = guestLinkOffer(offerExtras);
   let use = "";
   const copyAndTell = async () =>
-    setText(byId("invitation-note"), `${(await copy(box.value)) ? "Copied." : "Copy this line."} ${use}`);
+    setText(
+      byId("invitation-note"),
+      `${(await copy(box.value)) ? t("Copied.") : t("Copy this line.")} ${use}`,
+    );
   byId("invitation-copy").addEventListener("click", copyAndTell);
   node.invitation.listen(async (invitation) => {
     const { doors = [], webDoors = [] } = parseInvitation(invitation) ?? {};
     const hosted = node.isGuest && location.protocol !== "file:";
     const page = hosted ? location.href : webDoors[0] && urlOf(webDoors[0]);
     box.value = page ? linkTo(page, invitation) : `tidemesh join ${invitation}`;
-    use = page ? USES.link : node.isGuest ? USES.file : USES.command;
+    use = t(page ? USES.link : node.isGuest ? USES.file : USES.command);
     await copyAndTell();
     const isPagePrivate = page && describeReach([new URL(page).hostname]) !== "";
     const reach = describeReach([...doors, ...webDoors].map(([host]) => host));
-    setText(byId("invitation-reach"), reach || (isPagePrivate ? PRIVATE_PAGE : ""));
+    setText(byId("invitation-reach"), reach || (isPagePrivate ? t(PRIVATE_PAGE) : ""));
     setHidden(byId("own-site"), !!page || node.isGuest);
     if (page || node.isGuest) offerExtras(page ? box.value : "");
     else offerGuestLink(invitation);

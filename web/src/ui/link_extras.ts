@@ -3,14 +3,15 @@
 /*! QR codes are drawn by qrcode-generator, copyright (c) 2009 Kazuhiko Arase, under the MIT licence. */
 import qrcode from "qrcode-generator";
 import { calendarFile } from "../calendar";
+import { t } from "../words";
 import { byId, setHidden } from "./dom";
 import { download } from "./download";
 
-const WORDS = {
-  untitled: "Tidemesh meeting",
-  description: (link: string): string =>
-    `Join in a browser:\n${link}\n\nIf you have Tidemesh installed, paste the same link into it. Anyone who has the link can join, so keep it to yourself.`,
-};
+const describe = (link: string): string =>
+  t(
+    "Join in a browser:\n{link}\n\nIf you have Tidemesh installed, paste the same link into it. Anyone who has the link can join, so keep it to yourself.",
+    { link },
+  );
 
 // In modules, as the standard asks.
 const QUIET_ZONE = 4;
@@ -46,14 +47,14 @@ export function linkExtras(title: () => string): (link: string) => void {
     event.preventDefault();
     const file = calendarFile({
       id: crypto.randomUUID(),
-      title: title() || WORDS.untitled,
-      description: WORDS.description(link),
+      title: title() || t("Tidemesh meeting"),
+      description: describe(link),
       link,
       start: new Date(field("event-start").value),
       minutes: field("event-minutes").valueAsNumber,
       repeats: field("event-repeats").value,
     });
-    download("meeting.ics", new Blob([file], { type: "text/calendar" }));
+    download(t("meeting.ics"), new Blob([file], { type: "text/calendar" }));
   });
   return (offered) => {
     setHidden(byId("link-extras"), offered === "");

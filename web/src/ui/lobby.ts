@@ -2,11 +2,11 @@ import { canCapture } from "../capture/read_track";
 import { type Meeting, takesPart } from "../meeting";
 import { recall } from "../memory";
 import { asTyped, MAX_NAME_BYTES } from "../text";
+import { t } from "../words";
 import { AnotherLink } from "./another_link";
 import { byId, setHidden, setText, showTrack } from "./dom";
 import { recordingNote } from "./header";
 import { limit } from "./text_box";
-import { count } from "./words";
 
 const DOUBTS = {
   roll_missing: "A chair has closed the meeting, and the list of who was in has not arrived.",
@@ -15,7 +15,7 @@ const DOUBTS = {
   unvouched: "A chair has closed the meeting, and nobody whom they knew had seen you in it.",
   heard_late: "A chair has closed the meeting, and heard too late that you were in it.",
   was_restarting: "A chair closed the meeting while you were away for a moment.",
-};
+} as const;
 
 const OUTSIDE = {
   waiting: [
@@ -42,9 +42,10 @@ function whyOutside({
   state: { standing, doubt },
   reached,
 }: Meeting): readonly [title: string, text: string] {
-  if (standing === "waiting" && doubt) return [OUTSIDE.waiting[0], `${DOUBTS[doubt]} ${OUTSIDE.waiting[1]}`];
-  if (standing === "removed" && reached !== "admitted") return OUTSIDE[reached ? "refused" : "shut_out"];
-  return standing in OUTSIDE ? OUTSIDE[standing as keyof typeof OUTSIDE] : ["", ""];
+  if (standing === "admitted" || standing === "catching_up") return ["", ""];
+  const neverIn = standing === "removed" && reached !== "admitted";
+  const [title, text] = OUTSIDE[neverIn ? (reached ? "refused" : "shut_out") : standing];
+  return [t(title), standing === "waiting" && doubt ? `${t(DOUBTS[doubt])} ${t(text)}` : t(text)];
 }
 
 /** Where the user checks name and devices before anything is sent, and where they wait if they are kept out. */
@@ -94,10 +95,10 @@ export class Lobby {
     if (self?.vouched) this.name.value = self.name;
     this.checkName();
     const starting = own.camera.wanted && !own.camera.problem;
-    const note = starting ? "Waiting for your camera…" : "Your camera is off";
+    const note = starting ? t("Waiting for your camera…") : t("Your camera is off");
     setText(byId("preview-note"), own.camera.track ? "" : note);
-    setText(this.check, this.checking ? "Stop the check" : "Check camera and microphone");
-    setText(byId("lobby-title"), state.title || "Ready to join?");
+    setText(this.check, this.checking ? t("Stop the check") : t("Check camera and microphone"));
+    setText(byId("lobby-title"), state.title || t("Ready to join?"));
     setText(byId("lobby-count"), this.whoIsThere());
     setText(byId("lobby-recording"), recordingNote(this.meeting));
     setHidden(byId("lobby-recording"), state.recording.length === 0);
@@ -105,18 +106,19 @@ export class Lobby {
 
   private whoIsThere(): string {
     const { people, status, state, node } = this.meeting;
-    if (state.standing === "waiting") return "A chair will let you in.";
+    if (state.standing === "waiting") return t("A chair will let you in.");
     if (this.meeting.keptOut) return `${whyOutside(this.meeting)[0]}.`;
-    if (!status?.joined || !node.hasFoundMeeting) return "Looking for the meeting…";
+    if (!status?.joined || !node.hasFoundMeeting) return t("Looking for the meeting…");
     // A guest is told no names until it has joined, and a count only if the door is open.
     if (node.isGuest && state.door !== "open")
-      return state.door === "locked" ? "This meeting is locked." : "A chair may have to let you in.";
+      return state.door === "locked" ? t("This meeting is locked.") : t("A chair may have to let you in.");
     if (node.isGuest && (state.peoplePartial || state.headCount === undefined)) return "";
     const others = node.isGuest
       ? state.headCount!
-      : this.meeting.headCount - Number(people.some((person) => takesPart(person) && person.id === status.id));
+      : this.meeting.headCount -
+        Number(people.some((person) => takesPart(person) && person.id === status.id));
     return others > 0
-      ? `${count(others, "other person is", "other people are")} here.`
-      : "Nobody else is here yet.";
+      ? t("{n} other person is here.|{n} other people are here.", { n: others })
+      : t("Nobody else is here yet.");
   }
 }

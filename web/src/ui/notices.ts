@@ -2,12 +2,13 @@ import { canCapture } from "../capture/read_track";
 import type { Meeting } from "../meeting";
 import type { Tone } from "../news";
 import { maySpareUpload, spareUpload } from "../thrift";
+import { fromNode, liveAttribute, t } from "../words";
 import { button, byId, element, icon, setChildren } from "./dom";
 import type { Grid } from "./grid";
 import { screenKey } from "./layout";
 import type { Panels } from "./panels";
 import { isTooFar } from "./verdict";
-import { count, describeOtherVersions, ownVideoTrouble, sentFromElsewhere } from "./words";
+import { describeOtherVersions, ownVideoTrouble, sentFromElsewhere } from "./words";
 
 const LEAVE_SHOWN_MS = 20_000;
 
@@ -15,7 +16,7 @@ const LAPSES = {
   away: "This page was away from the meeting, so it has turned your camera, microphone and screen off.",
   alone:
     "The others have left, or cannot be reached, so this page has turned your camera, microphone and screen off.",
-};
+} as const;
 
 interface Notice {
   tone: Tone;
@@ -45,11 +46,11 @@ function aboutThisPage(meeting: Meeting): Notice[] {
     meeting.recorder.note,
     warning(status && node.inTouch && describeOtherVersions(status)),
     ...[own.camera, own.microphone].map(
-      (input): Notice => ({ ...warning(input.problem), offer: ["Try again", () => input.retry()] }),
+      (input): Notice => ({ ...warning(input.problem), offer: [t("Try again"), () => input.retry()] }),
     ),
     warning(own.screen.problem),
     warning(
-      !canCapture() && "In this browser you can watch and listen. To be seen and heard, use a newer one.",
+      !canCapture() && t("In this browser you can watch and listen. To be seen and heard, use a newer one."),
     ),
   ];
 }
@@ -57,30 +58,32 @@ function aboutThisPage(meeting: Meeting): Notice[] {
 function aboutTheUser(meeting: Meeting): Notice[] {
   const { own, players, self, status, news } = meeting;
   const maySpeak = !self?.muted && performance.now() - meeting.unmutedAt < LEAVE_SHOWN_MS;
-  const leave = maySpeak ? "A chair says that you may speak." : "";
+  const leave = maySpeak ? t("A chair says that you may speak.") : "";
   return [
     warning(
-      status && isTooFar(status) && "You are too far away to hear or see this meeting. Chat still works.",
+      status && isTooFar(status) && t("You are too far away to hear or see this meeting. Chat still works."),
     ),
     warning(ownVideoTrouble(meeting)),
-    warning(own.lapsed && LAPSES[own.lapsed]),
+    warning(own.lapsed && t(LAPSES[own.lapsed])),
     warning(
       players.loudspeaker.blocked &&
-        "The browser is holding back the sound. Tap, click or press a key to hear the meeting.",
+        t("The browser is holding back the sound. Tap, click or press a key to hear the meeting."),
     ),
-    warning(self?.muted && "A chair has muted you. Raise your hand to ask to speak."),
-    warning(self?.cameraBarred && "A chair has stopped your camera and screen."),
+    warning(self?.muted && t("A chair has muted you. Raise your hand to ask to speak.")),
+    warning(self?.cameraBarred && t("A chair has stopped your camera and screen.")),
     own.microphone.wanted
       ? {
           tone: "good",
-          text: leave && `${leave} Your microphone is ${own.microphone.track ? "on" : "not on yet"}.`,
+          text:
+            leave &&
+            `${leave} ${t(own.microphone.track ? "Your microphone is on." : "Your microphone is not on yet.")}`,
         }
-      : offering(leave, "Turn my microphone on", () => void own.microphone.turn(true)),
+      : offering(leave, t("Turn my microphone on"), () => void own.microphone.turn(true)),
     offering(
       maySpareUpload(meeting)
-        ? "Audio only spares your download. Speaking and relaying can still upload 1 Mbit/s or more."
+        ? t("Audio only spares your download. Speaking and relaying can still upload 1 Mbit/s or more.")
         : "",
-      "Limit it",
+      t("Limit it"),
       () => spareUpload(meeting),
     ),
     ...news.recent,
@@ -90,13 +93,15 @@ function aboutTheUser(meeting: Meeting): Notice[] {
 function aboutScreens(meeting: Meeting, grid: Grid): Notice[] {
   const sharer = meeting.audioOnly && meeting.people.find(({ id, screen }) => screen && !meeting.isSelf(id));
   if (sharer) {
-    const text = `${meeting.nameOf(sharer.id)} is sharing a screen, and you have chosen audio only.`;
-    return [offering(text, "Show video", () => meeting.setAudioOnly(false))];
+    const text = t("{name} is sharing a screen, and you have chosen audio only.", {
+      name: meeting.nameOf(sharer.id),
+    });
+    return [offering(text, t("Show video"), () => meeting.setAudioOnly(false))];
   }
   return grid.unseenSharers
     .slice(0, 1)
     .map(({ id }) =>
-      offering(`${meeting.nameOf(id)} is sharing a screen.`, "Show it", () =>
+      offering(t("{name} is sharing a screen.", { name: meeting.nameOf(id) }), t("Show it"), () =>
         meeting.togglePin(screenKey(id)),
       ),
     );
@@ -109,7 +114,7 @@ function forChairs(meeting: Meeting, panels: Panels): Notice[] {
     : 0;
   const nameOf = (id: string): string => state.people.find((each) => each.id === id)?.name ?? id.slice(0, 8);
   const late = state.people.flatMap(({ name, letInBy }) =>
-    letInBy ? [`${name} (says ${nameOf(letInBy)})`] : [],
+    letInBy ? [t("{name} (says {witness})", { name, witness: nameOf(letInBy) })] : [],
   );
   const {
     chair,
@@ -120,53 +125,77 @@ function forChairs(meeting: Meeting, panels: Panels): Notice[] {
     witnessedRemovals = [],
     voidOrders,
   } = state;
+  const firstLate = late.slice(0, 5).join(", ");
   const atTheDoor = chair && waiting.length > 0 && panels.open !== "people";
   return [
     warning(
       chair &&
         noRoom.length > 0 &&
-        `${count(meeting.countOf("noRoom"), "guest", "guests")} cannot get in: no member that browsers can reach has upload to spare. Raise an upload cap, or start Tidemesh on a well-connected computer.`,
+        t("{n} guest cannot get in: {why}|{n} guests cannot get in: {why}", {
+          n: meeting.countOf("noRoom"),
+          why: t(
+            "no member that browsers can reach has upload to spare. Raise an upload cap, or start Tidemesh on a well-connected computer.",
+          ),
+        }),
     ),
     ...unsureOrders.map((subject) =>
       warning(
-        `Two chairs' orders on ${subject} have crossed. The stricter holds, or else the later. Give the right one again.`,
+        t(
+          "Two chairs' orders on {what} have crossed. The stricter holds, or else the later. Give the right one again.",
+          { what: fromNode(subject) },
+        ),
       ),
     ),
     ...witnessedRemovals.map((words) =>
       warning(
-        `Before its dismissal a chair had removed ${words}. If that is false, the organiser must dismiss that chair again.`,
+        t(
+          "Before its dismissal a chair had removed {who}. If that is false, the organiser must dismiss that chair again.",
+          { who: fromNode(words) },
+        ),
       ),
     ),
     ...lostRemovals.map((words) =>
       warning(
-        `A dismissed chair had removed ${words}. That has lapsed: remove them again if it should stand.`,
+        t("A dismissed chair had removed {who}. That has lapsed: remove them again if it should stand.", {
+          who: fromNode(words),
+        }),
       ),
     ),
     warning(
       voidOrders &&
-        `A chair had been dismissed, so orders on these are void: ${voidOrders.join(", ")}. A chair can give them again.`,
+        t("A chair had been dismissed, so orders on these are void: {what}. A chair can give them again.", {
+          what: voidOrders.map(fromNode).join(", "),
+        }),
     ),
     warning(
       late.length > 0 &&
-        `Not on the chair's list when the door or the link changed, but here before: ${late.slice(0, 5).join(", ")}${late.length > 5 ? ` and ${late.length - 5} more` : ""}.`,
+        t("Not on the chair's list when the door or the link changed, but here before: {names}.", {
+          names:
+            late.length > 5 ? t("{names} and {n} more", { names: firstLate, n: late.length - 5 }) : firstLate,
+        }),
     ),
-    warning(state.mayLackOrdersOf && "This computer may lack orders that another member claims to have."),
+    warning(state.mayLackOrdersOf && t("This computer may lack orders that another member claims to have.")),
     warning(
       state.dateUnconfirmed &&
-        "No chair has confirmed today's date, by which admissions expire. Check this computer's clock.",
+        t("No chair has confirmed today's date, by which admissions expire. Check this computer's clock."),
     ),
     offering(
       inDoubt > 0
-        ? `${count(inDoubt, "person", "people")} may have been in before the door or the link changed.`
+        ? t(
+            "{n} person may have been in before the door or the link changed.|{n} people may have been in before the door or the link changed.",
+            { n: inDoubt },
+          )
         : "",
-      "Let them back in",
+      t("Let them back in"),
       () => meeting.act({ do: "admit", in_doubt: true }),
     ),
     offering(
       atTheDoor
-        ? `${count(meeting.countOf("waiting"), "person is", "people are")} waiting to be let in.`
+        ? t("{n} person is waiting to be let in.|{n} people are waiting to be let in.", {
+            n: meeting.countOf("waiting"),
+          })
         : "",
-      "See who",
+      t("See who"),
       () => panels.toggle("people"),
     ),
   ];
@@ -203,7 +232,7 @@ function make({ tone, text, offer, stays }: Notice): HTMLElement {
     stays ? "" : dismiss,
   );
   notice.dataset.tone = tone;
-  dismiss.ariaLabel = "Dismiss";
+  liveAttribute(dismiss, "aria-label", "Dismiss");
   dismiss.addEventListener("click", () => (notice.hidden = true));
   return notice;
 }

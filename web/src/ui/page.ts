@@ -1,5 +1,6 @@
 import type { Meeting } from "../meeting";
 import { endThriftIfDue } from "../thrift";
+import { languageChanged } from "../words";
 import { Announcer } from "./announcer";
 import { Controls } from "./controls";
 import { Devices } from "./devices";
@@ -57,6 +58,7 @@ export function showMeeting(meeting: Meeting): void {
     pending = true;
   });
   document.addEventListener("visibilitychange", redraw);
+  languageChanged.listen(redraw);
   setInterval(redraw, REDRAW_MS);
   redraw();
 

@@ -1,3 +1,4 @@
+import { type Label, liveAttribute, t } from "../words";
 import { button, element, icon, setAttribute, setHidden, setText } from "./dom";
 
 /** The buttons that turn the pages of something long. */
@@ -9,13 +10,15 @@ export class Pager {
 
   constructor(
     private readonly root: HTMLElement,
-    what: string,
+    what: Label,
     private readonly turned: () => void,
   ) {
     this.buttons = [-1, 1].map((step) => {
       const made = button("", () => this.turn(step), "plain");
       made.append(icon(step < 0 ? "previous" : "next"));
-      setAttribute(made, "aria-label", `${step < 0 ? "Previous" : "Next"} page of ${what}`);
+      liveAttribute(made, "aria-label", () =>
+        t(step < 0 ? "Previous page of {what}" : "Next page of {what}", { what: t(what) }),
+      );
       return made;
     });
     setAttribute(this.where, "role", "status");
@@ -32,6 +35,6 @@ export class Pager {
     this.pages = Math.max(1, pages);
     this.page = Math.min(this.page, this.pages - 1);
     setHidden(this.root, this.pages === 1);
-    setText(this.where, `Page ${this.page + 1} of ${this.pages}`);
+    setText(this.where, t("Page {page} of {pages}", { page: this.page + 1, pages: this.pages }));
   }
 }

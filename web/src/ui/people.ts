@@ -1,6 +1,7 @@
 import { type Meeting, takesPart } from "../meeting";
 import type { PeerId, Person, Standing } from "../node/model";
 import { isolated } from "../text";
+import { type Label, live, t } from "../words";
 import {
   button,
   byId,
@@ -19,7 +20,6 @@ import { Pager } from "./pager";
 import { PersonMenu } from "./person_menu";
 import { Aim } from "./pointer";
 import { lettersOf, plain } from "./search";
-import { count } from "./words";
 
 const PER_PAGE = 50;
 /** From the top. */
@@ -28,18 +28,18 @@ type Section = (typeof SECTIONS)[number];
 type Queue = Exclude<Section, "people">;
 
 /** A chair's button in a row, and what it does to that row's person. */
-type Shortcut = [label: string, run: (who: PeerId) => void];
+type Shortcut = [label: Label, run: (who: PeerId) => void];
 
 function describe(person: Partial<Person>): string {
   const words = [
-    person.chair && "Chair",
-    person.guest && "Guest",
-    person.presenter && "Presenter",
-    person.screen && "Sharing",
-    person.muted && "Muted by a chair",
-    person.cameraBarred && "Camera stopped",
-    person.camera !== undefined && !takesPart(person as Person) && "Only relaying",
-    !person.vouched && "Name not checked",
+    person.chair && t("Chair#role"),
+    person.guest && t("Guest"),
+    person.presenter && t("Presenter"),
+    person.screen && t("Sharing"),
+    person.muted && t("Muted by a chair"),
+    person.cameraBarred && t("Camera stopped"),
+    person.camera !== undefined && !takesPart(person as Person) && t("Only relaying"),
+    !person.vouched && t("Name not checked"),
   ];
   return words.filter(Boolean).join(" · ");
 }
@@ -62,7 +62,7 @@ export class PersonRow {
     private readonly options: { shortcuts?: Shortcut[]; menu?: PersonMenu; numbered?: boolean },
   ) {
     const { shortcuts = [], menu } = options;
-    this.shortcuts = shortcuts.map(([label, run]) => button(label, () => run(id), "small"));
+    this.shortcuts = shortcuts.map(([label, run]) => button(live(label), () => run(id), "small"));
     this.more = menu ? button("", () => menu.open(id), "plain") : null;
     this.more?.append(icon("more"));
     const words = element(
@@ -77,7 +77,7 @@ export class PersonRow {
 
   update(person: Standing & Partial<Person>, place: number): void {
     const { meeting, options } = this;
-    const name = meeting.isSelf(person.id) ? `${isolated(person.name)} (you)` : person.name;
+    const name = meeting.isSelf(person.id) ? t("{name} (you)", { name: isolated(person.name) }) : person.name;
     const camera = showsFace(person as Person);
     setAvatar(this.avatar, person, options.numbered ? place + 1 : undefined);
     setText(this.name, name);
@@ -87,14 +87,14 @@ export class PersonRow {
     setHidden(this.camera, !camera);
     setText(
       this.devices,
-      [person.microphone && "Microphone on", camera && "Camera on"].filter(Boolean).join(". "),
+      [person.microphone && t("Microphone on"), camera && t("Camera on")].filter(Boolean).join(". "),
     );
     this.root.classList.toggle("speaking", meeting.isSpeaking(person.id, performance.now()));
     for (const shortcut of this.shortcuts) {
       setHidden(shortcut, !meeting.state.chair);
       setAttribute(shortcut, "aria-label", `${shortcut.textContent}: ${person.name}`);
     }
-    if (this.more) setAttribute(this.more, "aria-label", `Options for ${person.name}`);
+    if (this.more) setAttribute(this.more, "aria-label", t("Options for {name}", { name: person.name }));
   }
 }
 
@@ -148,17 +148,22 @@ export class People {
     const matches = ({ name }: Standing) => !query || plain(name).includes(query);
     const known = (ids: PeerId[]) => ids.flatMap((id) => this.meeting.person(id) ?? []);
     const held = this.heldDownTo();
-    this.showQueue("waiting", "Waiting room", state.chair ? state.waiting.filter(matches) : [], held);
+    this.showQueue("waiting", t("Waiting room"), state.chair ? state.waiting.filter(matches) : [], held);
     setHidden(byId("admit-all"), query !== "" || state.waiting.length < 2);
-    this.showQueue("hands", "Hands up", query ? [] : known(state.hands), held);
-    this.showQueue("line", "Waiting for a camera place", query ? [] : known(state.line), held);
+    this.showQueue("hands", t("Hands up"), query ? [] : known(state.hands), held);
+    this.showQueue("line", t("Waiting for a camera place"), query ? [] : known(state.line), held);
 
     const { rows, found } = state.listedUpTo ? this.fetchPage() : this.pickPage(people.filter(matches));
     this.lists.people.show(rows, held.people);
     const present = this.meeting.headCount;
     const all = state.listedUpTo ? present + (state.counts?.relays ?? 0) : people.length;
-    const relays = present < all ? ` · ${all - present} only relaying` : "";
-    setText(byId("people-count"), query ? `${found} of ${all} found` : count(present, "person", "people") + relays);
+    const relays = present < all ? ` · ${t("{count} only relaying", { count: all - present })}` : "";
+    setText(
+      byId("people-count"),
+      query
+        ? t("{found} of {all} found", { found, all })
+        : t("{n} person|{n} people", { n: present }) + relays,
+    );
     this.meeting.node.browse({ page: this.pager.page, search: lettersOf(this.search.value.trim()) });
   }
 

@@ -1,6 +1,7 @@
 import type { Meeting } from "../meeting";
 import type { Action, PeerId, Person } from "../node/model";
 import { asTyped, isolated, MAX_NAME_BYTES } from "../text";
+import { type Label, t } from "../words";
 import { confirm } from "./confirm";
 import { button, byId, setHidden, setText } from "./dom";
 import { limit } from "./text_box";
@@ -17,11 +18,11 @@ export class PersonMenu {
     if (!person) return;
     setText(byId("person-title"), person.name);
     const name = person.vouched
-      ? "A chair has vouched for this name."
-      : "They chose this name, and nobody has checked it.";
-    setText(byId("person-note"), `${name} Their key begins ${id.slice(0, 8)}.`);
-    const choice = (label: string, run: () => unknown, className = "") =>
-      button(label, () => (this.dialog.close(), run()), className);
+      ? t("A chair has vouched for this name.")
+      : t("They chose this name, and nobody has checked it.");
+    setText(byId("person-note"), t("{note} Their key begins {key}.", { note: name, key: id.slice(0, 8) }));
+    const choice = (label: Label, run: () => unknown, className = "") =>
+      button(t(label), () => (this.dialog.close(), run()), className);
     const choices = [
       choice(this.meeting.pinned === id ? "Unpin" : "Pin for me", () => this.meeting.togglePin(id)),
       ...this.orders(person).map(([label, action]) => choice(label, () => this.meeting.act(action))),
@@ -48,12 +49,12 @@ export class PersonMenu {
     };
   }
 
-  private orders(person: Person): [string, Action][] {
+  private orders(person: Person): [Label, Action][] {
     const { chair, organiser, spotlight, hands } = this.meeting.state;
     if (!chair) return [];
     const who = person.id;
     const other = !this.meeting.isSelf(who);
-    const orders: ([string, Action] | false)[] = [
+    const orders: ([Label, Action] | false)[] = [
       person.muted ? ["Allow to speak", { do: "unmute", who }] : other && ["Mute", { do: "mute", who }],
       hands.includes(who) && ["Lower their hand", { do: "lower_hand", who }],
       spotlight === who
@@ -77,13 +78,13 @@ export class PersonMenu {
   private async remove({ id, name }: Person): Promise<void> {
     const open = this.meeting.state.door === "open";
     const more = open
-      ? " They still have the link: to keep them from coming back as somebody else, replace it."
+      ? ` ${t("They still have the link: to keep them from coming back as somebody else, replace it.")}`
       : "";
     if (
       await confirm(
-        `Remove ${isolated(name)}?`,
-        `They stop seeing and hearing the meeting at once.${more}`,
-        "Remove",
+        t("Remove {name}?", { name: isolated(name) }),
+        t("They stop seeing and hearing the meeting at once.") + more,
+        t("Remove"),
       )
     )
       this.meeting.act({ do: "remove", who: id });

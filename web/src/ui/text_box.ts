@@ -1,6 +1,6 @@
 import { asTyped, lettersOver } from "../text";
+import { languageChanged, t } from "../words";
 import { element, setText } from "./dom";
-import { count } from "./words";
 
 /**
  * Says under a box when its text is too long, and keeps its form from being sent. `maxlength` would cut what is
@@ -12,10 +12,12 @@ export function limit(box: HTMLInputElement | HTMLTextAreaElement, maxBytes: num
   (box.closest(".row, label") ?? box).after(complaint);
   const check = () => {
     const over = lettersOver(asTyped(box.value, box instanceof HTMLTextAreaElement), maxBytes);
-    const words = over > 0 ? `This is ${count(over, "letter")} too long.` : "";
+    const words =
+      over > 0 ? t("This is {n} letter too long.|This is {n} letters too long.", { n: over }) : "";
     box.setCustomValidity(words);
     setText(complaint, words);
   };
   box.addEventListener("input", check);
+  languageChanged.listen(check);
   return check;
 }

@@ -1,6 +1,7 @@
 import { mutedVideo } from "../capture/read_track";
 import type { Meeting } from "../meeting";
 import { isolated } from "../text";
+import { live, t } from "../words";
 import {
   button,
   element,
@@ -20,7 +21,7 @@ import { ownTileNote, tileNote } from "./words";
 
 function fullScreenButton(tile: HTMLElement): HTMLButtonElement {
   const toggle = () => (document.fullscreenElement ? document.exitFullscreen() : tile.requestFullscreen());
-  const made = button("Full screen", () => void toggle(), "expand");
+  const made = button(live("Full screen"), () => void toggle(), "expand");
   made.prepend(icon("expand"));
   tile.addEventListener("fullscreenchange", () =>
     setAttribute(made, "aria-pressed", document.fullscreenElement === tile),
@@ -67,8 +68,12 @@ export class Tile {
     const { meeting } = this;
     const { person, screen } = subject;
     const hasPicture = this.preview ? this.updateOwn(this.preview, screen) : this.updateOther(subject, now);
-    const own = screen ? "Your screen" : `${isolated(person.name)} (you)`;
-    const name = this.preview ? own : screen ? `${isolated(person.name)}’s screen` : person.name;
+    const own = screen ? t("Your screen") : t("{name} (you)", { name: isolated(person.name) });
+    const name = this.preview
+      ? own
+      : screen
+        ? t("{name}’s screen", { name: isolated(person.name) })
+        : person.name;
     setHidden(this.picture, !hasPicture);
     setHidden(this.avatar, hasPicture);
     setAvatar(this.avatar, person);
@@ -77,7 +82,7 @@ export class Tile {
     setHidden(this.muted, screen || person.microphone);
     setHidden(this.hand, screen || !meeting.state.hands.includes(person.id));
     setHidden(this.spotlight, screen || meeting.state.spotlight !== person.id);
-    setAttribute(this.button, "aria-label", `Pin ${name}`);
+    setAttribute(this.button, "aria-label", t("Pin {name}", { name }));
     setAttribute(this.button, "aria-pressed", meeting.pinned === subject.id);
     this.root.classList.toggle("speaking", !screen && meeting.isSpeaking(person.id, now));
   }

@@ -5,7 +5,7 @@ import { type Meeting, withoutReplaced } from "../meeting";
 import type { Tone } from "../news";
 import type { PeerId, Status, StreamStatus } from "../node/model";
 import { missedShare, type Recent, type Tally } from "../play/reception";
-import { count } from "./words";
+import { t } from "../words";
 
 // The meeting promises 98% of frames. The header speaks up only where anybody would notice.
 const ACCEPTABLE_MISSES = 0.02;
@@ -68,19 +68,34 @@ const verdict = (tone: Verdict["tone"], text: string, detail: string): Verdict =
 
 function judgeConnection({ status, node, people, players }: Meeting): Verdict | undefined {
   if (!node.inTouch || !status)
-    return verdict("bad", "Not connected", "You see and hear nobody, and nobody sees or hears you.");
+    return verdict("bad", t("Not connected"), t("You see and hear nobody, and nobody sees or hears you."));
   if (!hasReachedMeeting(status, people))
-    return verdict("warn", "Looking for the meeting…", "Nobody in it can be reached. Tidemesh keeps trying.");
+    return verdict(
+      "warn",
+      t("Looking for the meeting…"),
+      t("Nobody in it can be reached. Tidemesh keeps trying."),
+    );
   if (isTooFar(status))
     return verdict(
       "bad",
-      "Too far away",
-      `You cannot hear or see the others: your line takes ${Math.round(status.guest!.rttMs)} ms there and back, and this meeting allows ${status.deadlineMs} ms. Chat still works. Try another line, or ask the organiser for a longer deadline.`,
+      t("Too far away"),
+      t(
+        "You cannot hear or see the others: your line takes {ms} ms there and back, and this meeting allows {deadlineMs} ms. Chat still works. Try another line, or ask the organiser for a longer deadline.",
+        { ms: Math.round(status.guest!.rttMs), deadlineMs: status.deadlineMs },
+      ),
     );
   if (status.guest?.cutOff)
-    return verdict("warn", "Cut off from part of the meeting", "This page is looking for a way to the rest.");
+    return verdict(
+      "warn",
+      t("Cut off from part of the meeting"),
+      t("This page is looking for a way to the rest."),
+    );
   if (players.loudspeaker.blocked)
-    return verdict("warn", "Sound is held back", "Tap, click or press a key, and the browser lets it play.");
+    return verdict(
+      "warn",
+      t("Sound is held back"),
+      t("Tap, click or press a key, and the browser lets it play."),
+    );
   return undefined;
 }
 
@@ -89,18 +104,20 @@ function judgeReception(meeting: Meeting): Verdict | undefined {
   const whose = (kind: "speech" | "video", quality: Quality) =>
     sources.filter((source) => source.quality[kind] === quality);
   const [unheard, unseen] = [whose("speech", "lost"), whose("video", "lost")];
-  const late = "Some of it comes too late. A cable, or Audio only under Devices, may help.";
+  const late = t("Some of it comes too late. A cable, or Audio only under Devices, may help.");
   if (unheard[0]) {
     const who =
-      unheard.length === 1 ? meeting.nameOf(unheard[0].id) : count(unheard.length, "person", "people");
-    return verdict("bad", `Cannot hear ${who}`, "Their speech does not reach you in time.");
+      unheard.length === 1
+        ? meeting.nameOf(unheard[0].id)
+        : t("{n} person|{n} people", { n: unheard.length });
+    return verdict("bad", t("Cannot hear {who}", { who }), t("Their speech does not reach you in time."));
   }
-  if (whose("speech", "broken").length > 0) return verdict("warn", "Sound is breaking up", late);
+  if (whose("speech", "broken").length > 0) return verdict("warn", t("Sound is breaking up"), late);
   if (unseen.length > 0)
     return verdict(
       "warn",
-      `${count(unseen.length, "camera")} not coming through`,
-      "The list below says why.",
+      t("{n} camera not coming through|{n} cameras not coming through", { n: unseen.length }),
+      t("The list below says why."),
     );
   // Of all together. Among forty cameras one is often held, and its own tile says so.
   const sum = (of: (source: Source) => number) => sources.reduce((all, source) => all + of(source), 0);
@@ -110,26 +127,31 @@ function judgeReception(meeting: Meeting): Verdict | undefined {
   if (isTooBusy(dropped, all))
     return verdict(
       "warn",
-      "This device is too busy",
-      "Close other programs, or choose Audio only under Devices.",
+      t("This device is too busy"),
+      t("Close other programs, or choose Audio only under Devices."),
     );
-  return qualityOf(video, []) === "broken" ? verdict("warn", "Video is breaking up", late) : undefined;
+  return qualityOf(video, []) === "broken" ? verdict("warn", t("Video is breaking up"), late) : undefined;
 }
 
 function judgeDelay({ people, players }: Meeting, now: number): Verdict {
   const slowest = Math.max(0, ...people.map(({ id }) => players.of(id)?.timeline.speechDelay(now) ?? 0));
   // A silent microphone sends nothing, so silence cannot be told from the loss of every frame.
-  const silence =
-    "Nobody has been heard in the last few seconds. If somebody is speaking, it is not reaching you.";
-  if (slowest === 0) return verdict("plain", "Connected · no sound", silence);
+  const silence = t(
+    "Nobody has been heard in the last few seconds. If somebody is speaking, it is not reaching you.",
+  );
+  if (slowest === 0) return verdict("plain", t("Connected · no sound"), silence);
   // In steps, so that it stands still enough to be read.
   const ms = 5 * Math.round(slowest / 5);
   return slowest > AWKWARD_DELAY_MS
-    ? verdict("warn", `Long delay · ${ms} ms`, "Voices reach you late. Leave a pause before you answer.")
+    ? verdict(
+        "warn",
+        t("Long delay · {ms} ms", { ms }),
+        t("Voices reach you late. Leave a pause before you answer."),
+      )
     : verdict(
         "good",
-        `Clear sound · ${ms} ms`,
-        "That is how long a voice takes from their mouth to your ear.",
+        t("Clear sound · {ms} ms", { ms }),
+        t("That is how long a voice takes from their mouth to your ear."),
       );
 }
 

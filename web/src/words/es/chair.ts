@@ -1,0 +1,42 @@
+/** The chair's controls. */
+export const chair = {
+  "Who may speak": "Quién puede hablar",
+  "Mute all": "Silenciar a todos",
+  "Allow all": "Permitir a todos",
+  "Lower hands": "Bajar las manos",
+  "The door": "La puerta",
+  Open: "Abierta",
+  "Anybody with the link comes in.": "Entra cualquiera que tenga el enlace.",
+  "A chair admits each newcomer.": "Un moderador admite a cada persona que llega.",
+  "No newcomers. Those who are here now can come back; those who left earlier may have to be admitted.":
+    "No entra nadie nuevo. Quienes están ahora pueden volver; quienes salieron antes quizá deban ser admitidos.",
+  Cameras: "Cámaras",
+  "Camera places": "Lugares para cámaras",
+  "Set the camera places": "Aplicar los lugares para cámaras",
+  "The meeting": "La reunión",
+  "Its name": "Nombre",
+  "The meeting's name": "Nombre de la reunión",
+  "Set the name": "Aplicar el nombre",
+  "Replace the link": "Cambiar el enlace",
+  "Download attendance": "Descargar asistencia",
+  "The attendance is still being fetched, so some people may be missing.":
+    "La asistencia aún se está cargando, así que pueden faltar personas.",
+  "A member has visits that this node could not get, so some may be missing.":
+    "Un miembro tiene visitas que este nodo no pudo obtener, así que pueden faltar algunas.",
+  "Removed or refused": "Personas expulsadas o rechazadas",
+  "attendance-{day}.csv": "asistencia-{day}.csv",
+  "Everybody who has been here can still come back. For anybody else, the old link leads only to the waiting room.":
+    "Quienes ya estuvieron aquí podrán volver. Para los demás, el enlace anterior solo llevará a la sala de espera.",
+  "Replace the link?": "¿Cambiar el enlace?",
+  Replace: "Cambiar",
+  "{n} person is muted by a chair.|{n} people are muted by a chair.":
+    "Hay {n} persona silenciada por un moderador.|Hay {n} personas silenciadas por un moderador.",
+  "Anybody may speak.": "Cualquiera puede hablar.",
+  "Everybody is muted, but for chairs and those whom you let speak.":
+    "Todos están silenciados, salvo los moderadores y quienes reciban la palabra.",
+  "{n} camera is on|{n} cameras are on": "Hay {n} cámara activada|Hay {n} cámaras activadas",
+  "{cameras}, and {n} is in the line|{cameras}, and {n} are in the line":
+    "{cameras} y {n} espera en la fila|{cameras} y {n} esperan en la fila",
+  "Nobody is in the spotlight.": "No hay nadie en primer plano.",
+  "Let back in": "Readmitir",
+} as const;

@@ -1,0 +1,24 @@
+/** The chat. */
+export const chat = {
+  Messages: "Mensajes",
+  "Still fetching the chat. Some messages may be missing.":
+    "El chat aún se está cargando. Pueden faltar mensajes.",
+  "The chat is longer than this page holds, so these are only the latest messages.":
+    "El chat no cabe entero en esta página: estos son solo los últimos mensajes.",
+  "Some messages were written that have not reached you.": "Hay mensajes que no le han llegado.",
+  "No messages yet. Everybody in the meeting can read them, and so can those who come later.":
+    "Aún no hay mensajes. Podrán leerlos todas las personas de la reunión, incluso las que lleguen después.",
+  "Show earlier messages": "Ver mensajes anteriores",
+  "Write to everybody": "Escriba a todos",
+  "Sending…": "Enviando…",
+  Send: "Enviar",
+  "Tidemesh keeps trying, even after a restart.": "Tidemesh sigue intentándolo, incluso tras un reinicio.",
+  Delivered: "Entregado",
+  "Everybody here has it, but they are fewer than three.":
+    "Todos los presentes lo tienen, pero son menos de tres.",
+  Sent: "Enviado",
+  "At least three others have saved it.": "Al menos otras tres personas lo han guardado.",
+  "Removed by a chair": "Persona expulsada por un moderador",
+  "Your message was not sent": "Su mensaje no se envió",
+  "Your message may not have been sent": "Puede que su mensaje no se haya enviado",
+} as const;

@@ -1,0 +1,27 @@
+/** Words that many parts of the page use. */
+export const common = {
+  Language: "Idioma",
+  "This translation was made by an AI model, and may have errors.":
+    "Esta traducción la hizo un modelo de IA y puede tener errores.",
+  "{n} person|{n} people": "{n} persona|{n} personas",
+  "{n} camera|{n} cameras": "{n} cámara|{n} cámaras",
+  people: "personas",
+  cameras: "cámaras",
+  camera: "cámara",
+  microphone: "micrófono",
+  screen: "pantalla",
+  speech: "voz",
+  video: "video",
+  voice: "voz",
+  picture: "imagen",
+  Somebody: "Alguien",
+  somebody: "alguien",
+  Close: "Cerrar",
+  Cancel: "Cancelar",
+  Continue: "Continuar",
+  Set: "Aplicar",
+  "Previous page of {what}": "Página anterior de {what}",
+  "Next page of {what}": "Página siguiente de {what}",
+  "Page {page} of {pages}": "Página {page} de {pages}",
+  "This is {n} letter too long.|This is {n} letters too long.": "Sobra {n} letra.|Sobran {n} letras.",
+} as const;

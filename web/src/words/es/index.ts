@@ -1,0 +1,33 @@
+// The Spanish catalogue, made by a model and not yet read by a translator. docs/languages.md has its terms.
+
+import { chair } from "./chair";
+import { chat } from "./chat";
+import { common } from "./common";
+import { connection } from "./connection";
+import { health } from "./health";
+import { invitation } from "./invitation";
+import { lobby } from "./lobby";
+import { notices } from "./notices";
+import { overview } from "./overview";
+import { people } from "./people";
+import { refusals } from "./refusals";
+import { sending } from "./sending";
+import { stage } from "./stage";
+import { warnings } from "./warnings";
+
+export const spanish = {
+  ...chair,
+  ...chat,
+  ...common,
+  ...connection,
+  ...health,
+  ...invitation,
+  ...lobby,
+  ...notices,
+  ...overview,
+  ...people,
+  ...refusals,
+  ...sending,
+  ...stage,
+  ...warnings,
+};
