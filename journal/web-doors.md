@@ -52,3 +52,8 @@ Whoever serves the page can take a guest's key, and that guest may be a chair. S
 
 A browser opens only the address before the `#`, and *Invite* went on giving the first door's while it was down. The node now dials every door when a link is asked for, and puts first the earliest that answers with a good certificate.
 Trying them all the time was not built: a thousand members who each tried every 10 s would cost a door 100 handshakes a second. Nor can the page try them, since its policy lets it connect only to its own node.
+
+## UDP that comes in says nothing of the way out
+
+A node dialled only after 2 s without any UDP. Behind a firewall that lets it in and not out, members who still tried its own address kept it from dialling again once its tunnel broke: for 30 to 70 s, and in the test for good.
+Now only an answered probe ends the need for a tunnel. With its door stalled, the node is back by the other in 6.2 s.

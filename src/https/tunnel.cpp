@@ -42,6 +42,7 @@ bool Tunnel::handle_datagram(Instant now, const Address& from, ByteView bytes) {
   if (is_probe) {
     if (stage_ == Stage::in_use)
       spdlog::info("UDP gets out again, so this node no longer goes by {}", door().url());
+    is_way_out_shut_ = false;
     is_meeting_private_ = is_local(from);
     end(now, "");
   }
@@ -62,6 +63,10 @@ bool Tunnel::divert(const Datagram& datagram) {
   return !is_local(datagram.to);
 }
 
+bool Tunnel::seems_served(Instant now) const {
+  return !is_way_out_shut_ && now - udp_heard_at_ < kUdpSilence;
+}
+
 void Tunnel::enter(Stage stage, Instant now) {
   stage_ = stage;
   since_ = now;
@@ -69,8 +74,7 @@ void Tunnel::enter(Stage stage, Instant now) {
 
 void Tunnel::tend(Instant now) {
   if (stage_ == Stage::idle) {
-    if (now - udp_heard_at_ < kUdpSilence || (tries_ % config_.doors.size() == 0 && now - since_ < pause_))
-      return;
+    if (seems_served(now) || (tries_ % config_.doors.size() == 0 && now - since_ < pause_)) return;
     dial_.emplace(io_, door(), config_.proxy);
     enter(Stage::dialling, now);
   }
@@ -125,9 +129,10 @@ void Tunnel::probe(Instant now) {
   }
   if (stage_ != Stage::probing || now - since_ < kProbingLasts) return;
   // Only this door's own UDP port is shut.
-  if (now - udp_heard_at_ < kUdpSilence) return end(now, "");
+  if (seems_served(now)) return end(now, "");
   spdlog::warn("UDP does not get out, so this node goes by {}, where a lost packet costs more", door().url());
   enter(Stage::in_use, now);
+  is_way_out_shut_ = true;
   pause_ = {};
   complaints_.clear();
   owner_.on_doors(used_addresses_ = far_addresses_);

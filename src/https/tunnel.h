@@ -48,6 +48,7 @@ class Tunnel {
   enum class Stage : uint8_t { idle, dialling, awaits_nonce, awaits_welcome, probing, in_use };
 
   const DoorName& door() const { return config_.doors[tries_ % config_.doors.size()]; }
+  bool seems_served(Instant now) const;  // by UDP
   void enter(Stage stage, Instant now);
   void follow_dial(Instant now);
   void take_packet(MutableBytes packet);
@@ -74,6 +75,7 @@ class Tunnel {
   std::set<std::string> complaints_;  // each is made once
 
   Instant udp_heard_at_;
+  bool is_way_out_shut_ = false;     // until a probe is answered, since a firewall may let UDP in and not out
   bool is_meeting_private_ = false;  // a web door has answered from a private address
   std::set<Address> on_lan_;         // those that are reached without the tunnel
 };

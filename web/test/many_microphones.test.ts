@@ -31,7 +31,9 @@ async function startFeed(owner: Owner, node: MemberNode): Promise<void> {
   const port = await freePort();
   const tone = `-v error -re -f lavfi -i sine=${CY.hertz} -c:a libopus -b:a 32k -vbr off -f rtp rtp://127.0.0.1:${port}`;
   const feed = [
-    spawn(program("tidemesh"), ["publish", "--state", node.state, "--opus", String(port)], { stdio: "ignore" }),
+    spawn(program("tidemesh"), ["publish", "--state", node.state, "--opus", String(port)], {
+      stdio: "ignore",
+    }),
     spawn("ffmpeg", tone.split(" "), { stdio: "ignore" }),
   ];
   owner.after(() => Promise.all(feed.map((child) => stop(child, "SIGKILL"))));

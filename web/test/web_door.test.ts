@@ -1,6 +1,7 @@
 // One link, from behind a firewall that passes nothing but TLS through a proxy. Run it with ./isolated.
 
 import assert from "node:assert/strict";
+import { createSocket } from "node:dgram";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -45,6 +46,16 @@ async function meet(one: Page, first: Person, other: Page, second: Person): Prom
 async function seenAt(state: string): Promise<string> {
   const status = JSON.parse(await tidemesh(state, "status", "--json")) as { seen_at?: string };
   return status.seen_at?.split(":")[0] ?? "";
+}
+
+/** As members do who still try a node's own address. */
+function keepSendingTo(owner: Owner, to: string, from: string): void {
+  const socket = createSocket("udp4").bind(0, from);
+  const timer = setInterval(() => socket.send("?", 7400, to), 200);
+  owner.after(() => {
+    clearInterval(timer);
+    socket.close();
+  });
 }
 
 void test("one link gets anybody in", async (t) => {
@@ -125,9 +136,19 @@ void test("one link gets anybody in", async (t) => {
       );
     await isSeenAt(dee.address);
     await t.test("while it is blocked", async (t) => {
-      for (const end of ["saddr", "daddr"])
-        await spoilNetwork(t, `ip ${end} ${dee.address} meta l4proto udp drop`);
-      await isSeenAt(first.address, standby.address);
+      await spoilNetwork(t, `ip saddr ${dee.address} meta l4proto udp drop`);
+      await t.test("both ways", async (t) => {
+        await spoilNetwork(t, `ip daddr ${dee.address} meta l4proto udp drop`);
+        await isSeenAt(first.address, standby.address);
+      });
+      await t.test("only on the way out, and its web door stalls", async (t) => {
+        const [used, other] =
+          (await seenAt(dee.state)) === first.address ? [first, standby] : [standby, first];
+        keepSendingTo(t, dee.address, host.address);
+        used.child.kill("SIGSTOP");
+        t.after(() => used.child.kill("SIGCONT"));
+        await isSeenAt(other.address);
+      });
     });
     await isSeenAt(dee.address);
   });
