@@ -141,3 +141,7 @@ With kernel sockets the same hosts are still too slow. The two good runs wasted 
 | seed 52 | 97.39% | 95.7%, and `recovery_s` 15.8 | 99.76% | 0.9 s | 7.0 ms, valid |
 
 Seed 31 had been studied since its first run, and 52 was fresh. The code, the number of hosts and shared packets all changed since then, so their gains are not told apart.
+
+## The jolt
+
+**The question:** does the jolted call hold on 600 real processes, and was the host that fell silent an accident? It has had no valid run, and one machine cannot carry it.
