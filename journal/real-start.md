@@ -145,3 +145,10 @@ Seed 31 had been studied since its first run, and 52 was fresh. The code, the nu
 ## The jolt
 
 **The question:** does the jolted call hold on 600 real processes, and was the host that fell silent an accident? It has had no valid run, and one machine cannot carry it.
+
+| `daily-call-jolted` at 7d4a200d, plain build, shared memory | pairs served | on time | longest freeze | the lab's lag |
+| --- | --- | --- | --- | --- |
+| seed 61 | 83.7% | 98.76% | 2.0 s | 16.7 ms, not valid |
+| seed 62 | 97.0% | 99.50% | 1.8 s | 11.9 ms, not valid |
+
+No host fell silent, and the cameras kept their full rate. But thirteen hosts of the first run lagged by 10 to 80 ms, one of them with only three of its eight cores busy, so they were stalled from outside.
