@@ -157,6 +157,20 @@ std::vector<PeerId> Chair::take_half_dismissed(Instant now) {
   return due;
 }
 
+void Chair::finish_dismissal(Instant now, const Situation& situation, const PeerId& chair) {
+  std::vector<Draft> pages = missing_pages_of(situation, chair);
+  // One of an old log has no number to go on with.
+  if (pages.empty()) std::ignore = give(now, situation, {Verb::dismiss, chair.to_string()});
+  const std::vector<const Entry*> words = log_.orders().chairs().entries_about(chair);
+  for (Draft& page : pages) {
+    const auto is_of_it = [number = std::get<Dismissal>(page.body).number](const Entry* word) {
+      return word->as<Dismissal>() && word->as<Dismissal>()->number == number;
+    };
+    const Stamp stamp = (*std::ranges::find_if(words, is_of_it))->stamp;
+    sign(now, Identity{*organiser_key_}, stamp, std::move(page));
+  }
+}
+
 void Chair::redate(Instant now, Date today) {
   const Ledger& orders = log_.orders();
   if (given_at_.empty() || !log_.is_chair(mesh_.self().id)) return;

@@ -32,6 +32,7 @@ class Chair {
   void merge_appointments(Instant now, Date today);
   // A crash can leave a dismissal without its last pages. These have been so for a while.
   std::vector<PeerId> take_half_dismissed(Instant now);
+  void finish_dismissal(Instant now, const Situation& situation, const PeerId& chair);
 
   // Corrects the dates of this run's orders that still matter. Call while some member bears that date out.
   void redate(Instant now, Date today);

@@ -38,7 +38,8 @@ void Chairs::add(const Entry& entry) {
     if (roll.pages == dismissal.pages) dismissal.held[roll.page].push_back(&roll);
   };
   if (const auto* page = entry.as<Dismissal>()) {
-    const Dismissed first{entry.stamp, page->roll.pages, page->is_final, page->follows};
+    const Dismissed first{entry.stamp, page->roll.pages, page->is_final, page->follows,
+                          page->latest_named.value_or(kLatestStamp)};
     add_page(person.dismissals.try_emplace(page->number, first).first->second, page->roll);
   } else if (const auto* old = entry.as<OldDismissal>()) {
     const Dismissed first{entry.stamp, old->roll.pages};
@@ -208,9 +209,11 @@ bool Chairs::counted_in_old_log(const Person& author, const Entry& order, const 
 
 bool Chairs::outlasts(const Person& author, const Endings& endings, const Entry& order,
                       const Fingerprint& name) const {
-  // No order that stands may lapse while the pages come in.
+  // No order that stands may lapse while the pages come in. A removal also waits for its witnesses' pages.
+  const bool goes_by_stamp = !order.as<Removal>() && !order.as<LowerHand>();
   const auto is_spoken_for = [&](const Dismissed* each) {
-    return lists(*each, {}, name) != Listed::page_missing;
+    return (goes_by_stamp && order.stamp > each->latest_named) ||
+           lists(*each, {}, name) != Listed::page_missing;
   };
   if (std::ranges::none_of(endings, is_spoken_for)) return true;
   for (const Dismissed& each : author.dismissals | std::views::values) {

@@ -62,6 +62,7 @@ class Chairs {
     uint64_t pages = 0;  // none, if it keeps nothing
     bool is_final = false;
     std::vector<uint64_t> follows{};
+    Stamp latest_named = kLatestStamp;
     std::map<uint64_t, std::vector<const RollPage*>> held{};
 
     bool is_whole() const { return held.size() == pages; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <variant>
 
@@ -8,7 +9,7 @@
 
 // A layout is written once, as a function `fields(coder, value)` that lists a type's fields, beside
 // the type or as its static member. Packer and Unpacker walk it. A number that is a u64 is a varint; texts
-// and lists are led by their length.
+// and lists are led by their length. Only the last field of a frame can be optional.
 namespace tidemesh::meeting {
 
 template <typename M, typename Type>
@@ -62,6 +63,10 @@ class Packer {
         put(item);
     }
   }
+  template <typename T>
+  void put(const std::optional<T>& last) {
+    if (last) put(*last);
+  }
   template <typename... Types>
   void put(const std::variant<Types...>& choice) {
     out_.u8(static_cast<uint8_t>(choice.index()));
@@ -111,6 +116,10 @@ class Unpacker {
       else
         get(list.emplace_back());
     }
+  }
+  template <typename T>
+  void get(std::optional<T>& last) {
+    if (!in_.empty()) get(last.emplace());
   }
   template <typename... Types>
   void get(std::variant<Types...>& choice) {

@@ -119,7 +119,7 @@ void Meeting::review_orders(Instant now) {
   if (author_.common_date().is_borne_out(log_, today_)) chair_.redate(now, members_date());
   chair_.merge_appointments(now, members_date());
   for (const PeerId& chair : chair_.take_half_dismissed(now))
-    std::ignore = give_order(now, {Verb::dismiss, chair.to_string()});
+    chair_.finish_dismissal(now, situation_for(now, {Verb::dismiss, chair.to_string()}), chair);
 }
 
 // Only other nodes bring any: a guest keeps nothing. But a disk that shows nobody at all may be an old one.

@@ -82,10 +82,12 @@ struct Dismissal : Lasting<25, Section::orders> {
   bool is_final = false;  // no witness counts any more
   bool mutes = false;     // it puts that member under a muting of everybody
   RollPage roll;
+  // If it has several pages: the latest stamp among the orders that they name, but for lowerings of hands.
+  std::optional<Stamp> latest_named{};
 
   bool in_range() const { return follows.size() <= kMostFollowed && roll.in_range(); }
   static void fields(auto& code, auto& m) {
-    code(m.who, Fixed{m.number}, m.follows, m.is_final, m.mutes, m.roll);
+    code(m.who, Fixed{m.number}, m.follows, m.is_final, m.mutes, m.roll, m.latest_named);
   }
 };
 

@@ -87,6 +87,14 @@ std::vector<Fingerprint> names_to_keep(const Situation& at, const PeerId& chair,
   return {only_names.begin(), only_names.end()};
 }
 
+Stamp latest_stamp_of(const Ledger& orders, const PeerId& chair) {
+  Stamp latest = 0;
+  for (const Entry* order : orders.standing_orders_of(chair)) {
+    if (!order->as<LowerHand>()) latest = std::max(latest, order->stamp);
+  }
+  return latest;
+}
+
 // It names what stands, since a dismissed chair could go on signing. Dismissing somebody a second time names
 // no witnesses, which shuts out one who helps them to add removals.
 Orders dismiss(const Situation& at, const Named& person) {
@@ -110,8 +118,10 @@ Orders dismiss(const Situation& at, const Named& person) {
   for (const Entry* appointment : answered) dismissal.follows.push_back(appointment->id);
   dismissal.is_final = !has_term;
   dismissal.mutes = at.log.is_chair(person.id) && is_under_muting_of_all(at.log, person.id);
+  std::vector<RollPage> roll = make_roll(names_to_keep(at, person.id, has_term), true);
+  if (roll.size() > 1) dismissal.latest_named = latest_stamp_of(orders, person.id);
   std::vector<Draft> pages;
-  for (RollPage& page : make_roll(names_to_keep(at, person.id, has_term), true)) {
+  for (RollPage& page : roll) {
     dismissal.roll = std::move(page);
     pages.push_back({dismissal});
   }
@@ -218,6 +228,32 @@ Body appointment_of(const Log& log, const PeerId& id) {
   again.refuses_all = again.refused.size() > Reappointment::kMostRefused;
   if (again.refuses_all) again.refused.clear();
   return again;
+}
+
+std::vector<Draft> missing_pages_of(const Situation& at, const PeerId& chair) {
+  std::map<uint64_t, std::map<uint64_t, const Dismissal*>> held;  // by number and page
+  for (const Entry* word : at.log.orders().chairs().entries_about(chair)) {
+    if (const auto* page = word->as<Dismissal>()) held[page->number][page->roll.page] = page;
+  }
+  std::vector<Draft> drafts;
+  for (const auto& pages : held | std::views::values) {
+    Dismissal next = *pages.begin()->second;
+    if (pages.size() == next.roll.pages) continue;
+    std::vector<std::vector<Fingerprint>> names(next.roll.pages);
+    for (const Fingerprint& name : names_to_keep(at, chair, !next.is_final))
+      names[RollPage::page_of(name, names.size())].push_back(name);
+    for (size_t page = 0; page < names.size(); ++page) {
+      // What has outgrown its page goes on further copies of it.
+      const size_t end = pages.contains(page) ? 0 : std::max<size_t>(names[page].size(), 1);
+      for (size_t first = 0; first < end; first += RollPage::kMostListed) {
+        const auto some = names[page] | std::views::drop(first) | std::views::take(RollPage::kMostListed);
+        next.roll.page = page;
+        next.roll.listed.assign(some.begin(), some.end());
+        drafts.push_back({next});
+      }
+    }
+  }
+  return drafts;
 }
 
 Orders draft_orders(const Situation& at, const Action& action) {

@@ -35,6 +35,8 @@ bool has_roll(const Action& action);
 Draft draft_of(const Log& log, Body order);
 // One that follows all that member's dismissals, and leaves void what is void.
 Body appointment_of(const Log& log, const PeerId& id);
+// Those of that chair's dismissals, drawn up afresh. They bear the same numbers, and so end no further term.
+std::vector<Draft> missing_pages_of(const Situation& situation, const PeerId& chair);
 
 // The orders that carry out a chair's or the organiser's action, or why it makes no sense.
 Result<std::vector<Draft>> draft_orders(const Situation& situation, const Action& action);

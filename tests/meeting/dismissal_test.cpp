@@ -407,6 +407,29 @@ TEST_F(HalfADismissal, IsFinishedByTheOrganisersNode) {
   EXPECT_EQ(memberships_at(di), 620u);
 }
 
+TEST_F(HalfADismissal, EndsNoLaterTermByBeingFinishedBeyondACut) {
+  ada.side = di.side = 1;
+  ASSERT_TRUE(cy.run->meeting.import_organiser_key(now, kOrganiserKey));
+  order(cy, Verb::appoint, bo);
+  pass(60s);
+  ASSERT_FALSE(di.log().orders().chairs().is_half_dismissed(bo.id));
+  ada.side = di.side = 0;
+  pass(40s);
+  for (const Laptop* each : {&ada, &bo, &cy, &di}) EXPECT_TRUE(each->log().is_chair(bo.id)) << each->name;
+}
+
+TEST_F(HalfADismissal, VoidsALaterOrderThoughItsPageIsLost) {
+  Entry title = ordered_by(bo, Title{"Mine"});
+  for (int tries = 0; RollPage::page_of(title.fingerprint(), pages.size()) < pages.size() / 2; ++tries)
+    title = ordered_by(bo, Title{std::to_string(tries)});
+  push(bo, title);
+  for (const Duration wait : {3s, 40s}) {
+    pass(wait);
+    EXPECT_EQ(di.run->meeting.view(now).title, "");
+  }
+  EXPECT_EQ(memberships_at(di), 620u);
+}
+
 TEST_F(HalfADismissal, CanBeGivenAgainAndAdoptsNothingThatItsPagesLeftOut) {
   push(bo, late_order(Title{"Mine"}));
   pass(3s);

@@ -667,6 +667,8 @@ INSTANTIATE_TEST_SUITE_P(LongGrounds, Drawn, testing::Values(3742), testing::Pri
 INSTANTIATE_TEST_SUITE_P(RollLetGo, Drawn, testing::Values(5547), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(BadgeRedated, Drawn, testing::Values(74019), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(BetweenPages, Drawn, testing::Values(920760), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(PagesMissing, Drawn, testing::Values(931168, 931303),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnWithAFlood, testing::ValuesIn(seeds(3)),
                          testing::PrintToStringParamName());
 

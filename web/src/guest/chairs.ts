@@ -32,6 +32,7 @@ interface Dismissal {
   number?: string;
   follows: string[];
   final: boolean;
+  latestNamed: number;
   /** None, if it keeps nothing. */
   pages: number;
   held: Map<number, Page>;
@@ -87,7 +88,10 @@ export class Chairs {
     const endings = order.basis ? person.endings.get(order.basis.term) : newer;
     if (!endings) return false;
     const { fingerprint, witness } = order;
-    if (endings.every((each) => names(each, order, fingerprint) === undefined)) return true;
+    const mayYetName = (each: Dismissal): boolean =>
+      names(each, order, fingerprint) === undefined &&
+      (order.kind === "removal" || order.stamp <= each.latestNamed);
+    if (endings.every(mayYetName)) return true;
     if (newer.some((each) => names(each, order, fingerprint))) return true;
     if (witness && !endings.some(({ final }) => final))
       if (endings.some((each) => names(each, order, fingerprintOf(witness)))) return true;
@@ -105,7 +109,7 @@ export class Chairs {
     if (word.kind === "appointment" || word.kind === "reappointment") person.appointments.push(word);
     if (word.kind === "reappointment" || (word.kind === "appointment" && word.chair)) return;
     const roll = word.kind === "appointment" ? undefined : word.roll;
-    const { number, follows = [], final = false } = word.kind === "dismissal" ? word : {};
+    const { number, follows = [], final = false, latestNamed } = word.kind === "dismissal" ? word : {};
     const pages = roll?.pages ?? 0;
     const name = number ?? `${word.stamp} ${pages}`;
     const dismissal = person.dismissals.get(name) ?? {
@@ -113,11 +117,14 @@ export class Chairs {
       number,
       follows,
       final,
+      latestNamed: latestNamed ?? Infinity,
       pages,
-      held: new Map(),
+      held: new Map<number, Page>(),
     };
     person.dismissals.set(name, dismissal);
-    if (roll) dismissal.held.set(roll.page, roll);
+    if (!roll) return;
+    const listed = [...(dismissal.held.get(roll.page)?.listed ?? []), ...roll.listed];
+    dismissal.held.set(roll.page, { ...roll, listed });
   }
 
   /** Its author chairs again, and it lets nobody in. */

@@ -35,7 +35,16 @@ export type Body =
   | { kind: "founding" }
   | { kind: "appointment"; who: PeerId; chair: boolean; since: number }
   | { kind: "reappointment"; who: PeerId; follows: string[]; afterOld: number; refused: string[] | "all" }
-  | { kind: "dismissal"; who: PeerId; number: string; follows: string[]; final: boolean; roll: Page }
+  | {
+      kind: "dismissal";
+      who: PeerId;
+      number: string;
+      follows: string[];
+      final: boolean;
+      roll: Page;
+      /** The latest stamp among the orders that its pages name. */
+      latestNamed?: number;
+    }
   | { kind: "oldDismissal"; who: PeerId; roll: Page }
   | { kind: "certificate"; who: PeerId; until: number }
   | { kind: "removal"; who: PeerId }
@@ -122,7 +131,9 @@ function readFramed(kind: number, from: Reader): Body | null {
     case 25: {
       const [who, number, follows, final] = [from.id(), readId(from), readIds(from), !!from.u8()];
       from.u8(); // whether it mutes
-      return { kind: "dismissal", who, number, follows, final, roll: readPage(from) };
+      const roll = readPage(from);
+      const latestNamed = from.empty ? Infinity : from.varint();
+      return { kind: "dismissal", who, number, follows, final, roll, latestNamed };
     }
     case 26: {
       from.u8(); // a lock and a waiting room both keep a host out
