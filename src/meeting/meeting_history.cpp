@@ -132,9 +132,9 @@ std::vector<Attendee> Meeting::attendance() const {
     return order && (order->as<Removal>() || order->stamp > since);
   };
   std::vector<Attendee> rows = history_.attendance().rows(is_present, may_have_been_out);
+  mark_unadmitted(rows, log_.orders(), history_.attendance());
   for (Attendee& row : rows) {
     const std::string* name = vouched_name(row.id);
-    row.admitted &= !outlasts_removal(log_.orders(), row);
     row.vouched = name != nullptr;
     if (name) row.name = *name;
   }

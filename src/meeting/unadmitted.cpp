@@ -77,6 +77,36 @@ std::vector<const Entry*> closings_with_rolls(const Ledger& orders) {
   return closings;
 }
 
+// From when it went on under the latest removal that it outlasted.
+std::optional<Date> last_while_removed(const Ledger& orders, const Attendee& visit, Date until) {
+  std::optional<Date> last;
+  for (const Entry* order : orders.counting({kTopic<Certificate>, visit.id})) {
+    if (order->as<Removal>() == nullptr) continue;
+    const Date from = out_of_chair_from(orders.chairs(), visit.id,
+                                        std::max(visit.arrived, orders.date_of(*order) + kRemovalTakes));
+    if (from <= until && from + kDatesDifferBy < replaced_at(orders, *order))
+      last = std::max(last.value_or(0), from);
+  }
+  return last;
+}
+
+// The date of the first order of that kind since then.
+template <typename Kind>
+Date first_after(const Ledger& orders, const Subject& subject, Date date) {
+  Date first = kLatestDate;
+  for (const Entry* order : orders.counting(subject)) {
+    if (order->as<Kind>() != nullptr && order->basis && orders.date_of(*order) >= date)
+      first = std::min(first, orders.date_of(*order));
+  }
+  return first;
+}
+
+// An open door does not let in somebody whom a new link may have kept out.
+Date opened_after(const Ledger& orders, Date date) {
+  const bool has_new_link = first_after<Closing>(orders, kLink, date - std::min(date, kDay)) <= date;
+  return has_new_link ? kLatestDate : first_after<Door>(orders, kDoor, date);
+}
+
 }  // namespace
 
 std::vector<Unadmitted> find_unadmitted(const Log& log, const Attendance& attendance, const PeerId& issuer,
@@ -92,7 +122,7 @@ std::vector<Unadmitted> find_unadmitted(const Log& log, const Attendance& attend
     for (const PeerId& id : attendance.arrivals_since(log.orders().date_of(*closing))) {
       const auto [first, end] = badged.equal_range(veil_of(log.key(), id));
       for (const auto& [name, date] : std::ranges::subrange{first, end}) {
-        if (!attendance.was_unadmitted(id, date, date) && !was_exempt(log.orders(), id, date) &&
+        if (!attendance.last_unadmitted(id, date, date) && !was_exempt(log.orders(), id, date) &&
             !may_have_been_in(name, &id))
           found.push_back({id, date});
       }
@@ -101,13 +131,24 @@ std::vector<Unadmitted> find_unadmitted(const Log& log, const Attendance& attend
   return found;
 }
 
-bool outlasts_removal(const Ledger& orders, const Attendee& visit) {
-  return std::ranges::any_of(orders.counting({kTopic<Certificate>, visit.id}), [&](const Entry* order) {
-    const Date from = out_of_chair_from(orders.chairs(), visit.id,
-                                        std::max(visit.arrived, orders.date_of(*order) + kRemovalTakes));
-    return order->as<Removal>() && from <= std::max(visit.arrived, visit.left) &&
-           from + kDatesDifferBy < replaced_at(orders, *order);
-  });
+void mark_unadmitted(std::vector<Attendee>& rows, const Ledger& orders, const Attendance& attendance) {
+  std::vector<Attendee> rests;
+  for (Attendee& row : rows) {
+    const Date until = row.end == Attendee::End::present ? kLatestDate : std::max(row.arrived, row.left);
+    const std::optional<Date> removed = last_while_removed(orders, row, until);
+    const std::optional<Date> out = std::max(removed, attendance.last_unadmitted(row.id, row.arrived, until));
+    if (!out) continue;
+    const Date let_in = std::min(first_after<Certificate>(orders, {kTopic<Certificate>, row.id}, *out),
+                                 removed ? kLatestDate : opened_after(orders, *out));
+    row.admitted = let_in <= row.arrived;
+    if (row.admitted || let_in >= until) continue;
+    rests.push_back({row.id, row.name, let_in, row.left, row.end});
+    row.left = let_in;
+    row.end = Attendee::End::admitted;
+  }
+  if (rests.empty()) return;
+  rows.insert(rows.end(), rests.begin(), rests.end());
+  std::ranges::stable_sort(rows, {}, &Attendee::arrived);
 }
 
 }  // namespace tidemesh::meeting

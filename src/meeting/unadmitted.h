@@ -12,7 +12,8 @@ namespace tidemesh::meeting {
 std::vector<Unadmitted> find_unadmitted(const Log& log, const Attendance& attendance, const PeerId& issuer,
                                         Date today);
 
-// The visit began or went on while its person was removed.
-bool outlasts_removal(const Ledger& orders, const Attendee& visit);
+// Marks those rows, and the visits that began or went on while their person was removed. One that went on
+// after an order had let its person in becomes two.
+void mark_unadmitted(std::vector<Attendee>& rows, const Ledger& orders, const Attendance& attendance);
 
 }  // namespace tidemesh::meeting

@@ -27,7 +27,7 @@ constexpr std::array kDoubts{"",          "roll_missing", "dated_after",   "said
                              "unvouched", "heard_late",   "was_restarting"};
 constexpr std::array kStandings{"catching_up", "admitted", "waiting", "locked_out", "removed"};
 constexpr std::array kChatStates{"received", "sending", "delivered", "sent"};
-constexpr std::array kEnds{"unknown", "", "left", "last heard"};
+constexpr std::array kEnds{"unknown", "", "left", "last heard", "admitted"};
 
 constexpr size_t kMaxActBytes = 16 * 1024;
 

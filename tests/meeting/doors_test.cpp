@@ -1688,6 +1688,33 @@ TEST_F(Doors, TheAttendanceMarksWhoeverSlippedPastALockAndStillDoesOnceItIsOpen)
   EXPECT_THAT(unadmitted, testing::ElementsAre("Mal"));
 }
 
+class SlippedPastALock : public Doors {
+ protected:
+  void expect_its_mark_to_end_with(const Action& action) {
+    let_mal_slip_past(kLock);
+    const Date let_in = today();
+    order(ada, action);
+    pass(30s);
+    for (const Laptop* at : {&ada, &cy, &mal}) {
+      std::vector<Attendee> rows = at->run->meeting.attendance();
+      std::erase_if(rows, [&](const Attendee& row) { return row.id != mal.id; });
+      ASSERT_EQ(rows.size(), 2u);
+      EXPECT_EQ(std::tie(rows[0].admitted, rows[0].left, rows[0].end),
+                std::tuple(false, let_in, Attendee::End::admitted));
+      EXPECT_EQ(std::tie(rows[1].admitted, rows[1].arrived, rows[1].end),
+                std::tuple(true, let_in, Attendee::End::present));
+    }
+  }
+};
+
+TEST_F(SlippedPastALock, IsMarkedOnlyUntilItIsAdmitted) {
+  expect_its_mark_to_end_with({Verb::admit, mal.id.to_string()});
+}
+
+TEST_F(SlippedPastALock, OrUntilTheDoorIsOpened) {
+  expect_its_mark_to_end_with({.verb = Verb::door, .door = DoorMode::open});
+}
+
 class FormerChair : public Doors {
  protected:
   FormerChair() {

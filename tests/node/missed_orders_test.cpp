@@ -128,6 +128,17 @@ TEST_F(AHostThatIsCutOff, AlsoIfItHasRestartedAndTheDoorIsOpenAgain) {
   EXPECT_EQ(admissions(), std::vector{false});
 }
 
+TEST_F(AHostThatIsCutOff, ButOnlyUntilAChairAdmitsIt) {
+  cut();
+  order(kLockTheDoor);
+  arrive(kCutOff);
+  all.run_for(2s);
+  order({.verb = Order::Verb::admit, .who = id.to_string(), .text = "Ben"});
+  ben.send(all.now, guest::Leave{});
+  heal();
+  EXPECT_THAT(admissions(), testing::ElementsAre(false, true));
+}
+
 TEST_F(AHostThatIsCutOff, MarksNobodyWhoWasInAtTheLock) {
   arrive(kInTouch);
   cut();

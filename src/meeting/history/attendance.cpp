@@ -150,9 +150,10 @@ std::set<PeerId> Attendance::arrivals_since(Date date) const {
   return ids;
 }
 
-bool Attendance::was_unadmitted(const PeerId& id, Date from, Date until) const {
-  const auto next = unadmitted_.lower_bound({id, from - std::min(from, kDatesDifferBy)});
-  return next != unadmitted_.end() && next->first == id && next->second <= until + kDatesDifferBy;
+std::optional<Date> Attendance::last_unadmitted(const PeerId& id, Date from, Date until) const {
+  const auto first = unadmitted_.lower_bound({id, from - std::min(from, kDatesDifferBy)});
+  const auto end = unadmitted_.upper_bound({id, until + kDatesDifferBy});
+  return first == end ? std::nullopt : std::optional{std::prev(end)->second};
 }
 
 const Attendance::Run* Attendance::find(const PeerId& id, RunTag run) const {
@@ -178,8 +179,6 @@ std::vector<Attendee> Attendance::rows(const std::function<bool(const PeerId&, R
     }
   }
   add_guests(rows, std::move(seats));
-  for (Attendee& row : rows)
-    row.admitted = !was_unadmitted(row.id, row.arrived, std::max(row.arrived, row.left));
   std::ranges::stable_sort(rows, {}, &Attendee::arrived);
   return rows;
 }

@@ -59,10 +59,10 @@ class Attendance {
   std::vector<PeerId> disputed() const;
   // Those who may have begun a visit, or taken a seat, since then.
   std::set<PeerId> arrivals_since(Date date) const;
-  // Some node has said that it wrongly served that key at about that time.
-  bool was_unadmitted(const PeerId& id, Date from, Date until) const;
+  // The latest date, in about that span, at which some node has said that it wrongly served that key.
+  std::optional<Date> last_unadmitted(const PeerId& id, Date from, Date until) const;
 
-  // In the order of their arrival. No name is vouched for.
+  // In the order of their arrival. No name is vouched for, and no row marked as not admitted.
   std::vector<Attendee> rows(const std::function<bool(const PeerId&, RunTag)>& is_present,
                              const OldVisits::MayHaveBeenOut& may_have_been_out) const;
   // Whether some node but this one has ever paid a visit, and `counts`.

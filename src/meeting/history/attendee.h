@@ -11,6 +11,7 @@ struct Attendee {
     present,     // the same
     left,        // at exactly that time
     last_heard,  // it may have gone on beyond a cut
+    admitted,    // an order let its person in then, and the next row has the rest
   };
   PeerId id;
   std::string name;
