@@ -23,15 +23,28 @@ void Custody::note(Instant now, const Entry& message) {
 }
 
 void Custody::note(const MeshEvent& event) {
-  if (event.kind == MeshEvent::Kind::gone) arrived_as_.erase(event.peer);
-  if (event.kind != MeshEvent::Kind::gone && !arrived_as_.contains(event.peer))
+  if (event.kind == MeshEvent::Kind::gone) {
+    arrived_as_.erase(event.peer);
+    owed_.erase(event.peer);
+  } else if (!arrived_as_.contains(event.peer)) {
     arrived_as_[event.peer] = ++arrivals_;
+  }
 }
 
 void Custody::handle(Peer from, const AskReceipts& ask) {
   Receipts receipts{ask.ids};
   std::erase_if(receipts.ids, std::not_fn(is_safe_here_));
   if (!receipts.ids.empty()) outbox_.send(from, receipts, Outbox::Priority::news);
+  AskReceipts rest = ask;
+  std::erase_if(rest.ids, [&](EntryId id) { return !transcript_.contains(id) || archive_.is_saved(id); });
+  if (!rest.ids.empty()) owed_[from] = std::move(rest);
+}
+
+// The asker waits ever longer between its questions, which on a slow disk doubled the time to be told.
+void Custody::give_owed_receipts() {
+  for (const auto& [peer, ask] : std::exchange(owed_, {})) {
+    if (!mesh_.is_outsider(peer)) handle(peer, ask);
+  }
 }
 
 void Custody::handle(Peer from, const Receipts& receipts) {
@@ -101,6 +114,7 @@ void Custody::review(Instant now) {
 
 void Custody::tick(Instant now) {
   review(now);
+  give_owed_receipts();
   if (holders_.empty() || now < ask_at_) return;
   // Its partners were sent it first.
   std::vector<Peer> candidates{mesh_.linked().begin(), mesh_.linked().end()};

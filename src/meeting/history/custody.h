@@ -45,6 +45,7 @@ class Custody {
 
  private:
   void review(Instant now);
+  void give_owed_receipts();
   std::vector<EntryId> unconfirmed_by(Peer peer) const;
   void ask_beyond_links(Peer through);
   Mac proof_of(PassedOn answer, Peer other_end) const;
@@ -63,6 +64,7 @@ class Custody {
   std::set<EntryId> sent_;
   std::vector<EntryId> newly_sent_;
   std::set<PeerId> authors_;  // this node and its guests, at the last review
+  std::map<Peer, AskReceipts> owed_;  // asked for while those messages were on their way to the disk
   Instant ask_at_ = kLongAgo;
   Duration gap_{};
   std::map<Peer, Allowance> proving_;  // by the member who passes it on
