@@ -79,6 +79,12 @@ bool Doorkeeper::is_vouched_for_by_another(const PeerId& id) const {
   });
 }
 
+// Closings are dated by chairs. Two other clocks that agree may be equally slow, and a newcomer's keys may lie.
+bool Doorkeeper::bears_chairs_date(const PeerId& from, const Summary& theirs) const {
+  return log_.is_chair(from) ||
+         (theirs.is_chairs_date && log_.is_regular(from) && is_vouched_for_by_another(from));
+}
+
 void Doorkeeper::note(Instant now, const Member& member, const Summary& theirs) {
   const PeerId& from = member.id;
   if (const auto issuer = issuers_.find(from);
@@ -88,7 +94,7 @@ void Doorkeeper::note(Instant now, const Member& member, const Summary& theirs) 
   }
   const Date by_their_date = theirs.date - std::min(theirs.date, stopwatch_ms(now));
   if (!is_same_date(confirmed_start_, start_) && is_same_date(by_their_date, start_) &&
-      log_.has_been_seen(from) && (log_.is_chair(from) || is_vouched_for_by_another(from)))
+      bears_chairs_date(from, theirs))
     confirmed_start_ = start_;
   if (theirs.stay == 0 || theirs.stay > kLatestStamp) return;
   told_[member.run] = theirs.stay;
@@ -99,6 +105,7 @@ void Doorkeeper::note(Instant now, const Member& member, const Summary& theirs) 
 
 void Doorkeeper::describe(const PeerId& to, Summary& own) const {
   own.stay = stay();
+  own.is_chairs_date = has_chairs_date_;
   own.wants_badge = issuers_.contains(to) && !issuers_.at(to).has_given;
   own.gives_badge = asking_.contains(to);
 }
@@ -174,6 +181,7 @@ void Doorkeeper::note_service(const Moment& at, const PeerId& id, Stay stay, boo
 void Doorkeeper::look(const Moment& at) {
   follow_own_stay();
   start_ = started(at);
+  has_chairs_date_ = is_same_date(confirmed_start_, start_) && at.date == at.own_date;
   const bool has_new_orders = std::exchange(orders_seen_, log_.hash(Section::orders)) != orders_seen_;
   if (at.is_in && !has_left_) {
     for (const auto& [id, stay] : served()) {

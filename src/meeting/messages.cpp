@@ -30,7 +30,7 @@ requires(!Is<M, Range>) void fields(Coder& code, M& m) {
            holding.is_behind);
     }
     code(m.clock, m.caught_up, m.with_badges, m.is_out, m.is_answer, m.date, m.question, m.answers);
-    code(m.stay, m.wants_badge, m.gives_badge);
+    code(m.stay, m.wants_badge, m.gives_badge, m.is_chairs_date);
   }
   if constexpr (Is<M, Aged>) code(Fixed{m.closing}, m.ms);
   if constexpr (Is<M, PassedOn>) code(m.from, m.to, m.is_answer, m.proof);

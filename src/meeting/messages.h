@@ -34,6 +34,7 @@ struct Summary {
   bool is_out = false;       // by its own log, so it asks to be shown what admits it
   bool is_answer = false;    // and so opens no comparison
   Date date = 0;             // by the sender's wall clock
+  bool is_chairs_date = false;  // a chair's clock has agreed with that one, directly or through regulars
 
   Stay stay = 0;             // the sender's
   bool wants_badge = false;  // from the receiver, for that stay

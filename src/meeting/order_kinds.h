@@ -229,7 +229,7 @@ struct Badges {
   Date started = 0;            // when that run's stopwatch did
   std::vector<EntryId> under;  // the orders on the door and the link that were in force
   std::vector<Given> given;
-  bool has_one_clock = false;  // no other member's had agreed with `started`
+  bool has_one_clock = false;  // no other member had shown that a chair's agrees with `started`
 
   uint64_t slot() const { return place; }
   bool in_range() const;

@@ -1661,6 +1661,40 @@ TEST_F(UnseenMembers, NorIfThatIssuerNeverMeetsTheOthers) {
   expect_it_to_wait_until_admitted(mal, Doubt::dated_after);
 }
 
+class SlowIssuer : public UnseenMembers {
+ protected:
+  // Cy has missed the lock, and so has whoever bears its date out.
+  void expect_no_stranger_to_pass_by_the_date_of(Laptop& second) {
+    stop(bo);
+    stop(cy);
+    pass(5min);
+    order(ada, kLock);
+    stop_all();
+    cy.ahead_ms = second.ahead_ms = mal.ahead_ms = -120'000;
+    gather(cy, second);
+    stop(cy);
+    gather(cy);
+    gather(mal);
+    ASSERT_EQ(standing(mal, cy), Standing::admitted);
+    for (Laptop* each : {&cy, &second}) {
+      stop(*each);
+      each->ahead_ms = 0;
+    }
+    gather(cy, bo);
+    gather(ada);
+    pass(10s);
+    expect_it_to_wait_until_admitted(mal, Doubt::dated_after);
+  }
+};
+
+TEST_F(SlowIssuer, PassesNoStrangerThoughAnotherMembersClockIsAsSlow) {
+  expect_no_stranger_to_pass_by_the_date_of(bo);
+}
+
+TEST_F(SlowIssuer, NorThoughAnotherKeyOfTheStrangersBearsItsDateOut) {
+  expect_no_stranger_to_pass_by_the_date_of(late);
+}
+
 TEST_F(UnseenMembers, StayInIfALoneIssuerHearsOfTheLockBeforeItRestarts) {
   stop(bo);
   bo.side = di.side = 1;
