@@ -21,7 +21,7 @@ using Body =
                  Goodbye
                  // Who was there.
                  ,
-                 Post, Attended, LastHeard, GuestVisits, Hosting, Unadmitted>;
+                 Post, Attended, LastHeard, GuestVisits, Hosting, Unadmitted, Miscounted>;
 
 // Null if it has none.
 RollPage* roll_of(Body& body);

@@ -17,9 +17,12 @@ constexpr size_t kMostHearsay = 32'768;
 
 void CountSpreader::handle(Instant now, Peer from, const GuestCounts& message) {
   if (mesh_.is_outsider(from) || mesh_.heads() <= kLargeMeeting) return;
+  if (is_discredited()) return;
   for (const GuestCounts::Count& count : message.counts) {
+    const bool is_own = count.host == mesh_.self().run;
+    if (is_own && !own_.may_have_told(count.batch, count.guests)) return denounce(now);
     // A batch that has come already may be stuck on its way to others.
-    if (count.host != mesh_.self().run && note(now, count) && message.is_news) untold_.insert(count.host);
+    if (!is_own && note(now, count)) (message.is_news ? untold_ : answered_).insert(count.host);
   }
   if (!message.counts.empty() || !answering_.has(now)) return;
   answering_.spend(now, kCountsAnswerCost);
@@ -37,20 +40,38 @@ bool CountSpreader::note(Instant now, const GuestCounts::Count& count) {
   return true;
 }
 
-void CountSpreader::let_lapse(Instant now) {
-  for (; !by_age_.empty() && now >= by_age_.front().first + kHearsayLasts; by_age_.pop_front()) {
+bool CountSpreader::is_discredited() const {
+  return std::ranges::any_of(log_.all<Miscounted>(), [&](const Entry& word) {
+    const Member* author = mesh_.participant(word.author);
+    return author != nullptr && author->run == word.as<Miscounted>()->run;
+  });
+}
+
+void CountSpreader::denounce(Instant now) {
+  publish_(now, Entry::sign(mesh_.identity(), log_.key(), log_.next_stamp(0), Miscounted{mesh_.self().run}));
+}
+
+void CountSpreader::forget_until(Instant heard_at) {
+  for (; !by_age_.empty() && by_age_.front().first <= heard_at; by_age_.pop_front()) {
     const auto [at, host] = by_age_.front();
     if (!heard_.contains(host) || heard_.at(host).at != at) continue;
     heard_.erase(host);
     untold_.erase(host);
+    answered_.erase(host);
     quiet_.set_hearsay({host});
   }
 }
 
-void CountSpreader::tick(Instant now, const GuestCounts::Count& own, bool lacks_batches) {
-  let_lapse(now);
+void CountSpreader::tick(Instant now, bool lacks_batches) {
+  if (is_discredited()) return forget_until(now);
+  forget_until(now - kHearsayLasts);
   if (mesh_.heads() <= kLargeMeeting || now < tell_at_) return;
   tell_at_ = now + kTellCountsEvery;
+  for (const RunTag host : lacks_batches ? std::set<RunTag>{} : std::exchange(answered_, {})) {
+    if (quiet_.rests_on_hearsay(host)) untold_.insert(host);
+  }
+  const auto [batch, guests] = own_.last_told();
+  const GuestCounts::Count own{mesh_.self().run, batch, static_cast<uint8_t>(guests)};
   if (std::exchange(own_batch_, own.batch) != own.batch && note(now, own)) untold_.insert(own.host);
   const std::vector<Peer> partners = mesh_.partners(now);
   if (partners.empty()) return;

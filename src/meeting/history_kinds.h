@@ -208,6 +208,18 @@ struct Hosting {
   }
 };
 
+// A node's word that a false count of its guests is going round. Nobody goes by hearsay while it is present.
+struct Miscounted {
+  static constexpr uint8_t kKind = 54;
+  static constexpr Section kSection = Section::signals;
+
+  RunTag run{};
+
+  uint64_t slot() const { return 1; }
+  bool in_range() const { return true; }
+  static void fields(auto& code, auto& m) { code(m.run); }
+};
+
 // Only state folders of 0.1.0 and 0.2.0 have these.
 
 struct Chat {

@@ -63,7 +63,7 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       roll_call_(kRollCallEvery, now),
       quiet_(log_, mesh, history_.attendance(), guests_),
       roster_(log_, mesh, guests_, quiet_, is_joined_),
-      counts_(mesh, outbox_, quiet_) {
+      counts_(log_, mesh, outbox_, visits_.guests(), quiet_, publisher()) {
   replicator_.annotate_with(
       [this](Peer to, Summary& own) { doorkeeper_.describe(mesh_.member(to).id, own); });
   log_.set_dates(today_, today_);

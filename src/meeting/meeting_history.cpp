@@ -57,9 +57,7 @@ void Meeting::tend_history(Instant now) {
   const HistoryMoment at = history_moment(now);
   visits_.tick(at, {is_in, !is_admitted(), at.date != at.own && at.date != members_date()});
   tell_of_own_guests(now);
-  const auto [batch, guests] = visits_.guests().last_told();
-  counts_.tick(now, {mesh_.self().run, batch, static_cast<uint8_t>(guests)},
-               !history_.fetcher(Section::visits).has_caught_up());
+  counts_.tick(now, !history_.fetcher(Section::visits).has_caught_up());
   const std::array claimants{history_.fetcher(Section::chat).claimants(),
                              history_.fetcher(Section::visits).claimants()};
   changes_ += std::exchange(shown_claimants_, claimants) != claimants;

@@ -55,6 +55,11 @@ void QuietGuests::set_hearsay(const GuestCounts::Count& count) {
   change_tally(count.host, [&](Tally& tally) { tally.hearsay = count; });
 }
 
+bool QuietGuests::rests_on_hearsay(RunTag host) const {
+  const auto tally = tallies_.find(host);
+  return tally != tallies_.end() && tally->second.hearsay.batch > tally->second.told.batch;
+}
+
 std::vector<GuestCounts::Count> QuietGuests::counts() const {
   std::vector<GuestCounts::Count> all;
   for (const Tally& tally : tallies_ | std::views::values) {

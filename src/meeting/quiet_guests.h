@@ -30,6 +30,8 @@ class QuietGuests {
   size_t count() const { return listed_.size() + static_cast<size_t>(std::max<int64_t>(surplus_, 0)); }
   // Batch zero ends it.
   void set_hearsay(const GuestCounts::Count& count);
+  // The batch that was spoken of has not come.
+  bool rests_on_hearsay(RunTag host) const;
   // The latest word on each host that is present.
   std::vector<GuestCounts::Count> counts() const;
   // One has guests, and none of its batches has come.

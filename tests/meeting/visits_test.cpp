@@ -236,25 +236,42 @@ TEST_F(ACrowd, IsCountedLongBeforeThinLinesHaveBroughtItsNames) {
   EXPECT_LT(machines[0]->present().size(), 600u);
   run_for(60s);
   for (Machine& each : machines) EXPECT_EQ(each->present().size(), 732u);
+  EXPECT_TRUE(machines[0]->log().all<Miscounted>().empty());
   for (Machine& each : machines) EXPECT_EQ(each->head_count(), 732u);
 }
 
-TEST_F(ACrowd, IsNeverCountedShortByHearsayAndTooHighOnlyForAMinute) {
+struct ACrowdWithALiar : ACrowd, testing::WithParamInterface<bool> {
+  // No host is told the lie about itself. It comes as news, or as an answer that nobody asked for.
+  void lie(uint64_t batch, uint8_t guests) {
+    Mesh& liar = machines[1].run->mesh;
+    const RunTag victim = machines[2].run->mesh.self().run;
+    for (const Peer peer : liar.linked()) {
+      if (liar.member(peer).run != victim)
+        liar.post(peer, encode(GuestCounts{{{victim, batch, guests}}, GetParam()}));
+    }
+  }
+};
+
+TEST_P(ACrowdWithALiar, IsNeverCountedShort) {
   gather(6, 300, 5ms);
-  Mesh& liar = machines[1].run->mesh;
-  const auto say_of_a_host = [&](uint64_t batch, uint8_t guests) {
-    for (const Peer peer : liar.linked())
-      liar.post(peer, encode(GuestCounts{{{machines[2].run->mesh.self().run, batch, guests}}}));
-    run_for(2s);
-  };
-  say_of_a_host(1000, 0);
-  EXPECT_EQ(machines[0]->head_count(), 306u);
-  say_of_a_host(1001, 255);
-  EXPECT_EQ(machines[0]->head_count(), 306u - 50 + kMostGuestsOfOneHost);
-  EXPECT_TRUE(machines[0]->view(now).attendance_complete);
-  run_for(60s);
-  EXPECT_EQ(machines[0]->head_count(), 306u);
+  lie(1000, 0);
+  for (int step = 0; step < 100; ++step, run_for(20ms)) ASSERT_EQ(machines[0]->head_count(), 306u);
 }
+
+TEST_P(ACrowdWithALiar, IsCountedRightAgainWithinASecondAndStaysSo) {
+  gather(6, 300, 5ms);
+  lie(1000, 255);
+  run_for(1s);
+  for (uint64_t batch = 1001; batch < 1100; ++batch) {
+    lie(batch, 255);
+    run_for(50ms);
+    for (Machine& each : machines) ASSERT_EQ(each->head_count(), 306u);
+    run_for(1s);
+  }
+  EXPECT_TRUE(machines[0]->view(now).attendance_complete);
+}
+
+INSTANTIATE_TEST_SUITE_P(AsNews, ACrowdWithALiar, testing::Bool(), testing::PrintToStringParamName());
 
 // Takes minutes: run it with --gtest_also_run_disabled_tests.
 TEST_F(ACrowd, DISABLED_OfFiveThousandToo) { EXPECT_LT(gather(100, 4900, 20ms), 1000); }

@@ -86,6 +86,7 @@ std::optional<GuestVisits> GuestBook::poll_batch(Instant now, size_t people) {
   if ((came_.empty() && went_.empty()) || (!is_closed_ && (now < batch_at_ || !writing_.has(now))))
     return std::nullopt;
   told_count_ = seated();
+  most_told_ = std::max(most_told_, told_count_);
   GuestVisits batch{host_, ++batches_, told_count_};
   while (!came_.empty() && batch.came.size() < GuestVisits::kMostCame)
     batch.came.push_back(std::move(came_.extract(came_.begin()).mapped()));

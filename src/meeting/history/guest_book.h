@@ -42,6 +42,8 @@ class GuestBook {
   size_t seated() const;
   // The number and the count of the latest batch.
   std::pair<uint64_t, size_t> last_told() const { return {batches_, told_count_}; }
+  // Whether its batch of that number may have had that count.
+  bool may_have_told(uint64_t batch, size_t count) const { return batch <= batches_ && count <= most_told_; }
   bool has_ever_seated() const { return seats_ > 0; }
 
  private:
@@ -64,6 +66,7 @@ class GuestBook {
   uint64_t seats_ = 0;
   uint64_t batches_ = 0;
   size_t told_count_ = 0;
+  size_t most_told_ = 0;
   Instant batch_at_ = kLongAgo;
   Allowance writing_;
   bool is_closed_ = false;
