@@ -28,6 +28,12 @@ ActionReply ActionReply::once_message_is_saved(Instant now, MeetingKeeper& keepe
   return answer;
 }
 
+ActionReply ActionReply::once_ballot_is_saved(Instant now, MeetingKeeper& keeper, meeting::EntryId batch) {
+  ActionReply answer = once_saved(now, keeper, done_json(), "your vote is counted, but is not saved here");
+  std::get<Write>(answer.wait_).message = batch;
+  return answer;
+}
+
 ActionReply ActionReply::once_orders_are_held(Instant now, meeting::Meeting& meeting) {
   ActionReply answer{done_json()};
   answer.wait_ = meeting.order_custody().begin_wait(now);

@@ -19,6 +19,7 @@ class ActionReply {
   // Other members' disks will do as well for a message, so that a full one does not end the chat.
   static ActionReply once_message_is_saved(Instant now, MeetingKeeper& keeper, std::string json,
                                            meeting::EntryId message);
+  static ActionReply once_ballot_is_saved(Instant now, MeetingKeeper& keeper, meeting::EntryId batch);
   // This gives it once another member holds the orders that the node has now.
   static ActionReply once_orders_are_held(Instant now, meeting::Meeting& meeting);
   explicit ActionReply(Outcome at_once) : outcome_(std::move(at_once)) {}

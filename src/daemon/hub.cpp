@@ -5,8 +5,10 @@
 #include <utility>
 
 #include "base/algorithms.h"
+#include "client/codec.h"
 #include "daemon/api_session.h"
 #include "daemon/state_folder.h"
+#include "session/votes_json.h"
 
 namespace tidemesh {
 namespace {
@@ -167,7 +169,8 @@ ActionReply Hub::act(ApiSession& session, const meeting::Action& action) {
   // Its user may have been removed, and would be told that a message is on its way which nobody will get.
   if (const Result<> caught_up = node_.meeting().check_caught_up(host_.now()); !caught_up)
     return ActionReply{tl::unexpected{caught_up.error()}};
-  if (action.verb == Verb::say || (action.verb == Verb::hand && action.on)) take_part(session);
+  if (action.verb == Verb::say || action.verb == Verb::vote || (action.verb == Verb::hand && action.on))
+    take_part(session);
   const Result<meeting::EntryId> done = node_.meeting().act(host_.now(), action);
   if (!done) return ActionReply{tl::unexpected{done.error()}};
   // A hand goes down when the node stops, whatever its disk says.
@@ -177,14 +180,30 @@ ActionReply Hub::act(ApiSession& session, const meeting::Action& action) {
     return keeper_ ? ActionReply::once_message_is_saved(host_.now(), *keeper_, json, *done)
                    : ActionReply{json};
   }
+  if (action.verb == Verb::vote)
+    return keeper_ ? ActionReply::once_ballot_is_saved(host_.now(), *keeper_, *done)
+                   : ActionReply{done_json()};
   if (action.verb != Verb::new_link)
-    return once_saved(done_json(), "the order is in force, but is not saved");
+    return once_saved(action.verb == Verb::ask ? done_json("id", message_id(*done)) : done_json(),
+                      "the order is in force, but is not saved");
   return once_saved(invitation().map([](const std::string& link) { return done_json("link", link); }),
                     "the link is replaced, and `tidemesh invite` prints the new one, but it is not saved");
 }
 
 ActionReply Hub::act(ApiSession&, SpreadRequest) {
   return ActionReply::once_orders_are_held(host_.now(), node_.meeting());
+}
+
+ActionReply Hub::act(ApiSession&, const VotesRequest& request) {
+  Result<std::string> json =
+      request.ballots_of
+          ? ballots_to_csv(node_.meeting(), *request.ballots_of).map([](const std::string& csv) {
+              return done_json("csv", csv);
+            })
+          : all_votes_to_json(host_.now(), node_.meeting());
+  if (json && json->size() >= api::kMaxNoticeBytes)
+    json = fail("that is over {} MB, and so too long for an answer", api::kMaxNoticeBytes >> 20);
+  return ActionReply{std::move(json)};
 }
 
 bool Hub::is_anybody_joined() const {

@@ -11,6 +11,7 @@
 #include "daemon/overview_wording.h"
 #include "daemon/saved_history.h"
 #include "daemon/state_folder.h"
+#include "daemon/vote_commands.h"
 #include "daemon/whole_number.h"
 #include "platform/output.h"
 #include "session/chat_feed.h"
@@ -146,7 +147,12 @@ Result<Json> act_patiently(Client& client, const Json& action) {
   }
 }
 
-// Prints what the action gives, if anything.
+}  // namespace
+
+Result<Json> act_once_caught_up(const Path& socket, const Json& action) {
+  return follow_meeting(socket).and_then([&](Following following) { return act(following.client, action); });
+}
+
 Result<> act_and_print(const Path& socket, const Json& action) {
   // Both list those who have been in.
   const bool needs_visits =
@@ -156,7 +162,7 @@ Result<> act_and_print(const Path& socket, const Json& action) {
       for (const Json& value : outcome) fmt::print("{}\n", value.get<std::string>());
       const Result<> written = flush_output();
       const Json& verb = action["do"];
-      if (verb != "hand" && verb != "forget_key") {
+      if (verb != "hand" && verb != "vote" && verb != "forget_key") {
         const bool shuts_out = verb == "remove" || verb == "new_link" || verb == "dismiss" || verb == "door";
         if (const Result<> held = wait_until_spread(following.client, shuts_out && written); !held)
           return held;
@@ -169,6 +175,8 @@ Result<> act_and_print(const Path& socket, const Json& action) {
     });
   });
 }
+
+namespace {
 
 // Only a backup that is on its disk lets the node forget the key.
 Result<> export_key(const Path& socket) {
@@ -391,6 +399,7 @@ void add_chair(const AddCommand& add, NodePaths paths) {
   order("new-link", "Print a new link. The old one then works only for those who have been in")
       .flag("--now", "now", true, "Do not wait to hear who came while this node was away");
   order("title", "Name the meeting").word("text", "Up to 64 bytes");
+  add_vote_commands(add, chair, paths);
   order("appoint", "Make somebody a chair (for the organiser)").who();
   order("dismiss", "End that (for the organiser)")
       .who()

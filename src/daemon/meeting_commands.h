@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <nlohmann/json_fwd.hpp>
 
 #include "base/result.h"
 
@@ -27,5 +28,10 @@ using AddCommand = std::function<CLI::App&(CLI::App* parent, const std::string& 
                                            const std::string& purpose, std::function<Result<>()> action)>;
 
 void add_meeting_commands(const AddCommand& add, NodePaths paths);
+
+// Both give a node that has only just started the time to catch up. The first also waits until an order has
+// spread, and prints what the action gives, if anything.
+Result<> act_and_print(const std::filesystem::path& socket, const nlohmann::json& action);
+Result<nlohmann::json> act_once_caught_up(const std::filesystem::path& socket, const nlohmann::json& action);
 
 }  // namespace tidemesh

@@ -8,6 +8,7 @@ namespace tidemesh::meeting {
 struct Action {
   enum class Verb : uint8_t {
     say,
+    vote,
     hand,
     // For chairs.
     mute,
@@ -21,6 +22,8 @@ struct Action {
     remove,
     new_link,
     title,
+    ask,
+    close_vote,
     // For the organiser.
     appoint,
     dismiss,
@@ -30,7 +33,7 @@ struct Action {
   std::string who;  // an id, or the start of one or a name that fits only one person
   bool all = false;
   bool on = true;
-  std::string text;  // a message, a title, or a name to vouch for
+  std::string text;  // a message, a title, a question, a choice, or a name to vouch for
   int64_t count = 0;
   int64_t days = 30;
   Place place = Place::line;
@@ -42,6 +45,8 @@ struct Action {
   bool at_once = false;   // without waiting to hear what happened while this node was away
   bool in_doubt = false;  // of all who wait, only those who may have been in already
   bool hide = false;      // a removed member's messages
+  std::vector<std::string> choices{};
+  std::string question{};  // an id, or the start of one
 };
 
 }  // namespace tidemesh::meeting

@@ -79,7 +79,8 @@ bool Doorkeeper::is_vouched_for_by_another(const PeerId& id) const {
   });
 }
 
-// Closings are dated by chairs. Two other clocks that agree may be equally slow, and a newcomer's keys may lie.
+// Closings are dated by chairs. Two other clocks that agree may be equally slow, and a newcomer's keys may
+// lie.
 bool Doorkeeper::bears_chairs_date(const PeerId& from, const Summary& theirs) const {
   return log_.is_chair(from) ||
          (theirs.is_chairs_date && log_.is_regular(from) && is_vouched_for_by_another(from));

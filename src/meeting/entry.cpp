@@ -233,7 +233,8 @@ bool Badges::in_range() const {
 bool Entry::is_in_range() const {
   // What only old logs have, and what they could not.
   const bool is_old = term != 0 || as<OldLink>() || (as<Door>() && as<Door>()->mode != DoorMode::open);
-  const bool is_new = as<Closing>() || as<Roll>() || as<Amendment>() || as<Redating>();
+  const bool is_new =
+      as<Closing>() || as<Roll>() || as<Amendment>() || as<Redating>() || as<Question>() || as<VoteClosed>();
   if (basis ? is_old || section() != Section::orders || basis->replaces.size() > Basis::kMostReplaced ||
                   basis->names.size() > Basis::kMostNames || basis->after_old > kLatestStamp + 1
             : is_new)
@@ -247,7 +248,12 @@ bool Entry::is_authentic(const Key& meeting) const {
   const auto is_true = [&](const Pass& pass) {
     return is_signed_by(pass.who, pass.signed_part(meeting, author), pass.signature);
   };
+  const auto is_cast = [&](const Ballots::Cast& cast) {
+    const Entry ballot{cast.voter, 0, Ballot{as<Ballots>()->question, cast.revision, cast.choice}};
+    return is_signed_by(cast.voter, signed_part(ballot, meeting), cast.signature);
+  };
   return is_signed_by(author, signed_part(*this, meeting), signature) &&
+         (!as<Ballots>() || std::ranges::all_of(as<Ballots>()->cast, is_cast)) &&
          (!witness || is_signed_by(witness->by, countersigned_part(*this, meeting), witness->signature)) &&
          (!ticket || is_signed_by(ticket->key, author.key, ticket->proof)) &&
          (!as<Hosting>() || is_true(as<Hosting>()->pass)) &&
@@ -321,6 +327,9 @@ Subject Entry::subject() const {
                  },
                  [&](const Redating& m) {
                    return Subject{topic, {}, m.order};
+                 },
+                 [&](const VoteClosed& m) {
+                   return Subject{topic, {}, m.question};
                  },
                  [&](const Acquaintance&) {
                    return Subject{topic, author, id};

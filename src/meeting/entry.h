@@ -5,6 +5,7 @@
 
 #include "meeting/history_kinds.h"
 #include "meeting/order_kinds.h"
+#include "meeting/votes/kinds.h"
 
 // What a meeting remembers is a set of signed entries. docs/protocol.md gives their bytes.
 namespace tidemesh::meeting {
@@ -21,7 +22,11 @@ using Body =
                  Goodbye
                  // Who was there.
                  ,
-                 Post, Attended, LastHeard, GuestVisits, Hosting, Unadmitted, Miscounted>;
+                 Post, Attended, LastHeard, GuestVisits, Hosting, Unadmitted,
+                 Miscounted
+                 // Votes.
+                 ,
+                 Question, VoteClosed, Ballot, Ballots>;
 
 // Null if it has none.
 RollPage* roll_of(Body& body);

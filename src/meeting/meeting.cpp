@@ -46,6 +46,7 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       replicator_(log_, mesh, outbox_, catch_up_, counters, now),
       history_(log_, mesh, outbox_, counters, config, catch_up_.done(), history_hooks(), now),
       visits_(history_, mesh, now),
+      teller_(log_, mesh, history_),
       order_custody_(log_, mesh, outbox_),
       author_(identity, invitation.ticket, std::move(config.earlier_tickets), log_, mesh, replicator_),
       doorkeeper_(log_, mesh, outbox_.ages(), publisher(), now, config.date,
@@ -329,6 +330,7 @@ tl::unexpected<Error> Meeting::why_silenced(Track own) const {
 void Meeting::leave(Instant now) {
   doorkeeper_.close(door_moment(now), was_stopped_);
   visits_.close(history_moment(now));
+  teller_.flush(history_moment(now));
   history_.handover().begin(now);
   follow_log(now);
 }
@@ -344,11 +346,13 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
                   .and_then([&] { return give_order(now, action); })
                   .map(no_id);
     if (outcome) order_custody_.note_own(now);
+    if (outcome && action.verb == Action::Verb::ask) outcome = open_question(log_, action.text);
   } else if ((is_say || action.on) && !is_joined()) {
     return fail("you have not joined the meeting; join first");
   } else {
     // A message decides nothing, so it need not wait for this node to catch up.
     outcome = check_standing(is_say && is_admitted() ? own_standing_ : standing(now)).and_then([&] {
+      if (action.verb == Action::Verb::vote) return teller_.cast(history_moment(now), action);
       return is_say ? history_.say(history_moment(now), action.text)
                     : author_.raise_hand(at, action.on).map(no_id);
     });

@@ -14,6 +14,7 @@
 #include "meeting/quiet_guests.h"
 #include "meeting/saved.h"
 #include "meeting/view.h"
+#include "meeting/votes/teller.h"
 
 namespace tidemesh::meeting {
 
@@ -85,7 +86,8 @@ class Meeting {
   // How a refusal begins that only asks for a little patience.
   static constexpr std::string_view kStillLearning = "this node is still learning who has come";
   static constexpr std::string_view kStillCounting = "this node is still catching up with who is here";
-  // Returns the id of a chat message, and zero for anything else.
+  // Returns the id of a chat message, of a question or of the batch that holds a ballot, and zero for
+  // anything else.
   Result<EntryId> act(Instant now, const Action& action);
   // Whether a person takes part at this node. Otherwise it only relays, and hosts guests.
   void set_joined(Instant now, bool joined);
@@ -144,9 +146,11 @@ class Meeting {
   Date certificate_date() const { return today_ + certificate_lead_; }
   const Log& log() const { return log_; }
   const History& history() const { return history_; }
+  const Teller& teller() const { return teller_; }
   // Goes up whenever any of these may have changed.
   uint64_t version() const {
-    return log_.version() + history_.version() + mesh_.outsider_changes() + quiet_.changes() + changes_;
+    return log_.version() + history_.version() + mesh_.outsider_changes() + quiet_.changes() +
+           teller_.changes() + changes_;
   }
 
   // For the host.
@@ -221,6 +225,7 @@ class Meeting {
   Replicator replicator_;
   History history_;
   Visits visits_;
+  Teller teller_;
   OrderCustody order_custody_;
   Author author_;
   Doorkeeper doorkeeper_;
@@ -242,7 +247,7 @@ class Meeting {
   uint64_t orders_followed_ = 0;  // the hashes of those sections when they were last looked at
   uint64_t signals_followed_ = 0;
   uint64_t badges_followed_ = 0;
-  uint64_t unadmitted_sought_ = 0;              // the hash of the orders then, plus its batches of badges
+  uint64_t unadmitted_sought_ = 0;  // the hash of the orders then, plus its batches of badges
   uint64_t urgent_orders_followed_ = 0;
   Instant orders_followed_at_ = kLongAgo;
   Standing own_standing_ = Standing::admitted;  // as the log has it

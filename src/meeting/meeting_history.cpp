@@ -57,6 +57,7 @@ void Meeting::tend_history(Instant now) {
   const HistoryMoment at = history_moment(now);
   visits_.tick(at, {is_in, !is_admitted(), at.date != at.own && at.date != members_date()});
   tell_of_own_guests(now);
+  teller_.tick(at);
   counts_.tick(now, !history_.fetcher(Section::visits).has_caught_up());
   const std::array claimants{history_.fetcher(Section::chat).claimants(),
                              history_.fetcher(Section::visits).claimants()};

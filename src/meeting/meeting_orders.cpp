@@ -209,6 +209,7 @@ Situation Meeting::situation_for(Instant now, const Action& action) {
   const Date today = action.verb == Verb::admit ? std::clamp(members_date(), today_, today_ + kSlowestClock)
                                                 : members_date();
   Situation situation{log_, present(), roster_.outside(), today};
+  situation.ballots = &history_.ballots();
   std::erase(situation.present, &mesh_.self());
   situation.present.insert(situation.present.begin(), &mesh_.self());
   if (has_roll(action)) situation.company = company(now);

@@ -73,7 +73,8 @@ void Meeting::tell_of_own_guests(Instant now) {
 }
 
 Result<> Meeting::submit(Instant now, Entry entry) {
-  if (!entry.as<Post>() && !entry.as<Signal>() && !entry.as<Ticket>() && !entry.as<Goodbye>())
+  if (!entry.as<Post>() && !entry.as<Signal>() && !entry.as<Ticket>() && !entry.as<Goodbye>() &&
+      !entry.as<Ballot>())
     return fail("a guest cannot say that");
   if (!entry.is_authentic(log_.key())) return fail("that is not signed by its author");
   if (const Result<> admitted = check_standing(standing(entry.author)); !admitted && !entry.as<Ticket>())
@@ -81,6 +82,9 @@ Result<> Meeting::submit(Instant now, Entry entry) {
   Result<> outcome;
   if (entry.as<Post>()) {
     outcome = check_caught_up(now).and_then([&] { return history_.submit(now, entry); });
+  } else if (entry.as<Ballot>()) {
+    outcome =
+        check_standing(standing(now)).and_then([&] { return teller_.take(history_moment(now), entry); });
   } else {
     if (entry.as<Signal>() && entry.as<Signal>()->on) visits_.guests().make_known(entry.author);
     tell_of_own_guests(now);

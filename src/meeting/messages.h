@@ -30,10 +30,10 @@ struct Summary {
   std::array<uint64_t, kSections> hashes{};  // of the log's sections
   Stamp clock = 0;  // so that a newcomer whose own is slow does not jump the line for a camera
   bool caught_up = false;
-  bool with_badges = false;  // which are in no hurry, and are compared less often
-  bool is_out = false;       // by its own log, so it asks to be shown what admits it
-  bool is_answer = false;    // and so opens no comparison
-  Date date = 0;             // by the sender's wall clock
+  bool with_badges = false;     // which are in no hurry, and are compared less often
+  bool is_out = false;          // by its own log, so it asks to be shown what admits it
+  bool is_answer = false;       // and so opens no comparison
+  Date date = 0;                // by the sender's wall clock
   bool is_chairs_date = false;  // a chair's clock has agreed with that one, directly or through regulars
 
   Stay stay = 0;             // the sender's

@@ -16,10 +16,6 @@ struct Candidate : Named {
   bool known_to_chairs = false;  // vouched for, or a chair
 };
 
-bool same_but_for_case(std::string_view a, std::string_view b) {
-  return std::ranges::equal(a, b, [](uint8_t x, uint8_t y) { return std::tolower(x) == std::tolower(y); });
-}
-
 // By key. Each goes by the name that a chair has signed, if there is one, and else by the last that it gave.
 std::map<PeerId, Candidate> candidates_in(const Situation& at) {
   std::map<PeerId, Candidate> people;
@@ -49,6 +45,10 @@ std::string describe(const Candidate& person) {
 }
 
 }  // namespace
+
+bool same_but_for_case(std::string_view a, std::string_view b) {
+  return std::ranges::equal(a, b, [](uint8_t x, uint8_t y) { return std::tolower(x) == std::tolower(y); });
+}
 
 Result<Named> find_person(const Situation& at, const std::string& who, bool to_trust) {
   if (who.empty()) return fail("say who is meant, by name or id");

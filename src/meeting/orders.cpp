@@ -2,6 +2,7 @@
 
 #include "base/algorithms.h"
 #include "meeting/naming.h"
+#include "meeting/votes/polls.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -266,6 +267,10 @@ Orders draft_orders(const Situation& at, const Action& action) {
       return action.door == DoorMode::open ? one(at, Door{}) : close(at, {.mode = action.door});
     case Verb::new_link:
       return close(at, {.ticket = at.next_ticket});
+    case Verb::ask:
+      return draft_question(at, action);
+    case Verb::close_vote:
+      return draft_close(at, action);
     case Verb::title:
       return check_label(action.text, "a title").and_then([&] { return one(at, Title{action.text}); });
     default:

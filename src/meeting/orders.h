@@ -7,6 +7,8 @@
 
 namespace tidemesh::meeting {
 
+class BallotBox;
+
 struct Named {
   PeerId id;
   std::string name;
@@ -19,8 +21,9 @@ struct Situation {
   Present outside;
   Date today;
   Company company{};
-  std::vector<Named> visitors{};  // all who have ever come, each by the last name that it gave
-  PeerId next_ticket{};           // for a new link
+  std::vector<Named> visitors{};       // all who have ever come, each by the last name that it gave
+  PeerId next_ticket{};                // for a new link
+  const BallotBox* ballots = nullptr;  // for closing a vote
 };
 
 struct Draft {

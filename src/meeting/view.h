@@ -5,6 +5,7 @@
 #include "meeting/admission.h"
 #include "meeting/roster.h"
 #include "meeting/stops.h"
+#include "meeting/votes/vote.h"
 
 namespace tidemesh::meeting {
 
@@ -72,6 +73,8 @@ struct View : Crowd {
   std::vector<PeerId> hidden;  // whose messages are not to be shown
   bool chat_trimmed = false;   // only for a guest, who is given the latest
   bool joined = true;
+  std::vector<Vote> votes;
+  bool votes_complete = false;
 
   bool operator==(const View&) const = default;
 };

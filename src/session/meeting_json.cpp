@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "session/votes_json.h"
 
 namespace tidemesh {
 namespace {
@@ -15,9 +16,9 @@ using namespace meeting;
 using Kind = Signal::Kind;
 
 // The words for each value, in the order of their enums.
-constexpr std::array kVerbs{"say",       "hand",     "mute",   "unmute",  "lower_hand",
-                            "spotlight", "camera",   "places", "door",    "admit",
-                            "remove",    "new_link", "title",  "appoint", "dismiss"};
+constexpr std::array kVerbs{"say",       "vote",   "hand",   "mute",       "unmute",  "lower_hand",
+                            "spotlight", "camera", "places", "door",       "admit",   "remove",
+                            "new_link",  "title",  "ask",    "close_vote", "appoint", "dismiss"};
 constexpr std::array kKeyVerbs{"export_key", "import_key", "forget_key"};
 constexpr std::array kFlagVerbs{"present", "screen", "screen_only", "record"};  // from Kind::present on
 constexpr std::array kFlagKeys{"present", "screen", "screen_only", "recording"};
@@ -48,6 +49,14 @@ class Fields {
   void take(const char* key, std::string& value) { take(key, value, &Json::is_string, "text"); }
   void take(const char* key, bool& value) { take(key, value, &Json::is_boolean, "true or false"); }
   void take(const char* key, int64_t& value) { take(key, value, &Json::is_number_integer, "a whole number"); }
+  void take(const char* key, std::vector<std::string>& values) {
+    Json list = Json::array();
+    take(key, list, &Json::is_array, "a list of texts");
+    for (const Json& each : list) {
+      if (!each.is_string()) return complain(fmt::format("'{}' must be a list of texts", key));
+      values.push_back(as_typed(each.get<std::string>()));
+    }
+  }
   template <typename Enum>
   void choose(const char* key, Enum& value, const auto& words) {
     std::string word;
@@ -89,13 +98,17 @@ Action take_action(Action::Verb verb, Fields& fields) {
   using enum Action::Verb;
   Action action{verb};
   const auto is_one_of = [&](auto... verbs) { return ((verb == verbs) || ...); };
-  if (is_one_of(say, title)) fields.take("text", action.text);
-  if (!is_one_of(say, hand, places, door, new_link, title)) fields.take("who", action.who);
+  if (is_one_of(ask, say, title)) fields.take("text", action.text);
+  if (!is_one_of(vote, ask, close_vote, say, hand, places, door, new_link, title))
+    fields.take("who", action.who);
   if (is_one_of(mute, unmute, lower_hand, admit)) fields.take("all", action.all);
   if (is_one_of(admit)) fields.take("in_doubt", action.in_doubt);
   if (is_one_of(remove)) fields.take("hide", action.hide);
   action.all |= action.in_doubt;
   if (is_one_of(door, new_link, dismiss)) fields.take("now", action.at_once);
+  if (is_one_of(vote, close_vote)) fields.take("question", action.question);
+  if (verb == vote) fields.take("choice", action.text);
+  if (verb == ask) fields.take("choices", action.choices);
   if (verb == hand) fields.take("on", action.on);
   if (verb == camera) fields.choose("place", action.place, kPlaces);
   if (verb == places) fields.take("count", action.count);
@@ -148,14 +161,14 @@ std::string csv_time(Date date) {
   return date == 0 ? "" : fmt::format("{:%FT%TZ}", fmt::gmtime(static_cast<std::time_t>(date / 1000)));
 }
 
+}  // namespace
+
 // A spreadsheet would run a name that starts like a formula.
 std::string csv_text(const std::string& text) {
   std::string quoted = text.find_first_of("=+-@") == 0 ? "\"'" : "\"";
   for (const char c : text) quoted.append(c == '"' ? 2 : 1, c);
   return quoted + '"';
 }
-
-}  // namespace
 
 Result<ActRequest> parse_act(std::string_view text) {
   // Flat, so that no depth of nesting can use up the stack.
@@ -177,6 +190,11 @@ Result<ActRequest> parse_act(std::string_view text) {
     return fields.finish(request);
   }
   if (word == "join" || word == "leave") return fields.finish(JoinRequest{word == "join"});
+  if (word == "votes" || word == "ballots") {
+    VotesRequest request;
+    if (word == "ballots") fields.take("question", request.ballots_of.emplace());
+    return fields.finish(request);
+  }
   if (word == "spread") return fields.finish(SpreadRequest{});
   return fail("there is no action '{:.32}'; see docs/api.md", printable(word));
 }
@@ -232,6 +250,10 @@ static Json rest_of(const View& view) {
   if (!view.lost_removals.empty()) state["lost_removals"] = view.lost_removals;
   if (!view.witnessed_removals.empty()) state["witnessed_removals"] = view.witnessed_removals;
   if (!view.void_orders.empty()) state["void_orders"] = view.void_orders;
+  if (!view.votes.empty()) {
+    state["votes_complete"] = view.votes_complete;
+    state["votes"] = votes_to_json(view.votes);
+  }
   return state;
 }
 

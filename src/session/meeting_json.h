@@ -22,8 +22,12 @@ struct SpreadRequest {};
 struct JoinRequest {
   bool joins = true;
 };
+// Asks for every vote, or for who has voted how in one.
+struct VotesRequest {
+  std::optional<std::string> ballots_of;
+};
 using ActRequest =
-    std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest, SpreadRequest, JoinRequest>;
+    std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest, SpreadRequest, JoinRequest, VotesRequest>;
 
 Result<ActRequest> parse_act(std::string_view json);
 
@@ -36,6 +40,7 @@ std::string people_to_json(std::span<const meeting::Person> people);
 std::string chat_to_json(const meeting::Meeting& meeting, const std::vector<meeting::Entry>& messages,
                          const Member* guest = nullptr);
 std::string saved_message_to_json(const meeting::Entry& message, meeting::Transcript::Place place);
+std::string csv_text(const std::string& text);
 std::string attendance_to_csv(std::span<const meeting::Attendee> attendees, bool with_heading = true);
 
 }  // namespace tidemesh

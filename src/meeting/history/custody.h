@@ -63,7 +63,7 @@ class Custody {
   std::set<EntryId> delivered_;  // of those, as the transcript was last told
   std::set<EntryId> sent_;
   std::vector<EntryId> newly_sent_;
-  std::set<PeerId> authors_;  // this node and its guests, at the last review
+  std::set<PeerId> authors_;          // this node and its guests, at the last review
   std::map<Peer, AskReceipts> owed_;  // asked for while those messages were on their way to the disk
   Instant ask_at_ = kLongAgo;
   Duration gap_{};

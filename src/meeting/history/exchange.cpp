@@ -69,7 +69,9 @@ bool Exchange::is_news(const Entry& entry) const { return entry.stamp + kNewsCom
 void Exchange::receive(Instant now, Peer from, const Entry& entry, bool pushed) {
   const EntryId id = entry.id;
   const auto* batch = entry.as<GuestVisits>();
-  const int signatures = 1 + (batch ? static_cast<int>(batch->came.size()) : 0);
+  const auto* ballots = entry.as<Ballots>();
+  const auto signatures =
+      1 + (batch ? std::ssize(batch->came) : 0) + (ballots ? std::ssize(ballots->cast) : 0);
   if (archive_.contains(id) || !afford(now, from, signatures * kSignatureCost)) return;
   if (!entry.is_authentic(log_.key())) {
     ++counters_.bad_messages;

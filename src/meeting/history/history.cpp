@@ -68,6 +68,7 @@ void History::show(const Entry& entry, size_t bytes) {
   quotas_.add(entry, bytes);
   transcript_.add(entry);
   attendance_.add(entry);
+  ballots_.add(entry);
   if (!said_in(entry)) return;
   custody_.note(now_, entry);
   handover_.note_message(now_);
@@ -145,8 +146,10 @@ Result<> History::submit(Instant now, const Entry& message) {
   return {};
 }
 
-void History::write(HistoryMoment at, Body body) {
-  publish(at.now, Entry::sign(mesh_.identity(), log_.key(), at.date, std::move(body)));
+EntryId History::write(HistoryMoment at, Body body) {
+  const Entry entry = Entry::sign(mesh_.identity(), log_.key(), at.date, std::move(body));
+  publish(at.now, entry);
+  return entry.id;
 }
 
 bool History::handle_receipts(Instant now, Peer from, const Message& message) {

@@ -6,6 +6,7 @@
 #include "meeting/history/handover.h"
 #include "meeting/history/moment.h"
 #include "meeting/history/quotas.h"
+#include "meeting/votes/ballot_box.h"
 
 namespace tidemesh::meeting {
 
@@ -40,13 +41,14 @@ class History {
   Result<> submit(Instant now, const Entry& message);
   // Adds an authentic entry that is new here, unless its quota is full.
   bool take(const Entry& entry);
-  // This node's own word for the attendance.
-  void write(HistoryMoment at, Body body);
+  // This node's own word for the attendance, or its ballots.
+  EntryId write(HistoryMoment at, Body body);
 
   const Archive& archive() const { return archive_; }
   Archive& archive() { return archive_; }
   const Transcript& transcript() const { return transcript_; }
   const Attendance& attendance() const { return attendance_; }
+  const BallotBox& ballots() const { return ballots_; }
   const Custody& custody() const { return custody_; }
   const Fetcher& fetcher(Section section) const { return exchange_.fetcher(section); }
   // Nothing is, from the moment that `absences` has changed.
@@ -80,6 +82,7 @@ class History {
   Archive archive_;
   Transcript transcript_;
   Attendance attendance_;
+  BallotBox ballots_;
   Quotas quotas_;
   Exchange exchange_;
   Custody custody_;

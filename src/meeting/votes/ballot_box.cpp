@@ -1,0 +1,32 @@
+#include "meeting/votes/ballot_box.h"
+
+#include <tuple>
+
+namespace tidemesh::meeting {
+
+void BallotBox::add(const Entry& entry) {
+  const auto* batch = entry.as<Ballots>();
+  if (batch == nullptr) return;
+  ++batches_;
+  const PeerId* node = &*nodes_.insert(entry.author).first;
+  const auto rank = [](const Paper& each) { return std::tuple{~each.revision, each.taken, each.batch}; };
+  for (const Ballots::Cast& cast : batch->cast) {
+    const Paper paper{cast.revision, cast.choice, batch->taken, entry.id, node};
+    std::vector<Paper>& papers = by_question_[batch->question][cast.voter];
+    papers.insert(std::ranges::upper_bound(papers, rank(paper), {}, rank), paper);
+  }
+}
+
+const BallotBox::Voters& BallotBox::voters_on(EntryId question) const {
+  static const Voters kNobody;
+  const auto found = by_question_.find(question);
+  return found == by_question_.end() ? kNobody : found->second;
+}
+
+std::span<const BallotBox::Paper> BallotBox::papers_of(EntryId question, const PeerId& voter) const {
+  const Voters& voters = voters_on(question);
+  const auto found = voters.find(voter);
+  return found == voters.end() ? std::span<const Paper>{} : found->second;
+}
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+
+#include "meeting/entry.h"
+
+namespace tidemesh::meeting {
+
+// Every ballot in the history. It ends the same in whatever order they came.
+class BallotBox {
+ public:
+  struct Paper {
+    uint64_t revision = 0;
+    uint8_t choice = 0;
+    Date taken = 0;
+    EntryId batch = 0;
+    const PeerId* node = nullptr;  // that took it
+  };
+  using Voters = std::map<PeerId, std::vector<Paper>>;  // each one's highest revision first
+
+  // It takes any entry, and keeps what it needs.
+  void add(const Entry& entry);
+  const Voters& voters_on(EntryId question) const;
+  std::span<const Paper> papers_of(EntryId question, const PeerId& voter) const;
+  uint64_t batches() const { return batches_; }
+
+ private:
+  std::map<EntryId, Voters> by_question_;
+  std::set<PeerId> nodes_;
+  uint64_t batches_ = 0;
+};
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,132 @@
+#include "meeting/votes/teller.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+namespace tidemesh::meeting {
+namespace {
+
+// Among 5,000 a batch fills for 2 s. See journal/votes.md.
+constexpr Duration kBallotsFillPerPerson = 400us;
+// Anybody with the link can come under ever new keys. The burst is three votes of a full host at their worst.
+constexpr Duration kBallotsSpacing = 2s;
+constexpr int kBallotsBurst = 200;
+constexpr size_t kMostBallotsWaiting = 1024;
+// To count one takes under 0.1 µs, so this is 0.1% of a core. It also spaces what each guest is sent.
+constexpr Duration kRestPerVoter = 100us;
+constexpr size_t kClosedShown = 3;
+
+}  // namespace
+
+Result<EntryId> Teller::cast(HistoryMoment at, const Action& action) {
+  const Result<Poll> poll = find_poll(log_, action.question);
+  const Result<uint8_t> choice =
+      poll.and_then([&](const Poll& found) { return find_choice(found.question(), action); });
+  if (!choice) return tl::unexpected{choice.error()};
+  const auto own = [&] { return history_.ballots().papers_of(poll->id(), mesh_.self().id); };
+  // The date outdoes a ballot that was lost with this node's disk, and has yet to come back.
+  Ballot ballot{poll->id(), at.date, *choice};
+  if (!own().empty()) ballot.revision = std::clamp(own().front().revision + 1, at.date, kLatestStamp);
+  return take(at, Entry::sign(mesh_.identity(), log_.key(), 0, ballot)).map([&] {
+    flush(at);
+    return own().front().batch;
+  });
+}
+
+Result<> Teller::take(HistoryMoment at, const Entry& ballot) {
+  const auto& [question, revision, choice] = *ballot.as<Ballot>();
+  const std::optional<Poll> poll = poll_on(log_, question);
+  // Anything else that its signature covers would be lost in the batch, and spoil it for all.
+  if (!poll || choice >= poll->question().choices.size() || ballot.stamp != 0 || !ballot.unread.empty())
+    return fail("that ballot fits no question");
+  if (poll->closed) return fail("that vote is closed");
+  if (history_.handover().has_begun()) return fail("this node is leaving the meeting");
+  const auto earlier = history_.ballots().papers_of(question, ballot.author);
+  if (!earlier.empty() && earlier.front().revision >= revision) return {};
+  if (earlier.size() >= kMostBallotsOfOne)
+    return fail("you can vote only {} times on one question; your last vote stands", kMostBallotsOfOne);
+  if (waiting_.size() >= kMostBallotsWaiting && ballot.author != mesh_.self().id)
+    return fail("too many are voting here; try again in a moment");
+
+  Waiting& waiting = waiting_[{question, ballot.author}];
+  if (waiting.taken == 0 || revision > waiting.cast.revision)
+    waiting = {{ballot.author, revision, choice, ballot.signature}, at.date};
+  flush_at_ = std::min(flush_at_, at.now + static_cast<int64_t>(mesh_.heads()) * kBallotsFillPerPerson);
+  return {};
+}
+
+void Teller::flush(HistoryMoment at) {
+  flush_at_ = kNever;
+  while (!waiting_.empty()) {
+    Ballots batch{waiting_.begin()->first.first};
+    while (!waiting_.empty() && waiting_.begin()->first.first == batch.question &&
+           batch.cast.size() < Ballots::kMost) {
+      const Waiting next = waiting_.extract(waiting_.begin()).mapped();
+      batch.taken = std::max(batch.taken, next.taken);
+      batch.cast.push_back(next.cast);
+    }
+    unsaved_.push_back(history_.write(at, std::move(batch)));
+    writing_.spend(at.now, kBallotsSpacing, kBallotsBurst * kBallotsSpacing);
+    ++batches_written_;
+  }
+}
+
+void Teller::tick(HistoryMoment at) {
+  const bool has_new_order = std::exchange(orders_counted_, log_.urgent_orders()) != log_.urgent_orders();
+  // A guest must not be shown a close without the ballot that was taken before it.
+  if ((at.now >= flush_at_ || has_new_order) && writing_.has(at.now)) flush(at);
+  changes_ += std::erase_if(unsaved_, [&](EntryId batch) { return history_.archive().is_saved(batch); });
+  if (shown_.empty() && log_.all<Question>().empty()) return;
+  const uint64_t grounds = history_.ballots().batches() + log_.hash(Section::orders) +
+                           (log_.hides_anybody() ? log_.hash(Section::badges) : 0);
+  if ((has_new_order || at.now >= recount_at_) && std::exchange(counted_, grounds) != grounds)
+    recount(at.now);
+}
+
+void Teller::recount(Instant now) {
+  std::vector<Poll> polls = polls_in(log_);
+  std::ranges::reverse(polls);
+  std::ranges::stable_sort(polls, std::greater{}, [](const Poll& poll) { return poll.closed; });
+  std::vector<Vote> shown;
+  size_t open = 0;
+  size_t closed = 0;
+  size_t most_voters = 0;
+  for (const Poll& poll : polls) {
+    if (poll.closed ? ++closed > kClosedShown : ++open > 2 * Poll::kMostOpen) continue;
+    shown.push_back(count_vote(log_, history_.ballots(), poll));
+    most_voters = std::max(most_voters, history_.ballots().voters_on(poll.id()).size());
+  }
+  std::ranges::sort(shown, std::greater{}, [](const Vote& vote) { return std::pair{vote.asked, vote.id}; });
+  recount_at_ = now + static_cast<int64_t>(most_voters) * kRestPerVoter;
+  if (shown != shown_) ++changes_;
+  shown_ = std::move(shown);
+}
+
+Vote Teller::with_own(Vote vote, const PeerId& viewer) const {
+  const std::optional<Poll> poll = poll_on(log_, vote.id);
+  const auto papers = history_.ballots().papers_of(vote.id, viewer);
+  const std::optional<Voter> voter = poll ? voter_of(log_, *poll, viewer, papers) : std::nullopt;
+  if (!voter) return vote;
+  vote.own = {voter->paper.choice, voter->paper.revision, Vote::Own::State::counted,
+              papers.size() >= kMostBallotsOfOne};
+  if (std::ranges::count(unsaved_, voter->paper.batch) > 0) vote.own->state = Vote::Own::State::saving;
+  if (voter->fate == Voter::Fate::late) vote.own->state = Vote::Own::State::late;
+  if (voter->fate == Voter::Fate::struck) vote.own.reset();
+  return vote;
+}
+
+std::vector<Vote> Teller::shown_to(const PeerId& viewer) const {
+  std::vector<Vote> votes = shown_;
+  for (Vote& vote : votes) vote = with_own(std::move(vote), viewer);
+  return votes;
+}
+
+std::vector<Vote> Teller::all_for(const PeerId& viewer) const {
+  std::vector<Vote> votes;
+  for (const Poll& poll : polls_in(log_))
+    votes.push_back(with_own(count_vote(log_, history_.ballots(), poll), viewer));
+  return votes;
+}
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,66 @@
+#include "session/votes_json.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "session/meeting_json.h"
+
+namespace tidemesh {
+namespace {
+
+// In the order of their enums.
+constexpr std::array kOwnVoteStates{"saving", "counted", "late"};
+constexpr std::array kBallotFates{"yes", "late", "removed"};
+
+}  // namespace
+
+nlohmann::ordered_json votes_to_json(std::span<const meeting::Vote> votes) {
+  auto all = nlohmann::ordered_json::array();
+  for (const meeting::Vote& vote : votes) {
+    nlohmann::ordered_json& json = all.emplace_back();
+    json["id"] = message_id(vote.id);
+    json["question"] = vote.question;
+    json["choices"] = vote.choices;
+    json["asked"] = vote.asked;
+    if (vote.closed) json["closed"] = *vote.closed;
+    json["counts"] = vote.counts;
+    if (vote.struck > 0) json["struck"] = vote.struck;
+    if (vote.since_close > 0) json["since_close"] = vote.since_close;
+    if (!vote.own) continue;
+    json["own"] = {{"choice", vote.own->choice},
+                   {"revision", vote.own->revision},
+                   {"state", kOwnVoteStates[static_cast<size_t>(vote.own->state)]}};
+    if (vote.own->is_final) json["own"]["final"] = true;
+  }
+  return all;
+}
+
+std::string all_votes_to_json(Instant now, const meeting::Meeting& meeting) {
+  nlohmann::ordered_json json;
+  json["votes"] = votes_to_json(meeting.teller().all_for(meeting.self().id));
+  json["votes_complete"] = meeting.is_complete(meeting::Section::visits, now);
+  return json.dump();
+}
+
+Result<std::string> ballots_to_csv(const meeting::Meeting& meeting, const std::string& question) {
+  const meeting::Log& log = meeting.log();
+  if (!log.is_chair(meeting.self().id)) return fail("only a chair can do that; ask the organiser");
+  const Result<meeting::Poll> poll = find_poll(log, question);
+  if (!poll) return tl::unexpected{poll.error()};
+  std::map<PeerId, std::string> names;
+  for (meeting::Attendee& row : meeting.attendance()) names[row.id] = std::move(row.name);
+
+  std::string csv = "name,id,vouched,choice,counted,taken_by\n";
+  for (const auto& [id, papers] : meeting.history().ballots().voters_on(poll->id())) {
+    const std::optional<meeting::Voter> voter = voter_of(log, *poll, id, papers);
+    if (!voter) continue;
+    csv += fmt::format("{},{},{},{},{},{:.8}\n", csv_text(names[id]), id.to_string(),
+                       meeting.vouched_name(id) != nullptr ? "yes" : "no",
+                       csv_text(poll->question().choices[voter->paper.choice]),
+                       kBallotFates[static_cast<size_t>(voter->fate)], voter->paper.node->to_string());
+  }
+  return csv;
+}
+
+}  // namespace tidemesh

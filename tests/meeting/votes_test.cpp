@@ -1,0 +1,287 @@
+// Each person has one vote, and all end with the same result.
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "meeting/gathering.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+using testing::HasSubstr;
+using Counts = std::vector<size_t>;
+
+class AVote : public Gathering {
+ protected:
+  using Verb = Action::Verb;
+
+  static Identity voter(uint64_t number) { return Identity{derive_key({}, fmt::format("voter {}", number))}; }
+  static std::string refusal(const auto& outcome) { return outcome ? "" : outcome.error().message; }
+
+  void ask(const std::string& text = "Move the depot?") {
+    question = act(ada, {.verb = Verb::ask, .text = text}).value();
+  }
+  Result<EntryId> vote(Machine& at, const std::string& choice) {
+    return act(at, {.verb = Verb::vote, .text = choice});
+  }
+  Entry ballot(uint64_t guest, uint8_t choice, const Key& key) const {
+    return Entry::sign(voter(guest), key, 0, Ballot{question, today(), choice});
+  }
+  Result<> vote_as_guest(Machine& host, uint64_t guest, uint8_t choice) {
+    return host->submit(now, ballot(guest, choice, host->log().key()));
+  }
+  void close() { ASSERT_TRUE(act(ada, {Verb::close_vote})); }
+  void heal() {
+    for (Machine& each : machines) each.side = 0;
+    run_for(30s);
+  }
+  Vote seen_at(Machine& at) const { return at->view(now).votes.at(0); }
+  void expect_everywhere(const Counts& counts) {
+    for (Machine& each : machines) {
+      if (!each.run || !each->is_admitted()) continue;
+      EXPECT_EQ(seen_at(each).counts, counts) << int{each.number};
+    }
+  }
+  // What a changed node could send.
+  void push_batch(Machine& cheat, const Entry& ballot, uint8_t choice) {
+    const Ballots batch{
+        question, today(), {{ballot.author, ballot.as<Ballot>()->revision, choice, ballot.signature}}};
+    Mesh& mesh = cheat.run->mesh;
+    for (const Peer peer : mesh.linked())
+      mesh.post(peer, encode(Pushed{Entry::sign(mesh.identity(), cheat->log().key(), today(), batch)}));
+    run_for(5s);
+  }
+
+  Machine& ada = add();
+  Machine& bo = add();
+  Machine& cy = add();
+  Machine& di = add();
+  EntryId question = 0;
+};
+
+TEST_F(AVote, CountsTheLastChoiceOfEachMemberAndGuestOnce) {
+  ask();
+  for (Machine* each : {&ada, &bo, &cy, &bo}) ASSERT_TRUE(vote(*each, "yes"));
+  ASSERT_TRUE(vote(cy, "2"));
+  const Entry repeated = ballot(0, 2, ada->log().key());
+  for (Machine* host : {&bo, &bo, &cy}) ASSERT_TRUE((*host)->submit(now, repeated));
+  ASSERT_TRUE(vote_as_guest(bo, 1, 0));
+  run_for(10ms);
+  ASSERT_TRUE(vote_as_guest(di, 1, 1));
+  run_for(2s);
+  expect_everywhere({2, 2, 1});
+  EXPECT_EQ(seen_at(cy).own.value().choice, 1);
+  EXPECT_EQ(seen_at(cy).own.value().state, Vote::Own::State::counted);
+  EXPECT_FALSE(seen_at(di).own);
+}
+
+TEST_F(AVote, RefusesWhatMakesNoSenseAndSaysWhy) {
+  const auto asking = [&](const std::string& text, const std::vector<std::string>& choices = {}) {
+    return refusal(ada->act(now, {.verb = Verb::ask, .text = text, .choices = choices}));
+  };
+  EXPECT_THAT(refusal(vote(bo, "yes")), HasSubstr("no chair has asked"));
+  EXPECT_THAT(refusal(act(bo, {.verb = Verb::ask, .text = "Me?"})), HasSubstr("only a chair"));
+  EXPECT_THAT(asking(" "), HasSubstr("cannot be empty"));
+  EXPECT_THAT(asking(std::string(301, 'x')), HasSubstr("300 bytes"));
+  EXPECT_THAT(asking("Q", {"a"}), HasSubstr("2 to 8 choices"));
+  EXPECT_THAT(asking("Q", {"a", "A"}), HasSubstr("twice"));
+  EXPECT_THAT(asking("Q", {"a", std::string(65, 'b')}), HasSubstr("64 bytes"));
+  std::vector<std::string> longest;
+  for (const char letter : std::string{"abcdefgh"}) longest.emplace_back(64, letter);
+  EXPECT_EQ(asking(std::string(300, 'x'), longest), "");
+  EXPECT_THAT(asking(std::string(300, 'x')), HasSubstr("open already"));
+  run_for(1s);
+  EXPECT_THAT(refusal(vote(bo, "9")), HasSubstr("is no choice"));
+  for (size_t times = 0; times < Teller::kMostBallotsOfOne; ++times) ASSERT_TRUE(vote(bo, "8"));
+  EXPECT_THAT(refusal(vote(bo, "1")), HasSubstr("your last vote stands"));
+  EXPECT_THAT(refusal(act(bo, {Verb::close_vote})), HasSubstr("only a chair"));
+  close();
+  EXPECT_THAT(refusal(vote(cy, "1")), HasSubstr("is closed"));
+  for (const char* text : {"A", "B", "C", "D"}) ask(text);
+  EXPECT_THAT(asking("E"), HasSubstr("close one first"));
+  EXPECT_THAT(refusal(vote(bo, "yes")), HasSubstr("4 questions fit"));
+}
+
+TEST_F(AVote, CountsWhatWasCastInTimeBeyondACutAndNothingLater) {
+  ask();
+  cy.side = di.side = 1;
+  ASSERT_TRUE(vote(ada, "yes") && vote(cy, "no") && vote_as_guest(di, 0, 1));
+  close();
+  run_for(10s);
+  ASSERT_TRUE(vote(di, "no") && vote(cy, "yes"));
+  heal();
+  expect_everywhere({1, 2, 0});
+  EXPECT_EQ(seen_at(bo).since_close, 2U);
+  EXPECT_EQ(seen_at(di).own.value().state, Vote::Own::State::late);
+  EXPECT_EQ(seen_at(cy).own.value().choice, 1);
+}
+
+TEST_F(AVote, LosesNoBallotToTheSlowClockOfAChairWhoIsAlone) {
+  ask();
+  ASSERT_TRUE(vote(bo, "no"));
+  ada.side = 1;
+  ada.clock_ahead = -static_cast<int64_t>(kDay);
+  start(ada);
+  run_for(5s);
+  close();
+  heal();
+  EXPECT_TRUE(seen_at(bo).closed);
+  expect_everywhere({0, 1, 0});
+}
+
+TEST_F(AVote, LeavesOutWhoIsRemovedBeforeTheCloseButNotAfter) {
+  ask();
+  for (Machine* each : {&bo, &cy, &di}) ASSERT_TRUE(vote(*each, "no"));
+  ASSERT_TRUE(act(ada, {Verb::remove, di.id().to_string()}));
+  expect_everywhere({0, 2, 0});
+  close();
+  ASSERT_TRUE(act(ada, {Verb::remove, cy.id().to_string()}));
+  ASSERT_TRUE(act(ada, {.verb = Verb::admit, .who = di.id().to_string(), .text = "Di"}));
+  run_for(10s);
+  expect_everywhere({0, 2, 0});
+  EXPECT_EQ(seen_at(bo).struck, 1U);
+}
+
+TEST_F(AVote, TakesNoBallotThatItsHostHasAlteredAndNoneSpoilsItsBatch) {
+  ask();
+  const Key& key = ada->log().key();
+  push_batch(di, ballot(0, 0, key), 1);
+  push_batch(di, ballot(1, 7, key), 7);
+  EXPECT_FALSE(di->submit(now, Entry::sign(voter(2), key, 1, Ballot{question, 1, 0})));
+  EXPECT_FALSE(vote_as_guest(di, 2, 3));
+  ASSERT_TRUE(vote_as_guest(di, 3, 2));
+  run_for(2s);
+  expect_everywhere({0, 0, 1});
+}
+
+TEST_F(AVote, DropsTheVotersThatAChangedNodeMadeUpOnceItIsHidden) {
+  ask();
+  ASSERT_TRUE(vote(bo, "yes"));
+  for (const uint64_t made_up : {0, 1, 2}) push_batch(di, ballot(made_up, 1, ada->log().key()), 1);
+  close();
+  expect_everywhere({1, 3, 0});
+  ASSERT_TRUE(act(ada, {.verb = Verb::remove, .who = di.id().to_string(), .hide = true}));
+  expect_everywhere({1, 0, 0});
+  EXPECT_EQ(seen_at(cy).struck, 3U);
+}
+
+struct AVoteAmidFaults : AVote, testing::WithParamInterface<uint64_t> {
+  static constexpr uint64_t kGuests = 12;
+
+  void draw_vote(Machine& at) {
+    const auto choice = static_cast<uint8_t>(random.below(3));
+    const uint64_t guest = random.below(2 * kGuests);
+    const bool is_taken =
+        guest < kGuests ? vote_as_guest(at, guest, choice).has_value()
+                        : at->act(now, {.verb = Verb::vote, .text = std::to_string(choice + 1)}).has_value();
+    if (is_taken && now <= counts_until) chosen[guest < kGuests ? voter(guest).id() : at.id()] = choice;
+    run_for(200ms);  // it is then on that node's disk
+  }
+  void draw_fault(Machine& at) {
+    if (random.chance(0.5)) {
+      at.side = static_cast<int>(random.below(2));
+    } else if (at.run) {
+      at.run.reset();
+    } else {
+      start(at);
+    }
+  }
+
+  Random random{GetParam()};
+  std::map<PeerId, uint8_t> chosen;
+  Instant counts_until = kNever;
+};
+
+TEST_P(AVoteAmidFaults, EndsEverywhereWithEachLastChoiceThatWasTakenInTime) {
+  add();
+  ask();
+  for (int draw = 0; draw < 80; ++draw) {
+    if (draw == 60) {
+      start(ada);
+      while (!ada->act(now, {Verb::close_vote})) run_for(1s);
+      counts_until = now + 5s;
+      run_for(10ms);  // it is then saved
+    }
+    Machine& at = machines[random.below(machines.size())];
+    at.run.has_value() && random.chance(0.75) ? draw_vote(at) : draw_fault(at);
+    run_for(static_cast<int64_t>(random.below(200)) * 5ms);
+  }
+  for (Machine& each : machines) start(each);
+  heal();
+  bo.disk.clear();
+  start(bo);
+  run_for(10s);
+  Counts counts(3);
+  for (const auto& [id, choice] : chosen) ++counts[choice];
+  EXPECT_GT(chosen.size(), 4U);
+  EXPECT_TRUE(seen_at(ada).closed);
+  expect_everywhere(counts);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AVoteAmidFaults, testing::Range<uint64_t>(1, 13),
+                         testing::PrintToStringParamName());
+
+struct ALargeVote : AVote {
+  // All vote within ten seconds. Returns the bytes that each member has sent for each voter.
+  double play(size_t nodes, size_t hosts, size_t people) {
+    while (machines.size() < nodes) {
+      start(machines.emplace_back(static_cast<uint8_t>(machines.size())));
+      run_for(100ms);
+    }
+    for (Machine& each : machines)
+      each.run->mesh.set_strength(now, Rate::from_kbps(each.number < hosts ? 25'000 : 3000));
+    run_for(15s);
+    const auto is_member = [&](size_t number) { return number * nodes % people < nodes; };
+    const auto host_of = [&](size_t number) -> Machine& {
+      return machines[(number - number * nodes / people) % hosts];
+    };
+    for (uint32_t number = 0; number < people; ++number, run_for(20ms)) {
+      if (is_member(number)) continue;
+      Machine& host = host_of(number);
+      Pass pass{voter(number).id(), RunTag{number}, host.run->mesh.self().run, today(), "Guest"};
+      pass.signature = voter(number).sign(pass.signed_part(host->log().key(), host.id()));
+      host->host(now, {pass});
+    }
+    run_for(30s);
+    ask();
+    const auto sent = [&] {
+      double bytes = 0;
+      for (Machine& each : machines) bytes += static_cast<double>(each.run->counters.meeting_bytes_sent);
+      return bytes / static_cast<double>(nodes * people);
+    };
+    const double before = sent();
+    const Instant first = now;
+    for (size_t number = 0; number < people; ++number) {
+      const size_t member = number * nodes / people;
+      EXPECT_TRUE(is_member(number)
+                      ? machines[member]->act(now, {.verb = Verb::vote, .text = "yes"}).has_value()
+                      : vote_as_guest(host_of(number), number, 1).has_value());
+      run_for(first + static_cast<int64_t>(number * 10'000 / people) * 1ms - now);
+    }
+    const Instant last = now;
+    const Counts counts{nodes, people - nodes, 0};
+    const auto has_all = [&](Machine& each) { return each->teller().shown_to({}).at(0).counts == counts; };
+    while (!std::ranges::all_of(machines, has_all) && now < last + 120s) run_for(100ms);
+    fmt::print("all have the result {:.1f} s after the last vote, for {:.0f} bytes a voter and member\n",
+               to_seconds(now - last), sent() - before);
+    expect_everywhere(counts);
+    took = now - last;
+    return sent() - before;
+  }
+
+  Duration took{};
+};
+
+TEST_F(ALargeVote, OfHundredsIsCountedEverywhereInSeconds) {
+  EXPECT_LT(play(10, 10, 400), 400);
+  EXPECT_LE(took, 5s);
+}
+
+// These take minutes: run them with --gtest_also_run_disabled_tests.
+TEST_F(ALargeVote, DISABLED_OfFiveThousandToo) { EXPECT_LT(play(100, 100, 5000), 300); }
+TEST_F(ALargeVote, DISABLED_AlsoIfMostMembersHaveThinLines) { EXPECT_LT(play(250, 80, 5000), 300); }
+
+}  // namespace
+}  // namespace tidemesh::meeting
