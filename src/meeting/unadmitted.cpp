@@ -77,14 +77,16 @@ std::vector<const Entry*> closings_with_rolls(const Ledger& orders) {
   return closings;
 }
 
-// From when it went on under the latest removal that it outlasted.
+// From when it went on under the latest removal that it outlasted. One that it spans was only a short
+// absence.
 std::optional<Date> last_while_removed(const Ledger& orders, const Attendee& visit, Date until) {
   std::optional<Date> last;
   for (const Entry* order : orders.counting({kTopic<Certificate>, visit.id})) {
     if (order->as<Removal>() == nullptr) continue;
     const Date from = out_of_chair_from(orders.chairs(), visit.id,
                                         std::max(visit.arrived, orders.date_of(*order) + kRemovalTakes));
-    if (from <= until && from + kDatesDifferBy < replaced_at(orders, *order))
+    const Date replaced = replaced_at(orders, *order);
+    if (from <= until && from + kDatesDifferBy < replaced && (from == visit.arrived || until <= replaced))
       last = std::max(last.value_or(0), from);
   }
   return last;
@@ -141,7 +143,7 @@ void mark_unadmitted(std::vector<Attendee>& rows, const Ledger& orders, const At
     const Date let_in = std::min(first_after<Certificate>(orders, {kTopic<Certificate>, row.id}, *out),
                                  removed ? kLatestDate : opened_after(orders, *out));
     row.admitted = let_in <= row.arrived;
-    if (row.admitted || let_in >= until) continue;
+    if (row.admitted || let_in + kDatesDifferBy >= until) continue;
     rests.push_back({row.id, row.name, let_in, row.left, row.end});
     row.left = let_in;
     row.end = Attendee::End::admitted;

@@ -393,6 +393,17 @@ TEST_F(AnAbsence, ByARemovalThatIsSoonTakenBackIsPartOfOneVisit) {
   }
 }
 
+TEST_F(AnAbsence, ByARemovalThatIsSoonTakenBackLeavesNoMarkOnceThatVisitEnds) {
+  remove();
+  order(Action::Verb::admit);
+  run_for(40s);
+  machines[1]->leave(now);
+  run_for(2s);
+  ASSERT_EQ(rows(machines[0]).size(), 1u);
+  EXPECT_NE(rows(machines[0])[0].left, 0u);
+  EXPECT_TRUE(rows(machines[0])[0].admitted);
+}
+
 TEST_F(AnAbsence, ByALongRemovalEndsAVisit) {
   const Date went = remove();
   run_for(5min);

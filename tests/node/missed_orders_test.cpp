@@ -132,8 +132,9 @@ TEST_F(AHostThatIsCutOff, ButOnlyUntilAChairAdmitsIt) {
   cut();
   order(kLockTheDoor);
   arrive(kCutOff);
-  all.run_for(2s);
+  all.run_for(10s);
   order({.verb = Order::Verb::admit, .who = id.to_string(), .text = "Ben"});
+  all.run_for(10s);
   ben.send(all.now, guest::Leave{});
   heal();
   EXPECT_THAT(admissions(), testing::ElementsAre(false, true));
