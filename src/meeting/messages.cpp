@@ -29,8 +29,11 @@ requires(!Is<M, Range>) void fields(Coder& code, M& m) {
       code(Fixed{m.hashes[static_cast<size_t>(section)]}, holding.entries, holding.complete,
            holding.is_behind);
     }
-    code(m.clock, m.caught_up, m.with_badges, m.is_out, m.is_answer, m.date, m.question, m.answers);
-    code(m.stay, m.wants_badge, m.gives_badge, m.is_chairs_date);
+    uint64_t date = 2 * m.date + m.is_chairs_date;  // its varint has a bit to spare
+    code(m.clock, m.caught_up, m.with_badges, m.is_out, m.is_answer, date, m.question, m.answers);
+    if constexpr (!std::is_const_v<M>)
+      std::tie(m.date, m.is_chairs_date) = std::pair{date / 2, date % 2 == 1};
+    code(m.stay, m.wants_badge, m.gives_badge);
   }
   if constexpr (Is<M, Aged>) code(Fixed{m.closing}, m.ms);
   if constexpr (Is<M, PassedOn>) code(m.from, m.to, m.is_answer, m.proof);
