@@ -45,6 +45,8 @@ void test("another order is not, nor one about somebody else, nor a further one"
     [{ do: "door", door: "locked" }, closing(1, NOBODY)],
     [{ do: "door", door: "locked" }, closing(2, NOBODY), certificate(BEN, "B")],
     [{ do: "new_link" }, closing(1, BEN)],
+    [{ do: "ask", text: "Q", choices: ["a", "b"] }, "2200000701510201620161"],
+    [{ do: "close_vote", question: "0000000000000001" }, "2300000a02000000000000000100"],
   ];
   for (const [action, ...bodies] of cases) assert.throws(() => review(action, ...bodies), /another order/);
 });

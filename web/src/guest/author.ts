@@ -3,6 +3,7 @@
 import { type Choices, recall, remember } from "../memory";
 import { concat, fromHex, toHex, utf8, write } from "../node/bytes";
 import { asTyped, MAX_MESSAGE_BYTES, MAX_NAME_BYTES } from "../text";
+import type { Ballot } from "./ballots";
 import { type Bytes, deriveKey, Identity } from "./keys";
 import type { Line } from "./line";
 import { ask } from "./messages";
@@ -11,8 +12,8 @@ import type { Invitation } from "./invitation";
 /** Nodes follow no stamp beyond this plus today's date: see meeting/log.cpp. */
 const LATEST_DATE = 253_402_300_799_000;
 const [MOST_ORDER_BYTES, MEETINGS_KEPT] = [32 << 10, 8];
-const [SIGNAL, TICKET, GOODBYE, POST] = [12, 13, 33, 48];
-const [CHAT_SECTION, BADGES_SECTION] = [2, 4];
+const [SIGNAL, TICKET, GOODBYE, POST, BALLOT] = [12, 13, 33, 48, 55];
+const [CHAT_SECTION, VISITS_SECTION, BADGES_SECTION] = [2, 3, 4];
 const SIGNALS = ["hand", "camera", "present", "screen", "screen_only"] as const;
 export type SignalKind = (typeof SIGNALS)[number];
 
@@ -163,6 +164,11 @@ export class Author {
       this.inTurn(async () => line?.send(await message));
     };
     return { stamp, send };
+  }
+
+  vote({ question, revision, choice }: Ballot): void {
+    const fields = concat([fromHex(question).reverse(), varint(revision), u8(choice)]);
+    this.submit(0, u8(BALLOT), u8(VISITS_SECTION), varint(0), counted(fields));
   }
 
   private showOrders(line: Line): void {

@@ -15,6 +15,7 @@ import type {
 import { type Label, t } from "../words";
 import { type Access, Association } from "./association";
 import { Author } from "./author";
+import { OwnBallots } from "./ballots";
 import { Deputy, reasonOf } from "./deputy";
 import { Dialling } from "./dialling";
 import type { AtTheDoor } from "./drafts";
@@ -69,6 +70,7 @@ export class GuestConnection extends Connection {
   private unconfirmedSpeech: number | null = null;
   private readonly ownKeys: OwnKeys;
   private readonly unsent = new Unsent();
+  private readonly ballots = new OwnBallots((ballot) => this.author.vote(ballot));
   private everybody: Member[] = [];
   private watched: Watched[] = [];
   private shed = new Set<string>();
@@ -99,6 +101,7 @@ export class GuestConnection extends Connection {
     this.timer = window.setInterval(() => this.hosts.tick(performance.now(), this.tracks.size > 0), TICK_MS);
     setInterval(() => this.report(), STATUS_MS);
     setInterval(() => this.admitted && this.unsent.repeatNext(), REPEAT_MS);
+    setInterval(() => this.admitted && this.ballots.repeat(performance.now()), REPEAT_MS);
     addEventListener("pagehide", () => {
       this.endStay(true);
       this.hosts.host?.send(ask.depart());
@@ -156,6 +159,7 @@ export class GuestConnection extends Connection {
       const { stamp, send } = this.author.say(action.text, this.lastMessage.id);
       return this.unsent.say(stamp, send);
     }
+    if (action.do === "vote") return this.ballots.vote(performance.now(), action.question, action.choice);
     if (action.do === "screen") this.author.setSignal("screen_only", action.on && action.only);
     if (!("on" in action)) return this.askHost((host) => this.order(host, action));
     this.author.setSignal(action.do, action.on);
@@ -193,6 +197,7 @@ export class GuestConnection extends Connection {
     if (notice.type === "status") return this.followHost(notice.status);
     if (notice.type === "members") this.everybody = notice.members;
     if (notice.type === "meeting") this.followState(notice.state);
+    if (notice.type === "meeting") this.ballots.follow(notice.state.votes ?? []);
     for (const { id, order, from, state, time } of notice.type === "chat" ? notice.messages : []) {
       if (order > this.lastMessage.order) this.lastMessage = { id, order };
       if (from === this.identity.id && state === "sent") this.unsent.forget(time);

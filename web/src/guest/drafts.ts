@@ -1,13 +1,14 @@
 // Whether the orders that a host has drafted are those that this page's user asked for. The kinds and their
 // fields are in "The meeting's log" in docs/protocol.md.
 
-import { Reader } from "../node/bytes";
+import { Reader, toHex } from "../node/bytes";
 import type { Action, MeetingState, PeerId } from "../node/model";
 import { readBasis } from "./entries";
 
 const BASIS_FOLLOWS = 254;
 const [TITLE, CERTIFICATE, REMOVAL, DOOR, MUTE, LOWER_HAND] = [2, 3, 4, 5, 7, 8];
 const [SPOTLIGHT, CAMERA, PLACES, CLOSING, ROLL] = [9, 10, 11, 26, 27];
+const [QUESTION, VOTE_CLOSED] = [34, 35];
 const DOORS = ["open", "waiting_room", "locked"];
 const CAMERA_PLACES = ["line", "presenter", "barred"];
 const EVERYBODY = "0".repeat(64);
@@ -52,11 +53,12 @@ function leads(kind: number, from: Reader, { action, ticket }: Wish): boolean {
   const isAbout = (wanted: number): boolean =>
     kind === wanted && from.id() === (("who" in action && action.who) || EVERYBODY);
   const says = (text: string): boolean => from.text(from.varint()) === text;
-  const closes = (door: string, key: PeerId): boolean => {
-    // After its section, slot and length.
-    const [, , , mode] = [from.u8(), from.varint(), from.varint(), from.u8()];
-    return kind === CLOSING && DOORS[mode] === door && from.id() === key;
+  const isFramed = (wanted: number): boolean => {
+    const [section] = [from.u8(), from.varint(), from.varint()]; // and its slot and length
+    return kind === wanted && section === 0;
   };
+  const closes = (door: string, key: PeerId): boolean =>
+    isFramed(CLOSING) && DOORS[from.u8()] === door && from.id() === key;
   switch (action.do) {
     case "title":
       return kind === TITLE && says(action.text);
@@ -79,6 +81,15 @@ function leads(kind: number, from: Reader, { action, ticket }: Wish): boolean {
       return action.door === "open" ? kind === DOOR && from.u8() === 0 : closes(action.door, EVERYBODY);
     case "new_link":
       return closes("waiting_room", ticket);
+    case "ask":
+      return (
+        isFramed(QUESTION) &&
+        says(action.text) &&
+        from.varint() === action.choices.length &&
+        action.choices.every(says)
+      );
+    case "close_vote":
+      return isFramed(VOTE_CLOSED) && toHex(from.bytes(8).slice().reverse()) === action.question;
     default:
       return false;
   }

@@ -1,5 +1,7 @@
 // What the page knows of the meeting. Times are milliseconds on the page's clock, performance.now().
 
+import type { Vote, VoteAction } from "./votes";
+
 export type PeerId = string;
 /** A thumbnail is a camera's picture once more, small. */
 export type Track = "video" | "speech" | "thumbnail";
@@ -124,6 +126,9 @@ export interface MeetingState {
   attendanceMissed?: boolean;
   /** Those whose messages a chair has hidden. */
   hidden?: PeerId[];
+  /** Those that are open and the last that were closed, the latest first. */
+  votes?: Vote[];
+  votesComplete?: boolean;
   /** Nodes at which nobody has joined. */
   relays?: Standing[];
   /** The list of people may be old or short. */
@@ -162,6 +167,7 @@ export interface ChatMessage {
 }
 
 export type Action =
+  | VoteAction
   | { do: "say" | "title"; text: string }
   | { do: "hand" | "present"; on: boolean }
   | { do: "screen"; on: boolean; only: boolean }

@@ -94,6 +94,7 @@ function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] 
       };
     }),
     panel("chat", "Chat", "c", () => ({ badge: [meeting.chat.unread.length, t("unread")] })),
+    panel("votes", "Votes", "q", () => ({ short: "Votes#short", hidden: !meeting.state.votes })),
     panel("chair", "Chair", "o", () => ({ hidden: !meeting.state.chair, badge: panels.chairTabs.badge })),
     panel("devices", "Devices", "d"),
     panel("health", "Health", "h"),

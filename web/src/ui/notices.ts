@@ -8,6 +8,7 @@ import type { Grid } from "./grid";
 import { screenKey } from "./layout";
 import type { Panels } from "./panels";
 import { isTooFar } from "./verdict";
+import { VoteNews } from "./vote_news";
 import { describeOtherVersions, ownVideoTrouble, sentFromElsewhere } from "./words";
 
 const LEAVE_SHOWN_MS = 20_000;
@@ -204,6 +205,7 @@ function forChairs(meeting: Meeting, panels: Panels): Notice[] {
 /** Says what is wrong for as long as it is wrong, or until the user dismisses it. */
 export class Notices {
   private shown = new Map<string, HTMLElement>();
+  private readonly voteNews = new VoteNews();
 
   constructor(
     private readonly meeting: Meeting,
@@ -216,6 +218,9 @@ export class Notices {
     const all = aboutThisPage(meeting);
     if (meeting.joined && !meeting.keptOut)
       all.push(...aboutTheUser(meeting), ...aboutScreens(meeting, grid), ...forChairs(meeting, panels));
+    const ofVotes = this.voteNews.of(performance.now(), meeting.state.votes ?? []);
+    if (meeting.joined && panels.open !== "votes")
+      all.push(...ofVotes.map(([text, label]) => offering(text, label, () => panels.toggle("votes"))));
     const notices = all.filter(({ text }) => text);
     this.shown = new Map(notices.map((notice) => [notice.text, this.shown.get(notice.text) ?? make(notice)]));
     setChildren(byId("notices"), [...this.shown.values()]);

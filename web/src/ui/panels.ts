@@ -5,8 +5,9 @@ import { ChatPanel } from "./chat_panel";
 import { byId, setHidden } from "./dom";
 import { Health } from "./health";
 import { People } from "./people";
+import { VotesPanel } from "./votes_panel";
 
-const NAMES = ["people", "chat", "chair", "devices", "health"] as const;
+const NAMES = ["people", "chat", "votes", "chair", "devices", "health"] as const;
 export type PanelName = (typeof NAMES)[number];
 
 /** The side panel, which shows one view at most. */
@@ -20,9 +21,11 @@ export class Panels {
     this.views = {
       people: new People(meeting),
       chat: new ChatPanel(meeting),
+      votes: new VotesPanel(meeting),
       chair: new ChairPanel(meeting),
       health: new Health(meeting),
     };
+    byId("ask-a-question").addEventListener("click", () => this.toggle("votes"));
     for (const button of document.querySelectorAll('[data-action="close"]'))
       button.addEventListener("click", () => this.close());
   }

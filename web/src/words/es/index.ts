@@ -13,6 +13,7 @@ import { people } from "./people";
 import { refusals } from "./refusals";
 import { sending } from "./sending";
 import { stage } from "./stage";
+import { votes } from "./votes";
 import { warnings } from "./warnings";
 
 export const spanish = {
@@ -29,5 +30,6 @@ export const spanish = {
   ...refusals,
   ...sending,
   ...stage,
+  ...votes,
   ...warnings,
 };

@@ -1,0 +1,22 @@
+// Votes as the local API gives them: see docs/votes.md.
+
+export const MAX_QUESTION_BYTES = 300;
+
+export interface Vote {
+  id: string;
+  question: string;
+  choices: string[];
+  /** When, in milliseconds since 1970. */
+  closed?: number;
+  counts: number[];
+  /** Voters whom a removal leaves out. */
+  struck?: number;
+  /** Voters whose ballots were cast in time, and had yet to reach the chair at the close. */
+  sinceClose?: number;
+  own?: { choice: number; revision: number; state: "saving" | "counted" | "late"; final?: boolean };
+}
+
+export type VoteAction =
+  | { do: "ask"; text: string; choices: string[] }
+  | { do: "close_vote"; question: string }
+  | { do: "vote"; question: string; choice: string };

@@ -1,0 +1,50 @@
+export const votes = {
+  Votes: "Votaciones",
+  "Votes#short": "Votos",
+  Vote: "Votar",
+  "Ask a question": "Hacer una pregunta",
+  Question: "Pregunta",
+  "Choices, one to a line": "Opciones, una por línea",
+  "Put it to the vote": "Someterla a votación",
+  Yes: "Sí",
+  No: "No",
+  Abstain: "Abstención",
+  "Close the vote": "Cerrar la votación",
+  "Close the vote?": "¿Cerrar la votación?",
+  "Nobody can vote any more, and it cannot be opened again.":
+    "Nadie más podrá votar, y no se puede volver a abrir.",
+  "A chair asks: {question}": "Un moderador pregunta: {question}",
+  "The vote is closed: {question}": "Se cerró la votación: {question}",
+  "See the result": "Ver el resultado",
+  "{n} vote|{n} votes": "{n} voto|{n} votos",
+  "Closed. {n} person voted.|Closed. {n} people voted.":
+    "Cerrada. Votó {n} persona.|Cerrada. Votaron {n} personas.",
+  "{n} person has voted so far.|{n} people have voted so far.":
+    "Hasta ahora ha votado {n} persona.|Hasta ahora han votado {n} personas.",
+  "{n} vote was still on its way at the close.|{n} votes were still on their way at the close.":
+    "{n} voto seguía en camino al cierre.|{n} votos seguían en camino al cierre.",
+  "{n} vote is left out because of a removal.|{n} votes are left out because of a removal.":
+    "{n} voto no cuenta por una expulsión.|{n} votos no cuentan por una expulsión.",
+  "Your vote is counted.": "Su voto está contado.",
+  "Your vote is counted. You can change it until the close.":
+    "Su voto está contado. Puede cambiarlo hasta el cierre.",
+  "Your vote came too late.": "Su voto llegó demasiado tarde.",
+  "Your vote was not taken.": "Su voto no fue recibido.",
+  "Your change was not taken, so your earlier vote stands.":
+    "Su cambio no fue recibido, así que vale su voto anterior.",
+  "Still fetching the votes, so the counts may be short.":
+    "Aún se están recibiendo los votos, así que pueden faltar algunos.",
+  "Votes are not secret. Chairs can list who voted how, and every member's computer keeps that.":
+    "El voto no es secreto. Los moderadores pueden ver quién votó qué, y el equipo de cada miembro lo guarda.",
+  // A node's words.
+  "a vote": "una votación",
+  "a question": "una pregunta",
+  "a choice": "una opción",
+  "{what} cannot be empty": "{what} no puede estar vacía",
+  "a question needs 2 to {most} choices, not {count}":
+    "una pregunta necesita de 2 a {most} opciones, no {count}",
+  "the choice '{choice}' is there twice": "la opción '{choice}' está dos veces",
+  "that question is open already": "esa pregunta ya está abierta",
+  "{count} votes are open; close one first": "hay {count} votaciones abiertas; cierre una primero",
+  "that vote is closed": "esa votación está cerrada",
+} as const;
