@@ -233,7 +233,7 @@ TEST_F(ACrowd, IsCountedLongBeforeThinLinesHaveBroughtItsNames) {
   for (uint64_t number = 300; number < 720; ++number) seat(machines[number % 12], number);
   run_for(5s);
   for (Machine& each : machines) EXPECT_EQ(each->head_count(), 732u);
-  EXPECT_LT(machines[0]->present().size(), 600u);
+  EXPECT_GE(std::ranges::count_if(machines, [](Machine& each) { return each->present().size() < 600; }), 10);
   run_for(60s);
   for (Machine& each : machines) EXPECT_EQ(each->present().size(), 732u);
   EXPECT_TRUE(machines[0]->log().all<Miscounted>().empty());
