@@ -65,7 +65,11 @@ That left the issuer whose clock is put right as it restarts, and the one who ne
 | An issuer doubts all late badges of its earlier runs | It ends the first case only. `UnseenMembers.AlsoIfItHadOnlyOneWitness` and `TwoChairs.AndItsLinkAlsoAfterARestart` failed: people who had been in had to wait. |
 | **A badge says whether a second clock had agreed during that run. If none had, it counts only once that run has timed the closing.** | Both cases end, and those tests pass: their issuers had been in the call before the cut. |
 
-A stranger now needs two members whose clocks are equally slow, or keys of its own that lie about the date to one who is slow. The price is that somebody waits whom a member served that had met nobody else since it started, if that run ends before it hears of the closing.
+A stranger then needed two members whose clocks were equally slow, or keys of its own that lied about the date to one who was slow. To ask for three clocks only moves that. What matters is whether a badge's date can be compared with a closing's, and chairs date those. **So the second clock must now be a chair's.**
+Most members of a large call have no link to a chair, and each would have to sign a withdrawal at every closing. So a member whom a chair has served can pass that agreement on, in a spare bit of its summary. `SlowIssuer.*` plays both cases.
+
+The price is that somebody waits whom a member served that had heard of no chair since it started, if that run ends before it hears of the closing.
+A chair who has missed the lock too, and whose clock is as slow, still bears the date out. Only to doubt every late badge of an ended run would stop that, which is the first option above. Such a chair could admit the stranger anyway.
 
 ## Not done
 

@@ -46,6 +46,9 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [unknown-witness](bug-unknown-witness.md): A removal is lost at its chair's dismissal, if only members whom the organiser has never heard of hold it (open).
 - [restart-between-pages](bug-restart-between-pages.md): A witness that restarted between two pages of a dismissal forgot the removal that it had obeyed.
 - [former-chair-unmarked](bug-former-chair-unmarked.md): The attendance never marked a former chair as not admitted.
+- [finished-dismissal](bug-finished-dismissal.md): Finishing a dismissal ended a later term, and adopted later orders.
+- [mark-outlasts-admission](bug-mark-outlasts-admission.md): The attendance said `admitted = no` of time for which a chair had admitted somebody.
+- [false-head-count](bug-false-head-count.md): A changed node could keep the head count too high.
 - [lost-removal-unshown](bug-lost-removal-unshown.md): The chairs were not shown a lost removal of somebody who had once been admitted, or once the door was locked.
 - [relock-admits](bug-relock-admits.md): Closing the door a second time let in somebody whom the first order had shut out.
 - [left-but-on-roll](bug-left-but-on-roll.md): Somebody who had left passed a lock, if their node had crashed earlier that day.
