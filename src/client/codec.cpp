@@ -36,6 +36,12 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, Playback::Stream>)  code(m.source, m.is_speech, m.state, m.played, m.missed);
   else if constexpr (Is<M, SetCap>)            code(m.cap);
   else if constexpr (Is<M, SetName>)           code(m.name);
+  else if constexpr (Is<M, SetGuest>)          code(m.number, m.key, m.microphone, m.name);
+  else if constexpr (Is<M, GuestSpeech>)       code(m.number, m.level, m.handed_at, m.data);
+  else if constexpr (Is<M, GuestHand>)         code(m.number, m.up);
+  else if constexpr (Is<M, DropGuest>)         code(m.number);
+  else if constexpr (Is<M, GuestState>)        code(m.number, m.id, m.standing,
+                                                    m.muted, m.held, m.hand, m.recorded);
   else if constexpr (Is<M, Welcome>)           code(m.version, m.id, m.deadline, m.video, m.speech);
   else if constexpr (Is<M, Refused>)           code(m.request, m.reason);
   else if constexpr (Is<M, Published>)         code(m.stream, m.number);
@@ -76,6 +82,7 @@ class Encoder {
   void put(Instant instant) { put(instant.time_since_epoch()); }
   void put(Rate rate) { put(static_cast<uint32_t>(std::llround(std::clamp(rate.kbps(), 0.0, 1e9)))); }
   void put(const PeerId& id) { writer_.bytes(id.key); }
+  void put(const Seed& key) { writer_.bytes(key); }
   void put(StreamId stream) { write_stream(writer_, stream); }
 
   // These run to the end of their message.
@@ -128,6 +135,7 @@ class Decoder {
   }
   void get(Rate& rate) { rate = Rate::from_kbps(reader_.u32()); }
   void get(PeerId& id) { reader_.fill(id.key); }
+  void get(Seed& key) { reader_.fill(key); }
   void get(StreamId& stream) { stream = read_stream(reader_); }
 
   void get(ByteView& bytes) { bytes = rest(); }
@@ -216,6 +224,12 @@ Result<> check(const WatchTiles& request) { return check(watch_of(request)); }
 Result<> check(const SetSpeechLevel& request) {
   if (request.level > kSilentLevel) return fail("a level must be 0 to {} dB below full scale", kSilentLevel);
   return {};
+}
+
+Result<> check(const GuestSpeech& request) {
+  constexpr size_t kMostBytes = 1275;  // the largest frame of Opus
+  if (request.data.size() > kMostBytes) return fail("a guest's speech may have at most {} bytes", kMostBytes);
+  return check(SetSpeechLevel{request.level});
 }
 
 Result<> check(const SetThumbnail& request) {

@@ -4,6 +4,7 @@
 
 #include "base/frame.h"
 #include "base/playback.h"
+#include "base/random.h"
 #include "base/status.h"
 
 // The messages of the local API. docs/api.md gives their meaning and their bytes.
@@ -80,12 +81,33 @@ struct Browse {
 };
 // The next rows of the attendance, as it was when the first were asked for. An empty answer ends it.
 struct GetAttendancePart {};
+// Brings a person in as a guest of this node, or changes their name or microphone.
+struct SetGuest {
+  uint32_t number = 0;  // the client's own, for that person
+  Seed key{};           // a secret, from which their id follows
+  bool microphone = false;
+  std::string name;
+};
+struct GuestSpeech {
+  uint32_t number = 0;
+  AudioLevel level = kUsualSpeechLevel;
+  Instant handed_at;
+  ByteView data;  // Opus; it may be empty while the guest is held
+};
+struct GuestHand {
+  uint32_t number = 0;
+  bool up = true;
+};
+struct DropGuest {
+  uint32_t number = 0;
+};
 
 // A message's type on the wire is its place in its list, counted from 1. Only ever append.
 using Request =
     std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap, SetName,
                  GetMembers, GetStatus, GetInvitation, GetClock, Leave, Act, FollowMeeting, GetAttendance,
-                 WatchTiles, SetThumbnail, SetSpeechLevel, Playback, GetOverview, Browse, GetAttendancePart>;
+                 WatchTiles, SetThumbnail, SetSpeechLevel, Playback, GetOverview, Browse, GetAttendancePart,
+                 SetGuest, GuestSpeech, GuestHand, DropGuest>;
 
 enum class RequestType : uint8_t { unreadable };
 inline RequestType type_of(const Request& request) { return static_cast<RequestType>(request.index() + 1); }
@@ -135,9 +157,21 @@ struct Attendance {
 struct Overview {
   std::string json;
 };
+enum class GuestStanding : uint8_t { catching_up, admitted, waiting, locked_out, removed, no_room };
+struct GuestState {
+  uint32_t number = 0;
+  PeerId id;
+  GuestStanding standing = GuestStanding::catching_up;
+  bool muted = false;  // by a chair
+  bool held = false;   // many microphones are on, and others are louder
+  bool hand = false;
+  bool recorded = false;  // somebody is recording
+
+  bool operator==(const GuestState&) const = default;
+};
 
 using Notice = std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted,
                             MembersChanged, Members, Status, InvitationText, ClockReading, Done, MeetingState,
-                            Chat, Attendance, ThumbnailKeyWanted, FrameRateLimit, Overview>;
+                            Chat, Attendance, ThumbnailKeyWanted, FrameRateLimit, Overview, GuestState>;
 
 }  // namespace tidemesh::api

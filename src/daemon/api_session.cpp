@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "daemon/hub.h"
 #include "overview/overseer.h"
+#include "session/local_guests.h"
 #include "session/overview_json.h"
 
 namespace tidemesh {
@@ -35,11 +36,14 @@ constexpr Duration kInvitationPatience = 4s;  // the client library waits for fi
 }  // namespace
 
 ApiSession::ApiSession(Hub& hub, std::function<void()> on_output)
-    : hub_(hub), on_output_(std::move(on_output)) {
+    : hub_(hub), on_output_(std::move(on_output)), guests_(std::make_unique<LocalGuests>(hub.node())) {
   hub_.add(*this);
 }
 
-ApiSession::~ApiSession() { hub_.remove(*this); }
+ApiSession::~ApiSession() {
+  guests_->disconnect(hub_.host().now());
+  hub_.remove(*this);
+}
 
 void ApiSession::feed(ByteView bytes) {
   if (ended_) return;
@@ -293,6 +297,22 @@ Result<> ApiSession::handle(const api::GetOverview& request) {
       .and_then([this](const api::Overview& overview) { return reply(overview); });
 }
 
+Result<> ApiSession::handle(const api::SetGuest& request) { return guests_->set(hub_.host().now(), request); }
+
+Result<> ApiSession::handle(const api::GuestSpeech& request) {
+  const Instant claimed = hub_.api_clock().to_host(request.handed_at);
+  const Instant now = hub_.host().now();
+  return guests_->speak(now, std::clamp(claimed, now - 1h, now), request);
+}
+
+Result<> ApiSession::handle(const api::GuestHand& request) {
+  return guests_->set_hand(hub_.host().now(), request);
+}
+
+Result<> ApiSession::handle(const api::DropGuest& request) {
+  return guests_->drop(hub_.host().now(), request);
+}
+
 void ApiSession::pass_on(const PlayFrame& frame) {
   if (stalled()) return pass_on(MissedFrames{frame.source, frame.stream, frame.number, frame.number});
   if (wants(frame.source, frame.stream)) api::encode_frame(frame, output_);
@@ -331,6 +351,7 @@ void ApiSession::flush() {
   release_frames();
   give_answers();
   give_invitations();
+  if (guests_->tend(hub_.host().now(), output_)) hub_.host().on_request();
   if (follower_ && !ended_ && !stalled()) {
     for (const api::Notice& notice : follower_->poll(hub_.host().now(), hub_.node().meeting())) reply(notice);
     if (follower_->has_more()) hub_.host().on_request();

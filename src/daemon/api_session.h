@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
 
 #include "client/codec.h"
 #include "daemon/answer.h"
@@ -13,6 +14,7 @@
 namespace tidemesh {
 
 class Hub;
+class LocalGuests;
 
 // One client of the local API, whatever carries its bytes: a Unix socket or a WebSocket. The transport owns
 // the session, feeds it what the client sends, and keeps one write under way while there is output.
@@ -74,6 +76,10 @@ class ApiSession {
   Result<> handle(const Playback& request);
   Result<> handle(const api::GetOverview& request);
   Result<> handle(const api::Browse& request);
+  Result<> handle(const api::SetGuest& request);
+  Result<> handle(const api::GuestSpeech& request);
+  Result<> handle(const api::GuestHand& request);
+  Result<> handle(const api::DropGuest& request);
 
   Result<> publish(const api::Publish& request, Instant arrived);
   void release_frames();
@@ -106,6 +112,7 @@ class ApiSession {
   std::optional<std::vector<meeting::Attendee>> attendance_;  // while it is given in parts
   size_t attendees_given_ = 0;
   HeldFrames held_;
+  std::unique_ptr<LocalGuests> guests_;
   bool asked_to_leave_ = false;
 
   // What a stalled client is told once it reads again, in place of all that it was not sent.

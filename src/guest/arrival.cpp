@@ -124,7 +124,7 @@ void Guests::dismiss(Instant now, GuestId id, Guest& guest, Answer::Verdict why)
 }
 
 void Guests::leave(Instant now) {
-  most_ = 0;
+  most_ = most_with_local_ = 0;
   for (auto& [id, guest] : guests_) dismiss(now, id, guest, Answer::Verdict::no_room);
 }
 

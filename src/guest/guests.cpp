@@ -125,10 +125,14 @@ void Guests::count_sent(Instant now, size_t packet_bytes, bool more_waits) {
 }
 
 std::optional<Outgoing> Guests::poll_notice() {
-  if (outbox_.empty()) return std::nullopt;
-  Outgoing outgoing = std::move(outbox_.front());
-  outbox_.pop_front();
-  return outgoing;
+  while (!outbox_.empty()) {
+    Outgoing outgoing = std::move(outbox_.front());
+    outbox_.pop_front();
+    if (outgoing.to < last_local_) return outgoing;
+    if (const auto local = guests_.find(outgoing.to); local != guests_.end())
+      local->second.local_notices.push_back(std::move(outgoing.notice));
+  }
+  return std::nullopt;
 }
 
 }  // namespace tidemesh::guest

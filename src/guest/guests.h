@@ -64,6 +64,12 @@ class Guests {
   void count_sent(Instant now, size_t packet_bytes, bool more_waits);
   Rate room() const;
 
+  // For a guest who is on this machine. It takes none of the upload, and is not held to `most`. Its notices
+  // are set aside by poll_notice().
+
+  GuestId connect_local(const Key& connection);
+  std::optional<Notice> poll_local_notice(GuestId id);
+
   // What a guest asks through the local API, once it has been taken in.
 
   void watch(GuestId id, Watch watch);
@@ -129,6 +135,8 @@ class Guests {
     RunTag run;
     bool greeted = false;
     bool is_outdated = false;
+    bool is_local = false;
+    std::vector<Notice> local_notices{};
     GuestId lane_of = kNoGuest;
     Allowance work;
     std::optional<Company> company;           // as it has been told
@@ -267,6 +275,8 @@ class Guests {
   MediaKeys& keys_;
   OwnVoices& voices_;
   size_t most_;
+  size_t most_with_local_ = meeting::kMostGuestsOfOneHost;
+  GuestId last_local_ = kNoGuest;  // these count down, and a transport's ids up
   SecretSource runs_;              // whoever could foresee a run could claim it first
   std::deque<RunTag> spent_runs_;  // by the latest arrivals
   Random random_;

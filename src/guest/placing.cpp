@@ -52,7 +52,7 @@ Demand Guests::demand_without(const Guest* guest) const {
   Demand demand{.booked = (context_.uplink.upload() - upload_) * kRelayingThatStays};
   for (const auto& [id, other] : guests_) {
     if (other.seat) demand.speech = std::max(demand.speech, other.seat->speech());
-    if (&other == guest || !other.is_here() ||
+    if (&other == guest || !other.is_here() || other.is_local ||
         meeting_.standing(other.hosting->pass.who) != meeting::Standing::admitted)
       continue;
     ++demand.seats;
@@ -62,7 +62,9 @@ Demand Guests::demand_without(const Guest* guest) const {
 }
 
 std::optional<Duration> Guests::price_for(const Guest& guest) const {
-  if (count() + (guest.is_here() ? 0 : 1) > most_ || !meeting_.is_admitted()) return std::nullopt;
+  const size_t most = guest.is_local ? most_with_local_ : most_;
+  if (count() + (guest.is_here() ? 0 : 1) > most || !meeting_.is_admitted()) return std::nullopt;
+  if (guest.is_local) return 0ms;
   Demand demand = demand_without(&guest);
   ++demand.seats;
   Rate standing_by;
@@ -104,7 +106,7 @@ void Guests::make_room(Instant now) {
   const bool is_crowded = excess > Rate{};
   std::vector<std::tuple<bool, Instant, GuestId>> candidates;
   for (auto& [id, guest] : guests_) {
-    if (admitted(guest) == nullptr) continue;
+    if (admitted(guest) == nullptr || guest.is_local) continue;
     if (!is_crowded) guest.referrals.note_room();
     if (guest.referrals.may_be_leaving(now)) excess = excess - booking_of(guest);
     const bool stays = is_source(*admitted(guest)) && guest.seat && guest.seat->held_back().empty();

@@ -1,0 +1,184 @@
+#include "session/local_guest.h"
+
+#include "base/overloaded.h"
+#include "base/text.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr Duration kLocalPingGap = 1s;
+constexpr Duration kStateReviewGap = 50ms;
+
+api::GuestStanding standing_for_client(meeting::Standing standing) {
+  switch (standing) {
+    case meeting::Standing::admitted:
+      return api::GuestStanding::admitted;
+    case meeting::Standing::waiting:
+      return api::GuestStanding::waiting;
+    case meeting::Standing::locked_out:
+      return api::GuestStanding::locked_out;
+    case meeting::Standing::removed:
+      return api::GuestStanding::removed;
+    case meeting::Standing::catching_up:
+      break;
+  }
+  return api::GuestStanding::catching_up;
+}
+
+}  // namespace
+
+LocalGuest::LocalGuest(Node& node, const api::SetGuest& request)
+    : node_(node),
+      wishes_(request),
+      identity_(derive_key(request.key, "tidemesh 1 local guest")),
+      meeting_secret_(node.insides().config.invitation.secret),
+      secrets_(node.insides().mesh.draw_secret()),
+      connection_(secrets_.next()) {}
+
+Result<> LocalGuest::set(Instant now, const api::SetGuest& request) {
+  if (request.key != wishes_.key) return fail("guest {} has another key; drop it first", request.number);
+  const bool is_renamed = std::exchange(wishes_, request).name != request.name;
+  if (!stay_ || !stay_->greeting) return {};
+  if (is_renamed) arrive(now);
+  node_.guests().set_microphone(now, stay_->id, wishes_.microphone);
+  return {};
+}
+
+void LocalGuest::speak(Instant now, Instant handed_at, const api::GuestSpeech& speech) {
+  // What may not be sent takes no numbers, so that nobody counts it as missed.
+  if (!stay_ || !stay_->is_taken_in || !wishes_.microphone || !told_ ||
+      told_->standing != api::GuestStanding::admitted || is_muted(node_.meeting().log(), identity_.id()))
+    return;
+  node_.guests().set_speech_level(now, stay_->id, speech.level);
+  if (stay_->is_held) return;
+  Result<OwnTrack::Numbered> accepted =
+      stay_->speech.accept(handed_at, {.key = true, .codec = Codec::opus}, speech.data);
+  if (!accepted) return;
+  auto& [number, frame] = *accepted;
+  stay_->keys.encrypt(now, Track::speech, number, frame);
+  send(now, guest::Publish{Track::speech, number, stay_->seal->seal(identity_, number, frame)});
+}
+
+void LocalGuest::set_hand(Instant now, bool up) {
+  if (stay_ && stay_->is_taken_in)
+    submit(now, meeting::Signal{meeting::Signal::Kind::hand, stay_->greeting->run, up});
+}
+
+void LocalGuest::leave(Instant now) {
+  if (!stay_) return;
+  const meeting::Log& log = node_.meeting().log();
+  const meeting::Date date = node_.meeting().certificate_date();
+  const meeting::Goodbye goodbye{date, closings_cleared(log, identity_.id(), date)};
+  send(now, guest::Submit{meeting::Entry::sign(identity_, log.key(), next_stay(), goodbye)});
+  send(now, guest::Leave{});
+  disconnect(now);
+}
+
+void LocalGuest::disconnect(Instant now) {
+  if (!stay_) return;
+  send(now, guest::Depart{});
+  node_.guests().disconnect(now, stay_->id);
+  stay_.reset();
+}
+
+bool LocalGuest::tend(Instant now) {
+  bool has_sent = false;
+  while (const std::optional<guest::Notice> notice =
+             stay_ ? node_.guests().poll_local_notice(stay_->id) : std::nullopt) {
+    take(now, *notice);
+    has_sent |= !std::holds_alternative<guest::Pong>(*notice);
+  }
+  if (now < ping_at_) return has_sent;
+  ping_at_ = now + kLocalPingGap;
+  if (stay_) send(now, guest::Ping{});
+  if (stay_ || !node_.meeting().serves_guests()) return has_sent;
+  connect(now);
+  return true;
+}
+
+std::optional<api::GuestState> LocalGuest::poll_state(Instant now) {
+  if (now < review_at_) return std::nullopt;
+  review_at_ = now + kStateReviewGap;
+  const api::GuestState latest = state();
+  return std::exchange(told_, latest) == latest ? std::nullopt : told_;
+}
+
+api::GuestState LocalGuest::state() const {
+  const meeting::Meeting& meeting = node_.meeting();
+  api::GuestState state{wishes_.number, identity_.id()};
+  if (found_no_room_) state.standing = api::GuestStanding::no_room;
+  const std::optional<Member> member = stay_ ? node_.guests().member(stay_->id) : std::nullopt;
+  if (!member || !stay_->is_taken_in || !meeting.serves_guests()) return state;
+  state.standing = standing_for_client(meeting.standing(state.id));
+  if (state.standing != api::GuestStanding::admitted) return state;
+  using Kind = meeting::Signal::Kind;
+  state.muted = is_muted(meeting.log(), state.id);
+  state.held = stay_->is_held;
+  state.hand = signal_of(meeting.log(), *member, Kind::hand) != nullptr;
+  state.recorded =
+      !signalling(meeting.log(), meeting.roster().signallers(Kind::recording), Kind::recording).empty();
+  return state;
+}
+
+void LocalGuest::send(Instant now, guest::Request request) {
+  node_.guests().handle(now, stay_->id, std::move(request));
+}
+
+void LocalGuest::submit(Instant now, meeting::Body body) {
+  meeting::Meeting& meeting = node_.meeting();
+  stamp_ = std::max(stamp_ + 1, meeting.next_stamp(now));
+  send(now, guest::Submit{meeting::Entry::sign(identity_, meeting.log().key(), stamp_, std::move(body))});
+}
+
+void LocalGuest::connect(Instant now) {
+  stay_ = Stay{node_.guests().connect_local(connection_)};
+  stay_->speech.on = true;
+  send(now, guest::hello_for(meeting_secret_, connection_));
+}
+
+meeting::Stamp LocalGuest::next_stay() {
+  return last_stay_ = std::max(last_stay_ + 1, node_.meeting().certificate_date());
+}
+
+void LocalGuest::arrive(Instant now) {
+  const guest::Greeting& greeting = *stay_->greeting;
+  meeting::Pass pass{identity_.id(), greeting.run, greeting.host_run, next_stay(), as_typed(wishes_.name)};
+  pass.signature = identity_.sign(pass.signed_part(node_.meeting().log().key(), greeting.host));
+  send(now, guest::Arrive{pass, identity_.sign(guest::proof_of_arrival(connection_, greeting.run))});
+}
+
+void LocalGuest::take(Instant now, const guest::Notice& notice) {
+  const auto greet = [&](const guest::Greeting& greeting) {
+    if (std::exchange(stay_->greeting, greeting)) return;
+    stay_->seal.emplace(meeting_secret_, identity_.id(), stream_of(greeting.run, Track::speech));
+    arrive(now);
+    if (const std::optional<Seed>& ticket = node_.meeting().ticket())
+      submit(now, meeting::make_ticket(*ticket, identity_.id()));
+  };
+  const auto hold = [&](guest::HoldSpeech speech) {
+    stay_->is_held = speech.held;
+    review_at_ = now;
+  };
+  std::visit(Overloaded{greet, hold, [&](guest::Answer answer) { take_answer(now, answer); },
+                        [&](const guest::DrawKey& draw) { draw_key(now, draw); }, [](const auto&) {}},
+             notice);
+}
+
+void LocalGuest::take_answer(Instant now, guest::Answer answer) {
+  const bool is_taken_in = answer.verdict == guest::Answer::Verdict::taken_in;
+  // One who was in is only sent away to come back under another run.
+  found_no_room_ = !is_taken_in && !stay_->is_taken_in;
+  stay_->is_taken_in = is_taken_in;
+  if (!is_taken_in) return disconnect(now);
+  node_.guests().set_microphone(now, stay_->id, wishes_.microphone);
+}
+
+void LocalGuest::draw_key(Instant now, const guest::DrawKey& draw) {
+  key_number_ = std::max(key_number_ + 1, draw.number);
+  MediaKey key{stay_->greeting->run, key_number_, secrets_.next(), draw.barriers};
+  key.sign(identity_, meeting_secret_);
+  stay_->keys.add(key, now + draw.lead);
+  send(now, guest::OwnKey{key});
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "client/messages.h"
+#include "guest/guests.h"
+#include "keys/own_keys.h"
+#include "node/node.h"
+#include "node/own_tracks.h"
+
+namespace tidemesh {
+
+// A person whom a client of the local API has brought in, such as a caller. This does for them what the
+// guests' page would: it signs their arrival, hand and speech, and so the meeting has no other kind of
+// person. They are sent no media.
+class LocalGuest {
+ public:
+  LocalGuest(Node& node, const api::SetGuest& request);
+
+  Result<> set(Instant now, const api::SetGuest& request);
+  void speak(Instant now, Instant handed_at, const api::GuestSpeech& speech);
+  void set_hand(Instant now, bool up);
+  // Ends the visit.
+  void leave(Instant now);
+  // Its client has gone, and may bring it back.
+  void disconnect(Instant now);
+
+  // Call it in every turn, after the node's notices to guests have been polled. True if it has left the node
+  // something to do.
+  bool tend(Instant now);
+  // Nothing unless it has changed.
+  std::optional<api::GuestState> poll_state(Instant now);
+
+ private:
+  // One connection to the node's guests. The node may end it, and the next has another run.
+  struct Stay {
+    guest::GuestId id;
+    std::optional<guest::Greeting> greeting{};
+    std::optional<FrameSeal> seal{};
+    OwnTrack speech{};
+    OwnKeys keys{};
+    bool is_taken_in = false;
+    bool is_held = false;
+  };
+
+  void send(Instant now, guest::Request request);
+  void submit(Instant now, meeting::Body body);
+  void connect(Instant now);
+  void arrive(Instant now);
+  void take(Instant now, const guest::Notice& notice);
+  void take_answer(Instant now, guest::Answer answer);
+  void draw_key(Instant now, const guest::DrawKey& draw);
+  meeting::Stamp next_stay();
+  api::GuestState state() const;
+
+  Node& node_;
+  api::SetGuest wishes_;
+  Identity identity_;
+  Seed meeting_secret_;
+  SecretSource secrets_;
+  Key connection_;
+  std::optional<Stay> stay_;
+  meeting::Stamp stamp_ = 0;
+  meeting::Stamp last_stay_ = 0;
+  KeyNumber key_number_ = 0;
+  bool found_no_room_ = false;
+  Instant ping_at_ = kLongAgo;  // or connect, while there is no stay
+  Instant review_at_ = kLongAgo;
+  std::optional<api::GuestState> told_;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "session/local_guest.h"
+
+namespace tidemesh {
+
+// The persons whom one client has brought in, by its own numbers for them.
+class LocalGuests {
+ public:
+  // Twice as many as a node takes in.
+  static constexpr size_t kMost = 2 * meeting::kMostGuestsOfOneHost;
+
+  explicit LocalGuests(Node& node) : node_(node) {}
+
+  Result<> set(Instant now, const api::SetGuest& request);
+  Result<> speak(Instant now, Instant handed_at, const api::GuestSpeech& request);
+  Result<> set_hand(Instant now, const api::GuestHand& request);
+  Result<> drop(Instant now, const api::DropGuest& request);
+  void disconnect(Instant now);
+
+  // Appends the notices for the client to `out`. True if the node needs another turn.
+  bool tend(Instant now, Bytes& out);
+
+ private:
+  Result<LocalGuest*> find(uint32_t number);
+
+  Node& node_;
+  std::map<uint32_t, LocalGuest> guests_;
+};
+
+}  // namespace tidemesh
