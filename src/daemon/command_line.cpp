@@ -15,6 +15,7 @@
 #include "daemon/meeting_commands.h"
 #include "daemon/node_flags.h"
 #include "daemon/page_files.h"
+#include "daemon/phone_flags.h"
 #include "daemon/start_page.h"
 #include "platform/output.h"
 #include "wire/pasted_invitation.h"
@@ -91,6 +92,10 @@ class CommandLine {
     add_record_flags(add_command("record", "Record the meeting's sound and picture in one file",
                                  [this] { return media::run_record(options_.socket, record_); }),
                      record_);
+    add_phone_flags(add_command("phone", "Let people join by telephone, through a SIP provider",
+                                [this] { return media::run_phone(options_.socket, phone_); }),
+                    phone_);
+    add_command("pin", "Print the PIN that callers key in", [this] { return print_pin(options_.socket); });
     add_network_flags(add_command("netcheck", "Say who can reach this machine, and what to do about it",
                                   [this] { return check_network(options_); }),
                       options_);
@@ -258,6 +263,7 @@ class CommandLine {
   media::PublishOptions publish_;
   media::WatchOptions watch_;
   media::RecordOptions record_;
+  media::PhoneOptions phone_;
 };
 
 }  // namespace

@@ -13,6 +13,7 @@
 #include "daemon/port_mapping.h"
 #include "daemon/wording.h"
 #include "platform/udp_socket.h"
+#include "wire/phone_pin.h"
 
 namespace tidemesh {
 namespace {
@@ -71,6 +72,12 @@ Result<> print_invitation(const std::filesystem::path& socket, const std::string
         fmt::print("{}\n",
                    guest_page.empty() ? link_for(invitation.text) : guest_page + "#" + invitation.text);
       });
+}
+
+Result<> print_pin(const std::filesystem::path& socket) {
+  return ask<api::InvitationText>(socket, api::GetInvitation{})
+      .and_then([](const api::InvitationText& link) { return Invitation::parse(link.text); })
+      .map([](const Invitation& invitation) { fmt::print("{}\n", in_threes(phone_pin(invitation))); });
 }
 
 Result<> write_guest_page(const std::filesystem::path& file) {

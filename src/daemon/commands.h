@@ -10,6 +10,7 @@ enum class StatusFormat : uint8_t { text, json, prometheus };
 
 Result<> print_status(const std::filesystem::path& socket, StatusFormat format);
 Result<> print_invitation(const std::filesystem::path& socket, const std::string& guest_page);
+Result<> print_pin(const std::filesystem::path& socket);
 Result<> write_guest_page(const std::filesystem::path& file);
 // Returns once the node has gone.
 Result<> ask_to_leave(const std::filesystem::path& socket);

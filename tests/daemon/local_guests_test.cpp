@@ -21,7 +21,9 @@ class PeopleOfAClient : public testing::Test {
   }
   void run_for(Duration time, bool speaking = false) {
     for (const Instant end = all.now + time; all.now < end; all.run_for(20ms)) {
-      if (speaking) ASSERT_TRUE(guests->speak(all.now, all.now, {.number = 1, .data = Bytes(40, 1)}));
+      if (speaking) {
+        ASSERT_TRUE(guests->speak(all.now, all.now, {.number = 1, .data = Bytes(40, 1)}));
+      }
       Bytes out;
       guests->tend(all.now, out);
       api::Splitter splitter{api::kMaxNoticeBytes};

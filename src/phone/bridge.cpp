@@ -1,0 +1,186 @@
+#include "phone/bridge.h"
+
+#include <openssl/ssl.h>
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "client/client.h"
+#include "phone/registration.h"
+#include "phone/sip_call.h"
+
+namespace tidemesh::phone {
+namespace {
+
+constexpr Duration kReconnectGap = 500ms;
+constexpr Duration kTimeForGoodbyes = 2s;
+constexpr uint32_t kHashBuckets = 128;
+
+void log_news(const std::string& news) { spdlog::info("{}", news); }
+
+Seed draw_seed() {
+  Seed seed;
+  rand_bytes(seed.data(), seed.size());
+  return seed;
+}
+
+// By itself libre takes any certificate.
+void trust_only(SSL_CTX* context, const std::string& name) {
+  SSL_CTX_set_default_verify_paths(context);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+  TM_CHECK(X509_VERIFY_PARAM_set1_host(SSL_CTX_get0_param(context), name.c_str(), name.size()) == 1);
+}
+
+// Gives the switchboard its sockets and its clock.
+class Bridge {
+ public:
+  Bridge(std::filesystem::path api_socket, Client node, Account account, Prompts prompts,
+         const std::atomic<bool>& stop)
+      : api_socket_(std::move(api_socket)),
+        account_(std::move(account)),
+        stop_(stop),
+        board_(std::move(prompts), draw_seed(),
+               {.tell_node = [this](const api::Request& request) { is_node_lost_ |= !node_->send(request); },
+                .send_sound = [this](CallId id, ByteView packet) { calls_.at(id).send(packet); },
+                .hang_up = [this](CallId id) { calls_.erase(id); },
+                .report = log_news},
+               api_now()) {
+    use_node(std::move(node));
+  }
+
+  Result<> run() {
+    if (const Result<> open = open_stack(); !open)
+      return fail("cannot listen for calls ({}); see --sip-address", open.error().message);
+    const auto give_up = [this](const std::string& why) { outcome_ = fail("{}", why); };
+    registration_.emplace(stack_.get(), account_, Registration::Outputs{log_news, give_up});
+    tick_.start(0s);
+    re_main(nullptr);
+    sip_close(stack_.get(), true);
+    return outcome_;
+  }
+
+ private:
+  Result<> open_stack() {
+    std::array<sa, 8> name_servers{};
+    auto count = static_cast<uint32_t>(name_servers.size());
+    if (dns_srv_get(nullptr, 0, name_servers.data(), &count) != 0) count = 0;
+    return make(dns_, dnsc_alloc, nullptr, name_servers.data(), count)
+        .and_then([&] { return make(tls_, tls_alloc, TLS_METHOD_SSLV23, nullptr, nullptr); })
+        .and_then([&] {
+          trust_only(tls_openssl_context(tls_.get()), account_.server_name);
+          return make(
+              stack_, sip_alloc, dns_.get(), kHashBuckets, kHashBuckets, kHashBuckets, "Tidemesh",
+              +[](void*) { re_cancel(); }, nullptr);
+        })
+        .and_then([&] {
+          return outcome_of(sip_transp_add(stack_.get(), account_.transport, &account_.local, tls_.get()));
+        })
+        .and_then([&] {
+          return make(sessions_, sipsess_listen, stack_.get(), int{kHashBuckets},
+                      kHandler<&Bridge::take_call>, this);
+        })
+        .and_then([&] {
+          return make(pings_, sip_listen, stack_.get(), true, kHandler<&Bridge::answer_ping>, this);
+        });
+  }
+
+  bool answer_ping(const sip_msg* request) {
+    return text_of(request->met) == "OPTIONS" && sip_reply(stack_.get(), request, 200, "OK") == 0;
+  }
+
+  void take_call(const sip_msg* invite) {
+    const auto refuse = [&](uint16_t code, const char* reason) {
+      sip_treply(nullptr, stack_.get(), invite, code, reason);
+    };
+    if (!registration_ || !registration_->is_from_provider(*invite)) {
+      sip_reply(stack_.get(), invite, 403, "Forbidden");
+      return;
+    }
+    if (!board_.has_room()) return refuse(486, "Busy Here");
+    const CallId id = ++last_call_;
+    SipCall& call = calls_.try_emplace(id, id, board_, [this, id] { end_call(id); }).first->second;
+    const Result<> answered = call.answer(sessions_.get(), *invite, account_);
+    if (answered) return;
+    spdlog::warn("a call is refused: {}", answered.error().message);
+    end_call(id);
+    refuse(488, "Not Acceptable Here");
+  }
+
+  void end_call(CallId id) {
+    board_.end_call(id);
+    calls_.erase(id);
+  }
+
+  void use_node(Client node) {
+    fd_listen(node_.emplace(std::move(node)).fd(), FD_READ, kHandler<&Bridge::read_node>, this);
+    is_node_lost_ = false;
+    board_.note_connected();
+  }
+
+  void read_node(int /*flags*/) {
+    is_node_lost_ |= !node_->pump();
+    while (const std::optional<api::Notice> notice = node_->next()) board_.handle(api_now(), *notice);
+    if (!is_node_lost_) return;
+    spdlog::warn("the node has stopped; callers hold until it is back");
+    board_.note_disconnected(api_now());
+    fd_close(node_->fd());
+    node_.reset();
+    reconnect_.start(kReconnectGap);
+  }
+
+  void reconnect() {
+    Result<Client> node = Client::connect(api_socket_);
+    if (!node) return reconnect_.start(kReconnectGap);
+    spdlog::info("the node is back");
+    use_node(std::move(*node));
+  }
+
+  void tick() {
+    if (stop_ || !outcome_) return say_goodbyes();
+    if (node_) read_node(0);
+    board_.handle_timeout(api_now());
+    tick_.start(board_.next_wake() - api_now());
+  }
+
+  void say_goodbyes() {
+    while (!calls_.empty()) end_call(calls_.begin()->first);
+    registration_.reset();
+    sessions_.reset();
+    sip_close(stack_.get(), false);
+    exit_.start(kTimeForGoodbyes);
+  }
+
+  std::filesystem::path api_socket_;
+  Account account_;
+  const std::atomic<bool>& stop_;
+  std::optional<Client> node_;
+  bool is_node_lost_ = false;
+  Switchboard board_;
+  Owned<dnsc> dns_;
+  Owned<tls> tls_;
+  Owned<sip> stack_;
+  Owned<sipsess_sock> sessions_;
+  Owned<sip_lsnr> pings_;
+  std::optional<Registration> registration_;
+  std::map<CallId, SipCall> calls_;
+  CallId last_call_ = 0;
+  Result<> outcome_;
+  Timer tick_{[this] { tick(); }};
+  Timer reconnect_{[this] { reconnect(); }};
+  Timer exit_{re_cancel};
+};
+
+}  // namespace
+
+Result<> run_bridge(const std::filesystem::path& api_socket, const media::PhoneOptions& options,
+                    const std::atomic<bool>& stop) {
+  dbg_init(DBG_EMERG, DBG_NONE);  // or any stranger's packet would be logged
+  Result<Account> account = outcome_of(libre_init()).and_then([&] { return Account::from(options); });
+  if (!account) return tl::unexpected{account.error()};
+  Result<Client> node = Client::connect(api_socket);
+  if (!node) return tl::unexpected{node.error()};
+  return speak_prompts(options.languages).and_then([&](Prompts prompts) {
+    return Bridge{api_socket, std::move(*node), std::move(*account), std::move(prompts), stop}.run();
+  });
+}
+
+}  // namespace tidemesh::phone

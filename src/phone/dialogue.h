@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+
+#include "client/messages.h"
+#include "phone/prompts.h"
+
+namespace tidemesh::phone {
+
+// One caller's way from the PIN into the meeting and out again: what their keys mean, and what they are told.
+class Dialogue {
+ public:
+  enum class Stage : uint8_t {
+    keying,    // the PIN
+    checking,  // it waits for judge()
+    joined,    // the node is to have them as a guest, in the meeting or at its door
+    ending,    // hang up once all is said
+  };
+
+  explicit Dialogue(Instant now);
+
+  void press(Instant now, char key);
+  void judge(Instant now, bool is_right);
+  // The node's latest word on this caller. With none, the node is gone.
+  void follow(Instant now, const api::GuestState& state);
+  void handle_timeout(Instant now);
+  void end(Prompt why);
+
+  Stage stage() const { return stage_; }
+  const std::string& digits() const { return digits_; }
+  const api::GuestState& state() const { return state_; }
+  bool is_in() const { return stage_ == Stage::joined && state_.standing == api::GuestStanding::admitted; }
+  bool microphone() const { return microphone_; }
+  // Up or down, if the node is to be told.
+  std::optional<bool> take_hand() { return std::exchange(hand_to_send_, std::nullopt); }
+
+  std::optional<Prompt> take_prompt();
+  // Whether what is being said should be cut short.
+  bool take_interruption() { return std::exchange(interrupts_, false); }
+
+ private:
+  void say(Prompt prompt);
+  void say_instead(std::optional<Prompt> prompt);
+  void wait(Instant now, std::optional<Prompt> reminder, Duration first_after);
+  void key_in(Instant now, char key);
+  void command(char key);
+  void change_standing(Instant now);
+  void enter();
+  void follow_orders();
+
+  Stage stage_ = Stage::keying;
+  std::string digits_;
+  int wrong_tries_ = 0;
+  Instant star_at_ = kLongAgo;
+
+  api::GuestState state_;
+  std::optional<api::GuestState> inside_;  // the last while they were in
+  bool microphone_ = true;
+  bool is_hand_wanted_ = false;
+  std::optional<bool> hand_to_send_;
+
+  std::deque<Prompt> unsaid_;
+  bool interrupts_ = false;
+  std::optional<Prompt> reminder_;
+  Instant remind_at_ = kNever;
+  Instant give_up_at_;
+};
+
+}  // namespace tidemesh::phone

@@ -1,0 +1,59 @@
+#include "phone/mouthpiece.h"
+
+#include <cmath>
+#include <numeric>
+
+namespace tidemesh::phone {
+namespace {
+
+// The buffer starts at the first, grows with each late packet up to the second, and shrinks in pauses.
+constexpr size_t kLeastPackets = 2;
+constexpr size_t kMostPackets = 15;
+// In dB below full scale. Speech on a telephone is near 26, and an idle line below 60.
+constexpr double kTalksAbove = 52;
+constexpr int kPacketsToFallSilent = 25;
+constexpr double kFadeInAPacket = 0.5;  // in dB, so that a level outlasts the gaps between words
+constexpr int kSpeechComplexity = 3;
+
+double level_of(std::span<const float> samples) {
+  const double power = std::inner_product(samples.begin(), samples.end(), samples.begin(), 0.0) /
+                       static_cast<double>(samples.size());
+  return power > 0 ? std::clamp<double>(-10 * std::log10(power), 0, kSilentLevel) : kSilentLevel;
+}
+
+}  // namespace
+
+Mouthpiece::Mouthpiece(LineCodec codec)
+    : packet_samples_(packet_samples(codec)),
+      decoder_(codec),
+      encoder_(
+          {sample_rate_of(codec), Rate::from_kbps(codec == LineCodec::opus ? 24 : 16), kSpeechComplexity}),
+      quiet_packets_(kPacketsToFallSilent) {}
+
+void Mouthpiece::add(ByteView packet) {
+  if (waiting_.size() >= kMostPackets * packet_samples_) return;
+  const std::vector<float> samples = decoder_.decode(packet);
+  waiting_.insert(waiting_.end(), samples.begin(), samples.end());
+}
+
+std::optional<Mouthpiece::Speech> Mouthpiece::take(bool level_only) {
+  is_filling_ = waiting_.size() < (is_filling_ ? kLeastPackets : 1) * packet_samples_;
+  if (is_filling_) return std::nullopt;
+  std::vector<float> samples = take_packets_worth();
+  if (waiting_.size() > kLeastPackets * packet_samples_ && level_of(samples) > kTalksAbove)
+    samples = take_packets_worth();
+  const double level = level_of(samples);
+  level_ = std::min(level, level_ + kFadeInAPacket);
+  quiet_packets_ = level <= kTalksAbove ? 0 : std::min(quiet_packets_ + 1, kPacketsToFallSilent);
+  if (quiet_packets_ == kPacketsToFallSilent) return std::nullopt;
+  return Speech{static_cast<AudioLevel>(level_), level_only ? Bytes{} : encoder_.encode(samples)};
+}
+
+std::vector<float> Mouthpiece::take_packets_worth() {
+  const auto end = waiting_.begin() + static_cast<ptrdiff_t>(packet_samples_);
+  std::vector<float> samples{waiting_.begin(), end};
+  waiting_.erase(waiting_.begin(), end);
+  return samples;
+}
+
+}  // namespace tidemesh::phone

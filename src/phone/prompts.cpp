@@ -1,0 +1,93 @@
+#include "phone/prompts.h"
+
+#include <espeak-ng/speak_lib.h>
+#include <soxr.h>
+
+#include "phone/line_codec.h"
+
+namespace tidemesh::phone {
+namespace {
+
+struct Wording {
+  Prompt prompt;
+  std::string_view english;
+  std::string_view spanish;  // translated by a model
+};
+
+constexpr Wording kWordings[] = {
+    {Prompt::ask_pin, "Welcome. Please key in the meeting's nine digit pin.",
+     "Bienvenido. Marque el pin de nueve cifras de la reunión."},
+    {Prompt::wrong_pin, "That pin is wrong. Please key it in again.",
+     "Ese pin no es correcto. Márquelo de nuevo."},
+    {Prompt::no_entry, "Please ask a chair for the pin, and call again. Goodbye.",
+     "Pida el pin a un moderador y vuelva a llamar. Adiós."},
+    {Prompt::please_hold, "One moment, please.", "Un momento, por favor."},
+    {Prompt::waiting, "Please hold until a chair lets you in.", "Espere a que un moderador le deje entrar."},
+    {Prompt::locked, "The meeting is locked. Please hold, or call again later.",
+     "La reunión está cerrada. Espere o llame más tarde."},
+    {Prompt::full, "There is no room for another caller. Please hold.",
+     "No hay sitio para otra llamada. Espere, por favor."},
+    {Prompt::admitted, "You are in the meeting.", "Está en la reunión."},
+    {Prompt::back, "You are back in the meeting.", "Está de nuevo en la reunión."},
+    {Prompt::removed, "A chair has removed you from the meeting. Goodbye.",
+     "Un moderador le ha retirado de la reunión. Adiós."},
+    {Prompt::interrupted, "The meeting is out of reach. Please hold.",
+     "No hay conexión con la reunión. Espere, por favor."},
+    {Prompt::unavailable, "The meeting is over, or cannot be reached. Goodbye.",
+     "La reunión ha terminado o no está disponible. Adiós."},
+    {Prompt::microphone_on, "Everybody can hear you.", "Todos le oyen."},
+    {Prompt::microphone_off, "You are muted.", "Su micrófono está silenciado."},
+    {Prompt::muted, "A chair has muted you. To raise your hand, press star nine.",
+     "Un moderador le ha silenciado. Para levantar la mano, marque asterisco nueve."},
+    {Prompt::unmuted, "You may speak. To unmute, press star six.",
+     "Puede hablar. Para activar el micrófono, marque asterisco seis."},
+    {Prompt::hand_up, "Your hand is raised.", "Ha levantado la mano."},
+    {Prompt::hand_down, "Your hand is lowered.", "Su mano está bajada."},
+    {Prompt::recorded, "This meeting is being recorded.", "Esta reunión se está grabando."},
+    {Prompt::keys, "To mute or unmute, press star six. To raise or lower your hand, press star nine.",
+     "Para silenciar o activar el micrófono, marque asterisco seis. Para levantar o bajar la mano, asterisco "
+     "nueve."},
+};
+
+constexpr int kWordsAMinute = 150;  // slower than usual, for poor lines and second languages
+constexpr float kPromptGain = 0.7f;
+
+// NOLINTNEXTLINE(readability-non-const-parameter): the library's own type
+int collect(int16_t* samples, int count, espeak_EVENT* events) {
+  auto& spoken = *static_cast<std::vector<float>*>(events->user_data);
+  for (const int16_t sample : std::span{samples, static_cast<size_t>(count)})
+    spoken.push_back(kPromptGain * static_cast<float>(sample) / INT16_MAX);
+  return 0;
+}
+
+std::vector<float> resampled(const std::vector<float>& samples, int from, int to) {
+  std::vector<float> out(samples.size() * static_cast<size_t>(to) / static_cast<size_t>(from));
+  soxr_oneshot(from, to, 1, samples.data(), samples.size(), nullptr, out.data(), out.size(), nullptr, nullptr,
+               nullptr, nullptr);
+  return out;
+}
+
+}  // namespace
+
+Result<Prompts> speak_prompts(const std::vector<std::string>& languages) {
+  const int rate = espeak_Initialize(AUDIO_OUTPUT_SYNCHRONOUS, 0, nullptr, espeakINITIALIZE_DONT_EXIT);
+  espeak_SetSynthCallback(collect);
+  Prompts prompts;
+  for (const auto& [prompt, english, spanish] : kWordings) {
+    std::vector<float> spoken;
+    for (const std::string& language : languages) {
+      const std::string words{language == "es" ? spanish : english};
+      if (rate <= 0 || espeak_SetVoiceByName(language.c_str()) != EE_OK)
+        return fail("espeak-ng has no voice for '{}'; install the package espeak-ng-data", language);
+      espeak_SetParameter(espeakRATE, kWordsAMinute, 0);
+      espeak_Synth(words.c_str(), words.size() + 1, 0, POS_CHARACTER, 0, espeakCHARS_UTF8 | espeakENDPAUSE,
+                   nullptr, &spoken);
+    }
+    for (const int wanted : {kNarrowband, kWideband})
+      prompts[{prompt, wanted}] = resampled(spoken, rate, wanted);
+  }
+  espeak_Terminate();
+  return prompts;
+}
+
+}  // namespace tidemesh::phone

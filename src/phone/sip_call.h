@@ -1,0 +1,33 @@
+#pragma once
+
+#include "phone/account.h"
+#include "phone/media_leg.h"
+#include "phone/switchboard.h"
+
+namespace tidemesh::phone {
+
+// One call as SIP has it. Destroying it hangs up.
+class SipCall {
+ public:
+  // `on_end` may destroy it.
+  SipCall(CallId id, Switchboard& board, std::function<void()> on_end);
+
+  Result<> answer(sipsess_sock* socket, const sip_msg& invite, Account& account);
+  void send(ByteView packet) { media_.send(packet); }
+
+ private:
+  int take_offer(mbuf** reply, const sip_msg* message);
+  int take_answer(const sip_msg* message);
+  void take_info(sip* stack, const sip_msg* message);
+  void take_end(int error, const sip_msg* message);
+  void check_alive();
+
+  CallId id_;
+  Switchboard& board_;
+  std::function<void()> on_end_;
+  MediaLeg media_;
+  Owned<sipsess> session_;
+  Timer watchdog_{[this] { check_alive(); }};
+};
+
+}  // namespace tidemesh::phone

@@ -1,0 +1,62 @@
+#include "phone/dialogue.h"
+
+#include <gmock/gmock.h>
+
+#include "phone/line_codec.h"
+
+namespace tidemesh::phone {
+namespace {
+
+using testing::ElementsAre;
+
+class ACaller : public testing::Test {
+ protected:
+  std::vector<Prompt> hears_within(Duration time) {
+    std::vector<Prompt> said;
+    for (const Instant end = now + time; now < end; now += kPacketTime) {
+      dialogue.handle_timeout(now);
+      if (const std::optional<Prompt> prompt = dialogue.take_prompt()) said.push_back(*prompt);
+    }
+    return said;
+  }
+  void presses(std::string_view keys) {
+    for (const char key : keys) dialogue.press(now, key);
+  }
+
+  Instant now{10s};
+  Dialogue dialogue{now};
+};
+
+TEST_F(ACaller, IsToldEachStepOfTheWayIn) {
+  EXPECT_THAT(hears_within(30s), ElementsAre(Prompt::ask_pin, Prompt::ask_pin));
+  presses("123456789");
+  dialogue.judge(now, false);
+  EXPECT_THAT(hears_within(5s), ElementsAre(Prompt::wrong_pin));
+  presses("123456780");
+  EXPECT_THAT(hears_within(5s), ElementsAre(Prompt::please_hold));
+  dialogue.judge(now, true);
+  dialogue.follow(now, {.standing = api::GuestStanding::waiting});
+  EXPECT_THAT(hears_within(10min), testing::AllOf(testing::SizeIs(30), testing::Each(Prompt::waiting)));
+  dialogue.follow(now, {.standing = api::GuestStanding::admitted, .recorded = true});
+  EXPECT_THAT(hears_within(10min),
+              ElementsAre(Prompt::admitted, Prompt::microphone_on, Prompt::recorded, Prompt::keys));
+}
+
+TEST_F(ACaller, KeepsAHandUpThroughABreakButNotAgainstAChair) {
+  const api::GuestState in{.standing = api::GuestStanding::admitted};
+  const api::GuestState raised{.standing = api::GuestStanding::admitted, .hand = true};
+  presses("123456789");
+  dialogue.judge(now, true);
+  dialogue.follow(now, in);
+  presses("*9");
+  EXPECT_EQ(dialogue.take_hand(), true);
+  for (const api::GuestState& state : {raised, {}, in}) dialogue.follow(now, state);
+  EXPECT_EQ(dialogue.take_hand(), true);
+  for (const api::GuestState& state : {raised, in}) dialogue.follow(now, state);
+  EXPECT_THAT(hears_within(1s), ElementsAre(Prompt::back, Prompt::hand_up, Prompt::hand_down));
+  for (const api::GuestState& state : {{}, in}) dialogue.follow(now, state);
+  EXPECT_EQ(dialogue.take_hand(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace tidemesh::phone

@@ -1,0 +1,243 @@
+#include "phone/switchboard.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "base/overloaded.h"
+#include "sound/tones.h"
+#include "wire/phone_pin.h"
+
+namespace tidemesh::phone {
+namespace {
+
+using api::GuestStanding;
+using sound::Tone;
+
+// A switchboard in virtual time, with a node that only answers and takes notes. Each prompt is a short tone.
+class Calls : public testing::TestWithParam<LineCodec> {
+ protected:
+  static constexpr int kMeetingHertz = 700;
+  static constexpr int kOwnHertz = 1100;
+
+  static Prompts beeps() {
+    Prompts prompts;
+    for (uint8_t each = 0; each <= static_cast<uint8_t>(Prompt::keys); ++each) {
+      for (const int rate : {kNarrowband, kWideband})
+        prompts[{Prompt{each}, rate}] = Tone{2000, 0.3f, rate}.next(320);
+    }
+    return prompts;
+  }
+
+  Calls() { board.note_connected(); }
+
+  void take(const api::Request& request) {
+    std::visit(
+        Overloaded{[&](api::GetStatus) { answers.emplace_back(status); },
+                   [&](api::GetInvitation) { answers.emplace_back(api::InvitationText{link.to_string()}); },
+                   [&](const api::SetGuest& guest) { guests[guest.number] = guest; },
+                   [&](api::DropGuest guest) { guests.erase(guest.number); },
+                   [&](const api::GuestSpeech& speech) {
+                     std::ranges::copy(speech_decoder.decode(speech.data), std::back_inserter(spoken));
+                   },
+                   [](const auto&) {}},
+        request);
+  }
+  void run_for(
+      Duration time, const std::function<void()>& each_packet = [] {}) {
+    for (const Instant end = now + time; now < end; now += kPacketTime) {
+      for (const api::Notice& notice : std::exchange(answers, {})) board.handle(now, notice);
+      each_packet();
+      board.handle_timeout(now);
+    }
+  }
+  void press(CallId id, std::string_view keys) {
+    for (const char key : keys) board.press(now, id, key);
+    run_for(60ms);
+  }
+  void call(CallId id, const std::string& keys, const std::string& number = "+15550100789") {
+    board.begin_call(now, id, number, codec);
+    press(id, keys);
+  }
+  void set(GuestStanding standing, bool muted = false) {
+    board.handle(now, api::GuestState{1, PeerId{{1}}, standing, muted});
+    run_for(2s);
+  }
+  // What the first caller hears of the meeting, and of their own voice.
+  std::pair<double, double> listen() {
+    std::vector<std::tuple<PeerId, Tone, sound::Encoder>> voices;
+    for (const auto& [id, hertz] : {std::pair{PeerId{{1}}, kOwnHertz}, {PeerId{{2}}, kMeetingHertz}})
+      voices.emplace_back(id, Tone(hertz, 0.2f, sound::kFullRate), sound::Encoder::Settings{});
+    const auto speak = [&] {
+      for (auto& [id, tone, encoder] : voices) {
+        const StreamId stream = stream_of(RunTag{id.key[0]}, Track::speech);
+        const Bytes packet = encoder.encode(tone.next(960));
+        board.handle(now, api::Frame{{id, stream, 0, {.codec = Codec::opus}, now, now + 1s, packet}, now});
+      }
+    };
+    run_for(500ms, speak);
+    heard.clear();
+    run_for(1s, speak);
+    std::vector<float> samples;
+    LineDecoder decoder{codec};
+    for (const Bytes& packet : heard) std::ranges::copy(decoder.decode(packet), std::back_inserter(samples));
+    const int rate = sample_rate_of(codec);
+    return {Tone(kMeetingHertz, 1, rate).within(samples), Tone(kOwnHertz, 1, rate).within(samples)};
+  }
+  // The first caller sends a second of it, three packets at a time.
+  void talk(float amplitude) {
+    spoken.clear();
+    Tone tone(kOwnHertz, amplitude, sample_rate_of(codec));
+    LineEncoder encoder{codec};
+    for (int packet = 1; packet <= 51; ++packet) {
+      board.add_sound(1, encoder.encode(tone.next(packet_samples(codec))));
+      if (packet % 3 == 0) run_for(3 * kPacketTime);
+    }
+  }
+  std::string pin() const { return phone_pin(link); }
+
+  Instant now{10s};
+  LineCodec codec = LineCodec::pcmu;
+  Invitation link{.secret = {7}, .doors = {Address::v4(0xc6120001, 1)}};
+  Status status{.meeting = "first"};
+  std::vector<api::Notice> answers;
+  std::map<CallId, api::SetGuest> guests;
+  sound::Decoder speech_decoder;
+  std::vector<float> spoken;
+  std::vector<Bytes> heard;
+  std::set<CallId> hung_up;
+  size_t wrong_pins = 0;
+  Switchboard board{
+      beeps(),
+      Seed{1},
+      {.tell_node = [this](const api::Request& request) { take(request); },
+       .send_sound =
+           [this](CallId id, ByteView packet) {
+             if (id == 1) heard.emplace_back(packet.begin(), packet.end());
+           },
+       .hang_up = [this](CallId id) { hung_up.insert(id); },
+       .report = [this](const std::string& news) { wrong_pins += news.ends_with("wrong PIN") ? 1 : 0; }},
+      now};
+};
+
+TEST_P(Calls, HearTheOthersOnlyWhileTheyAreAdmitted) {
+  codec = GetParam();
+  call(2, pin());
+  board.handle(now, api::GuestState{2, PeerId{{3}}, GuestStanding::admitted});
+  call(1, "");
+  EXPECT_LT(listen().first, 0.002);
+  press(1, pin());
+  set(GuestStanding::waiting);
+  EXPECT_LT(listen().first, 0.002);
+  set(GuestStanding::admitted);
+  const auto [others, own] = listen();
+  EXPECT_NEAR(others, 0.2, 0.05);
+  EXPECT_LT(own, 0.005);
+  set(GuestStanding::locked_out);
+  EXPECT_LT(listen().first, 0.002);
+}
+
+TEST_P(Calls, AreHeardWholeThoughTheirPacketsComeInBursts) {
+  codec = GetParam();
+  call(1, pin());
+  set(GuestStanding::admitted);
+  talk(0);
+  EXPECT_THAT(spoken, testing::IsEmpty());
+  talk(0.2f);
+  EXPECT_EQ(spoken.size(), 51 * 960);
+  EXPECT_NEAR(Tone(kOwnHertz, 1, sound::kFullRate).within(spoken), 0.2, 0.05);
+}
+
+INSTANTIATE_TEST_SUITE_P(Codecs, Calls, testing::Values(LineCodec::pcmu, LineCodec::pcma, LineCodec::opus));
+
+TEST_F(Calls, StaySilentAfterAMuteUntilTheyThemselvesUnmute) {
+  call(1, pin());
+  set(GuestStanding::admitted, true);
+  press(1, "*6");
+  set(GuestStanding::admitted, false);
+  talk(0.2f);
+  EXPECT_FALSE(guests.at(1).microphone);
+  EXPECT_THAT(spoken, testing::IsEmpty());
+  press(1, "*6");
+  EXPECT_TRUE(guests.at(1).microphone);
+}
+
+TEST_F(Calls, EndAfterThreeWrongPinsOrAMinuteWithNone) {
+  call(1, "111111111");
+  call(2, "");
+  press(1, "#22#");
+  EXPECT_THAT(hung_up, testing::IsEmpty());
+  press(1, "333333333");
+  run_for(1s);
+  EXPECT_THAT(hung_up, testing::ElementsAre(1));
+  run_for(60s);
+  EXPECT_THAT(hung_up, testing::ElementsAre(1, 2));
+  EXPECT_THAT(guests, testing::IsEmpty());
+}
+
+TEST_F(Calls, OnManyLinesGuessOnceASecondAndKeepNobodyOut) {
+  for (CallId id = 2; id < 62; ++id) call(id, "000000000", std::to_string(id));
+  call(1, pin());
+  run_for(10s);
+  EXPECT_LE(wrong_pins, PinCheck::kFreeGuesses + 14);
+  EXPECT_THAT(guests, testing::IsEmpty()) << "a quick answer would tell a right guess from a wrong one";
+  run_for(30s);
+  EXPECT_TRUE(guests.contains(1));
+}
+
+TEST_F(Calls, NeedTheNewPinAsSoonAsTheLinkIsReplaced) {
+  call(1, "12*" + pin());
+  const std::string old = pin();
+  link.ticket = Seed{9};
+  call(2, old);
+  EXPECT_EQ(guests.size(), 1);
+  press(2, pin());
+  EXPECT_EQ(guests.at(1).name, "Tel. *789");
+  EXPECT_EQ(guests.at(2).name, "Tel. *789 (2)");
+}
+
+TEST_F(Calls, FromANumberComeBackAsTheSamePersonOnlyAfterARemoval) {
+  const auto key_of_a_call_that_ends = [&](GuestStanding standing) {
+    call(1, pin());
+    const Seed key = guests.at(1).key;
+    set(standing);
+    board.end_call(1);
+    return key;
+  };
+  const Seed admitted = key_of_a_call_that_ends(GuestStanding::admitted);
+  const Seed removed = key_of_a_call_that_ends(GuestStanding::removed);
+  EXPECT_THAT(hung_up, testing::ElementsAre(1));
+  EXPECT_NE(removed, admitted);
+  EXPECT_EQ(key_of_a_call_that_ends(GuestStanding::admitted), removed);
+  EXPECT_NE(key_of_a_call_that_ends(GuestStanding::admitted), removed);
+}
+
+TEST_F(Calls, HoldWhileTheirNodeRestartsUnlessItComesBackInAnotherMeeting) {
+  const auto restart_node = [&] {
+    board.note_disconnected(now);
+    answers.clear();
+    guests.clear();
+    run_for(30s);
+    board.note_connected();
+    run_for(1s);
+  };
+  call(1, pin());
+  set(GuestStanding::admitted);
+  const Seed key = guests.at(1).key;
+  restart_node();
+  EXPECT_EQ(guests.at(1).key, key);
+  EXPECT_LT(listen().first, 0.002) << "they may have been removed meanwhile";
+  status.meeting = "second";
+  restart_node();
+  EXPECT_THAT(guests, testing::IsEmpty());
+  EXPECT_THAT(hung_up, testing::ElementsAre(1));
+}
+
+TEST(MaskedName, NeverShowsMoreThanHalfOfANumber) {
+  EXPECT_EQ(masked_name("+15550100789"), "Tel. *789");
+  EXPECT_EQ(masked_name("204"), "Tel. *4");
+  EXPECT_EQ(masked_name("anonymous\x1b"), "Tel. *");
+}
+
+}  // namespace
+}  // namespace tidemesh::phone
