@@ -83,7 +83,7 @@ def measure(program: Path, callers: int, talkers: int, scratch: Path, running: E
             continue
         (scratch / name).mkdir()
         make_sound(scratch / name, "".join(ask("node", "pin").split()), name == "talkers")
-        flags = f"-s 100 -i 127.0.0.1 -m {count} -l {count} -mp {port} -min_rtp_port {port + 100} -nostdin"
+        flags = f"-s 100 -i 127.0.0.1 -m {count} -l {count} -mp {port} -nostdin"
         start(name, "sipp", "-sf", HERE / "caller.xml", *flags.split(), "127.0.0.1")
     has_said("bridge", "has keyed in the PIN", callers)
     time.sleep(SETTLE_S)

@@ -40,7 +40,9 @@ await test("a caller comes in by the door, is chaired, and outlasts restarts", {
 
   const pin = (await tidemesh(chair.state, "pin")).trim();
   await bridge.says(pin);
-  //PAGE
+  await button(ben, "Invite").click();
+  await ben.locator("#invitation").getByText(pin).waitFor();
+  await ben.keyboard.press("Escape");
 
   const caller = new Telephone(t, { ...CALLER, codec: "PCMU" });
   await caller.callIn();

@@ -5,6 +5,7 @@ import { recall, remember } from "../memory";
 import { t } from "../words";
 import { button, byId, element, setHidden, setText } from "./dom";
 import { linkExtras } from "./link_extras";
+import { phonePin } from "./phone_pin";
 
 const USES = {
   link: "It opens in a browser, and in Tidemesh:",
@@ -89,7 +90,10 @@ export function showInvitations(meeting: Meeting): void {
     );
   byId("invitation-copy").addEventListener("click", copyAndTell);
   node.invitation.listen(async (invitation) => {
-    const { doors = [], webDoors = [] } = parseInvitation(invitation) ?? {};
+    const parsed = parseInvitation(invitation);
+    const { doors = [], webDoors = [] } = parsed ?? {};
+    const pin = parsed ? phonePin(parsed) : "";
+    setText(byId("phone-pin"), pin && t("If the meeting has a telephone number, its PIN is {pin}.", { pin }));
     const hosted = node.isGuest && location.protocol !== "file:";
     const page = hosted ? location.href : webDoors[0] && urlOf(webDoors[0]);
     box.value = page ? linkTo(page, invitation) : `tidemesh join ${invitation}`;

@@ -49,4 +49,6 @@ export const invitation = {
   "meeting.ics": "reunion.ics",
   "Join in a browser:\n{link}\n\nIf you have Tidemesh installed, paste the same link into it. Anyone who has the link can join, so keep it to yourself.":
     "Únase desde un navegador:\n{link}\n\nSi tiene Tidemesh instalado, pegue allí el mismo enlace. Cualquiera que tenga el enlace puede entrar, así que no lo comparta.",
+  "If the meeting has a telephone number, its PIN is {pin}.":
+    "Si la reunión tiene número de teléfono, su PIN es {pin}.",
 } as const;
