@@ -148,6 +148,7 @@ All the other entries follow, by subject.
 - [guest-failover](guest-failover.md): one choice of host for the page and the lab, and what a quick failover mistakes for death.
 - [guest-camera-lanes](guest-camera-lanes.md): thin connections and repair, of which neither is enough alone.
 - [feed-framing](feed-framing.md): where a feed's picture ends, and what a burst of sound is.
+- [telephone](telephone.md): callers as guests of a node, and a PIN that follows from the link.
 - [recorder](recorder.md): a film that outlives its recorder.
 - [history-that-only-grows](history-that-only-grows.md): chat and visits that are never dropped, and how thin lines fetch them.
 - [observed-visits](observed-visits.md): an attendance of intervals that somebody heard, and guests whom only their host knows.

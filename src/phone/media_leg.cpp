@@ -26,7 +26,10 @@ const Format& format_of(LineCodec codec) { return kFormats[static_cast<size_t>(c
 
 std::optional<LineCodec> codec_of(const sdp_format& format) {
   for (const Format& known : kFormats) {
-    if (format.sup && str_casecmp(format.name, known.name) == 0) return known.codec;
+    // A type with a fixed number need not be named.
+    const bool is_it = format.name != nullptr ? str_casecmp(format.name, known.name) == 0
+                                              : str_cmp(format.id, known.id) == 0;
+    if (format.sup && is_it) return known.codec;
   }
   return std::nullopt;
 }
@@ -65,19 +68,20 @@ Result<> MediaLeg::take_sdp(mbuf* body, bool is_offer) {
                    : fail("it offers no plain RTP; for SRTP use --transport tls");
   }
   has_key_events_ = sdp_media_rformat(media_, telev_rtpfmt) != nullptr;
-  for (const le* each = list_head(sdp_media_format_lst(media_, false)); each != nullptr; each = each->next) {
-    const std::optional<LineCodec> codec = codec_of(*static_cast<const sdp_format*>(each->data));
-    if (codec && use(*codec)) return secure_ ? secure_->agree() : Result<>{};
-  }
-  return fail("it offers neither G.711 nor Opus");
+  if (!use(std::nullopt)) return fail("it offers neither G.711 nor Opus");
+  return secure_ ? secure_->agree() : Result<>{};
 }
 
-bool MediaLeg::use(LineCodec codec) {
-  const sdp_format* format = sdp_media_rformat(media_, format_of(codec).name);
-  if (format == nullptr) return false;
-  payload_type_ = static_cast<uint8_t>(format->pt);
-  if (std::exchange(codec_, codec) != codec) out_.change_codec(codec);
-  return true;
+bool MediaLeg::use(std::optional<LineCodec> wanted) {
+  for (const le* each = list_head(sdp_media_format_lst(media_, false)); each != nullptr; each = each->next) {
+    const sdp_format& format = *static_cast<const sdp_format*>(each->data);
+    const std::optional<LineCodec> codec = codec_of(format);
+    if (!codec || (wanted && wanted != codec)) continue;
+    payload_type_ = static_cast<uint8_t>(format.pt);
+    if (std::exchange(codec_, *codec) != *codec) out_.change_codec(*codec);
+    return true;
+  }
+  return false;
 }
 
 void MediaLeg::send(ByteView packet) {
@@ -104,7 +108,7 @@ void MediaLeg::receive(const sa* from, const rtp_header* header, mbuf* payload) 
   // The meeting is spared the music of an exchange that has put it on hold.
   const bool is_on_hold = sdp_media_dir(media_) != SDP_SENDRECV;
   const std::optional<LineCodec> codec = codec_of(*format);
-  if (is_overtaken || is_on_hold || !codec || (codec != codec_ && !use(*codec))) return;
+  if (is_overtaken || is_on_hold || !codec || (codec != codec_ && !use(codec))) return;
   latest_ = *header;
   out_.take_sound(rest_of(payload));
   if (has_key_events_ || codec_ == LineCodec::opus) return;

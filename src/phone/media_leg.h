@@ -27,7 +27,8 @@ class MediaLeg {
   bool take_sign_of_life() { return std::exchange(is_alive_, false); }
 
  private:
-  bool use(LineCodec codec);
+  // With none, the other side's first choice.
+  bool use(std::optional<LineCodec> wanted);
   void receive(const sa* from, const rtp_header* header, mbuf* payload);
   void take_key_event(uint32_t began_at, ByteView payload);
   void take_tone(char key) { out_.press(key); }  // NOLINT(readability-make-member-function-const)
