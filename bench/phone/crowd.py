@@ -7,12 +7,14 @@ Needs Debian's sip-tester, kamailio, espeak-ng and ffmpeg. It runs in a network 
 import argparse
 import json
 import os
+import socket
+import struct
 import subprocess
 import sys
 import tempfile
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -20,6 +22,7 @@ PROVIDER = HERE.parents[1] / "web/test/harness/provider.cfg"
 KEYS = "123456789*0#"
 SETTLE_S = 20  # until the last prompt is over
 SECONDS = 20
+HELLO, WATCH, FRAME, MISSED = 1, 5, 4, 5  # see docs/api.md
 
 
 def make_sound(folder: Path, pin: str, talks: bool) -> None:
@@ -42,6 +45,23 @@ def make_sound(folder: Path, pin: str, talks: bool) -> None:
 
 def processor_seconds(pid: int) -> float:
     return sum(int(task.read_text().split()[0]) for task in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
+
+
+def listen(api_socket: Path) -> tuple[int, int]:
+    """Returns how many frames of speech a client of that node plays, and how many it misses."""
+    played = missed = 0
+    with socket.socket(socket.AF_UNIX) as node, node.makefile("rb") as notices, suppress(TimeoutError):
+        node.settimeout(SECONDS)
+        node.connect(str(api_socket))
+        node.sendall(struct.pack("<IBHIB?", 3, HELLO, 1, 2, WATCH, False))
+        until = time.monotonic() + SECONDS
+        while time.monotonic() < until:
+            notice = notices.read(int.from_bytes(notices.read(4), "little"))
+            played += notice[0] == FRAME
+            if notice[0] == MISSED:
+                first, last = struct.unpack("<II", notice[-8:])
+                missed += last - first + 1
+    return played, missed
 
 
 def wait_until(what: str, is_so: Callable[[], object]) -> None:
@@ -68,9 +88,6 @@ def measure(program: Path, callers: int, talkers: int, scratch: Path, running: E
     def has_said(name: str, words: str, times: int = 1) -> None:
         wait_until(f"{name} says '{words}'", lambda: (scratch / f"{name}.log").read_text().count(words) >= times)
 
-    def count_frames(key: str) -> int:
-        return sum(stream[key] for stream in json.loads(ask("listener", "status", "--json"))["streams"])
-
     local = ["--state", ".", "--listen", "127.0.0.1:0", "--no-port-mapping", "--no-page", "--cap-kbps", "20000"]
     start("provider", "/usr/sbin/kamailio", "-DD", "-f", PROVIDER, "-Y", scratch)
     node = start("node", program, "host", *local)
@@ -89,12 +106,11 @@ def measure(program: Path, callers: int, talkers: int, scratch: Path, running: E
     time.sleep(SETTLE_S)
 
     def read() -> list[float]:
-        frames = [count_frames("frames_played"), count_frames("frames_missed")]
-        return [time.monotonic(), processor_seconds(bridge), processor_seconds(node), *frames]
+        return [time.monotonic(), processor_seconds(bridge), processor_seconds(node)]
 
     before = read()
-    time.sleep(SECONDS)
-    took, in_bridge, in_node, played, missed = (now - then for now, then in zip(read(), before, strict=True))
+    played, missed = listen(scratch / "listener/api.sock")
+    took, in_bridge, in_node = (now - then for now, then in zip(read(), before, strict=True))
     listed = ask("listener", "attendance").count("Tel. ")
     print(
         f"{listed} callers in the attendance, {talkers} talking: the bridge takes {in_bridge / took:.3f} "

@@ -1,5 +1,6 @@
 #include "phone/mouthpiece.h"
 
+#include <algorithm>
 #include <cmath>
 #include <numeric>
 
