@@ -5,7 +5,6 @@ Needs Debian's sip-tester, kamailio, espeak-ng and ffmpeg. It runs in a network 
 """
 
 import argparse
-import json
 import os
 import socket
 import struct
