@@ -31,4 +31,5 @@ message "Send" stays "Send". A passing notice that is already up keeps its langu
 
 Looking for known English words would miss whatever was forgotten. The test instead fails for any word that is *not* in the Spanish
 catalogue. Its first finding of clipped text was a wrong guess: a button's badge, which is meant to stick out.
-A phone's row of controls has short Spanish labels of its own.
+Its real findings were a person's details, cut short beside a chair's buttons, and three labels that spilled from the controls on a laptop.
+The details now wrap, and the controls have short Spanish labels of their own.

@@ -154,6 +154,9 @@ struct Chat {
 struct Attendance {
   std::string csv;
 };
+struct Captions {
+  std::string json;
+};
 struct Overview {
   std::string json;
 };
@@ -172,6 +175,7 @@ struct GuestState {
 
 using Notice = std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted,
                             MembersChanged, Members, Status, InvitationText, ClockReading, Done, MeetingState,
-                            Chat, Attendance, ThumbnailKeyWanted, FrameRateLimit, Overview, GuestState>;
+                            Chat, Attendance, ThumbnailKeyWanted, FrameRateLimit, Overview, GuestState,
+                            Captions>;
 
 }  // namespace tidemesh::api

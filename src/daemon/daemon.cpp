@@ -6,6 +6,7 @@
 
 #include "client/messages.h"
 #include "daemon/api_server.h"
+#include "daemon/caption_keeper.h"
 #include "daemon/door_finder.h"
 #include "daemon/http_server.h"
 #include "daemon/interfaces.h"
@@ -72,6 +73,7 @@ class Daemon {
                     [this] { asio::post(io_, [this] { loop_.turn_soon(); }); });
     loop_.hub().save_with(*keeper_);
     calls_.emplace(options_.state, invitation_.secret, loop_.node().overseer().timeline());
+    captions_.emplace(transcript_files(options_.state, invitation_.secret), loop_.node().meeting());
     spdlog::info("listening on UDP {}", bound_.to_string());
     if (const std::optional<Rate> cap = loop_.hub().status().cap; cap && !options_.cap)
       spdlog::info("keeping the cap of {:.0f} kbit/s that was set on the page", cap->kbps());
@@ -132,6 +134,7 @@ class Daemon {
     // The page posts {} to learn whether it can go back to the start page, and anything else to go.
     const HttpServer::Form form = [this](const std::string& body, const HttpServer::Reply& reply) {
       if (const std::optional<Result<std::string>> state = recorder_.answer(body)) return reply(*state);
+      if (body == R"({"transcript":true})" && captions_) return captions_->read(io_, reply);
       if (!options_.reopen_start_page) return reply(fail("this node was not started from the start page"));
       if (body == "{}") return reply("");
       const Result<std::string> url = options_.reopen_start_page();
@@ -248,6 +251,7 @@ class Daemon {
     if (WebDoor* door = loop_.web_door()) door->set_addresses(own);
     keeper_->look_around(host_now(), status, own);
     calls_->tend(host_now());
+    captions_->tend();
     loop_.node().meeting().set_date(host_now(), wall_clock());
     alone_ = status.links == 0;
     report_standing();
@@ -316,6 +320,7 @@ class Daemon {
   std::unique_ptr<HttpServer> page_;
   std::optional<MeetingKeeper> keeper_;
   std::optional<CallKeeper> calls_;
+  std::optional<CaptionKeeper> captions_;
   std::vector<Address> on_lan_;  // those for which the router has been asked
   std::optional<PortMapper> mapper_;
   DoorFinder door_finder_{invitation_.names};

@@ -190,6 +190,13 @@ ActionReply Hub::act(ApiSession& session, const meeting::Action& action) {
                     "the link is replaced, and `tidemesh invite` prints the new one, but it is not saved");
 }
 
+ActionReply Hub::act(ApiSession&, const meeting::CaptionRequest& request) {
+  host_.read_date();
+  return ActionReply{node_.meeting().caption(host_.now(), request).map([](uint64_t line) {
+    return fmt::format(R"({{"line":{}}})", line);
+  })};
+}
+
 ActionReply Hub::act(ApiSession&, SpreadRequest) {
   return ActionReply::once_orders_are_held(host_.now(), node_.meeting());
 }

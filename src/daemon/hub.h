@@ -60,6 +60,7 @@ class Hub {
   ActionReply act(ApiSession& session, const OrganiserKeyRequest& request);
   ActionReply act(ApiSession& session, SpreadRequest);
   ActionReply act(ApiSession& session, const VotesRequest& request);
+  ActionReply act(ApiSession& session, const meeting::CaptionRequest& request);
   ActionReply act(ApiSession& session, JoinRequest request);
   // A client that sends, speaks or watches has joined, unless it has said that it leaves.
   void take_part(const ApiSession& session);

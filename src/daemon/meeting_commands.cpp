@@ -6,6 +6,7 @@
 
 #include "client/client.h"
 #include "daemon/answer.h"
+#include "daemon/caption_commands.h"
 #include "daemon/meeting_wording.h"
 #include "daemon/overview_commands.h"
 #include "daemon/overview_wording.h"
@@ -400,6 +401,7 @@ void add_chair(const AddCommand& add, NodePaths paths) {
       .flag("--now", "now", true, "Do not wait to hear who came while this node was away");
   order("title", "Name the meeting").word("text", "Up to 64 bytes");
   add_vote_commands(add, chair, paths);
+  order("captioner", "Say who writes the captions; with no name, nobody").who(false);
   order("appoint", "Make somebody a chair (for the organiser)").who();
   order("dismiss", "End that (for the organiser)")
       .who()
@@ -447,6 +449,7 @@ void add_chat(const AddCommand& add, NodePaths paths) {
 void add_meeting_commands(const AddCommand& add, NodePaths paths) {
   add_chair(add, paths);
   add_chat(add, paths);
+  add_caption_commands(add, paths);
   ActionCommand{add, nullptr, paths.socket, "hand", "Raise your hand"}.flag("--down", "on", false,
                                                                             "Lower it");
   add(nullptr, "attendance", "Print who came and when, as CSV", [paths] { return print_attendance(paths); });

@@ -95,6 +95,8 @@ std::string describe_meeting(const Json& state) {
   text += describe_checks(state);
   if (!state["spotlight"].is_null())
     text += describe_list("Spotlight", Json::array({state["spotlight"]}), people);
+  if (state.contains("captioner"))
+    text += describe_list("Captioner", Json::array({state["captioner"]}), people);
   for (const auto& [heading, key] : {std::pair{"Recording", "recording"},
                                      {"Hands", "hands"},
                                      {"In line for a camera place", "line"},

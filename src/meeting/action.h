@@ -24,6 +24,7 @@ struct Action {
     title,
     ask,
     close_vote,
+    captioner,
     // For the organiser.
     appoint,
     dismiss,

@@ -20,7 +20,8 @@ constexpr Stamp kMostCorrections = 3;
 // A date can count against a late badge, and decides between two titles.
 bool has_telling_date(const Body& order) {
   return std::holds_alternative<Closing>(order) || std::holds_alternative<Title>(order) ||
-         std::holds_alternative<Spotlight>(order) || std::holds_alternative<Places>(order);
+         std::holds_alternative<Spotlight>(order) || std::holds_alternative<Places>(order) ||
+         std::holds_alternative<Captioner>(order);
 }
 
 }  // namespace

@@ -338,6 +338,7 @@ Subject Entry::subject() const {
                    return Subject{topic, author, id};
                  },
                  [&](const Spotlight&) { return Subject{topic}; },
+                 [&](const Captioner&) { return Subject{topic}; },
                  [&](const Signal& m) {
                    return Subject{topic, author, static_cast<uint64_t>(m.kind)};
                  },

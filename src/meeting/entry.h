@@ -3,6 +3,7 @@
 #include <string>
 #include <variant>
 
+#include "meeting/caption_kinds.h"
 #include "meeting/history_kinds.h"
 #include "meeting/order_kinds.h"
 #include "meeting/votes/kinds.h"
@@ -26,7 +27,10 @@ using Body =
                  Miscounted
                  // Votes.
                  ,
-                 Question, VoteClosed, Ballot, Ballots>;
+                 Question, VoteClosed, Ballot, Ballots
+                 // What was said.
+                 ,
+                 Captioner, Caption>;
 
 // Null if it has none.
 RollPage* roll_of(Body& body);

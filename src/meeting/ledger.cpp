@@ -56,6 +56,7 @@ bool say_the_same(const Entry& a, const Entry& b) {
   if (a.subject() == kLink) return &a == &b;
   if (a.as<Title>()) return a.as<Title>()->text == b.as<Title>()->text;
   if (a.as<Spotlight>()) return a.as<Spotlight>()->who == b.as<Spotlight>()->who;
+  if (a.as<Captioner>()) return a.as<Captioner>()->who == b.as<Captioner>()->who;
   if (a.as<Places>()) return a.as<Places>()->count == b.as<Places>()->count;
   if (a.as<CameraOrder>()) return a.as<CameraOrder>()->place == b.as<CameraOrder>()->place;
   return strictness_of(a) == strictness_of(b);

@@ -5,6 +5,7 @@
 #include "meeting/amender.h"
 #include "meeting/author.h"
 #include "meeting/barriers.h"
+#include "meeting/captions.h"
 #include "meeting/config.h"
 #include "meeting/countersigner.h"
 #include "meeting/guest_counts.h"
@@ -89,6 +90,8 @@ class Meeting {
   // Returns the id of a chat message, of a question or of the batch that holds a ballot, and zero for
   // anything else.
   Result<EntryId> act(Instant now, const Action& action);
+  // Returns the number of its line.
+  Result<uint64_t> caption(Instant now, CaptionRequest request);
   // Whether a person takes part at this node. Otherwise it only relays, and hosts guests.
   void set_joined(Instant now, bool joined);
   bool is_joined() const { return is_joined_; }
@@ -142,6 +145,7 @@ class Meeting {
   // Of a message by this node or one of its guests: this node has saved it, or else the others have.
   bool is_on_a_disk(EntryId message) const;
   std::vector<Attendee> attendance() const;
+  Date members_date() const;
   // By which certificates expire.
   Date certificate_date() const { return today_ + certificate_lead_; }
   const Log& log() const { return log_; }
@@ -194,7 +198,6 @@ class Meeting {
   void give_title(Instant now);
   void follow_log(Instant now);
   Chair::Publish publisher();
-  Date members_date() const;
   Doorkeeper::Moment door_moment(Instant now);
   Company company(Instant now) const;
   Result<> check_can_order(Instant now, const PeerId& chair, const Action& action) const;
@@ -232,6 +235,8 @@ class Meeting {
   Chair chair_;
   Countersigner countersigner_;
   Amender amender_;
+  Allowance captioning_;
+  uint64_t last_caption_ = 0;
   std::string title_to_give_;
   bool is_joined_;
   bool is_relay_;

@@ -74,8 +74,11 @@ void Meeting::tell_of_own_guests(Instant now) {
 
 Result<> Meeting::submit(Instant now, Entry entry) {
   if (!entry.as<Post>() && !entry.as<Signal>() && !entry.as<Ticket>() && !entry.as<Goodbye>() &&
-      !entry.as<Ballot>())
+      !entry.as<Ballot>() && !entry.as<Caption>())
     return fail("a guest cannot say that");
+  if (entry.as<Caption>()) {
+    if (const auto named = check_captioner(log_, entry.author); !named) return tl::unexpected{named.error()};
+  }
   if (!entry.is_authentic(log_.key())) return fail("that is not signed by its author");
   if (const Result<> admitted = check_standing(standing(entry.author)); !admitted && !entry.as<Ticket>())
     return admitted;

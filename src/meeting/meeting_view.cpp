@@ -40,6 +40,7 @@ View Meeting::view_without_crowd(Instant now, const Member* guest) const {
   view.door = door_mode(log_);
   view.all_muted = all_muted(log_);
   view.places = places(log_);
+  if (const auto named = captioning(log_); named && is_inside(now, guest)) view.captioner = named->who;
   view.joined = guest || is_joined();
   add_history_to(view, now, is_inside(now, guest));
   add_orders_to(view, guest);

@@ -198,6 +198,9 @@ Orders about(const Situation& at, const Action& action, const Named& person) {
   switch (action.verb) {
     case Verb::spotlight:
       return spotlight(at, person.id);
+    case Verb::captioner:
+      if (at.log.is_removed(person.id)) return fail("{} has been removed; admit them first", person.name);
+      return one(at, Captioner{{}, person.id});
     case Verb::camera:
       return one(at, CameraOrder{person.id, action.place});
     case Verb::remove:
@@ -275,6 +278,7 @@ Orders draft_orders(const Situation& at, const Action& action) {
       return check_label(action.text, "a title").and_then([&] { return one(at, Title{action.text}); });
     default:
       if (action.verb == Verb::spotlight && action.who.empty()) return spotlight(at, kEverybody);
+      if (action.verb == Verb::captioner && action.who.empty()) return one(at, Captioner{{}, kEverybody});
       return person_or_all(at, action).and_then([&](const Named& person) {
         return about(at, action, person);
       });

@@ -112,7 +112,8 @@ void Replicator::push(Instant now, const Entry& entry, std::optional<Peer> from)
       outbox_.push_order(target, entry, !from);
     } else if (from || !hand_out(target, Pushed{entry}, own)) {
       // A push that waits for long is stale when it leaves, and keeps the comparisons back.
-      const bool can_wait = is_routine(log_, entry);
+      // On a thin line captions would fill the queue in which hands and chat wait.
+      const bool can_wait = is_routine(log_, entry) || (from && entry.as<Caption>());
       if (can_wait && outbox_.is_backed_up(Priority::history)) continue;
       outbox_.send(target, Pushed{entry}, can_wait ? Priority::history : priority_of_news(entry));
     }

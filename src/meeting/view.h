@@ -51,6 +51,7 @@ struct View : Crowd {
   DoorMode door = DoorMode::open;
   bool all_muted = false;
   std::optional<size_t> places;
+  std::optional<PeerId> captioner;
   std::vector<std::string> unsure_orders;       // only for a chair
   std::vector<std::string> lost_removals;       // the same
   std::vector<std::string> witnessed_removals;  // the same

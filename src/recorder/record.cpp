@@ -6,6 +6,7 @@
 #include "client/client.h"
 #include "recorder/gaps.h"
 #include "recorder/handover.h"
+#include "recorder/subtitle_file.h"
 
 namespace tidemesh::recorder {
 namespace {
@@ -15,7 +16,8 @@ constexpr Duration kTurn = 10ms;
 constexpr Duration kPatienceWithDecoders = 15ms;
 constexpr Duration kKeyRequestInterval = 1s;
 
-Result<> write_until(const std::atomic<bool>& ended, Recording& recording, Handover& handover) {
+Result<> write_until(const std::atomic<bool>& ended, Recording& recording, Handover& handover,
+                     SubtitleFile& subtitles) {
   for (;; std::this_thread::sleep_for(kTurn)) {
     const bool last = ended;
     const Instant now = api_now();
@@ -23,6 +25,8 @@ Result<> write_until(const std::atomic<bool>& ended, Recording& recording, Hando
     const Result<> written = last ? recording.finish(now) : recording.advance(now);
     for (const std::string& warning : recording.take_warnings())
       std::fprintf(stderr, "tidemesh: %s\n", warning.c_str());
+    if (const Result<> noted = subtitles.write(now, recording, last || !written); !noted)
+      std::fprintf(stderr, "tidemesh: %s\n", noted.error().message.c_str());
     if (last || !written) return written;
   }
 }
@@ -30,8 +34,8 @@ Result<> write_until(const std::atomic<bool>& ended, Recording& recording, Hando
 // Follows the meeting, and fetches what the scene shows.
 class Listener {
  public:
-  Listener(Client& client, Handover& handover, bool grid)
-      : client_(client), handover_(handover), grid_(grid) {}
+  Listener(Client& client, Handover& handover, SubtitleFile& subtitles, bool grid)
+      : client_(client), handover_(handover), subtitles_(subtitles), grid_(grid) {}
 
   // Fails when the node stops.
   Result<> take_turn() {
@@ -63,6 +67,7 @@ class Listener {
     gaps_.note_standing(scene_of(meeting_, grid_).has_value());
     choose_scene();
   }
+  void handle(api::Captions news) { subtitles_.put(api_now(), std::move(news.json)); }
   void handle(const auto&) {}
 
   // A screen that has stalled keeps only a tile among the cameras.
@@ -86,6 +91,7 @@ class Listener {
 
   Client& client_;
   Handover& handover_;
+  SubtitleFile& subtitles_;
   bool grid_;
   PeerId self_;
   Watch watch_;
@@ -114,10 +120,11 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
 
   Recording recording{**file, size, api_now(), kPatienceWithDecoders};
   Handover handover;
+  SubtitleFile subtitles{options.file};
   std::atomic<bool> ended = false;
   std::future<Result<>> writing =
-      std::async(std::launch::async, [&] { return write_until(ended, recording, handover); });
-  Listener listener{*client, handover, options.grid};
+      std::async(std::launch::async, [&] { return write_until(ended, recording, handover, subtitles); });
+  Listener listener{*client, handover, subtitles, options.grid};
   Result<> listening;
   while (listening && !stop && writing.wait_for(0s) != std::future_status::ready)
     listening = listener.take_turn();

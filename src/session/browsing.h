@@ -17,6 +17,7 @@ struct Browsing {
   std::vector<std::u32string> search;
   std::vector<PeerId> also;  // to be listed, if they are there
   size_t messages = kUsualMessages;
+  bool captions = false;
 
   bool operator==(const Browsing&) const = default;
 };

@@ -112,6 +112,11 @@ std::vector<api::Notice> MeetingFollower::poll(Instant now, const meeting::Meeti
           api::MeetingState{is_outlined ? outline_->state_json(own) : view_to_json(own.view)});
     told_ = std::move(own);
   }
+  if (is_inside && (!outline_ || browsing_.captions)) {
+    if (std::optional<api::Captions> news = captions_.poll(meeting)) notices.emplace_back(std::move(*news));
+  } else {
+    captions_ = {};
+  }
   if (!gets_chat) return notices;
 
   const bool had_more = chat_.has_more();

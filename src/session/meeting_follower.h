@@ -1,6 +1,7 @@
 #pragma once
 
 #include "session/browsing.h"
+#include "session/caption_feed.h"
 #include "session/chat_feed.h"
 #include "session/outline.h"
 
@@ -37,6 +38,7 @@ class MeetingFollower {
   Browsing browsing_;
   Sought sought_;
   ChatFeed chat_;
+  CaptionFeed captions_;
   bool is_in_backlog_ = false;
   std::optional<uint64_t> version_;
   uint64_t edition_ = 0;  // of the outline

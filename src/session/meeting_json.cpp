@@ -18,7 +18,8 @@ using Kind = Signal::Kind;
 // The words for each value, in the order of their enums.
 constexpr std::array kVerbs{"say",       "vote",   "hand",   "mute",       "unmute",  "lower_hand",
                             "spotlight", "camera", "places", "door",       "admit",   "remove",
-                            "new_link",  "title",  "ask",    "close_vote", "appoint", "dismiss"};
+                            "new_link",  "title",  "ask",    "close_vote", "captioner", "appoint",
+                            "dismiss"};
 constexpr std::array kKeyVerbs{"export_key", "import_key", "forget_key"};
 constexpr std::array kFlagVerbs{"present", "screen", "screen_only", "record"};  // from Kind::present on
 constexpr std::array kFlagKeys{"present", "screen", "screen_only", "recording"};
@@ -119,6 +120,17 @@ Action take_action(Action::Verb verb, Fields& fields) {
   return action;
 }
 
+CaptionRequest take_caption(Fields& fields) {
+  CaptionRequest caption;
+  fields.take("text", caption.text);
+  fields.take("speaker", caption.speaker);
+  fields.take("line", caption.line);
+  fields.take("ago_ms", caption.ago_ms);
+  fields.take("done", caption.done);
+  for (std::string* text : {&caption.text, &caption.speaker}) *text = as_typed(*text);
+  return caption;
+}
+
 FlagRequest take_flag(Kind kind, Fields& fields) {
   bool on = true;
   bool only = false;
@@ -195,6 +207,7 @@ Result<ActRequest> parse_act(std::string_view text) {
     if (word == "ballots") fields.take("question", request.ballots_of.emplace());
     return fields.finish(request);
   }
+  if (word == "caption") return fields.finish(take_caption(fields));
   if (word == "spread") return fields.finish(SpreadRequest{});
   return fail("there is no action '{:.32}'; see docs/api.md", printable(word));
 }
@@ -226,6 +239,7 @@ static Json rest_of(const View& view) {
               {"joined", view.joined},
               {"head_count", view.head_count}});
   if (!view.hidden.empty()) state["hidden"] = ids_to_json(view.hidden);
+  if (view.captioner) state["captioner"] = view.captioner->to_string();
   if (view.people_partial) state["people_partial"] = true;
   if (!view.attendance_disputed.empty()) state["attendance_disputed"] = ids_to_json(view.attendance_disputed);
   if (view.attendance_lacks) state["attendance_lacks"] = ids_to_json(*view.attendance_lacks);

@@ -26,8 +26,8 @@ struct JoinRequest {
 struct VotesRequest {
   std::optional<std::string> ballots_of;
 };
-using ActRequest =
-    std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest, SpreadRequest, JoinRequest, VotesRequest>;
+using ActRequest = std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest, SpreadRequest, JoinRequest,
+                                VotesRequest, meeting::CaptionRequest>;
 
 Result<ActRequest> parse_act(std::string_view json);
 

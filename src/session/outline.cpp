@@ -70,6 +70,7 @@ Present Outline::pick_people(const meeting::Meeting& meeting, Counts& counts) co
   add(cameras_.line | std::views::take(Browsing::kPerPage));
   add(hands | std::views::take(Browsing::kPerPage));
   add(log.orders().chairs().all());
+  if (const auto named = captioning(log)) add(std::array{named->who});
   add(std::array{meeting.self().id, spotlight(log).value_or(meeting.self().id)});
   std::ranges::copy(roster.signallers(SignalKind::recording), std::back_inserter(people));
   size_t voices = 0;

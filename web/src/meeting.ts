@@ -1,3 +1,4 @@
+import { Captions } from "./captions/captions";
 import { OwnMedia } from "./capture/own_media";
 import { Chat } from "./chat";
 import { Hand } from "./hand";
@@ -61,6 +62,7 @@ export class Meeting {
   readonly own: OwnMedia;
   readonly players: Players;
   readonly chat: Chat;
+  readonly captions: Captions;
   readonly hand: Hand;
   readonly news = new News();
   readonly recorder = new Recorder();
@@ -96,6 +98,7 @@ export class Meeting {
     this.own = new OwnMedia(node);
     this.players = new Players(node);
     this.chat = new Chat(node);
+    this.captions = new Captions(node, () => this.changed.raise());
     this.hand = new Hand(this);
     this.own.changed.listen(() => {
       // After a reload, a browser lets a page play sound once it is capturing.

@@ -21,6 +21,7 @@ export interface Choices {
   microphoneDevice: string;
   speakerDevice: string;
   audioOnly: boolean;
+  captions: boolean;
   /** Only once the user has used the switch. */
   language: string;
   /** The upload cap to go back to when Audio only ends. */

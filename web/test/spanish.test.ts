@@ -115,6 +115,15 @@ test("a browser that is set to Spanish", async (t) => {
     await press(ada, "chair");
   });
 
+  await t.test("has room for a chair's controls on a laptop too", async () => {
+    await tidemesh(host.state, "chair", "captioner", "Ben");
+    for (const width of [1280, 1190, 970]) {
+      await ada.setViewportSize({ width, height: 720 });
+      await shows(ada, "Ben escribe subtítulos");
+    }
+    await ada.setViewportSize(ben.viewportSize()!);
+  });
+
   await t.test("switches language in the call, which goes on, and remembers the choice", async () => {
     const camera = await ben.evaluateHandle(
       () =>

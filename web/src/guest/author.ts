@@ -1,5 +1,6 @@
 // What a guest signs about itself: see "The meeting's log" and "Guests" in docs/protocol.md.
 
+import type { CaptionLine } from "../captions/model";
 import { type Choices, recall, remember } from "../memory";
 import { concat, fromHex, toHex, utf8, write } from "../node/bytes";
 import { asTyped, MAX_MESSAGE_BYTES, MAX_NAME_BYTES } from "../text";
@@ -14,6 +15,7 @@ const LATEST_DATE = 253_402_300_799_000;
 const [MOST_ORDER_BYTES, MEETINGS_KEPT] = [32 << 10, 8];
 const [SIGNAL, TICKET, GOODBYE, POST, BALLOT] = [12, 13, 33, 48, 55];
 const [CHAT_SECTION, VISITS_SECTION, BADGES_SECTION] = [2, 3, 4];
+const [CAPTION, SIGNALS_SECTION, CAPTION_SLOTS] = [61, 1, 64];
 const SIGNALS = ["hand", "camera", "present", "screen", "screen_only"] as const;
 export type SignalKind = (typeof SIGNALS)[number];
 
@@ -93,7 +95,9 @@ export class Author {
     const goodbye = this.lastGoodbye();
     if (!goodbye) return;
     const knew = goodbye.closings.map((closing) => fromHex(closing).reverse());
-    const fields = counted(concat([varint(goodbye.date), varint(knew.length), ...knew, u8(goodbye.wasStopped)]));
+    const fields = counted(
+      concat([varint(goodbye.date), varint(knew.length), ...knew, u8(goodbye.wasStopped)]),
+    );
     this.inTurn(async () =>
       line.send(await this.sign(goodbye.stay, u8(GOODBYE), u8(BADGES_SECTION), varint(1), fields)),
     );
@@ -169,6 +173,24 @@ export class Author {
   vote({ question, revision, choice }: Ballot): void {
     const fields = concat([fromHex(question).reverse(), varint(revision), u8(choice)]);
     this.submit(0, u8(BALLOT), u8(VISITS_SECTION), varint(0), counted(fields));
+  }
+
+  caption({ order, line, time, done, speaker, text }: CaptionLine): void {
+    const fields = concat([
+      fromHex(order).reverse(),
+      varint(line),
+      varint(time),
+      u8(done),
+      label(speaker),
+      counted(utf8(text)),
+    ]);
+    this.submit(
+      this.nextStamp(),
+      u8(CAPTION),
+      u8(SIGNALS_SECTION),
+      varint((line % CAPTION_SLOTS) + 1),
+      counted(fields),
+    );
   }
 
   private showOrders(line: Line): void {

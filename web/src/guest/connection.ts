@@ -53,6 +53,8 @@ export class GuestConnection extends Connection {
   private readonly timer: number;
   private readonly startedAt = performance.now();
   private trouble: Label | "" = "";
+  /** The order that names the captioner, and how far the members' date is ahead of this page's clock. */
+  private captioning = { order: "", aheadMs: 0 };
   private refusedBy: Line | null = null;
   /** Until then no node is told who this is, and it takes no guest's place. */
   private joined = false;
@@ -160,6 +162,16 @@ export class GuestConnection extends Connection {
       return this.unsent.say(stamp, send);
     }
     if (action.do === "vote") return this.ballots.vote(performance.now(), action.question, action.choice);
+    if (action.do === "caption") {
+      const { order, aheadMs } = this.captioning;
+      if (order)
+        this.author.caption({
+          ...action,
+          order,
+          time: Math.round(performance.now() + aheadMs) - action.ago_ms,
+        });
+      return order !== "";
+    }
     if (action.do === "screen") this.author.setSignal("screen_only", action.on && action.only);
     if (!("on" in action)) return this.askHost((host) => this.order(host, action));
     this.author.setSignal(action.do, action.on);
@@ -195,6 +207,8 @@ export class GuestConnection extends Connection {
 
   protected override handle(notice: Notice): void {
     if (notice.type === "status") return this.followHost(notice.status);
+    if (notice.type === "captions")
+      this.captioning = { order: notice.news.order, aheadMs: notice.news.now - performance.now() };
     if (notice.type === "members") this.everybody = notice.members;
     if (notice.type === "meeting") this.followState(notice.state);
     if (notice.type === "meeting") this.ballots.follow(notice.state.votes ?? []);

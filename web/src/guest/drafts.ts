@@ -9,6 +9,7 @@ const BASIS_FOLLOWS = 254;
 const [TITLE, CERTIFICATE, REMOVAL, DOOR, MUTE, LOWER_HAND] = [2, 3, 4, 5, 7, 8];
 const [SPOTLIGHT, CAMERA, PLACES, CLOSING, ROLL] = [9, 10, 11, 26, 27];
 const [QUESTION, VOTE_CLOSED] = [34, 35];
+const CAPTIONER = 60;
 const DOORS = ["open", "waiting_room", "locked"];
 const CAMERA_PLACES = ["line", "presenter", "barred"];
 const EVERYBODY = "0".repeat(64);
@@ -69,6 +70,10 @@ function leads(kind: number, from: Reader, { action, ticket }: Wish): boolean {
       return isAbout(LOWER_HAND);
     case "spotlight":
       return isAbout(SPOTLIGHT);
+    case "captioner": {
+      const [, , , who] = [from.u8(), from.varint(), from.varint(), from.id()];
+      return kind === CAPTIONER && who === (action.who ?? EVERYBODY);
+    }
     case "camera":
       return isAbout(CAMERA) && CAMERA_PLACES[from.u8()] === action.place;
     case "places":

@@ -1,3 +1,4 @@
+import type { CaptionNews } from "../captions/model";
 import type { Overview } from "../overview/model";
 import { Signal } from "../signal";
 import { fromNode, t } from "../words";
@@ -41,6 +42,7 @@ export abstract class Connection {
   readonly invitation = new Signal<string>();
   readonly attendance = new Signal<string>();
   readonly overview = new Signal<Overview>();
+  readonly captions = new Signal<CaptionNews>();
   readonly meeting = new Signal<MeetingState>();
   readonly chat = new Signal<ChatMessage[]>();
 
@@ -148,6 +150,8 @@ export abstract class Connection {
         return this.invitation.raise(notice.text);
       case "attendance":
         return this.takeAttendance(notice.text);
+      case "captions":
+        return this.captions.raise(notice.news);
       case "overview":
         return this.overview.raise(notice.overview);
       case "meeting":

@@ -1,5 +1,6 @@
 // The messages of docs/api.md that the page uses.
 
+import type { CaptionNews } from "../captions/model";
 import type { Overview } from "../overview/model";
 import { contain } from "../signal";
 import { concat, Reader, utf8, write } from "./bytes";
@@ -108,6 +109,7 @@ export type Notice =
   | { type: "meeting"; state: MeetingState }
   | { type: "chat"; messages: ChatMessage[] }
   | { type: "overview"; overview: Overview }
+  | { type: "captions"; news: CaptionNews }
   | { type: "clock"; now: number };
 
 export const streamOf = (run: number, track: Track): Stream => ({
@@ -195,6 +197,8 @@ function readNotice(from: Reader): Notice | null {
       return { type: "frameRateLimit", perSecond: from.u8() };
     case 19:
       return { type: "overview", overview: readJson(from) };
+    case 21:
+      return { type: "captions", news: readJson(from) };
     default:
       // That includes `missed`: a frame names its reference, which tells a player more.
       return null;

@@ -1,6 +1,7 @@
 // What the page knows of the meeting. Times are milliseconds on the page's clock, performance.now().
 
 import type { Vote, VoteAction } from "./votes";
+import type { CaptionAction } from "../captions/model";
 
 export type PeerId = string;
 /** A thumbnail is a camera's picture once more, small. */
@@ -84,6 +85,7 @@ export interface MeetingState {
   door: Door;
   allMuted: boolean;
   spotlight: PeerId | null;
+  captioner?: PeerId;
   places: number | null;
   people: Standing[];
   waiting: Standing[];
@@ -152,6 +154,7 @@ export interface Browsing {
   search?: string[];
   also?: PeerId[];
   messages?: number;
+  captions?: boolean;
 }
 
 export interface ChatMessage {
@@ -175,7 +178,8 @@ export type Action =
   | { do: "mute" | "unmute" | "lower_hand" | "admit" | "remove" | "appoint" | "dismiss"; who: PeerId }
   | { do: "admit"; who: PeerId; name: string }
   | { do: "admit"; in_doubt: true }
-  | { do: "spotlight"; who?: PeerId }
+  | { do: "spotlight" | "captioner"; who?: PeerId }
+  | CaptionAction
   | { do: "camera"; who: PeerId; place: "presenter" | "line" | "barred" }
   | { do: "places"; count: number }
   | { do: "door"; door: Door }

@@ -56,7 +56,12 @@ function deviceControls(meeting: Meeting): Control[] {
       () => meeting.self?.cameraBarred,
       { icon: "screen", label: "Stop sharing", short: "Stop", look: "active" },
       // No phone's browser can.
-      { icon: "screen", label: "Share screen", hidden: !("getDisplayMedia" in navigator.mediaDevices) },
+      {
+        icon: "screen",
+        label: "Share screen",
+        short: "Share screen#short",
+        hidden: !("getDisplayMedia" in navigator.mediaDevices),
+      },
     ),
   ];
 }
@@ -96,6 +101,20 @@ function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] 
     panel("chat", "Chat", "c", () => ({ badge: [meeting.chat.unread.length, t("unread")] })),
     panel("votes", "Votes", "q", () => ({ short: "Votes#short", hidden: !meeting.state.votes })),
     panel("chair", "Chair", "o", () => ({ hidden: !meeting.state.chair, badge: panels.chairTabs.badge })),
+    {
+      action: "captions",
+      key: "t",
+      face: () => ({
+        icon: "captions",
+        label: meeting.captions.on ? "Hide captions" : "Show captions",
+        short: "Captions",
+        look: meeting.captions.on ? "active" : undefined,
+        hidden: meeting.state.captioner
+          ? meeting.isSelf(meeting.state.captioner)
+          : meeting.captions.lines.length === 0,
+      }),
+      run: () => meeting.captions.toggle(),
+    },
     panel("devices", "Devices", "d"),
     panel("health", "Health", "h"),
     {

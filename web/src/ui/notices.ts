@@ -1,3 +1,4 @@
+import { describeCaptioner } from "../captions/view";
 import { canCapture } from "../capture/read_track";
 import type { Meeting } from "../meeting";
 import type { Tone } from "../news";
@@ -87,8 +88,16 @@ function aboutTheUser(meeting: Meeting): Notice[] {
       t("Limit it"),
       () => spareUpload(meeting),
     ),
+    aboutCaptions(meeting),
     ...news.recent,
   ];
+}
+
+function aboutCaptions(meeting: Meeting): Notice {
+  const { captions, state } = meeting;
+  const areMissed =
+    state.captioner && meeting.person(state.captioner) && !meeting.isSelf(state.captioner) && !captions.on;
+  return offering(areMissed ? describeCaptioner(meeting) : "", t("Show captions"), () => captions.toggle());
 }
 
 function aboutScreens(meeting: Meeting, grid: Grid): Notice[] {

@@ -1,3 +1,4 @@
+import { CaptionsView } from "../captions/view";
 import type { Meeting } from "../meeting";
 import { endThriftIfDue } from "../thrift";
 import { languageChanged } from "../words";
@@ -38,6 +39,7 @@ export function showMeeting(meeting: Meeting): void {
     panels,
     new Controls(meeting, panels),
     grid,
+    new CaptionsView(meeting),
     new Announcer(meeting),
   ];
   showInvitations(meeting);

@@ -50,7 +50,7 @@ export class PersonMenu {
   }
 
   private orders(person: Person): [Label, Action][] {
-    const { chair, organiser, spotlight, hands } = this.meeting.state;
+    const { chair, organiser, spotlight, captioner, hands } = this.meeting.state;
     if (!chair) return [];
     const who = person.id;
     const other = !this.meeting.isSelf(who);
@@ -66,6 +66,9 @@ export class PersonMenu {
       person.cameraBarred
         ? ["Allow their camera and screen", { do: "camera", who, place: "line" }]
         : other && ["Stop their camera and screen", { do: "camera", who, place: "barred" }],
+      captioner === who
+        ? ["End the captions", { do: "captioner" }]
+        : ["Make the captioner", { do: "captioner", who }],
       organiser &&
         other &&
         (person.chair

@@ -50,7 +50,7 @@ function survey(standIns: Record<string, string>): { texts: string[]; clipped: s
       continue;
     const { left, right } = each.getBoundingClientRect();
     const frame = (
-      each.closest("dialog, .panel, .card, .tile, .more") ?? document.body
+      each.closest("dialog, .panel, .card, .tile, .more.open") ?? document.body
     ).getBoundingClientRect();
     const spills = each.scrollWidth > each.clientWidth + 1;
     const isCutShort =

@@ -1,5 +1,6 @@
 // The Spanish catalogue, made by a model and not yet read by a translator. docs/languages.md has its terms.
 
+import { captions } from "./captions";
 import { chair } from "./chair";
 import { chat } from "./chat";
 import { common } from "./common";
@@ -17,6 +18,7 @@ import { votes } from "./votes";
 import { warnings } from "./warnings";
 
 export const spanish = {
+  ...captions,
   ...chair,
   ...chat,
   ...common,

@@ -20,6 +20,7 @@ export const stage = {
   "Start camera": "Activar cámara",
   "Stop sharing": "Dejar de compartir",
   Stop: "Parar",
+  "Share screen#short": "Compartir",
   "Share screen": "Compartir pantalla",
   "Lower hand": "Bajar la mano",
   "Raise hand": "Alzar la mano",

@@ -25,13 +25,13 @@ export const votes = {
     "{n} voto seguía en camino al cierre.|{n} votos seguían en camino al cierre.",
   "{n} vote is left out because of a removal.|{n} votes are left out because of a removal.":
     "{n} voto no cuenta por una expulsión.|{n} votos no cuentan por una expulsión.",
-  "Your vote is counted.": "Su voto está contado.",
+  "Your vote is counted.": "Su voto ya se contó.",
   "Your vote is counted. You can change it until the close.":
-    "Su voto está contado. Puede cambiarlo hasta el cierre.",
+    "Su voto ya se contó. Puede cambiarlo hasta el cierre.",
   "Your vote came too late.": "Su voto llegó demasiado tarde.",
-  "Your vote was not taken.": "Su voto no fue recibido.",
+  "Your vote was not taken.": "Su voto no se aceptó.",
   "Your change was not taken, so your earlier vote stands.":
-    "Su cambio no fue recibido, así que vale su voto anterior.",
+    "Su cambio no se aceptó, así que vale su voto anterior.",
   "Still fetching the votes, so the counts may be short.":
     "Aún se están recibiendo los votos, así que pueden faltar algunos.",
   "Votes are not secret. Chairs can list who voted how, and every member's computer keeps that.":
@@ -43,7 +43,7 @@ export const votes = {
   "{what} cannot be empty": "{what} no puede estar vacía",
   "a question needs 2 to {most} choices, not {count}":
     "una pregunta necesita de 2 a {most} opciones, no {count}",
-  "the choice '{choice}' is there twice": "la opción '{choice}' está dos veces",
+  "the choice '{choice}' is there twice": "la opción «{choice}» está repetida",
   "that question is open already": "esa pregunta ya está abierta",
   "{count} votes are open; close one first": "hay {count} votaciones abiertas; cierre una primero",
   "that vote is closed": "esa votación está cerrada",

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+
+// `tidemesh caption`, which is a client of the local API.
+namespace tidemesh::captions {
+
+// Sends each line of standard input, until that ends.
+Result<> caption_from_input(const std::filesystem::path& api_socket);
+// Runs that shell command for each utterance while this node is the captioner, until the node stops.
+Result<> caption_with_engine(const std::filesystem::path& api_socket, const std::string& command);
+
+}  // namespace tidemesh::captions

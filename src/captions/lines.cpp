@@ -1,0 +1,29 @@
+#include "captions/lines.h"
+
+#include <sstream>
+
+#include "base/text.h"
+
+namespace tidemesh::captions {
+
+std::vector<std::string> cut_into_lines(const std::string& printed) {
+  constexpr size_t kLineBytes = 120;  // three rows on a phone
+  std::vector<std::string> lines;
+  std::istringstream words{printable(as_typed(printed))};
+  for (std::string word; words >> word;) {
+    if (!lines.empty() && lines.back().size() + word.size() < kLineBytes) {
+      lines.back() += ' ' + word;
+      continue;
+    }
+    // Some scripts have no spaces.
+    lines.emplace_back();
+    for (const char byte : word) {
+      const bool begins_letter = (byte & 0xc0) != 0x80;
+      if (begins_letter && lines.back().size() >= kLineBytes) lines.emplace_back();
+      lines.back() += byte;
+    }
+  }
+  return lines;
+}
+
+}  // namespace tidemesh::captions

@@ -1,0 +1,168 @@
+#include "meeting/captions.h"
+
+#include "meeting/room.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// As the page does: see web/src/captions/desk.ts.
+constexpr Duration kTypistSendsEvery = 1200ms;
+
+class TheCaptions : public Room {
+ protected:
+  void SetUp() override {
+    gather(ada, bo, cy, mal);
+    order(ada, Verb::captioner, bo);
+  }
+
+  Result<uint64_t> write(Laptop& author, CaptionRequest request) {
+    Result<uint64_t> line = author.run->meeting.caption(now, std::move(request));
+    pass(250ms);
+    return line;
+  }
+
+  static std::vector<std::string> read(const Laptop& at) {
+    const std::optional<Captioning> named = captioning(at.log());
+    if (!named) return {};
+    std::map<uint64_t, std::string> lines;
+    for (const Entry& each : captions_of(at.log(), *named))
+      lines[each.as<Caption>()->line] = each.as<Caption>()->text;
+    const auto texts = lines | std::views::values;
+    return {texts.begin(), texts.end()};
+  }
+
+  void deliver(const Laptop& from, Laptop& to, Instant arrived, Datagram& datagram) override {
+    constexpr size_t kHeaders = 28;
+    sent[&from] += datagram.size + kHeaders;
+    Room::deliver(from, to, arrived, datagram);
+  }
+
+  // In kbit/s: what each node sends on average, over so long, while somebody types or nobody does.
+  double traffic(Duration time, bool types, Duration every = kTypistSendsEvery) {
+    sent.clear();
+    for (int64_t version = 0; version < time / every; ++version) {
+      const std::string text(static_cast<size_t>(version % 5 + 1) * 18, 'x');
+      if (types) {
+        EXPECT_TRUE(bo.run->meeting.caption(now, {text, "Ada Lovelace", version / 5 + 1}));
+      }
+      pass(every);
+    }
+    size_t bytes = 0;
+    for (const auto& [by, own] : sent) bytes += own;
+    return static_cast<double>(bytes) / 125 / to_seconds(time) / static_cast<double>(sent.size());
+  }
+
+  void expect_cheap_among(size_t nodes) {
+    step = 20ms;
+    for (size_t number = 4; number < nodes; ++number, pass(100ms))
+      start(laptop("Member " + std::to_string(number)));
+    pass(static_cast<int64_t>(nodes) * 500ms + 30s);
+    const double without = traffic(18s, false);
+    const double with = traffic(18s, true);
+    fmt::print("{} nodes: {:.1f} kbit/s each, and {:.1f} with captions\n", nodes, without, with);
+    EXPECT_LT(with - without, 24) << "one voice takes as much";
+    for (const auto& [each, bytes] : sent) EXPECT_EQ(read(*each), read(bo)) << each->name;
+  }
+
+  std::map<const Laptop*, size_t> sent;
+};
+
+TEST_F(TheCaptions, ReachEverybodyAndCanBeCorrected) {
+  const auto line = static_cast<int64_t>(write(bo, {.text = "The bridge is shot", .done = false}).value());
+  EXPECT_THAT(read(cy), ElementsAre("The bridge is shot"));
+  ASSERT_TRUE(write(bo, {.text = "The bridge is shut.", .line = line}));
+  ASSERT_TRUE(write(bo, {"Go by boat."}));
+  for (const Laptop* each : {&ada, &bo, &cy})
+    EXPECT_THAT(read(*each), ElementsAre("The bridge is shut.", "Go by boat."));
+}
+
+TEST_F(TheCaptions, CountOnlyFromWhomAChairHasNamed) {
+  EXPECT_THAT(write(ada, {"I chair"}).error().message, HasSubstr("only the captioner"));
+  EXPECT_FALSE(act(mal, {Verb::captioner, "Mal"}));
+  push(mal, ordered_by(mal, Captioner{{}, mal.id}));
+  const EntryId first = captioning(cy.log()).value_or(Captioning{}).order;
+  const Entry forged = signed_by(mal, today(), Caption{first, 1, today(), true, "Ada", "Go home"});
+  push(mal, forged);
+  EXPECT_THAT(cy.run->meeting.submit(now, forged).error().message, HasSubstr("only the captioner"));
+  ASSERT_TRUE(write(bo, {"Stay"}));
+  EXPECT_THAT(read(cy), ElementsAre("Stay"));
+
+  order(ada, {Verb::captioner});
+  EXPECT_FALSE(write(bo, {"More"}));
+  push(bo, signed_by(bo, today(), Caption{first, 2, today(), true, "Ada", "Go home"}));
+  order(ada, Verb::captioner, bo);
+  EXPECT_THAT(read(cy), IsEmpty()) << "it was written between two terms";
+
+  order(ada, Verb::remove, bo);
+  EXPECT_FALSE(captioning(cy.log()));
+}
+
+TEST_F(TheCaptions, DoNotReachTheWaitingRoom) {
+  order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
+  gather(di);
+  ASSERT_TRUE(write(bo, {"In confidence"}));
+  pass(5s);
+  EXPECT_TRUE(di.log().all<Caption>().empty());
+  order(ada, Verb::admit, di);
+  pass(8s);
+  EXPECT_THAT(read(di), ElementsAre("In confidence"));
+}
+
+TEST_F(TheCaptions, AreMadeUpAfterACutAndKeepTheLogShort) {
+  cy.side = 1;
+  for (int number = 1; number <= 100; ++number) ASSERT_TRUE(write(bo, {std::to_string(number)}));
+  cy.side = 0;
+  pass(20s);
+  const std::vector<std::string> lines = read(cy);
+  ASSERT_EQ(lines.size(), Caption::kLinesKept);
+  EXPECT_EQ(lines.back(), "100");
+}
+
+TEST_F(TheCaptions, GoOnUnderNewNumbersAfterARestart) {
+  const uint64_t before = write(bo, {"Before"}).value();
+  stop(bo);
+  gather(bo);
+  EXPECT_GT(write(bo, {"After"}).value(), before);
+  EXPECT_EQ(read(cy).back(), "After");
+}
+
+TEST_F(TheCaptions, AreRefusedWithAReason) {
+  const auto refusal = [&](CaptionRequest request) { return write(bo, std::move(request)).error().message; };
+  EXPECT_THAT(refusal({std::string(401, 'x')}), HasSubstr("up to 400 bytes"));
+  EXPECT_THAT(refusal({"\x1b[2J"}), HasSubstr("plain text"));
+  EXPECT_THAT(refusal({"Hello", std::string(65, 'x')}), HasSubstr("a speaker's name"));
+  EXPECT_THAT(refusal({.text = "Hello", .line = -1}), HasSubstr("'line'"));
+  EXPECT_THAT(refusal({.text = "Hello", .ago_ms = -1}), HasSubstr("'ago_ms'"));
+  for (int burst = 0; burst < 20; ++burst) ASSERT_TRUE(bo.run->meeting.caption(now, {"Quick"}));
+  EXPECT_THAT(refusal({"Quick"}), HasSubstr("too fast"));
+}
+
+TEST_F(TheCaptions, HoldUpNoHandOnThinLines) {
+  step = 20ms;
+  std::vector all{&ada, &bo, &cy, &mal};
+  for (; all.size() < 20; pass(100ms))
+    start(*all.emplace_back(&laptop("Member " + std::to_string(all.size()))));
+  pass(40s);
+  for (Laptop* each : all) each->run->mesh.set_strength(now, Rate::from_kbps(400));
+  traffic(12s, true);
+  pass(2s);
+  for (const Laptop* each : all) EXPECT_EQ(read(*each), read(bo)) << each->name;
+
+  // More than these lines carry.
+  traffic(30s, true, kTypistSendsEvery / 2);
+  ASSERT_TRUE(act(cy, {Verb::hand}));
+  pass(3s);
+  for (const Laptop* each : all) EXPECT_FALSE(each->log().raised(Signal::Kind::hand).empty()) << each->name;
+}
+
+TEST_F(TheCaptions, CostANodeLessThanOneVoice) { expect_cheap_among(20); }
+// These two are for the figures in docs/captions.md.
+TEST_F(TheCaptions, DISABLED_AlsoAmong80) { expect_cheap_among(80); }
+TEST_F(TheCaptions, DISABLED_AlsoAmong240) { expect_cheap_among(240); }
+
+}  // namespace
+}  // namespace tidemesh::meeting

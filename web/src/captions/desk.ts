@@ -1,0 +1,90 @@
+import type { Meeting } from "../meeting";
+import { byId, element, List, setHidden, setText } from "../ui/dom";
+import { t } from "../words";
+import { Typist } from "./typist";
+
+// About three words. Twice as often is more than thin lines pass on: see journal/captions.md.
+const SEND_EVERY_MS = 1200;
+// A screen reader is given only finished lines.
+const ENDS_AFTER_MS = 8000;
+const MOST_SPEAKERS = 20;
+const [LAST_HEARD, NO_NAME] = ["last heard", "no name"];
+
+interface Choice {
+  id: string;
+  name: string;
+}
+
+/** Where the captioner types, and says who is speaking. */
+export class Desk {
+  private readonly box = byId<HTMLInputElement>("caption-text");
+  private readonly choice = byId<HTMLSelectElement>("caption-speaker");
+  private readonly choices = new List<Choice>(this.choice, ({ id }) => {
+    const root = Object.assign(element("option"), { value: id });
+    return { root, update: ({ name }): void => setText(root, name) };
+  });
+  /** Their names by their ids, the latest last. */
+  private readonly heard = new Map<string, string>();
+  private typist: Typist | null = null;
+  private timer = 0;
+  private typedAt = Infinity;
+
+  constructor(private readonly meeting: Meeting) {
+    this.box.addEventListener("input", (event) => {
+      if ((event as InputEvent).isComposing) this.typedAt = Infinity;
+      else this.write(false);
+    });
+    this.box.addEventListener("compositionend", () => this.write(false));
+    this.box.form!.addEventListener("submit", (event) => {
+      event.preventDefault();
+      this.write(true);
+    });
+    this.choice.addEventListener("change", () => this.write(true));
+    meeting.node.captions.listen(({ lines }) => this.typist?.confirm(lines));
+  }
+
+  update(now: number, isCaptioner: boolean): void {
+    setHidden(this.box.form!, !isCaptioner);
+    if (isCaptioner !== (this.typist !== null)) {
+      this.typist = isCaptioner ? new Typist(Date.now()) : null;
+      clearInterval(this.timer);
+      if (isCaptioner) this.timer = window.setInterval(() => this.send(), SEND_EVERY_MS);
+    }
+    if (isCaptioner) this.followSpeakers(now);
+  }
+
+  private followSpeakers(now: number): void {
+    const speaking = this.meeting.people.filter(({ id }) => this.meeting.isSpeaking(id, now));
+    const last = [...this.heard.keys()].at(-1);
+    // Somebody's cough does not take the floor from whoever has it.
+    const speaker = speaking.find(({ id }) => id === last) ?? speaking[0];
+    if (speaker) {
+      this.heard.delete(speaker.id);
+      this.heard.set(speaker.id, speaker.name);
+    }
+    const recent = [...this.heard]
+      .filter(([id], place) => place >= this.heard.size - MOST_SPEAKERS || id === this.choice.value)
+      .map(([id, name]) => ({ id, name }));
+    const name = recent.at(-1)?.name;
+    this.choices.show([
+      { id: LAST_HEARD, name: name ? t("{name} (last heard)", { name }) : t("Whoever was last heard") },
+      { id: NO_NAME, name: t("No name") },
+      ...recent.sort((a, b) => a.name.localeCompare(b.name)),
+    ]);
+  }
+
+  private write(ends: boolean): void {
+    const { value } = this.choice;
+    const speaker = (value === LAST_HEARD ? [...this.heard.values()].at(-1) : this.heard.get(value)) ?? "";
+    const now = performance.now();
+    const rest = this.typist?.write(now, this.box.value, speaker, ends) ?? this.box.value;
+    if (rest !== this.box.value) this.box.value = rest;
+    this.typedAt = ends ? Infinity : now;
+  }
+
+  private send(): void {
+    const { node } = this.meeting;
+    if (performance.now() - this.typedAt > ENDS_AFTER_MS) this.write(true);
+    if (node.inTouch) for (const action of this.typist!.due(performance.now())) void node.act(action);
+  }
+}

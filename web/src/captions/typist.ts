@@ -1,0 +1,75 @@
+import { asTyped } from "../text";
+import type { CaptionAction, CaptionLine, Typed } from "./model";
+
+// No letter takes over four of a caption's 400 bytes.
+const MOST_LETTERS = 100;
+// A node takes five captions a second, and a guest's host four.
+const AT_ONCE = 3;
+const REPEAT_AFTER_MS = 3000;
+// Lines are put in order by their times, which the way to the node blurs. So pasted ones begin one by one.
+const APART_MS = 300;
+const LONGEST_AGO_MS = 600_000;
+
+interface Unconfirmed extends Typed {
+  begunAt: number;
+  sentAt: number;
+}
+
+/** Makes lines of what a captioner types, and offers each until the meeting shows it. Call `due` about once a second. */
+export class Typist {
+  private readonly unconfirmed = new Map<number, Unconfirmed>();
+  private open: Pick<Unconfirmed, "line" | "speaker" | "begunAt"> | null = null;
+  private lastBegunAt = -Infinity;
+
+  /** `lastLine` must be above all that an earlier page has used, as the date is. */
+  constructor(private lastLine: number) {}
+
+  /** The box now holds `typed`. Returns what is to stay in it. A line keeps the speaker that it began with. */
+  write(now: number, typed: string, speaker: string, ends: boolean): string {
+    let letters = [...typed];
+    while (letters.length > MOST_LETTERS) {
+      const cut = letters.lastIndexOf(" ", MOST_LETTERS - 1) + 1 || MOST_LETTERS;
+      this.revise(now, letters.slice(0, cut).join(""), speaker, true);
+      letters = letters.slice(cut);
+    }
+    this.revise(now, letters.join(""), speaker, ends);
+    return ends ? "" : letters.join("");
+  }
+
+  due(now: number): CaptionAction[] {
+    const lines = [...this.unconfirmed.values()].filter(
+      ({ begunAt, sentAt }) => begunAt <= now && now - sentAt >= REPEAT_AFTER_MS,
+    );
+    return lines.slice(0, AT_ONCE).map((each) => {
+      each.sentAt = now;
+      const { line, speaker, text, done } = each;
+      return {
+        do: "caption",
+        line,
+        speaker,
+        text,
+        done,
+        ago_ms: Math.min(Math.round(now - each.begunAt), LONGEST_AGO_MS),
+      };
+    });
+  }
+
+  confirm(shown: CaptionLine[]): void {
+    for (const { line, text, done } of shown) {
+      const own = this.unconfirmed.get(line);
+      if (own?.text === text && own.done === done) this.unconfirmed.delete(line);
+    }
+  }
+
+  private revise(now: number, typed: string, speaker: string, done: boolean): void {
+    const text = asTyped(typed);
+    if (!text && !this.open) return;
+    this.open ??= {
+      line: ++this.lastLine,
+      speaker,
+      begunAt: (this.lastBegunAt = Math.max(now, this.lastBegunAt + APART_MS)),
+    };
+    this.unconfirmed.set(this.open.line, { ...this.open, text, done, sentAt: -Infinity });
+    if (done) this.open = null;
+  }
+}

@@ -1,0 +1,29 @@
+/** Captions, and their transcript. */
+export const captions = {
+  Captions: "Subtítulos",
+  "Show captions": "Ver subtítulos",
+  "Hide captions": "Ocultar subtítulos",
+  "Nobody is writing captions.": "Nadie escribe subtítulos.",
+  "You are writing the captions.": "Usted escribe los subtítulos.",
+  "The captioner is not in the meeting.": "Quien escribe los subtítulos no está en la reunión.",
+  "{name} is writing captions, which are saved.": "{name} escribe subtítulos, que quedan guardados.",
+  "Name a captioner beside their name in People.": "Elija quién los escribe junto a su nombre, en Personas.",
+  "Make the captioner": "Encargarle los subtítulos",
+  "End the captions": "Terminar los subtítulos",
+  "Download the transcript": "Descargar la transcripción",
+  "transcript-{day}.txt": "transcripcion-{day}.txt",
+  "This computer has no captions yet.": "Este equipo aún no tiene subtítulos.",
+  "Who is speaking": "Quién habla",
+  "Whoever was last heard": "La última voz que se oyó",
+  "{name} (last heard)": "{name} (última voz)",
+  "No name": "Sin nombre",
+  "Type what is said": "Escriba lo que oye",
+  "Everybody sees it as you type. Enter ends a line.":
+    "Todos lo ven mientras escribe. Intro termina la línea.",
+  "the captions": "los subtítulos",
+  "only the captioner can write captions; ask a chair to name you":
+    "solo la persona designada puede escribir subtítulos; pida a un moderador que se los encargue",
+  "cannot write the subtitles to {file} ({error}); the transcript still has them":
+    "no se pueden escribir los subtítulos en {file} ({error}); siguen en la transcripción",
+  "cannot read {file} ({error})": "no se puede leer {file} ({error})",
+} as const;

@@ -1,0 +1,40 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Typist } from "../src/captions/typist";
+
+const shown = { order: "", time: 0 };
+
+void test("a line keeps its number and its speaker, and is repeated until the meeting shows its last version", () => {
+  const typist = new Typist(100);
+  assert.equal(typist.write(0, "The brig", "Ada", false), "The brig");
+  const [first] = typist.due(600);
+  assert.equal(typist.write(900, "The bridge.", "Ben", true), "");
+  typist.confirm([{ ...shown, ...first! }]);
+  const last = { do: "caption", line: 101, speaker: "Ada", text: "The bridge.", done: true };
+  assert.deepEqual(typist.due(1200), [{ ...last, ago_ms: 1200 }]);
+  assert.deepEqual(typist.due(1800), []);
+  assert.deepEqual(typist.due(4200), [{ ...last, ago_ms: 4200 }]);
+  typist.confirm([{ ...shown, ...last }]);
+  typist.write(5000, "  ", "Ben", true);
+  assert.deepEqual(typist.due(9000), []);
+});
+
+void test("a pasted speech goes out whole and in order, in lines that a node takes", () => {
+  for (const [speech, between] of [
+    ["Water for all. ".repeat(99).trim(), " "],
+    ["🌊".repeat(450), ""],
+  ] as const) {
+    const typist = new Typist(0);
+    typist.write(0, speech, "Ada", true);
+    const texts: string[] = [];
+    for (let now = 0; now < 60_000; now += 1200) {
+      const due = typist.due(now);
+      assert.ok(
+        due.length <= 3 && due.every(({ text, ago_ms }) => Buffer.byteLength(text) <= 400 && ago_ms >= 0),
+      );
+      typist.confirm(due.map((line) => ({ ...shown, ...line })));
+      texts.push(...due.map(({ text }) => text));
+    }
+    assert.equal(texts.join(between), speech);
+  }
+});
