@@ -18,7 +18,10 @@ class TcpCost {
  public:
   void hand_over(size_t packet_bytes) { counted_ += packet_bytes + kUdpBytes + kTcpExtraBytes; }
   // `sent` is all that the stream has ever put on the line, with headers, and all that it still holds back.
-  size_t take_uncounted(uint64_t sent) { return sent > counted_ ? sent - std::exchange(counted_, sent) : 0; }
+  // What is found has left already, so it counts twice, which keeps room under the cap for the next.
+  size_t take_uncounted(uint64_t sent) {
+    return sent > counted_ ? 2 * (sent - std::exchange(counted_, sent)) : 0;
+  }
 
  private:
   static constexpr size_t kUdpBytes = 28;
