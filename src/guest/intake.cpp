@@ -9,6 +9,13 @@ namespace {
 constexpr Rate kMostForOthers = Rate::from_kbps(256);
 // A queue of 15 ms is 1.5% more than the line carries in a second.
 constexpr Duration kQueueThatStopsRepair = 15ms;
+// A queue that is back this soon is no hiccup: key frames or repair fill the line.
+constexpr Duration kRelapseWithin = 5s;
+// The camera then makes room for its repair. Below this, repair gives way.
+constexpr Rate kModestCamera = Rate::from_kbps(400);
+constexpr Duration kModestFor = 60s;
+// Until then its frames queue behind one congestion window, which says nothing of its line.
+constexpr Duration kLanesOpenWithin = 1500ms;
 // About five seconds, and so two key frames.
 constexpr size_t kBytesThatShowRoom = 250'000;
 // A frame that is lost here is lost to every viewer. At 2% loss this makes that ten times rarer.
@@ -50,13 +57,20 @@ double Intake::loss_to_repair() const {
   return is_queued_ ? 0 : symbols.loss() * (calm_bytes_ > kBytesThatShowRoom ? kLossWithRoom : 1);
 }
 
+void Intake::follow_queue(Instant now, Duration queue) {
+  const Duration most = is_queued_ ? kQueueThatStopsRepair * 2 / 3 : kQueueThatStopsRepair;
+  if (std::exchange(is_queued_, queue > most) || !is_queued_) return;
+  if (now < first_frame_at_ + kLanesOpenWithin) return;
+  if (now < std::exchange(queued_at_, now) + kRelapseWithin) modest_until_ = now + kModestFor;
+}
+
 std::optional<Rate> Intake::limit(Instant now, Duration deadline) {
-  if (video_.least_rtt && uplink_.rtt())
-    is_queued_ = *video_.least_rtt - *uplink_.rtt() >
-                 (is_queued_ ? kQueueThatStopsRepair * 2 / 3 : kQueueThatStopsRepair);
+  if (video_.least_rtt) first_frame_at_ = std::min(first_frame_at_, now);
+  if (video_.least_rtt && uplink_.rtt()) follow_queue(now, *video_.least_rtt - *uplink_.rtt());
   calm_bytes_ = is_queued_ ? 0 : calm_bytes_ + video_.delivered_bytes;
-  uplink_.add(now, std::exchange(video_, {}), deadline);
-  return uplink_.limit();
+  const LineReport report = std::exchange(video_, {});
+  uplink_.add(now, now - kLanesOpenWithin < first_frame_at_ ? LineReport{report.least_rtt} : report, deadline);
+  return now < modest_until_ ? uplink_.within_limit(kModestCamera) : uplink_.limit();
 }
 
 }  // namespace tidemesh::guest

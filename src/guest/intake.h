@@ -44,9 +44,15 @@ class Intake {
     ReplayWindow numbers;
     Policer policer;
   };
+
+  void follow_queue(Instant now, Duration queue);
+
   std::map<Track, Incoming> tracks_;
   LineReport video_;  // with the frames' ages for round trips
   bool is_queued_ = false;
+  Instant queued_at_ = kLongAgo;  // when that last began
+  Instant modest_until_ = kLongAgo;
+  Instant first_frame_at_ = kNever;
   size_t calm_bytes_ = 0;  // of video, since it last queued
   Downlink uplink_{Rate::from_kbps(50)};
 };
