@@ -288,6 +288,8 @@ class Daemon {
     const bool was_joined = std::exchange(joined_, status.joined);
     if (joined_ && !was_joined && status.members > 1)
       spdlog::info("in the meeting, with {} members", status.members);
+    if (const std::string excess = describe_excess(status); !excess.empty() && !std::exchange(is_vast_, true))
+      spdlog::warn("{}", excess);
     const std::string versions = describe_other_versions(status);
     if (std::exchange(versions_, versions) != versions) spdlog::warn("{}", versions);
     if (joined_ || !versions.empty()) {
@@ -334,6 +336,7 @@ class Daemon {
   bool invited_ = false;
   bool link_shown_ = false;
   std::string versions_;  // what was last said of other versions
+  bool is_vast_ = false;  // and its user has been told
   bool joined_ = false;
   int stops_ = 0;  // that were asked for by Ctrl-C or the like
   std::optional<Instant> finishing_since_;

@@ -6,6 +6,7 @@
 
 #include "client/json.h"
 #include "daemon/interfaces.h"
+#include "mesh/most_nodes.h"
 
 namespace tidemesh {
 namespace {
@@ -163,6 +164,14 @@ std::string describe_other_versions(const Status& status) {
                        : "this meeting runs an older version of Tidemesh: ask its members to upgrade";
 }
 
+std::string describe_excess(const Status& status) {
+  if (status.members <= kMostNodes) return "";
+  return fmt::format(
+      "only {} people who run Tidemesh can be listed, so lists and head counts may fall short: ask any more "
+      "to join from a browser",
+      kMostNodes);
+}
+
 std::string describe_status(const Status& status, const std::vector<MemberStatus>& members) {
   std::string text =
       fmt::format("Node      {} ({})\n", printable(status.name), status.id.to_string().substr(0, 8));
@@ -172,6 +181,8 @@ std::string describe_status(const Status& status, const std::vector<MemberStatus
               : "Meeting   no member answers; still trying\n";
   if (const std::string versions = describe_other_versions(status); !versions.empty())
     text += fmt::format("Versions  {}\n", versions);
+  if (const std::string excess = describe_excess(status); !excess.empty())
+    text += fmt::format("Size      {}\n", excess);
   text += fmt::format("Links     {}\nReach     {}", status.links, describe_reach(status));
   text += fmt::format("Upload    {} of {} ({}); streams brought in for others: {}\n", describe(status.upload),
                       describe(status.capacity), status.cap ? "cap " + describe(*status.cap) : "no cap",

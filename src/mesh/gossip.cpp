@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/algorithms.h"
+#include "mesh/most_nodes.h"
 
 namespace tidemesh {
 namespace {
@@ -23,7 +24,7 @@ constexpr Duration kNewsIsLateFor = 3s;
 // To have fetched the directory, though it has matched no partner's. One member can see to it that it never
 // does.
 constexpr uint64_t kEnoughComparisons = 8;
-constexpr size_t kSparePlaces = 256;
+static_assert(kMostNodes < kMaxMembers);
 constexpr Duration kAloneAfter = 200ms;  // of silence on every link, though they are not down yet
 // A member weaker than this passes on only rumours, which its partners will mostly have had already. One that
 // has yet to measure its line is not, or members who start together would be slow to hear of each other.
@@ -112,7 +113,7 @@ void Gossip::follow_vetting(Instant now) {
 // The last to have come gives way, unless it is linked, so a full directory keeps out nobody new and loses
 // nobody old. A place is free only once the layers above have heard, so a few are kept spare.
 void Gossip::make_room(Instant now) {
-  if (directory_.members().size() < kMaxMembers - kSparePlaces) return;
+  if (directory_.members().size() < kMostNodes) return;
   for (const Peer peer : directory_.members() | std::views::reverse) {
     if (!links_.view(peer).up) return directory_.strike_off(now, peer);
   }

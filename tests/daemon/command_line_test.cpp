@@ -237,6 +237,11 @@ TEST(CommandLine, AChairIsToldOfOrdersThatHaveCrossed) {
   EXPECT_THAT(described(), HasSubstr("a dismissed chair had removed Mal"));
 }
 
+TEST(CommandLine, StatusWarnsOfMorePeopleThanANodeCanList) {
+  EXPECT_THAT(describe_status({.joined = true, .members = 7936}, {}), Not(HasSubstr("fall short")));
+  EXPECT_THAT(describe_status({.joined = true, .members = 7937}, {}), HasSubstr("may fall short"));
+}
+
 TEST(CommandLine, AMembersNameCannotSendCommandsToTheTerminal) {
   const std::string text = describe_status({.streams = {{.source = {}}}}, {{.name = "\x1b[2J\xc2\x9bZoë"}});
   EXPECT_THAT(text, HasSubstr("?[2J?Zoë"));

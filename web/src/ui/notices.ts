@@ -13,6 +13,8 @@ import { VoteNews } from "./vote_news";
 import { describeOtherVersions, ownVideoTrouble, sentFromElsewhere } from "./words";
 
 const LEAVE_SHOWN_MS = 20_000;
+// As in src/mesh/most_nodes.h.
+const MOST_NODES = 7936;
 
 const LAPSES = {
   away: "This page was away from the meeting, so it has turned your camera, microphone and screen off.",
@@ -147,6 +149,14 @@ function forChairs(meeting: Meeting, panels: Panels): Notice[] {
             "no member that browsers can reach has upload to spare. Raise an upload cap, or start Tidemesh on a well-connected computer.",
           ),
         }),
+    ),
+    warning(
+      chair &&
+        meeting.headCount > MOST_NODES &&
+        t(
+          "Only {n} people who run Tidemesh can be listed, so lists and head counts may fall short. Ask any more to join from a browser.",
+          { n: MOST_NODES },
+        ),
     ),
     ...unsureOrders.map((subject) =>
       warning(

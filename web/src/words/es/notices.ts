@@ -25,6 +25,8 @@ export const notices = {
   "Show video": "Ver video",
   "Show it": "Verla",
   "{name} (says {witness})": "{name} (según {witness})",
+  "Only {n} people who run Tidemesh can be listed, so lists and head counts may fall short. Ask any more to join from a browser.":
+    "Solo pueden figurar {n} personas que usen Tidemesh, así que las listas y los recuentos pueden quedarse cortos. Pida a las demás que entren desde un navegador.",
   "{n} guest cannot get in: {why}|{n} guests cannot get in: {why}":
     "{n} invitado no puede entrar: {why}|{n} invitados no pueden entrar: {why}",
   "no member that browsers can reach has upload to spare. Raise an upload cap, or start Tidemesh on a well-connected computer.":
