@@ -29,10 +29,13 @@ class Receiver {
   // The message, if this symbol makes it whole. One that makes no sense is passed over.
   std::optional<Bytes> add(Instant now, ByteView symbol);
   double loss() const { return std::max(missed_ / expected_, 0.0); }
+  // The paths have changed.
+  void forget_loss() { missed_ = kUsualLoss * (expected_ = kWeightOfGuess); }
 
  private:
   // A longer gap is an outage, and says nothing of the loss to come.
   static constexpr int kLongestGap = 32;
+  static constexpr double kWeightOfGuess = 50;  // in symbols
 
   struct Message {
     uint16_t number;
@@ -46,7 +49,7 @@ class Receiver {
   std::deque<Message> messages_;  // the newest last
   uint16_t next_symbol_ = 0;
   std::array<Instant, kLongestGap> overtaken_at_{};  // by symbol
-  double expected_ = 50;                             // lately
+  double expected_ = kWeightOfGuess;                 // lately
   double missed_ = kUsualLoss * expected_;
 };
 

@@ -44,6 +44,7 @@ void Guests::answer_lane(Instant now, GuestId id, Guest& lane, LanePing ping) {
     if (std::ranges::count_if(guests_, is_owners) >= kLanesOfALongHop)
       std::ranges::find_if(guests_, is_owners)->second.lane_of = kNoGuest;
     lane.lane_of = owner->first;
+    owner->second.intake.symbols.forget_loss();  // most of it was to a closed window
   }
   if (is_here(lane.lane_of)) outbox_.push_back({id, Pong{}, now + context_.deadline, true});
 }
