@@ -65,8 +65,11 @@ void GuestHosts::obey(Instant now, roaming::Command command) {
     case Kind::close:
       lines_.erase(id);
       return;
-    case Kind::ping:
-      return lines_.at(id).ping(now, host() ? host()->need : Rate{});
+    case Kind::ping: {
+      guest::Ping ping{.need = host() ? host()->need : Rate{}};
+      for (const GuestLine& line : lines()) line.bound_queue(now, ping.most_queue);
+      return lines_.at(id).ping(now, ping);
+    }
     case Kind::greet:
       return lines_.at(id).greet(choice_.is_open_only());
     case Kind::restart:

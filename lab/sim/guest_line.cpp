@@ -8,6 +8,7 @@ namespace {
 constexpr double kMostDrift = 2000e-6;
 constexpr Duration kBlur = 1ms;  // of a page's clock
 constexpr uint32_t kPingsKept = 64;
+constexpr Duration kPongIsFreshFor = 300ms;
 
 }  // namespace
 
@@ -43,6 +44,9 @@ std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
   if (const auto* pong = get_if<guest::Pong>(&*notice)) take_pong(now, *pong);
   if (const auto* latest = get_if<guest::Greeting>(&*notice)) {
     greeting = *latest;
+    for (const guest::Door& door : latest->doors) {
+      if (door.run == latest->host_run) lanes_.set_door(door);
+    }
     ping(now, {});
   }
   return notice;
@@ -59,14 +63,19 @@ void GuestLine::greet(bool needs_open_host) {
   send(hello);
 }
 
-void GuestLine::ping(Instant now, Rate seats_need) {
+void GuestLine::ping(Instant now, guest::Ping ping) {
   if (!greeting) return;
   pings_.erase(next_ping_ - kPingsKept);
   pings_[next_ping_] = now;
-  connection->send({guest::timely_channel,
-                    guest::encode(guest::Ping{next_ping_++, seats_need, now.time_since_epoch() + wall_lead_}),
-                    now + deadline_});
+  ping.number = next_ping_++;
+  ping.wall = now.time_since_epoch() + wall_lead_;
+  connection->send({guest::timely_channel, guest::encode(ping), now + deadline_});
   lanes_.tick(now);
+}
+
+void GuestLine::bound_queue(Instant now, guest::Ways& most) const {
+  if (has_hosted && now < measured_at_ + kPongIsFreshFor)
+    most = {std::min(most.up, most_queue_.up), std::min(most.down, most_queue_.down)};
 }
 
 void GuestLine::take_pong(Instant now, const guest::Pong& pong) {
@@ -77,6 +86,7 @@ void GuestLine::take_pong(Instant now, const guest::Pong& pong) {
   most_ahead_.ahead += std::max(before.up - ways_.up, 0us);
   least_ahead_.ahead -= std::max(before.down - ways_.down, 0us);
   const auto [up, down] = 2 * std::max(ways_.up, ways_.down) <= now - asked_at ? ways_ : guest::Ways{};
+  most_queue_ = {now - asked_at - 2 * down, now - asked_at - 2 * up};
   const Bound most{pong.now - up - asked_at + kBlur, asked_at}, least{pong.now + down - now - kBlur, now};
   if (!rtt_ || most.ahead < most_ahead_.at(asked_at, 1)) most_ahead_ = most;
   if (!rtt_ || least.ahead > least_ahead_.at(now, -1)) least_ahead_ = least;

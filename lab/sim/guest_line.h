@@ -24,7 +24,10 @@ class GuestLine {
   void send_api(Bytes request) { connection->send({guest::api_channel, std::move(request)}); }
   // Each answer brings other doors.
   void greet(bool needs_open_host);
-  void ping(Instant now, Rate seats_need);
+  // It fills in the number and the wall clock.
+  void ping(Instant now, guest::Ping ping);
+  // Lowers `most` to what the latest pong shows, if that is fresh. Only a host is trusted to date frames.
+  void bound_queue(Instant now, guest::Ways& most) const;
   void restart(const guest::Door& latest);
 
   // Once it is greeted. No other line has the same.
@@ -44,7 +47,7 @@ class GuestLine {
   Rate need;  // of this guest's seat, as the node has said
   bool closed = false;
   bool has_hosted = false;  // its frames are taken until it closes, so that a move leaves no gap
-  bool open_only = false;  // as its first hello is to say
+  bool open_only = false;   // as its first hello is to say
 
  private:
   // On how far the host's clock is ahead. It loosens with age.
@@ -68,6 +71,7 @@ class GuestLine {
   uint32_t next_ping_ = 0;
   std::optional<Duration> rtt_;
   std::optional<Duration> price_;
+  guest::Ways most_queue_;
   guest::Ways ways_;
   Bound most_ahead_;
   Bound least_ahead_;

@@ -32,8 +32,12 @@ void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {
     company_measured_at_ = now;
   }
   if (!guest.company || differs(*guest.company, company_)) tell(id, *(guest.company = company_));
+  // Its lanes, and its way back from a new address, are opened through those.
+  const Member& self = context_.mesh.self();
+  if (guest.referrals.poll_new_anchors(self.anchors) && self.reach == Reach::cone) send_greeting(id, guest);
   guest.stated_need = ping.need;
   if (ping.wall != Duration{}) guest.last_hop.add_wall_reading(now, ping.wall);
+  guest.last_hop.add_queue_bound(now, ping.most_queue);
   Pong pong{ping.number, now, meeting_.next_stamp(now), guest.is_outdated ? 0ms : price_for(guest),
             guest.need()};
   guest.least_ways = pong.least = pong.price ? least_ways_of(guest) : Ways{};

@@ -69,7 +69,8 @@ std::optional<Rate> Intake::limit(Instant now, Duration deadline) {
   if (video_.least_rtt && uplink_.rtt()) follow_queue(now, *video_.least_rtt - *uplink_.rtt());
   calm_bytes_ = is_queued_ ? 0 : calm_bytes_ + video_.delivered_bytes;
   const LineReport report = std::exchange(video_, {});
-  uplink_.add(now, now - kLanesOpenWithin < first_frame_at_ ? LineReport{report.least_rtt} : report, deadline);
+  uplink_.add(now, now - kLanesOpenWithin < first_frame_at_ ? LineReport{report.least_rtt} : report,
+              deadline);
   return now < modest_until_ ? uplink_.within_limit(kModestCamera) : uplink_.limit();
 }
 

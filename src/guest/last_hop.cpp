@@ -17,6 +17,16 @@ constexpr size_t kMostFloors = 10;
 constexpr Duration kWallTolerance = 10ms;
 // A transfer that its window holds back keeps a queue that is perfectly level, but mostly longer than this.
 constexpr Duration kLongestTrusted = 75ms;
+// Until then a guest's word may rest on pongs from before its line changed.
+constexpr Duration kBoundsLag = 500ms;
+// Their median counts, since another node may have caught a dip in a queue that this one missed.
+constexpr size_t kBoundsTogether = 7;
+
+Duration median_queue(std::vector<Ways>& bounds, Duration Ways::*way) {
+  std::ranges::sort(bounds, {}, way);
+  const Duration median = bounds[bounds.size() / 2].*way;
+  return median < Ping::kAnyQueue ? median : Duration::max();
+}
 
 }  // namespace
 
@@ -31,8 +41,7 @@ void LastHop::add_round_trip(Instant now, Duration rtt, const WallLeads& own) {
     floors_.push_front(rtt_);
     const bool was_calm = near_less_far_ > 0 && now < period_ends_ + kPeriod;
     floors_.resize(was_calm ? std::min(floors_.size(), kMostFloors) : 0);
-    is_level_ = are_floors_level();
-    was_idle_ |= is_level_ && floors_.size() == kMostFloors;
+    was_level_ |= are_floors_level();
     hear_witnesses(own);
     period_ends_ = now + kPeriod;
     near_less_far_ = 0;
@@ -42,7 +51,9 @@ void LastHop::add_round_trip(Instant now, Duration rtt, const WallLeads& own) {
     floors_.clear();
     probe_ = {};
     since_ = now;
-    is_level_ = was_idle_ = false;
+    was_level_ = false;
+    queue_bounds_.clear();
+    queue_in_base_ = {Duration::max(), Duration::max()};
   }
   base_ = std::min(base_, rtt);
   rtt_ = std::min(rtt_, rtt);
@@ -68,6 +79,15 @@ void LastHop::add_wall_reading(Instant now, Duration reading) {
   beyond_wall_ = std::min(beyond_wall_.value_or(beyond), beyond);
 }
 
+void LastHop::add_queue_bound(Instant now, Ways most) {
+  if (now < since_ + kBoundsLag) return;
+  queue_bounds_.push_back(most);
+  if (queue_bounds_.size() < kBoundsTogether) return;
+  for (const auto way : {&Ways::up, &Ways::down})
+    queue_in_base_.*way = std::min(queue_in_base_.*way, median_queue(queue_bounds_, way));
+  queue_bounds_.clear();
+}
+
 void LastHop::hear_witnesses(const WallLeads& own) {
   const Duration rtt = std::exchange(rtt_, Duration::max());
   const std::optional<Duration> beyond = std::exchange(beyond_wall_, std::nullopt);
@@ -81,10 +101,13 @@ void LastHop::hear_witnesses(const WallLeads& own) {
 
 Ways LastHop::least(Duration doubt) const {
   // The wall clocks have had their say once a whole period is over.
-  const bool has_idle_downlink = probe_.is_idle() && period_ends_ > since_ + kPeriod;
-  const bool has_idle_uplink = (is_level_ || was_idle_) && base_ <= kLongestTrusted;
-  const auto way = [&](Duration witnessed) { return std::max(std::min(base_ / 2, witnessed) - doubt, 0us); };
-  return {has_idle_downlink ? way(witnessed_.up) : 0us, has_idle_uplink ? way(witnessed_.down) : 0us};
+  if (base_ == Duration::max() || period_ends_ <= since_ + kPeriod) return {};
+  const Ways queue{was_level_ && base_ <= kLongestTrusted ? 0us : queue_in_base_.up,
+                   probe_.is_idle() ? 0us : queue_in_base_.down};
+  const auto way = [&](Duration witnessed, Duration queue_the_other_way) {
+    return std::max(std::min((base_ - queue_the_other_way) / 2, witnessed) - doubt, 0us);
+  };
+  return {way(witnessed_.up, queue.down), way(witnessed_.down, queue.up)};
 }
 
 }  // namespace tidemesh::guest

@@ -15,12 +15,17 @@ namespace tidemesh::guest {
 // far as the two wall clocks do not say otherwise. See "What the deadline rests on" in docs/promises.md.
 // What a guest plays rests on its downlink, which is probed. What it sends rests on its uplink, which a host
 // cannot load, so there the round trip must have been short and level.
+//
+// A guest has one line for all nodes, so what one of them has seen holds for the next. The guest brings that
+// word. It gains nothing by a lie, since it dates its own frames and plays by its own clock.
 class LastHop {
  public:
   // Call it several times a second. `own` is this node's wall clock.
   void add(Instant now, const LineReport& report, const WallLeads& own);
   // A ping has come that left when the guest's wall clock showed this.
   void add_wall_reading(Instant now, Duration reading);
+  // That ping's `most_queue`.
+  void add_queue_bound(Instant now, Ways most);
 
   // `doubt` comes off each way.
   Ways least(Duration doubt) const;
@@ -39,8 +44,9 @@ class LastHop {
   Instant since_ = kLongAgo;
   std::deque<Duration> floors_;  // of the latest calm periods in a row, newest first
   Duration base_ = Duration::max();
-  bool is_level_ = false;
-  bool was_idle_ = false;  // it was level for so long that a later queue casts no doubt on the base
+  bool was_level_ = false;  // a later queue casts no doubt on the base
+  std::vector<Ways> queue_bounds_;
+  Ways queue_in_base_{Duration::max(), Duration::max()};  // at most, by those
   Ways witnessed_{Duration::max(), Duration::max()};  // the least ever, since a clock may have been stepped
 
   // Of the present period. Each time is the least.

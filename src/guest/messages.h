@@ -24,10 +24,19 @@ struct Hello {
   uint8_t version = kVersion;
   bool open_only = false;  // it has found that it cannot reach members behind NATs
 };
+struct Ways {
+  Duration up{};  // from the guest to its host
+  Duration down{};
+};
 struct Ping {
+  static constexpr Duration kAnyQueue = 255ms;
+
   uint32_t number = 0;
   Rate need{};      // as its host last said, so that all nodes price the same seat
   Duration wall{};  // its wall clock, since 1970; zero if it does not say
+  // The longest queue that its uplink and its downlink can hold now: what a round trip to its host has just
+  // taken beyond the distance that the host has proved.
+  Ways most_queue{kAnyQueue, kAnyQueue};
 };
 // Asks to be taken in, or, from one who is, to go by another name.
 struct Arrive {
@@ -93,10 +102,6 @@ struct Greeting {
   RunTag host_run{};
   RunTag run{};  // the guest's, should it stay
   std::vector<Door> doors;
-};
-struct Ways {
-  Duration up{};  // from the guest to its host
-  Duration down{};
 };
 struct Pong {
   uint32_t number = 0;

@@ -19,6 +19,12 @@ class Referrals {
     return !std::exchange(neighbours_named_[has_camera ? 1 : 0], true);
   }
 
+  // Whether they differ from those of the last call.
+  bool poll_new_anchors(std::span<const RunTag> anchors) {
+    if (std::ranges::equal(anchors, anchors_)) return false;
+    return !std::exchange(anchors_, {anchors.begin(), anchors.end()}).empty();
+  }
+
   // Whether it is time to ask this guest again to make room.
   bool may_be_asked(Instant now) const { return now >= asked_at_ + asking_gap_; }
   bool may_be_leaving(Instant now) const { return now < asked_at_ + kFirstAskingGap; }
@@ -31,6 +37,7 @@ class Referrals {
   static constexpr Duration kFirstAskingGap = 750ms;
 
   std::set<Place> named_;
+  std::vector<RunTag> anchors_;
   std::array<bool, 2> neighbours_named_{};
   Instant search_at_ = kLongAgo;
   Duration search_gap_ = 400ms;

@@ -14,6 +14,7 @@ class AGuestsLastHop : public testing::Test {
       hop_.add_wall_reading(now_, now_.time_since_epoch() + kWallLead + wall_error_ - up);
       hop_.add(now_, {.least_rtt = up + down, .timings = std::exchange(timings_, {})},
                {kWallLead, std::nullopt});
+      hop_.add_queue_bound(now_, most_queue_);
       was_trusted_ |= ways() != of(0ms, 0ms);
       play_probe(up + down);
     }
@@ -37,6 +38,7 @@ class AGuestsLastHop : public testing::Test {
   static std::pair<Duration, Duration> of(Duration up, Duration down) { return {up, down}; }
 
   LastHop hop_;
+  Ways most_queue_ = Ping{}.most_queue;
   Rate line_ = Rate::from_kbps(100'000);
   bool is_downloading_ = false;
   std::vector<LineReport::Timing> timings_;
@@ -101,6 +103,31 @@ TEST_F(AGuestsLastHop, IsTrustedForPlayingOnALongPathEvenIfTheProbeOverrunsIt) {
     time_for(6s, 60ms, 60ms);
     EXPECT_EQ(ways(), of(59ms, 0ms)) << kbps;
   }
+}
+
+TEST_F(AGuestsLastHop, TakesOverWhatAnotherNodeHasShownOfTheLineAndKeepsItWhenThatNodeDies) {
+  is_downloading_ = true;
+  most_queue_ = {.up = 4ms, .down = 40ms};
+  time_for(1500ms, 50ms, 50ms);
+  EXPECT_EQ(ways(), of(0ms, 0ms));
+  time_for(300ms, 50ms, 50ms);
+  EXPECT_EQ(ways(), of(29ms, 47ms));
+  most_queue_ = Ping{}.most_queue;
+  time_for(20s, 50ms, 50ms);
+  EXPECT_EQ(ways(), of(29ms, 47ms));
+  time_for(5s, 40ms, 40ms);
+  EXPECT_EQ(ways(), of(0ms, 0ms));
+}
+
+TEST_F(AGuestsLastHop, TakesNothingFromADipThatAnotherNodeCaughtNorFromAGuestThatKnowsNothing) {
+  is_downloading_ = true;
+  for (int second = 0; second < 20; ++second) {
+    most_queue_ = {};
+    time_for(300ms, 50ms, 350ms);
+    most_queue_ = Ping{}.most_queue;
+    time_for(700ms, 50ms, 350ms);
+  }
+  EXPECT_FALSE(was_trusted_);
 }
 
 TEST_F(AGuestsLastHop, WallClocksShowThatItIsLopsidedAndAStepDoesNotUndoThat) {

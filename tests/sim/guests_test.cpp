@@ -118,6 +118,45 @@ TEST(SimulatedGuests, HaveAnotherHostWithinHalfASecondOfLosingTheirs) {
   EXPECT_LT(std::ranges::max(call.gaps()), 500ms);
 }
 
+constexpr std::string_view kMiamisOfficesDie = R"(
+[[event]]
+at_s = 18
+do = 'crash'
+who = { group = 'office', region = 'miami' }
+[[expect]]
+from_s = 22
+at_least = { served_pairs = 0.96, rate_kbps = 390 }
+)";
+
+TEST(SimulatedGuests, OnMobileNetworksAreSeenThroughFarStandbys) {
+  const Call call{50000, std::string{kMiamisOfficesDie} + R"(
+[[group]]
+name = 'mobile'
+count = 2
+regions = { miami = 1 }
+guest = true
+up_kbps = 3000
+down_kbps = 30000
+access_ms = 20
+nat = 'symmetric'
+[[camera]]
+who = { group = 'mobile' }
+thumbnail_kbps = 60
+)",
+                  0, "cone"};
+  call.expect_exact_in_time_and_within_caps();
+  EXPECT_THAT(call.verdict.missed_expectations, IsEmpty());
+}
+
+TEST(SimulatedGuests, OpenLanesToAHostWhoseIntroducersHaveDied) {
+  const Call call{50000,
+                  std::string{kMiamisOfficesDie} +
+                      "[[camera]]\nwho = { group = 'guest', count = 8 }\nthumbnail_kbps = 60",
+                  0, "cone"};
+  call.expect_exact_in_time_and_within_caps();
+  EXPECT_THAT(call.verdict.missed_expectations, IsEmpty());
+}
+
 TEST(SimulatedGuests, LoseUnderHalfASecondWhenTheirOwnAddressesChange) {
   for (const char* nat : {"cone", "symmetric"}) {
     const Call call{50000, "[[event]]\nat_s = 22\ndo = 'move'\nwho = { group = 'guest' }", 0, nat};

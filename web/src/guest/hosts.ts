@@ -1,3 +1,4 @@
+import type { Ways } from "../node/clock";
 import { Signal } from "../signal";
 import { type Company, type Door, nameOf } from "./messages";
 import { type Calls, type Command, give, readCommands, type Roaming } from "./roaming";
@@ -7,6 +8,7 @@ import { type Witness, Witnesses } from "./witnesses";
 export const TICK_MS = 25;
 const STAGES = ["dialling", "reached", "greeted", "answers", "closed"] as const;
 
+const PONG_IS_FRESH_MS = 300;
 const WITNESSES_MS = 90;
 // A witness that has missed so many pings, for so long, is not waited for.
 const [SILENT_PINGS, SILENCE_MS] = [3, 300];
@@ -27,8 +29,9 @@ export interface Candidate extends Witness {
   readonly rttMs: number;
   readonly priceMs: number;
   readonly needKbps: number;
+  readonly mostQueue?: Ways & { at: number };
   greet(openOnly: boolean): void;
-  ping(needKbps: number): void;
+  ping(needKbps: number, mostQueues: Ways[]): void;
   restart(door: Door): void;
   close(): void;
 }
@@ -59,6 +62,7 @@ export class Hosts<Line extends Candidate> {
   private readonly lines = new Map<number, Line | null>();
   private readonly summoned = new WeakSet<Line>();
   private readonly witnesses = new Witnesses<Line>(({ door }) => this.isOfLink(door));
+  private readonly hosted = new WeakSet<Line>();
   private nextId = 0;
   private witnessedAt = -Infinity;
 
@@ -126,8 +130,12 @@ export class Hosts<Line extends Candidate> {
       case "close":
         this.lines.delete(id);
         return line?.close();
-      case "ping":
-        return line?.ping(this.host?.needKbps ?? 0);
+      case "ping": {
+        // Only a host is trusted to date frames.
+        const queues = this.answering.flatMap((each) => (this.hosted.has(each) && each.mostQueue) || []);
+        const fresh = queues.filter(({ at }) => performance.now() < at + PONG_IS_FRESH_MS);
+        return line?.ping(this.host?.needKbps ?? 0, fresh);
+      }
       case "greet":
         return line?.greet(openOnly);
       case "summon":
@@ -141,6 +149,7 @@ export class Hosts<Line extends Candidate> {
       case "move":
       case "lose":
         [this.former, this.host] = [this.host ?? this.former, command === "move" ? line : null];
+        if (this.host) this.hosted.add(this.host);
         return this.moved.raise(this.host);
       case "full":
         return this.full.raise(line!);

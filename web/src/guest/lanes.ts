@@ -42,7 +42,7 @@ export class Lanes {
 
   constructor(
     private readonly access: Access,
-    private door: Door,
+    public door: Door,
     private readonly attempt: Attempt,
     private readonly sendByMainLine: (message: Bytes) => void,
   ) {}

@@ -1,5 +1,5 @@
 import { utf8 } from "../node/bytes";
-import { NodeClock, readClocks, type Reading } from "../node/clock";
+import { NodeClock, readClocks, type Reading, type Ways } from "../node/clock";
 import { type Notice, readNotices } from "../node/messages";
 import type { PeerId } from "../node/model";
 import { Signal } from "../signal";
@@ -70,6 +70,8 @@ export class Line {
   stamp = 0;
   /** What this guest's seat takes, as the node has said. */
   needKbps = 0;
+  /** On this guest's uplink and downlink, by the latest pong. */
+  mostQueue?: Ways & { at: number };
 
   private readonly association: Carrier;
   private readonly lanes: Lanes;
@@ -154,11 +156,11 @@ export class Line {
     this.send(ask.hello(this.proof, openOnly));
   }
 
-  ping(needKbps = 0): void {
+  ping(needKbps = 0, mostQueues: Ways[] = []): void {
     if (!this.greeting) return;
     this.pings.delete(this.nextPing - PINGS_KEPT);
     this.pings.set(this.nextPing, readClocks());
-    sendTimely(this.timely, ask.ping(this.nextPing++, needKbps, Date.now()));
+    sendTimely(this.timely, ask.ping(this.nextPing++, needKbps, Date.now(), mostQueues));
     this.unanswered++;
     if (!this.closed) this.lanes.tick(performance.now());
   }
@@ -217,6 +219,8 @@ export class Line {
     if (told?.type === "greeting") {
       this.attempt.greetedAt ??= this.heardAt;
       this.greeting = { ...(this.greeting ?? told.greeting), doors: told.greeting.doors };
+      const own = told.greeting.doors.find(({ run }) => run === this.greeting?.hostRun);
+      if (own) this.lanes.door = own;
       this.ping();
     }
     const asked = told?.type === "pong" && this.pings.get(told.number);
@@ -224,7 +228,9 @@ export class Line {
       this.roundTrip.add(this.heardAt - asked.page, this.heardAt);
       [this.priceMs, this.stamp] = [told.priceMs + (isWebDoor(this.door) ? WEB_PRICE_MS : 0), told.stamp];
       this.needKbps = told.needKbps ?? this.needKbps;
-      this.clock.learn(asked, told.now, this.heardAt, told.least);
+      const { up, down } = this.clock.learn(asked, told.now, this.heardAt, told.least);
+      const rttMs = this.heardAt - asked.page;
+      this.mostQueue = { up: rttMs - 2 * down, down: rttMs - 2 * up, at: this.heardAt };
     }
     if (told) this.told.raise(told);
   }

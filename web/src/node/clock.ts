@@ -38,7 +38,8 @@ export class NodeClock {
 
   constructor(private readonly drift = MAX_DRIFT) {}
 
-  learn(asked: Reading, nodeMs: number, heard: number, ways = NO_WAYS): void {
+  /** Returns as much of `ways` as it has believed. */
+  learn(asked: Reading, nodeMs: number, heard: number, ways = NO_WAYS): Ways {
     // What the node takes back is taken out of the bounds that rest on it.
     if (this.most) this.most.ahead += Math.max(this.ways.up - ways.up, 0);
     this.least.ahead -= Math.max(this.ways.down - ways.down, 0);
@@ -48,6 +49,7 @@ export class NodeClock {
     const [most, least] = [nodeMs - up - asked.page + BLUR_MS, nodeMs + down - heard - BLUR_MS];
     if (most < this.aheadAtMost(asked)) this.most = { ahead: most, at: asked };
     if (least > this.aheadAtLeast(heard)) this.least = { ahead: least, at: heard };
+    return { up, down };
   }
 
   /** Never later than the true time: minus infinity while nothing is known. */
