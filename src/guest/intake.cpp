@@ -11,9 +11,10 @@ constexpr Rate kMostForOthers = Rate::from_kbps(256);
 constexpr Duration kQueueThatStopsRepair = 15ms;
 // A queue that is back this soon is no hiccup: key frames or repair fill the line.
 constexpr Duration kRelapseWithin = 5s;
-// The camera then makes room for its repair. Below this, repair gives way.
+// A camera begins with this, and goes back to it to make room for its repair. Below it, repair gives way.
 constexpr Rate kModestCamera = Rate::from_kbps(400);
 constexpr Duration kModestFor = 60s;
+constexpr Rate kGrowthInASecond = Rate::from_kbps(50);
 // Until then its frames queue behind one congestion window, which says nothing of its line.
 constexpr Duration kLanesOpenWithin = 1500ms;
 // About five seconds, and so two key frames.
@@ -64,14 +65,15 @@ void Intake::follow_queue(Instant now, Duration queue) {
   if (now < std::exchange(queued_at_, now) + kRelapseWithin) modest_until_ = now + kModestFor;
 }
 
-std::optional<Rate> Intake::limit(Instant now, Duration deadline) {
+Rate Intake::limit(Instant now, Duration deadline) {
   if (video_.least_rtt) first_frame_at_ = std::min(first_frame_at_, now);
   if (video_.least_rtt && uplink_.rtt()) follow_queue(now, *video_.least_rtt - *uplink_.rtt());
   calm_bytes_ = is_queued_ ? 0 : calm_bytes_ + video_.delivered_bytes;
   const LineReport report = std::exchange(video_, {});
   uplink_.add(now, now - kLanesOpenWithin < first_frame_at_ ? LineReport{report.least_rtt} : report,
               deadline);
-  return now < modest_until_ ? uplink_.within_limit(kModestCamera) : uplink_.limit();
+  const Instant grows_from = std::min(std::max(first_frame_at_, modest_until_), now);
+  return uplink_.within_limit(kModestCamera + kGrowthInASecond * to_seconds(now - grows_from));
 }
 
 }  // namespace tidemesh::guest

@@ -24,7 +24,7 @@ class Intake {
   }
 
   // The most video that the guest's own uplink carries beside all else. Call several times a second.
-  std::optional<Rate> limit(Instant now, Duration deadline);
+  Rate limit(Instant now, Duration deadline);
 
   // The loss that the guest should send repair for: none while that would queue on its uplink, and more than
   // it has if not even its key frames do.
