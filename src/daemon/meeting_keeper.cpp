@@ -73,6 +73,10 @@ void MeetingKeeper::look_around(Instant now, const Status& status, const std::ve
   if (fresh.doors.empty()) return;
   fresh.ticket.reset();  // a new one goes with the order's own write, which may leave these chores out
 
+  // The same in another order are not worth a write.
+  const auto first = std::span{stored_.doors}.first(std::min(fresh.doors.size(), stored_.doors.size()));
+  if (std::ranges::is_permutation(fresh.doors, first)) fresh.doors.assign(first.begin(), first.end());
+
   // Old doors stay while there is room: a node that is cut off knows few, and must not forget the rest.
   stored_ = with_doors_of(std::move(fresh), stored_);
   renew_chore(File::meeting, [this, meeting = stored_] { folder_.save_meeting(meeting); });

@@ -57,6 +57,10 @@ Result<Invitation> StateFolder::load_meeting() const {
 }
 
 void StateFolder::save_meeting(const Invitation& meeting) {
+  // To write both takes four syncs, behind which a message would wait.
+  if (const std::string line = meeting.to_string();
+      read("meeting") == line && read(stem_of(meeting) + ".link") == line)
+    return;
   const Result<Invitation> stored = load_meeting();
   if (stored && stored->secret != meeting.secret) put_aside("meeting", ".previous");
   if (!stored && try_read("meeting").value_or(std::nullopt)) {
