@@ -37,6 +37,11 @@ So each voice is cut at its pauses, and the command runs once for each piece. Th
 Pocketsphinx takes 1.1 to 1.3 s for a sentence of seven words, loading included. It gets flite's "we need clean water for the children" right through a guest's browser and Opus.
 Named in the middle of that sentence, it heard "aldrin". whisper.cpp 1.8.3 was installed, but no model for it was to be had.
 
+## A host that dies
+
+A guest typed twelve numbered lines, and its host was killed after the fourth. Another member's transcript had all twelve, once each and in order (one run, real processes).
+The page repeats a line until its host shows it. A host that dies between showing a line and passing it on would still lose it.
+
 ## Subtitles
 
 They are a WebVTT file beside the movie. A track inside a fragmented MP4 must be declared at its start, so every recording would have had one, with a captioner or not.

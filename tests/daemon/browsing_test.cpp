@@ -48,6 +48,7 @@ class APageOfALargeMeeting : public testing::Test {
       for (const api::Notice& notice : follower.poll(all.now, all[0].meeting())) {
         if (const auto* told = std::get_if<api::MeetingState>(&notice))
           state = nlohmann::json::parse(told->json);
+        if (const auto* told = std::get_if<api::Captions>(&notice)) captions.push_back(told->json);
       }
     }
   }
@@ -63,6 +64,7 @@ class APageOfALargeMeeting : public testing::Test {
   Outline outline;
   MeetingFollower follower;
   nlohmann::json state;
+  std::vector<std::string> captions;
   size_t seated = 0;
 
  private:
@@ -133,6 +135,27 @@ TEST_F(APageOfALargeMeeting, AdmitsAllThoughItListsOnlyTheFirst) {
   EXPECT_EQ(state["head_count"], 206);
   all.run_for(3s);
   for (size_t host = 1; host <= kHosts; ++host) EXPECT_EQ(all[host].meeting().head_count(), 206u);
+}
+
+TEST_F(APageOfALargeMeeting, IsToldWhoWritesCaptionsAndEachOfThemOnceIfItAsks) {
+  seat_up_to(300);
+  order({Order::Verb::captioner, "Guest 211"});
+  EXPECT_EQ(state["captioner"], guest(211).id().to_string());
+  EXPECT_THAT(in_list("people", "name"), testing::Contains("Guest 211"));
+  meeting::Meeting& host = host_of(211);
+  const auto write = [&](uint64_t line, const char* text) {
+    const meeting::Caption caption{captioning(host.log()).value().order, line, host.members_date(), true,
+                                   "Ada", text};
+    ASSERT_TRUE(host.submit(
+        all.now, meeting::Entry::sign(guest(211), host.log().key(), host.next_stamp(all.now), caption)));
+    listen();
+  };
+  write(1, "First");
+  EXPECT_THAT(captions, testing::IsEmpty());
+  browse({{"captions", true}});
+  write(2, "Second");
+  using testing::HasSubstr;
+  EXPECT_THAT(captions, ElementsAre(HasSubstr("First"), AllOf(HasSubstr("Second"), Not(HasSubstr("First")))));
 }
 
 TEST(Browsing, RefusesWhatItCannotRead) {
