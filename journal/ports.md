@@ -73,6 +73,7 @@ The check names a port. A node that is given none takes another if 7400 is not f
 
 Just after 9563f32 both meetings passed every step, the restart too. Under Wine, a first try on overfull cores had served no pair.
 At 7a7b365 the run under Wine served 32 of 32, and then failed as above: the killed program's port was still taken. So that has happened in two of the six runs that got so far.
+**It is Wine's fault.** A program of two lines that only sends to itself and polls left its socket with Wine's server after 4 of 16 kills. So the check now restarts that server before it starts the node again.
 Of the C++ tests, 1,034 were run under Wine, and the 526 quickest under qemu, where the simulated meetings take 15 to 30 times as long. They found [a fault of the tests](bug-dtls-tests-real-clock.md), and none of the program.
 
 Tried by hand under Wine, in network namespaces: it opened a router's port by NAT-PMP and by UPnP, was reached through it, and closed it on leaving. Ctrl-C made it leave in good order. Closing its window did not, as Wine ends the process at once.

@@ -68,7 +68,9 @@ function windows(owner: Owner): System {
   writeFileSync(join(folder, "xdg-open"), `#!/bin/sh\necho "$1" >${opened}\n`, { mode: 0o755 });
   const exe = program("windows/tidemesh.exe");
   // Wine's sockets are made by its server, so that must start in this network.
-  execFileSync("sh", ["-c", "wineserver -k; wineserver -w; wineserver -p; wineboot"], { stdio: "ignore" });
+  const restartWine = () =>
+    execFileSync("sh", ["-c", "wineserver -k; wineserver -w; wineserver -p; wineboot"], { stdio: "ignore" });
+  restartWine();
   owner.after(() => execute("wineserver", ["-k"]));
   const wine = (...words: string[]) => String(execFileSync("wine", words)).trim();
   const state = join(wine("winepath", "-u", wine("cmd", "/c", "echo %LOCALAPPDATA%")), "Tidemesh");
@@ -80,6 +82,7 @@ function windows(owner: Owner): System {
     env: { ...process.env, PATH: `${folder}:${process.env.PATH}` },
     flags: [],
     async join(owner, link) {
+      if (running) restartWine(); // its server can keep a killed program's socket: see journal/ports.md
       writeFileSync(opened, "");
       running = run(owner, this, [], "ignore");
       const address = await eventually("it opens a browser", () => readFileSync(opened, "utf8").trim());
