@@ -70,7 +70,8 @@ std::vector<float> resampled(const std::vector<float>& samples, int from, int to
 }  // namespace
 
 Result<Prompts> speak_prompts(const std::vector<std::string>& languages) {
-  const int rate = espeak_Initialize(AUDIO_OUTPUT_SYNCHRONOUS, 0, nullptr, espeakINITIALIZE_DONT_EXIT);
+  // It is never shut down, since it hangs if it is then started again.
+  static const int rate = espeak_Initialize(AUDIO_OUTPUT_SYNCHRONOUS, 0, nullptr, espeakINITIALIZE_DONT_EXIT);
   espeak_SetSynthCallback(collect);
   Prompts prompts;
   for (const auto& [prompt, english, spanish] : kWordings) {
@@ -86,7 +87,6 @@ Result<Prompts> speak_prompts(const std::vector<std::string>& languages) {
     for (const int wanted : {kNarrowband, kWideband})
       prompts[{prompt, wanted}] = resampled(spoken, rate, wanted);
   }
-  espeak_Terminate();
   return prompts;
 }
 

@@ -7,6 +7,7 @@ namespace {
 
 // A provider that restarts may have forgotten the bridge, and nothing says so.
 constexpr uint32_t kExpirySeconds = 60;
+constexpr uint32_t kRenewAtPercent = 50;
 // Shorter than NATs remember a flow.
 constexpr Duration kProviderPingGap = 15s;
 // The library would wait for up to half an hour.
@@ -53,7 +54,8 @@ void Registration::begin() {
                         kHandler<&Account::give_credentials>, &account_, false,
                         kHandler<&Registration::take_response>, this, nullptr, nullptr);
           });
-  if (!sent) note_failure(sent.error().message, kRetryGap);
+  if (!sent) return note_failure(sent.error().message, kRetryGap);
+  sipreg_set_rwait(registration_.get(), kRenewAtPercent);
 }
 
 void Registration::take_response(int error, const sip_msg* response) {

@@ -108,6 +108,12 @@ TEST_F(PeopleOfAClient, WaitAtTheDoorIfTheirNodeHasOnlyAReplacedLink) {
   bring(1);
   run_for(2s);
   EXPECT_EQ(told[1].standing, Standing::waiting);
+
+  guests->disconnect(all.now);
+  guests.emplace(all[0]);
+  bring(2);
+  run_for(2s);
+  EXPECT_EQ(all[1].meeting().standing(told[2].id), meeting::Standing::admitted);
 }
 
 TEST_F(PeopleOfAClient, WaitForASeatWhenTheirNodeIsFull) {

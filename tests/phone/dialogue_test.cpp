@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
+
 #include "phone/line_codec.h"
 
 namespace tidemesh::phone {
@@ -56,6 +58,17 @@ TEST_F(ACaller, KeepsAHandUpThroughABreakButNotAgainstAChair) {
   EXPECT_THAT(hears_within(1s), ElementsAre(Prompt::back, Prompt::hand_up, Prompt::hand_down));
   for (const api::GuestState& state : {{}, in}) dialogue.follow(now, state);
   EXPECT_EQ(dialogue.take_hand(), std::nullopt);
+}
+
+TEST(SpokenPrompts, AreAllThereInEachLanguage) {
+  for (const char* language : {"en", "es"}) {
+    const Prompts prompts = speak_prompts({language}).value();
+    EXPECT_EQ(prompts.size(), 2 * (static_cast<size_t>(Prompt::keys) + 1));
+    for (const auto& [which, samples] : prompts) {
+      ASSERT_GT(std::ssize(samples), which.second / 2);
+      EXPECT_GT(std::ranges::max(samples), 0.1f);
+    }
+  }
 }
 
 }  // namespace

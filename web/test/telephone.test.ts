@@ -8,12 +8,19 @@ import { invitationOf, startMember } from "./harness/guests";
 import { startNode, stop, tidemesh } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { hears, hearsNobody } from "./harness/senses";
-import { kamailioRoot, NUMBER, serveNames, startBridge, startProvider, Telephone } from "./harness/telephones";
+import {
+  kamailioRoot,
+  NUMBER,
+  serveNames,
+  startBridge,
+  startProvider,
+  Telephone,
+} from "./harness/telephones";
 import { Authority } from "./harness/web_doors";
 
 const skip = kamailioRoot === undefined && "Kamailio is not there";
 const CALLER = { ...CY, name: "Tel. *789", number: "+15550100789" };
-const BY_UDP = [`${NUMBER}@127.0.0.1`, "--transport", "udp"];
+const BY_UDP = [`${NUMBER}@127.0.0.1`, "--transport", "udp", "--sip-address", "127.0.0.1:5070"];
 const REGISTERED = "taking the calls";
 
 // No spoken prompt is so nearly one note.
@@ -21,7 +28,12 @@ const isNote = ({ peak, note }: { peak: number; note: number }): boolean => note
 
 async function comesToHear(telephone: Telephone, { name, hertz }: typeof ADA): Promise<void> {
   const before = telephone.heard(hertz).length;
-  await eventually(`the caller hears ${name}`, () => telephone.heard(hertz).slice(before + 1).some(isNote));
+  await eventually(`the caller hears ${name}`, () =>
+    telephone
+      .heard(hertz)
+      .slice(before + 1)
+      .some(isNote),
+  );
 }
 
 await test("a caller comes in by the door, is chaired, and outlasts restarts", { skip }, async (t) => {
@@ -35,6 +47,7 @@ await test("a caller comes in by the door, is chaired, and outlasts restarts", {
   await open(ben, "People");
   await ben.locator("#people-list").getByText("Office").waitFor();
   await bridge.says("callers key in");
+  await tidemesh(chair.state, "chair", "admit", "Office");
   await tidemesh(chair.state, "chair", "door", "waiting-room");
   await bridge.says(REGISTERED);
 
@@ -44,9 +57,15 @@ await test("a caller comes in by the door, is chaired, and outlasts restarts", {
   await ben.locator("#invitation").getByText(pin).waitFor();
   await ben.keyboard.press("Escape");
 
+  const stranger = new Telephone(t, { ...CALLER, codec: "PCMU" });
+  await stranger.command(`dial sip:${NUMBER}@127.0.0.1:5070`);
+  await stranger.running.says("403 Forbidden");
+
   const caller = new Telephone(t, { ...CALLER, codec: "PCMU" });
   await caller.callIn();
-  await eventually("the caller is asked for the PIN", () => caller.heard(BEN.hertz).some(({ peak }) => peak > 0.1));
+  await eventually("the caller is asked for the PIN", () =>
+    caller.heard(BEN.hertz).some(({ peak }) => peak > 0.1),
+  );
   await caller.press("11#");
   await bridge.says("wrong PIN");
   await caller.press(pin);
@@ -63,8 +82,12 @@ await test("a caller comes in by the door, is chaired, and outlasts restarts", {
   await ben.locator("#hands-list").getByText(CALLER.name).waitFor();
   await order(ben, CALLER, "Lower their hand");
   await order(ben, CALLER, "Mute");
+  const isMuted = async (): Promise<boolean> =>
+    /muted.*Tel/.test(await tidemesh(office.state, "chair", "show"));
+  await eventually("the bridge's node has the order", isMuted);
   await hearsNobody(ben);
   await order(ben, CALLER, "Allow to speak");
+  await eventually("it has the next", async () => !(await isMuted()));
   await hearsNobody(ben);
   await caller.press("*6");
   await hears(ben, CALLER);

@@ -23,18 +23,23 @@ function run(owner: Owner, command: string, flags: string[], env: NodeJS.Process
   const child = spawn(command, flags, { env: { ...process.env, ...env }, stdio: ["ignore", "pipe", "pipe"] });
   owner.after(() => stop(child));
   let output = "";
-  for (const stream of [child.stdout, child.stderr]) stream.on("data", (text: Buffer) => (output += text.toString()));
+  for (const stream of [child.stdout, child.stderr])
+    stream.on("data", (text: Buffer) => (output += text.toString()));
   const says = async (words: string, times = 1): Promise<void> => {
-    await eventually(`${command} says "${words}"`, () => output.split(words).length > times).catch((error: unknown) => {
-      console.error(output);
-      throw error;
-    });
+    await eventually(`${command} says "${words}"`, () => output.split(words).length > times).catch(
+      (error: unknown) => {
+        console.error(output);
+        throw error;
+      },
+    );
   };
   return { child, output: () => output, says };
 }
 
 /** Where ./dev has unpacked it, or else where it is installed. */
-export const kamailioRoot = [program("tools/kamailio"), "/"].find((root) => existsSync(join(root, "usr/sbin/kamailio")));
+export const kamailioRoot = [program("tools/kamailio"), "/"].find((root) =>
+  existsSync(join(root, "usr/sbin/kamailio")),
+);
 
 /** It keeps registrations only in memory. */
 export function startProvider(owner: Owner, tls?: { chain: string; key: string }): Running {
@@ -44,9 +49,14 @@ export function startProvider(owner: Owner, tls?: { chain: string; key: string }
     .find((each) => existsSync(join(each, "modules")))!;
   const secure = tls ? ["-A", `CERTIFICATE="${tls.chain}"`, "-A", `KEY="${tls.key}"`] : [];
   const flags = ["-DD", "-f", resolve("test/harness/provider.cfg"), "-L", join(folder, "modules")];
-  return run(owner, join(kamailioRoot!, "usr/sbin/kamailio"), [...flags, "-Y", scratchFolder(), "--atexit=no", ...secure], {
-    LD_LIBRARY_PATH: folder,
-  });
+  return run(
+    owner,
+    join(kamailioRoot!, "usr/sbin/kamailio"),
+    [...flags, "-Y", scratchFolder(), "--atexit=no", ...secure],
+    {
+      LD_LIBRARY_PATH: folder,
+    },
+  );
 }
 
 /** Makes every name lead to this machine. libre asks a name server, and never reads /etc/hosts. */
@@ -58,8 +68,16 @@ export async function serveNames(owner: Owner): Promise<void> {
   await execute("mount", ["--bind", resolver, "/etc/resolv.conf"]);
 }
 
-export const startBridge = (owner: Owner, state: string, flags: string[], env: NodeJS.ProcessEnv = {}): Running =>
-  run(owner, program("tidemesh"), ["phone", "--state", state, ...flags], { TIDEMESH_SIP_PASSWORD: PASSWORD, ...env });
+export const startBridge = (
+  owner: Owner,
+  state: string,
+  flags: string[],
+  env: NodeJS.ProcessEnv = {},
+): Running =>
+  run(owner, program("tidemesh"), ["phone", "--state", state, ...flags], {
+    TIDEMESH_SIP_PASSWORD: PASSWORD,
+    ...env,
+  });
 
 export interface Line {
   number: string;
@@ -83,6 +101,7 @@ export class Telephone {
     const config = [
       `sip_listen 127.0.0.1:${this.port + 1}`,
       `http_listen 127.0.0.1:${this.port}`,
+      "rtp_ports 10000-16000",
       "net_interface 127.0.0.1",
       `audio_source ausine,${hertz}`,
       "ausrc_srate 48000",
@@ -93,7 +112,10 @@ export class Telephone {
       ...modules.map((name) => `module ${name}.so`),
     ];
     writeFileSync(join(this.folder, "config"), `${config.join("\n")}\n`);
-    writeFileSync(join(this.folder, "accounts"), `<sip:${number}@127.0.0.1>;regint=0;audio_codecs=${codec}${settings}\n`);
+    writeFileSync(
+      join(this.folder, "accounts"),
+      `<sip:${number}@127.0.0.1>;regint=0;audio_codecs=${codec}${settings}\n`,
+    );
     this.running = run(owner, "baresip", ["-4", "-f", this.folder]);
   }
 
@@ -121,15 +143,18 @@ export class Telephone {
     if (wav.length < WAV_HEADER_BYTES) return [];
     const [rate, step] = [wav.readUInt32LE(24), wav.readUInt16LE(32)];
     const count = rate / 2;
-    return Array.from({ length: Math.floor((wav.length - WAV_HEADER_BYTES) / step / count) }, (_, stretch) => {
-      let [peak, sine, cosine] = [0, 0, 0];
-      for (let i = 0; i < count; i++) {
-        const sample = wav.readInt16LE(WAV_HEADER_BYTES + (stretch * count + i) * step) / 32768;
-        peak = Math.max(peak, sample);
-        sine += sample * Math.sin((2 * Math.PI * hertz * i) / rate);
-        cosine += sample * Math.cos((2 * Math.PI * hertz * i) / rate);
-      }
-      return { peak, note: (2 * Math.hypot(sine, cosine)) / count };
-    });
+    return Array.from(
+      { length: Math.floor((wav.length - WAV_HEADER_BYTES) / step / count) },
+      (_, stretch) => {
+        let [peak, sine, cosine] = [0, 0, 0];
+        for (let i = 0; i < count; i++) {
+          const sample = wav.readInt16LE(WAV_HEADER_BYTES + (stretch * count + i) * step) / 32768;
+          peak = Math.max(peak, sample);
+          sine += sample * Math.sin((2 * Math.PI * hertz * i) / rate);
+          cosine += sample * Math.cos((2 * Math.PI * hertz * i) / rate);
+        }
+        return { peak, note: (2 * Math.hypot(sine, cosine)) / count };
+      },
+    );
   }
 }
