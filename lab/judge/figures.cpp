@@ -15,6 +15,16 @@ std::optional<double> in_units(std::optional<Duration> time, double (*convert)(D
   return time ? std::optional{convert(*time)} : std::nullopt;
 }
 
+// Nothing if so many were still waiting at the end.
+std::optional<Duration> file_wait(const Record& record, int percent) {
+  std::vector<Duration> waits;
+  for (const PeerLog& peer : record.peers) {
+    for (const Span& wait : peer.file_waits) waits.push_back(wait.to - wait.from);
+  }
+  if (waits.empty() || percentile(waits, percent) > record.scenario.duration) return std::nullopt;
+  return percentile(waits, percent);
+}
+
 // A figure that has no value because nothing of its kind happened cannot miss a goal. Any other can.
 bool may_be_absent(std::string_view key) {
   constexpr std::array<std::string_view, 7> kKeys{"recovery_s", "settle_s",   "join_s",    "cores_per_peer",
@@ -80,6 +90,8 @@ Figures make_figures(const Evidence& evidence, Span window, const WindowScore& s
       {"worst_download_kbps", download.worst_kbps},
       {"downlink_load", worst_downlink_load(record, window)},
       {"unexcused_freeze_ms", in_units(score.unexcused_freeze, to_ms)},
+      {"file_s", in_units(file_wait(record, 100), to_seconds)},
+      {"file_median_s", in_units(file_wait(record, 50), to_seconds)},
   }};
 }
 

@@ -136,6 +136,7 @@ struct PeerLog {
   OfferedBytes inbound;  // what was offered to the downlink for it
   std::vector<CounterSample> counters;
   std::vector<ProcessSample> process;
+  std::vector<Span> file_waits;  // until the scenario's file was sent, or had come
 };
 
 }  // namespace tidemesh::lab

@@ -182,6 +182,8 @@ Result<> check_selectors(const Scenario& scenario, const Cast& cast) {
   const auto matches_nobody = [&](const Selector& who) {
     return std::ranges::none_of(cast.peers, [&](const PeerSpec& peer) { return matches(who, peer); });
   };
+  if (scenario.sent_file && matches_nobody(scenario.sent_file->from))
+    return fail("{}: file.from: matches nobody", scenario.file);
   for (const ScenarioEvent& event : scenario.events) {
     if (matches_nobody(event.who))
       return fail("{}: event[{}].who: matches nobody", scenario.file, event.entry);

@@ -20,7 +20,7 @@ constexpr std::string_view kFigures[] = {
     "upload_per_useful", "useless_share", "recovery_s", "settle_s", "join_s", "wrong_frames",
     "misordered_frames", "late_frames", "unreported_misses", "cap_breaches", "cores_per_peer", "max_cores",
     "max_rss_mb", "lab_lag_ms", "site_copies", "switch_s", "download_kbps", "worst_download_kbps",
-    "downlink_load", "unexcused_freeze_ms"};
+    "downlink_load", "unexcused_freeze_ms", "file_s", "file_median_s"};
 // clang-format on
 
 std::vector<double> read_region_weights(Fields& group, const std::vector<std::string>& regions) {
@@ -167,6 +167,20 @@ void read_events(Fields& fields, Scenario& scenario) {
   std::ranges::stable_sort(scenario.events, {}, &ScenarioEvent::at);
 }
 
+FileSpec read_sent_file(Fields fields, const Scenario& scenario) {
+  fields.require({"mb", "at_s"});
+  const Limits in_the_run{0, to_seconds(scenario.duration)};
+  FileSpec spec{.bytes = static_cast<size_t>(fields.number("mb", {0.001, 25}).value_or(1) * (1 << 20)),
+                .at = fields.seconds("at_s", in_the_run).value_or(0s)};
+  spec.opened_at = fields.seconds("opened_s", in_the_run).value_or(spec.at);
+  if (const auto who = fields.table("from")) spec.from = read_selector(*who, scenario);
+  if (const auto who = fields.table("opened_by")) spec.opened_by = read_selector(*who, scenario);
+  if (spec.from.pick != Pick::random || spec.opened_by.pick != Pick::random)
+    fields.reject("from", "a file's people are picked at random");
+  fields.finish();
+  return spec;
+}
+
 Scenario read_scenario(Fields fields, const std::filesystem::path& file) {
   fields.require({"duration_s", "network", "group"});
   Scenario scenario{.file = file.string(),
@@ -191,6 +205,7 @@ Scenario read_scenario(Fields fields, const std::filesystem::path& file) {
     fields.reject("hosts", "there are more hosts than peers");
   for (const Fields& table : fields.tables("camera"))
     scenario.cameras.push_back(read_camera(table, scenario, folder));
+  if (const auto table = fields.table("file")) scenario.sent_file = read_sent_file(*table, scenario);
   read_events(fields, scenario);
   for (const Fields& table : fields.tables("expect"))
     scenario.expectations.push_back(read_expectation(table, scenario));

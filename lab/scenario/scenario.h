@@ -181,6 +181,15 @@ struct ScenarioEvent {
   size_t entry = 0;  // which [[event]] of the file it comes from, from 1
 };
 
+// One that is sent to the chat, in the simulator only.
+struct FileSpec {
+  size_t bytes = 0;
+  Duration at{};
+  Selector from;  // one of them
+  Duration opened_at{};
+  Selector opened_by;
+};
+
 struct Expectation {
   Duration from{};                         // by default the end of warm-up
   Duration to{};                           // by default the end of the run
@@ -203,6 +212,7 @@ struct Scenario {
   std::optional<HostsSpec> hosts;
   std::vector<Group> groups;
   std::vector<CameraSpec> cameras;
+  std::optional<FileSpec> sent_file;
   std::vector<ScenarioEvent> events;  // by time, then in the order of the file
   std::vector<Expectation> expectations;
 };

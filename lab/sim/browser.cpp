@@ -129,6 +129,25 @@ Result<FrameNumber> Browser::publish(Instant now, Instant handed_at, Track track
       });
 }
 
+void Browser::send_on_file_channel(const api::Request& request) {
+  Bytes bytes;
+  api::encode(request, bytes);
+  hosts_.host()->connection->send({guest::file_channel, std::move(bytes)});
+}
+
+std::vector<api::Notice> Browser::take_file_notices() {
+  std::vector<api::Notice> notices;
+  for (const Bytes& bytes : std::exchange(hosts_.host()->file_notices, {}))
+    notices.push_back(api::decode_notice(ByteView{bytes}.subspan(sizeof(uint32_t))).value());
+  return notices;
+}
+
+void Browser::post(const std::string& name, const FileId& file) {
+  hosts_.host()->send(
+      guest::Submit{meeting::Entry::sign(identity_, derive_key(invitation_.secret, "tidemesh 1 entry"),
+                                         ++stamp_, meeting::Post{run_, 0, 0, name_, name, {file}})});
+}
+
 void Browser::leave() {
   if (hosts_.host()) hosts_.host()->send(guest::Depart{});
 }

@@ -34,6 +34,12 @@ class Browser {
                               ByteView data);
   void leave();
 
+  bool is_taken_in() const { return taken_in_; }
+  // These three need that.
+  void send_on_file_channel(const api::Request& request);
+  std::vector<api::Notice> take_file_notices();
+  void post(const std::string& name, const FileId& file);
+
   PeerId id() const { return identity_.id(); }
   GuestStatus status() const { return hosts_.status(); }
   StreamId own_stream(Track track) const { return stream_of(run_, track); }

@@ -39,6 +39,8 @@ void GuestDoor::handle_datagram(Instant now, Instant arrived, const Address& fro
   while (const std::optional<webrtc::Message> message = connection.sctp.poll_message()) {
     if (message->channel == guest::api_channel) {
       connection.session.handle(now, message->bytes);
+    } else if (message->channel == guest::file_channel) {
+      transfers_.handle(now, id, message->bytes);
     } else if (std::optional<guest::Request> request = guest::decode_request(message->bytes)) {
       guests_.handle(now, id, std::move(*request));
     }
@@ -66,6 +68,7 @@ void GuestDoor::open(const Address& from, uint32_t name) {
 
 void GuestDoor::forget(Instant now, guest::GuestId id) {
   guests_.disconnect(now, id);
+  transfers_.forget(id);
   ids_.erase(connections_.at(id).name);
   connections_.erase(id);
   turns_.erase(id);
@@ -81,8 +84,10 @@ void GuestDoor::do_chores(Instant now) {
   for (auto at = connections_.begin(); at != connections_.end();) {
     auto& [id, connection] = *at++;
     turns_.touch(id);
-    guests_.report(now, id, connection.sctp.take_report());
-    connection.session.send_news(now, connection.sctp);
+    const LineReport report = connection.sctp.take_report();
+    guests_.report(now, id, report);
+    transfers_.report(now, id, report);
+    connection.session.send_news(now, connection.sctp, transfers_.window(id));
     if (connection.sctp.has_ended() || now - connection.heard_at > kSilence) forget(now, id);
   }
   streams_.close_those_silent_since(now - kSilence);
@@ -99,6 +104,7 @@ void GuestDoor::tend(Instant now) {
                              guest::encode(notice), expires, urgent});
     turns_.touch(to);
   }
+  transfers_.send(now);
 }
 
 bool GuestDoor::poll_transmit(Instant now, Datagram& out) {

@@ -6,6 +6,7 @@
 #include "guest/guests.h"
 #include "node/node.h"
 #include "session/guest_session.h"
+#include "session/guest_transfers.h"
 #include "sim/guest_wire.h"
 #include "sim/tcp_stream.h"
 #include "webrtc/openings.h"
@@ -53,6 +54,10 @@ class GuestDoor {
   guest::GuestId next_id_ = 1;
   webrtc::Openings openings_;
   webrtc::Turns turns_;
+  GuestTransfers transfers_{node_, [this](guest::GuestId id) {
+                              turns_.touch(id);
+                              return &connections_.at(id).sctp;
+                            }};
   Periodic chores_;
 };
 

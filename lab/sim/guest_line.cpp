@@ -33,7 +33,8 @@ std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
   const std::optional<webrtc::Message> message = connection->poll_message();
   if (!message) return std::nullopt;
   received_at_ = now;
-  if (message->channel == guest::api_channel) return poll_notice(now);
+  if (message->channel == guest::file_channel) file_notices.push_back(message->bytes);
+  if (message->channel >= guest::api_channel) return poll_notice(now);
   std::optional<guest::Notice> notice = guest_wire::decode_notice(message->bytes);
   if (!notice) return poll_notice(now);
   if (holds_alternative<guest::Pong>(*notice) || holds_alternative<guest::Greeting>(*notice))

@@ -43,6 +43,7 @@ class GuestLine {
   std::optional<guest::Greeting> greeting;
   guest::Company company;
   std::vector<guest::Refer> referrals;  // since it was last emptied
+  std::vector<Bytes> file_notices;      // the same
   meeting::Stamp stamp = 0;
   Rate need;  // of this guest's seat, as the node has said
   bool closed = false;

@@ -53,6 +53,11 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, InvitationText>)    code(m.text);
   else if constexpr (Is<M, ClockReading>)      code(m.now);
   else if constexpr (Is<M, Attendance>)        code(m.csv);
+  else if constexpr (Is<M, GetFile>)           code(m.transfer, m.offset, m.file);
+  else if constexpr (Is<M, PutFile>)           code(m.transfer, m.size);
+  else if constexpr (Is<M, FileData>)          code(m.transfer, m.offset, m.data);
+  else if constexpr (Is<M, EndTransfer>)       code(m.transfer);
+  else if constexpr (Is<M, Transfer>)          code(m.transfer, m.stage, m.bytes, m.text);
   else if constexpr (requires { m.json; })     code(m.json);
   else static_assert(sizeof(M) == 0, "list this message's fields");
   // clang-format on

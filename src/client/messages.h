@@ -101,13 +101,32 @@ struct GuestHand {
 struct DropGuest {
   uint32_t number = 0;
 };
+// A client gets one file at a time, and hands in one. It numbers its transfers as it likes.
+struct GetFile {
+  uint32_t transfer = 0;
+  uint32_t offset = 0;
+  std::string file;
+};
+struct PutFile {
+  uint32_t transfer = 0;
+  uint32_t size = 0;
+};
+// It goes either way.
+struct FileData {
+  uint32_t transfer = 0;
+  uint32_t offset = 0;
+  Bytes data;
+};
+struct EndTransfer {
+  uint32_t transfer = 0;
+};
 
 // A message's type on the wire is its place in its list, counted from 1. Only ever append.
 using Request =
     std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap, SetName,
                  GetMembers, GetStatus, GetInvitation, GetClock, Leave, Act, FollowMeeting, GetAttendance,
                  WatchTiles, SetThumbnail, SetSpeechLevel, Playback, GetOverview, Browse, GetAttendancePart,
-                 SetGuest, GuestSpeech, GuestHand, DropGuest>;
+                 SetGuest, GuestSpeech, GuestHand, DropGuest, GetFile, PutFile, FileData, EndTransfer>;
 
 enum class RequestType : uint8_t { unreadable };
 inline RequestType type_of(const Request& request) { return static_cast<RequestType>(request.index() + 1); }
@@ -172,10 +191,17 @@ struct GuestState {
 
   bool operator==(const GuestState&) const = default;
 };
+struct Transfer {
+  enum class Stage : uint8_t { fetching, wanted, taken, failed };
+  uint32_t transfer = 0;
+  Stage stage = Stage::fetching;
+  uint32_t bytes = 0;
+  std::string text{};  // the id of one that is taken, or why it has failed
+};
 
 using Notice = std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted,
                             MembersChanged, Members, Status, InvitationText, ClockReading, Done, MeetingState,
                             Chat, Attendance, ThumbnailKeyWanted, FrameRateLimit, Overview, GuestState,
-                            Captions>;
+                            Captions, Transfer, FileData>;
 
 }  // namespace tidemesh::api

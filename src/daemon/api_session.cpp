@@ -20,6 +20,8 @@ constexpr size_t kStalledBytes = 2 << 20;
 constexpr size_t kMaxOutputBytes = 16 << 20;
 constexpr size_t kMaxWaitingAnswers = 65536;
 constexpr size_t kAttendeesAtOnce = 1000;  // about a millisecond of the loop's time
+// A frame may wait behind this much of a file, which takes a tenth of a millisecond to hash.
+constexpr size_t kFileBytesAtOnce = 128 << 10;
 constexpr size_t kMaxOwedStreams = 16384;
 // Further ahead than this, a client's time is no estimate of the node's clock, but some other clock.
 constexpr Duration kMaxClockLead = 10s;
@@ -36,7 +38,10 @@ constexpr Duration kInvitationPatience = 4s;  // the client library waits for fi
 }  // namespace
 
 ApiSession::ApiSession(Hub& hub, std::function<void()> on_output)
-    : hub_(hub), on_output_(std::move(on_output)), guests_(std::make_unique<LocalGuests>(hub.node())) {
+    : hub_(hub),
+      on_output_(std::move(on_output)),
+      guests_(std::make_unique<LocalGuests>(hub.node())),
+      files_(hub.node().files()) {
   hub_.add(*this);
 }
 
@@ -313,6 +318,34 @@ Result<> ApiSession::handle(const api::DropGuest& request) {
   return guests_->drop(hub_.host().now(), request);
 }
 
+Result<> ApiSession::handle(const api::GetFile& request) {
+  files_.handle(request);
+  return {};
+}
+
+Result<> ApiSession::handle(const api::PutFile& request) {
+  files_.handle(hub_.host().now(), hub_.node().id(), request);
+  return {};
+}
+
+Result<> ApiSession::handle(const api::FileData& request) {
+  files_.handle(hub_.host().now(), request);
+  return {};
+}
+
+Result<> ApiSession::handle(const api::EndTransfer& request) {
+  files_.handle(request);
+  return {};
+}
+
+void ApiSession::go_on_with_files() {
+  for (const api::Transfer& news : files_.poll_news(hub_.host().now())) reply(news);
+  if (files_.can_grant() && !files_.awaits_data()) reply(files_.grant(kFileBytesAtOnce));
+  if (!files_.has_data() || output_.size() >= kFileBytesAtOnce) return;
+  files_.write_data(kFileBytesAtOnce, output_);
+  hub_.host().on_request();
+}
+
 void ApiSession::pass_on(const PlayFrame& frame) {
   if (stalled()) return pass_on(MissedFrames{frame.source, frame.stream, frame.number, frame.number});
   if (wants(frame.source, frame.stream)) api::encode_frame(frame, output_);
@@ -352,6 +385,7 @@ void ApiSession::flush() {
   give_answers();
   give_invitations();
   if (guests_->tend(hub_.host().now(), output_)) hub_.host().on_request();
+  if (!files_.is_at_rest() && !ended_) go_on_with_files();
   if (follower_ && !ended_ && !stalled()) {
     for (const api::Notice& notice : follower_->poll(hub_.host().now(), hub_.node().meeting())) reply(notice);
     if (follower_->has_more()) hub_.host().on_request();
@@ -366,6 +400,7 @@ void ApiSession::take_output(Bytes& out) {
   if (out.capacity() >= kStalledBytes) out = Bytes{};
   out.clear();
   out.swap(output_);
+  if (files_.has_data()) hub_.host().on_request();
 }
 
 Result<> ApiSession::reply(const api::Notice& notice) {

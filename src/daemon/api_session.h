@@ -8,6 +8,7 @@
 #include "client/codec.h"
 #include "daemon/answer.h"
 #include "daemon/held_frames.h"
+#include "session/file_session.h"
 #include "session/meeting_follower.h"
 #include "sound/speech_meter.h"
 
@@ -80,6 +81,10 @@ class ApiSession {
   Result<> handle(const api::GuestSpeech& request);
   Result<> handle(const api::GuestHand& request);
   Result<> handle(const api::DropGuest& request);
+  Result<> handle(const api::GetFile& request);
+  Result<> handle(const api::PutFile& request);
+  Result<> handle(const api::FileData& request);
+  Result<> handle(const api::EndTransfer& request);
 
   Result<> publish(const api::Publish& request, Instant arrived);
   void release_frames();
@@ -87,6 +92,7 @@ class ApiSession {
   void release_oldest_frame();
   void give_answers();
   void give_invitations();
+  void go_on_with_files();
   void pass_on(const PlayFrame& frame);
   void pass_on(const MissedFrames& missed);
   void pass_on(const auto& news);
@@ -113,6 +119,7 @@ class ApiSession {
   size_t attendees_given_ = 0;
   HeldFrames held_;
   std::unique_ptr<LocalGuests> guests_;
+  FileSession files_;
   bool asked_to_leave_ = false;
 
   // What a stalled client is told once it reads again, in place of all that it was not sent.

@@ -8,6 +8,7 @@
 #include "daemon/api_server.h"
 #include "daemon/caption_keeper.h"
 #include "daemon/door_finder.h"
+#include "daemon/file_keeper.h"
 #include "daemon/http_server.h"
 #include "daemon/interfaces.h"
 #include "daemon/meeting_choice.h"
@@ -58,7 +59,8 @@ class Daemon {
                .earlier_nat = folder_.load_nat(),
                .run_proof = earn_run(invitation_.secret, Identity{folder_.identity()}.id(),
                                      SecretSource{fresh_seed()}.next_u64()),
-               .place = options.place},
+               .place = options.place,
+               .stored_files = work_in_folder(files_path(), {})},
               options.batch) {}
 
   Result<> run() {
@@ -88,6 +90,7 @@ class Daemon {
     do_chores();
     loop_.run([this](Instant now) {
       if (keeper_->tend(now)) loop_.turn_soon();  // for the answers that waited
+      if (file_keeper_.tend(now)) loop_.turn_soon();
       find_doors(now);
       invite();
     });
@@ -101,9 +104,17 @@ class Daemon {
   }
 
  private:
+  std::filesystem::path files_path() const {
+    return StateFolder::history_path(options_.state, invitation_).replace_extension(".files");
+  }
+
   Result<> finish() {
     finishing_since_ = host_now();
     const Result<> saved = keeper_->finish(host_now(), [this] { wait_for_disk(); });
+    for (file_keeper_.tend(host_now()); file_keeper_.is_busy(); file_keeper_.tend(host_now()))
+      wait_for_disk();
+    if (const size_t unsent = loop_.node().files().count_unsent())
+      spdlog::warn("too few members have {} of your files; this node passes them on when it is back", unsent);
     const Result<> held = loop_.node().check_orders_held();
     if (!saved) {
       return fail("left the meeting, but {}, so what is new on this node is lost{}", saved.error().message,
@@ -321,6 +332,8 @@ class Daemon {
   PageRecorder recorder_{options_.socket};
   std::unique_ptr<HttpServer> page_;
   std::optional<MeetingKeeper> keeper_;
+  FileKeeper file_keeper_{files_path(), loop_.node().files(),
+                          [this] { asio::post(io_, [this] { loop_.turn_soon(); }); }};
   std::optional<CallKeeper> calls_;
   std::optional<CaptionKeeper> captions_;
   std::vector<Address> on_lan_;  // those for which the router has been asked

@@ -100,6 +100,9 @@ void GuestPort::take_events(Instant now) {
       guests.disconnect(now, id);
       sessions_.erase(id);
       chairs_.erase(id);
+      transfers_.forget(id);
+    } else if (message.channel == guest::file_channel) {
+      transfers_.handle(now, id, message.bytes);
     } else if (message.channel == guest::chair_channel) {
       if (const std::optional<Member> guest = guests.member(id))
         chairs_.try_emplace(id, node_.meeting()).first->second.handle(now, guest->id, message.bytes);
@@ -124,14 +127,17 @@ void GuestPort::tend(Instant now) {
       association->send({expires == kNever ? guest::reliable_channel : guest::timely_channel,
                          guest::encode(notice), expires, urgent});
   }
+  transfers_.send(now);
 }
 
 void GuestPort::do_chores(Instant now) {
   for (auto& [id, session] : sessions_) {
     webrtc::Sctp& association = *endpoint_.association(id);
     endpoint_.set_seated(id, node_.guests().is_here(id) || node_.guests().is_lane(id));
-    node_.guests().report(now, id, association.take_report());
-    session.send_news(now, association);
+    const LineReport report = association.take_report();
+    node_.guests().report(now, id, report);
+    transfers_.report(now, id, report);
+    session.send_news(now, association, transfers_.window(id));
     if (association.reliable_bytes() > kMostUnreadBytes) endpoint_.close(id);
   }
   endpoint_.handle_timeout(now);

@@ -4,6 +4,7 @@
 #include "https/packet_socket.h"
 #include "session/guest_chair.h"
 #include "session/guest_session.h"
+#include "session/guest_transfers.h"
 #include "webrtc/endpoint.h"
 
 namespace tidemesh {
@@ -43,6 +44,7 @@ class GuestPort {
   Outline outline_;
   std::map<guest::GuestId, GuestSession> sessions_;
   std::map<guest::GuestId, GuestChair> chairs_;  // those that have asked for anything
+  GuestTransfers transfers_{node_, [this](guest::GuestId id) { return endpoint_.association(id); }};
   Periodic chores_;
 };
 

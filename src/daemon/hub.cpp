@@ -8,6 +8,7 @@
 #include "client/codec.h"
 #include "daemon/api_session.h"
 #include "daemon/state_folder.h"
+#include "files/files.h"
 #include "session/votes_json.h"
 
 namespace tidemesh {
@@ -169,6 +170,11 @@ ActionReply Hub::act(ApiSession& session, const meeting::Action& action) {
   // Its user may have been removed, and would be told that a message is on its way which nobody will get.
   if (const Result<> caught_up = node_.meeting().check_caught_up(host_.now()); !caught_up)
     return ActionReply{tl::unexpected{caught_up.error()}};
+  if (action.file) {
+    const Result<> taken =
+        node_.files().check_taken(node_.id(), *action.file).value_or(fail("that file is still being saved"));
+    if (!taken) return ActionReply{tl::unexpected{taken.error()}};
+  }
   if (action.verb == Verb::say || action.verb == Verb::vote || (action.verb == Verb::hand && action.on))
     take_part(session);
   const Result<meeting::EntryId> done = node_.meeting().act(host_.now(), action);

@@ -7,6 +7,7 @@
 #include "client/client.h"
 #include "daemon/answer.h"
 #include "daemon/caption_commands.h"
+#include "daemon/file_commands.h"
 #include "daemon/meeting_wording.h"
 #include "daemon/overview_commands.h"
 #include "daemon/overview_wording.h"
@@ -26,6 +27,8 @@ using Path = std::filesystem::path;
 
 constexpr Duration kCatchUpPatience = 10s;
 constexpr Duration kSendPatience = 10s;
+constexpr Duration kFilePatience = 30s;
+constexpr Rate kSlowestFile = Rate::from_kbps(500);
 constexpr Duration kHistoryPatience = 30s;  // for each notice, which may wait for the disk
 
 // Hands each notice of that type to `take` until that returns true. False if patience runs out first.
@@ -194,10 +197,14 @@ Result<> export_key(const Path& socket) {
   });
 }
 
-Result<> say(const Path& socket, const std::string& text) {
+}  // namespace
+
+Result<> say(const Path& socket, const std::string& text, std::optional<FileId> file) {
   Result<Following> following = follow_meeting(socket);
   const Result<Json> said = following.and_then([&](Following& f) {
-    return act(f.client, {{"do", "say"}, {"text", text}});
+    Json action{{"do", "say"}, {"text", text}};
+    if (file) action["file"] = file->to_string();
+    return act(f.client, action);
   });
   // Only a node that still answers has refused it.
   if (!said && following && !following->client.ask<Status>(api::GetStatus{})) {
@@ -206,7 +213,8 @@ Result<> say(const Path& socket, const std::string& text) {
   }
   if (!said) return tl::unexpected{said.error()};
   std::string state = "sending";
-  const Result<bool> settled = follow<api::Chat>(following->client, kSendPatience, [&](const Json& messages) {
+  const Duration patience = file ? kFilePatience + kSlowestFile.time_for(file->size) : kSendPatience;
+  const Result<bool> settled = follow<api::Chat>(following->client, patience, [&](const Json& messages) {
     for (const Json& message : messages) {
       if (message["id"] == (*said)["id"]) state = message["state"];
     }
@@ -219,11 +227,7 @@ Result<> say(const Path& socket, const std::string& text) {
   return {};
 }
 
-void print_message(const Json& message, bool as_json) {
-  fmt::print("{}", as_json ? message.dump() + "\n" : describe_message(message));
-}
-
-Result<> print_chat(NodePaths paths, bool keep_following, bool as_json) {
+Result<> read_chat(NodePaths paths, bool keep_following, const std::function<void(const Json&)>& show) {
   const Path& socket = paths.socket;
   // Whoever follows is shown the rest as it comes.
   const Result<Following> ready = follow_meeting(socket, keep_following ? nullptr : has_chat);
@@ -247,7 +251,7 @@ Result<> print_chat(NodePaths paths, bool keep_following, bool as_json) {
     const Result<bool> answered = follow<api::Chat>(*client, kHistoryPatience, take);
     if (!answered) return tl::unexpected{answered.error()};
     if (*answered && !has_all) continue;
-    for (const auto& [order, message] : std::exchange(unprinted, {})) print_message(message, as_json);
+    for (const auto& [order, message] : std::exchange(unprinted, {})) show(message);
     if (const Result<> written = flush_output(); !written) return written;
     if (!folder_is_whole && !keep_following) return folder_is_whole;
     if (!folder_is_whole) fmt::print(stderr, "{}\n", std::exchange(folder_is_whole, {}).error().message);
@@ -256,6 +260,16 @@ Result<> print_chat(NodePaths paths, bool keep_following, bool as_json) {
       return fail("the chat is incomplete: the node did not give all of it; see whether it is paused");
     return check_complete(ready->state, "chat_complete", "chat");
   }
+}
+
+namespace {
+
+void print_message(const Json& message, bool as_json) {
+  fmt::print("{}", as_json ? message.dump() + "\n" : describe_message(message));
+}
+
+Result<> print_chat(NodePaths paths, bool keep_following, bool as_json) {
+  return read_chat(paths, keep_following, [&](const Json& message) { print_message(message, as_json); });
 }
 
 Result<> print_saved_chat(const Path& state, bool as_json) {
@@ -450,6 +464,7 @@ void add_meeting_commands(const AddCommand& add, NodePaths paths) {
   add_chair(add, paths);
   add_chat(add, paths);
   add_caption_commands(add, paths);
+  add_file_commands(add, paths);
   ActionCommand{add, nullptr, paths.socket, "hand", "Raise your hand"}.flag("--down", "on", false,
                                                                             "Lower it");
   add(nullptr, "attendance", "Print who came and when, as CSV", [paths] { return print_attendance(paths); });

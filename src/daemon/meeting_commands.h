@@ -4,6 +4,7 @@
 #include <functional>
 #include <nlohmann/json_fwd.hpp>
 
+#include "base/file_id.h"
 #include "base/result.h"
 
 namespace CLI {
@@ -26,6 +27,12 @@ inline constexpr char kLiteralMark = '\0';
 // Adds a command that has the flags common to all: to `parent`, or at the top if that is null.
 using AddCommand = std::function<CLI::App&(CLI::App* parent, const std::string& name,
                                            const std::string& purpose, std::function<Result<>()> action)>;
+
+// Sends a message, waits until it is safe, and prints how far it has come.
+Result<> say(const std::filesystem::path& socket, const std::string& text, std::optional<FileId> file = {});
+// Gives each message once, in order. Fails afterwards if there may be more.
+Result<> read_chat(NodePaths paths, bool keep_following,
+                   const std::function<void(const nlohmann::json&)>& show);
 
 void add_meeting_commands(const AddCommand& add, NodePaths paths);
 

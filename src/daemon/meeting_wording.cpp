@@ -5,6 +5,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/file_id.h"
+
 namespace tidemesh {
 namespace {
 
@@ -123,6 +125,11 @@ std::string describe_message(const Json& message) {
       fmt::format("{:%F %R}  {:.8}  {}{}{}: ", fmt::localtime(time), message["from"].get<std::string>(),
                   message["name"].get<std::string>(), message.contains("removed") ? " (removed)" : "",
                   state == "sending" ? " (not sent yet)" : "");
+  if (message.contains("file")) {
+    const FileId file = FileId::parse(message["file"].get<std::string>()).value_or(FileId{});
+    text.replace(text.size() - 2, 2,
+                 fmt::format(" sends file {:.8}, {} bytes: ", file.to_string(), file.size));
+  }
   for (const char c : message["text"].get<std::string>()) text += c == '\n' ? "\n    " : std::string{c};
   return text + "\n";
 }

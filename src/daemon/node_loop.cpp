@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "files/files.h"
 #include "platform/clock.h"
 #include "platform/scheduling.h"
 
@@ -79,6 +80,8 @@ void NodeLoop::leave() {
   node_.leave(now);
   if (now < give_up_at_ && !node_.check_orders_held())
     spdlog::info("waiting until another member holds the latest orders; Ctrl-C now stops at once");
+  if (now < give_up_at_ && node_.files().is_handing_over(now))
+    spdlog::info("waiting until other members have a file that is being sent; Ctrl-C now stops at once");
   turn_soon();
 }
 

@@ -63,6 +63,13 @@ class Guests {
   Instant next_turn() const { return context_.uplink.ready_at(); }
   void count_sent(Instant now, size_t packet_bytes, bool more_waits);
   Rate room() const;
+  // So many of those bytes give way to all else, so nothing is set aside for them.
+  void count_as_passing(size_t packet_bytes) { probed_bytes_ += packet_bytes; }
+  struct SpareLine {
+    std::optional<Duration> rtt;  // with no queue
+    std::optional<Rate> room;     // beside the call, if its downlink is known to be short
+  };
+  SpareLine spare_line(GuestId id) const;
 
   // For a guest who is on this machine. It takes none of the upload, and is not held to `most`. Its notices
   // are set aside by poll_notice().

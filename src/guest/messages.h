@@ -11,7 +11,7 @@
 namespace tidemesh::guest {
 
 // The data channels. The local API has one to itself.
-enum Channel : uint16_t { reliable_channel, timely_channel, api_channel, chair_channel };
+enum Channel : uint16_t { reliable_channel, timely_channel, api_channel, chair_channel, file_channel };
 
 // Of these messages. Up to 0.2.0 a hello had none.
 inline constexpr uint8_t kVersion = 1;

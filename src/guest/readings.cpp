@@ -10,6 +10,8 @@ constexpr double kFarAbove = 0.6;
 // A limit is raised until it is reached again, so one that is a little above the need has lately been below.
 constexpr double kLimitTellsWithin = 2;
 constexpr Rate kThinLine = Rate::from_kbps(1000);
+// A limit is set a fifth below what the line carried.
+constexpr double kLeftBeyondLimit = 0.08;
 // More than any page asks for.
 constexpr Rate kLargestSeat = Rate::from_kbps(3000);
 
@@ -47,6 +49,15 @@ std::vector<Reading> Guests::readings(Instant now) const {
     if (std::optional<Reading> each = reading(now, id)) all.push_back(std::move(*each));
   }
   return all;
+}
+
+Guests::SpareLine Guests::spare_line(GuestId id) const {
+  const auto found = guests_.find(id);
+  if (found == guests_.end()) return {};
+  const Guest& guest = found->second;
+  SpareLine line{guest.downlink.rtt(), guest.downlink.limit()};
+  if (line.room) line.room = std::max(*line.room - guest.need(), *line.room * kLeftBeyondLimit);
+  return line;
 }
 
 Rate Guests::usable_room() const { return std::min(room(), kLargestSeat * static_cast<double>(most_)); }

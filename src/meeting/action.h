@@ -48,6 +48,7 @@ struct Action {
   bool hide = false;      // a removed member's messages
   std::vector<std::string> choices{};
   std::string question{};  // an id, or the start of one
+  std::optional<FileId> file{};  // that a message brings, whose text is then its name
 };
 
 }  // namespace tidemesh::meeting

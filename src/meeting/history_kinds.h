@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/file_id.h"
 #include "meeting/fields.h"
 #include "meeting/kinds.h"
 
@@ -19,6 +20,24 @@ struct Signal {
   RunTag run{};
   bool on = true;
 };
+// The end of a message that brings a file. It takes no bytes in one that does not.
+struct Attachment {
+  static constexpr uint8_t kMark = 'f';
+
+  std::optional<FileId> file;
+
+  void write(Writer& out) const {
+    if (file) Packer{out}(kMark, *file);
+  }
+  static Attachment read(Reader& in) {
+    if (in.empty() || in.rest().front() != kMark) return {};
+    in.u8();
+    return {FileId::read(in)};
+  }
+};
+inline bool is_file_name(const std::string& text) {
+  return !text.empty() && text.size() <= kMaxFileNameBytes && is_plain_text(text);
+}
 // A chat message. Its entry's stamp is its date.
 struct Post {
   static constexpr uint8_t kKind = 48;
@@ -28,14 +47,17 @@ struct Post {
   uint64_t number = 0;  // within that run, from 0, so that every gap shows
   EntryId after = 0;    // the last message that its author had seen, if any
   std::string name;
-  std::string text;
+  std::string text;  // or the file's name
+  Attachment attached{};
 
   uint64_t slot() const { return 0; }
   bool in_range() const {
     return number <= UINT32_MAX && is_label(name) && text.size() <= kMaxChatBytes &&
-           is_plain_text(text, true);
+           (attached.file ? is_file_name(text) : is_plain_text(text, true));
   }
-  static void fields(auto& code, auto& m) { code(m.run, m.number, Fixed{m.after}, m.name, m.text); }
+  static void fields(auto& code, auto& m) {
+    code(m.run, m.number, Fixed{m.after}, m.name, m.text, m.attached);
+  }
 };
 
 // How a visit has ended, as far as the one who tells of it knows.

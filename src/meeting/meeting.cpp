@@ -353,7 +353,7 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
     // A message decides nothing, so it need not wait for this node to catch up.
     outcome = check_standing(is_say && is_admitted() ? own_standing_ : standing(now)).and_then([&] {
       if (action.verb == Action::Verb::vote) return teller_.cast(history_moment(now), action);
-      return is_say ? history_.say(history_moment(now), action.text)
+      return is_say ? history_.say(history_moment(now), action.text, action.file)
                     : author_.raise_hand(at, action.on).map(no_id);
     });
   }

@@ -140,6 +140,8 @@ class Meeting {
   // The name that a chair has vouched for, or null.
   const std::string* vouched_name(const PeerId& id) const;
   ChatState state_of(EntryId message, const Member* guest = nullptr) const;
+  // A message that brings a file has come no further than that has.
+  void set_file_state(EntryId message, ChatState state);
   // Those who have written messages that are not to be shown, in order.
   const std::vector<PeerId>& hidden_authors() const { return hidden_; }
   // Of a message by this node or one of its guests: this node has saved it, or else the others have.
@@ -260,6 +262,7 @@ class Meeting {
   std::array<bool, 2> shown_complete_{};  // chat and visits
   std::array<bool, 2> shown_counting_{};
   std::array<std::vector<PeerId>, 2> shown_claimants_;
+  std::map<EntryId, ChatState> file_states_;
   std::vector<PeerId> hidden_;
   uint64_t hidden_reviewed_ = 0;  // the hashes of the orders and badges, and the number of authors
   std::optional<std::vector<PeerId>> placed_;  // nothing while any camera may send

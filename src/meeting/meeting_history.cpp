@@ -114,7 +114,15 @@ void Meeting::add_history_to(View& view, Instant now, bool inside) const {
 
 ChatState Meeting::state_of(EntryId message, const Member* guest) const {
   const bool is_own = history_.transcript().author_of(message) == (guest ? *guest : mesh_.self()).id;
-  return is_own ? history_.custody().state_of(message) : ChatState::received;
+  if (!is_own) return ChatState::received;
+  const ChatState state = history_.custody().state_of(message);
+  if (!history_.transcript().brings_file(message)) return state;
+  return file_states_.contains(message) ? std::min(state, file_states_.at(message)) : ChatState::sending;
+}
+
+void Meeting::set_file_state(EntryId message, ChatState state) {
+  ChatState& known = file_states_.try_emplace(message, ChatState::sending).first->second;
+  if (std::exchange(known, state) != state) history_.note_change(message);
 }
 
 bool Meeting::is_on_a_disk(EntryId message) const {

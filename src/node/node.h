@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "base/status.h"
 #include "base/tuning.h"
+#include "files/disk.h"
 #include "meeting/config.h"
 #include "mesh/earned_run.h"
 #include "wire/invitation.h"
@@ -20,6 +21,9 @@ class Meeting;
 }
 namespace guest {
 class Guests;
+}
+namespace files {
+class Files;
 }
 namespace overview {
 class Overseer;
@@ -48,6 +52,8 @@ struct NodeConfig {
   std::optional<Address> earlier_nat;  // Node::nat() of the run before
   std::optional<RunProof> run_proof;   // as in MeshConfig
   std::string place{};                 // what the chairs are told that its region is called
+  // The list of the disk that the host lends for files. Without one, the node keeps none.
+  std::optional<files::DiskAnswer> stored_files{};
 };
 
 // One participant, as a value with no clock, socket or thread. After feeding it anything, the host
@@ -98,12 +104,14 @@ class Node {
   const meeting::Meeting& meeting() const;
   // Those who join through this node from a browser. The same holds for what is done to them.
   guest::Guests& guests();
+  // Those of the chat.
+  files::Files& files();
   // How everybody hears and sees, for the chairs.
   overview::Overseer& overseer();
   // A guest's check names the member that it is dialling. False if that is this node.
   bool pass_check(RunTag target, const Address& seen);
   // Hands its duties over and says goodbye. The host keeps it running until has_left(). That takes under a
-  // second, unless it first has to wait until another member holds its orders.
+  // second, unless it first has to wait until another member holds its orders, or its files.
   void leave(Instant now);
   // After that, fails if it gave up on them, or is waiting still.
   Result<> check_orders_held() const;

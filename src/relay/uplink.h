@@ -77,6 +77,10 @@ class Uplink {
   void set_aside(Rate for_guests) { for_guests_ = for_guests; }
   Rate capacity_with_guests() const { return capacity_with_guests_; }
 
+  // What is sent only while nothing else waits is no load: it gives way, so it is in no offer or price.
+  bool is_idle(Instant now) const { return pacer_.ready(now) && parcels_.empty(); }
+  void sent_in_spare_time(Instant now, const Datagram& datagram, bool more_waits);
+
   // Brings the measurements up to date. Call every few tens of milliseconds.
   void measure(Instant now);
   Offer state() const;

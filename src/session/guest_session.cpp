@@ -114,9 +114,9 @@ void GuestSession::tell_overview(Instant now, const PeerId& guest, Bytes& out) {
   overview_allowance_.spend(now, std::min<Duration>(takes, 3s));
 }
 
-void GuestSession::send_news(Instant now, webrtc::Sctp& association) {
+void GuestSession::send_news(Instant now, webrtc::Sctp& association, size_t beside) {
   const bool is_first = !members_ && !node_.guests().is_sent_pictures(id_);
-  if (unsent_.empty() && association.reliable_bytes() < kBehindBytes) unsent_ = poll(now);
+  if (unsent_.empty() && association.reliable_bytes() < kBehindBytes + beside) unsent_ = poll(now);
   // A newcomer has no frames yet that could be held up. Those who have lost a host have, and come in a crowd.
   const size_t due = is_first ? unsent_.size() : std::min(unsent_.size(), kMostBytesAtOnce);
   // In pieces, between which frames can go.

@@ -58,6 +58,13 @@ class Fields {
       values.push_back(as_typed(each.get<std::string>()));
     }
   }
+  void take(const char* key, std::optional<FileId>& file) {
+    if (json_.value(key, Json{}).is_null()) return void(json_.erase(key));
+    std::string text;
+    take(key, text);
+    file = FileId::parse(text);
+    if (!file) complain(fmt::format("'{}' must be the id of a file", key));
+  }
   template <typename Enum>
   void choose(const char* key, Enum& value, const auto& words) {
     std::string word;
@@ -110,13 +117,14 @@ Action take_action(Action::Verb verb, Fields& fields) {
   if (is_one_of(vote, close_vote)) fields.take("question", action.question);
   if (verb == vote) fields.take("choice", action.text);
   if (verb == ask) fields.take("choices", action.choices);
+  if (verb == say) fields.take("file", action.file);
   if (verb == hand) fields.take("on", action.on);
   if (verb == camera) fields.choose("place", action.place, kPlaces);
   if (verb == places) fields.take("count", action.count);
   if (verb == door) fields.choose("door", action.door, kDoors);
   if (verb == admit) fields.take("name", action.text);
   if (verb == admit) fields.take("days", action.days);
-  action.text = as_typed(action.text, verb == say);
+  action.text = as_typed(action.text, verb == say && !action.file);
   return action;
 }
 
@@ -284,14 +292,16 @@ std::string view_to_json(const View& view) {
 static Json message_to_json(const Entry& entry, Transcript::Place place, const std::string* vouched,
                             meeting::ChatState state) {
   const Said chat = *said_in(entry);
-  return {{"id", message_id(entry.id)},
-          {"order", fmt::format("{:014x}{:014x}{:016x}", place.rank, place.date, place.id)},
-          {"from", entry.author.to_string()},
-          {"name", vouched ? *vouched : chat.name},
-          {"vouched", vouched != nullptr},
-          {"time", chat.time},
-          {"text", chat.text},
-          {"state", word_for(state, kChatStates)}};
+  Json json{{"id", message_id(entry.id)},
+            {"order", fmt::format("{:014x}{:014x}{:016x}", place.rank, place.date, place.id)},
+            {"from", entry.author.to_string()},
+            {"name", vouched ? *vouched : chat.name},
+            {"vouched", vouched != nullptr},
+            {"time", chat.time},
+            {"text", chat.text},
+            {"state", word_for(state, kChatStates)}};
+  if (chat.file) json["file"] = chat.file->to_string();
+  return json;
 }
 
 std::string chat_to_json(const Meeting& meeting, const std::vector<Entry>& messages, const Member* guest) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "files/files.h"
 #include "node/visitor.h"
 
 namespace tidemesh::test {
@@ -15,6 +16,8 @@ class Gathering {
   struct Machine {
     std::optional<Node> node;
     Bytes disk;
+    files::MemoryDisk files;
+    bool file_disk_works = true;
     uint8_t identity = 1;  // one of its own, whichever it is
     size_t played = 0;
     size_t missed = 0;
@@ -44,7 +47,8 @@ class Gathering {
                    .meeting = {.date = static_cast<uint64_t>(now.time_since_epoch() / 1ms),
                                .saved = machines[index].disk,
                                .organiser_key = index == 0 ? std::optional{kOrganiserKey} : std::nullopt},
-                   .most_guests = SIZE_MAX},
+                   .most_guests = SIZE_MAX,
+                   .stored_files = machines[index].files.work({})},
         now);
   }
   Node& operator[](size_t index) { return *machines[index].node; }
@@ -93,6 +97,8 @@ class Gathering {
         machine.receipts.push_back(receipt->refusal);
       if (const auto* own = std::get_if<guest::OwnOrders>(&outgoing->notice)) machine.own_orders = *own;
     }
+    if (const auto job = machine.file_disk_works ? node.files().poll_disk_job() : std::nullopt)
+      node.files().handle(now, machine.files.work(*job));
     if (!machine.disk_works || !node.meeting().has_unsaved()) return;
     const meeting::Meeting::Unsaved unsaved = node.meeting().take_unsaved();
     Writer{machine.disk}.bytes(unsaved.records);

@@ -1,6 +1,7 @@
 import { Captions } from "./captions/captions";
 import { OwnMedia } from "./capture/own_media";
 import { Chat } from "./chat";
+import { Files } from "./files/files";
 import { Hand } from "./hand";
 import { recall, remember } from "./memory";
 import { News } from "./news";
@@ -63,6 +64,7 @@ export class Meeting {
   readonly players: Players;
   readonly chat: Chat;
   readonly captions: Captions;
+  readonly files: Files;
   readonly hand: Hand;
   readonly news = new News();
   readonly recorder = new Recorder();
@@ -99,6 +101,7 @@ export class Meeting {
     this.players = new Players(node);
     this.chat = new Chat(node);
     this.captions = new Captions(node, () => this.changed.raise());
+    this.files = new Files(node);
     this.hand = new Hand(this);
     this.own.changed.listen(() => {
       // After a reload, a browser lets a page play sound once it is capturing.
@@ -171,6 +174,7 @@ export class Meeting {
   }
 
   leave(): void {
+    this.files.leave();
     if (this.recorder.on) this.recorder.ask("stop");
     if (this.hand.isUp) this.act({ do: "hand", on: false });
     this.act({ do: "present", on: false });

@@ -119,7 +119,9 @@ Result<> History::check_room(const PeerId& author) const {
               is_own ? "begin a new meeting" : "ask a chair to admit you");
 }
 
-Result<EntryId> History::say(HistoryMoment at, const std::string& text) {
+Result<EntryId> History::say(HistoryMoment at, const std::string& text, const std::optional<FileId>& file) {
+  if (file && !is_file_name(text))
+    return fail("a file's name must be one line of plain text, of up to {} bytes", kMaxFileNameBytes);
   if (text.find_first_not_of(" \n") == text.npos) return fail("the message is empty");
   if (text.size() > kMaxChatBytes)
     return fail("a message may have {} bytes, not {}", kMaxChatBytes, text.size());
@@ -129,8 +131,8 @@ Result<EntryId> History::say(HistoryMoment at, const std::string& text) {
   if (!saying_.has(at.now)) return fail("you are sending too fast; wait a moment");
   saying_.spend(at.now, kSaySpacing, (kSayBurst - 1) * kSaySpacing);
   const EntryId after = transcript_.order().empty() ? 0 : transcript_.order().rbegin()->id;
-  const Entry message =
-      Entry::sign(mesh_.identity(), log_.key(), at.date, Post{self.run, said_++, after, self.name, text});
+  const Entry message = Entry::sign(mesh_.identity(), log_.key(), at.date,
+                                    Post{self.run, said_++, after, self.name, text, {file}});
   const EntryId id = message.id;
   publish(at.now, message);
   custody_.add(at.now, id);

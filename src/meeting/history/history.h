@@ -36,7 +36,8 @@ class History {
   // Who is hidden, or who let whom in, may have changed.
   void review_accounts() { quotas_.review(); }
 
-  Result<EntryId> say(HistoryMoment at, const std::string& text);
+  Result<EntryId> say(HistoryMoment at, const std::string& text, const std::optional<FileId>& file = {});
+  void note_change(EntryId message) { transcript_.note_change(message); }
   // A message that a guest of this node has signed. It must be authentic.
   Result<> submit(Instant now, const Entry& message);
   // Adds an authentic entry that is new here, unless its quota is full.

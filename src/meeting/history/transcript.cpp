@@ -8,13 +8,14 @@ namespace tidemesh::meeting {
 
 std::optional<Said> said_in(const Entry& entry) {
   if (const Post* post = entry.as<Post>())
-    return Said{std::min(entry.stamp, kLatestDate), post->name, post->text};
+    return Said{std::min(entry.stamp, kLatestDate), post->name, post->text, post->attached.file};
   if (const Chat* old = entry.as<Chat>()) return Said{old->time, old->name, old->text};
   return std::nullopt;
 }
 
 void Transcript::add(const Entry& message) {
-  if (!said_in(message)) return;
+  const std::optional<Said> said = said_in(message);
+  if (!said) return;
   if (rows_.contains(message.id)) return note_change(message.id);
   Place place{message.stamp, message.stamp, message.id};
   if (const Post* post = message.as<Post>()) {
@@ -28,7 +29,8 @@ void Transcript::add(const Entry& message) {
   }
   auto& [author, messages] = *by_author_.try_emplace(message.author).first;
   messages.push_back(message.id);
-  rows_.emplace(message.id, Row{place, &author});
+  rows_.emplace(message.id, Row{place, &author, said->file.has_value()});
+  if (said->file) files_.push_back({message.id, author, said->time, *said->file});
   order_.insert(place);
   note_change(message.id);
   move_answers_to(message.id);

@@ -14,6 +14,13 @@ struct Said {
   Date time = 0;
   const std::string& name;
   const std::string& text;
+  std::optional<FileId> file{};
+};
+struct PostedFile {
+  EntryId message = 0;
+  PeerId author;
+  Date date = 0;
+  FileId file;
 };
 // Nothing if it is no message, or of a kind that this version does not know.
 std::optional<Said> said_in(const Entry& entry);
@@ -38,6 +45,9 @@ class Transcript {
   Place place_of(EntryId message) const { return rows_.at(message).place; }
   const PeerId& author_of(EntryId message) const { return *rows_.at(message).author; }
   std::span<const EntryId> messages_by(const PeerId& author) const;
+  // In the order in which they came.
+  std::span<const PostedFile> files() const { return files_; }
+  bool brings_file(EntryId message) const { return rows_.at(message).brings_file; }
   auto authors() const { return by_author_ | std::views::keys; }
   // Those of whom a message is here, and an earlier one of the same run is not.
   std::vector<PeerId> authors_with_gaps() const;
@@ -53,6 +63,7 @@ class Transcript {
   struct Row {
     Place place;
     const PeerId* author = nullptr;
+    bool brings_file = false;
   };
   struct Numbers {
     uint64_t held = 0;
@@ -68,6 +79,7 @@ class Transcript {
   std::map<std::pair<PeerId, RunTag>, Numbers> runs_;
   std::set<std::pair<PeerId, RunTag>> with_gaps_;
   std::vector<EntryId> changes_;
+  std::vector<PostedFile> files_;
 };
 
 }  // namespace tidemesh::meeting

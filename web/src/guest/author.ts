@@ -1,6 +1,7 @@
 // What a guest signs about itself: see "The meeting's log" and "Guests" in docs/protocol.md.
 
 import type { CaptionLine } from "../captions/model";
+import { sizeOf } from "../files/file_id";
 import { type Choices, recall, remember } from "../memory";
 import { concat, fromHex, toHex, utf8, write } from "../node/bytes";
 import { asTyped, MAX_MESSAGE_BYTES, MAX_NAME_BYTES } from "../text";
@@ -153,7 +154,7 @@ export class Author {
    * Signs a chat message that follows the one with the id `after`. Its stamp is its time. `send` hands it to
    * whoever is the host by then.
    */
-  say(text: string, after = ""): { stamp: number; send: () => void } {
+  say(text: string, after = "", file?: string): { stamp: number; send: () => void } {
     const stamp = (this.saidAt = Math.max(this.saidAt + 1, Date.now()));
     const fields = concat([
       u32(this.series.run),
@@ -161,6 +162,7 @@ export class Author {
       fromHex(after.padStart(16, "0")).reverse(),
       label(this.name),
       counted(write.text(asTyped(text, true), MAX_MESSAGE_BYTES)),
+      ...(file ? [utf8("f"), fromHex(file.slice(0, 64)), u32(sizeOf(file))] : []),
     ]);
     const message = this.sign(stamp, u8(POST), u8(CHAT_SECTION), varint(0), counted(fields));
     const send = () => {

@@ -158,7 +158,7 @@ export class GuestConnection extends Connection {
     if (action.do === "present") return true;
     if (action.do === "say") {
       if (!this.connected) return false;
-      const { stamp, send } = this.author.say(action.text, this.lastMessage.id);
+      const { stamp, send } = this.author.say(action.text, this.lastMessage.id, action.file);
       return this.unsent.say(stamp, send);
     }
     if (action.do === "vote") return this.ballots.vote(performance.now(), action.question, action.choice);
@@ -199,6 +199,10 @@ export class GuestConnection extends Connection {
       .encrypt(now, track, number, frame)
       .then((encrypted) => own.seal.seal(identity, number, encrypted))
       .then((sealed) => line.publish(ask.publish(track, number, sealed)));
+  }
+
+  override sendAboutFile(message: Bytes): void {
+    if (this.connected) this.hosts.host?.sendAboutFile(message);
   }
 
   protected send(message: Bytes): void {

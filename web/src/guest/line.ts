@@ -78,6 +78,7 @@ export class Line {
   private readonly reliable: Channel;
   private readonly timely: Channel;
   private readonly api: Channel;
+  private readonly files: Channel;
   private readonly notices = new NoticeStream();
   private readonly pings = new Map<number, Reading>();
   private readonly roundTrip = new RoundTrip();
@@ -105,6 +106,9 @@ export class Line {
         for (const notice of readNotices(whole)) this.notice.raise(notice);
     });
     this.chair = new ChairChannel(this.association);
+    this.files = this.association.open({ id: 4 }, (bytes) => {
+      for (const notice of readNotices(bytes)) this.notice.raise(notice);
+    });
     this.reliable.onopen = () => {
       // All else waits behind this, so a path that drops large packets fails now, and not in the call.
       this.send(ask.padding());
@@ -149,6 +153,10 @@ export class Line {
 
   request(message: Bytes): void {
     if (this.api.readyState === "open") this.api.send(message);
+  }
+
+  sendAboutFile(message: Bytes): void {
+    if (this.files.readyState === "open") this.files.send(message);
   }
 
   /** Each answer brings other doors. */

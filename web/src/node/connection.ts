@@ -2,7 +2,7 @@ import type { CaptionNews } from "../captions/model";
 import type { Overview } from "../overview/model";
 import { Signal } from "../signal";
 import { fromNode, t } from "../words";
-import { type Notice, request, RequestType } from "./messages";
+import { type Notice, request, RequestType, type TransferNotice } from "./messages";
 import type {
   Action,
   Browsing,
@@ -45,6 +45,7 @@ export abstract class Connection {
   readonly captions = new Signal<CaptionNews>();
   readonly meeting = new Signal<MeetingState>();
   readonly chat = new Signal<ChatMessage[]>();
+  readonly transfer = new Signal<TransferNotice>();
 
   /** Whether the node's clock is known, and with it whether requests may be sent. */
   connected = false;
@@ -110,6 +111,9 @@ export abstract class Connection {
   };
   requestOverview = (asked: object) => this.send(request.getOverview(asked));
   tellPlayback = (playback: Playback) => this.send(request.playback(playback));
+  sendAboutFile(message: Uint8Array<ArrayBuffer>): void {
+    this.send(message);
+  }
   browse(change: Browsing): void {
     const before = JSON.stringify(this.browsing);
     this.browsing = { ...this.browsing, ...change };
@@ -161,6 +165,9 @@ export abstract class Connection {
         return this.meeting.raise(notice.state);
       case "chat":
         return this.chat.raise(notice.messages);
+      case "transfer":
+      case "fileData":
+        return this.transfer.raise(notice);
       case "refused":
         return this.noteRefusal(notice.request, notice.reason);
     }

@@ -90,13 +90,25 @@ export const request = {
     ]);
     return message(20, ...counts(delayMs, dropped, lagMs), ...rows);
   },
+  getFile: (transfer: number, offset: number, file: string) =>
+    message(28, u32(transfer), u32(offset), utf8(file)),
+  putFile: (transfer: number, size: number) => message(29, u32(transfer), u32(size)),
+  fileData: (transfer: number, offset: number, data: Uint8Array) =>
+    message(30, u32(transfer), u32(offset), data),
+  endTransfer: (transfer: number) => message(31, u32(transfer)),
   getOverview: (asked: object) => message(21, utf8(JSON.stringify(asked))),
 };
 
 export type Stream = Pick<Frame, "stream" | "track">;
 
+const STAGES = ["fetching", "wanted", "taken", "failed"] as const;
+export type TransferNotice =
+  | { type: "transfer"; transfer: number; stage?: (typeof STAGES)[number]; bytes: number; text: string }
+  | { type: "fileData"; transfer: number; offset: number; data: Uint8Array };
+
 /** Times in a notice are still on the node's clock. */
 export type Notice =
+  | TransferNotice
   | { type: "refused"; request: number; reason: string }
   | { type: "frame"; frame: Frame }
   | { type: "target"; kbps: number }
@@ -199,6 +211,16 @@ function readNotice(from: Reader): Notice | null {
       return { type: "overview", overview: readJson(from) };
     case 21:
       return { type: "captions", news: readJson(from) };
+    case 22:
+      return {
+        type: "transfer",
+        transfer: from.u32(),
+        stage: STAGES[from.u8()],
+        bytes: from.u32(),
+        text: from.text(),
+      };
+    case 23:
+      return { type: "fileData", transfer: from.u32(), offset: from.u32(), data: from.bytes() };
     default:
       // That includes `missed`: a frame names its reference, which tells a player more.
       return null;

@@ -165,13 +165,16 @@ export interface ChatMessage {
   /** Milliseconds since 1970. */
   time: number;
   text: string;
+  /** The id of the file that it brings, whose name is then its text. */
+  file?: string;
   vouched?: boolean;
   state: "received" | "sending" | "delivered" | "sent";
 }
 
 export type Action =
   | VoteAction
-  | { do: "say" | "title"; text: string }
+  | { do: "say"; text: string; file?: string }
+  | { do: "title"; text: string }
   | { do: "hand" | "present"; on: boolean }
   | { do: "screen"; on: boolean; only: boolean }
   | { do: "mute" | "unmute" | "lower_hand" | "admit"; all: true }

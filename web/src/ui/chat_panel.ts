@@ -1,4 +1,6 @@
 import { MOST_KEPT } from "../chat";
+import type { Files } from "../files/files";
+import { FileCard, FileTray } from "../files/view";
 import type { Meeting } from "../meeting";
 import { recall, remember } from "../memory";
 import type { ChatMessage, PeerId } from "../node/model";
@@ -37,10 +39,12 @@ class Entry {
   private readonly vouched = vouchedMark();
   private readonly state = element("span", "state");
   private readonly removed = element("span", "removed");
+  private readonly file: FileCard | null;
   readonly root: HTMLElement;
 
   constructor(
-    { name, time, text }: ChatMessage,
+    { name, time, text, file }: ChatMessage,
+    files: Files,
     private readonly isRemoved: (id: PeerId) => boolean,
   ) {
     const head = element(
@@ -61,11 +65,13 @@ class Entry {
       "text",
       ...splitLinks(text).flatMap((part) => (part.link ? link(part.text) : words(part.text))),
     );
-    this.root = element("li", "message", head, body);
+    this.file = file ? new FileCard(files, file, text) : null;
+    this.root = element("li", "message", head, this.file?.root ?? body);
   }
 
   update({ from, vouched, state }: ChatMessage): void {
     setText(this.removed, this.isRemoved(from) ? t("Removed by a chair") : "");
+    this.file?.update();
     setHidden(this.vouched, !vouched);
     setText(this.state, state === "received" ? "" : t(STATES[state][0]));
     setAttribute(this.state, "title", state === "received" ? "" : t(STATES[state][1]));
@@ -84,6 +90,7 @@ export class ChatPanel {
   private readonly text = byId<HTMLTextAreaElement>("chat-text");
   private readonly checkLength = limit(this.text, MAX_MESSAGE_BYTES);
   private readonly list: List<ChatMessage>;
+  private readonly tray: FileTray;
   private sending = false;
   private removed = new Set<PeerId>();
   /** Words that were not confirmed, and how many messages with them came earlier but were not yet listed. */
@@ -92,7 +99,11 @@ export class ChatPanel {
   private lastConfirmed: Words | null = null;
 
   constructor(private readonly meeting: Meeting) {
-    this.list = new List(byId("chat-list"), (message) => new Entry(message, (id) => this.removed.has(id)));
+    this.list = new List(
+      byId("chat-list"),
+      (message) => new Entry(message, meeting.files, (id) => this.removed.has(id)),
+    );
+    this.tray = new FileTray(meeting.files);
     byId("chat-earlier").addEventListener("click", () => meeting.chat.fetchEarlier());
     this.text.form!.addEventListener("submit", (event) => {
       event.preventDefault();
@@ -117,6 +128,7 @@ export class ChatPanel {
   update(): void {
     const { chat, state } = this.meeting;
     this.noticeIfSaved();
+    this.tray.update();
     this.removed = new Set(state.removed.map(({ id }) => id));
     setText(byId("chat-send"), t(this.sending ? "Sending…" : "Send"));
     if (!document.hidden) chat.unread = [];

@@ -5,6 +5,7 @@ import { chair } from "./chair";
 import { chat } from "./chat";
 import { common } from "./common";
 import { connection } from "./connection";
+import { files } from "./files";
 import { health } from "./health";
 import { invitation } from "./invitation";
 import { lobby } from "./lobby";
@@ -23,6 +24,7 @@ export const spanish = {
   ...chat,
   ...common,
   ...connection,
+  ...files,
   ...health,
   ...invitation,
   ...lobby,

@@ -1,0 +1,179 @@
+#include "files/copies.h"
+
+namespace tidemesh::files {
+namespace {
+
+using meeting::ChatState;
+
+constexpr size_t kCopies = meeting::Custody::kCopies;
+constexpr size_t kMostTended = 2;
+// All three must say so within this time, so that none has since lost its disk and come back as another.
+constexpr Duration kReceiptLasts = 2s;
+constexpr Duration kKeeperPatience = 10s;
+constexpr Duration kPassedOverFor = 30s;
+constexpr Duration kFilePatience = 15s;
+constexpr Duration kSpreadingWithin = 3s;
+constexpr Duration kProofEvery = 20ms;  // each takes a key exchange
+
+}  // namespace
+
+Copies::Copies(Mesh& mesh, meeting::Meeting& meeting, Store& store, const Catalogue& catalogue,
+               Outbox& outbox, Offer offer)
+    : mesh_(mesh),
+      meeting_(meeting),
+      store_(store),
+      catalogue_(catalogue),
+      outbox_(outbox),
+      offer_(std::move(offer)) {}
+
+size_t Copies::count_saved(Instant now, const Tended& tended) const {
+  std::set<PeerId> ids{mesh_.self().id};
+  for (const auto& [peer, keeper] : tended.keepers) {
+    if (now < keeper.saved_at + kReceiptLasts) ids.insert(mesh_.member(peer).id);
+  }
+  return ids.size() - 1;
+}
+
+ChatState Copies::state_of(const meeting::PostedFile& post) const {
+  if (store_.is_sent(post.file)) return ChatState::sent;
+  const auto found = delivered_.find(post.file);
+  // To a guest, its host is another member.
+  const bool has_left_its_author =
+      found != delivered_.end() || (post.author != mesh_.self().id && store_.is_listed(post.file));
+  const auto has_it = [&](Peer peer) {
+    return found != delivered_.end() && contains(found->second, mesh_.member(peer).run);
+  };
+  return has_left_its_author && std::ranges::all_of(mesh_.members(), has_it) ? ChatState::delivered
+                                                                             : ChatState::sending;
+}
+
+void Copies::review(Instant now) {
+  std::set<PeerId> authors = std::exchange(owed_, {});
+  authors.insert(mesh_.self().id);
+  for (const GuestMember& guest : mesh_.guests()) {
+    if (guest.host == mesh_.self().run) authors.insert(guest.id);
+  }
+  std::vector<FileId> unsent;
+  for (const PeerId& author : authors) {
+    for (const size_t place : catalogue_.posts_by(author)) {
+      const meeting::PostedFile& post = catalogue_.posts()[place];
+      const ChatState state = state_of(post);
+      meeting_.set_file_state(post.message, state);
+      if (state == ChatState::sent || !catalogue_.author_of(post.file)) continue;
+      if (store_.has(post.file)) owed_.insert(author);
+      if (state == ChatState::sending && !mesh_.linked().empty()) unsent.push_back(post.file);
+    }
+  }
+  choose_files(now, unsent);
+  for (auto& [file, tended] : tended_) ask_keepers(now, file, tended);
+}
+
+// One that nobody takes, or that has been lost, must not hold up the rest.
+void Copies::choose_files(Instant now, const std::vector<FileId>& unsent) {
+  std::erase_if(tended_, [&](const auto& each) {
+    return !contains(unsent, each.first) ||
+           (unsent.size() > kMostTended && now > each.second.progress_at + kFilePatience);
+  });
+  while (tended_.size() < kMostTended) {
+    auto waiting = unsent | std::views::filter([&](const FileId& file) { return !tended_.contains(file); });
+    const auto next = std::ranges::min_element(waiting, {}, [&](const FileId& file) { return turns_[file]; });
+    if (next == waiting.end()) break;
+    turns_[*next] = ++turn_;
+    tended_[*next].progress_at = now;
+  }
+  if (unsent.empty()) turns_.clear();
+}
+
+void Copies::ask_keepers(Instant now, const FileId& file, Tended& tended) {
+  const std::span<const Peer> linked = mesh_.linked();
+  // Two members who are both behind strict NATs can have no link, and in a small meeting each needs the
+  // other.
+  const std::span<const Peer> members = mesh_.members();
+  std::vector<Peer> candidates{linked.begin(), linked.end()};
+  if (linked.size() < kCopies) std::ranges::copy(members | std::views::take(16), back_inserter(candidates));
+  sort_unique(candidates);
+  const auto merit = [&](Peer peer) {
+    const auto keeper = tended.keepers.find(peer);
+    const bool is_new = keeper == tended.keepers.end();
+    return std::tuple{is_new ? Duration{} : std::min(now - keeper->second.passed_over_until, Duration{}),
+                      is_new ? 0 : keeper->second.pieces, mesh_.link(peer).up, mesh_.member(peer).strength,
+                      peer};
+  };
+  std::ranges::sort(candidates, std::greater{}, merit);
+  for (const Peer peer : candidates | std::views::take(kCopies)) {
+    Keeper& keeper = tended.keepers.try_emplace(peer, Keeper{.progress_at = now}).first->second;
+    if (now > std::max(keeper.progress_at, keeper.saved_at) + kKeeperPatience) {
+      keeper.passed_over_until = now + kPassedOverFor;
+      keeper.progress_at = keeper.passed_over_until;
+    }
+    if (mesh_.link(peer).up) {
+      offer_(now, peer, file);
+    } else {
+      for (const Peer through : linked)
+        outbox_.send(through, Receipt{file, mesh_.self().run, mesh_.member(peer).run});
+    }
+  }
+}
+
+void Copies::handle(Instant now, Peer from, const Have& have) {
+  const auto found = tended_.find(have.file);
+  if (found == tended_.end()) return;
+  Tended& tended = found->second;
+  if (have.disk != Have::Disk::saved && !tended.keepers.contains(from)) return;
+  Keeper& keeper = tended.keepers[from];
+  keeper.saved_at = have.disk == Have::Disk::saved ? now : kLongAgo;
+  if (have.disk == Have::Disk::refused) keeper.passed_over_until = now + kPassedOverFor;
+  if (have.disk == Have::Disk::saved) keeper.passed_over_until = kLongAgo;
+  const size_t pieces = have.disk == Have::Disk::saved ? kMostPieces + 1 : have.pieces.count();
+  if (pieces > keeper.pieces) {
+    keeper.pieces = pieces;
+    keeper.progress_at = tended.progress_at = now;
+  }
+  const size_t saved = count_saved(now, tended);
+  if (saved >= kCopies) {
+    store_.mark_sent(have.file);
+    delivered_.erase(have.file);
+  } else if (saved > 0 && saved == mesh_.members().size()) {
+    std::vector<RunTag>& runs = delivered_[have.file] = {};
+    for (const Peer peer : mesh_.members()) runs.push_back(mesh_.member(peer).run);
+  }
+}
+
+Mac Copies::proof_of(Receipt answer, Peer other_end) const {
+  answer.proof = {};
+  return mac_of(mesh_.key_shared_with(other_end, "tidemesh 1 file receipt"), encode(answer));
+}
+
+bool Copies::handle(Instant now, Peer from, const Receipt& receipt) {
+  const RunTag own = mesh_.self().run;
+  const std::optional<Peer> other_end = mesh_.find(receipt.to == own ? receipt.from : receipt.to);
+  if (!other_end || mesh_.is_outsider(*other_end)) return false;
+  if (receipt.to != own) {
+    if (receipt.from == mesh_.member(from).run) outbox_.send(*other_end, receipt);
+    return false;
+  }
+  if (!proving_.has(now)) return false;
+  proving_.spend(now, kProofEvery);
+  if (receipt.is_answer) {
+    if (receipt.proof == proof_of(receipt, *other_end))
+      handle(now, *other_end, Have{.file = receipt.file, .disk = Have::Disk::saved});
+    return false;
+  }
+  if (store_.open(now, receipt.file) && store_.is_safe(receipt.file)) {
+    Receipt answer{receipt.file, own, receipt.from, true};
+    answer.proof = proof_of(answer, *other_end);
+    outbox_.send(from, answer);
+  }
+  return true;
+}
+
+void Copies::forget(Peer peer) {
+  for (Tended& tended : tended_ | std::views::values) tended.keepers.erase(peer);
+}
+
+bool Copies::is_spreading(Instant now) const {
+  return std::ranges::any_of(tended_ | std::views::values,
+                             [&](const Tended& each) { return now < each.progress_at + kSpreadingWithin; });
+}
+
+}  // namespace tidemesh::files

@@ -1,0 +1,116 @@
+import type { Connection } from "../node/connection";
+import { utf8, write } from "../node/bytes";
+import { asTyped } from "../text";
+import { MAX_FILE_BYTES, MAX_FILE_NAME_BYTES } from "./file_id";
+import { Progress, Transfers } from "./transfers";
+
+export class Task extends Progress {
+  /** In a node's words. */
+  failure = "";
+
+  constructor(
+    readonly id: string,
+    readonly name = "",
+  ) {
+    super();
+  }
+}
+
+/** One that is too long keeps its ending, which says what kind of file it is. */
+export function nameInChat(name: string): string {
+  const typed = asTyped(name) || "_";
+  const ending = /\.\w{1,10}$/.exec(typed)?.[0] ?? "";
+  const stem = write.text(
+    typed.slice(0, typed.length - ending.length),
+    MAX_FILE_NAME_BYTES - utf8(ending).length,
+  );
+  return new TextDecoder().decode(stem) + ending;
+}
+
+async function bytesOf(file: File): Promise<Uint8Array<ArrayBuffer>> {
+  if (file.size > MAX_FILE_BYTES) throw new Error("a file may have up to 25 MB; send a link to a larger one");
+  const bytes = await file.arrayBuffer().catch(() => {
+    throw new Error("it cannot be read; if it is a folder, pack it into one file first");
+  });
+  if (bytes.byteLength === 0) throw new Error("the file is empty");
+  return new Uint8Array(bytes);
+}
+
+/** The files that the user is sending or fetching. One that has failed stays until it is dismissed. */
+export class Files {
+  /** Those that are not yet in the chat. */
+  readonly sending = new Map<string, Task>();
+  /** By the file's id. */
+  readonly fetching = new Map<string, Task>();
+  private readonly transfers: Transfers;
+  /** A guest has no disk, so its page hands these to each new host until three members have them. */
+  private readonly unsent = new Map<string, { bytes: Uint8Array<ArrayBuffer>; repeat?: Progress }>();
+  private count = 0;
+
+  constructor(private readonly node: Connection) {
+    this.transfers = new Transfers(node);
+    node.opened.listen(() => this.repeatUnsent());
+    node.chat.listen((messages) => {
+      for (const { file, state } of messages) if (file && state === "sent") this.forgetUnsent(file);
+    });
+  }
+
+  get isUploading(): boolean {
+    return [...this.sending.values()].some(({ failure }) => !failure);
+  }
+
+  send(file: File): void {
+    const task = new Task(String(this.count++), nameInChat(file.name));
+    void this.follow(this.sending, task, async () => {
+      const bytes = await bytesOf(file);
+      const id = await this.transfers.put(bytes, task);
+      task.stopper.signal.throwIfAborted();
+      if (this.node.isGuest) this.unsent.set(id, { bytes });
+      if (await this.node.act({ do: "say", text: task.name, file: id })) return;
+      throw new Error("its message was not confirmed; look in the chat before you send it again");
+    });
+  }
+
+  fetch(id: string, take: (bytes: Uint8Array<ArrayBuffer>) => void): void {
+    const task = new Task(id);
+    void this.follow(this.fetching, task, async () => take(await this.transfers.get(id, task)));
+  }
+
+  dismiss(task: Task): void {
+    task.stopper.abort();
+    for (const tasks of [this.sending, this.fetching]) if (tasks.get(task.id) === task) tasks.delete(task.id);
+  }
+
+  /** Nothing may be posted in the name of somebody who has left. */
+  leave(): void {
+    for (const task of this.sending.values()) {
+      task.failure ||= "you left the meeting";
+      task.stopper.abort();
+    }
+    this.fetching.forEach((task) => this.dismiss(task));
+  }
+
+  private async follow(tasks: Map<string, Task>, task: Task, work: () => Promise<void>): Promise<void> {
+    tasks.set(task.id, task);
+    try {
+      await work();
+      this.dismiss(task);
+    } catch (failure) {
+      task.failure ||= (failure as Error).message;
+    }
+  }
+
+  private forgetUnsent(id: string): void {
+    this.unsent.get(id)?.repeat?.stopper.abort();
+    this.unsent.delete(id);
+  }
+
+  private repeatUnsent(): void {
+    for (const each of this.unsent.values()) {
+      if (each.repeat) continue;
+      // If this host refuses it, its message goes on saying that it is not sent.
+      const end = (): boolean => delete each.repeat;
+      this.transfers.put(each.bytes, (each.repeat = new Progress())).then(end, end);
+    }
+  }
+}
