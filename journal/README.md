@@ -151,6 +151,7 @@ All the other entries follow, by subject.
 - [feed-framing](feed-framing.md): where a feed's picture ends, and what a burst of sound is.
 - [telephone](telephone.md): callers as guests of a node, and a PIN that follows from the link.
 - [recorder](recorder.md): a film that outlives its recorder.
+- [votes](votes.md): signed ballots that every node counts, and what a close means across a cut.
 - [history-that-only-grows](history-that-only-grows.md): chat and visits that are never dropped, and how thin lines fetch them.
 - [observed-visits](observed-visits.md): an attendance of intervals that somebody heard, and guests whom only their host knows.
 

@@ -281,6 +281,7 @@ TEST_F(ALargeVote, OfHundredsIsCountedEverywhereInSeconds) {
 
 // These take minutes: run them with --gtest_also_run_disabled_tests.
 TEST_F(ALargeVote, DISABLED_OfFiveThousandToo) { EXPECT_LT(play(100, 100, 5000), 300); }
+// This one misses its bound, with 315 bytes: see journal/votes.md.
 TEST_F(ALargeVote, DISABLED_AlsoIfMostMembersHaveThinLines) { EXPECT_LT(play(250, 80, 5000), 300); }
 
 }  // namespace
