@@ -13,6 +13,10 @@ constexpr double kCallPeaks = 1.25;
 constexpr double kShareOfRoom = 0.55;
 // The call takes all that there is of a short line, and is planned to leave at least this.
 constexpr double kLeastShareOfLine = 0.04;
+// On a line that the call fills to three quarters, its own key frames make queues. Files may have this much
+// regardless: without it, some in the daily call were still waiting for 10 MB after a minute.
+constexpr double kSureShareOfUnused = 0.35;
+constexpr double kMostSureShareOfLine = 0.08;
 constexpr double kStrainFromMs = 0.8;
 constexpr double kStrainAtMs = 2.5;
 
@@ -33,7 +37,9 @@ Rate DownlinkHeadroom::room() const {
   // Bursts that fill the line show nothing new, and key frames wait in them.
   const double strain = ramp(to_ms(mesh_.downlink_strain()), kStrainFromMs, kStrainAtMs);
   const Rate room = (line - call_ * kCallPeaks) * kShareOfRoom * share_while_late(mesh_) * (1 - strain / 2);
-  return std::max(room, line * kLeastShareOfLine);
+  const Rate least =
+      std::clamp((line - call_) * kSureShareOfUnused, line * kLeastShareOfLine, line * kMostSureShareOfLine);
+  return std::max(std::min(room, throttle_.rate()), least);
 }
 
 size_t DownlinkHeadroom::begin_round(Instant now, std::optional<Duration> queue) {
@@ -49,7 +55,7 @@ size_t DownlinkHeadroom::begin_round(Instant now, std::optional<Duration> queue)
   }
   call_ = call_ * 0.75 + Rate::of(std::max(others, 0.0), length) * 0.25;
   if (queue && used > Rate{}) throttle_.update(now, *queue, used);
-  credit_ = std::min(credit_, 1.0) + std::min(room(), throttle_.rate()).bytes_in(kRound) / kBlockOnLine;
+  credit_ = std::min(credit_, 1.0) + room().bytes_in(kRound) / kBlockOnLine;
   return static_cast<size_t>(credit_);
 }
 

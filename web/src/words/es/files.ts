@@ -23,6 +23,10 @@ export const files = {
   "files are only for those who are in the meeting": "los archivos son solo para quienes están en la reunión",
   "too many files are being sent at once; try again in a moment":
     "se están enviando demasiados archivos a la vez; inténtelo de nuevo en un momento",
+  "that file is still being saved": "ese archivo aún se está guardando",
+  "the node does not have that file; hand it in first": "el nodo no tiene ese archivo; envíelo primero",
+  "a file's name must be one line of plain text, of up to {count} bytes":
+    "el nombre de un archivo debe ser una sola línea de texto simple, de hasta {count} bytes",
   "the rest of the file did not come": "el resto del archivo no llegó",
   "the node's disk does not answer": "el disco del nodo no responde",
   "the node cannot save files ({error})": "el nodo no puede guardar archivos ({error})",
