@@ -50,6 +50,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [mark-outlasts-admission](bug-mark-outlasts-admission.md): The attendance said `admitted = no` of time for which a chair had admitted somebody.
 - [false-head-count](bug-false-head-count.md): A changed node could keep the head count too high.
 - [slow-receipts](bug-slow-receipts.md): On a slow disk a message took twice as long to be called sent.
+- [served-before-the-goodbye](bug-served-before-the-goodbye.md): A node with an empty disk served a leaver for a moment.
 - [lost-removal-unshown](bug-lost-removal-unshown.md): The chairs were not shown a lost removal of somebody who had once been admitted, or once the door was locked.
 - [relock-admits](bug-relock-admits.md): Closing the door a second time let in somebody whom the first order had shut out.
 - [left-but-on-roll](bug-left-but-on-roll.md): Somebody who had left passed a lock, if their node had crashed earlier that day.

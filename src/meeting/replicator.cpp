@@ -23,6 +23,8 @@ constexpr Duration kShowBarrierEvery = 1s;  // it is twice as long as the summar
 constexpr uint64_t kGreatestAgeMs = 3650 * kDay;
 // One lights the sign, but a newcomer may have yet to hear of its author.
 constexpr size_t kMostRecordersShown = 4;
+// Of those at the door. Among a crowd, a goodbye is left to the comparisons and to the chair's amendment.
+constexpr size_t kMostGoodbyesSought = 8;
 constexpr size_t kMostUnspread = 64;
 // A node that is catching up fetches different sixteenths of the orders from several members at once.
 constexpr size_t kAskedAtOnce = 3;
@@ -227,7 +229,9 @@ void Replicator::receive(Instant now, Peer from, Entry entry, bool pushed) {
   // It cannot tell yet whether the bearer is in the meeting. One that is not in it itself is sent only its
   // grounds.
   const bool is_correction = held != nullptr && redates(entry, *held);
-  if (is_private(entry.section()) && !is_correction && (admitted_ ? !catch_up_.done() : pushed)) return;
+  if (is_private(entry.section()) && !is_correction &&
+      (admitted_ ? !catch_up_.done() && !entry.as<Goodbye>() : pushed))
+    return;
   if (log_.weigh(entry) != Log::Verdict::wanted) {
     if (!pushed) freshness_.note_declined(from, entry);
     return;
@@ -274,6 +278,7 @@ void Replicator::handle(Instant now, Date today, Peer from, const Summary& their
     send_grounds(now, from, theirs.is_out ? mesh_.member(from).id : mesh_.self().id);
   }
   if (!theirs.caught_up) show_recorders(now, from, theirs);
+  if (!theirs.caught_up) show_goodbyes(now, from);
   if (theirs.caught_up) hand_out_unspread(from, theirs);
   if (theirs.caught_up && theirs.hashes[0] != log_.hash(Section::orders)) repeat_barriers(now, from);
   const bool declines = theirs.question == Parting::kDoYouStay && parting_.has_begun();
@@ -313,6 +318,16 @@ void Replicator::show_recorders(Instant now, Peer to, const Summary& theirs) {
     if (!recorder || !signal_of(log_, *recorder, Signal::Kind::recording)) continue;
     outbox_.send(to, Pushed{entry}, Priority::order);
     if (++shown == kMostRecordersShown) return;
+  }
+}
+
+// Nor is anybody to be served meanwhile whom the door's roll has as in, and only their own goodbye keeps out.
+void Replicator::show_goodbyes(Instant now, Peer to) {
+  if (door_mode(log_) == DoorMode::open || now < contact(to).shown_goodbyes_at + kCompareEvery) return;
+  contact(to).shown_goodbyes_at = now;
+  for (const Peer outsider : mesh_.outsiders() | std::views::take(kMostGoodbyesSought)) {
+    if (const Entry* goodbye = log_.badges().goodbye_of(veil_of(log_.key(), mesh_.member(outsider).id)))
+      outbox_.send(to, Fetched{*goodbye}, Priority::order);
   }
 }
 

@@ -51,6 +51,7 @@ class Replicator {
     Instant asked_at = kLongAgo;  // whether it has the same orders
     Instant shown_barrier_at = kLongAgo;
     Instant shown_recorders_at = kLongAgo;
+    Instant shown_goodbyes_at = kLongAgo;
     bool has_caught_up = false;  // by its last summary
     size_t barriers_shown = 0;
     std::array<size_t, 2> next_ground{};  // of its own, and of this node's
@@ -82,6 +83,7 @@ class Replicator {
   void handle(Peer from, const Branches& theirs);
   void handle(Peer from, const Listing& theirs);
   void show_recorders(Instant now, Peer to, const Summary& theirs);
+  void show_goodbyes(Instant now, Peer to);
   void send_grounds(Instant now, Peer to, const PeerId& about);
   void send(Peer to, const Range& about, const std::vector<Message>& messages);
   void send_order(Peer to, const Entry& order);
