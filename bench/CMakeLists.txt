@@ -10,6 +10,7 @@ tidemesh_bench(frame_path tm_coding tm_wire tm_playout benchmark::benchmark_main
 tidemesh_bench(generation_size tm_coding tm_scenario)
 tidemesh_bench(soak tm_sim)
 tidemesh_bench(crowd tm_daemon)
+tidemesh_bench(past_calls tm_daemon)
 
 add_executable(watch_overview EXCLUDE_FROM_ALL overview/watch.cpp)
 target_link_libraries(watch_overview PRIVATE tm_sim tm_judge)
