@@ -1,5 +1,6 @@
 #include "base/text.h"
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
@@ -65,7 +66,9 @@ bool opens_number(char32_t code, std::string_view rest) {
 }  // namespace
 
 std::string printable(std::string_view text) {
-  std::string result;
+  std::string result{text.begin(),
+                     std::ranges::find_if_not(text, [](char c) { return c >= ' ' && c <= '~'; })};
+  text.remove_prefix(result.size());
   while (!text.empty()) {
     const Character next = first_of(text);
     result += is_control(next.code) ? "?" : text.substr(0, next.bytes);

@@ -71,13 +71,14 @@ std::string describe_person(const Json& person) {
 }
 
 // `list` holds people, or their ids.
-std::string describe_list(const char* heading, const Json& list, const Json& everybody) {
+std::string describe_list(const char* heading, const Json& list, const Json& names) {
   if (list.empty()) return "";
   std::string text = fmt::format("\n{} ({})\n", heading, list.size());
   for (const Json& item : list) {
-    if (item.is_object()) text += describe_person(item);
-    for (const Json& person : everybody) {
-      if (person["id"] == item) text += describe_person({{"id", item}, {"name", person["name"]}});
+    if (item.is_object()) {
+      text += describe_person(item);
+    } else if (const auto name = names.find(item.get<std::string>()); name != names.end()) {
+      text += describe_person({{"id", item}, {"name", *name}});
     }
   }
   return text;
@@ -87,7 +88,8 @@ std::string describe_list(const char* heading, const Json& list, const Json& eve
 
 std::string describe_meeting(const Json& state) {
   const std::string title = state["title"];
-  const Json& people = state["people"];
+  Json names = Json::object();
+  for (const Json& person : state["people"]) names[person["id"].get<std::string>()] = person["name"];
   std::string text = fmt::format(
       "Meeting   {}\nYou are   {}{}{}\nDoor      {}\nCameras   {}\n", title.empty() ? "(no title)" : title,
       spaced(state["standing"]), state["chair"] ? ", a chair" : "",
@@ -96,9 +98,9 @@ std::string describe_meeting(const Json& state) {
   if (state["all_muted"]) text += "Sound     all are muted but the chairs, and those unmuted since\n";
   text += describe_checks(state);
   if (!state["spotlight"].is_null())
-    text += describe_list("Spotlight", Json::array({state["spotlight"]}), people);
+    text += describe_list("Spotlight", Json::array({state["spotlight"]}), names);
   if (state.contains("captioner"))
-    text += describe_list("Captioner", Json::array({state["captioner"]}), people);
+    text += describe_list("Captioner", Json::array({state["captioner"]}), names);
   for (const auto& [heading, key] : {std::pair{"Recording", "recording"},
                                      {"Hands", "hands"},
                                      {"In line for a camera place", "line"},
@@ -106,7 +108,7 @@ std::string describe_meeting(const Json& state) {
                                      {"Guests for whom no member has upload to spare", "no_room"},
                                      {"Removed", "removed"},
                                      {"Present", "people"}}) {
-    text += describe_list(heading, state[key], people);
+    text += describe_list(heading, state[key], names);
   }
   return text;
 }

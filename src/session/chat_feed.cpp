@@ -22,7 +22,7 @@ std::vector<ChatFeed::Place> ChatFeed::find_latest(const meeting::Transcript& tr
   floor_.reset();
   since_floor_ = 0;
   for (const Place& place : transcript.order() | std::views::reverse) {
-    if (is_hidden(transcript.author_of(place.id))) continue;
+    if (!hidden_.empty() && is_hidden(transcript.author_of(place.id))) continue;
     if (latest.size() == wanted_) floor_ = place;
     if (floor_) break;
     latest.push_back(place);
@@ -61,6 +61,7 @@ void ChatFeed::follow(const meeting::Meeting& meeting, const PeerId& viewer) {
     if (!is_hidden(transcript.author_of(id)) && !is_too_early(id)) news.push_back(transcript.place_of(id));
   }
   std::ranges::sort(news);
+  if (is_untold_.empty() && news.size() > kMostMessagesAtOnce) is_untold_.reserve(news.size());
   for (const Place& place : news) {
     if (is_untold_.insert(place.id).second) untold_.push_back(place.id);
   }

@@ -1,5 +1,6 @@
 #include "meeting/history/attendance.h"
 
+#include <boost/endian/conversion.hpp>
 #include <ranges>
 
 namespace tidemesh::meeting {
@@ -53,13 +54,19 @@ void add_visits(std::vector<Attendee>& rows, const PeerId& id, const Attendance:
   }
 }
 
-struct GuestRow {
-  Attendee row;
-  bool said_goodbye = false;
+// It sorts without a look at its seat. Thirty large calls leave 120,000, and the node's loop waits meanwhile.
+struct SeatRef {
+  PeerId who;
+  Date arrived = 0;
+  const Attendance::Seat* seat = nullptr;
+  const Attendance::Run* host = nullptr;
+  bool is_host_present = false;
+
+  uint64_t start_of_key() const { return boost::endian::load_big_u64(who.key.data()); }
 };
 
 // A seat that its host never gave up lasts as long as the host was heard.
-GuestRow row_of(const Attendance::Seat& seat, const Attendance::Run& host, bool is_host_present) {
+Attendee row_of(const Attendance::Seat& seat, const Attendance::Run& host, bool is_host_present) {
   Attendee row{seat.who, seat.name, seat.arrived};
   if (seat.end != End::open) {
     row.left = std::max(seat.until, seat.arrived);
@@ -72,24 +79,40 @@ GuestRow row_of(const Attendance::Seat& seat, const Attendance::Run& host, bool 
         latest_heard(host, std::max(seat.arrived, visit ? visit->outlasts + 1 : 0), UINT64_MAX, is_anybodys);
     row.end = row.left == 0 ? Ending::unknown : Ending::last_heard;
   }
-  return {std::move(row), seat.end == End::goodbye};
+  return row;
 }
 
 // A key is at one host at a time, so its latest seat says how a visit ended.
-void add_guests(std::vector<Attendee>& rows, std::vector<GuestRow> seats) {
-  std::ranges::sort(seats, {}, [](const GuestRow& each) { return std::tie(each.row.id, each.row.arrived); });
-  const GuestRow* before = nullptr;
-  for (const GuestRow& seat : seats) {
-    const bool is_same = before && before->row.id == seat.row.id && !before->said_goodbye;
-    Attendee row = seat.row;
-    if (is_same && (before->row.end == Ending::present ||
-                    row.arrived <= std::max(before->row.arrived, before->row.left) + kLongestMove)) {
+void add_guests(std::vector<Attendee>& rows, std::vector<SeatRef> seats) {
+  std::ranges::sort(seats, [](const SeatRef& a, const SeatRef& b) {
+    if (a.start_of_key() != b.start_of_key()) return a.start_of_key() < b.start_of_key();
+    return a.who == b.who ? a.arrived < b.arrived : a.who < b.who;
+  });
+  rows.reserve(rows.size() + seats.size());
+  const Attendance::Seat* before = nullptr;
+  for (const SeatRef& each : seats) {
+    Attendee row = row_of(*each.seat, *each.host, each.is_host_present);
+    const bool is_same = before && before->who == row.id && before->end != End::goodbye;
+    if (is_same && (rows.back().end == Ending::present ||
+                    row.arrived <= std::max(before->arrived, rows.back().left) + kLongestMove)) {
       row.arrived = rows.back().arrived;
       rows.pop_back();
     }
     rows.push_back(std::move(row));
-    before = &seat;
+    before = each.seat;
   }
+}
+
+// Each row is moved once.
+std::vector<Attendee> by_arrival(std::vector<Attendee> rows) {
+  std::vector<std::pair<Date, Attendee*>> order;
+  order.reserve(rows.size());
+  for (Attendee& row : rows) order.emplace_back(row.arrived, &row);
+  std::ranges::sort(order);
+  std::vector<Attendee> sorted;
+  sorted.reserve(rows.size());
+  for (Attendee* row : order | std::views::values) sorted.push_back(std::move(*row));
+  return sorted;
 }
 
 }  // namespace
@@ -170,17 +193,16 @@ bool Attendance::has_visit_of(const Member& person, const Member& node) const {
 std::vector<Attendee> Attendance::rows(const std::function<bool(const PeerId&, RunTag)>& is_present,
                                        const OldVisits::MayHaveBeenOut& may_have_been_out) const {
   std::vector<Attendee> rows = old_.rows(may_have_been_out);
-  std::vector<GuestRow> seats;
+  std::vector<SeatRef> seats;
   for (const auto& [key, run] : runs_) {
     const bool is_here = is_present(key.first, key.second);
     add_visits(rows, key.first, run, is_here);
     for (const Seat& seat : run.seats | std::views::values) {
-      if (seat.run != RunTag{}) seats.push_back(row_of(seat, run, is_here));
+      if (seat.run != RunTag{}) seats.push_back({seat.who, seat.arrived, &seat, &run, is_here});
     }
   }
   add_guests(rows, std::move(seats));
-  std::ranges::stable_sort(rows, {}, &Attendee::arrived);
-  return rows;
+  return by_arrival(std::move(rows));
 }
 
 bool Attendance::has_had_other_nodes(const PeerId& self,
