@@ -103,7 +103,8 @@ struct StreamFrames {
   AgeEstimate arrival;                     // the age of symbols that come unasked
   double patience = 3;                     // how many of its deviations to wait before asking
   std::optional<Peer> second_opinion;      // whom to ask besides the upstream
-  bool thrifty = false;                    // see Repair::is_thrifty
+  bool came_after_pause = false;
+  bool thrifty = false;  // see Repair::is_thrifty
   Instant next_ask = kNever;
   LossWeight loss_weight;
 
