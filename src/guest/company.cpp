@@ -36,7 +36,8 @@ Company CompanyMeter::measure(Instant now, const Mesh& mesh, size_t senders) {
       static_cast<double>(mesh.members().size()) + (kSenderWeight - 1) * static_cast<double>(senders);
   double answering = 0, lost = 0;
   const auto is_silent = [&](Peer peer) {
-    return now > mesh.link(peer).confirmed_at + mesh.link(peer).rtt + kSilentAfter;
+    const LinkView& link = mesh.link(peer);
+    return !link.dozes() && now > std::max(link.confirmed_at, link.dozed_until) + link.rtt + kSilentAfter;
   };
   // Those of the last look, because a silent link is soon down. One that was closed had answered until then.
   if (now > std::exchange(looked_at_, now) + kLongestPause) answered_ = lately_linked(now, mesh);
@@ -44,7 +45,7 @@ Company CompanyMeter::measure(Instant now, const Mesh& mesh, size_t senders) {
     if (const std::optional<Peer> peer = mesh.find(run); peer && is_silent(*peer)) lost_at_[run] = now;
   }
   for (const Peer peer : mesh.linked()) {
-    if (is_silent(peer)) continue;
+    if (is_silent(peer) || mesh.link(peer).dozes()) continue;
     answered_.push_back(mesh.member(peer).run);
     lost_at_.erase(mesh.member(peer).run);
     answering += weight_of(mesh.member(peer));

@@ -22,6 +22,12 @@ void Dialer::want(Instant now, Peer peer, std::optional<Peer> via, Cause cause) 
   if (!links_.view(peer).up && directory_.is_listed(peer)) dial(now, peer, via, cause);
 }
 
+void Dialer::want_loosely(Instant now, Peer peer, Peer via) {
+  if (links_.is_full(now, peer)) return;
+  links_.want_loosely(now, peer);
+  if (!links_.view(peer).up) dial(now, peer, via, Cause::spare_dial);
+}
+
 void Dialer::want_partner(Instant now, Peer peer) {
   links_.want_partner(now, peer);
   want(now, peer);

@@ -19,6 +19,7 @@ class Dialer {
         governor_(governor) {}
 
   void want(Instant now, Peer peer, std::optional<Peer> via = std::nullopt, Cause cause = Cause::dial);
+  void want_loosely(Instant now, Peer peer, Peer via);
   void want_partner(Instant now, Peer peer);
   bool could_link(Peer peer) const {
     return reaches_allow_link(reachability_.reach(), directory_.reach(peer));

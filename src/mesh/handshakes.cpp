@@ -9,7 +9,7 @@ constexpr size_t kMaxUnderWay = 512;  // in each role
 constexpr Duration kHandshakeLasts = 3s;
 
 Timing read_departure(Reader& in) {
-  return {.sent_at = read_instant(in), .wanted = true, .queues = LastMile::kUnknownQueue};
+  return {.sent_at = read_instant(in), .need = Need::firm, .queues = LastMile::kUnknownQueue};
 }
 
 }  // namespace

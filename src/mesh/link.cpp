@@ -10,6 +10,10 @@ constexpr Duration kTurnAfter = 350ms;
 constexpr Duration kSoonestKeepAlive = 500ms;
 constexpr Duration kLatestKeepAlive = 750ms;
 constexpr Duration kKeepAliveWhileRelearning = 200ms;  // at 250, links stayed vague half as often again
+// Just after a steady advert, which then does instead, and within the 2,097 ms for which an echo can be held.
+constexpr Duration kKeepAliveWhileDozing = 2060ms;
+// A dozing link's confirmation may be two of those old. It is given this much longer.
+constexpr Duration kGraceWhileDozing = 3100ms;
 // Beyond this mean change, finding the floor takes twice as many timings. At 250 ms, 20 ms of jitter left an
 // idle link over 6 ms in doubt on a third of seeds.
 constexpr Duration kHeavyJitter = 4ms;
@@ -25,6 +29,10 @@ constexpr Duration kAskEveryWhileDown = 250ms;
 constexpr uint32_t kFirstRoundTrips = 6;
 constexpr uint32_t kFirstRoundTripsAtRest = 2;
 constexpr Duration kFirstAskEvery = 20ms;
+
+Instant trusted_from(const LinkView& view) {
+  return std::clamp(view.dozed_until, view.confirmed_at, view.confirmed_at + kGraceWhileDozing) + view.rtt;
+}
 
 Duration relearning_interval(const LinkMeter& meter) {
   return kKeepAliveWhileRelearning / (meter.history().jitter() > kHeavyJitter ? 2 : 1);
@@ -51,14 +59,15 @@ bool Link::is_short_of_timings(Instant now) const {
          now > meter.timing_arrived_at() + kKeepAliveWhileRelearning;
 }
 
-Instant Link::keep_alive_due() const {
+Instant Link::keep_alive_due(const LinkView& view) const {
+  if (view.dozes()) return timed_at + kKeepAliveWhileDozing;
   if (!resting && meter.clock().is_relearning(timed_at)) return timed_at + relearning_interval(meter);
   return std::clamp(meter.timing_arrived_at() + kTurnAfter, timed_at + kSoonestKeepAlive,
                     timed_at + kLatestKeepAlive);
 }
 
-Instant worry_at(const LinkView& view) { return view.confirmed_at + view.rtt + kWorryAfter; }
+Instant worry_at(const LinkView& view) { return trusted_from(view) + kWorryAfter; }
 
-Instant up_until(const LinkView& view) { return view.confirmed_at + view.rtt + kDownAfter; }
+Instant up_until(const LinkView& view) { return trusted_from(view) + kDownAfter; }
 
 }  // namespace tidemesh

@@ -21,9 +21,11 @@ struct Link {
 
   // When a timing that asks for an answer must leave, and when one that does not.
   Instant question_due(const LinkView& view) const;
-  Instant keep_alive_due() const;
+  Instant keep_alive_due(const LinkView& view) const;
   // When to report the peer as missed, which is done a few times as its silence begins.
   Instant missed_due(const LinkView& view) const;
+  // Both ends have said that it may.
+  bool may_doze() const { return std::max(peers_need, told_need) == Need::loose; }
   // The clock needs more timings than the peer is sending of its own accord.
   bool is_short_of_timings(Instant now) const;
   // Whether a timing is to ride on a datagram with a body of this size.
@@ -49,8 +51,8 @@ struct Link {
   bool must_time = true;
   bool must_ask = false;
   bool timing_queued = false;
-  bool peer_wants = true;
-  bool peer_gossips = false;
+  Need peers_need = Need::firm;
+  Need told_need = Need::firm;
   bool resting = false;  // it is one of many, and not in use, so its clock may stay vague
   Path path;
   LinkMeter meter;

@@ -22,6 +22,9 @@ constexpr Duration kLocalRoundTripIfPrivate = 10ms;
 // sharp took a seventh of the datagrams at the start of a call of 600.
 constexpr size_t kMostLinksKeptSharp = 32;
 
+// With more, those that only relaying wants doze. Their keep-alives were the largest part of control traffic.
+constexpr size_t kMostLinksKeptAwake = 64;
+constexpr Duration kMeasuredWithin = 2s;  // a new link's round trip
 // An answer may be on its way for this long. Use alone keeps no link: adverts go to all who are linked and
 // near, so a gateway never lost one, and had up to 477 among 1,000 members.
 constexpr Duration kUseLasts = 200ms;
@@ -37,6 +40,24 @@ Links::Tie& Links::tie(Peer peer) {
 }
 
 void Links::want(Instant now, Peer peer) {
+  want_loosely(now, peer);
+  tie(peer).firm_until = now + kWantLasts;
+  if (view(peer).dozes()) probe(peer);
+}
+
+Need Links::need_of(Instant now, const Tie& own) const {
+  if (now < own.partner_until) return Need::partner;
+  if (now >= own.wanted_until) return Need::none;
+  const bool may_doze =
+      now >= own.firm_until && up_.size() > kMostLinksKeptAwake && now > own.link->keyed_at + kMeasuredWithin;
+  return may_doze ? Need::loose : Need::firm;
+}
+
+void Links::follow_needs(Instant now, Tie& own) {
+  own.view.dozed_until = own.link->may_doze() ? kNever : std::min(own.view.dozed_until, now);
+}
+
+void Links::want_loosely(Instant now, Peer peer) {
   Tie& own = tie(peer);
   if (now >= std::exchange(own.wanted_until, now + kWantLasts)) own.wanted_since = now;
 }
@@ -87,7 +108,7 @@ bool Links::is_shunned(Instant now, Peer peer) const {
 
 bool Links::is_partner(Instant now, Peer peer) const {
   return view(peer).up && !is_outsider(peer) &&
-         (now < ties_[index(peer)].partner_until || find(peer)->peer_gossips);
+         (now < ties_[index(peer)].partner_until || find(peer)->peers_need == Need::partner);
 }
 
 bool Links::is_lost(Instant now, Peer peer) const {
@@ -170,6 +191,7 @@ void Links::drop(Peer peer) {
   std::erase_if(alarms_, [&](const Alarm& alarm) { return alarm.peer == peer; });
   set_up(peer, false);
   tie(peer).link.reset();
+  tie(peer).view.dozed_until = kLongAgo;
   Instant eldest_opened = kNever;
   for (const Alarm& alarm : alarms_) {
     if (!view(alarm.peer).local) eldest_opened = std::min(eldest_opened, find(alarm.peer)->meter.opened_at());
@@ -205,11 +227,12 @@ void Links::forget_losses() {
 void Links::survey_last_mile(Instant now) {
   HiddenQueue::Survey survey;
   for (const Peer peer : up_) {
-    if (!view(peer).local) find(peer)->meter.testify(now, last_mile_, view(peer), survey);
+    if (!view(peer).local && !view(peer).dozes())
+      find(peer)->meter.testify(now, last_mile_, view(peer), survey);
   }
   last_mile_.hidden_queue().update(now, survey);
   for (const Peer peer : up_) {
-    if (!view(peer).local) find(peer)->meter.take_verdict(now, last_mile_);
+    if (!view(peer).local && !view(peer).dozes()) find(peer)->meter.take_verdict(now, last_mile_);
   }
   // Every moment of a needless charge costs frames.
   const bool charged = last_mile_.hidden_queue().at_most(DelaySample::Direction::in) > Duration{};
@@ -285,14 +308,14 @@ std::optional<Instant> Links::tend(Instant now, Peer peer) {
   }
   refresh(now, peer);
   if (const std::optional<Address> candidate = link.path.unconfirmed(now)) check_path(now, peer, *candidate);
-  link.resting = up_.size() > kMostLinksKeptSharp && now - kWantLasts > link.used_at;
-  if (!link.peer_wants &&
+  link.resting = own.view.dozes() || (up_.size() > kMostLinksKeptSharp && now - kWantLasts > link.used_at);
+  if (link.peers_need == Need::none &&
       now > std::max({own.wanted_until, link.used_at + kUseLasts, link.keyed_at + kWantLasts / 2})) {
     outbox_.push_pressing({.to = peer, .body = encode(Close{}), .is_last = true});
   } else if (now >= link.question_due(own.view)) {
     link.asked_at = now;
     probe(peer);
-  } else if (now >= link.keep_alive_due()) {
+  } else if (now >= link.keep_alive_due(own.view)) {
     queue_timing(peer);
   }
   if (now >= link.missed_due(own.view)) {
@@ -300,7 +323,7 @@ std::optional<Instant> Links::tend(Instant now, Peer peer) {
     missed_.push_back(peer);
     unanswered_since_ = std::max(unanswered_since_, link.unanswered_since);
   }
-  const Instant keep_alive = link.must_time ? kNever : link.keep_alive_due();
+  const Instant keep_alive = link.must_time ? kNever : link.keep_alive_due(own.view);
   return std::min({link.question_due(own.view), link.missed_due(own.view), keep_alive,
                    now + link.meter.clock().holds_for()});
 }

@@ -22,8 +22,9 @@ class Links {
  public:
   Links(Counters& counters, uint64_t seed) : counters_(counters), random_(seed) {}
 
-  // Both last for a few seconds. Partners gossip, if either of them wants to.
+  // Each lasts for a few seconds. Partners gossip, if either of them wants to.
   void want(Instant now, Peer peer);
+  void want_loosely(Instant now, Peer peer);
   void want_partner(Instant now, Peer peer);
   // The peer says that it is seen where this node is, so its addresses on the LAN are worth a knock.
   void expect_on_site(Peer peer, bool expected);
@@ -129,6 +130,7 @@ class Links {
     LinkView view;
     Instant wanted_since = kLongAgo;
     Instant wanted_until = kLongAgo;
+    Instant firm_until = kLongAgo;
     Instant partner_until = kLongAgo;
     Instant shunned_until = kLongAgo;
     Instant full_until = kLongAgo;
@@ -148,6 +150,8 @@ class Links {
   Link* find(Peer peer) const { return index(peer) < ties_.size() ? ties_[index(peer)].link.get() : nullptr; }
   void take_timing(Instant now, Instant arrived, Peer peer, const Timing& timing);
   void seal(Instant now, Peer to, Session::Contents contents, Datagram& out);
+  Need need_of(Instant now, const Tie& own) const;
+  static void follow_needs(Instant now, Tie& own);
   void queue_timing(Peer peer);
   void refresh(Instant now, Peer peer);
   void note_if_lost(Instant now, Tie& own);

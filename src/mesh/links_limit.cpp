@@ -9,31 +9,40 @@ namespace tidemesh {
 namespace {
 
 constexpr size_t kMostLinks = 270;
+constexpr size_t kCrowdedAbove = 285;  // which leaves room for those that open between two looks
+constexpr Duration kIntroducedWithin = 1s;
 constexpr Duration kShedEvery = 500ms;
 constexpr Duration kFullLasts = 30s;
 
 }  // namespace
 
-// Of those that only the other end wants, the furthest go. Whoever needs its link dials again, and then keeps
-// it.
+// The least needed go first, and of those the furthest. Whoever needs its link dials again, and then keeps it
+// while there is any room.
 void Links::shed_surplus(Instant now) {
-  if (up_.size() <= kMostLinks || now < shed_at_ + kShedEvery) return;
+  const bool is_crowded = up_.size() > kCrowdedAbove;
+  if (up_.size() <= kMostLinks || (!is_crowded && now < shed_at_ + kShedEvery)) return;
   shed_at_ = now;
-  std::vector<Peer> spare;
-  size_t staying = 0;
+  std::vector<std::tuple<bool, Need, Duration, Peer>> spare;
+  size_t staying = up_.size();
   for (const Peer peer : up_) {
     const Tie& own = tie(peer);
+    const Need need = own.link->peers_need;
+    const bool is_closing = own.shed_at > own.link->keyed_at && now < own.shed_at + kWantLasts;
+    staying -= is_closing ? 1 : 0;
+    const bool is_firm = now < own.firm_until;
+    const bool is_in_use = now < own.partner_until || (is_firm && now < own.link->used_at + kWantLasts);
+    if (is_closing || is_in_use || own.outsider || now < own.link->keyed_at + kIntroducedWithin) continue;
     // A newcomer soon leaves its door by itself.
-    const bool is_new = now < own.link->keyed_at + kWantLasts;
-    staying += is_wanted(now, peer) || (own.link->peer_wants && !is_new) ? 1 : 0;
-    if (own.link->peer_wants && !is_new && !is_wanted(now, peer) && !is_partner(now, peer) && !own.outsider &&
-        now > own.shed_at + kFullLasts)
-      spare.push_back(peer);
+    const bool is_spared = is_firm || need == Need::partner || now < own.link->keyed_at + kWantLasts ||
+                           now < own.shed_at + kFullLasts;
+    spare.emplace_back(is_spared, need, -own.view.base_rtt, peer);
   }
-  std::ranges::sort(spare, std::greater{}, [&](Peer peer) { return std::pair{view(peer).base_rtt, peer}; });
-  spare.resize(std::min(spare.size(), staying - std::min(staying, kMostLinks)));
-  for (const Peer peer : spare) {
+  std::ranges::sort(spare);
+  for (const auto& [is_spared, need, nearness, peer] : spare) {
+    if (staying <= (is_spared ? kCrowdedAbove : kMostLinks)) return;
+    --staying;
     tie(peer).shed_at = now;
+    tie(peer).wanted_until = kLongAgo;
     outbox_.push_pressing({.to = peer, .body = encode(Close{}), .is_last = true});
   }
 }

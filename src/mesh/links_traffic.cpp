@@ -52,8 +52,8 @@ void Links::take_timing(Instant now, Instant arrived, Peer peer, const Timing& t
   Link& link = *find(peer);
   if (timing.answer_now) queue_timing(peer);
   if (!link.meter.add(now, arrived, timing, last_mile_, tie(peer).view)) return;
-  link.peer_wants = timing.wanted;
-  link.peer_gossips = timing.partner;
+  link.peers_need = timing.need;
+  follow_needs(now, tie(peer));
   refresh(now, peer);
 }
 
@@ -73,7 +73,7 @@ bool Links::seal_message(Instant now, Peer to, const MeshMessage& message, Datag
 }
 
 void Links::seal(Instant now, Peer to, Session::Contents contents, Datagram& out) {
-  const Tie& own = ties_[index(to)];
+  Tie& own = ties_[index(to)];
   Link& link = *own.link;
   Timing::Packed packed;
   if (link.is_timing_due(now, contents.body.size()) &&
@@ -82,8 +82,8 @@ void Links::seal(Instant now, Peer to, Session::Contents contents, Datagram& out
     timing.answer_now = std::exchange(link.must_ask, false);
     if (timing.answer_now && own.view.heard_at >= link.unanswered_since) link.unanswered_since = now;
     timing.answer_now |= link.is_short_of_timings(now);
-    timing.wanted = now < own.wanted_until;
-    timing.partner = now < own.partner_until;
+    timing.need = link.told_need = need_of(now, own);
+    follow_needs(now, own);
     timing.queues = last_mile_.queues(now, link.keyed_at);
     packed = timing.pack();
     contents.timing = packed;

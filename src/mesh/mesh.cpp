@@ -128,6 +128,12 @@ void Mesh::want_link(Instant now, Peer peer, std::optional<Peer> via, Cause caus
   parts_->next_wake = std::min(parts_->next_wake, parts_->dialer.next_wake());
 }
 
+void Mesh::want_loose_link(Instant now, Peer peer, Peer via) {
+  if (!parts_->directory.is_listed(peer) || is_outsider(peer)) return;
+  parts_->dialer.want_loosely(now, peer, via);
+  parts_->next_wake = std::min(parts_->next_wake, parts_->dialer.next_wake());
+}
+
 void Mesh::probe(Instant, Peer peer) { parts_->links.probe(peer); }
 
 void Mesh::report_lost(Instant now, Peer peer) {

@@ -57,9 +57,11 @@ void Survey::forget(Peer peer) {
 }
 
 bool Survey::pursue(Instant now, Peer peer) {
-  dialer_.want(now, peer);
-  if (links_.view(peer).up || now < pursued_since_.try_emplace(peer, now).first->second + kGiveUpAfter)
-    return true;
+  const bool is_up = links_.view(peer).up;
+  if (is_up || !links_.is_full(now, peer)) {
+    dialer_.want(now, peer);
+    if (is_up || now < pursued_since_.try_emplace(peer, now).first->second + kGiveUpAfter) return true;
+  }
   pursued_since_.erase(peer);
   Record& record = records_[index(peer)];
   record.rtt_ms = kUnknown;

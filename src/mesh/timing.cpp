@@ -36,7 +36,7 @@ Timing::Packed Timing::pack() const {
                          static_cast<uint64_t>(hold) << 2 * kStampBits;
   Packed packed;
   std::memcpy(packed.data(), &times, sizeof times);
-  packed[8] = static_cast<uint8_t>(queue_step(queues) << 3 | partner << 2 | wanted << 1 | answer_now);
+  packed[8] = static_cast<uint8_t>(queue_step(queues) << 3 | static_cast<int>(need) << 1 | answer_now);
   packed[9] = missing;
   return packed;
 }
@@ -47,8 +47,7 @@ Timing Timing::unpack(ByteView packed, Instant senders_clock, Instant receivers_
   const uint8_t flags = in.u8();
   Timing timing{.sent_at = unwrap_stamp(times, senders_clock),
                 .answer_now = (flags & 1) != 0,
-                .wanted = (flags & 2) != 0,
-                .partner = (flags & 4) != 0,
+                .need = static_cast<Need>(flags >> 1 & 3),
                 .queues = queue_at(flags >> 3),
                 .missing = in.u8()};
   if (const auto hold = static_cast<int64_t>(times >> 2 * kStampBits); hold != kNoEcho) {

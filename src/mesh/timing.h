@@ -7,6 +7,14 @@
 
 namespace tidemesh {
 
+// What one end wants of a link. Each includes those before it.
+enum class Need : uint8_t {
+  none,
+  loose,    // to keep it, though it may doze
+  firm,     // to keep it timed
+  partner,  // to gossip on it
+};
+
 // What rides on about ten of a link's datagrams a second, and is all of a keep-alive.
 struct Timing {
   // The newest timing that the sender has had from the receiver.
@@ -18,10 +26,9 @@ struct Timing {
   Instant sent_at;  // on the sender's clock
   std::optional<Echo> echo;
   bool answer_now = false;
-  bool wanted = false;   // the sender wants the link kept
-  bool partner = false;  // the sender wants gossip on it
-  Duration queues{};     // on the sender's last mile, both ways together; rounded up
-  uint8_t missing = 0;   // how many of the receiver's datagrams have not come, modulo 256
+  Need need = Need::none;
+  Duration queues{};    // on the sender's last mile, both ways together; rounded up
+  uint8_t missing = 0;  // how many of the receiver's datagrams have not come, modulo 256
 
   using Packed = std::array<uint8_t, Session::kTimingBytes>;
   Packed pack() const;

@@ -28,7 +28,7 @@ constexpr double kShareOfOne = 0.25;
 constexpr Duration kDeclineLasts = 30s;
 // With this many links a relay opens no more to its seats, and it lets those go at a few more.
 constexpr size_t kMostLinksForFarSeats = 160;
-constexpr size_t kMostLinksForNearSeats = 220;
+constexpr size_t kMostLinksForNearSeats = 210;
 constexpr size_t kLinkLoyalty = 50;
 constexpr Duration kNearSeatWithin = 20ms;  // beyond the nearest neighbour
 
@@ -113,7 +113,7 @@ void RelayDuty::open_links(Instant now, Duty& duty) {
     std::optional<Peer>& peer = duty.seats.emplace_back(mesh.find(run));
     if (peer && declined_until_.contains({duty.distributor, *peer})) peer.reset();
     if (peer && mesh.could_link(*peer) && has_room_for_link(*peer))
-      mesh.want_link(now, *peer, duty.distributor, Cause::spare_dial);
+      mesh.want_loose_link(now, *peer, duty.distributor);
   }
 }
 
