@@ -14,6 +14,9 @@ constexpr Duration kRosterRetry = 150ms;
 // A relay that hears of a vacated seat can let that link go. There is no hurry.
 constexpr Duration kVacancyTold = 2s;
 constexpr Duration kRosterRenewal = 30s;
+// Until a newcomer is seated, the distributor sends its copies itself.
+constexpr size_t kLongRoster = 64;
+constexpr int kSeatsPerWaitingNewcomer = 16;
 // Offers come every 100 ms and may wait 30 more. Resting a relay by mistake costs nothing.
 constexpr Duration kSilentAfter = 150ms;
 constexpr Duration kDeafAfter = 450ms;
@@ -95,6 +98,14 @@ void Relay::seat(const std::vector<Peer>& subscribers) {
     ++version_;
     confirmed_ = false;
   }
+}
+
+bool Relay::can_put_off(Instant now, const std::vector<Peer>& subscribers) const {
+  if (subscribers.size() <= kLongRoster || now >= sent_at_ + kVacancyTold) return false;
+  const auto newcomers = std::ranges::count_if(subscribers, [&](Peer each) {
+    return each != peer && (index(each) >= places_.size() || places_[index(each)].seat == kNowhere);
+  });
+  return newcomers * kSeatsPerWaitingNewcomer <= std::ssize(subscribers);
 }
 
 void Relay::unseat(Peer subscriber) {
@@ -223,7 +234,7 @@ void RelayPool::recruit(Instant now) {
     sort_unique(roster);
     Relay& relay = relays_.obtain(peer, peer);
     relay.chosen_at = now;
-    relay.seat(roster);
+    if (!relay.can_put_off(now, roster)) relay.seat(roster);
     context_.mesh.want_link(now, peer);
   }
   relays_.erase_if([&](const Relay& relay) { return now - relay.chosen_at > kKeepUnchosenFor; });

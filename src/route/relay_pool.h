@@ -28,6 +28,8 @@ class Relay {
 
   // Makes the roster hold exactly these, sorted, leaving those that stay in their seats.
   void seat(const std::vector<Peer>& subscribers);
+  // They are so few of a long roster, and that was sent so lately, that its newcomers can wait.
+  bool can_put_off(Instant now, const std::vector<Peer>& subscribers) const;
   void unseat(Peer subscriber);
   // For as long as the subscriber keeps its seat, whatever the relay reports.
   void bar_from(Peer subscriber);

@@ -10,7 +10,8 @@ namespace {
 
 constexpr Duration kFeedLifetime = 2s;
 constexpr Duration kSteadyAfter = 3s;
-constexpr float kSteadyBelowLoad = 0.6f;
+// Parity for hosts of guests fills their relays to about 0.7, and gives way by itself.
+constexpr float kSteadyBelowLoad = 0.8f;
 constexpr Duration kRetryMargin = 30ms;
 constexpr Duration kQuickRetriesFor = 1500ms;
 // The old upstream's last symbols and the new one's first may each be half-way through a frame.
@@ -119,7 +120,11 @@ void Subscriptions::prepare_for_failure(Instant now, const StreamRoute& stream, 
   const std::optional<Peer> next = standby != mesh.self().run ? mesh.find(standby)
                                    : stream.deputy            ? mesh.find(*stream.deputy)
                                                               : stream.source;
-  if (next && mesh.could_link(*next)) mesh.want_link(now, *next, gateway, Cause::spare_dial);
+  if (next && mesh.could_link(*next)) {
+    // A viewer keeps its reading of the source's clock through a failover, and asks after the standby then.
+    standby == mesh.self().run ? mesh.want_link(now, *next, gateway, Cause::spare_dial)
+                               : mesh.want_loose_link(now, *next, gateway);
+  }
   if (next == stream.source) open_ways_to_anchors(now, *next);
 }
 

@@ -34,6 +34,7 @@ constexpr Duration kStallBeyondRelays = 8ms;
 constexpr Duration kAdvertRadiusBeyondNearest = 24ms;
 constexpr Duration kAdvertMayWait = 40ms;
 constexpr size_t kLargeAudience = 64;
+constexpr size_t kCrowd = 128;
 constexpr Cost kPriceWorthTelling = 0.07;
 constexpr Duration kAgeWorthTelling = 10ms;  // which costs as much
 // Of its ceiling. With one threshold, gateways went back and forth every 2 s.
@@ -65,7 +66,12 @@ void put_in_turn(std::vector<Advert::Entry>& entries, const FlatMap<StreamId, St
   });
 }
 
-bool is_news(const Advert& advert, const Advert& before) {
+// A crowd is told at once only of what comes and goes, and of an overload.
+bool is_news(const Advert& advert, const Advert& before, size_t hearers) {
+  if (hearers > kCrowd && !advert.closed && !before.closed && std::max(advert.load, before.load) < 1) {
+    const auto role = [](const Advert::Entry& entry) { return std::pair{entry.stream, entry.gateway}; };
+    return !std::ranges::equal(advert.streams, before.streams, {}, role, role);
+  }
   const auto price_moved = [](float a, float b) {
     return std::abs(price_at(a) - price_at(b)) > kPriceWorthTelling;
   };
@@ -242,24 +248,28 @@ void Succession::advertise() {
     }
   }
   sort_unique(hearers);
-  send_advert(std::move(advert), std::move(hearers));
+  send_advert(std::move(advert), hearers);
 }
 
 // News goes to all, twice. After that a large audience hears it in turns, but for those who are new.
-void Succession::send_advert(Advert advert, std::vector<Peer> hearers) {
+// Those whose links doze always do: they are neither neighbours, subscribers nor relays.
+void Succession::send_advert(Advert advert, const std::vector<Peer>& hearers) {
   ++adverts_since_news_;
-  if (is_news(advert, last_news_) || context_.governor().lateness() > 0 ||
+  if (is_news(advert, last_news_, hearers.size()) || context_.governor().lateness() > 0 ||
       context_.stragglers().own_level() > 0) {
     last_news_ = advert;
     adverts_since_news_ = 0;
   }
-  advert.steady = adverts_since_news_ >= 2 && hearers.size() > kLargeAudience;
+  const bool is_old = adverts_since_news_ >= 2 && hearers.size() > kLargeAudience;
+  const std::vector<Peer> known = std::exchange(steady_hearers_, {});
+  ++adverts_;
   for (const Peer peer : hearers) {
-    const bool has_turn = (adverts_since_news_ + index(peer)) % Advert::kSlowerWhenSteady == 0;
-    if (!advert.steady || has_turn || !std::ranges::binary_search(steady_hearers_, peer))
+    advert.steady = is_old || (context_.mesh.link(peer).dozes() && !advert.streams.empty());
+    if (advert.steady) steady_hearers_.push_back(peer);
+    const bool has_turn = (adverts_ + index(peer)) % Advert::kSlowerWhenSteady == 0;
+    if (!advert.steady || has_turn || !std::ranges::binary_search(known, peer))
       context_.send(peer, advert, advert.closed ? 0ms : kAdvertMayWait);
   }
-  steady_hearers_ = advert.steady ? std::move(hearers) : std::vector<Peer>{};
 }
 
 }  // namespace tidemesh

@@ -30,13 +30,14 @@ class Succession {
   std::optional<Peer> senior_twin(const StreamRoute& stream) const;
   Cost gain_of_handover(const StreamRoute& stream, Peer standby, Rate demand) const;
   void advertise();
-  void send_advert(Advert advert, std::vector<Peer> hearers);
+  void send_advert(Advert advert, const std::vector<Peer>& hearers);
 
   RouteContext& context_;
   const Gateways& gateways_;
   const RelayPool& pool_;
   Audience& audience_;
   Advert last_news_;
+  size_t adverts_ = 0;
   size_t adverts_since_news_ = 0;
   std::vector<Peer> steady_hearers_;  // sorted
 };
