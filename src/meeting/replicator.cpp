@@ -289,6 +289,9 @@ void Replicator::handle(Instant now, Date today, Peer from, const Summary& their
                         (has_same_orders || !catch_up_.done()) && theirs.question != Parting::kDoYouStay;
   if (theirs.question != 0 && !can_wait)
     summarise(now, from, {.is_answer = true, .answers = declines ? 0 : theirs.question});
+  // In a rush, all who compare with this node at once send it the same badges. A chair may be about to lock.
+  const bool is_busy = mesh_.heads() > kLargeMeeting && now < fetched_at_ + kCompareEvery &&
+                       !log_.is_chair(mesh_.member(from).id);
   for (const Section section : kLogSections) {
     const auto place = static_cast<size_t>(section);
     const Range all{section};
@@ -296,7 +299,8 @@ void Replicator::handle(Instant now, Date today, Peer from, const Summary& their
     been_in_step_[place] |= same && theirs.caught_up;
     if (same || theirs.is_answer || !may_compare(from, all.section)) continue;
     if (all.section != Section::orders) {
-      const bool due = theirs.caught_up && (all.section != Section::badges || theirs.with_badges);
+      const bool due =
+          theirs.caught_up && (all.section != Section::badges || (theirs.with_badges && !is_busy));
       if (due && !outbox_.has_history_for(from)) send(from, all, {describe(log_, all)});
     } else {
       open_orders(from, theirs.holdings[place].entries);
