@@ -120,11 +120,7 @@ void Subscriptions::prepare_for_failure(Instant now, const StreamRoute& stream, 
   const std::optional<Peer> next = standby != mesh.self().run ? mesh.find(standby)
                                    : stream.deputy            ? mesh.find(*stream.deputy)
                                                               : stream.source;
-  if (next && mesh.could_link(*next)) {
-    // A viewer keeps its reading of the source's clock through a failover, and asks after the standby then.
-    standby == mesh.self().run ? mesh.want_link(now, *next, gateway, Cause::spare_dial)
-                               : mesh.want_loose_link(now, *next, gateway);
-  }
+  if (next && mesh.could_link(*next)) mesh.want_link(now, *next, gateway, Cause::spare_dial);
   if (next == stream.source) open_ways_to_anchors(now, *next);
 }
 
