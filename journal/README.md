@@ -118,6 +118,7 @@ All the other entries follow, by subject.
 ## The daemon and the page
 
 - [daemon](daemon.md): the choices made between the protocol and the machine.
+- [files](files.md): handing a file to 600 people in what the call leaves of their lines.
 - [ports](ports.md): Windows and arm64, and a fault of the estimator that a slow sender showed.
 - [cpu](cpu.md): what a node costs to run, and the tests on two cores.
 - [node-cost](node-cost.md): signatures in vector lanes, a build from a profile, and a guest's cost beside Janus.

@@ -1,0 +1,51 @@
+# Files in the chat
+
+## The problem
+
+A situation report could not be handed round. A file of 10 MB for 600 people is 6 GB, on lines that the call already fills to between a half and three quarters, and a frame has only tens of milliseconds to spare.
+[The protocol](../docs/protocol.md#files) describes what was built.
+
+## Options that were weighed, and not built
+
+| option | why not |
+| --- | --- |
+| The file as entries of the history | Every node would take every file, thin lines too, with a signature for each kilobyte. |
+| A stream through the relays | It serves only those who are there now, and counts in the prices that set the cameras' rates. |
+| A tracker or a hash table of holders | It needs new links, which cost most when everybody wants them. With about twenty holders among 600, one of a node's hundred links nearly always has the file. |
+| Network coding | Rarest-first left no long tail of pieces, and a plain piece can be checked by its hash. |
+| Three copies and no more | Those three may all miss tomorrow's call. Hence the spare copies, by lot. |
+
+A message with a file is an ordinary post with an id at its end, so order, quotas, hiding and receipts needed no new code.
+
+## What went wrong on the way
+
+All runs are simulated. Changes were made in batches, so no gain below is of one change by itself, and the earlier forms were not committed.
+
+1. **The first swarm crawled.** Among 80, the median wait for 1 MB was 15.3 s. Everybody chose the same idle source, and those whom it refused sat on their pieces for 2 s. At 2% loss, three pieces in four also waited out a timeout.
+   Now a refusal drops the source at once, another finishes its piece, a later block shows a loss, and the sender shows only pieces that have not gone out. The median for 3 MB became 19.3 s, of which the sender's line needs 13.
+2. **A weak sender spread itself thin.** It let one more member in every 5 s and none out, until nine shared 600 kbit/s. The earliest now makes way.
+3. **An office took a colleague's file at the rate of its shared line,** 210 kbit/s, and nobody had 5 MB in 45 s. With a budget of its own for the LAN, most colleagues have 2 MB in 7 s, and everybody in 21.
+4. **Wi-Fi that stalls passed for overload,** and held its sender to 4% of its line: in `lines/wifi` nobody had 5 MB in 45 s. With a fifth left to files however late the node is, the median is 23 s.
+5. **Thin downlinks lost frames.** Among 23 people and four cameras, 15 had 5 to 8 Mbit/s down: five behind shapers, five plain and five guests. All fetched 8 MB. The throttle forgot after 10 s what rate had made a queue, and ran into it again.
+
+   | | frames on time | seeds |
+   | --- | --- | --- |
+   | no file | 99.94 to 99.95% | 1 to 4 |
+   | at first | 99.70% | 1 |
+   | remembering that rate, and taking 55% of the room in place of 65 | 99.83% | 1 |
+   | and half as much under strain | 99.87 to 99.89% | 2 to 4 |
+   | and with the floor below | 99.84 to 99.90% | 1 to 3 |
+
+   Every pair was served in each run with a file. The cost is not zero: a shaper, or a guest's line, shows its rate only by a queue.
+6. **That care lost the daily call,** on seed 2: somebody was still waiting after 61 s. The run does not say who. A downlink of 30 Mbit/s that carries 23 of call was left 1.2, which takes over 70 s, so files now have a floor of 35% of what is unused, up to 8% of the line.
+
+   | `daily-file` | seed | median | last | pairs served | frames on time |
+   | --- | --- | --- | --- | --- | --- |
+   | after 1 | 1 | 28.4 s | 44.7 s | 100% | 99.993% |
+   | after 5 | 2 | 28.8 s | over 61 s | 100% | 99.993% |
+   | with the floor | 2 | 28.5 s | 48.5 s | 100% | 99.989% |
+
+## Real processes
+
+With no cap, 25 MB among four nodes on loopback had not been sent after 100 s. A file keeps within what its node believes of the uplink, which in another such run was 2.9 Mbit/s at first and 3.6 after 40 s. Why the estimate stays so low there was not traced.
+Frames beside a file have been counted only in the simulator, and a power cut has been played only in virtual time.
