@@ -44,6 +44,8 @@ All runs are simulated. Changes were made in batches, so no gain below is of one
    | after 1 | 1 | 28.4 s | 44.7 s | 100% | 99.993% |
    | after 5 | 2 | 28.8 s | over 61 s | 100% | 99.993% |
    | with the floor | 2 | 28.5 s | 48.5 s | 100% | 99.989% |
+   | | 3 | 26.8 s | 45.5 s | 100% | 99.988% |
+   | at bd7ccb90 | 1 | 32.3 s | 44.4 s | 100% | 99.993% |
 
 ## Real processes
 
