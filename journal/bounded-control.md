@@ -40,12 +40,44 @@ At first no lone viewer with time to spare repeated its requests early. That see
 Full pictures could be steady too when all that was measured. But in `bench/cost/forty-cameras.toml` far viewers then missed 5 to 12 frames a second, against 1 to 5, and real runs left a few pairs unserved.
 We did not trace which stale term did that. Only thumbnails are steady now. So the daily call, which needs all its relays, gains nothing.
 
-**The limit of 300 links does not hold in a rush.** With all 5,000 people of `surge-call`, 10 s after they began to join, the median was 210 and the most 911, and a fifth of the members had over 300.
+**That limit did not hold in a rush.** With all 5,000 people of `surge-call`, 10 s after they began to join, the median was 210 and the most 911, and a fifth of the members had over 300.
 
 **Walks over all members.** A digest hashed the whole directory twice a second: each part now keeps a running sum. The vigil goes through only the suspects, the arriving, outsiders and those whom it anchors.
 The survey takes a window of 1,024 members a round. What still walks them all: answering a newcomer's request for introductions, a status, and the list of the admitted while somebody waits at the door.
 
-**Not tried.** Keep-alives are now the largest item, at 0.7 kbit/s a link. Halving them on spare links needs both ends to agree, and the search for hidden queues counts on every link being timed each 750 ms.
+## Dozing links, and a firmer limit
+
+From 54 to 65 s of the whole `surge-call` (seed 71), the mean node sent 439 kbit/s for the mesh and routing, and 722 for the meeting's log. The busiest had 589 links.
+We tallied two of its regions, with 248 members and 1,040 guests, from 17 to 19 s of seed 1. Requests for repair are left out.
+
+| kbit/s, with headers | before | links doze, and long rosters wait | and hosts are steady, and prices no news to a crowd |
+| --- | --- | --- | --- |
+| timings alone | 180 | 92 | 88 |
+| subscriptions and feeds | 163 | 164 | 112 |
+| adverts | 63 | 46 | 31 |
+| rosters and their answers | 26 | 19 | 20 |
+| all but the log | 505 | 388 | 323 |
+| the log | 496 | 513 | 513 |
+| pairs served, %; p99, ms | 99.92; 99.0 | 99.83; 98.1 | 99.91; 100.1 |
+
+- Two thirds of a node's 172 links were a relay's to its seats. Adverts counted as use, so their clocks were kept sharp, though nobody reads those. They now doze (c7f6ba25).
+- Hardly a subscription was steady: parity for hosts keeps their relays just over the 60% that was allowed.
+- The last column let standbys' links doze too (19202493), for about 5 kbit/s. Around a crash in three regions of `gallery`, seeds 2 to 4 then served 98.2, 96.0 and 98.9%, against 98.9, 96.7 and 99.1 before. With them awake it is 98.9, 98.1 and 97.1. That may be noise, but they stay awake.
+- Six in ten fetched badges came twice, as several members compared with a node at once. Among over 256 people it now takes them from one at a time. With one camera, the log then cost a node 1,232 kB, not 1,381, and settled as soon.
+
+**300 kbit/s is not met.** The log is the larger part, and passes: there it fell to 34 kbit/s by 40 s. Visits alone are 330 bytes a person, which for 5,000 in 66 s is 200 kbit/s. Telling of each entry on every partner's link, and walks that overlap, are a quarter of the log, and were not mended.
+
+**Links** were counted among all 1,000 members, with a fifteenth of the guests and five frames a second.
+
+| what is shed | the most links, to the ten below | the most nodes with 300 or more |
+| --- | --- | --- |
+| twice a second, what only others want | 660 | 17 |
+| over 285 at once, newcomers' too; and a full member is nobody's neighbour | 390 | 3 |
+| and others' partners, and what is wanted but unused | 330 in the fourth second, 300 in the sixth, then 280 | 1 |
+
+A link in its first second is never shed, nor one that carries a subscription. To refuse handshakes would be a hard bound, but would let a member close a door by filling it.
+
+That run also showed that no gap of 250 ms or more went into a stream's usual interval. Its slow thumbnails drew 1,090 requests and 285 probes a second from each node. Two long gaps in a row are now believed.
 
 ## Hours of churn
 
@@ -64,3 +96,7 @@ We played the whole two hours, with all of its churn, among 40:
 Links and delay are flat. **Memory is not:** it grows by 2.5 kB for each visit. That is what [the attendance takes](bug-memory-with-newcomers.md) in a simulated node, which has no file for its history, but we did not profile it again.
 The upload creeps too, probably because each newcomer fetches a longer history.
 A run of 600 was begun, and stopped for want of cores before its first row.
+
+Among 120, over 36 minutes, the mean node had 38 to 41 links, the 99th percentile stayed at 85 to 86 ms, and the heap grew from 953 to 1,763 kB a node.
+Heap profiles of the 40, after 11 and 20 minutes, show what grows: the log, which holds the badges, by 82 kB a node, the archive by 50, the attendance by 28 and its quotas by 4. Links' state moved by 11, and nothing else by over 3.
+So we found no leak. The log and the archive's cache have bounds. The archive's index and the attendance have none, since no visit is forgotten: [30 calls of 5,000](long-history-waits.md) take a real node to 90 MB.
