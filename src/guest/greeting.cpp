@@ -39,7 +39,7 @@ void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {
   if (ping.wall != Duration{}) guest.last_hop.add_wall_reading(now, ping.wall);
   guest.last_hop.add_queue_bound(now, ping.most_queue);
   Pong pong{ping.number, now, meeting_.next_stamp(now), guest.is_outdated ? 0ms : price_for(guest),
-            guest.need()};
+            need_of(guest)};
   guest.least_ways = pong.least = pong.price ? least_ways_of(guest) : Ways{};
   outbox_.push_back({id, pong, now + 1s, true});
   if (pong.price) guest.offer_lasts_until = now + kOfferLasts;

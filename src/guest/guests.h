@@ -181,7 +181,6 @@ class Guests {
     std::vector<StreamId> fitting;  // those of `taken` that are not the old size of a picture
     SizeChanges size_changes;
 
-    Rate need() const;
     // Spends from its allowance of work.
     bool afford(Instant now);
     bool is_here() const { return hosting && hosting->stage == meeting::Hosting::Stage::here; }
@@ -245,6 +244,7 @@ class Guests {
   void handle_lane(Instant now, GuestId id, Guest& lane, const Request& request);
 
   // placing.cpp
+  Rate need_of(const Guest& guest) const;
   Rate booking_of(const Guest& guest) const;
   Demand demand_without(const Guest* guest) const;
   std::optional<Duration> price_for(const Guest& guest) const;

@@ -8,7 +8,10 @@ namespace {
 // Two large tiles and fourteen small. It is booked for a guest whose wishes cannot be known yet.
 constexpr Rate kUsualSeat = Rate::from_kbps(2800);
 // A guest's camera leaves its host once for each region that watches.
-constexpr double kCopiesOfACamera = 12;
+constexpr size_t kCopiesOfACamera = 12;
+// Its key frames take five times that, and have no time to wait. So where hosts are plenty, it books more.
+constexpr size_t kMostCopies = 5 * kCopiesOfACamera;
+constexpr size_t kMembersForEachCopy = 12;
 // The rest of what a host sends to members moves to other relays as its guests grow.
 constexpr double kRelayingThatStays = 0.3;
 // Of the seat of a guest who keeps this node ready. Were that free, all of a host's guests would pick the
@@ -31,20 +34,21 @@ constexpr Duration kSlowHostAbove = 10ms;
 }  // namespace
 
 // A guest's word counts only before it is taken in.
-Rate Guests::Guest::need() const {
-  if (!is_here()) return stated_need;
-  const Rate sent =
-      intake.camera ? (intake.camera->max + std::min(intake.thumbnail, intake.camera->max)) * kCopiesOfACamera
-                    : Rate{};
-  return sent + (seat ? seat->need() : Rate{});
+Rate Guests::need_of(const Guest& guest) const {
+  if (!guest.is_here()) return guest.stated_need;
+  const Rate camera = guest.intake.camera ? guest.intake.camera->max : Rate{};
+  const size_t copies =
+      std::clamp(context_.mesh.members().size() / kMembersForEachCopy, kCopiesOfACamera, kMostCopies);
+  return (camera + std::min(guest.intake.thumbnail, camera)) * static_cast<double>(copies) +
+         (guest.seat ? guest.seat->need() : Rate{});
 }
 
 Rate Guests::room() const { return room_in(context_.uplink.capacity_with_guests()); }
 
 Rate Guests::booking_of(const Guest& guest) const {
   const bool is_telling =
-      guest.need() > Rate{} && context_.mesh.cameras() + guests_cameras_ >= kTellingCameras;
-  return is_telling ? guest.need() : std::max(guest.need(), kUsualSeat);
+      need_of(guest) > Rate{} && context_.mesh.cameras() + guests_cameras_ >= kTellingCameras;
+  return is_telling ? need_of(guest) : std::max(need_of(guest), kUsualSeat);
 }
 
 // Those who wait or have been removed are sent no media, so they need none of the room.
@@ -69,7 +73,7 @@ std::optional<Duration> Guests::price_for(const Guest& guest) const {
   ++demand.seats;
   Rate standing_by;
   for (const auto& [id, other] : guests_) {
-    if (&other != &guest && !other.hosting) standing_by = standing_by + std::min(other.need(), kUsualSeat);
+    if (&other != &guest && !other.hosting) standing_by = standing_by + std::min(need_of(other), kUsualSeat);
   }
   demand.booked =
       demand.booked + booking_of(guest) + std::min(standing_by * kStandbysShare, room() * kMostForStandbys);
@@ -91,7 +95,8 @@ void Guests::refer_to_nearer(Instant now, GuestId id, Guest& guest) {
   const std::optional<Duration> rtt = guest.downlink.rtt();
   if (!rtt || !may_know_doors(guest)) return;
   guest.was_handed_on = true;
-  std::vector<Door> doors = guest.referrals.poll_nearer(now, context_.mesh, random_, *rtt, guest.open_only);
+  std::vector<Door> doors = guest.referrals.poll_nearer(now, context_.mesh, random_, *rtt, guest.open_only,
+                                                        guest.intake.camera.has_value());
   // Once as it comes, and once as its camera starts, while a move still costs little.
   if (guest.is_here() && own_delay() > kSlowHostAbove &&
       guest.referrals.poll_neighbours(guest.intake.camera.has_value()))

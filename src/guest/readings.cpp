@@ -56,7 +56,8 @@ Guests::SpareLine Guests::spare_line(GuestId id) const {
   if (found == guests_.end()) return {};
   const Guest& guest = found->second;
   SpareLine line{guest.downlink.rtt(), guest.downlink.limit()};
-  if (line.room) line.room = std::max(*line.room - guest.need(), *line.room * kLeftBeyondLimit);
+  const Rate watched = guest.seat ? guest.seat->need() : Rate{};
+  if (line.room) line.room = std::max(*line.room - watched, *line.room * kLeftBeyondLimit);
   return line;
 }
 

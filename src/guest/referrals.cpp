@@ -6,6 +6,8 @@ namespace {
 // No host could be enough nearer than this to be worth a move.
 constexpr Duration kNearEnough = 20ms;
 constexpr Duration kLongestSearchGap = 10s;
+// All its viewers pay for its distance, and there are few such guests.
+constexpr Duration kSearchGapOfACamera = 700ms;
 // A large meeting has hundreds of places. A guest is shown one for each of these that it might gain, and
 // further ones only now and then.
 constexpr Duration kGainForEachPlace = 2ms;
@@ -15,10 +17,11 @@ constexpr Duration kLongestAskingGap = 60s;
 }  // namespace
 
 std::vector<Door> Referrals::poll_nearer(Instant now, const Mesh& mesh, Random& random, Duration rtt,
-                                         bool open_only) {
+                                         bool open_only, bool has_camera) {
   if (rtt < kNearEnough || now < search_at_) return {};
   std::vector<Door> doors = draw_doors_around(mesh, random, rtt, open_only, named_);
   if (!doors.empty()) search_gap_ = std::min(search_gap_ * 3 / 2, kLongestSearchGap);
+  if (has_camera) search_gap_ = std::min(search_gap_, kSearchGapOfACamera);
   const bool has_seen_enough = std::ssize(named_) > (rtt - kNearEnough) / kGainForEachPlace;
   search_at_ = now + (has_seen_enough ? kIdleSearchGap : search_gap_);
   return doors;

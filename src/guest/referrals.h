@@ -12,7 +12,8 @@ class Referrals {
  public:
   // Nodes in places that may be nearer to a guest with that round trip. No place is named twice, so in the
   // end only those are that a member has since come to.
-  std::vector<Door> poll_nearer(Instant now, const Mesh& mesh, Random& random, Duration rtt, bool open_only);
+  std::vector<Door> poll_nearer(Instant now, const Mesh& mesh, Random& random, Duration rtt, bool open_only,
+                                bool has_camera);
 
   // True the first time, with a camera and without.
   bool poll_neighbours(bool has_camera) {
