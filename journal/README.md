@@ -169,6 +169,7 @@ All the other entries follow, by subject.
 - [simulator](simulator.md): 600 peers on many threads, with the same result on any number.
 - [real-guests-in-the-lab](real-guests-in-the-lab.md): a browser's window in the simulator, real WebRTC guests in `run`, and what chaos finds with guests.
 - [simulated-guests](simulated-guests.md): how many guests a call bears, and five faults that cost them half of their pairs.
+- [guest-camera-failover](guest-camera-failover.md): the first whole runs of 5,000, and why a guest's camera stayed poor after its host died.
 - [surge](surge.md): what failed only at 5,000 people, and why guests' cameras were dark.
 - [seats](seats.md): what a seat costs, how a guest finds a near host, and what else the browser call lacked.
 - [guests-clocks](guests-clocks.md): why guests no longer always prove their last hop, and a plateau that passed for an idle line.
