@@ -1,7 +1,7 @@
 // Preloaded into a node, this gives it a disk that can lose power or fill up, and a wall clock that is wrong.
 //   MACHINE_FOLDER   the state folder. FOLDER.disk/ holds what a power cut would leave of it:
 //                    `top` and `names`, as of its own and its store's last sync, and `data-INODE`, as of each
-//                    file's.
+//                    file's. Another folder within it has `names-FOLDER`.
 //                    While FOLDER.full exists, writes to it fail.
 //   MACHINE_SYNC_MS  how long a sync takes. Nothing of it is safe before it ends.
 //   MACHINE_AHEAD_US what is added to the wall clock
@@ -56,8 +56,10 @@ int sync_slowly(int fd) {
     name = "top";
     if (fs::exists(folder() + "/store")) safe << "store";
   } else if (fs::is_directory(path_of(fd))) {
+    if (const fs::path own = fs::read_symlink(path_of(fd)).filename(); own != "store")
+      name += "-" + own.string();
     for (const auto& entry : fs::directory_iterator{path_of(fd)}) {
-      const std::string inode = pinned_inode(entry.path());
+      const std::string inode = entry.is_directory() ? "folder" : pinned_inode(entry.path());
       if (!inode.empty()) safe << inode << ' ' << entry.path().filename().string() << '\n';
     }
   } else {

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Small meetings of one to six real nodes, one for each promise that no large run looks at. None of them times a recovery.
+"""Small meetings of one to eleven real nodes, one for each promise that no large run looks at. None of them times a recovery.
 
-Usage: probes.py [--results FILE] [NAME...]     from the root of a checkout. Exit 0: held. 1: broken. 2: it could not set itself up.
+Usage: probes.py [--results FILE] [--seed N] [NAME...]     from the root of a checkout. Exit 0: held. 1: broken. 2: it could not set itself up.
 """
 import json
 import os
@@ -20,13 +20,19 @@ import probes_paths  # noqa: F401
 import probes_lines  # noqa: F401
 import probes_manners  # noqa: F401
 import probes_knocks  # noqa: F401
+import probes_files  # noqa: F401
+import probes_votes  # noqa: F401
+import probes_captions  # noqa: F401
+import probes_bridges  # noqa: F401
+import probes_history  # noqa: F401
+import probes_doors  # noqa: F401
 from room import PROBES, PROGRAM, Broken, Room
 
 
-def run(name):
+def run(name, seed):
     with tempfile.TemporaryDirectory() as folder:
         os.chdir(folder)
-        room = Room()
+        room = Room(seed)
         try:
             PROBES[name](room)
             return "held", ""
@@ -46,6 +52,7 @@ def main(names):
     signal.signal(signal.SIGINT, signal.default_int_handler)  # a background shell ignores it, and so would all that we start
     results = Path(names[1]).resolve() if names[:1] == ["--results"] else None
     names = names[2:] if results else names
+    seed, names = (int(names[1]), names[2:]) if names[:1] == ["--seed"] else (1, names)
     os.environ["PATH"] += ":/usr/sbin:/sbin"
     if not set(names) <= set(PROBES) or not PROGRAM.exists():
         print(__doc__, "Names:", *PROBES)
@@ -59,7 +66,7 @@ def main(names):
         return 2
     outcomes = {}
     for name in names or PROBES:
-        outcomes[f"probe:{name}"], why = run(name)
+        outcomes[f"probe:{name}"], why = run(name, seed)
         print(f"{name}: {outcomes[f'probe:{name}']}" + f": {why}" * bool(why), flush=True)
     if results:
         results.write_text(json.dumps(outcomes))

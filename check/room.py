@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import wire
@@ -21,7 +22,7 @@ class Broken(Exception):
     pass
 
 
-def probe(function):
+def probe(function: Callable[["Room"], None]) -> Callable[["Room"], None]:
     PROBES[function.__name__.replace("_", "-")] = function
     return function
 
@@ -47,7 +48,8 @@ def given(held, what):
 class Room:
     """Nodes are named by letters. The host is a."""
 
-    def __init__(self):
+    def __init__(self, seed):
+        self.seed = seed
         self.nodes, self.others, self.environment = {}, [], {"HOME": os.getcwd(), "PATH": os.environ["PATH"]}
         self.machines, self.homes, self.afterwards = {}, {}, contextlib.ExitStack()
 

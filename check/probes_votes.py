@@ -1,0 +1,180 @@
+"""Probes of docs/votes.md."""
+import collections
+import csv
+import json
+import random
+import shutil
+import signal
+import time
+from typing import Any, NamedTuple
+
+import wire
+from probes_disks import come_back, cut_power, with_disks
+from room import Room, given, need, probe, soon
+from storm import NAMES, Storm, cut_off
+
+CHOICES = ["north", "south", "east", "west", "port", "hill", "ford", "town"]
+SPREAD_S = 5  # A ballot is confirmed by its own node's disk alone, so one this young may go with that disk.
+
+
+class Ballot(NamedTuple):
+    node: str
+    at: float
+    choice: str
+    confirmed: bool
+
+
+def ask(r: Room, text: str = "Where to?") -> str:
+    with r.link("a") as link:
+        action = json.dumps({"do": "ask", "text": text, "choices": CHOICES})
+        question = json.loads(link.ask(wire.ACT, wire.DONE, action.encode()))["id"]
+    given(soon(lambda: all(shown(r, name, question) for name in r.nodes)), "the question does not arrive")
+    return question
+
+
+def shown(r: Room, name: str, question: str) -> dict[str, Any]:
+    return next((vote for vote in r.view(name).get("votes", []) if vote["id"] == question), {})
+
+
+def casts(r: Room, name: str, choice: str) -> bool:
+    return r.run(name, "vote", choice)[0] == 0
+
+
+def all_count(r: Room, names: str, question: str, choices: list[str], complaint: str) -> None:
+    counts = [choices.count(choice) for choice in CHOICES]
+    wrong = lambda: {name: got for name in names if (got := shown(r, name, question).get("counts")) != counts}
+    need(soon(lambda: not wrong(), 45), f"{complaint}: {wrong()} for {counts}")
+
+
+def may_count(ballots: list[Ballot], wiped: dict[str, float]) -> set[str | None]:
+    """The last that was confirmed, and any later one that got no answer."""
+    allowed: set[str | None] = {None}
+    for ballot in ballots:
+        if ballot.confirmed and not 0 < wiped.get(ballot.node, 0) - ballot.at < SPREAD_S:
+            allowed.clear()
+        allowed.add(ballot.choice)
+    return allowed
+
+
+@probe
+def vote_storm(r: Room) -> None:
+    """All keep changing their votes on four questions through the faults. Then all lose power."""
+    storm = Storm(r)
+    questions = [ask(r, f"Question {number}") for number in range(4)]
+    cast: dict[tuple[str, str], list[Ballot]] = collections.defaultdict(list)
+
+    def work(name: str, rng: random.Random) -> None:
+        with r.link(name) as link:
+            voter = link.expect(wire.WELCOME)[1][2:34].hex()
+            question, choice = rng.choice(questions), rng.choice(CHOICES)
+            (ballots := cast[question, voter]).append(Ballot(name, time.monotonic(), choice, False))
+            answer = link.act({"do": "vote", "question": question, "choice": choice})
+        if answer == "done":
+            ballots[-1] = ballots[-1]._replace(confirmed=True)
+            time.sleep(rng.uniform(0, 7))
+        elif "not saved" not in answer:
+            ballots.pop()
+
+    storm.rage(work)
+    confirmed = sum(ballot.confirmed for ballots in cast.values() for ballot in ballots)
+    given(confirmed >= 50, f"only {confirmed} ballots were confirmed")
+    for question in questions:
+        given(soon(lambda: r.chair("a", "close-vote", question)), "close")
+    storm.power_cut(NAMES)
+    storm.meet_again()
+    need(soon(lambda: all(r.view(name).get("votes_complete") for name in NAMES), 60), "the votes stay incomplete")
+    time.sleep(SPREAD_S)
+    for question in questions:
+        rows = list(csv.DictReader(r.run("a", "chair", "ballots", question)[1].splitlines()))
+        counted = {row["id"]: row["choice"] for row in rows if row["counted"] == "yes"}
+        need(len(counted) == len(rows), f"somebody is listed twice, or is not counted: {rows}")
+        for voter in {voter for _, voter in cast} | set(counted):
+            need(counted.get(voter) in may_count(cast[question, voter], storm.wiped),
+                 f"{counted.get(voter)} counts after {cast[question, voter]}; folders lost: {storm.wiped}")
+        all_count(r, NAMES, question, list(counted.values()), "the results differ")
+    print(f"  {confirmed} ballots confirmed")
+
+
+@probe
+def vote_cut(r: Room) -> None:
+    """The chair closes the vote while half are cut off. They vote before that, and well after it."""
+    r.gather("bcdef")
+    question = ask(r)
+    given(casts(r, "c", "west") and casts(r, "d", "east"), "vote")
+    all_count(r, "abcdef", question, ["west", "east"], "before the cut")
+    with cut_off(r, "def"):
+        for name, choice in (("b", "north"), ("d", "south"), ("e", "south")):
+            given(soon(lambda: casts(r, name, choice)), "vote")
+        given(soon(lambda: r.chair("a", "remove", "c")) and r.chair("a", "close-vote", question), "close")
+        time.sleep(8)
+        given(casts(r, "e", "port") and casts(r, "f", "port"), "a late vote")
+    all_count(r, "abdef", question, ["north", "south", "south"], "after the cut")
+    need(shown(r, "f", question)["own"]["state"] == "late", "one who voted late is not told")
+    need(shown(r, "d", question).get("struck") == 1, "the result does not say that a vote is left out")
+    need(not casts(r, "b", "east") and not r.chair("b", "ask", "Mine?"), "a closed vote or a member's question works")
+
+
+@probe
+def vote_power(r: Room) -> None:
+    """A voter who is cut off loses power as soon as the command has returned."""
+    with_disks(r, "b")
+    r.gather("bc")
+    question = ask(r)
+    for choice in CHOICES[:3]:
+        with cut_off(r, "b"):
+            given(soon(lambda: casts(r, "b", choice)), "vote")
+            cut_power(r, "b")
+        come_back(r, "b")
+        all_count(r, "abc", question, [choice], "a confirmed ballot is lost to a power cut")
+
+
+def forget_ballots(r: Room) -> str:
+    """Leaves b stopped, with a folder that lacks its three ballots."""
+    r.gather("bcd")
+    question = ask(r)
+    r.back_up("b")
+    for choice in CHOICES[:3]:
+        given(casts(r, "b", choice), "vote")
+    all_count(r, "abcd", question, ["east"], "before the restart")
+    r.restore("b")
+    return question
+
+
+@probe
+def vote_old_disk(r: Room) -> None:
+    """A voter comes back with an old folder, and votes at once. Another comes with none, and asks at once."""
+    question = forget_ballots(r)
+    with r.delayed(*"acd"):
+        r.start("b", "join")
+        given(soon(lambda: casts(r, "b", "port")), "vote")
+    all_count(r, "abcd", question, ["port"], "a ballot cast from an old folder does not replace the earlier one")
+    r.stop("d")
+    shutil.rmtree("d")
+    with r.delayed(*"abc"):
+        r.start("d", "join", r.invitation)
+        code, said = r.run("d", "vote")
+    need(code != 0 or said == r.run("c", "vote")[1], f"a node with an empty folder answers {said!r}")
+
+
+@probe
+def vote_old_alone(r: Room) -> None:
+    """As before, but it is cut off as it votes. It may refuse, but a ballot that it confirms is the later one."""
+    question = forget_ballots(r)
+    with cut_off(r, "b"):
+        r.start("b", "join")
+        confirmed = soon(lambda: casts(r, "b", "port"), 20)
+    all_count(r, "abcd", question, ["port" if confirmed else "east"], "the later ballot was confirmed, and is lost")
+
+
+@probe
+def vote_paused(r: Room) -> None:
+    """A node that slept through the close is asked for the result as it wakes."""
+    r.gather("bcd")
+    question = ask(r)
+    r.nodes["d"].send_signal(signal.SIGSTOP)
+    given(casts(r, "a", "north") and casts(r, "b", "south") and r.chair("a", "close-vote", question), "vote")
+    time.sleep(12)
+    with r.delayed(*"abc"):
+        r.nodes["d"].send_signal(signal.SIGCONT)
+        code, said = r.run("d", "vote")
+    need(code != 0 or said == r.run("c", "vote")[1], f"it answers {said!r}")
