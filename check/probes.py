@@ -38,6 +38,7 @@ def run(name, seed):
             PROBES[name](room)
             return "held", ""
         except Broken as complaint:
+            subprocess.run(["tar", "-czf", PROGRAM.with_name(f"broken-{name}-{seed}.tgz"), "--exclude=*.disk", "--exclude=*.profile", "."], stderr=subprocess.DEVNULL)
             return "BROKEN", complaint
         except Exception as error:
             ended = {node: process.returncode for node, process in room.nodes.items() if process.poll() is not None}

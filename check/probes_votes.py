@@ -33,7 +33,11 @@ def ask(r: Room, text: str = "Where to?") -> str:
 
 
 def shown(r: Room, name: str, question: str) -> dict[str, Any]:
-    return next((vote for vote in r.view(name).get("votes", []) if vote["id"] == question), {})
+    with r.link(name) as link:
+        link.send(wire.ACT, b'{"do": "votes"}')
+        kind, fields = link.expect(wire.DONE, wire.REFUSED)
+    votes = json.loads(fields)["votes"] if kind == wire.DONE else []
+    return next((vote for vote in votes if vote["id"] == question), {})
 
 
 def casts(r: Room, name: str, choice: str) -> bool:
