@@ -42,7 +42,7 @@ class Browser:
         self.pipe.settimeout(60)
         command = f"exec chromium {FLAGS} --user-data-dir={name}.profile about:blank 3<&0 4>&0"
         with theirs:
-            child = subprocess.Popen(command, shell=True, stdin=theirs, stderr=subprocess.DEVNULL,
+            child = subprocess.Popen(command, shell=True, stdin=theirs.fileno(), stderr=subprocess.DEVNULL,
                                      env=r.environment | {"TMPDIR": os.getcwd()}, start_new_session=True)
         r.afterwards.callback(child.wait)
         r.afterwards.callback(os.killpg, child.pid, signal.SIGKILL)

@@ -55,15 +55,17 @@ def caption_restart(r: Room) -> None:
     r.gather("bcd")
     given(r.chair("a", "captioner", "b") and soon(lambda: writes(r, "b", "one")), "captioner")
     r.back_up("b")
+    before, after = ([f"{run} {number:02}" for number in range(30)] for run in ("before", "after"))
     with cut_off(r, "d"):
-        given(writes(r, "b", "two") and soon(lambda: "two" in transcript(r, "a")), "caption")
+        given(all(soon(lambda: writes(r, "b", line)) for line in before), "captions")
+        all_have(r, "ac", ["one", *before], "before the crash")
         r.restore("b")
         r.start("b", "join")
-        given(soon(lambda: writes(r, "b", "three")), "caption")
+        given(all(soon(lambda: writes(r, "b", line)) for line in after), "captions")
         time.sleep(3)
-    all_have(r, "abcd", ["one", "two", "three"], "after the captioner's restart")
+    all_have(r, "acd", ["one", *before, *after], "60 lines were missed, and the last 64 are promised")
     r.stop("c")
-    all_have(r, "c", ["one", "two", "three"], "with no running node")
+    all_have(r, "c", ["one", *before, *after], "with no running node")
 
 
 @probe

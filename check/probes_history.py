@@ -1,4 +1,5 @@
 """Probes of crossed orders, of a long history, and of the chair's overview."""
+import collections
 import json
 import re
 import shutil
@@ -42,7 +43,7 @@ def long_history(r: Room) -> None:
     hosts = "bcdefghij"
     r.gather(hosts)
     links = [r.afterwards.enter_context(r.link(name)) for name in hosts]
-    visitors: set[str] = set()
+    visitors: dict[str, str] = {}
     for turn in range(16):
         for host, link in zip(hosts, links):
             numbers = [(60 * turn + seat).to_bytes(4, "little") for seat in range(60)]
@@ -51,7 +52,7 @@ def long_history(r: Room) -> None:
             wanted = len(visitors) + len(numbers)
             while len(visitors) < wanted:
                 if (fields := link.expect(wire.GUEST)[1])[36] == 1:
-                    visitors.add(fields[4:36].hex())
+                    visitors[fields[4:36].hex()] = f"{host}{turn}"
         time.sleep(2)
         for link in links:
             for number in numbers:
@@ -65,7 +66,8 @@ def long_history(r: Room) -> None:
     answer = soon(lambda: (got := r.run("k", "attendance"))[0] == 0 and got[1], 90)
     need(answer, "the attendance stays incomplete")
     rows = re.findall(r"^\"?visitor\"?,(\w+)", answer, re.M)
-    need(sorted(rows) == sorted(visitors), f"{len(rows)} rows for {len(visitors)} visits")
+    lost = collections.Counter(sorted(visitors[who] for who in set(visitors) - set(rows)))
+    need(sorted(rows) == sorted(visitors), f"{len(rows)} rows for {len(visitors)}; lost by host and turn: {dict(lost)}")
 
 
 @probe
