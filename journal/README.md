@@ -122,7 +122,7 @@ All the other entries follow, by subject.
 - [ports](ports.md): Windows and arm64, and a fault of the estimator that a slow sender showed.
 - [cpu](cpu.md): what a node costs to run, and the tests on two cores.
 - [node-cost](node-cost.md): signatures in vector lanes, a build from a profile, and a guest's cost beside Janus.
-- [Waiting with a long history](long-history-waits.md) | each command, timed after 30 calls of 5,000 |
+- [long-history-waits](long-history-waits.md): each command, timed after 30 calls of 5,000.
 - [lab-cost](lab-cost.md): datagrams through shared memory, and how many real nodes fit on one machine.
 - [frame-rate](frame-rate.md): cameras step down, in rate and then in frames a second, while most viewers wait for a core and miss frames.
 - [late-nodes](late-nodes.md): when the processor runs short.

@@ -65,6 +65,8 @@ We tallied two of its regions, with 248 members and 1,040 guests, from 17 to 19 
 - The last column let standbys' links doze too (19202493), for about 5 kbit/s. Around a crash in three regions of `gallery`, seeds 2 to 4 then served 98.2, 96.0 and 98.9%, against 98.9, 96.7 and 99.1 before. With them awake it is 98.9, 98.1 and 97.1. That may be noise, but they stay awake.
 - Six in ten fetched badges came twice, as several members compared with a node at once. Among over 256 people it now takes them from one at a time. With one camera, the log then cost a node 1,232 kB, not 1,381, and settled as soon.
 
+With both, that run has 342 kbit/s beside 422 for the log, serves 99.81%, and has a p99 of 99.4 ms.
+
 **300 kbit/s is not met.** The log is the larger part, and passes: there it fell to 34 kbit/s by 40 s. Visits alone are 330 bytes a person, which for 5,000 in 66 s is 200 kbit/s. Telling of each entry on every partner's link, and walks that overlap, are a quarter of the log, and were not mended.
 
 **Links** were counted among all 1,000 members, with a fifteenth of the guests and five frames a second.

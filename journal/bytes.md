@@ -72,3 +72,6 @@ So 1.40 leaves a gallery 95 kbit/s for all its parity and control, and one spare
 Reckoned, and not built: a 12-byte tag would save 0.011 and 0.006, and the shortest symbol header 0.007 and 0.004.
 
 With upload at 1.6 times demand, those three regions of the daily call served 99.9% of pairs, but at 388 kbit/s and not 400, with the strong lines 86% busy.
+
+All 600 were then played at e00464ec, on seed 1, from 15 s to about 25. `gallery` took 1.553, with a p99 of 93.6 ms. Just before that commit the daily call took 1.269, and 4.8% of its bytes were useless.
+**At 1.6 times demand the whole daily call is not served:** 99.85% of frames were on time, but cameras fell to 368 kbit/s, so no pair counted. Nothing between that and its own 2.2 was tried.

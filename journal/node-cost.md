@@ -52,6 +52,8 @@ That is **0.83 by the medians, where the goal was 0.6.** An earlier set gave 0.1
 The new code's extra misses are large frames at far viewers, and do not come from this build. In four plain runs each, 1deb839f served every pair, and 0e00af76 left one to three unserved in three.
 The simulator shows them too. They came with 68b2b87d or later, perhaps with 048c98dc; that was not bisected.
 
+At e00464ec, three runs in turn of `bench/cost/deal.py` gave 0.0956, 0.0934 and 0.0964 against 0.1136, 0.1149 and 0.1123: **0.84.** Its 42 nodes have too few links for any to doze.
+
 ## What was left out
 
 | | gain | why not |
