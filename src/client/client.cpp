@@ -137,7 +137,8 @@ std::optional<api::Notice> Client::next() {
   if (!kept_.empty()) kept_.pop_front();
   if (api::Frame* frame = notice ? std::get_if<api::Frame>(&*notice) : nullptr) {
     frame->read_at = clock_();
-    if (frame->read_at > frame->play_by) {
+    if (frame->read_at > frame->play_by &&
+        !(keeps_late_speech_ && track_of(frame->stream) == Track::speech)) {
       return MissedFrames{frame->source, frame->stream, frame->number, frame->number};
     }
   }

@@ -44,6 +44,8 @@ class Client {
   // The next notice among those read. This is where a frame is played: one that is past its `play_by` comes
   // out as MissedFrames instead, so call this only when ready to use the frame.
   std::optional<api::Notice> next();
+  // For a client that stores speech and does not play it: what the node had in time is given however late.
+  void keep_late_speech() { keeps_late_speech_ = true; }
 
   // The next notice, or nothing if `patience` runs out first.
   Result<std::optional<api::Notice>> wait(Duration patience);
@@ -76,6 +78,7 @@ class Client {
 
   Fd socket_;
   Clock clock_;
+  bool keeps_late_speech_ = false;
   Bytes unsent_;
   api::Splitter received_{api::kMaxNoticeBytes};
   std::deque<api::Notice> kept_;             // passed over by ask(); bounded by its patience

@@ -16,6 +16,8 @@ namespace {
 // A second of 40 cameras, and room for several of the largest frames at once. A client that is this far
 // behind would find what follows late anyway.
 constexpr size_t kStalledBytes = 2 << 20;
+// A recorder still has use for speech, and this is two minutes more of eight voices.
+constexpr size_t kStalledForSpeechBytes = 8 << 20;
 // Answers cannot be dropped, so a client that asks and never reads has to be cut off.
 constexpr size_t kMaxOutputBytes = 16 << 20;
 constexpr size_t kMaxWaitingAnswers = 65536;
@@ -25,6 +27,8 @@ constexpr size_t kFileBytesAtOnce = 128 << 10;
 constexpr size_t kMaxOwedStreams = 16384;
 // Further ahead than this, a client's time is no estimate of the node's clock, but some other clock.
 constexpr Duration kMaxClockLead = 10s;
+
+size_t room_for(StreamId stream) { return is_picture(stream) ? kStalledBytes : kStalledForSpeechBytes; }
 
 bool is_utf8(std::string_view text) {
   namespace utf = boost::locale::utf;
@@ -347,13 +351,14 @@ void ApiSession::go_on_with_files() {
 }
 
 void ApiSession::pass_on(const PlayFrame& frame) {
-  if (stalled()) return pass_on(MissedFrames{frame.source, frame.stream, frame.number, frame.number});
+  if (output_.size() >= room_for(frame.stream))
+    return pass_on(MissedFrames{frame.source, frame.stream, frame.number, frame.number});
   if (wants(frame.source, frame.stream)) api::encode_frame(frame, output_);
 }
 
 void ApiSession::pass_on(const MissedFrames& missed) {
   if (!wants(missed.source, missed.stream)) return;
-  if (!stalled()) return api::encode(missed, output_);
+  if (output_.size() < room_for(missed.stream)) return api::encode(missed, output_);
   // Nothing is played while the client is stalled, so one range covers all that a stream loses.
   MissedFrames& owed = owed_misses_.try_emplace(missed.stream, missed).first->second;
   owed.first = std::min(owed.first, missed.first);

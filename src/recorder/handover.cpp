@@ -16,6 +16,7 @@ void Handover::put(Scene scene, Instant from) {
 // No source may hold more than is left, so that those who send too much always leave room for the others.
 bool Handover::put(PlayFrame frame) {
   const std::lock_guard lock{mutex_};
+  read_until_ = std::max(read_until_, frame.sent_at);
   Room& room = track_of(frame.stream) == Track::speech ? speech_ : video_;
   size_t& held = room.by_source[frame.source];
   const size_t bytes = sizeof frame + frame.data.size();
@@ -34,22 +35,29 @@ void Handover::put(Losses losses) {
   losses_.merge(losses);
 }
 
+void Handover::note_all_read(Instant at) {
+  const std::lock_guard lock{mutex_};
+  read_until_ = at;
+}
+
 std::set<PeerId> Handover::take_key_frames_wanted() {
   const std::lock_guard lock{mutex_};
   return std::exchange(key_frames_wanted_, {});
 }
 
-void Handover::exchange_with(Recording& recording) {
+Instant Handover::exchange_with(Recording& recording) {
   std::unique_lock lock{mutex_};
   for (const PeerId& source : recording.take_key_frames_wanted()) key_frames_wanted_.insert(source);
   auto scene = std::exchange(scene_, std::nullopt);
   std::vector<PlayFrame> frames = std::exchange(frames_, {});
   const Losses losses = std::exchange(losses_, {});
   video_ = speech_ = {};
+  const Instant read_until = read_until_;
   lock.unlock();
   if (scene) recording.set_scene(std::move(scene->first), scene->second);
   for (const auto& [source, loss] : losses) recording.note_loss(source, loss);
   for (PlayFrame& frame : frames) recording.add(std::move(frame));
+  return read_until;
 }
 
 }  // namespace tidemesh::recorder

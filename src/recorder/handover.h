@@ -14,9 +14,12 @@ class Handover {
   // False if it is dropped, behind a disk that has stalled.
   bool put(PlayFrame frame);
   void put(Losses losses);
+  // The node had nothing more at that time.
+  void note_all_read(Instant at);
   std::set<PeerId> take_key_frames_wanted();
 
-  void exchange_with(Recording& recording);
+  // Returns the time until which the recording now has all that the node gave.
+  Instant exchange_with(Recording& recording);
 
  private:
   struct Room {
@@ -30,6 +33,7 @@ class Handover {
   Room video_, speech_;
   std::set<PeerId> key_frames_wanted_;
   Losses losses_;
+  Instant read_until_ = kLongAgo;
 };
 
 }  // namespace tidemesh::recorder

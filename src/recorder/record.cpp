@@ -12,6 +12,7 @@ namespace tidemesh::recorder {
 namespace {
 
 constexpr Duration kTurn = 10ms;
+constexpr Duration kLongestWait = 100ms;
 // Leaves over half of a picture's time for drawing and encoding it.
 constexpr Duration kPatienceWithDecoders = 15ms;
 constexpr Duration kKeyRequestInterval = 1s;
@@ -21,8 +22,10 @@ Result<> write_until(const std::atomic<bool>& ended, Recording& recording, Hando
   for (;; std::this_thread::sleep_for(kTurn)) {
     const bool last = ended;
     const Instant now = api_now();
-    handover.exchange_with(recording);
-    const Result<> written = last ? recording.finish(now) : recording.advance(now);
+    // Were the movie to run on while the listener is held up, the speech that waits would have lost its
+    // place.
+    const Instant known = std::min(now, handover.exchange_with(recording) + 2 * kLongestWait);
+    const Result<> written = last ? recording.finish(now) : recording.advance(known);
     for (const std::string& warning : recording.take_warnings())
       std::fprintf(stderr, "tidemesh: %s\n", warning.c_str());
     if (const Result<> noted = subtitles.write(now, recording, last || !written); !noted)
@@ -46,10 +49,20 @@ class Listener {
       client_.send(api::GetStatus{});
     }
     if (screen_.is_stalled(api_now()) != widened_) choose_scene();
-    return client_.wait(10 * kTurn).map([this](std::optional<api::Notice> notice) {
+    const Instant began = api_now();
+    return client_.wait(has_read_all_ ? kLongestWait : 0ms).map([&](std::optional<api::Notice> notice) {
+      has_read_all_ = !notice;
+      if (has_read_all_) handover_.note_all_read(began);
       if (notice) std::visit([this](auto& which) { handle(std::move(which)); }, *notice);
       handover_.put(gaps_.take());
     });
+  }
+
+  // What the node still holds for it belongs in the recording.
+  void catch_up() {
+    has_read_all_ = false;
+    for (const Instant until = api_now() + 5s; !has_read_all_ && api_now() < until && take_turn();) {
+    }
   }
 
  private:
@@ -99,6 +112,7 @@ class Listener {
   ScreenWatch screen_;
   Gaps gaps_;
   bool widened_ = false;
+  bool has_read_all_ = false;
   Instant asked_at_ = kLongAgo;
 };
 
@@ -110,6 +124,9 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
   if (!client) return tl::unexpected{client.error()};
   if (const auto told = client->ask<api::Done>(api::Act{R"({"do":"record"})"}); !told)
     return tl::unexpected{told.error()};
+  const Result<Status> status = client->ask<Status>(api::GetStatus{});
+  if (!status) return tl::unexpected{status.error()};
+  client->keep_late_speech();
   const Box size{0, 0, options.height * 16 / 9, options.height};
   const Result<std::unique_ptr<MovieFile>> file = MovieFile::create(options.file, size, {.patience = 0s});
   if (!file) return tl::unexpected{file.error()};
@@ -119,6 +136,7 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
   std::fflush(stdout);
 
   Recording recording{**file, size, api_now(), kPatienceWithDecoders};
+  recording.allow_for(status->deadline);
   Handover handover;
   SubtitleFile subtitles{options.file};
   std::atomic<bool> ended = false;
@@ -128,6 +146,7 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
   Result<> listening;
   while (listening && !stop && writing.wait_for(0s) != std::future_status::ready)
     listening = listener.take_turn();
+  listener.catch_up();
   ended = true;
   return writing.get().and_then([&]() -> Result<> {
     const Duration length = recording.length(api_now());

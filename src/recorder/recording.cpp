@@ -95,7 +95,7 @@ void Recording::cut_gap_before(Instant next) {
 
 Result<> Recording::advance(Instant now) {
   cut_gap_before(now);
-  const Duration time = now - kLag - start_;
+  const Duration time = now - lag_ - start_;
   if (time < next_picture_) return {};
   if (const Duration gap = time - next_picture_; gap > kGapWorthTelling && !std::exchange(told_of_gap_, true))
     warnings_.push_back(
@@ -147,7 +147,7 @@ void Recording::note_loss(const PeerId& source, Loss loss) {
 Result<> Recording::finish(Instant now) {
   Result<> done;
   // Speech that came in a batch reaches beyond the present.
-  for (Duration more{}; done && (more <= kLag || sound_.taken() < sound_.end());
+  for (Duration more{}; done && (more <= lag_ || sound_.taken() < sound_.end());
        more += MovieFile::kPictureInterval)
     done = advance(now + more);
   return done.and_then([&] { return file_.finish(); });

@@ -22,6 +22,8 @@ class Recording {
   Recording(MovieFile& file, Box size, Instant start, Duration patience = 1h)
       : file_(file), size_(size), start_(start), patience_(patience) {}
 
+  // A longer deadline than the usual adds to kLag.
+  void allow_for(Duration deadline) { lag_ = kLag + std::max<Duration>(deadline - 150ms, 0ms); }
   // For what is captured from then on.
   void set_scene(Scene scene, Instant from = kLongAgo);
   void add(PlayFrame frame);
@@ -47,6 +49,7 @@ class Recording {
   Box size_;
   Instant start_;
   Duration patience_;
+  Duration lag_ = kLag;
   Scene scene_;
   std::deque<std::pair<Instant, Scene>> coming_;  // those of the last kLag
   std::vector<Box> tiles_;                        // of its subjects

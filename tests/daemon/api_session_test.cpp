@@ -289,6 +289,21 @@ TEST_F(SessionTest, AStalledClientIsToldOfEveryFrameDroppedForItAndDelaysNobody)
   EXPECT_THAT(stalled.read_frame_numbers(), ElementsAre(kFrames));
 }
 
+TEST_F(SessionTest, SpeechStillWaitsForAClientThatVideoHasStalled) {
+  Application stalled{hub};
+  stalled.send(Watch{{kAda}});
+  for (FrameNumber number = 0; number < 2000; ++number) {
+    hub.deliver(frame_of(kAda, Track::video, number, 20'000));
+    hub.deliver(frame_of(kAda, Track::speech, number, 80));
+  }
+  FrameNumber next = 0;
+  for (const api::Notice& notice : stalled.read()) {
+    const auto* frame = std::get_if<api::Frame>(&notice);
+    next += frame && track_of(frame->stream) == Track::speech && frame->number == next;
+  }
+  EXPECT_EQ(next, 2000u);
+}
+
 TEST_F(SessionTest, ABadRequestIsRefusedAndTheSessionGoesOn) {
   Application client{hub};
   client.session.feed(Bytes{1, 0, 0, 0, 200});

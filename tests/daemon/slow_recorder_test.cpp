@@ -1,0 +1,55 @@
+#include <thread>
+
+#include "daemon/process.h"
+#include "sound/opus_codec.h"
+#include "sound/tones.h"
+
+namespace tidemesh {
+namespace {
+
+TEST(ARecorderThatIsHeldUp, KeepsAllTheSpeechThatItsNodeHadMeanwhile) {
+  const ScratchFolder folder;
+  const RunningNode host{kHost + kLocal, folder / "host"};
+  Process recorder{fmt::format("tidemesh record {} --height 360 --state {}", folder / "a.mp4", host.state())};
+  // It has asked for the speech by the time that it saves for the second time.
+  for (int count = 0; count < 3; ++count) {
+    const size_t size = read_file(folder / "a.mp4").size();
+    ASSERT_TRUE(eventually([&] { return read_file(folder / "a.mp4").size() > size; })) << recorder.err();
+  }
+  recorder.signal(SIGSTOP);
+
+  Client speaker = host.connect();
+  ASSERT_TRUE(speaker.send(api::SetMicrophone{true}));
+  sound::Encoder encoder{{}};
+  sound::Tone tone{500, 0.3F, sound::kFullRate};
+  int taken = 0;
+  const Instant start = speaker.now();
+  for (Instant at = start; at < start + 5s; at += 20ms) {
+    std::this_thread::sleep_for(at - speaker.now());
+    const Bytes packet = encoder.encode(tone.next(960));
+    if (speaker.ask<api::Published>(api::Publish{Track::speech, {.codec = Codec::opus}, at, packet},
+                                    kPatience))
+      ++taken;
+  }
+  recorder.signal(SIGCONT);
+  const size_t size = read_file(folder / "a.mp4").size();
+  ASSERT_TRUE(eventually([&] { return read_file(folder / "a.mp4").size() > size; }));
+  recorder.signal(SIGINT);
+  ASSERT_EQ(recorder.wait(), 0) << recorder.err();
+
+  ASSERT_EQ(run(fmt::format("ffmpeg -nostdin -i {} -ac 1 -f f32le {}", folder / "a.mp4", folder / "a.raw"))
+                .exit_code,
+            0);
+  const std::string bytes = read_file(folder / "a.raw");
+  int heard = 0;
+  std::array<float, 960> samples{};
+  for (size_t at = 0; at + sizeof samples <= bytes.size(); at += sizeof samples) {
+    std::memcpy(samples.data(), &bytes[at], sizeof samples);
+    if (tone.within(samples) > 0.1) ++heard;
+  }
+  EXPECT_GT(taken, 0);
+  EXPECT_GE(heard, taken - 3) << recorder.err();
+}
+
+}  // namespace
+}  // namespace tidemesh
