@@ -37,6 +37,8 @@ GuestPort::GuestPort(asio::io_context& io, const Address& bound, Node& node, std
                   return endpoint_.is_proven({from, true});
                 }}),
       can_take_(std::bind_front(&GuestPort::has_room, this)),
+      bridge_(node.guests(), node.invitation(0).deadline,
+              std::bind_front(&webrtc::Endpoint::association, &endpoint_)),
       chores_(kChoreGap, host_now()) {}
 
 GuestPort::~GuestPort() {
@@ -100,9 +102,12 @@ void GuestPort::take_events(Instant now) {
       guests.disconnect(now, id);
       sessions_.erase(id);
       chairs_.erase(id);
+      bridge_.forget(id);
       transfers_.forget(id);
     } else if (message.channel == guest::file_channel) {
       transfers_.handle(now, id, message.bytes);
+    } else if (field::Bridge::takes(message)) {
+      bridge_.handle(now, id, message);
     } else if (message.channel == guest::chair_channel) {
       if (const std::optional<Member> guest = guests.member(id))
         chairs_.try_emplace(id, node_.meeting()).first->second.handle(now, guest->id, message.bytes);
@@ -116,6 +121,7 @@ void GuestPort::take_events(Instant now) {
 
 void GuestPort::tend(Instant now) {
   if (chores_.due(now)) do_chores(now);
+  bridge_.tend(now);
   for (auto& [id, chair] : chairs_) {
     if (webrtc::Sctp* association = endpoint_.association(id)) chair.send_answers(now, *association);
   }
@@ -137,7 +143,11 @@ void GuestPort::do_chores(Instant now) {
     const LineReport report = association.take_report();
     node_.guests().report(now, id, report);
     transfers_.report(now, id, report);
-    session.send_news(now, association, transfers_.window(id));
+    if (bridge_.serves(id)) {
+      bridge_.fill(id, std::bind_front(&GuestSession::take_news, &session, now));
+    } else {
+      session.send_news(now, association, transfers_.window(id));
+    }
     if (association.reliable_bytes() > kMostUnreadBytes) endpoint_.close(id);
   }
   endpoint_.handle_timeout(now);
@@ -170,7 +180,8 @@ bool GuestPort::poll_transmit(Instant now, Datagram& out) {
 
 Instant GuestPort::next_wake() const {
   if (endpoint_.is_idle()) return kNever;
-  return std::min(chores_.next(), std::max(endpoint_.next_packet_at(can_take_), node_.guests().next_turn()));
+  return std::min({chores_.next(), bridge_.next_wake(),
+                   std::max(endpoint_.next_packet_at(can_take_), node_.guests().next_turn())});
 }
 
 }  // namespace tidemesh

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/guest_tcp.h"
+#include "field/bridge.h"
 #include "https/packet_socket.h"
 #include "session/guest_chair.h"
 #include "session/guest_session.h"
@@ -45,6 +46,7 @@ class GuestPort {
   std::map<guest::GuestId, GuestSession> sessions_;
   std::map<guest::GuestId, GuestChair> chairs_;  // those that have asked for anything
   GuestTransfers transfers_{node_, [this](guest::GuestId id) { return endpoint_.association(id); }};
+  field::Bridge bridge_;
   Periodic chores_;
 };
 

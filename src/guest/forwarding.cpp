@@ -38,7 +38,7 @@ void Guests::tell_delivery() {
     Duration lead{};
     for (const auto& [id, guest] : guests_) {
       const std::optional<Duration> rtt = guest.downlink.rtt();
-      if (!guest.taken.contains(stream) || !rtt) continue;
+      if (!guest.taken.contains(stream) || !rtt || guest.is_bridged) continue;
       const Duration needs = *rtt - guest.least_ways.up + kTimeInHost;
       if (needs > context_.deadline * kMostLead) continue;
       ++count;
@@ -65,9 +65,12 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
                                                      : stream.seal.reseal(number, frame);
   const std::vector<Bytes> records =
       dated_records({header_of(id, number, frame, sealed.size()), sealed}, {frame.sent_at + offset, lasts});
+  bool is_bridged = false;
   for (auto& [guest_id, guest] : guests_) {
     const auto taken = guest.taken.find(id);
     if (taken == guest.taken.end()) continue;
+    is_bridged |= guest.is_bridged;
+    if (guest.is_bridged) continue;
     if (guest.size_changes.awaits_key_frame(id, frame.info.key)) ask_for_key_frame(now, guest, id);
     const Instant expires = play_by + guest.least_ways.up;
     //   What is late already would count against its line.
@@ -83,6 +86,9 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
     for (const Bytes& record : records) guest.bundler.add(now, record, expires, urgent);
     send_bundles(now, guest_id, guest);
   }
+  if (is_bridged)
+    hand_to_bridge({signer, id, number, frame.info, frame.sent_at + offset, play_by, frame.data},
+                   frame.key_number);
 }
 
 std::vector<std::pair<PeerId, FrameNumber>> Guests::spoken_for(Instant now, GuestId id) const {

@@ -92,6 +92,16 @@ class Guests {
   // How many frames each voice that it is sent has had, whether or not they reached this node.
   std::vector<std::pair<PeerId, FrameNumber>> spoken_for(Instant now, GuestId id) const;
 
+  // For the bridge of field lines, in bridging.cpp.
+
+  // From now on what it would be sent comes out of take_bridged(). False unless it has shown the invitation.
+  bool bridge(GuestId id);
+  // Decrypted, and once for all such guests.
+  std::vector<PlayFrame> take_bridged() { return std::exchange(bridged_, {}); }
+  // Null unless it may hear the meeting.
+  const PeerId* listener(GuestId id) const;
+  std::optional<StreamId> first_video(GuestId id) const;
+
   // For the node.
 
   // A frame that has passed its seal, or one of this node's own.
@@ -142,6 +152,7 @@ class Guests {
     RunTag run;
     bool greeted = false;
     bool is_outdated = false;
+    bool is_bridged = false;
     bool is_local = false;
     std::vector<Notice> local_notices{};
     GuestId lane_of = kNoGuest;
@@ -266,6 +277,9 @@ class Guests {
   void send_bundles(Instant now);
   void send_bundles(Instant now, GuestId id, Guest& guest);
 
+  // bridging.cpp
+  void hand_to_bridge(PlayFrame frame, KeyNumber key);
+
   // probing.cpp
   void begin_probes(Instant now);
   void send_probe(Instant now, GuestId id, Guest& guest);
@@ -299,6 +313,7 @@ class Guests {
   std::map<StreamId, Stream> streams_;
   std::vector<StreamId> wanted_;
   std::deque<Outgoing> outbox_;
+  std::vector<PlayFrame> bridged_;
   Instant bundles_due_ = kNever;
   bool stale_ = false;
   size_t guests_cameras_ = 0;  // in the whole meeting

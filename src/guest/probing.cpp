@@ -28,7 +28,7 @@ void Guests::begin_probes(Instant now) {
     const LineProbe& probe = guest.last_hop.probe();
     if (probe.is_running()) spare = spare - each * kShareOfRound;
     const bool is_standby = guest.greeted && !guest.hosting && now > guest.last_hop.since() + kStandbyAfter;
-    if (now >= probe.wanted_at() && guest.last_hop.base() / 2 < context_.deadline &&
+    if (now >= probe.wanted_at() && guest.last_hop.base() / 2 < context_.deadline && !guest.is_bridged &&
         (is_standby || admitted(guest) != nullptr))
       waiting.emplace_back(is_standby, -guest.last_hop.base(), id);
   }

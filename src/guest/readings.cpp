@@ -23,9 +23,9 @@ std::optional<Reading> Guests::reading(Instant now, GuestId id) const {
   const Guest& guest = found->second;
   Reading reading{id, short_id(guest.hosting->pass.who), guest.open_only};
   Circumstances& around = reading.around;
-  around.is_silent = now > guest.spoke_at + kSilentAfter;
+  around.is_silent = now > guest.spoke_at + kSilentAfter * (guest.is_bridged ? 3 : 1);
   around.is_far = guest.downlink.rtt().value_or(0ms) > context_.deadline * kFarAbove;
-  if (!guest.seat) return reading;
+  if (!guest.seat || guest.is_bridged) return reading;
 
   const std::optional<Rate> limit = guest.downlink.limit();
   around.has_short_downlink = limit && *limit < std::max(guest.seat->need() * kLimitTellsWithin, kThinLine);

@@ -35,4 +35,19 @@ std::optional<ScreenFrame> read_screen_frame(ByteView data) {
   return from.ok() ? std::optional{std::move(frame)} : std::nullopt;
 }
 
+Bytes write_screen_frame(const ScreenFrame& frame) {
+  Bytes data;
+  Writer to{data};
+  to.u32(kSignature);
+  for (const int each : {int{frame.share}, frame.width, frame.height}) to.u16(static_cast<uint16_t>(each));
+  to.bytes(frame.versions);
+  for (const ScreenPatch& patch : frame.patches) {
+    for (const int each : {int{patch.sharp}, patch.column, patch.row, patch.columns, patch.rows})
+      to.u8(static_cast<uint8_t>(each));
+    to.u16(static_cast<uint16_t>(patch.file.size()));
+    to.bytes(patch.file);
+  }
+  return data;
+}
+
 }  // namespace tidemesh::media

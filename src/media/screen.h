@@ -31,5 +31,6 @@ struct ScreenFrame {
 bool is_screen(const PlayFrame& frame);
 // The result points into `data`. Every patch lies within the screen.
 std::optional<ScreenFrame> read_screen_frame(ByteView data);
+Bytes write_screen_frame(const ScreenFrame& frame);
 
 }  // namespace tidemesh::media

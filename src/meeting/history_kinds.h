@@ -14,8 +14,8 @@ namespace tidemesh::meeting {
 
 // Holds only for as long as that run is present.
 struct Signal {
-  enum class Kind : uint8_t { hand, camera, present, screen, screen_only, recording };
-  static constexpr size_t kKinds = 6;
+  enum class Kind : uint8_t { hand, camera, present, screen, screen_only, recording, bridged };
+  static constexpr size_t kKinds = 7;
   Kind kind = Kind::hand;
   RunTag run{};
   bool on = true;

@@ -51,6 +51,8 @@ void Choice::recall(const Door& door) {
 
 std::vector<Command> Choice::tick(Instant now, std::span<const Reading> readings, Situation situation) {
   situation_ = situation;
+  is_speaking_ = situation.is_sending;
+  situation_.is_sending &= !situation.is_thin;  // which has no room for a second standby
   just_forgotten_.clear();
   read(now, readings);
   const bool is_round = now >= round_at_ + kRound - kTick / 2;
@@ -94,12 +96,15 @@ void Choice::read(Instant now, std::span<const Reading> readings) {
 
 void Choice::review(Instant now, Line& line) {
   const Duration age = now - line.dialled_at;
-  if (line.behind_nat && line.stage == Stage::dialling && age > kNatOpensWithin) {
+  const bool is_slow = situation_.is_thin;  // a handshake is six round trips, and a second more for each loss
+  if (line.behind_nat && line.stage == Stage::dialling && age > kNatOpensWithin * (is_slow ? 3 : 1)) {
     doors_.note_dial_through_nat(false);
     close(line);
   }
-  if (line.answers() ? !line.is_alive() && now - line.answered_at > kDeadAfter
-                     : age > kDeadAfter * (line.stage == Stage::greeted ? 2 : 1))
+  if (line.answers()
+          ? !line.is_alive() && now - line.answered_at > kDeadAfter
+          : age > kDeadAfter *
+                      (line.stage == Stage::greeted || (is_slow && line.stage == Stage::reached) ? 2 : 1))
     close(line);
   // A node that leaves has no room, and then falls silent. It may soon be back at the same door.
   if (line.answers() && !line.is_alive() && !line.has_room() && &line != host_) close(line);

@@ -19,6 +19,7 @@ class Choice {
   struct Situation {
     bool is_sending = false;  // a move then interrupts it for everybody
     bool is_anybody_shut_out = false;
+    bool is_thin = false;  // the guest's own line, which has then to be spared
   };
 
   Choice(Duration deadline, uint64_t seed);
@@ -80,6 +81,12 @@ class Choice {
   bool is_out_of_reach(const Known& door) const { return door.behind_nat && is_open_only(); }
   void dial(Instant now, Known& door);
 
+  // thin.cpp: sparing a thin line.
+  bool has_live_host() const { return host_ && host_->is_alive(); }
+  Duration patience() const;
+  bool may_dial(Instant now) const;
+  void ping_thinly(Instant now);
+
   Random random_;
   DoorBook doors_;
   std::set<DoorId> just_forgotten_;  // the caller may name them until it has obeyed this tick's commands
@@ -112,6 +119,8 @@ class Choice {
   int dialled_ = 0;         // since it last lost a host
   int standbys_tried_ = 0;  // since it took this host
   size_t visited_in_round_ = 0;
+  Instant last_dial_at_ = kLongAgo;
+  bool is_speaking_ = false;
 };
 
 // The standby may be cut off with the host, so the guest then looks at this many others.

@@ -26,7 +26,7 @@ constexpr size_t kStandbyRounds = 2;
 
 }  // namespace
 
-bool Choice::is_host_silent() const { return host_ && !host_->is_alive() && host_->silence >= patience_; }
+bool Choice::is_host_silent() const { return host_ && !host_->is_alive() && host_->silence >= patience(); }
 
 // Dials would only slow the restarts down, unless the guest is now behind a NAT that rules all its lines out.
 bool Choice::needs_new_lines() const {
@@ -41,7 +41,7 @@ bool Choice::has_outlived_host(Instant now, const Line& standby) const {
   const Duration doubt = std::clamp(standby.least_rtt - host_->least_rtt, Duration{}, patience_);
   if (is_host_silent())
     return host_->silence >= patience_ + doubt && standby.answered_at - host_->received_at > patience_ / 2;
-  const Duration deaf_after = std::max(kDeafAfter, patience_);
+  const Duration deaf_after = std::max(kDeafAfter, patience());
   return now - host_->answered_at > deaf_after && standby.answered_at - host_->answered_at > deaf_after / 2 &&
          now - standby.alive_since > deaf_after / 2;
 }
@@ -74,6 +74,7 @@ void Choice::restart_silent_lines(Instant now) {
 
 // A node follows a guest to a new address only when a record comes from there, so a restart is hurried too.
 void Choice::ping(Instant now, bool is_round) {
+  if (situation_.is_thin) return ping_thinly(now);
   const bool is_quiet = host_ && host_->silence >= kQuiet &&
                         now < std::max(host_->received_at, host_->restarted_at) + kHurryFor;
   for (Line& line : lines_) {

@@ -36,6 +36,7 @@ void Line::update(Instant now, const Reading& reading, Duration waited) {
 }
 
 void Line::note_ping(Instant now) {
+  pinged_at = now;
   if (answers() && std::ssize(pings_) < kSilentPings) pings_.push_back(now);
 }
 

@@ -29,6 +29,7 @@ struct Line : Reading {
   bool behind_nat;
   bool only_hands_on = false;
   Instant dialled_at;
+  Instant pinged_at = kLongAgo;
   Instant restarted_at = kLongAgo;
   Instant alive_since = kNever;
   Duration least_rtt = Duration::max();

@@ -90,6 +90,7 @@ bool Choice::is_worth_moving(Instant now, const Line& other) {
   // What has crowded the host may be the death of this very standby.
   if (!other.has_defended || other.answered_at < referred_at_) return false;
   if (host.trust == Trust::doubted && rank(other) > std::max(rank(host), 1)) return true;
+  if (situation_.is_thin) return false;  // no host is near, and a move costs seconds
   const auto is_awaited = [&](const Line& line) {
     return !line.answers() && !line.is_closed() && now < line.dialled_at + kDialTakes;
   };

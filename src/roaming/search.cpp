@@ -52,16 +52,22 @@ void Choice::dial_more(Instant now) {
   };
   const bool has_standby =
       host_ && tries_left_ == 0 &&
-      (standbys_tried_ >= kTriesForANearStandby || std::ranges::any_of(answering, is_near)) &&
+      (standbys_tried_ >= kTriesForANearStandby || situation_.is_thin ||
+       std::ranges::any_of(answering, is_near)) &&
       std::ranges::count_if(answering, stands_by) >= standbys_wanted &&
       (std::ranges::any_of(answering, is_apart) || std::ranges::none_of(doors_.all(), may_be_apart));
-  if (rounds_ % (has_standby ? kRefreshRounds : kDoorsRounds) == 0) {
+  if (rounds_ % (has_standby || (situation_.is_thin && host_) ? kRefreshRounds : kDoorsRounds) == 0) {
     for (const Line& line : lines_) {
       if (line.is_alive()) order(Kind::greet, line);
     }
   }
+  if (situation_.is_thin && has_standby) {
+    standbys_tried_ = 0;
+    return;
+  }
   const auto has_place = [&](size_t more = 0) {
-    return lines_.size() - std::ranges::count_if(lines_, &Line::is_closed) < kMostLines + more;
+    return lines_.size() - std::ranges::count_if(lines_, &Line::is_closed) < kMostLines + more &&
+           may_dial(now);
   };
   for (Known& door : doors_.all()) {
     if (now < door.referred_at + kReferralLasts && now > door.dialled_at + kReferralLasts &&
@@ -69,7 +75,7 @@ void Choice::dial_more(Instant now) {
       dial(now, door);
   }
   // Only those with no host or a far one hurry, so that in a full meeting the search costs the nodes little.
-  const bool is_far = host_ && kFar + dialled_ * kRttForEachTry < host_->rtt;
+  const bool is_far = host_ && !situation_.is_thin && kFar + dialled_ * kRttForEachTry < host_->rtt;
   const bool hurry = is_far || tries_left_ > 0 || (host_ ? needs_new_lines() : !refused_);
   if (!has_place() || (!hurry && rounds_ % (has_standby ? kDoorsRounds : kSlowRounds) != 0)) return;
   for (Known* door : doors_to_dial(now, has_standby, is_far)) {
@@ -115,7 +121,10 @@ std::vector<Choice::Known*> Choice::doors_to_dial(Instant now, bool has_standby,
 void Choice::visit_links_doors(Instant now) {
   const size_t gap = std::clamp<size_t>(uint64_t{kVisitRounds} * most_reached_ / kMembersForVisits,
                                         kVisitRounds, kMostVisitRounds);
-  const bool is_due = host_ && rounds_ >= visited_in_round_ + gap;
+  // On a thin line it waits for a pause in the guest's speech, for a while.
+  const bool waits = situation_.is_thin && is_speaking_ && rounds_ < visited_in_round_ + 5 * kMostVisitRounds;
+  if (!may_dial(now) || (waits && !situation_.is_anybody_shut_out)) return;
+  const bool is_due = host_ && rounds_ >= visited_in_round_ + (situation_.is_thin ? kMostVisitRounds : gap);
   if (is_due) visited_in_round_ = rounds_;
   if (!is_due && !situation_.is_anybody_shut_out) return;
   Known* oldest = nullptr;
@@ -154,7 +163,7 @@ bool Choice::is_in_use(const Known& door) const {
 }
 
 void Choice::dial(Instant now, Known& door) {
-  door.dialled_at = now;
+  door.dialled_at = last_dial_at_ = now;
   // Open members are too few to spare any from those who can reach no others.
   lines_.emplace_back(door, now).only_hands_on = door.of_link && !is_open_only();
   order(Kind::dial, lines_.back());

@@ -19,6 +19,8 @@ class GuestSession {
   void handle(Instant now, ByteView request);
   // What has changed since the last call, as bytes for the API channel. It keeps to a modest rate.
   Bytes poll(Instant now);
+  // The same, but first whatever send_news() has left unsent.
+  Bytes take_news(Instant now) { return unsent_.empty() ? poll(now) : std::exchange(unsent_, {}); }
   // Call it ten times a second. `beside` is how much that is unacknowledged may be a file's.
   void send_news(Instant now, webrtc::Sctp& association, size_t beside = 0);
 

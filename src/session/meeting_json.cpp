@@ -22,7 +22,7 @@ constexpr std::array kVerbs{"say",       "vote",   "hand",   "mute",       "unmu
                             "dismiss"};
 constexpr std::array kKeyVerbs{"export_key", "import_key", "forget_key"};
 constexpr std::array kFlagVerbs{"present", "screen", "screen_only", "record"};  // from Kind::present on
-constexpr std::array kFlagKeys{"present", "screen", "screen_only", "recording"};
+constexpr std::array kFlagKeys{"present", "screen", "screen_only", "recording", "bridged"};
 constexpr std::array kPlaces{"line", "presenter", "barred"};
 constexpr std::array kDoors{"open", "waiting_room", "locked"};
 constexpr std::array kDoubts{"",          "roll_missing", "dated_after",   "said_goodbye",

@@ -11,6 +11,10 @@ constexpr size_t kLongestEcho = 512;
 // For a whole packet, which can hold 147 chunks. The largest frame has 226 fragments, and an honest packet
 // has an acknowledgement and a few chunks of data.
 constexpr size_t kUsualSteps = 1024;
+// Under a limit. IPv6, UDP and DTLS come to this.
+constexpr size_t kOuterHeaderBytes = 85;
+// A field line's speech comes a little more often.
+constexpr Duration kWaitForCompany = 140ms;
 enum Parameter : uint16_t { cookie = 7, extensions = 0x8008, forward_tsn_supported = 0xc000 };
 
 void write_parameter(Bytes& out, Parameter type, const Bytes& value) {
@@ -106,8 +110,21 @@ void Sctp::reply(Chunk type, ByteView body) {
   write_chunk(reply_, type, 0, [&] { Writer{reply_}.bytes(body); });
 }
 
+void Sctp::limit_to(Rate rate) {
+  limit_ = Limit{rate};
+  sender_.be_thrifty();
+}
+
+size_t Sctp::room_at(Instant now) {
+  if (!limit_) return SIZE_MAX;
+  limit_->spent_until = std::max(limit_->spent_until, now - kWaitForCompany);
+  if (now < limit_->spent_until) return 0;
+  return kOuterHeaderBytes + static_cast<size_t>(limit_->rate.bytes_in(now - limit_->spent_until));
+}
+
 Bytes Sctp::poll_packet(Instant now) {
   if (now < next_wake()) return {};
+  const size_t room = room_at(now);
   Bytes packet;
   packet.reserve(kMaxPacketBytes);
   write16(packet, kPort);
@@ -118,9 +135,12 @@ Bytes Sctp::poll_packet(Instant now) {
     Writer{packet}.bytes(std::exchange(reply_, {}));
   } else {
     if (receiver_.owes_ack()) receiver_.write_ack(packet);
-    sender_.write(now, packet);
+    sender_.write(now, packet, room);
   }
+  if (limit_) limit_->sent_at = now;
   if (packet.size() == kPacketHeaderBytes) return {};
+  if (limit_)
+    limit_->spent_until += limit_->rate.time_for(static_cast<double>(packet.size() + kOuterHeaderBytes));
   const uint32_t checksum = ~crc32_iscsi(packet.data(), static_cast<int>(packet.size()), UINT32_MAX);
   std::memcpy(&packet[8], &checksum, sizeof checksum);
   return packet;
@@ -128,8 +148,10 @@ Bytes Sctp::poll_packet(Instant now) {
 
 Instant Sctp::next_wake() const {
   if (ended_) return kNever;
-  if (!reply_.empty() || receiver_.owes_ack()) return kLongAgo;
-  return open_ ? sender_.next_wake() : kNever;
+  if (!reply_.empty()) return kLongAgo;
+  const Instant wanted = receiver_.owes_ack() ? kLongAgo : open_ ? sender_.next_wake() : kNever;
+  if (!limit_ || sender_.has_expiring()) return wanted;
+  return std::max({wanted, limit_->spent_until, limit_->sent_at + kWaitForCompany});
 }
 
 }  // namespace tidemesh::webrtc

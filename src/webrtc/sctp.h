@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/rate.h"
 #include "webrtc/sctp_receiver.h"
 #include "webrtc/sctp_sender.h"
 
@@ -31,16 +32,27 @@ class Sctp {
   // Empty if there is nothing to send.
   Bytes poll_packet(Instant now);
   Instant next_wake() const;
+  // For a thin line, from now on. What expires is sent at once, and only once. Acknowledgements and all else
+  // wait to go with it, and for room within that rate, which counts every header.
+  void limit_to(Rate rate);
 
   void send(Message message) { sender_.send(std::move(message)); }
   std::optional<Message> poll_message() { return receiver_.poll_message(); }
   size_t reliable_bytes() const { return sender_.reliable_bytes(); }
+  size_t reliable_waiting() const { return sender_.reliable_waiting(); }
   LineReport take_report() { return sender_.take_report(); }
 
   bool is_open() const { return open_; }
   bool has_ended() const { return ended_; }
 
  private:
+  struct Limit {
+    Rate rate;
+    Instant spent_until = kLongAgo;
+    Instant sent_at = kLongAgo;
+  };
+
+  size_t room_at(Instant now);
   void handle_chunk(Instant now, Chunk type, uint8_t flags, Reader body);
   bool read_init(Reader& body);
   void write_init(Chunk type);
@@ -51,6 +63,7 @@ class Sctp {
   SctpSender sender_;
   SctpReceiver receiver_;
   Bytes reply_;  // one chunk, which travels alone
+  std::optional<Limit> limit_;
   bool open_ = false;
   bool ended_ = false;
 };

@@ -10,6 +10,7 @@ constexpr size_t kMostWaiting = 2048;
 constexpr size_t kMostInFlight = 4096;
 // A browser acknowledges every second packet, and a lone one after 200 ms unless it is asked to hurry.
 constexpr Duration kAskSpacing = 5ms;
+constexpr Duration kUnhurriedAck = 200ms;
 constexpr size_t kMostTimedBytes = 4;
 constexpr int kMostDoublings = 4;
 
@@ -33,13 +34,13 @@ bool SctpSender::may_begin() const {
 }
 
 // The two kinds take turns. A message's fragments must have consecutive numbers, so all get theirs now.
-bool SctpSender::begin_message(Instant now) {
+bool SctpSender::begin_message(Instant now, bool has_room) {
   // What only waited for its turn at this end says nothing of the line.
   for (; !expiring_.empty() && expiring_.front().expires < now + rtt_ / 2; expiring_.pop_front()) {
     if (!may_begin()) report_.lost_bytes += expiring_.front().bytes.size();
   }
-  if (!may_begin()) return false;
-  reliable_went_last_ = expiring_.empty() || (!reliable_.empty() && !reliable_went_last_);
+  if (!may_begin() || (expiring_.empty() && !has_room)) return false;
+  reliable_went_last_ = expiring_.empty() || (!reliable_.empty() && !reliable_went_last_ && !thrifty_);
   std::deque<Message>& queue = reliable_went_last_ ? reliable_ : expiring_;
   const auto message = std::make_shared<const Message>(std::move(queue.front()));
   queue.pop_front();
@@ -105,7 +106,8 @@ void SctpSender::measure(Duration rtt) {
 }
 
 Duration SctpSender::patience() const {
-  return (rtt_ + 4 * deviation_ + 2 * kAskSpacing) * (1 << std::min(probes_, kMostDoublings));
+  return (rtt_ + 4 * deviation_ + (thrifty_ ? kUnhurriedAck : 2 * kAskSpacing)) *
+         (1 << std::min(probes_, kMostDoublings));
 }
 
 // A fragment is lost once one that was sent after it has come, and it is overdue (RFC 8985).
@@ -139,11 +141,12 @@ void SctpSender::write_forward(Instant now, Bytes& packet) {
 bool SctpSender::write_fragment(Instant now, Tsn tsn, Bytes& packet) {
   Fragment& fragment = at(tsn);
   if (fragment.acked || fragment.message->expires < now) return true;
+  if (thrifty_ && fragment.sends > 0 && fragment.message->expires != kNever) return true;
   if (packet.size() + kDataHeaderBytes + fragment.bytes.size() > kMaxPacketBytes) return false;
   const bool ask = fragment.sends > 0 || fragment.message->bytes.size() <= kMostTimedBytes ||
                    ((fragment.flags & kEnds) && now >= asked_at_ + kAskSpacing);
   if (ask) asked_at_ = now;
-  write_chunk(packet, Chunk::data, fragment.flags | (ask ? kAckAtOnce : 0), [&] {
+  write_chunk(packet, Chunk::data, fragment.flags | (ask && !thrifty_ ? kAckAtOnce : 0), [&] {
     write32(packet, tsn);
     write16(packet, fragment.message->channel);
     write16(packet, fragment.number);
@@ -157,7 +160,7 @@ bool SctpSender::write_fragment(Instant now, Tsn tsn, Bytes& packet) {
   return true;
 }
 
-void SctpSender::write(Instant now, Bytes& packet) {
+void SctpSender::write(Instant now, Bytes& packet, size_t room) {
   if (now >= review_at_) find_losses(now);
   // Nothing has followed the last fragment to show whether it came, and the answer to a copy of it tells all.
   // The first goes too, since an answer lists only so many gaps.
@@ -175,7 +178,7 @@ void SctpSender::write(Instant now, Bytes& packet) {
   for (; !lost_.empty(); lost_.erase(lost_.begin())) {
     if (*lost_.begin() >= first_ && !write_fragment(now, *lost_.begin(), packet)) return;
   }
-  while ((next_ < end() || begin_message(now)) && write_fragment(now, next_, packet)) {
+  while ((next_ < end() || begin_message(now, packet.size() < room)) && write_fragment(now, next_, packet)) {
     ++next_;
     probe_at_ = std::min(probe_at_, now + patience());
   }

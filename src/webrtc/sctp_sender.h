@@ -21,9 +21,14 @@ class SctpSender {
   void set_window(size_t bytes) { window_ = bytes; }
   void send(Message message);
   void handle_ack(Instant now, Reader body);
-  // Adds what fits.
-  void write(Instant now, Bytes& packet);
+  // Adds what fits. It begins a message that does not expire only while the packet is shorter than `room`.
+  void write(Instant now, Bytes& packet, size_t room = SIZE_MAX);
   Instant next_wake() const;
+  // From now on what expires goes first and only once, and no acknowledgement is hurried.
+  void be_thrifty() { thrifty_ = true; }
+  bool has_expiring() const { return !expiring_.empty() || (next_ < end() && !reliable_went_last_); }
+  // Messages that do not expire, and have yet to be begun.
+  size_t reliable_waiting() const { return reliable_.size(); }
 
   // Of the messages that do not expire, all that has not been acknowledged.
   size_t reliable_bytes() const { return reliable_bytes_; }
@@ -46,7 +51,7 @@ class SctpSender {
   Fragment& at(Tsn tsn) { return flight_[static_cast<size_t>(tsn - first_)]; }
   Tsn end() const { return first_ + std::ssize(flight_); }
   bool may_begin() const;
-  bool begin_message(Instant now);
+  bool begin_message(Instant now, bool has_room);
   void measure(Duration rtt);
   Duration patience() const;
   void find_losses(Instant now);
@@ -56,6 +61,7 @@ class SctpSender {
   std::deque<Message> expiring_;
   std::deque<Message> reliable_;
   bool reliable_went_last_ = false;
+  bool thrifty_ = false;
   size_t reliable_bytes_ = 0;
   std::map<uint16_t, uint16_t> numbers_;  // by channel
 

@@ -5,6 +5,8 @@ const MOST_IN_A_NOTICE = 500;
 // These two follow src/session/browsing.h.
 const PER_PAGE = 200;
 export const MOST_KEPT = 20_000;
+// On a field line the usual page would take a quarter of a minute, and as long again at each new bridge.
+const FEW = 20;
 
 /** The meeting's messages, in the order that everybody has. */
 export class Chat {
@@ -25,6 +27,11 @@ export class Chat {
   private nodeHasAll = false;
 
   constructor(private readonly node: Connection) {
+    const spareLine = (): void => {
+      if (node.isBridged) node.browse({ messages: (this.wanted = FEW) });
+    };
+    spareLine();
+    node.field?.turned.listen(spareLine);
     node.opened.listen(() => (this.moreFollows = true));
     node.meeting.listen(({ chatComplete, hidden = [] }) => {
       if (String(hidden) !== String(this.hidden)) this.hide(hidden);

@@ -212,7 +212,7 @@ export class Meeting {
 
   isSpeaking(id: PeerId, now: number): boolean {
     if (this.isSelf(id)) return this.node.inTouch && (this.own.speech?.speaking ?? false);
-    return this.players.of(id)?.speech.isSpeaking(now) ?? false;
+    return this.players.isSpeaking(id, now);
   }
 
   /** A face may come as a thumbnail, and a screen only as video. */

@@ -22,6 +22,7 @@ export interface Choices {
   speakerDevice: string;
   audioOnly: boolean;
   captions: boolean;
+  fieldLine: boolean;
   /** Only once the user has used the switch. */
   language: string;
   /** The upload cap to go back to when Audio only ends. */

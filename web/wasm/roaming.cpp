@@ -68,8 +68,9 @@ TM_EXPORT(recall) void recall(Choice* choice) {
   for (const Door& door : given_doors()) choice->recall(door);
 }
 
-TM_EXPORT(tick) void tick(Choice* choice, double now, bool is_sending, bool is_anybody_shut_out) {
-  give(choice->tick(Instant{from_ms(now)}, given_readings(), {is_sending, is_anybody_shut_out}));
+TM_EXPORT(tick)
+void tick(Choice* choice, double now, bool is_sending, bool is_anybody_shut_out, bool is_thin) {
+  give(choice->tick(Instant{from_ms(now)}, given_readings(), {is_sending, is_anybody_shut_out, is_thin}));
 }
 
 TM_EXPORT(is_open_only) bool is_open_only(const Choice* choice) { return choice->is_open_only(); }

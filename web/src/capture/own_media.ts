@@ -54,6 +54,7 @@ export class OwnMedia {
     this.camera.changed.listen(() => this.followCamera());
     this.screen.changed.listen(() => this.followScreen());
     this.microphone.changed.listen(() => this.followMicrophone());
+    node.field?.turned.listen(() => [this.camera, this.screen].forEach((input) => void input.turn(false)));
     node.target.listen((kbps) => this.setTarget(kbps));
     node.frameRateLimit.listen((perSecond) => {
       this.frameRateLimit = perSecond;
@@ -171,7 +172,8 @@ export class OwnMedia {
     const sendLevel = (db: number): void => {
       if (this.announced.audible) this.node.setSpeechLevel(db);
     };
-    this.speech = track && new SpeechSender(track, (frame) => this.publish(frame), sendLevel);
+    const isOnFieldLine = (): boolean => this.node.isBridged;
+    this.speech = track && new SpeechSender(track, (frame) => this.publish(frame), sendLevel, isOnFieldLine);
     remember("microphone", wanted);
     remember("microphoneDevice", device);
     this.announce();

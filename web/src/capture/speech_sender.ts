@@ -1,9 +1,15 @@
+import { FRAME_MS, VOICE_BITRATE } from "../field/terms";
 import type { OwnFrame } from "../node/model";
 import { LevelReports } from "./level_reports";
 import { bytesOf, monoSound, readSound } from "./read_track";
 import { levelOf, VoiceGate } from "./voice_gate";
 
 const BITRATE = 32_000; // 80 bytes in each 20 ms packet
+const FOR_A_FIELD_LINE = {
+  bitrate: VOICE_BITRATE,
+  bitrateMode: "constant",
+  opus: { frameDuration: 1000 * FRAME_MS, application: "voip", signal: "voice" },
+} as const;
 // Opus gives out sound this much later than it takes it in.
 const LOOKAHEAD_MS = 6.5;
 
@@ -27,6 +33,7 @@ export class SpeechSender {
   private readonly reports = new LevelReports();
   private encoder: AudioEncoder | null = null;
   private sampleRate = 0;
+  private isForFieldLine = false;
   // The encoder invents its own timestamps, so a packet's capture time is counted back from the newest sound.
   private newestAt = 0;
   private insideEncoderMs = 0;
@@ -35,6 +42,7 @@ export class SpeechSender {
     track: MediaStreamTrack,
     private readonly send: (frame: OwnFrame) => void,
     private readonly sendLevel: (db: number) => void,
+    private readonly isOnFieldLine: () => boolean,
   ) {
     void readSound(track, this.stopped.signal, (sound, at) => this.encode(sound, at));
   }
@@ -62,7 +70,7 @@ export class SpeechSender {
 
     const { sampleRate, numberOfFrames, timestamp } = sound;
     // A wireless headset changes its rate with its mode.
-    if (sampleRate !== this.sampleRate) this.closeEncoder();
+    if (sampleRate !== this.sampleRate || this.isOnFieldLine() !== this.isForFieldLine) this.closeEncoder();
     if (this.encoder?.state !== "configured") this.encoder = this.openEncoder(sampleRate);
     const mono = monoSound(samples, sampleRate, timestamp);
     this.newestAt = endAt;
@@ -73,7 +81,9 @@ export class SpeechSender {
 
   private openEncoder(sampleRate: number): AudioEncoder {
     const encoder = new AudioEncoder({ output: (chunk) => this.emit(chunk), error: console.warn });
-    encoder.configure({ codec: "opus", sampleRate, numberOfChannels: 1, bitrate: BITRATE });
+    this.isForFieldLine = this.isOnFieldLine();
+    const quality = this.isForFieldLine ? FOR_A_FIELD_LINE : { bitrate: BITRATE };
+    encoder.configure({ codec: "opus", sampleRate, numberOfChannels: 1, ...quality });
     [this.sampleRate, this.insideEncoderMs] = [sampleRate, 0];
     return encoder;
   }

@@ -17,7 +17,7 @@ const [MOST_ORDER_BYTES, MEETINGS_KEPT] = [32 << 10, 8];
 const [SIGNAL, TICKET, GOODBYE, POST, BALLOT] = [12, 13, 33, 48, 55];
 const [CHAT_SECTION, VISITS_SECTION, BADGES_SECTION] = [2, 3, 4];
 const [CAPTION, SIGNALS_SECTION, CAPTION_SLOTS] = [61, 1, 64];
-const SIGNALS = ["hand", "camera", "present", "screen", "screen_only"] as const;
+const SIGNALS = ["hand", "camera", "present", "screen", "screen_only", "recording", "bridged"] as const;
 export type SignalKind = (typeof SIGNALS)[number];
 
 const { u8, u32, id, varint } = write;

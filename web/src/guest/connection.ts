@@ -1,3 +1,4 @@
+import { FieldLine } from "../field/field_line";
 import { recall, remember } from "../memory";
 import { concat, toHex, utf8 } from "../node/bytes";
 import { Connection } from "../node/connection";
@@ -45,6 +46,7 @@ const PROBLEMS = {
 export class GuestConnection extends Connection {
   readonly isGuest = true;
   readonly meetingId: Promise<string>;
+  override readonly field: FieldLine;
   private readonly hosts: Hosts<Line>;
   private readonly dialling: Dialling;
   private readonly author: Author;
@@ -88,6 +90,8 @@ export class GuestConnection extends Connection {
     this.author = new Author(identity, invitation, recall("guestName") ?? t("Guest"));
     this.ownKeys = new OwnKeys(identity, invitation.secret);
     this.inbox = new Inbox(invitation, (frame) => this.frame.raise(frame));
+    this.field = new FieldLine(invitation.deadlineMs);
+    this.field.turned.listen(() => this.followFieldLine());
     this.dialling = new Dialling(invitation.doors);
     this.hosts = new Hosts(
       access.roaming,
@@ -100,7 +104,7 @@ export class GuestConnection extends Connection {
     fallBackTo(invitation.webDoors ?? [], this.hosts);
     this.hosts.moved.listen((line) => this.moveTo(line));
     this.hosts.full.listen((line) => this.beRefusedBy(line));
-    this.timer = window.setInterval(() => this.hosts.tick(performance.now(), this.tracks.size > 0), TICK_MS);
+    this.timer = window.setInterval(() => this.tick(performance.now()), TICK_MS);
     setInterval(() => this.report(), STATUS_MS);
     setInterval(() => this.admitted && this.unsent.repeatNext(), REPEAT_MS);
     setInterval(() => this.admitted && this.ballots.repeat(performance.now()), REPEAT_MS);
@@ -130,6 +134,7 @@ export class GuestConnection extends Connection {
   override watch(cameras: Watched[]): void {
     this.watched = cameras;
     super.watch(cameras);
+    if (this.field.on) this.hosts.host?.field.ask();
   }
 
   override setName(name: string): void {
@@ -180,7 +185,10 @@ export class GuestConnection extends Connection {
 
   publish({ track, capturedAt, ...content }: OwnFrame): void {
     const line = this.hosts.host;
-    if (track === "speech" && this.isSpeechHeld) return;
+    const bridge = this.field.on ? line?.field : undefined;
+    if (bridge && track !== "speech") return;
+    if (track === "speech" && this.isSpeechHeld)
+      return bridge?.say(bridge.dateFor(capturedAt), this.field.levelDb);
     const isSent = this.connected && line !== null;
     const skipped = track === "speech" ? this.countSpeech(isSent) : 0;
     if (!isSent) return;
@@ -192,13 +200,18 @@ export class GuestConnection extends Connection {
       sentAt: -Infinity,
     };
     const [now, number] = [performance.now(), own.number];
-    const sentAt = line.clock.nodeNow(now);
+    const sentAt = bridge?.dateFor(capturedAt) ?? line.clock.nodeNow(now);
     this.tracks.set(track, { seal: own.seal, number: number + 1, sentAt });
-    const frame = { ...content, sentAt, sincePrevious: sentAt - own.sentAt, captureLead: now - capturedAt };
+    const captureLead = bridge?.leadMs ?? now - capturedAt;
+    const frame = { ...content, sentAt, sincePrevious: sentAt - own.sentAt, captureLead };
     void this.ownKeys
       .encrypt(now, track, number, frame)
       .then((encrypted) => own.seal.seal(identity, number, encrypted))
-      .then((sealed) => line.publish(ask.publish(track, number, sealed)));
+      .then((sealed) =>
+        bridge
+          ? bridge.say(sentAt, this.field.levelDb, { number, sealed })
+          : line.publish(ask.publish(track, number, sealed)),
+      );
   }
 
   override sendAboutFile(message: Bytes): void {
@@ -222,6 +235,18 @@ export class GuestConnection extends Connection {
     }
     // These would be frames that nobody here has checked, or an order to reload.
     if (notice.type !== "frame" && notice.type !== "refused") super.handle(notice);
+  }
+
+  private tick(now: number): void {
+    const { hosts, field } = this;
+    for (const line of field.on ? hosts.answering : []) line.field.tick(now);
+    hosts.tick(now, field.on ? hosts.host?.field.isSpeaking : this.tracks.size > 0, field.on);
+  }
+
+  /** A line that has been a field line stays one. */
+  private followFieldLine(): void {
+    this.author.setSignal("bridged", this.field.on);
+    for (const line of this.field.on ? [] : this.hosts.answering) line.close();
   }
 
   /** Returns the count before this frame. It begins with the first that a visit sends. */
@@ -250,7 +275,9 @@ export class GuestConnection extends Connection {
 
   private dial(door: Door, openOnly: boolean): Line | null {
     const attempt = this.dialling.next(door, performance.now());
-    return Association.ifAllowed(() => this.listenTo(new Line(this.access, door, attempt, openOnly)));
+    return Association.ifAllowed(() =>
+      this.listenTo(new Line(this.access, door, attempt, openOnly, this.field.on)),
+    );
   }
 
   private listenTo(line: Line): Line {
@@ -259,6 +286,9 @@ export class GuestConnection extends Connection {
     const isMedia = ({ type }: Told): boolean => type === "media" || type === "sourceKey";
     line.told.listen((told) => (isHost() || (isFormer() && isMedia(told))) && this.take(line, told));
     line.notice.listen((notice) => isHost() && this.handle(notice));
+    line.field.heard.listen(() => isHost() && this.connected && this.heard.raise());
+    line.field.mixed.listen((mixed) => isHost() && this.field.take(mixed));
+    line.field.still.listen((still) => isHost() && this.field.still.raise(still));
     return line;
   }
 
@@ -364,6 +394,7 @@ export class GuestConnection extends Connection {
     if (this.connected || !this.joined) return;
     this.connected = true;
     this.author.showTicket();
+    this.author.setSignal("bridged", this.field.on);
     this.followMeeting();
     this.opened.raise();
   }
@@ -417,10 +448,10 @@ export class GuestConnection extends Connection {
       capacityKbps: 0,
       uploadKbps: 0,
       streamsRelayed: 0,
-      streams,
+      streams: this.field.on && line ? [this.field.status(line.greeting!.host, line.rttMs)] : streams,
       guest: {
         host: line?.greeting!.host ?? "",
-        rttMs: line?.rttMs ?? 0,
+        rttMs: (this.joined ? line : this.hosts.host)?.rttMs ?? 0,
         forged: this.inbox.forged,
         cutOff: line?.company.cutOff,
       },

@@ -10,6 +10,8 @@ const STAGES = ["dialling", "reached", "greeted", "answers", "closed"] as const;
 
 const PONG_IS_FRESH_MS = 300;
 const WITNESSES_MS = 90;
+// No way round the earth takes so long, but one by satellite does. Such a line is spared before its user says so.
+const THIN_ABOVE_MS = 500;
 // A witness that has missed so many pings, for so long, is not waited for.
 const [SILENT_PINGS, SILENCE_MS] = [3, 300];
 
@@ -65,10 +67,14 @@ export class Hosts<Line extends Candidate> {
   private readonly hosted = new WeakSet<Line>();
   private nextId = 0;
   private witnessedAt = -Infinity;
+  private tickedAt = 0;
+  private readonly dialledAt = new WeakMap<Line, number>();
+  /** The least round trip of any line, as last known. */
+  private nearestMs: number | null = null;
 
   constructor(
     private readonly wasm: Roaming,
-    deadlineMs: number,
+    private readonly deadlineMs: number,
     private readonly given: Door[],
     private readonly dial: (door: Door, openOnly: boolean) => Line | null,
   ) {
@@ -76,14 +82,16 @@ export class Hosts<Line extends Candidate> {
     this.giveDoors(given).add_links_doors(this.choice);
   }
 
-  tick(now: number, isSending = false): void {
+  tick(now: number, isSending = false, isFieldLine = false): void {
+    const isThin = this.measureNearest(now) > Math.max(THIN_ABOVE_MS, this.deadlineMs) || isFieldLine;
+    this.witnesses.isThrifty = isThin;
     this.hearWitnesses(now);
     const readings = [...this.lines].flatMap(([id, line]) => [
       id,
       STAGES.indexOf(stageOf(line)),
       ...this.read(line),
     ]);
-    give(this.wasm, readings).tick(this.choice, now, isSending, this.witnesses.isAnybodyShutOut);
+    give(this.wasm, readings).tick(this.choice, now, isSending, this.witnesses.isAnybodyShutOut, isThin);
     const commands = readCommands(this.wasm);
     for (const [id, line] of this.lines) {
       if (!line?.answers) continue;
@@ -125,8 +133,11 @@ export class Hosts<Line extends Candidate> {
     const [door, line] = [this.doors.get(id)!, this.lines.get(id) ?? null];
     const openOnly = this.wasm.calls.is_open_only(this.choice) !== 0;
     switch (command) {
-      case "dial":
-        return void this.lines.set(id, this.dial(door, openOnly));
+      case "dial": {
+        const dialled = this.dial(door, openOnly);
+        if (dialled) this.dialledAt.set(dialled, this.tickedAt);
+        return void this.lines.set(id, dialled);
+      }
       case "close":
         this.lines.delete(id);
         return line?.close();
@@ -154,6 +165,16 @@ export class Hosts<Line extends Candidate> {
       case "full":
         return this.full.raise(line!);
     }
+  }
+
+  /** Until a line answers, the first to be reached tells. */
+  private measureNearest(now: number): number {
+    this.tickedAt = now;
+    const { answering } = this;
+    if (answering.length > 0) this.nearestMs = Math.min(...answering.map(({ rttMs }) => rttMs));
+    const reached = [...this.lines.values()].find((line) => line?.reached);
+    if (reached) this.nearestMs ??= now - this.dialledAt.get(reached)!;
+    return this.nearestMs ?? 0;
   }
 
   private hearWitnesses(now: number): void {

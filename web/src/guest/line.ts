@@ -1,3 +1,5 @@
+import { FieldChannels } from "../field/channels";
+import { inflating } from "../field/inflating";
 import { utf8 } from "../node/bytes";
 import { NodeClock, readClocks, type Reading, type Ways } from "../node/clock";
 import { type Notice, readNotices } from "../node/messages";
@@ -50,6 +52,7 @@ export class Line {
   readonly notice = new Signal<Notice>();
   readonly clock = new NodeClock(MAX_DRIFT);
   readonly chair: ChairChannel;
+  readonly field: FieldChannels;
   greeting: Greeting | null = null;
   readonly referrals: Door[][] = [];
   /** The node's, once it has proved it. */
@@ -93,6 +96,7 @@ export class Line {
     readonly door: Door,
     private readonly attempt: Attempt,
     openOnly: boolean,
+    isFieldLine = false,
   ) {
     this.association = isWebDoor(door)
       ? new WebSocketCarrier(access, door.addresses[0]!, attempt)
@@ -101,17 +105,23 @@ export class Line {
     const tell = (bytes: Bytes) => this.take(readTold(bytes));
     this.reliable = this.association.open({ id: 0 }, tell);
     this.timely = this.association.open(timelyChannel(access), tell);
-    this.api = this.association.open({ id: 2 }, (bytes) => {
+    const read = (bytes: Uint8Array): void => {
       for (const whole of this.notices.add(bytes))
         for (const notice of readNotices(whole)) this.notice.raise(notice);
-    });
+    };
+    this.api = this.association.open(
+      { id: 2 },
+      inflating(read, () => this.close()),
+    );
+    this.field = new FieldChannels(access, this.association);
+    this.field.heard.listen(() => (this.receivedAt = performance.now()));
     this.chair = new ChairChannel(this.association);
     this.files = this.association.open({ id: 4 }, (bytes) => {
       for (const notice of readNotices(bytes)) this.notice.raise(notice);
     });
     this.reliable.onopen = () => {
       // All else waits behind this, so a path that drops large packets fails now, and not in the call.
-      this.send(ask.padding());
+      if (!isFieldLine) this.send(ask.padding());
       this.greet(openOnly);
       this.send(ask.challenge());
       setTimeout(
@@ -186,6 +196,7 @@ export class Line {
     this.association.close();
     this.lanes.close();
     this.chair.close();
+    this.field.close();
   }
 
   private get proof(): Bytes {
@@ -236,6 +247,7 @@ export class Line {
       this.roundTrip.add(this.heardAt - asked.page, this.heardAt);
       [this.priceMs, this.stamp] = [told.priceMs + (isWebDoor(this.door) ? WEB_PRICE_MS : 0), told.stamp];
       this.needKbps = told.needKbps ?? this.needKbps;
+      this.field.notePong(asked.page, told.now);
       const { up, down } = this.clock.learn(asked, told.now, this.heardAt, told.least);
       const rttMs = this.heardAt - asked.page;
       this.mostQueue = { up: rttMs - 2 * down, down: rttMs - 2 * up, at: this.heardAt };

@@ -1,6 +1,7 @@
 // The calls of web/wasm/roaming.cpp.
 
 import bytes from "wasm/roaming.wasm";
+import type { ParityCalls } from "../field/channels";
 import { Reader } from "../node/bytes";
 import { Wasm } from "../wasm";
 import type { ChannelCalls } from "./web_socket";
@@ -20,13 +21,13 @@ const COMMANDS = [
 ] as const;
 export type Command = (typeof COMMANDS)[number];
 
-export interface Calls extends ChannelCalls {
+export interface Calls extends ChannelCalls, ParityCalls {
   create(deadlineMs: number, seed: number): number;
   add_links_doors(choice: number): void;
   learn(choice: number, from: number): void;
   refer(choice: number, from: number): void;
   recall(choice: number): void;
-  tick(choice: number, now: number, isSending: boolean, isAnybodyShutOut: boolean): void;
+  tick(choice: number, now: number, isSending: boolean, isAnybodyShutOut: boolean, isThin: boolean): void;
   is_open_only(choice: number): number;
   doors_worth_keeping(choice: number): void;
   create_lanes(): number;

@@ -10,6 +10,8 @@ import { type Bytes, deriveKey, macOf } from "./keys";
 // The rest waits where it can still be dropped for lateness.
 const MOST_BUFFERED_BYTES = 16_000;
 const FLUSH_MS = 20;
+// For a message that is to be sent only once.
+const ONCE_MS = 1000;
 
 /** Those of web/wasm/channels.cpp. */
 export interface ChannelCalls {
@@ -44,7 +46,8 @@ export class WebSocketCarrier implements Carrier {
     this.timer = window.setInterval(() => this.flush(), FLUSH_MS);
   }
 
-  open({ id = 0, maxPacketLifeTime = Infinity }: RTCDataChannelInit, take: (bytes: Bytes) => void): Channel {
+  open(options: RTCDataChannelInit, take: (bytes: Bytes) => void): Channel {
+    const { id = 0, maxPacketLifeTime = options.maxRetransmits === 0 ? ONCE_MS : Infinity } = options;
     const send = (message: Bytes): void => {
       this.access.roaming.give(message).send_message(this.handle, id, performance.now() + maxPacketLifeTime);
       queueMicrotask(() => this.flush());

@@ -6,6 +6,8 @@ import type { PeerId } from "../node/model";
 import { type Order, Orders } from "./orders";
 
 const ASK_AGAIN_MS = 500;
+// On a thin line, where that would take 8 kbit/s. The second is for a question that has had no answer.
+const [THRIFTY_AGAIN_MS, THRIFTY_REPEAT_MS] = [10_000, 1000];
 // A node that answers pings and not this must not hold a guest up for long. A charge's orders take a few packets.
 const WAIT_FOR_WORD_MS = 3000;
 // For a door of the link that is catching up, and may be about to hear of a removal.
@@ -38,6 +40,7 @@ interface Said {
 
 /** Knows which nodes a guest may take for its host. */
 export class Witnesses<Line extends Witness> {
+  isThrifty = false;
   private lines: Line[] = [];
   private readonly files = new Map<PeerId, { seenAt: number; said: Map<PeerId, Said> }>();
   private readonly times = new WeakMap<Line, { metAt: number; askedAt: number }>();
@@ -157,6 +160,9 @@ export class Witnesses<Line extends Witness> {
   /** The host's defence is kept ready, so that a false charge does not cost the guest a move. */
   private ask(line: Line, isHost: boolean): void {
     const times = this.times.get(line)!;
+    const hasAnswered = (): boolean => this.lines.every((other) => this.hasSpoken(line, other));
+    if (this.isThrifty && this.now - times.askedAt < (hasAnswered() ? THRIFTY_AGAIN_MS : THRIFTY_REPEAT_MS))
+      return;
     const due = this.now - times.askedAt >= ASK_AGAIN_MS;
     if (due) times.askedAt = this.now;
     const present = this.lines.filter((other) => due || !this.hasSpoken(line, other)).map(({ key }) => key);

@@ -1,4 +1,5 @@
 import type { CaptionNews } from "../captions/model";
+import type { FieldLine } from "../field/field_line";
 import type { Overview } from "../overview/model";
 import { Signal } from "../signal";
 import { fromNode, t } from "../words";
@@ -53,6 +54,8 @@ export abstract class Connection {
   abstract readonly isGuest: boolean;
   /** Tells this meeting from any other. A connection never passes from one to another. */
   abstract readonly meetingId: Promise<string>;
+  /** Only a guest can use one. */
+  readonly field: FieldLine | null = null;
   private browsing: Browsing = {};
   private attendanceSoFar: string[] | null = null;
   private isLarge = false;
@@ -68,6 +71,10 @@ export abstract class Connection {
   /** What the node last said is still news. A frozen one stays connected. */
   get inTouch(): boolean {
     return this.connected && performance.now() - this.heardAt < OUT_OF_TOUCH_MS;
+  }
+
+  get isBridged(): boolean {
+    return this.field?.on ?? false;
   }
 
   /** A guest who has yet to join is connected to no node, but may have found one. */
@@ -90,7 +97,10 @@ export abstract class Connection {
   }
   setMicrophone = (on: boolean) => this.changeSelf(request.setMicrophone(on));
   /** In dB of full scale. Among many open microphones, only the loudest are heard. */
-  setSpeechLevel = (db: number): void => this.send(request.setSpeechLevel(db));
+  setSpeechLevel = (db: number): void => {
+    if (this.field?.on) this.field.levelDb = db;
+    else this.send(request.setSpeechLevel(db));
+  };
   /** Before the camera is turned on, or viewers begin by taking its video. Zero: none. */
   setThumbnail = (kbps: number) => this.send(request.setThumbnail(kbps));
   watch(cameras: Watched[]): void {

@@ -72,6 +72,8 @@ export interface Standing {
   screen?: boolean;
   /** Their video holds a screen and no camera. */
   screenOnly?: boolean;
+  /** On a field line. */
+  bridged?: boolean;
 }
 
 export type Person = Member & Standing;
@@ -208,6 +210,8 @@ export interface StreamStatus {
   /** A guest knows only that it rests on what its host reckons. */
   deadlineRestsOn?: "timings" | "wall_clocks" | "proof" | "host" | null;
   deadlineNeededMs?: number | null;
+  /** It is a field line's mix, and its source is the bridge. */
+  bridged?: boolean;
 }
 
 export interface Status {

@@ -1,3 +1,4 @@
+import { RESERVE_MS } from "../field/field_line";
 import type { Connection } from "../node/connection";
 import type { Frame, PeerId, Standing, Watched } from "../node/model";
 import { PlaybackReporter } from "../overview/playback";
@@ -9,6 +10,8 @@ import { Reception } from "./reception";
 import { SpeechPlayer } from "./speech_player";
 import { Timeline } from "./timeline";
 import { VideoPlayer } from "./video_player";
+
+const SPEAKING_FOR_MS = 700;
 
 export interface SourcePlayer {
   readonly timeline: Timeline;
@@ -24,6 +27,8 @@ export interface SourcePlayer {
 export class Players {
   readonly loudspeaker = new Loudspeaker();
   readonly reception = new Reception();
+  /** Of a field line's mix. */
+  readonly bridgedTimeline = new Timeline(RESERVE_MS);
   /** Its one listener takes the picture over. */
   readonly pictureDue = new Signal<{ source: PeerId; picture: VideoFrame }>();
   private readonly sources = new Map<PeerId, SourcePlayer>();
@@ -39,6 +44,20 @@ export class Players {
     node.opened.listen(() => node.watch(this.watched));
     node.members.listen((members) => this.keepOnly(new Set(members.map(({ id }) => id))));
     node.meeting.listen(({ people }) => this.followScreens(people));
+    const bridged = new SpeechPlayer(this.bridgedTimeline, this.loudspeaker);
+    node.field?.voice.listen((frame) => this.listening && bridged.take(frame));
+    node.field?.still.listen(({ sharer, data }) => this.takeStill(sharer, data));
+  }
+
+  lastSpokeAt(id: PeerId): number {
+    return Math.max(
+      this.of(id)?.speech.lastSpokeAt ?? -Infinity,
+      this.node.field?.lastSpokeAt(id) ?? -Infinity,
+    );
+  }
+
+  isSpeaking(id: PeerId, now: number): boolean {
+    return now - this.lastSpokeAt(id) < SPEAKING_FOR_MS;
   }
 
   of(source: PeerId): SourcePlayer | undefined {
@@ -80,11 +99,19 @@ export class Players {
       this.reception.noteHeld(frame.source, now);
   }
 
+  private takeStill(sharer: string, data: Uint8Array): void {
+    const id = this.watched.find(({ source }) => source.startsWith(sharer))?.source;
+    if (id) this.screenOf(id, this.sources.get(id) ?? this.add(id)).takeStill(data);
+  }
+
+  private screenOf(id: PeerId, source: SourcePlayer): ScreenPlayer {
+    return (source.screen ??= new ScreenPlayer(() => this.node.requestKeyFrame(id)));
+  }
+
   private playerFor(frame: Frame, source: SourcePlayer) {
     if (frame.track === "speech") return source.speech;
     if (!this.isWatched(frame.source)) return null;
-    if (isScreen(frame))
-      return (source.screen ??= new ScreenPlayer(() => this.node.requestKeyFrame(frame.source)));
+    if (isScreen(frame)) return this.screenOf(frame.source, source);
     return (source.video ??= this.openVideo(frame.source, source.timeline));
   }
 

@@ -7,7 +7,6 @@ import type { Timeline } from "./timeline";
 const MAX_DECODE_QUEUE = 25;
 const DECODE_MS = 20;
 const AUDIBLE_DB = -45;
-const SPEAKING_FOR_MS = 700;
 // The loudspeaker's reading of its own clock wobbles. Following every wobble would put seams in the speech.
 const ORIGIN_TOLERANCE_MS = 15;
 
@@ -23,10 +22,6 @@ export class SpeechPlayer {
     private readonly timeline: Timeline,
     private readonly loudspeaker: Loudspeaker,
   ) {}
-
-  isSpeaking(now: number): boolean {
-    return now - this.lastSpokeAt < SPEAKING_FOR_MS;
-  }
 
   /** Returns false if the frame had to be dropped. */
   take(frame: Frame): boolean {

@@ -33,6 +33,8 @@ export class Timeline {
   private speech = { number: NaN, delay: 0, end: -Infinity };
   private shortenedAt = -Infinity;
 
+  constructor(private readonly leastDelayMs = -Infinity) {}
+
   /** `earliest` is the soonest that it can be seen. */
   notePicture(capturedAt: number, earliest: number): void {
     this.pictures.note(earliest - capturedAt, earliest);
@@ -76,7 +78,7 @@ export class Timeline {
   }
 
   private needed(now: number): number {
-    const own = this.packets.covering(now);
+    const own = Math.max(this.packets.covering(now), this.leastDelayMs);
     return Math.max(own, Math.min(this.pictures.covering(now), own + WAIT_FOR_PICTURE_MS));
   }
 }

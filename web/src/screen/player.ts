@@ -25,12 +25,14 @@ export class ScreenPlayer {
   private decoding = 0;
   private paintedAt = -Infinity;
   private askedAt = -Infinity;
+  /** It comes from a bridge, which sends each part once, slowly and surely. */
+  private isStill = false;
 
   constructor(private readonly askForAll: () => void) {}
 
   state(now: number): ScreenState {
     if (!this.holdings) return "waiting";
-    if (now - this.paintedAt > STALLED_AFTER_MS) return "stalled";
+    if (!this.isStill && now - this.paintedAt > STALLED_AFTER_MS) return "stalled";
     return this.holdings.missing > 0 ? "partial" : this.holdings.sharp ? "sharp" : "blurred";
   }
 
@@ -56,21 +58,32 @@ export class ScreenPlayer {
   /** Returns false if this computer was too slow for the frame. */
   take({ data, playBy }: Frame): boolean {
     if (this.decoding >= MAX_DECODING || performance.now() > playBy) return false;
+    this.isStill = false;
+    this.enqueue(data);
+    return true;
+  }
+
+  takeStill(data: Uint8Array): void {
+    this.isStill = true;
+    this.enqueue(data);
+  }
+
+  private enqueue(data: Uint8Array): void {
     const frame = readScreenFrame(data);
-    if (!frame) return true;
+    if (!frame) return;
     this.decoding++;
     const pictures = Promise.all(frame.patches.map(({ file }) => decode(file)));
     this.painting = this.painting.then(async () => {
       this.paint(frame, await pictures);
       this.decoding--;
     });
-    return true;
   }
 
   private paint(frame: ScreenFrame, pictures: (ImageBitmap | null)[]): void {
     const now = performance.now();
     const sharing = [frame.share, frame.width, frame.height].join();
-    if (!this.holdings || sharing !== this.sharing || now - this.paintedAt > FORGET_AFTER_MS) {
+    const isOld = !this.isStill && now - this.paintedAt > FORGET_AFTER_MS;
+    if (!this.holdings || sharing !== this.sharing || isOld) {
       this.holdings = new Holdings(blocksOf(frame));
       Object.assign(this.canvas, { width: frame.width, height: frame.height });
       this.reducedIsStale = true;
@@ -97,7 +110,7 @@ export class ScreenPlayer {
       picture?.close();
     });
     for (const block of holdings.dropStale(frame)) pen.fill(outline([block]));
-    if (holdings.missing === 0 || now - this.askedAt < ASK_AGAIN_MS) return;
+    if (this.isStill || holdings.missing === 0 || now - this.askedAt < ASK_AGAIN_MS) return;
     this.askedAt = now;
     this.askForAll();
   }

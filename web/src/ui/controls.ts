@@ -46,14 +46,14 @@ function deviceControls(meeting: Meeting): Control[] {
     device(
       camera,
       "v",
-      () => meeting.self?.cameraBarred,
+      () => meeting.self?.cameraBarred || meeting.node.isBridged,
       { icon: "camera", label: "Stop camera", short: "Camera" },
       { icon: "camera-off", label: "Start camera", short: "Camera", look: "off" },
     ),
     device(
       screen,
       "s",
-      () => meeting.self?.cameraBarred,
+      () => meeting.self?.cameraBarred || meeting.node.isBridged,
       { icon: "screen", label: "Stop sharing", short: "Stop", look: "active" },
       // No phone's browser can.
       {

@@ -25,6 +25,7 @@ function offer(id: string, kind: MediaDeviceKind, inUse: () => string, choose: (
 export class Devices {
   private readonly form = byId("device-choices");
   private readonly audioOnly = byId<HTMLInputElement>("audio-only");
+  private readonly fieldLine = byId<HTMLInputElement>("field-line");
 
   constructor(private readonly meeting: Meeting) {
     const { camera, microphone } = meeting.own;
@@ -55,6 +56,7 @@ export class Devices {
     void list();
     byId("chime").addEventListener("click", () => void loudspeaker.chime());
     this.audioOnly.addEventListener("change", () => meeting.setAudioOnly(this.audioOnly.checked));
+    this.fieldLine.addEventListener("change", () => meeting.node.field?.turn(this.fieldLine.checked));
   }
 
   update(): void {
@@ -62,6 +64,7 @@ export class Devices {
     const home = byId(joined ? "devices-in-meeting" : "devices-in-lobby");
     if (this.form.parentElement !== home) home.prepend(this.form);
     this.audioOnly.checked = audioOnly;
+    this.fieldLine.checked = this.meeting.node.isBridged;
     const share = Math.max(0, 1 + (own.speech?.level ?? -Infinity) / METER_RANGE_DB);
     byId("level").style.setProperty("--share", String(share));
   }

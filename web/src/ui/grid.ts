@@ -50,7 +50,7 @@ export class Grid {
 
   update(now: number): void {
     const { status, state, pinned, players, joined, keptOut, audioOnly } = this.meeting;
-    const lastSpokeAt = (id: string) => players.of(id)?.speech.lastSpokeAt ?? -Infinity;
+    const lastSpokeAt = (id: string) => players.lastSpokeAt(id);
     const wishes = { self: status?.id, pinned, spotlight: state.spotlight, lastSpokeAt };
     const people = joined && status && !keptOut ? this.candidates() : [];
     const scene = compose(people, wishes, capacity(this.box.width, this.box.height), this.pager.page);
@@ -82,7 +82,8 @@ export class Grid {
           screenOnly: false,
         };
       if (!takesPart(person) && person.id !== pinned && person.id !== state.spotlight) return [];
-      return audioOnly ? { ...person, camera: false, screen: false } : person;
+      if (audioOnly) return { ...person, camera: false, screen: false };
+      return meeting.node.isBridged ? { ...person, screenOnly: true } : person;
     });
   }
 

@@ -44,7 +44,10 @@ class Row {
         : "",
       this.describeDelay(source),
     ];
-    setText(this.name, this.meeting.person(id)?.name ?? t("Somebody"));
+    setText(
+      this.name,
+      streams[0]?.bridged ? t("The meeting, bridged") : (this.meeting.person(id)?.name ?? t("Somebody")),
+    );
     setText(this.quality, t(tooBusy && tone === "good" ? "A few gaps" : words));
     setText(this.detail, sentences.filter(Boolean).join(" "));
     setAttribute(this.root, "data-tone", tooBusy && tone === "good" ? "warn" : tone);
@@ -56,7 +59,7 @@ class Row {
     const ms = speech ?? timeline?.pictureDelay(now);
     const networkMs = Math.round(Math.max(...streams.map(({ delayMs }) => delayMs)));
     const what = t(speech ? "voice" : "picture");
-    return ms
+    return ms && !streams[0]?.bridged
       ? t("Their {what} takes {ms} ms, of which {networkMs} ms in the network.", {
           what,
           ms: Math.round(ms),
@@ -117,10 +120,15 @@ export class Health {
     const playing = status.streams.filter(({ state }) => state === "playing" || state === "thinned");
     setText(
       byId("health-deadline"),
-      t("Whatever takes longer than {ms} ms to reach you is left out, so that the call never lags. {basis}", {
-        ms: status.deadlineMs,
-        basis: describeBasis(playing),
-      }),
+      this.meeting.node.isBridged
+        ? t("The deadline holds as far as the bridge. You take its word for who has said what.")
+        : t(
+            "Whatever takes longer than {ms} ms to reach you is left out, so that the call never lags. {basis}",
+            {
+              ms: status.deadlineMs,
+              basis: describeBasis(playing),
+            },
+          ),
     );
   }
 

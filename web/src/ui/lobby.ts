@@ -63,7 +63,7 @@ export class Lobby {
     this.check.addEventListener("click", () => {
       const on = !this.checking;
       void microphone.turn(on);
-      void camera.turn(on && !meeting.audioOnly);
+      void camera.turn(on && !meeting.audioOnly && !meeting.node.isBridged);
     });
     byId("join").addEventListener("submit", (event) => {
       event.preventDefault();

@@ -8,7 +8,7 @@ import { button, byId, element, icon, setChildren } from "./dom";
 import type { Grid } from "./grid";
 import { screenKey } from "./layout";
 import type { Panels } from "./panels";
-import { isTooFar } from "./verdict";
+import { needsFieldLine } from "./verdict";
 import { VoteNews } from "./vote_news";
 import { describeOtherVersions, ownVideoTrouble, sentFromElsewhere } from "./words";
 
@@ -46,6 +46,15 @@ function aboutThisPage(meeting: Meeting): Notice[] {
     // A guest who is early has done nothing wrong.
     { tone: node.isGuest ? "warn" : "bad", text: node.problem },
     { ...warning(sentFromElsewhere(meeting)), stays: true },
+    {
+      ...warning(
+        needsFieldLine(meeting) &&
+          t(
+            "Your line cannot keep up with this meeting. On a field line you can hear and be heard, about a second behind.",
+          ),
+      ),
+      offer: [t("Use a field line"), () => node.field?.turn(true)],
+    },
     warning(node.refusal),
     meeting.recorder.note,
     warning(status && node.inTouch && describeOtherVersions(status)),
@@ -60,13 +69,10 @@ function aboutThisPage(meeting: Meeting): Notice[] {
 }
 
 function aboutTheUser(meeting: Meeting): Notice[] {
-  const { own, players, self, status, news } = meeting;
+  const { own, players, self, news } = meeting;
   const maySpeak = !self?.muted && performance.now() - meeting.unmutedAt < LEAVE_SHOWN_MS;
   const leave = maySpeak ? t("A chair says that you may speak.") : "";
   return [
-    warning(
-      status && isTooFar(status) && t("You are too far away to hear or see this meeting. Chat still works."),
-    ),
     warning(ownVideoTrouble(meeting)),
     warning(own.lapsed && t(LAPSES[own.lapsed])),
     warning(

@@ -34,6 +34,7 @@ function describe(person: Partial<Person>): string {
   const words = [
     person.chair && t("Chair#role"),
     person.guest && t("Guest"),
+    person.bridged && t("Field line: hears and answers late"),
     person.presenter && t("Presenter"),
     person.screen && t("Sharing"),
     person.muted && t("Muted by a chair"),

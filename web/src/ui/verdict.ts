@@ -1,6 +1,7 @@
 // How the call is going for this user, from what was measured in the last seconds. Nothing is good by default.
 
 import { hasReachedMeeting } from "../capture/company";
+import { explainFieldLine, secondsBehind } from "../field/words";
 import { type Meeting, withoutReplaced } from "../meeting";
 import type { Tone } from "../news";
 import type { PeerId, Status, StreamStatus } from "../node/model";
@@ -53,7 +54,20 @@ export function sourcesOf({ status, players }: Meeting): Source[] {
 }
 
 /** A guest allows for the whole way to its host and back. Its host then sends nothing, so no frame tells of this. */
-export const isTooFar = ({ guest, deadlineMs }: Status): boolean => !!guest && guest.rttMs >= deadlineMs;
+export const isTooFar = ({ guest, deadlineMs, streams }: Status): boolean =>
+  !!guest && guest.rttMs >= deadlineMs && !streams[0]?.bridged;
+
+/** No voice comes through in time, whether the line is too long or too thin. */
+export function needsFieldLine(meeting: Meeting): boolean {
+  const { node, status } = meeting;
+  if (!node.field || node.field.on || !status) return false;
+  const voices = sourcesOf(meeting).flatMap(({ quality }) =>
+    quality.speech === "quiet" ? [] : quality.speech,
+  );
+  return (
+    isTooFar(status) || (voices.length > 0 && voices.every((each) => each === "lost" || each === "broken"))
+  );
+}
 
 export interface Verdict {
   /** Plain where nothing has been measured either way. */
@@ -80,7 +94,7 @@ function judgeConnection({ status, node, people, players }: Meeting): Verdict | 
       "bad",
       t("Too far away"),
       t(
-        "You cannot hear or see the others: your line takes {ms} ms there and back, and this meeting allows {deadlineMs} ms. Chat still works. Try another line, or ask the organiser for a longer deadline.",
+        "You cannot hear or see the others: your line takes {ms} ms there and back, and this meeting allows {deadlineMs} ms. Chat still works. Choose Field line under Devices, or try another line.",
         { ms: Math.round(status.guest!.rttMs), deadlineMs: status.deadlineMs },
       ),
     );
@@ -155,6 +169,18 @@ function judgeDelay({ people, players }: Meeting, now: number): Verdict {
       );
 }
 
+function judgeFieldLine(meeting: Meeting): Verdict {
+  const text = t("Field line · {seconds} s behind", { seconds: secondsBehind(meeting) });
+  return sourcesOf(meeting)[0]?.quality.speech === "broken"
+    ? verdict(
+        "warn",
+        t("Sound is breaking up"),
+        t("Your line loses more than a field line can repair. Stop whatever else uses it."),
+      )
+    : verdict("plain", text, explainFieldLine());
+}
+
 /** The worst thing that is so. */
 export const judge = (meeting: Meeting, now: number): Verdict =>
-  judgeConnection(meeting) ?? judgeReception(meeting) ?? judgeDelay(meeting, now);
+  judgeConnection(meeting) ??
+  (meeting.node.isBridged ? judgeFieldLine(meeting) : (judgeReception(meeting) ?? judgeDelay(meeting, now)));

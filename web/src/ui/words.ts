@@ -96,6 +96,11 @@ export function describeHost(meeting: Meeting): string {
   const whose = meeting.person(host)
     ? t("{name}’s computer", { name: meeting.nameOf(host) })
     : t("A member’s computer");
+  if (meeting.node.isBridged)
+    return t("You are a guest. {whose}, {ms} ms away, is your bridge to the meeting.", {
+      whose,
+      ms: Math.round(rttMs),
+    });
   const checks =
     forged > 0
       ? t("{n} frame failed, and none of those was played|{n} frames failed, and none of those was played", {

@@ -1,12 +1,10 @@
 // Cameras that need no browser, and a judge of what a page makes of them that believes nothing that it says.
 
-import { once } from "node:events";
 import { readFileSync } from "node:fs";
-import { connect } from "node:net";
 import { join } from "node:path";
-import { NodeClock, readClocks } from "../../src/node/clock";
-import { readNotices, request } from "../../src/node/messages";
+import { request } from "../../src/node/messages";
 import type { Size } from "../../src/node/model";
+import { openFeed } from "./feeds";
 import type { MemberNode } from "./guests";
 import { execute, scratchFolder } from "./nodes";
 import type { Owner } from "./patience";
@@ -94,30 +92,12 @@ export class Cameras {
   }
 
   /** Each frame ends in its camera's number and its own, which a decoder ignores. */
-  async add(owner: Owner, { socket: path }: MemberNode): Promise<void> {
+  async add(owner: Owner, node: MemberNode): Promise<void> {
     const { video, thumbnail } = this.footage;
-    const [socket, clock] = [connect(path).on("error", () => {}), new NodeClock()];
-    let [asked, unread] = [readClocks(), Buffer.alloc(0)];
-    socket.on("data", (more) => {
-      for (
-        unread = Buffer.concat([unread, more]);
-        unread.length >= 4 && unread.length >= 4 + unread.readUInt32LE();
-
-      ) {
-        const [notice] = readNotices(unread.subarray(0, 4 + unread.readUInt32LE()));
-        unread = unread.subarray(4 + unread.readUInt32LE());
-        if (notice?.type === "clock")
-          (clock.learn(asked, notice.now, performance.now()), socket.emit("timed"));
-      }
-    });
-    const askTime = () => ((asked = readClocks()), socket.write(request.getClock()), once(socket, "timed"));
-    socket.write(request.hello());
-    socket.write(request.setThumbnail(1.3 * (thumbnail?.kbps ?? 0)));
-    socket.write(request.setCamera({ minKbps: video.kbps, maxKbps: 1.3 * video.kbps }));
-    await askTime();
-    socket
-      .on("timed", () => setTimeout(() => socket.destroyed || askTime().catch(() => {}), 500).unref())
-      .emit("timed");
+    const publish = await openFeed(owner, node, [
+      request.setThumbnail(1.3 * (thumbnail?.kbps ?? 0)),
+      request.setCamera({ minKbps: video.kbps, maxKbps: 1.3 * video.kbps }),
+    ]);
 
     for (const [track, { fps, frames }] of Object.entries(this.footage) as [Size, Footage][]) {
       const sent: Sent[] = [];
@@ -128,12 +108,12 @@ export class Cameras {
         label.writeUInt32BE(sent.length, 4);
         const place = sent.length % frames.length;
         const data = Buffer.concat([frames[place]!, label]);
-        const handedAt = clock.nodeNow(performance.now());
+        const now = performance.now();
         sent.push({ at: Date.now(), data });
         const info = { key: place === 0, layer: 0, codec: "vp8", refersBack: Number(place > 0) } as const;
-        socket.write(request.publish({ ...info, track, capturedAt: 0, data }, 0, handedAt));
+        publish({ ...info, track, capturedAt: now, data }, now);
       }, 1000 / fps);
-      owner.after(() => (clearInterval(timer), socket.destroy()));
+      owner.after(() => clearInterval(timer));
     }
   }
 

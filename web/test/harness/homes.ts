@@ -25,7 +25,7 @@ const shell = (script: string): Promise<unknown> =>
 export class Home {
   private number = ++addresses;
   private readonly name = `h${this.number}`;
-  private readonly router = `${this.name}-gw`;
+  readonly router = `${this.name}-gw`;
   private wire?: ChildProcess;
 
   private constructor(
@@ -105,9 +105,9 @@ export class Home {
   }
 
   /** A browser of its own, with a blank tab. */
-  async openBrowser(kind: "chromium" | "firefox"): Promise<Page> {
+  async openBrowser(kind: "chromium" | "firefox", flags: string[] = []): Promise<Page> {
     if (kind === "chromium")
-      return openTab(await launch(this.owner, [], inside(this.name, onPath("chromium")!)));
+      return openTab(await launch(this.owner, flags, inside(this.name, onPath("chromium")!)));
     const options = {
       executablePath: inside(this.name, onPath("firefox-esr")!),
       debuggingPort: await sharePort(this.name),

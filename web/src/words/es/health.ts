@@ -46,8 +46,8 @@ export const health = {
   "Nobody in it can be reached. Tidemesh keeps trying.":
     "No hay conexión con nadie de la reunión. Tidemesh sigue intentándolo.",
   "Too far away": "Demasiado lejos",
-  "You cannot hear or see the others: your line takes {ms} ms there and back, and this meeting allows {deadlineMs} ms. Chat still works. Try another line, or ask the organiser for a longer deadline.":
-    "No puede oír ni ver a los demás: su conexión tarda {ms} ms de ida y vuelta, y esta reunión permite {deadlineMs} ms. El chat sigue funcionando. Pruebe otra conexión o pida al organizador un plazo mayor.",
+  "You cannot hear or see the others: your line takes {ms} ms there and back, and this meeting allows {deadlineMs} ms. Chat still works. Choose Field line under Devices, or try another line.":
+    "No puede oír ni ver a los demás: su conexión tarda {ms} ms de ida y vuelta, y esta reunión permite {deadlineMs} ms. El chat sigue funcionando. Elija Línea de campo en Dispositivos o pruebe otra conexión.",
   "Cut off from part of the meeting": "Falta parte de la reunión",
   "This page is looking for a way to the rest.": "Esta página está buscando un camino hacia el resto.",
   "Sound is held back": "Sonido retenido",

@@ -5,6 +5,7 @@ import { chair } from "./chair";
 import { chat } from "./chat";
 import { common } from "./common";
 import { connection } from "./connection";
+import { field } from "./field";
 import { files } from "./files";
 import { health } from "./health";
 import { invitation } from "./invitation";
@@ -24,6 +25,7 @@ export const spanish = {
   ...chat,
   ...common,
   ...connection,
+  ...field,
   ...files,
   ...health,
   ...invitation,

@@ -8,8 +8,6 @@ export const notices = {
   "In this browser you can watch and listen. To be seen and heard, use a newer one.":
     "En este navegador puede ver y escuchar. Para enviar su imagen y su voz, use uno más reciente.",
   "A chair says that you may speak.": "Un moderador le da la palabra.",
-  "You are too far away to hear or see this meeting. Chat still works.":
-    "Está demasiado lejos para oír o ver esta reunión. El chat sigue funcionando.",
   "The browser is holding back the sound. Tap, click or press a key to hear the meeting.":
     "El navegador está reteniendo el sonido. Toque, haga clic o pulse una tecla para oír la reunión.",
   "A chair has muted you. Raise your hand to ask to speak.":

@@ -1,0 +1,149 @@
+#include "field/bridge.h"
+
+#include "base/playback.h"
+#include "field/answers.h"
+#include "field/deflater.h"
+
+namespace tidemesh::field {
+namespace {
+
+using guest::GuestId;
+
+// In a silence every third frame is still sent, empty, so that a page soon knows when its bridge has died.
+constexpr int kFramesInASignOfLife = 3;
+// On a line whose round trip is twice this, nothing is sent at all.
+constexpr Duration kVoiceLasts = 1s;
+// What has waited through a longer stall is not sent after it.
+constexpr Duration kMostBehind = 500ms;
+// At 64 kbit/s a piece holds speech up for 30 ms. So many last from one call of fill() to the next.
+constexpr size_t kPieceBytes = 240;
+constexpr size_t kPiecesReady = 3;
+
+Bytes take_piece(Bytes& from) {
+  const auto end = from.begin() + static_cast<ptrdiff_t>(std::min(from.size(), kPieceBytes));
+  Bytes piece{from.begin(), end};
+  from.erase(from.begin(), end);
+  return piece;
+}
+
+}  // namespace
+
+struct Bridge::Line {
+  parity_stream::Sender voice;
+  int frames_skipped = 0;
+  Answers answers;
+  Deflater deflater;
+  Bytes news;  // that has yet to be sent
+  std::optional<StreamId> screen;
+  Stills stills;
+  Bytes still;  // the same
+};
+
+Bridge::Bridge(guest::Guests& guests, Duration deadline, AssociationOf association_of)
+    : guests_(guests), deadline_(deadline), association_of_(std::move(association_of)) {}
+Bridge::~Bridge() = default;
+
+void Bridge::handle(Instant now, GuestId id, const webrtc::Message& message) {
+  if (message.channel == control_channel) return open(now, id);
+  if (!serves(id)) return;
+  Answers& answers = lines_.at(id)->answers;
+  answers.add(now, message.bytes);
+  answer_due_ = std::min(answer_due_, answers.next_due());
+}
+
+// A page asks again when it has dropped what it had of a screen.
+void Bridge::open(Instant now, GuestId id) {
+  webrtc::Sctp* association = association_of_(id);
+  if (serves(id)) lines_.at(id)->stills = {};
+  if (serves(id) || association == nullptr || !guests_.bridge(id)) return;
+  association->limit_to(kLineRate);
+  association->send({guest::api_channel, Bytes(4, UINT8_MAX)});  // all that follows there is deflated
+  lines_.emplace(id, std::make_unique<Line>());
+  if (!voice_) voice_.emplace(now, deadline_);
+}
+
+void Bridge::forget(GuestId id) {
+  lines_.erase(id);
+  if (!lines_.empty()) return;
+  guests_.take_bridged();
+  voice_.reset();
+  screens_.clear();
+  answer_due_ = kNever;
+}
+
+void Bridge::tend(Instant now) {
+  if (!voice_) return;
+  if (now >= answer_due_) publish_answers(now);
+  if (now > voice_->next_due() + kMostBehind) voice_.emplace(now, deadline_);
+  for (PlayFrame& frame : guests_.take_bridged()) {
+    if (const auto screen = screens_.find(frame.stream); screen != screens_.end()) {
+      screen->second.source = frame.source;
+      screen->second.kept.add(frame.number, frame.data);
+    } else if (track_of(frame.stream) == Track::speech) {
+      voice_->add(std::move(frame));
+    }
+  }
+  while (now >= voice_->next_due()) {
+    send_voice(now);
+    follow_screens();
+  }
+}
+
+void Bridge::publish_answers(Instant now) {
+  answer_due_ = kNever;
+  for (const auto& [id, line] : lines_) {
+    while (std::optional<Answers::Answer> answer = line->answers.poll(now)) {
+      guests_.set_speech_level(now, id, answer->level);
+      if (!answer->frame.sealed.empty()) guests_.handle(now, id, std::move(answer->frame));
+    }
+    answer_due_ = std::min(answer_due_, line->answers.next_due());
+  }
+}
+
+void Bridge::send_voice(Instant now) {
+  std::vector<PeerId> listeners;
+  for (const auto& [id, line] : lines_) {
+    if (const PeerId* listener = guests_.listener(id)) listeners.push_back(*listener);
+  }
+  voice_->advance(listeners);
+  for (const auto& [id, line] : lines_) {
+    const PeerId* listener = guests_.listener(id);
+    const Bytes frame = listener != nullptr ? voice_->frame_for(*listener) : Bytes{};
+    if (frame.empty() && !line->voice.owes_parity() && ++line->frames_skipped < kFramesInASignOfLife)
+      continue;
+    line->frames_skipped = 0;
+    if (webrtc::Sctp* association = guests_.is_here(id) ? association_of_(id) : nullptr)
+      association->send({voice_channel, line->voice.pack(frame), now + kVoiceLasts, true});
+  }
+}
+
+void Bridge::follow_screens() {
+  std::map<StreamId, Screen> wanted;
+  for (const auto& [id, line] : lines_) {
+    const std::optional<StreamId> screen = guests_.first_video(id);
+    if (std::exchange(line->screen, screen) != screen) line->stills = {};
+    if (screen) wanted.try_emplace(*screen, std::move(screens_[*screen]));
+  }
+  screens_ = std::move(wanted);
+}
+
+void Bridge::fill(GuestId id, const std::function<Bytes()>& poll_news) {
+  Line& line = *lines_.at(id);
+  webrtc::Sctp& association = *association_of_(id);
+  const auto has_room = [&] { return association.reliable_waiting() < kPiecesReady; };
+  if (line.news.empty() && has_room()) line.news = line.deflater.deflate(poll_news());
+  while (!line.news.empty() && has_room()) association.send({guest::api_channel, take_piece(line.news)});
+  while (has_room()) {
+    if (line.still.empty() && line.screen) {
+      const Screen& screen = screens_.at(*line.screen);
+      line.still = line.stills.next(screen.kept);
+      if (!line.still.empty()) Writer{line.still}.u32(static_cast<uint32_t>(short_id(screen.source)));
+    }
+    if (line.still.empty()) return;
+    Bytes piece = take_piece(line.still);
+    piece.push_back(line.still.empty() ? 1 : 0);
+    association.send({control_channel, std::move(piece)});
+  }
+}
+
+}  // namespace tidemesh::field

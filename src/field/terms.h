@@ -1,0 +1,20 @@
+#pragma once
+
+#include "base/rate.h"
+
+// A field line joins a guest whose line is too long or too thin for the meeting's own frames. Its host is the
+// bridge. docs/protocol.md gives the bytes, and journal/field-line.md the sums behind these figures.
+// web/src/field/terms.ts has them too.
+namespace tidemesh::field {
+
+// Data channels, beside those of guest/messages.h.
+enum Channel : uint16_t { control_channel = 8, voice_channel };
+
+// The longest that Opus has. Headers take 109 bytes of each packet, and a signature and dates 90 more.
+inline constexpr Duration kFrameLength = 120ms;
+// Of the mix. Answers have 8 kbit/s, to make up for their signatures.
+inline constexpr Rate kVoiceRate = Rate::from_kbps(10);
+// All that a bridge sends. The rest of 40 kbit/s is for the standby, and the browser's checks of its paths.
+inline constexpr Rate kLineRate = Rate::from_kbps(35);
+
+}  // namespace tidemesh::field
