@@ -151,6 +151,7 @@ All the other entries follow, by subject.
 - [guest-failover](guest-failover.md): one choice of host for the page and the lab, and what a quick failover mistakes for death.
 - [guest-camera-lanes](guest-camera-lanes.md): thin connections and repair, of which neither is enough alone.
 - [feed-framing](feed-framing.md): where a feed's picture ends, and what a burst of sound is.
+- [field-line](field-line.md): a guest's host as its bridge over a satellite, and a recorder that is held up.
 - [telephone](telephone.md): callers as guests of a node, and a PIN that follows from the link.
 - [recorder](recorder.md): a film that outlives its recorder.
 - [votes](votes.md): signed ballots that every node counts, and what a close means across a cut.
