@@ -26,11 +26,14 @@ A guest's usual chatter had to go too: ten pings a second, inquiries twice a sec
 | the same | 98.9 | 99.7 | 37.9, 41.2 | 2.7, **8.6**, 2.7 |
 | at 8 kbit/s, sent once, with fewer pings | 98.7 | **96.4** (94.9 beside a screen) | 32.8, 34.5 | 2.8, 3.8, 2.5 |
 | the same, with a note of 200 Hz | 98.0 (99.6 in the next 70 s) | **97.2** (99.3) | 34.5, 37.4 | 2.7, 3.8, 3.3 |
+| the same for 120 s, beside five browser tests | 98.7 | **97.6** | 34.3, 41.8 | not measured |
 
 - By a capture, the speech packets' share fell from 30.9 to 27.3 kbit/s, and the rest of the gain was control.
 - Chromium sent old speech again on a channel with a lifetime, in packets of 1,161 bytes. The channel now allows no repeats.
 - **A wrong guess:** that the dial for a new standby could wait for a pause in speech, to keep under 40 kbit/s. The next death then cost 8.6 s. It now dials after 3 s, and passes the limit for a moment.
 - **The 96.4% was the test's note.** It was of 950 Hz, far above any voice's pitch. Through libopus alone, with no network, the same detector gave 92.6% at 8 kbit/s and 95.9% at 10, but 99.9% for 200 Hz at 8. The note is now 200 Hz.
+- Two later stretches still fell short of 98%. Both ran beside other browser tests, but the cause was not traced.
+- Behind the satellite, the browser test once waited 50 s in vain for the offer, in eight runs. That was not traced either.
 
 ## A slow recorder
 
