@@ -1,4 +1,5 @@
-// A guest beyond a satellite. It judges no share and no time: bench/field_line.ts does. Run it with ./isolated.
+// A guest on a field line. It judges no share and no time: bench/field_line.ts does. Run it with ./isolated.
+// With SATELLITE=1 the line is also thin, and loses packets at random.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -13,7 +14,7 @@ import { hears, hearsNobody } from "./harness/senses";
 import { installSlides, wrongPixels } from "./harness/slides";
 
 await test("a field line", async (t) => {
-  const chair = await startMember(t, ADA.name, "host", "--guests", "0");
+  const chair = await startMember(t, ADA.name, "host", "--guests", "0", "--deadline-ms", "500");
   const invitation = await invitationOf(chair);
   const bridges = await Promise.all(
     ["North", "South"].map((name) => startMember(t, name, "join", invitation)),
@@ -26,14 +27,17 @@ await test("a field line", async (t) => {
   await eventually("both bridges are in", async () =>
     /North[^]*South|South[^]*North/.test(await command("chair", "show", "--json")),
   );
+  for (const { name } of bridges) await command("chair", "admit", name);
   await command("chair", "door", "waiting-room");
-  const { home } = await launchSatellite(t);
-  const ben = await home.openBrowser("chromium", await recordDevices(BEN));
+  const home = process.env.SATELLITE ? (await launchSatellite(t)).home : null;
+  const ben = home ? await home.openBrowser("chromium", await recordDevices(BEN)) : await browserOf(t, BEN);
   await ben.addInitScript(installSlides);
 
-  await t.test("is offered, and its user waits at the door", async () => {
-    await enter(ben, guestLink(await invitationOf(chair)), BEN.name);
-    await button(ben, "Use a field line").click();
+  await t.test("is chosen, and its user waits at the door", async () => {
+    await ben.goto(guestLink(await invitationOf(bridges[0]!)));
+    await (home ? button(ben, "Use a field line") : ben.locator("#field-line")).click();
+    await ben.getByLabel("Your name").fill(BEN.name);
+    await button(ben, "Join meeting").click();
     await ada.getByText("1 person is waiting to be let in.").waitFor();
     await ben.locator("#outside").waitFor();
     await hearsNobody(ben);
