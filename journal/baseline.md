@@ -71,3 +71,15 @@ That commit also holds an early Tidemesh, with the first fixes against [overload
 [the results](../docs/results/README.md). On the daily call it plays *more* frames on time than the last version before [guardians](guardians.md) did: 99.982% against 99.968%. It also breaks promise 3,
 wastes 5.3% against 4.7%, and has a worst receiver of 137 ms against 135. In between, parity had been cut back to fit under 5%, and clocks made to claim less, after
 that version was seen to play late frames. We did not work out how much of the difference is due to each.
+
+## Against 5122098a, seed by seed
+
+The daily call, simulated. [The results](../docs/results/README.md#the-daily-call) have the method. Each cell is seed 9401, 9402, 9403.
+
+| | served, % | worst pair, % | freeze, ms | p99, ms | upload per useful | useless, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| 82620ae | 99.97, 100, 99.87 | 97.40, 98.89, 96.73 | 542, 340, 638 | 120.1, 117.3, 121.0 | 1.211, 1.208, 1.220 | 5.68, 5.50, 6.37 |
+| 5122098a | 100, 100, 100 | 99.26, 99.41, 99.55 | 148, 153, 148 | 117.0, 116.3, 118.1 | 1.254, 1.252, 1.259 | 4.80, 4.68, 5.17 |
+| `sfu-datacentre` at 5122098a | 2.18, 0.43, 1.10 | 0, 0, 0 | - | missed | 2.362, 2.823, 2.666 | 25.40, 23.95, 25.53 |
+
+We expected the server to serve every pair, as it did at d969bb8. We have not looked for the change that made it collapse.
