@@ -6,7 +6,7 @@
 #include <CLI/CLI.hpp>
 
 #include "daemon/node_loop.h"
-#include "daemon/state_folder.h"
+#include "daemon/store/state_folder.h"
 
 namespace tidemesh {
 namespace {

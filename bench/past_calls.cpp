@@ -5,7 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <deque>
 
-#include "daemon/state_folder.h"
+#include "daemon/store/state_folder.h"
 #include "meeting/saved.h"
 
 namespace tidemesh::meeting {

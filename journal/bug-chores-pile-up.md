@@ -4,7 +4,7 @@
 
 **Cause.** A write that somebody waits for leaves out the chores: the name, the doors, the cap's debt and the like. Each change queued one more, and the first unhurried write then did them all, with two syncs each. The doors had always piled up. The debt, from the fix for [probes-over-the-cap](bug-probes-over-the-cap.md), made it much worse.
 
-**Fix.** In `src/daemon/meeting_keeper.cpp` a chore takes the place of any that waits for the same file. That also bounds the queue on a disk that has hung, so the limit on its length is gone.
+**Fix.** In `src/daemon/store/meeting_keeper.cpp` a chore takes the place of any that waits for the same file. That also bounds the queue on a disk that has hung, so the limit on its length is gone.
 
 **Test.** `MeetingKeeper.AFileThatChangesOftenBehindHurriedWritesIsWrittenOnceAfterThem`. It changes the name, which takes the same path as the debt.
 

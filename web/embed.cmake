@@ -1,4 +1,4 @@
-# cmake -DFILES=a;b -DOUTPUT=page_files.cpp -P embed.cmake: defines page_file() of daemon/page_files.h.
+# cmake -DFILES=a;b -DOUTPUT=page_files.cpp -P embed.cmake: defines page_file() of daemon/api/page_files.h.
 set(cases "")
 foreach(path ${FILES})
   get_filename_component(name ${path} NAME)
@@ -7,7 +7,7 @@ foreach(path ${FILES})
   string(REGEX REPLACE "(..)" "\\\\x\\1" escaped ${hex})
   string(APPEND cases "  if (name == \"${name}\") return std::string_view{\"${escaped}\", ${size}};\n")
 endforeach()
-file(WRITE ${OUTPUT} "#include \"daemon/page_files.h\"
+file(WRITE ${OUTPUT} "#include \"daemon/api/page_files.h\"
 
 std::optional<std::string_view> tidemesh::page_file(std::string_view name) {
 ${cases}  return std::nullopt;

@@ -1,8 +1,8 @@
 // The local API in both directions: any stream of bytes into a session on a real node, and any notice into a
 // client.
 
-#include "daemon/api_session.h"
-#include "daemon/hub.h"
+#include "daemon/api/api_session.h"
+#include "daemon/api/hub.h"
 #include "target.h"
 
 namespace tidemesh::fuzz {

@@ -1,6 +1,6 @@
 #include "daemon/guest_port.h"
 
-#include "daemon/state_folder.h"
+#include "daemon/store/state_folder.h"
 #include "platform/clock.h"
 #include "webrtc/tcp_cost.h"
 

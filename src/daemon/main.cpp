@@ -1,4 +1,4 @@
-#include "daemon/command_line.h"
+#include "daemon/cli/command_line.h"
 #include "wire/gcm.h"
 
 std::unique_ptr<tidemesh::Gcm> tidemesh::make_gcm(const Gcm::Key& key) {

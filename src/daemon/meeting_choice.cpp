@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "daemon/meeting_keeper.h"
+#include "daemon/store/meeting_keeper.h"
 #include "meeting/entry.h"
 #include "platform/udp_socket.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "daemon/options.h"
-#include "daemon/state_folder.h"
+#include "daemon/store/state_folder.h"
 #include "meeting/config.h"
 
 namespace tidemesh {

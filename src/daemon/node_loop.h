@@ -5,9 +5,9 @@
 #include <boost/asio/executor_work_guard.hpp>
 
 #include "base/wake_rule.h"
+#include "daemon/api/hub.h"
 #include "daemon/batch.h"
 #include "daemon/guest_port.h"
-#include "daemon/hub.h"
 #include "daemon/nat64_finder.h"
 #include "daemon/web_door.h"
 #include "https/tunnel.h"

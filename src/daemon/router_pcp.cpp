@@ -8,7 +8,7 @@
 #include <algorithm>
 
 #include "base/random.h"
-#include "daemon/state_folder.h"
+#include "daemon/store/state_folder.h"
 #include "platform/socket_address.h"
 #include "platform/sockets.h"
 

@@ -1,7 +1,7 @@
 #include "daemon/web_door.h"
 
-#include "daemon/page_files.h"
-#include "daemon/state_folder.h"
+#include "daemon/api/page_files.h"
+#include "daemon/store/state_folder.h"
 #include "https/tunnel.h"
 #include "platform/clock.h"
 #include "platform/tcp_endpoint.h"

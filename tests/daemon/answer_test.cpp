@@ -1,4 +1,4 @@
-#include "daemon/answer.h"
+#include "daemon/api/answer.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "daemon/api_clock.h"
+#include "daemon/api/api_clock.h"
 
 #include <gtest/gtest.h>
 

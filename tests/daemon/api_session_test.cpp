@@ -1,8 +1,8 @@
-#include "daemon/api_session.h"
+#include "daemon/api/api_session.h"
 
 #include <gmock/gmock.h>
 
-#include "daemon/hub.h"
+#include "daemon/api/hub.h"
 
 namespace tidemesh {
 namespace {

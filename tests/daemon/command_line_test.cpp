@@ -6,10 +6,10 @@
 #include <thread>
 
 #include "client/codec.h"
-#include "daemon/meeting_wording.h"
+#include "daemon/cli/meeting_wording.h"
+#include "daemon/cli/wording.h"
 #include "daemon/process.h"
-#include "daemon/state_folder.h"
-#include "daemon/wording.h"
+#include "daemon/store/state_folder.h"
 #include "platform/udp_socket.h"
 #include "session/meeting_json.h"
 

@@ -1,4 +1,4 @@
-#include "daemon/file_commands.h"
+#include "daemon/cli/file_commands.h"
 
 #include "base/random.h"
 #include "client/files.h"

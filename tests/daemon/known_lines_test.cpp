@@ -1,4 +1,4 @@
-#include "daemon/known_lines.h"
+#include "daemon/store/known_lines.h"
 
 #include <gtest/gtest.h>
 

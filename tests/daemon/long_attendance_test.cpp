@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "daemon/api_session.h"
-#include "daemon/hub.h"
+#include "daemon/api/api_session.h"
+#include "daemon/api/hub.h"
 #include "session/meeting_json.h"
 
 namespace tidemesh {

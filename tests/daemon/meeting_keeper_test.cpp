@@ -1,4 +1,4 @@
-#include "daemon/meeting_keeper.h"
+#include "daemon/store/meeting_keeper.h"
 
 #include <sys/inotify.h>
 

@@ -4,7 +4,7 @@
 
 #include <boost/asio/post.hpp>
 
-#include "daemon/api_session.h"
+#include "daemon/api/api_session.h"
 #include "daemon/meeting_choice.h"
 #include "platform/clock.h"
 

@@ -1,4 +1,4 @@
-#include "daemon/page_access.h"
+#include "daemon/api/page_access.h"
 
 #include <gtest/gtest.h>
 

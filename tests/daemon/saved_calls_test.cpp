@@ -1,8 +1,8 @@
-#include "daemon/saved_calls.h"
+#include "daemon/store/saved_calls.h"
 
 #include <gtest/gtest.h>
 
-#include "daemon/state_folder.h"
+#include "daemon/store/state_folder.h"
 
 namespace tidemesh {
 namespace {

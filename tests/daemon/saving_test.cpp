@@ -2,7 +2,7 @@
 #include <thread>
 
 #include "daemon/namespaces.h"
-#include "daemon/state_folder.h"
+#include "daemon/store/state_folder.h"
 #include "meeting/saved.h"
 
 // What is confirmed is safe, and what could not be saved is reported and tried again.

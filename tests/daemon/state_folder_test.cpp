@@ -1,4 +1,4 @@
-#include "daemon/state_folder.h"
+#include "daemon/store/state_folder.h"
 
 #include <sys/resource.h>
 #include <sys/wait.h>

@@ -2,7 +2,7 @@
 // version then printed. Bo chaired, and removed Mal. Di chaired, muted Cy and was dismissed. All were muted
 // and Di unmuted, the link was replaced and the door locked.
 
-#include "daemon/store.h"
+#include "daemon/store/store.h"
 
 #include <fmt/format.h>
 
@@ -10,7 +10,7 @@
 #include <sstream>
 
 #include "daemon/process.h"
-#include "daemon/state_folder.h"
+#include "daemon/store/state_folder.h"
 #include "meeting/admission.h"
 #include "meeting/floor.h"
 #include "meeting/saved.h"

@@ -48,7 +48,7 @@ export function describeConnection({ joined, links, reach }: Status): string {
   );
 }
 
-/** Nodes of different versions cannot link. The terminal says the same: see src/daemon/wording.cpp. */
+/** Nodes of different versions cannot link. The terminal says the same: see src/daemon/cli/wording.cpp. */
 export function describeOtherVersions({ joined, counters }: Status): string {
   if (counters?.newerVersionGreetings)
     return joined

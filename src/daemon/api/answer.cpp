@@ -1,0 +1,75 @@
+#include "daemon/api/answer.h"
+
+#include "session/meeting_json.h"
+
+namespace tidemesh {
+namespace {
+
+// A write that takes longer than this has hung.
+constexpr Duration kDiskPatience = 20s;
+// Time for a few rounds of asking for receipts.
+constexpr Duration kReceiptPatience = 3s;
+
+}  // namespace
+
+ActionReply ActionReply::once_saved(Instant now, MeetingKeeper& keeper, std::string json,
+                                    const char* unsaved) {
+  ActionReply answer{std::move(json)};
+  answer.wait_ = Write{&keeper, keeper.ask_for_write(), now, unsaved};
+  return answer;
+}
+
+ActionReply ActionReply::once_message_is_saved(Instant now, MeetingKeeper& keeper, std::string json,
+                                               meeting::EntryId message) {
+  ActionReply answer =
+      once_saved(now, keeper, std::move(json),
+                 "the message is on its way, so do not send it again, but nobody has saved it");
+  std::get<Write>(answer.wait_).message = message;
+  return answer;
+}
+
+ActionReply ActionReply::once_ballot_is_saved(Instant now, MeetingKeeper& keeper, meeting::EntryId batch) {
+  ActionReply answer = once_saved(now, keeper, done_json(), "your vote is counted, but is not saved here");
+  std::get<Write>(answer.wait_).message = batch;
+  return answer;
+}
+
+ActionReply ActionReply::once_orders_are_held(Instant now, meeting::Meeting& meeting) {
+  ActionReply answer{done_json()};
+  answer.wait_ = meeting.order_custody().begin_wait(now);
+  return answer;
+}
+
+bool ActionReply::may_be_overtaken_by_state() const {
+  const auto* write = std::get_if<Write>(&wait_);
+  return write && !write->message;
+}
+
+std::optional<Result<>> ActionReply::Write::poll(Instant now, const meeting::Meeting& meeting) const {
+  std::optional<Result<>> saved = keeper->outcome_of(number);
+  if (message ? meeting.is_on_a_disk(*message) : saved && *saved) return Result<>{};
+  if (saved && *saved)
+    saved =
+        fail("the disk is nearly full, or failing");  // that write was of orders alone, or saved no history
+  if (!saved && now >= since + kDiskPatience) saved = fail("the disk does not answer");
+  if (!saved || (message && now < since + kReceiptPatience)) return std::nullopt;
+  return fail("{}: {}; the node keeps trying while it runs", unsaved, saved->error().message);
+}
+
+std::optional<ActionReply::Outcome> ActionReply::poll(Instant now, meeting::Meeting& meeting) {
+  std::optional<Result<>> safe = Result<>{};
+  if (const auto* write = std::get_if<Write>(&wait_)) safe = write->poll(now, meeting);
+  if (auto* wait = std::get_if<meeting::OrderCustody::Wait>(&wait_)) {
+    safe = meeting.order_custody().outcome(now, *wait);
+    if (safe && meeting.order_custody().has_lost_chair()) {
+      safe = fail("{}", kDismissedMeanwhile);
+    } else if (safe && !*safe) {
+      safe = fail("{}; they are in force here, and the node goes on passing them on, so keep it running",
+                  safe->error().message);
+    }
+  }
+  if (!safe) return std::nullopt;
+  return safe->and_then([&] { return outcome_; });
+}
+
+}  // namespace tidemesh

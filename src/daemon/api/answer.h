@@ -1,0 +1,47 @@
+#pragma once
+
+#include "daemon/store/meeting_keeper.h"
+#include "meeting/meeting.h"
+
+namespace tidemesh {
+
+// The answer to an action. A confirmation means that it is safe, so `done` may have to wait.
+class ActionReply {
+ public:
+  // The JSON of `done`, or a refusal.
+  using Outcome = Result<std::string>;
+
+  static constexpr std::string_view kDismissedMeanwhile =
+      "you have been dismissed as a chair meanwhile, so the order may not stand; ask the organiser";
+
+  // This gives `done` once all that the node has now is on its disk. `unsaved` says how things stand if not.
+  static ActionReply once_saved(Instant now, MeetingKeeper& keeper, std::string json, const char* unsaved);
+  // Other members' disks will do as well for a message, so that a full one does not end the chat.
+  static ActionReply once_message_is_saved(Instant now, MeetingKeeper& keeper, std::string json,
+                                           meeting::EntryId message);
+  static ActionReply once_ballot_is_saved(Instant now, MeetingKeeper& keeper, meeting::EntryId batch);
+  // This gives it once another member holds the orders that the node has now.
+  static ActionReply once_orders_are_held(Instant now, meeting::Meeting& meeting);
+  explicit ActionReply(Outcome at_once) : outcome_(std::move(at_once)) {}
+
+  // The meeting's state may show what the action did before its answer is given.
+  bool may_be_overtaken_by_state() const;
+  // Nothing while it has to wait.
+  std::optional<Outcome> poll(Instant now, meeting::Meeting& meeting);
+
+ private:
+  struct Write {
+    const MeetingKeeper* keeper;
+    uint64_t number;
+    Instant since;
+    const char* unsaved;
+    std::optional<meeting::EntryId> message;
+
+    std::optional<Result<>> poll(Instant now, const meeting::Meeting& meeting) const;
+  };
+
+  Outcome outcome_;
+  std::variant<std::monostate, Write, meeting::OrderCustody::Wait> wait_;
+};
+
+}  // namespace tidemesh

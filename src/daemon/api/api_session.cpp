@@ -1,0 +1,421 @@
+#include "daemon/api/api_session.h"
+
+#include <algorithm>
+#include <boost/locale/utf.hpp>
+#include <utility>
+
+#include "base/text.h"
+#include "daemon/api/hub.h"
+#include "overview/overseer.h"
+#include "session/local_guests.h"
+#include "session/overview_json.h"
+
+namespace tidemesh {
+namespace {
+
+// A second of 40 cameras, and room for several of the largest frames at once. A client that is this far
+// behind would find what follows late anyway.
+constexpr size_t kStalledBytes = 2 << 20;
+// A recorder still has use for speech, and this is two minutes more of eight voices.
+constexpr size_t kStalledForSpeechBytes = 8 << 20;
+// Answers cannot be dropped, so a client that asks and never reads has to be cut off.
+constexpr size_t kMaxOutputBytes = 16 << 20;
+constexpr size_t kMaxWaitingAnswers = 65536;
+constexpr size_t kAttendeesAtOnce = 1000;  // about a millisecond of the loop's time
+// A frame may wait behind this much of a file, which takes a tenth of a millisecond to hash.
+constexpr size_t kFileBytesAtOnce = 128 << 10;
+constexpr size_t kMaxOwedStreams = 16384;
+// Further ahead than this, a client's time is no estimate of the node's clock, but some other clock.
+constexpr Duration kMaxClockLead = 10s;
+
+size_t room_for(StreamId stream) { return is_picture(stream) ? kStalledBytes : kStalledForSpeechBytes; }
+
+bool is_utf8(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  for (auto at = text.begin(); at != text.end();) {
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(at, text.end()))) return false;
+  }
+  return true;
+}
+constexpr Duration kInvitationPatience = 4s;  // the client library waits for five
+
+}  // namespace
+
+ApiSession::ApiSession(Hub& hub, std::function<void()> on_output)
+    : hub_(hub),
+      on_output_(std::move(on_output)),
+      guests_(std::make_unique<LocalGuests>(hub.node())),
+      files_(hub.node().files()) {
+  hub_.add(*this);
+}
+
+ApiSession::~ApiSession() {
+  guests_->disconnect(hub_.host().now());
+  hub_.remove(*this);
+}
+
+void ApiSession::feed(ByteView bytes) {
+  if (ended_) return;
+  input_.append(bytes);
+  while (const std::optional<ByteView> message = ended_ ? std::nullopt : input_.next())
+    handle_message(*message);
+  if (input_.broken())
+    end(api::RequestType::unreadable, "a message's length is out of range; see docs/api.md");
+  hub_.host().on_request();
+}
+
+void ApiSession::handle_message(ByteView message) {
+  const api::RequestType type{message[0]};
+  if (!greeted_ && type != api::type_of(api::Hello{})) return end(type, "say hello first; see docs/api.md");
+
+  const Result<> done = api::decode_request(message).and_then([this](const api::Request& request) {
+    return std::visit([this](const auto& which) { return handle(which); }, request);
+  });
+  if (!greeted_) return end(type, done.error().message);
+  if (!done) refuse(type, done.error());
+  if (output_.size() > kMaxOutputBytes || answers_.size() + invitations_asked_at_.size() > kMaxWaitingAnswers)
+    end(type, "too many answers are unread");
+}
+
+// Frames and actions are answered in order, even those that cannot be read.
+void ApiSession::refuse(api::RequestType type, const Error& why) {
+  if (type == api::type_of(api::Publish{}) && !held_.empty()) {
+    held_.add(hub_.host().now(), tl::unexpected{why});
+    release_frames();
+  } else if (type == api::type_of(api::Act{})) {
+    answers_.emplace_back(tl::unexpected{why});
+    give_answers();
+  } else {
+    reply(api::Refused{type, why.message});
+  }
+}
+
+Result<> ApiSession::handle(const api::Hello& request) {
+  if (request.version != api::kVersion) {
+    return fail("this node speaks version {} of the API, not {}; use a client from the same release",
+                api::kVersion, request.version);
+  }
+  greeted_ = true;
+  const Node& node = hub_.node();
+  return reply(api::Welcome{api::kVersion, node.id(), hub_.status().deadline, node.own_stream(Track::video),
+                            node.own_stream(Track::speech)});
+}
+
+Result<> ApiSession::handle(const api::SetCamera& request) {
+  if (request.range.has_value() != hub_.publishes(*this, Track::video)) release_all_frames();
+  return hub_.set_camera(*this, request.range);
+}
+
+Result<> ApiSession::handle(const api::SetMicrophone& request) {
+  if (request.on != hub_.publishes(*this, Track::speech)) release_all_frames();
+  return hub_.set_microphone(*this, request.on);
+}
+
+Result<> ApiSession::handle(const api::Publish& request) {
+  if (held_.empty() && (!hub_.has_published(request.track) || hub_.check_caught_up()))
+    return publish(request, hub_.host().now());
+  held_.add(hub_.host().now(), request);
+  release_frames();
+  return {};
+}
+
+void ApiSession::release_frames() {
+  while (!held_.empty() && !ended_ && (hub_.check_caught_up() || held_.is_full(hub_.host().now())))
+    release_oldest_frame();
+}
+
+// Before a track is turned on or off. Otherwise a frame that came while it was off could go out, and one that
+// came while it was on could lose its number.
+void ApiSession::release_all_frames() {
+  while (!held_.empty()) release_oldest_frame();
+}
+
+void ApiSession::release_oldest_frame() {
+  held_.release_oldest([this](const Result<api::Publish>& request, Instant arrived) {
+    const Result<> done =
+        request.and_then([&](const api::Publish& frame) { return publish(frame, arrived); });
+    if (!done) reply(api::Refused{api::type_of(api::Publish{}), done.error().message});
+  });
+  hub_.host().on_request();
+}
+
+Result<> ApiSession::publish(const api::Publish& request, Instant arrived) {
+  if (!hub_.publishes(*this, request.track)) return fail("turn the track on before publishing to it");
+  // The node would give it a number, and a stream counts from 0.
+  if (const Result<> caught_up = hub_.check_caught_up(); !caught_up && !hub_.has_published(request.track))
+    return caught_up;
+  const Instant claimed = hub_.api_clock().to_host(request.handed_at);
+  const Instant now = hub_.host().now();
+  if (claimed > arrived + kMaxClockLead) return fail("handed_at is in the future; use the node's clock");
+  // A browser only estimates this clock. A frame from the future would be given more than its deadline.
+  const Instant handed_at = std::clamp(claimed, arrived - 1h, arrived);
+  if (request.track == Track::speech && meter_)
+    hub_.node().set_speech_level(now, meter_->measure(request.data));
+  return hub_.node()
+      .publish(now, handed_at, request.track, request.info, request.data)
+      .and_then([&](FrameNumber number) {
+        hub_.echo(*this, request, handed_at, number);
+        return reply(api::Published{hub_.node().own_stream(request.track), number});
+      });
+}
+
+Result<> ApiSession::handle(const Watch& request) {
+  watch_ = request;
+  if (request.all_others || !request.cameras.empty()) hub_.take_part(*this);
+  hub_.merge_watches();
+  return {};
+}
+
+Result<> ApiSession::handle(const api::WatchTiles& request) { return handle(api::watch_of(request)); }
+
+Result<> ApiSession::handle(const api::SetThumbnail& request) {
+  if ((request.rate > Rate{}) != (thumbnail_ > Rate{})) release_all_frames();
+  thumbnail_ = request.rate;
+  if (hub_.publishes(*this, Track::video)) hub_.node().set_thumbnail(hub_.host().now(), thumbnail_);
+  return {};
+}
+
+Result<> ApiSession::handle(const api::SetSpeechLevel& request) {
+  if (!hub_.publishes(*this, Track::speech)) return fail("turn the microphone on before giving its level");
+  meter_.reset();
+  hub_.node().set_speech_level(hub_.host().now(), request.level);
+  return {};
+}
+
+Result<> ApiSession::handle(const api::RequestKeyFrame& request) {
+  if (request.source == hub_.node().id()) hub_.deliver(KeyFrameWanted{});
+  hub_.node().request_key_frame(hub_.host().now(), request.source);
+  return {};
+}
+
+Result<> ApiSession::handle(const api::SetCap& request) {
+  hub_.set_cap(request.cap);
+  return {};
+}
+
+Result<> ApiSession::handle(const api::SetName& request) {
+  if (!is_utf8(request.name)) return fail("a name must be UTF-8");
+  hub_.node().set_name(hub_.host().now(), as_typed(request.name));
+  return {};
+}
+
+Result<> ApiSession::handle(api::GetMembers) {
+  const meeting::Roster& roster = hub_.node().meeting().roster();
+  return reply(api::Members{
+      hub_.node().members(browsing_ && roster.is_large() ? roster.senders() : roster.everybody())});
+}
+
+Result<> ApiSession::handle(api::GetStatus) { return reply(hub_.status_for(*this)); }
+
+Result<> ApiSession::handle(api::GetInvitation) {
+  invitations_asked_at_.push_back(hub_.host().now());
+  give_invitations();
+  return {};
+}
+
+// Until the node has caught up it cannot tell whether its link has been replaced.
+void ApiSession::give_invitations() {
+  for (; !invitations_asked_at_.empty() && !ended_; invitations_asked_at_.pop_front()) {
+    const Result<> caught_up = hub_.check_caught_up();
+    const bool is_ready = hub_.check_web_doors() && caught_up;
+    if (!is_ready && hub_.host().now() < invitations_asked_at_.front() + kInvitationPatience) return;
+    const Result<std::string> link = caught_up.and_then([this] { return hub_.invitation(); });
+    if (link) reply(api::InvitationText{*link});
+    if (!link) reply(api::Refused{api::type_of(api::GetInvitation{}), link.error().message});
+  }
+}
+
+Result<> ApiSession::handle(api::GetClock) {
+  return reply(api::ClockReading{hub_.host().now() + hub_.host().api_lead()});
+}
+
+Result<> ApiSession::handle(api::Leave) {
+  asked_to_leave_ = true;
+  hub_.host().leave();
+  return {};
+}
+
+void ApiSession::report_leaving(const Result<>& outcome) {
+  if (!asked_to_leave_ || ended_) return;
+  give_answers();
+  // It could not be told from the answer to an action that is still waiting.
+  if (outcome && answers_.empty()) reply(api::Done{done_json()});
+  if (!outcome) reply(api::Refused{api::type_of(api::Leave{}), outcome.error().message});
+}
+
+Result<> ApiSession::handle(const api::Act& request) {
+  const Result<ActRequest> act = parse_act(request.json);
+  answers_.push_back(act ? std::visit([this](const auto& which) { return hub_.act(*this, which); }, *act)
+                         : ActionReply{tl::unexpected{act.error()}});
+  give_answers();
+  return {};
+}
+
+void ApiSession::give_answers() {
+  for (; !answers_.empty() && !ended_; answers_.pop_front()) {
+    const std::optional<ActionReply::Outcome> outcome =
+        answers_.front().poll(hub_.host().now(), hub_.node().meeting());
+    if (!outcome) return;
+    if (*outcome) reply(api::Done{**outcome});
+    if (!*outcome) reply(api::Refused{api::type_of(api::Act{}), outcome->error().message});
+    // A client cannot tell whether a state that came before the answer was older than its action.
+    if (follower_ && answers_.front().may_be_overtaken_by_state()) follower_->repeat_state();
+  }
+}
+
+Result<> ApiSession::handle(api::FollowMeeting) {
+  follower_.emplace();
+  if (browsing_) follower_->browse(outline_, *browsing_);
+  return {};
+}
+
+Result<> ApiSession::handle(const api::Browse& request) {
+  return parse_browsing(request.json).map([this](const Browsing& browsing) {
+    browsing_ = browsing;
+    if (follower_) follower_->browse(outline_, browsing);
+  });
+}
+
+Result<> ApiSession::handle(api::GetAttendance) {
+  std::string csv = attendance_to_csv(hub_.node().meeting().attendance());
+  if (csv.size() >= api::kMaxNoticeBytes)
+    return fail(
+        "the attendance is too long for one answer; use get_attendance_part, or `tidemesh attendance`");
+  return reply(api::Attendance{std::move(csv)});
+}
+
+Result<> ApiSession::handle(api::GetAttendancePart) {
+  const bool begins = !attendance_;
+  if (begins)
+    std::tie(attendance_, attendees_given_) = std::pair{hub_.node().meeting().attendance(), size_t{0}};
+  const auto rows = std::span{*attendance_}.subspan(
+      attendees_given_, std::min(attendance_->size() - attendees_given_, kAttendeesAtOnce));
+  attendees_given_ += rows.size();
+  api::Attendance part{attendance_to_csv(rows, begins)};
+  if (part.csv.empty()) attendance_.reset();
+  return reply(std::move(part));
+}
+
+Result<> ApiSession::handle(const Playback& request) {
+  hub_.node().overseer().note_playback(request);
+  return {};
+}
+
+Result<> ApiSession::handle(const api::GetOverview& request) {
+  return answer_overview(hub_.host().now(), hub_.node(), hub_.node().id(), request)
+      .and_then([this](const api::Overview& overview) { return reply(overview); });
+}
+
+Result<> ApiSession::handle(const api::SetGuest& request) { return guests_->set(hub_.host().now(), request); }
+
+Result<> ApiSession::handle(const api::GuestSpeech& request) {
+  const Instant claimed = hub_.api_clock().to_host(request.handed_at);
+  const Instant now = hub_.host().now();
+  return guests_->speak(now, std::clamp(claimed, now - 1h, now), request);
+}
+
+Result<> ApiSession::handle(const api::GuestHand& request) {
+  return guests_->set_hand(hub_.host().now(), request);
+}
+
+Result<> ApiSession::handle(const api::DropGuest& request) {
+  return guests_->drop(hub_.host().now(), request);
+}
+
+Result<> ApiSession::handle(const api::GetFile& request) {
+  files_.handle(request);
+  return {};
+}
+
+Result<> ApiSession::handle(const api::PutFile& request) {
+  files_.handle(hub_.host().now(), hub_.node().id(), request);
+  return {};
+}
+
+Result<> ApiSession::handle(const api::FileData& request) {
+  files_.handle(hub_.host().now(), request);
+  return {};
+}
+
+Result<> ApiSession::handle(const api::EndTransfer& request) {
+  files_.handle(request);
+  return {};
+}
+
+void ApiSession::go_on_with_files() {
+  for (const api::Transfer& news : files_.poll_news(hub_.host().now())) reply(news);
+  if (files_.can_grant() && !files_.awaits_data()) reply(files_.grant(kFileBytesAtOnce));
+  if (!files_.has_data() || output_.size() >= kFileBytesAtOnce) return;
+  files_.write_data(kFileBytesAtOnce, output_);
+  hub_.host().on_request();
+}
+
+void ApiSession::pass_on(const PlayFrame& frame) {
+  if (output_.size() >= room_for(frame.stream))
+    return pass_on(MissedFrames{frame.source, frame.stream, frame.number, frame.number});
+  if (wants(frame.source, frame.stream)) api::encode_frame(frame, output_);
+}
+
+void ApiSession::pass_on(const MissedFrames& missed) {
+  if (!wants(missed.source, missed.stream)) return;
+  if (output_.size() < room_for(missed.stream)) return api::encode(missed, output_);
+  // Nothing is played while the client is stalled, so one range covers all that a stream loses.
+  MissedFrames& owed = owed_misses_.try_emplace(missed.stream, missed).first->second;
+  owed.first = std::min(owed.first, missed.first);
+  owed.last = std::max(owed.last, missed.last);
+  if (owed_misses_.size() > kMaxOwedStreams)
+    end(api::RequestType::unreadable, "this client stalled for too long");
+}
+
+void ApiSession::pass_on(const auto& news) {
+  const api::Notice notice{news};
+  if (!stalled()) return api::encode(notice, output_);
+  owed_news_.insert_or_assign(notice.index(), notice);
+}
+
+void ApiSession::deliver(const Event& event) {
+  if (greeted_ && !ended_) std::visit([this](const auto& which) { pass_on(which); }, event);
+}
+
+bool ApiSession::wants(const PeerId& source, StreamId stream) const {
+  if (!watch_ || (track_of(stream) == Track::thumbnail && !watch_->takes_thumbnails)) return false;
+  return track_of(stream) == Track::speech || watch_->all_others ||
+         std::ranges::find(watch_->cameras, source) != watch_->cameras.end();
+}
+
+bool ApiSession::stalled() const { return output_.size() >= kStalledBytes; }
+
+void ApiSession::flush() {
+  release_frames();
+  give_answers();
+  give_invitations();
+  if (guests_->tend(hub_.host().now(), output_)) hub_.host().on_request();
+  if (!files_.is_at_rest() && !ended_) go_on_with_files();
+  if (follower_ && !ended_ && !stalled()) {
+    for (const api::Notice& notice : follower_->poll(hub_.host().now(), hub_.node().meeting())) reply(notice);
+    if (follower_->has_more()) hub_.host().on_request();
+  }
+  if (ended_ || !output_.empty()) on_output_();
+}
+
+void ApiSession::take_output(Bytes& out) {
+  for (const auto& [stream, missed] : std::exchange(owed_misses_, {})) api::encode(missed, output_);
+  for (const auto& [type, notice] : std::exchange(owed_news_, {})) api::encode(notice, output_);
+  // The two buffers take turns, so nothing is allocated; but one that a stall has swollen is given back.
+  if (out.capacity() >= kStalledBytes) out = Bytes{};
+  out.clear();
+  out.swap(output_);
+  if (files_.has_data()) hub_.host().on_request();
+}
+
+Result<> ApiSession::reply(const api::Notice& notice) {
+  api::encode(notice, output_);
+  return {};
+}
+
+void ApiSession::end(api::RequestType request, std::string reason) {
+  reply(api::Refused{request, std::move(reason)});
+  ended_ = true;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <vector>
+
+#include "client/messages.h"
+#include "daemon/api/answer.h"
+#include "daemon/api/api_clock.h"
+#include "node/node.h"
+#include "session/meeting_json.h"
+
+namespace tidemesh {
+
+class ApiSession;
+
+// Shares one node among several clients: merges their watches, and gives each track to one publisher.
+class Hub {
+ public:
+  // What the hub needs from the loop that runs the node.
+  struct Host {
+    std::function<Instant()> now;
+    std::function<void()> on_request;  // the node may have something to send, and sessions some output
+    std::function<void()> leave;
+    std::function<Duration()> api_lead = [] { return Duration{}; };  // of the clients' clock over `now`
+    std::function<void()> read_date = [] {};  // a request can come before the first turn after a sleep
+  };
+  Hub(Node& node, Host host)
+      : node_(node),
+        host_(std::move(host)),
+        deadline_(node.invitation(0).deadline),
+        stays_joined_(node.meeting().is_joined()) {}
+
+  // For the loop.
+  void deliver(const Event& event);  // a frame's times are on the API's clock by now
+  void flush();
+  // From then on, what is to last is confirmed only once that keeper has written it. A node with none has no
+  // disk.
+  void save_with(MeetingKeeper& keeper) { keeper_ = &keeper; }
+  // From then on, links name first the web door that `choose` gives. It gives none until it has tried them.
+  void choose_web_door_with(std::function<std::optional<DoorName>(Instant)> choose) {
+    choose_web_door_ = std::move(choose);
+  }
+  // Tells the clients that asked it to leave how that went.
+  void report_leaving(const Result<>& outcome);
+  bool was_asked_to_leave() const;
+
+  // For sessions.
+  void add(ApiSession& session) { sessions_.push_back(&session); }
+  void remove(ApiSession& session);
+  Result<> set_camera(ApiSession& session, std::optional<RateRange> range);
+  Result<> set_microphone(ApiSession& session, bool on);
+  bool publishes(const ApiSession& session, Track track) const;
+  bool has_published(Track track) const { return next_echo_[static_cast<size_t>(track)] > 0; }
+  void set_cap(std::optional<Rate> cap);
+  Result<> check_caught_up();
+  void merge_watches();
+  ActionReply act(ApiSession& session, const meeting::Action& action);
+  ActionReply act(ApiSession& session, const FlagRequest& request);
+  ActionReply act(ApiSession& session, const OrganiserKeyRequest& request);
+  ActionReply act(ApiSession& session, SpreadRequest);
+  ActionReply act(ApiSession& session, const VotesRequest& request);
+  ActionReply act(ApiSession& session, const meeting::CaptionRequest& request);
+  ActionReply act(ApiSession& session, JoinRequest request);
+  // A client that sends, speaks or watches has joined, unless it has said that it leaves.
+  void take_part(const ApiSession& session);
+  // A frame that one client has published goes to the others that watch this node by its id, as a recorder
+  // does.
+  void echo(const ApiSession& publisher, const api::Publish& published, Instant handed_at,
+            FrameNumber number);
+
+  Node& node() { return node_; }
+  const Host& host() const { return host_; }
+  const ApiClock& api_clock() {
+    api_clock_.read(host_.now(), host_.api_lead());
+    return api_clock_;
+  }
+  Status status() const { return node_.status(host_.now()); }
+  Status status_for(const ApiSession& session) const;
+  bool check_web_doors();                  // false until they have been tried
+  Result<std::string> invitation() const;  // a fresh one, for a person
+
+ private:
+  Result<> claim(ApiSession& session, Track track, bool on);
+  bool is_anybody_joined() const;
+  void signal_flag(meeting::Signal::Kind kind);
+  ActionReply once_saved(ActionReply::Outcome outcome, const char* unsaved);
+
+  Node& node_;
+  MeetingKeeper* keeper_ = nullptr;
+  Host host_;
+  std::function<std::optional<DoorName>(Instant)> choose_web_door_;
+  std::optional<DoorName> web_door_;
+  Duration deadline_;
+  // A node that was started from the command line is a person with no client too.
+  bool stays_joined_;
+  std::map<const ApiSession*, bool> has_joined_;
+  Instant visit_ends_at_ = kNever;
+  ApiClock api_clock_;
+  std::vector<ApiSession*> sessions_;
+  std::array<ApiSession*, 2> publishers_{};  // of the camera, with its thumbnail, and of the microphone
+  bool key_exported_ = false;
+  std::array<FrameNumber, kTracks.size()> next_echo_{};
+  Watch merged_;
+  std::map<meeting::Signal::Kind, std::set<const ApiSession*>> flags_;  // who holds each
+};
+
+}  // namespace tidemesh

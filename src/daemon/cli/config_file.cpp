@@ -1,0 +1,42 @@
+#include "daemon/cli/config_file.h"
+
+#include <toml++/toml.h>
+
+#include <algorithm>
+
+namespace tidemesh {
+namespace {
+
+std::optional<std::string> as_typed(const toml::node& value) {
+  if (value.is_string()) return value.value<std::string>();
+  if (value.is_boolean()) return fmt::format("{}", *value.value<bool>());
+  if (value.is_integer()) return fmt::format("{}", *value.value<int64_t>());
+  if (value.is_floating_point()) return fmt::format("{}", *value.value<double>());
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<Settings> read_config_file(const std::filesystem::path& path) {
+  toml::table table;
+  try {
+    table = toml::parse_file(path.string());
+  } catch (const toml::parse_error& error) {
+    return fail("{}:{}: {}; correct the file, or name another with --config", path.string(),
+                error.source().begin.line, error.description());
+  }
+  Settings settings;
+  for (const auto& [key, value] : table) {
+    std::string flag{key.str()};
+    std::ranges::replace(flag, '_', '-');
+    const toml::array values = value.is_array() ? *value.as_array() : toml::array{value};
+    for (const toml::node& one : values) {
+      const std::optional<std::string> typed = as_typed(one);
+      if (!typed) return fail("{}: give {} a string, a number, or true or false", path.string(), key.str());
+      settings[flag].push_back(*typed);
+    }
+  }
+  return settings;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,89 @@
+#include "daemon/cli/overview_commands.h"
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "client/client.h"
+#include "daemon/cli/overview_wording.h"
+#include "daemon/cli/whole_number.h"
+#include "daemon/store/saved_calls.h"
+#include "overview/report.h"
+
+namespace tidemesh {
+namespace {
+
+using Json = nlohmann::json;
+using Path = std::filesystem::path;
+
+constexpr Duration kWordPatience = 8s;
+
+Result<Json> ask_overview(const Path& socket, const Json& asked) {
+  return Client::connect(socket)
+      .and_then([&](Client client) { return client.ask<api::Overview>(api::GetOverview{asked.dump()}); })
+      .map([](const api::Overview& overview) { return Json::parse(overview.json); });
+}
+
+// A relay that has only just been started takes a few seconds to be counted.
+Result<> check_capacity(const Path& socket, const Json& expected) {
+  for (const Instant until = host_now() + kWordPatience;; std::this_thread::sleep_for(250ms)) {
+    const Result<Json> overview = ask_overview(socket, {{"expect", expected}});
+    if (!overview) return tl::unexpected{overview.error()};
+    const Json& forecast = (*overview)["forecast"];
+    if (forecast["unheard_nodes"] > 0 && host_now() < until) continue;
+    fmt::print("{}", describe_forecast(forecast));
+    return forecast["verdict"] == "no" ? fail("the meeting cannot carry that call as it is") : Result<>{};
+  }
+}
+
+// A running node has the seconds that it has yet to save.
+Result<std::string> report_of(NodePaths paths, const std::string& day) {
+  const Result<Json> live = day.empty() ? ask_overview(paths.socket, {{"report", true}}) : Json::object();
+  if (live && !live->value("report", "").empty()) return (*live)["report"].get<std::string>();
+  const std::vector<overview::Timeline> calls =
+      read_saved_calls(paths.state, day, day.empty() ? 1 : SIZE_MAX);
+  if (calls.empty()) {
+    return fail("{} holds no call{}; a node keeps only those in which its user was a chair",
+                paths.state.string(), day.empty() ? "" : " of that day (write it as 2026-09-30)");
+  }
+  return overview::render_report(
+      std::ranges::max(calls, {}, [](const overview::Timeline& call) { return call.all.people; }));
+}
+
+Result<> write_report(NodePaths paths, const std::string& day, const Path& file) {
+  std::error_code ignored;
+  if (std::filesystem::is_regular_file(file, ignored))
+    return fail("{} is there already; choose another name", file.string());
+  return report_of(paths, day).and_then([&](const std::string& html) -> Result<> {
+    std::ofstream out{file, std::ios::binary};
+    if (!(out << html).flush()) return fail("{} cannot be written", file.string());
+    return {};
+  });
+}
+
+}  // namespace
+
+void add_overview_commands(const AddCommand& add, CLI::App& chair, NodePaths paths) {
+  const auto expected = std::make_shared<Json>(Json::object());
+  CLI::App& check =
+      add(&chair, "check", "Say whether the call that you expect will work, and what to do if not",
+          [expected, paths] { return check_capacity(paths.socket, *expected); });
+  const auto number = [&](const std::string& name, const char* help) {
+    const auto take = [expected, name](int64_t count) { (*expected)[name] = count; };
+    check.add_option_function<int64_t>("--" + name, take, help)->type_name("N")->transform(whole_number());
+  };
+  number("people", "How many will come, in all (default: those who are here)");
+  number("guests", "How many of them in a browser (default: all who are not here at a node)");
+  number("cameras", "How many cameras will be on (default: as now)");
+  number("large", "How many of those each person shows large (default: 2)");
+
+  const auto day = std::make_shared<std::string>();
+  const auto file = std::make_shared<std::string>();
+  CLI::App& report = add(&chair, "report", "Write a report of the latest call, as one HTML file",
+                         [=] { return write_report(paths, *day, *file); });
+  report.add_option("file", *file, "Such as report.html")->required();
+  report.add_option("--day", *day, "Of the largest call that began on that day")->type_name("YYYY-MM-DD");
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,120 @@
+#include "daemon/cli/vote_commands.h"
+
+#include <fmt/chrono.h>
+
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "client/client.h"
+#include "platform/clock.h"
+#include "platform/output.h"
+
+namespace tidemesh {
+namespace {
+
+using Json = nlohmann::json;
+using Path = std::filesystem::path;
+
+constexpr Duration kBallotsComeWithin = 10s;
+
+std::string describe_vote(const Json& vote) {
+  const auto asked = static_cast<std::time_t>(vote["asked"].get<uint64_t>() / 1000);
+  std::string text =
+      fmt::format("{:.8}  {:%F %R}  {}  {}\n", vote["id"].get<std::string>(), fmt::localtime(asked),
+                  vote.contains("closed") ? "closed" : "open", vote["question"].get<std::string>());
+  for (size_t place = 0; place < vote["choices"].size(); ++place) {
+    text += fmt::format("{:>8}  {}. {}", vote["counts"][place].get<size_t>(), place + 1,
+                        vote["choices"][place].get<std::string>());
+    if (vote.contains("own") && vote["own"]["choice"] == place)
+      text += vote["own"]["state"] == "late" ? "  (your vote came too late)" : "  (your vote)";
+    text += '\n';
+  }
+  if (vote.contains("since_close"))
+    text +=
+        fmt::format("{:>8}  of these were still on their way at the close\n", vote.value("since_close", 0));
+  if (vote.contains("struck"))
+    text += fmt::format("{:>8}  left out, because of a removal\n", vote.value("struck", 0));
+  return text;
+}
+
+// Gives a node that has only just come the time to fetch the ballots.
+Result<Json> fetch_votes(const Path& socket) {
+  for (const Instant until = host_now() + kBallotsComeWithin;; std::this_thread::sleep_for(100ms)) {
+    Result<Json> answer = act_once_caught_up(socket, {{"do", "votes"}});
+    if (!answer || (*answer)["votes_complete"] == true || host_now() >= until) return answer;
+  }
+}
+
+// For after what there is has been printed.
+Result<> check_votes_complete(const Json& answer) {
+  if (const Result<> written = flush_output(); !written || answer["votes_complete"] == true) return written;
+  return fail("this node has yet to get all the ballots from the others; try again in a moment");
+}
+
+Result<> print_votes(const Path& socket, const std::string& question, bool as_json) {
+  return fetch_votes(socket).and_then([&](const Json& answer) -> Result<> {
+    size_t printed = 0;
+    for (const Json& vote : answer["votes"]) {
+      if (!vote["id"].get<std::string>().starts_with(question)) continue;
+      if (printed++ > 0 && !as_json) fmt::print("\n");
+      fmt::print("{}", as_json ? vote.dump() + "\n" : describe_vote(vote));
+    }
+    if (printed == 0 && !question.empty())
+      return fail("there is no such question; `tidemesh vote` lists them");
+    if (printed == 0) fmt::print(stderr, "No chair has asked a question.\n");
+    return check_votes_complete(answer);
+  });
+}
+
+Result<> print_ballots(const Path& socket, const std::string& question) {
+  return fetch_votes(socket).and_then([&](const Json& votes) {
+    return act_once_caught_up(socket, {{"do", "ballots"}, {"question", question}})
+        .and_then([&](const Json& done) {
+          fmt::print("{}", done["csv"].get<std::string>());
+          return check_votes_complete(votes);
+        });
+  });
+}
+
+struct VoteWords {
+  std::string text;
+  std::vector<std::string> choices;
+  std::string question;
+  std::optional<std::string> choice;
+  bool json = false;
+};
+
+}  // namespace
+
+void add_vote_commands(const AddCommand& add, CLI::App& chair, NodePaths paths) {
+  const auto words = std::make_shared<VoteWords>();
+  const Path& socket = paths.socket;
+  const std::string which =
+      "The question's id, or the start of it (default: the only open one, or the latest)";
+
+  CLI::App& ask = add(&chair, "ask", "Put a question to the vote, and print its id", [words, &socket] {
+    std::erase(words->text, kLiteralMark);
+    for (std::string& choice : words->choices) std::erase(choice, kLiteralMark);
+    return act_and_print(socket, {{"do", "ask"}, {"text", words->text}, {"choices", words->choices}});
+  });
+  ask.add_option("question", words->text, "Up to 300 bytes, in quotes")->required();
+  ask.add_option("choices", words->choices, "2 to 8, of up to 64 bytes each (default: Yes No Abstain)");
+  add(&chair, "close-vote", "End a vote", [words, &socket] {
+    return act_and_print(socket, {{"do", "close_vote"}, {"question", words->question}});
+  }).add_option("question", words->question, which);
+  add(&chair, "ballots", "Print who has voted how, as CSV", [words, &socket] {
+    return print_ballots(socket, words->question);
+  }).add_option("question", words->question, which);
+
+  CLI::App& vote = add(nullptr, "vote", "Vote, or print the questions and their results", [words, &socket] {
+    if (!words->choice) return print_votes(socket, words->question, words->json);
+    return act_and_print(socket, {{"do", "vote"}, {"question", words->question}, {"choice", *words->choice}});
+  });
+  CLI::Option* choice = vote.add_option_function<std::string>(
+      "choice", [words](const std::string& word) { words->choice = word; }, "Its words, or its number");
+  vote.add_option("--question", words->question, "A question's id, or the start of it");
+  vote.add_flag("--json", words->json, "As JSON, a vote to a line")->excludes(choice);
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,112 @@
+#include "daemon/store/saved_calls.h"
+
+#include <fmt/chrono.h>
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "platform/folder.h"
+
+namespace tidemesh {
+namespace overview {
+
+// These names, and the numbers of the causes, are in users' files.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timeline::Sample, at, people, guests, hear_badly, see_badly, delay_ms,
+                                   slowest_region_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timeline::Episode, id, name, cause, from, to, speech_lost, video_lost,
+                                   viewers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timeline::Sums, most_people, people, hear_badly, see_badly, playing,
+                                   delay_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timeline, title, last_at, step, samples, episodes, episodes_left_out, all,
+                                   regions, causes)
+
+}  // namespace overview
+
+namespace {
+
+using overview::Timeline;
+using Path = std::filesystem::path;
+
+constexpr const char* kCallsFolder = "calls";
+constexpr Duration kSaveEvery = 15s;
+
+std::vector<Path> newest_first(const Path& folder, const std::string& suffix) {
+  std::vector<Path> files;
+  std::error_code missing;
+  for (const auto& entry : std::filesystem::directory_iterator{folder, missing}) {
+    if (entry.path().filename().string().ends_with(suffix)) files.push_back(entry.path());
+  }
+  std::ranges::sort(files, std::greater{});
+  return files;
+}
+
+bool is_sound(const Timeline& call) {
+  constexpr int64_t kLastDate = int64_t{1} << 34;
+  const auto is_date = [&](int64_t at) { return at > 0 && at <= call.last_at + 1; };
+  const auto is_episode = [&](const Timeline::Episode& each) {
+    return static_cast<size_t>(each.cause) < overview::kTroubles && is_date(each.from) && is_date(each.to);
+  };
+  return call.last_at < kLastDate && is_date(call.step) && !call.samples.empty() &&
+         std::ranges::all_of(call.samples, is_date, &Timeline::Sample::at) &&
+         std::ranges::all_of(call.episodes, is_episode);
+}
+
+std::optional<Timeline> read_call(const Path& file) {
+  try {
+    if (Timeline call = nlohmann::json::parse(std::ifstream{file}); is_sound(call)) return call;
+  } catch (const nlohmann::json::exception& error) {
+    spdlog::debug("{}", error.what());
+  }
+  spdlog::warn("{} cannot be read, so that call has no report", file.string());
+  return std::nullopt;
+}
+
+// Returns the time up to which the call is now on the disk, or zero.
+int64_t write_call(const Path& path, const std::string& suffix, const Timeline& call) {
+  Result<Folder> folder = Folder::make(path);
+  const std::string name = fmt::format(
+      "{:%Y%m%dT%H%M%SZ}{}", fmt::gmtime(static_cast<std::time_t>(call.samples.front().at)), suffix);
+  const std::string text =
+      nlohmann::json(call).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  if (folder && folder->replace(name, text, "")) return call.last_at;
+  spdlog::warn("the call's report is not saved: {}", folder ? folder->why_not() : folder.error().message);
+  return 0;
+}
+
+}  // namespace
+
+std::vector<Timeline> read_saved_calls(const Path& state, const std::string& day, size_t most) {
+  std::vector<Timeline> calls;
+  for (const Path& file : newest_first(state / kCallsFolder, ".json")) {
+    if (calls.size() == most) break;
+    std::optional<Timeline> call = read_call(file);
+    if (!call) continue;
+    const std::tm began = fmt::localtime(static_cast<std::time_t>(call->samples.front().at));
+    if (day.empty() || day == fmt::format("{:%Y-%m-%d}", began)) calls.push_back(std::move(*call));
+  }
+  return calls;
+}
+
+CallKeeper::CallKeeper(const Path& state, const Seed& meeting, Timeline& timeline)
+    : folder_(state / kCallsFolder),
+      suffix_(fmt::format("-{:.8}.json", PeerId{derive_key(meeting, "tidemesh 1 saved calls")}.to_string())),
+      timeline_(timeline) {
+  if (const std::vector<Path> files = newest_first(folder_, suffix_); !files.empty())
+    timeline = read_call(files.front()).value_or(Timeline{});
+  saved_until_ = timeline.last_at;
+}
+
+CallKeeper::~CallKeeper() {
+  if (saving_.valid()) saved_until_ = saving_.get();
+  if (saved_until_ != timeline_.last_at) write_call(folder_, suffix_, timeline_);
+}
+
+void CallKeeper::tend(Instant now) {
+  if (saving_.valid() && saving_.wait_for(0s) == std::future_status::ready) saved_until_ = saving_.get();
+  if (saving_.valid() || now < save_at_ || saved_until_ == timeline_.last_at) return;
+  save_at_ = now + kSaveEvery;
+  saving_ = std::async(std::launch::async, write_call, folder_, suffix_, timeline_);
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,127 @@
+// The part of StateFolder that keeps each meeting's links and title.
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <sstream>
+
+#include "base/algorithms.h"
+#include "base/text.h"
+#include "daemon/store/state_files.h"
+#include "daemon/store/state_folder.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr size_t kMostTickets = 32;
+
+}  // namespace
+
+std::vector<StateFolder::KnownMeeting> StateFolder::known_meetings(const std::filesystem::path& path) {
+  namespace fs = std::filesystem;
+  const StateFolder folder = look_at(path);
+  std::vector<std::pair<fs::file_time_type, std::string>> files{{fs::file_time_type::max(), "meeting"}};
+  std::error_code ignored;
+  for (const fs::directory_entry& file : fs::directory_iterator{folder.path_, ignored}) {
+    if (file.path().extension() == ".link")
+      files.emplace_back(file.last_write_time(ignored), file.path().filename().string());
+  }
+  std::ranges::sort(files, std::greater{});
+  std::vector<KnownMeeting> known;
+  for (const auto& [time, name] : files) {
+    const Result<Invitation> meeting = Invitation::parse(folder.read(name).value_or(""));
+    const auto secret = [](const KnownMeeting& each) { return each.invitation.secret; };
+    if (!meeting || contains(known, meeting->secret, secret)) continue;
+    const std::string stem = stem_of(*meeting);
+    const fs::file_time_type used = std::max(fs::last_write_time(folder.path_ / name, ignored),
+                                             fs::last_write_time(folder.path_ / (stem + ".log"), ignored));
+    known.push_back(
+        {*meeting, printable(folder.read(stem + ".title").value_or("")), folder.was_hosted(stem), used});
+  }
+  return known;
+}
+
+bool StateFolder::was_hosted(const std::string& stem) const {
+  return read(stem + ".key") || read(stem + ".key.damaged") || read(stem + ".hosted");
+}
+
+Result<Invitation> StateFolder::load_meeting() const {
+  const std::optional<std::string> line = read("meeting");
+  if (!line) return fail("{} holds no meeting to rejoin; run `tidemesh join INVITATION`", path_.string());
+  Result<Invitation> meeting = Invitation::parse(*line);
+  if (!meeting) {
+    return fail("{} is damaged; ask any member for an invitation, and run `tidemesh join INVITATION`",
+                (path_ / "meeting").string());
+  }
+  return meeting;
+}
+
+void StateFolder::save_meeting(const Invitation& meeting) {
+  // To write both takes four syncs, behind which a message would wait.
+  if (const std::string line = meeting.to_string();
+      read("meeting") == line && read(stem_of(meeting) + ".link") == line)
+    return;
+  const Result<Invitation> stored = load_meeting();
+  if (stored && stored->secret != meeting.secret) put_aside("meeting", ".previous");
+  if (!stored && try_read("meeting").value_or(std::nullopt)) {
+    spdlog::warn("{} is damaged; it is kept as meeting.damaged, and the call goes on",
+                 (path_ / "meeting").string());
+    put_aside("meeting", ".damaged");
+  }
+  // Fresh doors only make it quicker to come back.
+  const bool same_link = stored && stored->secret == meeting.secret && stored->ticket == meeting.ticket;
+  const Need need = same_link ? Need::handy : Need::vital;
+  // One that cannot be read just now may have the only copy of a link, so both are left for the next start.
+  if (try_read(stem_of(meeting) + ".link") && try_read(stem_of(meeting) + ".tickets"))
+    save_link(meeting, need);
+  write("meeting", meeting.to_string(), need);
+}
+
+void StateFolder::save_link(const Invitation& meeting, Need need) {
+  std::vector<std::string> displaced;
+  for (const Seed& ticket : load_tickets(meeting)) {
+    if (ticket != meeting.ticket && displaced.size() < kMostTickets)
+      displaced.push_back(secret_to_line(ticket));
+  }
+  const std::string lines = fmt::to_string(fmt::join(displaced, "\n"));
+  if (!displaced.empty() && read(stem_of(meeting) + ".tickets") != lines)
+    write(stem_of(meeting) + ".tickets", lines, need);
+  write(stem_of(meeting) + ".link", meeting.to_string(), need);
+}
+
+Result<> StateFolder::check_links_readable() const {
+  const Result<Invitation> latest = load_meeting();
+  std::error_code ignored;
+  for (const auto& file : std::filesystem::directory_iterator{path_, ignored}) {
+    if (file.path().extension() != ".link") continue;
+    const Result<std::optional<std::string>> text = try_read(file.path().filename().string());
+    if (!text)
+      return fail("cannot read {} ({}); try again, or add --new to start another meeting",
+                  file.path().string(), text.error().message);
+    const std::string stem = file.path().stem().string();
+    if (!Invitation::parse(text->value_or("")) && was_hosted(stem) && !(latest && stem_of(*latest) == stem))
+      return fail(
+          "{} is damaged; to go back to the meeting that was hosted here, ask any member for an invitation "
+          "and run `tidemesh join INVITATION`, or add --new to start another",
+          file.path().string());
+  }
+  return {};
+}
+
+std::vector<Seed> StateFolder::load_tickets(const Invitation& meeting) const {
+  std::vector<Seed> tickets;
+  const Result<Invitation> stored = Invitation::parse(read(stem_of(meeting) + ".link").value_or(""));
+  if (stored && stored->ticket) tickets.push_back(*stored->ticket);
+  std::istringstream lines{read(stem_of(meeting) + ".tickets").value_or("")};
+  for (std::string line; std::getline(lines, line);) {
+    const std::optional<Seed> ticket = secret_from_line(line);
+    if (ticket && !contains(tickets, *ticket)) tickets.push_back(*ticket);
+  }
+  return tickets;
+}
+
+void StateFolder::save_title(const Invitation& meeting, const std::string& title) {
+  write(stem_of(meeting) + ".title", title, Need::handy);
+}
+
+}  // namespace tidemesh

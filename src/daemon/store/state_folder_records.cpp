@@ -1,0 +1,163 @@
+// The part of StateFolder that keeps each meeting's log and history.
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "daemon/store/state_files.h"
+#include "daemon/store/state_folder.h"
+#include "daemon/store/store.h"
+#include "meeting/log.h"
+#include "meeting/saved.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr const char* kHistorySuffix = ".history";
+// Its length is noted whenever it has grown by so much, so that most writes wait for one file only.
+constexpr size_t kHistoryNotedEvery = 64 << 10;
+
+Result<> check_records(const std::filesystem::path& path, ByteView log, const Invitation& meeting) {
+  const size_t damaged = meeting::damaged_bytes(log, meeting::Log{meeting.secret}.key());
+  if (damaged == 0) return {};
+  return fail("{} of the {} bytes of {} are damaged, or were cut short by a crash", damaged, log.size(),
+              path.string());
+}
+
+}  // namespace
+
+Bytes StateFolder::load_log(const Invitation& meeting) const {
+  const std::filesystem::path path = path_ / (stem_of(meeting) + ".log");
+  // Other members will be told that all of it is safe here.
+  folder_.sync(path.filename().string());
+  Bytes log = patiently([&] { return read_records(path); }, std::mem_fn(&Records::is_whole)).bytes;
+  if (const Result<> whole = check_records(path, log, meeting); !whole)
+    spdlog::warn("{}; the call goes on, and what other members still hold is fetched again",
+                 whole.error().message);
+  return log;
+}
+
+Result<> StateFolder::check_log(const std::filesystem::path& path, const Invitation& meeting) {
+  const std::filesystem::path log = store_of(path) / (stem_of(meeting) + ".log");
+  // A running node may be in the middle of a write.
+  return check_records(log, read_records(log).bytes, meeting).or_else([&](const Error&) {
+    std::this_thread::sleep_for(100ms);
+    return check_records(log, read_records(log).bytes, meeting);
+  });
+}
+
+Result<> StateFolder::check_history(const std::filesystem::path& path, const Invitation& meeting) {
+  const StateFolder folder = look_at(path);
+  for (const char* suffix : kOldHistorySuffixes) {
+    if (folder.has_moved(meeting, suffix)) continue;
+    if (const Result<> whole = folder.check_file(meeting, suffix); !whole) return whole;
+  }
+  return folder.check_file(meeting, kHistorySuffix);
+}
+
+bool StateFolder::is_short(const Invitation& meeting, const std::string& suffix) const {
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(path_ / (stem_of(meeting) + suffix), error);
+  return (error ? 0 : size) < due_bytes(meeting, suffix);
+}
+
+Result<> StateFolder::check_file(const Invitation& meeting, const std::string& suffix) const {
+  const Key key = meeting::Log{meeting.secret}.key();
+  const std::filesystem::path name = path_ / (stem_of(meeting) + suffix);
+  std::error_code error;
+  uintmax_t size = std::filesystem::file_size(name, error);
+  if (error) size = 0;
+  if (is_short(meeting, suffix)) return fail("{} has been moved or cut short", name.string());
+  std::ifstream file{name, std::ios::binary};
+  for (uintmax_t start = 0; file.is_open() && start < size; start += kLongestLogBytes) {
+    const Records part =
+        read_part(file, start, std::min<uintmax_t>(size - start, kLongestLogBytes + kMaxFileBytes));
+    if (meeting::has_lost_records(part.bytes, key, start > 0))
+      return fail("some of {} is damaged", name.string());
+  }
+  return {};
+}
+
+Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records, bool afresh) {
+  const std::string name = stem_of(meeting) + ".log";
+  const std::string_view contents{reinterpret_cast<const char*>(records.data()), records.size()};
+  std::optional<size_t> size;
+  if (!afresh) size = folder_.append(name, contents);
+  if (afresh) {
+    if (const Result<> moved = move_old_history(meeting, true); !moved) return tl::unexpected{moved.error()};
+    if (folder_.replace(name, contents, name + ".previous")) size = contents.size();
+  }
+  if (!size) return note_failure();
+  if (!owes() && std::exchange(warned_of_failure_, false))
+    spdlog::info("everything has now been saved to {}", path_.string());
+  return *size;
+}
+
+std::filesystem::path StateFolder::history_path(const std::filesystem::path& path,
+                                                const Invitation& meeting) {
+  return store_of(path) / (stem_of(meeting) + kHistorySuffix);
+}
+
+StateFolder::ReadPart StateFolder::history_reader(const std::filesystem::path& path,
+                                                  const Invitation& meeting, Result<>* outcome) {
+  const std::filesystem::path name = history_path(path, meeting);
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(name, error);
+  if (error == std::errc::no_such_file_or_directory) return [](uint64_t, size_t) { return Bytes{}; };
+  const auto file = patiently([&] { return std::make_shared<std::ifstream>(name, std::ios::binary); },
+                              [](const auto& opened) { return opened->is_open(); });
+  return [=, size = error ? 0 : size](uint64_t offset, size_t length) {
+    Records part =
+        read_part(*file, offset, std::min<uintmax_t>(length, size - std::min<uintmax_t>(size, offset)));
+    if (outcome && !part.is_whole) *outcome = fail("cannot read all of {}", name.string());
+    return std::move(part.bytes);
+  };
+}
+
+StateFolder::ReadPart StateFolder::open_history(const Invitation& meeting) {
+  // What is lost must not be forgotten once the file has grown again.
+  has_lost_history_ |= is_short(meeting, kHistorySuffix);
+  std::ignore = move_old_history(meeting, false);
+  // Other members will be told that all of it is safe here.
+  folder_.sync(stem_of(meeting) + kHistorySuffix);
+  return history_reader(top_path_, meeting);
+}
+
+Result<size_t> StateFolder::save_history(const Invitation& meeting, ByteView records) {
+  const std::string name = stem_of(meeting) + kHistorySuffix;
+  const uintmax_t due = due_bytes(meeting, kHistorySuffix);
+  std::string contents(has_lost_history_ ? kDiskBlockBytes : 0, '\0');
+  const bool has_gap = !contents.empty();
+  contents.append(records.begin(), records.end());
+  const std::optional<size_t> size = folder_.append(name, contents);
+  if (!size) return note_failure();
+  has_lost_history_ = false;
+  if (has_gap || due == 0 || *size < due || *size >= due + kHistoryNotedEvery)
+    write(name + "-length", std::to_string(*size), Need::handy);
+  return *size;
+}
+
+void StateFolder::close_history(const Invitation& meeting) {
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(history_path(top_path_, meeting), error);
+  if (!error && size > due_bytes(meeting, kHistorySuffix))
+    write(stem_of(meeting) + ".history-length", std::to_string(size), Need::handy);
+}
+
+uintmax_t StateFolder::due_bytes(const Invitation& meeting, std::string_view suffix) const {
+  if (suffix == ".log") return 0;
+  const char* note = suffix == kHistorySuffix ? ".history-length"
+                     : suffix == ".log.chat"  ? ".archived"
+                                              : ".aside";
+  return std::strtoull(read(stem_of(meeting) + note).value_or("").c_str(), nullptr, 10);
+}
+
+bool StateFolder::is_cramped(const Invitation& meeting) const {
+  // Room to begin the log afresh once more, and then some.
+  constexpr uintmax_t kReserveBytes = 4 * kLongestLogBytes;
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(history_path(top_path_, meeting), error);
+  return !error && size > kLongestLogBytes && std::filesystem::space(path_, error).available < kReserveBytes;
+}
+
+}  // namespace tidemesh
