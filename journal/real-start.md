@@ -152,3 +152,7 @@ Seed 31 had been studied since its first run, and 52 was fresh. The code, the nu
 | seed 62 | 97.0% | 99.50% | 1.8 s | 11.9 ms, not valid |
 
 No host fell silent, and the cameras kept their full rate. But thirteen hosts of the first run lagged by 10 to 80 ms, one of them with only three of its eight cores busy, so they were stalled from outside.
+
+## With fewer links, and guests' cameras mended
+
+**The questions:** do the daily call and the jolted one hold with dozing links? Do 2,000 people now serve 97% after their failure on fresh seeds, and if so, what do 5,000 meet? One machine carries none of them.
