@@ -30,6 +30,16 @@ Result<Caption> draft_caption(const Log& log, const PeerId& author, Date today,
   });
 }
 
+// Starting from the date, no run uses the numbers of an earlier one. It goes on in the slot after that one's
+// last, so that the lines which it displaces are the oldest.
+uint64_t first_line(const Log& log, const PeerId& author, Date today) {
+  uint64_t last = 0;
+  for (const Entry& each : log.between({kTopic<Caption>, author}, {kTopic<Caption>, author, UINT64_MAX}))
+    last = std::max(last, each.as<Caption>()->line);
+  constexpr uint64_t kSlots = Caption::kLinesKept;
+  return today + (last + 1 + kSlots - today % kSlots) % kSlots;
+}
+
 }  // namespace
 
 std::optional<Captioning> captioning(const Log& log) {
@@ -50,8 +60,10 @@ Result<Captioning> check_captioner(const Log& log, const PeerId& author) {
 Result<uint64_t> Meeting::caption(Instant now, CaptionRequest request) {
   const Date today = moment(now).today;
   if (const Result<> admitted = check_admitted(); !admitted) return tl::unexpected{admitted.error()};
-  // Starting from the date, no run uses the numbers of an earlier one.
-  if (request.line == 0) request.line = static_cast<int64_t>(last_caption_ == 0 ? today : last_caption_ + 1);
+  if (request.line == 0) {
+    request.line = static_cast<int64_t>(last_caption_ == 0 ? first_line(log_, mesh_.self().id, today)
+                                                           : last_caption_ + 1);
+  }
   const Result<Caption> line = draft_caption(log_, mesh_.self().id, members_date(), request);
   if (!line) return tl::unexpected{line.error()};
   if (!captioning_.has(now)) return fail("you are sending too fast; wait a moment");

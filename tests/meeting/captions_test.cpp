@@ -130,6 +130,20 @@ TEST_F(TheCaptions, GoOnUnderNewNumbersAfterARestart) {
   EXPECT_EQ(read(cy).back(), "After");
 }
 
+TEST_F(TheCaptions, DisplaceOnlyTheOldestAfterARestart) {
+  std::vector<std::string> written;
+  cy.side = 1;
+  for (int run = 0; run < 4; ++run) {
+    for (uint64_t line = 0; line < Caption::kLinesKept / 4; ++line)
+      ASSERT_TRUE(write(bo, {written.emplace_back(std::to_string(written.size()))}));
+    stop(bo);
+    gather(bo);
+  }
+  cy.side = 0;
+  pass(40s);
+  EXPECT_EQ(read(cy), written);
+}
+
 TEST_F(TheCaptions, AreRefusedWithAReason) {
   const auto refusal = [&](CaptionRequest request) { return write(bo, std::move(request)).error().message; };
   EXPECT_THAT(refusal({std::string(401, 'x')}), HasSubstr("up to 400 bytes"));
