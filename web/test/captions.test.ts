@@ -99,6 +99,12 @@ void test("captions", async (t) => {
     await button(ben, "Chair").waitFor();
     await order(ben, { name: "Engine" }, "Make the captioner");
     await cy.getByLabel("Escriba lo que oye").waitFor({ state: "hidden" });
+    // Cy types on, and none of that is taken for the meeting's keys.
+    await cy.waitForFunction(() => document.activeElement === document.body);
+    await cy.keyboard.type("c");
+    assert.ok(await cy.locator("#chat").isHidden());
+    for (const key of ["Escape", "c"]) await cy.keyboard.press(key);
+    await cy.locator("#chat").waitFor();
     for (const page of [ada, ben]) await finished(page, HEARD).waitFor();
     await button(ben, "Mute").click();
   });

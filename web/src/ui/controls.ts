@@ -197,11 +197,15 @@ function bind(button: HTMLButtonElement, control: Control): () => void {
 const letterOf = ({ key, code }: KeyboardEvent): string =>
   (/^[\0-\x7f]*$/.test(key) ? key : code.replace("Key", "")).toLowerCase();
 
+const TEXT_BOX = "textarea, select, input:not([type=checkbox], [type=radio])";
+
 /** The buttons of the meeting, and the keys that stand for them. */
 export class Controls {
   private readonly controls: Control[];
   private readonly redraws: (() => void)[];
   private readonly more = new More(() => this.meeting.changed.raise());
+  /** A chair's order can take a box from under somebody who is typing. Their words must not turn a camera on. */
+  private lastBox: Element | null = null;
 
   constructor(
     private readonly meeting: Meeting,
@@ -213,6 +217,12 @@ export class Controls {
       return Array.from(buttons, (button) => bind(button, control));
     });
     document.addEventListener("keydown", (event) => this.press(event));
+    document.addEventListener("focusin", ({ target }) => {
+      this.lastBox = (target as Element).closest(`#meeting :is(${TEXT_BOX})`);
+    });
+    document.addEventListener("pointerdown", ({ target }) => {
+      if (target !== this.lastBox) this.lastBox = null;
+    });
     byId("summary").addEventListener("click", () => panels.toggle("health"));
     byId("audio-only-chip").addEventListener("click", () => panels.toggle("devices"));
   }
@@ -223,10 +233,9 @@ export class Controls {
 
   private press(event: KeyboardEvent): void {
     if (!this.meeting.joined || this.meeting.keptOut || document.querySelector("dialog[open]")) return;
+    if (event.key === "Escape" && event.target !== this.lastBox) this.lastBox = null;
     if (event.key === "Escape") return this.more.isOpen ? this.more.show(false) : this.panels.close();
-    const typing = (event.target as Element).matches(
-      "textarea, select, input:not([type=checkbox], [type=radio])",
-    );
+    const typing = (event.target as Element).matches(TEXT_BOX) || this.lastBox?.checkVisibility() === false;
     if (event.ctrlKey || event.metaKey || event.altKey || event.repeat || typing) return;
     const control = this.controls.find(({ key }) => key === letterOf(event));
     if (!control || control.face().disabled || control.face().hidden) return;
