@@ -36,6 +36,13 @@ async function bytesOf(file: File): Promise<Uint8Array<ArrayBuffer>> {
   return new Uint8Array(bytes);
 }
 
+interface Unsent {
+  bytes: Uint8Array<ArrayBuffer>;
+  repeat?: Progress;
+  /** Its message still says "Sending…". */
+  isAwaited?: boolean;
+}
+
 /** The files that the user is sending or fetching. One that has failed stays until it is dismissed. */
 export class Files {
   /** Those that are not yet in the chat. */
@@ -44,19 +51,28 @@ export class Files {
   readonly fetching = new Map<string, Task>();
   private readonly transfers: Transfers;
   /** A guest has no disk, so its page hands these to each new host until three members have them. */
-  private readonly unsent = new Map<string, { bytes: Uint8Array<ArrayBuffer>; repeat?: Progress }>();
+  private readonly unsent = new Map<string, Unsent>();
   private count = 0;
 
   constructor(private readonly node: Connection) {
     this.transfers = new Transfers(node);
     node.opened.listen(() => this.repeatUnsent());
     node.chat.listen((messages) => {
-      for (const { file, state } of messages) if (file && state === "sent") this.forgetUnsent(file);
+      for (const { file, state } of messages) {
+        const unsent = file && this.unsent.get(file);
+        if (!unsent || state === "received") continue;
+        unsent.isAwaited = state === "sending";
+        if (state === "sent") this.forgetUnsent(file);
+      }
     });
   }
 
+  /** Closing the page now could lose a file. */
   get isUploading(): boolean {
-    return [...this.sending.values()].some(({ failure }) => !failure);
+    return (
+      [...this.sending.values()].some(({ failure }) => !failure) ||
+      [...this.unsent.values()].some(({ isAwaited }) => isAwaited)
+    );
   }
 
   send(file: File): void {
