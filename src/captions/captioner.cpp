@@ -128,11 +128,10 @@ Result<> caption_from_input(const std::filesystem::path& api_socket) {
   if (const Result<Client> client = Client::connect(api_socket); !client)
     return tl::unexpected{client.error()};
   for (std::string input; std::getline(std::cin, input);) {
-    const size_t tab = input.find('\t');
-    const std::string speaker = tab == std::string::npos ? "" : input.substr(0, tab);
-    for (const std::string& text : cut_into_lines(input.substr(speaker.size()))) {
+    const TypedLine line = parse_typed_line(input);
+    for (const std::string& text : line.captions) {
       const Result<api::Done> sent = Client::connect(api_socket).and_then([&](Client client) {
-        return client.ask<api::Done>(caption_act(speaker, text, 0s));
+        return client.ask<api::Done>(caption_act(line.speaker, text, 0s));
       });
       if (!sent) return tl::unexpected{sent.error()};
       std::this_thread::sleep_for(kLineSpacing);

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "base/text.h"
+#include "client/messages.h"
 
 namespace tidemesh::captions {
 
@@ -24,6 +25,12 @@ std::vector<std::string> cut_into_lines(const std::string& printed) {
     }
   }
   return lines;
+}
+
+TypedLine parse_typed_line(const std::string& input) {
+  const size_t tab = input.find('\t');
+  const size_t name_bytes = tab <= api::kMaxNameBytes ? tab : 0;
+  return {printable(as_typed(input.substr(0, name_bytes))), cut_into_lines(input.substr(name_bytes))};
 }
 
 }  // namespace tidemesh::captions

@@ -88,6 +88,16 @@ TEST(AnEngine, MayPrintAnything) {
   EXPECT_THAT(cut_into_lines(unspaced), ElementsAre(unspaced.substr(0, 121), "水"));
 }
 
+TEST(ATypedLine, AlwaysHasASpeakerThatANodeTakes) {
+  using testing::FieldsAre;
+  EXPECT_THAT(parse_typed_line("no name"), FieldsAre("", ElementsAre("no name")));
+  EXPECT_THAT(parse_typed_line("Ada\tone\ttwo\r"), FieldsAre("Ada", ElementsAre("one two")));
+  EXPECT_THAT(parse_typed_line("\x1b[DJos\xe9\thola"), FieldsAre("?[DJos?", ElementsAre("hola")));
+  const std::string longest(64, 'x');
+  EXPECT_THAT(parse_typed_line(longest + "\ty"), FieldsAre(longest, ElementsAre("y")));
+  EXPECT_THAT(parse_typed_line(longest + "x\ty"), FieldsAre("", ElementsAre(longest + "x y")));
+}
+
 #ifndef _WIN32
 TEST(AnEngine, IsStoppedIfItHangsOrNeverEnds) {
   const Bytes input(200'000, 'x');
