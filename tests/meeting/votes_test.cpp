@@ -77,6 +77,16 @@ TEST_F(AVote, CountsTheLastChoiceOfEachMemberAndGuestOnce) {
   EXPECT_FALSE(seen_at(di).own);
 }
 
+TEST_F(AVote, AmongNumbersTakesNoNumberForAPlace) {
+  ASSERT_TRUE(act(ada, {.verb = Verb::ask, .text = "How long?", .choices = {"2 days ", "3 days", "5"}}));
+  run_for(1s);
+  for (const char* number : {"1", "2", "3"}) EXPECT_THAT(refusal(vote(bo, number)), HasSubstr("no choice"));
+  ASSERT_TRUE(vote(cy, "2 days"));
+  ASSERT_TRUE(vote(di, " 5"));
+  run_for(2s);
+  expect_everywhere({1, 0, 1});
+}
+
 TEST_F(AVote, RefusesWhatMakesNoSenseAndSaysWhy) {
   const auto asking = [&](const std::string& text, const std::vector<std::string>& choices = {}) {
     return refusal(ada->act(now, {.verb = Verb::ask, .text = text, .choices = choices}));

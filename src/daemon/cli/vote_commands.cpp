@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "client/client.h"
+#include "meeting/votes/polls.h"
 #include "platform/clock.h"
 #include "platform/output.h"
 
@@ -23,8 +24,10 @@ std::string describe_vote(const Json& vote) {
   std::string text =
       fmt::format("{:.8}  {:%F %R}  {}  {}\n", vote["id"].get<std::string>(), fmt::localtime(asked),
                   vote.contains("closed") ? "closed" : "open", vote["question"].get<std::string>());
+  const bool are_numbered = meeting::are_numbered(vote["choices"].get<std::vector<std::string>>());
   for (size_t place = 0; place < vote["choices"].size(); ++place) {
-    text += fmt::format("{:>8}  {}. {}", vote["counts"][place].get<size_t>(), place + 1,
+    text += fmt::format("{:>8}  {}{}", vote["counts"][place].get<size_t>(),
+                        are_numbered ? fmt::format("{}. ", place + 1) : "for ",
                         vote["choices"][place].get<std::string>());
     if (vote.contains("own") && vote["own"]["choice"] == place)
       text += vote["own"]["state"] == "late" ? "  (your vote came too late)" : "  (your vote)";

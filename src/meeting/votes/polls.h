@@ -26,6 +26,8 @@ std::optional<Poll> poll_on(const Log& log, EntryId question);
 EntryId open_question(const Log& log, const std::string& text);
 // By its id, or the start of that. With none it is the only open one, or else the latest.
 Result<Poll> find_poll(const Log& log, const std::string& id);
+// Not if any begins with a digit: among "2 days" and "3 days", a 2 could mean either.
+bool are_numbered(const std::vector<std::string>& choices);
 // By its words, or else by its number, from 1.
 Result<uint8_t> find_choice(const Question& question, const Action& action);
 
