@@ -88,6 +88,7 @@ TEST_F(FileCommands, BadInputIsRefusedClearly) {
   EXPECT_EQ(post("notes", first), "");
   EXPECT_EQ(post("notes", put_file(client, Bytes{'2'}).value().to_string()), "");
   EXPECT_THAT(tell("host", "get notes").err, HasSubstr("2 files fit that"));
+  EXPECT_THAT(tell("host", "get " + first + " --to no/folder").err, HasSubstr("No such file"));
   EXPECT_EQ(tell("host", "get " + first.substr(0, 8)).out, "notes\n");
   EXPECT_THAT(tell("host", "get " + first).err, HasSubstr("is there already"));
   EXPECT_EQ(read_file(folder / "saved/notes"), "1");

@@ -60,12 +60,13 @@ Result<> write_new_file(const Path& path, ByteView bytes) {
   std::ofstream out{draft, std::ios::binary};
   out.write(reinterpret_cast<const char*>(bytes.data()), std::ssize(bytes));
   out.close();
-  std::error_code error;
+  std::error_code error{errno, std::generic_category()};
   const bool may_rename = out && !std::filesystem::exists(std::filesystem::symlink_status(path, error));
   if (may_rename) std::filesystem::rename(draft, path, error);
   if (may_rename && !error) return {};
+  const std::string why = out && !may_rename ? "it is there already" : error.message();
   std::filesystem::remove(draft, error);
-  return fail("{} cannot be written", path.string());
+  return fail("{} cannot be written ({}); name another place with --to", path.string(), why);
 }
 
 Result<> save_file(NodePaths paths, const Json& message, Path to) {
