@@ -49,5 +49,6 @@ All runs are simulated. Changes were made in batches, so no gain below is of one
 
 ## Real processes
 
-With no cap, 25 MB among four nodes on loopback had not been sent after 100 s. A file keeps within what its node believes of the uplink, which in another such run was 2.9 Mbit/s at first and 3.6 after 40 s. Why the estimate stays so low there was not traced.
+With no cap, 25 MB among four nodes on loopback had not been sent after 100 s. A file keeps within what its node believes of the uplink, which in another such run was 2.9 Mbit/s at first and 3.6 after 40 s. A third run took 99 s, and one that began 95 s after the nodes took 24 s.
+The guess that a file keeps the probes from measuring was wrong: on bare loopback, 3 of 8 idle nodes had not measured their line after 14 s, nor had 4 of 8 of version 0.2.0. With loopback shaped to 50 Mbit/s, all 8 had, and 25 MB was sent in 27 and 31 s. Probably a probe meets no queue on so fast a path; that was not traced, and the prober was left alone.
 Frames beside a file have been counted only in the simulator, and a power cut has been played only in virtual time.
