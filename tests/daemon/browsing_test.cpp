@@ -144,8 +144,8 @@ TEST_F(APageOfALargeMeeting, IsToldWhoWritesCaptionsAndEachOfThemOnceIfItAsks) {
   EXPECT_THAT(in_list("people", "name"), testing::Contains("Guest 211"));
   meeting::Meeting& host = host_of(211);
   const auto write = [&](uint64_t line, const char* text) {
-    const meeting::Caption caption{captioning(host.log()).value().order, line, host.members_date(), true,
-                                   "Ada", text};
+    const meeting::Caption caption{
+        captioning(host.log()).value().order, line, host.members_date(), true, "Ada", text};
     ASSERT_TRUE(host.submit(
         all.now, meeting::Entry::sign(guest(211), host.log().key(), host.next_stamp(all.now), caption)));
     listen();
