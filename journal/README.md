@@ -192,6 +192,5 @@ All the other entries follow, by subject.
 - [audit](audit.md): the promises, checked by code written from the documents alone.
 - [drawn-meetings](drawn-meetings.md): orders, chat and visits among faults, drawn from a seed.
 - [one-checker](one-checker.md): the three outside checkers become one.
-- [long-handover](long-handover.md): a leaver that gave up too soon, and captions lost at a restart.
 - [marginal-tests](marginal-tests.md): four tests that failed now and then, and what each showed.
 - [promises-check](promises-check.md): the last check of every promise with real processes, row by row.

@@ -115,8 +115,6 @@ class Node {
   void leave(Instant now);
   // After that, fails if it gave up on them, or is waiting still.
   Result<> check_orders_held() const;
-  // The same for the chat and the visits that it holds.
-  Result<> check_history_held() const;
 
   // Fills `out` and returns true while there is something to send that the pace allows.
   bool poll_transmit(Instant now, Datagram& out);

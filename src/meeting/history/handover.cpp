@@ -10,8 +10,6 @@ constexpr Duration kAnswersWithin = 1s;
 // How long it waits with no progress, once one member who stays has it all, and before.
 constexpr Duration kPatienceForASecond = 500ms;
 constexpr Duration kPatience = 3s;
-// Questions alone hold it for so long, since members compare now and then anyway.
-constexpr Duration kPatienceWithQuestions = 10s;
 // Long after the last message, those who do not answer are not waited for, so that leaving costs no time.
 constexpr Duration kSpreadsWithin = 10s;
 constexpr Duration kPatienceWithSilence = 600ms;
@@ -25,28 +23,16 @@ size_t Handover::takers() const {
       std::ranges::count_if(asked_, [](const auto& each) { return each.second.stays == true; }));
 }
 
-bool Handover::is_needed() const {
-  return progress_at_ >= begun_at_ || begun_at_ < message_at_ + kSpreadsWithin;
-}
-
 bool Handover::is_over(Instant now) const {
   if (!has_begun()) return false;
   if (takers() >= kTakers || mesh_.linked().empty()) return true;
-  const bool all_have_answered =
-      std::ranges::all_of(mesh_.members(), [&](Peer peer) { return has_answered(peer); });
-  const Duration patience = is_needed() ? kPatience : kPatienceWithSilence;
+  const bool all_have_answered = std::ranges::all_of(
+      mesh_.members(), [&](Peer peer) { return asked_.contains(peer) && asked_.at(peer).stays.has_value(); });
+  const bool is_needed = progress_at_ >= begun_at_ || begun_at_ < message_at_ + kSpreadsWithin;
+  const Duration patience = is_needed ? kPatience : kPatienceWithSilence;
   const Instant patient_until =
       taken_at_ != kNever ? taken_at_ + kPatienceForASecond : std::max(begun_at_, progress_at_) + patience;
-  return all_have_answered ||
-         now >= std::min({patient_until, std::max(begun_at_, served_at_) + kPatienceWithQuestions,
-                          begun_at_ + kLongestWait});
-}
-
-Result<> Handover::check() const {
-  const auto may_stay = [&](Peer peer) { return !has_answered(peer) && !mesh_.is_outsider(peer); };
-  if (!has_begun() || takers() > 0 || std::ranges::none_of(mesh_.members(), may_stay)) return {};
-  if (!is_needed() && begun_at_ >= guests_at_ + kSpreadsWithin) return {};
-  return fail("no member who stays has confirmed the latest chat and visits");
+  return all_have_answered || now >= std::min(patient_until, begun_at_ + kLongestWait);
 }
 
 void Handover::handle(Instant now, Peer from, TakeOver) {
@@ -79,9 +65,6 @@ void Handover::pump(Instant now, const std::function<bool(Peer)>& trusts) {
     const bool is_safe = leaver.arrivals && archive_.has_saved_chat(*leaver.arrivals);
     if (!leaver.is_told && (is_safe || has_begun()))
       leaver.is_told = outbox_.send(peer, TookOver{leaver.arrivals.has_value()}, Outbox::Priority::own);
-  }
-  for (const auto& [peer, asked] : asked_) {
-    if (!asked.stays && outbox_.has_history_for(peer)) progress_at_ = served_at_ = now;
   }
   if (has_begun() && !is_over(now)) ask(now, trusts);
 }

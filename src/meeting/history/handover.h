@@ -8,7 +8,7 @@ namespace tidemesh::meeting {
 // has members who stay fetch all that it holds, whoever wrote it. They do the same when their turn comes.
 class Handover {
  public:
-  static constexpr Duration kLongestWait = 5min;  // however much is still being fetched
+  static constexpr Duration kLongestWait = 10s;
 
   Handover(const Archive& archive, Mesh& mesh, Outbox& outbox, Exchange& exchange)
       : archive_(archive), mesh_(mesh), outbox_(outbox), exchange_(exchange) {}
@@ -18,10 +18,7 @@ class Handover {
   // Somebody is still fetching from this node.
   void note_progress(Instant now) { progress_at_ = now; }
   void note_message(Instant now) { message_at_ = now; }
-  void note_guests(Instant now) { guests_at_ = now; }
   bool is_over(Instant now) const;
-  // Fails if to go now may leave members without something that this node holds.
-  Result<> check() const;
 
   void handle(Instant now, Peer from, TakeOver);
   void handle(Instant now, Peer from, TookOver answer);
@@ -40,8 +37,6 @@ class Handover {
 
   void ask(Instant now, const std::function<bool(Peer)>& trusts);
   size_t takers() const;
-  bool has_answered(Peer peer) const { return asked_.contains(peer) && asked_.at(peer).stays.has_value(); }
-  bool is_needed() const;
 
   const Archive& archive_;
   Mesh& mesh_;
@@ -51,8 +46,6 @@ class Handover {
   Instant begun_at_ = kNever;
   Instant progress_at_ = kLongAgo;
   Instant message_at_ = kLongAgo;
-  Instant guests_at_ = kLongAgo;
-  Instant served_at_ = kLongAgo;  // to one who has been asked
   Instant taken_at_ = kNever;
   std::map<Peer, Asked> asked_;
 

@@ -99,7 +99,6 @@ void History::publish(Instant now, const Entry& entry) {
   now_ = now;
   if (archive_.contains(entry.id) || !entry.is_in_range()) return;
   show(entry, archive_.add(entry));
-  if (entry.as<GuestVisits>()) handover_.note_guests(now);
   exchange_.publish(now, entry);
 }
 
@@ -239,8 +238,6 @@ void History::review_gaps(Instant now) {
 void History::pump(Instant now) {
   handover_.pump(now, hooks_.trusts);
   exchange_.pump(now);
-  // What has just been served may have left the outbox by the next call.
-  if (handover_.has_begun()) handover_.pump(now, hooks_.trusts);
 }
 
 void History::note_still_in(HistoryMoment at, StillIn note) {
