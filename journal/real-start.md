@@ -156,3 +156,13 @@ No host fell silent, and the cameras kept their full rate. But thirteen hosts of
 ## With fewer links, and guests' cameras mended
 
 **The questions:** do the daily call and the jolted one hold with dozing links? Do 2,000 people now serve 97% after their failure on fresh seeds, and if so, what do 5,000 meet? One machine carries none of them.
+
+| at bf2e8430, on 48 hosts, with shared memory | pairs served | on time | longest freeze | useless bytes | the lab's lag |
+| --- | --- | --- | --- | --- | --- |
+| `daily-call`, 71 | 100% | 99.97% | 0.3 s | 6.4% | 1.7 ms, valid |
+| `daily-call`, 72 | 100% | 99.99% | 0.1 s | 5.2% | 1.4 ms, valid |
+| `daily-call`, 73 | 100% | 99.98% | 0.2 s | 7.0% | 1.3 ms, valid |
+| `daily-call-jolted`, 74 | 99.85% | 99.89% | 1.3 s | 7.4% | 1.4 ms, valid |
+
+The three daily calls kept every promise. In the jolted one, two listeners played 97.5 and 97.9% of some speech. These hosts lagged less than any before, so the gain may be theirs and not the code's.
+The meetings of 2,000 and 5,000 were not played.
