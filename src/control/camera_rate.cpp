@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/smoothing.h"
 #include "control/slowdown.h"
 
 namespace tidemesh {
@@ -20,8 +21,10 @@ constexpr Duration kRoomProvedAfter = 5s;  // of sending, by when the viewers ar
 // encoder that budgets for half of the frame rate that it gets.
 constexpr double kLeniencyAtCeiling = 1.6;
 constexpr Duration kLeniencyReturnsAfter = 5s;  // one that overruns even that forfeits it
-// In a shortage it also forfeits half of the policer's tolerance.
-constexpr double kStrictness = 0.85;
+// In a shortage, what is left of a picture that is mostly refused is of little use, and its large frames cost
+// relays more than their bytes. So it is allowed as little as this share of its target.
+constexpr double kLeastShare = 0.4;
+constexpr Duration kRefusalsFadeIn = 2s;
 
 }  // namespace
 
@@ -38,16 +41,25 @@ void CameraRate::set_range(RateRange range, Instant now) {
 }
 
 bool CameraRate::admit(Instant now, size_t bytes) {
-  // One that has just overrun its target is given no time to follow a cut: the others would be cut for it.
-  const bool is_trusted = now - refused_at_ > kLeniencyReturnsAfter;
-  const Rate target = is_trusted ? std::max(meter_.highest_recent_target(), wanted()) : wanted();
-  const double at_ceiling = is_trusted ? kLeniencyAtCeiling : 1, in_shortage = is_trusted ? 1 : kStrictness;
-  if (!policer_.admit(now, bytes, target * (target == range_.max ? at_ceiling : in_shortage))) {
+  const bool admitted = policer_.admit(now, bytes, allowance(now));
+  const double kept =
+      1 - weight_of(now - std::max(std::exchange(offered_at_, now), now - 1min), kRefusalsFadeIn);
+  offered_bytes_ = offered_bytes_ * kept + static_cast<double>(bytes);
+  refused_bytes_ = refused_bytes_ * kept + static_cast<double>(admitted ? 0 : bytes);
+  if (!admitted) {
     refused_at_ = now;
     return false;
   }
   meter_.on_frame(now, bytes);
   return true;
+}
+
+// An application that keeps within the policer's tolerance always wins all of it back.
+Rate CameraRate::allowance(Instant now) const {
+  if (wanted() == range_.max)
+    return range_.max * (now - refused_at_ > kLeniencyReturnsAfter ? kLeniencyAtCeiling : 1);
+  const Rate most = std::max(meter_.highest_recent_target(), wanted());
+  return most + (wanted() * kLeastShare - most) * (refused_bytes_ / std::max(offered_bytes_, 1.0));
 }
 
 void CameraRate::update(Instant now, const RateLimit& limit, Rate spare) {

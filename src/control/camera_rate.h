@@ -41,6 +41,7 @@ class CameraRate {
  private:
   Rate level() const;
   Rate wanted() const;
+  Rate allowance(Instant now) const;
 
   RateRange range_;
   Target target_;
@@ -49,6 +50,9 @@ class CameraRate {
   size_t people_ = 0;
   size_t cameras_ = 0;
   Instant refused_at_ = kLongAgo;
+  Instant offered_at_ = kLongAgo;
+  double offered_bytes_ = 0;  // this and the next are of late
+  double refused_bytes_ = 0;
   std::optional<Rate> most_;
   std::optional<Rate> told_;
   uint8_t told_frame_rate_ = kFrameRates.front();  // zero if it is to be told again

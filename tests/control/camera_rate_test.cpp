@@ -23,6 +23,14 @@ class Camera : public testing::Test {
     return told;
   }
 
+  // The share that is admitted of ten frames a second, in a shortage with a target of 200 kbit/s.
+  double offer(Duration time, Rate rate) {
+    double admitted = 0;
+    for (const Instant end = now_ + time; now_ < end; run(100ms, kbps(200)))
+      admitted += camera_.admit(now_, static_cast<size_t>(rate.bytes_in(100ms)));
+    return admitted / static_cast<double>(time / 100ms);
+  }
+
   void somebody_joins() { camera_.count_heads(now_, ++people_, 5); }
 
   Instant now_{};
@@ -32,6 +40,17 @@ class Camera : public testing::Test {
 };
 
 TEST_F(Camera, StartsAtItsCeilingAndIsToldSoOnce) { EXPECT_THAT(run(10s, std::nullopt), ElementsAre(400)); }
+
+TEST_F(Camera, InAShortageGetsLessThanItsTargetIfMostOfItIsRefused) {
+  offer(10s, kbps(4000));
+  EXPECT_NEAR(4000 * offer(60s, kbps(4000)), 120, 20);
+}
+
+TEST_F(Camera, IsRefusedNoMoreOnceItIsOnlyAFifthOver) {
+  EXPECT_LT(offer(10s, kbps(800)), 0.7);
+  offer(15s, kbps(240));
+  EXPECT_EQ(offer(60s, kbps(240)), 1);
+}
 
 TEST_F(Camera, NoPriceTakesItBelowItsFloor) { EXPECT_EQ(run(5s, kbps(10)).back(), 100); }
 

@@ -5,7 +5,6 @@ function(known_lucky_test name test)
     $<TARGET_FILE:test_sim> --gtest_also_run_disabled_tests --gtest_filter=${test})
 endfunction()
 
-known_lucky_test(deaf-encoder Rates.DISABLED_NorDoesItCostMoreInASingleRun)
 known_lucky_test(late-encoder Rates.DISABLED_AnEncoderThatIsLate*)
 known_lucky_test(shallow-cut Rates.DISABLED_WithNoCapsEachNode*)
 known_lucky_test(shallow-cut-for-loss Shortage.DISABLED_TheRateAnswersExtraLoss*)

@@ -50,13 +50,11 @@ talking = 1
 // A meeting with one accident from 10 to 30 s, and every node's status in each second.
 class Meeting {
  public:
-  Meeting(size_t speakers, size_t listeners, std::string_view accident, SimOptions options = {},
-          uint64_t later_seed = 0) {
-    Scenario scenario =
+  Meeting(size_t speakers, size_t listeners, std::string_view accident, SimOptions options = {}) {
+    const Scenario scenario =
         parse_scenario(fmt::format(kCall, fmt::arg("accident", accident), fmt::arg("speakers", speakers),
                                    fmt::arg("listeners", listeners)))
             .value();
-    scenario.seed += later_seed;
     Record record{scenario, draw_cast(scenario).value()};
     for (Duration at = 8s; at < 40s; at += 1s) options.status_at.insert(at);
     options.on_status = [&](Duration now, PeerIndex, const Status& status) {
@@ -188,25 +186,14 @@ TEST(Rates, AnApplicationThatIgnoresItsTargetIsPolicedAtItsOwnNode) {
   EXPECT_THAT(meeting.accepted().kbps(), AllOf(Gt(400), Lt(650)));
 }
 
-void expect_a_deaf_encoder_to_cost_little(uint64_t seeds) {
-  const EncoderHabits deaf{.lag = 1h, .overshoot = 20};
-  double fair_kbps = 0, abused_kbps = 0;
-  for (uint64_t later_seed = 0; later_seed < seeds; ++later_seed) {
-    const Meeting fair{10, 14, kUntoldShortage, {}, later_seed};
-    const Meeting abused{10, 14, kUntoldShortage, {.odd_encoders{{0, deaf}}}, later_seed};
-    fair_kbps += std::ranges::min(fair.targets(20s, 30s));
-    abused_kbps += std::ranges::min(abused.targets(20s, 30s));
-    EXPECT_THAT(abused.collect(39s, 40s, policed), testing::Contains(Gt(0)).Times(1));
-    EXPECT_GT(abused.played_of_obedient_cameras(), fair.played_of_obedient_cameras() - 0.01);
-  }
-  EXPECT_GT(abused_kbps, 0.85 * fair_kbps);
-}
-
 TEST(Rates, AnApplicationThatIgnoresItsTargetInAShortageCostsTheOthersLittleRateAndNoFrames) {
-  expect_a_deaf_encoder_to_cost_little(3);
+  const EncoderHabits deaf{.lag = 1h, .overshoot = 20};
+  const Meeting fair{10, 14, kUntoldShortage};
+  const Meeting abused{10, 14, kUntoldShortage, {.odd_encoders{{0, deaf}}}};
+  EXPECT_GT(std::ranges::min(abused.targets(20s, 30s)), 0.85 * std::ranges::min(fair.targets(20s, 30s)));
+  EXPECT_THAT(abused.collect(39s, 40s, policed), testing::Contains(Gt(0)).Times(1));
+  EXPECT_GT(abused.played_of_obedient_cameras(), fair.played_of_obedient_cameras() - 0.01);
 }
-
-TEST(Rates, DISABLED_NorDoesItCostMoreInASingleRun) { expect_a_deaf_encoder_to_cost_little(1); }
 
 TEST(Rates, AShortDownlinkKeepsSpeechThenShedsTopLayersThenTheLeastWantedCameras) {
   const Meeting meeting{
