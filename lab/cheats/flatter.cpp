@@ -12,21 +12,21 @@ class Flatter : public Cheat {
 
  private:
   void act(Instant) override {
-    LoadProbe& probe = mesh().parts_->load_probe;
-    for (const LoadProbe::Obliged& obliged : probe.obliged_) {
+    LoadSender& probe = mesh().parts_->load_probe.sender_;
+    for (const LoadSender::Obliged& obliged : probe.obliged_) {
       if (std::exchange(rigged_until_[obliged.peer], obliged.until) != obliged.until)
         rig(probe, obliged.peer);
     }
   }
 
-  static void rig(LoadProbe& probe, Peer victim) {
+  static void rig(LoadSender& probe, Peer victim) {
     const Instant now = probe.planned_.empty() ? kNever : probe.planned_.front().at;
     std::array<int, Load::kTimedPhases> timings{};
-    for (LoadProbe::Planned& each : probe.planned_) {
+    for (LoadSender::Planned& each : probe.planned_) {
       if (each.to == victim && !each.load.wants_echo && each.load.phase != Load::padding)
         each.at = now + 1ms * timings[each.load.phase]++;
     }
-    std::ranges::stable_sort(probe.planned_, {}, &LoadProbe::Planned::at);
+    std::ranges::stable_sort(probe.planned_, {}, &LoadSender::Planned::at);
   }
 
   std::map<Peer, Instant> rigged_until_;

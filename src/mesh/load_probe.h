@@ -1,11 +1,10 @@
 #pragma once
 
-#include <deque>
-#include <map>
-
 #include "governor/governor.h"
 #include "mesh/budgets.h"
 #include "mesh/links.h"
+#include "mesh/load_sender.h"
+#include "mesh/load_tally.h"
 
 namespace tidemesh {
 
@@ -18,7 +17,7 @@ namespace tidemesh {
 class LoadProbe {
  public:
   LoadProbe(const Directory& directory, Links& links, Budgets& budgets, Governor& governor, uint64_t seed)
-      : directory_(directory), links_(links), budgets_(budgets), governor_(governor), random_(seed) {}
+      : directory_(directory), links_(links), sender_(links, budgets), governor_(governor), random_(seed) {}
 
   // At which this node sends. It puts up no load of more than half that.
   void set_pace(Rate pace);
@@ -28,7 +27,7 @@ class LoadProbe {
   // A queue on the uplink can make only a source's own frames late.
   void set_source(bool is_source) { is_source_ = is_source; }
 
-  void handle(Instant now, Peer from, const AskLoad& ask);
+  void handle(Instant now, Peer from, const AskLoad& ask) { sender_.oblige(now, from, ask); }
   void handle(Instant arrived, Peer from, const Load& load);
   void handle(Instant arrived, Peer from, const LoadEcho& echo);
   void handle(Instant now, Peer from, const Probing& probing);
@@ -37,28 +36,31 @@ class LoadProbe {
 
   void handle_timeout(Instant now);
   Instant next_wake() const;
-  bool has_transmit() const { return !due_.empty(); }
+  bool has_transmit() const { return sender_.has_transmit(); }
   // Stamped as it leaves.
-  bool poll_transmit(Instant now, Datagram& out);
+  bool poll_transmit(Instant now, Datagram& out) { return sender_.poll_transmit(now, out); }
 
  private:
   using Direction = DelaySample::Direction;
 
-  static constexpr Rate kMostRate = Rate::from_kbps(5000);  // a dozen cameras' worth
+  static constexpr Rate kMostRate = LoadSender::kMostRate;
+  static constexpr Rate kLeastRate = LoadSender::kLeastRate;
+  static constexpr Duration kPhase = LoadSender::kPhase;
   static constexpr Duration kShortestPause = 100ms;
+  static constexpr Duration kLongestPause = 8s;
+  // A transfer's round trip with a queue of 20 ms on a path of 30, less half a phase.
+  static constexpr Duration kShortTransfer = 30ms;
 
-  // One datagram that this node is to send, in its own probe or another's.
-  struct Planned {
-    Instant at;
-    Peer to;
-    Load load;
-  };
   // The delays of one phase, on clocks that need not agree.
   struct Floor {
     Duration least = Duration::max();
     int count = 0;
     Instant first_at = kNever;  // when they came
     Instant last_at = kLongAgo;
+  };
+  struct Arrival {
+    Instant at = kLongAgo;
+    uint64_t bytes_so_far = 0;  // over the downlink
   };
   // The full load raised the delay by so much that it may have filled an idle line. A standing queue rises in
   // proportion to the load, and that one does not, so the same path is tried with less.
@@ -82,7 +84,8 @@ class LoadProbe {
     size_t paddings = 0;  // that have come
     std::optional<uint32_t> origin;
     std::array<Floor, Load::kTimedPhases> floors;
-    Floor padding_floor;  // of a light load on the uplink
+    Floor padding_floor;          // of a light load on the uplink
+    std::array<Arrival, 2> tail;  // the first timing that left after the load, and the last of that phase
     std::optional<Lighter> lighter;
     Duration pause = kShortestPause;
     int failures = 1;  // that no pass has made up for. It begins at one, since other traffic can fake a pass
@@ -90,35 +93,17 @@ class LoadProbe {
     bool is_share_of_line = false;  // the running one has been lightened to a rate that a heavier one showed
     bool adds_up = false;           // the running one is only for the Tally
   };
-  // A probe that is too light or too noisy to tell is repeated, since the mean of many rises is sharper.
-  struct Sums {
-    double count = 0;
-    double rise_ms = 0;
-    double squared_rise = 0;
-    double tolerance_ms = 0;
-    double telling_rise_ms = 0;
-
-    void add(const Sums& more, double weight = 1);
-    bool show_no_queue() const;
-  };
   struct Tally {
     // With whom the full load once seemed to fill the line, which a burst of other traffic can fake.
     std::optional<Peer> overran;
     int tries = 0;
-    std::map<Peer, Sums> by_peer;
-
-    Sums total(std::optional<Peer> without = std::nullopt) const;
+    LoadTally rises;
   };
   // A peer can fake a pass, so none is decisive until a second peer's bears it out.
   struct Voucher {
     Peer peer;  // the latest whose pass would be decisive if it could be trusted
     Instant at;
     bool overran_twice = false;  // its full load overran the line, and so did a second one
-  };
-  // One for whose probe this node is sending.
-  struct Obliged {
-    Peer peer;
-    Instant until;
   };
 
   std::vector<Peer> strong_peers() const;
@@ -136,6 +121,7 @@ class LoadProbe {
   Rate room_on_downlink() const;
   void begin(Instant now, Direction direction, Grant grant);
   void finish(Instant now, Direction direction);
+  bool was_still_draining() const;
   bool is_uplink_slow(Peer peer, Duration tolerance);
   bool would_show_on_slow_uplink(Duration tolerance);
   Rate load_of(Direction direction);
@@ -144,18 +130,14 @@ class LoadProbe {
   void conclude(Instant now, Direction direction, bool decisive);
   void count_pass(Instant now, Direction direction, Peer peer, Duration tolerance, bool slow);
   void take_result(Instant now, const Probed& probed, Duration nearest_rtt, bool decisive);
-  // Returns about how many bytes that will be.
-  size_t plan(Instant now, Peer to, const AskLoad& ask, bool wants_echo);
-  void send_echoes();
   void note(Instant arrived, Direction direction, Peer from, Load::Phase phase, uint32_t delay);
   Trial& trial(Direction direction) { return trials_[static_cast<size_t>(direction)]; }
 
   const Directory& directory_;
   Links& links_;
-  Budgets& budgets_;
+  LoadSender sender_;
   Governor& governor_;
   Random random_;
-  Rate most_sent_ = kMostRate;  // by this node in any probe
   Rate most_asked_ = kMostRate;
   std::optional<Rate> short_downlink_;
   Rate passed_out_;  // the load that its uplink passed
@@ -165,12 +147,6 @@ class LoadProbe {
   std::array<std::optional<Voucher>, 2> vouchers_;
   std::array<Instant, 2> rose_at_{kLongAgo, kLongAgo};  // when a load last raised the delay plainly
   Floor padding_lag_;  // behind the small datagrams, in all probes of the uplink since a conclusive one
-  std::deque<Planned> planned_;  // soonest first
-  std::deque<Planned> due_;
-  std::vector<std::pair<Peer, LoadEcho>> echoes_;
-  Instant echoes_due_ = kNever;
-  std::vector<Obliged> obliged_;
-  size_t most_obliged_ = 1;
 };
 
 }  // namespace tidemesh
