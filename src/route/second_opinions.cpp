@@ -42,6 +42,22 @@ constexpr Duration kDisbelievedFor = 1500ms;
 constexpr Duration kAgeKnownAfter = 1500ms;
 // Liars can get an honest gateway accused, and must not leave this node with none to turn to.
 constexpr size_t kMostWithholders = 4;
+// While this share of a node's streams have just had to move, honest gateways are swamped. After a crash of
+// many relays, a ninth of all routes avoided one for half a minute.
+constexpr double kShareInUpheaval = 0.25;
+constexpr Duration kUpheavalLasts = 5s;
+constexpr Duration kAvoidedAfterUpheaval = 6s;
+
+Duration length_of_verdict(Instant now, const RouteContext& context) {
+  double moved = 0;
+  for (const StreamRoute& stream : context.streams) {
+    const std::optional<Upstream>& upstream = stream.upstream;
+    moved += upstream && stream.first_symbol_at < upstream->since && now < upstream->since + kUpheavalLasts &&
+             stream.avoided.empty();
+  }
+  return moved > kShareInUpheaval * static_cast<double>(context.streams.size()) ? kAvoidedAfterUpheaval
+                                                                                : kAvoidedFor;
+}
 
 }  // namespace
 
@@ -135,8 +151,8 @@ void SecondOpinions::review(Instant now) {
 void SecondOpinions::leave(Instant now, StreamRoute& stream, Lack lack) {
   Upstream& upstream = *stream.upstream;
   stream.avoided.push_back(
-      {upstream.peer,
-       now + (upstream.live() && !all_are_late() ? kAvoidedFor : StreamRoute::Avoided::kUsualTime)});
+      {upstream.peer, now + (upstream.live() && !all_are_late() ? length_of_verdict(now, context_)
+                                                                : StreamRoute::Avoided::kUsualTime)});
   upstream.shortfall = {};
   // Most of the frames are better than none, so it is kept until another delivers.
   if (lack == Lack::some) return;
@@ -166,7 +182,7 @@ void SecondOpinions::accuse(Instant now, const StreamRoute& stream) {
     return each.source == stream.source || each.peer == upstream.peer;
   });
   if (all.size() == kMostWithholders) all.erase(all.begin());
-  all.push_back({upstream.peer, *stream.source, now + kAvoidedFor});
+  all.push_back({upstream.peer, *stream.source, now + length_of_verdict(now, context_)});
 }
 
 // Any of its links, since the nearest have the same upstreams as this node. They may all be behind one
