@@ -27,6 +27,8 @@ constexpr double kSurgesAt = 3;
 // The ages and clock doubts that a long queue leaves behind take 8 s to fade. A hold of 2 s relapsed.
 constexpr double kMostHeld = 2;
 constexpr Duration kLevelFadesIn = 4s;
+// Where none has stood, that kept phones at an overloaded gateway for 5 s after the cameras had been cut.
+constexpr Duration kBurstFadesIn = 2s;
 constexpr Duration kQueueMemory = 1s;
 constexpr Duration kPressureRisesIn = 500ms;
 constexpr Duration kPressureFadesIn = 10s;
@@ -48,8 +50,9 @@ void Lateness::observe(Instant now, Duration queue, Duration datagram_takes) {
   const Duration noise = std::max({kLeastNoise, usual / 2, kDatagramsOfNoise * datagram_takes});
   const double rise = to_ms(queue - usual) / to_ms(noise);
 
-  const double late = std::clamp((rise - kLateFrom) / (kLateAt - kLateFrom), 0.0, kMostHeld);
-  held_ = std::max(late, held_ - to_ms(elapsed) / to_ms(kLevelFadesIn));
+  const bool lingers = pressure_ > 0;
+  const double late = std::clamp((rise - kLateFrom) / (kLateAt - kLateFrom), 0.0, lingers ? kMostHeld : 1);
+  held_ = std::max(late, held_ - to_ms(elapsed) / to_ms(lingers ? kLevelFadesIn : kBurstFadesIn));
   overflow_ =
       std::max(ramp(rise, kOverflowsFrom, kOverflowsAt), overflow_ - to_ms(elapsed) / to_ms(kQueueMemory));
   surge_ = ramp(rise, kSurgesFrom, kSurgesAt);
