@@ -1,0 +1,54 @@
+#include "node/parts.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr Duration kLongestHandover = 600ms;
+constexpr Duration kFarewell = 100ms;
+
+}  // namespace
+
+void Node::Parts::begin_handover(Instant now) {
+  leave_by = now + kLongestHandover;
+  meeting.leave(now);
+  guests->leave(now);
+  uplink.site().leave();
+  delivery->leave(now);
+}
+
+void Node::Parts::wait_for_holder(Instant now) {
+  meeting::OrderCustody& custody = meeting.order_custody();
+  std::optional<Result<>> held = meeting.is_admitted() ? custody.outcome(now, *orders_wait) : Result<>{};
+  if (held && *held && meeting.is_admitted()) held = meeting.parting().outcome(now);
+  orders_held = held ? *held : custody.check(*orders_wait);
+  if (!held || files.is_handing_over(now)) return;
+  orders_wait.reset();
+  begin_handover(now);
+}
+
+void Node::Parts::go_on_leaving(Instant now) {
+  if (gone_at == kNever && (now >= leave_by || delivery->handed_over()) && meeting.has_handed_over(now)) {
+    mesh.leave(now, track(Track::speech).next_number());
+    gone_at = now + kFarewell;
+  }
+  left = now >= gone_at;
+}
+
+void Node::leave(Instant now) {
+  Parts& p = *parts_;
+  if (p.orders_wait || p.leave_by != kNever) return;
+  p.orders_wait = p.meeting.order_custody().begin_wait(now);
+  p.meeting.parting().begin(now);
+  p.files.leave(now);
+  p.wait_for_holder(now);
+  if (!p.orders_wait) return;
+  // Its user believes that they have gone.
+  set_camera(now, std::nullopt);
+  set_microphone(now, false);
+}
+
+Result<> Node::check_orders_held() const { return parts_->orders_held; }
+
+bool Node::has_left() const { return parts_->left; }
+
+}  // namespace tidemesh
