@@ -28,7 +28,10 @@ void Children::handle_adopt(Instant now, Peer from, Stream& stream, const Adopt&
       known || promised + cost_per_child(stream) <= context_.uplink.state().capacity * rules_.budget;
   const bool agrees = fits && stream.depth < adopt.above_depth && stream.depth <= rules_.deepest_parent;
   handle_release(from, stream, {adopt.stream, adopt.slot});
-  if (agrees) stream.children.push_back({from, adopt.slot, adopt.above_depth != kNoDepth, now});
+  if (agrees) {
+    stream.children.push_back({from, adopt.slot, adopt.above_depth != kNoDepth, now});
+    context_.mesh.want_link(now, from);  // or a server with hundreds of viewers would close it as surplus
+  }
   const Answer answer{stream.id, adopt.slot, agrees ? stream.depth : kNoDepth, *clock};
   context_.uplink.send_control(now, from, write_note(answer), kAnswerMayWait);
 }
