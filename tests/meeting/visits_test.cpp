@@ -258,6 +258,14 @@ TEST_P(ACrowdWithALiar, IsNeverCountedShort) {
   for (int step = 0; step < 100; ++step, run_for(20ms)) ASSERT_EQ(machines[0]->head_count(), 306u);
 }
 
+TEST_P(ACrowdWithALiar, IsMeanwhileCountedTooHighByNoMoreThanOneHostCanSeat) {
+  gather(6, 300, 5ms);
+  lie(1000, 255);
+  size_t most = 0;
+  for (int step = 0; step < 200; ++step, run_for(5ms)) most = std::max(most, machines[0]->head_count());
+  EXPECT_EQ(most, 306u - 50 + kMostGuestsOfOneHost);
+}
+
 TEST_P(ACrowdWithALiar, IsCountedRightAgainWithinASecondAndStaysSo) {
   gather(6, 300, 5ms);
   lie(1000, 255);

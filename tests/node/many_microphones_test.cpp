@@ -39,13 +39,14 @@ class ManyMicrophones : public Guests {
   void speak(size_t speaker) {
     const bool is_feed = feeds.contains(speaker);
     const Bytes frame = is_feed ? feeds.at(speaker) : Bytes(80, 1);
+    const bool has_level = !is_feed || are_feeds_measured;
     if (speaker < kMembers) {
-      if (!is_feed) nodes[1 + speaker]->set_speech_level(now, levels[speaker]);
+      if (has_level) nodes[1 + speaker]->set_speech_level(now, levels[speaker]);
       std::ignore = nodes[1 + speaker]->publish(now, now, Track::speech, {.key = true}, frame);
       return;
     }
     Guest& guest = guest_of(speaker);
-    if (!is_feed) guest.host->guests().set_speech_level(now, guest.id, levels[speaker]);
+    if (has_level) guest.host->guests().set_speech_level(now, guest.id, levels[speaker]);
     if (is_feed || !guest.is_held) guest.send(now, guest.frame(now, Track::speech, guest.number++, frame));
   }
 
@@ -67,6 +68,7 @@ class ManyMicrophones : public Guests {
 
   std::vector<AudioLevel> levels;  // by speaker
   std::map<size_t, Bytes> feeds;   // the frame that each keeps sending
+  bool are_feeds_measured = false;  // as by the local API
 };
 
 TEST_F(ManyMicrophones, SixteenAreAllHeard) {
@@ -146,6 +148,18 @@ TEST_F(ManyMicrophones, FeedsThatGiveNoLevelShutOutNobodyWhoDoes) {
   talk_for(2s);
   for (const size_t speaker : {0, 5})
     EXPECT_EQ(heard_by_both(id_of(speaker)), 2 * kFramesInASecond) << speaker;
+}
+
+TEST_F(ManyMicrophones, SilentFeedsShutOutNoFeedThatSpeaks) {
+  open(30);
+  are_feeds_measured = true;
+  for (size_t speaker = 10; speaker < 24; ++speaker) feeds[speaker] = Bytes(70, 1);
+  talk_for(2s);
+  feeds[0] = Bytes(70, 1);
+  levels[0] = kNoise;
+  talk_for(400ms);
+  talk_for(2s);
+  EXPECT_EQ(heard_by_both(id_of(0)), 2 * kFramesInASecond);
 }
 
 TEST_F(ManyMicrophones, NobodySpeaksForAnothersMicrophone) {
