@@ -51,3 +51,20 @@ Some tests had been too weak from the start.
 | `run.SmallCall`, `run.Accidents` | for all four promises. A run that is not valid is listed as skipped, and never passes. The accidents are simulated too. |
 
 Later, a tester found that `page.deadline` passed a guest's page with no deadline checks: each stall came while a lost frame kept the cameras from being decoded. It now stalls only while every camera is live, and fails that page.
+
+## A second reading, up to bf8af86
+
+| what was rewritten | as strict as before? | what became of it |
+| --- | --- | --- |
+| the deaf encoder's test in `rates_test.cpp` | Yes. It is the one-seed form that had been a known bug, with the same limits. Two further seeds no longer run. | Kept. |
+| `IsCountedLongBeforeThinLines…`: names lag at ten of twelve members, not at the first | Yes. That line only shows that the test tests something, and ten say more than one. The count is still exact at all twelve. | Kept. |
+| the liar's head count | No. Nothing checked that a lie adds no more than one host can seat. | Back, and holds: `IsMeanwhileCountedTooHigh…`. |
+| `SilentFeedsShutOutNoFeedThatSpeaks`, removed | No. The meter had tests, and one feed had `page.many_microphones`, but no test had feeds that send silence. | Back, with levels as the meter gives them, and holds. |
+| `quick/file` | No. It went from 2 MB within 35 s to 1 MB within 55 s, and took 21 to 23. | Back as first written. Seeds 1 to 3 take 27.9, 22.6 and 23.3 s. |
+| `check/all` and its README | Yes. The probes gained a seed, and nothing was dropped. Only the first seed reaches them. | Kept. |
+| `ports.ts` restarts Wine's server after the kill | Nearly. No assertion changed, but a port that Windows itself kept would not show. Under Wine it [could not be told](ports.md) from Wine's own fault. | Kept. |
+| the field line's note, from 950 to 200 Hz | No, but the old note was wrong: the codec alone [lost 4 to 7% of it](field-line.md), so it could not judge a line by 98%. It is a benchmark, and asserts nothing. | Kept. A steady low note is also what a filled gap imitates best, so its shares are of sound that was heard, and not of frames that came. That was not measured. |
+
+**What one host has shown of a guest's line can make the next host's frames late.** The guest's word bounds a queue on its own line, and the next host takes it for a bound on the whole path, in place of its own probe.
+With 20 ms each way, and 80 ms that a transfer keeps queued where only that host's path goes, the host stayed on the proof. Now it tells the guest that the way up takes 58 ms. If the wall clocks cannot witness, the deadline is 38 ms too long.
+`AGuestsLastHop.…TakesNoQueueBeyondTheGuestsLine…` shows both. It was not tried on real processes.

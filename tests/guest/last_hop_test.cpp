@@ -130,6 +130,17 @@ TEST_F(AGuestsLastHop, TakesNothingFromADipThatAnotherNodeCaughtNorFromAGuestTha
   EXPECT_FALSE(was_trusted_);
 }
 
+// Each way takes 20 ms, and a transfer keeps 80 ms queued on the way from this node. The other node's way to the
+// guest does not pass that queue, so the guest rightly says that its own line has none.
+TEST_F(AGuestsLastHop, DISABLED_TakesNoQueueBeyondTheGuestsLineForDistance) {
+  is_downloading_ = true;
+  time_for(20s, 20ms, 100ms);
+  ASSERT_LE(ways().first, 20ms);
+  most_queue_ = {.up = 2ms, .down = 2ms};
+  time_for(2s, 20ms, 100ms);
+  EXPECT_LE(ways().first, 20ms) << "a frame is played past its deadline by up to the excess";
+}
+
 TEST_F(AGuestsLastHop, WallClocksShowThatItIsLopsidedAndAStepDoesNotUndoThat) {
   wall_error_ = 0ms;
   time_for(10s, 5ms, 55ms);
