@@ -130,8 +130,8 @@ TEST_F(AGuestsLastHop, TakesNothingFromADipThatAnotherNodeCaughtNorFromAGuestTha
   EXPECT_FALSE(was_trusted_);
 }
 
-// Each way takes 20 ms, and a transfer keeps 80 ms queued on the way from this node. The other node's way to the
-// guest does not pass that queue, so the guest rightly says that its own line has none.
+// Each way takes 20 ms, and a transfer keeps 80 ms queued on the way from this node. The other node's way to
+// the guest does not pass that queue, so the guest rightly says that its own line has none.
 TEST_F(AGuestsLastHop, DISABLED_TakesNoQueueBeyondTheGuestsLineForDistance) {
   is_downloading_ = true;
   time_for(20s, 20ms, 100ms);
