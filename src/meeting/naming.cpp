@@ -1,6 +1,6 @@
 #include "meeting/naming.h"
 
-#include <cctype>
+#include <utf8proc.h>
 
 #include "base/text.h"
 
@@ -44,10 +44,36 @@ std::string describe(const Candidate& person) {
   return fmt::format("{:.8} ({})", person.id.to_string(), kWhere[static_cast<size_t>(person.where)]);
 }
 
+// Empty if it is not UTF-8.
+std::u32string folded(std::string_view text) {
+  constexpr auto kOptions = static_cast<utf8proc_option_t>(UTF8PROC_DECOMPOSE | UTF8PROC_COMPAT |
+                                                           UTF8PROC_CASEFOLD | UTF8PROC_IGNORE);
+  constexpr size_t kMostLettersOfAByte = 6;  // U+FDFA stands for 18
+  std::vector<int32_t> letters(text.size() * kMostLettersOfAByte);
+  const auto count = utf8proc_decompose(reinterpret_cast<const uint8_t*>(text.data()), std::ssize(text),
+                                        letters.data(), std::ssize(letters), kOptions);
+  std::u32string all{letters.begin(), letters.begin() + std::clamp<ptrdiff_t>(count, 0, std::ssize(letters))};
+  all.erase(all.find_last_not_of(U' ') + 1);
+  return all.erase(0, all.find_first_not_of(U' '));
+}
+
 }  // namespace
 
-bool same_but_for_case(std::string_view a, std::string_view b) {
-  return std::ranges::equal(a, b, [](uint8_t x, uint8_t y) { return std::tolower(x) == std::tolower(y); });
+std::u32string without_accents(std::u32string letters) {
+  std::erase_if(letters, [](char32_t each) {
+    return (each >= 0x300 && each <= 0x36f) || (each >= 0x591 && each <= 0x5c7) ||
+           (each >= 0x64b && each <= 0x65f);
+  });
+  return letters;
+}
+
+Likeness likeness(std::string_view a, std::string_view b) {
+  if (a == b) return Likeness::same;
+  const std::u32string one = folded(a);
+  const std::u32string other = folded(b);
+  if (one.empty()) return Likeness::none;
+  if (one == other) return Likeness::same;
+  return without_accents(one) == without_accents(other) ? Likeness::but_for_accents : Likeness::none;
 }
 
 Result<Named> find_person(const Situation& at, const std::string& who, bool to_trust) {
@@ -60,9 +86,13 @@ Result<Named> find_person(const Situation& at, const std::string& who, bool to_t
   const auto has_prefix = [&](const Candidate& each) {
     return who.size() >= kShortestIdPrefix && each.id.to_string().starts_with(who);
   };
+  // Somebody could take a name without its accents, to be trusted in another's place.
+  const auto has_name = [&](const auto& each) { return likeness(each.second.name, who) == Likeness::same; };
+  const Likeness least =
+      !to_trust && std::ranges::any_of(people, has_name) ? Likeness::same : Likeness::but_for_accents;
   std::vector<Candidate> fitting;
   for (const auto& [id, each] : people) {
-    if (has_prefix(each) || same_but_for_case(each.name, who)) fitting.push_back(each);
+    if (has_prefix(each) || likeness(each.name, who) >= least) fitting.push_back(each);
   }
   // People come back with new keys, so one who is in the meeting goes before those who only once had its
   // name.

@@ -6,7 +6,11 @@
 // id.
 namespace tidemesh::meeting {
 
-bool same_but_for_case(std::string_view a, std::string_view b);
+// Texts are `same` but for capitals, spaces around them, unseen marks, and how their letters are encoded.
+enum class Likeness : uint8_t { none, but_for_accents, same };
+Likeness likeness(std::string_view a, std::string_view b);
+// Nor the vowel signs of Hebrew and Arabic, which few people type.
+std::u32string without_accents(std::u32string letters);
 
 // `who` is an id, the start of one, or a name. With `to_trust`, a name must be that of somebody who has been
 // let in, and of nobody else.

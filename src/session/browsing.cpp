@@ -3,19 +3,15 @@
 #include <boost/locale/encoding_utf.hpp>
 #include <nlohmann/json.hpp>
 
+#include "meeting/naming.h"
+
 namespace tidemesh {
 namespace {
 
 constexpr size_t kMostBrowsingBytes = 32 << 10;
 
-// Not the accents, nor the vowel signs of Hebrew and Arabic, which few people type.
 std::u32string letters_of(const std::string& text) {
-  std::u32string letters = boost::locale::conv::utf_to_utf<char32_t>(text);
-  std::erase_if(letters, [](char32_t each) {
-    return (each >= 0x300 && each <= 0x36f) || (each >= 0x591 && each <= 0x5c7) ||
-           (each >= 0x64b && each <= 0x65f);
-  });
-  return letters;
+  return meeting::without_accents(boost::locale::conv::utf_to_utf<char32_t>(text));
 }
 
 struct ListedName {

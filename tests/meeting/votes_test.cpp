@@ -77,6 +77,24 @@ TEST_F(AVote, CountsTheLastChoiceOfEachMemberAndGuestOnce) {
   EXPECT_FALSE(seen_at(di).own);
 }
 
+TEST_F(AVote, TakesAChoiceAsPeopleTypeIt) {
+  ASSERT_TRUE(act(ada, {.verb = Verb::ask, .text = "Q", .choices = {"Sí", "Año", "Ano", "Té", "Tè", "Да"}}));
+  run_for(1s);
+  const auto counted = [&](Machine& at, const std::string& typed) {
+    const bool is_taken = vote(at, typed).has_value();
+    run_for(1s);
+    return is_taken ? int{seen_at(at).own.value().choice} : -1;
+  };
+  for (const char* typed : {"SÍ", "si", "si\u0301", "\u00a0Sí ", "\ufeffsí\u200b", "１"})
+    EXPECT_EQ(counted(bo, typed), 0) << typed;
+  EXPECT_EQ(counted(cy, "AÑO"), 1);
+  EXPECT_EQ(counted(cy, "ano"), 2);
+  EXPECT_EQ(counted(cy, "да"), 5);
+  for (const char* typed : {"te", "\xff", ""}) EXPECT_EQ(counted(di, typed), -1) << typed;
+  EXPECT_THAT(refusal(act(ada, {.verb = Verb::ask, .text = "R", .choices = {"Sí", "SÍ"}})),
+              HasSubstr("twice"));
+}
+
 TEST_F(AVote, AmongNumbersTakesNoNumberForAPlace) {
   ASSERT_TRUE(act(ada, {.verb = Verb::ask, .text = "How long?", .choices = {"2 days ", "3 days", "5"}}));
   run_for(1s);

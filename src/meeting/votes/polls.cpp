@@ -32,14 +32,6 @@ std::vector<Poll> open_polls(const Log& log) {
   return polls;
 }
 
-bool is_same_choice(std::string_view one, std::string_view other) {
-  for (std::string_view* words : {&one, &other}) {
-    while (words->starts_with(' ')) words->remove_prefix(1);
-    while (words->ends_with(' ')) words->remove_suffix(1);
-  }
-  return same_but_for_case(one, other);
-}
-
 Result<> check_words(const std::string& text, size_t most_bytes, std::string_view what) {
   if (text.find_first_not_of(' ') == std::string::npos) return fail("{} cannot be empty", what);
   if (text.size() > most_bytes) return fail("{} may have at most {} bytes", what, most_bytes);
@@ -54,7 +46,7 @@ Result<> check_question(const Question& question) {
     return fail("a question needs 2 to {} choices, not {}", Question::kMostChoices, choices.size());
   for (auto choice = choices.begin(); outcome && choice != choices.end(); ++choice) {
     outcome = check_words(*choice, kMaxLabelBytes, "a choice");
-    const auto is_same = [&](const std::string& other) { return is_same_choice(other, *choice); };
+    const auto is_same = [&](const std::string& other) { return likeness(other, *choice) == Likeness::same; };
     if (outcome && std::any_of(choices.begin(), choice, is_same))
       return fail("the choice '{}' is there twice", *choice);
   }
@@ -102,11 +94,14 @@ bool are_numbered(const std::vector<std::string>& choices) {
 
 Result<uint8_t> find_choice(const Question& question, const Action& action) {
   const std::vector<std::string>& choices = question.choices;
-  for (size_t place = 0; place < choices.size(); ++place) {
-    if (is_same_choice(choices[place], action.text)) return static_cast<uint8_t>(place);
+  for (const Likeness least : {Likeness::same, Likeness::but_for_accents}) {
+    const auto fits = [&](const std::string& each) { return likeness(each, action.text) >= least; };
+    if (std::ranges::count_if(choices, fits) == 1)
+      return static_cast<uint8_t>(std::ranges::find_if(choices, fits) - choices.begin());
   }
   for (size_t place = 0; are_numbered(choices) && place < choices.size(); ++place) {
-    if (std::to_string(place + 1) == action.text) return static_cast<uint8_t>(place);
+    if (likeness(std::to_string(place + 1), action.text) == Likeness::same)
+      return static_cast<uint8_t>(place);
   }
   return fail("'{:.64}' is no choice; there are: {}", printable(action.text), fmt::join(choices, ", "));
 }
