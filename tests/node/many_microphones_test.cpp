@@ -66,8 +66,8 @@ class ManyMicrophones : public Guests {
   size_t heard_by_both(const PeerId& id) { return std::min(heard[id], guests.front().heard[id]); }
   size_t all_bytes() const { return std::accumulate(sent_bytes.begin(), sent_bytes.end(), size_t{0}); }
 
-  std::vector<AudioLevel> levels;  // by speaker
-  std::map<size_t, Bytes> feeds;   // the frame that each keeps sending
+  std::vector<AudioLevel> levels;   // by speaker
+  std::map<size_t, Bytes> feeds;    // the frame that each keeps sending
   bool are_feeds_measured = false;  // as by the local API
 };
 
