@@ -158,7 +158,7 @@ void PushDelivery::handle_timeout(Instant now) {
 }
 
 void PushDelivery::tend(Instant now) {
-  context_.uplink.measure(now);
+  if (!rules_.believes_cap) context_.uplink.measure(now);
   for (Stream& stream : streams_) {
     std::erase_if(stream.frames,
                   [&](const auto& entry) { return now - entry.second.sent_at > context_.deadline; });

@@ -24,6 +24,7 @@ struct Rules {
   double spares_if_far = 0;           // and for one that has no time to ask twice
   bool recodes = false;               // or passes symbols on as they came
   std::optional<Duration> ask_after;  // how overdue a frame is before repair is asked for; never if none
+  bool believes_cap = false;          // or it measures its uplink, and sends less when it sees a queue
 };
 
 }  // namespace tidemesh::lab

@@ -69,6 +69,8 @@ std::unique_ptr<Delivery> make_sfu(const DeliveryContext& context, Instant now) 
 std::unique_ptr<Delivery> make_sfu_rack(const DeliveryContext& context, Instant now) {
   Rules rules = server_rules(kRackServers, context);
   rules.spares_if_far = 1;
+  // A server would take its bursts' queues on the viewers' lines for one on its own.
+  rules.believes_cap = context.uplink.line().cap() == kRackLink;
   return std::make_unique<PushDelivery>(context, std::move(rules), now);
 }
 
