@@ -10,6 +10,8 @@ AGREED = ["daily-call", "thousand", "shared-relays", "slow-tail", "uneven-call",
           "call-200", "storm-200", "small-call"]
 COMPARED = ["daily-call", "shared-relays", "slow-tail"]
 DESIGNS = ["tidemesh", "baseline", "textbook", "sfu", "sfu-datacentre"]
+DAILY_DESIGNS = ["tidemesh", "baseline", "sfu-datacentre"]
+DAILY_SEEDS = [9401, 9402, 9403]
 SUPPLIES = [1.2, 1.35, 1.5, 1.75, 2, 2.5, 3]
 LOSS_PERCENTS = [0, 1, 2, 3, 5, 7.5, 10]
 SIZES = [100, 200, 300, 600, 1000, 3000]
@@ -44,6 +46,11 @@ def _short_daily_call():
     return scenarios.with_duration(scenarios.load("daily-call"), SWEEP_SECONDS)
 
 
+def _daily() -> list[Job]:
+    call = scenarios.load("daily-call")
+    return [Job("daily", design, call, seed, design) for design in DAILY_DESIGNS for seed in DAILY_SEEDS]
+
+
 def _compare():
     return [Job("compare", design, scenarios.load(name), design=design) for name in COMPARED for design in DESIGNS]
 
@@ -75,8 +82,8 @@ def _ablate():
     return [Job("ablate", case, scenarios.load(name), tune=tune) for case, tune, name in controls + listed]
 
 
-SUITES = {"compare": _compare, "agreed": _agreed, "supply": _supply, "loss": _loss, "scale": _scale,
-          "ablate": _ablate, "real": _real}
+SUITES = {"daily": _daily, "compare": _compare, "agreed": _agreed, "supply": _supply, "loss": _loss,
+          "scale": _scale, "ablate": _ablate, "real": _real}
 
 
 def shard(jobs, index, count):

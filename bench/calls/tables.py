@@ -1,5 +1,7 @@
 """Results as a Markdown page."""
 
+from collections.abc import Iterator
+
 import jobs
 
 # For each figure: its heading, its format, and whether more is better.
@@ -11,6 +13,8 @@ COLUMNS = {
     "delay_p50_ms": ("p50, ms", "{:.0f}", False),
     "delay_p99_ms": ("p99, ms", "{:.0f}", False),
     "upload_per_useful": ("upload per useful byte", "{:.3f}", False),
+    "freeze_ms": ("longest freeze, ms", "{:.0f}", False),
+    "useless_share": ("useless bytes", "{:.1%}", False),
     "played": ("all frames played", "{:.3%}", True),
     "control_kbps": ("control, kbit/s a peer", "{:.0f}", False),
     "simulated_cores": ("simulator's cores a peer", "{:.3f}", False),
@@ -20,9 +24,10 @@ COLUMNS = {
     "lab_lag_ms": ("lab's lag, ms", "{:.1f}", False),
 }
 USUAL = list(COLUMNS)[:7]
+DAILY = list(COLUMNS)[:9]
 DESIGN_NAMES = {
     "tidemesh": "**Tidemesh**",
-    "baseline": "its first version (`baseline`)",
+    "baseline": "its first version (82620ae)",
     "textbook": "random mesh, random combinations",
     "sfu": "a server on the best participant's link",
     "sfu-datacentre": "a server in a data centre",
@@ -63,11 +68,28 @@ def _by_scenario(results):
     return [(name, [result for result in results if result["scenario"] == name]) for name in names]
 
 
-def _limit_row(results):
+def _limit_row(results, keys=USUAL):
     limit = next(filter(None, (result.row("limit") for result in results)), {})
     figures = {"served_pairs": limit.get("floor_in_time"), "on_time": 1, "watchable": 1, "upload_per_useful": 1,
                "delay_p50_ms": limit.get("p50_ms"), "delay_p99_ms": limit.get("p99_ms")}
-    return ["*the physical limit*", *(_cell(key, figures.get(key)) for key in USUAL), ""]
+    return ["*the physical limit*", *(_cell(key, figures.get(key)) for key in keys), ""]
+
+
+def _worst(results: list, keys: list[str]) -> list[str]:
+    values = {key: [r.value(key) for r in results if r.value(key) is not None] for key in keys}
+    return [_cell(key, (min if COLUMNS[key][2] else max)(values[key], default=None)) for key in keys]
+
+
+def daily(results: list) -> Iterator[str]:
+    yield "## The daily call"
+    yield f"Each figure is the worst of seeds {', '.join(map(str, sorted({result['seed'] for result in results})))}."
+    rows = []
+    for design in jobs.DAILY_DESIGNS:
+        if played := [result for result in results if result["case"] == design]:
+            kept = sum(_outcome(result) == "kept" for result in played)
+            rows.append([DESIGN_NAMES[design], *_worst(played, DAILY), f"{kept} of {len(played)}"])
+    furthest_first = sorted(results, key=lambda result: -result.row("limit").get("p99_ms", 0))
+    yield _table("design", DAILY, "seeds that kept the promises", [*rows, _limit_row(furthest_first, DAILY)])
 
 
 def compare(results):
@@ -84,9 +106,7 @@ def agreed(results):
     yield "Each figure is the worst of its seeds. Every promise or expectation that did not hold is listed below."
     rows = []
     for name, played in _by_scenario(results):
-        values = {key: [r.value(key) for r in played if r.value(key) is not None] for key in USUAL}
-        worst = [_cell(key, (min if COLUMNS[key][2] else max)(values[key], default=None)) for key in USUAL]
-        rows.append([name, *worst, f"{sum(r['exit_code'] == 0 for r in played)} of {len(played)}"])
+        rows.append([name, *_worst(played, USUAL), f"{sum(r['exit_code'] == 0 for r in played)} of {len(played)}"])
     yield _table("scenario", USUAL, "seeds passed", rows)
     yield "\n".join(f"- {r['scenario']}, seed {r['seed']}: " + "; ".join([f"promises: {_outcome(r)}", *r.get("missed_expectations", [])])
                     for r in results if r["exit_code"] != 0)
@@ -112,6 +132,7 @@ def _sweep(title, note, first, more_keys):
 
 
 SECTIONS = {
+    "daily": daily,
     "compare": compare,
     "agreed": agreed,
     "supply": _sweep("How much upload it needs", "The daily call, with every uplink scaled alike.",
