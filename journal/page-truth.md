@@ -45,6 +45,9 @@ So silence only withdraws claims. A press is refused, with an answer, only when 
 The first option is kept too, for the whole page: the second click is dropped if it falls on another button than the first. That mends the siblings, such as
 *Remove from the meeting* with *Remove* under it, and on a phone *Join meeting* with a control under it. Notices moved from the top of the page to under the tiles, where they move no list.
 
+A second click on the same button was let through at first. So a double click on *Mute* left the microphone on, and one on *Download* cancelled it at a guest and saved two copies at a member.
+It is now dropped too, but for a pager's. The price is that a press cannot be undone within the system's time for a double click, except by a third click.
+
 ## Events
 Being made a chair, or a press that was not done, are not states, so `news.ts` shows them for 12 s. *Let speak* now always gives the order to unmute, whose id is what tells the other page.
 A refusal at the door is a removal in the log, so the tab remembers how far in it had been. A tab that does not know says both.

@@ -259,7 +259,8 @@ export class Meeting {
     const missed = this.missedOrders(state);
     const wasMuted = this.self?.muted || (this.joined && missed.mute);
     this.merge(this.members, state);
-    if ((wasMuted || isAnswered) && this.self && !this.self.muted) this.unmutedAt = performance.now();
+    const maySpeak = this.self && !this.self.muted && !this.keptOut;
+    if ((wasMuted || isAnswered) && maySpeak) this.unmutedAt = performance.now();
     this.followRole(state);
     // What a chair has stopped stays off, so that a chair who relents cannot turn it on.
     const [self] = state.people;

@@ -92,6 +92,8 @@ test("a chair", async (t) => {
     await ben.getByRole("heading", { name: "A chair has removed you" }).waitFor();
     await open(ada, "Chair");
     await button(ada, "Let back in: Ben Okoro").click();
+    await button(ben, "Leave").waitFor();
+    assert.equal(await ben.getByText("A chair says that you may speak").count(), 0);
     await sees(ben, ADA);
     await eventually("he is counted again", async () => {
       const { people } = JSON.parse(await tidemesh(guestState, "chair", "show", "--json"));

@@ -26,6 +26,14 @@ test("a chair's clicks, and what others are told of them", async (t) => {
     await notices.getByText("A chair says that you may speak").waitFor();
   });
 
+  await t.test("a double click on Mute leaves the microphone off", async () => {
+    await button(ben, "Unmute").click();
+    await button(ben, "Mute").dblclick({ delay: 90 });
+    await button(ben, "Raise hand").click();
+    await button(ben, "Lower hand").click();
+    assert.equal(await button(ben, "Unmute").count(), 1);
+  });
+
   await t.test("a deputy is told of being made and dismissed, and is not offered for removal", async () => {
     await order(ada, BEN, "Make a chair");
     await notices.getByText("You are now a chair").waitFor();
@@ -109,6 +117,7 @@ test("a chair's clicks, and what others are told of them", async (t) => {
     const name = (await rows.last().locator(".name").textContent())!;
     await enter(stranger, waiters[names.indexOf(name)]!.page, name);
     await stranger.getByText("Waiting for a chair to let you in").waitFor();
+    assert.doesNotMatch((await stranger.locator("#announcements").textContent())!, /Press M to speak/);
     await button(ada, `Refuse: ${name}`).click();
     await stranger.getByRole("heading", { name: "A chair did not let you in" }).waitFor();
   });

@@ -14,7 +14,7 @@ export class Announcer {
   constructor(private readonly meeting: Meeting) {}
 
   update(): void {
-    const facts = this.meeting.joined ? this.facts().filter(Boolean) : [];
+    const facts = this.meeting.joined && !this.meeting.keptOut ? this.facts().filter(Boolean) : [];
     const news = facts.filter((fact) => !this.known.has(fact)).slice(0, MOST_AT_ONCE);
     this.known = new Set(facts);
     if (news.length > 0) this.region.replaceChildren(...news.map((fact) => element("p", "", fact)));

@@ -3,13 +3,16 @@
 // Time enough to see what a click has done, and to aim the next.
 const AIMING_MS = 2000;
 
-/** The second click of a double click is dropped if the first has put another button under it. */
+/**
+ * A double click is one press: its second half would undo the first, or press what the first has put under it.
+ * Only pages are turned by quick clicks.
+ */
 export function guardDoubleClicks(): void {
   let first: Element | null = null;
   const guard = (event: MouseEvent) => {
     const pressed = (event.target as Element).closest("button, a, label");
     if (event.detail <= 1) first = pressed;
-    if (pressed === first || !pressed) return;
+    if (!pressed || (pressed === first && (event.detail !== 2 || pressed.closest(".pager")))) return;
     event.preventDefault();
     event.stopPropagation();
   };
