@@ -29,6 +29,6 @@ With the fix, 40 simulated cuts of that kind, in either direction and with lines
 
 **Tried, and dropped.** To put the node's own question at the head of the queue, to ask likely witnesses first, and to let passed-on orders share the line with the talk. Each gained little, and the last would slow a removal.
 
-**Open until the new record,** with which `AHealedPartition.NorIfOneSideHasOnlyVeryThinLines` held on its 30 seeds and on 30 fresh ones. At 600 kbit/s a member who is serving has 2.5 kB a second for the log, and the orders that it passes on go first.
+**Open until the new record,** with which `AHealedThinPartition` held on its 30 seeds and on 30 fresh ones. At 600 kbit/s a member who is serving has 2.5 kB a second for the log, and the orders that it passes on go first.
 
 **Found by** the check of every promise, with real processes.

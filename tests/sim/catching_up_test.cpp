@@ -276,9 +276,11 @@ TEST(AHealedPartition, KeepsNobodyWhoHasTheOrdersFromServingForLong) {
     EXPECT_LT(to_seconds(stall_after_healing(seed, 1000)), kLongestStallS) << seed;
 }
 
-TEST(AHealedPartition, NorIfOneSideHasOnlyVeryThinLines) {
-  for (uint64_t seed = 401; seed < 431; ++seed)
-    ASSERT_LT(to_seconds(stall_after_healing(seed, 600)), kLongestStallS) << seed;
+class AHealedThinPartition : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, AHealedThinPartition, testing::Range<uint64_t>(401, 431));
+
+TEST_P(AHealedThinPartition, KeepsNobodyWhoHasTheOrdersFromServingForLong) {
+  EXPECT_LT(to_seconds(stall_after_healing(GetParam(), 600)), kLongestStallS);
 }
 
 TEST_P(CatchingUp, SomebodyWhoWasRemovedTakesNoChatFromAMemberWhoSendsItAllTheSame) {
