@@ -3,5 +3,6 @@ foreach(story SmallCall Starved Accidents Guests SlewedClocks Interrupted NodeDi
   set_tests_properties(run.${story} PROPERTIES
     SKIP_RETURN_CODE 77 ENVIRONMENT TIDEMESH_BUILD=${CMAKE_BINARY_DIR})
 endforeach()
-# Alone, so that the other tests do not make the host too slow for their timing to count.
-set_tests_properties(run.SmallCall run.Accidents run.Guests PROPERTIES RUN_SERIAL ON)
+# Other tests must not make the host too slow for their timing to count: see tests/order/run.
+set_tests_properties(run.SmallCall run.Accidents run.Guests PROPERTIES LABELS timed PROCESSORS 10)
+set_tests_properties(run.SeveralHosts PROPERTIES COST 100)
