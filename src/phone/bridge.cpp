@@ -23,9 +23,17 @@ Seed draw_seed() {
   return seed;
 }
 
+// libre does not hand out its connections, so this is the one moment to tell the server its name (SNI).
+void name_server(const SSL* connection, int moment, int) {
+  if (moment != SSL_CB_HANDSHAKE_START || SSL_is_server(connection) == 1) return;
+  auto* own = const_cast<SSL*>(connection);
+  SSL_set_tlsext_host_name(own, X509_VERIFY_PARAM_get0_host(SSL_get0_param(own), 0));
+}
+
 // By itself libre takes any certificate.
 void trust_only(SSL_CTX* context, const std::string& name) {
   SSL_CTX_set_default_verify_paths(context);
+  SSL_CTX_set_info_callback(context, name_server);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
   TM_CHECK(X509_VERIFY_PARAM_set1_host(SSL_CTX_get0_param(context), name.c_str(), name.size()) == 1);
 }

@@ -122,10 +122,11 @@ await test("unless told otherwise the bridge encrypts, and checks its provider",
   const trust = { SSL_CERT_FILE: authority.certificate };
   const chair = await startMember(t, BEN.name, "host", "--deadline-ms", "2000");
   await serveNames(t);
-  startProvider(t, await authority.issue("sip.example.org"));
+  const provider = startProvider(t, await authority.issue("sip.example.org"));
   const account = `${NUMBER}@sip.example.org:5061`;
   const bridge = startBridge(t, chair.state, [account, "--language", "es,en"], trust);
   await bridge.says(REGISTERED);
+  await provider.says("asked for sip.example.org");
 
   const refusals: [string, NodeJS.ProcessEnv, string][] = [
     [account, {}, "valid certificate"],
