@@ -97,3 +97,29 @@ test("members and guests hand files round, which outlast their senders and are n
   assert.deepEqual((await save(late, "informe año.pdf")).bytes, report);
   assert.equal((await save(late, name)).bytes.toString(), script.repeat(100));
 });
+
+test("a pasted picture is sent once its user says so, and pasted cells stay words", async (t) => {
+  const host = await startMember(t, "Ada", "host", "--deadline-ms", "2000");
+  const ada = await chatOf(t, host.page, "Ada");
+  await ada.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+  const paste = async (words: Record<string, string>): Promise<void> => {
+    await ada.locator("#chat-text").focus();
+    await ada.evaluate(async (others) => {
+      const canvas = new OffscreenCanvas(9, 9);
+      canvas.getContext("2d");
+      await navigator.clipboard.write([
+        new ClipboardItem({ "image/png": canvas.convertToBlob(), ...others }),
+      ]);
+    }, words);
+    await ada.keyboard.press("Control+V");
+  };
+  await paste({ "text/plain": "40 tents", "text/html": "<td>40 tents</td>" });
+  assert.equal(await ada.locator("#chat-text").inputValue(), "40 tents");
+  await paste({});
+  await ada.getByRole("button", { name: "Cancel: image.png" }).click();
+  await ada.locator("#chat-uploads .file").waitFor({ state: "detached" });
+  await paste({});
+  await ada.getByRole("button", { name: "Send: image.png" }).click();
+  assert.equal((await save(ada, "image.png")).bytes.subarray(1, 4).toString(), "PNG");
+  assert.equal(await ada.locator("#chat-list .message").count(), 1);
+});

@@ -7,6 +7,8 @@ import { Progress, Transfers } from "./transfers";
 export class Task extends Progress {
   /** In a node's words. */
   failure = "";
+  /** It was pasted, and its user has yet to say that it is meant for everybody. */
+  offered?: File;
 
   constructor(
     readonly id: string,
@@ -70,9 +72,14 @@ export class Files {
   /** Closing the page now could lose a file. */
   get isUploading(): boolean {
     return (
-      [...this.sending.values()].some(({ failure }) => !failure) ||
+      [...this.sending.values()].some(({ failure, offered }) => !failure && !offered) ||
       [...this.unsent.values()].some(({ isAwaited }) => isAwaited)
     );
+  }
+
+  offer(file: File): void {
+    const task = new Task(String(this.count++), nameInChat(file.name));
+    this.sending.set(task.id, Object.assign(task, { offered: file }));
   }
 
   send(file: File): void {

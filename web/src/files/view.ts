@@ -65,13 +65,35 @@ export class FileCard {
   }
 }
 
-/** Takes files that are picked or dropped, and shows them until they are in the chat. */
+/** Nobody sees what a clipboard holds, and a file cannot be taken back. */
+function offerOf(
+  files: Files,
+  task: Task,
+  file: File,
+  card: Card,
+): { root: HTMLElement; update: () => void } {
+  const accept = (): void => {
+    files.dismiss(task);
+    files.send(file);
+  };
+  const send = button("", accept, "small");
+  card.root.append(send);
+  const update = (): void => {
+    card.show(undefined, describeSize(file.size), t("Cancel#transfer"));
+    setText(send, t("Send"));
+    setAttribute(send, "aria-label", `${t("Send")}: ${task.name}`);
+  };
+  return { root: card.root, update };
+}
+
+/** Takes files that are picked, dropped or pasted, and shows them until they are in the chat. */
 export class FileTray {
   private readonly list: List<Task>;
 
   constructor(private readonly files: Files) {
     this.list = new List(byId("chat-uploads"), (task) => {
       const card = new Card(task.name, () => files.dismiss(task));
+      if (task.offered) return offerOf(files, task, task.offered, card);
       const update = (): void =>
         task.failure
           ? card.show(task, t("Not sent: {why}.", { why: fromNode(task.failure) }), t("Dismiss#failure"))
@@ -87,11 +109,19 @@ export class FileTray {
       picker.value = "";
     });
     takeDrops(byId("chat"), send);
+    byId("chat").addEventListener("paste", (event) => {
+      const { files: pasted, types } = event.clipboardData ?? new DataTransfer();
+      // An office program adds a picture of the words that are copied.
+      if (pasted.length === 0 || (types.includes("text/plain") && types.includes("text/html"))) return;
+      event.preventDefault();
+      Array.from(pasted).forEach((file) => files.offer(file));
+    });
     addEventListener("beforeunload", (event) => files.isUploading && event.preventDefault());
   }
 
   update(): void {
-    this.list.show([...this.files.sending.values()]);
+    // The latest first, or failures would keep it out of sight.
+    this.list.show([...this.files.sending.values()].reverse());
   }
 }
 
