@@ -54,7 +54,7 @@ function deviceControls(meeting: Meeting): Control[] {
       screen,
       "s",
       () => meeting.self?.cameraBarred || meeting.node.isBridged,
-      { icon: "screen", label: "Stop sharing", short: "Stop", look: "active" },
+      { icon: "screen", label: "Stop sharing", short: "Share screen#short", look: "active" },
       // No phone's browser can.
       {
         icon: "screen",
@@ -121,7 +121,7 @@ function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] 
       action: "record",
       face: () =>
         meeting.recorder.on
-          ? { icon: "record", label: "Stop recording", short: "Stop", look: "off" }
+          ? { icon: "record", label: "Stop recording", short: "Recording", look: "off" }
           : { icon: "record", label: "Record", hidden: meeting.node.isGuest },
       run: () => meeting.recorder.ask(meeting.recorder.on ? "stop" : "start"),
     },

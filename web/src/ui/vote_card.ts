@@ -45,7 +45,9 @@ export class VoteCard {
     const sentences = [
       closed
         ? t("Closed. {n} person voted.|Closed. {n} people voted.", { n: total })
-        : t("{n} person has voted so far.|{n} people have voted so far.", { n: total }),
+        : total === 0
+          ? t("Nobody has voted yet.")
+          : t("{n} person has voted so far.|{n} people have voted so far.", { n: total }),
       sinceClose &&
         t("{n} vote was still on its way at the close.|{n} votes were still on their way at the close.", {
           n: sinceClose,

@@ -7,7 +7,7 @@ export const captions = {
   "You are writing the captions.": "Usted escribe los subtítulos.",
   "The captioner is not in the meeting.": "Quien escribe los subtítulos no está en la reunión.",
   "{name} is writing captions, which are saved.": "{name} escribe subtítulos, que quedan guardados.",
-  "Name a captioner beside their name in People.": "Elija quién los escribe junto a su nombre, en Personas.",
+  "Name a captioner beside their name in People.": "Elija quién los escribe junto a su nombre, en Gente.",
   "Make the captioner": "Encargarle los subtítulos",
   "End the captions": "Terminar los subtítulos",
   "Download the transcript": "Descargar la transcripción",

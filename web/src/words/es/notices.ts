@@ -58,7 +58,7 @@ export const notices = {
   "That may not have been done": "Puede que eso no se haya hecho",
   "{what}: this page is not connected.": "{what}: esta página no está conectada.",
   "You are now a chair. Your orders are under Chair, and beside each name in People.":
-    "Ahora usted modera. Sus controles están en Moderar y junto a cada nombre en Personas.",
+    "Ahora usted modera. Sus controles están en Moderar y junto a cada nombre en Gente.",
   "You are no longer a chair.": "Usted ya no modera.",
   "Your screen could not be shared.": "No se pudo compartir su pantalla.",
   "The browser is blocking your {device}. Allow it with the icon in the address bar, and it goes on.":

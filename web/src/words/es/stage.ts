@@ -19,7 +19,6 @@ export const stage = {
   "Stop camera": "Apagar cámara",
   "Start camera": "Activar cámara",
   "Stop sharing": "Dejar de compartir",
-  Stop: "Parar",
   "Share screen#short": "Compartir",
   "Share screen": "Compartir pantalla",
   "Lower hand": "Bajar la mano",

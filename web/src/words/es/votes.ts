@@ -19,6 +19,7 @@ export const votes = {
   "{n} vote|{n} votes": "{n} voto|{n} votos",
   "Closed. {n} person voted.|Closed. {n} people voted.":
     "Cerrada. Votó {n} persona.|Cerrada. Votaron {n} personas.",
+  "Nobody has voted yet.": "Aún no ha votado nadie.",
   "{n} person has voted so far.|{n} people have voted so far.":
     "Hasta ahora ha votado {n} persona.|Hasta ahora han votado {n} personas.",
   "{n} vote was still on its way at the close.|{n} votes were still on their way at the close.":
