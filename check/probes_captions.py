@@ -55,7 +55,7 @@ def caption_restart(r: Room) -> None:
     r.gather("bcd")
     given(r.chair("a", "captioner", "b") and soon(lambda: writes(r, "b", "one")), "captioner")
     r.back_up("b")
-    before, after = ([f"{run} {number:02}" for number in range(30)] for run in ("before", "after"))
+    before, after = ([f"{run} {number:02}" for number in range(40)] for run in ("before", "after"))
     with cut_off(r, "d"):
         given(all(soon(lambda: writes(r, "b", line)) for line in before), "captions")
         all_have(r, "ac", ["one", *before], "before the crash")
@@ -63,7 +63,7 @@ def caption_restart(r: Room) -> None:
         r.start("b", "join")
         given(all(soon(lambda: writes(r, "b", line)) for line in after), "captions")
         time.sleep(3)
-    all_have(r, "acd", ["one", *before, *after], "60 lines were missed, and the last 64 are promised")
+    all_have(r, "abcd", ["one", *before, *after], "after 80 lines were missed")
     r.stop("c")
     all_have(r, "c", ["one", *before, *after], "with no running node")
 

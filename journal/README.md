@@ -107,7 +107,7 @@ All the other entries follow, by subject.
 
 - [shared-state](shared-state.md): orders, chat and attendance that everybody agrees on, with no leader.
 - [spanish](spanish.md): one typed catalogue, keyed by the English, for the page and for what nodes tell it.
-- [captions](captions.md): lines as signals in a few slots, and a speech engine that is run for each utterance.
+- [captions](captions.md): finished lines in the history, the 64 slots that lost them, and a speech engine that is run for each utterance.
 - [chairs-overview](chairs-overview.md): who is in trouble and why, summed up along a tree.
 - [will-it-work](will-it-work.md): a verdict before the call, checked on drawn days.
 - [removal](removal.md): shutting somebody out without a new secret, and a link that lasts.

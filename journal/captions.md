@@ -4,17 +4,38 @@
 
 ## How they travel
 
-The first three were judged on paper.
+The first three were judged on paper. The fourth was built in 053d980e, lost lines, and was replaced by [the second](#the-slots-lost-lines).
 
 | option | verdict |
 | --- | --- |
 | A stream, like speech | The 150 ms deadline would drop words that are still useful a second later, and a latecomer gets nothing. |
 | Entries in the history, like chat | Everybody would have the whole transcript. But at 200 bytes a second a captioner's 16 MB are used up in a day of calls, and a year of daily calls is 900,000 signatures for each newcomer to check. |
 | Live lines, and batches of them in the history | The text alone fills the quota in about 250 hours. It takes two kinds of entry, and a guest's batch is lost with its tab. |
-| **Signals in 64 slots,** and a file at each node | The log stays at about 13 kB. Its comparisons make up for lost pushes. A new version takes the old one's slot, so corrections cost no code. A transcript is whole only at a node that was there. |
+| Signals in 64 slots, and a file at each node | The log stays at about 13 kB. Its comparisons make up for lost pushes. A new version takes the old one's slot, so corrections cost no code. A transcript is whole only at a node that was there. |
 
-Each line names the order that made its author the captioner, and is read only while that order holds. So a former captioner cannot add to the transcript by
-giving a line an early date, which it could if the transcript were worked out from stored entries. The log does not refuse other people's lines: it keeps kinds that it does not know from anybody, so that would keep nothing out.
+## The slots lost lines
+
+A line's slot was its number modulo 64, and a run's numbers began at the date. So after a restart or a reload, new lines took the slots of recent ones: with twelve lines ever written, three latecomers lacked the ninth.
+To begin after the last line held did not help a captioner that came back with an old folder, which writes before it has fetched that (`caption-restart`: over 24 of 61 lost). A node that missed over 64 had a gap, and nothing marked either.
+No choice of slots mends that: a store that reuses places cannot be the only copy.
+
+Now only the line in progress is a signal. A finished line is an entry of the history, in a section of its own. The slots, the node's `captions` files and their thread are gone.
+
+| where finished lines could lie | why not |
+| --- | --- |
+| with the chat | They would use up the captioner's quota for messages, a year of them would keep a newcomer's chat incomplete, and on thin lines they would wait in the queue of raised hands. |
+| with the visits | Those are announced and fetched, at 200 ms or more a hop, and an engine has no lines in progress to hide that. The head count waits for that section too. |
+| **a third section** | It costs one more comparison every 3 s, so that is made only once a captioner has been named. |
+
+The objections of the first table were real, and are paid: a named captioner has eight times the usual quota, and a new member fetches about 60 MB after a year of daily hours. The visits of 600 people come to as much.
+Batches of lines would halve that, and were not tried. A finished line is pushed behind hands and chat, and only announced when it would have to wait.
+
+A line names the one before it, since numbers from the date cannot show a gap. A missing end shows only in the fetcher's state, so the transcript is called complete by that.
+
+## Who may add a line
+
+A line counts if the order that it names made its author the captioner, and its dates are at most 5 s after that of the order which ended that. Every node works out the same from what it holds, which a rule of "while the order holds here" could not give a latecomer.
+The price is that a changed former captioner can date a line back, as a changed node can a ballot. The alternative, that the chair's order names the last line it holds, would void what an honest captioner wrote beyond a cut.
 
 ## How often a typist's line is sent
 
@@ -40,7 +61,7 @@ Named in the middle of that sentence, it heard "aldrin". whisper.cpp 1.8.3 was i
 ## A host that dies
 
 A guest typed twelve numbered lines, and its host was killed after the fourth. Another member's transcript had all twelve, once each and in order (one run, real processes).
-The page repeats a line until its host shows it. A host that dies between showing a line and passing it on would still lose it.
+The page repeats a line until its host shows it. A host could die between showing a line and passing it on, so the page offers its last 32 again to a new host that does not show them.
 
 ## Subtitles
 

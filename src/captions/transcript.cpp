@@ -2,76 +2,46 @@
 
 #include <fmt/chrono.h>
 
-#include <fstream>
-#include <set>
-
 #include "base/text.h"
-#include "platform/descriptor.h"
-#include "platform/folder.h"
 
 namespace tidemesh::captions {
 namespace {
 
-constexpr size_t kMostUnsaved = 16 << 20;  // a day and a night of typing
+using Json = nlohmann::json;
 
-// Nothing for what a crash has cut short.
-std::optional<api::CaptionLine> parse_line(const std::string& text) {
-  try {
-    return nlohmann::json::parse(text).get<api::CaptionLine>();
-  } catch (const nlohmann::json::exception&) {
-    return std::nullopt;
-  }
-}
+constexpr Duration kPatience = 10s;  // for the next part, or for a complete transcript after one that is not
 
 }  // namespace
 
-Result<> TranscriptFiles::append(std::span<const api::CaptionLine> lines) {
-  for (const api::CaptionLine& line : lines) {
-    if (unsaved_.size() < kMostUnsaved) unsaved_ += "\n" + nlohmann::json(line).dump();
+Result<Transcript> ask_for_transcript(Client& client, bool of_all_calls) {
+  const Json browse{{"messages", 0}, {"transcript", of_all_calls ? "all" : "call"}};
+  const Result<> asked =
+      client.send(api::Browse{browse.dump()}).and_then([&] { return client.send(api::FollowMeeting{}); });
+  if (!asked) return tl::unexpected{asked.error()};
+  Transcript transcript{
+      {},
+      fail("this node has yet to get it all from the others; try again in a moment, or ask another member")};
+  for (Instant until = api_now() + kPatience; api_now() < until;) {
+    const Result<std::optional<api::Notice>> notice = client.wait(until - api_now());
+    if (!notice) return tl::unexpected{notice.error()};
+    const auto* told = *notice ? std::get_if<api::Captions>(&**notice) : nullptr;
+    const Json news = told != nullptr ? Json::parse(told->json) : Json::object();
+    if (!news.contains("transcript")) continue;
+    const auto part = news["transcript"].get<api::TranscriptPart>();
+    transcript.lines.resize(part.from);
+    transcript.lines.insert(transcript.lines.end(), part.lines.begin(), part.lines.end());
+    if (part.last && part.complete) return Transcript{std::move(transcript.lines), {}};
+    until = api_now() + kPatience;
   }
-  if (unsaved_.empty()) return {};
-  Result<Folder> folder = Folder::make(folder_);
-  if (!folder || !folder->append(fmt::format("{:%F}{}", fmt::gmtime(std::time(nullptr)), suffix_), unsaved_))
-    return fail("the transcript is not saved: {}", folder ? folder->why_not() : folder.error().message);
-  unsaved_.clear();
-  return {};
-}
-
-Result<std::vector<api::CaptionLine>> TranscriptFiles::read(Part part) const {
-  std::set<std::filesystem::path> files;
-  std::error_code missing;
-  for (const auto& entry : std::filesystem::directory_iterator{folder_, missing}) {
-    if (entry.path().filename().string().ends_with(suffix_)) files.insert(entry.path());
-  }
-  // A call may go on past midnight.
-  while (part == Part::latest_call && files.size() > 2) files.erase(files.begin());
-
-  std::map<api::CaptionLine::Id, api::CaptionLine> latest;
-  for (const std::filesystem::path& path : files) {
-    std::ifstream file{path};
-    for (std::string text; std::getline(file, text);) {
-      if (const std::optional<api::CaptionLine> line = parse_line(text)) latest[line->id()] = *line;
-    }
-    if (!file.eof()) return fail("cannot read {} ({})", path.string(), errno_text());
-  }
-  std::vector<api::CaptionLine> lines;
-  for (auto& [id, line] : latest) {
-    if (!line.text.empty()) lines.push_back(std::move(line));
-  }
-  std::ranges::sort(lines, {}, &api::CaptionLine::place);
-  const auto gap =
-      std::adjacent_find(lines.rbegin(), lines.rend(), [](const auto& later, const auto& earlier) {
-        return later.time > earlier.time + api::kBetweenCallsMs;
-      });
-  if (part == Part::latest_call && gap != lines.rend()) lines.erase(lines.begin(), std::prev(gap.base()));
-  return lines;
+  return transcript;
 }
 
 std::string transcript_to_text(std::span<const api::CaptionLine> lines) {
   std::string text;
   for (const api::CaptionLine& line : lines) {
-    text += fmt::format("{:%F %T}  {}\n", fmt::localtime(static_cast<std::time_t>(line.time / 1000)),
-                        printable(line.with_speaker()));
+    const std::tm time = fmt::localtime(static_cast<std::time_t>(line.time / 1000));
+    if (line.after_gap) text += "[Some lines are missing here.]\n";
+    if (!line.text.empty()) text += fmt::format("{:%F %T}  {}\n", time, printable(line.with_speaker()));
   }
   return text;
 }

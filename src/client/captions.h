@@ -5,9 +5,6 @@
 // The JSON of a `captions` notice. docs/captions.md says what it means.
 namespace tidemesh::api {
 
-// Captions that are further apart belong to different calls.
-inline constexpr int64_t kBetweenCallsMs = 3'600'000;
-
 struct CaptionLine {
   using Id = std::pair<std::string, uint64_t>;
 
@@ -17,14 +14,14 @@ struct CaptionLine {
   std::string speaker;
   std::string text;
   bool done = true;
+  bool after_gap = false;  // the line before it is not here
 
   // The same in all of its versions.
   Id id() const { return {order, line}; }
   std::pair<int64_t, uint64_t> place() const { return {time, line}; }
   std::string with_speaker() const { return speaker.empty() ? text : speaker + ": " + text; }
 };
-// These names are in users' files too.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CaptionLine, order, line, time, speaker, text, done)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CaptionLine, order, line, time, speaker, text, done, after_gap)
 
 struct CaptionNews {
   int64_t now = 0;
@@ -32,5 +29,13 @@ struct CaptionNews {
   std::vector<CaptionLine> lines{};
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CaptionNews, now, order, lines)
+
+struct TranscriptPart {
+  size_t from = 0;  // how many lines come before these
+  bool last = false;
+  bool complete = false;
+  std::vector<CaptionLine> lines{};
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TranscriptPart, from, last, complete, lines)
 
 }  // namespace tidemesh::api

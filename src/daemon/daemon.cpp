@@ -15,7 +15,6 @@
 #include "daemon/meeting_choice.h"
 #include "daemon/node_loop.h"
 #include "daemon/port_mapping.h"
-#include "daemon/store/caption_keeper.h"
 #include "daemon/store/file_keeper.h"
 #include "daemon/store/meeting_keeper.h"
 #include "daemon/store/saved_calls.h"
@@ -75,7 +74,6 @@ class Daemon {
                     [this] { asio::post(io_, [this] { loop_.turn_soon(); }); });
     loop_.hub().save_with(*keeper_);
     calls_.emplace(options_.state, invitation_.secret, loop_.node().overseer().timeline());
-    captions_.emplace(transcript_files(options_.state, invitation_.secret), loop_.node().meeting());
     spdlog::info("listening on UDP {}", bound_.to_string());
     if (const std::optional<Rate> cap = loop_.hub().status().cap; cap && !options_.cap)
       spdlog::info("keeping the cap of {:.0f} kbit/s that was set on the page", cap->kbps());
@@ -145,7 +143,6 @@ class Daemon {
     // The page posts {} to learn whether it can go back to the start page, and anything else to go.
     const HttpServer::Form form = [this](const std::string& body, const HttpServer::Reply& reply) {
       if (const std::optional<Result<std::string>> state = recorder_.answer(body)) return reply(*state);
-      if (body == R"({"transcript":true})" && captions_) return captions_->read(io_, reply);
       if (!options_.reopen_start_page) return reply(fail("this node was not started from the start page"));
       if (body == "{}") return reply("");
       const Result<std::string> url = options_.reopen_start_page();
@@ -262,7 +259,6 @@ class Daemon {
     if (WebDoor* door = loop_.web_door()) door->set_addresses(own);
     keeper_->look_around(host_now(), status, own);
     calls_->tend(host_now());
-    captions_->tend();
     loop_.node().meeting().set_date(host_now(), wall_clock());
     alone_ = status.links == 0;
     report_standing();
@@ -335,7 +331,6 @@ class Daemon {
   FileKeeper file_keeper_{files_path(), loop_.node().files(),
                           [this] { asio::post(io_, [this] { loop_.turn_soon(); }); }};
   std::optional<CallKeeper> calls_;
-  std::optional<CaptionKeeper> captions_;
   std::vector<Address> on_lan_;  // those for which the router has been asked
   std::optional<PortMapper> mapper_;
   DoorFinder door_finder_{invitation_.names};

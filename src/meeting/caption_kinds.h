@@ -13,28 +13,41 @@ struct Captioner : Lasting<60, Section::orders> {
   static void fields(auto& code, auto& m) { code(m.who); }
 };
 
-// One line, as far as it has been written. Each version takes the place of the last, and each line that of a
-// much earlier one, so the log does not grow with the length of a call.
-struct Caption {
-  static constexpr uint8_t kKind = 61;
-  static constexpr Section kSection = Section::signals;
-  // About five minutes of speech, which is all that a newcomer has to fetch.
-  static constexpr uint64_t kLinesKept = 64;
+struct CaptionText {
   static constexpr size_t kMostBytes = 400;
 
   EntryId order = 0;  // that names its author
   uint64_t line = 0;
   Date time = 0;  // when it began to be said
-  bool done = true;
   std::string speaker;
   std::string text;
 
-  uint64_t slot() const { return line % kLinesKept + 1; }
   bool in_range() const {
     return line <= kLatestStamp && time <= kLatestDate && is_label(speaker) && text.size() <= kMostBytes &&
            is_plain_text(text);
   }
-  static void fields(auto& code, auto& m) { code(Fixed{m.order}, m.line, m.time, m.done, m.speaker, m.text); }
+};
+
+// The line that is being written. Each version takes the place of the last.
+struct CaptionDraft : CaptionText {
+  static constexpr uint8_t kKind = 61;
+  static constexpr Section kSection = Section::signals;
+
+  static uint64_t slot() { return 1; }
+  static void fields(auto& code, auto& m) { code(Fixed{m.order}, m.line, m.time, m.speaker, m.text); }
+};
+
+// A finished line. Its entry's stamp is its date, and of two with one number the later counts.
+struct Caption : CaptionText {
+  static constexpr uint8_t kKind = 62;
+  static constexpr Section kSection = Section::captions;
+
+  uint64_t after = 0;  // the number of the line before it, if any, so that every gap shows
+
+  static uint64_t slot() { return 0; }
+  static void fields(auto& code, auto& m) {
+    code(Fixed{m.order}, m.line, m.time, m.speaker, m.text, m.after);
+  }
 };
 
 }  // namespace tidemesh::meeting

@@ -10,8 +10,8 @@ constexpr Duration kCaptionSpacing = 200ms;
 constexpr int kCaptionBurst = 20;
 constexpr int64_t kLongestAgoMs = 600'000;
 
-Result<Caption> draft_caption(const Log& log, const PeerId& author, Date today,
-                              const CaptionRequest& request) {
+Result<CaptionText> check_caption(const Log& log, const PeerId& author, Date today,
+                                  const CaptionRequest& request) {
   if (request.text.size() > Caption::kMostBytes || !is_plain_text(request.text))
     return fail("a caption is one line of plain text, of up to {} bytes", Caption::kMostBytes);
   if (!is_label(request.speaker))
@@ -21,23 +21,10 @@ Result<Caption> draft_caption(const Log& log, const PeerId& author, Date today,
   if (request.line < 0 || request.line > static_cast<int64_t>(kLatestDate))
     return fail("'line' must be 1 to {}", kLatestDate);
   return check_captioner(log, author).map([&](const Captioning& named) {
-    return Caption{named.order,
-                   static_cast<uint64_t>(request.line),
-                   today - std::min(today, static_cast<Date>(request.ago_ms)),
-                   request.done,
-                   request.speaker,
-                   request.text};
+    return CaptionText{named.order, static_cast<uint64_t>(request.line),
+                       today - std::min(today, static_cast<Date>(request.ago_ms)), request.speaker,
+                       request.text};
   });
-}
-
-// Starting from the date, no run uses the numbers of an earlier one. It goes on in the slot after that one's
-// last, so that the lines which it displaces are the oldest.
-uint64_t first_line(const Log& log, const PeerId& author, Date today) {
-  uint64_t last = 0;
-  for (const Entry& each : log.between({kTopic<Caption>, author}, {kTopic<Caption>, author, UINT64_MAX}))
-    last = std::max(last, each.as<Caption>()->line);
-  constexpr uint64_t kSlots = Caption::kLinesKept;
-  return today + (last + 1 + kSlots - today % kSlots) % kSlots;
 }
 
 }  // namespace
@@ -57,21 +44,52 @@ Result<Captioning> check_captioner(const Log& log, const PeerId& author) {
   return *named;
 }
 
+const Entry* line_in_progress(const Log& log, const Captioning& named) {
+  const Entry* entry = log.find({kTopic<CaptionDraft>, named.who, CaptionDraft::slot()});
+  return entry != nullptr && entry->as<CaptionDraft>()->order == named.order ? entry : nullptr;
+}
+
+Date Meeting::caption_date() const {
+  return std::min(author_.common_date().for_history(log_, today_, log_.is_chair(mesh_.self().id)),
+                  kLatestDate);
+}
+
+bool Meeting::has_all_captions(Instant now) const {
+  if (log_.find({kTopic<Captioner>}) == nullptr) return standing(now) == Standing::admitted;
+  return is_complete(Section::captions, now) && history_.fetcher(Section::captions).claimants().empty();
+}
+
 Result<uint64_t> Meeting::caption(Instant now, CaptionRequest request) {
   const Date today = moment(now).today;
+  const Date date = caption_date();
+  const PeerId& self = mesh_.self().id;
   if (const Result<> admitted = check_admitted(); !admitted) return tl::unexpected{admitted.error()};
-  if (request.line == 0) {
-    request.line = static_cast<int64_t>(last_caption_ == 0 ? first_line(log_, mesh_.self().id, today)
-                                                           : last_caption_ + 1);
-  }
-  const Result<Caption> line = draft_caption(log_, mesh_.self().id, members_date(), request);
-  if (!line) return tl::unexpected{line.error()};
+  // By the date, so that no run uses the numbers of an earlier one, whatever it has lost.
+  if (request.line == 0)
+    request.line = static_cast<int64_t>(last_caption_ = std::max(date, last_caption_ + 1));
+  const Result<CaptionText> text = check_caption(log_, self, date, request);
+  if (!text) return tl::unexpected{text.error()};
   if (!captioning_.has(now)) return fail("you are sending too fast; wait a moment");
   captioning_.spend(now, kCaptionSpacing, (kCaptionBurst - 1) * kCaptionSpacing);
-  last_caption_ = std::max(last_caption_, line->line);
-  replicator_.publish(now, Entry::sign(mesh_.identity(), log_.key(), log_.next_stamp(today), *line));
+
+  const CaptionBook& book = history_.captions();
+  const CaptionBook::Row* version = book.last_before(text->order, self, text->line + 1);
+  const bool is_finished = version != nullptr && version->line == text->line;
+  if (request.done) {
+    const CaptionBook::Row* before = book.last_before(text->order, self, text->line);
+    const Stamp stamp = is_finished ? std::max(date, version->stamp + 1) : date;
+    const Caption line{*text, before != nullptr ? before->line : 0};
+    const Result<> taken =
+        history_.submit_caption(now, Entry::sign(mesh_.identity(), log_.key(), stamp, line));
+    if (!taken) return tl::unexpected{taken.error()};
+  } else if (is_finished) {
+    return fail("that line is finished; give its correction whole, with 'done'");
+  } else {
+    replicator_.publish(
+        now, Entry::sign(mesh_.identity(), log_.key(), log_.next_stamp(today), CaptionDraft{*text}));
+  }
   follow_log(now);
-  return line->line;
+  return text->line;
 }
 
 }  // namespace tidemesh::meeting

@@ -24,11 +24,7 @@ struct Captioning {
 std::optional<Captioning> captioning(const Log& log);
 Result<Captioning> check_captioner(const Log& log, const PeerId& author);
 
-// The lines that count under that order. Anybody can sign others, and nothing reads those.
-inline auto captions_of(const Log& log, const Captioning& named) {
-  return log.between({kTopic<Caption>, named.who}, {kTopic<Caption>, named.who, UINT64_MAX}) |
-         std::views::filter(
-             [order = named.order](const Entry& each) { return each.as<Caption>()->order == order; });
-}
+// The last line that was written unfinished under that order, or null. Anybody can sign others.
+const Entry* line_in_progress(const Log& log, const Captioning& named);
 
 }  // namespace tidemesh::meeting

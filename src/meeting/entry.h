@@ -27,10 +27,11 @@ using Body =
                  Miscounted
                  // Votes.
                  ,
-                 Question, VoteClosed, Ballot, Ballots
+                 Question, VoteClosed, Ballot,
+                 Ballots
                  // What was said.
                  ,
-                 Captioner, Caption>;
+                 Captioner, CaptionDraft, Caption>;
 
 // Null if it has none.
 RollPage* roll_of(Body& body);

@@ -26,8 +26,8 @@ inline constexpr uint64_t kMaxPlaces = 256;
 inline constexpr PeerId kEverybody{};
 
 // Each is bounded and compared with other nodes' by itself, so that chat cannot hold up or push out an order.
-enum class Section : uint8_t { orders, signals, chat, visits, badges };
-inline constexpr size_t kSections = 5;
+enum class Section : uint8_t { orders, signals, chat, visits, badges, captions };
+inline constexpr size_t kSections = 6;
 
 // Valid UTF-8, with no control characters.
 bool is_plain_text(std::string text, bool several_lines = false);

@@ -73,10 +73,11 @@ void Meeting::tell_of_own_guests(Instant now) {
 }
 
 Result<> Meeting::submit(Instant now, Entry entry) {
+  const bool is_caption = entry.as<Caption>() || entry.as<CaptionDraft>();
   if (!entry.as<Post>() && !entry.as<Signal>() && !entry.as<Ticket>() && !entry.as<Goodbye>() &&
-      !entry.as<Ballot>() && !entry.as<Caption>())
+      !entry.as<Ballot>() && !is_caption)
     return fail("a guest cannot say that");
-  if (entry.as<Caption>()) {
+  if (is_caption) {
     if (const auto named = check_captioner(log_, entry.author); !named) return tl::unexpected{named.error()};
   }
   if (!entry.is_authentic(log_.key())) return fail("that is not signed by its author");
@@ -85,6 +86,8 @@ Result<> Meeting::submit(Instant now, Entry entry) {
   Result<> outcome;
   if (entry.as<Post>()) {
     outcome = check_caught_up(now).and_then([&] { return history_.submit(now, entry); });
+  } else if (entry.as<Caption>()) {
+    outcome = history_.submit_caption(now, entry);
   } else if (entry.as<Ballot>()) {
     outcome =
         check_standing(standing(now)).and_then([&] { return teller_.take(history_moment(now), entry); });

@@ -115,7 +115,7 @@ void Replicator::push(Instant now, const Entry& entry, std::optional<Peer> from)
     } else if (from || !hand_out(target, Pushed{entry}, own)) {
       // A push that waits for long is stale when it leaves, and keeps the comparisons back.
       // On a thin line captions would fill the queue in which hands and chat wait.
-      const bool can_wait = is_routine(log_, entry) || (from && entry.as<Caption>());
+      const bool can_wait = is_routine(log_, entry) || (from && entry.as<CaptionDraft>());
       if (can_wait && outbox_.is_backed_up(Priority::history)) continue;
       outbox_.send(target, Pushed{entry}, can_wait ? Priority::history : priority_of_news(entry));
     }

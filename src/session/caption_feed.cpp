@@ -1,33 +1,115 @@
 #include "session/caption_feed.h"
 
-#include "client/captions.h"
 #include "session/meeting_json.h"
 
 namespace tidemesh {
+namespace {
 
-std::optional<api::Captions> CaptionFeed::poll(const meeting::Meeting& meeting) {
-  using meeting::Caption;
+using meeting::CaptionBook;
+
+// About five minutes of speech, and a third of a second of a guest's allowance.
+constexpr size_t kLinesAtOnce = 64;
+
+api::CaptionLine to_line(const meeting::CaptionText& caption, bool done) {
+  return {message_id(caption.order), caption.line, static_cast<int64_t>(caption.time),
+          caption.speaker,           caption.text, done};
+}
+
+bool is_of_this_call(const meeting::Meeting& meeting, meeting::Date time) {
+  return time + CaptionBook::kBetweenCalls >= meeting.caption_date();
+}
+
+}  // namespace
+
+api::CaptionLine caption_line(const CaptionBook& book, const meeting::CaptionTerms& terms,
+                              const CaptionBook::Row& row, const meeting::Entry& entry) {
+  api::CaptionLine line = to_line(*entry.as<meeting::Caption>(), true);
+  line.after_gap = book.follows_gap(terms, row);
+  return line;
+}
+
+// True if the captioner has changed.
+bool CaptionFeed::follow_orders(const meeting::Meeting& meeting) {
   const meeting::Log& log = meeting.log();
-  const std::optional<meeting::Captioning> before = std::exchange(named_, captioning(log));
-  if (!before && !named_) return std::nullopt;
-  told_.resize(Caption::kLinesKept + 1);
-  api::CaptionNews news{.now = static_cast<int64_t>(meeting.members_date()),
-                        .order = named_ ? message_id(named_->order) : ""};
-  const auto collect = [&](const meeting::Captioning& named) {
-    for (const meeting::Entry& entry : captions_of(log, named)) {
-      const Caption& line = *entry.as<Caption>();
-      const auto time = static_cast<int64_t>(line.time);
-      const bool is_of_another_call = time + api::kBetweenCallsMs < news.now;
-      if (std::exchange(told_[line.slot()], entry.id) == entry.id || is_of_another_call) continue;
-      news.lines.push_back({message_id(line.order), line.line, time, line.speaker, line.text, line.done});
+  if (std::exchange(orders_, log.hash(meeting::Section::orders)) == orders_) return false;
+  // A line may have come before the order that makes it count.
+  if (std::exchange(terms_, caption_terms(log)) != terms_) {
+    const CaptionBook& book = meeting.history().captions();
+    if (arrivals_ == 0) arrivals_ = book.arrivals().size();
+    for (const CaptionBook::Row* row : book.latest(terms_, Part::latest_call, kLinesAtOnce)) {
+      if (is_of_this_call(meeting, row->time)) untold_.push_back(row);
     }
-  };
-  // A captioner's last words may come together with the order that names the next.
-  if (before && before != named_ && !log.is_removed(before->who)) collect(*before);
-  if (named_) collect(*named_);
-  if (news.lines.empty() && before == named_) return std::nullopt;
+  }
+  return std::exchange(named_, captioning(log)) != named_;
+}
+
+void CaptionFeed::follow_book(const meeting::Meeting& meeting) {
+  const CaptionBook::Rows& arrivals = meeting.history().captions().arrivals();
+  for (const CaptionBook::Row* row : std::span{arrivals}.subspan(std::exchange(arrivals_, arrivals.size()))) {
+    if (is_of_this_call(meeting, row->time)) untold_.push_back(row);
+  }
+}
+
+// It stops at one that is only on the disk.
+std::vector<api::CaptionLine> CaptionFeed::take_some(const meeting::Meeting& meeting, Queue& rows) const {
+  const meeting::Archive& archive = meeting.history().archive();
+  const CaptionBook& book = meeting.history().captions();
+  for (const CaptionBook::Row* row : rows | std::views::take(2 * kLinesAtOnce)) archive.prefetch(row->id);
+  std::vector<api::CaptionLine> lines;
+  for (; !rows.empty() && lines.size() < kLinesAtOnce; rows.pop_front()) {
+    const CaptionBook::Row& row = *rows.front();
+    const CaptionBook::Row* version = book.find(terms_, row.order, row.line);
+    if (version == nullptr || (version != &row && &rows == &untold_)) continue;
+    if (const std::optional<meeting::Entry> entry = archive.find(version->id)) {
+      lines.push_back(caption_line(book, terms_, *version, *entry));
+    } else if (archive.contains(version->id)) {
+      break;
+    } else {
+      // The disk has lost it.
+      lines.push_back({message_id(row.order), row.line, static_cast<int64_t>(row.time), "", "", true, true});
+    }
+  }
+  return lines;
+}
+
+std::optional<api::CaptionLine> CaptionFeed::take_draft(const meeting::Meeting& meeting) {
+  const meeting::Entry* entry = named_ ? line_in_progress(meeting.log(), *named_) : nullptr;
+  if (entry == nullptr || std::exchange(draft_, entry->id) == entry->id) return std::nullopt;
+  const auto& draft = *entry->as<meeting::CaptionDraft>();
+  const bool is_finished = meeting.history().captions().find(terms_, draft.order, draft.line) != nullptr;
+  if (is_finished || !is_of_this_call(meeting, draft.time)) return std::nullopt;
+  return to_line(draft, false);
+}
+
+std::optional<api::TranscriptPart> CaptionFeed::take_part(Instant now, const meeting::Meeting& meeting,
+                                                          Part part) {
+  const bool is_complete = meeting.has_all_captions(now);
+  if (!copy_ || copy_->part != part || (is_complete && !copy_->is_complete)) {
+    const CaptionBook::Rows rows = meeting.history().captions().latest(terms_, part);
+    copy_ = {part, is_complete, {rows.begin(), rows.end()}};
+  }
+  if (copy_->is_given) return std::nullopt;
+  std::vector<api::CaptionLine> lines = take_some(meeting, copy_->rest);
+  copy_->is_given = copy_->rest.empty();
+  if (lines.empty() && !copy_->is_given) return std::nullopt;
+  const size_t from = std::exchange(copy_->given, copy_->given + lines.size());
+  return api::TranscriptPart{from, copy_->is_given, copy_->is_complete, std::move(lines)};
+}
+
+std::optional<api::Captions> CaptionFeed::poll(Instant now, const meeting::Meeting& meeting,
+                                               std::optional<Part> transcript) {
+  const bool has_changed = follow_orders(meeting);
+  follow_book(meeting);
+  api::CaptionNews news{static_cast<int64_t>(meeting.caption_date()), named_ ? message_id(named_->order) : "",
+                        take_some(meeting, untold_)};
+  if (const std::optional<api::CaptionLine> draft = take_draft(meeting)) news.lines.push_back(*draft);
+  const std::optional<api::TranscriptPart> part =
+      transcript ? take_part(now, meeting, *transcript) : std::nullopt;
+  if (news.lines.empty() && !has_changed && !part) return std::nullopt;
   std::ranges::sort(news.lines, {}, &api::CaptionLine::place);
-  return api::Captions{nlohmann::json(news).dump()};
+  nlohmann::json json = news;
+  if (part) json["transcript"] = *part;
+  return api::Captions{json.dump()};
 }
 
 }  // namespace tidemesh

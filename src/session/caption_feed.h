@@ -1,19 +1,51 @@
 #pragma once
 
+#include "client/captions.h"
 #include "client/messages.h"
 #include "meeting/meeting.h"
 
 namespace tidemesh {
 
-// Tells one reader of each line of the captions as it changes. It begins with those that the log still has.
+// `entry` is the one that `row` stands for.
+api::CaptionLine caption_line(const meeting::CaptionBook& book, const meeting::CaptionTerms& terms,
+                              const meeting::CaptionBook::Row& row, const meeting::Entry& entry);
+
+// Tells one reader of each line of the captions as it changes, beginning with the last few. On request it
+// gives the transcript too.
 class CaptionFeed {
  public:
-  // Nothing if no line has changed, and nor has the captioner.
-  std::optional<api::Captions> poll(const meeting::Meeting& meeting);
+  using Part = meeting::CaptionBook::Part;
+
+  // Nothing if there is no news. `transcript` is given once, and again if it was not yet complete.
+  std::optional<api::Captions> poll(Instant now, const meeting::Meeting& meeting,
+                                    std::optional<Part> transcript);
+  void forget_transcript() { copy_.reset(); }
+  // It has more to tell, once the disk has been read.
+  bool has_more() const { return !untold_.empty() || (copy_ && !copy_->is_given); }
 
  private:
+  using Queue = std::deque<const meeting::CaptionBook::Row*>;
+  struct Copy {
+    Part part;
+    bool is_complete = false;
+    Queue rest;
+    size_t given = 0;
+    bool is_given = false;
+  };
+
+  bool follow_orders(const meeting::Meeting& meeting);
+  void follow_book(const meeting::Meeting& meeting);
+  std::vector<api::CaptionLine> take_some(const meeting::Meeting& meeting, Queue& rows) const;
+  std::optional<api::CaptionLine> take_draft(const meeting::Meeting& meeting);
+  std::optional<api::TranscriptPart> take_part(Instant now, const meeting::Meeting& meeting, Part part);
+
+  std::optional<uint64_t> orders_;  // their hash
   std::optional<meeting::Captioning> named_;
-  std::vector<meeting::EntryId> told_;  // by slot
+  meeting::CaptionTerms terms_;
+  size_t arrivals_ = 0;
+  Queue untold_;
+  meeting::EntryId draft_ = 0;
+  std::optional<Copy> copy_;
 };
 
 }  // namespace tidemesh

@@ -16,6 +16,7 @@ constexpr Duration kSearchSpacing = 200ms;
 
 void MeetingFollower::browse(Outline& outline, Browsing browsing) {
   outline_ = &outline;
+  if (browsing.transcript != browsing_.transcript) captions_.forget_transcript();
   browsing_ = std::move(browsing);
   chat_.want(browsing_.messages);
   sought_.is_stale = true;
@@ -112,8 +113,11 @@ std::vector<api::Notice> MeetingFollower::poll(Instant now, const meeting::Meeti
           api::MeetingState{is_outlined ? outline_->state_json(own) : view_to_json(own.view)});
     told_ = std::move(own);
   }
-  if (is_inside && (!outline_ || browsing_.captions)) {
-    if (std::optional<api::Captions> news = captions_.poll(meeting)) notices.emplace_back(std::move(*news));
+  if (is_inside && (!outline_ || browsing_.captions || browsing_.transcript)) {
+    if (std::optional<api::Captions> news = captions_.poll(now, meeting, browsing_.transcript))
+      notices.emplace_back(std::move(*news));
+    // Nothing else tells that the transcript has become complete.
+    if (captions_.has_more() || browsing_.transcript) version_.reset();
   } else {
     captions_ = {};
   }

@@ -1,16 +1,10 @@
 #include <gmock/gmock.h>
 
-#include <fstream>
-#include <random>
-
 #include "captions/subtitles.h"
 #include "captions/transcript.h"
 
 namespace tidemesh::captions {
 namespace {
-
-using testing::ElementsAre;
-using enum TranscriptFiles::Part;
 
 constexpr int64_t kNoon = 1'800'000'000'000;
 
@@ -33,42 +27,12 @@ TEST(TheSubtitles, StandWhereTheWordsWereSaidInOrderAndOnce) {
   EXPECT_EQ(subtitles.take(1h + 20s, true), "\n01:00:00.000 --> 01:00:01.500\nAda: Go\n");
 }
 
-class TheTranscript : public testing::Test {
- protected:
-  void SetUp() override { std::filesystem::create_directories(state); }
-  void TearDown() override { std::filesystem::remove_all(state); }
-
-  std::vector<std::string> texts(TranscriptFiles::Part part) const {
-    const std::vector<api::CaptionLine> lines = files.read(part).value();
-    std::vector<std::string> all;
-    std::ranges::transform(lines, std::back_inserter(all), &api::CaptionLine::text);
-    return all;
-  }
-
-  std::filesystem::path state = std::filesystem::temp_directory_path() /
-                                ("tidemesh-captions-" + std::to_string(std::random_device{}()));
-  TranscriptFiles files{state, "ours"};
-};
-
-TEST_F(TheTranscript, HasTheLastVersionOfEachLineOfOneMeetingsCall) {
-  ASSERT_TRUE(files.append(std::array{line_at(-86'400'000, 1, "Yesterday"), line_at(2000, 2, "Sec", false),
-                                      line_at(3000, 4, "Taken back", false)}));
-  ASSERT_TRUE(
-      files.append(std::array{line_at(2000, 2, "Second"), line_at(1000, 3, "First"), line_at(3000, 4, "")}));
-  ASSERT_TRUE((TranscriptFiles{state, "theirs"}.append(std::array{line_at(0, 9, "Another meeting")})));
-  EXPECT_THAT(texts(latest_call), ElementsAre("First", "Second"));
-  EXPECT_THAT(texts(all), ElementsAre("Yesterday", "First", "Second"));
-}
-
-TEST_F(TheTranscript, OutlastsAFailedWriteAndATornOne) {
-  std::ofstream{state / "captions"} << "in the way";
-  EXPECT_FALSE(files.append(std::array{line_at(0, 1, "One")}));
-  std::filesystem::remove(state / "captions");
-  ASSERT_TRUE(files.append(std::array{line_at(1, 2, "Two")}));
-  std::ofstream{std::filesystem::directory_iterator{state / "captions"} -> path(), std::ios::app}
-      << "\n{\"done\":tr";
-  ASSERT_TRUE(files.append(std::array{line_at(2, 3, "Three")}));
-  EXPECT_THAT(texts(latest_call), ElementsAre("One", "Two", "Three"));
+TEST(TheTranscript, SaysWhereLinesAreMissing) {
+  std::array lines{line_at(0, 1, "One"), line_at(1000, 2, ""), line_at(2000, 4, "Four")};
+  lines[2].after_gap = true;
+  EXPECT_THAT(
+      transcript_to_text(lines),
+      testing::MatchesRegex("[-0-9: ]+Ada: One\n.Some lines are missing here..\n[-0-9: ]+Ada: Four\n"));
 }
 
 }  // namespace

@@ -145,7 +145,7 @@ TEST_F(APageOfALargeMeeting, IsToldWhoWritesCaptionsAndEachOfThemOnceIfItAsks) {
   meeting::Meeting& host = host_of(211);
   const auto write = [&](uint64_t line, const char* text) {
     const meeting::Caption caption{
-        captioning(host.log()).value().order, line, host.members_date(), true, "Ada", text};
+        {captioning(host.log()).value().order, line, host.members_date(), "Ada", text}};
     ASSERT_TRUE(host.submit(
         all.now, meeting::Entry::sign(guest(211), host.log().key(), host.next_stamp(all.now), caption)));
     listen();
@@ -156,6 +156,21 @@ TEST_F(APageOfALargeMeeting, IsToldWhoWritesCaptionsAndEachOfThemOnceIfItAsks) {
   write(2, "Second");
   using testing::HasSubstr;
   EXPECT_THAT(captions, ElementsAre(HasSubstr("First"), AllOf(HasSubstr("Second"), Not(HasSubstr("First")))));
+
+  for (uint64_t line = 3; line <= 100; ++line) write(line, "More");
+  captions.clear();
+  browse({{"transcript", "call"}});
+  listen();
+  std::vector<uint64_t> numbers;
+  for (const std::string& notice : captions) {
+    const nlohmann::json part = nlohmann::json::parse(notice).at("transcript");
+    EXPECT_EQ(part["from"], numbers.size());
+    for (const nlohmann::json& line : part["lines"]) numbers.push_back(line["line"]);
+    EXPECT_EQ(part["last"], numbers.size() == 100);
+    EXPECT_EQ(part["complete"], true);
+  }
+  EXPECT_EQ(numbers.size(), 100u);
+  EXPECT_TRUE(std::ranges::is_sorted(numbers));
 }
 
 TEST(Browsing, RefusesWhatItCannotRead) {

@@ -25,14 +25,23 @@ class TheCaptions : public Room {
     return line;
   }
 
+  // Its transcript, with "..." for each gap.
   static std::vector<std::string> read(const Laptop& at) {
-    const std::optional<Captioning> named = captioning(at.log());
-    if (!named) return {};
-    std::map<uint64_t, std::string> lines;
-    for (const Entry& each : captions_of(at.log(), *named))
-      lines[each.as<Caption>()->line] = each.as<Caption>()->text;
-    const auto texts = lines | std::views::values;
-    return {texts.begin(), texts.end()};
+    const History& history = at.run->meeting.history();
+    const CaptionTerms terms = caption_terms(at.log());
+    std::vector<std::string> texts;
+    for (const CaptionBook::Row* row : history.captions().latest(terms, CaptionBook::Part::all)) {
+      if (history.captions().follows_gap(terms, *row)) texts.emplace_back("...");
+      texts.push_back(history.archive().find(row->id).value().as<Caption>()->text);
+    }
+    return texts;
+  }
+  static std::string in_progress(const Laptop& at) {
+    const Entry* entry = line_in_progress(at.log(), captioning(at.log()).value());
+    return entry != nullptr ? entry->as<CaptionDraft>()->text : "";
+  }
+  void write_many(Laptop& author, size_t count) {
+    while (count-- > 0) EXPECT_TRUE(write(author, {written.emplace_back(std::to_string(written.size()))}));
   }
 
   void deliver(const Laptop& from, Laptop& to, Instant arrived, Datagram& datagram) override {
@@ -69,11 +78,13 @@ class TheCaptions : public Room {
   }
 
   std::map<const Laptop*, size_t> sent;
+  std::vector<std::string> written;
 };
 
 TEST_F(TheCaptions, ReachEverybodyAndCanBeCorrected) {
   const auto line = static_cast<int64_t>(write(bo, {.text = "The bridge is shot", .done = false}).value());
-  EXPECT_THAT(read(cy), ElementsAre("The bridge is shot"));
+  EXPECT_EQ(in_progress(cy), "The bridge is shot");
+  ASSERT_TRUE(write(bo, {.text = "The bridge is shot.", .line = line}));
   ASSERT_TRUE(write(bo, {.text = "The bridge is shut.", .line = line}));
   ASSERT_TRUE(write(bo, {"Go by boat."}));
   for (const Laptop* each : {&ada, &bo, &cy})
@@ -85,7 +96,7 @@ TEST_F(TheCaptions, CountOnlyFromWhomAChairHasNamed) {
   EXPECT_FALSE(act(mal, {Verb::captioner, "Mal"}));
   push(mal, ordered_by(mal, Captioner{{}, mal.id}));
   const EntryId first = captioning(cy.log()).value_or(Captioning{}).order;
-  const Entry forged = signed_by(mal, today(), Caption{first, 1, today(), true, "Ada", "Go home"});
+  const Entry forged = signed_by(mal, today(), Caption{{first, 1, today(), "Ada", "Go home"}});
   push(mal, forged);
   EXPECT_THAT(cy.run->meeting.submit(now, forged).error().message, HasSubstr("only the captioner"));
   ASSERT_TRUE(write(bo, {"Stay"}));
@@ -93,9 +104,12 @@ TEST_F(TheCaptions, CountOnlyFromWhomAChairHasNamed) {
 
   order(ada, {Verb::captioner});
   EXPECT_FALSE(write(bo, {"More"}));
-  push(bo, signed_by(bo, today(), Caption{first, 2, today(), true, "Ada", "Go home"}));
+  const Date in_term = today() - 1000;
+  pass(6s);
+  push(bo, signed_by(bo, today(), Caption{{first, 2, in_term, "Ada", "Go home"}}));
+  push(bo, signed_by(bo, in_term, Caption{{first, 3, today(), "Ada", "Go home"}}));
   order(ada, Verb::captioner, bo);
-  EXPECT_THAT(read(cy), IsEmpty()) << "it was written between two terms";
+  EXPECT_THAT(read(cy), ElementsAre("Stay")) << "the others were written between two terms";
 
   order(ada, Verb::remove, bo);
   EXPECT_FALSE(captioning(cy.log()));
@@ -106,20 +120,72 @@ TEST_F(TheCaptions, DoNotReachTheWaitingRoom) {
   gather(di);
   ASSERT_TRUE(write(bo, {"In confidence"}));
   pass(5s);
-  EXPECT_TRUE(di.log().all<Caption>().empty());
+  EXPECT_TRUE(di.run->meeting.history().captions().arrivals().empty());
   order(ada, Verb::admit, di);
   pass(8s);
   EXPECT_THAT(read(di), ElementsAre("In confidence"));
 }
 
-TEST_F(TheCaptions, AreMadeUpAfterACutAndKeepTheLogShort) {
+TEST_F(TheCaptions, AreAllMadeUpAfterACut) {
   cy.side = 1;
-  for (int number = 1; number <= 100; ++number) ASSERT_TRUE(write(bo, {std::to_string(number)}));
+  write_many(bo, 100);
+  EXPECT_FALSE(cy.run->meeting.has_all_captions(now));
   cy.side = 0;
   pass(20s);
-  const std::vector<std::string> lines = read(cy);
-  ASSERT_EQ(lines.size(), Caption::kLinesKept);
-  EXPECT_EQ(lines.back(), "100");
+  EXPECT_EQ(read(cy), written);
+  EXPECT_TRUE(cy.run->meeting.has_all_captions(now));
+  EXPECT_TRUE(cy.log().all<Caption>().empty());
+}
+
+TEST_F(TheCaptions, OfEveryCaptionerReachALatecomer) {
+  write_many(bo, 70);
+  order(ada, Verb::captioner, cy);
+  write_many(cy, 5);
+  order(ada, Verb::remove, cy);
+  stop(bo);
+  gather(di);
+  EXPECT_EQ(read(di), written);
+}
+
+TEST_F(TheCaptions, OutlastARestartOfTheCaptionerFromAnOldDisk) {
+  const Bytes old_disk = bo.run->meeting.take_unsaved(true).records;
+  cy.side = 1;
+  write_many(bo, 30);
+  stop(bo);
+  bo.disk = old_disk;
+  start(bo);
+  write_many(bo, 30);
+  cy.side = 0;
+  pass(40s);
+  for (const Laptop* each : {&ada, &bo, &cy}) EXPECT_EQ(read(*each), written) << each->name;
+}
+
+TEST_F(TheCaptions, OutlastTheEndOfTheirTermWhateverTheClocksSay) {
+  for (const int64_t ahead_ms : {3'600'000, -3'600'000}) {
+    for (Laptop* wrong : {&ada, &bo}) {
+      stop(*wrong);
+      wrong->ahead_ms = ahead_ms;
+      gather(*wrong);
+      order(ada, Verb::captioner, bo);
+      write_many(bo, 3);
+      order(ada, {Verb::captioner});
+      EXPECT_EQ(read(cy), written) << wrong->name << ahead_ms;
+      stop(*wrong);
+      wrong->ahead_ms = 0;
+      gather(*wrong);
+    }
+  }
+}
+
+TEST_F(TheCaptions, ShowWhereALineIsMissing) {
+  const EntryId order = captioning(bo.log()).value().order;
+  const uint64_t first = write(bo, {"One"}).value();
+  push(bo, signed_by(bo, today(), Caption{{order, first + 2, today(), "", "Three"}, first + 1}));
+  pass(1s);
+  EXPECT_THAT(read(cy), ElementsAre("One", "...", "Three"));
+  push(bo, signed_by(bo, today(), Caption{{order, first + 1, today() - 1100, "", "Two"}, first}));
+  pass(1s);
+  EXPECT_THAT(read(cy), ElementsAre("One", "Two", "Three"));
 }
 
 TEST_F(TheCaptions, GoOnUnderNewNumbersAfterARestart) {
@@ -130,12 +196,10 @@ TEST_F(TheCaptions, GoOnUnderNewNumbersAfterARestart) {
   EXPECT_EQ(read(cy).back(), "After");
 }
 
-TEST_F(TheCaptions, DisplaceOnlyTheOldestAfterARestart) {
-  std::vector<std::string> written;
+TEST_F(TheCaptions, AreAllKeptThroughRestarts) {
   cy.side = 1;
   for (int run = 0; run < 4; ++run) {
-    for (uint64_t line = 0; line < Caption::kLinesKept / 4; ++line)
-      ASSERT_TRUE(write(bo, {written.emplace_back(std::to_string(written.size()))}));
+    write_many(bo, 16);
     stop(bo);
     gather(bo);
   }
@@ -151,6 +215,8 @@ TEST_F(TheCaptions, AreRefusedWithAReason) {
   EXPECT_THAT(refusal({"Hello", std::string(65, 'x')}), HasSubstr("a speaker's name"));
   EXPECT_THAT(refusal({.text = "Hello", .line = -1}), HasSubstr("'line'"));
   EXPECT_THAT(refusal({.text = "Hello", .ago_ms = -1}), HasSubstr("'ago_ms'"));
+  const auto finished = static_cast<int64_t>(write(bo, {"Hello"}).value());
+  EXPECT_THAT(refusal({.text = "Hell", .line = finished, .done = false}), HasSubstr("that line is finished"));
   for (int burst = 0; burst < 20; ++burst) ASSERT_TRUE(bo.run->meeting.caption(now, {"Quick"}));
   EXPECT_THAT(refusal({"Quick"}), HasSubstr("too fast"));
 }

@@ -13,6 +13,11 @@ export interface Choices {
   handUpAt: number;
   /** What is in the chat's box. */
   draft: { meeting: string; text: string };
+  /** The captions that were typed and not yet shown, each with when it was begun by the wall clock. */
+  unsentCaptions: {
+    meeting: string;
+    lines: { line: number; speaker: string; text: string; begunAt: number }[];
+  };
   /** How far in the user has been, before any removal. */
   reached: { meeting: string; standing: "waiting" | "admitted" };
   camera: boolean;
@@ -56,6 +61,7 @@ const OF_THIS_TAB: (keyof Choices)[] = [
   "name",
   "handUpAt",
   "draft",
+  "unsentCaptions",
   "reached",
 ];
 const storeOf = (key: keyof Choices) => (OF_THIS_TAB.includes(key) ? sessionStorage : localStorage);

@@ -93,6 +93,13 @@ void test("captions", async (t) => {
     },
   );
 
+  await t.test("lose no word when their typist reloads the page", async () => {
+    await cy.getByLabel("Escriba lo que oye").fill("Antes de recargar");
+    await cy.reload();
+    await finished(ada, "Antes de recargar").waitFor();
+    await cy.getByLabel("Escriba lo que oye").focus();
+  });
+
   await t.test("come from a speech engine, which a guest who chairs has named", async () => {
     await start(t, "tidemesh", ["caption", "--engine", ENGINE, "--state", machine.state], /^Waiting/);
     await order(ada, { name: "Ben" }, "Make a chair");
@@ -117,6 +124,10 @@ void test("captions", async (t) => {
   await t.test("are saved as a transcript, and as the recording's subtitles", async () => {
     await ada.reload();
     await finished(ada, "Dee: Go by boat.").waitFor();
+    const late = await openTab(browser);
+    await enter(late, guestLink(invitation), "Eve");
+    await late.locator("#notices").getByRole("button", { name: "Show captions" }).click();
+    await finished(late, `Ben: ${TYPED}`).waitFor();
     const subtitles = movie.replace(/mp4$/, "vtt");
     await open(ben, "Chair");
     await button(ben, "End the captions").click();
@@ -130,10 +141,18 @@ void test("captions", async (t) => {
       const text = await tidemesh(host.state, "transcript").catch(() => "");
       return text.includes("boat") ? text : "";
     });
-    for (const text of [printed, await downloaded(ada), await downloaded(ben)]) {
+    await tidemesh(machine.state, "leave");
+    const saved = await tidemesh(machine.state, "transcript");
+    for (const text of [
+      printed,
+      saved,
+      await downloaded(ada),
+      await downloaded(ben),
+      await downloaded(late),
+    ]) {
       assert.ok(text.includes(`Ben: ${TYPED}\n`) && text.includes("Dee: Go by boat.\n"), text);
       assert.match(text, HEARD);
-      assert.doesNotMatch(text, /Go home/);
+      assert.doesNotMatch(text, /Go home|missing|incomplete/);
     }
     const { stdout } = await execute("ffmpeg", ["-v", "error", "-i", subtitles, "-f", "srt", "-"]);
     assert.match(stdout, /Ben: El puente .*cerrado\./);

@@ -38,3 +38,18 @@ void test("a pasted speech goes out whole and in order, in lines that a node tak
     assert.equal(texts.join(between), speech);
   }
 });
+
+void test("lines that a node has shown are offered again to the next, unless that shows them too", () => {
+  const typist = new Typist(0);
+  typist.write(0, "One", "", true);
+  typist.write(500, "Two", "", true);
+  const [one, two] = typist.due(1200).map((line) => ({ ...shown, ...line }));
+  typist.confirm([one!, two!]);
+  typist.doubt(5000);
+  typist.confirm([one!]);
+  assert.deepEqual(typist.due(6000), []);
+  assert.deepEqual(
+    typist.due(8000).map(({ text }) => text),
+    ["Two"],
+  );
+});

@@ -1,10 +1,9 @@
 #include "daemon/cli/caption_commands.h"
 
-#include "daemon/store/caption_keeper.h"
-
 #include <CLI/CLI.hpp>
 
 #include "captions/captioner.h"
+#include "daemon/store/saved_history.h"
 #include "daemon/store/state_folder.h"
 
 namespace tidemesh {
@@ -16,16 +15,37 @@ struct CaptionFlags {
   bool json = false;
 };
 
-Result<> print_transcript(const std::filesystem::path& state, const CaptionFlags& flags) {
-  using enum captions::TranscriptFiles::Part;
-  const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(state);
-  if (known.empty()) return fail("{} holds no meeting", state.string());
-  const auto lines =
-      transcript_files(state, known.front().invitation.secret).read(flags.all ? all : latest_call);
-  if (!lines) return tl::unexpected{lines.error()};
-  if (lines->empty()) return fail("this node has seen no captions in its meeting; see docs/captions.md");
-  fmt::print("{}", flags.json ? nlohmann::json(*lines).dump() + "\n" : captions::transcript_to_text(*lines));
-  return {};
+// A node that is not in the meeting tells its clients nothing of it, but its user may have been in earlier.
+bool is_in_meeting(Client& client) {
+  const Result<api::MeetingState> told = client.send(api::Browse{R"({"messages":0})"}).and_then([&] {
+    return client.ask<api::MeetingState>(api::FollowMeeting{});
+  });
+  const std::string standing = told ? nlohmann::json::parse(told->json).value("standing", "") : "";
+  return standing == "admitted" || standing == "catching_up";
+}
+
+Result<captions::Transcript> get_transcript(const NodePaths& paths, bool of_all_calls) {
+  if (Result<Client> client = Client::connect(paths.socket); client && is_in_meeting(*client))
+    return captions::ask_for_transcript(*client, of_all_calls);
+  const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(paths.state);
+  if (known.empty()) return fail("{} holds no meeting", paths.state.string());
+  fmt::print(stderr,
+             "This node is not in the meeting now, so this is the transcript as far as it had got it.\n");
+  using enum meeting::CaptionBook::Part;
+  return read_saved_captions(paths.state, known.front().invitation, of_all_calls ? all : latest_call);
+}
+
+Result<> print_transcript(const NodePaths& paths, const CaptionFlags& flags) {
+  Result<captions::Transcript> transcript = get_transcript(paths, flags.all);
+  if (!transcript) return tl::unexpected{transcript.error()};
+  auto& [lines, whole] = *transcript;
+  std::erase_if(lines, [](const api::CaptionLine& line) { return line.text.empty() && !line.after_gap; });
+  if (lines.empty() && whole)
+    return fail("this node has seen no captions in its meeting; see docs/captions.md");
+  fmt::print("{}", flags.json ? nlohmann::json(lines).dump() + "\n" : captions::transcript_to_text(lines));
+  if (!whole) return fail("this may be only a part of the transcript: {}", whole.error().message);
+  if (std::ranges::none_of(lines, &api::CaptionLine::after_gap)) return {};
+  return fail("the transcript lacks some lines, where it says so; the captioner's node may have them");
 }
 
 }  // namespace
@@ -43,7 +63,7 @@ void add_caption_commands(const AddCommand& add, NodePaths paths) {
           "A shell command that reads one utterance as WAV, and prints its words")
       ->type_name("COMMAND");
   CLI::App& transcript = add(nullptr, "transcript", "Print the captions of the latest call",
-                             [flags, paths] { return print_transcript(paths.state, *flags); });
+                             [flags, paths] { return print_transcript(paths, *flags); });
   transcript.add_flag("--all", flags->all, "Of all this meeting's calls");
   transcript.add_flag("--json", flags->json, "As JSON");
 }

@@ -99,8 +99,9 @@ std::string describe_meeting(const Json& state) {
   text += describe_checks(state);
   if (!state["spotlight"].is_null())
     text += describe_list("Spotlight", Json::array({state["spotlight"]}), names);
-  if (state.contains("captioner"))
-    text += describe_list("Captioner", Json::array({state["captioner"]}), names);
+  if (const std::string id = state.value("captioner", ""); !id.empty())
+    text += names.contains(id) ? describe_list("Captioner", Json::array({id}), names)
+                               : fmt::format("Captioner {:.8}, who is not here\n", id);
   for (const auto& [heading, key] : {std::pair{"Recording", "recording"},
                                      {"Hands", "hands"},
                                      {"In line for a camera place", "line"},

@@ -10,7 +10,8 @@ namespace tidemesh {
 namespace {
 
 constexpr Duration kLongestDoorsGap = 30s;
-// Orders, chat and ballots are written at once, as their senders wait. Visits and hands can share a write.
+// Orders, chat and ballots are written at once, as their senders wait, and so are captions. Visits and hands
+// can share a write.
 constexpr Duration kPressingGap = 20ms;
 constexpr Duration kLeisurelyGap = 2s;
 // After a failure the whole log is written, so even somebody who waits cannot ask for that at will.
@@ -18,7 +19,8 @@ constexpr Duration kRetryGap = 200ms;
 
 uint64_t pressing_hash(const meeting::Meeting& meeting) {
   return meeting.log().hash(meeting::Section::orders) + meeting.teller().batches_written() +
-         meeting.history().archive().hash(meeting::Section::chat);
+         meeting.history().archive().hash(meeting::Section::chat) +
+         meeting.history().archive().hash(meeting::Section::captions);
 }
 
 }  // namespace

@@ -87,6 +87,8 @@ class StateFolder {
   // A log that has grown by this much is put aside, and begun afresh with what the node still holds.
   static constexpr size_t kLongestLogBytes = 32 << 20;
   Bytes load_log(const Invitation& meeting) const;
+  // The same for a command beside the node. Needs no lock.
+  static Bytes read_log(const std::filesystem::path& path, const Invitation& meeting);
   // Says how much of the log cannot be read, if any. Needs no lock.
   static Result<> check_log(const std::filesystem::path& path, const Invitation& meeting);
   // Fails if any of the files that may hold chat has lost some of it. Needs no lock.

@@ -37,6 +37,10 @@ Bytes StateFolder::load_log(const Invitation& meeting) const {
   return log;
 }
 
+Bytes StateFolder::read_log(const std::filesystem::path& path, const Invitation& meeting) {
+  return read_records(store_of(path) / (stem_of(meeting) + ".log")).bytes;
+}
+
 Result<> StateFolder::check_log(const std::filesystem::path& path, const Invitation& meeting) {
   const std::filesystem::path log = store_of(path) / (stem_of(meeting) + ".log");
   // A running node may be in the middle of a write.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <span>
@@ -9,8 +10,12 @@
 
 namespace tidemesh::meeting {
 
-inline constexpr std::array kHistorySections{Section::chat, Section::visits};
-constexpr bool is_history(Section section) { return section == Section::chat || section == Section::visits; }
+inline constexpr std::array kHistorySections{Section::chat, Section::visits, Section::captions};
+// Among those, or beyond them if it is none.
+constexpr size_t history_place(Section section) {
+  return static_cast<size_t>(std::ranges::find(kHistorySections, section) - kHistorySections.begin());
+}
+constexpr bool is_history(Section section) { return history_place(section) < kHistorySections.size(); }
 
 // The order in which an archive lists its entries.
 using Position = std::pair<Stamp, EntryId>;
@@ -22,8 +27,8 @@ struct Extent {
   uint32_t length = 0;
 };
 
-// All the chat and visits that this node has ever had. It only grows. Memory holds an index and the entries
-// that were last used; the rest are in a file, which the host reads when it is asked to.
+// All the chat, visits and captions that this node has ever had. It only grows. Memory holds an index and the
+// entries that were last used; the rest are in a file, which the host reads when it is asked to.
 class Archive {
  public:
   struct Item {
@@ -93,15 +98,15 @@ class Archive {
     uint64_t hash = 0;
   };
 
-  const Shelf& shelf(Section section) const { return shelves_[section == Section::visits]; }
-  Shelf& shelf(Section section) { return shelves_[section == Section::visits]; }
+  const Shelf& shelf(Section section) const { return shelves_[history_place(section)]; }
+  Shelf& shelf(Section section) { return shelves_[history_place(section)]; }
   Record& index(const Entry& entry, Extent extent);
   std::optional<Entry> entry_in(ByteView record) const;
   void note_evictable(EntryId id);
 
   Key key_;
   std::unordered_map<EntryId, Record> records_;
-  std::array<Shelf, 2> shelves_;
+  std::array<Shelf, kHistorySections.size()> shelves_;
   // As on the disk, which takes a third of the room.
   std::unordered_map<EntryId, Bytes> in_memory_;
   std::deque<EntryId> evictable_;  // those of them that are on the disk too, the oldest first

@@ -35,7 +35,12 @@ Exchange::Exchange(const Archive& archive, const Log& log, const Mesh& mesh, Out
       counters_(counters),
       hooks_(std::move(hooks)),
       fetchers_{Fetcher{Section::chat, archive, log, mesh, outbox, founder},
-                Fetcher{Section::visits, archive, log, mesh, outbox, founder}} {}
+                Fetcher{Section::visits, archive, log, mesh, outbox, founder},
+                Fetcher{Section::captions, archive, log, mesh, outbox, founder}} {}
+
+std::span<const Section> Exchange::sections() const {
+  return std::span{kHistorySections}.first(history_place(Section::captions) + !log_.all<Captioner>().empty());
+}
 
 std::vector<Peer> Exchange::partners(Instant now) const {
   std::vector<Peer> peers = mesh_.partners(now);
@@ -47,14 +52,23 @@ std::vector<Peer> Exchange::partners(Instant now) const {
 }
 
 void Exchange::publish(Instant now, const Entry& entry) {
-  const bool is_chat = entry.section() == Section::chat;
+  const bool is_pushed = entry.section() != Section::visits;
   size_t holders = 0;
   for (const Peer partner : partners(now)) {
     const bool is_first = holders < kFirstHolders && outbox_.send(partner, Pushed{entry}, Priority::own);
     holders += is_first;
-    if (!is_first && is_chat) outbox_.send(partner, Pushed{entry}, Priority::news);
+    if (!is_first && is_pushed) outbox_.send(partner, Pushed{entry}, Priority::news);
   }
-  if (!is_chat) announce(partners(now), entry.id, std::nullopt);
+  if (!is_pushed) announce(partners(now), entry.id, std::nullopt);
+}
+
+// Readers wait for it, but on a thin line captions would fill the queue in which hands and chat wait.
+void Exchange::push_caption(Instant now, const Entry& entry, Peer from) {
+  for (const Peer partner : partners(now)) {
+    if (partner == from) continue;
+    if (outbox_.is_backed_up(Priority::history) || !outbox_.send(partner, Pushed{entry}, Priority::history))
+      announce({partner}, entry.id, from);
+  }
 }
 
 bool Exchange::afford(Instant now, Peer from, Duration cost) {
@@ -87,7 +101,9 @@ void Exchange::receive(Instant now, Peer from, const Entry& entry, bool pushed) 
   // What a newcomer fetches is news only to those who are fetching too.
   if (is_old || !(pushed || fetcher(section).has_caught_up()))
     return announce(fetcher(section).companions(), id, from);
-  if (section != Section::chat || !pushes_.spend(now, entry.author)) return announce(partners(now), id, from);
+  if (section == Section::visits || !pushes_.spend(now, entry.author))
+    return announce(partners(now), id, from);
+  if (section == Section::captions) return push_caption(now, entry, from);
   for (const Peer partner : partners(now)) {
     if (partner != from) outbox_.send(partner, Pushed{entry}, Priority::news);
   }
@@ -167,7 +183,7 @@ void Exchange::tick(Instant now, Date date) {
   date_ = date;
   std::vector<Peer> trusted;
   std::ranges::copy_if(mesh_.linked(), std::back_inserter(trusted), hooks_.trusts);
-  for (Fetcher& each : fetchers_) each.tick(now, trusted);
+  for (const Section section : sections()) fetcher(section).tick(now, trusted);
   std::erase_if(on_its_way_, [&](const auto& each) { return now >= each.second; });
   std::erase_if(contacts_, [&](const auto& each) {
     return each.second.owed.empty() && each.second.questions.empty() && each.second.work.next() + 1s < now;

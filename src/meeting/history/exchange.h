@@ -36,8 +36,10 @@ class Exchange {
   // Sends what is due, as far as the outbox has room.
   void pump(Instant now);
 
-  Fetcher& fetcher(Section section) { return fetchers_[section == Section::visits]; }
-  const Fetcher& fetcher(Section section) const { return fetchers_[section == Section::visits]; }
+  // Those that are compared. A meeting that has never had a captioner pays nothing for captions.
+  std::span<const Section> sections() const;
+  Fetcher& fetcher(Section section) { return fetchers_[history_place(section)]; }
+  const Fetcher& fetcher(Section section) const { return fetchers_[history_place(section)]; }
 
  private:
   struct Contact {
@@ -50,6 +52,7 @@ class Exchange {
   std::vector<Peer> partners(Instant now) const;
   bool afford(Instant now, Peer from, Duration cost);
   bool take_on(Instant now, EntryId id);
+  void push_caption(Instant now, const Entry& entry, Peer from);
   void announce(const std::vector<Peer>& peers, EntryId id, std::optional<Peer> from);
   void tell_news(Instant now);
   void send_answer(Peer to, const AskPart& ask, Outbox::Priority priority);
@@ -62,7 +65,7 @@ class Exchange {
   Outbox& outbox_;
   Counters& counters_;
   Hooks hooks_;
-  std::array<Fetcher, 2> fetchers_;
+  std::array<Fetcher, kHistorySections.size()> fetchers_;
   std::map<Peer, Contact> contacts_;
   std::deque<std::pair<Peer, AskPart>> first_questions_;
   Allowance answering_;

@@ -39,7 +39,7 @@ void Handover::handle(Instant now, Peer from, TakeOver) {
   const auto [leaver, is_new] = leavers_.try_emplace(from);
   leaver->second.is_told = false;
   if (!is_new || has_begun()) return;
-  for (const Section section : kHistorySections) exchange_.fetcher(section).fetch_all_of(now, from);
+  for (const Section section : exchange_.sections()) exchange_.fetcher(section).fetch_all_of(now, from);
 }
 
 void Handover::handle(Instant now, Peer from, TookOver answer) {
@@ -60,7 +60,7 @@ void Handover::pump(Instant now, const std::function<bool(Peer)>& trusts) {
     const auto is_fetching = [&](Section section) {
       return exchange_.fetcher(section).is_fetching_from(peer);
     };
-    if (!leaver.arrivals && !has_begun() && std::ranges::none_of(kHistorySections, is_fetching))
+    if (!leaver.arrivals && !has_begun() && std::ranges::none_of(exchange_.sections(), is_fetching))
       leaver.arrivals = archive_.arrivals();
     const bool is_safe = leaver.arrivals && archive_.has_saved_chat(*leaver.arrivals);
     if (!leaver.is_told && (is_safe || has_begun()))

@@ -69,6 +69,7 @@ void History::show(const Entry& entry, size_t bytes) {
   transcript_.add(entry);
   attendance_.add(entry);
   ballots_.add(entry);
+  captions_.add(entry);
   if (!said_in(entry)) return;
   custody_.note(now_, entry);
   handover_.note_message(now_);
@@ -84,8 +85,14 @@ void History::check_own_word(const Entry& entry) {
     understated_.push_back({told.who, told.run, last_runs_note_.date - StillIn::kCompanyHeardWithin});
 }
 
+uint64_t History::quota_for(const Entry& entry) const {
+  const Entry* order = entry.as<Caption>() ? log_.orders().find(entry.as<Caption>()->order) : nullptr;
+  const bool is_named = order && order->as<Captioner>() && order->as<Captioner>()->who == entry.author;
+  return is_named ? Quotas::kCaptionersBytes : Quotas::kBytes;
+}
+
 bool History::take(const Entry& entry) {
-  if (archive_.is_choked() || !quotas_.takes(entry.author, entry.section())) return false;
+  if (archive_.is_choked() || !quotas_.takes(entry.author, entry.section(), quota_for(entry))) return false;
   const uint64_t by_chance = exchange_.is_news(entry) ? kMostOvertaken : 0;
   if (transcript_.skipped_by(entry) > by_chance && now_ >= skipped_at_ + kSkipCountsOnceIn &&
       fetcher(Section::chat).has_caught_up())
@@ -148,6 +155,16 @@ Result<> History::submit(Instant now, const Entry& message) {
   return {};
 }
 
+Result<> History::submit_caption(Instant now, const Entry& line) {
+  if (handover_.has_begun()) return fail("this node is leaving the meeting");
+  if (archive_.is_choked()) return fail("this node's disk takes no more messages; free some space");
+  if (!quotas_.has_room(line.author, Section::captions, quota_for(line)))
+    return fail("a captioner may write {} MB, and that is used up; ask a chair to name another",
+                quota_for(line) >> 20);
+  publish(now, line);
+  return {};
+}
+
 EntryId History::write(HistoryMoment at, Body body) {
   const Entry entry = Entry::sign(mesh_.identity(), log_.key(), at.date, std::move(body));
   publish(at.now, entry);
@@ -201,7 +218,8 @@ void History::tick(HistoryMoment at, uint64_t absences) {
     for (const Section section : kHistorySections) exchange_.fetcher(section).resume();
     handover_.forget_leavers();
   }
-  if (std::ranges::any_of(kHistorySections, [&](Section each) { return fetcher(each).lacks_witnesses(); })) {
+  if (std::ranges::any_of(exchange_.sections(),
+                          [&](Section each) { return fetcher(each).lacks_witnesses(); })) {
     for (const Peer peer :
          mesh_.linked() | std::views::filter(std::not_fn(hooks_.trusts)) | std::views::take(kComparedAtOnce))
       hooks_.compare_orders_with(now, peer);

@@ -2,6 +2,7 @@
 
 #include "meeting/config.h"
 #include "meeting/history/attendance.h"
+#include "meeting/history/caption_book.h"
 #include "meeting/history/custody.h"
 #include "meeting/history/handover.h"
 #include "meeting/history/moment.h"
@@ -10,8 +11,8 @@
 
 namespace tidemesh::meeting {
 
-// The chat and the attendance. Unlike the log they only grow, and nothing is ever dropped from them. This
-// joins the archive, what is read from it, and the parts that spread it.
+// The chat, attendance and captions. Unlike the log they only grow, and nothing is ever dropped from them.
+// This joins the archive, what is read from it, and the parts that spread it.
 class History {
  public:
   struct Hooks {
@@ -40,6 +41,8 @@ class History {
   void note_change(EntryId message) { transcript_.note_change(message); }
   // A message that a guest of this node has signed. It must be authentic.
   Result<> submit(Instant now, const Entry& message);
+  // The same for a finished caption, of a guest or of this node.
+  Result<> submit_caption(Instant now, const Entry& line);
   // Adds an authentic entry that is new here, unless its quota is full.
   bool take(const Entry& entry);
   // This node's own word for the attendance, or its ballots.
@@ -50,6 +53,7 @@ class History {
   const Transcript& transcript() const { return transcript_; }
   const Attendance& attendance() const { return attendance_; }
   const BallotBox& ballots() const { return ballots_; }
+  const CaptionBook& captions() const { return captions_; }
   const Custody& custody() const { return custody_; }
   const Fetcher& fetcher(Section section) const { return exchange_.fetcher(section); }
   // Nothing is, from the moment that `absences` has changed.
@@ -73,6 +77,7 @@ class History {
   void show(const Entry& entry, size_t bytes);
   void publish(Instant now, const Entry& entry);
   Result<> check_room(const PeerId& author) const;
+  uint64_t quota_for(const Entry& entry) const;
   bool is_safe_here(EntryId id) const;
   void review_gaps(Instant now);
   bool handle_receipts(Instant now, Peer from, const Message& message);
@@ -84,6 +89,7 @@ class History {
   Transcript transcript_;
   Attendance attendance_;
   BallotBox ballots_;
+  CaptionBook captions_;
   Quotas quotas_;
   Exchange exchange_;
   Custody custody_;

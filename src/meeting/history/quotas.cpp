@@ -3,24 +3,24 @@
 namespace tidemesh::meeting {
 
 void Quotas::add(const Entry& entry, size_t bytes) {
-  const size_t place = entry.section() == Section::visits;
+  const size_t place = history_place(entry.section());
   total_[place] += bytes;
   authors_[entry.author][place] += bytes;
   if (accounts_) (*accounts_)[account_of_(entry.author)][place] += bytes;
 }
 
-bool Quotas::is_below(const PeerId& author, Section section, uint64_t limit) const {
-  const size_t place = section == Section::visits;
-  if (total_[place] < limit) return true;
+bool Quotas::has_room(const PeerId& author, Section section, uint64_t quota) const {
+  const size_t place = history_place(section);
+  if (total_[place] < quota) return true;
   if (!accounts_) {
     accounts_.emplace();
     for (const auto& [id, own] : authors_) {
       Used& shared = (*accounts_)[account_of_(id)];
-      shared = {shared[0] + own[0], shared[1] + own[1]};
+      std::ranges::transform(shared, own, shared.begin(), std::plus{});
     }
   }
   const auto found = accounts_->find(account_of_(author));
-  return found == accounts_->end() || found->second[place] < limit;
+  return found == accounts_->end() || found->second[place] < quota;
 }
 
 }  // namespace tidemesh::meeting

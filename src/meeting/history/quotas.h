@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "meeting/entry.h"
+#include "meeting/history/archive.h"
 
 namespace tidemesh::meeting {
 
@@ -13,6 +13,8 @@ class Quotas {
  public:
   // Of the chat, and as much again of the visits: 80,000 usual messages, or a daily visit for a century.
   static constexpr uint64_t kBytes = 16 << 20;
+  // Of the captions, for somebody whom a chair has named: about 800 hours of speech.
+  static constexpr uint64_t kCaptionersBytes = 8 * kBytes;
 
   // Whose quota a key uses.
   struct Account {
@@ -26,15 +28,16 @@ class Quotas {
 
   void add(const Entry& entry, size_t bytes);
   // For what is yet to be written, or called safe.
-  bool has_room(const PeerId& author, Section section) const { return is_below(author, section, kBytes); }
+  bool has_room(const PeerId& author, Section section, uint64_t quota = kBytes) const;
   // For what comes from others. Those who share a quota can fill it on both sides of a cut.
-  bool takes(const PeerId& author, Section section) const { return is_below(author, section, 2 * kBytes); }
+  bool takes(const PeerId& author, Section section, uint64_t quota = kBytes) const {
+    return has_room(author, section, 2 * quota);
+  }
   // Somebody's account may be another now.
   void review() { accounts_.reset(); }
 
  private:
-  using Used = std::array<uint64_t, 2>;  // of the chat and the visits
-  bool is_below(const PeerId& author, Section section, uint64_t limit) const;
+  using Used = std::array<uint64_t, kHistorySections.size()>;
 
   std::function<Account(const PeerId&)> account_of_;
   Used total_{};

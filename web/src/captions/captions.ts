@@ -2,8 +2,8 @@ import { recall, remember } from "../memory";
 import type { Connection } from "../node/connection";
 import type { CaptionLine } from "./model";
 
-// Over a day of speech.
-const MOST_KEPT = 20_000;
+// So many can be scrolled back to.
+const MOST_KEPT = 200;
 
 export type Line = CaptionLine & { id: string };
 
@@ -11,18 +11,21 @@ export type Line = CaptionLine & { id: string };
 export class Captions {
   /** The user wants to see them. */
   on = recall("captions") ?? false;
-  /** In the order in which they came, so that none moves while it is read. */
+  /** In the order in which they were said. */
   lines: Line[] = [];
-  private readonly byId = new Map<string, Line>();
 
   constructor(node: Connection, changed: () => void) {
     node.captions.listen(({ lines }) => {
+      const byId = new Map(this.lines.map((line) => [line.id, line]));
       for (const line of lines) {
         const id = `${line.order} ${line.line}`;
-        this.byId.set(id, { ...line, id });
+        // Each version's time is reckoned afresh, and a line must not move while it is read.
+        byId.set(id, { ...line, id, time: byId.get(id)?.time ?? line.time });
       }
-      for (const id of [...this.byId.keys()].slice(0, -MOST_KEPT)) this.byId.delete(id);
-      this.lines = [...this.byId.values()].filter(({ text }) => text);
+      this.lines = [...byId.values()]
+        .filter(({ text }) => text)
+        .sort((a, b) => a.time - b.time || a.line - b.line)
+        .slice(-MOST_KEPT);
       changed();
     });
   }

@@ -1,4 +1,5 @@
 import type { Meeting } from "../meeting";
+import { recall, remember } from "../memory";
 import { byId, element, List, setHidden, setText } from "../ui/dom";
 import { t } from "../words";
 import { Typist } from "./typist";
@@ -26,6 +27,7 @@ export class Desk {
   /** Their names by their ids, the latest last. */
   private readonly heard = new Map<string, string>();
   private typist: Typist | null = null;
+  private meetingId = "";
   private timer = 0;
   private typedAt = Infinity;
 
@@ -41,6 +43,9 @@ export class Desk {
     });
     this.choice.addEventListener("change", () => this.write(true));
     meeting.node.captions.listen(({ lines }) => this.typist?.confirm(lines));
+    meeting.node.opened.listen(() => this.typist?.doubt(performance.now()));
+    void meeting.node.meetingId.then((id) => (this.meetingId = id));
+    addEventListener("pagehide", () => this.keepUnsent());
   }
 
   update(now: number, isCaptioner: boolean): void {
@@ -48,9 +53,30 @@ export class Desk {
     if (isCaptioner !== (this.typist !== null)) {
       this.typist = isCaptioner ? new Typist(Date.now()) : null;
       clearInterval(this.timer);
+      if (isCaptioner) this.takeUnsent();
       if (isCaptioner) this.timer = window.setInterval(() => this.send(), SEND_EVERY_MS);
     }
     if (isCaptioner) this.followSpeakers(now);
+  }
+
+  private keepUnsent(): void {
+    if (!this.typist) return;
+    const ahead = Date.now() - performance.now();
+    const lines = this.typist.close(performance.now(), this.box.value);
+    this.box.value = "";
+    remember("unsentCaptions", {
+      meeting: this.meetingId,
+      lines: lines.map((each) => ({ ...each, begunAt: each.begunAt + ahead })),
+    });
+  }
+
+  private takeUnsent(): void {
+    const kept = recall("unsentCaptions");
+    if (kept?.meeting !== this.meetingId) return;
+    remember("unsentCaptions", { ...kept, lines: [] });
+    const ahead = Date.now() - performance.now();
+    const lines = kept.lines.map((each) => ({ ...each, begunAt: each.begunAt - ahead }));
+    this.typist!.resume(performance.now(), lines);
   }
 
   private followSpeakers(now: number): void {

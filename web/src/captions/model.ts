@@ -8,6 +8,15 @@ export interface CaptionLine {
   speaker: string;
   text: string;
   done: boolean;
+  /** The line before it is missing. */
+  after_gap?: boolean;
+}
+
+export interface TranscriptPart {
+  from: number;
+  last: boolean;
+  complete: boolean;
+  lines: CaptionLine[];
 }
 
 export interface CaptionNews {
@@ -15,6 +24,7 @@ export interface CaptionNews {
   /** The one that names the captioner, or empty. */
   order: string;
   lines: CaptionLine[];
+  transcript?: TranscriptPart;
 }
 
 export type Typed = Pick<CaptionLine, "line" | "speaker" | "text" | "done">;

@@ -1,30 +1,64 @@
 import type { Meeting } from "../meeting";
-import { post } from "../node/form";
 import { isolated } from "../text";
 import { download } from "../ui/download";
-import { dateTime, fromNode, t, timeOfDay } from "../words";
-import type { CaptionLine } from "./model";
+import { dateTime, t, timeOfDay } from "../words";
+import type { CaptionLine, TranscriptPart } from "./model";
 
-/** A member's node has saved the whole call. A guest has what this page was shown. */
-async function linesOf({ node, captions }: Meeting): Promise<CaptionLine[]> {
-  if (node.isGuest) return [...captions.lines].sort((a, b) => a.time - b.time);
-  return JSON.parse(await post({ transcript: true })) as CaptionLine[];
+const PATIENCE_MS = 10_000;
+
+function rowsOf({ time, speaker, text, after_gap }: CaptionLine): string[] {
+  return [
+    ...(after_gap ? [`[${t("Some lines are missing here.")}]\n`] : []),
+    ...(text ? [`${timeOfDay(time)}  ${speaker && `${isolated(speaker)}: `}${text}\n`] : []),
+  ];
 }
 
-export async function downloadTranscript(meeting: Meeting): Promise<void> {
-  const complain = (text: string): void => meeting.news.tell("transcript", "warn", text);
-  const lines = await linesOf(meeting).catch(({ message }: Error) =>
-    complain(t("Tidemesh refused: {why}", { why: fromNode(message) })),
-  );
-  if (!lines) return;
-  if (!lines[0]) return complain(t("This computer has no captions yet."));
-  const rows = lines.map(
-    ({ time, speaker, text }) => `${timeOfDay(time)}  ${speaker && `${isolated(speaker)}: `}${text}\n`,
-  );
+function save(meeting: Meeting, lines: CaptionLine[], complete: boolean): void {
+  const warning = complete ? "" : t("The transcript may be incomplete. Try again in a moment.");
+  if (warning || !lines[0])
+    meeting.news.tell("transcript", "warn", warning || t("There are no captions yet."));
+  if (!lines[0]) return;
+  const rows = [...lines.flatMap(rowsOf), warning && `[${warning}]\n`];
   const heading = `${meeting.state.title || t("Tidemesh meeting")}\n${dateTime(lines[0].time)}\n\n`;
   const day = new Date(lines[0].time).toISOString().slice(0, 10);
   download(
     t("transcript-{day}.txt", { day }),
     new Blob(["\ufeff", heading, ...rows], { type: "text/plain" }),
   );
+}
+
+/** Gets the call's transcript from the node or the host, and saves as much as comes. */
+export class TranscriptDownload {
+  private lines: CaptionLine[] | null = null;
+  private timer = 0;
+
+  constructor(private readonly meeting: Meeting) {
+    meeting.node.captions.listen(({ transcript }) => transcript && this.take(transcript));
+  }
+
+  begin(): void {
+    this.lines ??= [];
+    this.wait();
+    this.meeting.node.browse({ transcript: "call" });
+  }
+
+  private wait(): void {
+    clearTimeout(this.timer);
+    this.timer = window.setTimeout(() => this.finish(false), PATIENCE_MS);
+  }
+
+  /** A node starts again from the first line once it has them all, and so does a new host. */
+  private take({ from, lines, last, complete }: TranscriptPart): void {
+    if (!this.lines || from > this.lines.length) return;
+    this.lines.splice(from, Infinity, ...lines);
+    if (last && complete) this.finish(true);
+    else this.wait();
+  }
+
+  private finish(complete: boolean): void {
+    clearTimeout(this.timer);
+    this.meeting.node.browse({ transcript: undefined });
+    save(this.meeting, this.lines!, complete);
+    this.lines = null;
+  }
 }

@@ -9,6 +9,10 @@ const REPEAT_AFTER_MS = 3000;
 // Lines are put in order by their times, which the way to the node blurs. So pasted ones begin one by one.
 const APART_MS = 300;
 const LONGEST_AGO_MS = 600_000;
+// Fewer than a node shows to a page that has just connected, and more than it can have kept to itself.
+const MOST_DOUBTED = 32;
+
+type Begun = Pick<Unconfirmed, "line" | "speaker" | "text" | "begunAt">;
 
 interface Unconfirmed extends Typed {
   begunAt: number;
@@ -18,6 +22,7 @@ interface Unconfirmed extends Typed {
 /** Makes lines of what a captioner types, and offers each until the meeting shows it. Call `due` about once a second. */
 export class Typist {
   private readonly unconfirmed = new Map<number, Unconfirmed>();
+  private confirmed: Unconfirmed[] = [];
   private open: Pick<Unconfirmed, "line" | "speaker" | "begunAt"> | null = null;
   private lastBegunAt = -Infinity;
 
@@ -57,8 +62,29 @@ export class Typist {
   confirm(shown: CaptionLine[]): void {
     for (const { line, text, done } of shown) {
       const own = this.unconfirmed.get(line);
-      if (own?.text === text && own.done === done) this.unconfirmed.delete(line);
+      if (own?.text !== text || own.done !== done) continue;
+      this.unconfirmed.delete(line);
+      if (done) this.confirmed = [...this.confirmed, own].slice(-MOST_DOUBTED);
     }
+  }
+
+  /** The node that showed the last lines may have died with them. They are offered again, unless the next shows them soon. */
+  doubt(now: number): void {
+    for (const each of this.confirmed.splice(0))
+      if (now - each.begunAt < LONGEST_AGO_MS) this.unconfirmed.set(each.line, { ...each, sentAt: now });
+  }
+
+  /** Ends the open line, and gives all that the meeting has yet to show. */
+  close(now: number, typed: string): Begun[] {
+    this.write(now, typed, "", true);
+    return [...this.unconfirmed.values()];
+  }
+
+  /** Takes on what `close` gave before a reload. */
+  resume(now: number, lines: Begun[]): void {
+    for (const each of lines)
+      if (now - each.begunAt < LONGEST_AGO_MS)
+        this.unconfirmed.set(each.line, { ...each, done: true, sentAt: -Infinity });
   }
 
   private revise(now: number, typed: string, speaker: string, done: boolean): void {

@@ -3,10 +3,7 @@ import { byId, element, List, nameElement, setAttribute, setHidden, setText } fr
 import { t } from "../words";
 import type { Line } from "./captions";
 import { Desk } from "./desk";
-import { downloadTranscript } from "./transcript";
-
-// So many can be scrolled back to.
-const MOST_SHOWN = 200;
+import { TranscriptDownload } from "./transcript";
 
 class Row {
   private readonly speaker = nameElement("b");
@@ -37,8 +34,9 @@ export class CaptionsView {
 
   constructor(private readonly meeting: Meeting) {
     this.desk = new Desk(meeting);
+    const transcript = new TranscriptDownload(meeting);
     for (const id of ["caption-save", "transcript"])
-      byId(id).addEventListener("click", () => void downloadTranscript(meeting));
+      byId(id).addEventListener("click", () => transcript.begin());
     byId("end-captions").addEventListener("click", () => meeting.act({ do: "captioner" }));
   }
 
@@ -48,9 +46,7 @@ export class CaptionsView {
     const isCaptioner = joined && !!state.captioner && meeting.isSelf(state.captioner);
     const isShown =
       joined && (captions.on || isCaptioner) && (!!state.captioner || captions.lines.length > 0);
-    // A guest has no node to keep the transcript that a chair may want.
-    const keepsThem = joined && node.isGuest && state.chair && !!state.captioner;
-    node.browse({ captions: isShown || keepsThem || undefined });
+    node.browse({ captions: isShown || undefined });
     this.desk.update(now, isCaptioner);
 
     setHidden(byId("captions"), !isShown);
@@ -61,6 +57,6 @@ export class CaptionsView {
     if (this.shown === captions.lines) return;
     this.shown = captions.lines;
     // A finished line gets a new row, which is what a screen reader reads out.
-    this.rows.show(this.shown.slice(-MOST_SHOWN).map((line) => ({ ...line, id: `${line.id} ${line.done}` })));
+    this.rows.show(this.shown.map((line) => ({ ...line, id: `${line.id} ${line.done}` })));
   }
 }

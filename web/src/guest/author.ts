@@ -1,6 +1,6 @@
 // What a guest signs about itself: see "The meeting's log" and "Guests" in docs/protocol.md.
 
-import type { CaptionLine } from "../captions/model";
+import type { CaptionAction, CaptionLine } from "../captions/model";
 import { sizeOf } from "../files/file_id";
 import { type Choices, recall, remember } from "../memory";
 import { concat, fromHex, toHex, utf8, write } from "../node/bytes";
@@ -16,7 +16,7 @@ const LATEST_DATE = 253_402_300_799_000;
 const [MOST_ORDER_BYTES, MEETINGS_KEPT] = [32 << 10, 8];
 const [SIGNAL, TICKET, GOODBYE, POST, BALLOT] = [12, 13, 33, 48, 55];
 const [CHAT_SECTION, VISITS_SECTION, BADGES_SECTION] = [2, 3, 4];
-const [CAPTION, SIGNALS_SECTION, CAPTION_SLOTS] = [61, 1, 64];
+const [CAPTION_DRAFT, CAPTION, SIGNALS_SECTION, CAPTIONS_SECTION] = [61, 62, 1, 5];
 const SIGNALS = ["hand", "camera", "present", "screen", "screen_only", "recording", "bridged"] as const;
 export type SignalKind = (typeof SIGNALS)[number];
 
@@ -36,6 +36,8 @@ export class Author {
   private stay = 0;
   /** Its messages are numbered within this, so that every gap shows. */
   private series = { run: drawRun(), next: 0 };
+  /** The finished lines that this page has signed under that order, each with the one before it. */
+  private captions = { order: "", after: new Map<number, number>(), last: 0 };
   private saidAt = 0;
   private queue: Promise<unknown> = Promise.resolve();
   private readonly signals = new Map<SignalKind, { on: boolean; stamp: number }>();
@@ -177,22 +179,36 @@ export class Author {
     this.submit(0, u8(BALLOT), u8(VISITS_SECTION), varint(0), counted(fields));
   }
 
-  caption({ order, line, time, done, speaker, text }: CaptionLine): void {
-    const fields = concat([
+  caption({
+    order,
+    line,
+    time,
+    done,
+    speaker,
+    text,
+    ago_ms,
+  }: CaptionAction & Pick<CaptionLine, "order" | "time">): void {
+    const fields = [
       fromHex(order).reverse(),
       varint(line),
       varint(time),
-      u8(done),
       label(speaker),
       counted(utf8(text)),
-    ]);
-    this.submit(
-      this.nextStamp(),
-      u8(CAPTION),
-      u8(SIGNALS_SECTION),
-      varint((line % CAPTION_SLOTS) + 1),
-      counted(fields),
-    );
+    ];
+    if (!done)
+      return this.submit(
+        this.nextStamp(),
+        u8(CAPTION_DRAFT),
+        u8(SIGNALS_SECTION),
+        varint(1),
+        counted(concat(fields)),
+      );
+    if (this.captions.order !== order) this.captions = { order, after: new Map(), last: 0 };
+    const { captions } = this;
+    if (!captions.after.has(line)) captions.after.set(line, captions.last);
+    captions.last = Math.max(captions.last, line);
+    fields.push(varint(captions.after.get(line)!));
+    this.submit(time + ago_ms, u8(CAPTION), u8(CAPTIONS_SECTION), varint(0), counted(concat(fields)));
   }
 
   private showOrders(line: Line): void {

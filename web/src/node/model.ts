@@ -157,6 +157,7 @@ export interface Browsing {
   also?: PeerId[];
   messages?: number;
   captions?: boolean;
+  transcript?: "call";
 }
 
 export interface ChatMessage {

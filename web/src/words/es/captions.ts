@@ -12,7 +12,10 @@ export const captions = {
   "End the captions": "Terminar los subtítulos",
   "Download the transcript": "Descargar la transcripción",
   "transcript-{day}.txt": "transcripcion-{day}.txt",
-  "This computer has no captions yet.": "Este equipo aún no tiene subtítulos.",
+  "There are no captions yet.": "Aún no hay subtítulos.",
+  "Some lines are missing here.": "Aquí faltan algunas líneas.",
+  "The transcript may be incomplete. Try again in a moment.":
+    "Puede que la transcripción esté incompleta. Inténtelo de nuevo en un momento.",
   "Who is speaking": "Quién habla",
   "Whoever was last heard": "La última voz que se oyó",
   "{name} (last heard)": "{name} (última voz)",
