@@ -39,9 +39,11 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, SetGuest>)          code(m.number, m.key, m.microphone, m.name);
   else if constexpr (Is<M, GuestSpeech>)       code(m.number, m.level, m.handed_at, m.data);
   else if constexpr (Is<M, GuestHand>)         code(m.number, m.up);
+  else if constexpr (Is<M, GuestVote>)         code(m.number, m.question, m.choice);
   else if constexpr (Is<M, DropGuest>)         code(m.number);
   else if constexpr (Is<M, GuestState>)        code(m.number, m.id, m.standing,
-                                                    m.muted, m.held, m.hand, m.recorded);
+                                                    m.muted, m.held, m.hand, m.recorded,
+                                                    m.question, m.choices, m.counted);
   else if constexpr (Is<M, Welcome>)           code(m.version, m.id, m.deadline, m.video, m.speech);
   else if constexpr (Is<M, Refused>)           code(m.request, m.reason);
   else if constexpr (Is<M, Published>)         code(m.stream, m.number);

@@ -98,6 +98,11 @@ struct GuestHand {
   uint32_t number = 0;
   bool up = true;
 };
+struct GuestVote {
+  uint32_t number = 0;
+  uint64_t question = 0;
+  uint8_t choice = 0;  // from 1
+};
 struct DropGuest {
   uint32_t number = 0;
 };
@@ -122,11 +127,11 @@ struct EndTransfer {
 };
 
 // A message's type on the wire is its place in its list, counted from 1. Only ever append.
-using Request =
-    std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap, SetName,
-                 GetMembers, GetStatus, GetInvitation, GetClock, Leave, Act, FollowMeeting, GetAttendance,
-                 WatchTiles, SetThumbnail, SetSpeechLevel, Playback, GetOverview, Browse, GetAttendancePart,
-                 SetGuest, GuestSpeech, GuestHand, DropGuest, GetFile, PutFile, FileData, EndTransfer>;
+using Request = std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap,
+                             SetName, GetMembers, GetStatus, GetInvitation, GetClock, Leave, Act,
+                             FollowMeeting, GetAttendance, WatchTiles, SetThumbnail, SetSpeechLevel, Playback,
+                             GetOverview, Browse, GetAttendancePart, SetGuest, GuestSpeech, GuestHand,
+                             DropGuest, GetFile, PutFile, FileData, EndTransfer, GuestVote>;
 
 enum class RequestType : uint8_t { unreadable };
 inline RequestType type_of(const Request& request) { return static_cast<RequestType>(request.index() + 1); }
@@ -188,6 +193,9 @@ struct GuestState {
   bool held = false;   // many microphones are on, and others are louder
   bool hand = false;
   bool recorded = false;  // somebody is recording
+  uint64_t question = 0;  // the latest that is open, if any
+  uint8_t choices = 0;
+  uint8_t counted = 0;  // this guest's choice, from 1
 
   bool operator==(const GuestState&) const = default;
 };
@@ -199,9 +207,9 @@ struct Transfer {
   std::string text{};  // the id of one that is taken, or why it has failed
 };
 
-using Notice = std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted,
-                            MembersChanged, Members, Status, InvitationText, ClockReading, Done, MeetingState,
-                            Chat, Attendance, ThumbnailKeyWanted, FrameRateLimit, Overview, GuestState,
-                            Captions, Transfer, FileData>;
+using Notice =
+    std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted, MembersChanged,
+                 Members, Status, InvitationText, ClockReading, Done, MeetingState, Chat, Attendance,
+                 ThumbnailKeyWanted, FrameRateLimit, Overview, GuestState, Captions, Transfer, FileData>;
 
 }  // namespace tidemesh::api

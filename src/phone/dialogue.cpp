@@ -13,6 +13,8 @@ constexpr Duration kReminderGap = 20s;
 // Long enough for a node to restart, and short enough that nobody pays for a meeting that is over.
 constexpr Duration kLongestInterruption = 3min;
 constexpr Duration kStarLasts = 5s;
+constexpr Duration kTimeToChoose = 20s;
+constexpr Duration kCountedWithin = 10s;
 
 }  // namespace
 
@@ -24,7 +26,9 @@ void Dialogue::press(Instant now, char key) {
   if (std::string_view{"0123456789*#"}.find(key) == std::string_view::npos) return;
   if (stage_ == Stage::keying) return key_in(now, key);
   const bool follows_star = now < std::exchange(star_at_, key == '*' ? now : kLongAgo) + kStarLasts;
-  if (follows_star && is_in()) command(key);
+  const bool is_choosing = now < std::exchange(choosing_until_, kLongAgo);
+  if (follows_star && is_in()) command(now, key);
+  if (is_choosing && key != '*' && is_in()) choose(now, key - '0');
 }
 
 // A star begins again. A hash is not needed, but people are used to ending with one.
@@ -53,7 +57,7 @@ void Dialogue::judge(Instant now, bool is_right) {
   give_up_at_ = now + kTimeForATry;
 }
 
-void Dialogue::command(char key) {
+void Dialogue::command(Instant now, char key) {
   if (key == '6' && state_.muted) {
     say_instead(Prompt::muted);
   } else if (key == '6') {
@@ -62,9 +66,36 @@ void Dialogue::command(char key) {
   } else if (key == '9') {
     hand_to_send_ = is_hand_wanted_ = !state_.hand;
     say_instead(std::nullopt);  // they are told once the meeting has it
+  } else if (key == '7') {
+    say_instead(state_.question == 0 ? Prompt::no_vote : Prompt::vote_choose);
+    choosing_on_ = state_.question;
+    if (choosing_on_ != 0) choosing_until_ = now + kTimeToChoose;
   } else {
     say_instead(Prompt::keys);
+    if (state_.question != 0) say(Prompt::vote_open);
   }
+}
+
+void Dialogue::choose(Instant now, int choice) {
+  if (choosing_on_ != state_.question || choice < 1 || choice > state_.choices)
+    return say_instead(Prompt::no_such_choice);
+  say_instead(std::nullopt);  // they are told once the meeting has it
+  uncounted_ = vote_to_send_ =
+      api::GuestVote{.question = choosing_on_, .choice = static_cast<uint8_t>(choice)};
+  counted_by_ = now + kCountedWithin;
+}
+
+void Dialogue::follow_vote(Instant now) {
+  if (!uncounted_) return;
+  if (state_.question == uncounted_->question && state_.counted == uncounted_->choice) {
+    say(Prompt::voted);
+    say(digit_prompt(state_.counted));
+  } else if (now >= counted_by_) {
+    say(Prompt::vote_failed);
+  } else {
+    return;
+  }
+  uncounted_.reset();
 }
 
 void Dialogue::follow(Instant now, const api::GuestState& state) {
@@ -111,6 +142,7 @@ void Dialogue::enter() {
 void Dialogue::follow_orders() {
   const api::GuestState before = *std::exchange(inside_, state_);
   if (state_.recorded && !before.recorded) say(Prompt::recorded);
+  if (state_.question != before.question && state_.question != 0) say(Prompt::vote_open);
   // No chair can turn a caller's microphone on.
   microphone_ = microphone_ && !state_.muted;
   if (state_.muted != before.muted) say(state_.muted ? Prompt::muted : Prompt::unmuted);
@@ -121,6 +153,7 @@ void Dialogue::follow_orders() {
 
 void Dialogue::handle_timeout(Instant now) {
   if (stage_ == Stage::ending) return;
+  follow_vote(now);
   if (now >= give_up_at_) return end(stage_ == Stage::keying ? Prompt::no_entry : Prompt::unavailable);
   if (!reminder_ || now < remind_at_) return;
   remind_at_ = now + kReminderGap;

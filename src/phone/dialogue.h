@@ -33,6 +33,8 @@ class Dialogue {
   bool microphone() const { return microphone_; }
   // Up or down, if the node is to be told.
   std::optional<bool> take_hand() { return std::exchange(hand_to_send_, std::nullopt); }
+  // It has no guest's number yet.
+  std::optional<api::GuestVote> take_vote() { return std::exchange(vote_to_send_, std::nullopt); }
 
   std::optional<Prompt> take_prompt();
   // Whether what is being said should be cut short.
@@ -43,7 +45,9 @@ class Dialogue {
   void say_instead(std::optional<Prompt> prompt);
   void wait(Instant now, std::optional<Prompt> reminder, Duration first_after);
   void key_in(Instant now, char key);
-  void command(char key);
+  void command(Instant now, char key);
+  void choose(Instant now, int choice);
+  void follow_vote(Instant now);
   void change_standing(Instant now);
   void enter();
   void follow_orders();
@@ -58,6 +62,12 @@ class Dialogue {
   bool microphone_ = true;
   bool is_hand_wanted_ = false;
   std::optional<bool> hand_to_send_;
+
+  uint64_t choosing_on_ = 0;  // the question that was open at their *7
+  Instant choosing_until_ = kLongAgo;
+  std::optional<api::GuestVote> vote_to_send_;
+  std::optional<api::GuestVote> uncounted_;
+  Instant counted_by_ = kNever;
 
   std::deque<Prompt> unsaid_;
   bool interrupts_ = false;

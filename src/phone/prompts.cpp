@@ -47,6 +47,22 @@ constexpr Wording kWordings[] = {
     {Prompt::keys, "To mute or unmute, press star six. To raise or lower your hand, press star nine.",
      "Para silenciar o activar el micrófono, marque asterisco seis. Para levantar o bajar la mano, asterisco "
      "nueve."},
+    {Prompt::vote_open, "A vote is open. Press star seven, and then the number of your choice.",
+     "Hay una votación abierta. Marque asterisco siete y después el número de su opción."},
+    {Prompt::vote_choose, "Press the number of your choice.", "Marque el número de su opción."},
+    {Prompt::no_such_choice, "That was not taken as a vote. To try again, press star seven.",
+     "Eso no se ha tomado como voto. Para intentarlo de nuevo, marque asterisco siete."},
+    {Prompt::no_vote, "No vote is open.", "No hay ninguna votación abierta."},
+    {Prompt::vote_failed, "Your vote may not have been counted.", "Puede que su voto no se haya contado."},
+    {Prompt::voted, "You have voted for number", "Ha votado por la opción número"},
+    {digit_prompt(1), "1", "1"},
+    {digit_prompt(2), "2", "2"},
+    {digit_prompt(3), "3", "3"},
+    {digit_prompt(4), "4", "4"},
+    {digit_prompt(5), "5", "5"},
+    {digit_prompt(6), "6", "6"},
+    {digit_prompt(7), "7", "7"},
+    {digit_prompt(8), "8", "8"},
 };
 
 constexpr int kWordsAMinute = 150;  // slower than usual, for poor lines and second languages

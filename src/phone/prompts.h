@@ -30,7 +30,17 @@ enum class Prompt : uint8_t {
   hand_down,
   recorded,
   keys,
+  vote_open,
+  vote_choose,
+  no_vote,
+  no_such_choice,
+  vote_failed,
+  voted,
+  digit_one,  // and the other digits after it
 };
+constexpr Prompt digit_prompt(int digit) {
+  return static_cast<Prompt>(static_cast<int>(Prompt::digit_one) + digit - 1);
+}
 
 // Their sound, at each sample rate that a line may have.
 using Prompts = std::map<std::pair<Prompt, int>, std::vector<float>>;

@@ -167,6 +167,8 @@ void Switchboard::tell_node_of(Call& call) {
     out_.tell_node(*call.guest);
   if (const std::optional<bool> up = call.dialogue.take_hand())
     out_.tell_node(api::GuestHand{call.guest->number, *up});
+  if (const std::optional<api::GuestVote> vote = call.dialogue.take_vote())
+    out_.tell_node(api::GuestVote{call.guest->number, vote->question, vote->choice});
 }
 
 void Switchboard::send_speech(Instant now, CallId id, Call& call) {

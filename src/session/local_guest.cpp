@@ -64,6 +64,15 @@ void LocalGuest::set_hand(Instant now, bool up) {
     submit(now, meeting::Signal{meeting::Signal::Kind::hand, stay_->greeting->run, up});
 }
 
+Result<> LocalGuest::vote(Instant now, const api::GuestVote& vote) {
+  if (!stay_ || !stay_->is_taken_in) return fail("guest {} is not in the meeting", vote.number);
+  if (vote.choice == 0) return fail("choices are numbered from 1");
+  meeting::Meeting& meeting = node_.meeting();
+  last_ballot_ = std::max(last_ballot_ + 1, meeting.members_date());
+  const meeting::Ballot ballot{vote.question, last_ballot_, static_cast<uint8_t>(vote.choice - 1)};
+  return meeting.submit(now, meeting::Entry::sign(identity_, meeting.log().key(), 0, ballot));
+}
+
 void LocalGuest::leave(Instant now) {
   if (!stay_) return;
   const meeting::Log& log = node_.meeting().log();
@@ -117,6 +126,13 @@ api::GuestState LocalGuest::state() const {
   state.hand = signal_of(meeting.log(), *member, Kind::hand) != nullptr;
   state.recorded =
       !signalling(meeting.log(), meeting.roster().signallers(Kind::recording), Kind::recording).empty();
+  const std::vector<meeting::Vote> votes = meeting.teller().shown_to(state.id);
+  const auto open = std::ranges::find_if(votes, [](const meeting::Vote& each) { return !each.closed; });
+  if (open == votes.end()) return state;
+  state.question = open->id;
+  state.choices = static_cast<uint8_t>(open->choices.size());
+  if (open->own && open->own->state == meeting::Vote::Own::State::counted)
+    state.counted = open->own->choice + 1;
   return state;
 }
 

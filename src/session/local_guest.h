@@ -18,6 +18,7 @@ class LocalGuest {
   Result<> set(Instant now, const api::SetGuest& request);
   void speak(Instant now, Instant handed_at, const api::GuestSpeech& speech);
   void set_hand(Instant now, bool up);
+  Result<> vote(Instant now, const api::GuestVote& vote);
   // Ends the visit.
   void leave(Instant now);
   // Its client has gone, and may bring it back.
@@ -60,6 +61,7 @@ class LocalGuest {
   std::optional<Stay> stay_;
   meeting::Stamp stamp_ = 0;
   meeting::Stamp last_stay_ = 0;
+  uint64_t last_ballot_ = 0;
   KeyNumber key_number_ = 0;
   bool found_no_room_ = false;
   Instant ping_at_ = kLongAgo;  // or connect, while there is no stay

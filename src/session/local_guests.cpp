@@ -21,6 +21,10 @@ Result<> LocalGuests::set_hand(Instant now, const api::GuestHand& request) {
   return find(request.number).map([&](LocalGuest* guest) { guest->set_hand(now, request.up); });
 }
 
+Result<> LocalGuests::vote(Instant now, const api::GuestVote& request) {
+  return find(request.number).and_then([&](LocalGuest* guest) { return guest->vote(now, request); });
+}
+
 Result<> LocalGuests::drop(Instant now, const api::DropGuest& request) {
   return find(request.number).map([&](LocalGuest* guest) {
     guest->leave(now);

@@ -15,6 +15,7 @@ class LocalGuests {
   Result<> set(Instant now, const api::SetGuest& request);
   Result<> speak(Instant now, Instant handed_at, const api::GuestSpeech& request);
   Result<> set_hand(Instant now, const api::GuestHand& request);
+  Result<> vote(Instant now, const api::GuestVote& request);
   Result<> drop(Instant now, const api::DropGuest& request);
   void disconnect(Instant now);
 

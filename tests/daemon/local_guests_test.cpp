@@ -88,6 +88,18 @@ TEST_F(PeopleOfAClient, RaiseAHandAndLeaveAVisit) {
   EXPECT_EQ(std::ranges::count(all[0].meeting().attendance(), "Caller 1", &meeting::Attendee::name), 1);
 }
 
+TEST_F(PeopleOfAClient, HaveOneVoteEach) {
+  bring(1);
+  run_for(2s);
+  ASSERT_TRUE(all[0].meeting().act(all.now, {.verb = Order::ask, .text = "Move the depot?"}));
+  run_for(1s);
+  EXPECT_EQ(told[1].choices, 3);
+  for (const uint8_t choice : {0, 4}) EXPECT_FALSE(guests->vote(all.now, {1, told[1].question, choice}));
+  for (const uint8_t choice : {1, 2}) ASSERT_TRUE(guests->vote(all.now, {1, told[1].question, choice}));
+  run_for(2s);
+  EXPECT_THAT(all[0].meeting().view(all.now).votes.at(0).counts, testing::ElementsAre(0, 1, 0));
+}
+
 TEST_F(PeopleOfAClient, ComeBackThroughALockedDoorAfterTheirNodeHasRestarted) {
   bring(1);
   run_for(5s);

@@ -60,10 +60,43 @@ TEST_F(ACaller, KeepsAHandUpThroughABreakButNotAgainstAChair) {
   EXPECT_EQ(dialogue.take_hand(), std::nullopt);
 }
 
+TEST_F(ACaller, VotesByKeysAndIsToldOnlyWhatWasCounted) {
+  api::GuestState state{.standing = api::GuestStanding::admitted};
+  presses("123456789");
+  dialogue.judge(now, true);
+  dialogue.follow(now, state);
+  presses("*71");
+  EXPECT_THAT(hears_within(1s), ElementsAre(Prompt::no_vote));
+  state.question = 7;
+  state.choices = 6;
+  dialogue.follow(now, state);
+  EXPECT_THAT(hears_within(1s), ElementsAre(Prompt::vote_open));
+  presses("*77");
+  EXPECT_THAT(hears_within(1s), ElementsAre(Prompt::no_such_choice));
+  EXPECT_FALSE(dialogue.take_vote());
+
+  presses("*76");
+  EXPECT_TRUE(dialogue.microphone());
+  EXPECT_EQ(dialogue.take_vote().value().choice, 6);
+  EXPECT_THAT(hears_within(1s), testing::IsEmpty());
+  state.counted = 6;
+  dialogue.follow(now, state);
+  EXPECT_THAT(hears_within(1s), ElementsAre(Prompt::voted, digit_prompt(6)));
+  presses("*72");
+  EXPECT_EQ(dialogue.take_vote().value().question, 7);
+  EXPECT_THAT(hears_within(15s), ElementsAre(Prompt::vote_failed));
+
+  presses("*7");
+  state.question = 8;
+  dialogue.follow(now, state);
+  presses("1");
+  EXPECT_FALSE(dialogue.take_vote()) << "it was meant for the earlier question";
+}
+
 TEST(SpokenPrompts, AreAllThereInEachLanguage) {
   for (const char* language : {"en", "es"}) {
     const Prompts prompts = speak_prompts({language}).value();
-    EXPECT_EQ(prompts.size(), 2 * (static_cast<size_t>(Prompt::keys) + 1));
+    EXPECT_EQ(prompts.size(), 2 * (static_cast<size_t>(digit_prompt(8)) + 1));
     for (const auto& [which, samples] : prompts) {
       ASSERT_GT(std::ssize(samples), which.second / 2);
       EXPECT_GT(std::ranges::max(samples), 0.1f);

@@ -22,7 +22,7 @@ class Calls : public testing::TestWithParam<LineCodec> {
 
   static Prompts beeps() {
     Prompts prompts;
-    for (uint8_t each = 0; each <= static_cast<uint8_t>(Prompt::keys); ++each) {
+    for (uint8_t each = 0; each <= static_cast<uint8_t>(digit_prompt(8)); ++each) {
       for (const int rate : {kNarrowband, kWideband})
         prompts[{Prompt{each}, rate}] = Tone{2000, 0.3f, rate}.next(320);
     }

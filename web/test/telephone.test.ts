@@ -78,6 +78,11 @@ await test("a caller comes in by the door, is chaired, and outlasts restarts", {
   await admit.click();
   await hears(ben, CALLER);
   await comesToHear(caller, BEN);
+  await tidemesh(chair.state, "chair", "ask", "Move the depot?");
+  await eventually("the caller's vote is counted", async () => {
+    await caller.press("*72");
+    return / 1 +2\. No/.test(await tidemesh(chair.state, "vote"));
+  });
   await caller.press("*9");
   await ben.locator("#hands-list").getByText(CALLER.name).waitFor();
   await order(ben, CALLER, "Lower their hand");

@@ -318,6 +318,10 @@ Result<> ApiSession::handle(const api::GuestHand& request) {
   return guests_->set_hand(hub_.host().now(), request);
 }
 
+Result<> ApiSession::handle(const api::GuestVote& request) {
+  return guests_->vote(hub_.host().now(), request);
+}
+
 Result<> ApiSession::handle(const api::DropGuest& request) {
   return guests_->drop(hub_.host().now(), request);
 }

@@ -80,6 +80,7 @@ class ApiSession {
   Result<> handle(const api::SetGuest& request);
   Result<> handle(const api::GuestSpeech& request);
   Result<> handle(const api::GuestHand& request);
+  Result<> handle(const api::GuestVote& request);
   Result<> handle(const api::DropGuest& request);
   Result<> handle(const api::GetFile& request);
   Result<> handle(const api::PutFile& request);
