@@ -7,7 +7,7 @@ import { nameInChat } from "../src/files/files";
 import { enter, launch, openTab } from "./harness/browser";
 import { open } from "./harness/chairing";
 import { guestLink, invitationOf, startMember } from "./harness/guests";
-import { stop } from "./harness/nodes";
+import { startNode, stop } from "./harness/nodes";
 import type { Owner } from "./harness/patience";
 
 const cardOf = (page: Page, name: string): Locator => page.locator("#chat-list .message", { hasText: name });
@@ -122,4 +122,19 @@ test("a pasted picture is sent once its user says so, and pasted cells stay word
   await ada.getByRole("button", { name: "Send: image.png" }).click();
   assert.equal((await save(ada, "image.png")).bytes.subarray(1, 4).toString(), "PNG");
   assert.equal(await ada.locator("#chat-list .message").count(), 1);
+});
+
+test("a guest is shown that its file is being handed in again, after its host was killed", async (t) => {
+  const host = await startMember(t, "Ada", "host", "--deadline-ms", "2000");
+  const ben = await chatOf(t, guestLink(await invitationOf(host)), "Ben");
+  const bar = ben.locator("#chat-uploads").getByRole("progressbar", { name: "map.pdf" });
+  await pick(ben, "map.pdf", randomBytes(200_000));
+  await cardOf(ben, "map.pdf").waitFor();
+  await bar.waitFor({ state: "detached" });
+  await stop(host.child, "SIGKILL");
+  await startNode(t, host.state, "join", "--listen", `${host.address}:7400`);
+  await bar.waitFor();
+  await bar.waitFor({ state: "detached" });
+  assert.equal(await ben.locator("#chat-uploads .file").count(), 0);
+  assert.equal(await cardOf(ben, "map.pdf").count(), 1);
 });

@@ -40,7 +40,8 @@ async function bytesOf(file: File): Promise<Uint8Array<ArrayBuffer>> {
 
 interface Unsent {
   bytes: Uint8Array<ArrayBuffer>;
-  repeat?: Progress;
+  name: string;
+  repeat?: Task;
   /** Its message still says "Sending…". */
   isAwaited?: boolean;
 }
@@ -88,7 +89,7 @@ export class Files {
       const bytes = await bytesOf(file);
       const id = await this.transfers.put(bytes, task);
       task.stopper.signal.throwIfAborted();
-      if (this.node.isGuest) this.unsent.set(id, { bytes });
+      if (this.node.isGuest) this.unsent.set(id, { bytes, name: task.name });
       if (await this.node.act({ do: "say", text: task.name, file: id })) return;
       throw new Error("its message was not confirmed; look in the chat before you send it again");
     });
@@ -124,16 +125,18 @@ export class Files {
   }
 
   private forgetUnsent(id: string): void {
-    this.unsent.get(id)?.repeat?.stopper.abort();
+    const repeat = this.unsent.get(id)?.repeat;
+    if (repeat) this.dismiss(repeat);
     this.unsent.delete(id);
   }
 
   private repeatUnsent(): void {
     for (const each of this.unsent.values()) {
-      if (each.repeat) continue;
-      // If this host refuses it, its message goes on saying that it is not sent.
-      const end = (): boolean => delete each.repeat;
-      this.transfers.put(each.bytes, (each.repeat = new Progress())).then(end, end);
+      const earlier = each.repeat && this.sending.get(each.repeat.id);
+      if (earlier && !earlier.failure) continue;
+      if (earlier) this.dismiss(earlier);
+      const task = (each.repeat = new Task(String(this.count++), each.name));
+      void this.follow(this.sending, task, async () => void (await this.transfers.put(each.bytes, task)));
     }
   }
 }
