@@ -71,10 +71,11 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
     if (taken == guest.taken.end()) continue;
     is_bridged |= guest.is_bridged;
     if (guest.is_bridged) continue;
-    if (guest.size_changes.awaits_key_frame(id, frame.info.key)) ask_for_key_frame(now, guest, id);
     const Instant expires = play_by + guest.least_ways.up;
-    //   What is late already would count against its line.
-    if (expires < now + guest.downlink.rtt().value_or(0ms)) continue;
+    const bool is_late = expires < now + guest.downlink.rtt().value_or(0ms);
+    if (guest.size_changes.awaits_key_frame(id, frame.info.key && !is_late))
+      ask_for_key_frame(now, guest, id);
+    if (is_late) continue;  // it would count against the guest's line
     auto& [since, named_at, key] = taken->second;
     give_keys(guest_id, guest, signer, run_of(id), key);
     since = std::min(since, now);

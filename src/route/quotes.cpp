@@ -64,7 +64,7 @@ Quote Quotes::quote_for(const StreamRoute& stream) const {
   }
   if (stream.own()) {
     quote.gateway = true;
-    quote.age = (context_.has_room_for_trunks ? Duration{} : kRelayedBySource);
+    if (!context_.has_room_for_trunks) quote.age += kRelayedBySource;
   } else if (const Upstream* upstream = stream.feeding()) {
     quote.gateway = upstream->trunk && upstream->feed.path.size() < 2;
     const Cost upkeep =

@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "judge/judge.h"
+#include "relay/delivery.h"
+#include "route/stream_route.h"
 #include "sim/simulation.h"
 
 namespace tidemesh::lab {
@@ -99,6 +101,32 @@ TEST(SimulatedGuests, SeeAndAreSeenAsMembersAre) {
   EXPECT_THAT(call.verdict.broken_promises, IsEmpty());
   EXPECT_GE(call.verdict.figures["served_pairs"], 0.99);
   EXPECT_LE(call.verdict.figures["switch_s"].value(), 0.5);
+}
+
+// Or its trunks would seem the quickest way to everybody, and to have time for relays.
+TEST(SimulatedGuests, HaveTheirFramesRoutedAsOldAsTheyReachTheirHost) {
+  const Scenario scenario = parse_scenario(R"(
+duration_s = 8
+warmup_s = 4
+network = { regions = ["town"], rtt_ms = [[4]] }
+group = [{ name = "office", count = 3, up_kbps = 50000, down_kbps = 50000 },
+         { name = "guest", count = 1, up_kbps = 5000, down_kbps = 50000, access_ms = 25, guest = true }]
+camera = [{ who = { group = "guest" } }]
+)")
+                                .value();
+  Record record{scenario, draw_cast(scenario).value()};
+  Duration planned{}, quoted{};
+  SimOptions options;
+  options.on_turn = [&](Duration, PeerIndex, Node& node, Instant) {
+    const Node::Insides insides = node.insides();
+    for (const Member& guest : insides.mesh.guests()) {
+      const StreamRoute* route = insides.delivery.route_of(stream_of(guest.run, Track::video));
+      if (route && route->own()) std::tie(planned, quoted) = std::pair{route->age, route->quote.age};
+    }
+  };
+  simulate(record, options);
+  EXPECT_GT(planned, 25ms);
+  EXPECT_GT(quoted, 25ms);
 }
 
 // The offices have room for half of them at most.
