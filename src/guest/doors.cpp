@@ -152,7 +152,9 @@ std::vector<Door> draw_doors_around(const Mesh& mesh, Random& random, Duration g
   };
   std::vector<Door> doors;
   for (const Peer peer : shuffle_by_merit(mesh, random, peers, off)) {
-    const Place place = place_of(mesh, peer, guests_rtt - last_mile(peer));
+    // A neighbour that was named before the guest knew of its NAT does not stand for an open member.
+    const Place place =
+        open_only ? Place{mesh.member(peer).run, -1} : place_of(mesh, peer, guests_rtt - last_mile(peer));
     std::optional<Door> door = named.contains(place) ? std::nullopt : door_of(mesh, peer, open_only);
     if (!door) continue;
     named.insert(place);

@@ -11,6 +11,7 @@ constexpr Duration kSearchGapOfACamera = 700ms;
 // A large meeting has hundreds of places. A guest is shown one for each of these that it might gain, and
 // further ones only now and then.
 constexpr Duration kGainForEachPlace = 2ms;
+constexpr Duration kCamerasGainForEachPlace = 1ms;
 constexpr Duration kIdleSearchGap = 60s;
 constexpr Duration kLongestAskingGap = 60s;
 
@@ -22,7 +23,8 @@ std::vector<Door> Referrals::poll_nearer(Instant now, const Mesh& mesh, Random& 
   std::vector<Door> doors = draw_doors_around(mesh, random, rtt, open_only, named_);
   if (!doors.empty()) search_gap_ = std::min(search_gap_ * 3 / 2, kLongestSearchGap);
   if (has_camera) search_gap_ = std::min(search_gap_, kSearchGapOfACamera);
-  const bool has_seen_enough = std::ssize(named_) > (rtt - kNearEnough) / kGainForEachPlace;
+  const bool has_seen_enough =
+      std::ssize(named_) > (rtt - kNearEnough) / (has_camera ? kCamerasGainForEachPlace : kGainForEachPlace);
   search_at_ = now + (has_seen_enough ? kIdleSearchGap : search_gap_);
   return doors;
 }

@@ -25,7 +25,8 @@ constexpr double kStrandedBelow = 0.7;
 
 // A silence that is shorter than the deadline may yet cost no frame.
 Choice::Choice(Duration deadline, uint64_t seed)
-    : random_(seed),
+    : deadline_(deadline),
+      random_(seed),
       least_patience_(std::clamp<Duration>(deadline - kTick, 125ms, 500ms)),
       patience_(least_patience_) {}
 
@@ -98,8 +99,13 @@ void Choice::review(Instant now, Line& line) {
   const Duration age = now - line.dialled_at;
   const bool is_slow = situation_.is_thin;  // a handshake is six round trips, and a second more for each loss
   if (line.behind_nat && line.stage == Stage::dialling && age > kNatOpensWithin * (is_slow ? 3 : 1)) {
+    const bool was_open_only = is_open_only();
     doors_.note_dial_through_nat(false);
     close(line);
+    // Or its host would go on referring it to members that it cannot reach.
+    for (const Line& other : lines_) {
+      if (!was_open_only && is_open_only() && other.is_alive()) order(Kind::greet, other);
+    }
   }
   if (line.answers()
           ? !line.is_alive() && now - line.answered_at > kDeadAfter

@@ -87,6 +87,7 @@ class Choice {
   bool may_dial(Instant now) const;
   void ping_thinly(Instant now);
 
+  const Duration deadline_;
   Random random_;
   DoorBook doors_;
   std::set<DoorId> just_forgotten_;  // the caller may name them until it has obeyed this tick's commands

@@ -28,9 +28,9 @@ constexpr int kMostDoublings = 16;
 constexpr Duration kWorthInterrupting = 25ms;
 constexpr Duration kViewersFollowIn = 1s;
 constexpr Duration kDialTakes = 700ms;
-// A host that is further than this brings few frames in time until it has probed the line, which takes
-// seconds.
-constexpr Duration kNeedsProbingAbove = 90ms;
+// Of the deadline. A host that is further brings few frames in time until it has probed the line, which
+// takes seconds.
+constexpr double kNeedsProbingAbove = 0.6;
 // Prices swing while a crowd arrives. So each referral that follows another within this must gain more.
 constexpr Duration kSettlesIn = 10s;
 
@@ -81,8 +81,8 @@ void Choice::watch(Instant now, Line* standby) {
 bool Choice::is_worth_moving(Instant now, const Line& other) {
   const Line& host = *host_;
   const bool is_cheaper = will_do(other) && rank(other) >= rank(host) && other.cost() < host.cost();
-  const bool interrupts =
-      (situation_.is_sending && now > moved_at_ + kViewersFollowIn) || other.least_rtt > kNeedsProbingAbove;
+  const bool interrupts = (situation_.is_sending && now > moved_at_ + kViewersFollowIn) ||
+                          other.least_rtt > deadline_ * kNeedsProbingAbove;
   const Duration gain = interrupts ? kWorthInterrupting : kWorthMoving;
   const Duration doubt = (host.rtt - host.least_rtt) / kRisesInDoubt;
   const bool seems_nearer = is_cheaper && other.rtt + gain + doubt < host.rtt;

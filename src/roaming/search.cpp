@@ -12,6 +12,7 @@ constexpr size_t kLinesForReferrals = 2;
 constexpr size_t kMostDoors = 200;
 constexpr Duration kDialAgainAfter = 5s;
 constexpr Duration kRedialAfter = 1s;  // for a guest that has lost its host
+constexpr Duration kDoorAnswersIn = 700ms;
 constexpr size_t kSlowRounds = 10;
 constexpr size_t kDoorsRounds = 30;
 // A greeting also says through whom its own node is reached now, which a restart needs.
@@ -65,8 +66,14 @@ void Choice::dial_more(Instant now) {
     standbys_tried_ = 0;
     return;
   }
+  // Dials of doors that have gone must not keep a guest who has no host from the one that has not.
+  const auto is_unanswered = [&](const Line& line) {
+    return !has_live_host() && line.stage == Reading::Stage::dialling &&
+           now > line.dialled_at + kDoorAnswersIn;
+  };
   const auto has_place = [&](size_t more = 0) {
-    return lines_.size() - std::ranges::count_if(lines_, &Line::is_closed) < kMostLines + more &&
+    const auto unanswered = std::min<size_t>(std::ranges::count_if(lines_, is_unanswered), kMostLines);
+    return lines_.size() - std::ranges::count_if(lines_, &Line::is_closed) - unanswered < kMostLines + more &&
            may_dial(now);
   };
   for (Known& door : doors_.all()) {

@@ -47,5 +47,48 @@ TEST(AGuestsSearch, GoesOnUntilItsStandbyIsNearToo) {
   EXPECT_EQ(open, (std::set<DoorId>{0, 2}));
 }
 
+TEST(AGuestsSearch, IsNotHeldUpByDoorsThatHaveGone) {
+  constexpr DoorId kAlive = 11;
+  Choice choice{150ms, 1};
+  for (DoorId id = 0; id <= kAlive; ++id) choice.add_links_door({id, id, id});
+
+  std::set<DoorId> open;
+  for (Instant now{}; now < Instant{1500ms}; now += Choice::kTick) {
+    std::vector<Reading> readings;
+    readings.reserve(open.size());
+    for (const DoorId id : open) readings.push_back({id});
+    for (const auto [kind, id] : choice.tick(now, readings, {})) {
+      if (kind == Command::Kind::dial) open.insert(id);
+    }
+  }
+  EXPECT_TRUE(open.contains(kAlive));
+}
+
+TEST(AGuestsSearch, TellsItsHostAtOnceThatItPassesNoNat) {
+  Choice choice{150ms, 1};
+  choice.add_links_door({0, 0, 0});
+
+  std::set<DoorId> open;
+  for (Instant now{}; now < Instant{20s}; now += Choice::kTick) {
+    if (now == Instant{4s})
+      choice.refer(0, std::array{Door{1, 1, 1, true}, Door{2, 2, 2, true}, Door{3, 3, 3, true}});
+    std::vector<Reading> readings;
+    readings.reserve(open.size());
+    for (const DoorId id : open)
+      readings.push_back(id == 0 ? Reading{id, Reading::Stage::answers, now, now, id, id, 50ms, 15ms, 3}
+                                 : Reading{id});
+    bool has_greeted = false;
+    for (const auto [kind, id] : choice.tick(now, readings, {})) {
+      if (kind == Command::Kind::dial) open.insert(id);
+      if (kind == Command::Kind::close) open.erase(id);
+      has_greeted |= kind == Command::Kind::greet && id == 0;
+    }
+    if (!choice.is_open_only()) continue;
+    EXPECT_TRUE(has_greeted);
+    return;
+  }
+  FAIL() << "it never found out";
+}
+
 }  // namespace
 }  // namespace tidemesh::roaming
