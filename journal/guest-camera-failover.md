@@ -1,6 +1,7 @@
 # A guest's camera that loses its host
 
 **Decision:** what a host has learnt of a guest's line goes with the guest to the next host, and a new host does not judge that line before its lanes are open (bbfc08f4 and the commits just before it). All runs are simulated, once each.
+Most of the first half was [taken back](guests-late-and-dark.md#one-hosts-word-for-anothers-path), since it could make frames late.
 
 ## The problem
 A real `surge-2000` served 95.7% of pairs after its failure. One camera is 2% of the pairs. With a throwaway patch we sorted every missed frame of an unserved pair by where it was lost: on the way up, before the viewer's host, by shedding, or on the last hop.

@@ -74,9 +74,8 @@ void GuestLine::ping(Instant now, guest::Ping ping) {
   lanes_.tick(now);
 }
 
-void GuestLine::bound_queue(Instant now, guest::Ways& most) const {
-  if (has_hosted && now < measured_at_ + kPongIsFreshFor)
-    most = {std::min(most.up, most_queue_.up), std::min(most.down, most_queue_.down)};
+void GuestLine::bound_queue(Instant now, Duration& most) const {
+  if (has_hosted && now < measured_at_ + kPongIsFreshFor) most = std::min(most, most_queue_);
 }
 
 void GuestLine::take_pong(Instant now, const guest::Pong& pong) {
@@ -87,7 +86,7 @@ void GuestLine::take_pong(Instant now, const guest::Pong& pong) {
   most_ahead_.ahead += std::max(before.up - ways_.up, 0us);
   least_ahead_.ahead -= std::max(before.down - ways_.down, 0us);
   const auto [up, down] = 2 * std::max(ways_.up, ways_.down) <= now - asked_at ? ways_ : guest::Ways{};
-  most_queue_ = {now - asked_at - 2 * down, now - asked_at - 2 * up};
+  most_queue_ = now - asked_at - 2 * down;
   const Bound most{pong.now - up - asked_at + kBlur, asked_at}, least{pong.now + down - now - kBlur, now};
   if (!rtt_ || most.ahead < most_ahead_.at(asked_at, 1)) most_ahead_ = most;
   if (!rtt_ || least.ahead > least_ahead_.at(now, -1)) least_ahead_ = least;

@@ -27,7 +27,7 @@ class GuestLine {
   // It fills in the number and the wall clock.
   void ping(Instant now, guest::Ping ping);
   // Lowers `most` to what the latest pong shows, if that is fresh. Only a host is trusted to date frames.
-  void bound_queue(Instant now, guest::Ways& most) const;
+  void bound_queue(Instant now, Duration& most) const;
   void restart(const guest::Door& latest);
 
   // Once it is greeted. No other line has the same.
@@ -72,7 +72,7 @@ class GuestLine {
   uint32_t next_ping_ = 0;
   std::optional<Duration> rtt_;
   std::optional<Duration> price_;
-  guest::Ways most_queue_;
+  Duration most_queue_{};
   guest::Ways ways_;
   Bound most_ahead_;
   Bound least_ahead_;

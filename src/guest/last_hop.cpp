@@ -22,12 +22,6 @@ constexpr Duration kBoundsLag = 500ms;
 // Their median counts, since another node may have caught a dip in a queue that this one missed.
 constexpr size_t kBoundsTogether = 7;
 
-Duration median_queue(std::vector<Ways>& bounds, Duration Ways::*way) {
-  std::ranges::sort(bounds, {}, way);
-  const Duration median = bounds[bounds.size() / 2].*way;
-  return median < Ping::kAnyQueue ? median : Duration::max();
-}
-
 }  // namespace
 
 void LastHop::add(Instant now, const LineReport& report, const WallLeads& own) {
@@ -53,7 +47,7 @@ void LastHop::add_round_trip(Instant now, Duration rtt, const WallLeads& own) {
     since_ = now;
     was_level_ = false;
     queue_bounds_.clear();
-    queue_in_base_ = {Duration::max(), Duration::max()};
+    queue_on_uplink_ = Ping::kAnyQueue;
   }
   base_ = std::min(base_, rtt);
   rtt_ = std::min(rtt_, rtt);
@@ -79,12 +73,12 @@ void LastHop::add_wall_reading(Instant now, Duration reading) {
   beyond_wall_ = std::min(beyond_wall_.value_or(beyond), beyond);
 }
 
-void LastHop::add_queue_bound(Instant now, Ways most) {
+void LastHop::add_queue_bound(Instant now, Duration most) {
   if (now < since_ + kBoundsLag) return;
   queue_bounds_.push_back(most);
   if (queue_bounds_.size() < kBoundsTogether) return;
-  for (const auto way : {&Ways::up, &Ways::down})
-    queue_in_base_.*way = std::min(queue_in_base_.*way, median_queue(queue_bounds_, way));
+  std::ranges::sort(queue_bounds_);
+  queue_on_uplink_ = std::min(queue_on_uplink_, queue_bounds_[kBoundsTogether / 2]);
   queue_bounds_.clear();
 }
 
@@ -102,12 +96,11 @@ void LastHop::hear_witnesses(const WallLeads& own) {
 Ways LastHop::least(Duration doubt) const {
   // The wall clocks have had their say once a whole period is over.
   if (base_ == Duration::max() || period_ends_ <= since_ + kPeriod) return {};
-  const Ways queue{was_level_ && base_ <= kLongestTrusted ? 0us : queue_in_base_.up,
-                   probe_.is_idle() ? 0us : queue_in_base_.down};
-  const auto way = [&](Duration witnessed, Duration queue_the_other_way) {
-    return std::max(std::min((base_ - queue_the_other_way) / 2, witnessed) - doubt, 0us);
-  };
-  return {way(witnessed_.up, queue.down), way(witnessed_.down, queue.up)};
+  const Duration up = probe_.is_idle() ? base_ / 2 : 0us;
+  const Duration trusted = base_ <= kLongestTrusted ? base_ : kLongestTrusted - queue_on_uplink_;
+  const Duration down = was_level_ ? trusted / 2 : 0us;
+  return {std::max(std::min(up, witnessed_.up) - doubt, 0us),
+          std::max(std::min(down, witnessed_.down) - doubt, 0us)};
 }
 
 }  // namespace tidemesh::guest

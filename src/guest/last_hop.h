@@ -16,8 +16,9 @@ namespace tidemesh::guest {
 // What a guest plays rests on its downlink, which is probed. What it sends rests on its uplink, which a host
 // cannot load, so there the round trip must have been short and level.
 //
-// A guest has one line for all nodes, so what one of them has seen holds for the next. The guest brings that
-// word. It gains nothing by a lie, since it dates its own frames and plays by its own clock.
+// Each node sees that for itself, since its way to the guest may pass a queue that another's does not. The
+// guest's word covers only its own uplink: if that is clear, a long round trip counts as much as a short one.
+// It gains nothing by a lie, since it dates its own frames.
 class LastHop {
  public:
   // Call it several times a second. `own` is this node's wall clock.
@@ -25,7 +26,7 @@ class LastHop {
   // A ping has come that left when the guest's wall clock showed this.
   void add_wall_reading(Instant now, Duration reading);
   // That ping's `most_queue`.
-  void add_queue_bound(Instant now, Ways most);
+  void add_queue_bound(Instant now, Duration most);
 
   // `doubt` comes off each way.
   Ways least(Duration doubt) const;
@@ -45,8 +46,8 @@ class LastHop {
   std::deque<Duration> floors_;  // of the latest calm periods in a row, newest first
   Duration base_ = Duration::max();
   bool was_level_ = false;  // a later queue casts no doubt on the base
-  std::vector<Ways> queue_bounds_;
-  Ways queue_in_base_{Duration::max(), Duration::max()};  // at most, by those
+  std::vector<Duration> queue_bounds_;
+  Duration queue_on_uplink_ = Ping::kAnyQueue;        // at most, by those
   Ways witnessed_{Duration::max(), Duration::max()};  // the least ever, since a clock may have been stepped
 
   // Of the present period. Each time is the least.

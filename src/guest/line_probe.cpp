@@ -16,8 +16,8 @@ constexpr size_t kFewestTimings = 8;
 constexpr Duration kTransfersPath = 30ms;
 // A still queue must show on a line as fast as this, and a longer one shows on a faster line.
 constexpr Rate kFastLine = Rate::from_kbps(150'000);
-constexpr Rate kFirstLoad = LineProbe::kMostLoad * 0.25;
-constexpr Rate kLeastLoad = LineProbe::kMostLoad * 0.1;
+constexpr Rate kFirstLoad = LineProbe::kUsualLoad * 0.25;
+constexpr Rate kLeastLoad = LineProbe::kUsualLoad * 0.1;
 constexpr double kPlainRiseMs = 8;
 // Under half the load a queue would keep half of a plain rise.
 constexpr double kShareOfOverrun = 0.2;
@@ -38,14 +38,15 @@ double floor_ms(std::vector<Duration>& timings) {
 
 }  // namespace
 
-Instant LineProbe::Round::start_of(int phase) const { return begun_at + phase * (kPhase + lead); }
+Instant LineProbe::Round::start_of(int phase) const { return begun_at + phase * (length + lead); }
 
-Instant LineProbe::Round::end_of(int phase) const { return start_of(phase) + kPhase; }
+Instant LineProbe::Round::end_of(int phase) const { return start_of(phase) + length; }
 
-void LineProbe::begin(Instant now, Duration rtt, Rate most) {
+void LineProbe::begin(Instant now, Duration rtt, Rate most, bool spares_line) {
   most_ = std::min(most, kMostLoad);
-  load_ = std::min(rounds_++ == 0 ? kFirstLoad : load_, most_);
-  round_ = Round{now, rtt, kTransfersPath + (is_rising() ? 0ms : rtt), now};
+  if (rounds_++ == 0) load_ = spares_line ? kFirstLoad : kUsualLoad;
+  load_ = std::min(load_, most_);
+  round_ = Round{now, rtt, kPhase * (is_noisy_ ? 2 : 1), kTransfersPath + (is_rising() ? 0ms : rtt), now};
 }
 
 std::optional<size_t> LineProbe::poll(Instant now) {
@@ -74,16 +75,20 @@ void LineProbe::review(Instant now) {
   round_.reset();
   rested_at_ =
       rounds_ < kQuickRounds ? now : now + 1s * (1 << std::min(rounds_ - kQuickRounds, kMostDoublings));
-  if (std::ranges::any_of(timings, [](const auto& phase) { return phase.size() < kFewestTimings; })) return;
+  if (std::ranges::any_of(timings, [](const auto& phase) { return phase.size() < kFewestTimings; })) {
+    is_noisy_ = true;
+    return;
+  }
   const double before = floor_ms(timings[kBefore]), after = floor_ms(timings[kAfter]);
-  judge({floor_ms(timings[kLoaded]) - (before + after) / 2, after - before});
+  judge({load_, floor_ms(timings[kLoaded]) - (before + after) / 2, after - before});
 }
 
 void LineProbe::judge(Result result) {
   const bool is_plain = result.rise_ms >= kPlainRiseMs && load_ > kLeastLoad;
   // Unless an overrun is still draining, other traffic moved the floor, and could as well hide a rise.
-  if (result.drift_ms < -kMostDriftMs || (result.drift_ms > kMostDriftMs && !is_plain)) {
-    ++spoilt_rounds_;
+  const double most_drift_ms = kMostDriftMs * std::max(load_ / kUsualLoad, 1.0);
+  if (result.drift_ms < -most_drift_ms || (result.drift_ms > most_drift_ms && !is_plain)) {
+    if (++spoilt_rounds_ > 1) outgrow_noise();
   } else if (is_plain) {
     overrun_ms_ = result.rise_ms;
     load_ = load_ * 0.5;
@@ -94,21 +99,34 @@ void LineProbe::judge(Result result) {
   } else {
     if (results_.size() == kMostResults) results_.pop_front();
     results_.push_back(result);
-    is_idle_ = shows_no_queue();
+    if (results_.size() >= kFewestResults) weigh_results();
   }
 }
 
-bool LineProbe::shows_no_queue() const {
-  if (results_.size() < std::min(kFewestResults + spoilt_rounds_, kMostResults)) return false;
-  const auto count = static_cast<double>(results_.size());
-  double mean = 0, squares = 0;
-  for (const Result& result : results_) mean += result.rise_ms / count;
+// Fits the rises to the loads by least squares. Each figure is as it would be under the present load.
+void LineProbe::weigh_results() {
+  double weight = 0, mean = 0, squares = 0;
+  for (const Result& result : results_) weight += std::pow(result.load / load_, 2);
+  for (const Result& result : results_) mean += result.rise_ms * (result.load / load_) / weight;
   // A rise has three quarters of the variance of a drift.
-  for (const auto& [rise, drift] : results_) squares += (rise - mean) * (rise - mean) + 0.75 * drift * drift;
-  const double noise = std::max(std::sqrt(squares / (2 * count - 1)), kLeastNoiseMs);
-  const double telling = overrun_ms_ ? std::min(*overrun_ms_ * kShareOfOverrun, kMostDriftMs)
-                                     : load_ / kFastLine * to_ms(kTransfersPath);
-  return std::abs(mean) + kDeviations * noise / std::sqrt(count) < telling;
+  for (const auto& [load, rise, drift] : results_)
+    squares += std::pow(rise - mean * (load / load_), 2) + 0.75 * drift * drift;
+  const double noise = std::sqrt(squares / static_cast<double>(2 * results_.size() - 1));
+  const double doubt = kDeviations * std::max(noise, kLeastNoiseMs) / std::sqrt(weight);
+  const double on_fast_line = load_ / kFastLine * to_ms(kTransfersPath);
+  const double telling = overrun_ms_ ? std::min(*overrun_ms_ * kShareOfOverrun, kMostDriftMs) : on_fast_line;
+  const bool is_level = std::abs(mean) + doubt < telling;
+  is_idle_ = is_level && results_.size() >= std::min(kFewestResults + spoilt_rounds_, kMostResults);
+  const bool shows_queue = mean - doubt > telling;
+  if (!is_level && !shows_queue) outgrow_noise();
+}
+
+// Rounds that were spoilt under a lighter load say little of this one.
+void LineProbe::outgrow_noise() {
+  is_noisy_ = true;
+  if (overrun_ms_ || load_ > most_ * 0.75) return;
+  load_ = std::min(load_ * 2, most_);
+  if (load_ > kUsualLoad) spoilt_rounds_ /= 2;
 }
 
 }  // namespace tidemesh::guest

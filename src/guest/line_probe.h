@@ -15,15 +15,19 @@ namespace tidemesh::guest {
 //
 // Each round times small messages before, under and after a short load. The browser's own acknowledgements
 // answer them, so the page takes no part. The load doubles from round to round, which spares a slow line.
+// Where noise would hide what the usual load does, it doubles again, and so does the length of a round.
 class LineProbe {
  public:
-  static constexpr Rate kMostLoad = Rate::from_kbps(5600);
+  static constexpr Rate kUsualLoad = Rate::from_kbps(5600);
+  static constexpr Rate kMostLoad = kUsualLoad * 4;
   static constexpr size_t kPaddingBytes = 1160;
 
   // When the next round may begin. Never while one runs, or once the line has been shown idle.
   Instant wanted_at() const { return round_ || is_idle_ ? kNever : rested_at_; }
-  // `most` is the load that the host can spare.
-  void begin(Instant now, Duration rtt, Rate most);
+  // `most` is the load that the host can spare. A guest that plays next to nothing has nothing to be spared.
+  void begin(Instant now, Duration rtt, Rate most, bool spares_line = true);
+  // Of the present round, or else of the next.
+  Rate load() const { return load_; }
   bool is_running() const { return round_.has_value(); }
 
   // If a small message is due: how many paddings are to follow it.
@@ -41,7 +45,8 @@ class LineProbe {
   struct Round {
     Instant begun_at;
     Duration rtt{};
-    Duration lead{};  // from one phase to the next
+    Duration length{};  // of a phase
+    Duration lead{};    // from one phase to the next
     Instant next_at;
     size_t paddings = 0;
     std::array<std::vector<Duration>, kPhases> timings{};
@@ -50,14 +55,16 @@ class LineProbe {
     Instant end_of(int phase) const;
   };
   struct Result {
+    Rate load;
     double rise_ms;
     double drift_ms;  // from before the load to after it
   };
 
   // The round is only to see whether the line takes this load, and so may be given a heavier.
-  bool is_rising() const { return !overrun_ms_ && load_ < most_ * 0.75; }
+  bool is_rising() const { return !overrun_ms_ && load_ < std::min(most_, kUsualLoad) * 0.75; }
   void judge(Result result);
-  bool shows_no_queue() const;
+  void weigh_results();
+  void outgrow_noise();
 
   std::optional<Round> round_;
   Instant rested_at_ = kLongAgo;
@@ -65,8 +72,9 @@ class LineProbe {
   Rate most_;
   Rate load_;
   std::optional<double> overrun_ms_;  // the rise under twice the present load, if that was plain
-  std::deque<Result> results_;        // the latest under the present load
+  std::deque<Result> results_;        // the latest since then
   size_t spoilt_rounds_ = 0;
+  bool is_noisy_ = false;
   bool is_idle_ = false;
 };
 

@@ -42,7 +42,7 @@ Ping read_ping(Reader& in) {
   ping.need = Rate::from_kbps(in.u16());
   ping.wall = std::chrono::seconds{in.u32()};
   ping.wall += Duration{in.u32()};
-  ping.most_queue = {1ms * in.u8(), 1ms * in.u8()};
+  ping.most_queue = 1ms * in.u8();
   return ping;
 }
 
@@ -81,8 +81,7 @@ Bytes encode(const Request& request) {
                    write_need(out, m.need);
                    out.u32(static_cast<uint32_t>(m.wall / 1s));
                    out.u32(static_cast<uint32_t>((m.wall % 1s).count()));
-                   for (const Duration queue : {m.most_queue.up, m.most_queue.down})
-                     out.u8(static_cast<uint8_t>((std::min(queue, Ping::kAnyQueue) + 999us) / 1ms));
+                   out.u8(static_cast<uint8_t>((std::min(m.most_queue, Ping::kAnyQueue) + 999us) / 1ms));
                  },
                  [&](const Arrive& m) {
                    m.pass.write(out);

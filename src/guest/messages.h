@@ -34,9 +34,9 @@ struct Ping {
   uint32_t number = 0;
   Rate need{};      // as its host last said, so that all nodes price the same seat
   Duration wall{};  // its wall clock, since 1970; zero if it does not say
-  // The longest queue that its uplink and its downlink can hold now: what a round trip to its host has just
-  // taken beyond the distance that the host has proved.
-  Ways most_queue{kAnyQueue, kAnyQueue};
+  // The longest queue that its uplink can hold now: what a round trip to its host has just taken beyond the
+  // distance that the host has proved.
+  Duration most_queue = kAnyQueue;
 };
 // Asks to be taken in, or, from one who is, to go by another name.
 struct Arrive {

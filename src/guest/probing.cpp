@@ -14,6 +14,10 @@ constexpr Rate kLeastWorthSending = Rate::from_kbps(700);
 // it.
 constexpr Duration kStandbyAfter = 3s;
 constexpr Duration kPaddingLasts = 30ms;
+// Of the deadline, for what a guest loses until its line has passed. Beyond the first it is worth a heavy
+// load, and beyond the second it plays next to nothing.
+constexpr double kLossWorthMostLoad = 0.15;
+constexpr double kLossThatBlinds = 0.3;
 
 }  // namespace
 
@@ -21,12 +25,12 @@ constexpr Duration kPaddingLasts = 30ms;
 void Guests::begin_probes(Instant now) {
   if (context_.proves_deadline || context_.mesh.governor().lateness() > kMostLateness) return;
   Rate spare = (context_.uplink.capacity_with_guests() - context_.uplink.upload()) * kShareOfSpareUpload;
-  const Rate each = std::min(spare, LineProbe::kMostLoad);
+  const Rate most = spare, each = std::min(spare, LineProbe::kUsualLoad);
   if (each < kLeastWorthSending) return;
   std::vector<std::tuple<bool, Duration, GuestId>> waiting;
   for (auto& [id, guest] : guests_) {
     const LineProbe& probe = guest.last_hop.probe();
-    if (probe.is_running()) spare = spare - each * kShareOfRound;
+    if (probe.is_running()) spare = spare - std::max(probe.load(), each) * kShareOfRound;
     const bool is_standby = guest.greeted && !guest.hosting && now > guest.last_hop.since() + kStandbyAfter;
     if (now >= probe.wanted_at() && guest.last_hop.base() / 2 < context_.deadline && !guest.is_bridged &&
         (is_standby || admitted(guest) != nullptr))
@@ -35,9 +39,13 @@ void Guests::begin_probes(Instant now) {
   std::ranges::sort(waiting);
   for (const auto& [is_standby, nearness, id] : waiting) {
     if (spare < each) break;
-    spare = spare - each * kShareOfRound;
     LastHop& hop = guests_.at(id).last_hop;
-    hop.probe().begin(now, hop.base(), each);
+    const Duration loss = is_standby ? 0ms : hop.base() / 2;
+    const bool is_worth_most = loss > context_.deadline * kLossWorthMostLoad;
+    if (is_worth_most && spare < std::min(hop.probe().load(), most)) break;
+    hop.probe().begin(now, hop.base(), is_worth_most ? most : each,
+                      /*spares_line=*/loss < context_.deadline * kLossThatBlinds);
+    spare = spare - std::max(hop.probe().load(), each) * kShareOfRound;
     bundles_due_ = now;
   }
 }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.h"
+
 namespace tidemesh::guest {
 namespace {
 
@@ -28,7 +30,8 @@ class AGuestsLastHop : public testing::Test {
     for (Instant at = probe.next_wake(); at < now_ + 100ms; at = probe.next_wake()) {
       std::erase_if(paddings_, [&](Instant sent_at) { return sent_at + rtt < at; });
       free_at_ = std::max(free_at_, at);
-      timings_.push_back({at, rtt + (is_downloading_ ? each * std::ssize(paddings_) : free_at_ - at)});
+      timings_.push_back({at, rtt + from_ms(random_.unit() * to_ms(jitter_)) +
+                                  (is_downloading_ ? each * std::ssize(paddings_) : free_at_ - at)});
       const size_t count = probe.poll(at).value_or(0);
       paddings_.insert(paddings_.end(), count, at);
       free_at_ += each * count;
@@ -38,8 +41,10 @@ class AGuestsLastHop : public testing::Test {
   static std::pair<Duration, Duration> of(Duration up, Duration down) { return {up, down}; }
 
   LastHop hop_;
-  Ways most_queue_ = Ping{}.most_queue;
+  Duration most_queue_ = Ping::kAnyQueue;
   Rate line_ = Rate::from_kbps(100'000);
+  Duration jitter_{};
+  Random random_{1};
   bool is_downloading_ = false;
   std::vector<LineReport::Timing> timings_;
   std::vector<Instant> paddings_;
@@ -105,17 +110,17 @@ TEST_F(AGuestsLastHop, IsTrustedForPlayingOnALongPathEvenIfTheProbeOverrunsIt) {
   }
 }
 
-TEST_F(AGuestsLastHop, TakesOverWhatAnotherNodeHasShownOfTheLineAndKeepsItWhenThatNodeDies) {
+TEST_F(AGuestsLastHop, IfLongAndLevelCountsAsAShortOneOnceAnotherNodeHasShownTheUplinkClear) {
   is_downloading_ = true;
-  most_queue_ = {.up = 4ms, .down = 40ms};
-  time_for(1500ms, 50ms, 50ms);
+  most_queue_ = 5ms;
+  time_for(7s, 50ms, 50ms);
   EXPECT_EQ(ways(), of(0ms, 0ms));
-  time_for(300ms, 50ms, 50ms);
-  EXPECT_EQ(ways(), of(29ms, 47ms));
-  most_queue_ = Ping{}.most_queue;
+  time_for(2s, 50ms, 50ms);
+  EXPECT_EQ(ways(), of(0ms, 34ms));
+  most_queue_ = Ping::kAnyQueue;
   time_for(20s, 50ms, 50ms);
-  EXPECT_EQ(ways(), of(29ms, 47ms));
-  time_for(5s, 40ms, 40ms);
+  EXPECT_EQ(ways(), of(0ms, 34ms));
+  time_for(20s, 40ms, 40ms);
   EXPECT_EQ(ways(), of(0ms, 0ms));
 }
 
@@ -124,7 +129,7 @@ TEST_F(AGuestsLastHop, TakesNothingFromADipThatAnotherNodeCaughtNorFromAGuestTha
   for (int second = 0; second < 20; ++second) {
     most_queue_ = {};
     time_for(300ms, 50ms, 350ms);
-    most_queue_ = Ping{}.most_queue;
+    most_queue_ = Ping::kAnyQueue;
     time_for(700ms, 50ms, 350ms);
   }
   EXPECT_FALSE(was_trusted_);
@@ -132,13 +137,41 @@ TEST_F(AGuestsLastHop, TakesNothingFromADipThatAnotherNodeCaughtNorFromAGuestTha
 
 // Each way takes 20 ms, and a transfer keeps 80 ms queued on the way from this node. The other node's way to
 // the guest does not pass that queue, so the guest rightly says that its own line has none.
-TEST_F(AGuestsLastHop, DISABLED_TakesNoQueueBeyondTheGuestsLineForDistance) {
+TEST_F(AGuestsLastHop, TakesNoQueueBeyondTheGuestsLineForDistance) {
   is_downloading_ = true;
-  time_for(20s, 20ms, 100ms);
-  ASSERT_LE(ways().first, 20ms);
-  most_queue_ = {.up = 2ms, .down = 2ms};
-  time_for(2s, 20ms, 100ms);
-  EXPECT_LE(ways().first, 20ms) << "a frame is played past its deadline by up to the excess";
+  most_queue_ = 2ms;
+  for (int tenth = 0; tenth < 220; ++tenth) {
+    time_for(100ms, 20ms, 100ms);
+    ASSERT_LE(ways().first, 20ms) << "a frame is played past its deadline by up to the excess";
+  }
+}
+
+TEST_F(AGuestsLastHop, NorOneThatMovesOnTheWayToThisNode) {
+  most_queue_ = 2ms;
+  for (int second = 0; second < 60; ++second) {
+    time_for(1s, 100ms + 1ms * (second % 12), 20ms);
+    ASSERT_LE(ways().second, 20ms);
+  }
+}
+
+TEST_F(AGuestsLastHop, IsTrustedForPlayingThroughHeavyJitter) {
+  jitter_ = 20ms;
+  for (int line = 0; line < 20; ++line) {
+    hop_ = {};
+    time_for(15s, 60ms, 60ms);
+    EXPECT_EQ(ways(), of(59ms, 0ms)) << line;
+  }
+}
+
+TEST_F(AGuestsLastHop, ButNotBehindAQueueThatTheJitterHidesFromALightLoad) {
+  jitter_ = 20ms;
+  is_downloading_ = true;
+  line_ = Rate::from_kbps(150'000);
+  for (int line = 0; line < 20; ++line) {
+    hop_ = {};
+    time_for(300s, 20ms, 100ms);
+  }
+  EXPECT_FALSE(was_trusted_);
 }
 
 TEST_F(AGuestsLastHop, WallClocksShowThatItIsLopsidedAndAStepDoesNotUndoThat) {

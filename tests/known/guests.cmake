@@ -3,4 +3,3 @@ known_bug(firefox-guest-by-name always "Firefox does not get in by the name"
     exec unshare -rm sh -c 'mount --bind web/test/guest_names.hosts /etc/hosts && web/isolated test/guest_names.test.ts'")
 set_tests_properties(known.firefox-guest-by-name PROPERTIES FIXTURES_REQUIRED npm PROCESSORS 2)
 known_cpp_bug(crashed-camera-keeps-place node Guests GetTheCameraPlaceOfAMemberThatHasCrashed)
-known_cpp_bug(queue-beyond-guests-line guest AGuestsLastHop TakesNoQueueBeyondTheGuestsLineForDistance)

@@ -1,4 +1,3 @@
-import type { Ways } from "../node/clock";
 import { Signal } from "../signal";
 import { type Company, type Door, nameOf } from "./messages";
 import { type Calls, type Command, give, readCommands, type Roaming } from "./roaming";
@@ -31,9 +30,9 @@ export interface Candidate extends Witness {
   readonly rttMs: number;
   readonly priceMs: number;
   readonly needKbps: number;
-  readonly mostQueue?: Ways & { at: number };
+  readonly mostQueue?: { ms: number; at: number };
   greet(openOnly: boolean): void;
-  ping(needKbps: number, mostQueues: Ways[]): void;
+  ping(needKbps: number, mostQueuesMs: number[]): void;
   restart(door: Door): void;
   close(): void;
 }
@@ -144,7 +143,9 @@ export class Hosts<Line extends Candidate> {
       case "ping": {
         // Only a host is trusted to date frames.
         const queues = this.answering.flatMap((each) => (this.hosted.has(each) && each.mostQueue) || []);
-        const fresh = queues.filter(({ at }) => performance.now() < at + PONG_IS_FRESH_MS);
+        const fresh = queues
+          .filter(({ at }) => performance.now() < at + PONG_IS_FRESH_MS)
+          .map(({ ms }) => ms);
         return line?.ping(this.host?.needKbps ?? 0, fresh);
       }
       case "greet":

@@ -1,7 +1,7 @@
 import { FieldChannels } from "../field/channels";
 import { inflating } from "../field/inflating";
 import { utf8 } from "../node/bytes";
-import { NodeClock, readClocks, type Reading, type Ways } from "../node/clock";
+import { NodeClock, readClocks, type Reading } from "../node/clock";
 import { type Notice, readNotices } from "../node/messages";
 import type { PeerId } from "../node/model";
 import { Signal } from "../signal";
@@ -73,8 +73,8 @@ export class Line {
   stamp = 0;
   /** What this guest's seat takes, as the node has said. */
   needKbps = 0;
-  /** On this guest's uplink and downlink, by the latest pong. */
-  mostQueue?: Ways & { at: number };
+  /** On this guest's uplink, by the latest pong. */
+  mostQueue?: { ms: number; at: number };
 
   private readonly association: Carrier;
   private readonly lanes: Lanes;
@@ -174,11 +174,11 @@ export class Line {
     this.send(ask.hello(this.proof, openOnly));
   }
 
-  ping(needKbps = 0, mostQueues: Ways[] = []): void {
+  ping(needKbps = 0, mostQueuesMs: number[] = []): void {
     if (!this.greeting) return;
     this.pings.delete(this.nextPing - PINGS_KEPT);
     this.pings.set(this.nextPing, readClocks());
-    sendTimely(this.timely, ask.ping(this.nextPing++, needKbps, Date.now(), mostQueues));
+    sendTimely(this.timely, ask.ping(this.nextPing++, needKbps, Date.now(), mostQueuesMs));
     this.unanswered++;
     if (!this.closed) this.lanes.tick(performance.now());
   }
@@ -248,9 +248,9 @@ export class Line {
       [this.priceMs, this.stamp] = [told.priceMs + (isWebDoor(this.door) ? WEB_PRICE_MS : 0), told.stamp];
       this.needKbps = told.needKbps ?? this.needKbps;
       this.field.notePong(asked.page, told.now);
-      const { up, down } = this.clock.learn(asked, told.now, this.heardAt, told.least);
+      const { down } = this.clock.learn(asked, told.now, this.heardAt, told.least);
       const rttMs = this.heardAt - asked.page;
-      this.mostQueue = { up: rttMs - 2 * down, down: rttMs - 2 * up, at: this.heardAt };
+      this.mostQueue = { ms: rttMs - 2 * down, at: this.heardAt };
     }
     if (told) this.told.raise(told);
   }

@@ -19,11 +19,10 @@ export const ask = {
   hello: (proof: Uint8Array, openOnly: boolean) => concat([u8(0), proof, u8(VERSION), u8(Number(openOnly))]),
   /** Only to find out that a node is of 0.2.0, which answers no other. */
   earliestHello: (proof: Uint8Array) => concat([u8(0), proof]),
-  ping(number: number, needKbps: number, wallMs: number, mostQueues: Ways[]) {
+  ping(number: number, needKbps: number, wallMs: number, mostQueuesMs: number[]) {
     const wall = [u32(Math.floor(wallMs / 1000)), u32((wallMs % 1000) * 1000)];
-    const queue = (way: keyof Ways): Uint8Array =>
-      u8(Math.ceil(Math.min(ANY_QUEUE_MS, ...mostQueues.map((most) => most[way]))));
-    return concat([u8(1), u32(number), u32(needKbps).subarray(0, 2), ...wall, queue("up"), queue("down")]);
+    const queue = u8(Math.ceil(Math.min(ANY_QUEUE_MS, ...mostQueuesMs)));
+    return concat([u8(1), u32(number), u32(needKbps).subarray(0, 2), ...wall, queue]);
   },
   arrive: (pass: Uint8Array, proof: Uint8Array) => concat([u8(2), pass, proof]),
   submit: (entry: Uint8Array) => concat([u8(3), entry]),
