@@ -166,3 +166,7 @@ No host fell silent, and the cameras kept their full rate. But thirteen hosts of
 
 The three daily calls kept every promise. In the jolted one, two listeners played 97.5 and 97.9% of some speech. These hosts lagged less than any before, so the gain may be theirs and not the code's.
 The meetings of 2,000 and 5,000 were not played.
+
+## Thousands, with guests' frames routed by their true age
+
+**The questions** that the last runs left: does the jolted call hold three times of three? Do 2,000 people serve 97% after their failure on two fresh seeds, and if so, what do 5,000 meet? One machine carries none of them.
