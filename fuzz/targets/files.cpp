@@ -21,7 +21,7 @@ void run(ByteView input) {
   const Node::Insides attacker = call[2].insides();
   for (Reader in{input}; !in.empty();) {
     const uint8_t choice = in.u8();
-    Bytes payload{files::kFileRecord};
+    Bytes payload{kFileRecord};
     Writer{payload}.bytes(read_piece(in));
     // As long as a whole block.
     if (choice & 2) payload.resize(files::encode(files::Block{}).size() + files::kBlockBytes);

@@ -4,12 +4,12 @@
 
 #include "base/time.h"
 #include "files/content.h"
+#include "receive/limits.h"
 #include "wire/keys.h"
 
 // What members say to each other about files. Each message has a payload to itself: see docs/protocol.md.
 namespace tidemesh::files {
 
-inline constexpr uint8_t kFileRecord = 0xfc;
 // A node asks each of its sources once in a round, for a round's worth.
 inline constexpr Duration kRound = 100ms;
 inline constexpr size_t kMostBlocksInRound = 255;

@@ -4,12 +4,12 @@
 #include <utility>
 
 #include "base/algorithms.h"
+#include "receive/limits.h"
 #include "wire/session.h"
 
 namespace tidemesh {
 namespace {
 
-constexpr uint8_t kProbeRecord = 0xff;
 enum class Kind : uint8_t { padding, request, numbered, report };
 
 constexpr size_t kPaddingBytes = 1200 - kPacketOverheadBytes;

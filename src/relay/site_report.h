@@ -7,11 +7,9 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "estimate/downlink_capacity.h"
+#include "receive/limits.h"
 
 namespace tidemesh {
-
-// The first byte of a payload that is a site report.
-inline constexpr uint8_t kSiteReportRecord = 0xfd;
 
 // What is known of a line, for all who share it together.
 struct LineState {

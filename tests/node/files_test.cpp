@@ -18,7 +18,7 @@ files::WholeFile drawn_file(size_t size) {
 
 // Counts the messages about files that reach a node, and may spoil the blocks that it sends.
 struct FileTap : PayloadTap {
-  void opened(Instant, Peer, ByteView payload) override { heard += payload.front() == files::kFileRecord; }
+  void opened(Instant, Peer, ByteView payload) override { heard += payload.front() == kFileRecord; }
   ByteView sealing(Instant, Peer, ByteView payload) override {
     const std::optional<files::Message> message = files::decode(payload);
     if (!forges || !message || !holds_alternative<files::Block>(*message)) return payload;
