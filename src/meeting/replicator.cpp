@@ -4,7 +4,6 @@
 #include "base/overloaded.h"
 #include "meeting/admission.h"
 #include "meeting/comparison.h"
-#include "meeting/floor.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -17,14 +16,7 @@ constexpr uint64_t kRoundsInSlowRound = 4;  // for badges, and for those who are
 constexpr Duration kFetchIsOver = 100ms;
 constexpr int kOutsidersPay = 40;  // times as much for a signature
 constexpr Duration kTurnAwayEvery = 250ms;
-constexpr Duration kBarriersRepeatedFor = 10s;
-constexpr size_t kMostRepeated = 4;
-constexpr Duration kShowBarrierEvery = 1s;  // it is twice as long as the summary
 constexpr uint64_t kGreatestAgeMs = 3650 * kDay;
-// One lights the sign, but a newcomer may have yet to hear of its author.
-constexpr size_t kMostRecordersShown = 4;
-// Of those at the door. Among a crowd, a goodbye is left to the comparisons and to the chair's amendment.
-constexpr size_t kMostGoodbyesSought = 8;
 constexpr size_t kMostUnspread = 64;
 // A node that is catching up fetches different sixteenths of the orders from several members at once.
 constexpr size_t kAskedAtOnce = 3;
@@ -67,6 +59,7 @@ Replicator::Replicator(Log& log, Mesh& mesh, Outbox& outbox, CatchUp& catch_up, 
       counters_(counters),
       freshness_(log, mesh, catch_up, now),
       parting_(log, mesh, outbox),
+      briefing_(log, mesh, outbox),
       random_(static_cast<uint32_t>(mesh.self().run)),
       compare_at_(now),
       next_branch_(random_.below(Range::kBranches)) {}
@@ -80,6 +73,7 @@ void Replicator::forget(Peer peer) {
   contact(peer) = {};
   freshness_.forget(peer);
   parting_.forget(peer);
+  briefing_.forget(peer);
   if (fetching_from_ == peer) fetching_from_.reset();
 }
 
@@ -92,10 +86,8 @@ void Replicator::publish(Instant now, Entry entry) {
 void Replicator::add(Instant now, Entry entry) {
   if (entry.as<Closing>()) outbox_.ages().note(now, entry.id, {});
   if (entry.as<Removal>()) removals_.push_back(entry.name());
-  if ((entry.as<Removal>() || entry.as<Closing>()) && catch_up_.done()) {
-    if (barriers_.size() == kMostRepeated) barriers_.pop_front();
-    barriers_.emplace_back(entry.name(), now);
-  }
+  if ((entry.as<Removal>() || entry.as<Closing>()) && catch_up_.done())
+    briefing_.note_barrier(now, entry.name());
   log_.add(std::move(entry));
 }
 
@@ -262,9 +254,8 @@ bool Replicator::may_pass_on(Instant now, const Entry& entry, bool pushed) {
 
 void Replicator::handle(Instant now, Date today, Peer from, const Summary& theirs) {
   log_.follow_clock(theirs.clock);
-  contact(from).is_behind = !theirs.caught_up && theirs.hashes[0] != log_.hash(Section::orders);
+  briefing_.note(from, theirs);
   contact(from).has_caught_up = theirs.caught_up;
-  contact(from).is_blank = theirs.holdings[0].entries == 0;
   const bool was_catching_up = !catch_up_.done();
   freshness_.note(now, today, from, theirs);
   if (was_catching_up && catch_up_.done()) compare_at_ = now;
@@ -277,10 +268,13 @@ void Replicator::handle(Instant now, Date today, Peer from, const Summary& their
     told_at = now;
     send_grounds(now, from, theirs.is_out ? mesh_.member(from).id : mesh_.self().id);
   }
-  if (!theirs.caught_up) show_recorders(now, from, theirs);
-  if (!theirs.caught_up) show_goodbyes(now, from);
+  const bool has_same_signals =
+      theirs.hashes[static_cast<size_t>(Section::signals)] == log_.hash(Section::signals);
+  if (!theirs.caught_up && !has_same_signals && may_compare(from, Section::signals))
+    briefing_.show_recorders(now, from);
+  if (!theirs.caught_up) briefing_.show_goodbyes(now, from);
   if (theirs.caught_up) hand_out_unspread(from, theirs);
-  if (theirs.caught_up && theirs.hashes[0] != log_.hash(Section::orders)) repeat_barriers(now, from);
+  if (theirs.caught_up && !has_same_orders) briefing_.repeat_barriers(now, from);
   const bool declines = theirs.question == Parting::kDoYouStay && parting_.has_begun();
   if (has_same_orders) outbox_.forget_orders_for(from);
   // When a cut heals, all who meet again ask each other at once. On a thin line that would keep back for
@@ -305,44 +299,6 @@ void Replicator::handle(Instant now, Date today, Peer from, const Summary& their
     } else {
       open_orders(from, theirs.holdings[place].entries);
     }
-  }
-}
-
-// A node takes part as soon as it has the orders, and a large meeting's signals take seconds more. Nobody is
-// to be recorded unawares meanwhile, so these go ahead of the answer that lets it in.
-void Replicator::show_recorders(Instant now, Peer to, const Summary& theirs) {
-  if (theirs.hashes[static_cast<size_t>(Section::signals)] == log_.hash(Section::signals) ||
-      !may_compare(to, Section::signals) || now < contact(to).shown_recorders_at + kCompareEvery)
-    return;
-  contact(to).shown_recorders_at = now;
-  size_t shown = 0;
-  for (const Entry& entry : log_.all<Signal>()) {
-    if (entry.as<Signal>()->kind != Signal::Kind::recording) continue;
-    const Member* recorder = mesh_.participant(entry.author);
-    if (!recorder || !signal_of(log_, *recorder, Signal::Kind::recording)) continue;
-    outbox_.send(to, Pushed{entry}, Priority::order);
-    if (++shown == kMostRecordersShown) return;
-  }
-}
-
-// Nor is anybody to be served meanwhile whom the door's roll has as in, and only their own goodbye keeps out.
-void Replicator::show_goodbyes(Instant now, Peer to) {
-  if (door_mode(log_) == DoorMode::open || now < contact(to).shown_goodbyes_at + kCompareEvery) return;
-  contact(to).shown_goodbyes_at = now;
-  for (const Peer outsider : mesh_.outsiders() | std::views::take(kMostGoodbyesSought)) {
-    if (const Entry* goodbye = log_.badges().goodbye_of(veil_of(log_.key(), mesh_.member(outsider).id)))
-      outbox_.send(to, Fetched{*goodbye}, Priority::order);
-  }
-}
-
-// It is serving, and may have missed the push. A comparison takes several letters, and at an overrun door
-// each of them waits or is dropped.
-void Replicator::repeat_barriers(Instant now, Peer to) {
-  if (now < contact(to).repeated_at + kCompareEvery / 2) return;
-  contact(to).repeated_at = now;
-  for (const auto& [name, came_at] : barriers_) {
-    const Entry* order = log_.orders().find(name);
-    if (order && now < came_at + kBarriersRepeatedFor) outbox_.repeat_order(to, *order);
   }
 }
 
@@ -434,23 +390,8 @@ void Replicator::summarise(Instant now, Peer to, Summary summary) {
   annotate_(to, summary);
   summary.is_out = !admitted_;
   freshness_.describe(summary);
-  show_barrier(now, to);
+  briefing_.show_barrier(now, to);
   outbox_.send(to, summary, Priority::order);
-}
-
-// A summary only claims that there are more orders, and a comparison takes several letters. So one that keeps
-// somebody out goes with it, to a member who is catching up. They take turns, the latest first.
-void Replicator::show_barrier(Instant now, Peer to) {
-  Contact& other = contact(to);
-  if (other.is_blank || !other.is_behind || now < other.shown_barrier_at + kShowBarrierEvery) return;
-  other.shown_barrier_at = now;
-  std::vector<const Entry*> barriers = barriers_in_force(log_);
-  if (barriers.empty()) return;
-  std::ranges::sort(barriers, std::greater{}, &Entry::order);
-  const Entry& order = *barriers[other.barriers_shown++ % std::min(barriers.size(), kMostRepeated)];
-  outbox_.send(to, Fetched{order}, Priority::order);
-  if (order.as<Closing>())
-    outbox_.send(to, Aged::of(order, outbox_.ages().age(now, order.id)), Priority::order);
 }
 
 void Replicator::compare_with(Instant now, Peer peer, bool with_badges) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meeting/briefing.h"
 #include "meeting/freshness.h"
 #include "meeting/log.h"
 #include "meeting/outbox.h"
@@ -47,16 +48,9 @@ class Replicator {
     Allowance work;  // the share of this node's time that its messages may take
     Instant turned_away_at = kLongAgo;
     Instant told_grounds_at = kLongAgo;
-    Instant repeated_at = kLongAgo;
-    Instant asked_at = kLongAgo;  // whether it has the same orders
-    Instant shown_barrier_at = kLongAgo;
-    Instant shown_recorders_at = kLongAgo;
-    Instant shown_goodbyes_at = kLongAgo;
-    bool has_caught_up = false;  // by its last summary
-    size_t barriers_shown = 0;
+    Instant asked_at = kLongAgo;          // whether it has the same orders
+    bool has_caught_up = false;           // by its last summary
     std::array<size_t, 2> next_ground{};  // of its own, and of this node's
-    bool is_blank = false;                // it could not check an order, and gives up no claim
-    bool is_behind = false;               // by its last summary, it is catching up and has other orders
   };
 
   // An entry of this node's own, or of a guest's, but no order.
@@ -77,13 +71,9 @@ class Replicator {
   bool may_tell(Peer peer, const Entry& entry) const;
   bool may_compare(Peer peer, Section section) const;
   void handle(Instant now, Date today, Peer from, const Summary& theirs);
-  void show_barrier(Instant now, Peer to);
-  void repeat_barriers(Instant now, Peer to);
   void open_orders(Peer with, uint64_t it_has);
   void handle(Peer from, const Branches& theirs);
   void handle(Peer from, const Listing& theirs);
-  void show_recorders(Instant now, Peer to, const Summary& theirs);
-  void show_goodbyes(Instant now, Peer to);
   void send_grounds(Instant now, Peer to, const PeerId& about);
   void send(Peer to, const Range& about, const std::vector<Message>& messages);
   void send_order(Peer to, const Entry& order);
@@ -99,6 +89,7 @@ class Replicator {
   Counters& counters_;
   Freshness freshness_;
   Parting parting_;
+  Briefing briefing_;
   Random random_;
   std::vector<Contact> contacts_;  // by peer
   PushBudget pushes_;
@@ -106,8 +97,7 @@ class Replicator {
   std::vector<EntryId> removals_;
   std::deque<Unspread> unspread_;  // the latest that have too few holders
 
-  Date today_ = 0;                                    // at the last tick
-  std::deque<std::pair<EntryId, Instant>> barriers_;  // the latest, and when each came
+  Date today_ = 0;  // at the last tick
   Annotate annotate_;
   Instant compare_at_;
   uint64_t rounds_ = 0;

@@ -1,0 +1,90 @@
+#include "meeting/briefing.h"
+
+#include <ranges>
+
+#include "meeting/admission.h"
+#include "meeting/floor.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+using Priority = Outbox::Priority;
+
+constexpr Duration kShowEvery = 500ms;  // as often as logs are compared
+constexpr Duration kBarriersRepeatedFor = 10s;
+constexpr size_t kMostRepeated = 4;
+constexpr Duration kShowBarrierEvery = 1s;  // it is twice as long as the summary
+// One lights the sign, but a newcomer may have yet to hear of its author.
+constexpr size_t kMostRecordersShown = 4;
+// Of those at the door. Among a crowd, a goodbye is left to the comparisons and to the chair's amendment.
+constexpr size_t kMostGoodbyesSought = 8;
+
+}  // namespace
+
+Briefing::Contact& Briefing::contact(Peer peer) {
+  if (index(peer) >= contacts_.size()) contacts_.resize(index(peer) + 1);
+  return contacts_[index(peer)];
+}
+
+void Briefing::note_barrier(Instant now, EntryId name) {
+  if (barriers_.size() == kMostRepeated) barriers_.pop_front();
+  barriers_.emplace_back(name, now);
+}
+
+void Briefing::note(Peer from, const Summary& theirs) {
+  contact(from).is_behind = !theirs.caught_up && theirs.hashes[0] != log_.hash(Section::orders);
+  contact(from).is_blank = theirs.holdings[0].entries == 0;
+}
+
+// A node takes part as soon as it has the orders, and a large meeting's signals take seconds more. Nobody is
+// to be recorded unawares meanwhile, so these go ahead of the answer that lets it in.
+void Briefing::show_recorders(Instant now, Peer to) {
+  if (now < contact(to).shown_recorders_at + kShowEvery) return;
+  contact(to).shown_recorders_at = now;
+  size_t shown = 0;
+  for (const Entry& entry : log_.all<Signal>()) {
+    if (entry.as<Signal>()->kind != Signal::Kind::recording) continue;
+    const Member* recorder = mesh_.participant(entry.author);
+    if (!recorder || !signal_of(log_, *recorder, Signal::Kind::recording)) continue;
+    outbox_.send(to, Pushed{entry}, Priority::order);
+    if (++shown == kMostRecordersShown) return;
+  }
+}
+
+// Nor is anybody to be served meanwhile whom the door's roll has as in, and only their own goodbye keeps out.
+void Briefing::show_goodbyes(Instant now, Peer to) {
+  if (door_mode(log_) == DoorMode::open || now < contact(to).shown_goodbyes_at + kShowEvery) return;
+  contact(to).shown_goodbyes_at = now;
+  for (const Peer outsider : mesh_.outsiders() | std::views::take(kMostGoodbyesSought)) {
+    if (const Entry* goodbye = log_.badges().goodbye_of(veil_of(log_.key(), mesh_.member(outsider).id)))
+      outbox_.send(to, Fetched{*goodbye}, Priority::order);
+  }
+}
+
+// It is serving, and may have missed the push. A comparison takes several letters, and at an overrun door
+// each of them waits or is dropped.
+void Briefing::repeat_barriers(Instant now, Peer to) {
+  if (now < contact(to).repeated_at + kShowEvery / 2) return;
+  contact(to).repeated_at = now;
+  for (const auto& [name, came_at] : barriers_) {
+    const Entry* order = log_.orders().find(name);
+    if (order && now < came_at + kBarriersRepeatedFor) outbox_.repeat_order(to, *order);
+  }
+}
+
+// A summary only claims that there are more orders, and a comparison takes several letters. So one that keeps
+// somebody out goes with it, to a member who is catching up. They take turns, the latest first.
+void Briefing::show_barrier(Instant now, Peer to) {
+  Contact& other = contact(to);
+  if (other.is_blank || !other.is_behind || now < other.shown_barrier_at + kShowBarrierEvery) return;
+  other.shown_barrier_at = now;
+  std::vector<const Entry*> barriers = barriers_in_force(log_);
+  if (barriers.empty()) return;
+  std::ranges::sort(barriers, std::greater{}, &Entry::order);
+  const Entry& order = *barriers[other.barriers_shown++ % std::min(barriers.size(), kMostRepeated)];
+  outbox_.send(to, Fetched{order}, Priority::order);
+  if (order.as<Closing>())
+    outbox_.send(to, Aged::of(order, outbox_.ages().age(now, order.id)), Priority::order);
+}
+
+}  // namespace tidemesh::meeting
