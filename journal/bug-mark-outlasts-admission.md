@@ -8,6 +8,9 @@
 
 **A second fault came out with it.** A visit that spanned a removal which was soon taken back had no mark while it went on, and got one when it ended. It now gets none.
 
-**What is left.** Somebody who slips past a new link, and comes back with that link before their visit has ended, keeps the mark. A ticket has no lasting date.
+**A new link.** Somebody who slipped past one, and came back with it, kept the mark, since a ticket has no lasting date. Only guests did: a node takes a link as it starts, and each run has its own rows.
+A guest's seats are joined into one row, and the mark was on the row. But a host's word is only about its own seats, and about none that it gave once it knew. So the first seat that no such word covers now begins a new row.
+That too needs no new entry. A word that says "let in by its link" was weighed and not built: whoever slipped in could write it about themselves, or else it would need a witness who stays.
+Somebody who moves on to a second host that has missed the link too, and never hears of it, is unmarked there, as is any visit to such a host.
 
-**Tests.** `SlippedPastALock.*`, `AHostThatIsCutOff.ButOnlyUntilAChairAdmitsIt`, `AnAbsence.ByARemovalThatIsSoonTakenBackLeavesNoMarkOnceThatVisitEnds`.
+**Tests.** `SlippedPastALock.*`, `SlippedPastANewLink.*`, `AHostThatIsCutOff.ButOnlyUntilAChairAdmitsIt`, `AnAbsence.ByARemovalThatIsSoonTakenBackLeavesNoMarkOnceThatVisitEnds`.

@@ -344,4 +344,5 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [idle-cores](bug-idle-cores.md): The tests took 29 minutes, much of it with idle cores.
 - [dtls-tests-real-clock](bug-dtls-tests-real-clock.md): The tests of guests' handshakes failed if the machine held them up for 200 ms.
 - [crowded-browsers](bug-crowded-browsers.md): Two of the page's tests failed when ten browsers' tests ran at once.
-- [long-handover](bug-long-handover.md): A leaver gives up on a long history, and exits 0. Not mended.
+- [long-handover](bug-long-handover.md): A leaver gave up on a long history, and exited 0.
+- [symbol-taken-for-a-file](bug-symbol-taken-for-a-file.md): Repairs of a thumbnail's key frame were dropped, and counted as bad messages.

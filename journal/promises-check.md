@@ -33,10 +33,10 @@ In the two runs' storms, 97 and 97 files were confirmed, and 251 and 273 ballots
 ## The breaches
 
 - **P121, lost lines. Not mended.** A member who is cut off for 60 lines, during which the captioner restarts from an old folder, never gets some of the earlier ones: 18 at bb2afc90, and over 24 at b8c041c0.
-  A new run's lines take the slots of recent ones. [The mend](long-handover.md) goes by the last line that the captioner holds; the guess is that it writes before it has fetched that. In the storm, three transcripts lacked one line of 88, the captioner's among them.
+  A new run's lines take the slots of recent ones. The mend goes by the last line that the captioner holds; the guess is that it writes before it has fetched that. In the storm, three transcripts lacked one line of 88, the captioner's among them.
   P120 is shown as broken only because it shares that probe: nobody else's caption counted.
 - **P109 and P110, a wrong answer. Not mended.** In two trials before the check, hosts left with their visits not handed over, and `attendance` exited 0 with 7,835 and 7,894 of 8,640 rows. At bb2afc90 it still said after 90 s that it was incomplete, so its rows were not judged.
-  At b8c041c0, which has [a longer handover](long-handover.md), it held in its one run. For that run the probe let `leave` take its new five minutes, not 30 s.
+  At b8c041c0, which has [a longer handover](bug-long-handover.md), it held in its one run. For that run the probe let `leave` take its new five minutes, not 30 s.
   b233d1a8 took that handover back, so count both rows as broken.
 - **P82.** Honest nodes counted a bad message, one or two at a time, in four of seven stories and in a trial with seed 60201. Nobody was shunned. It held at a85b432, and was not traced. A message over its link's budget counts as bad, which overload may bring about.
 - **P3.** On lopsided paths with wrong wall clocks, frames might be played up to 68 ms late. [No design can mend that](../docs/promises.md#what-the-deadline-rests-on).

@@ -113,7 +113,7 @@ class Daemon {
       wait_for_disk();
     if (const size_t unsent = loop_.node().files().count_unsent())
       spdlog::warn("too few members have {} of your files; this node passes them on when it is back", unsent);
-    const Result<> held = loop_.node().check_orders_held();
+    const Result<> held = loop_.check_handed_over();
     if (!saved) {
       return fail("left the meeting, but {}, so what is new on this node is lost{}", saved.error().message,
                   held ? "" : ", and " + held.error().message);

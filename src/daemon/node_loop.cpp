@@ -11,6 +11,7 @@ namespace {
 
 // A flood must not keep timers and clients waiting.
 constexpr size_t kMaxDatagramsPerTurn = 512;
+constexpr Duration kReportHandoverEvery = 2s;
 // Beyond the node's own, in case that never ends.
 constexpr Duration kLeavePatience =
     meeting::OrderCustody::kLongestWait + meeting::Handover::kLongestWait + 2s;
@@ -62,6 +63,7 @@ void NodeLoop::run(const std::function<void(Instant)>& after_turn) {
   ask_for_prompt_turns();
   for (turn(); !node_.has_left() && host_now() < give_up_at_; turn()) {
     after_turn(host_now());
+    if (give_up_at_ != kNever) report_handover(host_now());
     const bool batching = wake_rule_.batching();
     metronome_.set_period(batching ? batch_.length() : 0s);
     if (batching) {
@@ -72,6 +74,8 @@ void NodeLoop::run(const std::function<void(Instant)>& after_turn) {
       wait(std::min(next_wake() - host_now(), kLongestWait));
     }
   }
+  if (node_.meeting().history().handover().is_last_holder() && check_handed_over())
+    spdlog::info("no other member stays, so some chat and visits may be only here until this node is back");
 }
 
 void NodeLoop::leave() {
@@ -83,6 +87,22 @@ void NodeLoop::leave() {
   if (now < give_up_at_ && node_.files().is_handing_over(now))
     spdlog::info("waiting until other members have a file that is being sent; Ctrl-C now stops at once");
   turn_soon();
+}
+
+void NodeLoop::report_handover(Instant now) {
+  const meeting::Handover& handover = node_.meeting().history().handover();
+  if (!handover.has_begun()) return;
+  report_at_ = std::min(report_at_, now + kReportHandoverEvery);
+  if (now < report_at_) return;
+  report_at_ = now + kReportHandoverEvery;
+  spdlog::info("handing over the chat and visits, {} entries so far; Ctrl-C now stops at once",
+               handover.entries_fetched());
+}
+
+Result<> NodeLoop::check_handed_over() const {
+  if (const Result<> orders = node_.check_orders_held(); !orders) return orders;
+  const meeting::Meeting& meeting = node_.meeting();
+  return meeting.is_admitted() ? meeting.history().handover().check() : Result<>{};
 }
 
 void NodeLoop::turn() {

@@ -42,9 +42,12 @@ class NodeLoop {
   void turn_soon() { turn_wanted_ = true; }
   // Asked a second time, it does not wait for the hand-over.
   void leave();
+  // After the run: fails if the node has gone before others had its orders or its history.
+  Result<> check_handed_over() const;
 
  private:
   void turn();
+  void report_handover(Instant now);
   Instant next_wake() const;
   void read_wall_clock();
   size_t receive();
@@ -70,6 +73,7 @@ class NodeLoop {
 
   bool turn_wanted_ = false;
   Instant give_up_at_ = kNever;  // set while leaving
+  Instant report_at_ = kNever;   // on the handover
 
   WakeRule wake_rule_;
 };

@@ -59,8 +59,12 @@ void Meeting::tend_history(Instant now) {
   tell_of_own_guests(now);
   teller_.tick(at);
   counts_.tick(now, !history_.fetcher(Section::visits).has_caught_up());
-  const std::array claimants{history_.fetcher(Section::chat).claimants(),
-                             history_.fetcher(Section::visits).claimants()};
+  std::array claimants{history_.fetcher(Section::chat).claimants(),
+                       history_.fetcher(Section::visits).claimants()};
+  if (is_complete(Section::visits, now)) {
+    std::ranges::copy(history_.hosts_with_gaps(now), std::back_inserter(claimants[1]));
+    sort_unique(claimants[1]);
+  }
   changes_ += std::exchange(shown_claimants_, claimants) != claimants;
 }
 
@@ -93,7 +97,8 @@ void Meeting::check_attendance(View& view, bool inside) const {
     const Member* node = guest ? mesh_.participant(guest->host) : person;
     if (!node || !history_.attendance().has_visit_of(*person, *node)) lacking.push_back(person->id);
   }
-  view.attendance_complete = lacking.empty() && !is_list_partial() && quiet_.unlisted() == 0;
+  view.attendance_complete = lacking.empty() && !is_list_partial() && quiet_.unlisted() == 0 &&
+                             std::ranges::includes(shown_claimants_[1], history_.hosts_with_gaps());
   if (!view.attendance_complete && inside) view.attendance_lacks = std::move(lacking);
 }
 

@@ -8,6 +8,11 @@ namespace {
 
 constexpr double kShareOfUplink = 0.04;
 constexpr double kHurriedShare = 0.2;  // at 4%, a line of 600 kbit/s took over 2 s to catch up after a cut
+// For a backlog of history that has stood for so long on an uplink with no media. A strength is coarse, and
+// may be a guess.
+constexpr double kIdleShare = 0.4;
+constexpr Duration kIdleAfter = 2s;
+constexpr Duration kBacklogEndsAfter = 1s;  // a walk pauses for a round trip now and then
 constexpr Rate kLeastPace = Rate::from_kbps(16);
 constexpr Rate kMostPace = Rate::from_kbps(1000);  // a newcomer's downlink takes this beside its media
 // A burst holds the uplink for 4 ms. Even the weakest member can pass an order to all its partners at once.
@@ -27,9 +32,23 @@ static_assert(kMaxLetterBytes >= kMaxChatBytes + kMaxLabelBytes + 128, "the long
 
 }  // namespace
 
-Rate Outbox::pace() const {
+Rate Outbox::usual_pace() const {
   return std::clamp(mesh_.self().strength * (hurried_ ? kHurriedShare : kShareOfUplink), kLeastPace,
                     kMostPace);
+}
+
+Rate Outbox::pace() const {
+  return std::max(usual_pace(), std::min(mesh_.self().strength * kIdleShare,
+                                         kMostPace * static_cast<double>(hurried_askers_)));
+}
+
+void Outbox::note_backlog(Instant now, size_t askers) {
+  const uint64_t media_bytes = counters_.sent_symbol_bytes + counters_.sent_parity_bytes +
+                               counters_.sent_repair_bytes + counters_.sent_guest_bytes;
+  if (std::exchange(media_bytes_, media_bytes) != media_bytes || now > backlog_at_ + kBacklogEndsAfter)
+    idle_backlog_since_ = now;
+  if (askers > 0) backlog_at_ = now;
+  hurried_askers_ = now < idle_backlog_since_ + kIdleAfter ? 0 : std::max<size_t>(askers, 1);
 }
 
 bool Outbox::send(Peer to, const Message& message, Priority priority) {
@@ -137,7 +156,7 @@ void Outbox::charge(Lane lane, double bytes) {
 }
 
 void Outbox::flush(Instant now) {
-  const double burst = std::max(pace().bytes_in(kBurst), kLeastBurstBytes);
+  const double burst = std::max(usual_pace().bytes_in(kBurst), kLeastBurstBytes);
   credit_bytes_ = std::min(credit_bytes_ + pace().bytes_in(now - std::exchange(filled_at_, now)), burst);
   for (std::optional<Lane> lane; credit_bytes_ >= 0 && (lane = next_lane());) {
     Item item = take(*lane);

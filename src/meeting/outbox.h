@@ -8,8 +8,8 @@
 
 namespace tidemesh::meeting {
 
-// Holds all of the log's traffic to a small share of the uplink, whatever members say and however much a
-// newcomer has to fetch. Urgent new orders go before all else. The rest share what is left, orders most and
+// Holds all of the log's traffic to a small share of an uplink with media, whatever members say and whatever
+// a newcomer has to fetch. Urgent new orders go before all else. The rest share what is left, orders most and
 // history least, so that none starves another: a crowd that asks for orders would, and so would a busy chat
 // on a thin line. The first copies of what this node writes have a lane to themselves, since nobody else can
 // pass that on. A message that does not fit is dropped, and a later comparison makes up for it.
@@ -52,6 +52,8 @@ class Outbox {
   void forget(Peer peer);
   // While the node is back from an absence and has yet to catch up. No media uses its uplink then.
   void set_hurried(bool hurried) { hurried_ = hurried; }
+  // So many members wait for more of the history than has been queued. Call before each flush.
+  void note_backlog(Instant now, size_t askers);
 
   // Each closing leaves with its age.
   Stopwatch& ages() { return ages_; }
@@ -73,6 +75,7 @@ class Outbox {
   enum class Lane : uint8_t { talk, fetched, certificates, own, news, history, archive, senders, urgent };
   static constexpr size_t kSharingLanes = 8;  // all but the last
 
+  Rate usual_pace() const;
   static size_t queue_of(Lane lane);
   bool is_waiting(Lane lane) const;
   std::optional<Lane> next_lane() const;
@@ -90,6 +93,10 @@ class Outbox {
   double credit_bytes_ = 0;
   Instant filled_at_;
   bool hurried_ = false;
+  uint64_t media_bytes_ = 0;  // that the node had sent, at the last look
+  Instant backlog_at_ = kLongAgo;
+  Instant idle_backlog_since_ = kLongAgo;
+  size_t hurried_askers_ = 0;
 };
 
 }  // namespace tidemesh::meeting

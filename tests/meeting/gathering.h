@@ -114,6 +114,7 @@ class Gathering : public testing::Test {
 
   void take_turn(Machine& machine) {
     Mesh& mesh = machine.run->mesh;
+    ++machine.run->counters.sent_symbol_bytes;  // its line is that of a member in a call
     if (now >= mesh.next_wake()) mesh.handle_timeout(now);
     while (const std::optional<MeshEvent> event = mesh.poll_event()) machine->handle(now, *event);
     machine->take_change();

@@ -38,6 +38,7 @@ class Room : public testing::Test {
     int side = 0;  // of a cut
     bool organises = false;
     bool asleep = false;
+    bool sends_media = true;  // as far as its counters show
     std::unique_ptr<Run> run{};
     std::vector<Waiting> socket{};  // what has come while it was asleep
 
@@ -142,6 +143,7 @@ class Room : public testing::Test {
   void take_turn(Laptop& own) {
     auto& [counters, mesh, meeting] = *own.run;
     for (Waiting& each : std::exchange(own.socket, {})) deliver(*each.from, own, each.since, each.datagram);
+    counters.sent_symbol_bytes += own.sends_media;
     mesh.handle_timeout(now);
     meeting.notice_absence(now);
     while (const std::optional<MeshEvent> event = mesh.poll_event()) meeting.handle(now, *event);

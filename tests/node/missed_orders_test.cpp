@@ -140,6 +140,43 @@ TEST_F(AHostThatIsCutOff, ButOnlyUntilAChairAdmitsIt) {
   EXPECT_THAT(admissions(), testing::ElementsAre(false, true));
 }
 
+class SlippedPastANewLink : public AHostThatIsCutOff {
+ protected:
+  SlippedPastANewLink() {
+    cut();
+    order({.verb = Order::Verb::new_link});
+    arrive(kCutOff);
+    all.run_for(10s);
+  }
+  void come_back_with_that_link(size_t host) {
+    arrive(host);
+    ben.send(all.now, ben.entry(all.now, meeting::make_ticket(all[0].meeting().ticket().value(), id)));
+    all.run_for(10s);
+    ASSERT_EQ(all[0].meeting().standing(id), Standing::admitted);
+  }
+};
+
+TEST_F(SlippedPastANewLink, IsMarkedOnlyUntilItComesBackWithThatLink) {
+  heal();
+  come_back_with_that_link(kCutOff);
+  EXPECT_THAT(admissions(), testing::ElementsAre(false, true));
+}
+
+TEST_F(SlippedPastANewLink, AlsoAtAnotherHost) {
+  heal();
+  come_back_with_that_link(kInTouch);
+  EXPECT_THAT(admissions(), testing::ElementsAre(false, true));
+}
+
+TEST_F(SlippedPastANewLink, StaysMarkedIfItOnlyReloadsOrMovesBeyondTheCut) {
+  for (const size_t host : {kCutOff, kItsNeighbour}) {
+    arrive(host);
+    all.run_for(10s);
+  }
+  heal();
+  EXPECT_THAT(admissions(), testing::ElementsAre(false));
+}
+
 TEST_F(AHostThatIsCutOff, MarksNobodyWhoWasInAtTheLock) {
   arrive(kInTouch);
   cut();

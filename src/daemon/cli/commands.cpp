@@ -12,6 +12,7 @@
 #include "daemon/cli/wording.h"
 #include "daemon/interfaces.h"
 #include "daemon/port_mapping.h"
+#include "platform/process.h"
 #include "platform/udp_socket.h"
 #include "wire/phone_pin.h"
 
@@ -95,7 +96,14 @@ Result<> write_guest_page(const std::filesystem::path& file) {
 Result<> ask_to_leave(const std::filesystem::path& socket) {
   Result<Client> client = Client::connect(socket);
   if (!client) return tl::unexpected{client.error()};
-  const Result<api::Done> left = client->ask_while_alive<api::Done>(api::Leave{});
+  auto answer =
+      std::async(std::launch::async, [&] { return client->ask_while_alive<api::Done>(api::Leave{}); });
+  if (output_is_a_terminal() && answer.wait_for(2s) == std::future_status::timeout) {
+    fmt::print(
+        "Waiting while the node hands over what others lack, and saves. It goes on if you stop this command; "
+        "a second `tidemesh leave` stops it at once.\n");
+  }
+  const Result<api::Done> left = answer.get();
   // Its folder and its port are free only once it has gone.
   for (const Instant until = host_now() + (left ? 10s : 1s); host_now() < until && client->wait(100ms);) {
   }

@@ -140,7 +140,9 @@ bool MeetingKeeper::has_work(Instant now) const {
   const meeting::Meeting& meeting = node_.meeting();
   if (!chores_.empty() || unsaved_cap_ || meeting.organiser_key() != organiser_key_) return true;
   if (wanted_ > begun_) return !(failed_ || !history_outcome_) || now >= written_at_ + kRetryGap;
-  const bool pressing = !failed_ && history_outcome_ && pressing_hash(meeting) != pressing_hash_;
+  const bool pressing =
+      !failed_ && history_outcome_ &&
+      (pressing_hash(meeting) != pressing_hash_ || meeting.history().handover().awaits_disk());
   return (failed_ || !history_outcome_ || owing_ || meeting.has_unsaved() ||
           meeting.history().archive().has_unsaved()) &&
          now >= written_at_ + (pressing ? kPressingGap : kLeisurelyGap);

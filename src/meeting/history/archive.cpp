@@ -74,11 +74,8 @@ bool Archive::is_saved(EntryId id) const {
   return record != records_.end() && record->second.is_saved;
 }
 
-bool Archive::has_saved_chat(uint64_t arrivals) const {
-  return std::ranges::none_of(unsaved_, [&](EntryId id) {
-    const Record& record = records_.at(id);
-    return record.section == Section::chat && record.arrival < arrivals;
-  });
+bool Archive::has_saved(uint64_t arrivals) const {
+  return unsaved_.empty() || records_.at(unsaved_.front()).arrival >= arrivals;
 }
 
 std::span<const Archive::Item> Archive::between(Section section, Position first, Position end) const {

@@ -49,8 +49,8 @@ class Archive {
   // Has it read if it is only on the disk.
   void prefetch(EntryId id) const;
   bool is_saved(EntryId id) const;
-  // All messages among so many arrivals.
-  bool has_saved_chat(uint64_t arrivals) const;
+  // All of so many arrivals.
+  bool has_saved(uint64_t arrivals) const;
 
   // How many entries have come. Those before a count never change, so a count names a snapshot.
   uint64_t arrivals() const { return arrivals_; }

@@ -61,6 +61,7 @@ struct SeatRef {
   const Attendance::Seat* seat = nullptr;
   const Attendance::Run* host = nullptr;
   bool is_host_present = false;
+  bool was_wrongly_given = false;
 
   uint64_t start_of_key() const { return boost::endian::load_big_u64(who.key.data()); }
 };
@@ -82,24 +83,26 @@ Attendee row_of(const Attendance::Seat& seat, const Attendance::Run& host, bool 
   return row;
 }
 
-// A key is at one host at a time, so its latest seat says how a visit ended.
+// A key is at one host at a time, so its latest seat says how a visit ended. One who had slipped in begins
+// another visit with its first rightful seat.
 void add_guests(std::vector<Attendee>& rows, std::vector<SeatRef> seats) {
   std::ranges::sort(seats, [](const SeatRef& a, const SeatRef& b) {
     if (a.start_of_key() != b.start_of_key()) return a.start_of_key() < b.start_of_key();
     return a.who == b.who ? a.arrived < b.arrived : a.who < b.who;
   });
   rows.reserve(rows.size() + seats.size());
-  const Attendance::Seat* before = nullptr;
+  const SeatRef* before = nullptr;
   for (const SeatRef& each : seats) {
     Attendee row = row_of(*each.seat, *each.host, each.is_host_present);
-    const bool is_same = before && before->who == row.id && before->end != End::goodbye;
+    const bool is_same = before && before->who == row.id && before->seat->end != End::goodbye &&
+                         (each.was_wrongly_given || !before->was_wrongly_given);
     if (is_same && (rows.back().end == Ending::present ||
                     row.arrived <= std::max(before->arrived, rows.back().left) + kLongestMove)) {
       row.arrived = rows.back().arrived;
       rows.pop_back();
     }
     rows.push_back(std::move(row));
-    before = each.seat;
+    before = &each;
   }
 }
 
@@ -126,7 +129,8 @@ Date Attendance::Run::seen_to_go() const {
 void Attendance::add(const Entry& entry) {
   old_.add(entry);
   if (const auto* batch = entry.as<GuestVisits>()) add(entry.author, *batch);
-  if (const auto* word = entry.as<Unadmitted>()) unadmitted_.emplace(word->who, word->date);
+  if (const auto* word = entry.as<Unadmitted>())
+    unadmitted_.emplace(word->who, word->date, entry.author, entry.stamp);
   if (const auto* visit = entry.as<Attended>()) {
     auto& [known, id] =
         runs_[{entry.author, visit->run}].visits.try_emplace(visit->visit, *visit, entry.id).first->second;
@@ -145,6 +149,8 @@ void Attendance::add(const PeerId& host, const GuestVisits& batch) {
   hosts_of_batches_.push_back(batch.host);
   Run& run = runs_[{host, batch.host}];
   if (batch.number >= run.batch) std::tie(run.batch, run.guests) = std::tie(batch.number, batch.count);
+  with_gaps_.erase({host, batch.host});
+  if (++run.batches_held < run.batch) with_gaps_.emplace(host, batch.host);
   for (const auto& [number, pass, date] : batch.came) {
     Seat& seat = run.seats[number];
     if (batch.number >= seat.named_in)
@@ -154,6 +160,17 @@ void Attendance::add(const PeerId& host, const GuestVisits& batch) {
     Seat& seat = run.seats[number];
     std::tie(seat.until, seat.end) = std::max(std::pair{seat.until, seat.end}, std::pair{date, end});
   }
+}
+
+std::vector<PeerId> Attendance::hosts_with_gaps() const {
+  std::vector<PeerId> ids;
+  std::ranges::unique_copy(with_gaps_ | std::views::keys, std::back_inserter(ids));
+  return ids;
+}
+
+bool Attendance::has_gap_of(const PeerId& host) const {
+  const auto first = with_gaps_.lower_bound({host, RunTag{}});
+  return first != with_gaps_.end() && first->first == host;
 }
 
 std::vector<PeerId> Attendance::disputed() const {
@@ -174,9 +191,21 @@ std::set<PeerId> Attendance::arrivals_since(Date date) const {
 }
 
 std::optional<Date> Attendance::last_unadmitted(const PeerId& id, Date from, Date until) const {
-  const auto first = unadmitted_.lower_bound({id, from - std::min(from, kDatesDifferBy)});
-  const auto end = unadmitted_.upper_bound({id, until + kDatesDifferBy});
-  return first == end ? std::nullopt : std::optional{std::prev(end)->second};
+  const auto first = unadmitted_.lower_bound({id, from - std::min(from, kDatesDifferBy), {}, 0});
+  const auto end = unadmitted_.lower_bound({id, until + kDatesDifferBy + 1, {}, 0});
+  return first == end ? std::nullopt : std::optional{std::get<1>(*std::prev(end))};
+}
+
+// A host speaks of its own seats only, and of none that it gave once it knew.
+bool Attendance::was_wrongly_given(const Seat& seat, const PeerId& host) const {
+  for (auto word = unadmitted_.lower_bound({seat.who, 0, {}, 0}); word != unadmitted_.end(); ++word) {
+    const auto& [who, date, author, said] = *word;
+    if (who != seat.who) break;
+    if (author == host && seat.arrived < said &&
+        (seat.end == End::open || date <= seat.until + kDatesDifferBy))
+      return true;
+  }
+  return false;
 }
 
 const Attendance::Run* Attendance::find(const PeerId& id, RunTag run) const {
@@ -198,7 +227,8 @@ std::vector<Attendee> Attendance::rows(const std::function<bool(const PeerId&, R
     const bool is_here = is_present(key.first, key.second);
     add_visits(rows, key.first, run, is_here);
     for (const Seat& seat : run.seats | std::views::values) {
-      if (seat.run != RunTag{}) seats.push_back({seat.who, seat.arrived, &seat, &run, is_here});
+      if (seat.run != RunTag{})
+        seats.push_back({seat.who, seat.arrived, &seat, &run, is_here, was_wrongly_given(seat, key.first)});
     }
   }
   add_guests(rows, std::move(seats));

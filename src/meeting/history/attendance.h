@@ -42,6 +42,7 @@ class Attendance {
     std::map<uint64_t, Seat> seats;
     uint64_t batch = 0;   // the latest
     uint64_t guests = 0;  // by that one's count
+    uint64_t batches_held = 0;
 
     const Attended* last_visit() const { return visits.empty() ? nullptr : &visits.rbegin()->second.first; }
     // The latest that a watcher has given, unless it is of an absence that the run came back from. Or zero.
@@ -55,6 +56,9 @@ class Attendance {
   bool has_visit_of(const Member& person, const Member& node) const;
   // Of those about guests, in the order in which they came.
   std::span<const RunTag> hosts_of_batches() const { return hosts_of_batches_; }
+  // Those whose batches' numbers show that some have not come.
+  std::vector<PeerId> hosts_with_gaps() const;
+  bool has_gap_of(const PeerId& host) const;
   // Those with a visit whose date only a chair's clock has settled, against their own.
   std::vector<PeerId> disputed() const;
   // Those who may have begun a visit, or taken a seat, since then.
@@ -70,11 +74,14 @@ class Attendance {
 
  private:
   void add(const PeerId& host, const GuestVisits& batch);
+  bool was_wrongly_given(const Seat& seat, const PeerId& host) const;
 
   std::map<std::pair<PeerId, RunTag>, Run> runs_;
   OldVisits old_;
-  std::set<std::pair<PeerId, Date>> unadmitted_;
+  // By person, date, who said so, and when.
+  std::set<std::tuple<PeerId, Date, PeerId, Date>> unadmitted_;
   std::vector<RunTag> hosts_of_batches_;
+  std::set<std::pair<PeerId, RunTag>> with_gaps_;
   std::set<std::tuple<PeerId, RunTag, uint64_t>> disputed_;
 };
 

@@ -204,6 +204,8 @@ void Exchange::pump(Instant now) {
   }
   if (!untold_.empty() && now >= tell_at_ && !outbox_.is_backed_up()) tell_news(now);
   serve();
+  const auto waits = [](const auto& each) { return !each.second.owed.empty(); };
+  outbox_.note_backlog(now, static_cast<size_t>(std::ranges::count_if(contacts_, waits)));
 }
 
 void Exchange::tell_news(Instant now) {

@@ -59,6 +59,12 @@ void Fetcher::begin(Instant now, Peer peer) {
   contacts_[peer].is_asked = true;
 }
 
+void Fetcher::fetch_all_of(Instant now, Peer peer) {
+  begin(now, peer);
+  contacts_[peer].is_walked = false;
+  contacts_[peer].fetched = 0;
+}
+
 void Fetcher::tick(Instant now, std::span<const Peer> trusted) {
   for (auto next = contacts_.begin(); next != contacts_.end();) {
     if (const Peer peer = (next++)->first; !mesh_.link(peer).up) forget(peer);
@@ -156,7 +162,9 @@ void Fetcher::note_come(Instant now, Peer from, EntryId id, bool is_taken, bool 
   };
   bool is_found = false;
   for (auto& [peer, claim] : claims_) {
-    if (!claim.walk.note_come(now, id, peer == from, is_taken) || !is_taken || !is_old) continue;
+    if (!claim.walk.note_come(now, id, peer == from, is_taken) || !is_taken) continue;
+    ++contacts_[peer].fetched;
+    if (!is_old) continue;
     is_found = claim.has_backlog = true;
     note_backlog_of(peer);
   }
@@ -178,7 +186,7 @@ std::vector<Peer> Fetcher::companions() const {
 void Fetcher::note_done(Instant now, Peer peer, const Claim& claim) {
   Contact& contact = contacts_[peer];
   const Progress theirs = claim.walk.members_progress();
-  contact.has_answered = true;
+  contact.has_answered = contact.is_walked = true;
   contact.entries = 0;  // or a liar would be asked for ever, ahead of all others
   contact.has_more = claim.walk.refused() > 0;
   contact.again_at = now + (contact.has_more ? kRestAfterRefusal : kLeastComparisonGap);

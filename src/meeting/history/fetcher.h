@@ -32,8 +32,11 @@ class Fetcher {
   void forget(Peer peer);
 
   // For all that this member has from now on.
-  void fetch_all_of(Instant now, Peer peer) { begin(now, peer); }
+  void fetch_all_of(Instant now, Peer peer);
   bool is_fetching_from(Peer peer) const { return claims_.contains(peer); }
+  // Since then a walk has got to its end, and walks have found so many entries.
+  bool has_all_of(Peer peer) const { return contacts_.contains(peer) && contacts_.at(peer).is_walked; }
+  uint64_t fetched_for(Peer peer) const { return contacts_.contains(peer) ? contacts_.at(peer).fetched : 0; }
 
   bool has_caught_up() const { return has_caught_up_; }
   // Nobody who has caught up has answered yet, so it wants to ask more of its links.
@@ -55,6 +58,8 @@ class Fetcher {
     bool is_witness = false;
     bool has_more = false;
     bool is_fetching = false;
+    bool is_walked = false;
+    uint64_t fetched = 0;
     uint8_t backlog_hops = 0;  // by its last answer. Unless it is zero, it will soon have more.
     uint64_t entries = 0;      // the same, if not all of them have come
     Instant backlog_since = kLongAgo;

@@ -1,77 +1,147 @@
 #include "meeting/history/handover.h"
 
+#include <ranges>
+
 namespace tidemesh::meeting {
 namespace {
 
 constexpr size_t kTakers = 2;  // one may crash, or lie
 constexpr size_t kAskedAtOnce = 3;
+constexpr int kMostFetching = 6;  // they share this node's line
 constexpr Duration kAskAgainAfter = 300ms;
 constexpr Duration kAnswersWithin = 1s;
-// How long it waits with no progress, once one member who stays has it all, and before.
+// How long it waits with no progress: once one member who stays has it all, before, and for one who says that
+// it is fetching. A walk that has lost a letter can rest for 8 s.
 constexpr Duration kPatienceForASecond = 500ms;
 constexpr Duration kPatience = 3s;
-// Long after the last message, those who do not answer are not waited for, so that leaving costs no time.
-constexpr Duration kSpreadsWithin = 10s;
+constexpr Duration kPatienceWithAFetcher = 15s;
+// If others are known to have it all, those who do not answer are not waited for, so leaving costs no time.
 constexpr Duration kPatienceWithSilence = 600ms;
+
+// Without a word on its end a visit is still listed, and is shown as last heard.
+bool only_ends_a_visit(const Entry& entry) {
+  const auto* visit = entry.as<Attended>();
+  return entry.as<LastHeard>() != nullptr || (visit != nullptr && visit->end != End::open);
+}
 
 }  // namespace
 
+bool Handover::Asked::is_fetching(Instant now) const {
+  return !stays && now < progress_at + kPatienceWithAFetcher;
+}
+
 void Handover::begin(Instant now) { begun_at_ = std::min(begun_at_, now); }
+
+void Handover::note(const Entry& entry) {
+  if (only_ends_a_visit(entry)) return;
+  holders_[entry.section()].clear();
+  arrivals_ = archive_.arrivals();
+}
 
 size_t Handover::takers() const {
   return static_cast<size_t>(
       std::ranges::count_if(asked_, [](const auto& each) { return each.second.stays == true; }));
 }
 
+bool Handover::may_stay(Peer peer) const {
+  return !leavers_.contains(peer) && !(asked_.contains(peer) && asked_.at(peer).stays == false);
+}
+
+uint64_t Handover::entries_fetched() const {
+  uint64_t most = 0;
+  for (const Asked& asked : asked_ | std::views::values) most = std::max(most, asked.fetched);
+  return most;
+}
+
+bool Handover::is_last_holder() const {
+  const auto all_go = [&](const std::set<Peer>& holders) {
+    return std::ranges::none_of(holders, std::bind_front(&Handover::may_stay, this));
+  };
+  return takers() == 0 &&
+         (entries_fetched() > 0 || std::ranges::any_of(holders_ | std::views::values, all_go));
+}
+
 bool Handover::is_over(Instant now) const {
   if (!has_begun()) return false;
-  if (takers() >= kTakers || mesh_.linked().empty()) return true;
-  const bool all_have_answered = std::ranges::all_of(
-      mesh_.members(), [&](Peer peer) { return asked_.contains(peer) && asked_.at(peer).stays.has_value(); });
-  const bool is_needed = progress_at_ >= begun_at_ || begun_at_ < message_at_ + kSpreadsWithin;
-  const Duration patience = is_needed ? kPatience : kPatienceWithSilence;
-  const Instant patient_until =
-      taken_at_ != kNever ? taken_at_ + kPatienceForASecond : std::max(begun_at_, progress_at_) + patience;
-  return all_have_answered || now >= std::min(patient_until, begun_at_ + kLongestWait);
+  const auto has_answered = [&](Peer peer) { return asked_.contains(peer) && asked_.at(peer).stays; };
+  if (takers() >= kTakers || now >= begun_at_ + kLongestWait ||
+      std::ranges::all_of(mesh_.members(), has_answered))
+    return true;
+  if (taken_at_ != kNever) return now >= taken_at_ + kPatienceForASecond;
+  if (std::ranges::any_of(asked_, [&](const auto& each) { return each.second.is_fetching(now); }))
+    return false;
+  if (is_last_holder()) return now >= std::max(begun_at_, progress_at_) + kPatience;
+  return mesh_.linked().empty() || now >= begun_at_ + kPatienceWithSilence;
+}
+
+Result<> Handover::check() const {
+  if (!is_last_holder() || std::ranges::none_of(mesh_.members(), std::bind_front(&Handover::may_stay, this)))
+    return {};
+  return fail("no member who stays has confirmed all the chat and visits");
+}
+
+bool Handover::awaits_disk() const {
+  return std::ranges::any_of(leavers_ | std::views::values, [&](const Leaver& leaver) {
+    return leaver.arrivals && !archive_.has_saved(*leaver.arrivals);
+  });
 }
 
 void Handover::handle(Instant now, Peer from, TakeOver) {
-  const auto [leaver, is_new] = leavers_.try_emplace(from);
-  leaver->second.is_told = false;
-  if (!is_new || has_begun()) return;
-  for (const Section section : exchange_.sections()) exchange_.fetcher(section).fetch_all_of(now, from);
+  const auto [found, is_new] = leavers_.try_emplace(from);
+  Leaver& leaver = found->second;
+  leaver.is_told = false;
+  if (has_begun() && !leaver.arrivals) return;
+  TookOver report{TookOver::Stage::fetching};
+  for (const Section section : exchange_.sections()) {
+    Fetcher& fetcher = exchange_.fetcher(section);
+    // A walk that has stalled, or lost its link, is dropped.
+    if (is_new || (!leaver.arrivals && !fetcher.has_all_of(from) && !fetcher.is_fetching_from(from)))
+      fetcher.fetch_all_of(now, from);
+    report.fetched += fetcher.fetched_for(from);
+  }
+  if (!is_new) outbox_.send(from, report, Outbox::Priority::own);
 }
 
 void Handover::handle(Instant now, Peer from, TookOver answer) {
-  const auto asked = asked_.find(from);
-  if (asked == asked_.end() || asked->second.stays) return;
-  asked->second.stays = answer.stays;
-  if (answer.stays) taken_at_ = std::min(taken_at_, now);
+  const auto found = asked_.find(from);
+  if (found == asked_.end() || found->second.stays) return;
+  Asked& asked = found->second;
+  if (answer.stage != TookOver::Stage::fetching) {
+    asked.stays = answer.stage == TookOver::Stage::done;
+    if (*asked.stays) taken_at_ = std::min(taken_at_, now);
+  } else if (std::exchange(asked.fetched, answer.fetched) < answer.fetched || asked.progress_at == kLongAgo) {
+    progress_at_ = asked.progress_at = now;
+  }
 }
 
 void Handover::forget(Peer peer) {
   leavers_.erase(peer);
+  for (std::set<Peer>& holders : holders_ | std::views::values) holders.erase(peer);
   // One that has taken it all hands it on before it goes.
   if (asked_.contains(peer) && asked_.at(peer).stays != true) asked_.erase(peer);
 }
 
 void Handover::pump(Instant now, const std::function<bool(Peer)>& trusts) {
   for (auto& [peer, leaver] : leavers_) {
-    const auto is_fetching = [&](Section section) {
-      return exchange_.fetcher(section).is_fetching_from(peer);
-    };
-    if (!leaver.arrivals && !has_begun() && std::ranges::none_of(exchange_.sections(), is_fetching))
-      leaver.arrivals = archive_.arrivals();
-    const bool is_safe = leaver.arrivals && archive_.has_saved_chat(*leaver.arrivals);
-    if (!leaver.is_told && (is_safe || has_begun()))
-      leaver.is_told = outbox_.send(peer, TookOver{leaver.arrivals.has_value()}, Outbox::Priority::own);
+    const auto has_all = [&](Section section) { return exchange_.fetcher(section).has_all_of(peer); };
+    if (!leaver.arrivals && !has_begun() && std::ranges::all_of(exchange_.sections(), has_all))
+      leaver.arrivals = arrivals_;
+    if (leaver.is_told || !((leaver.arrivals && archive_.has_saved(*leaver.arrivals)) || has_begun()))
+      continue;
+    const TookOver answer{leaver.arrivals ? TookOver::Stage::done : TookOver::Stage::leaving};
+    leaver.is_told = outbox_.send(peer, answer, Outbox::Priority::own);
   }
   if (has_begun() && !is_over(now)) ask(now, trusts);
 }
 
 void Handover::ask(Instant now, const std::function<bool(Peer)>& trusts) {
   size_t awaited = takers();
-  for (const auto& [peer, asked] : asked_) awaited += !asked.stays && now < asked.since + kAnswersWithin;
+  int fetching = 0;
+  for (const Asked& asked : asked_ | std::views::values) {
+    awaited += !asked.stays && now < asked.since + kAnswersWithin;
+    fetching += asked.is_fetching(now);
+  }
+  if (fetching >= kMostFetching) awaited = kAskedAtOnce;
   for (const Peer peer : mesh_.linked()) {
     if (awaited < kAskedAtOnce && trusts(peer) && !leavers_.contains(peer))
       awaited += asked_.try_emplace(peer, Asked{now}).second;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "meeting/history/exchange.h"
 
 namespace tidemesh::meeting {
@@ -8,17 +10,26 @@ namespace tidemesh::meeting {
 // has members who stay fetch all that it holds, whoever wrote it. They do the same when their turn comes.
 class Handover {
  public:
-  static constexpr Duration kLongestWait = 10s;
+  static constexpr Duration kLongestWait = 10min;  // a member's word that it is still fetching may be a lie
 
   Handover(const Archive& archive, Mesh& mesh, Outbox& outbox, Exchange& exchange)
       : archive_(archive), mesh_(mesh), outbox_(outbox), exchange_(exchange) {}
 
   void begin(Instant now);
   bool has_begun() const { return begun_at_ != kNever; }
-  // Somebody is still fetching from this node.
-  void note_progress(Instant now) { progress_at_ = now; }
-  void note_message(Instant now) { message_at_ = now; }
+  // Of every entry, once it is in the archive.
+  void note(const Entry& entry);
+  // That member has just shown the same section as this node holds.
+  void note_holder(Peer peer, Section section) { holders_[section].insert(peer); }
   bool is_over(Instant now) const;
+  // No member who stays is known to have all that this node holds.
+  bool is_last_holder() const;
+  // Fails if it is, though somebody may be staying.
+  Result<> check() const;
+  // By the member who has got furthest.
+  uint64_t entries_fetched() const;
+  // Only this node's disk keeps a leaver waiting.
+  bool awaits_disk() const;
 
   void handle(Instant now, Peer from, TakeOver);
   void handle(Instant now, Peer from, TookOver answer);
@@ -33,10 +44,15 @@ class Handover {
     Instant since;
     Instant again_at = kLongAgo;
     std::optional<bool> stays{};
+    uint64_t fetched = 0;
+    Instant progress_at = kLongAgo;
+
+    bool is_fetching(Instant now) const;
   };
 
   void ask(Instant now, const std::function<bool(Peer)>& trusts);
   size_t takers() const;
+  bool may_stay(Peer peer) const;
 
   const Archive& archive_;
   Mesh& mesh_;
@@ -45,12 +61,14 @@ class Handover {
 
   Instant begun_at_ = kNever;
   Instant progress_at_ = kLongAgo;
-  Instant message_at_ = kLongAgo;
   Instant taken_at_ = kNever;
   std::map<Peer, Asked> asked_;
+  // Since each section's latest entry that matters, and the archive's arrivals with the latest of all.
+  std::map<Section, std::set<Peer>> holders_;
+  uint64_t arrivals_ = 0;
 
   struct Leaver {
-    std::optional<uint64_t> arrivals{};  // of the archive, once all of that member's was in it
+    std::optional<uint64_t> arrivals{};  // that mattered, once all of that member's were among them
     bool is_told = false;
   };
   std::map<Peer, Leaver> leavers_;

@@ -33,6 +33,20 @@ bool is_one_of(const Message& message) {
   return (std::holds_alternative<Kinds>(message) || ...);
 }
 
+// The section, if any, that the first question of a walk, or its answer, shows to be the same at both ends.
+std::optional<Section> shown_the_same(const Archive& archive, const Message& message) {
+  if (const auto* ask = std::get_if<AskPart>(&message)) {
+    const Section section = ask->part.section;
+    if (ask->snapshot == 0 && ask->hash == archive.hash(section)) return section;
+  } else if (const auto* holds = std::get_if<PartHolds>(&message)) {
+    const Section section = holds->part.section;
+    if (holds->part == Part{section} && holds->ids.empty() && holds->slices.empty() &&
+        holds->progress.entries == archive.size(section))
+      return section;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters, const Config& config,
@@ -70,9 +84,8 @@ void History::show(const Entry& entry, size_t bytes) {
   attendance_.add(entry);
   ballots_.add(entry);
   captions_.add(entry);
-  if (!said_in(entry)) return;
-  custody_.note(now_, entry);
-  handover_.note_message(now_);
+  handover_.note(entry);
+  if (said_in(entry)) custody_.note(now_, entry);
 }
 
 // A node that comes back with an older copy of its folder tells of the note in that.
@@ -98,6 +111,8 @@ bool History::take(const Entry& entry) {
       fetcher(Section::chat).has_caught_up())
     skipped_at_ = now_;
   check_own_word(entry);
+  if (entry.as<GuestVisits>() && !attendance_.has_gap_of(entry.author))
+    batch_gaps_since_[entry.author] = now_;
   show(entry, archive_.add(entry));
   return true;
 }
@@ -192,7 +207,8 @@ bool History::handle(Instant now, Peer from, Message& message) {
     hooks_.compare_orders_with(now, from);
     return true;
   }
-  if (is_one_of<AskPart, Want>(message)) handover_.note_progress(now);
+  if (const std::optional<Section> same = shown_the_same(archive_, message))
+    handover_.note_holder(from, *same);
   std::visit(Overloaded{[&](Pushed& m) { exchange_.receive(now, from, m.entry, true); },
                         [&](Fetched& m) { exchange_.receive(now, from, m.entry, false); },
                         [&](AskPart& m) { exchange_.handle(now, from, m); },
@@ -251,6 +267,16 @@ void History::review_gaps(Instant now) {
   awaits_gap_ = has_fresh_gap && now < awaiting_since_ + kGapsAreAwaitedFor;
   changes_ += lasting != lasting_gaps_;
   lasting_gaps_ = std::move(lasting);
+}
+
+std::vector<PeerId> History::hosts_with_gaps(Instant now) const {
+  std::vector<PeerId> hosts = attendance_.hosts_with_gaps();
+  std::erase_if(hosts, [&](const PeerId& host) {
+    const auto since = batch_gaps_since_.find(host);
+    const bool is_fresh = since != batch_gaps_since_.end() && now < since->second + kGapsFillWithin;
+    return is_fresh || hooks_.account_of(host).of == Quotas::Account::Of::the_removed;
+  });
+  return hosts;
 }
 
 void History::pump(Instant now) {

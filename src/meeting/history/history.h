@@ -60,6 +60,8 @@ class History {
   bool is_complete(Section section, uint64_t absences) const;
   // The authors whose numbering has had a gap for longer than news takes.
   const std::vector<PeerId>& lasting_gaps() const { return lasting_gaps_; }
+  // The hosts whose batches of guests' visits have a gap. With `now`, only if it has outlasted the news.
+  std::vector<PeerId> hosts_with_gaps(Instant now = kNever) const;
   Handover& handover() { return handover_; }
   const Handover& handover() const { return handover_; }
   uint64_t version() const { return archive_.version() + transcript_.changes().size() + changes_; }
@@ -104,6 +106,7 @@ class History {
   bool awaits_gap_ = false;
   std::map<PeerId, Instant> gaps_since_;
   std::vector<PeerId> lasting_gaps_;
+  std::map<PeerId, Instant> batch_gaps_since_;  // but for those that were on the disk
   uint64_t changes_ = 0;
   Allowance saying_;
   uint64_t said_ = 0;

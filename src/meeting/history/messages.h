@@ -87,9 +87,18 @@ struct TakeOver {
   static void fields(auto&, auto&) {}
 };
 struct TookOver {
-  bool stays = true;  // or else it is leaving too, and has taken nothing
+  enum class Stage : uint8_t {
+    leaving,  // too, and it has taken nothing
+    done,
+    fetching,
+  };
+  Stage stage = Stage::done;
+  uint64_t fetched = 0;  // so far
 
-  static void fields(auto& code, auto& m) { code(m.stays); }
+  static void fields(auto& code, auto& m) {
+    code(m.stage, m.fetched);
+    code.require(m.stage <= Stage::fetching);
+  }
 };
 
 }  // namespace tidemesh::meeting
