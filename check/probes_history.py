@@ -3,6 +3,8 @@ import collections
 import json
 import re
 import shutil
+import signal
+import struct
 import time
 from pathlib import Path
 
@@ -68,6 +70,57 @@ def long_history(r: Room) -> None:
     rows = re.findall(r"^\"?visitor\"?,(\w+)", answer, re.M)
     lost = collections.Counter(sorted(visitors[who] for who in set(visitors) - set(rows)))
     need(sorted(rows) == sorted(visitors), f"{len(rows)} rows for {len(visitors)}; lost by host and turn: {dict(lost)}")
+
+
+@probe
+def slow_handover(r: Room) -> None:
+    """A host on a thin line holds 1,200 visits. Its leaving is cut short twice, and then left to take its time."""
+    r.gather("bc")
+    visitors: set[str] = set()
+
+    def thin_line() -> wire.Link:
+        link = r.afterwards.enter_context(r.link("b"))
+        link.send(wire.SET_CAP, struct.pack("<?I", True, 250))
+        link.ask(wire.GET_STATUS, wire.STATUS)
+        return link
+
+    link = thin_line()
+    for turn in range(20):
+        numbers = [(60 * turn + seat).to_bytes(4, "little") for seat in range(60)]
+        for number in numbers:
+            link.send(wire.SET_GUEST, number + number.ljust(32) + b"\0visitor")
+        while len(visitors) < 60 * (turn + 1):
+            if (fields := link.expect(wire.GUEST)[1])[36] == 1:
+                visitors.add(fields[4:36].hex())
+        time.sleep(0.3)
+        for number in numbers:
+            link.send(wire.DROP_GUEST, number)
+        link.flush()
+    first = r.spawn("b", "leave")
+    need(soon(lambda: "handing over the chat and visits" in Path("b.txt").read_text()), "it does not say why it stays")
+    need(r.run("b", "leave")[0] == 1 and first.wait(10) == 1, "a leave that was cut short exits 0")
+    r.stop("b")
+    need(r.run("a", "attendance")[0] == 1, "a part of the attendance passes for the whole")
+
+    def come_back() -> None:
+        r.start("b", "join")
+        thin_line()
+        given(r.stands("b", "admitted"), "b is not back")
+
+    come_back()
+    r.nodes["b"].send_signal(signal.SIGTERM)
+    time.sleep(2)
+    r.stop("b", how=signal.SIGINT)
+    need("error: left the meeting, but no" in Path("b.txt").read_text(), "two signals stop it without a word")
+    come_back()
+    began = time.monotonic()
+    need(r.spawn("b", "leave").wait(120) == 0, "b cannot leave")
+    given(time.monotonic() - began > 10, "the handover was short")
+    r.stop("b")
+    for name in "ac":
+        answer = soon(lambda: (got := r.run(name, "attendance"))[0] == 0 and got[1], 30) or ""
+        rows = re.findall(r"^\"?visitor\"?,(\w+)", answer, re.M)
+        need(sorted(rows) == sorted(visitors), f"{name} has {len(rows)} rows for {len(visitors)}")
 
 
 @probe
