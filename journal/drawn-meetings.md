@@ -15,7 +15,7 @@ CI plays seeds 1 to 24: 0.4 s each, and 2 s under the sanitizers. `TIDEMESH_DRAW
 
 On seed 6101034 the judge was wrong. An organiser had a deputy's lock, as its chair had corrected it, and the judge took that for an order which the dismissal had not heard of. It now knows corrected doors, as it did links.
 
-Six later failures were each traced in the build that showed it:
+Seven later failures were each traced in the build that showed it:
 
 | seed, commit | what happened | what the judge does now |
 | --- | --- | --- |
@@ -25,6 +25,7 @@ Six later failures were each traced in the build that showed it:
 | 14000687, 26b2975 | A deputy admitted a removed member. Only another removed member held that deputy's dismissal, which got out in the same 80 ms. Two nodes obeyed the deputy for under 0.4 s. | For 1 s after such an admission, a member who has only since heard of the dismissal has not known for 15 s. |
 | 14001642, 0ff1c90 | The organiser admitted a member, and a deputy removed it again 0.1 s later. No glance saw the others admit it. | The same holds if a removal has followed the admission. |
 | 21000248, c3f8125 | A deputy who had been appointed again unawares signed its waiting room again, under its new term. The organiser held that copy when it dismissed the deputy once more, and the order rightly stood. | It knows a door or a link that is the same but for a later term. |
+| 36100006 | A deputy removed a removed member again, and 20 ms later the organiser, who had not heard of that, admitted it. The organiser served it until the second removal came, under 0.1 s later. | As for 14001642, also if the removal has crossed the admission. |
 
 Seeds 14,000,001 to 14,001,000 had five failures at 26b2975: the fourth above, and four like the third. At 0ff1c90 all 1,000 passed, and of the next 1,000 only the fifth above failed. The first 1,000 passed again on the code of 72e88c5.
 The mended judge still catches faults that are put in. Of seeds 1 to 100, 14 fail if a node serves before it has caught up, 16 if a dismissal voids nothing but removals, and 7 if a chair who is cut off is not refused.

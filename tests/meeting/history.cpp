@@ -178,22 +178,23 @@ class Checker {
     }
   }
 
-  // A chair has just admitted it, and the knower's grounds are newer still: another removal, or news of that
-  // chair's dismissal.
+  // A chair has just admitted it, and the knower's grounds are as new: a removal that has followed or crossed
+  // that, or news of that chair's dismissal.
   bool has_new_grounds(size_t server, size_t served, size_t at, size_t knower) const {
     const auto& glances = history_.glances;
     bool is_admitted = false;
+    bool is_removed_again = false;
     for (const Item& order : items_) {
       const auto given = static_cast<size_t>(order.at_ms / kGlanceMs);
       if (order.subject != fmt::format("member {}", served) || given + kGlancesToUndo <= at) continue;
-      if (order.is_removal() && is_admitted && given <= at + kGlancesToTell) return true;
+      is_removed_again |= order.is_removal() && given <= at + kGlancesToTell;
       if (order.is_removal() || given > at || !glances[at - 1][server].chairs[order.by]) continue;
       is_admitted = true;
       if (glances[given - 1][knower].chairs[order.by] &&
           !glances[at + kGlancesToTell][knower].chairs[order.by])
         return true;
     }
-    return false;
+    return is_admitted && is_removed_again;
   }
 
   // A member within its reach has known for long enough, and is not about to learn better from it.
