@@ -1,5 +1,6 @@
 // TCP_INFO came with Windows 10, version 1703.
 #undef _WIN32_WINNT
+#undef NTDDI_VERSION
 #define _WIN32_WINNT 0x0A00
 #define NTDDI_VERSION 0x0A000003
 
