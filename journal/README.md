@@ -44,6 +44,7 @@ All the other entries follow, by subject.
 - [the-job](the-job.md): the call that must work, the number that judges it, and the limits on that number.
 - [baseline](baseline.md): network coding by the textbook, and why it is not enough.
 - [servers](servers.md): what a forwarding server would do, on the best member's link and in a data centre.
+- [older-results](older-results.md): sweeps of upload, loss and size, and each idea turned off, on older code.
 - [janus](janus.md): one small call through a real WebRTC server, and through Tidemesh.
 
 ## Routes and repair

@@ -74,7 +74,7 @@ that version was seen to play late frames. We did not work out how much of the d
 
 ## Against 5122098a, seed by seed
 
-The daily call, simulated. [The results](../docs/results/README.md#the-daily-call) have the method. Each cell is seed 9401, 9402, 9403.
+The daily call, simulated. Each commit ran its own `tidemesh-lab sim`. Each cell is seed 9401, 9402, 9403.
 
 | | served, % | worst pair, % | freeze, ms | p99, ms | upload per useful | useless, % |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -82,4 +82,4 @@ The daily call, simulated. [The results](../docs/results/README.md#the-daily-cal
 | 5122098a | 100, 100, 100 | 99.26, 99.41, 99.55 | 148, 153, 148 | 117.0, 116.3, 118.1 | 1.254, 1.252, 1.259 | 4.80, 4.68, 5.17 |
 | `sfu-datacentre` at 5122098a | 2.18, 0.43, 1.10 | 0, 0, 0 | - | missed | 2.362, 2.823, 2.666 | 25.40, 23.95, 25.53 |
 
-We expected the server to serve every pair, as it did at d969bb8. We have not looked for the change that made it collapse.
+We expected the server to serve every pair, as it did at d969bb8. [Two rules of a member had crept into it](servers.md#when-it-broke).

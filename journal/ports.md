@@ -76,6 +76,20 @@ At 7a7b365 the run under Wine served 32 of 32, and then failed as above: the kil
 **It is Wine's fault.** A program of two lines that only sends to itself and polls left its socket with Wine's server after 4 of 16 kills. So the check now restarts that server before it starts the node again.
 Of the C++ tests, 1,034 were run under Wine, and the 526 quickest under qemu, where the simulated meetings take 15 to 30 times as long. They found [a fault of the tests](bug-dtls-tests-real-clock.md), and none of the program.
 
+**On busy cores, no pair is served under Wine.** It looked like a regression, and is the cost of Wine's server. The meeting ran on three cores, beside three programs that only spin:
+
+| the relay | pairs served, of 32 | worst pair | in 15 s: Wine's server ran | the program ran | its two threads waited for a core |
+| --- | --- | --- | --- | --- | --- |
+| Windows, with nothing spinning | 32 | 99.8% | | | |
+| Linux | 32 | 100% | | | |
+| Windows, three runs | 0, 6, 0 | 25%, 93%, 13% | 6.1 to 6.4 s | 1.0 to 1.4 s | 9.1 to 10.5 s |
+| Windows, with only Wine's server at nice -15 | 5 | 26% | 6.5 s | 1.1 s | 10.7 s |
+| Windows, with the program there too | 32 | 99.7% | 3.3 s | 1.7 s | 3.7 s |
+
+Every socket call is a round trip to that server, so the program sleeps and wakes about 10,000 times a second, and each time it may queue behind a spinning program. It asks Windows for a high priority, and given one by hand it serves all.
+Its own processor time is no higher than in the first table. Only the last row, and the last run of the third, had those cores to themselves; with compilers there too, the last row's setting gave 0 of 32, with a worst pair of 96%.
+While it is starved it takes its stalls for a full line, and spends up to 6 Mbit/s on probes, against 0.3 on Linux. What a busy laptop with real Windows does is still unknown.
+
 Tried by hand under Wine, in network namespaces: it opened a router's port by NAT-PMP and by UPnP, was reached through it, and closed it on leaving. Ctrl-C made it leave in good order. Closing its window did not, as Wine ends the process at once.
 
 Wine binds a socket to every address even when it is given one, and sends from the machine's first. A rule that was meant to block a guest's UDP so cut the node off too, which looked for a while like a fault of TCP on Windows.

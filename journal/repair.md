@@ -12,7 +12,7 @@ One rule for every hop: send a spare if the harm that it is expected to prevent,
 depend on the subscriber, times the chance that asking would fail or come too late. That gives a gateway one or two spares, most viewers none, and a
 frame that is already late some, with no special cases. Viewers correct the model by bidding when they really miss frames, or get too many near the deadline.
 
-Requests alone, a spare on every frame, no mixes and no recoding are compared in [the results](../docs/results/README.md).
+Requests alone, a spare on every frame, no mixes and no recoding are compared in [the older results](older-results.md#what-each-idea-is-worth).
 
 ## Where the useless bytes go
 

@@ -40,3 +40,20 @@ Each of these made the server look worse than a real one would, and was fixed be
 - **Refusals are traffic.** Some 24,000 pairs asking again several times a second crowded the video out, so a refused viewer
   rests for 10 s. In the data centre that same rest kept two newcomers dark, who had asked the wrong machine before they knew
   of the whole rack. We first blamed lost renewals, and fixed those to no avail.
+
+## When it broke
+
+By 5122098a the data centre served 0.4% of the daily call. The rivals share the mesh and the uplink with Tidemesh, and two rules that are right for a member had come to bind the servers too.
+Their tests had 15 members and 3 cameras, and passed throughout.
+
+| simulated, seed 9401 | pairs served | on time |
+| --- | --- | --- |
+| as it was, at 5122098a | 2.2% | |
+| a server wants its viewers' links | 27.5% | 35% |
+| and it believes its cap | 100% | over 99.9% |
+
+- **A member closes its links beyond about 270,** unless it wants them itself. A server has 600, and only its viewers wanted them. With 310 viewers of one camera that alone left 42% served, and 99% once mended: `call.crowd-at-a-server`.
+- **A member measures its uplink.** A key frame at 100 Gbit/s makes a queue on every viewer's line at once, which looks like a queue on the uplink. With 100 members one server of eight
+  cut itself to 270 Mbit/s, and 87% were served, against 99.5%: `call.daily-call-at-a-server`. With 600, whole cameras went dark one after another.
+
+We first took the links for the whole cause, since the small call passed. Only the full call showed the second. A call of 70 in two regions did not show it on two seeds.

@@ -10,7 +10,7 @@ apiece. A relay knows only the distributor's roster. So balancing is a matter of
 still gets each symbol exactly once, since a relay's own copy is the one that it would have needed anyway.
 
 The same code serves a source and a gateway. The figures with striping, delay-awareness and the queue's order each turned off are in
-[the results](../docs/results/README.md).
+[the older results](older-results.md#what-each-idea-is-worth).
 
 ## What the sweeps showed
 
