@@ -13,7 +13,6 @@ option(TIDEMESH_FUZZ "Build the libFuzzer programs; needs Clang" OFF)
 
 include(cmake/compiler.cmake)
 include(cmake/modules.cmake)
-include(cmake/precompiled.cmake)
 include(cmake/wasm.cmake)
 
 add_subdirectory(web)
