@@ -54,3 +54,31 @@ The whole was not timed on 32 free cores when this was written. The first lane i
 | Leave the longest tests out of the sanitized run | up to 2 minutes | It drops a check. |
 
 The first trial of precompiled headers for the tests showed a loss of 16%. GCC had silently refused the header, because one macro differed: use `-Winvalid-pch`.
+
+## The second try
+
+The tree had grown to 1,000 sources a build and 726 linted files. One cold run was followed on 32 cores that other work kept at a load of 50 to 140, so only its first minutes mean much.
+
+| on the critical path | it took | what was done |
+| --- | --- | --- |
+| the optimised build beside the linters, before any test | 5 min 28 s | The linters are in the idle lane, and nothing waits for them. `page.tools` no longer reinstalls what ESLint is reading. |
+| six tests that ran alone | 396 s of the lane's 731 | They go first, three at a time with ten cores each: about 135 s by their lengths. All six had passed beside that load. |
+| one test of 30 seeds in a row | 235 s optimised, so about 14 minutes sanitized, and it could only start after that build | A test for each seed. |
+| long browser tests that started last | up to 94 s | They have a cost, and start first. |
+
+**The whole has not been timed since, and 10 minutes is not expected.** The two builds, the linters and the tests are reckoned at 25,000 core-seconds, which is 13 minutes of 32 cores with none idle.
+
+### Precompiled headers
+
+Parsing is 55 to 75% of a source's time. No one header is at fault: `meeting/meeting.h` draws in dozens of classes, and each instantiates its maps and deques. The commit
+"build: try precompiled headers of the mesh and the meeting" gives each module one of three sets, each with and without GoogleMock.
+
+| source | processor time, s | with them |
+| --- | --- | --- |
+| `route/trust.cpp` | 8.3 | 4.0 |
+| `guest/seating.cpp` | 15.5 | 7.7 |
+| `tests/meeting/absence_test.cpp` | 19.6 | 9.7 |
+
+These are single runs on busy cores, and the first column was taken with `-ftime-report`, which inflates it. Reckon on 40% of both builds, or two to three minutes.
+It was taken out because it was not finished. Of the first 400 sources two did not compile, as a private name (`Draft`, `kLongestMeeting`) met one from a header that they do not include.
+The rest, the sanitized build and the cross builds were not tried. Each set is 110 to 290 MB. It is still the next thing to take. Unity builds were not tried: private names would clash far more.
