@@ -55,6 +55,22 @@ export function keepNotes(): void {
     get(asked?.audio ? { audio } : asked);
 }
 
+/** Runs in the page. Firefox cannot take its microphone from a file, so the same voice is made here. */
+export function humInstead(hertz: number): void {
+  navigator.mediaDevices.getUserMedia = async (): Promise<MediaStream> => {
+    const context = new AudioContext({ sampleRate: 48_000 });
+    const buffer = new AudioBuffer({ length: 3 * 48_000, sampleRate: 48_000 });
+    const sample = (_: number, i: number): number =>
+      0.25 * Math.sin((2 * Math.PI * hertz * i) / 48_000) + 0.06 * (Math.random() - 0.5);
+    buffer.copyToChannel(new Float32Array(buffer.length).map(sample), 0);
+    const voice = new AudioBufferSourceNode(context, { buffer, loop: true });
+    const outlet = new MediaStreamAudioDestinationNode(context);
+    voice.connect(outlet);
+    voice.start();
+    return outlet.stream;
+  };
+}
+
 /** They follow each other without a pause. Returns when the first began. */
 export async function talkByTurns(owner: Owner, nodes: MemberNode[]): Promise<number> {
   const talkers = await Promise.all(

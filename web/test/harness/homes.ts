@@ -51,9 +51,10 @@ export class Home {
     return home;
   }
 
-  async setDelay(delayMs: number): Promise<void> {
+  /** wire.py says what goes into the `log`. */
+  async setDelay(delayMs: number, ...log: string[]): Promise<void> {
     const { name, router, owner } = this;
-    const wire = spawn("python3", ["test/harness/wire.py", router, `${name}-wire`, String(delayMs)], {
+    const wire = spawn("python3", ["test/harness/wire.py", router, `${name}-wire`, String(delayMs), ...log], {
       stdio: ["ignore", "pipe", "inherit"],
     });
     owner.after(() => stop(wire));
@@ -111,6 +112,7 @@ export class Home {
     const options = {
       executablePath: inside(this.name, onPath("firefox-esr")!),
       debuggingPort: await sharePort(this.name),
+      defaultViewport: { width: 1280, height: 720 },
     };
     return (await openFirefox(this.owner, options)) as unknown as Page;
   }

@@ -1,16 +1,24 @@
 // A browser beyond a satellite, in the network that ../../isolated makes.
 
-import { spawn } from "node:child_process";
-import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import { Home } from "./homes";
-import { execute, stop } from "./nodes";
+import { execute, scratchFolder } from "./nodes";
 import type { Owner } from "./patience";
+
+export interface Packet {
+  /** By `Date.now()`. */
+  at: number;
+  way: "up" | "down";
+  bytes: number;
+}
 
 export interface Satellite {
   home: Home;
+  /** The file behind `packets`, which also says where each went. */
+  log: string;
   /** All that has been put on the line so far, as whole IP packets, whether or not it was then lost. */
-  bytes(): { up: number; down: number };
+  packets(): Packet[];
 }
 
 /** The kernel limits the rate and loses 2% of packets, each way. It reaches the members of startMember(). */
@@ -20,19 +28,30 @@ export async function launchSatellite(owner: Owner, kbps = 128, rttMs = 600): Pr
   const lose = "numgen random mod 100 < 2 drop";
   await execute("bash", [
     "-ec",
-    `ip address replace 11.0.0.254/24 dev internet
+    // This end of the router's cable would answer for the gateway too, and take packets past the delay.
+    `ip link set ${home.router} arp off
+    ip address replace 11.0.0.254/24 dev internet
     ip -n ${home.router} route add default via 11.0.0.254
     ip netns exec ${home.router} nft insert rule inet filter forward 'iifname wan meta l4proto tcp ${lose}'
     nft 'table ip sky { chain up { type filter hook input priority 0; ip saddr ${home.address} ${lose}; }; }'`,
   ]);
-  const inRouter = spawn("ip", ["netns", "exec", home.router, "sh", "-c", "echo; exec sleep infinity"]);
-  owner.after(() => stop(inRouter));
-  await once(inRouter.stdout, "data");
-  const bytes = (): { up: number; down: number } => {
-    const row = /wan:(.*)/.exec(readFileSync(`/proc/${inRouter.pid}/net/dev`, "utf8"))![1]!;
-    const counts = row.trim().split(/\s+/).map(Number);
-    const withoutEthernet = (column: number): number => counts[column]! - 14 * counts[column + 1]!;
-    return { down: withoutEthernet(0), up: withoutEthernet(8) };
-  };
-  return { home, bytes };
+  const log = join(scratchFolder(), "packets");
+  await home.setDelay(rttMs / 2, log);
+  const packets = (): Packet[] =>
+    [...readFileSync(log, "utf8").matchAll(/^(\S+) (\d) (\d+) .*\n/gm)].map(([, at, isUp, bytes]) => ({
+      at: Number(at),
+      way: isUp === "1" ? "up" : "down",
+      bytes: Number(bytes),
+    }));
+  return { home, log, packets };
+}
+
+/** The most that any stretch of that length carried, wherever it begins. */
+export function busiestKbps(packets: Packet[], spanMs: number): number {
+  let [first, bytes, most] = [0, 0, 0];
+  for (const { at, bytes: more } of packets) {
+    for (bytes += more; packets[first]!.at <= at - spanMs; first++) bytes -= packets[first]!.bytes;
+    most = Math.max(most, bytes);
+  }
+  return (8 * most) / spanMs;
 }
