@@ -64,7 +64,7 @@ std::vector<Peer> shuffle_by_merit(const Mesh& mesh, Random& random, std::span<c
                                    const auto& off) {
   std::vector<std::pair<double, Peer>> ranked;
   for (const Peer peer : peers) {
-    if (mesh.is_suspected(peer)) continue;
+    if (mesh.is_suspected(peer) || !mesh.member(peer).takes_guests) continue;
     const double draw = -std::log1p(-random.unit()) / std::max(mesh.member(peer).strength.kbps(), 1.0);
     ranked.emplace_back(std::log(draw) + to_ms(off(peer)) / to_ms(kDistancePerE), peer);
   }

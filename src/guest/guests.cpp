@@ -31,7 +31,9 @@ Guests::Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meet
       runs_(secret),
       random_(~context.seed),
       tick_(kTick, now),
-      senders_(context.mesh, voices.speakers(), std::bind_front(&meeting::Meeting::may_send, &meeting)) {}
+      senders_(context.mesh, voices.speakers(), std::bind_front(&meeting::Meeting::may_send, &meeting)) {
+  if (most == 0) context.mesh.take_no_guests(now);
+}
 
 void Guests::connect(GuestId id, const Key& connection) {
   guests_.emplace(id, Guest{connection, draw_run()});

@@ -16,6 +16,7 @@ constexpr uint8_t kEarlierRunsFlag = 0x40;
 // Beside the number of anchors.
 constexpr uint8_t kRelaysOnlyFlag = 0x08;
 constexpr uint8_t kHasGuestsFlag = 0x10;
+constexpr uint8_t kNoGuestsFlag = 0x20;
 constexpr uint8_t kUnconfirmedFlag = 0x04;
 
 uint8_t strength_step(Rate upload) {
@@ -48,6 +49,7 @@ void write_signed_part(Writer& out, const Announcement& announcement) {
   out.bytes({reinterpret_cast<const uint8_t*>(member.name.data()), member.name.size()});
   out.u8(static_cast<uint8_t>(member.anchors.size() | (member.relays_only ? kRelaysOnlyFlag : 0) |
                               (member.has_guests ? kHasGuestsFlag : 0) |
+                              (member.takes_guests ? 0 : kNoGuestsFlag) |
                               (member.reach_unconfirmed ? kUnconfirmedFlag : 0)));
   for (const RunTag anchor : member.anchors) out.u32(static_cast<uint32_t>(anchor));
   out.varint(member.speech_frames);
@@ -103,8 +105,9 @@ Announcement Announcement::read(Reader& in) {
   const uint8_t anchors = in.u8();
   member.relays_only = anchors & kRelaysOnlyFlag;
   member.has_guests = anchors & kHasGuestsFlag;
+  member.takes_guests = !(anchors & kNoGuestsFlag);
   member.reach_unconfirmed = anchors & kUnconfirmedFlag;
-  member.anchors.resize(anchors & ~(kRelaysOnlyFlag | kHasGuestsFlag | kUnconfirmedFlag));
+  member.anchors.resize(anchors & ~(kRelaysOnlyFlag | kHasGuestsFlag | kNoGuestsFlag | kUnconfirmedFlag));
   if (member.anchors.size() > kMaxAnchors) in.reject();
   for (RunTag& anchor : member.anchors) anchor = RunTag{in.u32()};
   const uint64_t speech_frames = in.varint();

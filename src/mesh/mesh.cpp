@@ -295,6 +295,11 @@ void Mesh::set_relays_only(Instant now, bool relays_only) {
   parts_->propagate(now);
 }
 
+void Mesh::take_no_guests(Instant now) {
+  parts_->self.take_no_guests();
+  parts_->propagate(now);
+}
+
 void Mesh::set_has_guests(Instant now) {
   if (self().has_guests) return;
   parts_->self.set_has_guests();

@@ -198,6 +198,7 @@ class Mesh {
                   uint32_t speech_frames = 0);
   void set_relays_only(Instant now, bool relays_only);
   void set_has_guests(Instant now);
+  void take_no_guests(Instant now);
   void set_name(Instant now, std::string name);
   void set_local_addresses(Instant now, std::vector<Address> addresses);
   void leave(Instant now, uint32_t speech_frames = 0);

@@ -88,6 +88,8 @@ void OwnAnnouncement::set_relays_only(bool relays_only) {
 
 void OwnAnnouncement::set_has_guests() { change(draft_.member.has_guests, true, Haste::leisurely); }
 
+void OwnAnnouncement::take_no_guests() { change(draft_.member.takes_guests, false, Haste::leisurely); }
+
 void OwnAnnouncement::set_reach(Reach reach, bool unconfirmed, std::vector<Address> addresses) {
   addresses.resize(std::min(addresses.size(), kMaxAddresses));
   change(draft_.member.reach, reach, Haste::prompt);

@@ -39,6 +39,7 @@ class OwnAnnouncement {
   void set_tracks(bool camera, bool microphone, bool thumbnail = false, uint32_t speech_frames = 0);
   void set_relays_only(bool relays_only);
   void set_has_guests();
+  void take_no_guests();
   void set_reach(Reach reach, bool unconfirmed, std::vector<Address> addresses);
   void set_anchors(std::vector<RunTag> anchors);
   void arrive();
