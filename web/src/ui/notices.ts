@@ -8,7 +8,7 @@ import { button, byId, element, icon, setChildren } from "./dom";
 import type { Grid } from "./grid";
 import { screenKey } from "./layout";
 import type { Panels } from "./panels";
-import { needsFieldLine } from "./verdict";
+import { mayLeaveFieldLine, needsFieldLine } from "./verdict";
 import { VoteNews } from "./vote_news";
 import { describeOtherVersions, ownVideoTrouble, sentFromElsewhere } from "./words";
 
@@ -55,6 +55,13 @@ function aboutThisPage(meeting: Meeting): Notice[] {
       ),
       offer: [t("Use a field line"), () => node.field?.turn(true)],
     },
+    offering(
+      mayLeaveFieldLine(meeting)
+        ? t("You are on a field line, without cameras. Your line is short, so it may not need one.")
+        : "",
+      t("Leave the field line"),
+      () => node.field?.turn(false),
+    ),
     warning(node.refusal),
     meeting.recorder.note,
     warning(status && node.inTouch && describeOtherVersions(status)),

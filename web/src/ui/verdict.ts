@@ -57,17 +57,24 @@ export function sourcesOf({ status, players }: Meeting): Source[] {
 export const isTooFar = ({ guest, deadlineMs, streams }: Status): boolean =>
   !!guest && guest.rttMs >= deadlineMs && !streams[0]?.bridged;
 
-/** No voice comes through in time, whether the line is too long or too thin. */
+// Of the deadline. A line that is too thin keeps a queue, which lengthens its round trip.
+const isShort = ({ guest, deadlineMs }: Status): boolean => !guest || guest.rttMs < deadlineMs / 2;
+
+/** No voice comes through in time, and the line is the cause, whether it is too long or too thin. */
 export function needsFieldLine(meeting: Meeting): boolean {
   const { node, status } = meeting;
   if (!node.field || node.field.on || !status) return false;
-  const voices = sourcesOf(meeting).flatMap(({ quality }) =>
-    quality.speech === "quiet" ? [] : quality.speech,
-  );
-  return (
-    isTooFar(status) || (voices.length > 0 && voices.every((each) => each === "lost" || each === "broken"))
-  );
+  const voices = sourcesOf(meeting).filter(({ quality }) => quality.speech !== "quiet");
+  const isDeaf =
+    voices.length > 0 && voices.every(({ quality }) => ["lost", "broken"].includes(quality.speech));
+  // Otherwise the fault may as well be the speaker's.
+  const isShed = status.streams.some(({ track, state }) => track === "speech" && state === "shed");
+  return isTooFar(status) || (isDeaf && (isShed || !isShort(status)));
 }
+
+/** The browser remembers a field line, and may since have come to a better network. */
+export const mayLeaveFieldLine = ({ node, status }: Meeting): boolean =>
+  node.isBridged && !!status?.guest?.rttMs && isShort(status);
 
 export interface Verdict {
   /** Plain where nothing has been measured either way. */
