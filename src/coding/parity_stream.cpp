@@ -26,14 +26,14 @@ Bytes sum_of(Bytes one, ByteView other) {
 
 }  // namespace
 
-Bytes Sender::pack(ByteView frame) {
+Bytes Sender::pack(ByteView frame, bool with_parity) {
   if (frame.size() > kMostFrameBytes) frame = {};
   Bytes packet;
   Writer out{packet};
   out.varint(next_++);
   out.varint(frame.size());
   out.bytes(frame);
-  out.bytes(sum_of(first_half(last_), second_half(before_last_)));
+  if (with_parity) out.bytes(sum_of(first_half(last_), second_half(before_last_)));
   before_last_ = std::exchange(last_, {frame.begin(), frame.end()});
   return packet;
 }
@@ -62,6 +62,7 @@ std::vector<Receiver::Frame> Receiver::unpack(ByteView packet) {
 std::optional<Bytes> Receiver::repair_next() const {
   if (!last_ || !waiting_.contains(next_ + 1) || !waiting_.contains(next_ + 2)) return std::nullopt;
   const Packet& after = waiting_.at(next_ + 1);
+  if (after.parity.empty() || waiting_.at(next_ + 2).parity.empty()) return std::nullopt;
   const Bytes front = sum_of(after.parity, second_half(*last_));
   const Bytes back = sum_of(first_half(after.frame), waiting_.at(next_ + 2).parity);
   Reader first{front}, second{back};

@@ -15,8 +15,8 @@ inline constexpr size_t kMostFrameBytes = 700;
 
 class Sender {
  public:
-  // A frame may be empty. One that is too long is sent as that.
-  Bytes pack(ByteView frame);
+  // A frame may be empty. One that is too long is sent as that. Without parity, the packet repairs nothing.
+  Bytes pack(ByteView frame, bool with_parity = true);
   // The latest frames cannot be repaired until more packets follow.
   bool owes_parity() const { return !last_.empty() || !before_last_.empty(); }
 

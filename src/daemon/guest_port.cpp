@@ -13,6 +13,12 @@ constexpr size_t kMostWebSockets = 192;
 // A guest who is this far behind is cut off.
 constexpr size_t kMostUnreadBytes = 4 << 20;
 
+// A page begins with it, unless its line is too thin for that.
+bool is_padding(const webrtc::Message& message) {
+  return message.channel == guest::reliable_channel && message.bytes.size() >= webrtc::kMaxFragmentBytes &&
+         message.bytes.front() == UINT8_MAX;
+}
+
 }  // namespace
 
 GuestPort::GuestPort(asio::io_context& io, const Address& bound, Node& node, std::function<void()> on_work)
@@ -94,28 +100,39 @@ void GuestPort::take_events(Instant now) {
     if (kind == Kind::opened) {
       guests.connect(id, fingerprint);
       sessions_.try_emplace(id, node_, outline_, id);
-      // The greeting waits behind this, so a path that drops large packets fails now, and not in the call.
       if (webrtc::Sctp* association = endpoint_.association(id))
-        association->send(
-            {guest::reliable_channel, guest::encode(guest::Padding{webrtc::kMaxFragmentBytes})});
+        association->send({guest::reliable_channel, guest::encode(guest::Padding{})});  // for its version
     } else if (kind == Kind::closed) {
       guests.disconnect(now, id);
       sessions_.erase(id);
       chairs_.erase(id);
       bridge_.forget(id);
       transfers_.forget(id);
-    } else if (message.channel == guest::file_channel) {
-      transfers_.handle(now, id, message.bytes);
     } else if (field::Bridge::takes(message)) {
       bridge_.handle(now, id, message);
-    } else if (message.channel == guest::chair_channel) {
-      if (const std::optional<Member> guest = guests.member(id))
-        chairs_.try_emplace(id, node_.meeting()).first->second.handle(now, guest->id, message.bytes);
-    } else if (message.channel == guest::api_channel) {
-      sessions_.at(id).handle(now, message.bytes);
-    } else if (std::optional<guest::Request> request = guest::decode_request(message.bytes)) {
-      guests.handle(now, id, std::move(*request));
+      while (const std::optional<webrtc::Message> posted = bridge_.poll_post(now, id))
+        handle_message(now, id, *posted);
+    } else {
+      handle_message(now, id, message);
     }
+  }
+}
+
+void GuestPort::handle_message(Instant now, guest::GuestId id, const webrtc::Message& message) {
+  guest::Guests& guests = node_.guests();
+  if (message.channel == guest::file_channel) {
+    transfers_.handle(now, id, message.bytes);
+  } else if (message.channel == guest::chair_channel) {
+    if (const std::optional<Member> guest = guests.member(id))
+      chairs_.try_emplace(id, node_.meeting()).first->second.handle(now, guest->id, message.bytes);
+  } else if (message.channel == guest::api_channel) {
+    sessions_.at(id).handle(now, message.bytes);
+  } else if (std::optional<guest::Request> request = guest::decode_request(message.bytes)) {
+    guests.handle(now, id, std::move(*request));
+  } else if (is_padding(message)) {
+    // The greeting waits behind this, so a path that drops large packets fails now, and not in the call.
+    if (webrtc::Sctp* association = endpoint_.association(id))
+      association->send({guest::reliable_channel, guest::encode(guest::Padding{webrtc::kMaxFragmentBytes})});
   }
 }
 
@@ -144,7 +161,7 @@ void GuestPort::do_chores(Instant now) {
     node_.guests().report(now, id, report);
     transfers_.report(now, id, report);
     if (bridge_.serves(id)) {
-      bridge_.fill(id, std::bind_front(&GuestSession::take_news, &session, now));
+      bridge_.fill(now, id, std::bind_front(&GuestSession::take_news, &session, now));
     } else {
       session.send_news(now, association, transfers_.window(id));
     }

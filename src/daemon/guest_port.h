@@ -32,6 +32,7 @@ class GuestPort {
  private:
   bool handle_packet(Instant now, Instant arrived, const webrtc::Path& from, ByteView bytes);
   void take_events(Instant now);
+  void handle_message(Instant now, guest::GuestId id, const webrtc::Message& message);
   void do_chores(Instant now);
   bool has_room(const webrtc::Path& path) const;
   void sweep_web_sockets();

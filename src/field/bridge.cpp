@@ -3,6 +3,7 @@
 #include "base/playback.h"
 #include "field/answers.h"
 #include "field/deflater.h"
+#include "field/post.h"
 
 namespace tidemesh::field {
 namespace {
@@ -15,6 +16,8 @@ constexpr int kFramesInASignOfLife = 3;
 constexpr Duration kVoiceLasts = 1s;
 // What has waited through a longer stall is not sent after it.
 constexpr Duration kMostBehind = 500ms;
+// How often a mixing is asked whether it is done.
+constexpr Duration kMixingTakes = 3ms;
 // At 64 kbit/s a piece holds speech up for 30 ms. So many last from one call of fill() to the next.
 constexpr size_t kPieceBytes = 240;
 constexpr size_t kPiecesReady = 3;
@@ -32,6 +35,10 @@ struct Bridge::Line {
   parity_stream::Sender voice;
   int frames_skipped = 0;
   Answers answers;
+  uint64_t last_answer = 0;  // the highest number of a packet
+  std::optional<webrtc::Tsn> last_answer_came_as;
+  Post post;
+  Instant dialled_at = kLongAgo;
   Deflater deflater;
   Bytes news;  // that has yet to be sent
   std::optional<StreamId> screen;
@@ -39,27 +46,54 @@ struct Bridge::Line {
   Bytes still;  // the same
 };
 
-Bridge::Bridge(guest::Guests& guests, Duration deadline, AssociationOf association_of)
-    : guests_(guests), deadline_(deadline), association_of_(std::move(association_of)) {}
+Bridge::Bridge(guest::Guests& guests, Duration deadline, AssociationOf association_of, std::launch launch)
+    : guests_(guests), deadline_(deadline), association_of_(std::move(association_of)), launch_(launch) {}
 Bridge::~Bridge() = default;
 
 void Bridge::handle(Instant now, GuestId id, const webrtc::Message& message) {
-  if (message.channel == control_channel) return open(now, id);
+  if (!serves(id) && message.channel != voice_channel) open(now, id);
   if (!serves(id)) return;
-  Answers& answers = lines_.at(id)->answers;
-  answers.add(now, message.bytes);
-  answer_due_ = std::min(answer_due_, answers.next_due());
+  Line& line = *lines_.at(id);
+  if (message.channel == voice_channel) {
+    take_answer(now, id, message);
+  } else if (message.channel == post_channel) {
+    line.post.add(message.bytes);
+  } else if (message.bytes == Bytes{make_room}) {
+    line.dialled_at = now;
+  } else {
+    line.stills = {};  // a page asks again when it has dropped what it had of a screen
+  }
 }
 
-// A page asks again when it has dropped what it had of a screen.
+std::optional<webrtc::Message> Bridge::poll_post(Instant now, GuestId id) {
+  return serves(id) ? lines_.at(id)->post.poll(now) : std::nullopt;
+}
+
 void Bridge::open(Instant now, GuestId id) {
   webrtc::Sctp* association = association_of_(id);
-  if (serves(id)) lines_.at(id)->stills = {};
-  if (serves(id) || association == nullptr || !guests_.bridge(id)) return;
+  if (association == nullptr || !guests_.bridge(id)) return;
   association->limit_to(kLineRate);
   association->send({guest::api_channel, Bytes(4, UINT8_MAX)});  // all that follows there is deflated
+  if (lines_.empty()) {
+    mixing_ = {};  // that for the last lines, which is not waited for when they go
+    voice_ = std::make_unique<MixedVoice>(now, deadline_);
+    voice_due_ = now;
+  }
   lines_.emplace(id, std::make_unique<Line>());
-  if (!voice_) voice_.emplace(now, deadline_);
+}
+
+// The packets are numbered, so those that are missing were speech, which is never sent again.
+void Bridge::take_answer(Instant now, GuestId id, const webrtc::Message& message) {
+  Line& line = *lines_.at(id);
+  line.answers.add(now, message.bytes);
+  answer_due_ = std::min(answer_due_, line.answers.next_due());
+  const uint64_t number = Reader{message.bytes}.varint();
+  if (number < line.last_answer) return;
+  webrtc::Sctp* association = association_of_(id);
+  if (association != nullptr && line.last_answer_came_as && number > line.last_answer + 1)
+    association->excuse(*line.last_answer_came_as, message.came_as, number - line.last_answer - 1);
+  line.last_answer = number;
+  line.last_answer_came_as = message.came_as;
 }
 
 void Bridge::forget(GuestId id) {
@@ -67,26 +101,47 @@ void Bridge::forget(GuestId id) {
   if (!lines_.empty()) return;
   guests_.take_bridged();
   voice_.reset();
+  speech_.clear();
   screens_.clear();
-  answer_due_ = kNever;
+  voice_due_ = answer_due_ = kNever;
 }
 
 void Bridge::tend(Instant now) {
-  if (!voice_) return;
+  if (lines_.empty()) return;
   if (now >= answer_due_) publish_answers(now);
-  if (now > voice_->next_due() + kMostBehind) voice_.emplace(now, deadline_);
   for (PlayFrame& frame : guests_.take_bridged()) {
     if (const auto screen = screens_.find(frame.stream); screen != screens_.end()) {
       screen->second.source = frame.source;
       screen->second.kept.add(frame.number, frame.data);
     } else if (track_of(frame.stream) == Track::speech) {
-      voice_->add(std::move(frame));
+      speech_.push_back(std::move(frame));
     }
   }
-  while (now >= voice_->next_due()) {
+  if (now < voice_due_) return;
+  if (!voice_ && mixing_.wait_for(0s) != std::future_status::timeout) {
+    voice_ = mixing_.get();
     send_voice(now);
     follow_screens();
   }
+  if (voice_ && now > voice_->next_due() + kMostBehind) {
+    voice_ = std::make_unique<MixedVoice>(now, deadline_);
+    std::erase_if(speech_, [&](const PlayFrame& frame) { return frame.play_by < now; });
+  }
+  if (voice_ && now >= voice_->next_due()) begin_mixing();
+  voice_due_ = voice_ ? voice_->next_due() : now + kMixingTakes;
+}
+
+void Bridge::begin_mixing() {
+  std::vector<PeerId> listeners;
+  for (const auto& [id, line] : lines_) {
+    if (const PeerId* listener = guests_.listener(id)) listeners.push_back(*listener);
+  }
+  mixing_ = std::async(launch_, [voice = std::move(voice_), speech = std::exchange(speech_, {}),
+                                 listeners = std::move(listeners)]() mutable {
+    for (PlayFrame& frame : speech) voice->add(std::move(frame));
+    voice->advance(listeners);
+    return std::move(voice);
+  });
 }
 
 void Bridge::publish_answers(Instant now) {
@@ -101,11 +156,6 @@ void Bridge::publish_answers(Instant now) {
 }
 
 void Bridge::send_voice(Instant now) {
-  std::vector<PeerId> listeners;
-  for (const auto& [id, line] : lines_) {
-    if (const PeerId* listener = guests_.listener(id)) listeners.push_back(*listener);
-  }
-  voice_->advance(listeners);
   for (const auto& [id, line] : lines_) {
     const PeerId* listener = guests_.listener(id);
     const Bytes frame = listener != nullptr ? voice_->frame_for(*listener) : Bytes{};
@@ -127,9 +177,10 @@ void Bridge::follow_screens() {
   screens_ = std::move(wanted);
 }
 
-void Bridge::fill(GuestId id, const std::function<Bytes()>& poll_news) {
+void Bridge::fill(Instant now, GuestId id, const std::function<Bytes()>& poll_news) {
   Line& line = *lines_.at(id);
   webrtc::Sctp& association = *association_of_(id);
+  association.limit_to(now < line.dialled_at + kDialTakes ? kRateBesideADial : kLineRate);
   const auto has_room = [&] { return association.reliable_waiting() < kPiecesReady; };
   if (line.news.empty() && has_room()) line.news = line.deflater.deflate(poll_news());
   while (!line.news.empty() && has_room()) association.send({guest::api_channel, take_piece(line.news)});

@@ -94,6 +94,7 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
 
 std::vector<std::pair<PeerId, FrameNumber>> Guests::spoken_for(Instant now, GuestId id) const {
   std::vector<std::pair<PeerId, FrameNumber>> counts;
+  if (guests_.at(id).is_bridged) return counts;
   for (const auto& [stream, taken] : guests_.at(id).taken) {
     const auto known = streams_.find(stream);
     if (is_picture(stream) || known == streams_.end()) continue;

@@ -36,6 +36,8 @@ class Choice {
   std::vector<Command> tick(Instant now, std::span<const Reading> readings, Situation situation);
 
   bool is_open_only() const { return doors_.is_open_only(); }
+  // For the dials of the latest tick: how long the caller waits before it begins them.
+  Duration dial_wait() const;
   std::vector<DoorId> doors_worth_keeping() const { return doors_.worth_keeping(); }
 
  private:

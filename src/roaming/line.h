@@ -20,6 +20,7 @@ struct Line : Reading {
   bool answers() const { return stage == Stage::answers; }
   bool is_closed() const { return stage == Stage::closed; }
   bool is_alive() const { return answers() && overdue < kSilentPings; }
+  bool has_had_all_pings() const { return std::ssize(pings_) >= kSilentPings; }
   bool is_trusted() const { return trust == Trust::trusted || trust == Trust::doubted; }
   bool has_room() const { return answers() && price; }
   // A guest takes the host where this is least.

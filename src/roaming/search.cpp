@@ -172,7 +172,7 @@ bool Choice::is_in_use(const Known& door) const {
 void Choice::dial(Instant now, Known& door) {
   door.dialled_at = last_dial_at_ = now;
   // Open members are too few to spare any from those who can reach no others.
-  lines_.emplace_back(door, now).only_hands_on = door.of_link && !is_open_only();
+  lines_.emplace_back(door, now + dial_wait()).only_hands_on = door.of_link && !is_open_only();
   order(Kind::dial, lines_.back());
 }
 

@@ -9,6 +9,7 @@ namespace {
 
 // With its fields, it fills a packet.
 constexpr size_t kChunkBytes = webrtc::kMaxFragmentBytes - 16;
+constexpr size_t kThinChunkBytes = 300;
 constexpr size_t kChunkOnLine = kMaxDatagramBytes + kIpv4UdpBytes;
 constexpr size_t kFileWindowBytes = 128 << 10;
 // A guest who is further away may be on a satellite line, and begins at the least rate.
@@ -96,8 +97,10 @@ bool GuestTransfers::send_data(Instant now, guest::GuestId id, Guest& guest) {
   if (!guest.session.has_data() || !guest.down.pace.has(now)) return false;
   webrtc::Sctp* association = association_(id);
   if (!association || association->reliable_bytes() > kFileWindowBytes) return false;
+  // On a field line, chat must not wait behind it.
+  if (association->is_limited() && association->reliable_waiting() > 1) return false;
   Bytes bytes;
-  guest.session.write_data(kChunkBytes, bytes);
+  guest.session.write_data(association->is_limited() ? kThinChunkBytes : kChunkBytes, bytes);
   association->send({guest::file_channel, std::move(bytes)});
   const Rate rate = std::min(guest.down.throttle.rate(), guest.room.value_or(kTopRate));
   guest.down.pace.spend(now, rate.time_for(kChunkOnLine), 2 * kChunkSpacing);

@@ -111,7 +111,8 @@ void Sctp::reply(Chunk type, ByteView body) {
 }
 
 void Sctp::limit_to(Rate rate) {
-  limit_ = Limit{rate};
+  if (!limit_) limit_ = Limit{rate};
+  limit_->rate = rate;
   sender_.be_thrifty();
 }
 

@@ -35,6 +35,9 @@ class Sctp {
   // For a thin line, from now on. What expires is sent at once, and only once. Acknowledgements and all else
   // wait to go with it, and for room within that rate, which counts every header.
   void limit_to(Rate rate);
+  bool is_limited() const { return limit_.has_value(); }
+  // See SctpReceiver. On a long line a browser takes each loss for a timeout, and then holds speech back.
+  void excuse(Tsn after, Tsn before, size_t lost) { receiver_.excuse(after, before, lost); }
 
   void send(Message message) { sender_.send(std::move(message)); }
   std::optional<Message> poll_message() { return receiver_.poll_message(); }

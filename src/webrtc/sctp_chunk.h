@@ -55,6 +55,7 @@ struct Message {
   // One that expires is unordered, and is sent again only until then. The others arrive in order.
   Instant expires = kNever;
   bool urgent = false;  // it goes ahead of those that wait
+  Tsn came_as = 0;      // its last fragment's, if it was received
 };
 
 }  // namespace tidemesh::webrtc

@@ -29,12 +29,22 @@ void SctpReceiver::handle_forward(Reader body) {
   const Tsn tsn = read_tsn(body, through_);
   owes_ack_ = true;
   if (!body.ok() || tsn <= through_) return;
-  through_ = tsn;
+  through_ = forwarded_ = tsn;
   beyond_.erase(beyond_.begin(), beyond_.upper_bound(tsn));
   for (auto at = fragments_.begin(); at != fragments_.end() && at->first <= tsn;) {
     const auto one = at++;
     if (one->second.flags & kUnordered) erase(one, at);
   }
+  advance();
+}
+
+void SctpReceiver::excuse(Tsn after, Tsn before, size_t lost) {
+  std::vector<Tsn> missing;
+  for (Tsn tsn = std::max(after, through_) + 1; tsn < before; ++tsn) {
+    if (!beyond_.contains(tsn)) missing.push_back(tsn);
+  }
+  if (missing.size() != lost || forwarded_ > after) return;
+  beyond_.insert(missing.begin(), missing.end());
   advance();
 }
 
@@ -61,6 +71,7 @@ void SctpReceiver::assemble_around(Fragments::iterator one) {
     if (first == fragments_.begin() || std::prev(first)->first != first->first - 1) return;
   }
   Message& message = messages_.emplace_back(Message{first->second.channel});
+  message.came_as = last->first;
   const auto end = std::next(last);
   for (auto at = first; at != end; ++at) Writer{message.bytes}.bytes(at->second.bytes);
   erase(first, end);

@@ -19,6 +19,9 @@ class SctpReceiver {
   // False if the other end has overrun the window.
   bool handle_data(uint8_t flags, Reader body);
   void handle_forward(Reader body);
+  // So many fragments between those two were lost, and are not to be sent again. If no other is missing
+  // there, they are acknowledged as if they had come.
+  void excuse(Tsn after, Tsn before, size_t lost);
   bool owes_ack() const { return owes_ack_; }
   size_t held() const { return fragments_.size(); }
   void write_ack(Bytes& packet);
@@ -36,8 +39,9 @@ class SctpReceiver {
   void assemble_around(Fragments::iterator one);
   void erase(Fragments::iterator first, Fragments::iterator end);
 
-  Tsn through_;           // all up to here has come, or has been given up
-  std::set<Tsn> beyond_;  // what has come after a gap
+  Tsn through_;               // all up to here has come, or has been given up
+  Tsn forwarded_ = through_;  // the last that the other end gave up
+  std::set<Tsn> beyond_;      // what has come after a gap
   Fragments fragments_;
   size_t held_bytes_ = 0;
   std::deque<Message> messages_;

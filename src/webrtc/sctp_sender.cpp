@@ -137,6 +137,18 @@ void SctpSender::write_forward(Instant now, Bytes& packet) {
   forward_at_ = now + patience();
 }
 
+// A browser that sees a gap answers every packet at once, for a whole round trip. So what is sent only once
+// is given up as the next sets out. One number is left unused, since giving up what has come is answered at
+// once too.
+void SctpSender::write_skip(Instant now, Bytes& packet) {
+  const auto is_done = [](const Fragment& each) { return each.acked || each.message->expires != kNever; };
+  if (expiring_.empty() || next_ < end() || !may_begin() || !std::ranges::all_of(flight_, is_done)) return;
+  flight_.push_back(
+      {.message = std::make_shared<const Message>(), .bytes = {}, .acked = true, .sent_at = {}});
+  write_chunk(packet, Chunk::forward_tsn, 0, [&] { write32(packet, next_++); });
+  forward_at_ = now + patience();
+}
+
 // False if it has to wait for the next packet.
 bool SctpSender::write_fragment(Instant now, Tsn tsn, Bytes& packet) {
   Fragment& fragment = at(tsn);
@@ -174,6 +186,7 @@ void SctpSender::write(Instant now, Bytes& packet, size_t room) {
     ++probes_;
     probe_at_ = now + patience();
   }
+  if (thrifty_) write_skip(now, packet);
   write_forward(now, packet);
   for (; !lost_.empty(); lost_.erase(lost_.begin())) {
     if (*lost_.begin() >= first_ && !write_fragment(now, *lost_.begin(), packet)) return;

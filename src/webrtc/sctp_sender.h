@@ -56,6 +56,7 @@ class SctpSender {
   Duration patience() const;
   void find_losses(Instant now);
   void write_forward(Instant now, Bytes& packet);
+  void write_skip(Instant now, Bytes& packet);
   bool write_fragment(Instant now, Tsn tsn, Bytes& packet);
 
   std::deque<Message> expiring_;

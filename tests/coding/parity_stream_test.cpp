@@ -43,6 +43,20 @@ TEST(ParityStream, GoesOnAfterAnOutage) {
   EXPECT_EQ(share_through(200, [](uint32_t number) { return number >= 50 && number < 150; }), 0.5);
 }
 
+TEST(ParityStream, MakesNothingUpFromPacketsWithoutParity) {
+  for (const uint8_t bare : {uint8_t{2}, uint8_t{3}}) {
+    Sender sender;
+    Receiver receiver;
+    std::vector<uint32_t> came;
+    for (uint8_t number = 0; number < 5; ++number) {
+      const Bytes packet = sender.pack(Bytes(number == 1 ? 20 : 40), number != bare);
+      if (number == 1) continue;
+      for (const Receiver::Frame& frame : receiver.unpack(packet)) came.push_back(frame.number);
+    }
+    EXPECT_THAT(came, testing::ElementsAre(0, 2, 3, 4));
+  }
+}
+
 TEST(ParityStream, OwesParityForTwoPacketsAfterTheLastFrame) {
   Sender sender;
   EXPECT_FALSE(sender.owes_parity());

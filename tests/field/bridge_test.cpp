@@ -33,7 +33,7 @@ class AFieldLine : public Guests {
       if (is_every(100ms) && !page.is_open()) page.connect();
       if (is_every(field::kFrameLength) && page.is_open()) answer();
       if (is_every(100ms) && bridge.serves(remote.id))
-        bridge.fill(remote.id, [&] { return std::exchange(news, {}); });
+        bridge.fill(now, remote.id, [&] { return std::exchange(news, {}); });
       while (const std::optional<webrtc::Message> message = hosts_end.poll_message())
         bridge.handle(now, remote.id, *message);
       bridge.tend(now);
@@ -79,7 +79,7 @@ class AFieldLine : public Guests {
   const Visitor* signer = &remote;
   Duration lead = 310ms;
   webrtc::Sctp hosts_end{1}, page{2};
-  field::Bridge bridge{host(), 150ms, [this](guest::GuestId) { return &hosts_end; }};
+  field::Bridge bridge{host(), 150ms, [this](guest::GuestId) { return &hosts_end; }, std::launch::deferred};
   Wire up, down;
   std::map<const Wire*, int> packets;
   sound::Tone tone{400, 0.2F, 8000};
@@ -99,10 +99,10 @@ TEST_F(AFieldLine, CarriesAllSpeechBothWaysAndNewsInTheRoomThatIsLeft) {
   pass(6s);
   EXPECT_GE(mixed, 48U);  // two may be waiting for a repair
   EXPECT_EQ(played[Track::speech], 50U);
-  EXPECT_LT(Rate::of(static_cast<double>(bytes_down), 6s), Rate::from_kbps(36.5));
+  EXPECT_LT(Rate::of(static_cast<double>(bytes_down), 6s), Rate::from_kbps(33.5));
   EXPECT_TRUE(remote.frames.empty());
 
-  pass(3s);
+  pass(5s);
   Bytes inflated(2 * sent.size());
   boost::beast::zlib::z_params ends{.next_in = &deflated.at(4),
                                     .avail_in = deflated.size() - 4,
@@ -112,6 +112,52 @@ TEST_F(AFieldLine, CarriesAllSpeechBothWaysAndNewsInTheRoomThatIsLeft) {
   boost::beast::zlib::inflate_stream{}.write(ends, boost::beast::zlib::Flush::sync, error);
   inflated.resize(ends.total_out);
   EXPECT_EQ(inflated, sent);
+}
+
+TEST_F(AFieldLine, LeavesRoomForADialAndKeepsItsSpeech) {
+  Random random{1};
+  news.resize(30'000);
+  for (uint8_t& byte : news) byte = static_cast<uint8_t>(random());
+  page.send({field::control_channel, Bytes{field::make_room}});
+  pass(1s);
+  pass(4s);
+  EXPECT_LT(Rate::of(static_cast<double>(bytes_down), 4s), Rate::from_kbps(27));
+  EXPECT_GE(mixed, 31U);
+  pass(2s);
+  pass(4s);
+  EXPECT_GT(Rate::of(static_cast<double>(bytes_down), 4s), Rate::from_kbps(30));
+}
+
+TEST_F(AFieldLine, TakesPostInPiecesOfAnySize) {
+  const std::vector<std::pair<uint16_t, Bytes>> sent{{2, Bytes(700, 1)}, {0, {}}, {4, Bytes(3, 2)}};
+  Bytes stream;
+  for (const auto& [channel, bytes] : sent) {
+    Writer out{stream};
+    out.u8(static_cast<uint8_t>(channel));
+    out.u32(static_cast<uint32_t>(bytes.size()));
+    out.bytes(bytes);
+  }
+  for (const size_t size : {1U, 7U, 220U, 1000U}) {
+    std::vector<std::pair<uint16_t, Bytes>> came;
+    for (size_t at = 0; at < stream.size(); at += size) {
+      const ByteView piece = ByteView{stream}.subspan(at, std::min(size, stream.size() - at));
+      bridge.handle(now, remote.id, {field::post_channel, {piece.begin(), piece.end()}});
+      while (const auto message = bridge.poll_post(now, remote.id))
+        came.emplace_back(message->channel, message->bytes);
+    }
+    EXPECT_EQ(came, sent);
+  }
+}
+
+TEST_F(AFieldLine, TakesNoFloodOfTinyMessagesByPost) {
+  bridge.handle(now, remote.id, {field::post_channel, Bytes(100'000)});
+  size_t taken = 0;
+  while (bridge.poll_post(now, remote.id)) ++taken;
+  EXPECT_LE(taken, 201U);
+}
+
+TEST_F(AFieldLine, IsNotSentToDialANodeThatTakesNoGuests) {
+  EXPECT_EQ(remote.doors.size(), nodes.size() - 2);  // neither its host nor the chair
 }
 
 TEST_F(AFieldLine, IsMutedAndRemovedLikeAnyGuest) {

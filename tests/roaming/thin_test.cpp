@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <map>
 
 #include "roaming/choice.h"
@@ -77,6 +78,23 @@ TEST_P(AThinLine, LeavesEachDeadHostWithinTwoSeconds) {
     run_for(2s);
     EXPECT_NE(host, dead);
   }
+}
+
+TEST_P(AThinLine, ShakesHandsWithOneNodeAtATime) {
+  for (int tick = 0; tick < 1200; ++tick) {
+    run_for(Choice::kTick);
+    ASSERT_LE(std::ranges::count_if(
+                  lines, [&](const auto& each) { return now < each.second.dialled_at + handshake; }),
+              1);
+  }
+  EXPECT_EQ(lines.size(), 2U);
+}
+
+TEST_P(AThinLine, GivesUpADeadStandbyBeforeTheBrowserFloodsIt) {
+  run_for(30s);
+  dead = lines.begin()->first == host ? lines.rbegin()->first : lines.begin()->first;
+  run_for(3700ms);
+  EXPECT_FALSE(lines.contains(*dead));
 }
 
 TEST_P(AThinLine, WaitsForAHandshakeThatHasLostPackets) {

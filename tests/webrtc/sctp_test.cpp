@@ -109,5 +109,67 @@ TEST(Sctp, ReliableMessagesComeInOrderAmongFramesThatAreGivenUp) {
   EXPECT_EQ(wire.host.reliable_bytes(), 0u);
 }
 
+TEST(Sctp, OnAThinLineReliableMessagesComeInOrderAmongFramesThatAreSentOnce) {
+  Wire wire{0.2};
+  wire.host.limit_to(Rate::from_kbps(32));
+  for (uint32_t number = 0; number < 1000; ++number, wire.run_for(120ms)) {
+    if (number % 10 == 0) wire.host.send({0, numbered(number / 10, 200)});
+    wire.host.send({1, numbered(number, 100), wire.now + 1s});
+  }
+  wire.run_for(20s);
+  uint32_t reliable = 0, frames = 0;
+  for (const auto& [at, bytes] : wire.came) {
+    if (bytes.size() == 100) ++frames;
+    if (bytes.size() != 100) {
+      ASSERT_EQ(bytes, numbered(reliable++, 200));
+    }
+  }
+  EXPECT_EQ(reliable, 100U);
+  EXPECT_NEAR(frames, 800, 40);
+}
+
+// Loses the packets that the test says, and shows what the other end makes of that.
+class AGap : public testing::Test {
+ protected:
+  void send(Sctp& from, Sctp& to, Instant expires, bool is_lost) {
+    from.send({1, Bytes(100), expires});
+    const Bytes packet = from.poll_packet(wire.now += 1ms);
+    if (!is_lost) to.handle_packet(wire.now, packet);
+    while (std::optional<Message> message = to.poll_message()) came.push_back(message->came_as);
+  }
+
+  // In its next acknowledgement.
+  static uint16_t gaps_of(Sctp& end) {
+    const Bytes packet = end.poll_packet(Instant{1001s});
+    Reader in{ByteView{packet}.subspan(kPacketHeaderBytes + 12)};
+    return read16(in);
+  }
+
+  Wire wire{0};
+  const Instant later = wire.now + 10s;
+  std::vector<Tsn> came;
+};
+
+TEST_F(AGap, IsClosedByTheNextFrameOnAThinLine) {
+  wire.host.limit_to(Rate::from_kbps(32));
+  for (const bool is_lost : {false, true, false}) send(wire.host, wire.guest, later, is_lost);
+  EXPECT_EQ(came.size(), 2U);
+  EXPECT_EQ(gaps_of(wire.guest), 0);
+}
+
+TEST_F(AGap, IsExcusedIfAllThatIsMissingIsKnownToBeFrames) {
+  for (const bool is_lost : {false, true, false}) send(wire.guest, wire.host, later, is_lost);
+  wire.host.excuse(came.at(0), came.at(1), 1);
+  EXPECT_EQ(gaps_of(wire.host), 0);
+}
+
+TEST_F(AGap, IsNotExcusedIfAnythingElseIsMissing) {
+  send(wire.guest, wire.host, later, false);
+  send(wire.guest, wire.host, kNever, true);
+  for (const bool is_lost : {true, false}) send(wire.guest, wire.host, later, is_lost);
+  wire.host.excuse(came.at(0), came.at(1), 1);
+  EXPECT_EQ(gaps_of(wire.host), 1);
+}
+
 }  // namespace
 }  // namespace tidemesh::webrtc

@@ -2,6 +2,7 @@
 // turns, and its own user talks all the time. Its bridge is then killed, again and again.
 // web/isolated bench/field_line.ts [SECONDS] [FURTHER PEOPLE] [KBPS]
 // BROWSER=firefox takes that. PARTS=screen or PARTS=deaths leaves the other out, and PARTS=none both.
+// SPEECH=1 has synthetic speech for the notes. The rates then hold for speech, and the shares mean nothing.
 // TRACE=FILE lists each gap in the sound, and keeps the line's packets in that file.
 
 import { copyFileSync } from "node:fs";
@@ -175,8 +176,8 @@ await owning(async (owner) => {
   });
   await press(far, "Unmute");
   await press(far, "Health");
-  await sleep(10_000); // by when a page has settled on its loudspeaker's buffer
   await Promise.all([far, near].map(listenTo));
+  await sleep(10_000); // by when a page has settled on its loudspeaker's buffer
   reportRates(line, turnedOnAt);
 
   const scene = { line, far, near, talkBegan };
@@ -196,7 +197,7 @@ await owning(async (owner) => {
         ),
         hand: await secondsFor(() => Promise.all([press(far, "Raise hand"), shows(near, ".tile .hand")])),
         long_message_out: await secondsFor(async () => {
-          await far.locator("#chat textarea").fill(`${"Water is short. ".repeat(100)}Over.`);
+          await far.locator("#chat textarea").fill(`${"Water is short. ".repeat(60)}Over.`);
           await far.keyboard.press("Enter");
           await shows(near, "#chat", "Over.");
         }),

@@ -53,6 +53,7 @@ await test("a field line", async (t) => {
       .getByText(/Field line · [\d.]+ s behind/)
       .waitFor();
     await ben.getByText("The meeting, bridged").waitFor();
+    assert.equal(await button(ben, "Leave the field line").isVisible(), !home);
     assert(await button(ben, "Start camera").isDisabled());
     await assertAccessible(ben);
   });

@@ -15,8 +15,8 @@ TM_EXPORT(create_parity_stream) Ends* create_parity_stream() { return new Ends; 
 TM_EXPORT(destroy_parity_stream) void destroy_parity_stream(const Ends* ends) { delete ends; }
 
 // Gives the packet, and says whether parity is still owed.
-TM_EXPORT(pack) bool pack(Ends* ends) {
-  wasm::output() = ends->sender.pack(wasm::input());
+TM_EXPORT(pack) bool pack(Ends* ends, bool with_parity) {
+  wasm::output() = ends->sender.pack(wasm::input(), with_parity);
   return ends->sender.owes_parity();
 }
 

@@ -75,6 +75,8 @@ void tick(Choice* choice, double now, bool is_sending, bool is_anybody_shut_out,
 
 TM_EXPORT(is_open_only) bool is_open_only(const Choice* choice) { return choice->is_open_only(); }
 
+TM_EXPORT(dial_wait) double dial_wait(const Choice* choice) { return to_ms(choice->dial_wait()); }
+
 TM_EXPORT(doors_worth_keeping) void doors_worth_keeping(const Choice* choice) {
   Writer out{wasm::output() = {}};
   for (const DoorId door : choice->doors_worth_keeping()) out.u32(door);

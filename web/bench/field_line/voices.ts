@@ -12,6 +12,7 @@ import type { Owner } from "../../test/harness/patience";
 /** The four who talk by turns, and then the one in the field. At 8 kbit/s Opus keeps only a voice's pitch steady. */
 export const PITCHES = [300, 450, 600, 750, 200];
 export const [TURN_MS, BLOCK_MS] = [3000, 20];
+const SPEAKERS = ["slt", "rms", "awb", "kal16", "slt"];
 const AMPLITUDE = 0.25;
 const PACKET_BYTES = 80;
 
@@ -27,7 +28,9 @@ declare global {
 /** A note over noise, without which an encoder would need less than it does for speech. */
 async function record(voice: number, name: string, coding: string): Promise<string> {
   const file = join(scratchFolder(), name);
-  const sound = `aevalsrc='${AMPLITUDE}*sin(2*PI*${PITCHES[voice]}*t)+0.06*(random(0)-0.5)':s=48000`;
+  const note = `aevalsrc='${AMPLITUDE}*sin(2*PI*${PITCHES[voice]}*t)+0.06*(random(0)-0.5)':s=48000`;
+  const words = "The north road is open as far as the ford and six trucks with water left this morning";
+  const sound = process.env.SPEECH ? `flite=text='${words}':voice=${SPEAKERS[voice]},aresample=48000` : note;
   await execute("ffmpeg", [
     "-v",
     "error",

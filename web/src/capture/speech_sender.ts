@@ -1,3 +1,4 @@
+import { LongPackets } from "../field/long_packets";
 import { FRAME_MS, VOICE_BITRATE } from "../field/terms";
 import type { OwnFrame } from "../node/model";
 import { LevelReports } from "./level_reports";
@@ -5,10 +6,11 @@ import { bytesOf, monoSound, readSound } from "./read_track";
 import { levelOf, VoiceGate } from "./voice_gate";
 
 const BITRATE = 32_000; // 80 bytes in each 20 ms packet
+// At so low a rate, Opus keeps a constant one by spoiling a frame now and then.
 const FOR_A_FIELD_LINE = {
   bitrate: VOICE_BITRATE,
-  bitrateMode: "constant",
-  opus: { frameDuration: 1000 * FRAME_MS, application: "voip", signal: "voice" },
+  bitrateMode: "variable",
+  opus: { frameDuration: (1000 * FRAME_MS) / 2, application: "voip", signal: "voice" },
 } as const;
 // Opus gives out sound this much later than it takes it in.
 const LOOKAHEAD_MS = 6.5;
@@ -33,7 +35,8 @@ export class SpeechSender {
   private readonly reports = new LevelReports();
   private encoder: AudioEncoder | null = null;
   private sampleRate = 0;
-  private isForFieldLine = false;
+  /** On a field line. */
+  private longPackets: LongPackets | null = null;
   // The encoder invents its own timestamps, so a packet's capture time is counted back from the newest sound.
   private newestAt = 0;
   private insideEncoderMs = 0;
@@ -70,7 +73,7 @@ export class SpeechSender {
 
     const { sampleRate, numberOfFrames, timestamp } = sound;
     // A wireless headset changes its rate with its mode.
-    if (sampleRate !== this.sampleRate || this.isOnFieldLine() !== this.isForFieldLine) this.closeEncoder();
+    if (sampleRate !== this.sampleRate || this.isOnFieldLine() !== !!this.longPackets) this.closeEncoder();
     if (this.encoder?.state !== "configured") this.encoder = this.openEncoder(sampleRate);
     const mono = monoSound(samples, sampleRate, timestamp);
     this.newestAt = endAt;
@@ -81,8 +84,8 @@ export class SpeechSender {
 
   private openEncoder(sampleRate: number): AudioEncoder {
     const encoder = new AudioEncoder({ output: (chunk) => this.emit(chunk), error: console.warn });
-    this.isForFieldLine = this.isOnFieldLine();
-    const quality = this.isForFieldLine ? FOR_A_FIELD_LINE : { bitrate: BITRATE };
+    this.longPackets = this.isOnFieldLine() ? new LongPackets() : null;
+    const quality = this.longPackets ? FOR_A_FIELD_LINE : { bitrate: BITRATE };
     encoder.configure({ codec: "opus", sampleRate, numberOfChannels: 1, ...quality });
     [this.sampleRate, this.insideEncoderMs] = [sampleRate, 0];
     return encoder;
@@ -91,8 +94,9 @@ export class SpeechSender {
   private emit(chunk: EncodedAudioChunk): void {
     const capturedAt = this.newestAt - this.insideEncoderMs - LOOKAHEAD_MS;
     this.insideEncoderMs -= (chunk.duration ?? 0) / 1000;
-    if (!this.gate.isOpen(capturedAt)) return;
-    const data = bytesOf(chunk);
-    this.send({ track: "speech", codec: "opus", key: true, layer: 0, refersBack: 0, capturedAt, data });
+    const made = { capturedAt, data: bytesOf(chunk) };
+    const packet = this.longPackets ? this.longPackets.add(made) : made;
+    if (!packet || !this.gate.isOpen(packet.capturedAt)) return;
+    this.send({ track: "speech", codec: "opus", key: true, layer: 0, refersBack: 0, ...packet });
   }
 }

@@ -1,15 +1,21 @@
 // One line's channels to a bridge: see "Field lines" in docs/protocol.md.
 
-import { type Access, type Carrier, type Channel, sendTimely } from "../guest/association";
+import type { Access, Carrier, Channel } from "../guest/association";
 import type { Bytes } from "../guest/keys";
 import { concat, Reader, toHex, write } from "../node/bytes";
 import { Signal } from "../signal";
 import { Floor } from "./floor";
-import { CONTROL_CHANNEL, FRAME_MS, REPAIR_MS, VOICE_CHANNEL } from "./terms";
+import type { Pace } from "./pace";
+import { Post } from "./post";
+import { ASK, CONTROL_CHANNEL, FRAME_MS, MAKE_ROOM, REPAIR_MS, VOICE_CHANNEL } from "./terms";
 
 const SHORT_ID_BYTES = 4;
 // A packet of speech takes 25 ms longer than a ping at 128 kbit/s. The rest is for jitter.
 const SPARE_MS = 70;
+// A bridge that has been silent so long is gone, or out of reach. The room is needed to find another.
+const GONE_AFTER_MS = 2000;
+// What would wait behind this much is too late.
+const MOST_UNSENT_BYTES = 2000;
 // About eight seconds of pongs, and four of frames.
 const [PONGS_KEPT, FRAMES_KEPT] = [8, 32];
 
@@ -17,7 +23,7 @@ const [PONGS_KEPT, FRAMES_KEPT] = [8, 32];
 export interface ParityCalls {
   create_parity_stream(): number;
   destroy_parity_stream(stream: number): void;
-  pack(stream: number): number;
+  pack(stream: number, withParity: boolean): number;
   unpack(stream: number): void;
 }
 
@@ -37,6 +43,8 @@ export class FieldChannels {
   readonly heard = new Signal();
   readonly mixed = new Signal<Mixed>();
   readonly still = new Signal<{ sharer: string; data: Uint8Array }>();
+  /** Opens the line's reliable channels. */
+  readonly post: Post;
 
   private readonly control: Channel;
   private readonly voice: Channel;
@@ -47,7 +55,8 @@ export class FieldChannels {
   private readonly encoding = new Floor(FRAMES_KEPT);
   /** Zero until it is first needed, and once it is closed. */
   private made = 0;
-  private hasAsked = false;
+  private hasSpoken = false;
+  private heardAt = Infinity;
   private parityDueAt = Infinity;
   /** The number of the last packet, if that had speech. */
   private lastSpeech = NaN;
@@ -56,7 +65,9 @@ export class FieldChannels {
   constructor(
     private readonly access: Access,
     carrier: Carrier,
+    private readonly pace: Pace,
   ) {
+    this.post = new Post(carrier, pace);
     this.control = carrier.open({ id: CONTROL_CHANNEL }, (piece) => this.takePiece(piece));
     const once = { id: VOICE_CHANNEL, ordered: false, maxRetransmits: 0 };
     this.voice = carrier.open(once, (packet) => this.takePacket(packet));
@@ -74,8 +85,13 @@ export class FieldChannels {
   /** For a field line, and after that for the whole of a shared screen. */
   ask(): void {
     if (this.control.readyState !== "open") return;
-    this.hasAsked = true;
-    this.control.send(new Uint8Array(1));
+    this.post.isOn = true;
+    this.control.send(Uint8Array.of(ASK));
+  }
+
+  /** For what another node is about to send. */
+  makeRoom(): void {
+    if (this.post.isOn && this.control.readyState === "open") this.control.send(Uint8Array.of(MAKE_ROOM));
   }
 
   notePong(askedAt: number, nodeMs: number): void {
@@ -91,13 +107,16 @@ export class FieldChannels {
 
   /** Without a frame, it tells only of the level. */
   say(date: number, levelDb: number, frame?: { number: number; sealed: Uint8Array }): void {
+    // A new bridge takes no speech until it has been told all else.
+    if (!(this.hasSpoken ||= this.post.isEmpty)) return;
     const rest = frame ? [write.varint(frame.number), frame.sealed] : [];
     this.send(concat([write.u16(date), write.u8(Math.max(0, -levelDb)), ...rest]), FRAME_MS + SPARE_MS);
   }
 
   /** While the user wants a field line. After the last word, empty frames carry its parity. */
   tick(now: number): void {
-    if (!this.hasAsked) this.ask();
+    if (!this.post.isOn) this.ask();
+    this.post.tick();
     if (now >= this.parityDueAt) this.send(new Uint8Array(), FRAME_MS - SPARE_MS);
   }
 
@@ -111,17 +130,22 @@ export class FieldChannels {
   }
 
   private send(frame: Uint8Array, nextWithinMs: number): void {
-    if (this.voice.readyState !== "open") return;
-    const { roaming } = this.access;
-    this.parityDueAt = roaming.give(frame).pack(this.handle) ? performance.now() + nextWithinMs : Infinity;
-    sendTimely(this.voice, roaming.take());
+    const [now, { voice, pace }, { roaming }] = [performance.now(), this, this.access];
+    // Each packet that is given a number is sent: the bridge counts on that.
+    if (voice.readyState !== "open" || voice.bufferedAmount > MOST_UNSENT_BYTES) return;
+    if (now > this.heardAt + GONE_AFTER_MS) return void (this.parityDueAt = Infinity);
+    const owesParity = roaming.give(frame).pack(this.handle, !pace.isDialling(now));
+    [this.parityDueAt, pace.spokeAt] = [owesParity ? now + nextWithinMs : Infinity, now];
+    voice.send(roaming.take());
   }
 
   private takePacket(packet: Bytes): void {
     const { roaming } = this.access;
     roaming.give(packet).unpack(this.handle);
     const from = new Reader(roaming.take());
+    this.heardAt = performance.now();
     this.heard.raise();
+    this.post.tick(); // a hidden tab's timers are slow
     while (!from.empty) {
       const [count, frame] = [from.u32(), new Reader(from.bytes(from.varint()))];
       const missed = count - this.lastSpeech - 1 || 0;

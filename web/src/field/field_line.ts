@@ -2,6 +2,7 @@ import { recall, remember } from "../memory";
 import type { Frame, PeerId, StreamStatus } from "../node/model";
 import { Signal } from "../signal";
 import type { Mixed } from "./channels";
+import { Pace } from "./pace";
 import { FRAME_MS, REPAIR_MS } from "./terms";
 
 /** From when a frame of the mix is due until it is heard: time for repair, and for jitter and the loudspeaker. */
@@ -18,6 +19,7 @@ export class FieldLine {
    */
   on = recall("fieldLine") ?? false;
   readonly turned = new Signal();
+  readonly pace = new Pace();
   /** The meeting's speech, mixed by the bridge. No deadline holds for it, and no speaker has signed it. */
   readonly voice = new Signal<Frame>();
   readonly still = new Signal<{ sharer: string; data: Uint8Array }>();

@@ -73,7 +73,8 @@ export class Association implements Carrier {
       attempt.hasNoSource = candidate ? false : (attempt.hasNoSource ?? true);
     };
     // Its maker opens the channels first.
-    this.negotiating = Promise.resolve()
+    const { waitMs } = attempt;
+    this.negotiating = new Promise<void>((begin) => (waitMs ? setTimeout(begin, waitMs) : begin()))
       .then(() => this.negotiate(via))
       .catch(() => this.close());
   }

@@ -26,7 +26,7 @@ export class ChairChannel {
   private readonly questions = new Map<number, Question>();
   private asked = 0;
 
-  constructor(carrier: Carrier) {
+  constructor(carrier: Pick<Carrier, "open">) {
     this.channel = carrier.open({ id: 3 }, (bytes) => this.take(new Reader(bytes)));
   }
 

@@ -97,7 +97,7 @@ export class GuestConnection extends Connection {
       access.roaming,
       invitation.deadlineMs,
       invitation.doors.map((address) => ({ addresses: [address] })),
-      (door, openOnly) => this.dial(door, openOnly),
+      (door, openOnly, waitMs) => this.dial(door, openOnly, waitMs),
     );
     this.deputy = new Deputy(identity, invitation, () => this.hosts.answering);
     void this.meetingId.then((meeting) => keepDoors(meeting, this.hosts));
@@ -110,6 +110,7 @@ export class GuestConnection extends Connection {
     setInterval(() => this.admitted && this.ballots.repeat(performance.now()), REPEAT_MS);
     addEventListener("pagehide", () => {
       this.endStay(true);
+      this.hosts.host?.field.post.flush();
       this.hosts.host?.send(ask.depart());
     });
   }
@@ -273,10 +274,13 @@ export class GuestConnection extends Connection {
     if (action.do === "new_link") this.ticketInForce = ticket;
   }
 
-  private dial(door: Door, openOnly: boolean): Line | null {
+  private dial(door: Door, openOnly: boolean, waitMs: number): Line | null {
+    const { hosts, field } = this;
     const attempt = this.dialling.next(door, performance.now());
+    [attempt.waitMs, field.pace.dialsAt] = [waitMs, performance.now() + waitMs];
+    hosts.host?.field.makeRoom();
     return Association.ifAllowed(() =>
-      this.listenTo(new Line(this.access, door, attempt, openOnly, this.field.on)),
+      this.listenTo(new Line(this.access, door, attempt, openOnly, () => hosts.isThin, field.pace)),
     );
   }
 
@@ -377,6 +381,7 @@ export class GuestConnection extends Connection {
     this.joined = false;
     this.unconfirmedSpeech = null;
     this.author.leave(line);
+    this.author.inTurn(async () => line?.field.post.flush());
     this.moveTo(null);
     this.left = line;
     setTimeout(() => line?.close(), GOODBYE_MS);
@@ -437,6 +442,9 @@ export class GuestConnection extends Connection {
     });
     this.inbox.expectOnly(streams.filter(({ state }) => state !== "shed"));
     const line = this.connected ? this.hosts.host : null;
+    // On a thin line it takes long to find a host, and none is nearer.
+    const timed =
+      (this.joined ? line : this.hosts.host) ?? (this.hosts.isThin ? this.hosts.answering[0] : null);
     this.status.raise({
       id,
       name: recall("guestName") ?? "",
@@ -451,7 +459,7 @@ export class GuestConnection extends Connection {
       streams: this.field.on && line ? [this.field.status(line.greeting!.host, line.rttMs)] : streams,
       guest: {
         host: line?.greeting!.host ?? "",
-        rttMs: (this.joined ? line : this.hosts.host)?.rttMs ?? 0,
+        rttMs: timed?.rttMs ?? 0,
         forged: this.inbox.forged,
         cutOff: line?.company.cutOff,
       },

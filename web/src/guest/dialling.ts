@@ -40,6 +40,8 @@ export interface Attempt {
   /** For a path that takes UDP's small packets and drops or spoils the rest. */
   readonly tcpOnly: boolean;
   readonly addresses: Address[];
+  /** Before it begins. */
+  waitMs?: number;
   /** The node has answered the browser's check. */
   reached?: boolean;
   greetedAt?: number;

@@ -55,6 +55,8 @@ export class Hosts<Line extends Candidate> {
   host: Line | null = null;
   /** Its frames are still taken while its line is open, so that a move leaves no gap. */
   former: Line | null = null;
+  /** The guest's own line has to be spared. */
+  isThin = false;
 
   private readonly choice: number;
   private readonly ids = new Map<string, number>();
@@ -75,7 +77,7 @@ export class Hosts<Line extends Candidate> {
     private readonly wasm: Roaming,
     private readonly deadlineMs: number,
     private readonly given: Door[],
-    private readonly dial: (door: Door, openOnly: boolean) => Line | null,
+    private readonly dial: (door: Door, openOnly: boolean, waitMs: number) => Line | null,
   ) {
     this.choice = wasm.calls.create(deadlineMs, Math.random() * 2 ** 31);
     this.giveDoors(given).add_links_doors(this.choice);
@@ -83,7 +85,7 @@ export class Hosts<Line extends Candidate> {
 
   tick(now: number, isSending = false, isFieldLine = false): void {
     const isThin = this.measureNearest(now) > Math.max(THIN_ABOVE_MS, this.deadlineMs) || isFieldLine;
-    this.witnesses.isThrifty = isThin;
+    this.isThin = this.witnesses.isThrifty = isThin;
     this.hearWitnesses(now);
     const readings = [...this.lines].flatMap(([id, line]) => [
       id,
@@ -133,7 +135,7 @@ export class Hosts<Line extends Candidate> {
     const openOnly = this.wasm.calls.is_open_only(this.choice) !== 0;
     switch (command) {
       case "dial": {
-        const dialled = this.dial(door, openOnly);
+        const dialled = this.dial(door, openOnly, this.wasm.calls.dial_wait(this.choice));
         if (dialled) this.dialledAt.set(dialled, this.tickedAt);
         return void this.lines.set(id, dialled);
       }

@@ -1,5 +1,6 @@
 import { FieldChannels } from "../field/channels";
 import { inflating } from "../field/inflating";
+import { Pace } from "../field/pace";
 import { utf8 } from "../node/bytes";
 import { NodeClock, readClocks, type Reading } from "../node/clock";
 import { type Notice, readNotices } from "../node/messages";
@@ -96,32 +97,34 @@ export class Line {
     readonly door: Door,
     private readonly attempt: Attempt,
     openOnly: boolean,
-    isFieldLine = false,
+    isThin = (): boolean => false,
+    pace = new Pace(),
   ) {
     this.association = isWebDoor(door)
       ? new WebSocketCarrier(access, door.addresses[0]!, attempt)
       : new Association(access, door, attempt);
     this.lanes = new Lanes(access, door, attempt, (symbol) => sendTimely(this.timely, symbol));
     const tell = (bytes: Bytes) => this.take(readTold(bytes));
-    this.reliable = this.association.open({ id: 0 }, tell);
+    this.field = new FieldChannels(access, this.association, pace);
+    const { post } = this.field;
+    this.reliable = post.open({ id: 0 }, tell);
     this.timely = this.association.open(timelyChannel(access), tell);
     const read = (bytes: Uint8Array): void => {
       for (const whole of this.notices.add(bytes))
         for (const notice of readNotices(whole)) this.notice.raise(notice);
     };
-    this.api = this.association.open(
+    this.api = post.open(
       { id: 2 },
       inflating(read, () => this.close()),
     );
-    this.field = new FieldChannels(access, this.association);
     this.field.heard.listen(() => (this.receivedAt = performance.now()));
-    this.chair = new ChairChannel(this.association);
-    this.files = this.association.open({ id: 4 }, (bytes) => {
+    this.chair = new ChairChannel(post);
+    this.files = post.open({ id: 4 }, (bytes) => {
       for (const notice of readNotices(bytes)) this.notice.raise(notice);
     });
     this.reliable.onopen = () => {
       // All else waits behind this, so a path that drops large packets fails now, and not in the call.
-      if (!isFieldLine) this.send(ask.padding());
+      if (!isThin()) this.send(ask.padding());
       this.greet(openOnly);
       this.send(ask.challenge());
       setTimeout(
@@ -184,7 +187,8 @@ export class Line {
   }
 
   inquire(about: PeerId): void {
-    sendTimely(this.timely, ask.inquire(about));
+    if (this.field.post.isOn) this.send(ask.inquire(about));
+    else sendTimely(this.timely, ask.inquire(about));
   }
 
   restart(door: Door): void {

@@ -28,6 +28,7 @@ export interface Calls extends ChannelCalls, ParityCalls {
   refer(choice: number, from: number): void;
   recall(choice: number): void;
   tick(choice: number, now: number, isSending: boolean, isAnybodyShutOut: boolean, isThin: boolean): void;
+  dial_wait(choice: number): number;
   is_open_only(choice: number): number;
   doors_worth_keeping(choice: number): void;
   create_lanes(): number;

@@ -6,6 +6,8 @@ import type { Door } from "./messages";
 
 // WebRTC has its answer within a second from the other side of an ocean.
 const UNANSWERED_MS = 2000;
+// A handshake by satellite takes 5 s, and there is no room for a second beside it.
+const THIN_UNANSWERED_MS = 8000;
 const LOOK_MS = 250;
 
 export const isWebDoor = ({ addresses }: Door): boolean => addresses[0]?.[2] === "web";
@@ -17,7 +19,7 @@ export function fallBackTo<Line extends Candidate>(webDoors: Address[], hosts: H
   let answeredAt = performance.now();
   const timer = setInterval(() => {
     if (hosts.answering.length > 0) answeredAt = performance.now();
-    if (performance.now() - answeredAt < UNANSWERED_MS) return;
+    if (performance.now() - answeredAt < (hosts.isThin ? THIN_UNANSWERED_MS : UNANSWERED_MS)) return;
     clearInterval(timer);
     hosts.add(webDoors.map((address) => ({ addresses: [address] })));
   }, LOOK_MS);
