@@ -35,6 +35,61 @@ A guest's usual chatter had to go too: ten pings a second, inquiries twice a sec
 - Two later stretches still fell short of 98%. Both ran beside other browser tests, but the cause was not traced.
 - Behind the satellite, the browser test once waited 50 s in vain for the offer, in eight runs. That was not traced either.
 
+## Meeting the aim
+
+The runs above fell short in three ways: 97% heard, single seconds far over 40 kbit/s, and an offer that did not come. The benchmark now lists each gap and keeps each packet, and its rates are of sliding windows. All figures are of real processes.
+
+### Where the sound went
+
+| cause | how it showed | mend |
+| --- | --- | --- |
+| **The test's line.** The gateway's address was also answered at the router's own cable, so for a while packets went up with no delay. | A round trip of 303 ms in the capture, which then jumped to 600 and cost 320 ms of sound. In the browser test's meeting of 500 ms, 303 needs no field line: the likely reason for the missing offer. | No ARP on that cable. The offer then came 24 times in 24, after 4.6 to 6.5 s. **The runs above were partly on too short a line.** |
+| **Opus at a constant rate.** | Some 30 lone blocks a minute, with no loss near them. Through Chromium's codec alone, 8 kbit/s spoilt 0.07% of blocks from a microphone of 48 kHz, 0.65% from 44.1 and 2.6% from 16. A variable 7 or 8 kbit/s spoilt none, from 48. | A variable 7 kbit/s. The earlier blame on the note of 950 Hz was thus half the truth. |
+| **Firefox** refuses frames of over 60 ms. | It was heard 0% of the time. | Two packets of 60 ms are joined, in every browser. |
+| **The browser's SCTP** seems to time out on a lost packet, since its repair takes longer than its timer. | Stalls, and then packets of 700 to 1,000 bytes. | The bridge acknowledges a gap that the packets' numbers show to have held only speech. Its gain alone was not measured. |
+| Two losses among three packets. | Gaps of 100 to 220 ms. | None: about 0.1%. |
+| The detector, when one talker follows another. | One block at many turns: up to 0.7% of *hears*. | None. |
+
+On the mended line, the old code heard 99.1% and was heard 98.7% in one run. [The manual](../docs/field-line.md#figures) has the new runs. In the one with 98.2%, both ways stalled in the same 2 s, when five browser jobs shared the four cores. The detector is now put in before the page settles on its buffer, and not after: putting it in seemed to cost a gap.
+
+### Where the bytes went
+
+The busiest 2 s, in Chromium, with three deaths of the bridge:
+
+| step | down | up |
+| --- | --- | --- |
+| before | 53.2 | 52.5 |
+| the five changes below | 37.6 | 42.2 |
+| parity stops 1.3 s before a dial too | 38.3 | 39.3; 47.6 with no standby; 42.2 with speech for notes |
+| answers at 7 kbit/s for 8, no counts of frames in the news, no doors without seats | 36.5 | 37.8; 38.0 with speech |
+
+These were made together, so no gain is known for each:
+
+- A browser that sees a gap acknowledges every packet at once: 6 kbit/s. The bridge now gives each packet of speech up as the next sets out.
+- A browser sends a message whole. The page now cuts all but speech and pings into pieces, and paces them.
+- A dial is 4 kB up within 1.3 s. The page makes one at a time, speech gives up its parity for it, and the bridge drops to 25 kbit/s. A web door is tried after 8 s, and not 2.
+- The test of large packets, which was sent twice on so long a line, is left out on a thin one.
+- The bridge keeps to 32 kbit/s, and not 35. A slide takes 90 s to turn sharp, and not 70.
+
+Dialling one at a time made useless dials dear. With 6 of 11 nodes at `--guests 0`, a second death cost 14.3 s, and 11.6 s in the old code. Such a node now says so in its announcement, and is named to no guest. Coming in takes about 13 s, as it did.
+
+**Not built:** Firefox sends its hello of 1,567 bytes at 0, 50, 150 and 350 ms, and its next flight five times. If the node began the handshake, the browser would repeat a third as much. But a node would then send unasked to an address that it has not proved, which its cookies are there to prevent.
+
+### Where the bridge runs
+
+The issue asked for a client of the local API. The bridge stays in the node, for the reasons under *Choices*, and because it needs what only a host has: the guest's connection, its standing, and the keys that it may be given. What a separate process would have given is that the node's loop does not wait, and a thread gives that too. The mixer is `src/sound`, which the recorder, the telephone and captions use as well.
+
+`web/isolated bench/field_bridge.ts`: ten field lines all talk, and the node has one core for all its threads. One run of 25 s each:
+
+| the loop's wait, ms | median | 90% | 99% | longest |
+| --- | --- | --- | --- | --- |
+| mixing in the loop | 0.25 | 3.8 | 14.2 | 18.5 |
+| on a thread | 0.24 | 0.4 | 1.8 | 4.9 |
+
+### The offer
+
+With one speaker, a voice that was broken for any reason told every guest to use a field line. The page now also asks for a sign from the guest's own line: a round trip of over half the deadline, or speech that its host has held back.
+
 ## A slow recorder
 
 *Record* had twice warned of dropped speech on an overloaded machine. Those two runs were not reproduced, but reading showed four ways to lose speech that the node had in time, and all are closed:

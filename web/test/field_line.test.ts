@@ -2,6 +2,8 @@
 // With SATELLITE=1 the line is also thin, and loses packets at random.
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { assertAccessible } from "./harness/accessibility";
 import { ADA, BEN, browserOf, button, enter, recordDevices, tileOf } from "./harness/browser";
@@ -91,6 +93,29 @@ await test("a field line", async (t) => {
       async () => (await wrongPixels(ben, 1)) < (1920 * 1080) / 10,
     );
     await button(ada, "Stop sharing").click();
+  });
+
+  await t.test("carries a file each way, and chat goes before it", async () => {
+    const buffer = randomBytes(15_000);
+    for (const [from, to, name] of [
+      [ada, ben, "map.pdf"],
+      [ben, ada, "report.pdf"],
+    ] as const) {
+      if (from === ben) await button(ben, "Mute").click();
+      const chooser = from.waitForEvent("filechooser");
+      await button(from, "Attach a file").click();
+      await (await chooser).setFiles({ name, mimeType: "application/pdf", buffer: buffer.reverse() });
+      let isSaved = false;
+      const saving = to.waitForEvent("download").finally(() => (isSaved = true));
+      await to.locator("#chat .file", { hasText: name }).getByRole("button", { name: "Download" }).click();
+      if (to === ben) {
+        await command("chat", "Read the map first");
+        await ben.locator("#chat").getByText("Read the map first").waitFor();
+        assert(!isSaved);
+      }
+      assert.deepEqual(readFileSync(await (await saving).path()), buffer);
+    }
+    await button(ben, "Unmute").click();
   });
 
   await t.test("goes on by another bridge when its own dies", async () => {
