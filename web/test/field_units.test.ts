@@ -23,7 +23,7 @@ function post(messages: [id: number, bytes: number][], seconds: number, isSpeaki
     },
   });
   const pace = new Pace();
-  const made = new Post({ open } as Carrier, pace);
+  const made = new Post({ open } as unknown as Carrier, pace);
   made.isOn = true;
   for (const [id, bytes] of messages) made.open({ id }, () => undefined).send(new Uint8Array(bytes));
   for (const end = now + 1000 * seconds; now < end; now += 25) {
