@@ -61,7 +61,7 @@ The busiest 2 s, in Chromium, with three deaths of the bridge:
 | before | 53.2 | 52.5 |
 | the five changes below | 37.6 | 42.2 |
 | parity stops 1.3 s before a dial too | 38.3 | 39.3; 47.6 with no standby; 42.2 with speech for notes |
-| answers at 7 kbit/s for 8, no counts of frames in the news, no doors without seats | 36.5 | 37.8; 38.0 with speech |
+| answers at 7 kbit/s for 8, no counts of frames in the news, doors without seats left out | 36.5 | 37.8; 38.0 with speech |
 
 These were made together, so no gain is known for each:
 
@@ -71,7 +71,7 @@ These were made together, so no gain is known for each:
 - The test of large packets, which was sent twice on so long a line, is left out on a thin one.
 - The bridge keeps to 32 kbit/s, and not 35. A slide takes 90 s to turn sharp, and not 70.
 
-Dialling one at a time made useless dials dear. With 6 of 11 nodes at `--guests 0`, a second death cost 14.3 s, and 11.6 s in the old code. Such a node now says so in its announcement, and is named to no guest. Coming in takes about 13 s, as it did.
+Dialling one at a time made useless dials dear. With 6 of 11 nodes at `--guests 0`, a second death cost 14.3 s, and 11.6 s in the old code. Such a node now says so in its announcement, and is named last. Naming it to nobody failed `guest_chair`: a guest whose only host died had nobody to ask for the next. Coming in takes about 13 s, as it did.
 
 **Not built:** Firefox sends its hello of 1,567 bytes at 0, 50, 150 and 350 ms, and its next flight five times. If the node began the handshake, the browser would repeat a third as much. But a node would then send unasked to an address that it has not proved, which its cookies are there to prevent.
 

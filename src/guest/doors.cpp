@@ -64,11 +64,14 @@ std::vector<Peer> shuffle_by_merit(const Mesh& mesh, Random& random, std::span<c
                                    const auto& off) {
   std::vector<std::pair<double, Peer>> ranked;
   for (const Peer peer : peers) {
-    if (mesh.is_suspected(peer) || !mesh.member(peer).takes_guests) continue;
+    if (mesh.is_suspected(peer)) continue;
     const double draw = -std::log1p(-random.unit()) / std::max(mesh.member(peer).strength.kbps(), 1.0);
     ranked.emplace_back(std::log(draw) + to_ms(off(peer)) / to_ms(kDistancePerE), peer);
   }
   std::ranges::sort(ranked);
+  // These are still of use to a guest, as witnesses and to hear of other doors.
+  std::ranges::stable_partition(ranked,
+                                [&](const auto& each) { return mesh.member(each.second).takes_guests; });
   const auto order = ranked | std::views::values;
   return {order.begin(), order.end()};
 }
