@@ -8,7 +8,7 @@
 namespace tidemesh::meeting {
 
 // The chat and the visits are kept apart, on the disk.
-inline constexpr std::array kLogSections{Section::orders, Section::signals, Section::badges};
+inline constexpr std::array<Section, 3> kLogSections{Section::orders, Section::signals, Section::badges};
 
 // The orders, signals and badges that this node holds. What it ends up with depends on which entries it has
 // been offered and on who is there, and not on their order or on repeats, so nodes that exchange theirs end

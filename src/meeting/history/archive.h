@@ -10,7 +10,7 @@
 
 namespace tidemesh::meeting {
 
-inline constexpr std::array kHistorySections{Section::chat, Section::visits, Section::captions};
+inline constexpr std::array<Section, 3> kHistorySections{Section::chat, Section::visits, Section::captions};
 // Among those, or beyond them if it is none.
 constexpr size_t history_place(Section section) {
   return static_cast<size_t>(std::ranges::find(kHistorySections, section) - kHistorySections.begin());
