@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Measures the processor time that a crowd of callers costs `tidemesh phone` and its node.
 
-Needs Debian's sip-tester, kamailio, espeak-ng and ffmpeg. It runs in a network of its own.
+Needs Debian's sip-tester, espeak-ng and ffmpeg, and kamailio unless ./dev has unpacked it.
+It runs in a network of its own.
 """
 
 import argparse
@@ -71,6 +72,12 @@ def wait_until(what: str, is_so: Callable[[], object]) -> None:
         time.sleep(0.2)
 
 
+def kamailio(unpacked: Path) -> list[str | Path]:
+    for libraries in unpacked.glob("usr/lib/*/kamailio"):
+        return ["env", f"LD_LIBRARY_PATH={libraries}", unpacked / "usr/sbin/kamailio", "-L", libraries / "modules"]
+    return ["/usr/sbin/kamailio"]
+
+
 def measure(program: Path, callers: int, talkers: int, scratch: Path, running: ExitStack) -> None:
     def start(name: str, *command: str | Path) -> int:
         (scratch / name).mkdir(exist_ok=True, mode=0o700)
@@ -88,7 +95,7 @@ def measure(program: Path, callers: int, talkers: int, scratch: Path, running: E
         wait_until(f"{name} says '{words}'", lambda: (scratch / f"{name}.log").read_text().count(words) >= times)
 
     local = ["--state", ".", "--listen", "127.0.0.1:0", "--no-port-mapping", "--no-page", "--cap-kbps", "20000"]
-    start("provider", "/usr/sbin/kamailio", "-DD", "-f", PROVIDER, "-Y", scratch)
+    start("provider", *kamailio(program.parent / "tools/kamailio"), "-DD", "-f", PROVIDER, "-Y", scratch)
     node = start("node", program, "host", *local)
     wait_until("the node is up", lambda: ask("node", "invite"))
     start("listener", program, "join", ask("node", "invite").strip(), *local)
