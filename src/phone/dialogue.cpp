@@ -16,6 +16,11 @@ constexpr Duration kStarLasts = 5s;
 constexpr Duration kTimeToChoose = 20s;
 constexpr Duration kCountedWithin = 10s;
 
+Prompt news_of_vote(const api::GuestState& state) {
+  if (state.question == 0) return Prompt::no_vote;
+  return state.choices == 0 ? Prompt::vote_has_no_keys : Prompt::vote_open;
+}
+
 }  // namespace
 
 Dialogue::Dialogue(Instant now) : give_up_at_(now + kTimeForATry) {
@@ -67,12 +72,12 @@ void Dialogue::command(Instant now, char key) {
     hand_to_send_ = is_hand_wanted_ = !state_.hand;
     say_instead(std::nullopt);  // they are told once the meeting has it
   } else if (key == '7') {
-    say_instead(state_.question == 0 ? Prompt::no_vote : Prompt::vote_choose);
+    say_instead(state_.choices != 0 ? Prompt::vote_choose : news_of_vote(state_));
     choosing_on_ = state_.question;
-    if (choosing_on_ != 0) choosing_until_ = now + kTimeToChoose;
+    if (state_.choices != 0) choosing_until_ = now + kTimeToChoose;
   } else {
     say_instead(Prompt::keys);
-    if (state_.question != 0) say(Prompt::vote_open);
+    if (state_.question != 0) say(news_of_vote(state_));
   }
 }
 
@@ -142,7 +147,7 @@ void Dialogue::enter() {
 void Dialogue::follow_orders() {
   const api::GuestState before = *std::exchange(inside_, state_);
   if (state_.recorded && !before.recorded) say(Prompt::recorded);
-  if (state_.question != before.question && state_.question != 0) say(Prompt::vote_open);
+  if (state_.question != before.question && state_.question != 0) say(news_of_vote(state_));
   // No chair can turn a caller's microphone on.
   microphone_ = microphone_ && !state_.muted;
   if (state_.muted != before.muted) say(state_.muted ? Prompt::muted : Prompt::unmuted);

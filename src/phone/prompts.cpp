@@ -52,6 +52,8 @@ constexpr Wording kWordings[] = {
     {Prompt::vote_choose, "Press the number of your choice.", "Marque el número de su opción."},
     {Prompt::no_such_choice, "That was not taken as a vote. To try again, press star seven.",
      "Eso no se ha tomado como voto. Para intentarlo de nuevo, marque asterisco siete."},
+    {Prompt::vote_has_no_keys, "A vote is open that cannot be answered with keys. Please tell a chair.",
+     "Hay una votación abierta que no admite respuesta con las teclas. Avise a un moderador."},
     {Prompt::no_vote, "No vote is open.", "No hay ninguna votación abierta."},
     {Prompt::vote_failed, "Your vote may not have been counted.", "Puede que su voto no se haya contado."},
     {Prompt::voted, "You have voted for number", "Ha votado por la opción número"},

@@ -33,6 +33,7 @@ enum class Prompt : uint8_t {
   vote_open,
   vote_choose,
   no_vote,
+  vote_has_no_keys,
   no_such_choice,
   vote_failed,
   voted,

@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "base/text.h"
+#include "meeting/votes/polls.h"
 
 namespace tidemesh {
 namespace {
@@ -130,7 +131,7 @@ api::GuestState LocalGuest::state() const {
   const auto open = std::ranges::find_if(votes, [](const meeting::Vote& each) { return !each.closed; });
   if (open == votes.end()) return state;
   state.question = open->id;
-  state.choices = static_cast<uint8_t>(open->choices.size());
+  if (meeting::are_numbered(open->choices)) state.choices = static_cast<uint8_t>(open->choices.size());
   if (open->own && open->own->state == meeting::Vote::Own::State::counted)
     state.counted = open->own->choice + 1;
   return state;

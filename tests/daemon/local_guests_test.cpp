@@ -98,6 +98,11 @@ TEST_F(PeopleOfAClient, HaveOneVoteEach) {
   for (const uint8_t choice : {1, 2}) ASSERT_TRUE(guests->vote(all.now, {1, told[1].question, choice}));
   run_for(2s);
   EXPECT_THAT(all[0].meeting().view(all.now).votes.at(0).counts, testing::ElementsAre(0, 1, 0));
+
+  ASSERT_TRUE(
+      all[0].meeting().act(all.now, {.verb = Order::ask, .text = "Send?", .choices = {"2 vans", "3 vans"}}));
+  run_for(1s);
+  EXPECT_EQ(told[1].choices, 0) << "a 2 could mean either";
 }
 
 TEST_F(PeopleOfAClient, ComeBackThroughALockedDoorAfterTheirNodeHasRestarted) {

@@ -91,6 +91,11 @@ TEST_F(ACaller, VotesByKeysAndIsToldOnlyWhatWasCounted) {
   dialogue.follow(now, state);
   presses("1");
   EXPECT_FALSE(dialogue.take_vote()) << "it was meant for the earlier question";
+  state.choices = 0;
+  dialogue.follow(now, state);
+  presses("*72");
+  EXPECT_THAT(hears_within(1s), ElementsAre(Prompt::vote_has_no_keys));
+  EXPECT_FALSE(dialogue.take_vote());
 }
 
 TEST(SpokenPrompts, AreAllThereInEachLanguage) {
