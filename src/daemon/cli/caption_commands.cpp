@@ -25,8 +25,13 @@ bool is_in_meeting(Client& client) {
 }
 
 Result<captions::Transcript> get_transcript(const NodePaths& paths, bool of_all_calls) {
-  if (Result<Client> client = Client::connect(paths.socket); client && is_in_meeting(*client))
-    return captions::ask_for_transcript(*client, of_all_calls);
+  if (Result<Client> client = Client::connect(paths.socket); client && is_in_meeting(*client)) {
+    Result<captions::Transcript> transcript = captions::ask_for_transcript(*client, of_all_calls);
+    if (const Result<Status> status = client->ask<Status>(api::GetStatus{}); status && status->links == 0)
+      fmt::print(stderr,
+                 "No other member is here, so this is the transcript as far as this node knows it.\n");
+    return transcript;
+  }
   const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(paths.state);
   if (known.empty()) return fail("{} holds no meeting", paths.state.string());
   fmt::print(stderr,
