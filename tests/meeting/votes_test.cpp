@@ -105,6 +105,14 @@ TEST_F(AVote, AmongNumbersTakesNoNumberForAPlace) {
   expect_everywhere({1, 0, 1});
 }
 
+TEST_F(AVote, NorAmongTheNumbersOfAnotherScript) {
+  ASSERT_TRUE(act(ada, {.verb = Verb::ask, .text = "How many?", .choices = {"٢", "١"}}));
+  EXPECT_THAT(refusal(vote(bo, "1")), HasSubstr("no choice"));
+  ASSERT_TRUE(vote(bo, "١"));
+  run_for(1s);
+  expect_everywhere({0, 1});
+}
+
 TEST_F(AVote, RefusesWhatMakesNoSenseAndSaysWhy) {
   const auto asking = [&](const std::string& text, const std::vector<std::string>& choices = {}) {
     return refusal(ada->act(now, {.verb = Verb::ask, .text = text, .choices = choices}));
@@ -309,7 +317,10 @@ TEST_F(ALargeVote, OfHundredsIsCountedEverywhereInSeconds) {
 
 // These take minutes: run them with --gtest_also_run_disabled_tests.
 TEST_F(ALargeVote, DISABLED_OfFiveThousandToo) { EXPECT_LT(play(100, 100, 5000), 300); }
-// This one misses its bound, with 315 bytes: see journal/votes.md.
+TEST_F(ALargeVote, DISABLED_DoesNotWaitForThinLines) {
+  EXPECT_LT(play(130, 42, 2600), 300);
+  EXPECT_LE(took, 12s);
+}
 TEST_F(ALargeVote, DISABLED_AlsoIfMostMembersHaveThinLines) { EXPECT_LT(play(250, 80, 5000), 300); }
 
 }  // namespace

@@ -13,6 +13,7 @@ constexpr Duration kTellEvery = 200ms;
 constexpr double kTellingBytes = 8 * 56;
 // The same for first answers, to a crowd that comes at once: a quarter.
 constexpr double kAnsweringBytes = 4 * 100;
+constexpr double kBallotBytes = 110;
 constexpr size_t kMostNews = 4 * kMostIdsOfAPart;
 constexpr Duration kComesWithin = 700ms;
 // In a rush an entry waits behind others. To ask somebody else too would only lengthen every queue.
@@ -98,6 +99,11 @@ void Exchange::receive(Instant now, Peer from, const Entry& entry, bool pushed) 
   has_news_for_fetchers_ = true;
   fetcher(section).note_come(now, from, id, is_taken, is_old);
   if (!is_taken) return;
+  // Whoever names a batch first is asked for it, so a thin line lets the stronger go ahead.
+  if (ballots)
+    tell_at_ = std::min(
+        std::max(tell_at_, now) + outbox_.pace().time_for(kBallotBytes * static_cast<double>(signatures)),
+        now + kLongestWait);
   // What a newcomer fetches is news only to those who are fetching too.
   if (is_old || !(pushed || fetcher(section).has_caught_up()))
     return announce(fetcher(section).companions(), id, from);

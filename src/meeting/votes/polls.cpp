@@ -1,6 +1,7 @@
 #include "meeting/votes/polls.h"
 
 #include <fmt/format.h>
+#include <utf8proc.h>
 
 #include <algorithm>
 #include <ranges>
@@ -30,6 +31,21 @@ std::vector<Poll> open_polls(const Log& log) {
   std::vector<Poll> polls = polls_in(log);
   std::erase_if(polls, [](const Poll& poll) { return poll.closed.has_value(); });
   return polls;
+}
+
+// In any script, and after any spaces and unseen marks.
+bool begins_with_number(std::string_view text) {
+  while (!text.empty()) {
+    utf8proc_int32_t letter = 0;
+    const auto bytes =
+        utf8proc_iterate(reinterpret_cast<const uint8_t*>(text.data()), std::ssize(text), &letter);
+    if (bytes <= 0) break;
+    const utf8proc_category_t kind = utf8proc_category(letter);
+    if (kind != UTF8PROC_CATEGORY_ZS && kind != UTF8PROC_CATEGORY_CF)
+      return kind == UTF8PROC_CATEGORY_ND || kind == UTF8PROC_CATEGORY_NO;
+    text.remove_prefix(static_cast<size_t>(bytes));
+  }
+  return false;
 }
 
 Result<> check_words(const std::string& text, size_t most_bytes, std::string_view what) {
@@ -88,8 +104,7 @@ Result<Poll> find_poll(const Log& log, const std::string& id) {
 }
 
 bool are_numbered(const std::vector<std::string>& choices) {
-  return std::ranges::none_of(choices,
-                              [](const std::string& each) { return each.find_first_of("0123456789") == 0; });
+  return std::ranges::none_of(choices, begins_with_number);
 }
 
 Result<uint8_t> find_choice(const Question& question, const Action& action) {
