@@ -30,6 +30,8 @@ Now only the line in progress is a signal. A finished line is an entry of the hi
 The objections of the first table were real, and are paid: a named captioner has eight times the usual quota, and a new member fetches about 60 MB after a year of daily hours. The visits of 600 people come to as much.
 Batches of lines would halve that, and were not tried. A finished line is pushed behind hands and chat, and only announced when it would have to wait.
 
+With every version sent as a finished line, which is the worst case, a node uploads 9.1 and 13.7 kbit/s more among 20 and 80 nodes, where the slots took 9.0 and 12.9 (and 13.6 among 240, which was not run again).
+
 A line names the one before it, since numbers from the date cannot show a gap. A missing end shows only in the fetcher's state, so the transcript is called complete by that.
 
 ## Who may add a line

@@ -46,9 +46,15 @@ All runs are simulated. Changes were made in batches, so no gain below is of one
    | with the floor | 2 | 28.5 s | 48.5 s | 100% | 99.989% |
    | | 3 | 26.8 s | 45.5 s | 100% | 99.988% |
    | at bd7ccb90 | 1 | 32.3 s | 44.4 s | 100% | 99.993% |
+   | at 4f524d7c | 4301 | 30.4 s | 48.2 s | 100% | 99.988% |
 
 ## Real processes
 
 With no cap, 25 MB among four nodes on loopback had not been sent after 100 s. A file keeps within what its node believes of the uplink, which in another such run was 2.9 Mbit/s at first and 3.6 after 40 s. A third run took 99 s, and one that began 95 s after the nodes took 24 s.
-The guess that a file keeps the probes from measuring was wrong: on bare loopback, 3 of 8 idle nodes had not measured their line after 14 s, nor had 4 of 8 of version 0.2.0. With loopback shaped to 50 Mbit/s, all 8 had, and 25 MB was sent in 27 and 31 s. Probably a probe meets no queue on so fast a path; that was not traced, and the prober was left alone.
+The guess that a file keeps the probes from measuring was wrong: on bare loopback, 3 of 8 idle nodes had not measured their line after 14 s, nor had 4 of 8 of version 0.2.0. With loopback shaped to 50 Mbit/s, all 8 had, and 25 MB was sent in 27 and 31 s. The next guess, that a probe meets no queue on so fast a path, was wrong too. A trace of four nodes shows that long probes lose all beyond about 229 kB, which pass in under a millisecond: presumably a socket's buffer is full.
+To the prober that is a policer with a bucket of that depth, so it looks for the rate of refilling, and finds none or a false one. After 20 s the four believed 31, 29, 4.6 and an unmeasured 3.5 Mbit/s.
+To believe the burst's own speed would flood a real policer, so the prober was left alone. Whether a real gigabit line does the same is not known.
+
+A guest's upload once seemed stuck after its host was killed. In ten kills at different moments of a file of 2 MB, on five real nodes, it was *Sent* 13 to 17 s later each time. But a new host gets the whole file again, from 200 kbit/s, and once the message was in the chat the page showed nothing of that, nor of a failure. It now shows both.
+
 Frames beside a file have been counted only in the simulator, and a power cut has been played only in virtual time.

@@ -53,3 +53,10 @@ Tried once each over UDP, TCP and TLS, with the bridge under ASan and UBSan:
 | the provider was down for 60 s | The sound went on. The bridge had registered 3 to 4 s after it was back. |
 | a caller then hung up | By UDP they were gone at once. By TCP and TLS the goodbye was lost with the old connection, and they were gone after 41 s. |
 | no offer in the INVITE, and keys by INFO (UDP only) | The caller came in. |
+
+## Later
+
+libre 1.1 sends no server name, and gives no access to its connections. OpenSSL's callback for the start of a handshake does, and Kamailio now reports the name.
+
+A caller votes with `*7` and a digit. The voice does not read the question: it would have to guess its language, and speaking it would hold up every call. It confirms a number only once the node has counted it.
+At first a key always stood for a place, so among "2 vans" and "3 vans" the 2 counted for the second. Such a question now takes no keys.

@@ -30,6 +30,16 @@ All vote within 10 s. These are single runs in virtual time, of nodes 5 ms apart
 | 5,000 | 80 hosts of 25 Mbit/s, and 170 members of 3 | 74 s | 315 |
 
 In the last run every count ended right, but we had expected under 300 bytes and far less time. Letters get 4% of an uplink, and a node asks for a batch from whoever names it first, thin or strong. A member of 3 Mbit/s needs about a minute to pass on one copy of all ballots, which fits.
-That is not traced, since the run takes half an hour. To prefer strong partners is the first thing to try. Nothing was run with 1,000 nodes, or with thousands of real guests.
+A smaller meeting of the same kind shows it in four minutes: 2,600 people at 42 strong nodes and 88 thin ones. One run each:
+
+| a node names what it has got | the last has the result | bytes |
+| --- | --- | --- |
+| every 200 ms or so | 20.4 s | 244 |
+| not while others wait for what it owes them | 14.8 s | 221 |
+| at once, and then rests for as long as one copy of those ballots takes | 7.9 s | 203 |
+| the same, three times as long | 8.6 s | 199 |
+| **only after as long as one copy takes,** which needs no new state | 9.6 s | 191 |
+
+The second acts only once the queue is there. The rule might help a rush of visits too, but was not tried on those. Nothing was run with 1,000 nodes, or with thousands of real guests.
 
 Among five nodes with drawn cuts, kills, restarts and a lost disk, all ended with each voter's last timely choice on 500 fresh seeds of 500 (`AVoteAmidFaults.*`).
