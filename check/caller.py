@@ -45,9 +45,9 @@ class Caller:
         self.request("INVITE", "To: <sip:100@127.0.0.1>", OFFER)
         given(soon(lambda: self.port), "the bridge does not answer")
 
-    def press(self, digits: str) -> None:
-        for digit in re.findall(r"\d", digits):
-            self.keys.put(int(digit))
+    def press(self, keys: str) -> None:
+        for key in re.findall(r"[\d*]", keys):
+            self.keys.put("0123456789*".index(key))
 
     def hears(self, seconds: float) -> bool:
         began = time.monotonic()

@@ -4,6 +4,7 @@ import time
 from pathlib import Path
 
 from caller import NUMBER, Caller
+from probes_votes import all_count, ask
 from room import Room, given, need, probe, soon
 from storm import cut_off
 from voices import ADMITTED, LOCKED_OUT, REMOVED, WAITING, Guest, Listener, Speaker, note
@@ -47,6 +48,36 @@ def telephone(r: Room) -> None:
     need(any(row["id"] == who for row in r.visits("c")), "the caller is not in the attendance")
     files = [file for file in Path().rglob("*") if file.is_file()]
     need(not any(NUMBER[-7:].encode() in file.read_bytes() for file in files), "the number is in a log or a folder")
+
+
+@probe
+def caller_vote(r: Room) -> None:
+    """A caller votes at the door and inside, again once its node is back from an old folder, and after the close."""
+    r.gather("bc")
+    Speaker(r, "a")
+    given(r.chair("a", "door", "waiting-room"), "door")
+    question, caller = ask(r), Caller(r, "b")
+    caller.press(r.run("a", "pin")[1])
+    given(soon(lambda: listed(r, "a", "waiting"), 20), "the caller does not come")
+    caller.press("*71")
+    time.sleep(2)
+    given(r.chair("a", "admit", listed(r, "a", "waiting")[0]) and caller.hears(20), "admit")
+    all_count(r, "abc", question, [], "a vote from the waiting room counts")
+    r.back_up("b")
+    caller.press("*73 *72 *79 *70")
+    time.sleep(4)
+    all_count(r, "abc", question, ["south"], "a caller's last good vote does not count once")
+    r.restore("b")
+    time.sleep(3)
+    r.start("b", "join")
+    given(caller.hears(30), "the caller is not back")
+    caller.press("*76")
+    all_count(r, "abc", question, ["hill"], "a caller's vote after a restart does not replace its last")
+    given(r.chair("a", "close-vote", question), "close")
+    time.sleep(6)
+    caller.press("*71")
+    time.sleep(3)
+    all_count(r, "abc", question, ["hill"], "a caller's vote after the close counts")
 
 
 @probe

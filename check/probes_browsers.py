@@ -5,6 +5,7 @@ import time
 from pathlib import Path
 
 from browser import ADDRESS, Browser
+from probes_captions import all_have
 from probes_disks import come_back, cut_power, with_disks
 from probes_files import fetches, make
 from probes_votes import all_count, ask
@@ -80,6 +81,34 @@ def guest_data(r: Room) -> None:
         come_back(r, name)
         need(soon(lambda: fetches(r, name, "map.bin")), f"a guest's file that was sent is not on the disk of {name}")
         r.stop(name)
+
+
+@probe
+def guest_captioner(r: Room) -> None:
+    """It types through a reload, at a host that is cut off and then dies, and at the next."""
+    gather(r, "b", "d")
+    who = (page := Browser(r, "guest")).visit("b")
+    given(r.chair("a", "captioner", who), "captioner")
+    lines: list[str] = []
+
+    def types(*texts: str) -> None:
+        for text in texts:
+            lines.append(text)
+            page.submit("#caption-text", f"<{text}>")
+
+    types("one", "two")
+    page.call("Page.reload")
+    time.sleep(2)
+    types("after a reload")
+    all_have(r, "abd", lines, "after a reload")
+    r.start("c", "join", r.invitation)
+    time.sleep(15)
+    with dropping(r, f"ip saddr 198.18.0.2 ip daddr != {ADDRESS}", f"ip daddr 198.18.0.2 ip saddr != {ADDRESS}"):
+        types("in a cut", "in the same cut")
+        time.sleep(2)
+        r.stop("b")
+    types("with no host")
+    all_have(r, "acd", lines, "after its host died in a cut")
 
 
 @probe

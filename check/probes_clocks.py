@@ -1,8 +1,10 @@
 """Probes of wall clocks that are wrong."""
+import re
 import signal
 import time
 
-from room import given, need, probe, soon
+from probes_captions import transcript, writes
+from room import Room, given, need, probe, soon
 from wire import S
 
 HOUR = 3600 * S
@@ -70,3 +72,27 @@ def clock_chat(r):
     hands = lambda view: [{person["id"]: person["name"] for person in view["people"]}.get(who) for who in view["hands"]]
     need(soon(lambda: all(hands(r.view(name)) == list("dcb") for name in "abcd")), f"hands are listed as {hands(r.view('a'))}, not as raised")
     need(r.chair("a", "lower-hand", "--all") and soon(lambda: not any(r.view(name)["hands"] for name in "abcd")), "hands are not lowered")
+
+
+@probe
+def caption_days(r: Room) -> None:
+    """A deputy names two captioners in turn, and is dismissed. The next day's call has a newcomer."""
+    r.gather("bcd")
+    given(r.chair("a", "appoint", "b") and soon(lambda: r.view("b")["chair"]), "appoint")
+    first = [f"{name} {turn}" for turn in range(20) for name in "cd"]
+    for line in first:
+        given(r.chair("b", "captioner", line[0]) and soon(lambda: writes(r, line[0], line)), "caption")
+    given(soon(lambda: transcript(r, "a") == first) and r.chair("a", "dismiss", "b"), "dismiss")
+    r.stop(*"abcd", how=signal.SIGTERM)
+    for name in "ade":
+        r.machine(name, ahead_us=24 * HOUR)
+        r.start(name, *(["host"] if name == "a" else ["join", r.invitation]))
+    given(soon(lambda: writes(r, "d", "today"), 30), "caption")
+
+    def has_both(name: str) -> bool:
+        every = re.findall(r"<(.*)>", r.run(name, "transcript", "--all")[1])
+        return transcript(r, name) == ["today"] and every == [*first, "today"]
+
+    need(soon(lambda: all(map(has_both, "ade")), 40), "a transcript lacks lines, or mixes up two calls")
+    r.stop("e", how=signal.SIGTERM)
+    need(has_both("e"), "with no running node a transcript lacks lines, or mixes up two calls")

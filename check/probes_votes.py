@@ -24,9 +24,9 @@ class Ballot(NamedTuple):
     confirmed: bool
 
 
-def ask(r: Room, text: str = "Where to?") -> str:
+def ask(r: Room, text: str = "Where to?", choices: list[str] = CHOICES) -> str:
     with r.link("a") as link:
-        action = json.dumps({"do": "ask", "text": text, "choices": CHOICES})
+        action = json.dumps({"do": "ask", "text": text, "choices": choices})
         question = json.loads(link.ask(wire.ACT, wire.DONE, action.encode()))["id"]
     given(soon(lambda: all(shown(r, name, question) for name in r.nodes)), "the question does not arrive")
     return question
@@ -182,3 +182,22 @@ def vote_paused(r: Room) -> None:
         r.nodes["d"].send_signal(signal.SIGCONT)
         code, said = r.run("d", "vote")
     need(code != 0 or said == r.run("c", "vote")[1], f"it answers {said!r}")
+
+
+@probe
+def vote_words(r: Room) -> None:
+    """Choices as people type and paste them. Each counts for the one that is meant, or for none."""
+    r.gather("b")
+    choices = ["Sí", "Año", "Ano", "Нет"]
+    question = ask(r, choices=choices)
+    for typed, meant in (("si", "Sí"), ("AÑO", "Año"), ("\ufeffSI\u0301\u00a0", "Sí"), ("ano", "Ano"), ("нет", "Нет")):
+        need(casts(r, "b", typed), f"{typed!r} is refused")
+        counts = [int(choice == meant) for choice in choices]
+        need(soon(lambda: shown(r, "a", question)["counts"] == counts), f"{typed!r} is no vote for {meant}")
+    need(not casts(r, "b", "âno"), "a word that fits two choices is taken for one")
+    given(r.chair("a", "close-vote", question), "close")
+    for one, two in map(list, ("12", "١٢", "１２")):
+        question = ask(r, choices=[two, one])
+        if casts(r, "b", "1"):
+            need(soon(lambda: shown(r, "a", question)["counts"] == [0, 1]), f"1 is a vote for {two}")
+        given(r.chair("a", "close-vote", question), "close")
