@@ -72,19 +72,18 @@ def long_history(r: Room) -> None:
     need(sorted(rows) == sorted(visitors), f"{len(rows)} rows for {len(visitors)}; lost by host and turn: {dict(lost)}")
 
 
-@probe
-def slow_handover(r: Room) -> None:
-    """A host on a thin line holds 1,200 visits. Its leaving is cut short twice, and then left to take its time."""
+def thin_line(r: Room) -> wire.Link:
+    link = r.afterwards.enter_context(r.link("b"))
+    link.send(wire.SET_CAP, struct.pack("<?I", True, 250))
+    link.ask(wire.GET_STATUS, wire.STATUS)
+    return link
+
+
+def rush_at_a_thin_host(r: Room) -> set[str]:
+    """1,200 guests come to b and go, far faster than its line tells of them."""
     r.gather("bc")
     visitors: set[str] = set()
-
-    def thin_line() -> wire.Link:
-        link = r.afterwards.enter_context(r.link("b"))
-        link.send(wire.SET_CAP, struct.pack("<?I", True, 250))
-        link.ask(wire.GET_STATUS, wire.STATUS)
-        return link
-
-    link = thin_line()
+    link = thin_line(r)
     for turn in range(20):
         numbers = [(60 * turn + seat).to_bytes(4, "little") for seat in range(60)]
         for number in numbers:
@@ -96,23 +95,10 @@ def slow_handover(r: Room) -> None:
         for number in numbers:
             link.send(wire.DROP_GUEST, number)
         link.flush()
-    first = r.spawn("b", "leave")
-    need(soon(lambda: "handing over the chat and visits" in Path("b.txt").read_text()), "it does not say why it stays")
-    need(r.run("b", "leave")[0] == 1 and first.wait(10) == 1, "a leave that was cut short exits 0")
-    r.stop("b")
-    need(r.run("a", "attendance")[0] == 1, "a part of the attendance passes for the whole")
+    return visitors
 
-    def come_back() -> None:
-        r.start("b", "join")
-        thin_line()
-        given(r.stands("b", "admitted"), "b is not back")
 
-    come_back()
-    r.nodes["b"].send_signal(signal.SIGTERM)
-    time.sleep(2)
-    r.stop("b", how=signal.SIGINT)
-    need("error: left the meeting, but no" in Path("b.txt").read_text(), "two signals stop it without a word")
-    come_back()
+def leave_with_all_handed_over(r: Room, visitors: set[str]) -> None:
     began = time.monotonic()
     need(r.spawn("b", "leave").wait(120) == 0, "b cannot leave")
     given(time.monotonic() - began > 10, "the handover was short")
@@ -121,6 +107,35 @@ def slow_handover(r: Room) -> None:
         answer = soon(lambda: (got := r.run(name, "attendance"))[0] == 0 and got[1], 30) or ""
         rows = re.findall(r"^\"?visitor\"?,(\w+)", answer, re.M)
         need(sorted(rows) == sorted(visitors), f"{name} has {len(rows)} rows for {len(visitors)}")
+
+
+@probe
+def slow_handover(r: Room) -> None:
+    leave_with_all_handed_over(r, rush_at_a_thin_host(r))
+
+
+@probe
+def broken_handover(r: Room) -> None:
+    """Its leaving is cut short twice, and then left to take its time."""
+    visitors = rush_at_a_thin_host(r)
+    first = r.spawn("b", "leave")
+    need(soon(lambda: "handing over the chat and visits" in Path("b.txt").read_text()), "it does not say why it stays")
+    need(r.run("b", "leave")[0] == 1 and first.wait(10) == 1, "a leave that was cut short exits 0")
+    r.stop("b")
+    need(r.run("a", "attendance")[0] == 1, "a part of the attendance passes for the whole")
+
+    def come_back() -> None:
+        r.start("b", "join")
+        thin_line(r)
+        given(r.stands("b", "admitted"), "b is not back")
+
+    come_back()
+    r.nodes["b"].send_signal(signal.SIGTERM)
+    time.sleep(2)
+    r.stop("b", how=signal.SIGINT)
+    need("error: left the meeting, but no" in Path("b.txt").read_text(), "two signals stop it without a word")
+    come_back()
+    leave_with_all_handed_over(r, visitors)
 
 
 @probe

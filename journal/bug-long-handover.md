@@ -13,14 +13,18 @@
 
 On real processes, on four shared cores of a busy machine, the probe took 203 s and broke before, and took 85 s and held afterwards. Its limits are as they were.
 The changes were not timed one by one on real processes. In virtual time the pace alone takes a holder on 2 Mbit/s from 80 to 800 kbit/s.
-`check/probes.py slow-handover` has a line of 250 kbit/s: 1,200 visits took 50 s, and a second `leave` or signal on the way is told as a failure.
+`check/probes.py slow-handover broken-handover` have a line of 250 kbit/s: 1,200 visits take about a minute, and a second `leave` or signal on the way is told as a failure.
 
 **Tried before, and failed.** 2da7d741 had the leaver watch its own outbox for progress. It watched the wrong lane, and was reverted. Its own sending is poor evidence anyway: a taker that is asking for parts, fetching the same entries from a third, or waiting for its disk, is sent nothing.
 It also failed only if a message or batch was under 10 s old, so an old backlog behind a cut still gave exit 0. Now a node notes who has shown it the same section, in the comparisons that go on anyway.
+
+**A tester broke the first mend twice,** with real nodes on a line of 250 kbit/s.
+A taker counted only what its walk had found. But it had asked for hundreds of batches as news, and the walk's own waited behind those, so the leaver saw no progress and gave up after 17 s. All that comes from the leaver now counts (`AHandover.OfARush...`). That test then showed that at 64 kbit/s the leaver's question itself waits for 3 s, so with a backlog it is as patient with silence.
+And when the takers left too in the middle, `leave` exited 0, with 1,120 of 1,200 visits on one disk. A leaver who has had a standing backlog now fails even if nobody stays (`ALongHandover.OrIfTheOthersLeaveMidway`).
 
 **Not chosen.** A share of what the call leaves, as files have. Letters go ahead of frames, and docs/security.md promises 4% beside media. So a host in a call passes its visits on no faster than before until it leaves, which ends its media.
 
 **Cost.** A member who lies that it is fetching can hold a leaver for 10 minutes, if no honest one stays. A host whose missing batches are gone for good makes `attendance` exit 1 until a chair removes it, as a gap in the chat does.
 Two rigs of the tests have no media, and now count some, so that their thin lines are as thin as they were.
 
-**Left.** Batches after the last that came leave no gap. If everybody leaves at once nothing is handed over, and each node says so in its log.
+**Left.** Batches after the last that came leave no gap. If everybody leaves at once with no backlog standing, nothing is handed over, and each node says so in its log.

@@ -45,10 +45,14 @@ Rate Outbox::pace() const {
 void Outbox::note_backlog(Instant now, size_t askers) {
   const uint64_t media_bytes = counters_.sent_symbol_bytes + counters_.sent_parity_bytes +
                                counters_.sent_repair_bytes + counters_.sent_guest_bytes;
-  if (std::exchange(media_bytes_, media_bytes) != media_bytes || now > backlog_at_ + kBacklogEndsAfter)
-    idle_backlog_since_ = now;
+  if (std::exchange(media_bytes_, media_bytes) != media_bytes) media_at_ = now;
+  if (askers > 0 && now > backlog_at_ + kBacklogEndsAfter) backlog_since_ = now;
   if (askers > 0) backlog_at_ = now;
-  hurried_askers_ = now < idle_backlog_since_ + kIdleAfter ? 0 : std::max<size_t>(askers, 1);
+  hurried_askers_ = has_backlog(now) && now >= media_at_ + kIdleAfter ? std::max<size_t>(askers, 1) : 0;
+}
+
+bool Outbox::has_backlog(Instant now) const {
+  return now >= backlog_since_ + kIdleAfter && now <= backlog_at_ + kBacklogEndsAfter;
 }
 
 bool Outbox::send(Peer to, const Message& message, Priority priority) {

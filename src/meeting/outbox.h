@@ -54,6 +54,8 @@ class Outbox {
   void set_hurried(bool hurried) { hurried_ = hurried; }
   // So many members wait for more of the history than has been queued. Call before each flush.
   void note_backlog(Instant now, size_t askers);
+  // That has gone on for some seconds.
+  bool has_backlog(Instant now) const;
 
   // Each closing leaves with its age.
   Stopwatch& ages() { return ages_; }
@@ -94,8 +96,9 @@ class Outbox {
   Instant filled_at_;
   bool hurried_ = false;
   uint64_t media_bytes_ = 0;  // that the node had sent, at the last look
+  Instant media_at_ = kLongAgo;
+  Instant backlog_since_ = kLongAgo;
   Instant backlog_at_ = kLongAgo;
-  Instant idle_backlog_since_ = kLongAgo;
   size_t hurried_askers_ = 0;
 };
 

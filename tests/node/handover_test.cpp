@@ -77,10 +77,37 @@ TEST_F(ALongHandover, OrIfNoOtherDiskTakesIt) {
   EXPECT_EQ(most_held(), kBacklog);
 }
 
-TEST_F(ALongHandover, DoesNotFailIfAllTheOthersLeaveToo) {
+TEST_F(ALongHandover, OrIfTheOthersLeaveMidway) {
+  leaver.leave(call.now);
+  call.run_for(5s);
+  for (const size_t each : {0, 1}) call[each].leave(call.now);
+  EXPECT_FALSE(outcome_within(2s));
+}
+
+TEST_F(ALongHandover, DoesNotFailIfAllLeaveTogetherBeforeAnybodyHasAsked) {
   for (const size_t each : {0, 1, 2}) call[each].leave(call.now);
   EXPECT_TRUE(outcome_within(2s));
   EXPECT_TRUE(leaver.meeting().history().handover().is_last_holder());
+}
+
+// The taker has asked for them all as news, and its walk waits behind that.
+TEST(AHandover, OfARushOfVisitsGoesOnWhileTheyComeAsNews) {
+  Gathering call{2};
+  Node& leaver = call[1];
+  leaver.set_cap(call.now, Rate::from_kbps(64));
+  call.run_for(5s);
+  auto& history = const_cast<meeting::History&>(leaver.meeting().history());
+  for (uint64_t number = 1; number <= 500; ++number, call.run_for(10ms)) {
+    meeting::GuestVisits batch{RunTag{7}, number};
+    for (uint64_t seat = 0; seat < 16; ++seat) batch.went.push_back({16 * number + seat, 1'000'000});
+    const auto date = static_cast<meeting::Date>(call.now.time_since_epoch() / 1ms);
+    history.write({call.now, date, date}, std::move(batch));
+  }
+  leaver.leave(call.now);
+  for (int second = 0; second < 120 && !leaver.has_left(); ++second) call.run_for(1s);
+  EXPECT_TRUE(leaver.has_left());
+  EXPECT_TRUE(history.handover().check());
+  EXPECT_EQ(call[0].meeting().history().attendance().hosts_of_batches().size(), 500u);
 }
 
 }  // namespace

@@ -105,7 +105,7 @@ Result<> check_complete(const Json& state, const char* complete, std::string_vie
              !from.empty()) {
     return fail(
         "this may be only a part of the {}: {} has shown that there is more, and it has not come; try again "
-        "later, or ask a member who was there throughout",
+        "later or once that member is back, or ask one who was there throughout",
         what, from.front().get<std::string>());
   } else if (is_alone(state)) {
     fmt::print(stderr, "No other member is here, so this is the {} as far as this node knows it.\n", what);

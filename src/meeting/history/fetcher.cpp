@@ -160,10 +160,12 @@ void Fetcher::note_come(Instant now, Peer from, EntryId id, bool is_taken, bool 
     fetched_at_ = now;
     if (Instant& since = contacts_[peer].backlog_since; now >= since + kBacklogOnceIn) since = now;
   };
+  // What its walk has asked for may wait long behind news.
+  if (is_taken && contacts_.contains(from)) ++contacts_[from].fetched;
   bool is_found = false;
   for (auto& [peer, claim] : claims_) {
     if (!claim.walk.note_come(now, id, peer == from, is_taken) || !is_taken) continue;
-    ++contacts_[peer].fetched;
+    contacts_[peer].fetched += peer != from;
     if (!is_old) continue;
     is_found = claim.has_backlog = true;
     note_backlog_of(peer);

@@ -34,7 +34,7 @@ class Fetcher {
   // For all that this member has from now on.
   void fetch_all_of(Instant now, Peer peer);
   bool is_fetching_from(Peer peer) const { return claims_.contains(peer); }
-  // Since then a walk has got to its end, and walks have found so many entries.
+  // Since then a walk has got to its end, and so many of its entries have come.
   bool has_all_of(Peer peer) const { return contacts_.contains(peer) && contacts_.at(peer).is_walked; }
   uint64_t fetched_for(Peer peer) const { return contacts_.contains(peer) ? contacts_.at(peer).fetched : 0; }
 

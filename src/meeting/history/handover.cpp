@@ -57,8 +57,7 @@ bool Handover::is_last_holder() const {
   const auto all_go = [&](const std::set<Peer>& holders) {
     return std::ranges::none_of(holders, std::bind_front(&Handover::may_stay, this));
   };
-  return takers() == 0 &&
-         (entries_fetched() > 0 || std::ranges::any_of(holders_ | std::views::values, all_go));
+  return takers() == 0 && (had_backlog_ || std::ranges::any_of(holders_ | std::views::values, all_go));
 }
 
 bool Handover::is_over(Instant now) const {
@@ -70,13 +69,15 @@ bool Handover::is_over(Instant now) const {
   if (taken_at_ != kNever) return now >= taken_at_ + kPatienceForASecond;
   if (std::ranges::any_of(asked_, [&](const auto& each) { return each.second.is_fetching(now); }))
     return false;
-  if (is_last_holder()) return now >= std::max(begun_at_, progress_at_) + kPatience;
+  // Behind a backlog on a thin line, even the question can take seconds to leave.
+  if (is_last_holder())
+    return now >= std::max(begun_at_, progress_at_) + (had_backlog_ ? kPatienceWithAFetcher : kPatience);
   return mesh_.linked().empty() || now >= begun_at_ + kPatienceWithSilence;
 }
 
 Result<> Handover::check() const {
-  if (!is_last_holder() || std::ranges::none_of(mesh_.members(), std::bind_front(&Handover::may_stay, this)))
-    return {};
+  const bool may_any_stay = std::ranges::any_of(mesh_.members(), std::bind_front(&Handover::may_stay, this));
+  if (!is_last_holder() || !(may_any_stay || had_backlog_)) return {};
   return fail("no member who stays has confirmed all the chat and visits");
 }
 
@@ -131,6 +132,7 @@ void Handover::pump(Instant now, const std::function<bool(Peer)>& trusts) {
     const TookOver answer{leaver.arrivals ? TookOver::Stage::done : TookOver::Stage::leaving};
     leaver.is_told = outbox_.send(peer, answer, Outbox::Priority::own);
   }
+  had_backlog_ |= has_begun() && outbox_.has_backlog(now);
   if (has_begun() && !is_over(now)) ask(now, trusts);
 }
 

@@ -24,7 +24,7 @@ class Handover {
   bool is_over(Instant now) const;
   // No member who stays is known to have all that this node holds.
   bool is_last_holder() const;
-  // Fails if it is, though somebody may be staying.
+  // Fails if it is, unless all the others have gone or are going too, and had no backlog to fetch.
   Result<> check() const;
   // By the member who has got furthest.
   uint64_t entries_fetched() const;
@@ -62,6 +62,7 @@ class Handover {
   Instant begun_at_ = kNever;
   Instant progress_at_ = kLongAgo;
   Instant taken_at_ = kNever;
+  bool had_backlog_ = false;  // since it began
   std::map<Peer, Asked> asked_;
   // Since each section's latest entry that matters, and the archive's arrivals with the latest of all.
   std::map<Section, std::set<Peer>> holders_;
