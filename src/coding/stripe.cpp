@@ -90,6 +90,13 @@ std::optional<Bytes> Receiver::add(Instant now, ByteView symbol) {
   return whole;
 }
 
+// A symbol that is still on its way no longer counts as missed, so its coming must take nothing off.
+void Receiver::forget_loss() {
+  expected_ = kWeightOfGuess;
+  missed_ = kUsualLoss * expected_;
+  overtaken_at_.fill(kLongAgo);
+}
+
 // Paths overtake each other, so one that was counted as missed may yet come.
 void Receiver::count(Instant now, uint16_t symbol) {
   const int gap = static_cast<int16_t>(symbol - next_symbol_);

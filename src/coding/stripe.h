@@ -30,7 +30,7 @@ class Receiver {
   std::optional<Bytes> add(Instant now, ByteView symbol);
   double loss() const { return std::max(missed_ / expected_, 0.0); }
   // The paths have changed.
-  void forget_loss() { missed_ = kUsualLoss * (expected_ = kWeightOfGuess); }
+  void forget_loss();
 
  private:
   // A longer gap is an outage, and says nothing of the loss to come.

@@ -58,6 +58,17 @@ TEST(Stripes, AMessageOfAnySizeComesOnceWithoutItsFirstSymbol) {
   }
 }
 
+TEST(Stripes, ASymbolThatWasOvertakenAsThePathsChangedDoesNotEndRepair) {
+  Random random{4};
+  Sender sender;
+  Receiver receiver;
+  const std::vector<Bytes> symbols = sender.cut(drawn_message(random, 2 * kMaxSymbolBytes), 0);
+  receiver.add({}, symbols[1]);
+  receiver.forget_loss();
+  receiver.add({}, symbols[0]);
+  EXPECT_DOUBLE_EQ(receiver.loss(), Receiver::kUsualLoss);
+}
+
 TEST(Stripes, SpoiltSymbolsDoNotKeepLaterMessagesOut) {
   Random random{3};
   Sender sender;
