@@ -196,7 +196,7 @@ def vote_words(r: Room) -> None:
         need(soon(lambda: shown(r, "a", question)["counts"] == counts), f"{typed!r} is no vote for {meant}")
     need(not casts(r, "b", "âno"), "a word that fits two choices is taken for one")
     given(r.chair("a", "close-vote", question), "close")
-    for one, two in map(list, ("12", "١٢", "１２")):
+    for one, two in (("1", "2"), ("١", "٢"), ("１", "２")):
         question = ask(r, choices=[two, one])
         if casts(r, "b", "1"):
             need(soon(lambda: shown(r, "a", question)["counts"] == [0, 1]), f"1 is a vote for {two}")
