@@ -71,7 +71,7 @@ These were made together, so no gain is known for each:
 - The test of large packets, which was sent twice on so long a line, is left out on a thin one.
 - The bridge keeps to 32 kbit/s, and not 35. A slide takes 90 s to turn sharp, and not 70.
 
-Dialling one at a time made useless dials dear. With 6 of 11 nodes at `--guests 0`, a second death cost 14.3 s, and 11.6 s in the old code. Such a node now says so in its announcement, and is named last. Naming it to nobody failed `guest_chair`: a guest whose only host died had nobody to ask for the next. Coming in takes about 13 s, as it did.
+Dialling one at a time made useless dials dear. With 6 of 11 nodes at `--guests 0`, a second death cost 14.3 s, and 11.6 s in the old code. Such a node now says so in its announcement, and is named only where fewer than two others take guests. Naming it to nobody failed `guest_chair`: a guest whose only host died had nobody to ask for the next. Naming it last was not enough either: the page orders doors by the round trip of whoever told of them, and one death in six cost 15.4 s. Coming in takes about 13 s, as it did.
 
 **Not built:** Firefox sends its hello of 1,567 bytes at 0, 50, 150 and 350 ms, and its next flight five times. If the node began the handshake, the browser would repeat a third as much. But a node would then send unasked to an address that it has not proved, which its cookies are there to prevent.
 

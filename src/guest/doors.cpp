@@ -13,6 +13,7 @@ constexpr size_t kNearDoors = 3;
 constexpr size_t kDoors = 6;
 constexpr size_t kDoorsAround = 4;
 constexpr size_t kFrontDoors = 3;
+constexpr ptrdiff_t kEnoughHosts = 2;
 
 // A draw looks at no more members than this. It misses a town that has 3% of them once in fifty times.
 constexpr size_t kSample = 128;
@@ -69,9 +70,10 @@ std::vector<Peer> shuffle_by_merit(const Mesh& mesh, Random& random, std::span<c
     ranked.emplace_back(std::log(draw) + to_ms(off(peer)) / to_ms(kDistancePerE), peer);
   }
   std::ranges::sort(ranked);
-  // These are still of use to a guest, as witnesses and to hear of other doors.
-  std::ranges::stable_partition(ranked,
-                                [&](const auto& each) { return mesh.member(each.second).takes_guests; });
+  // The others are of use only where these are few: as witnesses, and to hear of more.
+  const auto takes_guests = [&](const auto& each) { return mesh.member(each.second).takes_guests; };
+  const auto others = std::ranges::stable_partition(ranked, takes_guests).begin();
+  if (others - ranked.begin() >= kEnoughHosts) ranked.erase(others, ranked.end());
   const auto order = ranked | std::views::values;
   return {order.begin(), order.end()};
 }

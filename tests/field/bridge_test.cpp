@@ -156,12 +156,8 @@ TEST_F(AFieldLine, TakesNoFloodOfTinyMessagesByPost) {
   EXPECT_LE(taken, 201U);
 }
 
-TEST_F(AFieldLine, IsToldLastOfANodeThatTakesNoGuests) {
-  for (int each = 0; each < 6; ++each) {
-    const std::vector<guest::Door>& doors = add(1).doors;
-    ASSERT_EQ(doors.size(), nodes.size() - 1);
-    EXPECT_EQ(doors.back().addresses.front(), address_of(0));
-  }
+TEST_F(AFieldLine, IsNotSentToDialANodeThatTakesNoGuests) {
+  EXPECT_EQ(remote.doors.size(), nodes.size() - 2);  // neither its host nor the chair
 }
 
 TEST_F(AFieldLine, IsMutedAndRemovedLikeAnyGuest) {

@@ -18,6 +18,8 @@ export class FieldLine {
    * because it is about a second behind and has no cameras. The page offers it to those who need it.
    */
   on = recall("fieldLine") ?? false;
+  /** This page has seen the need for it. */
+  wasOffered = false;
   readonly turned = new Signal();
   readonly pace = new Pace();
   /** The meeting's speech, mixed by the bridge. No deadline holds for it, and no speaker has signed it. */
@@ -31,8 +33,9 @@ export class FieldLine {
 
   constructor(private readonly deadlineMs: number) {}
 
-  turn(on: boolean): void {
+  turn(on: boolean, wasOffered = false): void {
     if (on === this.on) return;
+    this.wasOffered = wasOffered;
     remember("fieldLine", (this.on = on));
     this.turned.raise();
   }

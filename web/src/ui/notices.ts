@@ -53,7 +53,7 @@ function aboutThisPage(meeting: Meeting): Notice[] {
             "Your line cannot keep up with this meeting. On a field line you can hear and be heard, about a second behind.",
           ),
       ),
-      offer: [t("Use a field line"), () => node.field?.turn(true)],
+      offer: [t("Use a field line"), () => node.field?.turn(true, true)],
     },
     offering(
       mayLeaveFieldLine(meeting)

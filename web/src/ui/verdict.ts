@@ -74,7 +74,7 @@ export function needsFieldLine(meeting: Meeting): boolean {
 
 /** The browser remembers a field line, and may since have come to a better network. */
 export const mayLeaveFieldLine = ({ node, status }: Meeting): boolean =>
-  node.isBridged && !!status?.guest?.rttMs && isShort(status);
+  node.isBridged && !node.field?.wasOffered && !!status?.guest?.rttMs && isShort(status);
 
 export interface Verdict {
   /** Plain where nothing has been measured either way. */
