@@ -50,7 +50,7 @@ The runs above fell short in three ways: 97% heard, single seconds far over 40 k
 | Two losses among three packets. | Gaps of 100 to 220 ms. | None: about 0.1%. |
 | The detector, when one talker follows another. | One block at many turns: up to 0.7% of *hears*. | None. |
 
-On the mended line, the old code heard 99.1% and was heard 98.7% in one run. [The manual](../docs/field-line.md#figures) has the new runs. In the one with 98.2%, both ways stalled in the same 2 s, when five browser jobs shared the four cores. The detector is now put in before the page settles on its buffer, and not after: putting it in seemed to cost a gap.
+On the mended line, the old code heard 99.1% and was heard 98.7% in one run. The new code, in Chromium, over three builds that differ only in which doors are named: it heard 99.5, 99.1, 99.6, 98.2, 99.3, 99.5, 99.3, 99.5, 99.4, 99.6, 99.3 and 99.5%, and was heard 99.5, 99.7, 99.5, 98.8, 99.8, 99.8, 99.6, 99.1, 99.7, 99.7, 98.7 and 98.9%. In the one with 98.2%, both ways stalled in the same 2 s, when five browser jobs shared the four cores. The detector is now put in before the page settles on its buffer, and not after: putting it in seemed to cost a gap.
 
 ### Where the bytes went
 
@@ -71,7 +71,9 @@ These were made together, so no gain is known for each:
 - The test of large packets, which was sent twice on so long a line, is left out on a thin one.
 - The bridge keeps to 32 kbit/s, and not 35. A slide takes 90 s to turn sharp, and not 70.
 
-Dialling one at a time made useless dials dear. With 6 of 11 nodes at `--guests 0`, a second death cost 14.3 s, and 11.6 s in the old code. Such a node now says so in its announcement, and is named only where fewer than two others take guests. Naming it to nobody failed `guest_chair`: a guest whose only host died had nobody to ask for the next. Naming it last was not enough either: the page orders doors by the round trip of whoever told of them, and one death in six cost 15.4 s. Coming in takes about 13 s, as it did.
+Dialling one at a time made useless dials dear. With 6 of 11 nodes at `--guests 0`, a second death cost 14.3 s, and 11.6 s in the old code. Such a node now says so in its announcement, and is named only where fewer than two others take guests. Naming it to nobody failed `guest_chair`: a guest whose only host died had nobody to ask for the next. Naming it last was not enough either: the page orders doors by the round trip of whoever told of them, and one death in six cost 15.4 s, and 46.2 kbit/s up. Coming in takes about 13 s, as it did.
+
+Firefox once did not come in within 120 s, in 17 tries. No capture was kept, and the cause is not known.
 
 **Not built:** Firefox sends its hello of 1,567 bytes at 0, 50, 150 and 350 ms, and its next flight five times. If the node began the handshake, the browser would repeat a third as much. But a node would then send unasked to an address that it has not proved, which its cookies are there to prevent.
 
