@@ -10,9 +10,11 @@ namespace tidemesh {
 class Aead {
  public:
   using Key = Gcm::Key;
-  static constexpr size_t kTagBytes = Gcm::Tag::extent;
+  static constexpr size_t kTagBytes = Gcm::kWholeTagBytes;
+  // The shortest on whose use NIST SP 800-38D sets no further limits.
+  static constexpr size_t kShortTagBytes = 12;
 
-  explicit Aead(const Key& key);
+  explicit Aead(const Key& key, size_t tag_bytes = kTagBytes);
 
   // `message` is the text and then room for the tag. A nonce must never seal twice under one key.
   void seal(uint64_t nonce, ByteView associated, MutableBytes message);
@@ -24,6 +26,7 @@ class Aead {
 
  private:
   std::unique_ptr<Gcm> gcm_;
+  size_t tag_bytes_;
 };
 
 }  // namespace tidemesh
