@@ -217,6 +217,7 @@ void Links::refresh(Instant now, Peer peer) {
                    own.view.base_rtt <
                        (own.link->path.address().is_private() ? kLocalRoundTripIfPrivate : kLocalRoundTrip);
   if (own.view.up != was_up || now >= survey_at_) survey_last_mile(now);
+  if (own.view.up && !was_up) shed_surplus(now);
 }
 
 void Links::forget_losses() {

@@ -90,6 +90,16 @@ TEST_F(AHub, HasUnder300LinksASecondAfterACrowdHasCome) {
   EXPECT_EQ(hub.up().size(), 285U);
 }
 
+TEST_F(AHub, LetsNewcomersGoAfterTheirFirstWordsIfTheyAloneFillIt) {
+  const auto all_want = [&] {
+    for (Links& spoke : spokes) spoke.want(now, kHub);
+  };
+  run_for(150ms, all_want);
+  EXPECT_EQ(hub.up().size(), kSpokes);
+  run_for(450ms, all_want);
+  EXPECT_EQ(hub.up().size(), 290U);
+}
+
 class ARelayWithManySeats : public AHub {
  protected:
   static constexpr size_t kSeats = 100;
