@@ -79,7 +79,16 @@ With both, that run has 342 kbit/s beside 422 for the log, serves 99.81%, and ha
 
 A link in its first second is never shed, nor one that carries a subscription. To refuse handshakes would be a hard bound, but would let a member close a door by filling it.
 
-That run also showed that no gap of 250 ms or more went into a stream's usual interval. Its slow thumbnails drew 1,090 requests and 285 probes a second from each node. Two long gaps in a row are now believed.
+The links that took a door over 300 were nearly all in that first second: up to 250 of them, beside about 60 in use. Over 290, the oldest of those now go too. These are all 1,000 members and 200 guests, for the first 5 s of seed 1:
+
+| | the most links |
+| --- | --- |
+| young links are shed, at the usual looks 20 ms apart | 310 to 314 |
+| and a look is taken as each link comes up; a link has 0.2 s and two round trips first | **297** |
+
+Without that time, `call.crowd-at-a-server` failed: a member with 290 links in use closed each new one before it could be used. So the bound is still not hard. It gives way to links that carry subscriptions, and to over 1,000 newcomers a second at one door.
+
+The run with five frames a second also showed that no gap of 250 ms or more went into a stream's usual interval. Its slow thumbnails drew 1,090 requests and 285 probes a second from each node. Two long gaps in a row are now believed.
 
 ## Hours of churn
 

@@ -75,3 +75,66 @@ With upload at 1.6 times demand, those three regions of the daily call served 99
 
 All 600 were then played at e00464ec, on seed 1, from 15 s to about 25. `gallery` took 1.553, with a p99 of 93.6 ms. Just before that commit the daily call took 1.269, and 4.8% of its bytes were useless.
 **At 1.6 times demand the whole daily call is not served:** 99.85% of frames were on time, but cameras fell to 368 kbit/s, so no pair counted. Nothing between that and its own 2.2 was tried.
+
+## Counted again, by kind
+
+A throwaway patch tallied each record as it left, at bf8af86d. These are kbit/s of the mean member, simulated on seed 1: all 600 from 17 to 20 s, and two regions of `surge-call`, with 285 members and 975 guests, from 16 to 20 s. What goes to guests is left out.
+
+| | `gallery` | `daily-call` | of the surge's kind |
+| --- | --- | --- | --- |
+| the symbols that frames need | 3,740 | 16,973 | 4,569 |
+| of those, pictures that are played | 3,060 | 15,880 | |
+| IP, UDP and sealing on them | 337 | 1,046 | 403 |
+| repair and its requests | 125 | 779 | 144 |
+| spares on trunks | 120 | 344 | 185 |
+| spares for viewers and hosts | 48 | 216 | **1,319** |
+| mixes | 57 | 160 | 83 |
+| headers of spares and mixes | 23 | 46 | 162 |
+| routing records, and the datagrams that hold only those | 114 | 206 | 191 |
+| keep-alives and the rest of the mesh | 58 | 50 | 101 |
+| probes of the line | 33 | 33 | 21 |
+| the log, still falling | 85 | 84 | 460 |
+
+Streams that come twice during a move are under 0.1% of the symbols. We had guessed at more. The daily call's 836 kbit/s of useless symbols are 330 on trunks, 220 in viewers' spares and the symbols that those overtake, 215 in answers to requests, and 70 in mixes.
+
+### What cost nothing
+
+Four regions of each call, with 200 members. The first two rows are from the tally, so each is that change by itself.
+
+| | gallery | daily call |
+| --- | --- | --- |
+| [16 bytes of sealing](sealing.md#sixteen-bytes), not 22 | 47 kbit/s, or 0.015 | 146, or 0.009 |
+| a bit for each flag or zero in a routing record | 19, or 0.006 | 22, or 0.001 |
+| upload per useful byte, before and after | 1.575, 1.548 | 1.284, 1.270 |
+| p99, ms | 97.8, 97.6 | 119.5, 118.5 |
+| on time, % | 99.998, 99.998 | 99.985, 99.990 |
+
+So short a run reads about 0.015 high, as its last deadline is sent and not scored. The daily call's was scored from 14 to 20 s before, and from 12 to 19 after.
+
+### What costs frames
+
+The same daily call, after those changes, once each. None was kept.
+
+| | upload per useful byte | useless, % | on time, % | watchable, % | p99; the worst viewer's, ms |
+| --- | --- | --- | --- | --- | --- |
+| as it is | 1.270 | 6.0 | 99.990 | 99.64 | 118.5; 128.0 |
+| spares beside an answer are worth a quarter | 1.260 | 5.2 | 99.975 | 99.15 | 118.6; 128.7 |
+| a trunk's spares are worth 0.15 | 1.266 | 5.7 | 99.978 | | 119.0; 129.2 |
+| a viewer's spares are worth 0.3 | 1.260 | 5.1 | 99.988 | 99.54 | 120.0; 130.8 |
+| a viewer's of both kinds are worth a quarter, until it misses frames | 1.261 | 5.1 | 99.970 | 99.10 | 119.9; 129.0 |
+| only those sent ahead are, and no request is repeated early | 1.266 | 5.6 | 99.979 | 99.35 | 121.8; 134.7 |
+| none is repeated early while two more rounds fit | 1.272 | 6.1 | 99.989 | | 118.6; 127.7 |
+
+We expected a discount that ends at the first misses to be free. But the misses came, and bought much of the parity back. In the gallery it gave 1.530, with 99.995% on time.
+The fourth row looks cheapest, but it also weakens the parity of the worst pairs, by which the tests of phones are decided. It was not tried on those.
+
+### The floor
+
+With 16 bytes of sealing, the needed symbols, their headers and the repair of what is really lost come to 1.35 in the gallery and 1.16 in the daily call. One spare on each trunk makes that 1.37 and 1.17.
+So **no floor rules out 1.40 or 1.22. They are not reached.** The gallery would have 85 kbit/s left for control and for the viewers who cannot ask, which take 180 and 115. The daily call would need about the second and fourth rows together, and so more missed frames.
+
+Reckoned, and not built:
+
+- A short name on each link for a symbol's stream, number and distributor would save about 9 bytes a symbol: 0.023 and 0.012. It needs state that both ends agree on, and a name that no distributor can choose to be another's.
+- An 8-byte tag would save 0.011 and 0.006. NIST allows it only with a limit on the datagrams tried under one key.
+- **Hosts' spares are the largest waste that we found.** A quarter of what the surge's members receive is useless, and over a third in `browser-small`. A host's guests multiply the worth of its spares, but `Guardians::worth_of_mixes` does not count them, so it takes a copy of about a third of its frames and hardly a mix. A trial of counting them was stopped for want of cores.
