@@ -84,7 +84,7 @@ The links that took a door over 300 were nearly all in that first second: up to 
 | | the most links |
 | --- | --- |
 | young links are shed, at the usual looks 20 ms apart | 310 to 314 |
-| and a look is taken as each link comes up; a link has 0.2 s and two round trips first | **297** |
+| and a look is taken as each link comes up; a link has 0.2 s and two round trips first | **295 to 297**, in two runs |
 
 Without that time, `call.crowd-at-a-server` failed: a member with 290 links in use closed each new one before it could be used. So the bound is still not hard. It gives way to links that carry subscriptions, and to over 1,000 newcomers a second at one door.
 
