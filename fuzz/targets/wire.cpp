@@ -48,15 +48,13 @@ void noise_messages(ByteView input) {
 
 void session(ByteView input) {
   Session receiver{{Key{1}, Key{2}}, {}};
-  Aead sender{Key{2}, Aead::kShortTagBytes};
+  Aead sender{Key{2}};
   for (Reader in{input}; !in.empty();) {
     const uint32_t counter = in.u32();
     Bytes datagram = followed_by(read_piece(in), Mac{});
-    const bool timed = datagram[sizeof(Slot)] & 2;
-    const size_t header_bytes = timed ? Session::kTimedHeaderBytes : Session::kHeaderBytes;
-    if (datagram.size() >= header_bytes + Aead::kShortTagBytes) {
+    if (datagram.size() >= Session::kOverheadBytes) {
       const MutableBytes all{datagram};
-      sender.seal(counter, all.first(header_bytes), all.subspan(header_bytes));
+      sender.seal(counter, all.first(Session::kHeaderBytes), all.subspan(Session::kHeaderBytes));
     }
     Bytes replayed = datagram;
     receiver.open(datagram);

@@ -62,9 +62,9 @@ class VectorGcm final : public Gcm {
   }
 
   bool decrypt(const Iv& iv, ByteView associated, MutableBytes text, Tag tag) override {
-    std::array<uint8_t, kWholeTagBytes> due;
+    std::array<uint8_t, Tag::extent> due;
     transform<false>(iv, associated, text, due);
-    return std::equal(tag.begin(), tag.end(), due.begin());
+    return std::ranges::equal(due, tag);
   }
 
   void prefetch_keys() const override { prefetch(*this); }

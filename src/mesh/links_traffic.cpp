@@ -77,7 +77,7 @@ void Links::seal(Instant now, Peer to, Session::Contents contents, Datagram& out
   Link& link = *own.link;
   Timing::Packed packed;
   if (link.is_timing_due(now, contents.body.size()) &&
-      contents.body.size() + Session::kTimedOverheadBytes <= kMaxDatagramBytes) {
+      contents.body.size() + packed.size() + Session::kOverheadBytes <= kMaxDatagramBytes) {
     Timing timing = link.meter.report(now);
     timing.answer_now = std::exchange(link.must_ask, false);
     if (timing.answer_now && own.view.heard_at >= link.unanswered_since) link.unanswered_since = now;

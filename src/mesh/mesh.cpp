@@ -8,7 +8,7 @@ namespace tidemesh {
 namespace {
 
 // Most of what the mesh sends, and never the first thing to go to an address.
-constexpr size_t kKeepAliveBytes = Session::kTimedOverheadBytes;
+constexpr size_t kKeepAliveBytes = Session::kOverheadBytes + Session::kTimingBytes;
 
 const LinkView kNoLink;
 

@@ -2,9 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
-#include "base/algorithms.h"
 #include "mesh/mesh.h"
 
 namespace tidemesh {
@@ -29,25 +27,28 @@ concept Part = Is<T, Ways::Entry> || Is<T, Quiet::Entry> || Is<T, Advert::Entry>
 
 void each(auto& code, auto&... values) { (code(values), ...); }
 
-// Most fields are flags, or are zero in a calm call. So a sparse group begins with a bit for each: the flag
-// itself, whether a stream is a thumbnail, or else whether the field follows.
-constexpr size_t mask_bytes(size_t fields) { return divide_up(fields, 8); }
-
 void fields(auto& code, Is<Advert::Entry> auto& m) {
-  code.sparse(m.stream, m.dependents, m.age, m.overhead, m.gateway);
+  each(code, m.stream, m.dependents, m.age, m.overhead, m.gateway);
 }
-void fields(auto& code, Is<Ways::Entry> auto& m) { code.sparse(m.stream, m.length, m.dependents, m.crossed); }
-void fields(auto& code, Is<Quiet::Entry> auto& m) { code.sparse(m.stream, m.next_frame); }
+void fields(auto& code, Is<Ways::Entry> auto& m) { each(code, m.stream, m.length, m.dependents, m.crossed); }
+void fields(auto& code, Is<Quiet::Entry> auto& m) { each(code, m.stream, m.next_frame); }
 void fields(auto& code, Is<Sibling> auto& m) { each(code, m.run, m.hop); }
 void fields(auto& code, Is<Quote> auto& m) {
-  code.sparse(m.run, m.age, m.load, m.relays_load, m.overhead, m.trunk_price, m.gateway);
+  each(code, m.run, m.age, m.load, m.relays_load, m.overhead, m.trunk_price, m.gateway);
 }
 void fields(auto& code, Is<RateReport> auto& m) { each(code, m.viewer, m.rate, m.period, m.tag); }
+
+// The longest lists fill a datagram, so in them a thumbnail's longer name takes two places.
+size_t places_of(const auto& item) {
+  if constexpr (requires { item.stream; }) return words_of(item.stream);
+  return 1;
+}
 
 class Encoder {
  public:
   explicit Encoder(Writer& out) : out_(out), start_(out.size()) {}
 
+  void operator()(bool value) { out_.u8(value); }
   void operator()(uint8_t value) { out_.u8(value); }
   void operator()(uint16_t value) { out_.varint(value); }
   void operator()(uint32_t value) { out_.varint(value); }
@@ -60,27 +61,27 @@ class Encoder {
   void operator()(Duration time) { bounded(std::ceil(to_ms(time) / to_ms(kTimeUnit)), kMaxTimeUnits); }
   void operator()(const ClockOffset& clock) {
     offset(clock.offset);
-    sparse(clock.uncertainty, clock.wander, clock.queue_doubt, clock.way_back, clock.runaway,
-           clock.untested_queue);
+    each(*this, clock.uncertainty, clock.wander, clock.queue_doubt, clock.way_back, clock.runaway,
+         clock.untested_queue);
     const auto& [present, former] = clock.wall_leads;
     out_.u8(static_cast<uint8_t>(present.has_value() + 2 * former.has_value()));
     if (present) offset(*present);
     if (former) offset(*former);
   }
-  void operator()(const Part auto& part) { fields(*this, part); }
-  void sparse(const auto&... values) {
-    uint32_t mask = 0, bit = 0;
-    ((mask |= uint32_t{is_set(values)} << bit++), ...);
-    for (size_t i = 0; i < mask_bytes(sizeof...(values)); ++i) out_.u8(static_cast<uint8_t>(mask >> 8 * i));
-    (write_if_set(values), ...);
+  template <typename T>
+  void operator()(const std::optional<T>& item) {
+    (*this)(item.has_value());
+    if (item) (*this)(*item);
   }
+  void operator()(const Part auto& part) { fields(*this, part); }
   void factor(float value) {
     out_.u8(static_cast<uint8_t>(
         std::clamp(std::round(std::log2(value) * kStepsPerDoubling) + kStepsBelowOne, 0.f, 255.f)));
   }
   template <typename T>
   void list(const std::vector<T>& items, size_t most) {
-    const size_t count = std::min(items.size(), most);
+    size_t count = 0;
+    for (size_t places = 0; count < items.size() && (places += places_of(items[count])) <= most;) ++count;
     // Numbers vary in length, so a count alone does not keep a record within its datagram.
     const size_t before = out_.size();
     out_.varint(count);
@@ -93,27 +94,6 @@ class Encoder {
   }
 
  private:
-  static bool is_set(StreamId stream) { return track_of(stream) == Track::thumbnail; }
-  static bool is_set(float share) { return share >= kShareUnit / 2; }
-  template <typename T>
-  static bool is_set(const std::optional<T>& item) {
-    return item.has_value();
-  }
-  template <typename T>
-  static bool is_set(const T& value) {
-    return value != T{};
-  }
-
-  void write_if_set(bool) {}
-  void write_if_set(StreamId stream) { out_.u32(static_cast<uint32_t>(stream)); }
-  template <typename T>
-  void write_if_set(const std::optional<T>& item) {
-    if (item) (*this)(*item);
-  }
-  void write_if_set(const auto& value) {
-    if (is_set(value)) (*this)(value);
-  }
-
   void offset(Duration between_clocks) { out_.u64(static_cast<uint64_t>(between_clocks.count())); }
   void bounded(double value, uint64_t most) {
     out_.varint(static_cast<uint64_t>(std::clamp(value, 0.0, static_cast<double>(most))));
@@ -127,6 +107,7 @@ class Decoder {
  public:
   explicit Decoder(Reader& in) : in_(in) {}
 
+  void operator()(bool& value) { value = bounded(1); }
   void operator()(uint8_t& value) { value = in_.u8(); }
   void operator()(uint16_t& value) { value = static_cast<uint16_t>(bounded(UINT16_MAX)); }
   void operator()(uint32_t& value) { value = static_cast<uint32_t>(bounded(UINT32_MAX)); }
@@ -136,25 +117,22 @@ class Decoder {
   void operator()(PeerId& id) { in_.fill(id.key); }
   void operator()(StreamId& value) { value = read_stream(in_); }
   void operator()(RunTag& value) { value = RunTag{in_.u32()}; }
+  template <typename T>
+  void operator()(std::optional<T>& item) {
+    if (bounded(1)) (*this)(item.emplace());
+  }
   void operator()(float& share) { share = static_cast<float>(bounded(kMaxShareUnits)) * kShareUnit; }
   void operator()(Rate& rate) { rate = Rate::from_kbps(static_cast<double>(bounded(kMaxKbps))); }
   void operator()(Duration& time) { time = kTimeUnit * static_cast<int64_t>(bounded(kMaxTimeUnits)); }
   void operator()(ClockOffset& clock) {
     clock.offset = offset();
-    sparse(clock.uncertainty, clock.wander, clock.queue_doubt, clock.way_back, clock.runaway,
-           clock.untested_queue);
+    each(*this, clock.uncertainty, clock.wander, clock.queue_doubt, clock.way_back, clock.runaway,
+         clock.untested_queue);
     const auto leads = bounded(3);
     if (leads & 1) clock.wall_leads[0] = offset();
     if (leads & 2) clock.wall_leads[1] = offset();
   }
   void operator()(Part auto& part) { fields(*this, part); }
-  void sparse(auto&... values) {
-    static_assert(sizeof...(values) < 32);
-    uint32_t mask = 0;
-    for (size_t i = 0; i < mask_bytes(sizeof...(values)); ++i) mask |= uint32_t{in_.u8()} << 8 * i;
-    (read_if(std::exchange(mask, mask >> 1) & 1, values), ...);
-    if (mask != 0) in_.reject();
-  }
   void factor(float& value) { value = std::exp2((in_.u8() - kStepsBelowOne) / kStepsPerDoubling); }
   template <typename T>
   void list(std::vector<T>& items, size_t most) {
@@ -163,20 +141,6 @@ class Decoder {
   }
 
  private:
-  void read_if(bool is_set, bool& flag) { flag = is_set; }
-  void read_if(bool is_thumbnail, StreamId& stream) {
-    stream = StreamId{in_.u32()};
-    if (is_thumbnail && !is_picture(stream)) in_.reject();
-    if (is_thumbnail) stream = other_size(stream);
-  }
-  template <typename T>
-  void read_if(bool follows, std::optional<T>& item) {
-    if (follows) (*this)(item.emplace());
-  }
-  void read_if(bool follows, auto& value) {
-    value = {};
-    if (follows) (*this)(value);
-  }
   Duration offset() {
     const Duration between_clocks{static_cast<int64_t>(in_.u64())};
     if (between_clocks > ClockOffset::kMostOffset || between_clocks < -ClockOffset::kMostOffset) in_.reject();
@@ -193,9 +157,9 @@ class Decoder {
 };
 
 void fields(auto& code, Is<Subscribe> auto& m) {
-  code.sparse(m.stream, m.trunk, m.cut_off, m.bridge, m.dependents, m.onward, m.first_ask, m.last_ask,
-              m.clock_doubt, m.guarded_within, m.to_wards, m.layers, m.resume_at, m.limit, m.trunk_rate,
-              m.typical_rate, m.persistence, m.spare_rate, m.viewers.wait_ms, m.viewers.missed, m.steady);
+  each(code, m.stream, m.trunk, m.cut_off, m.bridge, m.dependents, m.onward, m.first_ask, m.last_ask,
+       m.clock_doubt, m.guarded_within, m.to_wards, m.layers, m.resume_at, m.limit, m.trunk_rate,
+       m.typical_rate, m.persistence, m.spare_rate, m.viewers.wait_ms, m.viewers.missed, m.steady);
   code.factor(m.loss_weight);
   code.list(m.reports, kMaxRateReports);
   code.list(m.quotes, kMaxQuotes);
@@ -206,8 +170,7 @@ void fields(auto& code, Is<SubscribeByKey> auto& m) {
 }
 void fields(auto& code, Is<Cancel> auto& m) { code(m.stream); }
 void fields(auto& code, Is<Offer> auto& m) {
-  code(m.capacity);
-  code.sparse(m.utilisation, m.queue, m.load, m.needed, m.confined, m.carried, m.dozing, m.lag);
+  each(code, m.capacity, m.utilisation, m.queue, m.load, m.needed, m.confined, m.carried, m.dozing, m.lag);
 }
 void fields(auto& code, Is<Refusal> auto& m) { code(m.relay); }
 void fields(auto& code, Is<Barred> auto& m) { code(m.relay); }
@@ -215,10 +178,9 @@ void fields(auto& code, Is<Decline> auto& m) { code(m.distributor); }
 void fields(auto& code, Is<KeyRequest> auto& m) { code(m.stream); }
 
 void fields(auto& code, Is<Feed> auto& m) {
-  code.sparse(m.stream, m.live, m.refused, m.crossed, m.bridge, m.handover, m.standby, m.hidden_queue, m.age,
-              m.length, m.following, m.aim, m.range.min, m.range.max, m.fair_rate, m.trunk_rate, m.entry,
-              m.deputy, m.next_frame, m.newest_age, m.slowed_by);
-  each(code, m.clock, m.quote);
+  each(code, m.stream, m.live, m.refused, m.crossed, m.bridge, m.handover, m.standby, m.clock, m.hidden_queue,
+       m.age, m.length, m.following, m.aim, m.range.min, m.range.max, m.fair_rate, m.trunk_rate, m.quote,
+       m.entry, m.deputy, m.next_frame, m.newest_age, m.slowed_by);
   if (track_of(m.stream) == Track::speech) code(m.spoken);
   code.factor(m.symbol_price);
   code.list(m.path, kMaxPathLength);
@@ -227,7 +189,7 @@ void fields(auto& code, Is<Feed> auto& m) {
 }
 
 void fields(auto& code, Is<Advert> auto& m) {
-  code.sparse(m.load, m.relays_load, m.demand, m.closed, m.lag, m.steady);
+  each(code, m.load, m.relays_load, m.demand, m.closed, m.lag, m.steady);
   code.list(m.streams, kMaxAdvertised);
 }
 

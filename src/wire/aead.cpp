@@ -16,14 +16,12 @@ Gcm::Iv iv_of(uint64_t nonce) {
 
 [[gnu::weak]] std::unique_ptr<Gcm> make_gcm(const Gcm::Key& key) { return make_openssl_gcm(key); }
 
-Aead::Aead(const Key& key, size_t tag_bytes) : gcm_(make_gcm(key)), tag_bytes_(tag_bytes) {
-  TM_CHECK(tag_bytes >= kShortTagBytes && tag_bytes <= kTagBytes);
-}
+Aead::Aead(const Key& key) : gcm_(make_gcm(key)) {}
 
 void Aead::seal(uint64_t nonce, ByteView associated, MutableBytes message) {
-  TM_CHECK(message.size() >= tag_bytes_);
-  gcm_->encrypt(iv_of(nonce), associated, message.first(message.size() - tag_bytes_),
-                message.last(tag_bytes_));
+  TM_CHECK(message.size() >= kTagBytes);
+  gcm_->encrypt(iv_of(nonce), associated, message.first(message.size() - kTagBytes),
+                message.last<kTagBytes>());
 }
 
 void Aead::mask(uint64_t nonce, MutableBytes text) {
@@ -32,9 +30,9 @@ void Aead::mask(uint64_t nonce, MutableBytes text) {
 }
 
 std::optional<MutableBytes> Aead::open(uint64_t nonce, ByteView associated, MutableBytes message) {
-  if (message.size() < tag_bytes_) return std::nullopt;
-  const MutableBytes text = message.first(message.size() - tag_bytes_);
-  if (!gcm_->decrypt(iv_of(nonce), associated, text, message.last(tag_bytes_))) return std::nullopt;
+  if (message.size() < kTagBytes) return std::nullopt;
+  const MutableBytes text = message.first(message.size() - kTagBytes);
+  if (!gcm_->decrypt(iv_of(nonce), associated, text, message.last<kTagBytes>())) return std::nullopt;
   return text;
 }
 

@@ -10,11 +10,9 @@ namespace tidemesh {
 class Aead {
  public:
   using Key = Gcm::Key;
-  static constexpr size_t kTagBytes = Gcm::kWholeTagBytes;
-  // The shortest on whose use NIST SP 800-38D sets no further limits.
-  static constexpr size_t kShortTagBytes = 12;
+  static constexpr size_t kTagBytes = Gcm::Tag::extent;
 
-  explicit Aead(const Key& key, size_t tag_bytes = kTagBytes);
+  explicit Aead(const Key& key);
 
   // `message` is the text and then room for the tag. A nonce must never seal twice under one key.
   void seal(uint64_t nonce, ByteView associated, MutableBytes message);
@@ -26,7 +24,6 @@ class Aead {
 
  private:
   std::unique_ptr<Gcm> gcm_;
-  size_t tag_bytes_;
 };
 
 }  // namespace tidemesh

@@ -12,8 +12,7 @@ class Gcm {
  public:
   using Key = std::array<uint8_t, 32>;
   using Iv = std::array<uint8_t, 12>;
-  using Tag = MutableBytes;  // the whole of it, or its beginning
-  static constexpr size_t kWholeTagBytes = 16;
+  using Tag = std::span<uint8_t, 16>;
 
   virtual ~Gcm() = default;
   virtual void encrypt(const Iv& iv, ByteView associated, MutableBytes text, Tag tag) = 0;

@@ -37,10 +37,10 @@ class IpsecGcm final : public Gcm {
   bool decrypt(const Iv& iv, ByteView associated, MutableBytes text, Tag tag) override {
     gcm_context_data scratch;
     // Should the library ever refuse its arguments, what is left here does not match.
-    std::array<uint8_t, kWholeTagBytes> due{static_cast<uint8_t>(~tag[0])};
+    std::array<uint8_t, Tag::extent> due{static_cast<uint8_t>(~tag[0])};
     IMB_AES256_GCM_DEC(functions(), &keys_, &scratch, text.data(), text.data(), text.size(), iv.data(),
                        associated.data(), associated.size(), due.data(), due.size());
-    return sodium_memcmp(due.data(), tag.data(), tag.size()) == 0;
+    return crypto_verify_16(due.data(), tag.data()) == 0;
   }
 
   void prefetch_keys() const override { prefetch(keys_); }

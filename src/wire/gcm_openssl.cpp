@@ -16,15 +16,13 @@ class OpensslGcm final : public Gcm {
     transform(Direction::encrypt, iv, associated, text);
     int written = 0;
     TM_CHECK(EVP_CipherFinal_ex(context_.get(), tag.data(), &written));
-    TM_CHECK(
-        EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, static_cast<int>(tag.size()), tag.data()));
+    TM_CHECK(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, Tag::extent, tag.data()));
   }
 
   bool decrypt(const Iv& iv, ByteView associated, MutableBytes text, Tag tag) override {
     transform(Direction::decrypt, iv, associated, text);
     int written = 0;
-    TM_CHECK(
-        EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, static_cast<int>(tag.size()), tag.data()));
+    TM_CHECK(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, Tag::extent, tag.data()));
     return EVP_CipherFinal_ex(context_.get(), tag.data(), &written) > 0;
   }
 

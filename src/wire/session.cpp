@@ -6,51 +6,43 @@ namespace tidemesh {
 namespace {
 
 // The nonce is the whole 64-bit counter, which never wraps; the receiver infers the bits that are left out.
-// After an outage that the short form cannot span, the next timing puts it right.
-constexpr int kFlagBits = 2;
-constexpr uint32_t kForMesh = 1;
-constexpr uint32_t kHasTiming = 2;
+constexpr int kCounterBits = 30;
+constexpr uint32_t kCounterMask = (1u << kCounterBits) - 1;
+constexpr uint32_t kForMesh = 1u << 30;
+constexpr uint32_t kHasTiming = 1u << 31;
 
 }  // namespace
 
 Session::Session(const LinkKeys& keys, Slot remote_slot)
-    : sending_(keys.sending, Aead::kShortTagBytes),
-      receiving_(keys.receiving, Aead::kShortTagBytes),
-      remote_slot_(remote_slot) {}
+    : sending_(keys.sending), receiving_(keys.receiving), remote_slot_(remote_slot) {}
 
 void Session::seal(const Contents& contents, Datagram& out) {
-  const bool timed = !contents.timing.empty();
-  const size_t header_bytes = timed ? kTimedHeaderBytes : kHeaderBytes;
-  out.size = (timed ? kTimedOverheadBytes : kOverheadBytes) + contents.body.size();
+  out.size = kOverheadBytes + contents.body.size() + contents.timing.size();
   TM_CHECK(out.size <= out.bytes.size());
-  const uint32_t word = static_cast<uint32_t>(next_counter_) << kFlagBits |
-                        (contents.for_mesh ? kForMesh : 0) | (timed ? kHasTiming : 0);
+  const uint32_t word = (static_cast<uint32_t>(next_counter_) & kCounterMask) |
+                        (contents.for_mesh ? kForMesh : 0) | (contents.timing.empty() ? 0 : kHasTiming);
   const MutableBytes datagram{out.bytes.data(), out.size};
   std::memcpy(&datagram[0], &remote_slot_, sizeof remote_slot_);
-  std::memcpy(&datagram[sizeof remote_slot_], &word, header_bytes - sizeof remote_slot_);
-  uint8_t* const body_end = std::copy(contents.body.begin(), contents.body.end(), &datagram[header_bytes]);
+  std::memcpy(&datagram[sizeof remote_slot_], &word, sizeof word);
+  uint8_t* const body_end = std::copy(contents.body.begin(), contents.body.end(), &datagram[kHeaderBytes]);
   std::copy(contents.timing.begin(), contents.timing.end(), body_end);
-  sending_.seal(next_counter_++, datagram.first(header_bytes), datagram.subspan(header_bytes));
+  sending_.seal(next_counter_++, datagram.first(kHeaderBytes), datagram.subspan(kHeaderBytes));
 }
 
 std::optional<Session::Opened> Session::open(MutableBytes datagram) {
   if (datagram.size() < kOverheadBytes) return std::nullopt;
   const uint32_t word = Reader{datagram.subspan(sizeof(Slot))}.u32();
-  const bool timed = word & kHasTiming;
-  if (timed && datagram.size() < kTimedOverheadBytes) return std::nullopt;
-  const size_t header_bytes = timed ? kTimedHeaderBytes : kHeaderBytes;
+  const int64_t unwrapped = unwrap(word & kCounterMask, kCounterBits, static_cast<int64_t>(received_.end()));
+  const auto counter = static_cast<uint64_t>(unwrapped);
+  const size_t timing_bytes = word & kHasTiming ? kTimingBytes : 0;
+  const ByteView plain = datagram.subspan(kHeaderBytes, datagram.size() - kOverheadBytes);
+  if (unwrapped < 0 || counter + ReplayWindow::kSpan < received_.end() || plain.size() < timing_bytes ||
+      !receiving_.open(counter, datagram.first(kHeaderBytes), datagram.subspan(kHeaderBytes))) {
+    return std::nullopt;
+  }
 
-  // The first counter with those low bits that is not too old for the window.
-  const uint64_t oldest = received_.end() - std::min(received_.end(), ReplayWindow::kSpan);
-  const uint64_t mask = (uint64_t{1} << (8 * (header_bytes - sizeof(Slot)) - kFlagBits)) - 1;
-  const uint64_t counter = oldest + (((word >> kFlagBits) - oldest) & mask);
-  const std::optional<MutableBytes> plain =
-      receiving_.open(counter, datagram.first(header_bytes), datagram.subspan(header_bytes));
-  if (!plain) return std::nullopt;
-
-  const size_t timing_bytes = timed ? kTimingBytes : 0;
-  const Contents contents{(word & kForMesh) != 0, plain->first(plain->size() - timing_bytes),
-                          plain->last(timing_bytes)};
+  const Contents contents{(word & kForMesh) != 0, plain.first(plain.size() - timing_bytes),
+                          plain.last(timing_bytes)};
   if (received_.seen(counter)) return Opened{contents, Order::repeated};
   const Order order = counter >= received_.end() ? Order::newest : Order::overtaken;
   received_.insert(counter);

@@ -13,15 +13,12 @@ enum class Slot : uint16_t {};
 inline constexpr uint16_t kFirstSlot = 4;
 
 // The keys and counters that one handshake gave. A sealed datagram is
-//   slot (2) | two flags, and the low 14 bits of the counter (2) | body | tag (12).
-// One that is flagged as timed has 16 more bits of the counter before its body, and the timing after it.
+//   slot (2) | low 30 bits of the counter, and two flags (4) | body | timing, if flagged | tag (16).
 class Session {
  public:
-  static constexpr size_t kHeaderBytes = 4;
-  static constexpr size_t kOverheadBytes = kHeaderBytes + Aead::kShortTagBytes;
+  static constexpr size_t kHeaderBytes = 6;
+  static constexpr size_t kOverheadBytes = kHeaderBytes + Aead::kTagBytes;
   static constexpr size_t kTimingBytes = 10;
-  static constexpr size_t kTimedHeaderBytes = kHeaderBytes + 2;
-  static constexpr size_t kTimedOverheadBytes = kTimedHeaderBytes + kTimingBytes + Aead::kShortTagBytes;
 
   struct Contents {
     bool for_mesh = false;  // the body is for the mesh itself, not for the layers above

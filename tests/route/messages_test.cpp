@@ -37,26 +37,6 @@ TEST(Messages, AFeedArrivesAsItWasSent) {
   EXPECT_EQ(written(feed), bytes);
 }
 
-TEST(Messages, FlagsAndZerosTakeABitEach) {
-  const StreamId thumbnail = stream_of(RunTag{77}, Track::thumbnail);
-  const Bytes bytes = written(Subscribe{.stream = thumbnail, .dependents = 1, .layers = 0, .steady = true});
-  EXPECT_EQ(bytes.size(), 12U);
-  Reader in{bytes};
-  const auto terms = std::get<Subscribe>(read_message(in).value());
-  EXPECT_EQ(terms.stream, thumbnail);
-  EXPECT_EQ(terms.dependents, 1);
-  EXPECT_EQ(terms.layers, 0) << "and not the default";
-  EXPECT_TRUE(terms.steady);
-  EXPECT_FALSE(terms.trunk);
-}
-
-TEST(Messages, AThumbnailOfSpeechIsRefused) {
-  Bytes bytes = written(Subscribe{.stream = stream_of(RunTag{77}, Track::speech)});
-  bytes[1] |= 1;
-  Reader in{bytes};
-  EXPECT_FALSE(read_message(in));
-}
-
 TEST(Messages, AnOfferOfNoCapacityIsRefused) {
   const Bytes bytes = written(Offer{});
   Reader in{bytes};

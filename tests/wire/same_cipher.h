@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/random.h"
-#include "wire/aead.h"
+#include "wire/gcm.h"
 
 namespace tidemesh {
 
@@ -26,12 +26,11 @@ inline void expect_same_as_openssl(std::unique_ptr<Gcm> (*make)(const Gcm::Key&)
       std::ranges::generate(bytes, std::ref(random));
     }
     Bytes sealed = text;
-    const size_t tag_bytes = size / 4 % 2 ? Gcm::kWholeTagBytes : Aead::kShortTagBytes;
-    sealed.resize(size + tag_bytes);
+    sealed.resize(size + Gcm::Tag::extent);
     const auto opens = [&](MutableBytes m) {
-      return receiver.decrypt(iv, associated, m.first(size), m.last(tag_bytes));
+      return receiver.decrypt(iv, associated, m.first(size), m.last<16>());
     };
-    sender.encrypt(iv, associated, MutableBytes{sealed}.first(size), MutableBytes{sealed}.last(tag_bytes));
+    sender.encrypt(iv, associated, MutableBytes{sealed}.first(size), MutableBytes{sealed}.last<16>());
 
     Bytes forged = sealed;
     forged[random.below(forged.size())] ^= 1 << random.below(8);

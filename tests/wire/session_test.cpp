@@ -25,9 +25,9 @@ struct SealedLink : testing::Test {
   Session receiver{{Key{2}, Key{1}}, Slot{8}};
 };
 
-TEST_F(SealedLink, AddsSixteenBytesAndHidesTheRest) {
+TEST_F(SealedLink, AddsTwentyTwoBytesAndHidesTheRest) {
   const Datagram datagram = seal();
-  EXPECT_EQ(datagram.size, words.size() + 16);
+  EXPECT_EQ(datagram.size, words.size() + 22);
   EXPECT_LT(std::ranges::count(datagram.view(), 'w'), 10);
 }
 
@@ -38,33 +38,6 @@ TEST_F(SealedLink, TellsOvertakenDatagramsFromRepeats) {
   EXPECT_EQ(open(first), Session::Order::overtaken);
   EXPECT_EQ(open(first), Session::Order::repeated);
   EXPECT_EQ(open(second), Session::Order::repeated);
-}
-
-TEST_F(SealedLink, FollowsTheCounterPastWhatADatagramTellsOfIt) {
-  for (int outage = 0; outage < 5; ++outage) {
-    for (int lost = 0; lost < 15'000; ++lost) seal();
-    const Datagram first = seal();
-    EXPECT_EQ(open(seal()), Session::Order::newest);
-    EXPECT_EQ(open(first), Session::Order::overtaken);
-  }
-}
-
-TEST_F(SealedLink, FindsItsPlaceByATimingAfterALongerOutage) {
-  for (int lost = 0; lost < 100'000; ++lost) seal();
-  EXPECT_FALSE(open(seal()));
-  Datagram timed;
-  sender.seal({.body = words, .timing = Bytes(Session::kTimingBytes)}, timed);
-  EXPECT_EQ(timed.size, words.size() + 28);
-  EXPECT_EQ(open(timed), Session::Order::newest);
-  EXPECT_EQ(open(seal()), Session::Order::newest);
-}
-
-TEST_F(SealedLink, RefusesAReplayWhenItsShortCounterComesRoundAgain) {
-  const Datagram first = seal();
-  EXPECT_EQ(open(first), Session::Order::newest);
-  for (int i = 1; i < 1 << 14; ++i) ASSERT_EQ(open(seal()), Session::Order::newest);
-  EXPECT_FALSE(open(first));
-  EXPECT_EQ(open(seal()), Session::Order::newest);
 }
 
 TEST_F(SealedLink, RefusesEveryFlippedBitAndEveryCut) {
