@@ -63,7 +63,7 @@ void Links::shed_surplus(Instant now) {
 
 void Links::handle_close(Instant now, Peer from) {
   // A want that is under a second old may have crossed it on the way. But only a crowd closes a young link.
-  const bool is_young = find(from) && now < find(from)->keyed_at + kIntroducedWithin;
+  const bool is_young = find(from) && now < find(from)->meter.opened_at() + kIntroducedWithin;
   if (is_wanted(now, from) && (is_young || tie(from).wanted_since + 1s < now))
     tie(from).full_until = now + kFullLasts;
   drop(from);
