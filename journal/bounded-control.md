@@ -79,7 +79,7 @@ With both, that run has 342 kbit/s beside 422 for the log, serves 99.81%, and ha
 
 A link in its first second is never shed, nor one that carries a subscription. To refuse handshakes would be a hard bound, but would let a member close a door by filling it.
 
-The links that took a door over 300 were nearly all in that first second: up to 250 of them, beside about 60 in use. Over 290, the oldest of those now go too. These are all 1,000 members and 200 guests, for the first 5 s of seed 1:
+The links that took a door over 300 were nearly all in that first second: up to 250 of them, beside about 60 in use. Over 290, the oldest of those now go too. These are all 1,000 members and about 160 guests, for the first 5 s of seed 1, with [shorter headers](bytes.md#what-costs-no-frames-and-is-not-in-use):
 
 | | the most links |
 | --- | --- |

@@ -97,19 +97,31 @@ A throwaway patch tallied each record as it left, at bf8af86d. These are kbit/s 
 
 Streams that come twice during a move are under 0.1% of the symbols. We had guessed at more. The daily call's 836 kbit/s of useless symbols are 330 on trunks, 220 in viewers' spares and the symbols that those overtake, 215 in answers to requests, and 70 in mixes.
 
-### What cost nothing
+### What costs no frames, and is not in use
 
 Four regions of each call, with 200 members. The first two rows are from the tally, so each is that change by itself.
 
 | | gallery | daily call |
 | --- | --- | --- |
-| [16 bytes of sealing](sealing.md#sixteen-bytes), not 22 | 47 kbit/s, or 0.015 | 146, or 0.009 |
+| 16 bytes of sealing, not 22 | 47 kbit/s, or 0.015 | 146, or 0.009 |
 | a bit for each flag or zero in a routing record | 19, or 0.006 | 22, or 0.001 |
 | upload per useful byte, before and after | 1.575, 1.548 | 1.284, 1.270 |
 | p99, ms | 97.8, 97.6 | 119.5, 118.5 |
 | on time, % | 99.998, 99.998 | 99.985, 99.990 |
 
 So short a run reads about 0.015 high, as its last deadline is sent and not scored. The daily call's was scored from 14 to 20 s before, and from 12 to 19 after.
+
+The tag is then 96 bits, the shortest on which NIST SP 800-38D sets no further limits. The counter is 14 bits, but 30 beside a timing: the short one alone would lose a link for good after 15,000 losses in a row, which a pause on a LAN can cause.
+
+They are the commits "wire: seal a datagram in 16 bytes, not 22" and "route: send flags and zeros as one bit each". **Both were reverted,** by "wire: take the shorter sealing and the sparse records out again", because three simulated tests failed with them, and none was traced:
+
+| test | what it showed |
+| --- | --- |
+| `call.browser-small` | one mobile guest froze for 4.9 s. That was before the latest mends of guests' probes, and it was not played to its end after them. |
+| `SimulatedGuests.OnMobileNetworksAreSeenThroughFarStandbys` | 92.6% of pairs served, where it asks for 96 |
+| `ARelayThatCorruptsSymbols.GetsNoWrongFramePlayedAndIsDropped`, seed 1 | 17 frames were spoilt after the twentieth second |
+
+Neither change alters a rule, and the first and third resemble known issues, so we guess that these tests hold by their timing alone. The other tests of the parts passed, as did the other 120 or so of `call.`; most of `frames.` were not run. Neither was run on real processes.
 
 ### What costs frames
 

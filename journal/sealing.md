@@ -1,6 +1,6 @@
 # Handshakes and sealing
 
-**Decision:** a stateless knock and answer, then Noise IXpsk0, then AES-256-GCM with [16 bytes](#sixteen-bytes) on each datagram.
+**Decision:** a stateless knock and answer, then Noise IXpsk0, then AES-256-GCM with 22 bytes on each datagram.
 
 ## The problem
 A node seals and opens about 5,000 datagrams a second and opens about a hundred links as it joins. A stranger may replay real handshakes at it 5,000 times a second,
@@ -38,9 +38,3 @@ messages. Its initiator is not proven until its first sealed datagram, so the re
 - **Moving a link to wherever its newest datagram came from**, as WireGuard does, lets the same stranger take it, so that was never built. The check that replaced it
   deadlocked when an open member moved and its peer was behind a symmetric NAT: both then have new addresses, and each replied to the other's old one. The link took 1.86 s to
   come back. Replies now also go to where the check came from.
-
-## Sixteen bytes
-The 22 bytes were [5% of a gallery's upload](bytes.md#counted-again-by-kind), so the tag is now 96 bits, the shortest on which NIST SP 800-38D sets no further limits. A forged datagram passes once in about 2^89 tries.
-The handshake keeps whole tags, and frames their signatures.
-
-The counter went from 30 bits to 14. That alone would lose a link for good after 15,000 losses in a row, which a pause of a few seconds on a LAN can cause. So a datagram with a timing still has all 30, and a busy link sends ten of those a second.
