@@ -11,7 +11,7 @@
 | The history had 4% of a line that carried nothing else. 8,640 visits are about 1.5 MB, which each node must get and on average pass on: 37 s at 320 kbit/s, before any badge. | A backlog that has stood for 2 s on an uplink with no media gets 40%, and at most 1 Mbit/s for each who asks. More than that an asker drops, since it rations signatures. | `ABacklog.*` |
 | Nothing looked at the numbers of a host's batches. | A gap keeps the attendance incomplete for 5 s, and then names the host. | `AMissingBatch.*` |
 
-On real processes, on four shared cores of a busy machine, the probe took 203 s and broke before, and took 85 s and held afterwards. Its limits are as they were.
+On real processes, on four shared cores of a busy machine, the probe took 203 s and broke before, and held in all three runs afterwards, in 85 s, 92 s, and about as long beside other probes. Its limits are as they were.
 The changes were not timed one by one on real processes. In virtual time the pace alone takes a holder on 2 Mbit/s from 80 to 800 kbit/s.
 `check/probes.py slow-handover broken-handover` have a line of 250 kbit/s: 1,200 visits take about a minute, and a second `leave` or signal on the way is told as a failure.
 

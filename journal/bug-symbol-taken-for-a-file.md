@@ -10,3 +10,5 @@
 **Fix.** The three marks are 0x5d to 0x5f, and stand together beside the other first bytes.
 
 **Test.** `ASymbol.IsTakenForNothingElseWhateverItsFlags` sends all 128.
+
+**Afterwards** the story that had counted four counted none, and nor did the chaired audit. That is one run of each.

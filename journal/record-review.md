@@ -35,6 +35,9 @@ All 64 cases on the record and on security passed on e4306796, in several batche
 | `plant` plants a badge as well as a visit | Rolls are drawn from badges. |
 | two pages wait for a header that begins with *Connected* | It now adds *no sound*. |
 
+They were run again with [the longer handover](bug-long-handover.md), just before f4aaff35, and all 64 passed. Two more ports were needed: a cheat's call of `set_reach` has one more argument, and `advert` and `backdated` import 0.2.0's `audit/api.py`, which is gone.
+`Drawn` then held on seeds 36,100,001 to 36,101,000, once [its judge](drawn-meetings.md) had been corrected for the sixth.
+
 ## Tests that had been loosened
 
 | test | change | verdict |
