@@ -19,7 +19,7 @@ struct Tuning {
 
   // In the simulated daily call, on older code, one spare in place of mixes took the 99th percentile of delay
   // from 110 to 101 ms. Off, because upload per useful byte rose from 1.185 to 1.690, and no more pairs were
-  // served. Set it only to compare with spares by need. The figures are in docs/results/README.md, and the
+  // served. Set it only to compare with spares by need. The figures are in journal/older-results.md, and the
   // reason for the cost is in journal/generation-size.md.
   std::optional<size_t> last_hop_spares;  // every viewer gets this many with each frame, whatever it needs
 };
