@@ -90,6 +90,19 @@ Without that time, `call.crowd-at-a-server` failed: a member with 290 links in u
 
 The run with five frames a second also showed that no gap of 250 ms or more went into a stream's usual interval. Its slow thumbnails drew 1,090 requests and 285 probes a second from each node. Two long gaps in a row are now believed.
 
+## Where 300 kbit/s stands
+
+Two regions of `surge-call`, with 285 members and 975 guests, from 16 to 20 s of seed 1. These are the members' own counters, which leave out the timings that ride with media.
+
+| kbit/s a member | mesh and routing | the log | pairs served, %; p99, ms |
+| --- | --- | --- | --- |
+| at 6bbaf064 | 307 | 440 | 99.97; 96.5 |
+| on somewhat older code | 320 | 457 | 99.97; 96.8 |
+| between the two, with [shorter headers and records](bytes.md#what-costs-no-frames-and-is-not-in-use) | 275 | 440 | 99.98; 95.8 |
+
+The whole call was not played. Of the log, 275 kbit/s are entries, and the rest is telling of them, comparing, and headers. About 100 timings a second go to links whose clocks are still vague, which should pass as those links age.
+So the aim is not reached, and only the visits' 200 kbit/s during a rush are a floor.
+
 ## Hours of churn
 
 `bench/soak.cpp` plays `scenarios/two-hours.toml` and drops the record as it goes. Even with one camera at a frame a second, a simulated node takes about 10 ms of processor a second, with no part above 5% of that.

@@ -150,3 +150,5 @@ Reckoned, and not built:
 - A short name on each link for a symbol's stream, number and distributor would save about 9 bytes a symbol: 0.023 and 0.012. It needs state that both ends agree on, and a name that no distributor can choose to be another's.
 - An 8-byte tag would save 0.011 and 0.006. NIST allows it only with a limit on the datagrams tried under one key.
 - **Hosts' spares are the largest waste that we found.** A quarter of what the surge's members receive is useless, and over a third in `browser-small`. A host's guests multiply the worth of its spares, but `Guardians::worth_of_mixes` does not count them, so it takes a copy of about a third of its frames and hardly a mix. A trial of counting them was stopped for want of cores.
+
+With upload at 1.6 times demand and neither change, those four regions of the daily call served 99.99% of pairs, but at 382 kbit/s, with 99.82% on time and a p99 of 134 ms. All 600 were not played again. No floor rules that aim out either: the call needs 1.26.

@@ -80,6 +80,9 @@ For that table the simulator reported each beat to its node, as the daemon does.
 The longer turns put one at about 70 µs before any work, or 0.03 of a core. It makes six system calls, of which one could go. A model with no protocol at all takes 0.055 for the same datagrams, ciphers and signatures, of which 0.005 is waking; that was on a Xeon.
 Together that is about 0.08 of today's 0.095, and the goal was 0.068. So no tuning of the protocol's code reaches it. It would take both longer turns and fewer signatures, and each costs delay.
 
+A profile of the plain build at 6bbaf064, on a Xeon with IFMA, has the check's sum at 6.7%, its inversion at 4.8 and the rest of it at 2.7; OpenSSL, which hashes the frames, at 4.9; the allocator at 4.7; and the ciphers at 4.0. Nothing else is over 2.4%.
+Its datagrams went through shared memory, and its 42 nodes shared five busy cores and played only 98.6%, so it gives shares and no cost. The inversion is the largest item above its floor: one for each turn would save about 3%. The 70 µs of a turn are measured, but are not shown to be the least possible.
+
 ## A guest, beside a viewer of Janus
 
 `web/isolated bench/janus/cost.ts` gives the same eight cameras of 400 kbit/s to Chromium viewers of Janus 1.1.2's streaming plugin, and to guests of one host, at the same time and with no loss. All had 30 frames a second.
