@@ -40,6 +40,6 @@ A smaller meeting of the same kind shows it in four minutes: 2,600 people at 42 
 | the same, three times as long | 8.6 s | 199 |
 | **only after as long as one copy takes,** which needs no new state | 9.6 s | 191 |
 
-The second acts only once the queue is there. The rule might help a rush of visits too, but was not tried on those. Nothing was run with 1,000 nodes, or with thousands of real guests.
+With the last, the meeting of 5,000 takes 28.3 s and 244 bytes, for 74 s and 315 at an earlier commit. The second acts only once the queue is there. The rule might help a rush of visits too, but was not tried on those. Nothing was run with 1,000 nodes, or with thousands of real guests.
 
 Among five nodes with drawn cuts, kills, restarts and a lost disk, all ended with each voter's last timely choice on 500 fresh seeds of 500 (`AVoteAmidFaults.*`).
