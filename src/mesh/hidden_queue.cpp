@@ -14,6 +14,7 @@ constexpr Duration kProbeHolds = FloorHistory::kPeriod * static_cast<int>(2 * kP
 constexpr Duration kCostlyProbeHolds = 2 * kProbeHolds;
 // The two passes that it takes last about this long, and every link is timed in that time.
 constexpr Duration kProbeSpan = 800ms;
+constexpr int kJitterRange = 3;  // times its mean change
 
 bool is_fresh(Instant now, const HiddenQueue::Probe& probe) {
   return probe.telling && now < probe.passed_at + kProbeHolds;
@@ -49,6 +50,7 @@ void HiddenQueue::update(Instant now, const Survey& survey) {
   first_opened_ = std::min(first_opened_, survey.opened);
   lowest_ever_ = std::min(lowest_ever_, survey.lowest_rtt);
   for (Probe& probe : probes_) probe.nearest_rtt = std::min(probe.nearest_rtt, survey.lowest_rtt);
+  for (Duration& nearest : nearest_since_probe_) nearest = std::min(nearest, survey.present_rtt);
   if (now >= period_began_ + kPeriod) {
     period_began_ = now;
     recent_ = {Duration{}, recent_[0]};
@@ -118,6 +120,8 @@ bool HiddenQueue::needs_load_probe(Instant now, DelaySample::Direction direction
 
 void HiddenQueue::set_probe(DelaySample::Direction direction, const Probe& probe) {
   probes_[static_cast<size_t>(direction)] = probe;
+  nearest_since_probe_[static_cast<size_t>(direction)] =
+      probe.passed_at == kLongAgo ? 0ms : survey_.present_rtt;
   // Any queue drained before the probes began, which is long enough for far links to have seen it.
   const auto is_recent = [&](const Probe& each) {
     return each.telling && each.passed_at + kPeriod > probe.passed_at;
@@ -135,10 +139,13 @@ Duration HiddenQueue::at_most(DelaySample::Direction direction) const {
                                                              : nearest;
 }
 
-// A queue that keeps still is in every link's floor.
+// A queue that keeps still is in every round trip since the probe. The lowest ever may be from before it.
 Duration HiddenQueue::untested(DelaySample::Direction direction) const {
   if (probes_[static_cast<size_t>(direction)].conclusive || surveyed_at_ == kLongAgo) return {};
-  return std::max(survey_.lowest_rtt - at_most(direction), Duration{});
+  const Duration noise = kJitterRange * std::min<Duration>(survey_.jitter, 1s);
+  const Duration nearest =
+      std::max(survey_.lowest_rtt, nearest_since_probe_[static_cast<size_t>(direction)] - noise);
+  return std::max(nearest - at_most(direction), Duration{});
 }
 
 Duration HiddenQueue::movement() const {

@@ -96,6 +96,7 @@ class HiddenQueue {
   bool is_probed(size_t i) const;
 
   std::array<Probe, 2> probes_;
+  std::array<Duration, 2> nearest_since_probe_{};  // the least present round trip
   // The highest present round trip in this period and the last: a far link sees a queue drain a little later.
   std::array<Duration, 2> recent_{};
   Instant period_began_ = kLongAgo;

@@ -28,8 +28,6 @@ constexpr int kSpacedRepeats = 24;
 constexpr Duration kRarePause = 20s;
 // The least of n timings is above the floor by less than this many mean changes of the jitter, over n.
 constexpr int kMostLuck = 18;
-// The longer a queue could be, the less is left to luck: one of 130 ms passed seven repeats.
-constexpr double kQueueMsPerRepeat = 16;
 constexpr int kTriesToOverrunAgain = 4;
 
 }  // namespace
@@ -152,8 +150,8 @@ void LoadProbe::add_up(Instant now, Direction direction, Peer peer, Duration ris
   Tally& tally = tallies_[static_cast<size_t>(direction)];
   const Rate load = std::min(load_of(direction), trial(direction).expected);
   tally.rises.add(peer, rise, tolerance, telling_rise(now, direction, peer, load));
-  const Duration at_stake = std::min(trial(direction).nearest_rtt, LoadSender::kLongestLead);
-  if (!tally.rises.shows_no_queue() || tally.rises.count() < to_ms(at_stake) / kQueueMsPerRepeat) return;
+  // The lead goes by the round trips as they are now. The lowest ever may be from before the queue.
+  if (!tally.rises.shows_no_queue() || !tally.rises.rules_out(trial(direction).lead - kPhase)) return;
   if (is_only_peer(peer) || tally.rises.is_decisive()) return conclude(now, direction, true);
   if (!links_.last_mile().hidden_queue().passed_inconclusively(direction)) return;
   Tally so_far = tally;

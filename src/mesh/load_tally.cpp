@@ -12,6 +12,11 @@ constexpr int kLeastRepeats = 4;  // with two, chaos --lines 653's queue passed 
 constexpr int kLongestTally = 48;
 // In telling rises. A slow sender's timings leave in bursts under load, which alone adds about 0.15 ms.
 constexpr double kMostMeanRise = 1.5;
+// What Linux's largest window keeps queued on a line of 300 Mbit/s, and its rise in telling rises.
+constexpr Duration kLongStillQueue = 130ms;
+constexpr double kRiseOfLongQueue = 8.0 / 3;
+// With 4 standard errors, one such queue in a few thousand passes. See journal/untested-lines.md.
+constexpr double kErrorsForLongQueue = 5;
 
 }  // namespace
 
@@ -23,16 +28,26 @@ void LoadTally::Sums::add(const Sums& more, double weight) {
   telling_rise_ms += weight * more.telling_rise_ms;
 }
 
+double LoadTally::Sums::error(double share_of_tolerance) const {
+  const double deviation = std::sqrt(std::max(squared_rise / count - mean() * mean(), 0.0));
+  return std::max(deviation, share_of_tolerance * tolerance_ms / count) / std::sqrt(count);
+}
+
 bool LoadTally::Sums::show_no_queue() const {
   if (count < kLeastRepeats) return false;
-  const double mean = rise_ms / count;
   // Jitter alone makes the deviation about a quarter of a tolerance.
-  const double deviation =
-      std::max(std::sqrt(std::max(squared_rise / count - mean * mean, 0.0)), tolerance_ms / count / 4);
-  const double doubt = 2 * deviation / std::sqrt(count);
+  const double doubt = 2 * error(1.0 / 4);
   // A small rise that is beyond doubt is still a queue's.
-  return std::max(mean, 0.0) + doubt <= kMostMeanRise * telling_rise_ms / count &&
-         mean - doubt <= to_ms(kLeastRise);
+  return std::max(mean(), 0.0) + doubt <= kMostMeanRise * telling_rise_ms / count &&
+         mean() - doubt <= to_ms(kLeastRise);
+}
+
+// A standing queue moves with the call's own traffic, so its rises deviate twice as far as an idle line's.
+bool LoadTally::rules_out(Duration longest_queue) const {
+  const Sums all = total();
+  const double errors = kErrorsForLongQueue * std::min(to_ms(longest_queue) / to_ms(kLongStillQueue), 1.0);
+  return all.count > 0 && std::max(all.mean(), 0.0) + errors * all.error(1.0 / 2) <=
+                              kRiseOfLongQueue * all.telling_rise_ms / all.count;
 }
 
 LoadTally::Sums LoadTally::total(std::optional<Peer> without) const {

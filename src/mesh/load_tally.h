@@ -19,6 +19,9 @@ class LoadTally {
   bool empty() const { return by_peer_.empty(); }
   double count() const { return total().count; }
   bool shows_no_queue() const { return total().show_no_queue(); }
+  // The tally is looked at after each repeat, which gives a queue many chances. So the longer one could be,
+  // the less is left to luck.
+  bool rules_out(Duration longest_queue) const;
   // It would without any one peer's part in it.
   bool is_decisive() const;
 
@@ -31,6 +34,9 @@ class LoadTally {
     double telling_rise_ms = 0;
 
     void add(const Sums& more, double weight = 1);
+    double mean() const { return rise_ms / count; }
+    // Of that mean, if the rises deviate by at least this share of their tolerance.
+    double error(double share_of_tolerance) const;
     bool show_no_queue() const;
   };
 

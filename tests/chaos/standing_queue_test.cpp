@@ -6,6 +6,7 @@
 #include "chaos/draw.h"
 #include "chaos/trial.h"
 
+#include "/tmp/col/knob.h"  // SCR
 namespace tidemesh::lab {
 namespace {
 
@@ -175,6 +176,11 @@ event = [{{ at_s = 3.63, do = "bulk", direction = "down", who = {{ group = "view
 )",
                                                  seed)));
   }
+}
+
+// One viewer's first round trip came just before its download, and its probes never tell under the jitter.
+TEST(StandingQueues, NorIsALineThatNoProbeCouldTest) {
+  expect_nothing_late(try_scenario(draw_scenario(520509, true)));
 }
 
 // One of the four who can put up a load makes every probe pass.
