@@ -15,6 +15,8 @@ constexpr Duration kCostlyProbeHolds = 2 * kProbeHolds;
 // The two passes that it takes last about this long, and every link is timed in that time.
 constexpr Duration kProbeSpan = 800ms;
 constexpr int kJitterRange = 3;  // times its mean change
+// A stall or a burst has passed by then, and a floor has taken in only a few milliseconds of a queue.
+constexpr Duration kLongestBreak = 1500ms;
 
 bool is_fresh(Instant now, const HiddenQueue::Probe& probe) {
   return probe.telling && now < probe.passed_at + kProbeHolds;
@@ -60,6 +62,9 @@ void HiddenQueue::update(Instant now, const Survey& survey) {
     const auto i = static_cast<size_t>(direction);
     if (looks_idle(direction)) set_watched(direction, true);
     once_idle_[i] |= watched_[i];
+    const Instant shown_at = probes_[i].conclusive ? probes_[i].passed_at : kLongAgo;
+    if (survey.polls[i].still_idle > 0 && now < std::max(clear_at_[i], shown_at) + kLongestBreak)
+      clear_at_[i] = now;
   }
 }
 
@@ -146,6 +151,11 @@ Duration HiddenQueue::untested(DelaySample::Direction direction) const {
   const Duration nearest =
       std::max(survey_.lowest_rtt, nearest_since_probe_[static_cast<size_t>(direction)] - noise);
   return std::max(nearest - at_most(direction), Duration{});
+}
+
+bool HiddenQueue::is_clear(Instant now, DelaySample::Direction direction) const {
+  const Instant at = clear_at_[static_cast<size_t>(direction)];
+  return at == surveyed_at_ && now < at + kPeriod && at_most(direction) + untested(direction) == Duration{};
 }
 
 Duration HiddenQueue::movement() const {

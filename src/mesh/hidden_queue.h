@@ -30,6 +30,8 @@ class HiddenQueue {
     // And whether they have lately met their floors, as they would not on a plateau of a queue that moves.
     size_t above_floor = 0;
     size_t at_floor = 0;
+    // Those that have, less those that have not, among all links that are older than the latest probe.
+    int still_idle = 0;
 
     void add(const FloorHistory::Vote& vote);
   };
@@ -87,6 +89,9 @@ class HiddenQueue {
   Duration at_most(DelaySample::Direction direction) const;
   // What may stand there beyond that, because the probe was too light or too noisy to tell.
   Duration untested(DelaySample::Direction direction) const;
+  // A conclusive probe has shown it idle, and it has been so ever since. Floors loosen, and so in time take
+  // in any queue. So once one has stood, only another probe can show that it has gone.
+  bool is_clear(Instant now, DelaySample::Direction direction) const;
   // The most by which it may differ between two links, both directions together.
   Duration movement() const;
 
@@ -106,6 +111,7 @@ class HiddenQueue {
   Instant first_opened_ = kNever;
   std::array<bool, 2> watched_{};
   std::array<bool, 2> once_idle_{};
+  std::array<Instant, 2> clear_at_{kLongAgo, kLongAgo};
 };
 
 }  // namespace tidemesh

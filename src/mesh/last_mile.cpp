@@ -113,6 +113,14 @@ Duration LastMile::queues(Instant now, Instant link_opened) const {
   return busy < kPassingBurst ? total : std::max(total, std::min(busy, kLongestQueue));
 }
 
+// A buffer that a flood keeps full can pass a probe, and its floors are level.
+bool LastMile::is_clear(Instant now, Instant link_opened, DelaySample::Direction direction) const {
+  const Queue& queue = ways_[static_cast<size_t>(direction)];
+  const bool is_busy = direction == DelaySample::Direction::in && busy_.length(now) >= kPassingBurst;
+  return link_opened <= queue.empty_at && !is_busy && !may_be_overflowing(direction) &&
+         hidden_queue_.is_clear(now, direction);
+}
+
 std::optional<DelaySample> LastMile::poll_delay_sample() {
   if (samples_.empty()) return std::nullopt;
   const DelaySample sample = samples_.front();

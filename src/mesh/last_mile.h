@@ -51,6 +51,8 @@ class LastMile {
   // What is waiting in the uplink and the downlink together: the least that any link has just seen each way.
   // Never zero until both have been seen empty since the link that asks was opened.
   Duration queues(Instant now, Instant link_opened) const;
+  // Probes have shown that way idle, it has been seen empty since that link was opened, and it is not full.
+  bool is_clear(Instant now, Instant link_opened, DelaySample::Direction direction) const;
   // What those links may have missed in their turn.
   HiddenQueue& hidden_queue() { return hidden_queue_; }
   const HiddenQueue& hidden_queue() const { return hidden_queue_; }

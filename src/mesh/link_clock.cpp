@@ -19,6 +19,8 @@ constexpr double kVagueMs = 1.6;
 constexpr Duration kVagueness = 2s;
 constexpr double kMiddleKeptMs = 300;       // past a burst, but no longer than HiddenQueue recalls a queue
 constexpr double kMostUnprovenMs = 10'000;  // a spell proves nothing until it has timed both ways
+// A range up to this wide costs no frame, and may be the proof that a short route takes.
+constexpr double kAffordableMs = 40;
 // Those further down a chain age a reading only as a crystal would, and have a new one this soon.
 constexpr double kPassedOnWithinMs = 1000;
 
@@ -67,8 +69,11 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
 void LinkClock::note_middle(const Spell::Sample& sample) {
   if (sample.way == Way::in) {
     latest_in_ = sample.apparent;
-  } else if (const double middle = (latest_in_ - sample.apparent) / 2;
-             middle > highest_middle_ || sample.now > highest_middle_at_ + kMiddleKeptMs) {
+    return;
+  }
+  clear_way_.add(sample.now, latest_in_, latest_in_ + sample.apparent, way_in_is_clear_);
+  const double middle = (latest_in_ - sample.apparent) / 2;
+  if (middle > highest_middle_ || sample.now > highest_middle_at_ + kMiddleKeptMs) {
     highest_middle_ = middle;
     highest_middle_at_ = sample.now;
   }
@@ -82,6 +87,16 @@ void LinkClock::check_for_runaway(double now, double out) {
   const double base = std::exchange(least_round_trip_, std::min(least_round_trip_, round_trip));
   const double at_most = (latest_in_ - out + std::abs(round_trip - base)) / 2;
   if (vouched_ && at_most < range_.aged_to(now).low - kRoundingMs) bounds_.doubt_afresh();
+}
+
+Duration LinkClock::unproven(Instant now, const ClockOffset& reading) const {
+  const double above = to_ms(reading.offset - reading.uncertainty) - clear_low(now + holds_for());
+  return from_ms(std::clamp(above, 0.0, to_ms(unproven_)));
+}
+
+// The quickest of a few timings may have met some jitter.
+double LinkClock::clear_low(Instant at) const {
+  return clear_way_.low(to_ms(at - first_at_), bounds_.most_drift()) - to_ms(floors_.jitter());
 }
 
 Duration LinkClock::unconfirmed() const {
@@ -115,6 +130,15 @@ Duration LinkClock::holds_for() const {
   return from_ms(std::clamp(kRoundingMs / fastest(range_), 100.0, 400.0));
 }
 
+// A spell that began behind a queue knows nothing of what the timings before it proved.
+void LinkClock::narrow(OffsetRange& range, Instant at) const {
+  const double low = std::max({range.low, to_ms(bounds_.least(at)), clear_low(at)});
+  const double high = std::min(range.high, to_ms(bounds_.most(at)));
+  if (low > high) return;
+  range.low = low;
+  range.high = high;
+}
+
 ClockOffset LinkClock::offset(Instant now) const {
   // The low end of the bounds can only make frames seem older.
   if (bounds_.runs_away()) {
@@ -129,6 +153,7 @@ ClockOffset LinkClock::offset(Instant now) const {
         vouched_ ? from_ms(std::min(to_ms(floors_.lowest_rtt()), least_round_trip_) / 2) : 0ms;
     range.low = std::min(range.low, to_ms(bounds_.least(now + holds_for()) + way_back));
   }
+  if (range.width() > kAffordableMs) narrow(range, now + holds_for());
   const Duration middle = from_ms(range.middle());
   return {.offset = middle,
           .uncertainty = from_ms(std::max(range.width(), 0.0) / 2 + kRoundingMs),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mesh/causal_bounds.h"
+#include "mesh/clear_way.h"
 #include "mesh/delay_floors.h"
 #include "mesh/peer.h"
 #include "mesh/spell.h"
@@ -21,14 +22,17 @@ class LinkClock {
   // `apparent` is arrival less sending, each on its own host's clock; `at` is when it passed this host.
   // `queues` is what both ends believe to be waiting on their last miles. Returns this datagram's queueing.
   Duration add(Instant now, Way way, Instant at, Duration apparent, Duration queues);
+  // As in ClearWay, for the timings that follow.
+  void set_way_in_clear(bool is_clear) { way_in_is_clear_ = is_clear; }
 
   // There is a timing for each way; all below is then valid.
   bool ready() const { return floors_.ready(); }
   // Holds until `now` + holds_for().
   ClockOffset offset(Instant now) const;
   Duration holds_for() const;
-  // By how much its low end lies above what the timings alone prove. No queue can make it wrong by more.
-  Duration unproven() const { return unproven_; }
+  // By how much the low end of that reading lies above what the timings alone prove, or a clear way in. No
+  // queue can make it wrong by more.
+  Duration unproven(Instant now, const ClockOffset& reading) const;
   // By how much its low end lies above the middle of every recent round trip.
   Duration unconfirmed() const;
   // Any queue that it was set behind has drained, and the timings have shown it.
@@ -47,10 +51,14 @@ class LinkClock {
   void check_for_runaway(double now, double out);
   void begin_spell();
   void reckon(double now);
+  double clear_low(Instant at) const;
+  void narrow(OffsetRange& range, Instant at) const;
 
   Instant first_at_ = kNever;
   CausalBounds bounds_;
   DelayFloors floors_;
+  ClearWay clear_way_;
+  bool way_in_is_clear_ = false;
   Spell spell_{kFirstCalmMs};
   bool vouched_ = false;           // any spell so far
   OffsetRange carried_;            // from the spells before this one

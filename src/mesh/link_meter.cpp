@@ -77,6 +77,8 @@ bool LinkMeter::add(Instant now, Instant arrived, const Timing& timing, LastMile
   // In a link's first moments, a peer tells of a queue merely because it cannot yet rule one out.
   if (timing.queues > kExcusingQueue && now > opened_at_ + FloorHistory::kPeriod) peer_queued_at_ = now;
   view.tells_of_queue = is_excused(now);
+  uplink_is_clear_ = last_mile.is_clear(now, opened_at_, kOut);
+  clock_.set_way_in_clear(timing.uplink_is_clear && last_mile.is_clear(now, opened_at_, kIn));
 
   const DelaySample sample{.direction = kIn,
                            .peer = peer_,
@@ -180,9 +182,13 @@ void LinkMeter::testify(Instant now, const LastMile& last_mile, const LinkView& 
     const auto i = static_cast<size_t>(direction);
     HiddenQueue::Poll& poll = survey.polls[i];
     if (!excused || votes_[i].kind != FloorHistory::Vote::queued) poll.add(votes_[i]);
-    if (!last_mile.hidden_queue().was_probed_since(now, direction, opened_at_)) continue;
-    ++(is_overflowing(direction, last_mile, view) ? poll.overflowing : poll.flowing);
     const bool at_floor = now < met_floor_at_[i] + kMeetsFloorEvery;
+    const bool overflows = is_overflowing(direction, last_mile, view);
+    // A queue each way passes for a longer path.
+    if (opened_at_ < last_mile.hidden_queue().probed_at(direction))
+      poll.still_idle += at_floor && !overflows && !clock_.floors().has_lengthened() ? 1 : excused ? 0 : -1;
+    if (!last_mile.hidden_queue().was_probed_since(now, direction, opened_at_)) continue;
+    ++(overflows ? poll.overflowing : poll.flowing);
     if (at_floor || !excused) ++(at_floor ? poll.at_floor : poll.above_floor);
   }
 }
@@ -241,13 +247,13 @@ bool LinkMeter::read_clock(Instant now, LinkView& view) const {
   view.clock = clock_.offset(now);
   view.clock_at_most = clock_.bounds().most(now);
   view.clock_unconfirmed = clock_.unconfirmed();
-  view.clock_unproven = clock_.unproven();
+  view.clock_unproven = clock_.unproven(now, view.clock);
   view.base_rtt = clock_.floors().base_rtt();
   return true;
 }
 
 Timing LinkMeter::report(Instant now) const {
-  Timing timing{.sent_at = now, .missing = missing_};
+  Timing timing{.sent_at = now, .uplink_is_clear = uplink_is_clear_, .missing = missing_};
   if (newest_arrived_ != kLongAgo) timing.echo = Timing::Echo{newest_sent_at_, now - newest_arrived_};
   return timing;
 }

@@ -84,6 +84,7 @@ class LinkMeter {
   LinkClock clock_;
   FloorHistory history_;
   Instant peer_queued_at_ = kLongAgo;  // when it last told of a queue on its own last mile
+  bool uplink_is_clear_ = false;
   // By direction.
   std::array<FloorHistory::Vote, 2> votes_;
   std::array<std::optional<Duration>, 2> idle_rtt_;  // its base, when that was last shown to hold no queue

@@ -8,6 +8,10 @@ namespace {
 constexpr int kTickShift = 4;  // 16 us
 constexpr int kStampBits = 24;
 constexpr uint64_t kStampMask = (1 << kStampBits) - 1;
+// An echo is of a time that its receiver knows to within seconds, and so has a bit to spare.
+constexpr int kEchoBits = kStampBits - 1;
+constexpr uint64_t kEchoMask = kStampMask >> 1;
+constexpr uint64_t kClearBit = uint64_t{1} << (kStampBits + kEchoBits);
 constexpr Duration kHoldUnit = 32us;
 constexpr int64_t kNoEcho = 0xffff;
 constexpr int kTopQueueStep = 31;
@@ -15,8 +19,8 @@ constexpr double kQueueStepRatio = 1.26;
 
 int64_t ticks(Instant at) { return at.time_since_epoch().count() >> kTickShift; }
 
-Instant unwrap_stamp(uint64_t stamp, Instant near) {
-  return Instant{Duration{unwrap(stamp & kStampMask, kStampBits, ticks(near)) * (1 << kTickShift)}};
+Instant unwrap_stamp(uint64_t stamp, int bits, Instant near) {
+  return Instant{Duration{unwrap(stamp, bits, ticks(near)) * (1 << kTickShift)}};
 }
 
 int queue_step(Duration queues) {
@@ -32,8 +36,8 @@ Duration queue_at(int step) { return step == 0 ? 0ms : from_ms(std::pow(kQueueSt
 Timing::Packed Timing::pack() const {
   const int64_t hold = echo ? std::clamp<int64_t>(echo->held / kHoldUnit, 0, kNoEcho) : kNoEcho;
   const uint64_t times = (static_cast<uint64_t>(ticks(sent_at)) & kStampMask) |
-                         (echo ? static_cast<uint64_t>(ticks(echo->sent_at)) & kStampMask : 0) << kStampBits |
-                         static_cast<uint64_t>(hold) << 2 * kStampBits;
+                         (echo ? static_cast<uint64_t>(ticks(echo->sent_at)) & kEchoMask : 0) << kStampBits |
+                         (uplink_is_clear ? kClearBit : 0) | static_cast<uint64_t>(hold) << 2 * kStampBits;
   Packed packed;
   std::memcpy(packed.data(), &times, sizeof times);
   packed[8] = static_cast<uint8_t>(queue_step(queues) << 3 | static_cast<int>(need) << 1 | answer_now);
@@ -45,13 +49,15 @@ Timing Timing::unpack(ByteView packed, Instant senders_clock, Instant receivers_
   Reader in{packed};
   const uint64_t times = in.u64();
   const uint8_t flags = in.u8();
-  Timing timing{.sent_at = unwrap_stamp(times, senders_clock),
+  Timing timing{.sent_at = unwrap_stamp(times & kStampMask, kStampBits, senders_clock),
                 .answer_now = (flags & 1) != 0,
                 .need = static_cast<Need>(flags >> 1 & 3),
                 .queues = queue_at(flags >> 3),
+                .uplink_is_clear = (times & kClearBit) != 0,
                 .missing = in.u8()};
   if (const auto hold = static_cast<int64_t>(times >> 2 * kStampBits); hold != kNoEcho) {
-    timing.echo = Echo{unwrap_stamp(times >> kStampBits, receivers_clock), hold * kHoldUnit};
+    timing.echo =
+        Echo{unwrap_stamp(times >> kStampBits & kEchoMask, kEchoBits, receivers_clock), hold * kHoldUnit};
   }
   return timing;
 }

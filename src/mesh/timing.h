@@ -27,12 +27,13 @@ struct Timing {
   std::optional<Echo> echo;
   bool answer_now = false;
   Need need = Need::none;
-  Duration queues{};    // on the sender's last mile, both ways together; rounded up
-  uint8_t missing = 0;  // how many of the receiver's datagrams have not come, modulo 256
+  Duration queues{};             // on the sender's last mile, both ways together; rounded up
+  bool uplink_is_clear = false;  // it has been shown idle, and none of that is on it
+  uint8_t missing = 0;           // how many of the receiver's datagrams have not come, modulo 256
 
   using Packed = std::array<uint8_t, Session::kTimingBytes>;
   Packed pack() const;
-  // Times are sent modulo 268 s, so each clock must be known to within half of that.
+  // Times are sent modulo 268 s, and echoed modulo 134, so each clock must be known to within half of that.
   static Timing unpack(ByteView packed, Instant senders_clock, Instant receivers_clock);
 };
 

@@ -289,5 +289,52 @@ TEST(StandingQueues, AViewerWhoUploadsAllThroughTheCallStillWatches) {
   EXPECT_EQ(trial.figures["served_pairs"], 1);
 }
 
+// Round trips are longer than the deadline, so no frame has time for the proof.
+Trial behind_transfers_the_other_way(int scored_from_s, std::string_view more_events) {
+  return try_scenario(fmt::format(R"(
+duration_s = {}
+warmup_s = {}
+network = {{ regions = ["a"], rtt_ms = [[60]], loss = 0, jitter_ms = 2 }}
+group = [
+  {{ name = "quiet", count = 4, up_kbps = 50000, down_kbps = 100000, access_ms = 2, nat = "none" }},
+  {{ name = "source", count = 1, up_kbps = 30000, down_kbps = 50000, access_ms = 2, wall_error_ms = [-3600000, 3600000], watch = 0 }},
+  {{ name = "viewer", count = 2, up_kbps = 20000, down_kbps = 50000, access_ms = 2, buffer_ms = 30, wall_error_ms = [-3600000, 3600000] }},
+]
+camera = [{{ who = {{ group = "source" }} }}]
+event = [
+  {{ at_s = 0, do = "bulk", direction = "down", who = {{ group = "source" }} }},
+  {}
+]
+)",
+                                  scored_from_s + 25, scored_from_s, more_events));
+}
+
+TEST(StandingQueues, OnTheWayBackCostNoFrames) {
+  const Trial trial = behind_transfers_the_other_way(15, "");
+  expect_nothing_late(trial);
+  EXPECT_EQ(trial.figures["served_pairs"], 1);
+}
+
+TEST(StandingQueues, NorDoTwoOnceTheLinesHaveBeenProbed) {
+  const Trial trial = behind_transfers_the_other_way(
+      40, R"({ at_s = 0, do = "bulk", direction = "up", who = { group = "viewer" } },)");
+  expect_nothing_late(trial);
+  EXPECT_EQ(trial.figures["served_pairs"], 1);
+}
+
+TEST(StandingQueues, MakeNothingLateWhenAFloodKeepsTheWayInFull) {
+  for (const uint64_t seed : {6200028, 6200057}) {
+    SCOPED_TRACE(fmt::format("chaos --late-queues --seed {}", seed));
+    expect_nothing_late(try_scenario(draw_late_queue_scenario(seed)));
+  }
+}
+
+TEST(StandingQueues, MakeNothingLateWhenTheClearWayFillsToo) {
+  expect_nothing_late(behind_transfers_the_other_way(15, R"(
+  { at_s = 0, do = "bulk", direction = "up", who = { group = "viewer" } },
+  { at_s = 16, do = "bulk", direction = "down", who = { group = "viewer" }, for_s = 18 },
+  { at_s = 22, do = "bulk", direction = "up", who = { group = "source" }, for_s = 15 },)"));
+}
+
 }  // namespace
 }  // namespace tidemesh::lab

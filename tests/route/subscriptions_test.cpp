@@ -8,8 +8,8 @@ namespace {
 
 // The stream is moving to a newcomer, whose link opened behind a queue and so knows little of its clock.
 struct ANewUpstreamBehindAQueue : Rig {
-  ANewUpstreamBehindAQueue() {
-    network[0].up_queue = 300ms;
+  explicit ANewUpstreamBehindAQueue(bool is_on_way_in = false) {
+    (is_on_way_in ? network[0].down_queue : network[0].up_queue) = 300ms;
     network.run_for(3s);
     network[0].wants.insert(newcomer = network.add({.clock_offset = 5s}));
     network.run_for(4s);
@@ -72,12 +72,25 @@ TEST_F(ANewUpstreamBehindAQueue, TakesOverOnlyOnceItsClockWouldLetAFrameBePlayed
   EXPECT_TRUE(stream.clock.is_sure(now()));
 }
 
-TEST_F(ANewUpstreamBehindAQueue, IsTakenWithAllItsDoubtIfThereIsNoOther) {
+struct ANewUpstreamBehindAQueueOnTheWayIn : ANewUpstreamBehindAQueue {
+  ANewUpstreamBehindAQueueOnTheWayIn() : ANewUpstreamBehindAQueue(true) {}
+};
+
+TEST_F(ANewUpstreamBehindAQueueOnTheWayIn, IsTakenWithAllItsDoubtIfThereIsNoOther) {
   feed_from(newcomer);
   ASSERT_TRUE(stream.feeding());
   const ClockOffset clock = stream.clock.at(now()).value();
   EXPECT_GE(clock.uncertainty, std::chrono::abs(network.clock(0) - network.clock(1) - clock.offset));
   EXPECT_GT(clock.uncertainty, 100ms);
+}
+
+TEST_F(ANewUpstreamBehindAQueue, IsTakenWithHalfOfThatIfOnlyTheWayBackHasIt) {
+  feed_from(newcomer);
+  ASSERT_TRUE(stream.feeding());
+  const ClockOffset clock = stream.clock.at(now()).value();
+  EXPECT_GE(clock.uncertainty, std::chrono::abs(network.clock(0) - network.clock(1) - clock.offset));
+  EXPECT_GT(clock.uncertainty, 75ms);
+  EXPECT_LT(clock.uncertainty, 100ms);
 }
 
 using ANewUpstreamThatIsTooLate = ANewUpstreamBehindAQueue;
