@@ -31,6 +31,8 @@ constexpr Duration kLeastStay = 900ms;
 constexpr Duration kAgeSettles = 1s;
 // Between a typical frame and a slow one. A path's cost allows for this much.
 constexpr Duration kUsualScatter = 10ms;
+// What a viewer takes off the deadline for lopsided last miles.
+constexpr double kNearMissMs = 5;
 // A newcomer's. Trunks are seldom given up, and those that were opened for it tripled a call's number for
 // good.
 constexpr Duration kFirstDoubtPasses = 10s;
@@ -52,8 +54,10 @@ Duration typical_onward(const StreamRoute& stream) {
   return stream.subscribers.empty() ? Duration{} : stream.subscribers[stream.subscribers.size() / 2].hop;
 }
 
+// A frame that comes after its deadline is not timed, so only the upstream's word then shows its age.
 bool is_missed(Instant now, const StreamRoute& stream, Duration deadline) {
-  return now - stream.upstream->live_since > kAgeSettles && stream.overdue + stream.uncertainty > deadline;
+  return now - stream.upstream->live_since > kAgeSettles &&
+         std::max(stream.overdue, stream.age) + stream.uncertainty > deadline;
 }
 
 // A quote leaves out what slow relays and jitter add, which can be as much again. So a viewer that is missing
@@ -75,6 +79,16 @@ bool is_long_way_round(const RouteContext& context, const StreamRoute& stream) {
   return direct && length > *direct / 2 + kLongDetour && length > context.deadline / 2;
 }
 
+// One on this node's line alone is in each path's round trip already, and others have room for its moves.
+Duration queue_at_all(const RouteContext& context) {
+  return from_ms(to_ms(context.governor().shared_queue()) * context.governor().scarcity());
+}
+
+// A viewer drops frames a little before the deadline, but such near misses must wait while moves are scarce.
+Duration age_that_is_missed(const RouteContext& context) {
+  return context.deadline - from_ms(kNearMissMs * (1 - context.governor().scarcity()));
+}
+
 double copies_of(const StreamRoute& stream, const Move& move) {
   return stream.full_rate() / kUsualCamera * (move.trunk ? kCopiesForTrunk : 1);
 }
@@ -85,7 +99,7 @@ void PathChoice::plan(Instant now, StreamRoute& stream) {
   if (stream.planned || (stream.upstream->limit > 0 && now - stream.upstream->since < kLeastStay) ||
       stream.handover != Handover::none)
     return;
-  if (now - stream.planned_at < kBetweenLooks || context_.cut_under_way) return;
+  if (now - stream.planned_at < kBetweenLooks) return;
   stream.planned_at = now;
   std::optional<Move> best;
   Comparison cheapest;
@@ -105,7 +119,8 @@ void PathChoice::plan(Instant now, StreamRoute& stream) {
   const double chance = best ? chance_of_moving(cheapest.present, cheapest.other, context_.deadline) : 0;
   const bool merges = best && leaves_lone_trunk(now, stream, *best);
   if (!context_.random.chance(chance * (merges ? kEagernessToMerge : 1))) return;
-  std::optional<Grant> grant = context_.governor().ask(now, cause);
+  const bool is_vital = chance >= 1 && context_.governor().scarcity() == 0;
+  std::optional<Grant> grant = context_.governor().ask(now, is_vital ? Cause::escape : cause);
   if (!grant) return;
   stream.planned = GrantedMove{*best, std::move(*grant)};
   context_.mesh.want_link(now, best->peer);
@@ -113,8 +128,8 @@ void PathChoice::plan(Instant now, StreamRoute& stream) {
 
 // Its frames are being missed, and not because of anything that most of this node's streams suffer too.
 bool PathChoice::is_singled_out(Instant now, const StreamRoute& stream) const {
-  const Duration deadline = context_.deadline;
-  if (!is_missed(now, stream, deadline + context_.governor().shared_queue())) return false;
+  const Duration deadline = age_that_is_missed(context_);
+  if (!is_missed(now, stream, deadline + queue_at_all(context_))) return false;
   int balance = 0;
   for (const StreamRoute& other : context_.streams) {
     if (other.upstream && other.source != stream.source)
@@ -210,8 +225,7 @@ PathChoice::Comparison PathChoice::compare(Instant now, const StreamRoute& strea
   if (leaves_lone_trunk(now, stream, move) && move.quote.gateway)
     paths.other.price -= kSunkShare * move.quote.overhead;
   // A queue that all neighbours share is in those real arrivals, and would be on the other path too.
-  const Duration real =
-      arrival_if_missed(now, stream, context_.deadline) - context_.governor().shared_queue();
+  const Duration real = arrival_if_missed(now, stream, age_that_is_missed(context_)) - queue_at_all(context_);
   paths.present.arrival = std::max(paths.present.arrival, real);
   const Duration needed = time_in_hand(now, stream, move);
   if (std::min(paths.present.arrival, paths.other.arrival) + needed <

@@ -62,6 +62,13 @@ TEST_F(AViewerOnAPathThatIsSlowerThanQuoted, MovesIfItMissesThem) {
   EXPECT_TRUE(moves());
 }
 
+// Such frames are not timed, so nothing seems overdue.
+TEST_F(AViewerOnAPathThatIsSlowerThanQuoted, EscapesIfTheyAllComeAfterTheDeadline) {
+  stream.age = 170ms;
+  EXPECT_TRUE(moves());
+  EXPECT_EQ(network[0].counters.escapes_granted, 1u);
+}
+
 TEST_F(AViewerOnASlowCheapPath, OpensNoTrunkForADoubtThatMayPass) {
   for (size_t host = 3; host < 6; ++host) stream.avoided.push_back({peer(host), kNever});
   stream.upstream->feed.entry = Quote{.run = run(1), .age = 50ms - context->mesh.link(peer(1)).way_out()};
