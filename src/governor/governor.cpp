@@ -115,8 +115,10 @@ double Governor::surcharge_on_spares(double loss_weight) const {
          std::pow(std::max(loss_weight, 1.0), ramp(pressure(), 0, kPressureThatVoidsWeights));
 }
 
+// A node whose own line has turned slow has no time left to ask, and needs the spares that its misses buy.
 bool Governor::queue_explains_misses() const {
-  return lateness_.overflow() > 0 || shared_lateness() >= kLatenessThatExplainsMisses;
+  return (lateness_.overflow() > 0 && stragglers_.others_are_prompt() < 1) ||
+         shared_lateness() >= kLatenessThatExplainsMisses;
 }
 
 }  // namespace tidemesh

@@ -174,6 +174,14 @@ TEST_F(AGovernor, HoldsMovesButNotEscapesWhileABottleneckHasLittleRoom) {
   EXPECT_GT(governor.surcharge_on_spares(1), 5 * between_bursts);
 }
 
+TEST_F(AGovernor, LetsMissesBuySparesOnceALongDelayProvesToBeThisNodesOwn) {
+  others_lag = 1ms;
+  turn_late();
+  EXPECT_TRUE(governor.queue_explains_misses());
+  pass(1500ms, 100ms);
+  EXPECT_FALSE(governor.queue_explains_misses());
+}
+
 TEST_F(AGovernor, SaysOnceThatAnOverflowingQueueHasDrained) {
   turn_late();
   EXPECT_TRUE(governor.queue_explains_misses());
