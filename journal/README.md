@@ -67,8 +67,11 @@ All the other entries follow, by subject.
 - [uploading viewers](uploading-viewers.md): why half the round trip is not the way there.
 - [overload](overload.md): three ways in which repair ate the network.
 - [a full bottleneck](full-bottleneck.md): what keeps a call at 90% of its hosts from tipping, and what still does.
-- [transfers first](transfers-first.md): proving a slow line sooner, and why a queue on the way back still costs the whole round trip.
+- [transfers first](transfers-first.md): proving a slow line sooner, and a first try at a queue on the way back.
 - [crowded-probes](crowded-probes.md): crowded probes, the clear way again, a deaf encoder and slow paths: tried, and left out
+- [untested lines](untested-lines.md): a still queue under heavy jitter, and how much a tally of probes leaves to luck.
+- [the clear way](clear-way.md): a transfer on the way back, on the third try, and what still freezes.
+- [one detector less](one-detector-less.md): older rules against overload, turned off one at a time.
 - [stragglers](stragglers.md): who is late while others are not; the surcharge again, idle links, and why verdicts stay long.
 - [governor](governor.md): one place that grants every remedy, and the surcharge that won in the simulator and lost on real machines.
 - [corruption](corruption.md): what a relay that lies can do, and for how long.

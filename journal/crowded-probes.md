@@ -1,6 +1,6 @@
 # Crowded probes, the clear way again, and a deaf encoder
 
-**Only the policer and the mended load probe are in the program,** and with those two the simulated tests pass. All are among the seven commits that end at d823dfb5. With the first three, 1,536 of 1,538 simulated tests passed: `quick/rate-swing` and `quick/cameras-together` did not.
+**Only the policer and the mended load probe went into the program then;** the clear way and the quicker escapes [followed](clear-way.md). All are among the seven commits that end at d823dfb5. With the first three, 1,536 of 1,538 simulated tests passed: `quick/rate-swing` and `quick/cameras-together` did not.
 With all of them `nasty/mostly-walled` had an unsteady rate, and the tests were not run to the end. All figures are simulated, and from before links could doze. "Now" means in those commits.
 
 ## What freezes
