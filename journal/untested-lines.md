@@ -7,9 +7,12 @@ All figures are simulated.
 
 ## The charge
 
-Until a probe is conclusive, half of the round trip to the nearest peer comes off the deadline. That now goes by the round trips since the probe, less their jitter. The seed's margin is 1.8 ms.
+Until a probe is conclusive, half of the round trip to the nearest peer comes off the deadline. That now goes by the round trips since the probe, less their jitter.
 
-It has a cost. A node that is probed behind its own upload is charged for that queue on its downlink too, until a probe tells. In `--lines` 610170 that was 341 ms, and no frame could be played meanwhile.
+With other changes' timing the same seed then showed a third hole, of 60 ms. When a second download made the links stop watching the line, this charge gave way at once to the larger one for an unwatched line.
+But that reaches a stream's clock only at the next tick, so for up to 20 ms a frame paid neither. An untested line that has once been watched now pays both.
+
+All this has a cost. A node that is probed behind its own upload is charged for that queue on its downlink too, until a probe tells. In `--lines` 610170 that was 341 ms, and no frame could be played meanwhile.
 
 ## The tally
 

@@ -150,6 +150,8 @@ Duration HiddenQueue::untested(DelaySample::Direction direction) const {
   const Duration noise = kJitterRange * std::min<Duration>(survey_.jitter, 1s);
   const Duration nearest =
       std::max(survey_.lowest_rtt, nearest_since_probe_[static_cast<size_t>(direction)] - noise);
+  // A charge that returns takes some milliseconds to reach the streams' clocks, and cannot stand in for this.
+  if (once_idle_[static_cast<size_t>(direction)]) return nearest;
   return std::max(nearest - at_most(direction), Duration{});
 }
 

@@ -51,7 +51,9 @@ TEST(AnUntestedLine, IsChargedForAQueueThatItsFirstRoundTripDidNotHold) {
   queue.set_probe(kDown, {.passed_at = now});
   queue.set_watched(kDown, true);
   queue.update(now + 1s, survey);
-  EXPECT_GE(queue.at_most(kDown) + queue.untested(kDown), 210ms);
+  EXPECT_GE(queue.untested(kDown), 210ms);
+  queue.set_watched(kDown, false);
+  EXPECT_GE(queue.untested(kDown), 210ms) << "before the charge that returns has reached any clock";
 }
 
 }  // namespace
