@@ -6,15 +6,15 @@
 | --- | --- | --- | --- | --- |
 | The watchdog leaves a gateway whose round trip has grown. | `lines/download-slow-relay`: longest freeze, s | 0.9, 1.2, 0.4, 0.5 | 2.4, 1.2, 1.1, 0.5 | kept |
 | | `quick/slow-tail`: pairs served | 95, 96, 95% | 89, 90, 90% | |
-| It leaves none if most gateways are slow. | `lines/download-slow-relay` | 0.9, 1.2, 0.4, 0.5 | 0.5, 0.5, 0.4, 0.4 | **merged** |
+| It leaves none if most gateways are slow. | `lines/download-slow-relay` | 0.9, 1.2, 0.4, 0.5 | 0.5, 0.5, 0.4, 0.4 | kept |
 | | `overload/shock-75`: on time | 99.85, 99.84, 99.90% | 99.57, 99.78, 99.68% | |
 | Nobody moves or hands over while a large cut of rates is on its way. | `quick/rate-swing`, seed 1: on time | 99.27% | 99.24% | **moves are no longer held** |
 | | `quick/cameras-together`, seeds 1, 11, 12 | 99.86, 99.89, 99.42% | 99.86, 99.89, 99.37% | |
 | | `nasty/mostly-walled`, seeds 1, 11 to 13: kbit/s | 244, 255, 281, 279 | 240, 245, 286, 287 | |
 | A move waits for room on the downlink. | `overload/moves-fill-downlink` | 99.40, 99.52, 99.41% | 99.31, 99.27, 99.45% | kept |
 
-**Slow gateways.** The watchdog now asks the governor whether all are late, and no longer counts for itself. Its own count took a download on the viewer's line for everybody's trouble.
-That keeps the short freezes of the third row, and `shock-75` plays 99.68, 99.81 and 99.72%: a tenth of a point less than before. Holding back at any shared lateness at all, and not from half, brought a freeze of 2.4 s back.
+**Slow gateways.** We let the watchdog ask the governor whether all are late, and no longer count for itself (the commit "route: ask the governor whether all gateways are slow"). That kept the short freezes of the third row, and `shock-75` played 99.68, 99.81 and 99.72%.
+But the two do not know the same thing. A viewer whose own downlink is short finds all its gateways slow while nobody else is late. In `outages/padding-beside-thin-cameras` the cameras' rate then fell from 283 to 232 and 241 kbit/s, on two seeds of six. So it was taken back.
 
 **Cuts.** We also tried to delete the whole notion of a cut on its way, which holds handovers and forgets misses too. `quick/rate-swing`, `limits/untold-shrink`, `quick/many-bottlenecks` and `narrow-crossing` showed no consistent change on one or two seeds.
 But chaos seed 9 then had an unsteady rate, as had 26 of 40 other seeds of its scenario, against 20. So only the hold on moves is gone.

@@ -69,7 +69,8 @@ struct RouteContext {
   // Prices go by the load that cameras would make at their aims, so that a cut does not take away the reason
   // to move. This is that load over the present one.
   double load_scale = 1;
-  // Most cameras are about to slow down. Until then every uplink is full.
+  // Most cameras are about to slow down. Until then every uplink is full, and quotes differ mostly by their
+  // age.
   bool cut_under_way = false;
   double crossing_load = 0;  // as in Ways
   double ration = 1;         // the share of its cameras that this node takes

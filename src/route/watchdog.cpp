@@ -1,5 +1,6 @@
 #include "route/watchdog.h"
 
+#include <functional>
 #include <ranges>
 #include <utility>
 
@@ -22,7 +23,9 @@ constexpr size_t kWitnesses = 4;
 // A gateway whose round trip has grown by this share of the deadline makes most of its frames late.
 constexpr double kSlowShare = 0.36;
 constexpr double kNormalShare = kSlowShare / 3;
-constexpr double kLatenessOfAll = 0.5;
+constexpr int kMostlyPercent = 60;
+// Gateways that all turned slow together recover one by one, and the first must not get everybody's viewers.
+constexpr Duration kAllSlowPasses = 1s;
 
 // Its price already sends its viewers away, as fast as others have room for them. A failover would send them
 // all at once, to a standby that may be just as full.
@@ -40,7 +43,7 @@ void Watchdog::check(Instant now) {
     if (upstream && upstream->delivered_at >= checked_before)
       context_.failures.on_arrived(upstream->peer, Duty::deliver, 0);
   }
-  notice_slow_gateways();
+  notice_slow_gateways(now);
   notice_quiet_streams(now);
   notice_troubled_anchors(now);
   std::erase_if(doubts_, [&](const auto& entry) {
@@ -136,22 +139,29 @@ void Watchdog::call_witnesses(Instant now) {
     doubt(now, peer);
 }
 
-// A queue that most neighbours share makes no gateway slow. And while all are late, no other would do
-// better.
-void Watchdog::notice_slow_gateways() {
-  const auto is_slower_by = [&](Peer peer, double share) {
-    const LinkView& link = context_.mesh.link(peer);
-    return to_ms(link.rtt - link.base_rtt - context_.governor().shared_queue()) >
-           share * to_ms(context_.deadline);
+// A queue that most neighbours share makes no gateway slow. And if most gateways are slow even so, no other
+// would do better.
+void Watchdog::notice_slow_gateways(Instant now) {
+  const auto slower_by = [&](double share) {
+    return [&, share](Peer peer) {
+      const LinkView& link = context_.mesh.link(peer);
+      return to_ms(link.rtt - link.base_rtt - context_.governor().shared_queue()) >
+             share * to_ms(context_.deadline);
+    };
   };
-  std::erase_if(slow_, [&](Peer peer) { return !is_slower_by(peer, kNormalShare); });
-  if (context_.governor().shared_lateness() > kLatenessOfAll) return;
+  std::erase_if(slow_, std::not_fn(slower_by(kNormalShare)));
+
+  gateways_.clear();
   for (const StreamRoute& stream : context_.streams) {
-    const std::optional<Upstream>& upstream = stream.upstream;
-    if (upstream && !upstream->trunk && !owns_to_overload(*upstream) &&
-        is_slower_by(upstream->peer, kSlowShare))
-      slow_.insert(upstream->peer);
+    if (stream.upstream && !stream.upstream->trunk && !owns_to_overload(*stream.upstream))
+      gateways_.push_back(stream.upstream->peer);
   }
+  if (std::ranges::none_of(gateways_, slower_by(kSlowShare))) return;
+  if (100 * std::ranges::count_if(gateways_, slower_by(kNormalShare)) >
+      kMostlyPercent * std::ssize(gateways_))
+    all_slow_at_ = now;
+  if (now - all_slow_at_ < kAllSlowPasses) return;
+  std::ranges::copy_if(gateways_, std::inserter(slow_, slow_.end()), slower_by(kSlowShare));
 }
 
 Instant Watchdog::quiet_from(const StreamRoute& stream, const Upstream& upstream) const {

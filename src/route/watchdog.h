@@ -57,7 +57,7 @@ class Watchdog {
     bool failed() const { return failed_at != kNever; }
   };
 
-  void notice_slow_gateways();
+  void notice_slow_gateways(Instant now);
   void notice_quiet_streams(Instant now);
   void notice_troubled_anchors(Instant now);
   void doubt(Instant now, Peer peer);
@@ -76,6 +76,8 @@ class Watchdog {
   Duration allowance_{};  // as of the latest check
   Instant wake_ = kNever;
   std::set<Peer> slow_;
+  Instant all_slow_at_ = kLongAgo;
+  std::vector<Peer> gateways_;  // scratch
 };
 
 }  // namespace tidemesh
