@@ -17,7 +17,7 @@ test("a link with a DNS name holds for a guest in Firefox when its host has move
   const fox = await openFirefox(t);
   // The browser itself can look the name up.
   const site = createServer((_, answer) => answer.end("fine")).listen(8080, "203.0.113.200");
-  t.after(() => site.close().closeAllConnections());
+  t.after(() => (site.close(), site.closeAllConnections()));
   await fox.goto("http://call.example:8080/");
   await fox.goto(link);
   const isIn = (text: string) => text.includes("Nobody else is here yet");

@@ -18,7 +18,8 @@ test("whoever takes a stopped node's port learns nothing from an open tab that o
   const [request] = await once(squatter, "request", { signal: AbortSignal.timeout(PATIENCE_MS) });
   const overheard = String(request.url).split("/")[1];
   await tab.close();
-  squatter.close().closeAllConnections();
+  squatter.close();
+  squatter.closeAllConnections();
   await once(squatter, "close");
 
   const { page: again } = await startNode(t, state, "host");
@@ -51,7 +52,7 @@ test("nor if it has the node answer for it from the next port, nor as the tab ne
     response.writeHead(answer.status).end(await answer.text());
     if (++relayed === 3 || request.url!.includes(pathname)) squatter.emit("enough");
   }).listen(Number(port), "127.0.0.1");
-  t.after(() => squatter.close().closeAllConnections());
+  t.after(() => (squatter.close(), squatter.closeAllConnections()));
   await once(squatter, "listening");
   moved = (await startNode(t, state, "host")).page;
   await once(squatter, "enough", { signal: AbortSignal.timeout(PATIENCE_MS) });

@@ -22,7 +22,8 @@ test("whoever takes a stopped node's port learns nothing from a tab that is relo
   });
   await tab.reload();
   await tab.close();
-  squatter.close().closeAllConnections();
+  squatter.close();
+  squatter.closeAllConnections();
   await once(squatter, "close");
 
   const { page: again } = await startNode(t, state, "host");

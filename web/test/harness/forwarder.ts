@@ -36,7 +36,7 @@ export async function forward(owner: Owner, address: string, join: (page: End, n
       sockets.handleUpgrade(asked, line, head, (page: unknown) => join(endOf(page), endOf(node))),
     );
   });
-  owner.after(() => server.close().closeAllConnections());
+  owner.after(() => (server.close(), server.closeAllConnections()));
   await once(server.listen(0, url.hostname), "listening");
   url.port = String((server.address() as AddressInfo).port);
   return url.href;
