@@ -15,7 +15,7 @@ const FROM_THE_RIGHT = /[\u0590-\u08ff\u200f\ufb1d-\ufdff\ufe70-\ufefc\u{10800}-
 export function asTyped(text: string, severalLines = false): string {
   const numberMark = severalLines && FROM_THE_RIGHT.test(text) ? "\u200e" : "";
   const plain = text
-    .toWellFormed()
+    .replace(/\p{Surrogate}/gu, "\ufffd") // Node.js 18 has no toWellFormed()
     .replace(/[\u202a\u202d\u2066\u2068](?=[+(\d])/g, numberMark)
     .replace(/[\u202a-\u202e\u2066-\u2069]/g, "")
     .replace(/\r\n|[\v\f\r\u0085\u2028\u2029]/g, "\n")
