@@ -20,7 +20,10 @@ test("Firefox sees and hears, is seen and heard, and shares its screen", async (
 
   const fox = await openFirefox(t);
   await fox.goto(guest.page);
-  await fox.waitForFunction(() => document.querySelector<HTMLInputElement>("#name")!.value === "Fox");
+  // In Firefox 140 the page's security policy forbids what waitForFunction() does.
+  await eventually("its name is filled in", () =>
+    fox.evaluate(() => document.querySelector<HTMLInputElement>("#name")!.value === "Fox"),
+  );
   await fox.click("#join .primary");
   for (const key of ["v", "m"] as const) await fox.keyboard.press(key);
 
