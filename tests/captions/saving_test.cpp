@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <regex>
+
 #include "captions/subtitles.h"
 #include "captions/transcript.h"
 
@@ -30,9 +32,9 @@ TEST(TheSubtitles, StandWhereTheWordsWereSaidInOrderAndOnce) {
 TEST(TheTranscript, SaysWhereLinesAreMissing) {
   std::array lines{line_at(0, 1, "One"), line_at(1000, 2, ""), line_at(2000, 4, "Four")};
   lines[2].after_gap = true;
-  EXPECT_THAT(
-      transcript_to_text(lines),
-      testing::MatchesRegex("[-0-9: ]+Ada: One\n.Some lines are missing here..\n[-0-9: ]+Ada: Four\n"));
+  const std::string text = transcript_to_text(lines);
+  const std::regex wanted{"[-0-9: ]+Ada: One\n.Some lines are missing here..\n[-0-9: ]+Ada: Four\n"};
+  EXPECT_TRUE(std::regex_match(text, wanted)) << text;  // on Windows, MatchesRegex() knows no brackets
 }
 
 }  // namespace
