@@ -1,6 +1,7 @@
 import { concat, fromHex, toHex, utf8 } from "../node/bytes";
 import type { PeerId } from "../node/model";
 import { blake2b } from "./blake2b";
+import { publicKeyOf } from "./public_key";
 
 export type Bytes = Uint8Array<ArrayBuffer>;
 
@@ -35,7 +36,8 @@ export class Identity {
     const key = await crypto.subtle.importKey("pkcs8", concat([BEFORE_SEED, seed]), "Ed25519", true, [
       "sign",
     ]);
-    return new Identity(toHex(fromBase64((await crypto.subtle.exportKey("jwk", key)).x!)), key);
+    const exported = await crypto.subtle.exportKey("jwk", key).catch(() => null); // Firefox 140 cannot
+    return new Identity(exported ? toHex(fromBase64(exported.x!)) : await publicKeyOf(seed), key);
   }
 
   async sign(...parts: Uint8Array[]): Promise<Bytes> {
