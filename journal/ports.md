@@ -93,3 +93,17 @@ While it is starved it takes its stalls for a full line, and spends up to 6 Mbit
 Tried by hand under Wine, in network namespaces: it opened a router's port by NAT-PMP and by UPnP, was reached through it, and closed it on leaving. Ctrl-C made it leave in good order. Closing its window did not, as Wine ends the process at once.
 
 Wine binds a socket to every address even when it is given one, and sends from the machine's first. A rule that was meant to block a guest's UDP so cut the node off too, which looked for a while like a fault of TCP on Windows.
+
+## A fresh Debian 12
+
+In a root from `debootstrap --variant=minbase`, `./dev demo` installed what it needed and played 99.92% of its frames on time. The package, installed in a second root with no build packages, passed `guest.test.ts`.
+`./dev test` installed, built and linted, but the tests had only ever met Node.js 20 and Firefox 153. Debian's own are 18 and 140, and showed four faults:
+
+- **No guest got in with Firefox 140.** It cannot export the public half of a key that it has imported, and the page called it too old. `guest/public_key.ts` works that out where the export fails.
+- In Node.js 18 a server's `close()` returns nothing, and strings have no `toWellFormed()`.
+- Firefox 140 holds Puppeteer's `waitForFunction()` to the page's security policy.
+
+Firefox 153 once failed to reach the lobby of the installed page too. The page was then behind a symbolic link, and a copy passed; that the link was the cause is a guess.
+
+Windows had stopped linking: GCC 12 puts an `inline constexpr std::array` of a deduced type among writable data or among constants, by the order of includes. Once that was mended, the meeting under Wine
+served 14 of 32 pairs with compilers on its cores, and passed every step without them.
