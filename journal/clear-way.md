@@ -40,7 +40,7 @@ The second try shortened freezes, but the same five of 220 small `--lines` meeti
 | and lasting doubt | 5.4 | 0.1 | 4.7 | 1.0 | 7.0 | 1.4 | 13.9 |
 | and the last two | 1.6 | | 7.9 | | 0.1 | | 12.4 |
 
-Those are the seeds that we studied.
+Those are the seeds that we studied. With the guard below, the final code freezes them for 1.6, 0.1, **17.7**, 4.0, 0.1, 4.0 and 14.1 s.
 
 ## It was unsafe again
 
@@ -56,8 +56,18 @@ We traced 24 of the 25 meetings that froze a pair for over 3 s with the second t
 
 | cause | seeds | |
 | --- | --- | --- |
-| a transfer on the way back, whose queue leaves time or is younger than the link | 7 | mostly mended |
+| a transfer on the way back, whose queue leaves time or is younger than the link | 7 | 3 no longer freeze |
 | one that is older than the node, and so deep that half is too much, or that its source passes for a remote one | 3 | Nothing can tell it from a long path. |
 | no link at all, after moves or crashes of the only members that others can reach | 5 | not mended |
 | a thin source, or the few members that others can reach, overloaded | 5 | not mended |
 | slow probes, among thin or few peers or under heavy jitter | 4 | not mended |
+
+## Where it ended
+
+| fresh seeds, of every size | meetings | froze a pair for over 3 s | `BROKEN` |
+| --- | --- | --- | --- |
+| `chaos --seed 640000` | 242 | 14 | 42 |
+| `chaos --seed 650000 --lines` | 243 | 17 | 53 |
+
+That is 6.4%, where 2% is asked. The older code was not played on these seeds, so this shows no gain: it froze 7.1 and 7.5% of others, and the 4.3% of [crowded probes](crowded-probes.md) left the largest meetings out.
+One of them [could have played a frame late](untested-lines.md#a-hole-that-is-left). None of 321 fresh meetings of `--late-queues`, `--queues`, `--still-queues` and `--clocks` could, on nearly the final code.

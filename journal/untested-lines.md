@@ -33,6 +33,11 @@ The number of errors falls in proportion where the present round trip leaves roo
 
 **A wrong guess.** Five of 168 viewers in those meetings passed, and we took that for a systematic fault. A shrunken line had knocked their downloads back, and they had no queue.
 
+## A hole that is left
+
+In `--lines` 650008 a frame could have been 12 ms late, though none was. A viewer behind a download, with a buffer of 50 ms, passed two telling probes in its third second. At least five later probes failed, but a failure does not take an earlier pass back.
+Its two links later took the transfer's plateau for an idle line, and the charge ended. The code from before these changes ends the charge there too, and keeps a margin of 23 ms on its own timing. A failure should undo a pass for as long as no link watches the line. That was not tried.
+
 ## What no design can do
 
 Under jitter any finite number of timings can come out as an idle line's would, so the chance is small and never nothing. And a queue rises by the load over the line's rate, so on a line that is fast enough it passes any test that an idle line passes.
