@@ -70,4 +70,4 @@ We traced 24 of the 25 meetings that froze a pair for over 3 s with the second t
 | `chaos --seed 650000 --lines` | 243 | 17 | 53 |
 
 That is 6.4%, where 2% is asked. The older code was not played on these seeds, so this shows no gain: it froze 7.1 and 7.5% of others, and the 4.3% of [crowded probes](crowded-probes.md) left the largest meetings out.
-One of them [could have played a frame late](untested-lines.md#a-hole-that-is-left). None of 321 fresh meetings of `--late-queues`, `--queues`, `--still-queues` and `--clocks` could, on nearly the final code.
+One of them [could have played a frame late](untested-lines.md#a-failure-undoes-a-pass), which has since been mended. None of 321 fresh meetings of `--late-queues`, `--queues`, `--still-queues` and `--clocks` could, on nearly the final code.

@@ -33,10 +33,23 @@ The number of errors falls in proportion where the present round trip leaves roo
 
 **A wrong guess.** Five of 168 viewers in those meetings passed, and we took that for a systematic fault. A shrunken line had knocked their downloads back, and they had no queue.
 
-## A hole that is left
+## A failure undoes a pass
 
-In `--lines` 650008 a frame could have been 12 ms late, though none was. A viewer behind a download, with a buffer of 50 ms, passed two telling probes in its third second. At least five later probes failed, but a failure does not take an earlier pass back.
-Its two links later took the transfer's plateau for an idle line, and the charge ended. The code from before these changes ends the charge there too, and keeps a margin of 23 ms on its own timing. A failure should undo a pass for as long as no link watches the line. That was not tried.
+In `--lines` 650008 a frame could have been 12 ms late, though none was. A viewer behind a download, with a buffer of 50 ms, passed two telling probes in its third second. At least five later probes failed, but a failure did not take an earlier pass back.
+A link had been shown idle by that pass. In the 17th second it met its floor again, with 40 ms still queued, and the charge ended.
+
+Now a probe that fails while no link watches the line undoes the pass, and the charge stays until another one passes. A probe that the call's own traffic crowded out does not count, nor does a repeat for the tally.
+
+| rule | margin in 650008 | of 60 `--late-queues` from 710000: changed; could be late; froze over 3 s |
+| --- | --- | --- |
+| before | -11.6 ms | -; 0; 16 |
+| a failure only stops the links' vote | -11.6 ms | not played |
+| **it also stops links that were already shown idle** | 10.3 ms | 3; 0; 16 |
+| the same, but only on a line that was never watched | 10.3 ms | 1; 0; 16 |
+
+The second row was a wrong guess: no vote had ended the charge. The last would leave the hole open for a line that was idle once.
+Of 48 `--lines` meetings from 700000, 0 changed. Before and after, none could be late and 3 froze a pair. Seed 520509 gives the same figures as before.
+The cost is that the viewer in 650008 stays charged behind its download, and is no longer served. A lucky pass whose links watch the line before any probe has failed is still not taken back.
 
 ## What no design can do
 

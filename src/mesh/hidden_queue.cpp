@@ -61,7 +61,7 @@ void HiddenQueue::update(Instant now, const Survey& survey) {
   for (const auto direction : {DelaySample::Direction::out, DelaySample::Direction::in}) {
     const auto i = static_cast<size_t>(direction);
     if (looks_idle(direction)) set_watched(direction, true);
-    once_idle_[i] |= watched_[i];
+    once_idle_[i] |= watched_[i] && !probes_[i].undone;
     const Instant shown_at = probes_[i].conclusive ? probes_[i].passed_at : kLongAgo;
     if (survey.polls[i].still_idle > 0 && now < std::max(clear_at_[i], shown_at) + kLongestBreak)
       clear_at_[i] = now;
@@ -110,7 +110,7 @@ bool HiddenQueue::eldest_are_near_floor(size_t i) const {
 // Once no link watches the line, a nearest peer that is further away than it has been may be behind a new
 // queue.
 bool HiddenQueue::is_probed(size_t i) const {
-  return probes_[i].passed_at != kLongAgo &&
+  return probes_[i].passed_at != kLongAgo && !probes_[i].undone &&
          (watched_[i] || survey_.lowest_rtt <= probes_[i].nearest_rtt + kSameRoundTrip);
 }
 
@@ -134,11 +134,17 @@ void HiddenQueue::set_probe(DelaySample::Direction direction, const Probe& probe
   if (std::ranges::all_of(probes_, is_recent)) recent_.fill(survey_.present_rtt);
 }
 
+// Links that a lucky pass showed idle would later meet their floors on the same plateau, and end the charge.
+void HiddenQueue::fail_probe(DelaySample::Direction direction) {
+  const auto i = static_cast<size_t>(direction);
+  probes_[i].undone |= !watched_[i];
+}
+
 // A node that knows how near its nearest peer can be, and has just found its line free again, need not wait
 // for new links to watch it.
 Duration HiddenQueue::at_most(DelaySample::Direction direction) const {
   const auto i = static_cast<size_t>(direction);
-  if (watched_[i] && probes_[i].passed_at != kLongAgo) return {};
+  if (watched_[i] && is_probed(i)) return {};
   const Duration nearest = std::max(recent_[0], recent_[1]);
   return once_idle_[i] && is_fresh(surveyed_at_, probes_[i]) ? std::max(nearest - lowest_ever_, Duration{})
                                                              : nearest;

@@ -57,6 +57,7 @@ class HiddenQueue {
     bool conclusive = false;  // it was telling, or its load was fitted to a line that is known to be slow
     bool decisive = false;  // it is conclusive by what it measured itself, and not by an estimate of the line
     bool had_room = false;  // a heavier load had just raised the delay plainly, so the buffer was not full
+    bool undone = false;    // a later one failed while no link watched the line
   };
 
   // Call it when a link comes up, and a few times a second.
@@ -76,6 +77,8 @@ class HiddenQueue {
   }
   Duration nearest_rtt() const { return survey_.lowest_rtt; }
   void set_probe(DelaySample::Direction direction, const Probe& probe);
+  // The latest pass may have been luck, so level floors no longer end the charge on the strength of it.
+  void fail_probe(DelaySample::Direction direction);
 
   // For how many periods a link's floor must be level.
   size_t level_periods(Instant now, DelaySample::Direction direction) const;

@@ -87,6 +87,7 @@ void LoadProbe::finish(Instant now, Direction direction) {
     own.next_at = now + kShortestPause;
   } else if (sure_rise > tolerance) {
     own.failures = std::min(own.failures + !crowded_out, kMostFailures);
+    if (!crowded_out) links_.last_mile().hidden_queue().fail_probe(direction);
     if (own.lighter && own.lighter->lighten(sure_rise, tolerance)) {
       own.pause = kShortestPause;
       own.next_at = now + kShortestPause;

@@ -37,5 +37,48 @@ TEST(LoadProbe, IsRepeatedUntilItCanTell) {
   EXPECT_FALSE(hidden.passed_inconclusively(kIn));
 }
 
+// A node whose downlink has passed a probe, and is then probed again.
+struct AProbeAfterAPass : testing::Test {
+  AProbeAfterAPass() {
+    for (int i = 0; i < 3; ++i) network.add({});
+    network.run_for(20s);
+  }
+
+  HiddenQueue& hidden() { return network[0].mesh->parts_->links.last_mile().hidden_queue(); }
+
+  void probe(Duration rise) {
+    LoadProbe& probe = network[0].mesh->parts_->load_probe;
+    const Instant now = network.clock(0);
+    LoadProbe::Trial& trial = probe.trial(kIn) = {.peer = network.peer(0, 1)};
+    trial.floors.fill({0ms, LoadSender::kTimings, now - LoadSender::kPhase, now});
+    trial.floors[Load::loaded].least = rise;
+    probe.finish(now, kIn);
+  }
+
+  Network network;
+};
+
+// The links' floors are level all along, as on a transfer's plateau.
+TEST_F(AProbeAfterAPass, TakesThePassBackIfItFailsWhileNoLinkWatches) {
+  hidden().set_watched(kIn, false);
+  ASSERT_TRUE(hidden().looks_idle(kIn));
+  probe(2ms);
+  EXPECT_FALSE(hidden().looks_idle(kIn));
+  EXPECT_TRUE(hidden().needs_load_probe(network.clock(0), kIn));
+  // A link that was shown idle by that pass meets its floor again.
+  hidden().set_watched(kIn, true);
+  EXPECT_GT(hidden().at_most(kIn), 0ms);
+
+  hidden().set_probe(kIn, {.passed_at = network.clock(0), .nearest_rtt = hidden().nearest_rtt()});
+  EXPECT_EQ(hidden().at_most(kIn), 0ms);
+}
+
+TEST_F(AProbeAfterAPass, LeavesThePassIfItFailsWhileLinksWatch) {
+  probe(2ms);
+  EXPECT_EQ(hidden().at_most(kIn), 0ms);
+  hidden().set_watched(kIn, false);
+  EXPECT_TRUE(hidden().looks_idle(kIn));
+}
+
 }  // namespace
 }  // namespace tidemesh::test
