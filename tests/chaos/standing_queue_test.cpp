@@ -6,7 +6,6 @@
 #include "chaos/draw.h"
 #include "chaos/trial.h"
 
-#include "/tmp/col/knob.h"  // SCR
 namespace tidemesh::lab {
 namespace {
 
