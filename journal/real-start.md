@@ -170,3 +170,19 @@ The meetings of 2,000 and 5,000 were not played.
 ## Thousands, with guests' frames routed by their true age
 
 **The questions** that the last runs left: does the jolted call hold three times of three? Do 2,000 people serve 97% after their failure on two fresh seeds, and if so, what do 5,000 meet? One machine carries none of them.
+
+| plain builds, with shared memory | hosts | pairs served | longest freeze | useless bytes | the lab's lag |
+| --- | --- | --- | --- | --- | --- |
+| `surge-2000`, 901, at eeefa4e2 | 90 | 98.7% at the peak, 96.9% after the failure | 6.7 s | 35% | 15.6 ms, not valid |
+| `daily-call`, 911, at 2e3eb6c8 | 48 | 99.96% | 1.6 s | 8.5% | 6.7 ms, valid |
+| `daily-call`, 912 | 48 | 100% | 0.2 s | 6.7% | 7.3 ms, not valid |
+| `daily-call`, 913 | 48 | 99.93% | 0.3 s | 6.1% | 5.8 ms, valid |
+| `daily-call-jolted`, 921, at 2e3eb6c8 | 48 others | 81.9% | 6.3 s | | 17.1 ms, not valid |
+| `daily-call-jolted`, 922 | 48 others | **81.0%,** and 64% from 79 s on | 2.4 s | | 8.4 ms, valid |
+| `daily-call-jolted`, 923 | 48 others | 92.0% | 2.5 s | | 10.3 ms, not valid |
+
+No frame was wrong or late, and no cap was breached. Two more runs of `surge-2000` gave no result, probably because half of their hosts gave up waiting for the other half.
+
+## The jolt, old against new
+
+**The question:** the jolted call served 99.85% at bf2e8430, and 81% in a valid run at 2e3eb6c8. Is that the code or the hosts? Only both builds in turn on the same hosts can tell.
