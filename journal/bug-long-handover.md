@@ -22,6 +22,8 @@ It also failed only if a message or batch was under 10 s old, so an old backlog 
 A taker counted only what its walk had found. But it had asked for hundreds of batches as news, and the walk's own waited behind those, so the leaver saw no progress and gave up after 17 s. All that comes from the leaver now counts (`AHandover.OfARush...`). That test then showed that at 64 kbit/s the leaver's question itself waits for 3 s, so with a backlog it is as patient with silence.
 And when the takers left too in the middle, `leave` exited 0, with 1,120 of 1,200 visits on one disk. A leaver who has had a standing backlog now fails even if nobody stays (`ALongHandover.OrIfTheOthersLeaveMidway`).
 
+**The first rule looked only at media sent.** A flood of chat then took up to 11% of the uplinks of members who only watched (`Chairing.AFloodOfChat...`). Media received now counts too. A leaver stops watching, so it is as quick as before.
+
 **Not chosen.** A share of what the call leaves, as files have. Letters go ahead of frames, and docs/security.md promises 4% beside media. So a host in a call passes its visits on no faster than before until it leaves, which ends its media.
 
 **Cost.** A member who lies that it is fetching can hold a leaver for 10 minutes, if no honest one stays. A host whose missing batches are gone for good makes `attendance` exit 1 until a chair removes it, as a gap in the chat does.

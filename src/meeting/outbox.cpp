@@ -43,8 +43,10 @@ Rate Outbox::pace() const {
 }
 
 void Outbox::note_backlog(Instant now, size_t askers) {
+  // A member who only watches needs its uplink too, to ask for repair in time.
   const uint64_t media_bytes = counters_.sent_symbol_bytes + counters_.sent_parity_bytes +
-                               counters_.sent_repair_bytes + counters_.sent_guest_bytes;
+                               counters_.sent_repair_bytes + counters_.sent_guest_bytes +
+                               counters_.media_bytes_received;
   if (std::exchange(media_bytes_, media_bytes) != media_bytes) media_at_ = now;
   if (askers > 0 && now > backlog_at_ + kBacklogEndsAfter) backlog_since_ = now;
   if (askers > 0) backlog_at_ = now;

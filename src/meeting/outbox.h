@@ -95,7 +95,7 @@ class Outbox {
   double credit_bytes_ = 0;
   Instant filled_at_;
   bool hurried_ = false;
-  uint64_t media_bytes_ = 0;  // that the node had sent, at the last look
+  uint64_t media_bytes_ = 0;  // that the node had sent and received, at the last look
   Instant media_at_ = kLongAgo;
   Instant backlog_since_ = kLongAgo;
   Instant backlog_at_ = kLongAgo;
