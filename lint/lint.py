@@ -47,9 +47,11 @@ def is_test(file: Path) -> bool:
 def python_commands(files: list[Path]) -> list[Command]:
     commands = [["node", str(LINT / "ruff.js"), *map(str, files)]] if files else []
     # Each folder is a program of its own, and two may have a module of the same name.
+    # They run at once, and mypy can crash on a cache that another is writing.
     for file in files:
         if not is_test(file):
-            commands.append(["mypy", "--config-file", str(LINT / "mypy.ini"), str(file)])
+            cache = f"--cache-dir=build-lint/mypy/{file}"
+            commands.append(["mypy", "--config-file", str(LINT / "mypy.ini"), cache, str(file)])
     return commands
 
 
