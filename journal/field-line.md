@@ -73,9 +73,30 @@ These were made together, so no gain is known for each:
 
 Dialling one at a time made useless dials dear. With 6 of 11 nodes at `--guests 0`, a second death cost 14.3 s, and 11.6 s in the old code. Such a node now says so in its announcement, and is named only where fewer than two others take guests. Naming it to nobody failed `guest_chair`: a guest whose only host died had nobody to ask for the next. Naming it last was not enough either: the page orders doors by the round trip of whoever told of them, and one death in six cost 15.4 s, and 46.2 kbit/s up. Coming in takes about 13 s, as it did.
 
-Firefox once did not come in within 120 s, in 17 tries. No capture was kept, and the cause is not known.
+Firefox once did not come in within 120 s, in 17 tries. No capture was kept, and the cause is not known. It did not recur in 50 tries at 787edf96, among four nodes: each took 11 to 13 s.
 
-**Not built:** Firefox sends its hello of 1,567 bytes at 0, 50, 150 and 350 ms, and its next flight five times. If the node began the handshake, the browser would repeat a third as much. But a node would then send unasked to an address that it has not proved, which its cookies are there to prevent.
+### Who begins the handshake
+
+Firefox sends each flight at 0, 50, 150 and 350 ms. When it begins, it has two, and the first has 1,567 bytes. So on a thin line the page asks the node to begin, and the browser has one flight of 725 bytes to repeat. That also saves a round trip.
+
+| Firefox, one run each | the browser begins | the node begins |
+| --- | --- | --- |
+| kbit/s up in the busiest 2 s, while coming in | 54.2 | 39.7 |
+| after each of three deaths | 67.7, 59.8, 59.2 | 44.5, 42.7, 42.1 |
+
+**That is still over 40.** Of the worst 11.1 kB, the dial has 4.2, speech about 4.4, and 1.5 are Firefox's acknowledgements, one for every packet. Leaving out the dial's try by TCP would save 0.3 kB; it was not built.
+
+This had been turned down, since a node then sends unasked to an address that it has not proved. But while it has openings it already answers an unproved hello with a longer flight. Its own hello has 131 bytes, goes three times at most, and takes an opening. If there is none, or the node is older, the handshake stalls and the page goes back to beginning it. Finding that out door by door took 38 s among three older nodes, so one stall now counts for all.
+
+### Longer lines
+
+The manual allowed a round trip of 2 s. At 1.8 s, Chromium was not in after 50 s, and the page blamed a VPN: a handshake is seven round trips and was given 10 s, and a node waits only 5 s for the three before its first message. A thin line now has ten round trips, and there are two before that message when the node begins.
+
+| round trip, s | Chromium is in after, s: before | now |
+| --- | --- | --- |
+| 1.4 | 37 | 26 |
+| 1.8 | never answered | 51 and 54; it then heard 99.5% and was heard 99.6%, over 30 s |
+| over 2 | never answered | the same, and the page says that the line is too long |
 
 ### Where the bridge runs
 

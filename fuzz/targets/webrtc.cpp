@@ -50,9 +50,11 @@ void in_the_lobby(ByteView input) {
 // As if its cookie had been right.
 void in_a_handshake(ByteView input) {
   static const Certificate certificate{kSecret};
-  Dtls dtls{certificate, Dtls::Role::server};
-  dtls.open(input);
-  for (Reader in{input}; !in.empty();) dtls.open(read_piece(in));
+  for (const Dtls::Role role : {Dtls::Role::server, Dtls::Role::client}) {
+    Dtls dtls{certificate, role};
+    dtls.open(input);
+    for (Reader in{input}; !in.empty();) dtls.open(read_piece(in));
+  }
 }
 
 // Returns the last packet that the host sent.

@@ -16,6 +16,8 @@ constexpr Duration kMostSilenceInATick = 50ms;
 // The timers of a hidden tab are this far apart, and it reads its lines in between.
 constexpr Duration kSlowTimers = 900ms;
 constexpr Duration kDeadAfter = 5s;
+// Seven until the first pong, and the rest for losses.
+constexpr int kTripsInAHandshake = 10;
 // A check goes by the introducer, and the browser repeats its own: two far round trips and one loss.
 constexpr Duration kNatOpensWithin = 900ms;
 // A node that reaches less than this share of what another does is on the wrong side of a cut.
@@ -97,7 +99,7 @@ void Choice::read(Instant now, std::span<const Reading> readings) {
 
 void Choice::review(Instant now, Line& line) {
   const Duration age = now - line.dialled_at;
-  const bool is_slow = situation_.is_thin;  // a handshake is six round trips, and a second more for each loss
+  const bool is_slow = situation_.is_thin;
   if (line.behind_nat && line.stage == Stage::dialling && age > kNatOpensWithin * (is_slow ? 3 : 1)) {
     const bool was_open_only = is_open_only();
     doors_.note_dial_through_nat(false);
@@ -107,11 +109,11 @@ void Choice::review(Instant now, Line& line) {
       if (!was_open_only && is_open_only() && other.is_alive()) order(Kind::greet, other);
     }
   }
-  if (line.answers()
-          ? !line.is_alive() && now - line.answered_at > kDeadAfter
-          : age > kDeadAfter *
-                      (line.stage == Stage::greeted || (is_slow && line.stage == Stage::reached) ? 2 : 1))
-    close(line);
+  const Duration allowed =
+      is_slow && line.stage != Stage::dialling
+          ? std::clamp(kTripsInAHandshake * line.dial_took, 2 * kDeadAfter, 4 * kDeadAfter)
+          : kDeadAfter * (line.stage == Stage::greeted ? 2 : 1);
+  if (line.answers() ? !line.is_alive() && now - line.answered_at > kDeadAfter : age > allowed) close(line);
   // A node that leaves has no room, and then falls silent. It may soon be back at the same door.
   if (line.answers() && !line.is_alive() && !line.has_room() && &line != host_) close(line);
   Known& known = door_of(line);

@@ -22,6 +22,7 @@ Line::Line(const Door& to, Instant now)
       dialled_at(now) {}
 
 void Line::update(Instant now, const Reading& reading, Duration waited) {
+  if (stage == Stage::dialling) dial_took = now - dialled_at;
   if (reading.answered_at != answered_at) pings_.clear();
   silence =
       std::min(reading.received_at == received_at ? silence + waited : waited, now - reading.received_at);

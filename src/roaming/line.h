@@ -30,6 +30,7 @@ struct Line : Reading {
   bool behind_nat;
   bool only_hands_on = false;
   Instant dialled_at;
+  Duration dial_took{};  // until the node answered a check: one round trip, or more
   Instant pinged_at = kLongAgo;
   Instant restarted_at = kLongAgo;
   Instant alive_since = kNever;

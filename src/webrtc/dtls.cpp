@@ -22,7 +22,10 @@ constexpr const char* kBeforeKey =
     "30133111300f06035504030c08746964656d657368";
 constexpr const char* kAfterKey = "300a06082a8648ce3d0403020309003006020101020101";
 
-constexpr unsigned kFirstRetryUs = 200'000;
+template <unsigned kFirstUs>
+unsigned next_retry_us(SSL* /*ssl*/, unsigned last_us) {
+  return last_us != 0 ? 2 * last_us : kFirstUs;
+}
 
 Bytes between(const char* before, ByteView middle, const char* after) {
   Bytes bytes;
@@ -89,11 +92,12 @@ Certificate::Certificate(const Seed& meeting_secret) : context_(SSL_CTX_new(DTLS
   fingerprint_ = fingerprint_of(SSL_CTX_get0_certificate(context));
 }
 
-Dtls::Dtls(const Certificate& certificate, Role role) : ssl_(SSL_new(certificate.context_.get()), SSL_free) {
+Dtls::Dtls(const Certificate& certificate, Role role, bool is_line_long)
+    : ssl_(SSL_new(certificate.context_.get()), SSL_free) {
   TM_CHECK(ssl_);
   SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   SSL_set_mtu(ssl_.get(), kMaxDatagramBytes);
-  DTLS_set_timer_cb(ssl_.get(), [](SSL*, unsigned last_us) { return last_us ? 2 * last_us : kFirstRetryUs; });
+  DTLS_set_timer_cb(ssl_.get(), is_line_long ? next_retry_us<1'000'000> : next_retry_us<200'000>);
   if (role == Role::server) {
     SSL_set_accept_state(ssl_.get());
   } else {
@@ -106,7 +110,8 @@ Dtls::Dtls(const Certificate& certificate, Role role) : ssl_(SSL_new(certificate
 bool Dtls::may_read(ByteView datagram) const {
   if (datagram.size() > kLongestText) return false;  // OpenSSL would read it as two
   if (failed_ || datagram.empty() || may_have_short_record(datagram, is_established())) return false;
-  if (is_established() || !SSL_is_server(ssl_.get())) return true;
+  if (is_established()) return true;
+  if (!SSL_is_server(ssl_.get())) return fits_servers_handshake(datagram);
   return (had_hello_ || read_client_hello(datagram)) && fits_clients_handshake(datagram, had_hello_);
 }
 

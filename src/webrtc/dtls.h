@@ -29,7 +29,8 @@ class Dtls {
   static constexpr size_t kOverheadBytes = 37;
   static constexpr size_t kLongestText = 16 << 10;
   enum class Role : uint8_t { server, client };
-  Dtls(const Certificate& certificate, Role role);
+  // On a long line it waits a second before it repeats a flight.
+  Dtls(const Certificate& certificate, Role role, bool is_line_long = false);
 
   // Returns what the datagram's authentic records hold.
   std::vector<Bytes> open(ByteView datagram);

@@ -100,8 +100,9 @@ void Endpoint::handle_check(Instant now, const Path& from, ByteView packet) {
   if (const auto taken = paths_.find(from); taken != paths_.end() && taken->second != id) return;
   // A browser that has been asked for a cookie cannot go on without one.
   const Lobby::Visitor* visitor = from.tcp ? nullptr : lobby_.find(now, from.address);
+  const Dtls::Role role = asks_node_to_begin(*check) ? Dtls::Role::client : Dtls::Role::server;
   if (!id && !(visitor && visitor->challenged && visitor->name == name))
-    id = open(now, from, name, from.tcp ? Openings::Sender::reached : Openings::Sender::unknown);
+    id = open(now, from, name, from.tcp ? Openings::Sender::reached : Openings::Sender::unknown, role);
   if (id ? !join(*id, from, check->transaction) : from.tcp) return;
   if (!id) lobby_.enter(now, from.address, name);
   answers_.push_back({from, write_answer(*check, from.address, password_)});
@@ -115,7 +116,8 @@ bool Endpoint::handle_in_lobby(Instant now, const Address& from, ByteView packet
     if (answers_.size() >= kMostAnswers) return true;
     visitor->challenged = true;
     answers_.push_back({{from}, write_hello_verify_request(*hello, cookie)});
-  } else if (const auto id = open(now, {from}, visitor->name, Openings::Sender::reached)) {
+  } else if (const auto id =
+                 open(now, {from}, visitor->name, Openings::Sender::reached, Dtls::Role::server)) {
     add_path(*id, {from});
     handle_records(now, *id, {from}, packet);
   }
@@ -128,10 +130,14 @@ std::optional<Endpoint::Id> Endpoint::find(size_t name) const {
 }
 
 std::optional<Endpoint::Id> Endpoint::open(Instant now, const Path& from, size_t name,
-                                           Openings::Sender sender) {
+                                           Openings::Sender sender, Dtls::Role role) {
   if (find(name) || !openings_.take(now, from.address, name, sender) || !make_room(now)) return std::nullopt;
-  Connection fresh{
-      name, Dtls{certificate_, Dtls::Role::server}, Sctp{static_cast<uint32_t>(random_())}, from, {}, now};
+  Connection fresh{name,
+                   Dtls{certificate_, role, role == Dtls::Role::client},
+                   Sctp{static_cast<uint32_t>(random_())},
+                   from,
+                   {},
+                   now};
   return connections_.emplace(next_id_++, std::move(fresh)).first->first;
 }
 

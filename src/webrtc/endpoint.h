@@ -100,7 +100,8 @@ class Endpoint {
   void handle_check(Instant now, const Path& from, ByteView packet);
   bool handle_in_lobby(Instant now, const Address& from, ByteView packet);
   std::optional<Id> find(size_t name) const;
-  std::optional<Id> open(Instant now, const Path& from, size_t name, Openings::Sender sender);
+  std::optional<Id> open(Instant now, const Path& from, size_t name, Openings::Sender sender,
+                         Dtls::Role role);
   bool join(Id id, const Path& from, const Transaction& check);
   void add_path(Id id, const Path& path);
   void handle_records(Instant now, Id id, const Path& from, ByteView packet);

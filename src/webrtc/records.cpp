@@ -1,5 +1,6 @@
 #include "webrtc/records.h"
 
+#include "base/algorithms.h"
 #include "webrtc/big_endian.h"
 
 namespace tidemesh::webrtc {
@@ -8,8 +9,12 @@ namespace {
 enum Content : uint8_t { change_cipher_spec = 20, handshake = 22 };
 enum Step : uint8_t {
   client_hello = 1,
+  server_hello = 2,
   hello_verify_request = 3,
   certificate = 11,
+  server_key_exchange = 12,
+  certificate_request = 13,
+  server_hello_done = 14,
   certificate_verify = 15,
   client_key_exchange = 16,
 };
@@ -48,14 +53,22 @@ Fragment read_fragment(Reader& in) {
   return {step, offset, in.bytes(read24(in))};
 }
 
-bool fits(const Record& record, bool after_hello) {
+using Steps = std::initializer_list<uint8_t>;
+
+bool fits(const Record& record, Steps steps, bool after_hello) {
   if (record.is_encrypted() || record.content == change_cipher_spec) return after_hello;
   if (record.content != handshake) return false;
   Reader in{record.body};
   while (!in.empty()) {
-    const uint8_t step = read_fragment(in).step;
-    const bool is_later = step == certificate || step == client_key_exchange || step == certificate_verify;
-    if (step != client_hello && !(after_hello && is_later)) return false;
+    if (!contains(steps, read_fragment(in).step)) return false;
+  }
+  return in.ok();
+}
+
+bool all_fit(ByteView datagram, Steps steps, bool after_hello) {
+  Reader in{datagram};
+  while (!in.empty()) {
+    if (!fits(read_record(in), steps, after_hello)) return false;
   }
   return in.ok();
 }
@@ -93,11 +106,15 @@ Bytes write_hello_verify_request(const ClientHello& hello, ByteView cookie) {
 }
 
 bool fits_clients_handshake(ByteView datagram, bool after_hello) {
-  Reader in{datagram};
-  while (!in.empty()) {
-    if (!fits(read_record(in), after_hello)) return false;
-  }
-  return in.ok();
+  if (!after_hello) return all_fit(datagram, {client_hello}, false);
+  return all_fit(datagram, {client_hello, certificate, client_key_exchange, certificate_verify}, true);
+}
+
+bool fits_servers_handshake(ByteView datagram) {
+  return all_fit(datagram,
+                 {server_hello, hello_verify_request, certificate, server_key_exchange, certificate_request,
+                  server_hello_done},
+                 true);
 }
 
 }  // namespace tidemesh::webrtc

@@ -20,5 +20,6 @@ Bytes write_hello_verify_request(const ClientHello& hello, ByteView cookie);
 // Whether each record in the clear is one that a browser sends to get on with its handshake. OpenSSL gives up
 // on any other, and anybody could have written it.
 bool fits_clients_handshake(ByteView datagram, bool after_hello);
+bool fits_servers_handshake(ByteView datagram);
 
 }  // namespace tidemesh::webrtc

@@ -88,6 +88,8 @@ std::optional<RunTag> target_of(const Check& check) {
   return RunTag{run};
 }
 
+bool asks_node_to_begin(const Check& check) { return check.username.starts_with('+'); }
+
 bool looks_like_check(ByteView packet) {
   Reader in{packet};
   return read16(in) == request && read16(in) + kHeaderBytes == packet.size() && read32(in) == kMagic;

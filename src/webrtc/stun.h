@@ -26,6 +26,8 @@ std::string ufrag_for(uint64_t connection, std::optional<RunTag> target);
 // That half. The browser's own changes when it restarts ICE.
 std::string_view connection_of(const Check& check);
 std::optional<RunTag> target_of(const Check& check);
+// A "+" for the first digit asks the node to begin the handshake. A page on a long line does.
+bool asks_node_to_begin(const Check& check);
 
 bool looks_like_check(ByteView packet);
 // Nothing unless it is a binding request from somebody who knows the password. Attributes that are of no

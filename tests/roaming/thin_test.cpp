@@ -14,8 +14,6 @@ using Stage = Reading::Stage;
 // Forty nodes beyond a satellite, which loses a ping or its answer one time in 25.
 class AThinLine : public testing::TestWithParam<uint64_t> {
  protected:
-  static constexpr Duration kRtt = 600ms;
-
   AThinLine() {
     choice.add_links_door({0, 0, 0});
     for (DoorId id = 1; id < 40; ++id) choice.learn(0, std::array{Door{id, id, id}});
@@ -28,11 +26,10 @@ class AThinLine : public testing::TestWithParam<uint64_t> {
       for (auto& [id, line] : lines) readings.push_back(read(line));
       for (const auto [kind, id] : choice.tick(now, readings, {.is_thin = true})) {
         ++counts[kind];
-        if (kind == Kind::dial)
-          lines[id] = {{id, Stage::dialling, now, now, id, id, kRtt, 15ms, 40}, now, {}};
+        if (kind == Kind::dial) lines[id] = {{id, Stage::dialling, now, now, id, id, rtt, 15ms, 40}, now, {}};
         if (kind == Kind::close) lines.erase(id);
         if (kind == Kind::move) host = id;
-        if (kind == Kind::ping && !random.chance(0.04)) lines.at(id).pongs.insert(now + kRtt);
+        if (kind == Kind::ping && !random.chance(0.04)) lines.at(id).pongs.insert(now + rtt);
       }
     }
   }
@@ -46,7 +43,7 @@ class AThinLine : public testing::TestWithParam<uint64_t> {
     Reading& reading = line.reading;
     if (reading.door == dead) return reading;
     const Duration age = now - line.dialled_at;
-    reading.stage = age < kRtt ? Stage::dialling : age < handshake ? Stage::reached : Stage::answers;
+    reading.stage = age < rtt ? Stage::dialling : age < handshake ? Stage::reached : Stage::answers;
     if (line.pongs.erase(now) > 0 || age == handshake) reading.answered_at = reading.received_at = now;
     if (reading.door == host && age % 350ms == 0ms) reading.received_at = now;
     return reading;
@@ -55,6 +52,7 @@ class AThinLine : public testing::TestWithParam<uint64_t> {
   Choice choice{150ms, GetParam()};
   Random random{GetParam()};
   Instant now;
+  Duration rtt = 600ms;
   Duration handshake = 4500ms;
   std::map<DoorId, Far> lines;
   std::optional<DoorId> host, dead;
@@ -100,6 +98,13 @@ TEST_P(AThinLine, GivesUpADeadStandbyBeforeTheBrowserFloodsIt) {
 TEST_P(AThinLine, WaitsForAHandshakeThatHasLostPackets) {
   handshake = 8s;
   run_for(12s);
+  EXPECT_TRUE(host);
+}
+
+TEST_P(AThinLine, WaitsLongerForAHandshakeOnALongerLine) {
+  rtt = 1800ms;
+  handshake = 7 * rtt;
+  run_for(20s);
   EXPECT_TRUE(host);
 }
 

@@ -98,6 +98,29 @@ TEST_F(AnEndpoint, ShowsTheMeetingsCertificateAndCarriesMessages) {
   EXPECT_EQ(endpoint.poll_event().value().message.bytes, (Bytes{1, 2, 3}));
 }
 
+TEST_F(AnEndpoint, BeginsTheHandshakeIfAskedAndOutlastsStrayRecords) {
+  dtls = Dtls{own, Dtls::Role::server};
+  check(kHome, "+ours");
+  endpoint.handle_timeout(now);
+  endpoint.handle_packet(now, kHome, Bytes{21, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 9, 0, 2, 2, 40});
+  endpoint.handle_packet(now, kHome, empty_second_message(16));
+  converse(kHome);
+  EXPECT_TRUE(sctp.is_open());
+  EXPECT_EQ(endpoint.poll_event().value().fingerprint, own.fingerprint());
+  EXPECT_EQ(dtls.peer_fingerprint(), Certificate{kSecret}.fingerprint());
+}
+
+TEST_F(AnEndpoint, BeginsWithOneShortHelloHoweverOftenACheckIsCopied) {
+  check(kElsewhere, "+theirs", Seed{9});
+  for (const Path& from : {kHome, kHome, kElsewhere}) check(from, "+ours");
+  endpoint.handle_timeout(now);
+  std::vector<Endpoint::Packet> records = sent();
+  std::erase_if(records, [](const Endpoint::Packet& packet) { return packet.bytes[0] < 20; });
+  ASSERT_EQ(records.size(), 1);
+  EXPECT_EQ(records[0].to, kHome);
+  EXPECT_LT(records[0].bytes.size(), 160);
+}
+
 TEST_F(AnEndpoint, NeitherAnswersNorRemembersAStranger) {
   check(kHome, "theirs", Seed{9});
   EXPECT_FALSE(endpoint.handle_packet(now, kHome, dtls.poll_handshake()));

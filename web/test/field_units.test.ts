@@ -7,6 +7,7 @@ import { Pace } from "../src/field/pace";
 import { Post } from "../src/field/post";
 import { POST_CHANNEL } from "../src/field/terms";
 import type { Carrier } from "../src/guest/association";
+import { type Attempt, Dialling } from "../src/guest/dialling";
 import { concat, Reader } from "../src/node/bytes";
 
 let now = 0;
@@ -71,4 +72,29 @@ await test("two packets of Opus are joined only if they are of one kind", () => 
   assert.equal(add(120, 24, 4), null);
   assert.deepEqual(add(180, 56, 5), { capturedAt: 120, data: Uint8Array.of(24, 4) });
   assert.deepEqual(add(240, 56, 6), { capturedAt: 180, data: Uint8Array.of(58, 1, 5, 6) });
+});
+
+/** Dials one door again and again. Each try gets as far as `outcome`, and the first shows that the line is thin. */
+function dial(tries: number, outcome: Partial<Attempt>): { ways: string[]; dialling: Dialling } {
+  const dialling = new Dialling([]);
+  const ways = Array.from({ length: tries }, (_, i) => {
+    const attempt = dialling.next({ addresses: [["203.0.113.1", 7400]] }, (now += 10_000), i > 0);
+    Object.assign(attempt, outcome);
+    return attempt.tcpOnly ? "tcp" : attempt.nodeBegins ? "node" : "browser";
+  });
+  return { ways, dialling };
+}
+
+await test("on a thin line the node begins the handshake, and the other ways are tried if that stalls", () => {
+  assert.deepEqual(dial(3, { reached: true, greetedAt: 1 }).ways, ["browser", "node", "node"]);
+  assert.deepEqual(dial(5, { reached: true }).ways, ["browser", "node", "browser", "tcp", "node"]);
+  const another = dial(2, { reached: true }).dialling.next({ addresses: [["203.0.113.2", 7400]] }, now, true);
+  assert.equal(another.nodeBegins, false);
+});
+
+await test("a line that is slow, or too long, is named as the cause", () => {
+  const after = (reachedInMs: number): Dialling => dial(5, { reached: true, reachedInMs }).dialling;
+  assert.match(after(600).guess(true), /The meeting answers, but your line is slow/);
+  assert.match(after(600).fault(now), /handshakes with it keep failing/);
+  assert.match(after(3000).fault(now), /too long even for a field line/);
 });

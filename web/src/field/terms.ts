@@ -6,3 +6,5 @@ export const FRAME_MS = 120;
 export const VOICE_BITRATE = 7000;
 /** A frame that was lost is whole again this much later than it would have come. */
 export const REPAIR_MS = 2 * FRAME_MS;
+/** A bridge sends no speech on a line with such a round trip. */
+export const TOO_LONG_MS = 2000;

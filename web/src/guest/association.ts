@@ -65,9 +65,12 @@ export class Association implements Carrier {
     private readonly attempt: Attempt,
   ) {
     const target = via.length > 0 ? run.toString(16).padStart(8, "0") : "";
-    this.ufrag = toHex(crypto.getRandomValues(new Uint8Array(8))) + target;
+    const name = toHex(crypto.getRandomValues(new Uint8Array(8)));
+    this.ufrag = (attempt.nodeBegins ? `+${name.slice(1)}` : name) + target;
+    const beginsAt = performance.now() + (attempt.waitMs ?? 0);
     this.peer.oniceconnectionstatechange = () => {
       attempt.reached ||= ["connected", "completed"].includes(this.peer.iceConnectionState);
+      if (attempt.reached) attempt.reachedInMs ??= performance.now() - beginsAt;
     };
     this.peer.onicecandidate = ({ candidate }) => {
       attempt.hasNoSource = candidate ? false : (attempt.hasNoSource ?? true);
@@ -132,7 +135,7 @@ export class Association implements Carrier {
    */
   private describeNode(via: Address[], mid: string): string {
     const { invitation, fingerprint } = this.access;
-    const { addresses, tcpOnly } = this.attempt;
+    const { addresses, tcpOnly, nodeBegins } = this.attempt;
     // A browser checks them in this order, some 50 ms apart, so the NAT is open by the node's turn.
     const byUdp = [...via.slice(0, 1), ...addresses, ...via.slice(1)];
     const candidates = [
@@ -155,7 +158,7 @@ export class Association implements Carrier {
       `a=ice-ufrag:${this.ufrag}`,
       `a=ice-pwd:${toHex(deriveKey(invitation.secret, "tidemesh 1 ice"))}`,
       `a=fingerprint:sha-256 ${toHex(fingerprint).toUpperCase().match(/../g)!.join(":")}`,
-      "a=setup:passive",
+      `a=setup:${nodeBegins ? "active" : "passive"}`,
       "a=sctp-port:5000",
       `a=max-message-size:${MAX_MESSAGE_BYTES}`,
       ...candidates.map((candidate, i) => `a=candidate:${i} 1 ${candidate}`),

@@ -119,7 +119,7 @@ export class GuestConnection extends Connection {
     if (this.connected || this.hosts.host?.closed === false) return "";
     const now = performance.now();
     if (this.trouble && this.trouble !== PROBLEMS.lost) return t(this.trouble);
-    const guess = now - this.startedAt > COMPLAIN_AFTER_MS ? this.dialling.guess() : "";
+    const guess = now - this.startedAt > COMPLAIN_AFTER_MS ? this.dialling.guess(this.hosts.isThin) : "";
     return this.dialling.fault(now) || (this.trouble && t(this.trouble)) || guess;
   }
 
@@ -276,7 +276,7 @@ export class GuestConnection extends Connection {
 
   private dial(door: Door, openOnly: boolean, waitMs: number): Line | null {
     const { hosts, field } = this;
-    const attempt = this.dialling.next(door, performance.now());
+    const attempt = this.dialling.next(door, performance.now(), hosts.isThin);
     [attempt.waitMs, field.pace.dialsAt] = [waitMs, performance.now() + waitMs];
     hosts.host?.field.makeRoom();
     return Association.ifAllowed(() =>

@@ -1,6 +1,7 @@
 // How the call is going for this user, from what was measured in the last seconds. Nothing is good by default.
 
 import { hasReachedMeeting } from "../capture/company";
+import { TOO_LONG_MS } from "../field/terms";
 import { explainFieldLine, secondsBehind } from "../field/words";
 import { type Meeting, withoutReplaced } from "../meeting";
 import type { Tone } from "../news";
@@ -95,6 +96,14 @@ function judgeConnection({ status, node, people, players }: Meeting): Verdict | 
       "warn",
       t("Looking for the meeting…"),
       t("Nobody in it can be reached. Tidemesh keeps trying."),
+    );
+  if (node.isBridged && status.guest!.rttMs >= TOO_LONG_MS)
+    return verdict(
+      "bad",
+      t("Too far away"),
+      t(
+        "Your line takes over 2 s there and back, which is too long even for a field line. Stop whatever else uses it, or try another.",
+      ),
     );
   if (isTooFar(status))
     return verdict(

@@ -19,4 +19,12 @@ export const field = {
   "The deadline holds as far as the bridge. You take its word for who has said what.":
     "El plazo se cumple hasta el puente. Usted confía en él para saber quién ha dicho qué.",
   "Field line: hears and answers late": "Línea de campo: oye y responde con retraso",
+  "Your line takes over 2 s there and back, which is too long even for a field line. Stop whatever else uses it, or try another.":
+    "Su conexión tarda más de 2 s en ir y volver, demasiado incluso para una línea de campo. Detenga todo lo demás que la use, o pruebe otra.",
+  "The meeting answers, but your line is slow, so coming in takes a while.":
+    "La reunión responde, pero su conexión es lenta, así que tardará un poco en entrar.",
+  "A field line has no room for your camera or screen. You can turn it off under Devices.":
+    "En una línea de campo no caben su cámara ni su pantalla. Puede desactivarla en Dispositivos.",
+  "{size}: {n} minute or more on a field line|{size}: {n} minutes or more on a field line":
+    "{size}: {n} minuto o más en una línea de campo|{size}: {n} minutos o más en una línea de campo",
 } as const;
