@@ -118,6 +118,18 @@ await test("a field line", async (t) => {
     await button(ben, "Unmute").click();
   });
 
+  await t.test("says what it has no room for", async () => {
+    await ben.keyboard.press("v");
+    await ben.getByText("A field line has no room for your camera or screen.").waitFor();
+    const file = { name: "photo.jpg", mimeType: "image/jpeg", buffer: Buffer.alloc(3 << 20) };
+    await ben.locator("#chat-picker").setInputFiles(file);
+    await ben.getByText("3 MB: 17 minutes or more on a field line").waitFor();
+    await button(ben, "Send: photo.jpg").waitFor();
+    await button(ben, "Cancel: photo.jpg").click();
+    await ben.locator("#chat-picker").setInputFiles({ ...file, buffer: Buffer.alloc(0) });
+    await ben.getByText("Not sent: the file is empty.").waitFor();
+  });
+
   await t.test("goes on by another bridge when its own dies", async () => {
     await open(ben, "Health");
     const said = ben.locator("#health-connection");

@@ -4,10 +4,13 @@ import { asTyped } from "../text";
 import { MAX_FILE_BYTES, MAX_FILE_NAME_BYTES } from "./file_id";
 import { Progress, Transfers } from "./transfers";
 
+// A bridge's 32 kbit/s, less headers. The way up has less, and speech leaves little of either.
+const FIELD_BYTES_A_MINUTE = 180_000;
+
 export class Task extends Progress {
   /** In a node's words. */
   failure = "";
-  /** It was pasted, and its user has yet to say that it is meant for everybody. */
+  /** It was pasted, or will take long, and its user has yet to say that it is to be sent. */
   offered?: File;
 
   constructor(
@@ -76,6 +79,11 @@ export class Files {
       [...this.sending.values()].some(({ failure, offered }) => !failure && !offered) ||
       [...this.unsent.values()].some(({ isAwaited }) => isAwaited)
     );
+  }
+
+  /** The least that so many bytes take on a field line. Zero on any other. */
+  minutesFor(bytes: number): number {
+    return this.node.isBridged && bytes <= MAX_FILE_BYTES ? Math.floor(bytes / FIELD_BYTES_A_MINUTE) : 0;
   }
 
   offer(file: File): void {

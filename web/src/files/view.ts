@@ -4,10 +4,15 @@ import { fromNode, t } from "../words";
 import { sizeOf } from "./file_id";
 import type { Files, Task } from "./files";
 
-function describeSize(bytes: number): string {
-  return bytes < 1 << 20
-    ? t("{size} kB", { size: Math.ceil(bytes / 1024) })
-    : t("{size} MB", { size: Math.round((10 * bytes) / (1 << 20)) / 10 });
+function describeSize(files: Files, bytes: number): string {
+  const n = files.minutesFor(bytes);
+  const size =
+    bytes < 1 << 20
+      ? t("{size} kB", { size: Math.ceil(bytes / 1024) })
+      : t("{size} MB", { size: Math.round((10 * bytes) / (1 << 20)) / 10 });
+  return n > 0
+    ? t("{size}: {n} minute or more on a field line|{size}: {n} minutes or more on a field line", { size, n })
+    : size;
 }
 
 /** A file's name, how far it has come, and one button. */
@@ -60,7 +65,7 @@ export class FileCard {
     const task = this.files.fetching.get(this.id);
     const note = task?.failure
       ? t("Not downloaded: {why}.", { why: fromNode(task.failure) })
-      : describeSize(sizeOf(this.id));
+      : describeSize(this.files, sizeOf(this.id));
     this.card.show(task, note, task && !task.failure ? t("Cancel#transfer") : t("Download#file"));
   }
 }
@@ -79,7 +84,7 @@ function offerOf(
   const send = button("", accept, "small");
   card.root.append(send);
   const update = (): void => {
-    card.show(undefined, describeSize(file.size), t("Cancel#transfer"));
+    card.show(undefined, describeSize(files, file.size), t("Cancel#transfer"));
     setText(send, t("Send"));
     setAttribute(send, "aria-label", `${t("Send")}: ${task.name}`);
   };
@@ -101,7 +106,9 @@ export class FileTray {
       return { root: card.root, update };
     });
     const send = (chosen: FileList | null | undefined): void =>
-      Array.from(chosen ?? []).forEach((file) => files.send(file));
+      Array.from(chosen ?? []).forEach((file) =>
+        files.minutesFor(file.size) > 0 ? files.offer(file) : files.send(file),
+      );
     const picker = byId<HTMLInputElement>("chat-picker");
     byId("chat-attach").addEventListener("click", () => picker.click());
     picker.addEventListener("change", () => {

@@ -16,6 +16,8 @@ interface Face {
   badge?: [number, string];
   hidden?: boolean;
   disabled?: boolean;
+  /** Why it is disabled, if no notice says so. */
+  hint?: Label;
 }
 
 interface Control {
@@ -35,6 +37,11 @@ function device(input: Input, key: string, barred: () => boolean | undefined, on
 
 function deviceControls(meeting: Meeting): Control[] {
   const { microphone, camera, screen } = meeting.own;
+  const video = (input: Input, key: string, on: Face, off: Face): Control => {
+    const control = device(input, key, () => meeting.self?.cameraBarred || meeting.node.isBridged, on, off);
+    const hint = "A field line has no room for your camera or screen. You can turn it off under Devices.";
+    return { ...control, face: () => ({ ...control.face(), ...(meeting.node.isBridged && { hint }) }) };
+  };
   return [
     device(
       microphone,
@@ -43,17 +50,15 @@ function deviceControls(meeting: Meeting): Control[] {
       { icon: "mic", label: "Mute", short: "Mute#short" },
       { icon: "mic-off", label: "Unmute", short: "Unmute#short", look: "off" },
     ),
-    device(
+    video(
       camera,
       "v",
-      () => meeting.self?.cameraBarred || meeting.node.isBridged,
       { icon: "camera", label: "Stop camera", short: "Camera" },
       { icon: "camera-off", label: "Start camera", short: "Camera", look: "off" },
     ),
-    device(
+    video(
       screen,
       "s",
-      () => meeting.self?.cameraBarred || meeting.node.isBridged,
       { icon: "screen", label: "Stop sharing", short: "Share screen#short", look: "active" },
       // No phone's browser can.
       {
@@ -187,7 +192,8 @@ function bind(button: HTMLButtonElement, control: Control): () => void {
     button.toggleAttribute("disabled", face.disabled ?? false);
     setAttribute(button, "aria-label", label);
     setAttribute(button, "aria-description", waiting > 0 ? `${waiting} ${what}` : "");
-    setAttribute(button, "title", control.key ? `${label} (${control.key.toUpperCase()})` : label);
+    const title = control.key ? `${label} (${control.key.toUpperCase()})` : label;
+    setAttribute(button, "title", face.hint ? t(face.hint) : title);
     setAttribute(button, "data-look", face.look ?? "");
     if (face.expanded !== undefined) setAttribute(button, "aria-expanded", face.expanded);
   };
@@ -238,6 +244,7 @@ export class Controls {
     const typing = (event.target as Element).matches(TEXT_BOX) || this.lastBox?.checkVisibility() === false;
     if (event.ctrlKey || event.metaKey || event.altKey || event.repeat || typing) return;
     const control = this.controls.find(({ key }) => key === letterOf(event));
+    if (control?.face().hint) this.meeting.news.tell("control", "warn", t(control.face().hint!));
     if (!control || control.face().disabled || control.face().hidden) return;
     event.preventDefault();
     control.run();
