@@ -65,6 +65,11 @@ Named in the middle of that sentence, it heard "aldrin". whisper.cpp 1.8.3 was i
 A guest typed twelve numbered lines, and its host was killed after the fourth. Another member's transcript had all twelve, once each and in order (one run, real processes).
 The page repeats a line until its host shows it. A host could die between showing a line and passing it on, so the page offers its last 32 again to a new host that does not show them.
 
+## The last line
+
+A line is saved only once it has ended. *Leave* dropped the open one, and any that had ended in the last 1.2 s, though everybody might have read them. The page now sends them before it leaves.
+That cannot be done when a chair replaces the captioner, since a node refuses the line by the time that its page hears of it. The page shows the words instead.
+
 ## Subtitles
 
 They are a WebVTT file beside the movie. A track inside a fragmented MP4 must be declared at its start, so every recording would have had one, with a captioner or not.

@@ -60,6 +60,8 @@ export const withoutReplaced = (streams: StreamStatus[]): StreamStatus[] =>
 /** All that the views show, and all that they can do. */
 export class Meeting {
   readonly changed = new Signal();
+  /** The last moment at which anything can be sent. */
+  readonly leaving = new Signal();
   readonly own: OwnMedia;
   readonly players: Players;
   readonly chat: Chat;
@@ -174,6 +176,7 @@ export class Meeting {
   }
 
   leave(): void {
+    this.leaving.raise();
     this.files.leave();
     if (this.recorder.on) this.recorder.ask("stop");
     if (this.hand.isUp) this.act({ do: "hand", on: false });

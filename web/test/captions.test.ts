@@ -100,6 +100,18 @@ void test("captions", async (t) => {
     await cy.getByLabel("Escriba lo que oye").focus();
   });
 
+  await t.test("lose no word when their typist leaves", async () => {
+    for (const [name, page] of Object.entries({ Ada: ada, Cy: cy })) {
+      await tidemesh(host.state, "chair", "captioner", name);
+      await page.locator("#caption-text").fill(`Hasta mañana, dice ${name}`);
+      await page.locator('[data-action="leave"]').click();
+      await finished(ben, `Hasta mañana, dice ${name}`).waitFor();
+      await page.locator("#name").press("Enter");
+      await page.locator("#caption-text").waitFor();
+    }
+    await cy.getByLabel("Escriba lo que oye").focus();
+  });
+
   await t.test("come from a speech engine, which a guest who chairs has named", async () => {
     await start(t, "tidemesh", ["caption", "--engine", ENGINE, "--state", machine.state], /^Waiting/);
     await order(ada, { name: "Ben" }, "Make a chair");

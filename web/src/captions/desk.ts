@@ -1,5 +1,6 @@
 import type { Meeting } from "../meeting";
 import { recall, remember } from "../memory";
+import { isolated } from "../text";
 import { byId, element, List, setHidden, setText } from "../ui/dom";
 import { t } from "../words";
 import { Typist } from "./typist";
@@ -44,6 +45,10 @@ export class Desk {
     this.choice.addEventListener("change", () => this.write(true));
     meeting.node.captions.listen(({ lines }) => this.typist?.confirm(lines));
     meeting.node.opened.listen(() => this.typist?.doubt(performance.now()));
+    meeting.leaving.listen(() => {
+      this.write(true);
+      for (const action of this.typist?.rest(performance.now()) ?? []) void meeting.node.act(action);
+    });
     void meeting.node.meetingId.then((id) => (this.meetingId = id));
     addEventListener("pagehide", () => this.keepUnsent());
   }
@@ -51,12 +56,28 @@ export class Desk {
   update(now: number, isCaptioner: boolean): void {
     setHidden(this.box.form!, !isCaptioner);
     if (isCaptioner !== (this.typist !== null)) {
+      if (!isCaptioner) this.standDown(now);
       this.typist = isCaptioner ? new Typist(Date.now()) : null;
       clearInterval(this.timer);
+      if (isCaptioner) this.meeting.news.withdraw("captioner");
       if (isCaptioner) this.takeUnsent();
       if (isCaptioner) this.timer = window.setInterval(() => this.send(), SEND_EVERY_MS);
     }
     if (isCaptioner) this.followSpeakers(now);
+  }
+
+  /** A node takes no line from a captioner whom a chair has replaced. */
+  private standDown(now: number): void {
+    if (!this.meeting.joined || this.meeting.state.standing !== "admitted") return this.keepUnsent();
+    const words = isolated(
+      this.typist!.close(now, this.box.value)
+        .map(({ text }) => text)
+        .join(" ")
+        .trim(),
+    );
+    this.box.value = "";
+    const lost = words && ` ${t("These words may not be in the transcript: {words}", { words })}`;
+    this.meeting.news.tell("captioner", "warn", t("You are no longer writing the captions.") + lost);
   }
 
   private keepUnsent(): void {

@@ -5,6 +5,8 @@ import type { CaptionAction, CaptionLine, Typed } from "./model";
 const MOST_LETTERS = 100;
 // A node takes five captions a second, and a guest's host four.
 const AT_ONCE = 3;
+// Of the 20 that a node takes in a burst.
+const LONGEST_BURST = 16;
 const REPEAT_AFTER_MS = 3000;
 // Lines are put in order by their times, which the way to the node blurs. So pasted ones begin one by one.
 const APART_MS = 300;
@@ -17,6 +19,19 @@ type Begun = Pick<Unconfirmed, "line" | "speaker" | "text" | "begunAt">;
 interface Unconfirmed extends Typed {
   begunAt: number;
   sentAt: number;
+}
+
+function send(now: number, each: Unconfirmed): CaptionAction {
+  each.sentAt = now;
+  const { line, speaker, text, done } = each;
+  return {
+    do: "caption",
+    line,
+    speaker,
+    text,
+    done,
+    ago_ms: Math.min(Math.round(now - each.begunAt), LONGEST_AGO_MS),
+  };
 }
 
 /** Makes lines of what a captioner types, and offers each until the meeting shows it. Call `due` about once a second. */
@@ -45,18 +60,13 @@ export class Typist {
     const lines = [...this.unconfirmed.values()].filter(
       ({ begunAt, sentAt }) => begunAt <= now && now - sentAt >= REPEAT_AFTER_MS,
     );
-    return lines.slice(0, AT_ONCE).map((each) => {
-      each.sentAt = now;
-      const { line, speaker, text, done } = each;
-      return {
-        do: "caption",
-        line,
-        speaker,
-        text,
-        done,
-        ago_ms: Math.min(Math.round(now - each.begunAt), LONGEST_AGO_MS),
-      };
-    });
+    return lines.slice(0, AT_ONCE).map((each) => send(now, each));
+  }
+
+  /** For a captioner who is leaving: no line waits for its turn. */
+  rest(now: number): CaptionAction[] {
+    const lines = [...this.unconfirmed.values()].slice(0, LONGEST_BURST);
+    return lines.map((each) => send(Math.max(now, lines.at(-1)!.begunAt, each.begunAt), each));
   }
 
   confirm(shown: CaptionLine[]): void {

@@ -29,4 +29,7 @@ export const captions = {
   "cannot write the subtitles to {file} ({error}); the transcript still has them":
     "no se pueden escribir los subtítulos en {file} ({error}); siguen en la transcripción",
   "cannot read {file} ({error})": "no se puede leer {file} ({error})",
+  "You are no longer writing the captions.": "Usted ya no escribe los subtítulos.",
+  "These words may not be in the transcript: {words}":
+    "Puede que estas palabras no estén en la transcripción: {words}",
 } as const;
