@@ -47,6 +47,7 @@ All runs are simulated. Changes were made in batches, so no gain below is of one
    | | 3 | 26.8 s | 45.5 s | 100% | 99.988% |
    | at bd7ccb90 | 1 | 32.3 s | 44.4 s | 100% | 99.993% |
    | at 4f524d7c | 4301 | 30.4 s | 48.2 s | 100% | 99.988% |
+   | at 787edf96 | 6431 | 24.9 s | 46.4 s | 99.996%: one played 97.5% | 99.989% |
 
 ## Real processes
 
