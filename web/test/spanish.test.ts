@@ -43,6 +43,8 @@ test("a browser that is set to Spanish", async (t) => {
 
   await t.test("is told in the lobby that a model made the translation", async () => {
     await ada.goto(host.page);
+    await ada.getByLabel("Su nombre").fill("\u200b \u200e");
+    assert.equal(await ada.locator("#name:invalid").count(), 1);
     await ada.getByLabel("Su nombre").fill("a".repeat(66));
     await shows(ada, "Sobran 2 letras.");
     await shows(ada, "la hizo un modelo de IA");
@@ -63,6 +65,8 @@ test("a browser that is set to Spanish", async (t) => {
     await enter(ben, "Ben");
     await shows(ben, "Esperando a que un moderador");
     await shows(ada, "1 persona espera para entrar.");
+    const words = await ada.locator(".notice p", { hasText: "espera para entrar" }).boundingBox();
+    assert.ok(words!.width > 270, "a notice's button leaves its words room");
     await press(ada, "people");
     await shows(ada, "Sala de espera · 1");
     await button(ada, "Admitir: Ben").click();

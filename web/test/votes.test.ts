@@ -51,10 +51,18 @@ void test("a vote", async (t) => {
     await button(ada, "Put it to the vote").click();
     await ada.locator("#notices").getByText("needs 2 to 8 choices").waitFor();
     await ada.locator("#question-choices").fill("North\n\n South \n");
-    await button(ada, "Put it to the vote").click();
+    // As by two presses on a slow line.
+    const notices = await ada.locator("#ask").evaluate(async (form: HTMLFormElement) => {
+      form.requestSubmit();
+      form.requestSubmit();
+      await new Promise((next) => setTimeout(next));
+      return document.querySelector("#notices")!.textContent;
+    });
+    assert.doesNotMatch(notices, /refused/);
     await ben.locator("#notices").getByText(QUESTION).waitFor();
     await button(ben, "Vote").click();
     await button(dee, "Votar").click();
+    assert.equal(await ada.locator(".vote").count(), 1);
   });
 
   await t.test("counts each person once", async () => {

@@ -92,6 +92,10 @@ export abstract class Connection {
       : "";
   }
 
+  forgetRefusal(): void {
+    this.refused.at = -Infinity;
+  }
+
   setCamera(range: RateRange | null): void {
     this.changeSelf(request.setCamera(range));
   }

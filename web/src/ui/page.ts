@@ -60,6 +60,8 @@ export function showMeeting(meeting: Meeting): void {
     pending = true;
   });
   document.addEventListener("visibilitychange", redraw);
+  // Or a second try that has worked would seem refused, and one that has not would stay dismissed.
+  document.addEventListener("submit", () => (meeting.node.forgetRefusal(), meeting.changed.raise()));
   languageChanged.listen(redraw);
   setInterval(redraw, REDRAW_MS);
   redraw();

@@ -11,6 +11,7 @@ export class VotesPanel {
   private readonly cards: List<Vote>;
   private readonly question = byId<HTMLInputElement>("question");
   private readonly choices = byId<HTMLTextAreaElement>("question-choices");
+  private isAsking = false;
 
   constructor(private readonly meeting: Meeting) {
     this.cards = new List(byId("vote-list"), (vote) => new VoteCard(meeting, vote));
@@ -34,11 +35,14 @@ export class VotesPanel {
   }
 
   private async ask(): Promise<void> {
+    if (this.isAsking) return;
     const text = asTyped(this.question.value).trim();
     const choices = this.choices.value.split("\n").map((line) => asTyped(line).trim());
     const { meeting } = this;
-    if (await meeting.node.act({ do: "ask", text, choices: choices.filter(Boolean) }))
-      byId<HTMLFormElement>("ask").reset();
+    this.isAsking = true;
+    const isAsked = await meeting.node.act({ do: "ask", text, choices: choices.filter(Boolean) });
+    this.isAsking = false;
+    if (isAsked) byId<HTMLFormElement>("ask").reset();
     else if (!meeting.node.connected) meeting.tellNotDone(t("That may not have been done"));
   }
 }
