@@ -209,7 +209,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [run-claimed-first](bug-run-claimed-first.md): A member that claimed a newcomer's run first hid the newcomer. With hours of work it still can a guest, for 10 s at a time.
 - [false-pause](bug-false-pause.md): A gateway withheld streams for good by saying that their sources had paused.
 - [thin-bridge](bug-thin-bridge.md): Honest gateways were accused just after a cut, and the cameras later settled too low.
-- [late-spoiler](bug-late-spoiler.md): A relay that spoils symbols can still cost a frame long after it began. Open.
+- [late-spoiler](bug-late-spoiler.md): A relay that spoils symbols could cost a frame long after it began.
 - [squatter](bug-squatter.md): Another user of the computer could learn the page's token from an open tab while the node was stopped. A reload still gives it away.
 - [link-without-proof](bug-link-without-proof.md): A link could be stripped of `--prove-deadline`.
 - [guest-camera](bug-guest-camera.md): A guest's camera was not held to 1 Mbit/s.

@@ -81,7 +81,7 @@ This is the state of e4306796; later work on a guest's first words, the age as a
 | appointed-unawares | `AppointedUnawares.ItsOtherOrdersStandEvenWhileItIsAway` |
 | stop-behind-another | `Stops.AMutingOfAllIsToldThoughAnotherHasPassedTheNewChairBy` |
 | **guests-run-claimed-first** | [Only eased](bug-run-claimed-first.md). `EqualClaims.AGuestIsListedThoughAnEqualClaimToItsRunCameFirst` also passes if the guest is sent on. |
-| **false-pause**, **late-spoiler** | Given up after trials ([one](bug-false-pause.md), [the other](bug-late-spoiler.md)). |
+| **false-pause**, **late-spoiler** | Given up after trials ([one](bug-false-pause.md), [the other](bug-late-spoiler.md)). The second was mended later. |
 | **squatter-reload** | [Given up after a trial](bug-squatter.md). |
 | going-back-in-a-copy | `OldFolder.IsNotMixedWithWhatAnOlderProgramWritesAfterwards` |
 | **sudden-runaway** | [Given up after a trial](bug-runaway-clock.md). |

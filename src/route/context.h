@@ -82,6 +82,7 @@ struct RouteContext {
   float usual_stalls = 0;            // of the steadier among its neighbours
   Duration uplink_queue{};           // that stands on the way out to the nearest of them
   std::vector<Peer> convicted;       // by Trust: relays that are believed in nobody's name, and given no work
+  std::vector<Peer> denounced;       // by Hearsay: relays that are said to spoil, the surest first
   bool subscribes_by_key = false;    // ever since it first struck an upstream
   std::vector<Withholder> withholders;  // by SecondOpinions
   std::optional<Peer> site_gateway;     // nothing if it is this node

@@ -60,9 +60,9 @@ struct Subscribe {
   FrameNumber resume_at = 0;    // after a failure, the frame to begin with; zero to begin with the next
   float limit = 0;  // I have another upstream, so refuse me if your price is above this; zero if I have none
   Rate trunk_rate;  // the camera rate that my own uplink can bear on its trunks; zero if I serve none
-  Rate typical_rate;  // the camera rate that the one in the middle of my dependents can bear; zero for no
-                      // limit
-  ViewerLoad viewers;               // the medians of theirs
+  Rate typical_rate;   // the camera rate that the one in the middle of my dependents can bear; zero for no
+                       // limit
+  ViewerLoad viewers;  // the medians of theirs
   std::vector<RateReport> reports;  // the lowest of theirs
   std::vector<Quote> quotes;        // mine, and a public subscriber's
   float persistence = 0;  // the chance that one of your datagrams to me is lost if the one before was
@@ -192,6 +192,7 @@ struct Refusal {
 };
 
 // Upstream to subscriber, in answer: that was not my doing, so believe nothing that it brings in my name.
+// A node that has convicted a relay says so to all its links, unasked.
 struct Barred {
   RunTag relay{};
 };

@@ -71,6 +71,7 @@ constexpr size_t kRelaysAlwaysKept = 14;     // in a cell
 constexpr double kSupplyOverDemand = 2;      // prices are next to nothing up to half load
 constexpr double kSupplyOverOwnDemand = 25;  // which for a gateway of the daily call is its whole region
 constexpr double kRelayLoyalty = 1.3;
+constexpr size_t kRelaysForEachRested = 4;
 
 size_t cells_for(size_t receivers) { return std::bit_ceil(divide_up(receivers, kCellSize)); }
 
@@ -195,6 +196,7 @@ void RelayPool::handle_refusal(Peer from, const Refusal& refusal) {
 }
 
 void RelayPool::forget(Peer peer) {
+  std::erase(rested_, peer);
   relays_.erase_if([&](const Relay& relay) { return relay.peer == peer; });
   for (Relay& relay : relays_) relay.unseat(peer);
 }
@@ -243,7 +245,30 @@ void RelayPool::recruit(Instant now) {
 bool RelayPool::has_failed(Instant now, Peer relay) const {
   using Duty = FailureDetector::Duty;
   return context_.failures.has_failed(now, relay, Duty::relay) ||
-         context_.failures.has_failed(now, relay, Duty::deliver) || contains(context_.convicted, relay);
+         context_.failures.has_failed(now, relay, Duty::deliver) || contains(context_.convicted, relay) ||
+         contains(rested_, relay);
+}
+
+// It may be slander, by any number of members, so the others must be able to do the work.
+void RelayPool::rest_denounced(Instant now) {
+  rested_.clear();
+  if (context_.denounced.empty()) return;
+  Rate supply, carried;
+  for (const Relay& relay : relays_) {
+    if (!relay.has_offer(now) || has_failed(now, relay.peer)) continue;
+    supply = supply + relay.offer.capacity;
+    carried = carried + relay.offer.capacity * relay.usual_load;
+  }
+  Rate forgone;
+  for (const Peer peer : context_.denounced) {
+    const Relay* relay = relays_.find(peer);
+    if (!relay || has_failed(now, peer)) continue;
+    const Rate with_it = forgone + relay->offer.capacity;
+    if (with_it * kRelaysForEachRested > supply && with_it + carried * kSupplyOverDemand > supply) continue;
+    forgone = with_it;
+    rested_.push_back(peer);
+    if (rested_.size() >= relays_.size() / kRelaysForEachRested) return;
+  }
 }
 
 bool RelayPool::is_local(Peer peer) const {
@@ -349,6 +374,7 @@ void RelayPool::keep_enough(std::vector<Peer>& relays, const std::vector<Peer>& 
 }
 
 void RelayPool::review(Instant now) {
+  rest_denounced(now);
   double queue_ms = 0, capacity = 0;
   for (Relay& relay : relays_) {
     const LinkView& link = context_.mesh.link(relay.peer);

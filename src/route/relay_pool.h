@@ -108,6 +108,7 @@ class RelayPool {
   Rate demand_of_region(size_t receivers) const;
   std::vector<Peer> hubs(Instant now, const std::vector<Peer>& gateways) const;
   void limit_trials(Instant now);
+  void rest_denounced(Instant now);
   bool has_failed(Instant now, Peer relay) const;
   Rate believed_capacity(const Relay& relay, Rate claimed) const;
   bool is_local(Peer peer) const;
@@ -117,6 +118,7 @@ class RelayPool {
 
   RouteContext& context_;
   FlatMap<Peer, Relay> relays_;
+  std::vector<Peer> rested_;  // on hearsay
   Duration queue_{};
   Supply all_;
   Supply public_;

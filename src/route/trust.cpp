@@ -124,7 +124,9 @@ bool Trust::may_uphold(Instant now) const { return now - fooled_at_ > kDeadlines
 
 void Trust::handle_barred(Peer from, const Barred& barred) {
   const std::optional<Peer> relay = context_.mesh.find(barred.relay);
-  const auto complaint = relay ? complaints_.find({*relay, from}) : complaints_.end();
+  if (!relay) return;
+  hearsay_.hear(from, *relay);
+  const auto complaint = complaints_.find({*relay, from});
   if (complaint != complaints_.end()) complaint->second.upheld = true;
 }
 
@@ -146,6 +148,7 @@ void Trust::convict() {
 
 void Trust::forget(Peer peer) {
   std::erase(context_.convicted, peer);
+  hearsay_.forget(peer);
   heard(peer) = {};
   strikes_.erase(peer);
   std::erase_if(disputes_, [&](const auto& entry) { return entry.first.first == peer; });
@@ -163,6 +166,7 @@ void Trust::review(Instant now) {
   std::erase_if(disputes_,
                 [&](const auto& entry) { return now - entry.second.strikes.latest > kComplaintLapses; });
   convict();
+  hearsay_.review(now);
 }
 
 }  // namespace tidemesh

@@ -4,6 +4,7 @@
 
 #include "receive/sender.h"
 #include "route/context.h"
+#include "route/hearsay.h"
 
 namespace tidemesh {
 
@@ -15,7 +16,7 @@ namespace tidemesh {
 // be made to.
 class Trust {
  public:
-  explicit Trust(RouteContext& context) : context_(context) {}
+  explicit Trust(RouteContext& context) : context_(context), hearsay_(context) {}
 
   // Nothing unless the symbol is from an upstream or its standby, or through a relay that is believed to
   // speak for one. `stream` may be null, and `distributor` is zero unless the symbol was relayed.
@@ -70,6 +71,7 @@ class Trust {
   void strike(Instant now, const StreamRoute& stream, Peer upstream);
 
   RouteContext& context_;
+  Hearsay hearsay_;
   std::vector<Heard> heard_;  // by peer
   std::map<Sender, Complaint> complaints_;
   std::map<Peer, Strikes> strikes_;

@@ -1,4 +1,4 @@
-// A member that spoils every symbol that it is given to pass on.
+// A member that spoils every symbol that it is given to pass on, and members who falsely say so of others.
 
 #include <gmock/gmock.h>
 
@@ -92,8 +92,7 @@ TEST_P(ARelayThatCorruptsSymbols, GetsNoWrongFramePlayedAndIsDropped) {
   EXPECT_THAT(verdict.broken_promises, testing::Each(testing::HasSubstr("liar")));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ARelayThatCorruptsSymbols, testing::Values(1, 2, 3));
-INSTANTIATE_TEST_SUITE_P(DISABLED_Late, ARelayThatCorruptsSymbols, testing::Values(4));
+INSTANTIATE_TEST_SUITE_P(Seeds, ARelayThatCorruptsSymbols, testing::Values(1, 2, 3, 4));
 
 TEST(ARelayThatCorruptsOnlySpeech, IsDroppedToo) {
   std::string call{kCall};
@@ -108,6 +107,60 @@ TEST(ARelayThatCorruptsOnlySpeech, IsDroppedToo) {
   EXPECT_GT(verdict.figures["speech_on_time"], 0.99);
   EXPECT_FALSE(verdict.wrong_or_late);
   EXPECT_THAT(verdict.broken_promises, testing::Each(testing::HasSubstr("liar")));
+}
+
+// Tells all its links that an honest member spoils symbols. Each pair has its own victim, all in one region.
+class Slanderer : public Overlay {
+ public:
+  Slanderer(const DeliveryContext& context, Instant now, int number)
+      : Overlay(context, now),
+        lent_(context),
+        victim_(fmt::format("honest-{}", number / 2 * 3)),
+        next_lie_(now + kLiesAfter) {}
+
+  void handle_timeout(Instant now) override {
+    Overlay::handle_timeout(now);
+    if (now < next_lie_) return;
+    next_lie_ = now + 1s;
+    for (const Peer member : lent_.mesh.members()) {
+      if (lent_.mesh.member(member).name != victim_) continue;
+      Bytes lie;
+      Writer out{lie};
+      write_message(out, Barred{lent_.mesh.member(member).run});
+      for (const Peer peer : lent_.mesh.linked()) lent_.uplink.send_control(now, peer, lie, 0ms);
+    }
+  }
+
+ private:
+  const DeliveryContext lent_;
+  const std::string victim_;
+  Instant next_lie_;
+};
+
+std::unique_ptr<Delivery> honest_or_slanderer(const DeliveryContext& context, Instant now) {
+  const std::string& name = context.mesh.self().name;
+  if (!name.starts_with("liar")) return std::make_unique<Overlay>(context, now);
+  return std::make_unique<Slanderer>(context, now, std::stoi(name.substr(name.find('-') + 1)));
+}
+
+TEST(TwentySlanderers, TakeWorkFromSomeRelaysAndFramesFromNobody) {
+  std::string call{kCall};
+  call.replace(call.find("count = 1,"), 10, "count = 20,");
+  call.replace(call.find("count = 44"), 10, "count = 30");
+  const Scenario scenario = parse_scenario(call).value();
+  Record record{scenario, draw_cast(scenario).value()};
+  simulate(record, {.design = honest_or_slanderer});
+  const Verdict verdict = judge(record, 1);
+
+  int idle_victims = 0;
+  for (size_t victim = 0; victim < 30; victim += 3) {
+    const OfferedBytes& offered = record.peers[victim].offered;
+    idle_victims += offered.total({27s, 30s}) < offered.total({9s, 12s}) / 2;
+  }
+  EXPECT_GT(idle_victims, 0);
+  EXPECT_LE(idle_victims, 4) << "a quarter of their region";
+  EXPECT_GT(verdict.figures["on_time"], 0.999);
+  EXPECT_THAT(verdict.broken_promises, testing::IsEmpty());
 }
 
 }  // namespace
