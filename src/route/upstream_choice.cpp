@@ -83,6 +83,7 @@ std::optional<Choice> UpstreamChoice::choose(Instant now, StreamRoute& stream) {
   const bool moving = stream.previous && stream.upstream && stream.upstream->limit > 0 &&
                       is_delivering(stream, *stream.previous);
   if (moving || (!stream.wanted() && stream.subscribers.empty())) return std::nullopt;
+  if (is_only_asked_the_way(stream)) return std::nullopt;
   const bool for_many = stream.dependents() > kMostDependentsOffTrunk || stream.feeds_trunks();
   return for_many || (stream.on_trunk() && !stream.subscribers.empty()) ? from_source(now, stream)
                                                                         : nearby(now, stream);
@@ -102,6 +103,19 @@ bool UpstreamChoice::is_delivering(const StreamRoute& stream, const Upstream& up
   if (upstream.peer == stream.source) return true;
   return gateways_.usable(stream, upstream.peer) &&
          (upstream.trunk || upstream.feed.handover != Handover::required);
+}
+
+bool UpstreamChoice::has_usable_gateway(const StreamRoute& stream) const {
+  const std::optional<Upstream>& current = stream.upstream;
+  return current && !current->trunk && gateways_.usable(stream, current->peer) &&
+         current->feed.handover != Handover::required;
+}
+
+// A gateway that has lost its source tries one member after another. If each of those began a search of its
+// own, a cut of a few seconds would leave everybody with a trunk.
+bool UpstreamChoice::is_only_asked_the_way(const StreamRoute& stream) const {
+  return stream.feeds_trunks() && !stream.feeds_receivers() && !is_proxy(stream) &&
+         has_usable_gateway(stream);
 }
 
 bool UpstreamChoice::is_proxy(const StreamRoute& stream) const {
@@ -166,8 +180,7 @@ bool UpstreamChoice::source_serves_all(const StreamRoute& stream) const {
 std::optional<Choice> UpstreamChoice::nearby(Instant now, StreamRoute& stream) {
   const std::optional<Upstream>& current = stream.upstream;
   const bool depended_on = !stream.subscribers.empty();
-  if (current && !current->trunk && gateways_.usable(stream, current->peer) &&
-      current->feed.handover != Handover::required) {
+  if (has_usable_gateway(stream)) {
     // It may be waiting for this node in turn.
     if (!depended_on || !(stalled(now, *current) || stream.subscriber(current->peer))) return std::nullopt;
     stream.avoided.push_back({current->peer, now + kPredecessorFades});
