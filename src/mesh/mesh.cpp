@@ -128,6 +128,8 @@ void Mesh::want_link(Instant now, Peer peer, std::optional<Peer> via, Cause caus
   parts_->next_wake = std::min(parts_->next_wake, parts_->dialer.next_wake());
 }
 
+bool Mesh::is_full(Instant now, Peer peer) const { return parts_->links.is_full(now, peer); }
+
 void Mesh::want_loose_link(Instant now, Peer peer, Peer via) {
   if (!parts_->directory.is_listed(peer) || is_outsider(peer)) return;
   parts_->dialer.want_loosely(now, peer, via);

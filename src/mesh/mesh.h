@@ -85,6 +85,8 @@ class Mesh {
   // through a cut. `via`, if given, is linked to both ends and can help them through their NATs.
   // The governor may put off the first dial.
   void want_link(Instant now, Peer peer, std::optional<Peer> via = std::nullopt, Cause cause = Cause::dial);
+  // It has lately closed a wanted link, because it has too many.
+  bool is_full(Instant now, Peer peer) const;
   // The same for a link whose clock nobody needs, and whose loss may be noticed late. Among many, it dozes.
   void want_loose_link(Instant now, Peer peer, Peer via);
   // Asks for an immediate answer, which moves the link's `confirmed_at`.

@@ -45,7 +45,9 @@ void Crossings::review(Instant now) {
     const bool seeking = now < stream.seeking_until && now - stream.sought_at >= kLinkPatience;
     const bool needs_trunk = stream.on_trunk() || !stream.feeding() ||
                              (stream.feeding()->feed.bridge && context_.mesh.could_link(*stream.source));
-    stream.cut_off = !stream.own() && seeking && needs_trunk && !reaches(*stream.source, stream.deputy);
+    // Taken for a cut, a full source would have ever more members dial it, and so stay full.
+    stream.cut_off = !stream.own() && seeking && needs_trunk && !reaches(*stream.source, stream.deputy) &&
+                     !(stream.feeding() && context_.mesh.is_full(now, *stream.source));
     stream.way.reset();
     if (!stream.cut_off) continue;
     if (!stream.feeding()) {
@@ -69,7 +71,8 @@ bool Crossings::fails_to_reach_a_source(Instant now) {
   }
   Mesh& mesh = context_.mesh;
   const auto is_crossed = [&](const StreamRoute& stream) {
-    return stream.feeding() && stream.feeding()->feed.crossed && mesh.could_link(*stream.source);
+    return stream.feeding() && stream.feeding()->feed.crossed && mesh.could_link(*stream.source) &&
+           !mesh.is_full(now, *stream.source);
   };
   const StreamRoute* tried = context_.streams.find(tried_);
   if (!tried || !is_crossed(*tried)) {
@@ -131,7 +134,8 @@ void Crossings::handle_seek(Instant now, Peer from, const Seek& seek) {
     const std::optional<Peer> source = mesh.find(mesh.origin_of(run_of(id)));
     if (!source) continue;
     // What bridges one stream can probably bridge another.
-    if (context_.crossing_load > 0 && mesh.could_link(*source)) mesh.want_link(now, *source);
+    if (context_.crossing_load > 0 && mesh.could_link(*source) && !mesh.is_full(now, *source))
+      mesh.want_link(now, *source);
     const StreamRoute* stream = context_.streams.find(id);
     const Upstream* upstream = stream ? stream->feeding() : nullptr;
     if (watchdog_.responsive(*source)) {

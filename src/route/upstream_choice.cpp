@@ -127,14 +127,24 @@ bool UpstreamChoice::is_proxy(const StreamRoute& stream) const {
          (source.anchors.front() == self || stream.takes_from(*stream.source));
 }
 
+// To a neighbour, left from a cut. No move would end it, since moves go only to other members.
+bool UpstreamChoice::has_needless_trunk(Instant now, const StreamRoute& stream) const {
+  const Peer peer = stream.upstream->peer;
+  const bool reaches_source = stream.source_answered || context_.mesh.is_full(now, *stream.source);
+  return reaches_source && stream.subscribers.empty() && peer != stream.source && context_.is_near(peer);
+}
+
 std::optional<Choice> UpstreamChoice::while_delivered(Instant now, StreamRoute& stream) {
   const Upstream& upstream = *stream.upstream;
-  if (upstream.feed.bridge) seek_source(now, stream);
+  // One that has no room for the link has shown that it can be reached.
+  const bool tries_source = !context_.mesh.is_full(now, *stream.source);
+  if (upstream.feed.bridge && tries_source) seek_source(now, stream);
   if (upstream.trunk) {
     // A source that has a proxy decides who that is.
     const bool has_proxy = stream.deputy || context_.mesh.reach(*stream.source) == Reach::symmetric;
     if (!has_proxy || upstream.feed.path.size() > 1) {
-      seek_source(now, stream);
+      if (tries_source) seek_source(now, stream);
+      if (!has_proxy && has_needless_trunk(now, stream)) return Choice{upstream.peer, false};
     } else if (std::optional<Choice> choice = from_source(now, stream);
                choice && choice->peer != upstream.peer) {
       return choice;

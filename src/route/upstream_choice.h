@@ -35,6 +35,7 @@ class UpstreamChoice {
   bool is_delivering(const StreamRoute& stream, const Upstream& upstream) const;
   bool has_usable_gateway(const StreamRoute& stream) const;
   bool is_only_asked_the_way(const StreamRoute& stream) const;
+  bool has_needless_trunk(Instant now, const StreamRoute& stream) const;
   bool is_proxy(const StreamRoute& stream) const;
   std::optional<Choice> while_delivered(Instant now, StreamRoute& stream);
   std::optional<Choice> nearby(Instant now, StreamRoute& stream);
