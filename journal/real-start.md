@@ -186,3 +186,14 @@ No frame was wrong or late, and no cap was breached. Two more runs of `surge-200
 ## The jolt, old against new
 
 **The question:** the jolted call served 99.85% at bf2e8430, and 81% in a valid run at 2e3eb6c8. Is that the code or the hosts? Only both builds in turn on the same hosts can tell.
+
+| `daily-call-jolted`, plain builds, the same 48 hosts, in this order | pairs served | from 79 s on | the lab's lag |
+| --- | --- | --- | --- |
+| 685cd686, seed 941 | 73.6% | 56.6% | 9.9 ms |
+| bf2e8430, seed 941 | 87.5% | 87.7% | 12.3 ms |
+| 685cd686, seed 942 | 97.2% | 95.5% | 5.3 ms |
+| bf2e8430, seed 942 | 93.3% | 90.8% | 10.7 ms |
+
+**It was the code, and both builds have the fault.** Once the cut had healed, each node dialled 16 to 30 times a second and sent half as many datagrams again, until the end. Quiet hosts had only hidden that. See [a full source](bug-full-source-taken-for-a-cut.md).
+
+**The next questions:** does the mend hold on real processes? And does the meeting of 2,000, whose sources are as full, gain by it?
