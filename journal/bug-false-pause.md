@@ -52,6 +52,16 @@ Now a gateway that owns to under four more counts as claiming a pause. The last 
 So signed pauses would have gained nothing by themselves, and with the fix they would meet the test's 600 ms on two seeds of three. Leaving at once also served fewer pairs on seed 2, 95% against 100%. They were not built: an honest gateway whose own upstream has failed has no signature to show either, and would lose its viewers.
 What is left is the search for two witnesses in a region that is nearly all behind the cheat, which took up to 650 ms, and viewers who move from one cheat to the next.
 
+**Tried: more witnesses, and less patience.** That is the commit "route: ask twelve witnesses of a pause, and leave sooner".
+
+| the known bug's call | longest freeze on seeds 1 to 5, ms | seeds that meet all its limits |
+| --- | --- | --- |
+| as it is | 728, 779, 801, 947, 622 | 0 |
+| twelve are asked at once, not three | 722, 618, 586, 604, 600 | 1 |
+| and a viewer leaves 100 ms sooner once they have answered | 551, 586, 491, 603, 600 | 3 |
+
+The test's own seed passes with both, but by luck. Every honest pause would cost up to four times the questions, and a voice that has just resumed would have only 50 ms to arrive. Neither cost was measured, so it was taken out.
+
 **Still open.** A gateway that owns to having frames is left in half a second, and these take up to twice that, or longer if the next is a cheat too. Witnesses are few when most viewers share the gateway.
 One that keeps back under one frame in twenty is not told from a lossy path. Nor is one that keeps back some from everybody.
 Signed keep-alives from the source would need no witness, but would cost every viewer several signature checks a second for each silent microphone.

@@ -28,8 +28,8 @@ constexpr float kMostUsualLoss = 0.1f;
 constexpr Duration kAskEvery = 500ms;
 // A stream that has only just failed is asked about sooner, if the governor grants it.
 constexpr Duration kHastyAskEvery = 50ms;
-constexpr size_t kAskedAtOnce = 12;
-constexpr size_t kMostAwaited = 64;
+constexpr size_t kAskedAtOnce = 3;
+constexpr size_t kMostAwaited = 16;
 
 // The longest gap between the frames of a slow camera.
 constexpr Duration kFlowingWithin = 250ms;
@@ -116,7 +116,7 @@ void SecondOpinions::review(Instant now) {
     // If the source had only just resumed, its frames would be here within a deadline. And the fault may lie
     // further up, so those who are nearer to the source go first.
     const auto others_above = std::max<int64_t>(std::ssize(upstream.feed.path) - 1, 0);
-    if (now - context_.deadline * (1 + 2 * others_above) + 100ms > inquiry.belied_at) {
+    if (now - context_.deadline * (1 + 2 * others_above) > inquiry.belied_at) {
       if (!all_are_late()) accuse(now, stream);
       leave(now, stream, lack);
     } else if (upstream.live() && !upstream.trunk && context_.has_withheld(upstream.peer)) {
