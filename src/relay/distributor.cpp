@@ -59,11 +59,14 @@ Duration lag_of(Parcel::Purpose purpose, Duration onward) {
 
 Recourse recourse_of(const Subscriber& subscriber, Duration due) {
   const Subscribe& terms = subscriber.terms;
+  // A host gives its guests' last hop both as its onward time and within its clock's doubt. Counted twice, it
+  // seems to leave no time to ask, and doubles the parity of the whole meeting.
+  const bool doubt_holds_onward = terms.dependents == 1 && terms.clock_doubt >= terms.onward;
   return {.due = due,
           .first_ask = terms.first_ask,
           .last_ask = terms.last_ask,
           .round_trip = subscriber.round_trip(),
-          .onward = terms.onward,
+          .onward = doubt_holds_onward ? Duration{} : terms.onward,
           .loss = subscriber.loss,
           .persistence = terms.persistence,
           .clock_doubt = terms.clock_doubt};
