@@ -103,6 +103,21 @@ Two regions of `surge-call`, with 285 members and 975 guests, from 16 to 20 s of
 The whole call was not played. Of the log, 275 kbit/s are entries, and the rest is telling of them, comparing, and headers. About 100 timings a second go to links whose clocks are still vague, which should pass as those links age.
 So the aim is not reached, and only the visits' 200 kbit/s during a rush are a floor.
 
+**Once the rush is over,** the log is small. These are three regions with 80 members and 320 guests, the last of whom come at 8 s. They have the shorter headers and records, which are not in use, and each record was tallied as it left.
+
+| kbit/s a member, with headers | 15 to 25 s, seed 1 | 40 to 50 s, seed 201 |
+| --- | --- | --- |
+| all control | 322 | 245 |
+| subscriptions and feeds | | 77 |
+| timings, alone or beside media | | 43 |
+| probes of the line | | 39 |
+| offers | | 23 |
+| adverts | | 21 |
+| requests for repair | | 18 |
+| the log | | 8 |
+
+Those members have at most 79 links, so this does not show that 1,000 would stay under 300.
+
 ## Hours of churn
 
 `bench/soak.cpp` plays `scenarios/two-hours.toml` and drops the record as it goes. Even with one camera at a frame a second, a simulated node takes about 10 ms of processor a second, with no part above 5% of that.

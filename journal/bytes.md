@@ -149,6 +149,53 @@ Reckoned, and not built:
 
 - A short name on each link for a symbol's stream, number and distributor would save about 9 bytes a symbol: 0.023 and 0.012. It needs state that both ends agree on, and a name that no distributor can choose to be another's.
 - An 8-byte tag would save 0.011 and 0.006. NIST allows it only with a limit on the datagrams tried under one key.
-- **Hosts' spares are the largest waste that we found.** A quarter of what the surge's members receive is useless, and over a third in `browser-small`. A host's guests multiply the worth of its spares, but `Guardians::worth_of_mixes` does not count them, so it takes a copy of about a third of its frames and hardly a mix. A trial of counting them was stopped for want of cores.
+- **Hosts' spares are the largest waste that we found.** A quarter of what the surge's members receive is useless, and over a third in `browser-small`. A host's guests multiply the worth of its spares, but `Guardians::worth_of_mixes` does not count them, so it takes a copy of about a third of its frames and hardly a mix. That was [the wrong cause](#hosts-spares).
 
 With upload at 1.6 times demand and neither change, those four regions of the daily call served 99.99% of pairs, but at 382 kbit/s, with 99.82% on time and a p99 of 134 ms. All 600 were not played again. No floor rules that aim out either: the call needs 1.26.
+
+## Hosts' spares
+
+**Problem.** Three tenths of the coded bytes that members received were useless in every call with many guests, against 9% in `gallery`.
+
+**A wrong guess.** We thought that hosts took spares for want of mixes. With guests counted in `Guardians::worth_of_mixes` they took more mixes, and nearly as many spares.
+
+**Cause.** A host tells its gateway of its slowest guest's last hop twice: as its onward time, which routes and queues go by, and within its clock's doubt, which its own requests go by.
+The harm of a shortfall added the two, and stretched the first by half. So a phone that needs 40 ms took 100 off the deadline, and every request seemed too late.
+
+These are three far-apart regions of `surge-call`, with 80 members and 320 guests, from 15 to 25 s. All rows have the shorter sealing. Upload includes what goes to guests.
+
+| | seeds | useless, % | upload per useful byte | pairs served, % | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| as it was | 1 to 4 | 32.2 | 2.637 | 99.89 | 105.6 |
+| guests count for mixes | 1 | 31.2 | 2.636 | 99.97 | 104.4 |
+| the last hop is left out of the doubt that is sent | 1 | 23.8 | 2.506 | 99.83 | 105.4 |
+| it is left out of the onward time that is sent | 1 to 4 | 20.5 | 2.469 | 99.81 | 107.6 |
+| the same, but routes still allow for it | 1 to 4 | 20.2 | 2.459 | 99.82 | 107.2 |
+| and guests count for mixes, with thumbnails taken as 400 bytes | 1 to 4 | 20.9 | 2.477 | 99.82 | 107.0 |
+| **both are sent, and the harm to a host that serves no member counts it once** | 1 to 4 | 20.9 | 2.455 | 99.86 | 106.3 |
+
+The last leaves trunks and queues as they were. To count fewer guests where a request would come early gained another point of useless bytes on seed 1, and no upload.
+
+Fresh seeds, with that change alone. Each cell has the mean before, and after.
+
+| | seeds | useless, % | upload per useful byte | pairs served, % | on time, % | p99, ms | runs that broke promise 3 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `browser-call` | 201 to 205 | 29.4, 20.1 | 2.254, 2.119 | 99.31, 99.15 | 99.895, 99.887 | 102.9, 103.3 | 2, 2 |
+| `browser-small` | 201 to 206 | 32.8, 23.6 | 2.078, 1.988 | 99.99, 99.96 | 99.890, 99.883 | 91.9, 92.9 | 0, 1 |
+| `quick/gallery-guests` | 201 to 206 | 17.0, 13.1 | 1.711, 1.656 | 99.98, 100 | 99.993, 99.994 | 101.9, 103.0 | 0, 0 |
+
+The worst runs of `browser-call` served 97.9% both ways: seed 205 before, and 201 after. In the latter one guest's camera was slow to come back after hosts died, as in seed 203 before. We did not trace it.
+In the calm seconds of those five calls, 8,604 frames of video were missed before and 7,800 after; of speech, 1,678 and 1,965. So few seeds cannot rule out a small loss. Nothing was run on real processes.
+
+Half of the parity that is left is on trunks, where a gateway's own guests are still counted on top of its viewers'.
+
+## The shorter sealing, tried again
+
+It was played through all the simulated tests, together with the change above. The three that had failed now passed. Two others failed, so **it is still not in use.**
+
+| test | what the trace showed |
+| --- | --- |
+| `ANewUpstreamBehindAQueue.IsTakenWithHalfOfThatIfOnlyTheWayBackHasIt` | It looks 4 s after a newcomer starts. That one's uplink is shown clear after 2.25 to 3 s, `ClearWay` waits 1.5 s more, and an idle link is timed only every 0.7 s. On 38 of 60 seeds the doubt halves after the 4 s, by 5.75 at worst. Its network ignores sizes, so probably only the spacing of a probe's load changed. |
+| `ChaosSeed.KeepsThePromises`, seed 9 | A camera near its floor rises late in its settling time, and is cut again after it: 11.9% off its mean. Under 20 shakes that meeting breaks promise 4 four times with the shorter sealing, and four times without. |
+
+In three regions with 120 members, on seed 201, sealing and sparse records took a gallery from 1.582 to 1.572 and the daily call from 1.290 to 1.281. Their control fell from 201 to 179 kbit/s, and from 277 to 250.
