@@ -53,7 +53,7 @@ struct Link {
   bool timing_queued = false;
   Need peers_need = Need::firm;
   Need told_need = Need::firm;
-  bool resting = false;  // it is one of many, and not in use, so its clock may stay vague
+  bool resting = false;  // it is one of many and not in use, or has a thin end: its clock may stay vague
   Path path;
   LinkMeter meter;
   Instant asked_at = kLongAgo;

@@ -21,6 +21,8 @@ constexpr Duration kLocalRoundTripIfPrivate = 10ms;
 // Beyond its neighbours and a few more, a node has links in case they are needed. Keeping all their clocks
 // sharp took a seventh of the datagrams at the start of a call of 600.
 constexpr size_t kMostLinksKeptSharp = 32;
+// On a thinner line the clocks never grow sharp. Trying took a sixth of a satellite's 128 kbit/s for good.
+constexpr Rate kLeastStrengthKeptSharp = Rate::from_kbps(400);
 
 // With more, those that only relaying wants doze. Their keep-alives were the largest part of control traffic.
 constexpr size_t kMostLinksKeptAwake = 64;
@@ -51,6 +53,12 @@ Need Links::need_of(Instant now, const Tie& own) const {
   const bool may_doze =
       now >= own.firm_until && up_.size() > kMostLinksKeptAwake && now > own.link->keyed_at + kMeasuredWithin;
   return may_doze ? Need::loose : Need::firm;
+}
+
+bool Links::may_rest(Instant now, const Tie& own) const {
+  const auto is_thin = [](Rate strength) { return strength > Rate{} && strength < kLeastStrengthKeptSharp; };
+  return own.view.dozes() || (up_.size() > kMostLinksKeptSharp && now - kWantLasts > own.link->used_at) ||
+         (!own.view.local && (is_thin(own_strength_) || is_thin(own.strength)));
 }
 
 void Links::follow_needs(Instant now, Tie& own) {
@@ -309,7 +317,7 @@ std::optional<Instant> Links::tend(Instant now, Peer peer) {
   }
   refresh(now, peer);
   if (const std::optional<Address> candidate = link.path.unconfirmed(now)) check_path(now, peer, *candidate);
-  link.resting = own.view.dozes() || (up_.size() > kMostLinksKeptSharp && now - kWantLasts > link.used_at);
+  link.resting = may_rest(now, own);
   if (link.peers_need == Need::none &&
       now > std::max({own.wanted_until, link.used_at + kUseLasts, link.keyed_at + kWantLasts / 2})) {
     outbox_.push_pressing({.to = peer, .body = encode(Close{}), .is_last = true});

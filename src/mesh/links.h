@@ -87,6 +87,9 @@ class Links {
   bool has_transmit() const { return !outbox_.empty(); }
   bool has_backlog() const { return outbox_.has_backlog(); }
   void set_pace(Rate pace) { pace_ = pace; }
+  // As announced. A link rests if either end is too weak to keep its clock sharp.
+  void set_strength(Peer peer, Rate strength) { tie(peer).strength = strength; }
+  void set_own_strength(Rate strength) { own_strength_ = strength; }
   // More is asked of this node than its uplink can send, or was just now: a crowd is at a thin door. It then
   // sends only what others could not.
   bool is_swamped(Instant now) const { return now < swamped_until_ || outbox_.is_swamped(pace_); }
@@ -136,6 +139,7 @@ class Links {
     Instant full_until = kLongAgo;
     Instant shed_at = kLongAgo;
     Instant lost_at = kLongAgo;
+    Rate strength;
     bool outsider = false;
     bool expected_on_site = false;
     std::optional<Address> on_site_at;
@@ -151,6 +155,7 @@ class Links {
   void take_timing(Instant now, Instant arrived, Peer peer, const Timing& timing);
   void seal(Instant now, Peer to, Session::Contents contents, Datagram& out);
   Need need_of(Instant now, const Tie& own) const;
+  bool may_rest(Instant now, const Tie& own) const;
   static void follow_needs(Instant now, Tie& own);
   void queue_timing(Peer peer);
   void refresh(Instant now, Peer peer);
@@ -182,6 +187,7 @@ class Links {
   std::vector<Peer> missed_;
   Outbox outbox_;
   Rate pace_;
+  Rate own_strength_;
   Instant swamped_until_ = kLongAgo;
   LastMile last_mile_;
   Instant survey_at_ = kLongAgo;

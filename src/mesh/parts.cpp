@@ -234,6 +234,7 @@ bool Mesh::Parts::poll_in_turn(Instant now, Datagram& out) {
 // Tells each part of what has changed in the others.
 void Mesh::Parts::propagate(Instant now) {
   gossip.follow_vetting(now);
+  links.set_own_strength(self.member().strength);
   bool relist = links.has_change();
   while (const std::optional<MeshEvent> change = directory.poll_change()) {
     if (change->kind == MeshEvent::Kind::gone) member_gone(now, change->peer);
@@ -259,6 +260,7 @@ void Mesh::Parts::propagate(Instant now) {
 void Mesh::Parts::member_changed(Instant now, Peer peer) {
   const Announcement& announcement = directory.entry(peer).announcement;
   review_admission(now, peer);
+  links.set_strength(peer, announcement.member.strength);
   survey.member_changed(peer);
   vigil.member_changed(peer);
   reachability.note_member(now);
