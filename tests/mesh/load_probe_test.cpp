@@ -80,5 +80,39 @@ TEST_F(AProbeAfterAPass, LeavesThePassIfItFailsWhileLinksWatch) {
   EXPECT_TRUE(hidden().looks_idle(kIn));
 }
 
+// Its members' probes are too light to tell by themselves, and only one of them can probe at a time.
+struct ASiteUnderJitter : testing::Test {
+  ASiteUnderJitter() {
+    network.jitter = 10ms;
+    for (int i = 0; i < 6; ++i) network.add({.upload = Rate::from_kbps(6000)});
+    network.run_for(20s);
+    first = network.add({.nat = Reach::cone});
+    for (int more = 0; more < 9; ++more) network.add({.nat = Reach::cone, .lan_of = first});
+  }
+
+  Network network;
+  size_t first = 0;
+};
+
+TEST_F(ASiteUnderJitter, TestsItsLineWithinSecondsOfItsStart) {
+  const HiddenQueue& hidden = network[first].mesh->hidden_queue();
+  const auto is_tested = [&] {
+    return hidden.probed_at(kIn) != kLongAgo && !hidden.passed_inconclusively(kIn);
+  };
+  EXPECT_LT(to_seconds(network.run_until(is_tested, 60s)), 6.5);
+}
+
+TEST_F(ASiteUnderJitter, KeepsATallyWhenAColleaguesPassTellsNoMore) {
+  LoadProbe& probe = network[first].mesh->parts_->load_probe;
+  LoadTally& rises = probe.tallies_[static_cast<size_t>(kIn)].rises;
+  network.run_for(3s);
+  const Peer colleague = *network.peer(first, first + 1);
+  rises.add(*network.peer(first, 0), 0ms, 1ms, 500us);
+  probe.handle(network.clock(first), colleague, Probed{.direction = kIn});
+  EXPECT_FALSE(rises.empty());
+  probe.handle(network.clock(first), colleague, Probed{.direction = kIn, .conclusive = true});
+  EXPECT_TRUE(rises.empty());
+}
+
 }  // namespace
 }  // namespace tidemesh::test
