@@ -59,6 +59,7 @@ class LoadSender {
   struct Obliged {
     Peer peer;
     Instant until;
+    Rate rate;
   };
 
   void send_echoes();
@@ -71,7 +72,7 @@ class LoadSender {
   std::vector<std::pair<Peer, LoadEcho>> echoes_;
   Instant echoes_due_ = kNever;
   std::vector<Obliged> obliged_;
-  size_t most_obliged_ = 1;
+  Rate for_others_;
 };
 
 }  // namespace tidemesh
