@@ -91,8 +91,7 @@ class LoadProbe {
     int failures = 1;  // that no pass has made up for. It begins at one, since other traffic can fake a pass
     bool seconds = false;           // the running one is only to bear another peer's out
     bool is_share_of_line = false;  // the running one has been lightened to a rate that a heavier one showed
-    bool was_refused = false;
-    bool adds_up = false;  // the running one is only for the Tally
+    bool adds_up = false;           // the running one is only for the Tally
   };
   struct Tally {
     // With whom the full load once seemed to fill the line, which a burst of other traffic can fake.

@@ -38,7 +38,6 @@ void LoadProbe::finish(Instant now, Direction direction) {
   const Duration tolerance =
       LoadTally::kLeastRise + links_.jitter(peer) * kJitterAllowance / LoadSender::kTimings;
   own.peer.reset();
-  own.was_refused = !own.origin;
   // A peer that was busy with another's probe has cost nothing.
   Tally& tally = tallies_[static_cast<size_t>(direction)];
   const bool crowded_out = direction == Direction::in && was_still_draining();
@@ -49,8 +48,6 @@ void LoadProbe::finish(Instant now, Direction direction) {
   own.next_at = now + (own.adds_up && tally.tries < kQuickRepeats ? kShortestPause
                        : tally.tries < kSpacedRepeats             ? own.pause
                                                                   : kRarePause);
-  if (own.adds_up && tally.tries < kSpacedRepeats)
-    own.next_at = now + kShortestPause * std::max(tally.tries - kQuickRepeats, 1);
 
   const auto& [before, loaded, after] = own.floors;
   // A shallow buffer overflows where a deep one would rise.

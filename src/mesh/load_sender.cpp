@@ -10,7 +10,7 @@ constexpr Duration kTimingGap = LoadSender::kPhase / LoadSender::kTimings;
 // Well under half a phase, or timings would seem to have come all at once.
 constexpr Duration kEchoWaits = 6ms;
 // With one at a time, 30 weak members took 12 s to be probed by the four strong ones.
-constexpr size_t kMostObliged = 10;
+constexpr size_t kMostObliged = 4;
 
 uint32_t stamp_of(Instant at) { return static_cast<uint32_t>(at.time_since_epoch().count()); }
 
@@ -20,7 +20,7 @@ uint32_t LoadSender::delay_of(const Load& load, Instant arrived) { return stamp_
 
 void LoadSender::set_pace(Rate pace) {
   most_sent_ = std::min(pace * 0.5, kMostRate);
-  for_others_ = pace * 0.5;
+  most_obliged_ = std::clamp<size_t>(static_cast<size_t>(pace * 0.5 / kMostRate), 1, kMostObliged);
 }
 
 // The phase under load lies midway between the other two, so that the clocks' drift cancels.
@@ -43,14 +43,10 @@ size_t LoadSender::plan(Instant now, Peer to, const AskLoad& ask, bool wants_ech
 
 void LoadSender::oblige(Instant now, Peer from, const AskLoad& ask) {
   std::erase_if(obliged_, [&](const Obliged& each) { return each.until <= now; });
-  const Rate rate = std::min(ask.rate + Rate::from_kbps(560), most_sent_);
-  Rate total = rate;
-  for (const Obliged& each : obliged_) total = total + each.rate;
-  if ((!obliged_.empty() && total > for_others_) || obliged_.size() >= kMostObliged ||
-      std::ranges::count(obliged_, from, &Obliged::peer) > 0 || ask.lead > kLongestLead ||
-      links_.is_swamped(now))
+  if (obliged_.size() >= most_obliged_ || std::ranges::count(obliged_, from, &Obliged::peer) > 0 ||
+      ask.lead > kLongestLead || links_.is_swamped(now))
     return;
-  obliged_.push_back({from, now + length_of(ask), rate});
+  obliged_.push_back({from, now + length_of(ask)});
   budgets_.charge(now, from, Errand::load, plan(now, from, ask, false));
 }
 

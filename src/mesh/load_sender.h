@@ -59,7 +59,6 @@ class LoadSender {
   struct Obliged {
     Peer peer;
     Instant until;
-    Rate rate;
   };
 
   void send_echoes();
@@ -72,7 +71,7 @@ class LoadSender {
   std::vector<std::pair<Peer, LoadEcho>> echoes_;
   Instant echoes_due_ = kNever;
   std::vector<Obliged> obliged_;
-  Rate for_others_;
+  size_t most_obliged_ = 1;
 };
 
 }  // namespace tidemesh

@@ -76,8 +76,6 @@ class Delivery {
   virtual void set_rate(Track /*own*/, Rate /*following*/, RateRange) {}
   virtual RateLimit rate_limit() const { return {}; }                           // for this node's camera
   virtual std::optional<Rate> rate_of(StreamId) const { return std::nullopt; }  // a watched camera's
-  // Whether it comes whole for others' sake, watched or not.
-  virtual bool carries(StreamId) const { return false; }
   virtual void set_layers(StreamId, uint8_t) {}
   // The share of the cameras that this node wants that there is room for, and the share that it takes.
   virtual std::optional<double> room() const { return std::nullopt; }

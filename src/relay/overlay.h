@@ -35,7 +35,6 @@ class Overlay : public Delivery {
   void set_rate(Track own, Rate following, RateRange range) override;
   RateLimit rate_limit() const override { return router_.fair_rates().limit(); }
   std::optional<Rate> rate_of(StreamId stream) const override;
-  bool carries(StreamId stream) const override;
   void set_layers(StreamId stream, uint8_t layers) override;
   std::optional<double> room() const override { return router_.fair_rates().room(); }
   void set_ration(double share) override { router_.set_ration(share); }

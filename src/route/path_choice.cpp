@@ -112,7 +112,6 @@ void PathChoice::plan(Instant now, StreamRoute& stream) {
   for (const Move& move : candidates(stream)) {
     if (move.trunk && !may_add_trunk) continue;
     const Comparison paths = compare(now, stream, move);
-    if (move.trunk && move.quote.load > load_goal() && paths.other.arrival > context_.deadline) continue;
     if (best && saving(paths) <= saving(cheapest)) continue;
     best = move;
     cheapest = paths;

@@ -232,32 +232,6 @@ TEST(Rates, AShortDownlinkShedsCamerasDragsNobodyDownAndGetsThemBack) {
   EXPECT_THAT(meeting.count(StreamState::shed, 34s, 40s), Each(0));
 }
 
-// Three members carry everything for the others, who must do without most cameras.
-TEST(Rates, ThoseWhoCarryCamerasForOthersGoOnWatchingThem) {
-  const Scenario scenario = parse_scenario(R"(
-name = "carriers"
-duration_s = 25
-warmup_s = 8
-network = { regions = ["town"], rtt_ms = [[4]] }
-group = [
-  { name = "hub", count = 3, up_kbps = 3000, down_kbps = 50000, access_ms = 2, nat = "none" },
-  { name = "walled", count = 20, up_kbps = 6000, down_kbps = 50000, access_ms = 2, nat = "symmetric" },
-]
-camera = [{ who = { group = "walled", count = 8 }, max_kbps = 200, min_kbps = 100 }]
-)")
-                                .value();
-  Record record{scenario, draw_cast(scenario).value()};
-  std::array<double, 2> shed{};  // by group
-  SimOptions options;
-  options.status_at = {24s};
-  options.on_status = [&](Duration, PeerIndex peer, const Status& status) {
-    shed[record.cast.peers[peer].group] +=
-        static_cast<double>(std::ranges::count(status.streams, StreamState::shed, &StreamStatus::state));
-  };
-  simulate(record, options);
-  EXPECT_LT(shed[0] / 3, shed[1] / 20 * 0.75);
-}
-
 TEST(Rates, BetweenTwoPeopleAShortDownlinkSlowsTheCameraInstead) {
   const Meeting meeting{1, 1, R"(who = { group = "listeners" }, down_kbps = 400)"};
   EXPECT_THAT(meeting.targets(20s, 30s), testing::Contains(Lt(300)).Times(Gt(7)));
