@@ -23,6 +23,8 @@ constexpr Duration kLocalRoundTripIfPrivate = 10ms;
 constexpr size_t kMostLinksKeptSharp = 32;
 // On a thinner line the clocks never grow sharp. Trying took a sixth of a satellite's 128 kbit/s for good.
 constexpr Rate kLeastStrengthKeptSharp = Rate::from_kbps(400);
+// A small meeting needs less: with this much for each link, trying takes an eighth of the line.
+constexpr Rate kStrengthForASharpLink = Rate::from_kbps(20);
 
 // With more, those that only relaying wants doze. Their keep-alives were the largest part of control traffic.
 constexpr size_t kMostLinksKeptAwake = 64;
@@ -56,7 +58,10 @@ Need Links::need_of(Instant now, const Tie& own) const {
 }
 
 bool Links::may_rest(Instant now, const Tie& own) const {
-  const auto is_thin = [](Rate strength) { return strength > Rate{} && strength < kLeastStrengthKeptSharp; };
+  // The peer is taken to have about as many links as this node.
+  const Rate needed =
+      std::min(kStrengthForASharpLink * static_cast<double>(up_.size()), kLeastStrengthKeptSharp);
+  const auto is_thin = [&](Rate strength) { return strength > Rate{} && strength < needed; };
   return own.view.dozes() || (up_.size() > kMostLinksKeptSharp && now - kWantLasts > own.link->used_at) ||
          (!own.view.local && (is_thin(own_strength_) || is_thin(own.strength)));
 }
