@@ -135,9 +135,8 @@ bool GuestDoor::poll_packet(Instant now, Datagram& out) {
     if (!packet.empty()) guest_wire::write({connection.name, packet}, connection.from, out);
     return !packet.empty();
   };
-  const auto leave_by = [&](guest::GuestId id) { return connections_.at(id).sctp.leave_by(); };
   return turns_.take(now, std::bind_front(&GuestDoor::due_at, this),
-                     std::bind_front(&GuestDoor::has_room, this), leave_by, send);
+                     std::bind_front(&GuestDoor::has_room, this), send);
 }
 
 Instant GuestDoor::due_at(guest::GuestId id) const {

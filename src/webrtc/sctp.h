@@ -32,7 +32,6 @@ class Sctp {
   // Empty if there is nothing to send.
   Bytes poll_packet(Instant now);
   Instant next_wake() const;
-  Instant leave_by() const { return sender_.leave_by(); }
   // For a thin line, from now on. What expires is sent at once, and only once. Acknowledgements and all else
   // wait to go with it, and for room within that rate, which counts every header.
   void limit_to(Rate rate);

@@ -197,15 +197,6 @@ void SctpSender::write(Instant now, Bytes& packet, size_t room) {
   }
 }
 
-Instant SctpSender::leave_by() const {
-  Instant by = kNever;
-  for (const Message& message : expiring_) {
-    by = std::min(by, message.expires - rtt_);
-    if (!message.urgent) break;
-  }
-  return by;
-}
-
 Instant SctpSender::next_wake() const {
   return !lost_.empty() || next_ < end() || may_begin() ? kLongAgo : std::min(review_at_, probe_at_);
 }

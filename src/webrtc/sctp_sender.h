@@ -24,8 +24,6 @@ class SctpSender {
   // Adds what fits. It begins a message that does not expire only while the packet is shorter than `room`.
   void write(Instant now, Bytes& packet, size_t room = SIZE_MAX);
   Instant next_wake() const;
-  // For the next messages that expire to be sure of arriving in time. Never if none waits.
-  Instant leave_by() const;
   // From now on what expires goes first and only once, and no acknowledgement is hurried.
   void be_thrifty() { thrifty_ = true; }
   bool has_expiring() const { return !expiring_.empty() || (next_ < end() && !reliable_went_last_); }

@@ -33,18 +33,6 @@ class Turns {
     return false;
   }
 
-  // The same, but most turns go first to the one whose `leave_by(id)` is earliest.
-  bool take(Instant now, const auto& due_at, const auto& has_room, const auto& leave_by, const auto& send) {
-    std::pair<Instant, Id> first{kNever, 0};
-    for (auto& [id, due] : not_before_) {
-      if (due <= now) due = due_at(id);
-      if (due <= now && has_room(id)) first = std::min(first, {leave_by(id), id});
-    }
-    const bool is_pressing = out_of_turn_ < kMostOutOfTurn && first.first != kNever && send(first.second);
-    out_of_turn_ = is_pressing ? out_of_turn_ + 1 : 0;
-    return is_pressing || take(now, due_at, has_room, send);
-  }
-
   Instant next(const auto& due_at, const auto& has_room) const {
     Instant soonest = kNever;
     for (auto& [id, due] : not_before_) {
@@ -55,12 +43,8 @@ class Turns {
   }
 
  private:
-  // The others' acknowledgements, resends and reliable messages go in between.
-  static constexpr int kMostOutOfTurn = 4;
-
   mutable boost::container::flat_map<Id, Instant> not_before_;
   Id served_last_ = 0;
-  int out_of_turn_ = 0;  // in a row
 };
 
 }  // namespace tidemesh::webrtc
