@@ -72,7 +72,8 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
     is_bridged |= guest.is_bridged;
     if (guest.is_bridged) continue;
     const Instant expires = play_by + guest.least_ways.up;
-    const bool is_late = expires < now + guest.downlink.rtt().value_or(0ms);
+    const Instant leave_by = expires - guest.downlink.rtt().value_or(0ms);
+    const bool is_late = leave_by < now;
     if (guest.size_changes.awaits_key_frame(id, frame.info.key && !is_late))
       ask_for_key_frame(now, guest, id);
     if (is_late) continue;  // it would count against the guest's line
@@ -85,6 +86,7 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
       guest.bundler.add(now, signer_record({id, signer}), expires, urgent);
     }
     for (const Bytes& record : records) guest.bundler.add(now, record, expires, urgent);
+    if (!guest.is_local) context_.uplink.queued_for_guest(leave_by);
     send_bundles(now, guest_id, guest);
   }
   if (is_bridged)

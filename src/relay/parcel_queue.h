@@ -28,6 +28,7 @@ class ParcelQueue {
   // Another parcel that may share `first`'s datagram, and is no larger than `room`.
   std::optional<Parcel> take_company(Instant now, const Parcel& first, size_t room);
 
+  Instant next_leave_by() const { return empty() ? kNever : heap_.front().leave_by; }
   bool empty() const { return heap_.empty(); }
   size_t size() const { return heap_.size(); }
   size_t bytes() const { return bytes_; }

@@ -67,10 +67,9 @@ class Uplink {
   Instant next_wake() const;
 
   // Guests' datagrams are queued elsewhere, but share the pace. While both wait, they have two turns in
-  // three.
-  bool is_guests_turn(Instant now) const {
-    return pacer_.ready(now) && (guest_turns_ < 2 || next_wake() > now);
-  }
+  // three, or one in six while a parcel has less slack than any of their frames.
+  bool is_guests_turn(Instant now) const;
+  void queued_for_guest(Instant leave_by) { guests_leave_by_ = std::min(guests_leave_by_, leave_by); }
   Instant ready_at() const { return pacer_.ready_at(); }
   void sent_to_guest(Instant now, size_t packet_bytes, bool more_waits);
   // What guests take is offered to nobody else.
@@ -137,7 +136,9 @@ class Uplink {
   Rate capacity_;
   Rate capacity_with_guests_;
   Rate for_guests_;
-  int guest_turns_ = 0;  // in a row
+  int guest_turns_ = 0;               // in a row
+  int own_turns_ = 0;                 // likewise
+  Instant guests_leave_by_ = kNever;  // the earliest, since nothing last waited for them
   std::optional<Rate> most_offered_;
   Duration downlink_queue_{};
   std::optional<Grant> probe_grant_;  // for the next one
