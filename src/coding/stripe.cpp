@@ -9,8 +9,7 @@ namespace {
 // Of the 2% that a viewer may miss. At 2% loss, up to three symbols then take one for repair.
 constexpr double kMostFailures = 0.003;
 // A thumbnail costs little, and has so few frames that one is over 2% of two seconds' worth.
-constexpr size_t kSmallBytes = 800;
-constexpr double kMostSmallFailures = 0.0007;
+constexpr double kMostSmallFailures = 0.0005;
 // More is a queue that overflows, which repair would only fill further.
 constexpr double kMostLoss = 0.08;
 // Half a second of speech and both pictures.
@@ -31,8 +30,8 @@ double chance_of_losing_more(size_t than, size_t of, double loss) {
 }
 
 // Never more than the symbols themselves, or two, which bounds what all paths carry together.
-size_t repair_for(size_t symbols, size_t symbol_bytes, double loss) {
-  if (symbols == 1 && symbol_bytes <= kSmallBytes && loss * loss > kMostSmallFailures) return 2;
+size_t repair_for(size_t symbols, double loss) {
+  if (symbols == 1 && loss * loss > kMostSmallFailures) return 2;
   size_t repair = 0;
   while (repair < symbols && chance_of_losing_more(repair, symbols + repair, loss) > kMostFailures) ++repair;
   return repair;
@@ -48,7 +47,7 @@ std::vector<Bytes> Sender::cut(ByteView message, double loss) {
     const ByteView rest = message.subspan(layout.first_symbol_of(place) * layout.symbol_bytes);
     const Generation generation{size, layout.symbol_bytes,
                                 rest.first(std::min(rest.size(), size * layout.symbol_bytes))};
-    const size_t count = size + repair_for(size, layout.symbol_bytes, std::clamp(loss, 0.0, kMostLoss));
+    const size_t count = size + repair_for(size, std::clamp(loss, 0.0, kMostLoss));
     for (size_t seed = 0; seed < count; ++seed) {
       Bytes& symbol = symbols.emplace_back();
       Writer out{symbol};

@@ -19,8 +19,8 @@ constexpr Rate kGrowthInASecond = Rate::from_kbps(50);
 constexpr Duration kLanesOpenWithin = 1500ms;
 // About five seconds, and so two key frames.
 constexpr size_t kBytesThatShowRoom = 250'000;
-// A frame that is lost here is lost to every viewer. At 2% loss this makes that ten times rarer.
-constexpr double kLossWithRoom = 1.75;
+// A frame that is lost here is lost to every viewer. At 2% loss this buys most a second repair symbol.
+constexpr double kLossWithRoom = 2.25;
 
 }  // namespace
 
@@ -55,7 +55,8 @@ std::optional<PlainFrame> Intake::open(Instant now, const Seed& secret, const me
 }
 
 double Intake::loss_to_repair() const {
-  return is_queued_ ? 0 : symbols.loss() * (calm_bytes_ > kBytesThatShowRoom ? kLossWithRoom : 1);
+  const bool has_room = (rate && queued_at_ == kLongAgo) || calm_bytes_ > kBytesThatShowRoom;
+  return is_queued_ ? 0 : symbols.loss() * (has_room ? kLossWithRoom : 1);
 }
 
 void Intake::follow_queue(Instant now, Duration queue) {

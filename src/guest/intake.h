@@ -27,7 +27,7 @@ class Intake {
   Rate limit(Instant now, Duration deadline);
 
   // The loss that the guest should send repair for: none while that would queue on its uplink, and more than
-  // it has if not even its key frames do.
+  // it has until a camera is first seen to queue, and whenever not even its key frames do.
   double loss_to_repair() const;
 
   std::optional<RateRange> camera;  // as its user has them

@@ -58,6 +58,14 @@ TEST(Stripes, AMessageOfAnySizeComesOnceWithoutItsFirstSymbol) {
   }
 }
 
+TEST(Stripes, AThumbnailThatFillsAPacketOutlastsTwoLosses) {
+  Random random{5};
+  const Bytes message = drawn_message(random, kMaxSymbolBytes);
+  const std::vector<Bytes> symbols = Sender{}.cut(message, 0.025);
+  ASSERT_EQ(symbols.size(), 3);
+  EXPECT_EQ(Receiver{}.add({}, symbols.back()), message);
+}
+
 TEST(Stripes, ASymbolThatWasOvertakenAsThePathsChangedDoesNotEndRepair) {
   Random random{4};
   Sender sender;
