@@ -102,6 +102,7 @@ class Choice {
 
   Line* host_ = nullptr;
   Line* former_ = nullptr;  // it goes on sending while the new host fetches the streams
+  Instant first_hosted_at_ = kNever;
   Instant moved_at_ = kLongAgo;
   bool left_for_silence_ = false;
   const Duration least_patience_;

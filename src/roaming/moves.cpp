@@ -27,6 +27,10 @@ constexpr int kMostDoublings = 16;
 // best.
 constexpr Duration kWorthInterrupting = 25ms;
 constexpr Duration kViewersFollowIn = 1s;
+// A newcomer's first host is only the best that had answered, and it would keep that for the whole call.
+constexpr Duration kSearchTakes = 6s;
+// A host that is further dates a guest's frames by the whole round trip, so most viewers have little to lose.
+constexpr int kDeadlineOverTooFar = 2;
 constexpr Duration kDialTakes = 700ms;
 // Of the deadline. A host that is further brings few frames in time until it has probed the line, which
 // takes seconds.
@@ -81,11 +85,16 @@ void Choice::watch(Instant now, Line* standby) {
 bool Choice::is_worth_moving(Instant now, const Line& other) {
   const Line& host = *host_;
   const bool is_cheaper = will_do(other) && rank(other) >= rank(host) && other.cost() < host.cost();
-  const bool interrupts = (situation_.is_sending && now > moved_at_ + kViewersFollowIn) ||
-                          other.least_rtt > deadline_ * kNeedsProbingAbove;
+  const Duration too_far = deadline_ / kDeadlineOverTooFar;
+  const bool is_rescue = host.least_rtt > too_far && other.least_rtt <= too_far;
+  const bool is_settled = now > moved_at_ + kViewersFollowIn && now > first_hosted_at_ + kSearchTakes;
+  const bool interrupts =
+      (situation_.is_sending && is_settled && !is_rescue) || other.least_rtt > deadline_ * kNeedsProbingAbove;
   const Duration gain = interrupts ? kWorthInterrupting : kWorthMoving;
   const Duration doubt = (host.rtt - host.least_rtt) / kRisesInDoubt;
-  const bool seems_nearer = is_cheaper && other.rtt + gain + doubt < host.rtt;
+  // A standby is timed less often, so its figure sways by several milliseconds. The least of each do not.
+  const Duration shown = other.least_rtt + gain < host.least_rtt ? kWorthMoving : gain;
+  const bool seems_nearer = is_cheaper && other.rtt + shown + doubt < host.rtt;
   nearer_since_ = seems_nearer ? std::min(nearer_since_, now) : kNever;
   // What has crowded the host may be the death of this very standby.
   if (!other.has_defended || other.answered_at < referred_at_) return false;
@@ -120,6 +129,7 @@ void Choice::move_to(Instant now, Line* line) {
   }
   host_ = line;
   moved_at_ = now;
+  first_hosted_at_ = std::min(first_hosted_at_, now);
   refusals_.clear();
   standbys_tried_ = 0;
   refused_ = host_is_cut_off_ = false;

@@ -47,6 +47,42 @@ TEST(AGuestsSearch, GoesOnUntilItsStandbyIsNearToo) {
   EXPECT_EQ(open, (std::set<DoorId>{0, 2}));
 }
 
+// A guest who sends has the first of two nodes for its host, and is told of the second at `told_at`.
+bool sender_moves(std::array<Duration, 2> rtts, Duration told_at) {
+  Choice choice{150ms, 1};
+  choice.add_links_door({0, 0, 0});
+  std::set<DoorId> open;
+  for (Instant now{}; now < Instant{told_at + 10s}; now += Choice::kTick) {
+    if (now == Instant{told_at}) choice.refer(0, std::array{Door{1, 1, 1}});
+    std::vector<Reading> readings;
+    readings.reserve(open.size());
+    for (const DoorId id : open) {
+      const Duration sway = now.time_since_epoch() % 1s < 200ms ? id * 5ms : 0ms;
+      readings.push_back(
+          {id, Reading::Stage::answers, now, now, id, id, rtts[id] + sway, 15ms + id * 12ms, 3});
+    }
+    for (const auto [kind, id] : choice.tick(now, readings, {.is_sending = true})) {
+      if (kind == Command::Kind::dial) open.insert(id);
+      if (kind == Command::Kind::close) open.erase(id);
+      if (kind == Command::Kind::move && id == 1) return true;
+    }
+  }
+  return false;
+}
+
+TEST(AGuestWhoSends, MovesForASmallGainOnlyAsANewcomer) {
+  EXPECT_TRUE(sender_moves({70ms, 50ms}, 2s));
+  EXPECT_FALSE(sender_moves({70ms, 50ms}, 20s));
+}
+
+TEST(AGuestWhoSends, MovesForALargeGainThoughItsStandbysRoundTripSways) {
+  EXPECT_TRUE(sender_moves({70ms, 42ms}, 20s));
+}
+
+TEST(AGuestWhoSends, LeavesAHostThatIsTooFarToDateItsFramesWell) {
+  EXPECT_TRUE(sender_moves({83ms, 63ms}, 20s));
+}
+
 TEST(AGuestsSearch, IsNotHeldUpByDoorsThatHaveGone) {
   constexpr DoorId kAlive = 11;
   Choice choice{150ms, 1};
