@@ -15,9 +15,9 @@ constexpr Rate kLeastWorthSending = Rate::from_kbps(700);
 constexpr Duration kStandbyAfter = 3s;
 constexpr Duration kPaddingLasts = 30ms;
 // Of the deadline, for what a guest loses until its line has passed. Beyond the first it is worth a heavy
-// load, and beyond the second it plays next to nothing.
+// load, and beyond the second it misses far cameras, so the probe begins at the usual load.
 constexpr double kLossWorthMostLoad = 0.15;
-constexpr double kLossThatBlinds = 0.3;
+constexpr double kLossThatBlinds = 0.19;
 
 }  // namespace
 

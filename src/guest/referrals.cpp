@@ -5,6 +5,8 @@ namespace {
 
 // No host could be enough nearer than this to be worth a move.
 constexpr Duration kNearEnough = 20ms;
+// A guest who is further misses far cameras, so its search does not slow down.
+constexpr Duration kFar = 45ms;
 constexpr Duration kLongestSearchGap = 10s;
 // All its viewers pay for its distance, and there are few such guests.
 constexpr Duration kSearchGapOfACamera = 700ms;
@@ -21,7 +23,7 @@ std::vector<Door> Referrals::poll_nearer(Instant now, const Mesh& mesh, Random& 
                                          bool open_only, bool has_camera) {
   if (rtt < kNearEnough || now < search_at_) return {};
   std::vector<Door> doors = draw_doors_around(mesh, random, rtt, open_only, named_);
-  if (!doors.empty()) search_gap_ = std::min(search_gap_ * 3 / 2, kLongestSearchGap);
+  if (!doors.empty() && rtt < kFar) search_gap_ = std::min(search_gap_ * 3 / 2, kLongestSearchGap);
   if (has_camera) search_gap_ = std::min(search_gap_, kSearchGapOfACamera);
   const bool has_seen_enough =
       std::ssize(named_) > (rtt - kNearEnough) / (has_camera ? kCamerasGainForEachPlace : kGainForEachPlace);
