@@ -28,10 +28,6 @@ constexpr double kCrowdedAbove = 0.6;
 // A node whose nearest peer is further is alone in its town, and need not have a slow line.
 constexpr Duration kLongestLastMile = 12ms;
 constexpr double kKeyFrameBytes = 12'000;
-// What a guest needs beyond a usual seat is mostly its camera's copies, and a key frame is this much of each.
-constexpr Duration kKeyFramesWorth = 150ms;
-// Of the deadline. A stronger host is not worth a longer way than this.
-constexpr int kDeadlineOverDearestBurst = 5;
 // Fibre has about 7 ms, and a cable line 14.
 constexpr Duration kSlowHostAbove = 10ms;
 
@@ -84,10 +80,7 @@ std::optional<Duration> Guests::price_for(const Guest& guest) const {
   std::optional<Duration> price = price_of(demand, room(), context_.deadline);
   if (!price) return std::nullopt;
   const bool is_kept = context_.mesh.self().reach <= Reach::open && !guest.open_only;
-  const double burst_bytes = std::max(need_of(guest) - kUsualSeat, Rate{}).bytes_in(kKeyFramesWorth);
-  const Duration burst = std::min(context_.uplink.capacity_with_guests().time_for(burst_bytes),
-                                  context_.deadline / kDeadlineOverDearestBurst);
-  return *price + burst + own_delay() + (is_kept ? kSurcharge : 0ms);
+  return *price + own_delay() + (is_kept ? kSurcharge : 0ms);
 }
 
 // What this node's line adds to a frame's way beyond the guest's round trip, even while it is idle.
