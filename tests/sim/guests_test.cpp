@@ -12,6 +12,7 @@ namespace {
 using testing::IsEmpty;
 
 constexpr std::string_view kCall = R"(
+seed = {seed}
 duration_s = 32
 warmup_s = 15
 spotlight_every_s = 10
@@ -58,12 +59,12 @@ talking = 1
 struct Call {
   // Guests behind symmetric NATs can have only the offices for hosts.
   Call(int office_kbps, std::string_view more, int guests_start_s = 0,
-       std::string_view guests_nat = "symmetric")
+       std::string_view guests_nat = "symmetric", uint64_t seed = Scenario{}.seed)
       : record{[&] {
           const Scenario scenario =
               parse_scenario(fmt::format(kCall, fmt::arg("office_kbps", office_kbps), fmt::arg("more", more),
                                          fmt::arg("guests_start_s", guests_start_s),
-                                         fmt::arg("guests_nat", guests_nat)))
+                                         fmt::arg("guests_nat", guests_nat), fmt::arg("seed", seed)))
                   .value();
           return Record{scenario, draw_cast(scenario).value()};
         }()} {
@@ -129,6 +130,24 @@ camera = [{ who = { group = "guest" } }]
   EXPECT_GT(quoted, 25ms);
 }
 
+// Until its line has been probed it allows for a whole round trip, which leaves this camera no time.
+TEST(SimulatedGuests, AtAFarHostPlayAFarCameraSoonAfterTheyJoin) {
+  const Scenario scenario = parse_scenario(R"(
+duration_s = 18
+warmup_s = 8
+network = { regions = ["home", "host", "far"], rtt_ms = [[4, 62, 220], [62, 4, 160], [220, 160, 4]] }
+group = [{ name = "host", count = 3, regions = { host = 1 }, up_kbps = 90000, down_kbps = 90000, access_ms = 2 },
+         { name = "far", count = 2, regions = { far = 1 }, up_kbps = 90000, down_kbps = 90000, access_ms = 2 },
+         { name = "guest", count = 1, regions = { home = 1 }, up_kbps = 9000, down_kbps = 50000, guest = true, start_s = 12 }]
+camera = [{ who = { group = "far", count = 1 } }]
+)")
+                                .value();
+  Record record{scenario, draw_cast(scenario).value()};
+  simulate(record, {});
+  ASSERT_FALSE(record.peers.back().played.empty());
+  EXPECT_LT(record.peers.back().played.front().at, 12s + 3300ms);
+}
+
 // The offices have room for half of them at most.
 TEST(SimulatedGuests, AreHostedByMembersBehindConeNats) {
   const Call call{9000, "", 7, "cone"};
@@ -183,6 +202,22 @@ TEST(SimulatedGuests, OpenLanesToAHostWhoseIntroducersHaveDied) {
                   0, "cone"};
   call.expect_exact_in_time_and_within_caps();
   EXPECT_THAT(call.verdict.missed_expectations, IsEmpty());
+}
+
+TEST(SimulatedGuests, AreAllSeenAgainTwoSecondsAfterTheirHostsAndIntroducersDie) {
+  for (const uint64_t seed : {2, 3}) {
+    const Call call{50000, std::string{kMiamisOfficesDie} + R"(
+[[expect]]
+from_s = 20
+to_s = 22
+at_least = { served_pairs = 0.96 }
+[[camera]]
+who = { group = 'guest', count = 8 }
+thumbnail_kbps = 60
+)",
+                    0, "cone", seed};
+    EXPECT_THAT(call.verdict.missed_expectations, IsEmpty());
+  }
 }
 
 TEST(SimulatedGuests, LoseUnderHalfASecondWhenTheirOwnAddressesChange) {
