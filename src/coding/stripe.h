@@ -35,7 +35,7 @@ class Receiver {
  private:
   // A longer gap is an outage, and says nothing of the loss to come.
   static constexpr int kLongestGap = 32;
-  static constexpr double kWeightOfGuess = 200;  // in symbols
+  static constexpr double kWeightOfGuess = 100;  // in symbols
 
   struct Message {
     uint16_t number;

@@ -107,7 +107,10 @@ bool Choice::is_worth_moving(Instant now, const Line& other) {
     return false;
   // Only the host's round trip has its frames' queue in it, so the least of each is compared.
   const Duration margin = gain + kWorthMoving * (now < moved_at_ + kSettlesIn ? referrals_taken_ : 0);
-  if (is_cheaper && now < referred_at_ + kReferralLasts &&
+  // A far node takes seconds to learn how to date a guest's frames, which no lower price makes up for.
+  const bool is_dated_anew =
+      interrupts && situation_.is_sending && other.least_rtt > too_far && !seems_nearer && host.price;
+  if (is_cheaper && !is_dated_anew && now < referred_at_ + kReferralLasts &&
       (!host.price || other.least_rtt + *other.price + margin < host.least_rtt + *host.price)) {
     referrals_taken_ = now < moved_at_ + kSettlesIn ? referrals_taken_ + 1 : 1;
     return true;
