@@ -19,8 +19,8 @@ constexpr Rate kGrowthInASecond = Rate::from_kbps(50);
 constexpr Duration kLanesOpenWithin = 1500ms;
 // About five seconds, and so two key frames.
 constexpr size_t kBytesThatShowRoom = 250'000;
-// A frame that is lost here is lost to every viewer. At 2% loss this buys most a second repair symbol.
-constexpr double kLossWithRoom = 2.25;
+// A frame that is lost here is lost to every viewer. At 2% loss this makes that ten times rarer.
+constexpr double kLossWithRoom = 1.75;
 
 }  // namespace
 
