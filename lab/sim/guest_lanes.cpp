@@ -33,13 +33,6 @@ void GuestLanes::send(Instant now, const guest::Publish& frame, PeerConnection& 
          guest::Symbol{std::move(bytes)});
 }
 
-void GuestLanes::set_door(const guest::Door& latest) {
-  if (std::exchange(door_, latest).via == latest.via) return;
-  for (Lane& lane : lanes_) {
-    if (lane.connection && !lane.connection->is_reached()) lane = {connections_.dial(door_)};
-  }
-}
-
 void GuestLanes::restart(const guest::Door& latest) {
   door_ = latest;
   for (const Lane& lane : lanes_) {

@@ -14,7 +14,7 @@ class GuestLanes {
   void read(Instant now);
   void tick(Instant now);
   void send(Instant now, const guest::Publish& frame, PeerConnection& main_line, Duration its_silence);
-  void set_door(const guest::Door& latest);
+  void set_door(guest::Door latest) { door_ = std::move(latest); }
   void restart(const guest::Door& latest);
 
   std::optional<guest::LaneTerms> terms;

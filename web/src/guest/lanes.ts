@@ -11,7 +11,6 @@ const MOST_LANES = 6;
 
 class Lane {
   readonly association: Association;
-  readonly attempt: Attempt;
   answeredAt = -Infinity;
   private readonly channel: RTCDataChannel;
 
@@ -21,8 +20,7 @@ class Lane {
     { addresses, tcpOnly }: Attempt,
     private readonly token: Uint8Array,
   ) {
-    this.attempt = { addresses, tcpOnly };
-    this.association = new Association(access, door, this.attempt);
+    this.association = new Association(access, door, { addresses, tcpOnly });
     this.channel = this.association.open(timelyChannel(access), () => (this.answeredAt = performance.now()));
     this.channel.onopen = () => this.ping();
   }
@@ -44,7 +42,7 @@ export class Lanes {
 
   constructor(
     private readonly access: Access,
-    private door: Door,
+    public door: Door,
     private readonly attempt: Attempt,
     private readonly sendByMainLine: (message: Bytes) => void,
   ) {}
@@ -61,22 +59,8 @@ export class Lanes {
     for (const [command, id] of readCommands(access.roaming)) {
       if (command === "ping") lanes[id]?.ping();
       if (command === "close") lanes.splice(id, 1, null)[0]?.association.close();
-      if (command === "dial") this.dial(id, terms);
-    }
-  }
-
-  private dial(id: number, { token }: LaneTerms): void {
-    this.lanes[id] = Association.ifAllowed(() => new Lane(this.access, this.door, this.attempt, token));
-  }
-
-  /** A lane that has not reached the host may be waiting for introducers that have died. */
-  setDoor(latest: Door): void {
-    const isNews = String(latest.via) !== String(this.door.via);
-    this.door = latest;
-    for (const [id, lane] of this.lanes.entries()) {
-      if (!isNews || !this.terms || !lane || lane.attempt.reached) continue;
-      lane.association.close();
-      this.dial(id, this.terms);
+      if (command === "dial")
+        lanes[id] = Association.ifAllowed(() => new Lane(access, this.door, this.attempt, terms.token));
     }
   }
 

@@ -243,7 +243,7 @@ export class Line {
       this.attempt.greetedAt ??= this.heardAt;
       this.greeting = { ...(this.greeting ?? told.greeting), doors: told.greeting.doors };
       const own = told.greeting.doors.find(({ run }) => run === this.greeting?.hostRun);
-      if (own) this.lanes.setDoor(own);
+      if (own) this.lanes.door = own;
       this.ping();
     }
     const asked = told?.type === "pong" && this.pings.get(told.number);
