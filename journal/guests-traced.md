@@ -46,6 +46,7 @@ All of these runs still dialled lanes again, and were made before 5efbe319 cut h
 | `browser-small` | 201 to 203 | 201 and 202 held. 203 had `switch_s` 1.04. |
 | | 42 | Three starved pairs, where it had 13. It serves 92.9% after the failure, and should 98. |
 | `chaos --guests`, with repair for 2.25 times the loss | 21000 to 21149 | No wrong or late frame. Four left a guest dark (21022, 21035, 21090, 21146), as each did before. Two had a guest over its cap, of which 21139 is new. |
+| with 1.75 times | the first 215 to finish, from 21000 | No wrong or late frame. Dark guests in 9, and a guest over its cap in 1. Of the dark ones, the code before also fails those four and 21150, but has no dark guest in 21061 or 21178. It was not run to the end on any other seed, so we cannot say whether darkness has grown. |
 
 ## Traced and not mended
 - **Dark guests.** Those of 17124 and 21022 come by TCP from 120 ms away under loss, and no probe of theirs had passed.
