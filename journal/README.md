@@ -71,6 +71,7 @@ All the other entries follow, by subject.
 - [crowded-probes](crowded-probes.md): crowded probes, the clear way again, a deaf encoder and slow paths: tried, and left out
 - [untested lines](untested-lines.md): a still queue under heavy jitter, and how much a tally of probes leaves to luck.
 - [the clear way](clear-way.md): a transfer on the way back, on the third try, and what still freezes.
+- [long freezes](freezes.md): their causes, quieter links on thin lines, a site's probes, and seven remedies that showed no gain.
 - [one detector less](one-detector-less.md): older rules against overload, turned off one at a time.
 - [stragglers](stragglers.md): who is late while others are not; the surcharge again, idle links, and why verdicts stay long.
 - [governor](governor.md): one place that grants every remedy, and the surcharge that won in the simulator and lost on real machines.

@@ -63,3 +63,15 @@ These are in the commit "try seven remedies for long freezes", which the next on
 The third and fourth rows are worth a trial on hundreds of seeds.
 
 A probe of a thin uplink could be sent ahead of the media, so that it ends. We did not build that: a full pacer sends at the same rate before, under and after the load, so a standing queue might pass.
+
+## Where it ended
+
+| fresh seeds | meetings | froze a pair for over 3 s: before; after | `BROKEN`: before; after |
+| --- | --- | --- | --- |
+| `chaos --seed 700000` | 250 | 14; 14 | 32; 33 |
+| `chaos --seed 700250 --lines` | 250 | 19; 20 | 59; 57 |
+
+`--lines` 700289 now freezes a pair for 5.7 s, where it had for 0.1. We did not trace that.
+
+Before the changes, a frame in `--lines` 700491 could have been 0.6 ms late, though none was. Its viewer had passed two probes whose delays crept up by half a millisecond, in a meeting with downloads behind buffers of 10 ms.
+Its margin is now 0.8 ms, but nothing was done to close that hole.
