@@ -4,13 +4,26 @@ import { createServer } from "node:http";
 import { test } from "node:test";
 import { ADA, browserOf } from "./harness/browser";
 import { scratchFolder, startNode, stop } from "./harness/nodes";
-import { PATIENCE_MS } from "./harness/patience";
+import { eventually, PATIENCE_MS } from "./harness/patience";
 
 test("whoever takes a stopped node's port learns nothing from an open tab that opens its page", async (t) => {
   const state = scratchFolder();
   const { child, page } = await startNode(t, state, "host");
   const tab = await browserOf(t, ADA);
-  await tab.goto(page);
+  // A tab that is still loading gives its address away: that is known.squatter-reload.
+  await tab.addInitScript(`
+    const add = AudioWorklet.prototype.addModule;
+    AudioWorklet.prototype.addModule = function (url) {
+      return add.call(this, url).then(() => void (window.hasWorklet = true));
+    };`);
+  await Promise.all([
+    tab.waitForResponse(/\/form$/),
+    tab.waitForResponse(
+      (each) => each.url().endsWith("/logo.svg") && each.request().resourceType() === "other",
+    ),
+    tab.goto(page),
+  ]);
+  await eventually("it has its worklet", () => tab.evaluate(() => "hasWorklet" in window));
   await stop(child);
 
   const squatter = createServer().listen(Number(new URL(page).port), "127.0.0.1");
