@@ -68,6 +68,7 @@ The page repeats a line until its host shows it. A host could die between showin
 ## The last line
 
 A line is saved only once it has ended. *Leave* dropped the open one, and any that had ended in the last 1.2 s, though everybody might have read them. The page now sends them before it leaves.
+That fails during a break in the connection, and for more than 16 lines. Those are kept for the next *Join*, and the lobby says so.
 That cannot be done when a chair replaces the captioner, since a node refuses the line by the time that its page hears of it. The page shows the words instead.
 
 ## Subtitles

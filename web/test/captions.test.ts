@@ -106,6 +106,7 @@ void test("captions", async (t) => {
       await page.locator("#caption-text").fill(`Hasta mañana, dice ${name}`);
       await page.locator('[data-action="leave"]').click();
       await finished(ben, `Hasta mañana, dice ${name}`).waitFor();
+      await page.locator("#lobby-captions").waitFor();
       await page.locator("#name").press("Enter");
       await page.locator("#caption-text").waitFor();
     }

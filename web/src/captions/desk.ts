@@ -47,7 +47,9 @@ export class Desk {
     meeting.node.opened.listen(() => this.typist?.doubt(performance.now()));
     meeting.leaving.listen(() => {
       this.write(true);
-      for (const action of this.typist?.rest(performance.now()) ?? []) void meeting.node.act(action);
+      const rest = this.typist?.rest(performance.now()) ?? [];
+      for (const action of rest) void meeting.node.act(action);
+      setHidden(byId("lobby-captions"), rest.length === 0);
     });
     void meeting.node.meetingId.then((id) => (this.meetingId = id));
     addEventListener("pagehide", () => this.keepUnsent());
@@ -55,6 +57,7 @@ export class Desk {
 
   update(now: number, isCaptioner: boolean): void {
     setHidden(this.box.form!, !isCaptioner);
+    if (this.meeting.joined) setHidden(byId("lobby-captions"), true);
     if (isCaptioner !== (this.typist !== null)) {
       if (!isCaptioner) this.standDown(now);
       this.typist = isCaptioner ? new Typist(Date.now()) : null;

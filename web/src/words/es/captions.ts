@@ -32,4 +32,6 @@ export const captions = {
   "You are no longer writing the captions.": "Usted ya no escribe los subtítulos.",
   "These words may not be in the transcript: {words}":
     "Puede que estas palabras no estén en la transcripción: {words}",
+  "Your last captions may not have arrived. Join again now to send them.":
+    "Puede que sus últimos subtítulos no hayan llegado. Vuelva a unirse ahora para enviarlos.",
 } as const;
