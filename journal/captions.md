@@ -69,6 +69,7 @@ The page repeats a line until its host shows it. A host could die between showin
 
 A line is saved only once it has ended. *Leave* dropped the open one, and any that had ended in the last 1.2 s, though everybody might have read them. The page now sends them before it leaves.
 That fails during a break in the connection, and for more than 16 lines. Those are kept for the next *Join*, and the lobby says so.
+A guest who left within a moment of being named still lost the line, in 5 and 12 tries of 14: its page had yet to ask for the captions, and signed under an earlier order. A host now sends them to the captioner unasked.
 That cannot be done when a chair replaces the captioner, since a node refuses the line by the time that its page hears of it. The page shows the words instead.
 
 ## Subtitles

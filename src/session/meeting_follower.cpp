@@ -113,7 +113,10 @@ std::vector<api::Notice> MeetingFollower::poll(Instant now, const meeting::Meeti
           api::MeetingState{is_outlined ? outline_->state_json(own) : view_to_json(own.view)});
     told_ = std::move(own);
   }
-  if (is_inside && (!outline_ || browsing_.captions || browsing_.transcript)) {
+  // A guest signs its lines under the order that names it, so it must have that as soon as it can type.
+  const std::optional<meeting::Captioning> named = guest ? captioning(meeting.log()) : std::nullopt;
+  const bool is_captioner = named && named->who == guest->id;
+  if (is_inside && (!outline_ || browsing_.captions || browsing_.transcript || is_captioner)) {
     if (std::optional<api::Captions> news = captions_.poll(now, meeting, browsing_.transcript))
       notices.emplace_back(std::move(*news));
     // Nothing else tells that the transcript has become complete.
