@@ -103,6 +103,7 @@ void test("captions", async (t) => {
   await t.test("lose no word when their typist leaves", async () => {
     for (const [name, page] of Object.entries({ Ada: ada, Cy: cy })) {
       await tidemesh(host.state, "chair", "captioner", name);
+      await (page === ada ? cy : ada).locator("#caption-text").waitFor({ state: "hidden" });
       await page.locator("#caption-text").fill(`Hasta mañana, dice ${name}`);
       await page.locator('[data-action="leave"]').click();
       await finished(ben, `Hasta mañana, dice ${name}`).waitFor();
