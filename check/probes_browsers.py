@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from browser import ADDRESS, Browser
-from probes_captions import all_have
+from probes_captions import all_have, transcript
 from probes_disks import come_back, cut_power, with_disks
 from probes_files import fetches, make
 from probes_votes import all_count, ask
@@ -109,6 +109,40 @@ def guest_captioner(r: Room) -> None:
         r.stop("b")
     types("with no host")
     all_have(r, "acd", lines, "after its host died in a cut")
+
+
+def with_an_open_line(r: Room) -> Browser:
+    gather(r, "b", "d")
+    who = (page := Browser(r, "guest")).visit("b")
+    given(r.chair("a", "captioner", who), "captioner")
+    page.submit("#caption-text", "<one>")
+    all_have(r, "abd", ["one"], "at first")
+    page.call("Input.insertText", text="<open>")
+    return page
+
+
+@probe
+def typist_leaves(r: Room) -> None:
+    with_an_open_line(r).press("Leave")
+    all_have(r, "abd", ["one", "open"], "after Leave")
+
+
+@probe
+def typist_leaves_in_a_break(r: Room) -> None:
+    """Its line must come once the break is over, or else the page must show what was not sent."""
+    page = with_an_open_line(r)
+    with dropping(r, f"ip saddr {ADDRESS}"):
+        time.sleep(2)
+        page.press("Leave")
+        time.sleep(1)
+    need(soon(lambda: "open" in transcript(r, "a") or "<open>" in page.text("body"), 30), "it is lost without a word")
+
+
+@probe
+def typist_replaced(r: Room) -> None:
+    page = with_an_open_line(r)
+    given(r.chair("a", "captioner", "d"), "the next captioner")
+    need(soon(lambda: re.search("transcript.*<open>", page.text("body"))), "it is not shown its open line")
 
 
 @probe

@@ -82,9 +82,13 @@ def thin_line(r: Room) -> wire.Link:
 def rush_at_a_thin_host(r: Room) -> set[str]:
     """1,200 guests come to b and go, far faster than its line tells of them."""
     r.gather("bc")
+    return rush(thin_line(r), 20)
+
+
+def rush(link: wire.Link, turns: int) -> set[str]:
+    """In each turn 60 guests come and go. Returns their ids."""
     visitors: set[str] = set()
-    link = thin_line(r)
-    for turn in range(20):
+    for turn in range(turns):
         numbers = [(60 * turn + seat).to_bytes(4, "little") for seat in range(60)]
         for number in numbers:
             link.send(wire.SET_GUEST, number + number.ljust(32) + b"\0visitor")
