@@ -347,3 +347,4 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [long-handover](bug-long-handover.md): A leaver gave up on a long history, and exited 0.
 - [symbol-taken-for-a-file](bug-symbol-taken-for-a-file.md): Repairs of a thumbnail's key frame were dropped, and counted as bad messages.
 - [full-source-taken-for-a-cut](bug-full-source-taken-for-a-cut.md): After a cut had healed, a call of 600 went on dialling its sources and changing routes.
+- [whole-as-a-cut-heals](bug-whole-as-a-cut-heals.md): The history passed for whole in the seconds after a cut had healed.

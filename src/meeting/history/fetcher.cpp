@@ -67,8 +67,11 @@ void Fetcher::fetch_all_of(Instant now, Peer peer) {
 
 void Fetcher::tick(Instant now, std::span<const Peer> trusted) {
   for (auto next = contacts_.begin(); next != contacts_.end();) {
-    if (const Peer peer = (next++)->first; !mesh_.link(peer).up) forget(peer);
+    const Peer peer = (next++)->first;
+    if (mesh_.is_link_lost(now, peer)) reunion_.note_lost(mesh_.member(peer).run);
+    if (!mesh_.link(peer).up) forget(peer);
   }
+  for (const Peer peer : trusted) reunion_.note_linked(now, mesh_.member(peer).run);
   if (began_at_ == kNever && !mesh_.linked().empty()) began_at_ = now;
   // A question that waited in the queue would only be asked again.
   if (lacks_witnesses() && !outbox_.is_backed_up()) ask_round(now, trusted);
@@ -189,6 +192,7 @@ void Fetcher::note_done(Instant now, Peer peer, const Claim& claim) {
   Contact& contact = contacts_[peer];
   const Progress theirs = claim.walk.members_progress();
   contact.has_answered = contact.is_walked = true;
+  reunion_.note_compared(now, mesh_.member(peer).run);
   contact.entries = 0;  // or a liar would be asked for ever, ahead of all others
   contact.has_more = claim.walk.refused() > 0;
   contact.again_at = now + (contact.has_more ? kRestAfterRefusal : kLeastComparisonGap);

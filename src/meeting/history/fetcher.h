@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meeting/history/reunion.h"
 #include "meeting/history/walk.h"
 #include "meeting/outbox.h"
 
@@ -42,6 +43,7 @@ class Fetcher {
   // Nobody who has caught up has answered yet, so it wants to ask more of its links.
   bool lacks_witnesses() const;
   bool is_complete() const { return has_caught_up_ && !is_held_; }
+  const Reunion& reunion() const { return reunion_; }
   Progress progress() const { return {is_complete(), backlog_hops_, archive_.size(section_)}; }
   // Those who have named entries that this node has not got in time, or has had to refuse.
   std::vector<PeerId> claimants() const;
@@ -84,6 +86,7 @@ class Fetcher {
   Random random_;
   std::map<Peer, Claim> claims_;
   std::map<Peer, Contact> contacts_;
+  Reunion reunion_;
   uint64_t walks_ = 0;
   std::optional<Peer> differing_;
   Instant compared_at_ = kLongAgo;

@@ -248,7 +248,8 @@ void History::tick(HistoryMoment at, uint64_t absences) {
 bool History::is_complete(Section section, uint64_t absences) const {
   const bool has_seen_skip = now_ < skipped_at_ + kWalkFindsWithin && transcript_.has_gaps();
   const bool awaits_gap = section == Section::chat && (has_seen_skip || awaits_gap_);
-  return absences_.value_or(absences) == absences && fetcher(section).is_complete() && !awaits_gap;
+  return absences_.value_or(absences) == absences && fetcher(section).is_complete() && !awaits_gap &&
+         !fetcher(section).reunion().is_under_way(now_);
 }
 
 void History::review_gaps(Instant now) {
