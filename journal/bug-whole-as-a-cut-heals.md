@@ -10,4 +10,4 @@
 
 **Left.** A node that had no link across the cut learns of the other side's entries only as they come. So does one whose cut recurs within a minute, or that has three sides.
 
-**Tests.** `AHealedCut.*`, and `check/probes.py healed-attendance healed-transcript`.
+**Tests.** `AHealedCut.*`, and `check/probes.py healed-attendance healed-transcript`. Those broke in three runs of four before, and held in eight of ten afterwards. The other two said that the transcript stayed incomplete. They ran under a time limit that was shorter than they need, which is the likely reason: it is whole only 45 s after the cut.

@@ -197,3 +197,25 @@ No frame was wrong or late, and no cap was breached. Two more runs of `surge-200
 **It was the code, and both builds have the fault.** Once the cut had healed, each node dialled 16 to 30 times a second and sent half as many datagrams again, until the end. Quiet hosts had only hidden that. See [a full source](bug-full-source-taken-for-a-cut.md).
 
 **The next questions:** does the mend hold on real processes? And does the meeting of 2,000, whose sources are as full, gain by it?
+
+| plain builds, with shared memory, in this order | pairs served | longest freeze | the lab's lag |
+| --- | --- | --- | --- |
+| **with that mend alone** | | | |
+| `daily-call-jolted`, 941, on 48 hosts | 99.93% | 0.8 s | 8.8 ms, valid |
+| `surge-2000`, 951, on 90 | 96.7% at the peak, 96.3% after the failure | 2.2 s | 10.9 ms, not valid |
+| **at fdcbe96c, on 48 slower hosts** | | | |
+| `daily-call`, 961 | **2.8%,** at 350 kbit/s, with 92% on time | 18 s | 33.0 ms, not valid |
+| `daily-call-jolted`, 971 | 44% | 52 s | 27.3 ms, not valid |
+| four more | nothing measured | | not valid |
+| **at fdcbe96c, on 48 others** | | | |
+| `daily-call`, 961 | 97.49% | 1.5 s | 10.8 ms, not valid |
+| `daily-call-jolted`, 971 | 97.64% | 1.5 s | 9.7 ms, valid |
+| `daily-call`, 962 | 100% | 0.4 s | 6.4 ms, valid |
+| `daily-call-jolted`, 972 | 99.94% | 0.6 s | 8.2 ms, valid |
+| `daily-call`, 963 | 99.40% | 0.5 s | 7.6 ms, valid |
+
+The slower hosts had about 5 busy cores each, where others have 3.5. From the 34th second of their second run, their own network was cut in two for good.
+No frame was wrong or late, and no cap was breached. Only seed 962 kept promise 3 for every pair.
+
+**The loop is gone:** six seconds after the cut, dials and route changes are near their usual. What is left goes with the hosts' lag, before the cut as after it. So 99.5% in three runs of three is not shown on this code.
+The meeting of 2,000 gained nothing. Members' cameras served 99.3 to 99.6% of their pairs, laptops' 90% and mobile guests' 46%. It came before [the latest mends for those](guests-traced.md). 5,000 were not tried.
