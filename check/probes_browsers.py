@@ -129,13 +129,17 @@ def typist_leaves(r: Room) -> None:
 
 @probe
 def typist_leaves_in_a_break(r: Room) -> None:
-    """Its line must come once the break is over, or else the page must show what was not sent."""
+    """Its line must come once the break is over, or else the page must warn, and send it at the next Join."""
     page = with_an_open_line(r)
     with dropping(r, f"ip saddr {ADDRESS}"):
         time.sleep(2)
         page.press("Leave")
         time.sleep(1)
-    need(soon(lambda: "open" in transcript(r, "a") or "<open>" in page.text("body"), 30), "it is lost without a word")
+    warned = lambda: "captions may not have arrived" in page.text("body")
+    need(soon(lambda: "open" in transcript(r, "a") or warned(), 30), "it is lost without a word")
+    if warned():
+        page.run("document.querySelector('#join').requestSubmit()")
+    all_have(r, "abd", ["one", "open"], "after the break")
 
 
 @probe
