@@ -64,9 +64,9 @@ TEST_F(SlowScreen, ComesAsADraftAndThenSharpAndOnlyOnce) {
   for (int slide = 0; slide < 3; ++slide) change(0, kBlocks);
   for (int at = 0; at < kBlocks; ++at) sharpen(at);
   view();
-  EXPECT_THAT(shown, Each(Shown{3, false}));
+  EXPECT_THAT(shown, Each(testing::Optional(Shown{3, false})));
   EXPECT_EQ(view_all(), 4);
-  EXPECT_THAT(shown, Each(Shown{3, true}));
+  EXPECT_THAT(shown, Each(testing::Optional(Shown{3, true})));
   sharpen(0);
   EXPECT_FALSE(view());
 }
