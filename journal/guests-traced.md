@@ -51,3 +51,5 @@ All of these runs still dialled lanes again, and were made before 5efbe319 cut h
 ## Traced and not mended
 - **Dark guests.** Those of 17124 and 21022 come by TCP from 120 ms away under loss, and no probe of theirs had passed.
 - **Caps.** The guest of 17151 sends no media, and that of 17080 only 140 kbit/s of the 1,300 that it offers. We take the rest to be mostly acknowledgements, since a browser answers every packet while it sees a gap. A host does not allow for those.
+
+At e26df155, `browser-small` held on seeds 201 to 203. `browser-call` was not played to its end on that code.

@@ -107,3 +107,7 @@ Firefox 153 once failed to reach the lobby of the installed page too. The page w
 
 Windows had stopped linking: GCC 12 puts an `inline constexpr std::array` of a deduced type among writable data or among constants, by the order of includes. Once that was mended, the meeting under Wine
 served 14 of 32 pairs with compilers on its cores, and passed every step without them.
+
+## The whole of `./dev ports`
+
+At 39f86714, all 1,578 tests passed under Wine, and both packaged programs held their meetings. One test of 1,577 failed on arm64: its matcher took a struct for an empty optional, though the values were right. It passes with `Optional` around the same values. The whole was not run again.
