@@ -107,4 +107,12 @@ void test("a vote", async (t) => {
     await button(ben, "See the result").first().click();
     await cardOf(ben, "[Which]").getByText("Closed. 1 person voted.").waitFor();
   });
+
+  await t.test("is announced whole on a phone, with a long address in it", async () => {
+    const address = "https://example.org/planes/2027/traslado_del_deposito_buenaventura_tumaco.pdf";
+    await dee.locator("#votes [data-action=close]").click();
+    await tidemesh(organiser.state, "chair", "ask", address);
+    await dee.locator("#notices").getByText(address).waitFor();
+    await assertSpanishAndWhole(dee, `${QUESTION} Which Ada Ben Cy Dee Relay`);
+  });
 });
