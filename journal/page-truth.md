@@ -48,8 +48,22 @@ The first option is kept too, for the whole page: the second click is dropped if
 A second click on the same button was let through at first. So a double click on *Mute* left the microphone on, and one on *Download* cancelled it at a guest and saved two copies at a member.
 It is now dropped too, but for a pager's. The price is that a press cannot be undone within the system's time for a double click, except by a third click.
 
+## Keys that were meant for something else
+A walk through the page in Chromium showed two. After a click on *Send*, the word "move" turned the microphone and the camera on, since the focus was on a button.
+And one press of the down arrow after a click on *Locked* went round to *Open*: a guest who was locked out came in, and stayed in.
+
+| option | why not |
+| --- | --- |
+| Shortcuts need a modifier. | It changes keys that people have learnt. |
+| *Send* gives the focus back to the box. | It leaves the paper clip, *Download* and a click on a message, and brings up a phone's keyboard. |
+| **A letter typed anywhere in the chat goes into the box.** | Chosen. The price is that M does not mute from there, as it already did not from the box. |
+| The door's arrows stop at the ends. | The up arrow would still admit a whole waiting room. |
+| **The door's arrows move, and Space or Enter chooses.** | Chosen, though a browser's own radio buttons do otherwise. |
+
+*Ask a question* had the first fault too, and now puts the focus in its box.
+
 ## Events
 Being made a chair, or a press that was not done, are not states, so `news.ts` shows them for 12 s. *Let speak* now always gives the order to unmute, whose id is what tells the other page.
 A refusal at the door is a removal in the log, so the tab remembers how far in it had been. A tab that does not know says both.
 
-**Tests.** `page.truthful`, `page.devices`, `page.phone`, `page.words`.
+**Tests.** `page.truthful`, `page.devices`, `page.keyboard`, `page.phone`, `page.words`.

@@ -25,20 +25,21 @@ export class Panels {
       chair: new ChairPanel(meeting),
       health: new Health(meeting),
     };
-    byId("ask-a-question").addEventListener("click", () => this.toggle("votes"));
+    byId("ask-a-question").addEventListener("click", () => {
+      this.views.votes?.update(); // its form is hidden until then, and could not take the focus
+      this.toggle("votes", "#question");
+    });
     for (const button of document.querySelectorAll('[data-action="close"]'))
       button.addEventListener("click", () => this.close());
   }
 
   /** The keyboard's focus goes into a panel that opens, and back to its button when it closes. */
-  toggle(name: PanelName): void {
+  toggle(name: PanelName, boxes = "#search, #chat-text"): void {
     this.open = this.open === name ? null : name;
     for (const each of NAMES) setHidden(byId(each), each !== this.open);
     if (this.open !== "people") this.meeting.node.browse({ page: undefined, search: undefined });
     // On a phone a box would bring up the keyboard, over what the user came to read.
-    const box = matchMedia("(pointer: coarse)").matches
-      ? null
-      : byId(name).querySelector<HTMLElement>("#search, #chat-text");
+    const box = matchMedia("(pointer: coarse)").matches ? null : byId(name).querySelector<HTMLElement>(boxes);
     const openers = document.querySelectorAll<HTMLElement>(`[data-action="${name}"], [data-action="more"]`);
     (this.open ? (box ?? byId(name)) : [...openers].find((opener) => opener.offsetWidth > 0))?.focus();
     this.meeting.changed.raise();
