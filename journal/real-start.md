@@ -219,3 +219,7 @@ No frame was wrong or late, and no cap was breached. Only seed 962 kept promise 
 
 **The loop is gone:** six seconds after the cut, dials and route changes are near their usual. What is left goes with the hosts' lag, before the cut as after it. So 99.5% in three runs of three is not shown on this code.
 The meeting of 2,000 gained nothing. Members' cameras served 99.3 to 99.6% of their pairs, laptops' 90% and mobile guests' 46%. It came before [the latest mends for those](guests-traced.md). 5,000 were not tried.
+
+## The build that users get
+
+**The questions:** the last runs had plain builds, and their misses went with the hosts' lag. Does the profile-guided build, which users get, hold where they did not? Do 2,000 people serve 97% after their failure now that guests' cameras have been mended, and if not, what do those cameras still lack? One machine carries none of them.
