@@ -53,3 +53,17 @@ The target, 98% with one and a half times the nodes, **is not shown.** All runs 
 | the third | 25 on 1 | 85.8% | Two cores had not carried these even at 100 kbit/s, so this was far over one and a half times. Speech played 94.9%. | 24.8 ms, not valid |
 
 It was not run on 600 processes. That a few late hosts slow no camera follows from the medians, and has no run of its own.
+
+### On a quiet machine, old against new
+`bench/cost/forty-cameras.toml` with 80 nodes and a floor of 100 kbit/s, on 32 idle cores, with the two builds in turn. A first run gave what the nodes take. A second left them two thirds of that, in whole cores, for 35 s of the 71 that are scored.
+
+| seeds 1101, 1102, 1103 | 5079439 | cea024c3 |
+| --- | --- | --- |
+| cores for a node | 0.122, 0.119, 0.127 | 0.096, 0.103, 0.100 |
+| need over supply | 1.39, 1.59, 1.45 | 1.54, 1.65, 1.60 |
+| on time, over the whole run | 93.1, 84.7 (not valid), 94.7% | 97.4, 97.0, 97.5% |
+| during the shortage | | 95.7, 95.2, 95.4% |
+| from its fourth second | | 99.4, 97.7, 98.8% |
+| full rate, after the relief | 16, 17, 11 s | 6, 7, 8 s |
+
+**Full rate is back within 10 s, but 98% is missed.** The first two seconds play only 32 to 73%, since the nodes lose three quarters of their cores at a stroke. Most later dips, to between 73 and 95%, come with a try at a higher rate.

@@ -223,3 +223,11 @@ The meeting of 2,000 gained nothing. Members' cameras served 99.3 to 99.6% of th
 ## The build that users get
 
 **The questions:** the last runs had plain builds, and their misses went with the hosts' lag. Does the profile-guided build, which users get, hold where they did not? Do 2,000 people serve 97% after their failure now that guests' cameras have been mended, and if not, what do those cameras still lack? One machine carries none of them.
+
+| `surge-2000` at cea024c3, on 90 hosts, with shared memory | pairs served at the peak | after the failure | of laptops' and mobile guests' cameras | longest freeze | the lab's lag |
+| --- | --- | --- | --- | --- | --- |
+| seed 1001 | 96.5% | 97.9% | 95.3, 77.0% | 3.5 s | 20.4 ms, not valid |
+| seed 1002 | 98.1% | 92.8% | 87.7, 90.8% | 2.3 s | 17.1 ms, not valid |
+
+No frame was wrong or late, and no cap was breached. Of the hosts, 31 and 25 lagged by over 10 ms, some by 75 ms with half of their cores idle. So a lighter build cannot make such hosts count.
+Mobile guests' cameras did better than the 46% before, but on other seeds and hosts.
