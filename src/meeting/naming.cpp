@@ -53,6 +53,8 @@ std::u32string folded(std::string_view text) {
   const auto count = utf8proc_decompose(reinterpret_cast<const uint8_t*>(text.data()), std::ssize(text),
                                         letters.data(), std::ssize(letters), kOptions);
   std::u32string all{letters.begin(), letters.begin() + std::clamp<ptrdiff_t>(count, 0, std::ssize(letters))};
+  const auto are_spaces = [](char32_t a, char32_t b) { return a == U' ' && b == U' '; };
+  all.erase(std::ranges::unique(all, are_spaces).begin(), all.end());
   all.erase(all.find_last_not_of(U' ') + 1);
   return all.erase(0, all.find_first_not_of(U' '));
 }
@@ -66,6 +68,8 @@ std::u32string without_accents(std::u32string letters) {
   });
   return letters;
 }
+
+bool looks_blank(std::string_view text) { return folded(text).empty(); }
 
 Likeness likeness(std::string_view a, std::string_view b) {
   if (a == b) return Likeness::same;

@@ -123,6 +123,8 @@ TEST_F(AVote, RefusesWhatMakesNoSenseAndSaysWhy) {
   EXPECT_THAT(asking(std::string(301, 'x')), HasSubstr("300 bytes"));
   EXPECT_THAT(asking("Q", {"a"}), HasSubstr("2 to 8 choices"));
   EXPECT_THAT(asking("Q", {"a", "A"}), HasSubstr("twice"));
+  EXPECT_THAT(asking("Q", {"La Paz", "La \u00a0Paz"}), HasSubstr("twice"));
+  EXPECT_THAT(asking("Q", {"a", "\u200b"}), HasSubstr("empty"));
   EXPECT_THAT(asking("Q", {"a", std::string(65, 'b')}), HasSubstr("64 bytes"));
   std::vector<std::string> longest;
   for (const char letter : std::string{"abcdefgh"}) longest.emplace_back(64, letter);

@@ -49,9 +49,9 @@ bool begins_with_number(std::string_view text) {
 }
 
 Result<> check_words(const std::string& text, size_t most_bytes, std::string_view what) {
-  if (text.find_first_not_of(' ') == std::string::npos) return fail("{} cannot be empty", what);
   if (text.size() > most_bytes) return fail("{} may have at most {} bytes", what, most_bytes);
   if (!is_plain_text(text)) return fail("{} must be one line of plain text", what);
+  if (looks_blank(text)) return fail("{} cannot be empty", what);
   return {};
 }
 
