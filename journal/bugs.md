@@ -129,6 +129,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [lock-on-those-who-are-back](bug-lock-on-those-who-are-back.md): A cut-off chair's lock put out some who had come back.
 - [lock-on-fast-clocks](bug-lock-on-fast-clocks.md): One clock that was ahead made a cut-off chair's lock put out somebody who was in (partly open).
 - [endless-probation](bug-endless-probation.md): A member whom its watcher could not reach dropped out of lists for a moment.
+- [ends-of-crashed-visits](bug-ends-of-crashed-visits.md): The attendance gave guesses at a crash as facts.
 - [late-departure](bug-late-departure.md): A crash was dated over half a minute late, or long not noticed.
 - [leaver-through-the-lock](bug-leaver-through-the-lock.md): Somebody whose visit the chair had missed came back through its lock.
 - [goodbye-beyond-a-cut](bug-goodbye-beyond-a-cut.md): Somebody who had left beyond a cut stayed on the roll of a lock (partly open).

@@ -28,7 +28,7 @@ Two things were started twice, for errors in setting the check up. `tidemesh-rec
 
 ## The breaches
 
-None is mended, and none was traced in the code.
+The first two have [since been mended](bug-ends-of-crashed-visits.md). None of the others was traced in the code.
 
 - **A visit that ends too late (P12, P55), in the audit.** A node was killed at 36 s, and its folder lost. All 35 nodes end with it `last heard` at 183 s. That is the second in which five nodes restarted, three from folders copied at 20 s, so one of those may have taken it for present.
 - **A visit that ends too early (P12, P55), in seed 93302.** A camera was killed at 81 s. Its end was still `unknown` when everybody was killed at 131 s. It came back with an old folder, and all 30 then had it `last heard` at 10 s.

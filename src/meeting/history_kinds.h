@@ -98,6 +98,13 @@ struct Attended {
   }
 };
 
+// What the end of a visit with no goodbye is known by. The best is first.
+enum class Witness : uint8_t {
+  link,     // somebody had heard it shortly before it was missed
+  hearsay,  // it was missed then, which can be long after it went
+  note,     // on a disk, which may be a copy of any age. It lasted at least so long.
+};
+
 // The word of a watcher, or of a node's own next run, for when runs that said no goodbye were last heard.
 struct LastHeard {
   static constexpr uint8_t kKind = 50;
@@ -112,14 +119,16 @@ struct LastHeard {
 
     static void fields(auto& code, auto& m) { code(m.who, m.run, m.until, m.shut_out); }
   };
-  std::vector<Run> runs;
+  std::vector<Run> runs{};
+  std::optional<Witness> witness{};
+  std::optional<uint64_t> last_batch{};  // in a word on itself: that run's, as far as its disk shows
 
   uint64_t slot() const { return 0; }
   bool in_range() const {
-    return runs.size() <= kMostRuns &&
+    return runs.size() <= kMostRuns && witness <= Witness::note &&
            std::ranges::all_of(runs, [](const Run& each) { return each.until <= kLatestDate; });
   }
-  static void fields(auto& code, auto& m) { code(m.runs); }
+  static void fields(auto& code, auto& m) { code(m.runs, m.witness, m.last_batch); }
 };
 
 // A node's word that it served that key at that date, because it had missed a closing that kept it out.
@@ -137,6 +146,7 @@ struct Unadmitted {
 
 // On a node's own disk only: its visit was still going on at that date.
 struct StillIn {
+  static constexpr Date kEvery = 10'000;
   static constexpr Date kCompanyHeardWithin = 5000;
   static constexpr size_t kMostCompany = 16;
 

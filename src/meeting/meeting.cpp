@@ -199,6 +199,7 @@ void Meeting::handle_timeout(Instant now) {
     if (roll_call_.due(now)) {
       review_orders(now);
       report_unadmitted(now);
+      review_silent_hosts();
       log_.tidy();
       history_.review_accounts();
     }

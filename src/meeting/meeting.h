@@ -147,6 +147,8 @@ class Meeting {
   // Of a message by this node or one of its guests: this node has saved it, or else the others have.
   bool is_on_a_disk(EntryId message) const;
   std::vector<Attendee> attendance() const;
+  // Those that fell silent, and whose disks may have visits that nobody else has. The latest is first.
+  std::vector<PeerId> silent_hosts() const;
   Date members_date() const;
   // As for the attendance: where the members' clocks are evenly split, a chair's.
   Date caption_date() const;
@@ -194,6 +196,7 @@ class Meeting {
   void review_hidden();
   void tend_history(Instant now);
   void report_unadmitted(Instant now);
+  void review_silent_hosts();
   void add_history_to(View& view, Instant now, bool inside) const;
   void review_certificate_date();
   void note_date(Instant now, Peer from, const Summary& summary);
@@ -265,6 +268,7 @@ class Meeting {
   std::array<bool, 2> shown_complete_{};  // chat and visits
   std::array<bool, 2> shown_counting_{};
   std::array<std::vector<PeerId>, 2> shown_claimants_;
+  std::vector<PeerId> shown_silent_hosts_;
   std::map<EntryId, ChatState> file_states_;
   std::vector<PeerId> hidden_;
   uint64_t hidden_reviewed_ = 0;  // the hashes of the orders and badges, and the number of authors

@@ -68,6 +68,21 @@ void Meeting::tend_history(Instant now) {
   changes_ += std::exchange(shown_claimants_, claimants) != claimants;
 }
 
+std::vector<PeerId> Meeting::silent_hosts() const {
+  std::vector<PeerId> hosts = history_.attendance().silent_hosts([&](RunTag run) {
+    const std::optional<Peer> peer = mesh_.find(run);
+    return peer ? !mesh_.is_suspected(*peer) : run == mesh_.self().run;
+  });
+  std::erase_if(hosts, [&](const PeerId& id) { return log_.is_removed(id); });
+  return hosts;
+}
+
+void Meeting::review_silent_hosts() {
+  std::vector<PeerId> hosts = silent_hosts();
+  hosts.resize(std::min(hosts.size(), View::kMostSilentHosts));
+  changes_ += std::exchange(shown_silent_hosts_, hosts) != hosts;
+}
+
 // Another's badge may yet show that somebody was in.
 void Meeting::report_unadmitted(Instant now) {
   const uint64_t grounds = log_.hash(Section::orders) + doorkeeper_.batches_signed();
@@ -109,6 +124,7 @@ void Meeting::add_history_to(View& view, Instant now, bool inside) const {
   if (!inside) return;
   view.hidden = hidden_;
   view.attendance_disputed = history_.attendance().disputed();
+  view.attendance_may_lack = shown_silent_hosts_;
   view.attendance_missed = shown_claimants_[1];
   view.chat_missed = history_.lasting_gaps();
   std::erase_if(view.chat_missed,

@@ -145,6 +145,7 @@ void mark_unadmitted(std::vector<Attendee>& rows, const Ledger& orders, const At
     row.admitted = let_in <= row.arrived;
     if (row.admitted || let_in + kDatesDifferBy >= until) continue;
     rests.push_back({row.id, row.name, let_in, row.left, row.end});
+    std::swap(rests.back().witness, row.witness);
     row.left = let_in;
     row.end = Attendee::End::admitted;
   }

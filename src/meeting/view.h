@@ -71,6 +71,9 @@ struct View : Crowd {
   std::vector<PeerId> chat_missed;
   std::vector<PeerId> attendance_missed;
   std::vector<PeerId> attendance_disputed;
+  // The latest few of those that fell silent, and whose disks may have visits that nobody else has.
+  static constexpr size_t kMostSilentHosts = 3;
+  std::vector<PeerId> attendance_may_lack;
   std::vector<PeerId> hidden;  // whose messages are not to be shown
   bool chat_trimmed = false;   // only for a guest, who is given the latest
   bool joined = true;

@@ -16,10 +16,9 @@ using namespace meeting;
 using Kind = Signal::Kind;
 
 // The words for each value, in the order of their enums.
-constexpr std::array kVerbs{"say",       "vote",   "hand",   "mute",       "unmute",  "lower_hand",
-                            "spotlight", "camera", "places", "door",       "admit",   "remove",
-                            "new_link",  "title",  "ask",    "close_vote", "captioner", "appoint",
-                            "dismiss"};
+constexpr std::array kVerbs{
+    "say",   "vote",   "hand",     "mute",  "unmute", "lower_hand", "spotlight", "camera",  "places", "door",
+    "admit", "remove", "new_link", "title", "ask",    "close_vote", "captioner", "appoint", "dismiss"};
 constexpr std::array kKeyVerbs{"export_key", "import_key", "forget_key"};
 constexpr std::array kFlagVerbs{"present", "screen", "screen_only", "record"};  // from Kind::present on
 constexpr std::array kFlagKeys{"present", "screen", "screen_only", "recording", "bridged"};
@@ -30,6 +29,7 @@ constexpr std::array kDoubts{"",          "roll_missing", "dated_after",   "said
 constexpr std::array kStandings{"catching_up", "admitted", "waiting", "locked_out", "removed"};
 constexpr std::array kChatStates{"received", "sending", "delivered", "sent"};
 constexpr std::array kEnds{"unknown", "", "left", "last heard", "admitted"};
+constexpr std::array kWitnesses{"last heard", "roughly", "or later"};
 
 constexpr size_t kMaxActBytes = 16 * 1024;
 
@@ -250,6 +250,7 @@ static Json rest_of(const View& view) {
   if (view.captioner) state["captioner"] = view.captioner->to_string();
   if (view.people_partial) state["people_partial"] = true;
   if (!view.attendance_disputed.empty()) state["attendance_disputed"] = ids_to_json(view.attendance_disputed);
+  if (!view.attendance_may_lack.empty()) state["attendance_may_lack"] = ids_to_json(view.attendance_may_lack);
   if (view.attendance_lacks) state["attendance_lacks"] = ids_to_json(*view.attendance_lacks);
   for (const auto& [what, ids] :
        {std::pair{"chat", &view.chat_missed}, {"attendance", &view.attendance_missed}}) {
@@ -323,7 +324,9 @@ std::string attendance_to_csv(std::span<const Attendee> attendees, bool with_hea
   for (const Attendee& each : attendees) {
     csv += fmt::format("{},{},{},{},{},{},{}\n", csv_text(each.name), each.id.to_string(),
                        each.vouched ? "yes" : "no", csv_time(each.arrived), csv_time(each.left),
-                       word_for(each.end, kEnds), each.admitted ? "yes" : "no");
+                       each.end == Attendee::End::last_heard ? word_for(each.witness, kWitnesses)
+                                                             : word_for(each.end, kEnds),
+                       each.admitted ? "yes" : "no");
   }
   return csv;
 }

@@ -1,5 +1,6 @@
 #include "meeting/gathering.h"
 #include "meeting/history_rig.h"
+#include "meeting/room.h"
 #include "mesh/parts.h"
 
 namespace tidemesh::meeting {
@@ -52,6 +53,68 @@ TEST_F(Attendance, AnOldCopyOfAFolderDoesNotDateACrashThatNobodySawTooEarly) {
   for (Machine& each : machines) start(each);
   run_for(15s);
   EXPECT_THAT(left(machines[2], machines[0]), AllOf(Ge(crashed - 15'000), Le(crashed)));
+}
+
+// A camera is given up so late that nobody has yet written of it, and it is in nobody's last note.
+TEST_F(Attendance, NorThatOfACameraAfterWhichEverybodyCrashed) {
+  gather(4);
+  Machine& camera = machines[2];
+  camera.run->mesh.set_tracks(now, true, false);
+  run_for(12s);
+  const Bytes backup = camera.disk;
+  run_for(60s);
+  const Date crashed = crash(camera);
+  run_for(55s);
+  machines[1].disk = machines[1]->take_unsaved(true).records;
+  for (Machine& each : machines) crash(each);
+  camera.disk = backup;
+  for (Machine* each : {&machines[1], &camera}) start(*each);
+  run_for(15s);
+  EXPECT_THAT(left(camera, machines[1]), AllOf(Ge(crashed - 11'000), Le(crashed)));
+}
+
+TEST_F(Attendance, SaysThatAVisitMayHaveGoneOnIfOnlyDisksTellOfItsEnd) {
+  gather(4);
+  Machine &ada = machines[0], &bo = machines[1];
+  const Bytes bos_backup = bo.disk;
+  run_for(40s);
+  const Bytes adas_backup = ada.disk;
+  run_for(60s);
+  crash(ada);
+  const Date crashed = crash(bo);
+  run_for(60s);
+  std::tie(ada.disk, bo.disk) = std::tie(adas_backup, bos_backup);
+  ada.side = bo.side = 1;
+  for (Machine* each : {&ada, &bo}) start(*each);
+  run_for(15s);
+  const auto row = [&] { return rows_of(bo.id(), ada.run->meeting).at(0); };
+  EXPECT_NEAR(row().left, crashed - 70'000, 10'000);
+  EXPECT_EQ(row().witness, Witness::note);
+  ada.side = bo.side = 0;
+  run_for(60s);
+  EXPECT_THAT(row().left, soon_after(crashed));
+  EXPECT_EQ(row().witness, Witness::link);
+}
+
+using AnAddress = Room;
+
+// The newcomer is told of that run because it has inherited its NAT, and lists it for a moment.
+TEST_F(AnAddress, ThatANewcomerInheritsDoesNotDateTheCrashOfItsLastOwner) {
+  step = 20ms;
+  gather(ada, bo, cy, di, mal);
+  std::map<PeerId, Date> crashes;
+  for (Laptop* each : {&bo, &cy, &di, &mal, &bo, &cy, &di, &mal}) {
+    crashes[each->id] = today();
+    stop(*each);
+    pass(60s);
+    each->disk.clear();
+    each->seed = derive_key(each->seed, "another");
+    each->id = Identity{each->seed}.id();
+    start(*each);
+    pass(60s);
+  }
+  for (const auto& [gone, crashed] : crashes)
+    EXPECT_THAT(rows_of(gone, ada.run->meeting).at(0).left, AllOf(Ge(crashed), Le(crashed + 30'000)));
 }
 
 TEST_F(Attendance, ThoseWhoWaitAtTheDoorHideNobodysCrash) {
@@ -167,6 +230,23 @@ TEST_F(Attendance, ACrowdThatVanishesAtOnceIsAllSeenToLeaveThen) {
   run_for(120s);
   for (size_t each = 2; each < machines.size(); ++each)
     EXPECT_THAT(left(machines[each], machines[0]), soon_after(crashed)) << each;
+}
+
+TEST_F(Attendance, WhereNotAllAreLinkedACrashIsStillSoonDatedBySomebodyWhoWas) {
+  while (machines.size() < 60) {
+    start(machines.emplace_back(static_cast<uint8_t>(machines.size())));
+    run_for(100ms);
+  }
+  run_for(90s);
+  ASSERT_LT(machines[30].run->mesh.linked().size(), 45u);
+  Date crashed = 0;
+  for (size_t each = 10; each < 20; ++each) crashed = crash(machines[each]);
+  run_for(70s);
+  for (size_t each = 10; each < 20; ++each) {
+    const Attendee row = rows_of(machines[each].id(), machines[0].run->meeting).at(0);
+    EXPECT_THAT(row.left, soon_after(crashed)) << each;
+    EXPECT_EQ(row.witness, Witness::link) << each;
+  }
 }
 
 // Its watcher suspects it now and then, and it refutes that.

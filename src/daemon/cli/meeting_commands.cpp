@@ -113,6 +113,19 @@ Result<> check_complete(const Json& state, const char* complete, std::string_vie
   return {};
 }
 
+// Nothing shows that anybody is missing, and after most crashes nobody is. So this is no failure.
+void warn_of_silent_hosts(const Json& state) {
+  std::string ids;
+  for (const Json& id : state.value("attendance_may_lack", Json::array()))
+    ids += fmt::format("{}{:.8}", ids.empty() ? "" : ", ", id.get<std::string>());
+  if (ids.empty()) return;
+  fmt::print(
+      stderr,
+      "Guests may be missing who came only to a node that then fell silent, or was cut off, and has not "
+      "been back with its folder. The latest such: {}.\n",
+      ids);
+}
+
 // Damage can leave a node so little that it seems to hold all. Other members would soon show otherwise.
 Result<> check_folder(const Json& state, const Path& folder, std::string_view what) {
   return is_alone(state) ? check_saved_history(folder, what) : Result<>{};
@@ -304,6 +317,7 @@ Result<> print_attendance(NodePaths paths) {
                      "be wrong.\n",
                      id.get<std::string>());
         }
+        warn_of_silent_hosts(following->state);
         return flush_output();
       })
       .and_then([&] { return check_folder(following->state, paths.state, "attendance"); })

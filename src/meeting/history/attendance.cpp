@@ -10,6 +10,8 @@ using Ending = Attendee::End;
 
 // A guest who finds another host sooner, or loads its page again, has not left.
 constexpr Date kLongestMove = 60'000;
+// A watcher's word can be 30 s late, and a run's last note 10 s early.
+constexpr Date kNoteTrailsBy = 40'000 + kDatesDifferBy;
 
 // The latest of what was heard of a run from `first` up to `end`, or zero.
 Date latest_heard(const Attendance::Run& run, Date first, Date end, const auto& counts) {
@@ -20,8 +22,17 @@ Date latest_heard(const Attendance::Run& run, Date first, Date end, const auto& 
   return latest;
 }
 
-bool is_a_watchers(const Attendance::Heard& heard) { return !heard.by_itself; }
+bool is_a_watchers(const Attendance::Heard& heard) { return heard.witness != Witness::note; }
 bool is_anybodys(const Attendance::Heard&) { return true; }
+
+// The best that tells of about that date.
+Witness witness_of(const Attendance::Run& run, Date left) {
+  Witness best = Witness::note;
+  for (const Attendance::Heard& each : run.heard) {
+    if (each.until <= left && each.until + kDatesDifferBy >= left) best = std::min(best, each.witness);
+  }
+  return best;
+}
 
 // `next` is when that run's next visit began.
 std::pair<Date, Ending> end_of(const Attendance::Run& run, const Attended& visit, Date next) {
@@ -49,6 +60,7 @@ void add_visits(std::vector<Attendee>& rows, const PeerId& id, const Attendance:
     const Date arrived = goes_on ? rows.back().arrived : visit.arrived;
     if (goes_on) rows.pop_back();
     rows.push_back({id, visit.name, arrived, left ? std::max(left, arrived) : 0, end});
+    if (left != 0 && visit.end == End::open) rows.back().witness = witness_of(run, left);
     // It was long alone, and nobody else held a meeting meanwhile.
     goes_on = next && visit.alone_since != 0 && end == Ending::last_heard && left == next->arrived;
   }
@@ -79,6 +91,7 @@ Attendee row_of(const Attendance::Seat& seat, const Attendance::Run& host, bool 
     row.left =
         latest_heard(host, std::max(seat.arrived, visit ? visit->outlasts + 1 : 0), UINT64_MAX, is_anybodys);
     row.end = row.left == 0 ? Ending::unknown : Ending::last_heard;
+    if (row.left != 0) row.witness = witness_of(host, row.left);
   }
   return row;
 }
@@ -126,6 +139,31 @@ Date Attendance::Run::seen_to_go() const {
                       is_a_watchers);
 }
 
+Date Attendance::Run::open_since() const {
+  const Attended* visit = last_visit();
+  Date since = visit && visit->end != End::goodbye ? visit->arrived : 0;
+  for (const Seat& seat : seats | std::views::values)
+    since = std::max(since, seat.is_taken() ? seat.arrived : 0);
+  return since;
+}
+
+bool Attendance::Run::may_have_more() const {
+  const Attended* visit = last_visit();
+  if (guests == 0 && (!visit || visit->end != End::open)) return false;
+  if (last_batch.value_or(batch) != batch) return true;
+  const Date noted = latest_heard(*this, 0, UINT64_MAX, std::mem_fn(&Heard::by_itself));
+  // An earlier note is from an old copy of its folder.
+  return noted == 0 || noted + kNoteTrailsBy < latest_heard(*this, 0, UINT64_MAX, is_anybodys);
+}
+
+void Attendance::review(const PeerId& id, RunTag run) {
+  if (find(id, run)->may_have_more()) {
+    may_have_more_.emplace(id, run);
+  } else {
+    may_have_more_.erase({id, run});
+  }
+}
+
 void Attendance::add(const Entry& entry) {
   old_.add(entry);
   if (const auto* batch = entry.as<GuestVisits>()) add(entry.author, *batch);
@@ -138,10 +176,17 @@ void Attendance::add(const Entry& entry) {
       std::tie(known, id) = std::tie(*visit, entry.id);
     disputed_.erase({entry.author, known.run, known.visit});
     if (known.is_date_disputed) disputed_.emplace(entry.author, known.run, known.visit);
+    review(entry.author, visit->run);
   }
   if (const auto* heard = entry.as<LastHeard>()) {
-    for (const LastHeard::Run& each : heard->runs)
-      runs_[{each.who, each.run}].heard.push_back({each.until, each.who == entry.author, each.shut_out});
+    for (const LastHeard::Run& each : heard->runs) {
+      const bool by_itself = each.who == entry.author;
+      Run& run = runs_[{each.who, each.run}];
+      run.heard.push_back({each.until, by_itself, each.shut_out,
+                           by_itself ? Witness::note : heard->witness.value_or(Witness::link)});
+      if (by_itself) run.last_batch = std::max(run.last_batch, heard->last_batch);
+      review(each.who, each.run);
+    }
   }
 }
 
@@ -151,6 +196,7 @@ void Attendance::add(const PeerId& host, const GuestVisits& batch) {
   if (batch.number >= run.batch) std::tie(run.batch, run.guests) = std::tie(batch.number, batch.count);
   with_gaps_.erase({host, batch.host});
   if (++run.batches_held < run.batch) with_gaps_.emplace(host, batch.host);
+  review(host, batch.host);
   for (const auto& [number, pass, date] : batch.came) {
     Seat& seat = run.seats[number];
     if (batch.number >= seat.named_in)
@@ -171,6 +217,18 @@ std::vector<PeerId> Attendance::hosts_with_gaps() const {
 bool Attendance::has_gap_of(const PeerId& host) const {
   const auto first = with_gaps_.lower_bound({host, RunTag{}});
   return first != with_gaps_.end() && first->first == host;
+}
+
+std::vector<PeerId> Attendance::silent_hosts(const std::function<bool(RunTag)>& is_in_touch) const {
+  std::vector<std::pair<Date, PeerId>> hosts;
+  for (const auto& [id, run] : may_have_more_) {
+    if (is_in_touch(run)) continue;
+    if (hosts.empty() || hosts.back().second != id) hosts.emplace_back(0, id);
+    hosts.back().first = std::max(hosts.back().first, find(id, run)->open_since());
+  }
+  std::ranges::sort(hosts, std::greater{});
+  const auto ids = hosts | std::views::values;
+  return {ids.begin(), ids.end()};
 }
 
 std::vector<PeerId> Attendance::disputed() const {

@@ -34,6 +34,7 @@ class Attendance {
     Date until = 0;
     bool by_itself = false;
     bool shut_out = false;
+    Witness witness = Witness::link;
   };
   // All that is known of one run of a node.
   struct Run {
@@ -43,10 +44,15 @@ class Attendance {
     uint64_t batch = 0;   // the latest
     uint64_t guests = 0;  // by that one's count
     uint64_t batches_held = 0;
+    std::optional<uint64_t> last_batch;  // on its own disk, as its next run has told
 
     const Attended* last_visit() const { return visits.empty() ? nullptr : &visits.rbegin()->second.first; }
     // The latest that a watcher has given, unless it is of an absence that the run came back from. Or zero.
     Date seen_to_go() const;
+    // The latest arrival, its own or a guest's, whose end it has not told. Zero if there is none.
+    Date open_since() const;
+    // Somebody was still in at it when it last told of that, and its next run has not brought the rest.
+    bool may_have_more() const;
   };
 
   // It takes any entry, and keeps what it needs.
@@ -59,6 +65,8 @@ class Attendance {
   // Those whose batches' numbers show that some have not come.
   std::vector<PeerId> hosts_with_gaps() const;
   bool has_gap_of(const PeerId& host) const;
+  // The nodes with a run that may have more to tell and is not in touch. The latest to have come is first.
+  std::vector<PeerId> silent_hosts(const std::function<bool(RunTag)>& is_in_touch) const;
   // Those with a visit whose date only a chair's clock has settled, against their own.
   std::vector<PeerId> disputed() const;
   // Those who may have begun a visit, or taken a seat, since then.
@@ -74,6 +82,7 @@ class Attendance {
 
  private:
   void add(const PeerId& host, const GuestVisits& batch);
+  void review(const PeerId& id, RunTag run);
   bool was_wrongly_given(const Seat& seat, const PeerId& host) const;
 
   std::map<std::pair<PeerId, RunTag>, Run> runs_;
@@ -82,6 +91,7 @@ class Attendance {
   std::set<std::tuple<PeerId, Date, PeerId, Date>> unadmitted_;
   std::vector<RunTag> hosts_of_batches_;
   std::set<std::pair<PeerId, RunTag>> with_gaps_;
+  std::set<std::pair<PeerId, RunTag>> may_have_more_;
   std::set<std::tuple<PeerId, RunTag, uint64_t>> disputed_;
 };
 

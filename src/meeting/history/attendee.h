@@ -1,6 +1,6 @@
 #pragma once
 
-#include "meeting/kinds.h"
+#include "meeting/history_kinds.h"
 
 namespace tidemesh::meeting {
 
@@ -19,7 +19,8 @@ struct Attendee {
   Date left = 0;
   End end = End::unknown;
   bool vouched = false;
-  bool admitted = true;  // throughout
+  bool admitted = true;             // throughout
+  Witness witness = Witness::link;  // of when it was last heard
 };
 
 }  // namespace tidemesh::meeting

@@ -20,7 +20,6 @@ constexpr Duration kSkipCountsOnceIn = 1min;
 constexpr Duration kOvertakenFor = 4s;
 constexpr Duration kGapsAreAwaitedFor = 1min;
 constexpr Duration kGapsCountOnceIn = 10min;
-constexpr Date kNoteEvery = 10'000;
 
 const Entry* entry_in(const Message& message) {
   if (const auto* pushed = std::get_if<Pushed>(&message)) return &pushed->entry;
@@ -60,6 +59,7 @@ History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
                 {hooks_.trusts, [this](const Entry& entry) { return take(entry); }}),
       custody_(archive_, transcript_, mesh, outbox, [this](EntryId id) { return is_safe_here(id); }),
       handover_(archive_, mesh, outbox, exchange_),
+      notes_(mesh.self().id, mesh.self().run),
       has_own_file_(config.read_history),
       now_(now) {
   if (config.read_history)
@@ -67,7 +67,7 @@ History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
                   std::bind_front(&History::show, this));
   for_each_record(config.saved, log.key(), [&](const Record& record, size_t, size_t) {
     if (const auto* sent = std::get_if<WasSent>(&record)) custody_.restore(sent->id);
-    if (const auto* note = std::get_if<StillIn>(&record)) last_runs_note_ = still_in_ = noted_ = *note;
+    if (const auto* note = std::get_if<StillIn>(&record)) notes_.restore(*note);
     // 0.1.0 and 0.2.0 kept their history in the log.
     const Entry* entry = std::get_if<Entry>(&record);
     if (entry && is_history(entry->section()) && !archive_.contains(entry->id))
@@ -88,16 +88,6 @@ void History::show(const Entry& entry, size_t bytes) {
   if (said_in(entry)) custody_.note(now_, entry);
 }
 
-// A node that comes back with an older copy of its folder tells of the note in that.
-void History::check_own_word(const Entry& entry) {
-  const auto* word = entry.as<LastHeard>();
-  if (!word || word->runs.size() != 1) return;
-  const LastHeard::Run& told = word->runs.front();
-  if (told.who == entry.author && told.until + kNoteEvery < last_runs_note_.date &&
-      std::erase(last_runs_note_.company, told.run) > 0)
-    understated_.push_back({told.who, told.run, last_runs_note_.date - StillIn::kCompanyHeardWithin});
-}
-
 uint64_t History::quota_for(const Entry& entry) const {
   const Entry* order = entry.as<Caption>() ? log_.orders().find(entry.as<Caption>()->order) : nullptr;
   const bool is_named = order && order->as<Captioner>() && order->as<Captioner>()->who == entry.author;
@@ -110,10 +100,10 @@ bool History::take(const Entry& entry) {
   if (transcript_.skipped_by(entry) > by_chance && now_ >= skipped_at_ + kSkipCountsOnceIn &&
       fetcher(Section::chat).has_caught_up())
     skipped_at_ = now_;
-  check_own_word(entry);
   if (entry.as<GuestVisits>() && !attendance_.has_gap_of(entry.author))
     batch_gaps_since_[entry.author] = now_;
   show(entry, archive_.add(entry));
+  notes_.check(entry, attendance_);
   return true;
 }
 
@@ -285,16 +275,8 @@ void History::pump(Instant now) {
   exchange_.pump(now);
 }
 
-void History::note_still_in(HistoryMoment at, StillIn note) {
-  if (still_in_.run != RunTag{} && still_in_.run != mesh_.self().run)
-    write(at, LastHeard{{{mesh_.self().id, still_in_.run, still_in_.date}}});
-  if (!understated_.empty()) write(at, LastHeard{std::exchange(understated_, {})});
-  const bool is_due = std::max(note.date, still_in_.date) - std::min(note.date, still_in_.date) >= kNoteEvery;
-  if (note.run != still_in_.run || (note.run != RunTag{} && is_due)) still_in_ = std::move(note);
-}
-
 bool History::has_unsaved() const {
-  return still_in_ != noted_ || custody_.has_newly_sent() || (!has_own_file_ && archive_.has_unsaved());
+  return notes_.has_unsaved() || custody_.has_newly_sent() || (!has_own_file_ && archive_.has_unsaved());
 }
 
 void History::confirm_saved() {
@@ -307,8 +289,7 @@ void History::append_unsaved(Bytes& records, bool everything) {
   const auto append = [&](EntryId id) { append_record(records, log_.key(), WasSent{id}); };
   everything ? void(std::ranges::for_each(custody_.sent(), append))
              : void(std::ranges::for_each(newly_sent, append));
-  if (std::exchange(noted_, still_in_) != still_in_ || everything)
-    append_record(records, log_.key(), still_in_);
+  for (const StillIn& note : notes_.take_unsaved(everything)) append_record(records, log_.key(), note);
 }
 
 }  // namespace tidemesh::meeting

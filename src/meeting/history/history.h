@@ -6,6 +6,7 @@
 #include "meeting/history/custody.h"
 #include "meeting/history/handover.h"
 #include "meeting/history/moment.h"
+#include "meeting/history/notes.h"
 #include "meeting/history/quotas.h"
 #include "meeting/votes/ballot_box.h"
 
@@ -67,15 +68,13 @@ class History {
   uint64_t version() const { return archive_.version() + transcript_.changes().size() + changes_; }
 
   // The history keeps two small things in the log's file: which messages are safe, and that its node is in.
-  // Once the node is in again, it writes what the last of those says of its last run.
-  void note_still_in(HistoryMoment at, StillIn note);
+  Notes& notes() { return notes_; }
   // What belongs in the log's file: those, and all the rest if the host has no file for that.
   bool has_unsaved() const;
   void append_unsaved(Bytes& records, bool everything);
   void confirm_saved();
 
  private:
-  void check_own_word(const Entry& entry);
   void show(const Entry& entry, size_t bytes);
   void publish(Instant now, const Entry& entry);
   Result<> check_room(const PeerId& author) const;
@@ -96,6 +95,7 @@ class History {
   Exchange exchange_;
   Custody custody_;
   Handover handover_;
+  Notes notes_;
 
   bool has_own_file_;
   Instant now_;
@@ -110,10 +110,6 @@ class History {
   uint64_t changes_ = 0;
   Allowance saying_;
   uint64_t said_ = 0;
-  StillIn still_in_;
-  StillIn last_runs_note_;
-  std::vector<LastHeard::Run> understated_;  // by their own next runs, as that note shows
-  StillIn noted_;
 };
 
 }  // namespace tidemesh::meeting

@@ -38,15 +38,26 @@ void Visits::write(HistoryMoment at) {
 
 // Only a run that leaves a visit open, its own or a guest's, has anything for its successor to tell.
 void Visits::note_still_in(HistoryMoment at) {
+  Notes& notes = history_.notes();
+  while (std::optional<LastHeard> word = notes.poll(history_.attendance()))
+    history_.write(at, std::move(*word));
   const bool is_open = own_.is_open() || guests_.seated() > 0;
-  if (!is_open) return history_.note_still_in(at, {});
-  StillIn note{mesh_.self().run, own_.heard_until()};
+  StillIn note = is_open ? StillIn{mesh_.self().run, own_.heard_until()} : StillIn{};
+  if (!notes.is_due(note.run, note.date)) return;
+  if (is_open) note.company = company_at(at, note.date);
+  notes.add(std::move(note));
+}
+
+// Those that follow this node in the order of runs. It is linked to the first, so all are in somebody's note.
+std::vector<RunTag> Visits::company_at(HistoryMoment at, Date date) const {
+  std::vector<RunTag> runs;
   for (const Peer peer : mesh_.linked()) {
-    if (note.company.size() == StillIn::kMostCompany) break;
-    if (at.date_of(mesh_.link(peer).confirmed_at) + StillIn::kCompanyHeardWithin >= note.date)
-      note.company.push_back(mesh_.member(peer).run);
+    if (at.date_of(mesh_.link(peer).confirmed_at) + StillIn::kCompanyHeardWithin >= date)
+      runs.push_back(mesh_.member(peer).run);
   }
-  history_.note_still_in(at, std::move(note));
+  std::ranges::sort(runs, {}, [&](RunTag run) { return std::pair{run < mesh_.self().run, run}; });
+  runs.resize(std::min(runs.size(), StillIn::kMostCompany));
+  return runs;
 }
 
 }  // namespace tidemesh::meeting

@@ -33,6 +33,7 @@ class Visits {
 
  private:
   void note_still_in(HistoryMoment at);
+  std::vector<RunTag> company_at(HistoryMoment at, Date date) const;
 
   History& history_;
   Mesh& mesh_;

@@ -11,29 +11,17 @@ constexpr Duration kLongestLapse = 4s;
 constexpr Duration kDoubtLasts = 2min;
 // Any number of those before it may have crashed too, or slept. So everybody who saw it stands in, in turn.
 constexpr Duration kStandInAfter = 10s;
+// By then somebody who had a link has spoken, as a rule.
+constexpr size_t kTurnsBeforeHearsay = 3;
 // Watchers of one departure are this close. An older word is of an earlier absence.
 constexpr Date kSameDeparture = 15'000;
-// Members forget a run after this long, and its old announcement is then news again.
-constexpr Date kForgottenAfter = 30 * 60'000;
-// Somebody who is listed for this long before it is suspected was there when it was first listed, or only
-// just gone.
-constexpr Duration kSuspectedWithin = 15s;
-// A time of leaving may be this late.
-constexpr Date kLatestDeparture = 30'000;
+// A time of leaving may be this late. As a rule the mesh misses a run sooner, whether it dies or is listed
+// dead.
+constexpr Duration kMissedWithin = 30s;
 constexpr size_t kListingsInATurn = 64;
 constexpr size_t kMostDue = 4096;
 constexpr Duration kSpacing = 500ms;
 constexpr int kBurst = 10;
-
-// The latest arrival, its own or a guest's, whose end that run has not told. Zero if there is none.
-Date open_since(const Attendance::Run* run) {
-  if (!run) return 0;
-  const Attended* visit = run->last_visit();
-  Date since = visit && visit->end != End::goodbye ? visit->arrived : 0;
-  for (const Attendance::Seat& seat : run->seats | std::views::values)
-    since = std::max(since, seat.is_taken() ? seat.arrived : 0);
-  return since;
-}
 
 }  // namespace
 
@@ -56,8 +44,8 @@ void Watcher::see_come(Instant now, Peer peer) {
   Listing& listing = listings_[index(peer)];
   const RunTag run = mesh_.member(peer).run;
   if (listing.run != run) listing = {run, now};
-  listing.has_answered |= mesh_.link(peer).confirmed_at > listing.since || now > listing.since + kDoubtLasts;
-  listing.is_real |= mesh_.link(peer).up || now > listing.since + kDoubtLasts;
+  const Instant answered_at = mesh_.link(peer).confirmed_at;
+  if (answered_at > listing.since) listing.answered_at = std::max(listing.answered_at, answered_at);
 }
 
 void Watcher::note_listings(Instant now) {
@@ -66,42 +54,29 @@ void Watcher::note_listings(Instant now) {
     see_come(now, members[next_listing_++ % members.size()]);
 }
 
-// An old announcement, from a laptop that wakes or from a cheat, lists a run that ended long ago until the
-// mesh gives it up again. So does a chair who admits one that has died at the door. That is not when it left.
-bool Watcher::may_be_ghost(Instant missed, Date date, const Member& gone) {
-  const auto listing = std::ranges::find(listings_, gone.run, &Listing::run);
-  const Listing listed = listing == listings_.end() ? Listing{} : std::exchange(*listing, {});
-  const Attendance::Run* run = attendance_.find(gone.id, gone.run);
-  const Date arrived = open_since(run);
-  if (arrived == 0) return false;
-  // It may have crashed before this node first heard of it.
-  const bool is_new = listed.run != gone.run || missed < listed.since + kSuspectedWithin;
-  if (is_new && !listed.has_answered && arrived + kLatestDeparture < date) return true;
-  const Date left = run->seen_to_go();
-  if (left == 0) return !listed.is_real && arrived + kForgottenAfter < date;
-  // One who is back after long begins another visit, unless it goes again too soon.
-  return !listed.has_answered || left + kLongestAbsence < date;
-}
-
 void Watcher::see_go(HistoryMoment at, const MeshEvent& event) {
   const Member& gone = mesh_.member(event.peer);
   // The mesh waits long before it gives somebody up, and longest for a speaker.
   const Instant missed = at.now - event.missed_for;
-  if (may_be_ghost(missed, at.date_of(missed), gone)) return;
+  see_come(at.now, event.peer);
+  const Listing listed = std::exchange(listings_[index(event.peer)], {});
   if (at.now <= out_of_touch_at_ + kDoubtLasts && !heard_since_.contains(gone.run)) return;
-  const size_t turn = rank_for(gone.id) == 0 ? 0 : 1;
-  note(at.now + static_cast<int>(turn) * kStandInAfter,
-       {{gone.id, gone.run, at.date_of(missed), mesh_.is_outsider(event.peer)}, turn});
+  note(at.now, {{gone.id, gone.run, at.date_of(missed), mesh_.is_outsider(event.peer)},
+                missed <= listed.answered_at + kMissedWithin,
+                missed >= std::max(listed.since, out_of_touch_at_) + kMissedWithin});
 }
 
-// How many come before this node as watchers: the next by key is first. The run's successor knows nothing of
-// how it ended.
-size_t Watcher::rank_for(const PeerId& gone) const {
+// The next by key is first. The run's successor knows nothing of how it ended. Of those before this node,
+// about as large a share had a link to that run as have one to this node.
+size_t Watcher::turn_for(const Seen& seen) const {
+  const PeerId& gone = seen.heard.who;
   const auto distance = [&](const PeerId& id) { return std::pair{id < gone, id}; };
-  return static_cast<size_t>(std::ranges::count_if(mesh_.members(), [&](Peer peer) {
+  const auto rank = static_cast<size_t>(std::ranges::count_if(mesh_.members(), [&](Peer peer) {
     const PeerId& other = mesh_.member(peer).id;
     return other != gone && distance(other) < distance(mesh_.self().id);
   }));
+  if (!seen.has_answered) return rank + kTurnsBeforeHearsay;
+  return rank == 0 ? 0 : (rank * mesh_.linked().size() + mesh_.members().size() / 2) / mesh_.members().size();
 }
 
 void Watcher::note(Instant due, const Seen& seen) {
@@ -112,14 +87,17 @@ std::optional<LastHeard> Watcher::poll(Instant now) {
   LastHeard word;
   while (!due_.empty() && due_.begin()->first <= now && writing_.has(now) &&
          word.runs.size() < LastHeard::kMostRuns) {
+    const std::optional<Witness> witness = weigh(due_.begin()->second);
+    if (witness && word.witness && witness != word.witness) break;
     Seen seen = due_.extract(due_.begin()).mapped();
-    if (!is_wanted(seen)) continue;
+    if (!witness) continue;
     // It moves up as those before it go.
-    if (seen.turn > 0 && rank_for(seen.heard.who) > seen.turn) {
+    if (turn_for(seen) > seen.turn) {
       ++seen.turn;
       note(now + kStandInAfter, seen);
       continue;
     }
+    word.witness = witness;
     word.runs.push_back(seen.heard);
   }
   if (word.runs.empty()) return std::nullopt;
@@ -127,10 +105,20 @@ std::optional<LastHeard> Watcher::poll(Instant now) {
   return word;
 }
 
-bool Watcher::is_wanted(const Seen& seen) const {
+// To be listed is no sign of life. A run that ended long ago is listed again by a laptop that wakes, a cut
+// that heals, a cheat, or a newcomer at its address, until the mesh has given it up once more.
+std::optional<Witness> Watcher::weigh(const Seen& seen) const {
   const Attendance::Run* run = attendance_.find(seen.heard.who, seen.heard.run);
-  if (open_since(run) == 0 || mesh_.find(seen.heard.run)) return false;
-  return seen.turn == 0 || run->seen_to_go() + kSameDeparture < seen.heard.until;
+  const Date arrived = run ? run->open_since() : 0;
+  if (arrived == 0 || mesh_.find(seen.heard.run)) return std::nullopt;
+  const Date until = seen.heard.until;
+  if (const Date told = run->seen_to_go(); told != 0) {
+    // One who is back after long begins another visit, unless it goes again too soon.
+    const bool is_news = (seen.turn == 0 || told + kSameDeparture < until) && until <= told + kLongestAbsence;
+    if (!seen.has_answered || !is_news) return std::nullopt;
+  }
+  if (seen.has_answered || until <= arrived + kMissedWithin / 1ms) return Witness::link;
+  return seen.was_long_listed ? std::optional{Witness::hearsay} : std::nullopt;
 }
 
 }  // namespace tidemesh::meeting

@@ -8,7 +8,7 @@
 namespace tidemesh::meeting {
 
 // Decides of which runs this node says when they were last heard: only of those that it was awake and in
-// company to see go.
+// company to see go, and has grounds to think were there just before.
 class Watcher {
  public:
   Watcher(const Attendance& attendance, const Mesh& mesh, Instant now)
@@ -24,21 +24,22 @@ class Watcher {
  private:
   struct Seen {
     LastHeard::Run heard;
-    size_t turn = 0;  // how many watchers have had theirs
+    bool has_answered = false;     // this node, shortly before it was missed
+    bool was_long_listed = false;  // and nobody missed it
+    size_t turn = 0;               // how many have passed
   };
 
   struct Listing {
     RunTag run{};
     Instant since = kLongAgo;
-    bool is_real = false;       // it has had a link here, or has outlasted any ghost
-    bool has_answered = false;  // or has outlasted any ghost. A link stays up for a while without that.
+    Instant answered_at = kLongAgo;
   };
 
   void note_listings(Instant now);
-  bool may_be_ghost(Instant missed, Date date, const Member& gone);
-  size_t rank_for(const PeerId& gone) const;
+  size_t turn_for(const Seen& seen) const;
   void note(Instant due, const Seen& seen);
-  bool is_wanted(const Seen& seen) const;
+  // Nothing if it has nothing to add.
+  std::optional<Witness> weigh(const Seen& seen) const;
 
   const Attendance& attendance_;
   const Mesh& mesh_;
