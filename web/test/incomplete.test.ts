@@ -17,6 +17,7 @@ test("the page does not give a part of the chat or the attendance as the whole",
     const fields = JSON.parse(state.subarray(1).toString());
     const changed = { ...fields, chat_complete: complete, attendance_complete: complete };
     Object.assign(changed, { chat_trimmed: complete, attendance_missed: complete });
+    if (complete) Object.assign(changed, { attendance_may_lack: ["somebody"] });
     return Buffer.concat([state.subarray(0, 1), Buffer.from(JSON.stringify(changed))]);
   };
   let complete = false;
@@ -46,6 +47,7 @@ test("the page does not give a part of the chat or the attendance as the whole",
   tap.tell(withComplete(lastState!, true));
   await eventually("it can be downloaded", () => download.isEnabled());
   await page.getByText("visits that this node could not get").waitFor();
+  await page.getByText("A member fell silent and has not been back").waitFor();
   await open(page, "Chat");
   await page.getByText("The chat is longer than this page holds").waitFor();
 });

@@ -128,6 +128,8 @@ export interface MeetingState {
   /** Somebody has shown that there is more, and it has not come. */
   chatMissed?: boolean;
   attendanceMissed?: boolean;
+  /** Members who fell silent, and whose disks may have visits that nobody else has. */
+  attendanceMayLack?: string[];
   /** Those whose messages a chair has hidden. */
   hidden?: PeerId[];
   /** Those that are open and the last that were closed, the latest first. */

@@ -23,6 +23,8 @@ export const chair = {
     "La asistencia aún se está cargando, así que pueden faltar personas.",
   "A member has visits that this node could not get, so some may be missing.":
     "Un miembro tiene visitas que este nodo no pudo obtener, así que pueden faltar algunas.",
+  "A member fell silent and has not been back. Guests who came only to them may be missing.":
+    "Un miembro dejó de responder y no ha vuelto. Pueden faltar invitados que solo se conectaron a su nodo.",
   "Removed or refused": "Personas expulsadas o rechazadas",
   "attendance-{day}.csv": "asistencia-{day}.csv",
   "Everybody who has been here can still come back. For anybody else, the old link leads only to the waiting room.":
