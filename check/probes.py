@@ -25,6 +25,7 @@ import probes_votes  # noqa: F401
 import probes_captions  # noqa: F401
 import probes_bridges  # noqa: F401
 import probes_history  # noqa: F401
+import probes_visits  # noqa: F401
 import probes_calls  # noqa: F401
 import probes_doors  # noqa: F401
 import probes_browsers  # noqa: F401
