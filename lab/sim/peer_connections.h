@@ -12,7 +12,10 @@ namespace tidemesh::lab {
 class PeerConnections {
  public:
   using Make = std::function<std::unique_ptr<PeerConnection>(const guest::Door&)>;
-  PeerConnections(Make make, bool by_tcp) : make_(std::move(make)), by_tcp_(by_tcp) {}
+  // A system does not soon use a port again, so one that follows another goes on from its latest socket.
+  PeerConnections(Make make, bool by_tcp, SocketIndex latest = 0)
+      : make_(std::move(make)), by_tcp_(by_tcp), latest_(latest) {}
+  SocketIndex latest() const { return latest_; }
 
   // It is closed once the page lets go of it.
   std::shared_ptr<PeerConnection> dial(const guest::Door& door);
