@@ -135,8 +135,12 @@ bool GuestDoor::poll_packet(Instant now, Datagram& out) {
     if (!packet.empty()) guest_wire::write({connection.name, packet}, connection.from, out);
     return !packet.empty();
   };
-  return turns_.take(now, std::bind_front(&GuestDoor::due_at, this),
-                     std::bind_front(&GuestDoor::has_room, this), send);
+  const auto may_send = [&](guest::GuestId id) {
+    if (has_room(id)) return true;
+    connections_.at(id).sctp.hold_back();
+    return false;
+  };
+  return turns_.take(now, std::bind_front(&GuestDoor::due_at, this), may_send, send);
 }
 
 Instant GuestDoor::due_at(guest::GuestId id) const {

@@ -243,7 +243,11 @@ std::optional<Endpoint::Packet> Endpoint::poll_packet(Instant now, const CanTake
   // Answers have every second turn at most, so that copies of a check cannot crowd media out.
   answered_last_ = !answered_last_ && !answers_.empty();
   std::optional<Packet> packet;
-  const auto has_room = [&](Id id) { return can_take(connections_.at(id).path); };
+  const auto has_room = [&](Id id) {
+    if (can_take(connections_.at(id).path)) return true;
+    if (Sctp* sctp = association(id)) sctp->hold_back();
+    return false;
+  };
   const auto send = [&](Id id) { return (packet = poll_packet(now, connections_.at(id))).has_value(); };
   if (!answered_last_ && turns_.take(now, std::bind_front(&Endpoint::due_at, this), has_room, send))
     return packet;

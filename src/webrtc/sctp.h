@@ -43,6 +43,7 @@ class Sctp {
   std::optional<Message> poll_message() { return receiver_.poll_message(); }
   size_t reliable_bytes() const { return sender_.reliable_bytes(); }
   size_t reliable_waiting() const { return sender_.reliable_waiting(); }
+  void hold_back() { sender_.hold_back(); }
   LineReport take_report() { return sender_.take_report(); }
 
   bool is_open() const { return open_; }

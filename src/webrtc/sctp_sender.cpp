@@ -13,6 +13,9 @@ constexpr Duration kAskSpacing = 5ms;
 constexpr Duration kUnhurriedAck = 200ms;
 constexpr size_t kMostTimedBytes = 4;
 constexpr int kMostDoublings = 4;
+// A little over a node's batch. With these, about one verdict of loss in sixteen stays false.
+constexpr Duration kReorderingStep = 3ms;
+constexpr int kLossesThatForgetReordering = 16;
 
 }  // namespace
 
@@ -37,8 +40,9 @@ bool SctpSender::may_begin() const {
 bool SctpSender::begin_message(Instant now, bool has_room) {
   // What only waited for its turn at this end says nothing of the line.
   for (; !expiring_.empty() && expiring_.front().expires < now + rtt_ / 2; expiring_.pop_front()) {
-    if (!may_begin()) report_.lost_bytes += expiring_.front().bytes.size();
+    if (!may_begin() || is_held_back_) report_.lost_bytes += expiring_.front().bytes.size();
   }
+  is_held_back_ &= expiring_.size() > 1;
   if (!may_begin() || (expiring_.empty() && !has_room)) return false;
   reliable_went_last_ = expiring_.empty() || (!reliable_.empty() && !reliable_went_last_ && !thrifty_);
   std::deque<Message>& queue = reliable_went_last_ ? reliable_ : expiring_;
@@ -66,6 +70,7 @@ void SctpSender::handle_ack(Instant now, Reader body) {
   window_ = window;
 
   std::optional<Duration> rtt;
+  bool was_only_overtaken = false;  // one that has been sent again
   const auto acknowledge = [&](Tsn from, Tsn to) {
     for (Tsn tsn = from; tsn <= std::min(to, next_ - 1); ++tsn) {
       Fragment& fragment = at(tsn);
@@ -78,8 +83,11 @@ void SctpSender::handle_ack(Instant now, Reader body) {
       if (fragment.sends == 1) rtt = now - fragment.sent_at;
       if (fragment.sends == 1 && fragment.message->bytes.size() <= kMostTimedBytes)
         report_.timings.push_back({fragment.sent_at, now - fragment.sent_at});
-      if (fragment.sends == 1 || now - fragment.sent_at >= rtt_ / 2)
+      if (fragment.sends == 1 || now - fragment.sent_at >= rtt_ / 2) {
         acked_turn_ = std::max(acked_turn_, fragment.turn);
+      } else {
+        was_only_overtaken = true;
+      }
     }
   };
   acknowledge(first_, through);
@@ -94,6 +102,7 @@ void SctpSender::handle_ack(Instant now, Reader body) {
     if (fragment.message->expires == kNever) reliable_bytes_ -= fragment.bytes.size();
   }
   if (rtt) measure(*rtt);
+  if (was_only_overtaken) reordering_ = std::min(reordering_ + kReorderingStep, rtt_ / 4);
   probe_at_ = first_ == next_ ? kNever : std::min(probe_at_, now + patience());
   find_losses(now);
 }
@@ -118,10 +127,11 @@ void SctpSender::find_losses(Instant now) {
     if (fragment.acked || fragment.message->expires < now) continue;
     if (fragment.turn >= acked_turn_ && fragment.sends == 1) break;
     if (fragment.turn >= acked_turn_) continue;
-    const Instant overdue_at = fragment.sent_at + rtt_ + deviation_;
+    const Instant overdue_at = fragment.sent_at + rtt_ + deviation_ + reordering_;
     if (overdue_at > now) review_at_ = std::min(review_at_, overdue_at);
     if (overdue_at > now || !lost_.insert(tsn).second) continue;
     report_.lost_bytes += fragment.bytes.size();
+    reordering_ -= reordering_ / kLossesThatForgetReordering;
   }
 }
 

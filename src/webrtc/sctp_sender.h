@@ -24,6 +24,8 @@ class SctpSender {
   // Adds what fits. It begins a message that does not expire only while the packet is shorter than `room`.
   void write(Instant now, Bytes& packet, size_t room = SIZE_MAX);
   Instant next_wake() const;
+  // Its path has no room, as when TCP's window is full. What expires in that backlog counts as lost.
+  void hold_back() { is_held_back_ = !expiring_.empty(); }
   // From now on what expires goes first and only once, and no acknowledgement is hurried.
   void be_thrifty() { thrifty_ = true; }
   bool has_expiring() const { return !expiring_.empty() || (next_ < end() && !reliable_went_last_); }
@@ -63,6 +65,7 @@ class SctpSender {
   std::deque<Message> reliable_;
   bool reliable_went_last_ = false;
   bool thrifty_ = false;
+  bool is_held_back_ = false;
   size_t reliable_bytes_ = 0;
   std::map<uint16_t, uint16_t> numbers_;  // by channel
 
@@ -77,6 +80,7 @@ class SctpSender {
   uint64_t acked_turn_ = 0;
   Duration rtt_ = 100ms;
   Duration deviation_ = 25ms;
+  Duration reordering_{};  // how much longer an overtaken fragment has proved to need
   bool measured_ = false;
   Instant review_at_ = kNever;  // when a fragment that was overtaken will count as lost
   Instant probe_at_ = kNever;
