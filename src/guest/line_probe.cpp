@@ -28,6 +28,7 @@ constexpr size_t kFewestResults = 2;
 constexpr size_t kMostResults = 8;
 constexpr int kQuickRounds = 10;
 constexpr int kMostDoublings = 6;
+constexpr Duration kRestAfterChoking = 2s;
 
 // The mean of the lowest quarter, which neither a stall nor a key frame moves.
 double floor_ms(std::vector<Duration>& timings) {
@@ -76,7 +77,8 @@ void LineProbe::review(Instant now) {
   rested_at_ =
       rounds_ < kQuickRounds ? now : now + 1s * (1 << std::min(rounds_ - kQuickRounds, kMostDoublings));
   if (std::ranges::any_of(timings, [](const auto& phase) { return phase.size() < kFewestTimings; })) {
-    is_noisy_ = true;
+    // Not even a longer round has had its answers in time, so the load chokes the line, and frames with it.
+    if (std::exchange(is_noisy_, true)) rested_at_ = std::max(rested_at_, now + kRestAfterChoking);
     return;
   }
   const double before = floor_ms(timings[kBefore]), after = floor_ms(timings[kAfter]);

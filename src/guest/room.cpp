@@ -71,6 +71,14 @@ void Downlink::grow(Duration time) {
   if (limit_ > kAmple) limit_.reset();
 }
 
+void Downlink::rest(Instant now, std::optional<Duration> least_rtt) {
+  const Instant since = std::exchange(reported_at_, now);
+  if (!least_rtt) return;
+  follow_path(now, *least_rtt, false);
+  carried_ = {};
+  if (limit_) grow(now - since);
+}
+
 void Downlink::add(Instant now, const LineReport& report, Duration deadline) {
   const Instant since = std::exchange(reported_at_, now);
   const auto bytes = static_cast<double>(report.delivered_bytes + report.lost_bytes);

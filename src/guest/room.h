@@ -33,6 +33,8 @@ class Downlink {
 
   // Reports come several times a second.
   void add(Instant now, const LineReport& report, Duration deadline);
+  // In place of that while it is sent no stream. A limit then grows quickly, or none might ever fit again.
+  void rest(Instant now, std::optional<Duration> least_rtt);
   // Nothing while it carries all that it is sent.
   std::optional<Rate> limit() const { return limit_; }
   Rate within_limit(Rate rate) const { return std::min(rate, limit_.value_or(rate)); }

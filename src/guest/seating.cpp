@@ -45,7 +45,11 @@ void Guests::report(Instant now, GuestId id, const LineReport& report) {
   if (found == guests_.end()) return;
   Guest& guest = found->second;
   // A standby's line carries only probes, which would pass for all that it can.
-  guest.downlink.add(now, guest.taken.empty() ? LineReport{report.least_rtt} : report, context_.deadline);
+  if (guest.taken.empty()) {
+    guest.downlink.rest(now, report.least_rtt);
+  } else {
+    guest.downlink.add(now, report, context_.deadline);
+  }
   guest.last_hop.add(now, report, context_.mesh.wall_leads());
   guest.bundler.note_line(guest.downlink.rtt().value_or(0ms), report);
 }
