@@ -96,5 +96,14 @@ TEST_F(AGuestsDownlink, IsNotJudgedByAnOutage) {
   EXPECT_FALSE(downlink().limit());
 }
 
+TEST(Downlink, SoonOutgrowsALimitThatNoStreamFits) {
+  Downlink downlink;
+  Instant now{1000s};
+  for (; now < Instant{1001s}; now += 100ms) downlink.add(now, {30ms, 19'000, 5000}, kDeadline);
+  EXPECT_LT(downlink.limit().value(), kbps(1500));
+  for (; now < Instant{1003s}; now += 100ms) downlink.rest(now, 30ms);
+  EXPECT_GT(downlink.limit().value(), kbps(2000));
+}
+
 }  // namespace
 }  // namespace tidemesh::guest

@@ -171,5 +171,25 @@ TEST_F(AGap, IsNotExcusedIfAnythingElseIsMissing) {
   EXPECT_EQ(gaps_of(wire.host), 1);
 }
 
+TEST(Sctp, SoonStopsTakingOvertakingForLoss) {
+  Wire wire{0};
+  for (uint32_t number = 0; number < 600; ++number, wire.run_for(33ms)) {
+    for (int piece = 0; piece < 6; ++piece) wire.host.send({1, numbered(number, 1000), wire.now + 150ms});
+  }
+  const LineReport report = wire.host.take_report();
+  EXPECT_LT(report.lost_bytes, report.delivered_bytes / 200);
+}
+
+TEST(Sctp, CountsWhatExpiresUnsentAsLostOnlyIfItsPathHeldItBack) {
+  for (const bool is_held_back : {false, true}) {
+    Wire wire{0};
+    wire.host.send({1, numbered(0, 1000), wire.now + 100ms});
+    if (is_held_back) wire.host.hold_back();
+    wire.now += 200ms;
+    wire.run_for(100ms);
+    EXPECT_EQ(wire.host.take_report().lost_bytes, is_held_back ? 1000 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace tidemesh::webrtc
