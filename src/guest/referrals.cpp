@@ -21,6 +21,11 @@ constexpr Duration kLongestAskingGap = 60s;
 
 std::vector<Door> Referrals::poll_nearer(Instant now, const Mesh& mesh, Random& random, Duration rtt,
                                          bool open_only, bool has_camera) {
+  // A door that was named may not have answered, and the whole meeting would now pay for that.
+  if (has_camera && !std::exchange(has_searched_for_camera_, true)) {
+    named_.clear();
+    search_at_ = now;
+  }
   if (rtt < kNearEnough || now < search_at_) return {};
   std::vector<Door> doors = draw_doors_around(mesh, random, rtt, open_only, named_);
   if (!doors.empty() && rtt < kFar) search_gap_ = std::min(search_gap_ * 3 / 2, kLongestSearchGap);

@@ -10,8 +10,8 @@ namespace tidemesh::guest {
 // referrals that lead nowhere grow ever rarer.
 class Referrals {
  public:
-  // Nodes in places that may be nearer to a guest with that round trip. No place is named twice, so in the
-  // end only those are that a member has since come to.
+  // Nodes in places that may be nearer to a guest with that round trip. A place is named once, and once more
+  // after a camera starts, so in the end only those are that a member has since come to.
   std::vector<Door> poll_nearer(Instant now, const Mesh& mesh, Random& random, Duration rtt, bool open_only,
                                 bool has_camera);
 
@@ -40,6 +40,7 @@ class Referrals {
   std::set<Place> named_;
   std::vector<RunTag> anchors_;
   std::array<bool, 2> neighbours_named_{};
+  bool has_searched_for_camera_ = false;
   Instant search_at_ = kLongAgo;
   Duration search_gap_ = 400ms;
   Instant asked_at_ = kLongAgo;

@@ -22,6 +22,8 @@ constexpr Duration kWaitForRestart = 150ms;
 constexpr Duration kRestartTakes = 500ms;
 // The new network may take a while to come up.
 constexpr Duration kRestartEvery = 1s;
+// Two restarts have failed by then.
+constexpr Duration kDialAnewAfter = kRestartEvery + kRestartTakes + 200ms;
 constexpr size_t kStandbyRounds = 2;
 
 }  // namespace
@@ -61,10 +63,13 @@ void Choice::see_former_host_off(Instant now) {
 }
 
 // A restart keeps the line's keys, and so the guest's seat and run. If the old path still works, it costs
-// nothing.
+// nothing. But a node that has itself restarted has lost those keys, and answers only a new dial.
 void Choice::restart_silent_lines(Instant now) {
   if (!is_host_silent()) return;
   for (Line& line : lines_) {
+    if (&line != host_ && line.answers() && !line.behind_nat && !situation_.is_thin &&
+        std::min(line.silence, host_->silence) > kDialAnewAfter)
+      close(line);
     if (!line.answers() || line.overdue == 0 || now < line.restarted_at + kRestartEvery) continue;
     if (&line == host_ && line.restarted_at < line.received_at) doors_.note_own_address_may_have_changed();
     line.restarted_at = now;

@@ -13,6 +13,7 @@ constexpr size_t kMostDoors = 200;
 constexpr Duration kDialAgainAfter = 5s;
 constexpr Duration kRedialAfter = 1s;  // for a guest that has lost its host
 constexpr Duration kDoorAnswersIn = 700ms;
+constexpr double kUselessAbove = 0.6;  // of the deadline, for a host's round trip
 constexpr size_t kSlowRounds = 10;
 constexpr size_t kDoorsRounds = 30;
 // A greeting also says through whom its own node is reached now, which a restart needs.
@@ -66,9 +67,11 @@ void Choice::dial_more(Instant now) {
     standbys_tried_ = 0;
     return;
   }
-  // Dials of doors that have gone must not keep a guest who has no host from the one that has not.
+  // Dials of doors that have gone must not keep a guest from a better one, nor far ones if it plays nothing.
+  const bool is_useless = has_live_host() && host_->least_rtt > deadline_ * kUselessAbove;
   const auto is_unanswered = [&](const Line& line) {
-    return !has_live_host() && line.stage == Reading::Stage::dialling &&
+    const Reading::Stage latest = is_useless ? Reading::Stage::reached : Reading::Stage::dialling;
+    return (!situation_.is_thin || !has_live_host()) && line.stage <= latest &&
            now > line.dialled_at + kDoorAnswersIn;
   };
   const auto has_place = [&](size_t more = 0) {

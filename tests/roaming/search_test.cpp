@@ -126,5 +126,29 @@ TEST(AGuestsSearch, TellsItsHostAtOnceThatItPassesNoNat) {
   FAIL() << "it never found out";
 }
 
+TEST(AGuestsSearch, SoonDialsNodesAnewThatHaveRestartedTogether) {
+  constexpr Instant kRestart{5s};
+  Choice choice{150ms, 1};
+  for (const DoorId id : {0, 1}) choice.add_links_door({id, id, id});
+
+  std::map<DoorId, Instant> dialled;
+  Instant moved_at;
+  for (Instant now{}; now < kRestart + 10s; now += Choice::kTick) {
+    std::vector<Reading> readings;
+    for (const auto& [id, at] : dialled) {
+      const Instant heard = at < kRestart ? std::min(now, kRestart) : now;
+      const uint32_t run = id + (at < kRestart ? 0 : 2);
+      readings.push_back({id, Reading::Stage::answers, heard, heard, run, id, 20ms, 15ms, 2});
+    }
+    for (const auto [kind, id] : choice.tick(now, readings, {})) {
+      if (kind == Command::Kind::dial) dialled[id] = now;
+      if (kind == Command::Kind::close) dialled.erase(id);
+      if (kind == Command::Kind::move) moved_at = now;
+    }
+  }
+  EXPECT_GT(moved_at, kRestart);
+  EXPECT_LT(moved_at, kRestart + 2500ms);
+}
+
 }  // namespace
 }  // namespace tidemesh::roaming
