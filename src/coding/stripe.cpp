@@ -66,6 +66,7 @@ std::vector<Bytes> Sender::cut(ByteView message, double loss) {
 }
 
 std::optional<Bytes> Receiver::add(Instant now, ByteView symbol) {
+  piece_.reset();
   Reader in{symbol};
   const uint16_t serial = in.u16(), number = in.u16();
   const uint64_t bytes = in.varint();
@@ -80,8 +81,13 @@ std::optional<Bytes> Receiver::add(Instant now, ByteView symbol) {
   std::optional<Generation>& generation = message.generations[place];
   if (!generation) generation.emplace(layout.symbols_in(place), layout.symbol_bytes);
   generation->absorb(coefficients_from_seed(seed, generation->size()), in.rest());
-  if (!std::ranges::all_of(message.generations, [](const auto& each) { return each && each->complete(); }))
+  if (!std::ranges::all_of(message.generations, [](const auto& each) { return each && each->complete(); })) {
+    const size_t at = layout.first_symbol_of(place) + seed, offset = at * layout.symbol_bytes;
+    if (seed < generation->size() && offset < message.bytes)
+      piece_ = {number, message.bytes, at, offset,
+                in.rest().first(std::min(layout.symbol_bytes, message.bytes - offset))};
     return std::nullopt;
+  }
   Bytes whole;
   for (const std::optional<Generation>& each : message.generations) Writer{whole}.bytes(each->data());
   whole.resize(message.bytes);

@@ -19,6 +19,15 @@ class Sender {
   uint16_t next_message_ = 0;
 };
 
+// A stretch of a message's own bytes.
+struct Piece {
+  uint16_t message;
+  size_t message_bytes;
+  size_t place;  // among its symbols
+  size_t offset;
+  ByteView bytes;
+};
+
 class Receiver {
  public:
   // The largest frame, with its seal.
@@ -28,6 +37,9 @@ class Receiver {
 
   // The message, if this symbol makes it whole. One that makes no sense is passed over.
   std::optional<Bytes> add(Instant now, ByteView symbol);
+  // The latest that add() was given, if it is no repair and its message is not yet whole. It lasts as long as
+  // that symbol.
+  const std::optional<Piece>& piece() const { return piece_; }
   double loss() const { return std::max(missed_ / expected_, 0.0); }
   // The paths have changed.
   void forget_loss();
@@ -47,6 +59,7 @@ class Receiver {
   Message& find(uint16_t number, size_t bytes);
 
   std::deque<Message> messages_;  // the newest last
+  std::optional<Piece> piece_;
   uint16_t next_symbol_ = 0;
   std::array<Instant, kLongestGap> overtaken_at_{};  // by symbol
   double expected_ = kWeightOfGuess;                 // lately

@@ -243,6 +243,7 @@ class Guests {
   void follow_tracks(Instant now, GuestId id, Guest& guest);
   void steer_camera(Instant now, GuestId id, Guest& guest);
   void publish(Instant now, Guest& guest, const Publish& published);
+  void publish_early(Instant now, Guest& guest, const stripe::Piece& piece);
   void forget_rested_cameras(Instant now);
 
   // voices.cpp

@@ -49,9 +49,22 @@ std::optional<PlainFrame> Intake::open(Instant now, const Seed& secret, const me
     video_.least_rtt = std::min(video_.least_rtt.value_or(age), age);
   }
   incoming.numbers.insert(number);
-  if (age > deadline) return std::nullopt;
+  if (age > deadline || (incoming.begun.seen(number) && !head_start.confirm(published))) return std::nullopt;
   if (frame->info.key && key_frames.contains(track)) key_frames.at(track).key_frame_sent();
   return frame;
+}
+
+std::optional<PlainFrame> Intake::peek(Instant now, Duration deadline, const Publish& begun,
+                                       const std::function<bool(const PlainFrame&)>& allows) {
+  const auto found = tracks_.find(begun.track);
+  if (found == tracks_.end() || found->second.numbers.seen(begun.number) ||
+      found->second.begun.seen(begun.number))
+    return std::nullopt;
+  std::optional<PlainFrame> claim = found->second.seal.peek(begun.number, begun.sealed);
+  if (!claim || claim->sent_at > now || claim->sent_at < now - deadline || !allows(*claim))
+    return std::nullopt;
+  found->second.begun.insert(begun.number);
+  return claim;
 }
 
 double Intake::loss_to_repair() const {

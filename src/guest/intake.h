@@ -5,6 +5,7 @@
 #include "coding/stripe.h"
 #include "control/camera_rate.h"
 #include "control/key_frames.h"
+#include "guest/head_start.h"
 #include "guest/messages.h"
 #include "guest/room.h"
 #include "wire/frame_seal.h"
@@ -12,11 +13,15 @@
 
 namespace tidemesh::guest {
 
-// What one guest sends. Nothing of it goes further unless it is signed, new, in time and within its target.
+// What one guest sends. No frame of it goes on whole unless it is signed, new, in time and within its target.
 class Intake {
  public:
   std::optional<PlainFrame> open(Instant now, const Seed& secret, const meeting::Pass& pass,
                                  Duration deadline, const Publish& published);
+
+  // Vets a frame for `head_start`. It must be new and in time, and not its track's first.
+  std::optional<PlainFrame> peek(Instant now, Duration deadline, const Publish& begun,
+                                 const std::function<bool(const PlainFrame&)>& allows);
 
   // One more than the highest that has come.
   uint64_t next_number(Track track) const {
@@ -36,12 +41,14 @@ class Intake {
   std::optional<CameraRate> rate;  // while its camera has a place
   std::map<Track, KeyFrameLimiter> key_frames;
   stripe::Receiver symbols;
+  HeadStart head_start;
   std::optional<LaneTerms> terms;  // as the guest has been told
 
  private:
   struct Incoming {
     FrameSeal seal;
     ReplayWindow numbers;
+    ReplayWindow begun;  // with a head start
     Policer policer;
   };
 

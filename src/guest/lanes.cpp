@@ -50,8 +50,10 @@ void Guests::answer_lane(Instant now, GuestId id, Guest& lane, LanePing ping) {
 }
 
 void Guests::take_symbol(Instant now, Guest& guest, const Symbol& symbol) {
-  const std::optional<Bytes> whole =
-      guest.is_here() ? guest.intake.symbols.add(now, symbol.bytes) : std::nullopt;
+  if (!guest.is_here()) return;
+  stripe::Receiver& symbols = guest.intake.symbols;
+  const std::optional<Bytes> whole = symbols.add(now, symbol.bytes);
+  if (symbols.piece()) publish_early(now, guest, *symbols.piece());
   const std::optional<Request> request = whole ? decode_request(*whole) : std::nullopt;
   if (request && holds_alternative<Publish>(*request)) publish(now, guest, get<Publish>(*request));
 }

@@ -101,6 +101,18 @@ void Guests::publish(Instant now, Guest& guest, const Publish& published) {
       {{}, stream, published.number, std::move(*frame), {.wander = {}}, guest.hosting->pass.who});
 }
 
+void Guests::publish_early(Instant now, Guest& guest, const stripe::Piece& piece) {
+  const auto has_good_key = [&](const PlainFrame& claim) { return guest.keys.allows(now, claim.key_number); };
+  const auto vet = [&](const Publish& begun) {
+    return may_send(guest, begun.track) ? guest.intake.peek(now, context_.deadline, begun, has_good_key)
+                                        : std::nullopt;
+  };
+  for (const auto& [sent_at, symbol] : guest.intake.head_start.add(now, guest.run, piece, vet)) {
+    if (now < sent_at + context_.deadline && may_send(guest, track_of(symbol.frame.stream)))
+      delivery_.begin_for_guest(now, sent_at, symbol);
+  }
+}
+
 void Guests::forget_rested_cameras(Instant now) {
   std::erase_if(cameras_, [&](const auto& each) { return each.second.is_rested(now, kPolicedCamera); });
 }

@@ -42,6 +42,7 @@ struct FrameSlot {
 
   // As a distributor.
   std::array<uint8_t, kMaxGenerations> pushed{};  // how many symbols of each generation
+  bool trickles = false;                          // in from a guest, so that its copies make no burst
   Ledger ledger;
   FrameSoFar spread;
   size_t repairs_sent = 0;

@@ -13,6 +13,7 @@
 namespace tidemesh {
 
 struct StreamRoute;
+struct Symbol;
 
 // Lopsided last miles put a clock estimate out by half the difference between the source's and the
 // receiver's, and a difference of 10 ms is always allowed for; for more, see Caution. The rest is for a clock
@@ -85,6 +86,9 @@ class Delivery {
   virtual void set_guests(StreamId, size_t /*count*/, Duration /*lead*/) {}
   // The streams of this node's guests. A guest's frame has been opened, and carries its signature.
   virtual void publish_for_guest(Instant, StreamId, FrameNumber, const PlainFrame&) {}
+  // A symbol of one that is still coming, and so unchecked. It is never the frame's last, and no frame
+  // that disagrees with it may follow.
+  virtual void begin_for_guest(Instant, Instant /*sent_at*/, const Symbol&) {}
   virtual bool poll_guests_key_request(StreamId) { return false; }
   virtual RateLimit steer_guests_camera(StreamId, Rate /*following*/, RateRange) { return {}; }
 

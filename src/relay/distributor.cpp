@@ -7,6 +7,8 @@
 namespace tidemesh {
 namespace {
 
+// Of a frame that trickles in: its last two, and a spare.
+constexpr size_t kSymbolsAtOnce = 3;
 // Slack counts for only part of its length, so that near streams do not wait long behind far ones. The daily
 // call is indifferent to it; with scarce upload it served 92.9% of pairs, against 91.3% at full weight.
 constexpr double kSlackWeight = 0.3;
@@ -235,7 +237,7 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
   const Rate adapting = track_of(route.id) == Track::video ? route.following : Rate{};
   const Spreader::Job job{
       .stream = route.id,
-      .frame_bytes = packet_bytes * slot.assembly->layout().symbols,
+      .frame_bytes = packet_bytes * (slot.trickles ? kSymbolsAtOnce : slot.assembly->layout().symbols),
       .packet_bytes = packet_bytes,
       .parity = purpose == Parcel::Purpose::parity,
       .lateness = now - slot.sent_at - route.age,

@@ -42,6 +42,7 @@ class Overlay : public Delivery {
   void set_guests(StreamId stream, size_t count, Duration lead) override;
   void publish_for_guest(Instant now, StreamId stream, FrameNumber number, const PlainFrame& frame) override;
   bool poll_guests_key_request(StreamId stream) override { return router_.poll_key_request(stream); }
+  void begin_for_guest(Instant now, Instant sent_at, const Symbol& symbol) override;
   RateLimit steer_guests_camera(StreamId stream, Rate following, RateRange range) override;
 
   bool carry_digests(DigestHandler handler) override {

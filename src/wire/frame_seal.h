@@ -21,7 +21,7 @@ struct PlainFrame {
   Instant sent_at;          // on the source's clock; carried to 0.1 ms, rounded down
   Duration since_previous;  // from the stream's previous frame to this one, rounded up to 1 ms; saturates
   Bytes data;
-  Signature signature{};  // its source's, once it has been opened
+  Signature signature{};     // its source's, once it has been opened
   KeyNumber key_number = 0;  // if not zero, `data` is encrypted under that media key: see keys/
 };
 
@@ -44,6 +44,8 @@ class FrameSeal {
   // The bytes from which this frame was opened.
   Bytes reseal(FrameNumber number, const PlainFrame& frame);
   std::optional<PlainFrame> open(FrameNumber number, ByteView sealed);
+  // What the first bytes of a sealed frame say of it, with no data. Nothing vouches for that.
+  std::optional<PlainFrame> peek(FrameNumber number, ByteView beginning);
   void prefetch() const { aead_.prefetch(); }
 
  private:
