@@ -9,7 +9,6 @@
 namespace tidemesh::guest {
 namespace {
 
-constexpr size_t kNearDoors = 3;
 constexpr size_t kDoors = 6;
 constexpr size_t kDoorsAround = 4;
 constexpr size_t kFrontDoors = 3;
@@ -134,9 +133,9 @@ std::vector<Door> draw_doors(const Mesh& mesh, Random& random, bool open_only) {
   return doors;
 }
 
-std::vector<Door> draw_near_doors(const Mesh& mesh, Random& random, bool open_only) {
+std::vector<Door> draw_near_doors(const Mesh& mesh, Random& random, bool open_only, size_t most) {
   std::vector<Door> doors;
-  add_doors(mesh, shuffle_near(mesh, random), open_only, kNearDoors, doors);
+  add_doors(mesh, shuffle_near(mesh, random), open_only, most, doors);
   return doors;
 }
 

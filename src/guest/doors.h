@@ -21,7 +21,8 @@ std::optional<Door> door_of(const Mesh& mesh, Peer peer, bool open_only = false)
 std::vector<Door> draw_doors(const Mesh& mesh, Random& random, bool open_only = false);
 
 // Only the near ones.
-std::vector<Door> draw_near_doors(const Mesh& mesh, Random& random, bool open_only);
+inline constexpr size_t kNearDoors = 3;
+std::vector<Door> draw_near_doors(const Mesh& mesh, Random& random, bool open_only, size_t most = kNearDoors);
 
 // Members that have the same nearest open member, and are about as far from this node, are in one place.
 using Place = std::pair<RunTag, int64_t>;

@@ -107,7 +107,8 @@ void Guests::refer_to_nearer(Instant now, GuestId id, Guest& guest) {
 // One guest in a tick, and only as many as have to go, or they would all crowd the next host. Those who can
 // reach any host are asked first. A move would cost the viewers of one who sends, so it stays.
 void Guests::make_room(Instant now) {
-  Rate excess = demand_without(nullptr).booked - room() * kCrowdedAbove;
+  const Rate booked = demand_without(nullptr).booked;
+  Rate excess = booked - room() * kCrowdedAbove;
   const bool is_crowded = excess > Rate{};
   std::vector<std::tuple<bool, Instant, GuestId>> candidates;
   for (auto& [id, guest] : guests_) {
@@ -122,7 +123,11 @@ void Guests::make_room(Instant now) {
   const auto id = std::get<GuestId>(std::ranges::min(candidates));
   Guest& guest = guests_.at(id);
   guest.referrals.note_asked(now);
-  if (may_know_doors(guest)) tell(id, Refer{draw_near_doors(context_.mesh, random_, guest.open_only)});
+  if (!may_know_doors(guest)) return;
+  // After a failure the strongest neighbours are as crowded, so one who is losing tiles is shown more.
+  const bool is_short = booked > room() && guest.seat && !guest.seat->held_back().empty();
+  tell(id, Refer{draw_near_doors(context_.mesh, random_, guest.open_only,
+                                 is_short ? 2 * kNearDoors : kNearDoors)});
 }
 
 }  // namespace tidemesh::guest
