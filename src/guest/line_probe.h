@@ -28,6 +28,7 @@ class LineProbe {
   void begin(Instant now, Duration rtt, Rate most, bool spares_line = true);
   // Of the present round, or else of the next.
   Rate load() const { return load_; }
+  int rounds() const { return rounds_; }
   bool is_running() const { return round_.has_value(); }
 
   // If a small message is due: how many paddings are to follow it.

@@ -18,6 +18,9 @@ constexpr Duration kPaddingLasts = 30ms;
 // load, and beyond the second it misses far cameras, so the probe begins at the usual load.
 constexpr double kLossWorthMostLoad = 0.15;
 constexpr double kLossThatBlinds = 0.19;
+// Nearly all have passed by then, and half that loss is worth a heavy load. Without one, noise kept one
+// mobile guest in twenty on the proof for a whole call.
+constexpr int kUsualRounds = 6;
 
 }  // namespace
 
@@ -41,7 +44,8 @@ void Guests::begin_probes(Instant now) {
     if (spare < each) break;
     LastHop& hop = guests_.at(id).last_hop;
     const Duration loss = is_standby ? 0ms : hop.base() / 2;
-    const bool is_worth_most = loss > context_.deadline * kLossWorthMostLoad;
+    const bool is_worth_most =
+        loss * (hop.probe().rounds() < kUsualRounds ? 1 : 2) > context_.deadline * kLossWorthMostLoad;
     if (is_worth_most && spare < std::min(hop.probe().load(), most)) break;
     hop.probe().begin(now, hop.base(), is_worth_most ? most : each,
                       /*spares_line=*/loss < context_.deadline * kLossThatBlinds);
