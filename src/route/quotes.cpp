@@ -28,6 +28,14 @@ constexpr double kStillUnseen = 0.9;
 // What a distributor counts as its own part of its relays' load, however few subscribers it has.
 constexpr double kLeastShareOfCapacity = 0.5;
 
+// Until its upstream answers, a new gateway knows no age. An advert of zero drew whole towns to a phone at
+// each move of the spotlight, and held them there for a second.
+Duration likely_age(const RouteContext& context, const StreamRoute& stream) {
+  if (stream.own() || stream.age > Duration{} || !is_picture(stream.id)) return stream.age;
+  const StreamRoute* twin = context.streams.find(other_size(stream.id));
+  return twin ? twin->age : stream.age;
+}
+
 }  // namespace
 
 Cost price_of(const Quote& quote, Reach subscriber) {
@@ -55,7 +63,7 @@ void Quotes::review(Instant now) {
 Quote Quotes::quote_for(const StreamRoute& stream) const {
   const float load = context_.priced_load();
   Quote quote{.run = context_.mesh.self().run,
-              .age = stream.age,
+              .age = likely_age(context_, stream),
               .load = load,
               .relays_load = stream.own() ? load : static_cast<float>(pool_.priced_load_for(Reach::cone))};
   if (stream.own_trunk_rate) {
