@@ -38,6 +38,8 @@ class Shedder {
   // How many layers to take, from the base up. None: it is shed. A fallback has none if it
   // would not fit either.
   uint8_t layers(StreamId stream) const;
+  // The room has plainly grown, so what was shed need not wait.
+  void allow_return() { shed_at_ = kLongAgo; }
 
  private:
   struct Camera {

@@ -1,6 +1,12 @@
 #include "guest/seat.h"
 
 namespace tidemesh::guest {
+namespace {
+
+// More than streams' rates sway. A host's share grows so as the crowd that a failure brought it moves on.
+constexpr double kPlainGrowth = 1.25;
+
+}  // namespace
 
 void Seat::refresh(const CostOf& cost_of) {
   list_.refresh();
@@ -22,6 +28,10 @@ std::vector<StreamId> Seat::fit(Instant now, Rate allowed, const CostOf& cost_of
   const auto first = std::ranges::find_if(wishes, is_picture);
   if (const auto large = std::ranges::find(wishes, Track::video, track_of); large != wishes.end())
     std::rotate(first, large, large + 1);
+
+  const bool has_grown = allowed > least_allowed_ * kPlainGrowth;
+  if (has_grown) shedder_.allow_return();
+  if (has_grown || allowed < least_allowed_) least_allowed_ = allowed;
 
   const Rate room = allowed - speech_;
   std::vector<StreamId> fallbacks;

@@ -34,6 +34,7 @@ class Seat {
   const Mesh& mesh_;
   WatchList list_;
   Shedder shedder_;
+  Rate least_allowed_;  // since that last grew plainly
   Rate need_;
   Rate speech_;
   std::vector<StreamId> held_back_;
