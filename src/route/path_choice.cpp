@@ -89,6 +89,16 @@ Duration age_that_is_missed(const RouteContext& context) {
   return context.deadline - from_ms(kNearMissMs * (1 - context.governor().scarcity()));
 }
 
+// A guest's streams begin anew at each of its moves, and their first quotes rest on no frame. No peer has
+// them sooner than the way from their host allows.
+Duration believable_age(const Mesh& mesh, const StreamRoute& stream, const Move& move) {
+  const std::optional<Quote>& entry = stream.upstream->feed.entry;
+  const std::optional<Duration> to_peer = mesh.likely_rtt(move.peer),
+                                to_host = mesh.likely_rtt(*stream.source);
+  if (!stream.guest || !entry || !to_peer || !to_host) return move.quote.age;
+  return std::max(move.quote.age, entry->age - kLastHopExtra + std::chrono::abs(*to_peer - *to_host) / 2);
+}
+
 double copies_of(const StreamRoute& stream, const Move& move) {
   return stream.full_rate() / kUsualCamera * (move.trunk ? kCopiesForTrunk : 1);
 }
@@ -209,12 +219,12 @@ PathTerms PathChoice::path_of(const StreamRoute& stream, const Move& move) const
       linked ? context_.distance(move.peer) : mesh.likely_rtt(move.peer).value_or(context_.deadline);
   const Cost of_copy =
       price_of(move.quote, mesh.self().reach) * copies_of(stream, move) + (move.trunk ? kUpkeepOfTrunk : 0);
-  return {.arrival = move.quote.age + round_trip / 2 + typical_onward(stream) + kLastHopExtra,
-          .round_trip = move.trunk ? Duration{} : round_trip,
-          .price = of_copy / std::max<double>(stream.dependents(), 1) +
-                   (move.trunk ? move.quote.trunk_price : move.quote.overhead) +
-                   (linked ? 0 : kCostOfNewLink),
-          .stalls = move.peer == stream.source ? 0 : mesh.member(move.peer).stalls};
+  return {
+      .arrival = believable_age(mesh, stream, move) + round_trip / 2 + typical_onward(stream) + kLastHopExtra,
+      .round_trip = move.trunk ? Duration{} : round_trip,
+      .price = of_copy / std::max<double>(stream.dependents(), 1) +
+               (move.trunk ? move.quote.trunk_price : move.quote.overhead) + (linked ? 0 : kCostOfNewLink),
+      .stalls = move.peer == stream.source ? 0 : mesh.member(move.peer).stalls};
 }
 
 // The time that a viewer needs in hand is a reason to move only if one of the paths leaves it that time.
