@@ -85,7 +85,10 @@ void GuestTransfers::report(Instant now, guest::GuestId id, const LineReport& re
   };
   guest.room = line.room;
   if (line.rtt) update(guest.down, report.least_rtt, *line.rtt);
-  update(guest.up, std::exchange(guest.grant_takes, std::nullopt), guest.least_grant_takes);
+  // One loss holds up every grant for two rounds, so a queue must show in a third.
+  std::optional<Duration> took = std::exchange(guest.grant_takes, std::nullopt);
+  if (took && line.rtt < kThinLinesBeyond) took = std::min(*took, std::exchange(guest.grant_took, *took));
+  update(guest.up, took, guest.least_grant_takes);
   send_news(now, id, guest);
   send_at_ = now;
   if (guest.session.is_at_rest()) guests_.erase(found);

@@ -43,6 +43,7 @@ class GuestTransfers {
     std::optional<Rate> room{};                       // on a downlink that is known to be short
     std::deque<std::pair<size_t, Instant>> grants{};  // that are yet to be met, and when each was given
     std::optional<Duration> grant_takes{};            // the least since the last report
+    Duration grant_took = Duration::max();            // in the round before
     Duration least_grant_takes = Duration::max();     // and ever
     Allowance requests{};
     Instant reported_at = kLongAgo;
