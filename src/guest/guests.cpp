@@ -105,6 +105,7 @@ void Guests::handle_timeout(Instant now) {
     follow_voice(id, guest);
     if (guest.intake.rate) steer_camera(now, id, guest);
     refer_to_nearer(now, id, guest);
+    time_standby(now, id, guest);
   }
   make_room(now);
   begin_probes(now);

@@ -185,7 +185,8 @@ class Guests {
     std::optional<Seat> seat;  // once it has said what it watches
     Downlink downlink;
     LastHop last_hop;
-    Ways least_ways;  // as it has been told
+    Instant timed_at = kLongAgo;  // as a standby
+    Ways least_ways;              // as it has been told
     Bundler bundler;
     std::map<StreamId, Taken> taken;
     KeyFrameAllowance key_frames;
@@ -283,6 +284,7 @@ class Guests {
 
   // probing.cpp
   void begin_probes(Instant now);
+  void time_standby(Instant now, GuestId id, Guest& guest);
   void send_probe(Instant now, GuestId id, Guest& guest);
 
   // key_duties.cpp

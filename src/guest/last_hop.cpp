@@ -68,6 +68,10 @@ bool LastHop::are_floors_level() const {
   return false;
 }
 
+bool LastHop::wants_timings(Instant now) const {
+  return !was_level_ && now < since_ + kPeriod * static_cast<int>(2 * kMostFloors);
+}
+
 void LastHop::add_wall_reading(Instant now, Duration reading) {
   const Duration beyond = now.time_since_epoch() - reading;
   beyond_wall_ = std::min(beyond_wall_.value_or(beyond), beyond);

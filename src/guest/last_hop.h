@@ -31,6 +31,9 @@ class LastHop {
   // `doubt` comes off each way.
   Ways least(Duration doubt) const;
 
+  // It has yet to be seen level, and has not long failed to.
+  bool wants_timings(Instant now) const;
+
   LineProbe& probe() { return probe_; }
   // The least round trip, and when it was first about that.
   Duration base() const { return base_; }

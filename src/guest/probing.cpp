@@ -21,6 +21,9 @@ constexpr double kLossThatBlinds = 0.19;
 // Nearly all have passed by then, and half that loss is worth a heavy load. Without one, noise kept one
 // mobile guest in twenty on the proof for a whole call.
 constexpr int kUsualRounds = 6;
+// A guest who books more than this most likely has a camera.
+constexpr Rate kLargestSeat = Rate::from_kbps(5400);
+constexpr Duration kTimingGap = 23ms;  // which keeps in step with no camera
 
 }  // namespace
 
@@ -54,7 +57,21 @@ void Guests::begin_probes(Instant now) {
   }
 }
 
+// A standby's five pongs a second meet a camera's own queue too often to show a level floor. After a failover
+// that camera would be on the proof for 8 s or more.
+void Guests::time_standby(Instant now, GuestId id, Guest& guest) {
+  if (!guest.greeted || guest.hosting || guest.stated_need <= kLargestSeat || context_.proves_deadline ||
+      now < guest.last_hop.since() + kStandbyAfter / 3 || !guest.last_hop.wants_timings(now))
+    return;
+  if (now >= guest.timed_at + kTimingGap) {
+    guest.timed_at = now;
+    outbox_.push_back({id, Padding{}, now + guest.last_hop.base() + context_.deadline});
+  }
+  bundles_due_ = std::min(bundles_due_, guest.timed_at + kTimingGap);
+}
+
 void Guests::send_probe(Instant now, GuestId id, Guest& guest) {
+  time_standby(now, id, guest);
   LineProbe& probe = guest.last_hop.probe();
   if (const std::optional<size_t> paddings = probe.poll(now)) {
     const Instant expires = now + guest.last_hop.base() + kPaddingLasts;
