@@ -54,27 +54,16 @@ constexpr size_t kRoomForHeader = 50;  // of a record, so that writing it alloca
 constexpr double kBacklogPerE = 0.05;
 // An answer, or a symbol that is still awaited, is this much likelier to be lost or late than another.
 constexpr double kLateLoss = 2;
-constexpr Duration kSurelyInTime = 15ms;  // to spare, for a frame whose symbols scatter
 
 Duration lag_of(Parcel::Purpose purpose, Duration onward) {
   return purpose == Parcel::Purpose::parity && onward == Duration{} ? kParityLag : Duration{};
 }
 
-// A host's doubt holds its furthest guest's last hop. A frame that is too late for that guest is still worth
-// spares to the nearer ones, who cannot ask for it either.
-Duration doubt_of_those_in_time(const Subscribe& terms, Duration left) {
-  return std::min(std::max({left - kSurelyInTime, terms.clock_doubt - terms.onward, Duration{}}),
-                  terms.clock_doubt);
-}
-
-Recourse recourse_of(const DeliveryContext& context, const FrameSlot& slot, const Subscriber& subscriber,
-                     Duration due) {
+Recourse recourse_of(const Subscriber& subscriber, Duration due) {
   const Subscribe& terms = subscriber.terms;
   // A host gives its guests' last hop both as its onward time and within its clock's doubt. Counted twice, it
   // seems to leave no time to ask, and doubles the parity of the whole meeting.
   const bool doubt_holds_onward = terms.dependents == 1 && terms.clock_doubt >= terms.onward;
-  // A gateway's terms do not show whether it has guests. Where a guest sends, it is likely to.
-  const bool has_guests = doubt_holds_onward || context.mesh.guest(run_of(slot.assembly->header().stream));
   return {.due = due,
           .first_ask = terms.first_ask,
           .last_ask = terms.last_ask,
@@ -82,8 +71,7 @@ Recourse recourse_of(const DeliveryContext& context, const FrameSlot& slot, cons
           .onward = doubt_holds_onward ? Duration{} : terms.onward,
           .loss = subscriber.loss,
           .persistence = terms.persistence,
-          .clock_doubt =
-              has_guests ? doubt_of_those_in_time(terms, usable(context.deadline) - due) : terms.clock_doubt};
+          .clock_doubt = terms.clock_doubt};
 }
 
 // How many copies of a symbol count against the camera's rate. Those sent by choice give way to relays, so
@@ -215,7 +203,7 @@ size_t Distributor::spares_for(Instant now, const FrameSlot& slot, const Subscri
                                const Ledger::Outlook& sent) const {
   const Subscribe& terms = subscriber.terms;
   if (context_.tuning.last_hop_spares && !terms.trunk) return *context_.tuning.last_hop_spares;
-  Recourse recourse = recourse_of(context_, slot, subscriber, sent.last - slot.sent_at);
+  Recourse recourse = recourse_of(subscriber, sent.last - slot.sent_at);
   if (slot.assembly->layout().symbols <= kMaxMixedSymbols) recourse.mixes_within = terms.guarded_within;
   return repair_symbols({.symbols = static_cast<double>(sent.symbols),
                          .paths = static_cast<double>(sent.paths),
@@ -362,7 +350,7 @@ size_t Distributor::symbols_owed(Instant now, const StreamRoute& route, const Fr
   const Subscriber* subscriber = route.subscriber(to);
   if (subscriber && has_room_for_spares(now, route, *subscriber) &&
       wanted > (ask.last ? 0 : coming.symbols)) {
-    Recourse recourse = recourse_of(context_, slot, *subscriber, now + subscriber->hop - slot.sent_at);
+    Recourse recourse = recourse_of(*subscriber, now + subscriber->hop - slot.sent_at);
     if (ask.last) recourse.last_ask = {};
     const double crowding = std::exp(to_ms(backlog) / (kBacklogPerE * to_ms(context_.deadline)));
     const size_t spares = repair_symbols({.symbols = static_cast<double>(wanted),
