@@ -41,14 +41,15 @@ bool Countersigner::review(Instant now, Date today, bool can_witness) {
   std::vector<Entry> lapsed;
   for (const PeerId& chair : orders.chairs().all()) {
     for (const Entry* order : orders.void_orders_of(chair)) {
-      if (obeyed_.contains(order->name()) && !order->witness && !orders.is_replaced(order->subject(), *order))
-        lapsed.push_back(*order);
+      if (obeyed_.contains(order->name()) && !order->witness) lapsed.push_back(*order);
     }
   }
   for (Entry& removal : lapsed) keep(now, today, std::move(removal));
   return has_expired || !lapsed.empty();
 }
 
+// One that has been replaced is countersigned too: what replaced it may yet become void, and after a restart
+// nothing else shows that this node had obeyed it.
 void Countersigner::keep(Instant now, Date today, Entry removal) {
   const Chairs& chairs = log_.orders().chairs();
   const PeerId& self = mesh_.self().id;
@@ -57,15 +58,16 @@ void Countersigner::keep(Instant now, Date today, Entry removal) {
     removal.countersign(mesh_.identity(), log_.key());
     return publish_(now, std::move(removal));
   }
+  const bool is_replaced = log_.orders().is_replaced(removal.subject(), removal);
   // The page that names this node may be on its way.
   if (chairs.is_half_dismissed(removal.author)) {
     if (std::ranges::find(held_back_, removal.name(), &Entry::name) == held_back_.end())
       held_back_.emplace_back(removal).countersign(mesh_.identity(), log_.key());
-  } else if (removal.author != self && !log_.is_removed(who)) {
+  } else if (removal.author != self && !is_replaced && !log_.is_removed(who)) {
     Draft own{removal.body, removal.basis.value_or(Basis{.after_old = removal.stamp + 1})};
     if (chair_.give(now, today, std::move(own))) obeyed_.erase(removal.name());
   }
-  if (who != self && lapsed_.insert(removal.name()).second)
+  if (who != self && !is_replaced && lapsed_.insert(removal.name()).second)
     awaited_.insert_or_assign(who, Awaited{removal.name(), now + kWitnessesSignWithin});
 }
 

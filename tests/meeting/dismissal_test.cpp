@@ -273,6 +273,24 @@ TEST_F(Dismissing, ARemovalStaysThoughAVoidOrderHadOverruledItAndTheLogWasCompac
   expect_everywhere(mal, Standing::removed);
 }
 
+TEST_F(Dismissing, SoDoesOneThatAnotherDeputyHadOverruledThoughItsWitnessRestartsBetweenTheirDismissals) {
+  order(ada, Verb::appoint, di);
+  stop(mal);
+  ada.side = 1;
+  order(bo, Verb::remove, mal);
+  order(di, {.verb = Verb::admit, .who = mal.id.to_string(), .text = "Mal"});
+  order(ada, Verb::dismiss, bo);
+  order(ada, {.verb = Verb::dismiss, .who = di.id.to_string(), .at_once = true});
+  push(bo, *ada.log().orders().chairs().entries_about(bo.id).back());
+  pass(100ms);
+  ASSERT_FALSE(cy.log().is_chair(bo.id));
+  ASSERT_EQ(standing(mal, cy), Standing::admitted);
+  for (Laptop* each : {&bo, &cy, &di}) stop(*each);
+  heal();
+  gather(cy);
+  expect_everywhere(mal, Standing::removed);
+}
+
 TEST_F(Dismissing, TheOldRemovalOfAChairWhoIsAppointedAgainCrossesAnAdmissionThatMissedIt) {
   bo.side = 1;
   order(bo, Verb::remove, mal);
