@@ -23,6 +23,12 @@ void Countersigner::load(ByteView saved) {
   });
 }
 
+void Countersigner::note(EntryId removal) {
+  new_.insert(removal);
+  const Entry* held = log_.orders().find(removal);
+  if (held && log_.orders().counts(*held)) counted_.insert(removal);
+}
+
 std::span<const Entry> Countersigner::take_unsaved(bool everything) {
   const size_t taken = std::exchange(taken_, held_back_.size());
   return std::span{held_back_}.subspan(everything ? 0 : taken);
@@ -41,10 +47,12 @@ bool Countersigner::review(Instant now, Date today, bool can_witness) {
   std::vector<Entry> lapsed;
   for (const PeerId& chair : orders.chairs().all()) {
     for (const Entry* order : orders.void_orders_of(chair)) {
-      if (obeyed_.contains(order->name()) && !order->witness) lapsed.push_back(*order);
+      if ((obeyed_.contains(order->name()) || counted_.contains(order->name())) && !order->witness)
+        lapsed.push_back(*order);
     }
   }
-  for (Entry& removal : lapsed) keep(now, today, std::move(removal));
+  for (const Entry& removal : lapsed)
+    obeyed_.contains(removal.name()) ? keep(now, today, removal) : await_witness(now, removal);
   return has_expired || !lapsed.empty();
 }
 
@@ -67,7 +75,13 @@ void Countersigner::keep(Instant now, Date today, Entry removal) {
     Draft own{removal.body, removal.basis.value_or(Basis{.after_old = removal.stamp + 1})};
     if (chair_.give(now, today, std::move(own))) obeyed_.erase(removal.name());
   }
-  if (who != self && !is_replaced && lapsed_.insert(removal.name()).second)
+  await_witness(now, removal);
+}
+
+void Countersigner::await_witness(Instant now, const Entry& removal) {
+  const PeerId who = removal.subject().who;
+  if (who != mesh_.self().id && !log_.orders().is_replaced(removal.subject(), removal) &&
+      lapsed_.insert(removal.name()).second)
     awaited_.insert_or_assign(who, Awaited{removal.name(), now + kWitnessesSignWithin});
 }
 

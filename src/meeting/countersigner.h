@@ -14,7 +14,7 @@ class Countersigner {
   // Call once the log has been loaded from that file.
   void load(ByteView saved);
   // For each removal that comes.
-  void note(EntryId removal) { new_.insert(removal); }
+  void note(EntryId removal);
   // Call whenever the orders have changed, and often. A node that has only just come, or woken, may have been
   // handed a removal by a chair who was dismissed long ago, and so cannot witness. Returns whether
   // awaits_witness() may have changed.
@@ -34,13 +34,15 @@ class Countersigner {
   };
 
   void keep(Instant now, Date today, Entry removal);
+  void await_witness(Instant now, const Entry& removal);
 
   const Log& log_;
   const Mesh& mesh_;
   Chair& chair_;
   Chair::Publish publish_;
   std::set<EntryId> new_;
-  std::set<EntryId> obeyed_;
+  std::set<EntryId> counted_;  // here, at some time
+  std::set<EntryId> obeyed_;   // and this node can witness that
   std::set<EntryId> lapsed_;
   std::vector<Entry> held_back_;
   size_t taken_ = 0;  // of those

@@ -49,6 +49,23 @@ TEST_F(Dismissing, ARemovalThatTheOrganiserHadYetToHearOfStaysAndNeverLapses) {
   expect_everywhere(mal, Standing::admitted);
 }
 
+TEST_F(Dismissing, NorDoesItLapseAtAMemberWhoHeardOfItTooLateToWitness) {
+  stop(di);
+  stop(mal);
+  ada.side = 1;
+  order(bo, Verb::remove, mal);
+  order(ada, Verb::dismiss, bo);
+  start(di);
+  pass(1s);
+  const auto is_out = [&] { ASSERT_EQ(standing(mal, di), Standing::removed); };
+  cy.asleep = true;
+  push(bo, *ada.log().orders().chairs().entries_about(bo.id).back());
+  pass(300ms, is_out);
+  ASSERT_FALSE(di.log().is_chair(bo.id));
+  cy.asleep = false;
+  pass(5s, is_out);
+}
+
 // Cy has a copy of the organiser's key, and dismisses Bo beyond a cut. Ada dismisses him and appoints him
 // again.
 class TwoOrganisers : public Dismissing {

@@ -672,6 +672,8 @@ INSTANTIATE_TEST_SUITE_P(PagesMissing, Drawn, testing::Values(931168, 931303),
 INSTANTIATE_TEST_SUITE_P(LateGoodbye, Drawn, testing::Values(1520861), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(BetweenDismissals, Drawn, testing::Values(36200022),
                          testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(TooLateToWitness, Drawn, testing::Values(36301352),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnWithAFlood, testing::ValuesIn(seeds(3)),
                          testing::PrintToStringParamName());
 
