@@ -594,9 +594,14 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     const std::vector<Attendee> rows = meeting(member).attendance();
     std::set<std::string> joined;
     for (const Attendee& each : rows) {
-      const auto word = std::ranges::find_if(words, [&](const Entry& entry) {
+      const auto fits = [&](const Entry& entry) {
         return entry.author == each.id && entry.as<Attended>()->arrived == each.arrived;
+      };
+      // Two visits can begin at one date. A row too many still names one of them twice.
+      auto word = std::ranges::find_if(words, [&](const Entry& entry) {
+        return fits(entry) && !contains(own.visits, name_of_visit(entry));
       });
+      if (word == words.end()) word = std::ranges::find_if(words, fits);
       own.visits.push_back(word == words.end() ? "made up" : name_of_visit(*word));
       own.attendance.push_back(fmt::format("{} {} {}", own.visits.back(), each.arrived, each.left));
       // A run that was long alone begins another visit, which shares the row if nobody saw it go.
@@ -673,6 +678,8 @@ INSTANTIATE_TEST_SUITE_P(LateGoodbye, Drawn, testing::Values(1520861), testing::
 INSTANTIATE_TEST_SUITE_P(BetweenDismissals, Drawn, testing::Values(36200022),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(TooLateToWitness, Drawn, testing::Values(36301352),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(TwoVisitsAtOneDate, Drawn, testing::Values(36310580),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnWithAFlood, testing::ValuesIn(seeds(3)),
                          testing::PrintToStringParamName());
