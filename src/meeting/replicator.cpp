@@ -208,6 +208,11 @@ bool Replicator::takes_from_outsider(Peer from, const Entry& entry) const {
          standing_of(log_, entry.author, today_) == Standing::admitted && log_.has_been_seen(entry.author);
 }
 
+// With nobody to ask but those at the door, it goes by its own disk.
+bool Replicator::is_sure(Instant now) const {
+  return catch_up_.done() || (mesh_.linked().empty() && catch_up_.is_alone(now));
+}
+
 void Replicator::receive(Instant now, Peer from, Entry entry, bool pushed) {
   const bool outsider = mesh_.is_outsider(from);
   if (outsider && !takes_from_outsider(from, entry)) return;
@@ -222,7 +227,7 @@ void Replicator::receive(Instant now, Peer from, Entry entry, bool pushed) {
   // grounds.
   const bool is_correction = held != nullptr && redates(entry, *held);
   if (is_private(entry.section()) && !is_correction &&
-      (admitted_ ? !catch_up_.done() && !entry.as<Goodbye>() : pushed))
+      (admitted_ ? !is_sure(now) && !entry.as<Goodbye>() : pushed))
     return;
   if (log_.weigh(entry) != Log::Verdict::wanted) {
     if (!pushed) freshness_.note_declined(from, entry);
@@ -356,8 +361,7 @@ void Replicator::turn_away(Instant now, Peer outsider) {
   if (now < turned_away_at + kTurnAwayEvery || !mesh_.has_link(outsider)) return;
   turned_away_at = now;
   send_grounds(now, outsider, mesh_.member(outsider).id);
-  const bool is_sure = catch_up_.done() || (mesh_.linked().empty() && catch_up_.is_alone(now));
-  outbox_.send(outsider, is_sure ? Message{TurnedAway{}} : Message{Doubted{}}, Priority::news);
+  outbox_.send(outsider, is_sure(now) ? Message{TurnedAway{}} : Message{Doubted{}}, Priority::news);
 }
 
 void Replicator::welcome(Instant now, Peer peer) {

@@ -66,6 +66,7 @@ class Replicator {
   void push(Instant now, const Entry& entry, std::optional<Peer> from);
   bool hand_out(Peer to, const Message& message, Unspread& own);
   void hand_out_unspread(Peer to, const Summary& theirs);
+  bool is_sure(Instant now) const;
   bool takes_from_outsider(Peer from, const Entry& entry) const;
   bool may_pass_on(Instant now, const Entry& entry, bool pushed);
   bool may_tell(Peer peer, const Entry& entry) const;

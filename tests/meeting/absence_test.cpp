@@ -170,5 +170,22 @@ TEST_F(Absence, AMemberWhoKeepsChangingHoldsNobodyUpForLong) {
   EXPECT_TRUE(act(ada, {Verb::mute, "Bo"}));
 }
 
+using AChairWhoIsFirstIn = Room;
+
+TEST_F(AChairWhoIsFirstIn, TakesTheLateBadgeOfSomebodyAtTheDoor) {
+  gather(ada, bo);
+  order(ada, Verb::appoint, bo);
+  bo.side = cy.side = 1;
+  gather(cy);
+  pass(30s);
+  order(ada, {.verb = Verb::door, .door = DoorMode::locked, .at_once = true});
+  stop_all();
+  cy.side = 0;
+  gather(ada, cy);
+  pass(10s);
+  EXPECT_EQ(standing(cy, ada), Standing::admitted);
+  EXPECT_EQ(cy.run->meeting.standing(now), Standing::admitted);
+}
+
 }  // namespace
 }  // namespace tidemesh::meeting

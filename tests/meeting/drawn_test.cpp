@@ -681,6 +681,7 @@ INSTANTIATE_TEST_SUITE_P(TooLateToWitness, Drawn, testing::Values(36301352),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(TwoVisitsAtOneDate, Drawn, testing::Values(36310580),
                          testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(BadgeRefused, Drawn, testing::Values(36310960), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnWithAFlood, testing::ValuesIn(seeds(3)),
                          testing::PrintToStringParamName());
 
