@@ -591,11 +591,17 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     own.chairs = chairs_at(member);
     own.chat = chat_at(meeting(member));
     const std::vector<Entry> words = words_on_visits(member);
+    std::map<std::string, uint64_t> revisions;  // the last of each visit
+    for (const Entry& word : words) {
+      uint64_t& last = revisions[name_of_visit(word)];
+      last = std::max(last, word.as<Attended>()->revision);
+    }
     const std::vector<Attendee> rows = meeting(member).attendance();
     std::set<std::string> joined;
     for (const Attendee& each : rows) {
       const auto fits = [&](const Entry& entry) {
-        return entry.author == each.id && entry.as<Attended>()->arrived == each.arrived;
+        return entry.author == each.id && entry.as<Attended>()->arrived == each.arrived &&
+               entry.as<Attended>()->revision == revisions[name_of_visit(entry)];
       };
       // Two visits can begin at one date. A row too many still names one of them twice.
       auto word = std::ranges::find_if(words, [&](const Entry& entry) {
@@ -679,7 +685,7 @@ INSTANTIATE_TEST_SUITE_P(BetweenDismissals, Drawn, testing::Values(36200022),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(TooLateToWitness, Drawn, testing::Values(36301352),
                          testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(TwoVisitsAtOneDate, Drawn, testing::Values(36310580),
+INSTANTIATE_TEST_SUITE_P(TwoVisitsAtOneDate, Drawn, testing::Values(36310580, 36322706),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(BadgeRefused, Drawn, testing::Values(36310960), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnWithAFlood, testing::ValuesIn(seeds(3)),
