@@ -90,6 +90,8 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     uint64_t archive_version = 0;
     bool clock_was_wrong = false;
     history::Members served{};
+    history::Members has_admitted{};  // since the last glance
+    uint64_t orders_seen = 0;
   };
   // What an item is in the log and on the disk.
   struct Trace {
@@ -408,6 +410,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
   void wait(Duration time) {
     pass(time, [&] {
       for (size_t member = 0; member < kMembers; ++member) {
+        if (is_awake(member)) follow_admissions(member);
         if (is_awake(member)) tend_disk(member);
         if (is_awake(member)) follow_confirmations(member);
         if (is_awake(member)) go_on_leaving(member);
@@ -497,6 +500,13 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     }
   }
 
+  // One order can let somebody in, and the next put them out, between two glances.
+  void follow_admissions(size_t member) {
+    const uint64_t orders = at(member).log().hash(Section::orders);
+    if (std::exchange(seats_[member].orders_seen, orders) != orders)
+      seats_[member].has_admitted |= admitted_at(member);
+  }
+
   void glance() {
     std::array<history::Glance, kMembers>& glances = history_.glances.emplace_back();
     for (size_t member = 0; member < kMembers; ++member) {
@@ -504,6 +514,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
       history::Glance& own = glances[member];
       own = {.awake = is_awake(member), .run = seat.runs, .side = at(member).side};
       own.served = std::exchange(seat.served, {});
+      own.has_admitted = std::exchange(seat.has_admitted, {});
       seat.heard.reset();
       if (!own.awake) continue;
       Mesh& mesh = at(member).run->mesh;
@@ -688,6 +699,7 @@ INSTANTIATE_TEST_SUITE_P(TooLateToWitness, Drawn, testing::Values(36301352),
 INSTANTIATE_TEST_SUITE_P(TwoVisitsAtOneDate, Drawn, testing::Values(36310580, 36322706),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(BadgeRefused, Drawn, testing::Values(36310960), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(BetweenGlances, Drawn, testing::Values(36320860), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnWithAFlood, testing::ValuesIn(seeds(3)),
                          testing::PrintToStringParamName());
 

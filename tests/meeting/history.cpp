@@ -203,8 +203,8 @@ class Checker {
     if (at < kGlancesToHear || at + kGlancesToTell >= glances.size()) return false;
     for (size_t then = at - kGlancesToHear; then <= at + kGlancesToTell; ++then) {
       const Glance& other = glances[then][knower];
-      if (!other.awake || !other.admitted || !other.shuts_out[served] || other.shuts_out[server] ||
-          other.run != glances[at][knower].run)
+      if (!other.awake || !other.admitted || !other.shuts_out[served] || other.has_admitted[served] ||
+          other.shuts_out[server] || other.run != glances[at][knower].run)
         return false;
       // The server itself may have come only now. Those whom it asks have had time to hear.
       for (size_t member = 0; member < kMembers; ++member) {

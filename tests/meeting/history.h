@@ -57,6 +57,7 @@ struct Glance {
   int run = 0;
   int side = 0;
   Members shuts_out;
+  Members has_admitted;  // at some moment since the last glance
   Members chairs;
   Members served;  // with media, chat or visits, since the last glance
 };
