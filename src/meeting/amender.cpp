@@ -64,14 +64,14 @@ void Amender::amend(Instant now, Date today, const Entry& closing) {
       done.emplace(each.row.name, each.row.over);
   }
   std::vector<Amendment::Late> late;
-  for (const Entry& entry : log_.all<Goodbye>()) {
-    const Goodbye& goodbye = *entry.as<Goodbye>();
-    if (closing.subject() != kDoor || contains(goodbye.knew, closing.name()) ||
-        goodbye.date + kDay < closing.stamp)
-      continue;
-    const RollRow* row = row_of(orders, closing, veil_of(log_.key(), entry.author));
-    if (row && row->in != 0 && row->in <= entry.stamp && !done.contains({row->name, row->in}))
-      late.push_back({{row->name, 0, row->in}, {}});
+  for (const Entry* page :
+       closing.subject() == kDoor ? orders.pages_of(closing) : std::vector<const Entry*>{}) {
+    for (const RollRow& row : page->as<Roll>()->rows) {
+      const Entry* goodbye = row.in == 0 ? nullptr : log_.badges().goodbye_of(row.name);
+      if (goodbye && row.in <= goodbye->stamp && !contains(goodbye->as<Goodbye>()->knew, closing.name()) &&
+          !done.contains({row.name, row.in}))
+        late.push_back({{row.name, 0, row.in}, {}});
+    }
   }
 
   const std::vector<PeerId> heard = due_to_be_heard(now, closing);
