@@ -161,8 +161,12 @@ bool Clearance::clears(Chain& chain, std::vector<EntryId> opened) {
   } else {
     note(orders_.redating_of(closing));
     // Badges stand in for a page that is lost. A node that cannot get a page may lack the goodbyes too.
-    const Late late = own.has_page || !log_.lacks_orders() ? find_late_badge(chain, own, over) : Late{};
-    if (!late.is_in && !own.has_page) doubt_ = Doubt::roll_missing;
+    // So may a later roll, which it may have drawn up itself.
+    const bool lacks_page =
+        log_.lacks_orders() &&
+        (!own.has_page || (!orders_.page_for(closing, name_) && orders_.keeps_annex(closing)));
+    const Late late = lacks_page ? Late{} : find_late_badge(chain, own, over);
+    if (lacks_page || (!late.is_in && !own.has_page)) doubt_ = Doubt::roll_missing;
     was_listed_ = chain.size() == 1 && (own.row.flags & RollRow::kListed) != 0 && own.row.in == 0;
     if (!late.is_in) {
       // There is no doubt about somebody whom an earlier closing shut out.

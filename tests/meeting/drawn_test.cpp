@@ -701,6 +701,8 @@ INSTANTIATE_TEST_SUITE_P(TwoVisitsAtOneDate, Drawn, testing::Values(36310580, 36
 INSTANTIATE_TEST_SUITE_P(BadgeRefused, Drawn, testing::Values(36310960), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(BetweenGlances, Drawn, testing::Values(36320860), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(SlowGoodbye, Drawn, testing::Values(36320574), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(OwnRollStandsIn, Drawn, testing::Values(36321428),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnWithAFlood, testing::ValuesIn(seeds(3)),
                          testing::PrintToStringParamName());
 
