@@ -18,6 +18,7 @@ constexpr uint8_t kRelaysOnlyFlag = 0x08;
 constexpr uint8_t kHasGuestsFlag = 0x10;
 constexpr uint8_t kNoGuestsFlag = 0x20;
 constexpr uint8_t kUnconfirmedFlag = 0x04;
+constexpr uint8_t kHistoryFlag = 0x40;
 
 uint8_t strength_step(Rate upload) {
   return static_cast<uint8_t>(
@@ -47,10 +48,10 @@ void write_signed_part(Writer& out, const Announcement& announcement) {
          (earlier.empty() ? 0 : kEarlierRunsFlag));
   out.u8(static_cast<uint8_t>(member.name.size()));
   out.bytes({reinterpret_cast<const uint8_t*>(member.name.data()), member.name.size()});
-  out.u8(static_cast<uint8_t>(member.anchors.size() | (member.relays_only ? kRelaysOnlyFlag : 0) |
-                              (member.has_guests ? kHasGuestsFlag : 0) |
-                              (member.takes_guests ? 0 : kNoGuestsFlag) |
-                              (member.reach_unconfirmed ? kUnconfirmedFlag : 0)));
+  out.u8(static_cast<uint8_t>(
+      member.anchors.size() | (member.relays_only ? kRelaysOnlyFlag : 0) |
+      (member.has_guests ? kHasGuestsFlag : 0) | (member.takes_guests ? 0 : kNoGuestsFlag) |
+      (member.reach_unconfirmed ? kUnconfirmedFlag : 0) | (member.brings_history ? kHistoryFlag : 0)));
   for (const RunTag anchor : member.anchors) out.u32(static_cast<uint32_t>(anchor));
   out.varint(member.speech_frames);
   out.u8(static_cast<uint8_t>(announcement.addresses.size()));
@@ -107,7 +108,9 @@ Announcement Announcement::read(Reader& in) {
   member.has_guests = anchors & kHasGuestsFlag;
   member.takes_guests = !(anchors & kNoGuestsFlag);
   member.reach_unconfirmed = anchors & kUnconfirmedFlag;
-  member.anchors.resize(anchors & ~(kRelaysOnlyFlag | kHasGuestsFlag | kNoGuestsFlag | kUnconfirmedFlag));
+  member.brings_history = anchors & kHistoryFlag;
+  member.anchors.resize(
+      anchors & ~(kRelaysOnlyFlag | kHasGuestsFlag | kNoGuestsFlag | kUnconfirmedFlag | kHistoryFlag));
   if (member.anchors.size() > kMaxAnchors) in.reject();
   for (RunTag& anchor : member.anchors) anchor = RunTag{in.u32()};
   const uint64_t speech_frames = in.varint();

@@ -37,6 +37,8 @@ class Directory {
     bool struck_off = false;        // it was taken for made up
     bool stale = false;             // this node has slept for long since it heard this
     Instant refuted_at = kLongAgo;  // the last suspicion of it
+    bool given_up = false;          // and listed again, but it has yet to refute that
+    uint64_t return_number = 0;     // returns() when it last came, or came back, with history
     bool is_living() const {
       return announcement.stage == Announcement::Stage::present && suspected_at == kNever;
     }
@@ -73,6 +75,7 @@ class Directory {
   const Member& member(Peer peer) const { return entry(peer).announcement.member; }
   Reach reach(Peer peer) const { return reaches_[index(peer)]; }
   size_t cameras() const { return cameras_; }
+  uint64_t returns() const { return returns_; }
   std::span<const Peer> members() const { return members_; }
   const ByRun& by_run() const { return by_run_; }
   // Appends one for each member in that part that is present, and neither suspected nor stale.
@@ -108,6 +111,7 @@ class Directory {
   std::vector<Rumour> living_;  // by handle, without a run if it is not
   std::vector<Reach> reaches_;  // by handle; compact, as it is read for every datagram
   size_t cameras_ = 0;          // among the listed
+  uint64_t returns_ = 0;
   std::array<uint64_t, kDirectoryParts> sums_{};
   boost::container::flat_set<Peer> not_living_;
   std::vector<bool> listed_;

@@ -46,6 +46,11 @@ class OwnAnnouncement {
   void leave(uint32_t speech_frames);
   // Somebody suspects this run at that version.
   void refute(Version suspected);
+  // That is said only with its next refutation, or with any change once it has lost a link: whoever misses it
+  // learns by one of those that it is back.
+  void set_brings_history(Instant until, bool has_lost_a_link);
+  // For a node that is alone, whose last change nobody has heard yet. False if that is still right.
+  bool correct_history(Instant now);
   // Somebody holds an announcement of another run of this identity, and will until this one has named it.
   void succeed(Rumour earlier);
 
@@ -68,6 +73,8 @@ class OwnAnnouncement {
   std::vector<Rumour> earlier_;  // those that the draft names
   Haste haste_ = Haste::none;
   Instant published_at_ = kLongAgo;
+  bool may_be_missed_ = false;
+  Instant brings_history_until_ = kLongAgo;
   Allowance changes_;
 };
 

@@ -24,11 +24,14 @@ constexpr Date kNewsComesWithin = 10'000;
 constexpr size_t kMostOnItsWay = 4096;
 constexpr size_t kMostQuestions = 8;
 constexpr size_t kMostOwed = 512;  // two walks' worth, and the news
+constexpr size_t kLinksInACrowd = 8;
+constexpr Duration kMissedAfter = 8s;  // at the soonest
+constexpr Duration kRefutesWithin = 5s;
 
 }  // namespace
 
-Exchange::Exchange(const Archive& archive, const Log& log, const Mesh& mesh, Outbox& outbox,
-                   Counters& counters, bool founder, Hooks hooks)
+Exchange::Exchange(const Archive& archive, const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
+                   bool founder, Hooks hooks)
     : archive_(archive),
       log_(log),
       mesh_(mesh),
@@ -142,7 +145,7 @@ void Exchange::handle(Instant now, Peer from, const AskPart& ask) {
 
 void Exchange::send_answer(Peer to, const AskPart& ask, Priority priority) {
   PartHolds holds = answer(archive_, ask);
-  holds.progress = fetcher(ask.part.section).progress();
+  holds.progress = fetcher(ask.part.section).progress(ask.back);
   outbox_.send(to, holds, priority);
 }
 
@@ -187,6 +190,8 @@ void Exchange::forget(Peer peer) {
 
 void Exchange::tick(Instant now, Date date) {
   date_ = date;
+  review_own_history(now);
+  follow_returns(now);
   std::vector<Peer> trusted;
   std::ranges::copy_if(mesh_.linked(), std::back_inserter(trusted), hooks_.trusts);
   for (const Section section : sections()) fetcher(section).tick(now, trusted);
@@ -197,7 +202,29 @@ void Exchange::tick(Instant now, Date date) {
   has_news_for_fetchers_ = true;
 }
 
+// Among thousands, somebody is always just back. Nobody need wait for one who was alone or asleep, and had
+// taken no entry since it was last in a crowd.
+void Exchange::review_own_history(Instant now) {
+  const bool is_alone = mesh_.linked().empty();
+  if (now > std::exchange(reviewed_at_, now) + kMissedAfter || is_alone)
+    brings_nothing_until_ = archive_.arrivals() == arrivals_in_a_crowd_ ? now + kRefutesWithin : kLongAgo;
+  if (mesh_.linked().size() >= kLinksInACrowd) arrivals_in_a_crowd_ = archive_.arrivals();
+  mesh_.set_brings_history(now, now < brings_nothing_until_                   ? kLongAgo
+                                : archive_.arrivals() == arrivals_in_a_crowd_ ? now + kMissedAfter
+                                                                              : kNever);
+}
+
+void Exchange::follow_returns(Instant now) {
+  if (returns_seen_ == mesh_.returns()) return;
+  for (const Peer peer : mesh_.members()) {
+    if (mesh_.return_number(peer) <= returns_seen_) continue;
+    for (const Section section : sections()) fetcher(section).note_back(now, mesh_.member(peer).run);
+  }
+  returns_seen_ = mesh_.returns();
+}
+
 void Exchange::pump(Instant now) {
+  follow_returns(now);
   for (; !first_questions_.empty() && answering_.has(now); first_questions_.pop_front()) {
     const auto& [peer, ask] = first_questions_.front();
     if (hooks_.trusts(peer)) send_answer(peer, ask, Priority::order);

@@ -16,7 +16,7 @@ class Exchange {
     // Adds an authentic entry to the archive, unless it must be refused.
     std::function<bool(const Entry&)> take;
   };
-  Exchange(const Archive& archive, const Log& log, const Mesh& mesh, Outbox& outbox, Counters& counters,
+  Exchange(const Archive& archive, const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
            bool founder, Hooks hooks);
 
   // Whether its date is so recent that it may just have been written.
@@ -54,6 +54,8 @@ class Exchange {
   bool take_on(Instant now, EntryId id);
   void push_caption(Instant now, const Entry& entry, Peer from);
   void announce(const std::vector<Peer>& peers, EntryId id, std::optional<Peer> from);
+  void review_own_history(Instant now);
+  void follow_returns(Instant now);
   void tell_news(Instant now);
   void send_answer(Peer to, const AskPart& ask, Outbox::Priority priority);
   bool serve(Peer peer, Contact& contact);
@@ -61,7 +63,7 @@ class Exchange {
 
   const Archive& archive_;
   const Log& log_;
-  const Mesh& mesh_;
+  Mesh& mesh_;
   Outbox& outbox_;
   Counters& counters_;
   Hooks hooks_;
@@ -75,6 +77,10 @@ class Exchange {
   Date date_ = 0;  // the members', at the last tick
   Instant tell_at_ = kLongAgo;
   bool has_news_for_fetchers_ = false;
+  uint64_t returns_seen_ = 0;
+  uint64_t arrivals_in_a_crowd_ = 0;  // the archive's, when it last had many links
+  Instant reviewed_at_ = kLongAgo;
+  Instant brings_nothing_until_ = kLongAgo;
   Peer served_{};  // last
 };
 

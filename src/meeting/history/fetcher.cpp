@@ -54,8 +54,8 @@ void Fetcher::forget(Peer peer) {
 void Fetcher::begin(Instant now, Peer peer) {
   const bool had_backlog = claims_.contains(peer) && claims_.at(peer).has_backlog;
   claims_.erase(peer);
-  claims_.emplace(peer,
-                  Claim{Walk{archive_, section_, ++walks_, random_(), now}, !has_caught_up_, had_backlog});
+  claims_.emplace(peer, Claim{Walk{archive_, section_, ++walks_, random_(), now}, !has_caught_up_,
+                              had_backlog, reunion_.returns().sample()});
   contacts_[peer].is_asked = true;
 }
 
@@ -72,6 +72,10 @@ void Fetcher::tick(Instant now, std::span<const Peer> trusted) {
     if (!mesh_.link(peer).up) forget(peer);
   }
   for (const Peer peer : trusted) reunion_.note_linked(now, mesh_.member(peer).run);
+  reunion_.returns().tick(now, [&](RunTag run) {
+    const std::optional<Peer> peer = mesh_.find(run);
+    return peer && !mesh_.is_suspected(*peer);
+  });
   if (began_at_ == kNever && !mesh_.linked().empty()) began_at_ = now;
   // A question that waited in the queue would only be asked again.
   if (lacks_witnesses() && !outbox_.is_backed_up()) ask_round(now, trusted);
@@ -109,9 +113,11 @@ Fetcher::Need Fetcher::need_to_compare(Instant now, Peer peer) {
     return now >= compared_at_ + kSlowestAnswer / 2 ? Need::routine : Need::none;
   if (contact.backlog_hops != 0) return Need::will_have_more;
   if (!has_caught_up_) return Need::none;
-  return peer == differing_                    ? Need::differs
-         : now >= compared_at_ + kCompareEvery ? Need::routine
-                                               : Need::none;
+  const Returns& returns = reunion_.returns();
+  if (returns.awaits(mesh_.member(peer).run)) return Need::will_have_more;
+  return peer == differing_                                            ? Need::differs
+         : now >= compared_at_ + kCompareEvery || returns.awaits_any() ? Need::routine
+                                                                       : Need::none;
 }
 
 void Fetcher::compare(Instant now, std::span<const Peer> trusted) {
@@ -137,6 +143,7 @@ void Fetcher::pump(Instant now, const std::function<bool(EntryId)>& is_free) {
     if (outbox_.is_backed_up()) return;
     while (std::optional<AskPart> question = claim.walk.poll_question(now)) {
       question->is_complete = is_complete();
+      if (question->snapshot == 0) question->back = claim.back;
       outbox_.send(peer, *question, Outbox::Priority::order);
     }
     if (const std::optional<Want> want = claim.walk.poll_wanted(now, is_free))
@@ -161,6 +168,7 @@ void Fetcher::note_difference(Peer from, bool is_complete) {
 void Fetcher::note_come(Instant now, Peer from, EntryId id, bool is_taken, bool is_old) {
   const auto note_backlog_of = [&](Peer peer) {
     fetched_at_ = now;
+    reunion_.returns().note_progress(now);
     if (Instant& since = contacts_[peer].backlog_since; now >= since + kBacklogOnceIn) since = now;
   };
   // What its walk has asked for may wait long behind news.
@@ -188,11 +196,27 @@ std::vector<Peer> Fetcher::companions() const {
   return peers;
 }
 
+// One whom this node still misses, or has yet to hear back from, is beyond the cut for all that it knows.
+bool Fetcher::has_entries_of(RunTag run) const {
+  if (run == mesh_.self().run) return true;
+  const std::optional<Peer> peer = mesh_.find(run);
+  return has_caught_up_ && peer && mesh_.member(*peer).brings_history && !mesh_.is_suspected(*peer) &&
+         !reunion_.returns().awaits(run);
+}
+
+Progress Fetcher::progress(std::span<const RunTag> back) const {
+  Progress own{is_complete(), backlog_hops_, archive_.size(section_)};
+  for (size_t place = 0; place < back.size(); ++place)
+    own.vouches |= uint64_t{has_entries_of(back[place])} << place;
+  return own;
+}
+
 void Fetcher::note_done(Instant now, Peer peer, const Claim& claim) {
   Contact& contact = contacts_[peer];
   const Progress theirs = claim.walk.members_progress();
   contact.has_answered = contact.is_walked = true;
   reunion_.note_compared(now, mesh_.member(peer).run);
+  reunion_.returns().note_fetched(claim.walk.began_at(), claim.back, theirs.vouches);
   contact.entries = 0;  // or a liar would be asked for ever, ahead of all others
   contact.has_more = claim.walk.refused() > 0;
   contact.again_at = now + (contact.has_more ? kRestAfterRefusal : kLeastComparisonGap);

@@ -28,6 +28,8 @@ class Fetcher {
   void note_difference(Peer from, bool is_complete);
   // `is_old` if it was asked for, and was written longer ago than news takes.
   void note_come(Instant now, Peer from, EntryId id, bool is_taken, bool is_old);
+  // That member was missed, or unknown, and says that it brings history.
+  void note_back(Instant now, RunTag run) { reunion_.returns().add(now, run); }
   // The links that are known to be fetching a backlog too.
   std::vector<Peer> companions() const;
   void forget(Peer peer);
@@ -44,7 +46,7 @@ class Fetcher {
   bool lacks_witnesses() const;
   bool is_complete() const { return has_caught_up_ && !is_held_; }
   const Reunion& reunion() const { return reunion_; }
-  Progress progress() const { return {is_complete(), backlog_hops_, archive_.size(section_)}; }
+  Progress progress(std::span<const RunTag> back) const;
   // Those who have named entries that this node has not got in time, or has had to refuse.
   std::vector<PeerId> claimants() const;
 
@@ -53,6 +55,7 @@ class Fetcher {
     Walk walk;
     bool is_of_round = false;
     bool has_backlog = false;
+    std::vector<RunTag> back{};  // as its first question names them
   };
   struct Contact {
     bool is_asked = false;      // since this node's last absence, or since the link came up
@@ -73,6 +76,7 @@ class Fetcher {
   enum class Need : uint8_t { new_link, has_more, will_have_more, differs, routine, none };
   Need need_to_compare(Instant now, Peer peer);
   void compare(Instant now, std::span<const Peer> trusted);
+  bool has_entries_of(RunTag run) const;
   void note_done(Instant now, Peer peer, const Claim& claim);
   Instant awaited_until(const Claim& claim, const Contact& contact) const;
   void review(Instant now);
