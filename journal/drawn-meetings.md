@@ -48,6 +48,26 @@ The mended judge still catches faults that are put in. Of seeds 1 to 100, 14 fai
 **What it does not cover.** Nobody cheats or floods, and there are no guests. The disk and the daemon are models, and media counts as served when a serving node has a link. Certificates last a year, so that no wrong clock sees one expire.
 What a node sends in the 0.2 s in which it hears of a removal is not held against it. Where a wrong clock may have dated one of two orders that were given in ignorance of each other, either may win.
 
+## Eight thousand more
+
+A seed takes 0.7 s of a core. Seed 36200022 had failed, and so did 8 of the 8,000 from 36300001 (2,000), 36310001 (3,000) and 36320001 (3,000), each run with the mends so far. In five the nodes were wrong:
+
+| seed | what happened | the mend |
+| --- | --- | --- |
+| 36200022 | A deputy removed somebody as it was dismissed, and a second deputy admitted them. The witness did not countersign the removal, as it was replaced. It restarted, and the second deputy's dismissal then made the admission void. The removal was lost, though without the restart it would have held. | An obeyed removal is countersigned even while it is replaced. |
+| 36301352 | Two nodes got a removal after the first page of its author's dismissal, so it counted there but they could not witness it. At the last page they served that member for 0.2 s, until a countersignature came. | A node waits its 2 s for a witness of any removal that has counted there. |
+| 36310960 | The organiser was first in, and all who came were in by late badges that it lacked. It took no badge until it had caught up, and could not catch up with outsiders. | Once it has searched and is alone, it takes them. |
+| 36320574 | A goodbye by a clock three months slow was left out of the amendment for its date. Its author's next goodbye took its place, and that node then took itself to be in. | An amendment goes through the roll, and reads no date. |
+| 36321428 | A chair lacked a link's roll, which a member had claimed, and replaced the link with `--now`. Its own roll stood in, and so let badges count that had not. Those three belonged in, but it could not know that. | While a node lacks claimed orders, a later roll lets no badge count for a page that is still kept. |
+
+In four the judge was. Each mend makes it see more, and excuses nothing:
+
+| seed | what happened | what the judge does now |
+| --- | --- | --- |
+| 36310580, 36320388 | A clock was set a month ahead just after a start, which passes for a sleep. Both visits began at one date, and both rows were matched to the first. | Each row takes another visit, if there is one. |
+| 36322706 | A row was matched to a date that another visit had since corrected. | Only a visit's last revision counts. |
+| 36320860 | The door opened, and 80 ms later one who had waited was removed. No glance saw it in, so the removal passed for 15 s old. | It also looks whenever a node's orders have changed. |
+
 ## Older state folders
 
 Six real nodes of the program from before these changes held a meeting with chat, a removal, a certificate, a mute, two dismissals, a second appointment, a new link and a waiting room. Two were killed and the rest stopped.

@@ -110,4 +110,4 @@ This is the state of e4306796; later work on a guest's first words, the age as a
 | lopsided-and-wrong-clocks | The status says that the deadline rests on `an even path`. **No age is given as a range.** |
 | **nat-by-host** | None: the node does not say "unconfirmed". |
 
-At fdcbe96c a run of 1,000 from 36,200,001 was stopped after nine minutes, before its end. Seed 36,200,022 failed, and is not traced: a deputy removes a member just as it is dismissed, and the judge rejects the organiser's admission of that member 54 s later. All nodes agree on that admission.
+At fdcbe96c a run of 1,000 from 36,200,001 was stopped after nine minutes, before its end. Seed 36,200,022 failed, and [the nodes were wrong](drawn-meetings.md#eight-thousand-more).
