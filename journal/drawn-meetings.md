@@ -68,6 +68,8 @@ In four the judge was. Each mend makes it see more, and excuses nothing:
 | 36322706 | A row was matched to a date that another visit had since corrected. | Only a visit's last revision counts. |
 | 36320860 | The door opened, and 80 ms later one who had waited was removed. No glance saw it in, so the removal passed for 15 s old. | It also looks whenever a node's orders have changed. |
 
+With all of those, 36500284 failed in a run from 36500001. An appointment had followed a dismissal of which its node held only some pages, and the judge looked for the last. It now looks for any.
+
 ## Older state folders
 
 Six real nodes of the program from before these changes held a meeting with chat, a removal, a certificate, a mute, two dismissals, a second appointment, a new link and a waiting room. Two were killed and the rest stopped.

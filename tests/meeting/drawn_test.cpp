@@ -171,7 +171,11 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     const Log::ById before = at(by).log().by_id(Section::orders);
     for (size_t number = 0; number < traces_.size(); ++number) {
       const EntryId id = traces_[number].ids.back();
-      if (before.contains(id) || before.contains(~id)) item.knew.insert(number);
+      // One page ends a term, and is all that an appointment needs in order to follow that dismissal.
+      const bool follows =
+          verb == Verb::appoint && history_.items[number].dismisses == about &&
+          std::ranges::any_of(traces_[number].ids, [&](EntryId page) { return before.contains(page); });
+      if (follows || before.contains(id) || before.contains(~id)) item.knew.insert(number);
     }
     for (const Attendee& each : meeting(by).attendance()) {
       const size_t member = number_of(each.id);
@@ -703,6 +707,7 @@ INSTANTIATE_TEST_SUITE_P(BetweenGlances, Drawn, testing::Values(36320860), testi
 INSTANTIATE_TEST_SUITE_P(SlowGoodbye, Drawn, testing::Values(36320574), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(OwnRollStandsIn, Drawn, testing::Values(36321428),
                          testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(AfterOnePage, Drawn, testing::Values(36500284), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnWithAFlood, testing::ValuesIn(seeds(3)),
                          testing::PrintToStringParamName());
 
