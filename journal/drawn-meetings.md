@@ -68,7 +68,9 @@ In four the judge was. Each mend makes it see more, and excuses nothing:
 | 36322706 | A row was matched to a date that another visit had since corrected. | Only a visit's last revision counts. |
 | 36320860 | The door opened, and 80 ms later one who had waited was removed. No glance saw it in, so the removal passed for 15 s old. | It also looks whenever a node's orders have changed. |
 
-With all of those, 36500284 failed in a run from 36500001. An appointment had followed a dismissal of which its node held only some pages, and the judge looked for the last. It now looks for any.
+With all of those, 36500284 failed in a run from 36500001. An appointment had followed a dismissal of which its node held only some pages, and the judge looked for the last. It now looks for any. That run was stopped after 613.
+
+Then 999 of the 1,000 from 36600001 held. **In 36600761 the nodes are wrong, and no mend has been tried.** A member was not on the first link's roll, but was on those of the next two; why is not traced. A fourth link let the first roll go, the second stood in for it, and the member was in.
 
 ## Older state folders
 
