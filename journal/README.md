@@ -184,6 +184,7 @@ All the other entries follow, by subject.
 - [browser-call](browser-call.md): what still failed among 450 guests, what TCP hid from the cap, and the sweep of who installs.
 - [guests-late-and-dark](guests-late-and-dark.md): a guest's frames that were routed as if new, one host's word for another's path, and a probe that outgrows noise.
 - [guests-traced](guests-traced.md): a camera left in the wrong town, single lost thumbnails, and key frames from mobile lines.
+- [guests-head-start](guests-head-start.md): key frames passed on as they come, quotes that rested on no frame, and why guests were dark.
 - [guests-under-faults](guests-under-faults.md): orders, chat and recordings while real guests lose their hosts.
 - [real-lab](real-lab.md): the same scenarios on real processes.
 - [real-runs](real-runs.md): the large real runs up to 1148763, the bad ones too. Later ones did worse.
