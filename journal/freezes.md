@@ -75,3 +75,28 @@ A probe of a thin uplink could be sent ahead of the media, so that it ends. We d
 
 Before the changes, a frame in `--lines` 700491 could have been 0.6 ms late, though none was. Its viewer had passed two probes whose delays crept up by half a millisecond, in a meeting with downloads behind buffers of 10 ms.
 Its margin is now 0.8 ms, but nothing was done to close that hole.
+
+## A stricter and sharper probe, not merged
+
+It fails `OnMobileNetworksAreSeenThroughFarStandbys` (93% of pairs, for 96) and `quick/cameras-together` (settled in 6.1 s, for 6). Neither was traced.
+
+**Luck.** In 700491 six probes of one site did not pass. A third member then passed two, since a failure counts only at the member who met it. Behind a queue the rise is typically 0.6 of a telling one, and so often within the tolerance.
+We tried three rules together: colleagues share failures, a rise of over a third of a telling one is no pass, and it takes two passes that could tell.
+In 48 meetings with downloads behind buffers of 10 to 30 ms, the first two took false verdicts from 13 to none. Under 20 ms of jitter they changed nothing: 11 for 10, in 24 meetings.
+
+**Speed.** These are the seconds for which an idle downlink, and a camera's uplink, stay charged among 24 members under 20 ms of jitter, three of them on 20 Mbit/s. Nine seeds.
+
+| remedies | downlink | uplink |
+| --- | --- | --- |
+| none | 13.3 | 10.8 |
+| all | 7.0 | 5.7 |
+| without phases that are up to four times as long | 9.8 | 6.9 |
+| without serving probes at once whose loads do not meet | 11.8 | 4.5 |
+| without asking first those who can tell | 7.8 | 5.3 |
+| without leaving a failed probe out of an uplink's lag | 7.1 | 7.3 |
+| without four tries at a second opinion | 7.4 | 7.7 |
+| without any one of three shorter pauses | 7.0 to 7.1 | 5.9 to 6.8 |
+
+With the three rules and the first five remedies, 24 of 500 fresh meetings froze a pair (`--seed 930000`, and `--lines` 930250). No control was played on those. The present code freezes 33 of the 500 from 700000.
+
+**700289 is a site that starves itself.** Behind an upload, with 10% loss, its members' shares of the line fall to 25 kbit/s or less. They lose their links, and are still cut off 10 s after the upload has ended.

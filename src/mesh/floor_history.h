@@ -47,6 +47,8 @@ class FloorHistory {
   bool is_near(Duration excess) const;
   // Most delays that way have lately been near their minimum.
   bool is_near_floor(Way way) const;
+  // The least round trip of the latest whole period, on which the latest vote rests.
+  Duration latest_floor() const { return round_trip_.floors.front(); }
   bool shows_idle(Way way, size_t periods = kLeastLevelPeriods) const;
   // A link that is one period short of showing it has a vote too, or the eldest would decide alone.
   Vote vote(Way way, size_t periods) const;

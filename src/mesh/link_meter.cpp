@@ -146,13 +146,17 @@ void LinkMeter::vote(Instant now, const LastMile& last_mile, const LinkView& vie
 
 void LinkMeter::take_verdict(Instant now, LastMile& last_mile) {
   const HiddenQueue& hidden = last_mile.hidden_queue();
+  // A queue at each end passes for a longer path, of which a vote from before it says nothing.
+  const DelayFloors& floors = clock_.floors();
+  const bool is_stale =
+      floors.has_lengthened() && !history_.is_near(floors.base_rtt() - history_.latest_floor());
   for (const auto direction : {kOut, kIn}) {
     const auto i = static_cast<size_t>(direction);
     // One probe gives one verdict, so that one which has been withdrawn stays so.
     const bool probed = verdict_at_[i] < hidden.probed_at(direction) &&
                         hidden.can_be_watched_by(now, direction, opened_at_, !is_excused(now));
-    if (probed || (votes_[i].kind == FloorHistory::Vote::idle && hidden.looks_idle(direction))) {
-      idle_rtt_[i] = clock_.floors().base_rtt();
+    if (probed || (votes_[i].kind == FloorHistory::Vote::idle && !is_stale && hidden.looks_idle(direction))) {
+      idle_rtt_[i] = floors.base_rtt();
       verdict_holds_[i] = true;
       verdict_at_[i] = now;
       last_mile.await_idle_links(now, direction);

@@ -74,6 +74,19 @@ TEST_P(Clocks, AreNotMovedWhenOneOfTwoEqualQueuesDrainsSlowly) {
   }
 }
 
+// The link between those two seems only to have grown longer, and must not tell the others that nothing
+// waits.
+TEST_P(Clocks, AreNotMovedByEqualQueuesAtTwoHosts) {
+  start(50e-6);
+  run_honestly(20s, 2);
+  network[0].down_queue = network[1].down_queue = 130ms;
+  network.run_for(5s);
+  const size_t newcomer = network.add({});
+  network[0].wants.insert(newcomer);
+  run_honestly(30s, newcomer);
+  EXPECT_TRUE(network.link(0, newcomer).up);
+}
+
 TEST_P(Clocks, AreNotMovedByAQueueThatStandsForHalfAMinute) {
   start(1000e-6);
   run_honestly(15s);
