@@ -79,7 +79,7 @@ class LoadProbe {
     Instant next_at = kLongAgo;  // when it ends, or when the next may begin
     Instant planned_end = kLongAgo;
     Duration nearest_rtt{};  // as it began
-    AskLoad ask;
+    Duration lead{};
     Rate expected;        // of the load
     size_t paddings = 0;  // that have come
     std::optional<uint32_t> origin;
@@ -92,8 +92,6 @@ class LoadProbe {
     bool seconds = false;           // the running one is only to bear another peer's out
     bool is_share_of_line = false;  // the running one has been lightened to a rate that a heavier one showed
     bool adds_up = false;           // the running one is only for the Tally
-
-    bool was_refused() const { return planned_end != kLongAgo && !origin; }
   };
   struct Tally {
     // With whom the full load once seemed to fill the line, which a burst of other traffic can fake.
@@ -119,8 +117,6 @@ class LoadProbe {
   bool has_risen_lately(Instant now, Direction direction) const;
   std::optional<Rate> known_line(Instant now, Direction direction, Peer peer) const;
   Duration telling_rise(Instant now, Direction direction, Peer peer, Rate load) const;
-  Duration tolerance_of(Peer peer, int stretch) const;
-  uint8_t choose_stretch(Instant now, Direction direction);
   void begin_if_wanted(Instant now, Direction direction);
   Rate room_on_downlink() const;
   void begin(Instant now, Direction direction, Grant grant);
@@ -132,7 +128,6 @@ class LoadProbe {
   bool wants_repeat(Direction direction) const;
   void add_up(Instant now, Direction direction, Peer peer, Duration rise, Duration tolerance);
   void conclude(Instant now, Direction direction, bool decisive);
-  void count_failure(Direction direction);
   void count_pass(Instant now, Direction direction, Peer peer, Duration tolerance, bool slow);
   void take_result(Instant now, const Probed& probed, Duration nearest_rtt, bool decisive);
   void note(Instant arrived, Direction direction, Peer from, Load::Phase phase, uint32_t delay);

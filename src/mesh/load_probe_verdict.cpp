@@ -20,11 +20,6 @@ constexpr double kALittleLighter = 0.6;
 constexpr double kShareOfLighter = 0.75;  // that must come, allowing for loss
 constexpr double kShareOfPeak = 0.8;      // at which datagrams come back to back, allowing for clumps
 constexpr double kShareLeftByOverflow = 0.7;
-// The call's own traffic moves a standing queue too, and can hide over half of a load's rise. So one of more
-// than this part of a telling rise is no pass, even within the tolerance. See journal/bug-lucky-probes.md.
-constexpr int kDoubtfulPart = 3;
-constexpr Duration kRiseOfBursts = 200us;  // in which a slow sender's timings leave under load
-constexpr int kTriesToSecond = 4;
 constexpr int kMostFailures = 3;
 // A few repeats do for a load of 1 Mbit/s under 2 ms of jitter. More cost frames, and are spread out.
 constexpr int kQuickRepeats = 10;
@@ -37,15 +32,11 @@ constexpr int kTriesToOverrunAgain = 4;
 
 }  // namespace
 
-Duration LoadProbe::tolerance_of(Peer peer, int stretch) const {
-  return LoadTally::kLeastRise + links_.jitter(peer) * kJitterAllowance / (LoadSender::kTimings * stretch);
-}
-
 void LoadProbe::finish(Instant now, Direction direction) {
   Trial& own = trial(direction);
   const Peer peer = *own.peer;
-  const Duration tolerance = tolerance_of(peer, own.ask.stretch);
-  const int enough = LoadSender::timings_of(own.ask) / 2;
+  const Duration tolerance =
+      LoadTally::kLeastRise + links_.jitter(peer) * kJitterAllowance / LoadSender::kTimings;
   own.peer.reset();
   // A peer that was busy with another's probe has cost nothing.
   Tally& tally = tallies_[static_cast<size_t>(direction)];
@@ -63,47 +54,40 @@ void LoadProbe::finish(Instant now, Direction direction) {
   if (loaded.count > 0 && loaded.count < kShareLeftByOverflow * std::min(before.count, after.count))
     rose_at_[static_cast<size_t>(direction)] = now;
   // Timings that came all at once were held up by a stall.
-  if (std::min(before.count, after.count) < enough || loaded.count < 2 ||
+  if (std::min(before.count, after.count) < LoadSender::kTimings / 2 || loaded.count < 2 ||
       loaded.last_at - loaded.first_at < kPhase / 2)
     return;
   const Duration rise = loaded.least - (before.least + after.least) / 2;
   const Duration drift =
-      links_.view(peer).clock.aged(2 * (LoadSender::phase_of(own.ask) + own.ask.lead)).uncertainty -
-      links_.view(peer).clock.uncertainty;
+      links_.view(peer).clock.aged(2 * (kPhase + own.lead)).uncertainty - links_.view(peer).clock.uncertainty;
   const bool kept_level = std::chrono::abs(after.least - before.least) < tolerance + drift;
   const Duration sure_rise = loaded.least - std::max(before.least, after.least);
   if (sure_rise > kPlainRise * tolerance) rose_at_[static_cast<size_t>(direction)] = now;
-  // After a rise the padding seems quicker than the timings, which no later probe would make up for.
-  const bool slow =
-      direction == Direction::out && kept_level && rise < tolerance && is_uplink_slow(peer, tolerance);
+  const bool slow = direction == Direction::out && kept_level && is_uplink_slow(peer, tolerance);
   const bool overran_again =
       tally.overran && tally.tries <= kTriesToOverrunAgain && sure_rise > kPlainRise * tolerance;
   const auto lighter = [&] {
     const double share = kLighterRise * to_ms(tolerance) / to_ms(sure_rise);
-    const bool filled = sure_rise > own.ask.lead / kSlowLine;
+    const bool filled = sure_rise > own.lead / kSlowLine;
     return Lighter{peer, filled ? std::max(own.expected * share, kLeastRate) : kMostRate * kALittleLighter};
   };
-  const Duration telling = telling_rise(now, direction, peer, load_of(direction));
-  const bool is_doubtful = telling > tolerance && rise > std::max(telling / kDoubtfulPart, kRiseOfBursts);
   const bool passed =
-      kept_level && !is_doubtful && std::chrono::abs(rise) < tolerance && loaded.count >= enough;
-  const bool tells_alone = passed && telling > tolerance;
+      kept_level && std::chrono::abs(rise) < tolerance && loaded.count >= LoadSender::kTimings / 2;
+  const bool tells_alone = passed && telling_rise(now, direction, peer, load_of(direction)) > tolerance;
   if (own.adds_up && overran_again) {
     conclude_overrun(now, direction, lighter());
   } else if (own.adds_up && slow) {
     conclude(now, direction, would_show_on_slow_uplink(tolerance) && vouch(now, direction, peer));
   } else if (own.adds_up && !tells_alone) {
     own.failures = std::min(own.failures + (sure_rise > tolerance && !crowded_out), kMostFailures);
-    if (kept_level && loaded.count >= enough && !crowded_out) add_up(now, direction, peer, rise, tolerance);
+    if (kept_level && loaded.count >= LoadSender::kTimings / 2 && !crowded_out)
+      add_up(now, direction, peer, rise, tolerance);
   } else if (!own.lighter && !own.is_share_of_line && sure_rise > kPlainRise * tolerance) {
     own.lighter = lighter();
     own.next_at = now + kShortestPause;
   } else if (sure_rise > tolerance) {
-    if (!crowded_out) {
-      count_failure(direction);
-      for (const Peer colleague : links_.on_site())
-        links_.send(colleague, Probed{.direction = direction, .failed = true});
-    }
+    own.failures = std::min(own.failures + !crowded_out, kMostFailures);
+    if (!crowded_out) links_.last_mile().hidden_queue().fail_probe(direction);
     if (own.lighter && own.lighter->lighten(sure_rise, tolerance)) {
       own.pause = kShortestPause;
       own.next_at = now + kShortestPause;
@@ -144,7 +128,7 @@ Rate LoadProbe::load_of(Direction direction) {
   return direction == Direction::out
              ? own.expected
              : Rate::of(static_cast<double>(own.paddings * LoadSender::kPaddingPacketBytes),
-                        LoadSender::load_length(own.ask));
+                        LoadSender::load_length(own.lead));
 }
 
 // A line that its media nearly fill is overrun by the lighter load too. One burst can fake that, so it takes
@@ -168,7 +152,7 @@ void LoadProbe::add_up(Instant now, Direction direction, Peer peer, Duration ris
   const Rate load = std::min(load_of(direction), trial(direction).expected);
   tally.rises.add(peer, rise, tolerance, telling_rise(now, direction, peer, load));
   // The lead goes by the round trips as they are now. The lowest ever may be from before the queue.
-  if (!tally.rises.shows_no_queue() || !tally.rises.rules_out(trial(direction).ask.lead - kPhase)) return;
+  if (!tally.rises.shows_no_queue() || !tally.rises.rules_out(trial(direction).lead - kPhase)) return;
   if (is_only_peer(peer) || tally.rises.is_decisive()) return conclude(now, direction, true);
   if (!links_.last_mile().hidden_queue().passed_inconclusively(direction)) return;
   Tally so_far = tally;
@@ -194,11 +178,6 @@ void LoadProbe::conclude_overrun(Instant now, Direction direction, Lighter light
   if (lighter.peer != first && wants_second_opinion(now, direction)) trial(direction).lighter = lighter;
 }
 
-void LoadProbe::count_failure(Direction direction) {
-  trial(direction).failures = std::min(trial(direction).failures + 1, kMostFailures);
-  links_.last_mile().hidden_queue().fail_probe(direction);
-}
-
 // A still queue is probed again and again, so one lucky pass must not be enough for it.
 void LoadProbe::count_pass(Instant now, Direction direction, Peer peer, Duration tolerance, bool slow) {
   Trial& own = trial(direction);
@@ -216,17 +195,10 @@ void LoadProbe::count_pass(Instant now, Direction direction, Peer peer, Duration
       telling || (slow ? would_show_on_slow_uplink(tolerance) : overran && (fitted || overran_twice));
   // A second opinion that takes several passes is given by the last of them.
   const bool counts = convincing && (own.failures == 0 || !own.seconds);
-  // The passes before it could not tell, and so are no check on its luck.
-  const bool is_lone = telling && !own.seconds && !voucher(now, direction);
   const bool decisive = counts && vouch(now, direction, peer);
-  if (own.failures > 0 || is_lone) {
-    own = {.lighter = own.lighter, .failures = std::max(own.failures - 1, 0), .seconds = own.seconds};
+  if (own.failures > 0) {
+    own = {.lighter = own.lighter, .failures = own.failures - 1, .seconds = own.seconds};
     if (own.lighter) own.lighter = Lighter{own.lighter->peer, own.lighter->rate};
-    return;
-  }
-  // Under jitter it takes the padding of several probes to show an uplink slow.
-  if (own.seconds && !convincing && ++tallies_[static_cast<size_t>(direction)].tries < kTriesToSecond) {
-    own = {.failures = 0, .seconds = true};
     return;
   }
   if (own.seconds && !decisive) {

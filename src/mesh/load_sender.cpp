@@ -11,8 +11,6 @@ constexpr Duration kTimingGap = LoadSender::kPhase / LoadSender::kTimings;
 constexpr Duration kEchoWaits = 6ms;
 // With one at a time, 30 weak members took 12 s to be probed by the four strong ones.
 constexpr size_t kMostObliged = 4;
-// A load lasts for a third of its probe. Whoever can put up this much has room for others' timings beside it.
-constexpr Rate kLeastLoadBesideTimings = Rate::from_kbps(2200);
 
 uint32_t stamp_of(Instant at) { return static_cast<uint32_t>(at.time_since_epoch().count()); }
 
@@ -28,38 +26,27 @@ void LoadSender::set_pace(Rate pace) {
 // The phase under load lies midway between the other two, so that the clocks' drift cancels.
 size_t LoadSender::plan(Instant now, Peer to, const AskLoad& ask, bool wants_echo) {
   const size_t others = planned_.size();
-  const Duration apart = phase_of(ask) + ask.lead;
-  const std::array<Instant, Load::kTimedPhases> starts{now, now + apart, now + 2 * apart};
+  const std::array<Instant, Load::kTimedPhases> starts{now, now + kPhase + ask.lead,
+                                                       now + 2 * (kPhase + ask.lead)};
   for (size_t phase = 0; phase < starts.size(); ++phase) {
-    for (int i = 0; i < timings_of(ask); ++i)
+    for (int i = 0; i < kTimings; ++i)
       planned_.push_back({starts[phase] + i * kTimingGap, to, {static_cast<Load::Phase>(phase), wants_echo}});
   }
   const Rate rate = std::max(std::min(ask.rate, most_sent_), kLeastRate);
   const Duration gap = rate.time_for(kPaddingPacketBytes);
-  const size_t timed = planned_.size();
-  const Instant loaded_from = now + phase_of(ask);
-  for (Instant at = loaded_from; at < loaded_from + load_length(ask); at += gap)
+  for (Instant at = now + kPhase; at < now + kPhase + load_length(ask.lead); at += gap)
     planned_.push_back({at, to, {Load::padding, wants_echo && rate < kMostRate}});
   std::ranges::stable_sort(planned_, {}, &Planned::at);
   const size_t datagrams = planned_.size() - others;
-  return datagrams * kPacketOverheadBytes + (planned_.size() - timed) * Load::kPaddingBytes;
+  return datagrams * kPacketOverheadBytes + (datagrams - starts.size() * kTimings) * Load::kPaddingBytes;
 }
 
 void LoadSender::oblige(Instant now, Peer from, const AskLoad& ask) {
   std::erase_if(obliged_, [&](const Obliged& each) { return each.until <= now; });
-  Obliged asker{from, now + length_of(ask), now, now + length_of(ask)};
-  // Others need not wait that long. A short probe keeps its place throughout, which leaves more for media.
-  if (ask.stretch > 1 && most_sent_ >= kLeastLoadBesideTimings) {
-    asker.busy_from = now + phase_of(ask);
-    asker.busy_until = asker.busy_from + load_length(ask);
-  }
-  const size_t at_once = std::ranges::count_if(obliged_, [&](const Obliged& each) {
-    return each.busy_from < asker.busy_until && asker.busy_from < each.busy_until;
-  });
-  if (at_once >= most_obliged_ || std::ranges::count(obliged_, from, &Obliged::peer) > 0 ||
-      ask.lead > kLongestLead || ask.stretch == 0 || ask.stretch > kMostStretch || links_.is_swamped(now))
+  if (obliged_.size() >= most_obliged_ || std::ranges::count(obliged_, from, &Obliged::peer) > 0 ||
+      ask.lead > kLongestLead || links_.is_swamped(now))
     return;
-  obliged_.push_back(asker);
+  obliged_.push_back({from, now + length_of(ask)});
   budgets_.charge(now, from, Errand::load, plan(now, from, ask, false));
 }
 

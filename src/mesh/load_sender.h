@@ -15,8 +15,6 @@ class LoadSender {
   // Timings in each phase. Their least is within a fortieth of the jitter's range of the floor.
   static constexpr int kTimings = 40;
   static constexpr Duration kPhase = kTimings * 1ms;
-  // Under heavy jitter, phases that are four times as long are as sharp as the mean of sixteen probes.
-  static constexpr int kMostStretch = 4;
   // A transfer's queue rises until it gives way, one of its round trips after the load begins. So the load
   // leads the timings by the longest queue that there can be and a phase for the transfer's path, up to this
   // much.
@@ -25,12 +23,10 @@ class LoadSender {
   static constexpr Rate kLeastRate = Rate::from_kbps(100);
   static constexpr Rate kMostRate = Rate::from_kbps(5000);  // a dozen cameras' worth
 
-  static int timings_of(const AskLoad& ask) { return kTimings * ask.stretch; }
-  static Duration phase_of(const AskLoad& ask) { return kPhase * ask.stretch; }
-  // It ends before its timings do. A standing queue stays up for the rest of them, while an idle line that it
-  // nearly filled has time to empty.
-  static Duration load_length(const AskLoad& ask) { return ask.lead + phase_of(ask) - kPhase / 2; }
-  static Duration length_of(const AskLoad& ask) { return 3 * phase_of(ask) + 2 * ask.lead; }
+  // It ends halfway through its timings. A standing queue stays up for the rest of them, while an idle line
+  // that it nearly filled has time to empty.
+  static Duration load_length(Duration lead) { return lead + kPhase / 2; }
+  static Duration length_of(const AskLoad& ask) { return 3 * kPhase + 2 * ask.lead; }
   // On clocks that need not agree.
   static uint32_t delay_of(const Load& load, Instant arrived);
 
@@ -63,8 +59,6 @@ class LoadSender {
   struct Obliged {
     Peer peer;
     Instant until;
-    Instant busy_from;  // it takes up a place only meanwhile
-    Instant busy_until;
   };
 
   void send_echoes();

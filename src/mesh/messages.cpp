@@ -83,9 +83,8 @@ void read(Reader& in, MeetingLetter& letter) {
 void write(Writer& out, const AskLoad& ask) {
   out.u16(static_cast<uint16_t>(to_ms(ask.lead)));
   out.u16(static_cast<uint16_t>(ask.rate.kbps()));
-  out.u8(ask.stretch);
 }
-void read(Reader& in, AskLoad& ask) { ask = {in.u16() * 1ms, Rate::from_kbps(in.u16()), in.u8()}; }
+void read(Reader& in, AskLoad& ask) { ask = {in.u16() * 1ms, Rate::from_kbps(in.u16())}; }
 
 Load::Phase read_phase(Reader& in) {
   const uint8_t phase = in.u8();
@@ -119,11 +118,10 @@ void write(Writer& out, const Probed& probed) {
   out.u16(static_cast<uint16_t>(probed.load.kbps()));
   out.u8(probed.telling);
   out.u8(probed.conclusive);
-  out.u8(probed.failed);
 }
 void read(Reader& in, Probed& probed) {
   probed = {static_cast<DelaySample::Direction>(in.u8() != 0), Rate::from_kbps(in.u16()), in.u8() != 0,
-            in.u8() != 0, in.u8() != 0};
+            in.u8() != 0};
 }
 
 void write(Writer& out, const WallReading& reading) {

@@ -59,7 +59,6 @@ struct MeetingLetter {
 struct AskLoad {
   Duration lead{};
   Rate rate;
-  uint8_t stretch = 1;  // each phase is this many times as long as usual
 };
 // One of those timings, or a datagram of the load.
 struct Load {
@@ -79,13 +78,12 @@ struct LoadEcho {
 struct Probing {
   Duration lasts{};
 };
-// And that it has passed, so that they need not, or that it has failed, which they must make up for too.
+// And that it has passed, so that they need not.
 struct Probed {
   DelaySample::Direction direction = DelaySample::Direction::in;
   Rate load;  // the most for which that holds
   bool telling = false;
   bool conclusive = false;
-  bool failed = false;
 };
 
 // For a WallWitness.

@@ -171,14 +171,6 @@ TEST_F(HostileMember, SoDoEndlessRequestsForALoad) {
   }
 }
 
-TEST_F(HostileMember, SoDoRequestsForAStretchedLoad) {
-  for (const uint8_t stretch : {0, 4, 255}) {
-    const auto ask = [&] { say(0, AskLoad{300ms, Rate::from_kbps(60'000), stretch}); };
-    every(100ms, 5s, ask);
-    EXPECT_LT(share_of_upload_in(0, 20s, ask), 0.04) << int{stretch};
-  }
-}
-
 TEST_F(HostileMember, WhatItSaysAfterClosingItsLinkIsNotHeard) {
   int knocks = 0;
   const GreetingSeal seal{network.invitation.secret};

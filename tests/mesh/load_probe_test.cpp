@@ -80,108 +80,6 @@ TEST_F(AProbeAfterAPass, LeavesThePassIfItFailsWhileLinksWatch) {
   EXPECT_TRUE(hidden().looks_idle(kIn));
 }
 
-// A node whose downlink has yet to pass, and which is given the timings of each probe.
-struct AnUntestedDownlink : testing::Test {
-  static constexpr Rate kFullLoad = LoadSender::kMostRate;  // would raise a queue by 1 ms
-
-  AnUntestedDownlink() {
-    for (int i = 0; i < 4; ++i) network.add({});
-    network.run_for(20s);
-    hidden().set_probe(kIn, {});
-    probe().trial(kIn) = {};
-    probe().vouchers_ = {};
-  }
-
-  HiddenQueue& hidden() { return network[0].mesh->parts_->links.last_mile().hidden_queue(); }
-  LoadProbe& probe() { return network[0].mesh->parts_->load_probe; }
-  bool has_passed() { return hidden().probed_at(kIn) != kLongAgo; }
-
-  void probe_with(size_t host, Rate load, Duration rise) {
-    const Instant now = network.clock(0);
-    LoadProbe::Trial& trial = probe().trial(kIn);
-    trial.peer = network.peer(0, host);
-    trial.ask = {100ms, trial.expected = load};
-    trial.paddings = static_cast<size_t>(load.bytes_in(LoadSender::load_length(trial.ask))) /
-                     LoadSender::kPaddingPacketBytes;
-    trial.floors.fill({0ms, LoadSender::kTimings, now - LoadSender::kPhase, now});
-    trial.floors[Load::loaded].least = rise;
-    ASSERT_LT(rise, probe().tolerance_of(*trial.peer, 1));
-    probe().finish(now, kIn);
-  }
-
-  Network network;
-};
-
-TEST_F(AnUntestedDownlink, DoesNotPassByRisesThatAreOnlyJustWithinTheTolerance) {
-  for (const size_t host : {1, 2, 3}) probe_with(host, kFullLoad, 350us);
-  EXPECT_FALSE(has_passed());
-  for (const size_t host : {1, 2}) probe_with(host, kFullLoad, 100us);
-  EXPECT_TRUE(has_passed());
-}
-
-TEST_F(AnUntestedDownlink, NeedsTwoPassesThatCouldTell) {
-  probe_with(1, kFullLoad * 0.1, 0ms);
-  probe_with(2, kFullLoad, 0ms);
-  EXPECT_FALSE(has_passed());
-  probe_with(3, kFullLoad, 0ms);
-  EXPECT_TRUE(has_passed());
-}
-
-TEST(LoadProbe, EndsTheChargeWithinSecondsUnderHeavyJitter) {
-  Duration total{};
-  constexpr int kSeeds = 8;
-  for (int seed = 1; seed <= kSeeds; ++seed) {
-    Network network(seed);
-    network.jitter = 20ms;
-    for (int i = 0; i < 5; ++i) network.add({});
-    network.run_for(30s);
-    const HiddenQueue& hidden = network[network.add({})].mesh->hidden_queue();
-    total += network.run_until(
-        [&] {
-          return hidden.probed_at(kIn) != kLongAgo && hidden.at_most(kIn) + hidden.untested(kIn) == 0ms;
-        },
-        60s);
-  }
-  EXPECT_LT(to_seconds(total) / kSeeds, 6);
-}
-
-TEST(LoadProbe, SeesThatAnUplinkIsSlowThoughItsFirstLoadOverranIt) {
-  constexpr auto kOut = DelaySample::Direction::out;
-  Network network;
-  for (int i = 0; i < 3; ++i) network.add({});
-  network.run_for(20s);
-  HiddenQueue& hidden = network[0].mesh->parts_->links.last_mile().hidden_queue();
-  hidden.set_probe(kOut, {});
-  LoadProbe& probe = network[0].mesh->parts_->load_probe;
-  const Instant now = network.clock(0);
-  for (const Duration rise : {48ms, 0ms, 0ms}) {
-    LoadProbe::Trial& trial = probe.trial(kOut);
-    trial.peer = network.peer(0, 1);
-    trial.expected = Rate::from_kbps(650);
-    trial.floors.fill({0ms, LoadSender::kTimings, now - LoadSender::kPhase, now});
-    trial.floors[Load::loaded].least = rise;
-    trial.padding_floor = {6ms, 10};
-    probe.finish(now, kOut);
-  }
-  EXPECT_EQ(hidden.probed_at(kOut), now);
-  EXPECT_FALSE(hidden.passed_inconclusively(kOut));
-}
-
-TEST(LoadSender, ObligesAnotherStretchedProbeIfTheirLoadsDoNotMeet) {
-  Network network;
-  for (int i = 0; i < 3; ++i) network.add({});
-  network.run_for(20s);
-  LoadSender& sender = network[0].mesh->parts_->load_probe.sender_;
-  sender.set_pace(LoadSender::kMostRate * 2);
-  const AskLoad ask{100ms, LoadSender::kMostRate, 2};
-  const Instant now = network.clock(0);
-  sender.oblige(now, *network.peer(0, 1), ask);
-  sender.oblige(now + LoadSender::load_length(ask) / 2, *network.peer(0, 2), ask);
-  EXPECT_EQ(sender.obliged_.size(), 1);
-  sender.oblige(now + LoadSender::load_length(ask), *network.peer(0, 2), ask);
-  EXPECT_EQ(sender.obliged_.size(), 2);
-}
-
 // Its members' probes are too light to tell by themselves, and only one of them can probe at a time.
 struct ASiteUnderJitter : testing::Test {
   ASiteUnderJitter() {
@@ -202,20 +100,6 @@ TEST_F(ASiteUnderJitter, TestsItsLineWithinSecondsOfItsStart) {
     return hidden.probed_at(kIn) != kLongAgo && !hidden.passed_inconclusively(kIn);
   };
   EXPECT_LT(to_seconds(network.run_until(is_tested, 60s)), 6.5);
-}
-
-TEST_F(ASiteUnderJitter, MustMakeUpForAColleaguesFailure) {
-  network.run_for(30s);
-  const LoadProbe::Trial& colleagues = network[first + 1].mesh->parts_->load_probe.trial(kIn);
-  const int owed = colleagues.failures;
-  LoadProbe& probe = network[first].mesh->parts_->load_probe;
-  const Instant now = network.clock(first);
-  LoadProbe::Trial& trial = probe.trial(kIn) = {.peer = network.peer(first, 0)};
-  trial.floors.fill({0ms, LoadSender::kTimings, now - LoadSender::kPhase, now});
-  trial.floors[Load::loaded].least = 3ms;
-  probe.finish(now, kIn);
-  network.run_for(200ms);
-  EXPECT_EQ(colleagues.failures, owed + 1);
 }
 
 TEST_F(ASiteUnderJitter, KeepsATallyWhenAColleaguesPassTellsNoMore) {
