@@ -231,6 +231,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [stepped-wall-clock](bug-stepped-wall-clock.md): Frames were played late on a lopsided path once a right wall clock was stepped.
 - [runaway-clock](bug-runaway-clock.md): Frames were played late before a clock that runs away was noticed.
 - [lying-probe-peer](bug-lying-probe-peer.md): One peer that faked a load probe made frames late.
+- [stale-idle-vote](bug-stale-idle-vote.md): Equal downloads at two members made frames up to 65 ms late.
 - [load-shorter-than-queue](bug-load-shorter-than-queue.md): A download that began just after a node started passed its load probe.
 - [needless-charge](bug-needless-charge.md): A line that had been found free was still charged for a queue, for seconds or for good.
 - [slewed-clock](bug-slewed-clock.md): Frames were played late while a time daemon slewed a clock.

@@ -60,7 +60,7 @@ A seed takes 0.7 s of a core. Seed 36200022 had failed, and so did 8 of the 8,00
 | 36320574 | A goodbye by a clock three months slow was left out of the amendment for its date. Its author's next goodbye took its place, and that node then took itself to be in. | An amendment goes through the roll, and reads no date. |
 | 36321428 | A chair lacked a link's roll, which a member had claimed, and replaced the link with `--now`. Its own roll stood in, and so let badges count that had not. Those three belonged in, but it could not know that. | While a node lacks claimed orders, a later roll lets no badge count for a page that is still kept. |
 
-In four the judge was. Each mend makes it see more, and excuses nothing:
+In four the judge was. Each mend makes it see more, by the same rules:
 
 | seed | what happened | what the judge does now |
 | --- | --- | --- |

@@ -78,7 +78,7 @@ Its margin is now 0.8 ms, but nothing was done to close that hole.
 
 ## A stricter and sharper probe, not merged
 
-It fails `OnMobileNetworksAreSeenThroughFarStandbys` (93% of pairs, for 96) and `quick/cameras-together` (settled in 6.1 s, for 6). Neither was traced.
+It is kept as c02604bf. It fails `OnMobileNetworksAreSeenThroughFarStandbys` (93% of pairs, for 96) and `quick/cameras-together` (settled in 6.1 s, for 6). Neither was traced.
 
 **Luck.** In 700491 six probes of one site did not pass. A third member then passed two, since a failure counts only at the member who met it. Behind a queue the rise is typically 0.6 of a telling one, and so often within the tolerance.
 We tried three rules together: colleagues share failures, a rise of over a third of a telling one is no pass, and it takes two passes that could tell.

@@ -231,3 +231,5 @@ The meeting of 2,000 gained nothing. Members' cameras served 99.3 to 99.6% of th
 
 No frame was wrong or late, and no cap was breached. Of the hosts, 31 and 25 lagged by over 10 ms, some by 75 ms with half of their cores idle. So a lighter build cannot make such hosts count.
 Mobile guests' cameras did better than the 46% before, but on other seeds and hosts.
+
+**The question for 600** stays as above, and is put to 70ccca85.
