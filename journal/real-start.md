@@ -233,3 +233,16 @@ No frame was wrong or late, and no cap was breached. Of the hosts, 31 and 25 lag
 Mobile guests' cameras did better than the 46% before, but on other seeds and hosts.
 
 **The question for 600** stays as above, and is put to 70ccca85.
+
+| with shared memory; no run is valid | pairs served | on time | longest freeze | the lab's lag |
+| --- | --- | --- | --- | --- |
+| `daily-call`, 1011 to 1013, on 48 hosts | **27, 41, 39%** | 85, 89, 81% | 45 s each | 31, 34, 46 ms |
+| `daily-call-jolted`, 1021 to 1023, on the same | **48, 15, 55%** | 91, 88, 91% | 50, 52, 31 s | 44, 30, 30 ms |
+| `daily-call`, 1011, on 48 others | **17%** | 91% | 13 s | 27 ms |
+| the same, with the node of cea024c3 | **54%** | 95% | 12 s | 21 ms |
+
+**It is not answered.** In seed 1012 nine hosts lagged by 25 to 118 ms, and one got four fifths of its datagrams late. No frame was wrong or late, and no cap was breached.
+The older node fails on such hosts too. It did better, in a run that lagged less, and one pair of runs cannot tell whether the code has a part in that.
+Nine slow hosts of 48 cost every region over 30% of its pairs. That is the product's weakness, whatever made them slow: `overload/late-hosts` is the nearest scenario.
+
+Simulated, the same code serves 100% on seeds 9501 to 9503, and keeps every promise.
