@@ -70,7 +70,23 @@ In four the judge was. Each mend makes it see more, by the same rules:
 
 With all of those, 36500284 failed in a run from 36500001. An appointment had followed a dismissal of which its node held only some pages, and the judge looked for the last. It now looks for any. That run was stopped after 613.
 
-Then 999 of the 1,000 from 36600001 held. **In 36600761 the nodes are wrong, and no mend has been tried.** A member was not on the first link's roll, but was on those of the next two; why is not traced. A fourth link let the first roll go, the second stood in for it, and the member was in.
+Then 999 of the 1,000 from 36600001 held. In 36600761 the nodes were wrong.
+
+### A roll that stands in
+
+A member passed the first link by a late badge, and so was put on the next two rolls. Then that badge ceased to count, and the member had to wait. A fourth link's roll rightly left it off, but a badge from the time when it was in took it past that link. The first roll was let go, the second stood in for it, and the member was in.
+A roll says only that a key was in when it was drawn up, not on what terms. `OnLaterRolls` plays this with a removed issuer: locks had the fault too, and the member was let in by the fourth and fifth closings, put out by the sixth, and let in again by the seventh.
+
+Now a roll that stands in has a key as in only if the live roll has too. The chair who lets a roll go draws up its own while it still holds that one, so its verdict is handed on. A key that is left off needs a late badge for the earlier closing, and having been listed at a later one does not help it.
+
+| option, not built | why not |
+| --- | --- |
+| Keep every roll. | Links continue each other for ever, and each roll can have 48,000 rows. |
+| Let the live roll alone stand in. | Its chair may have missed the earlier closing, and so have somebody as in whom that shut out. |
+| Ask every roll in between. | One chair who had not heard of a member would put it out two closings later, though the next had it again. |
+
+**Cost.** A member whom the fourth closing in a row leaves off, and who passes it by a late badge, may now have to be admitted.
+**Left,** by reading and not played. A roll that is let go takes its late badges' terms with it. If the chair who lets it go has not heard that the issuer is removed, the holder is on the live roll and is in, as if the removal had come afterwards.
 
 ## Older state folders
 

@@ -106,15 +106,26 @@ bool Clearance::has_ticket_for(const Entry& link) {
 }
 
 // A closing that is no longer live may have lost its roll. The nearest that continues it then stands in.
+// That may have a key as in by a late badge that has since been voided, so the live roll must have it too.
 Clearance::Found Clearance::look_up(const Chain& chain, const Fingerprint& name) {
-  Found found;
-  for (const Entry* closing : chain | std::views::reverse) {
-    const Entry* page = orders_.page_for(*closing, name);
-    if (!page) continue;
+  const auto row_on = [&](const Entry& closing) -> std::optional<RollRow> {
+    const Entry* page = orders_.page_for(closing, name);
+    if (!page) return std::nullopt;
     note(page);
     const std::vector<RollRow>& rows = page->as<Roll>()->rows;
-    if (const auto row = std::ranges::find(rows, name, &RollRow::name); row != rows.end()) found.row = *row;
-    found.has_page = true;
+    const auto row = std::ranges::find(rows, name, &RollRow::name);
+    return row == rows.end() ? RollRow{} : *row;
+  };
+  Found found;
+  for (const Entry* closing : chain | std::views::reverse) {
+    const std::optional<RollRow> row = row_on(*closing);
+    if (!row) continue;
+    found = {.row = *row, .has_page = true};
+    if (closing == chain.back() || row->in <= row->over) break;
+    if (const auto latest = row_on(*chain.front()); !latest || latest->in <= latest->over) {
+      found.row.in = 0;
+      found.row.flags &= RollRow::kHeard | RollRow::kHeardEarlier;
+    }
     break;
   }
   for (const Entry* amendment : orders_.amendments_of(*chain.back())) {

@@ -99,6 +99,53 @@ TEST_F(Doors, AnIssuerStaysHeardOutThoughTheFirstRollIsGone) {
   }
 }
 
+// Mal passes the first closing by Bo's late badge, and so is on the next two rolls. Cy serves it, and is not
+// heard out at those that follow.
+class OnLaterRolls : public Doors, public testing::WithParamInterface<Action::Verb> {
+ protected:
+  void SetUp() override {
+    gather(di);
+    stop(bo);
+    pass(30s);
+    const Entry badge = badge_by(bo, mal.id, today() - 1000);
+    close();
+    push(cy, badge);
+    pass(3s);
+    close();
+    close();
+    gather(mal);
+    pass(10s);
+    ASSERT_EQ(standing(mal, ada), Standing::admitted);
+    stop(cy);
+    pass(30s);
+    push(di, badge_by(cy, mal.id, today() - 1000));
+    pass(3s);
+  }
+  void close() {
+    order(ada, {.verb = GetParam(), .door = DoorMode::waiting_room});
+    pass(3s);
+  }
+  void expect_through_more_closings(Standing expected) {
+    for (int more = 0; more < 6; ++more) {
+      SCOPED_TRACE(more);
+      expect_everywhere(mal, expected);
+      close();
+    }
+  }
+};
+
+TEST_P(OnLaterRolls, OneWhoseIssuerIsRemovedStaysOutThoughTheFirstRollIsGone) {
+  order(ada, Verb::remove, bo);
+  expect_through_more_closings(Standing::waiting);
+}
+
+TEST_P(OnLaterRolls, AnyOtherStaysIn) { expect_through_more_closings(Standing::admitted); }
+
+INSTANTIATE_TEST_SUITE_P(Of, OnLaterRolls, testing::Values(Action::Verb::door, Action::Verb::new_link),
+                         [](const auto& each) {
+                           return each.param == Action::Verb::door ? "Doors" : "Links";
+                         });
+
 TEST_F(Doors, SomebodyWhoHasLeftStaysOutThoughAnEarlierRunCrashed) {
   stop(cy);
   gather(cy);
