@@ -40,6 +40,19 @@ Anybody can say that it is back, under many keys, so all such waits take half of
 | 3, for 40 s | **197 of 197** | 13 s, 41 s |
 | 70 and 3, for 40 s | **25 of 127** | 33 s, 48 s |
 
-So a small side of a large meeting is not mended. Its members begin the cut alone, say that they bring nothing, and do not take that back once they have found each other.
+The members of a small side began the cut alone, said that they brought nothing, and did not take that back once they had found each other. Now they do, and only links heard in the last second make a crowd.
+Among 100, with 3 cut off for 40 s, the second change alone left 95 nodes wrong, and both left none. With 35 and 3 cut off they left 21, and **11**. That is not traced: the sample may have missed the small side.
+
+**What that costs.** Only a node that was alone or asleep says that it brings nothing. It takes that back once, when it takes an entry while it hears under eight links. So each denial adds one announcement at most, and a node in a crowd adds none.
+These cuts lasted 30 s, with no media, and the large side talked too. Each is one run, watched for 35 s after the heal.
+
+| cut off | announcements in the cut | after it | wrong nodes | whole again after: median, last |
+| --- | --- | --- | --- | --- |
+| 3 of 100, with neither change | 10 | 97 | 0 | 16 s, **over 35 s** |
+| 3 of 100 | 11 | 97 | 0 | 16 s, **over 35 s** |
+| 10 of 600 | 48 | 591 | **3 of 590** | **over 35 s**, over 35 s |
+
+Among 600, 580 came in the first second and at most two in any other. That run had no control, and its three wrong nodes are not traced. So the fault is narrower, and not gone, even with two sides.
+
 **Left.** A node knows nothing of a cut until it hears that somebody is back, and says meanwhile what its own side has. It does not wait after a cut of under about 12 s that took none of its links: what was said there spreads as news does.
 Of over 16 who come back at once from several sides, the sample can miss a small side. Nobody is awaited for over 30 s in which no old entry comes.

@@ -306,7 +306,7 @@ void Mesh::take_no_guests(Instant now) {
 
 void Mesh::set_brings_history(Instant now, Instant until) {
   parts_->self.set_brings_history(until, links_lost() > 0);
-  if (linked().empty() && parts_->self.correct_history(now)) parts_->propagate(now);
+  if (parts_->self.correct_history(now, linked().empty())) parts_->propagate(now);
 }
 
 void Mesh::set_has_guests(Instant now) {

@@ -134,6 +134,21 @@ TEST_F(BeyondACut, ButOneWhoSaidSomethingDoes) {
   heal_and_expect_no_part_for_the_whole(bo);
 }
 
+TEST_F(BeyondACut, SoDoTwoWhoWereAloneBeforeTheyMetAndTalked) {
+  far = &bo;
+  gather(ada, bo, cy, di);
+  for (int more = 0; more < 10; ++more) start(laptop(fmt::format("Member {}", more)));
+  pass(30s);
+  cy.side = 1;
+  di.side = 2;
+  pass(20s);
+  di.side = 1;
+  pass(40s);
+  ASSERT_TRUE(hears_of(cy, di));
+  cut_for(30s);
+  heal_and_expect_no_part_for_the_whole(bo);
+}
+
 TEST(ThoseWhoSayThatTheyAreBack, AreAwaitedForHalfOfTheTimeHoweverManyKeysTheyHave) {
   Returns returns;
   int awaited = 0;

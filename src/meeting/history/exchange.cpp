@@ -24,7 +24,8 @@ constexpr Date kNewsComesWithin = 10'000;
 constexpr size_t kMostOnItsWay = 4096;
 constexpr size_t kMostQuestions = 8;
 constexpr size_t kMostOwed = 512;  // two walks' worth, and the news
-constexpr size_t kLinksInACrowd = 8;
+constexpr ptrdiff_t kLinksInACrowd = 8;
+constexpr Duration kHeardWithin = 1s;
 constexpr Duration kMissedAfter = 8s;  // at the soonest
 constexpr Duration kRefutesWithin = 5s;
 
@@ -208,7 +209,10 @@ void Exchange::review_own_history(Instant now) {
   const bool is_alone = mesh_.linked().empty();
   if (now > std::exchange(reviewed_at_, now) + kMissedAfter || is_alone)
     brings_nothing_until_ = archive_.arrivals() == arrivals_in_a_crowd_ ? now + kRefutesWithin : kLongAgo;
-  if (mesh_.linked().size() >= kLinksInACrowd) arrivals_in_a_crowd_ = archive_.arrivals();
+  // A link that dozes stays up for seconds into a cut.
+  const auto is_heard = [&](Peer peer) { return now < mesh_.link(peer).heard_at + kHeardWithin; };
+  if (std::ranges::count_if(mesh_.linked(), is_heard) >= kLinksInACrowd)
+    arrivals_in_a_crowd_ = archive_.arrivals();
   mesh_.set_brings_history(now, now < brings_nothing_until_                   ? kLongAgo
                                 : archive_.arrivals() == arrivals_in_a_crowd_ ? now + kMissedAfter
                                                                               : kNever);
