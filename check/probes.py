@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Small meetings of one to eleven real nodes, one for each promise that no large run looks at. None of them times a recovery.
+"""Small meetings of real nodes, one for each promise that no large run looks at. None of them times a recovery.
 
 Usage: probes.py [--results FILE] [--seed N] [NAME...]     from the root of a checkout. Exit 0: held. 1: broken. 2: it could not set itself up.
 """

@@ -1,6 +1,8 @@
 """Probes of the record during a call on thin lines, where it spreads at its slowest."""
 import re
+import string
 import struct
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -65,3 +67,38 @@ def healed_attendance(r: Room) -> None:
 @probe
 def healed_transcript(r: Room) -> None:
     ask_as_a_cut_heals(r, "transcript", "<beyond", 80)
+
+
+@probe
+def small_side(r: Room) -> None:
+    """Three of 26 are cut off for 40 s. There 240 guests visit y, and it says 20 things."""
+    r.gather(string.ascii_lowercase[1:])
+    Speaker(r, "a")
+    for name in r.nodes:
+        Listener(r, name)
+    links = {name: r.afterwards.enter_context(r.link(name)) for name in r.nodes}
+    for link in links.values():
+        link.send(wire.SET_CAP, struct.pack("<?I", True, 1000))
+        link.ask(wire.GET_STATUS, wire.STATUS)
+    time.sleep(30)
+    with cut_off(r, "xyz"):
+        time.sleep(5)
+        rush(links["y"], 4)
+        for number in range(20):
+            given(links["y"].act({"do": "say", "text": f"beyond {number}"}) == "done", "chat")
+            time.sleep(1.7)
+
+    def ask(name: str, command: str, row: str, rows: int) -> None:
+        given(soon(lambda: "y" in r.flagged(name, "id"), 60), "the cut does not heal")
+        for _ in range(60):
+            time.sleep(GRACE_S)
+            asking = r.spawn(name, command, stdout=subprocess.PIPE, text=True)
+            found = asking.communicate(timeout=100)[0].count(row)
+            if not asking.returncode:
+                need(found == rows, f"{name} passes {found} of {rows} for the whole {command}")
+                return
+        need(False, "it stays incomplete")
+
+    questions = [(name, *what) for name in "bfkpt" for what in (("chat", "beyond", 20), ("attendance", "visitor", 240))]
+    with ThreadPoolExecutor(len(questions)) as pool:
+        list(pool.map(lambda question: ask(*question), questions))

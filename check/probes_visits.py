@@ -1,7 +1,9 @@
 """Probes of what the attendance says after crashes."""
 import calendar
+import random
 import shutil
 import time
+from dataclasses import dataclass
 from pathlib import Path
 
 from probes_history import rush
@@ -9,11 +11,25 @@ from room import Room, given, need, probe, soon
 from storm import cut_off
 from voices import Speaker
 
+# By how many seconds the time of each kind of end may follow the true one. Times are printed in whole seconds.
+LATE_BY = {"left": (-3, 3), "last heard": (-6, 32), "roughly": (-6, float("inf")), "or later": (float("-inf"), 2)}
+
+
+@dataclass
+class Run:
+    name: str
+    began: float
+    ended: float = 0
+
+
+def moment(text: str) -> int:
+    return calendar.timegm(time.strptime(text, "%Y-%m-%dT%H:%M:%SZ"))
+
 
 def first_end(r: Room, name: str, crashed: float) -> tuple[str, float]:
     """How that person's first visit ended according to a, and how many seconds after the crash."""
     row = min((row for row in r.visits("a") if row["name"] == name), key=lambda row: row["arrived"])
-    left = calendar.timegm(time.strptime(row["left"], "%Y-%m-%dT%H:%M:%SZ")) if row["left"] else crashed
+    left = moment(row["left"]) if row["left"] else crashed
     return row["end"], round(left - crashed)
 
 
@@ -74,3 +90,65 @@ def silent_host(r: Room) -> None:
     r.start("b", "join")
     need(soon(lambda: visitors <= {row["id"] for row in r.visits("a")}, 20), "its visits do not come")
     need(soon(lambda: not names_the_host()), "it is still named once it has brought them")
+
+
+def crash_at_random(r: Room, names: str) -> list[Run]:
+    """For 170 s nodes crash, alone or all at once, or leave. They come back with own, old or empty folders."""
+    draws, began = random.Random(r.seed), time.time()
+    runs = [Run(name, began) for name in names]
+
+    def end(name: str, leaves: bool = False) -> None:
+        next(run for run in reversed(runs) if run.name == name).ended = time.time()
+        if leaves:
+            r.run(name, "leave")
+        r.stop(name)
+
+    def come_back(name: str) -> None:
+        draw = draws.random()
+        if draw < (0.3 if name == "a" else 0.45):
+            shutil.rmtree(name)
+        if draw < 0.3:
+            shutil.copytree(f"{name}.old", name)
+        runs.append(Run(name, time.time()))
+        r.start(name, *(["host"] if name == "a" else ["join", r.invitation]))
+
+    r.gather(names[1:])
+    for name in names:
+        r.back_up(name)
+    time.sleep(15)
+    while time.time() < began + 170:
+        draw, up, down = draws.random(), sorted(r.nodes), sorted(set(names) - set(r.nodes))
+        if draw < 0.12 and len(up) > 2:
+            for name in up:
+                end(name)
+            time.sleep(draws.uniform(2, 10))
+            for name in draws.sample(names, 4):
+                come_back(name)
+        elif (draw < 0.6 and len(up) > 2) or not down:
+            end(draws.choice(up), leaves=draws.random() >= 0.8)
+        else:
+            come_back(draws.choice(down))
+        time.sleep(draws.choice((4, 5, 8, 15, 35)))
+    for name in sorted(set(names) - set(r.nodes)):
+        come_back(name)
+    return runs
+
+
+@probe
+def drawn_crashes(r: Room) -> None:
+    """Each end's time is held against what its kind promises."""
+    runs = crash_at_random(r, "abcdef")
+    time.sleep(50)
+    rows = r.visits("a")
+    need(all(r.visits(name) == rows for name in "bcdef"), "they end with different attendances")
+    unlisted = list(runs)
+    for row in rows:
+        own = [run for run in runs if run.name == row["name"].split()[0]]
+        run = min(own, key=lambda run: abs(run.began - moment(row["arrived"])))
+        need(run in unlisted, f"{run} has two rows")
+        unlisted.remove(run)
+        need(bool(row["end"]) == bool(run.ended), f"{run} has the end `{row['end']}`")
+        if row["end"] in LATE_BY:
+            least, most = LATE_BY[row["end"]]
+            late = round(moment(row["left"]) - run.ended)
+            need(least <= late <= most, f"{run.name} is `{row['end']}` {late} s after it went")
