@@ -1,46 +1,60 @@
-# The promises, checked at fdcbe96c
+# The promises, checked at 70ccca85
 
 Every node was its own process, and what the clients sent and got was held against [the list](../check/LIST.md), by somebody who wrote none of the product. Every run is below.
 
-    115 held, 24 with no evidence, 9 broken: P3 P5 P6 P8 P12 P16 P17 P20 P55
+    118 held, 26 with no evidence, 9 broken: P3 P5 P6 P8 P10 P16 P17 P26 P30
 
-No run lost a confirmed message, order, ballot, file, visit or caption, or played a frame that was wrong or out of order. **Two runs gave a wrong time in the attendance (P12, P55).** One probe played frames late, as it is built to. The other breaches are of timing.
+No run lost a confirmed message, order, ballot, file, visit or caption, gave a wrong time in the attendance, or played a frame that was wrong or out of order. One probe played frames late, as it is built to. The other breaches are of timing.
+*Held* speaks only of these runs. [The known issues](../docs/known-issues.md) have wrong answers that only the simulator has shown, against P55, P62, P110 and P151.
 
-Each story and outside case had six cores, and each probe two. Other work ran on the machine: the load of its 32 cores was over 40 during most probes, and 15 to 43 during the stories. **Timing does not count in the chaired audit, the run with power cuts, or six outside cases.** The first two broke P10 and P30 in the checks before, so *held* there shows no gain.
+Each story and outside case had six cores, and the probes ran six at a time on eight. Other work ran on the machine: the load of its 32 cores was up to 74. Some of it was tied to four cores of one set of six.
+**Timing did not count in three runs, so each was run once more:** the audit, `office-capped` and `download-first`. No run whose timing counted was repeated.
 
 ## The parts
 
 | part | checks that failed | frames on time | the harness's lag, of 10 ms allowed |
 | --- | --- | --- | --- |
 | the self-test | none | | |
-| seed 93301 | `recovery` 3 of 1050, `recovery-pair` 2 of 4575, `join` 3 of 141, `mass-join` 51 of 346 | 99.868% | 8 |
-| seed 93302 | `visits-true` 1 of 146, `recovery` 1 of 1126, `mass-join` 54 of 348 | 99.864% | 3 |
-| seed 93303 | `mass-join` 22 of 345 | 99.910% | 5 |
-| seed 93301, with power cuts | none that counts. Of timing: `recovery` 3 of 353, `recovery-pair` 3 of 1591, `join` 6 of 717, `mass-join` 78 of 346 | 99.575% | 17 |
-| the audit | `visits-true` 1 of 106, `on-time` 2 of 366, `full-rate` 2 of 64 | 99.835% | 8 |
-| the chaired audit | none that counts. Of timing: `on-time` 5 of 464 | 99.877% | 11 |
-| 95 probes, seed 93301 | 94 held. `lopsided-blind` broke. | | |
-| 14 outside cases | 6 held. `cold` and `thin-bursty` broke. Timing does not count in `control`, `faults`, `office`, `upload`, `upload-bloated` and `download-first`. | | 2 to 7; in those six, 11 to 14 |
+| seed 94501 | `recovery` 2 of 1104, `recovery-pair` 1 of 4678, `mass-join` 42 of 336 | 99.890% | 8 |
+| seed 94502 | `recovery` 3 of 1127, `recovery-pair` 3 of 4597, `mass-join` 37 of 343 | 99.864% | 8 |
+| seed 94503 | `recovery` 30 of 750, `recovery-pair` 16 of 2945, `join` 32 of 806, `mass-join` 54 of 338 | 99.760% | 5 |
+| seed 94501, with power cuts | `recovery` 4 of 353, `mass-join` 49 of 338 | 99.720% | 4 |
+| the audit | none that counts. Of timing: `on-time` 365 of 366, `phones` 44 of 44, `recovery` 1307 of 2328, `recovery-pair` 2882 of 10276, `join` 248 of 512, `full-rate` 56 of 64 | 87.010% | 29 |
+| the audit, again | `on-time` 3 of 366 | 99.850% | 4 |
+| the chaired audit | `on-time` 5 of 464, `phones` 2 of 58 | 99.788% | 10 |
+| 100 probes, seed 94501 | 99 held. `lopsided-blind` broke. | | |
+| 14 outside cases | 9 held. `cold`, `thin-bursty` and `upload-first` broke. `office-capped` and `download-first` held in their second runs. | | in those two at first, 12 and 28 |
 
-In the storms, 101 files were confirmed, 265 ballots and 90 captions. Of 112 downloads during the faults, 14 failed, and none was wrong.
-
-Two things were started twice, for errors in setting the check up. `tidemesh-record` and `tidemesh-phone` had not been built, so `recording` was broken, and `telephone` and `caller-vote` gave no evidence. With those programs each ran once more, and held. The outside cases at first refused to start, for want of three packages.
+In the storms, 89 files were confirmed, 244 ballots and 81 captions. Of 108 downloads during the faults, 20 failed, and none was wrong.
 
 ## The breaches
 
-The first two have [since been mended](bug-ends-of-crashed-visits.md). None of the others was traced in the code.
+None is mended, and none was traced in the code.
 
-- **A visit that ends too late (P12, P55), in the audit.** A node was killed at 36 s, and its folder lost. All 35 nodes end with it `last heard` at 183 s. That is the second in which five nodes restarted, three from folders copied at 20 s, so one of those may have taken it for present.
-- **A visit that ends too early (P12, P55), in seed 93302.** A camera was killed at 81 s. Its end was still `unknown` when everybody was killed at 131 s. It came back with an old folder, and all 30 then had it `last heard` at 10 s.
 - **P3.** On lopsided paths with wrong wall clocks, frames might be played up to 68 ms late. [No design can mend that](../docs/promises.md#what-the-deadline-rests-on).
-- **A rush (P5, P17), in all three seeds.** When 29 join at once, 6 to 16% of the checks of the first 16 s fail. The worst missed 10%. In the audit, that left two pairs at 96.8 and 97.9%.
-- **Recovery (P6, P16).** In seed 93301, after twelve nodes started with empty folders, one missed up to 13 of a camera's 33 frames just after its grace. In seed 93302 a viewer missed 2.9% after the blackout.
-- **Rates (P20), in the audit.** Over 10 s after the two busiest relays were capped, two cameras' targets averaged 377 and 379 kbit/s, of 400.
-- **`thin-bursty` (P8).** Rates drifted by 10%, where 5% are allowed.
-- **`cold`.** When all start at once, the first 30 s have 95.7%, not 98%. No row of the list names this case.
-- **Not counted, for lag.** In `upload` the other members played 99.58%, and in `download-first` 98.41% at 388 kbit/s, where 99.8% and 390 are asked for.
+- **A rush (P5, P17), in every seeded run.** When 29 join at once, 11 to 16% of the checks of the first 16 s fail. The worst missed 13.5%. In the audit, that left three pairs at 97.3 to 97.9%.
+- **A phone (P10, P30), in the chaired audit.** Its misses in the first 19 s left it at 95.5% of one thumbnail, and 97.5% of one camera.
+- **Recovery (P6, P16).** After the blackout of seed 94503, one camera lost 9% of its frames just after its grace, and up to 14% of its speech. With power cuts, a viewer lost 4.4% there. In `thin-relays` of seed 94502 three pairs missed 7 to 17 of 60 frames. In seed 94501 one missed 8 of 30 in `half-cut`, and a camera lost 2.9% in `shortage`.
+- **`upload-first` (P26).** Beside uploads that fill three lines from the start, the other members played 99.22%, where 99.8% are asked for. It held in the check before.
+- **`thin-bursty` (P8).** Rates drifted by 13%, where 5% are allowed.
+- **`cold`.** When all start at once, the first 30 s have 95.5%, not 98%. No row of the list names this case.
+- **Not counted, for lag.** In the first `office-capped` the worst pair played 94.3%, at 205 kbit/s. In the first `download-first` the other members played 78.9%, at 100 kbit/s.
 
-## Found by hand, before the check
+## What had changed since fdcbe96c
+
+| trial | outcome |
+| --- | --- |
+| The changes to existing tests, by reading | No limit, timing, workload or seed was changed. Four commits mend [the drawn meetings' judge](drawn-meetings.md#eight-thousand-more). Each ends a false alarm and keeps its rule. The one for an admission between two glances lengthens an allowance of 19 s by up to 0.1 s. |
+| Nodes of cea024c3 among new ones | At first they linked, and each old one counted about 40 honest messages as bad in 25 s. Since 6356f378 they are refused, and both sides say who must upgrade. |
+| Folders of cea024c3, after a crash | They opened whole: chat, orders, a vote, a transcript, a file and 126 visits. |
+| Drawn crashes of six nodes, with old and empty folders | Every end was within what its kind promises: in seeds 1 to 14 with only the mend of the attendance, and in 94501. Two `or later` were 16 s early, where usage.md gives 15 s for a folder that is no copy; the run did not note whether theirs were. At cea024c3, seeds 1, 5, 6 and 10 each break it. `drawn-crashes` |
+| Three of 26 cut off for 40 s, on lines of 1 Mbit/s | In four runs, one of them at 70ccca85, no part passed for the whole. In the two that were timed, the chat was whole after 7 to 19 s, and 240 visits after 75 to 81 s. `small-side` |
+| Two cuts within a minute among 14, and a newcomer in the first | The chat was whole 2 s after each. |
+| One deputy's removal, another's admission, and both dismissed across cuts | All agreed, and kept that through a restart: once on the admission, and once on the removal. Either can be right, by what the organiser had heard, which was not noted. |
+
+**Not checked:** the rows that the list marks `none`, and the parts that it leaves out in brackets. No probe has more than one browser or one caller, or uses Firefox. No folder of 0.2.0 was opened.
+
+## Found by hand, before earlier checks
 
 The first two were found at 215c5137, and the rest before 6b502a44.
 
@@ -57,14 +71,13 @@ The first two were found at 215c5137, and the rest before 6b502a44.
 
 `leave` with a long history was tried in five live calls at 215c5137, with 1,200 to 5,760 visits. It took 23 to 83 s, and nothing was lost. But in a call on lines of 600 kbit/s a newcomer took two minutes to fetch 1,200 visits, and said meanwhile that it lacked some.
 
-**Not checked:** the rows that the list marks `none`, and the parts that it leaves out in brackets. No probe has more than one browser or one caller, or uses Firefox. No folder of 0.2.0 was opened.
-
 ## Earlier runs
 
 The *first check* is the list, probes, seeded runs and outside cases as they were written for b8965d0. The *added checks* are 25 later probes and a run with power cuts.
 
 | commit | seeds | what ran | outcome |
 | --- | --- | --- | --- |
+| fdcbe96c | 93301 to 93303 | all parts; timing did not count in two stories and six outside cases | `115 held, 24 with no evidence, 9 broken: P3 P5 P6 P8 P12 P16 P17 P20 P55`, and `cold`. [Two crashed visits had wrong ends](bug-ends-of-crashed-visits.md): 147 s late in the audit, and 71 s early in seed 93302. In a rush the worst pair missed 10%. After twelve nodes started with empty folders, one missed 13 of 33 frames. After two relays were capped, two targets averaged 378 of 400 kbit/s. `thin-bursty` drifted by 10%. Its rows are in this file at cea024c3. |
 | 2e3eb6c8 | 92203 to 92205 | all but the outside cases | `108 held, 24 with no evidence, 10 broken: P3 P5 P6 P8 P10 P11 P16 P17 P20 P30`. In a rush the worst pair missed 21%. After phones' guardians were killed, five pairs missed up to 10 frames of 60. After two relays were capped, targets moved from 327 to 400 kbit/s. |
 | 6b502a44 | 91201 to 91203 | all parts | `113 held, 21 with no evidence, 8 broken: P3 P5 P6 P8 P10 P16 P17 P30`, and `cold`. But for P3, all were of timing. The rows of both are in this file at fdcbe96c. |
 | b8c041c0 | 72101 | probes and power cuts, on an overloaded machine | `90 held, 40 with no evidence, 4 broken: P3 P82 P120 P121`. Transcripts lost lines. P109 and P110 held only with [a mend that was taken back](long-handover.md). |
@@ -79,7 +92,7 @@ The *first check* is the list, probes, seeded runs and outside cases as they wer
 
 ## The rows
 
-| no. | promise | at fdcbe96c |
+| no. | promise | at 70ccca85 |
 | --- | --- | --- |
 | P1 | Every frame that is played is byte-identical to what its source sent. Nothing is guessed. | held |
 | P2 | Each source's frames are played in send order, and none twice, across restarts too. | held |
@@ -90,9 +103,9 @@ The *first check* is the list, probes, seeded runs and outside cases as they wer
 | P7 | Within 10 s of a change, no peer's upload exceeds its cap. | held |
 | P8 | Within 10 s of a change, source rates stop drifting. | BROKEN: `drift` |
 | P9 | Goodput does not collapse when many sources cross shared relays. | held |
-| P10 | With 2% loss and slow peers, the tail of delay stays within the deadline. | held |
+| P10 | With 2% loss and slow peers, the tail of delay stays within the deadline. | BROKEN: `phones` |
 | P11 | Against congested relays, rates settle and do not swing. | held |
-| P12 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | BROKEN: `visits-true` |
+| P12 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | held |
 | P13 | A node that comes back with an old or empty disk catches up before it votes or answers. | held |
 | P14 | Data that was confirmed as saved is never lost. | held |
 | P15 | All this holds for 600 people in 12 regions with 40 cameras at 400 kbit/s, and for 1,000 in short runs. | no evidence |
@@ -100,17 +113,17 @@ The *first check* is the list, probes, seeded runs and outside cases as they wer
 | P17 | So too when many join at once, through a host with little upload. | BROKEN: `mass-join` |
 | P18 | No second exceeds the cap, from 1 s after the node is told. Every byte counts. | held |
 | P19 | A line that shrinks untold is respected within 10 s. | held |
-| P20 | With enough upload in the meeting, a camera's target is its ceiling. | BROKEN: `full-rate` |
+| P20 | With enough upload in the meeting, a camera's target is its ceiling. | held |
 | P21 | A camera is stopped (target 0) only while there is no room for it, or no place. | held |
 | P22 | A target is 0, or between the camera's floor and its ceiling. | held |
 | P23 | When upload runs short, all cameras are cut within about a second, and equally. | held |
 | P24 | A change of tile size never stops the picture. | held |
 | P25 | With no flags a node measures its line, and keeps within it. | held |
-| P26 | Other traffic on a member's line harms nobody else, and that member's camera goes on. | held |
+| P26 | Other traffic on a member's line harms nobody else, and that member's camera goes on. | BROKEN: `upload-first` |
 | P27 | People in one office share one copy of each stream, with no setup. | held |
 | P28 | Stalling lines, a longer path or a small MTU cut no rates. | held |
 | P29 | A node that is short of processor time offers less, and others relay in its place. | held |
-| P30 | A viewer with no time to ask again is protected, also when its guardians fail. | held |
+| P30 | A viewer with no time to ask again is protected, also when its guardians fail. | BROKEN: `phones` |
 | P31 | A short downlink is thinned, then given thumbnails, then shed. Speech goes on. | held |
 | P32 | About 1.2 Mbit/s of uplink carries a camera at 400 kbit/s. | held |
 | P33 | Members behind home routers need only that UDP gets out. | held |
@@ -135,7 +148,7 @@ The *first check* is the list, probes, seeded runs and outside cases as they wer
 | P52 | A message has its author's words and id, and is there once. | held |
 | P53 | Everybody has the chat in one order, and a reply comes after what it answers. | held |
 | P54 | The attendance has one row for each visit. | held |
-| P55 | Its times are true: nobody who is there is shown as gone, and a crash shows within 30 s (90 s for a speaker). | BROKEN: `visits-true` |
+| P55 | Its times are true: nobody who is there is shown as gone, and a crash shows within 30 s (90 s for a speaker). | held |
 | P56 | Every node holds the same orders, and the later one wins, after a partition too. | held |
 | P57 | An order that `tidemesh chair` reported as done survives a crash of the chair. | held |
 | P58 | Nobody hears one who is muted, or sees a camera without a place, or gets anything from one who is shut out. | held |
@@ -229,3 +242,8 @@ The *first check* is the list, probes, seeded runs and outside cases as they wer
 | P146 | The log and the history take at most 4% of the uplink of a node that sends or receives media, or 16 kbit/s. | no evidence |
 | P147 | A call of several hundred settles within seconds once a cut has healed. | no evidence |
 | P148 | Members warn each other of a relay that spoils symbols, and liars can keep work from only a quarter of the relays. | no evidence |
+| P149 | A visit's `end` says how sure its time is: `left` is exact, `last heard` up to half a minute late, and `or later` never late. | held |
+| P150 | `attendance` warns of a silent node that may hold more visits, until it has brought them. | held |
+| P151 | The chat and the attendance do not pass for whole while a member who is back has more. | held |
+| P152 | Letters typed in the chat turn no microphone or camera on, and arrow keys do not change the door. | no evidence |
+| P153 | A host passes a guest's large frame on as it comes, but none can be played before its signature has passed. | no evidence |
