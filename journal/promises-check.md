@@ -10,6 +10,9 @@ No run lost a confirmed message, order, ballot, file, visit or caption, gave a w
 Each story and outside case had six cores, and the probes ran six at a time on eight. Other work ran on the machine: the load of its 32 cores was up to 74. Some of it was tied to four cores of one set of six.
 **Timing did not count in three runs, so each was run once more:** the audit, `office-capped` and `download-first`. No run whose timing counted was repeated.
 
+Two mends of the record came after it, 20feddd2 and 2edadfcb. With them, 26 probes of orders and history held. So did the story of seed 94601, but for `recovery`, 1 of 888, and `mass-join`, 50 of 345.
+In virtual time, so did 1,000 fresh drawn meetings, from 36800001.
+
 ## The parts
 
 | part | checks that failed | frames on time | the harness's lag, of 10 ms allowed |
