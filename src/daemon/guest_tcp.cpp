@@ -23,6 +23,8 @@ constexpr Duration kStrangersPatience = 3s;
 // 5 Mbit/s over 100 ms. Whatever the system holds beyond that is late, and cannot be taken back.
 constexpr int kSystemBufferBytes = 64 << 10;
 constexpr size_t kMostWaitingBytes = 16 << 10;
+// Each costs a turn of the loop. A browser that is alive says something every few seconds.
+constexpr int kMostEmptyPackets = 64;
 
 }  // namespace
 
@@ -34,6 +36,7 @@ struct GuestTcp::Stream {
   Bytes waiting;
   Bytes writing;
   webrtc::TcpCost cost;
+  int empty_packets = 0;      // in a row
   bool is_held_back = false;  // by its congestion window
 
   void close() {
@@ -97,7 +100,8 @@ void GuestTcp::read(const std::shared_ptr<Stream>& stream) {
     if (!stream->goes_on_after(error)) return;
     const size_t length = size_t{stream->input[0]} << 8 | stream->input[1];
     // The length may be any, and zero is a packet that says nothing (RFC 4571, 2).
-    if (length == 0) return read(stream);
+    if (length == 0) return ++stream->empty_packets > kMostEmptyPackets ? stream->close() : read(stream);
+    stream->empty_packets = 0;
     stream->input.resize(std::max(stream->input.size(), length));
     asio::async_read(stream->socket, asio::buffer(stream->input, length),
                      [this, stream](ErrorCode failure, size_t size) {

@@ -68,6 +68,7 @@ class Dial::Steps : public std::enable_shared_from_this<Steps> {
   std::function<void(ErrorCode)> then(const char* failure, void (Steps::*next)()) {
     return [self = shared_from_this(), failure, next](ErrorCode error) {
       if (!error) return (*self.*next)();
+      if (budget_of(*self->stream_).is_exceeded()) error = asio::error::message_size;
       const long verdict = SSL_get_verify_result(self->stream_->next_layer().native_handle());
       self->outcome_ = verdict == X509_V_OK
                            ? fail("{} ({})", failure, error.message())
@@ -86,6 +87,7 @@ class Dial::Steps : public std::enable_shared_from_this<Steps> {
       return;
     }
     stream_ = std::make_shared<WebSocket>(io_, context);
+    open_budget(*stream_);
     tcp().async_connect(endpoints, proxy_ ? then_whatever("the proxy does not answer", &Steps::ask_proxy)
                                           : then_whatever("it does not answer", &Steps::shake_hands));
   }
@@ -100,7 +102,7 @@ class Dial::Steps : public std::enable_shared_from_this<Steps> {
 
   void hear_proxy() {
     answer_.skip(true);
-    http::async_read(tcp(), input_, answer_, then_whatever("the proxy hung up", &Steps::heed_proxy));
+    read_head(tcp(), input_, answer_, then_whatever("the proxy hung up", &Steps::heed_proxy));
   }
 
   void heed_proxy() {

@@ -23,6 +23,7 @@ class OpenSocket : public PacketSocket, public std::enable_shared_from_this<Open
     stream_->binary(true);
     stream_->auto_fragment(false);
     stream_->read_message_max(kStrangersLongestMessage);
+    budget_of(*stream_).announce_write(0);
     counted_ = taken_by_tcp();
   }
 
@@ -32,8 +33,8 @@ class OpenSocket : public PacketSocket, public std::enable_shared_from_this<Open
 
   void trust() override {
     stream_->read_message_max(kLongestMessage);
-    tcp().rate_policy() = {};
-    tcp().rate_policy().read_limit(kMostBytesInASecond);
+    budget_of(*stream_).trust();
+    budget_of(*stream_).pace_reading(kMostBytesInASecond);
   }
 
   bool has_room() const override { return is_open() && waiting_.size() < kMostWaitingBytes; }
@@ -88,6 +89,7 @@ class OpenSocket : public PacketSocket, public std::enable_shared_from_this<Open
   void write() {
     if (!writing_.empty() || waiting_.empty()) return;
     writing_.swap(waiting_);
+    budget_of(*stream_).announce_write(writing_.size());
     stream_->async_write(asio::buffer(writing_), then(&OpenSocket::write_more));
   }
 

@@ -8,9 +8,7 @@ namespace {
 constexpr Duration kRequestPatience = 10s;
 // The page takes 14 s at 128 kbit/s, and a crowd may be ahead of it.
 constexpr Duration kDownloadPatience = 120s;
-// Room for the cookies of a whole organisation's domain.
-constexpr size_t kLongestRequest = 16 << 10;
-constexpr size_t kStrangersBytesInASecond = kLongestRequest;
+constexpr size_t kStrangersBytesInASecond = Budget::kLongestHead;
 
 }  // namespace
 
@@ -43,13 +41,14 @@ void Server::Visitor::wait_for_handshake() {
 void Server::Visitor::shake_hands() {
   stage_ = Stage::busy;
   stream_ = std::make_shared<WebSocket>(std::move(socket_), *server_.certificate_.in_use().context);
-  beast::get_lowest_layer(*stream_).rate_policy().read_limit(kStrangersBytesInASecond);
+  open_budget(*stream_);
+  budget_of(*stream_).pace_reading(kStrangersBytesInASecond);
   stream_->next_layer().async_handshake(asio::ssl::stream_base::server, after(&Visitor::read_request));
 }
 
 void Server::Visitor::read_request() {
-  parser_.header_limit(kLongestRequest);
-  http::async_read(stream_->next_layer(), input_, parser_, then(&Visitor::route));
+  budget_of(*stream_).announce_write(0);
+  read_head(stream_->next_layer(), input_, parser_, then(&Visitor::route));
 }
 
 void Server::Visitor::route() {
@@ -93,6 +92,7 @@ size_t Server::Visitor::write(size_t most) {
   std::string_view& unsent = unsent_header_.empty() ? unsent_body_ : unsent_header_;
   const std::string_view piece = unsent.substr(0, most);
   unsent.remove_prefix(piece.size());
+  budget_of(*stream_).announce_write(piece.size());
   asio::async_write(stream_->next_layer(), asio::buffer(piece), then(&Visitor::write_more));
   return piece.size();
 }

@@ -70,6 +70,21 @@ TEST(GuestsByTcp, AStreamOutlastsEmptyPacketsAndCarriesTheLongest) {
   EXPECT_EQ(sizes, (std::vector<size_t>{0xffff, 1}));
 }
 
+TEST(GuestsByTcp, AStreamOfNothingButEmptyPacketsIsClosed) {
+  asio::io_context io;
+  Tcp::socket reserved{io, Tcp::v4()};
+  reserved.set_option(Tcp::socket::reuse_address{true});
+  reserved.bind({asio::ip::address_v4::loopback(), 0});
+  const GuestTcp tcp{io, Address::v4(INADDR_LOOPBACK, reserved.local_endpoint().port()), {}};
+  Tcp::socket stranger{io};
+  stranger.connect(reserved.local_endpoint());
+  asio::write(stranger, asio::buffer(Bytes(1000)));
+  bool is_closed = false;
+  stranger.async_wait(Tcp::socket::wait_read, [&](ErrorCode) { is_closed = true; });
+  while (!is_closed && io.run_one_for(5s) > 0) continue;
+  EXPECT_TRUE(is_closed);
+}
+
 TEST(GuestsByTcp, AHomesManyNetworksOfIpv6AreMoreCrowdedThanAnOfficeNextDoor) {
   Crowding crowding;
   Address home = Address::parse("[2001:db8:0:100::1]:1").value();

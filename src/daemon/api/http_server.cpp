@@ -6,8 +6,6 @@
 #include <algorithm>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <boost/beast/core.hpp>
-#include <boost/beast/http.hpp>
 #include <boost/beast/websocket.hpp>
 
 #include "daemon/api/api_session.h"
@@ -15,6 +13,7 @@
 #include "daemon/api/metrics.h"
 #include "daemon/api/page_access.h"
 #include "daemon/api/page_files.h"
+#include "https/tcp_stream.h"
 #include "platform/listeners.h"
 #include "session/overview_json.h"
 
@@ -31,7 +30,6 @@ constexpr Duration kRequestPatience = 10s;
 constexpr Duration kAcceptRetry = 100ms;
 // Below the ports that Linux hands out by itself.
 constexpr int kFirstPort = 20'000, kPortCount = 12'000, kPortAttempts = 20;
-constexpr size_t kMaxFormBytes = 1 << 20;  // a whole mail may be pasted; web/src/node/form.ts has it too
 constexpr size_t kReadBytes = 64 * 1024;
 constexpr const char* kPlainText = "text/plain; charset=utf-8";
 constexpr const char* kContentSecurityPolicy =
@@ -92,8 +90,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     patience_.async_wait([self = shared_from_this()](error_code cancelled) {
       if (!cancelled) self->close();
     });
-    parser_.body_limit(site_.form ? kMaxFormBytes : 0);
-    http::async_read(socket(), head_, parser_, then([this](size_t) { route(); }));
+    parser_.body_limit(site_.form ? HttpServer::kMaxFormBytes : 0);
+    https::open_budget(stream_);
+    https::read_head(stream_.next_layer(), head_, parser_, then([this](size_t) { route(); }));
   }
 
   void close() {
@@ -106,7 +105,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool has_session() const { return session_.has_value(); }
 
  private:
-  Tcp::socket& socket() { return stream_.next_layer(); }
+  Tcp::socket& socket() { return stream_.next_layer().socket(); }
 
   // A completion handler that closes on an error, and does nothing once closed: the hub may be gone by then.
   std::function<void(error_code, size_t)> then(std::function<void(size_t)> next) {
@@ -121,13 +120,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
       return respond(response_of(http::status::ok, *proof));
     const Result<std::string_view> name = admit(request, site_.token);
     if (name && *name == "api" && request.websocket && site_.hub) return upgrade();
-    if (name && *name == "form" && request_.method() == http::verb::post && site_.form) {
-      return site_.form(request_.body(), [self = shared_from_this()](const Result<std::string>& reply) {
-        self->respond(reply ? response_of(http::status::ok, *reply)
-                            : response_of(http::status::bad_request, reply.error().message));
-      });
-    }
+    if (name && *name == "form" && request_.method() == http::verb::post && site_.form) return read_form();
     respond(name ? answer(*name) : response_of(http::status::forbidden, name.error().message));
+  }
+
+  void read_form() {
+    if (parser_.chunked()) return respond(response_of(http::status::length_required, "Give its length."));
+    https::budget_of(stream_).trust();
+    http::async_read(stream_.next_layer(), head_, parser_, then([this](size_t) { take_form(); }));
+  }
+
+  void take_form() {
+    site_.form(request_.body(), [self = shared_from_this()](const Result<std::string>& reply) {
+      self->respond(reply ? response_of(http::status::ok, *reply)
+                          : response_of(http::status::bad_request, reply.error().message));
+    });
   }
 
   void respond(Response response) {
@@ -151,6 +158,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     stream_.auto_fragment(false);
     auto opened = then([this](size_t) {
       patience_.cancel();
+      https::budget_of(stream_).trust();
       session_.emplace(*site_.hub, [this] { write(); });
       input_.resize(kReadBytes);
       read();
@@ -180,7 +188,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
   }
 
-  boost::beast::websocket::stream<Tcp::socket, /*deflateSupported=*/false> stream_;
+  boost::beast::websocket::stream<https::TcpStream, /*deflateSupported=*/false> stream_;
   asio::steady_timer patience_;
   Site site_;
   boost::beast::flat_buffer head_;

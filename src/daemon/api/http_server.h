@@ -19,6 +19,9 @@ class Hub;
 // Serves, on loopback and under /TOKEN/ only: the page, the local API as the WebSocket `api`, and `metrics`.
 class HttpServer {
  public:
+  // A whole mail may be pasted; web/src/node/form.ts has it too.
+  static constexpr size_t kMaxFormBytes = 1 << 20;
+
   using Reply = std::function<void(const Result<std::string>&)>;
   using Form = std::function<void(const std::string& body, Reply reply)>;
 
