@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "meeting/naming.h"
+#include "session/request_json.h"
 
 namespace tidemesh {
 namespace {
@@ -63,20 +64,16 @@ bool is_found_by(const std::vector<std::u32string>& search, const std::string& n
 }
 
 Result<Browsing> parse_browsing(std::string_view json) {
-  // So that no depth of nesting can use up the stack.
-  const auto shallow = [](int depth, nlohmann::json::parse_event_t, nlohmann::json&) { return depth <= 3; };
-  const nlohmann::json fields =
-      json.size() <= kMostBrowsingBytes ? nlohmann::json::parse(json, shallow, false) : nlohmann::json{};
-  if (!fields.is_object())
-    return fail("browse takes a JSON object of at most {} bytes; see docs/api.md", kMostBrowsingBytes);
-  for (const auto& [key, value] : fields.items()) {
+  const Result<nlohmann::json> fields = parse_request(json, kMostBrowsingBytes, "browse");
+  if (!fields) return tl::unexpected{fields.error()};
+  for (const auto& [key, value] : fields->items()) {
     if (is_browsing_field(key, value)) continue;
     return fail(
         "browse takes only 'page', 'captions', 'transcript', up to {} 'messages', and up to {} letters to "
         "'search' for or ids to list 'also'; see docs/api.md",
         Browsing::kMostMessages, Browsing::kMostNamed);
   }
-  return read_browsing(fields);
+  return read_browsing(*fields);
 }
 
 PageOfPeople find_page(const meeting::Meeting& meeting, const Browsing& browsing) {

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "session/request_json.h"
 #include "session/votes_json.h"
 
 namespace tidemesh {
@@ -185,18 +186,16 @@ std::string csv_time(Date date) {
 
 // A spreadsheet would run a name that starts like a formula.
 std::string csv_text(const std::string& text) {
-  std::string quoted = text.find_first_of("=+-@") == 0 ? "\"'" : "\"";
+  const size_t sign = text.find_first_of("=+-@");
+  std::string quoted = sign != text.npos && sign == text.find_first_not_of(' ') ? "\"'" : "\"";
   for (const char c : text) quoted.append(c == '"' ? 2 : 1, c);
   return quoted + '"';
 }
 
 Result<ActRequest> parse_act(std::string_view text) {
-  // Flat, so that no depth of nesting can use up the stack.
-  const auto shallow = [](int depth, Json::parse_event_t, Json&) { return depth <= 2; };
-  Json json = text.size() <= kMaxActBytes ? Json::parse(text, shallow, false) : Json{};
-  if (!json.is_object())
-    return fail("an action must be a JSON object of at most {} bytes; see docs/api.md", kMaxActBytes);
-  Fields fields{std::move(json)};
+  Result<Json> json = parse_request(text, kMaxActBytes, "an action");
+  if (!json) return tl::unexpected{json.error()};
+  Fields fields{std::move(*json)};
   std::string word;
   fields.take("do", word);
   if (const auto verb = place_among(kVerbs, word))

@@ -5,6 +5,7 @@
 #include "overview/forecast.h"
 #include "overview/overseer.h"
 #include "overview/report.h"
+#include "session/request_json.h"
 
 namespace tidemesh {
 namespace {
@@ -88,8 +89,10 @@ Json forecast_to_json(const Picture& picture, const overview::Expected& expected
 
 Result<api::Overview> answer_overview(Instant now, Node& node, const PeerId& asker,
                                       const api::GetOverview& request) {
-  const Json asked = Json::parse(request.json, nullptr, false);
-  if (!asked.is_object()) return fail("ask for the overview with a JSON object; see docs/api.md");
+  constexpr size_t kMostRequestBytes = 16 << 10;
+  const Result<Json> parsed = parse_request(request.json, kMostRequestBytes, "a request for the overview");
+  if (!parsed) return tl::unexpected{parsed.error()};
+  const Json& asked = *parsed;
   const Result<Picture> picture = node.overseer().picture_for(now, asker);
   if (!picture) return tl::unexpected{picture.error()};
   Json json = picture_to_json(*picture);

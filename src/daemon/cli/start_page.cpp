@@ -11,6 +11,7 @@
 #include "daemon/api/http_server.h"
 #include "daemon/daemon.h"
 #include "daemon/store/state_folder.h"
+#include "session/request_json.h"
 #include "wire/pasted_invitation.h"
 
 namespace tidemesh {
@@ -57,9 +58,9 @@ class StartPage {
 
   // The page posts {} for the meetings that are known, and then its choice.
   void take(const std::string& body, HttpServer::Reply reply) {
-    const Json form = Json::parse(body, nullptr, /*allow_exceptions=*/false);
-    if (form == Json::object()) return reply(list_known());
-    Result<NodeOptions> options = options_for(form);
+    const Result<Json> form = parse_request(body, HttpServer::kMaxFormBytes, "the form");
+    if (form && form->empty()) return reply(list_known());
+    Result<NodeOptions> options = form.and_then([this](const Json& fields) { return options_for(fields); });
     if (!options) return reply(tl::unexpected{options.error()});
     options->page = options->waits_for_join = true;
     options->on_page = [this](const std::string& url) { hand_over(url); };
