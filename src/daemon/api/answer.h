@@ -26,6 +26,7 @@ class ActionReply {
 
   // The meeting's state may show what the action did before its answer is given.
   bool may_be_overtaken_by_state() const;
+  size_t bytes() const { return outcome_ ? outcome_->size() : outcome_.error().message.size(); }
   // Nothing while it has to wait.
   std::optional<Outcome> poll(Instant now, meeting::Meeting& meeting);
 

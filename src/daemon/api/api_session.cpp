@@ -73,7 +73,8 @@ void ApiSession::handle_message(ByteView message) {
   });
   if (!greeted_) return end(type, done.error().message);
   if (!done) refuse(type, done.error());
-  if (output_.size() > kMaxOutputBytes || answers_.size() + invitations_asked_at_.size() > kMaxWaitingAnswers)
+  if (output_.size() + answers_bytes_ > kMaxOutputBytes ||
+      answers_.size() + invitations_asked_at_.size() > kMaxWaitingAnswers)
     end(type, "too many answers are unread");
 }
 
@@ -83,8 +84,7 @@ void ApiSession::refuse(api::RequestType type, const Error& why) {
     held_.add(hub_.host().now(), tl::unexpected{why});
     release_frames();
   } else if (type == api::type_of(api::Act{})) {
-    answers_.emplace_back(tl::unexpected{why});
-    give_answers();
+    answer_in_turn(ActionReply{tl::unexpected{why}});
   } else {
     reply(api::Refused{type, why.message});
   }
@@ -245,10 +245,15 @@ void ApiSession::report_leaving(const Result<>& outcome) {
 
 Result<> ApiSession::handle(const api::Act& request) {
   const Result<ActRequest> act = parse_act(request.json);
-  answers_.push_back(act ? std::visit([this](const auto& which) { return hub_.act(*this, which); }, *act)
-                         : ActionReply{tl::unexpected{act.error()}});
-  give_answers();
+  answer_in_turn(act ? std::visit([this](const auto& which) { return hub_.act(*this, which); }, *act)
+                     : ActionReply{tl::unexpected{act.error()}});
   return {};
+}
+
+void ApiSession::answer_in_turn(ActionReply answer) {
+  answers_bytes_ += answer.bytes();
+  answers_.push_back(std::move(answer));
+  give_answers();
 }
 
 void ApiSession::give_answers() {
@@ -256,6 +261,7 @@ void ApiSession::give_answers() {
     const std::optional<ActionReply::Outcome> outcome =
         answers_.front().poll(hub_.host().now(), hub_.node().meeting());
     if (!outcome) return;
+    answers_bytes_ -= answers_.front().bytes();
     if (*outcome) reply(api::Done{**outcome});
     if (!*outcome) reply(api::Refused{api::type_of(api::Act{}), outcome->error().message});
     // A client cannot tell whether a state that came before the answer was older than its action.

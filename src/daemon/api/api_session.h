@@ -91,6 +91,7 @@ class ApiSession {
   void release_frames();
   void release_all_frames();
   void release_oldest_frame();
+  void answer_in_turn(ActionReply answer);
   void give_answers();
   void give_invitations();
   void go_on_with_files();
@@ -115,6 +116,7 @@ class ApiSession {
   Outline outline_;
   std::optional<MeetingFollower> follower_;
   std::deque<ActionReply> answers_;  // to its actions, in order
+  size_t answers_bytes_ = 0;
   std::deque<Instant> invitations_asked_at_;
   std::optional<std::vector<meeting::Attendee>> attendance_;  // while it is given in parts
   size_t attendees_given_ = 0;

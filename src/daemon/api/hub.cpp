@@ -19,8 +19,12 @@ constexpr Duration kReloadsWithin = 10s;
 
 constexpr size_t slot(Track track) { return track == Track::speech; }
 
-bool wants_in_full(const Watch& watch, const PeerId& camera) {
-  return (watch.all_others || contains(watch.cameras, camera)) && !contains(watch.small, camera);
+void erase_those_wanted_in_full(std::vector<PeerId>& cameras, const Watch& watch) {
+  const std::set<PeerId> named{watch.cameras.begin(), watch.cameras.end()};
+  const std::set<PeerId> small{watch.small.begin(), watch.small.end()};
+  std::erase_if(cameras, [&](const PeerId& camera) {
+    return (watch.all_others || named.contains(camera)) && !small.contains(camera);
+  });
 }
 
 }  // namespace
@@ -149,11 +153,10 @@ void Hub::merge_watches() {
         merged.cameras.push_back(cameras[rank]);
     }
   }
-  std::ranges::copy_if(merged.cameras, std::back_inserter(merged.small), [&](const PeerId& camera) {
-    return std::ranges::none_of(sessions_, [&](const ApiSession* session) {
-      return session->watch() && wants_in_full(*session->watch(), camera);
-    });
-  });
+  merged.small = merged.cameras;
+  for (const ApiSession* session : sessions_) {
+    if (session->watch()) erase_those_wanted_in_full(merged.small, *session->watch());
+  }
   if (merged == merged_) return;
   merged_ = merged;
   node_.watch(host_.now(), std::move(merged));
