@@ -26,6 +26,8 @@ class Roster {
   }
   // Of other nodes, at which nobody has joined.
   size_t relay_count() const { return std::max(mesh_.members().size(), joined_.size()) - joined_.size(); }
+  // Goes up when a guest who sends nothing comes or goes. The mesh has no event for that.
+  uint64_t quiet_changes() const { return quiet_.changes(); }
   bool is_large() const { return head_count() + relay_count() > kMostListedInFull; }
   const Member* find(const PeerId& id) const;
   const Member* find_with_relays(const PeerId& id) const {

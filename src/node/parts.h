@@ -82,6 +82,7 @@ struct Node::Parts {
   std::optional<overview::Overseer> overseer;
 
   bool members_changed = false;
+  uint64_t quiet_changes_told = 0;
   Instant announce_at = kNever;
   FrameNumber speech_frames = 0;                           // when the microphone last went on or off
   std::optional<meeting::OrderCustody::Wait> orders_wait;  // before the hand-over

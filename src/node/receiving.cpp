@@ -104,6 +104,8 @@ void Node::Parts::follow_members(Instant now) {
     for (const Track which : kTracks) follow_track(now, which);
     members_changed = true;
   }
+  const uint64_t quiet_changes = meeting.roster().quiet_changes();
+  members_changed |= std::exchange(quiet_changes_told, quiet_changes) != quiet_changes;
   follow_speakers(now);
   if (guests->refresh(now)) rates->set_wanted_by_guests(now, guests->wanted());
   if (const auto dropped = watch_list.refresh()) {

@@ -29,6 +29,40 @@ void test("the keyboard", async (t) => {
     await ada.locator("#chat-list").getByText(WORDS).waitFor();
   });
 
+  await t.test(
+    "writes on after a click anywhere else, and has its shortcuts again after Escape",
+    async () => {
+      const box = ada.getByLabel("Write to everybody");
+      await tidemesh(state, "chair", "ask", "Where to?", "north", "south");
+      for (const clicked of [button(ada, "Dismiss"), ada.locator("#title"), button(ada, "Raise hand")]) {
+        await box.fill("We");
+        await clicked.click();
+        await ada.keyboard.type(" move");
+        assert.equal(await box.inputValue(), "We move");
+      }
+      await button(ada, "Lower hand").waitFor();
+      for (const key of ["Escape", "r"]) await ada.keyboard.press(key);
+      await button(ada, "Raise hand").waitFor();
+    },
+  );
+
+  await t.test("writes a caption, whatever was pressed last, and nothing once the desk is gone", async () => {
+    await tidemesh(state, "chair", "captioner", ADA.name);
+    const box = ada.getByLabel("Type what is said");
+    await box.waitFor();
+    for (const pressed of ["#caption-save", ".caption-log", "#caption-speaker"]) {
+      await ada.locator(pressed).focus();
+      await ada.keyboard.type(WORDS);
+      assert.equal(await box.inputValue(), WORDS);
+      await ada.keyboard.press("Enter");
+    }
+    await tidemesh(state, "chair", "captioner");
+    await box.waitFor({ state: "hidden" });
+    await button(ada, "Dismiss").first().click();
+    await ada.keyboard.type(WORDS);
+    for (const label of ["Unmute", "Start camera"]) assert.ok(await button(ada, label).isVisible());
+  });
+
   await t.test("writes the question after Ask a question", async () => {
     await open(ada, "Chair");
     await button(ada, "Ask a question").click();

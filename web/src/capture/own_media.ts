@@ -55,6 +55,7 @@ export class OwnMedia {
     this.screen.changed.listen(() => this.followScreen());
     this.microphone.changed.listen(() => this.followMicrophone());
     node.field?.turned.listen(() => [this.camera, this.screen].forEach((input) => void input.turn(false)));
+    node.displaced.listen(() => this.turnAllOff());
     node.target.listen((kbps) => this.setTarget(kbps));
     node.frameRateLimit.listen((perSecond) => {
       this.frameRateLimit = perSecond;

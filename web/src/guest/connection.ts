@@ -22,12 +22,13 @@ import { Dialling } from "./dialling";
 import type { AtTheDoor } from "./drafts";
 import { Hosts, TICK_MS } from "./hosts";
 import { Inbox } from "./inbox";
-import { type Bytes, Identity, sha256 } from "./keys";
+import { type Bytes, deriveKey, Identity, sha256 } from "./keys";
 import { keepDoors } from "./known_doors";
 import { Line } from "./line";
 import { OwnKeys } from "./media_keys";
 import { ask, type Door, type Told } from "./messages";
 import { FrameSeal } from "./seal";
+import { Seat } from "./seat";
 import { Unsent } from "./unsent";
 import { fallBackTo } from "./web_doors";
 
@@ -39,6 +40,8 @@ const COMPLAIN_AFTER_MS = 8000;
 const PROBLEMS = {
   lost: "The computer that brought you the meeting has gone. This page is looking for another.",
   full: "The meeting has no room for another guest: no member has upload to spare. The chair has been told, and this page goes on by itself when there is room.",
+  fullForLobby:
+    "The meeting has no room for another guest: no member has upload to spare. Join, and the chair will be told.",
   displaced: "You have opened this meeting somewhere else. Reload this page to go on here.",
 } as const;
 
@@ -52,7 +55,7 @@ export class GuestConnection extends Connection {
   private readonly author: Author;
   private readonly deputy: Deputy;
   private readonly inbox: Inbox;
-  private readonly timer: number;
+  private readonly seat: Seat;
   private readonly startedAt = performance.now();
   private trouble: Label | "" = "";
   /** The order that names the captioner, and how far the members' date is ahead of this page's clock. */
@@ -64,7 +67,6 @@ export class GuestConnection extends Connection {
   private left: Line | null = null;
   private lastMessage = { id: "", order: "" };
   private admitted = false;
-  private hasSeat = false;
   private isSpeechHeld = false;
   private closings: string[] | undefined;
   private atTheDoor: AtTheDoor = { waiting: [] };
@@ -85,8 +87,9 @@ export class GuestConnection extends Connection {
   ) {
     super();
     const { invitation } = access;
-    // Of the whole link, since one with the same secret may lead to other doors.
-    this.meetingId = sha256(utf8(invitation.text)).then(toHex);
+    const meeting = toHex(deriveKey(invitation.secret, "tidemesh 1 page"));
+    this.meetingId = Promise.resolve(meeting);
+    this.seat = new Seat(meeting, () => this.giveWay());
     this.author = new Author(identity, invitation, recall("guestName") ?? t("Guest"));
     this.ownKeys = new OwnKeys(identity, invitation.secret);
     this.inbox = new Inbox(invitation, (frame) => this.frame.raise(frame));
@@ -100,11 +103,11 @@ export class GuestConnection extends Connection {
       (door, openOnly, waitMs) => this.dial(door, openOnly, waitMs),
     );
     this.deputy = new Deputy(identity, invitation, () => this.hosts.answering);
-    void this.meetingId.then((meeting) => keepDoors(meeting, this.hosts));
+    void this.linkId.then((link) => keepDoors(link, this.hosts));
     fallBackTo(invitation.webDoors ?? [], this.hosts);
     this.hosts.moved.listen((line) => this.moveTo(line));
     this.hosts.full.listen((line) => this.beRefusedBy(line));
-    this.timer = window.setInterval(() => this.tick(performance.now()), TICK_MS);
+    setInterval(() => this.seat.isLost || this.tick(performance.now()), TICK_MS);
     setInterval(() => this.report(), STATUS_MS);
     setInterval(() => this.admitted && this.unsent.repeatNext(), REPEAT_MS);
     setInterval(() => this.admitted && this.ballots.repeat(performance.now()), REPEAT_MS);
@@ -115,7 +118,12 @@ export class GuestConnection extends Connection {
     });
   }
 
+  override get linkId(): Promise<string> {
+    return sha256(utf8(this.access.invitation.text)).then(toHex);
+  }
+
   get problem(): string {
+    if (this.seat.isLost) return t(PROBLEMS.displaced);
     if (this.connected || this.hosts.host?.closed === false) return "";
     const now = performance.now();
     if (this.trouble && this.trouble !== PROBLEMS.lost) return t(this.trouble);
@@ -328,18 +336,14 @@ export class GuestConnection extends Connection {
     }
   }
 
-  /** One browser is one guest, and the tab that joined last has the meeting. Only the browser can say so. */
-  private async holdSeat(): Promise<void> {
-    if (this.hasSeat) return;
-    this.hasSeat = true;
-    const never = (): Promise<never> => new Promise(() => {});
-    // It is settled only when another tab takes the lock.
-    await navigator.locks.request(`tidemesh ${await this.meetingId}`, { steal: true }, never).catch(() => {});
-    clearInterval(this.timer);
+  private giveWay(): void {
+    if (!this.joined) return this.seat.forgetLoss();
     this.hosts.giveUp();
+    this.hosts.former?.close();
+    this.refusedBy?.close();
     this.moveTo(null);
     this.unsent.giveUp();
-    this.trouble = PROBLEMS.displaced;
+    this.displaced.raise();
   }
 
   private moveTo(line: Line | null): void {
@@ -364,7 +368,7 @@ export class GuestConnection extends Connection {
   private join(): boolean {
     if (this.joined) return true;
     this.joined = true;
-    void this.holdSeat();
+    void this.seat.take();
     const line = this.hosts.host;
     if (line && line !== this.left) this.author.arrive(line);
     return true;
@@ -372,13 +376,14 @@ export class GuestConnection extends Connection {
 
   /** But not that of a tab which has taken its place. */
   private endStay(wasStopped: boolean): void {
-    if (this.joined && this.trouble !== PROBLEMS.displaced) this.author.endStay(wasStopped, this.closings);
+    if (this.joined && !this.seat.isLost) this.author.endStay(wasStopped, this.closings);
   }
 
   private leave(): boolean {
     const line = this.hosts.host ?? this.refusedBy;
     this.endStay(false);
     this.joined = false;
+    this.seat.forgetLoss();
     this.unconfirmedSpeech = null;
     this.author.leave(line);
     this.author.inTurn(async () => line?.field.post.flush());
@@ -390,7 +395,7 @@ export class GuestConnection extends Connection {
 
   /** Its refusal goes into the meeting's log, where the chairs see it. */
   private beRefusedBy(line: Line): void {
-    this.trouble = PROBLEMS.full;
+    this.trouble = this.joined ? PROBLEMS.full : PROBLEMS.fullForLobby;
     if (this.joined && line !== this.refusedBy && line !== this.left)
       this.author.arrive((this.refusedBy = line));
   }

@@ -30,6 +30,8 @@ export abstract class Connection {
   /** The node has forgotten what this page watches and sends, so say it again. */
   readonly opened = new Signal();
   readonly closed = new Signal();
+  /** Another tab has taken the meeting from this one. */
+  readonly displaced = new Signal();
   /** The node is still there. It comes before what the node has said. */
   readonly heard = new Signal();
   readonly frame = new Signal<Frame>();
@@ -66,6 +68,11 @@ export abstract class Connection {
   constructor() {
     this.closed.listen(() => (this.attendanceSoFar = null));
     this.heard.listen(() => (this.heardAt = performance.now()));
+  }
+
+  /** Also tells two links of one meeting apart, which may lead to other doors. */
+  get linkId(): Promise<string> {
+    return this.meetingId;
   }
 
   /** What the node last said is still news. A frozen one stays connected. */

@@ -114,16 +114,7 @@ export class ChatPanel {
       event.preventDefault();
       this.text.form!.requestSubmit();
     });
-    byId("chat").addEventListener("keydown", (event) => this.takeLetter(event));
     void meeting.node.meetingId.then((id) => this.keepDraft(id));
-  }
-
-  /** People type on after a click on Send. As shortcuts, their words would turn a microphone on. */
-  private takeLetter(event: KeyboardEvent): void {
-    if (event.ctrlKey || event.metaKey || !/^(\S|[^\0-\x7f]+|Dead|Process)$/.test(event.key)) return;
-    if (event.target === this.text) return;
-    event.stopPropagation();
-    this.text.focus();
   }
 
   /** Through a reload, and in this meeting only. */

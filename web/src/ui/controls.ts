@@ -4,6 +4,7 @@ import type { Meeting } from "../meeting";
 import { type Label, t } from "../words";
 import { byId, element, icon, setAttribute, setHidden, setIcon, setText } from "./dom";
 import type { PanelName, Panels } from "./panels";
+import { Typing } from "./typing";
 
 interface Face {
   icon: string;
@@ -203,15 +204,12 @@ function bind(button: HTMLButtonElement, control: Control): () => void {
 const letterOf = ({ key, code }: KeyboardEvent): string =>
   (/^[\0-\x7f]*$/.test(key) ? key : code.replace("Key", "")).toLowerCase();
 
-const TEXT_BOX = "textarea, select, input:not([type=checkbox], [type=radio])";
-
 /** The buttons of the meeting, and the keys that stand for them. */
 export class Controls {
   private readonly controls: Control[];
   private readonly redraws: (() => void)[];
   private readonly more = new More(() => this.meeting.changed.raise());
-  /** A chair's order can take a box from under somebody who is typing. Their words must not turn a camera on. */
-  private lastBox: Element | null = null;
+  private readonly typing = new Typing();
 
   constructor(
     private readonly meeting: Meeting,
@@ -223,12 +221,6 @@ export class Controls {
       return Array.from(buttons, (button) => bind(button, control));
     });
     document.addEventListener("keydown", (event) => this.press(event));
-    document.addEventListener("focusin", ({ target }) => {
-      this.lastBox = (target as Element).closest(`#meeting :is(${TEXT_BOX})`);
-    });
-    document.addEventListener("pointerdown", ({ target }) => {
-      if (target !== this.lastBox) this.lastBox = null;
-    });
     byId("summary").addEventListener("click", () => panels.toggle("health"));
     byId("audio-only-chip").addEventListener("click", () => panels.toggle("devices"));
   }
@@ -237,12 +229,17 @@ export class Controls {
     for (const redraw of this.redraws) redraw();
   }
 
+  private escape(): void {
+    const closes = this.more.isOpen || this.panels.open !== null;
+    if (this.more.isOpen) this.more.show(false);
+    else this.panels.close();
+    this.typing.escape(closes);
+  }
+
   private press(event: KeyboardEvent): void {
     if (!this.meeting.joined || this.meeting.keptOut || document.querySelector("dialog[open]")) return;
-    if (event.key === "Escape" && event.target !== this.lastBox) this.lastBox = null;
-    if (event.key === "Escape") return this.more.isOpen ? this.more.show(false) : this.panels.close();
-    const typing = (event.target as Element).matches(TEXT_BOX) || this.lastBox?.checkVisibility() === false;
-    if (event.ctrlKey || event.metaKey || event.altKey || event.repeat || typing) return;
+    if (event.key === "Escape" && !event.isComposing) return this.escape();
+    if (this.typing.takes(event) || event.ctrlKey || event.metaKey || event.altKey || event.repeat) return;
     const control = this.controls.find(({ key }) => key === letterOf(event));
     if (control?.face().hint) this.meeting.news.tell("control", "warn", t(control.face().hint!));
     if (!control || control.face().disabled || control.face().hidden) return;

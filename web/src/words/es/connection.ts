@@ -10,6 +10,8 @@ export const connection = {
     "El equipo que le traía la reunión se desconectó. Esta página está buscando otro.",
   "The meeting has no room for another guest: no member has upload to spare. The chair has been told, and this page goes on by itself when there is room.":
     "En la reunión no cabe otro invitado: a ningún miembro le sobra subida. Ya se avisó al moderador, y esta página continuará sola cuando haya lugar.",
+  "The meeting has no room for another guest: no member has upload to spare. Join, and the chair will be told.":
+    "En la reunión no cabe otro invitado: a ningún miembro le sobra subida. Entre, y se avisará al moderador.",
   "You have opened this meeting somewhere else. Reload this page to go on here.":
     "Abrió esta reunión en otro lugar. Recargue esta página para seguir aquí.",
   "This page keeps trying.": "Esta página sigue intentándolo.",
