@@ -17,6 +17,8 @@ Admission judge(const Log& log, const PeerId& id, Date today, std::vector<const 
     for (const Entry* order : log.orders().live(subject)) {
       if (clearance.clears(*order)) continue;
       const Doubt doubt = clearance.doubt();
+      admission.awaits_page =
+          clearance.awaits_page() && (admission.awaits_page || admission.standing == Standing::admitted);
       // Somebody in doubt waits even at a locked door, where a chair can see it.
       const bool is_locked = subject == kDoor && mode_of(*order) == DoorMode::locked && doubt == Doubt::none;
       admission.standing = std::max(admission.standing, is_locked ? Standing::locked_out : Standing::waiting);

@@ -9,7 +9,9 @@ namespace {
 constexpr Duration kHeardOutAfter = 3min;
 // So that two chairs seldom sign the same.
 constexpr Duration kOtherChairsWait = 30s;
-// These two fill a letter.
+// From a member who got them before this node crashed. It has had all that its links have by then.
+constexpr Duration kPagesComeWithin = 10s;
+// Each fills a letter, the first with the names of other amendments.
 constexpr size_t kMostHeardAtOnce = 40;
 constexpr size_t kMostLateOnAPage = 11;
 
@@ -19,6 +21,23 @@ const RollRow* row_of(const Ledger& orders, const Entry& closing, const Fingerpr
   const std::vector<RollRow>& rows = page->as<Roll>()->rows;
   const auto row = std::ranges::find(rows, name, &RollRow::name);
   return row == rows.end() ? nullptr : &*row;
+}
+
+// It names the latest amendments that keep somebody in, so that it puts nobody out by coming ahead of them.
+Draft hearing_out(const Log& log, const Entry& closing, const std::vector<PeerId>& heard) {
+  Amendment page{{}, closing.name()};
+  for (const PeerId& id : heard) {
+    const Fingerprint name = veil_of(log.key(), id);
+    page.heard.push_back(Reader{name}.u64());
+  }
+  Basis basis;
+  const auto keeps_in = [](const Amendment::Late& each) { return each.row.in != 0; };
+  for (const Entry* earlier : log.orders().amendments_of(closing) | std::views::reverse) {
+    if (basis.names.size() < Basis::kMostNames &&
+        std::ranges::any_of(earlier->as<Amendment>()->late, keeps_in))
+      basis.names.push_back(earlier->name());
+  }
+  return {std::move(page), std::move(basis)};
 }
 
 }  // namespace
@@ -31,13 +50,18 @@ void Amender::review(Instant now, Date today, bool abreast) {
     const PeerId& id = mesh_.member(peer).id;
     if (!mesh_.is_suspected(peer)) listed_since_.insert(*listed.try_emplace(id, now).first);
   }
-  for (const Subject& subject : {kDoor, kLink}) {
-    for (const Entry* order : log_.orders().live(subject)) {
-      if (order->as<Closing>()) held_since_.insert(*held.try_emplace(order->name(), now).first);
-    }
-  }
+  const Ledger& orders = log_.orders();
+  for (const Entry* closing : closings_in_effect(orders))
+    held_since_.insert(*held.try_emplace(closing->name(), now).first);
   for (const auto& [name, since] : held_since_) {
-    if (const Entry* closing = log_.orders().find(name)) amend(now, today, *closing);
+    const Entry* closing = orders.find(name);
+    if (!closing) continue;
+    // Its own chair may yet bring them.
+    const bool is_left_to_it = closing->author == mesh_.self().id || !log_.is_chair(closing->author);
+    if (is_left_to_it && orders.awaits_pages(*closing) && !log_.lacks_orders() &&
+        now >= since + kPagesComeWithin)
+      chair_.give(now, today, {Amendment{{}, name}, Basis{}});
+    if (!orders.is_replaced(closing->subject(), *closing)) amend(now, today, *closing);
   }
 }
 
@@ -95,17 +119,11 @@ void Amender::amend(Instant now, Date today, const Entry& closing) {
     }
   }
 
-  Amendment page{{}, closing.name()};
-  for (const Amendment::Late& each : late) {
-    if (page.late.size() == kMostLateOnAPage)
-      chair_.give(now, today, {std::exchange(page, {{}, page.closing}), Basis{}});
-    page.late.push_back(each);
+  for (size_t first = 0; first < late.size(); first += kMostLateOnAPage) {
+    const auto some = late | std::views::drop(first) | std::views::take(kMostLateOnAPage);
+    chair_.give(now, today, {Amendment{{}, closing.name(), {some.begin(), some.end()}}, Basis{}});
   }
-  for (const PeerId& id : heard) {
-    const Fingerprint name = veil_of(log_.key(), id);
-    page.heard.push_back(Reader{name}.u64());
-  }
-  if (!page.late.empty() || !page.heard.empty()) chair_.give(now, today, {std::move(page), Basis{}});
+  if (!heard.empty()) chair_.give(now, today, hearing_out(log_, closing, heard));
 }
 
 }  // namespace tidemesh::meeting

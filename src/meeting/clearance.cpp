@@ -8,8 +8,8 @@
 namespace tidemesh::meeting {
 namespace {
 
-// Each link continues the one before, for ever. Further back than this, the later rolls are believed.
-constexpr size_t kMostClosingsSeen = 24;
+using Page = Mention::Page;
+
 // Made-up keys can give each other any number of badges. An honest chain takes a few dozen.
 constexpr size_t kMostBadgesTried = 2048;
 // A computer that installs an update is back by then.
@@ -21,12 +21,15 @@ bool names_any(const std::vector<EntryId>& names, const std::vector<const Entry*
 
 // Those that it continues and that are held, and so on.
 void add_continued(const Ledger& orders, std::vector<const Entry*>& closings) {
-  for (size_t next = 0; next < closings.size() && closings.size() < kMostClosingsSeen; ++next) {
-    for (const EntryId name : closings[next]->as<Closing>()->continues) {
-      const Entry* earlier = orders.find(name);
-      if (earlier && earlier->as<Closing>() && !contains(closings, earlier)) closings.push_back(earlier);
+  for (size_t next = 0; next < closings.size() && closings.size() < Ledger::kMostClosingsSeen; ++next) {
+    for (const Entry* earlier : orders.continued_by(*closings[next])) {
+      if (!contains(closings, earlier)) closings.push_back(earlier);
     }
   }
+}
+
+Proviso proviso_of(const Entry& closing, const BadgeBook::Badge& badge) {
+  return {closing.name(), badge.issuer->id, badge.entry->as<Badges>()->run, badge.given->at_ms};
 }
 
 }  // namespace
@@ -58,6 +61,7 @@ bool Clearance::is_removed(const PeerId& issuer) {
 
 bool Clearance::clears(const Entry& order) {
   doubt_ = Doubt::none;
+  awaits_page_ = false;
   closings_seen_ = 0;
   if (!order.basis) return clears_old(order.subject(), UINT64_MAX);
   note(&order);
@@ -68,7 +72,8 @@ bool Clearance::clears(const Entry& order) {
 bool Clearance::may_have_been_in_at(const Entry& closing) {
   const Chain chain{&closing};
   const Found own = look_up(chain, name_);
-  return !own.has_page || own.row.in != 0 || (closing.subject() == kLink && has_ticket_for(closing)) ||
+  return own.page == Page::missing || own.row.in != 0 ||
+         (closing.subject() == kLink && has_ticket_for(closing)) ||
          find_late_badge(chain, own, own.row.over).is_in;
 }
 
@@ -105,29 +110,9 @@ bool Clearance::has_ticket_for(const Entry& link) {
   return has;
 }
 
-// A closing that is no longer live may have lost its roll. The nearest that continues it then stands in.
-// That may have a key as in by a late badge that has since been voided, so the live roll must have it too.
 Clearance::Found Clearance::look_up(const Chain& chain, const Fingerprint& name) {
-  const auto row_on = [&](const Entry& closing) -> std::optional<RollRow> {
-    const Entry* page = orders_.page_for(closing, name);
-    if (!page) return std::nullopt;
-    note(page);
-    const std::vector<RollRow>& rows = page->as<Roll>()->rows;
-    const auto row = std::ranges::find(rows, name, &RollRow::name);
-    return row == rows.end() ? RollRow{} : *row;
-  };
-  Found found;
-  for (const Entry* closing : chain | std::views::reverse) {
-    const std::optional<RollRow> row = row_on(*closing);
-    if (!row) continue;
-    found = {.row = *row, .has_page = true};
-    if (closing == chain.back() || row->in <= row->over) break;
-    if (const auto latest = row_on(*chain.front()); !latest || latest->in <= latest->over) {
-      found.row.in = 0;
-      found.row.flags &= RollRow::kHeard | RollRow::kHeardEarlier;
-    }
-    break;
-  }
+  Found found{Mentions{orders_, name, grounds_}.at(chain)};
+  found.row.name = name;
   for (const Entry* amendment : orders_.amendments_of(*chain.back())) {
     for (const Amendment::Late& late : amendment->as<Amendment>()->late) {
       if (late.row.name != name) continue;
@@ -159,36 +144,75 @@ Stay Clearance::last_stay_over(const Chain& chain, const Found& own) {
   return std::max(goodbye->stamp, own.row.over);
 }
 
+const Entry* Clearance::withdrawal_of(const Proviso& badge) const {
+  return log_.find({kTopic<Withdrawal>, badge.issuer, Withdrawal{badge.closing, badge.run}.slot()});
+}
+
+// A badge that is younger than one closing is younger than those before it, which are judged last.
+void Clearance::rest_on(const Proviso& badge) {
+  if (!let_in_by_) let_in_by_ = badge.issuer;
+  const auto same = std::ranges::find_if(provisos_, [&](const Proviso& each) {
+    return each.issuer == badge.issuer && each.run == badge.run && each.at_ms == badge.at_ms;
+  });
+  (same == provisos_.end() ? provisos_.emplace_back() : *same) = badge;
+}
+
+// A chair's word that the key clears earlier closings holds for as long as the badges that it went by.
+bool Clearance::accept(const std::vector<Proviso>& provisos) {
+  const auto is_void = [&](const Proviso& badge) {
+    const Entry* withdrawal = withdrawal_of(badge);
+    const bool is_withdrawn = withdrawal && badge.at_ms >= withdrawal->as<Withdrawal>()->from_ms;
+    if (is_withdrawn) note(withdrawal);
+    return is_withdrawn || is_removed(badge.issuer);
+  };
+  if (std::ranges::any_of(provisos, is_void)) return false;
+  for (const Proviso& badge : provisos) rest_on(badge);
+  return true;
+}
+
 bool Clearance::clears(Chain& chain, std::vector<EntryId> opened) {
   const Entry& closing = *chain.back();
   if (closing.subject() == kLink && has_ticket_for(closing)) return true;
   doubt_ = Doubt::none;
   const Found own = look_up(chain, name_);
   const Stay over = last_stay_over(chain, own);
-  if (own.row.in > over) {
-    if (own.by) let_in_by_ = *own.by;
-    const bool is_own_roll = orders_.page_for(closing, name_) != nullptr;
-    if ((own.row.flags & RollRow::kFree) != 0 || (own.has_page && !is_own_roll)) return true;
-  } else {
-    note(orders_.redating_of(closing));
-    // Badges stand in for a page that is lost. A node that cannot get a page may lack the goodbyes too.
-    // So may a later roll, which it may have drawn up itself.
-    const bool lacks_page =
-        log_.lacks_orders() &&
-        (!own.has_page || (!orders_.page_for(closing, name_) && orders_.keeps_annex(closing)));
-    const Late late = lacks_page ? Late{} : find_late_badge(chain, own, over);
-    if (lacks_page || (!late.is_in && !own.has_page)) doubt_ = Doubt::roll_missing;
-    was_listed_ = chain.size() == 1 && (own.row.flags & RollRow::kListed) != 0 && own.row.in == 0;
-    if (!late.is_in) {
-      // There is no doubt about somebody whom an earlier closing shut out.
-      const Doubt doubt = doubt_;
-      if (doubt != Doubt::none && doubt != Doubt::roll_missing && clears_continued(chain, opened))
-        doubt_ = doubt;
-      return false;
-    }
-    opened.insert(opened.end(), late.under.begin(), late.under.end());
+  // It has cleared the later closings already, perhaps by other badges.
+  const auto settles_it = [&](Mention word) {
+    std::erase_if(word.provisos, [&](const Proviso& each) {
+      return each.closing != closing.name() && contains(chain, each.closing, &Entry::name);
+    });
+    return word.row.in > over && accept(word.provisos);
+  };
+  if (own.page == Page::let_go) {
+    if (settles_it(own)) return true;
+  } else if (own.row.in > over) {
+    if (own.by) rest_on({closing.name(), *own.by});
+    return (own.has(RollRow::kFree) && settles_it(own)) || clears_continued(chain, opened);
   }
-  return clears_continued(chain, opened);
+
+  note(orders_.redating_of(closing));
+  // Badges stand in for a page that is missing, and so does a later roll. But a node that cannot get a page
+  // may lack the goodbyes too, and may have drawn up that roll itself.
+  const bool is_missing = own.page == Page::missing;
+  const bool is_kept_from_it = is_missing && log_.lacks_orders();
+  const Late late = is_kept_from_it ? Late{} : find_late_badge(chain, own, over);
+  was_listed_ = chain.size() == 1 && own.has(RollRow::kListed) && own.row.in == 0;
+  if (late.is_in) {
+    opened.insert(opened.end(), late.under.begin(), late.under.end());
+    return clears_continued(chain, opened);
+  }
+  if (is_missing && !is_kept_from_it && settles_it(Mentions{orders_, name_, grounds_}.after(chain)))
+    return true;
+
+  const bool was_served = doubt_ == Doubt::dated_after || doubt_ == Doubt::unvouched || is_kept_from_it ||
+                          doubt_ == Doubt::heard_late;
+  const Doubt doubt = is_missing || late.lacks_page ? Doubt::roll_missing : doubt_;
+  // There is no doubt about somebody whom an earlier closing shut out.
+  if (doubt != Doubt::none && (clears_continued(chain, opened) || awaits_page())) {
+    doubt_ = doubt;
+    awaits_page_ = was_served && orders_.awaits_pages(closing);
+  }
+  return false;
 }
 
 bool Clearance::clears_continued(Chain& chain, const std::vector<EntryId>& opened) {
@@ -208,7 +232,7 @@ bool Clearance::clears_continued(Chain& chain, const std::vector<EntryId>& opene
     const Entry* earlier = orders_.find(name);
     if (!earlier && let_in_by_) doubt_ = Doubt::roll_missing;
     if (!earlier && let_in_by_) return false;
-    if (!earlier || !earlier->as<Closing>() || ++closings_seen_ > kMostClosingsSeen) continue;
+    if (!earlier || !earlier->as<Closing>() || ++closings_seen_ > Ledger::kMostClosingsSeen) continue;
     note(earlier);
     chain.push_back(earlier);
     const bool is_cleared =
@@ -223,7 +247,7 @@ bool Clearance::clears_continued(Chain& chain, const std::vector<EntryId>& opene
           was_opened([&](const Basis& basis) { return basis.after_old >= after_old; }));
 }
 
-// It was given before the closing, as far as anything shows, and its issuer has not been heard out.
+// It was given before the closing, as far as anything shows.
 bool Clearance::is_in_time(const Chain& chain, const BadgeBook::Badge& badge, const Found& holder,
                            Doubt& doubt) {
   const Entry& closing = *chain.back();
@@ -233,34 +257,43 @@ bool Clearance::is_in_time(const Chain& chain, const BadgeBook::Badge& badge, co
   if (names_any(batch.under, chain) || is_removed(issuer) ||
       (closing.subject() == kDoor && badge.date() + kLongestMeeting < closed))
     return false;
-  const Entry* withdrawal =
-      log_.find({kTopic<Withdrawal>, issuer, Withdrawal{closing.name(), batch.run}.slot()});
+  const Entry* withdrawal = withdrawal_of(proviso_of(closing, badge));
   if (withdrawal && badge.given->at_ms >= withdrawal->as<Withdrawal>()->from_ms) {
     note(withdrawal);
     if (!withdrawal->as<Withdrawal>()->is_sure) doubt = Doubt::dated_after;
     return false;
   }
   // That clock may have been slow. But somebody whom the chair listed came before the closing in any case.
-  const bool rests_on_one_clock = batch.has_one_clock && holder.has_page &&
-                                  (holder.row.flags & RollRow::kListed) == 0 &&
+  const bool rests_on_one_clock = batch.has_one_clock && holder.page != Page::missing &&
+                                  !holder.has(RollRow::kListed) &&
                                   !(withdrawal && withdrawal->as<Withdrawal>()->is_sure);
   if (batch.has_one_clock) note(rests_on_one_clock ? badge.entry : withdrawal);
   if (badge.date() > closed || rests_on_one_clock) {
     doubt = Doubt::dated_after;
     return false;
   }
-  const bool is_own_roll = orders_.page_for(closing, badge.issuer->name) != nullptr;
-  const int heard = is_own_roll ? RollRow::kHeard : RollRow::kHeard | RollRow::kHeardEarlier;
-  const bool was_heard = holder.has_page && (look_up(chain, badge.issuer->name).row.flags & heard) != 0 &&
-                         (holder.row.flags & RollRow::kListed) == 0;
-  const auto has_heard_it = [&, start = Reader{badge.issuer->name}.u64()](const Entry* amendment) {
-    const bool has = contains(amendment->as<Amendment>()->heard, start);
-    if (has) note(amendment);
-    return has;
+  return true;
+}
+
+bool Clearance::was_heard_out(const Entry& closing, const Found& issuer, const Found& holder) {
+  // A later chair has judged the holder by a roll that is no longer to be had.
+  if (holder.page == Page::let_go && holder.has(RollRow::kShutOut)) return true;
+  const bool is_flagged = issuer.page == Page::missing
+                              ? orders_.awaits_pages(closing)
+                              : issuer.has(RollRow::kHeard) ||
+                                    (issuer.page == Page::let_go && issuer.has(RollRow::kHeardEarlier));
+  if (is_flagged && holder.page != Page::missing && !holder.has(RollRow::kListed)) return true;
+  // An amendment hears nobody out until those that have whom they brought in are here.
+  const auto has_heard_it = [&, start = Reader{issuer.row.name}.u64()](const Entry* amendment) {
+    const auto is_held = [&](EntryId name) { return orders_.find(name) != nullptr; };
+    if (!contains(amendment->as<Amendment>()->heard, start) ||
+        !std::ranges::all_of(amendment->basis->names, is_held))
+      return false;
+    for (const EntryId name : amendment->basis->names) note(orders_.find(name));
+    note(amendment);
+    return true;
   };
-  if (!was_heard && std::ranges::none_of(orders_.amendments_of(closing), has_heard_it)) return true;
-  doubt = Doubt::heard_late;
-  return false;
+  return std::ranges::any_of(orders_.amendments_of(closing), has_heard_it);
 }
 
 // Searches from the holder back to an issuer who is on the roll, chairs or is vouched for.
@@ -275,23 +308,33 @@ Clearance::Late Clearance::find_late_badge(const Chain& chain, const Found& own,
   steps.front().found.row.over = over;
   std::set<Fingerprint> seen{name_};
   size_t tried = 0;
+  Late failure;
+  const Entry& closing = *chain.back();
   for (size_t next = 0; next < steps.size(); ++next) {
     for (const BadgeBook::Badge& badge : log_.badges().badges_of(steps[next].name)) {
-      if (++tried > kMostBadgesTried) return {};
+      if (++tried > kMostBadgesTried) return failure;
       if (!badge.given || badge.given->stay <= std::max(steps[next].found.row.over, kNoStay) ||
           seen.contains(badge.issuer->name))
         continue;
       Doubt doubt = Doubt::unvouched;
-      const bool is_timely = is_in_time(chain, badge, steps[next].found, doubt);
+      bool is_timely = is_in_time(chain, badge, steps[next].found, doubt);
+      const Found issuer = is_timely ? look_up(chain, badge.issuer->name) : Found{};
+      failure.lacks_page |= is_timely && issuer.page == Page::missing && orders_.awaits_pages(closing);
+      if (is_timely && was_heard_out(closing, issuer, steps[next].found)) {
+        is_timely = false;
+        doubt = Doubt::heard_late;
+      }
       // A stranger's own word, or that of keys which a removed member has made up, raises no doubt.
       if (next == 0 && badge.issuer->is_rooted && (is_timely || doubt != Doubt::unvouched) &&
           doubt_ != Doubt::said_goodbye)
         doubt_ = doubt;
       if (!is_timely) continue;
       seen.insert(badge.issuer->name);
-      steps.push_back({badge.issuer->name, look_up(chain, badge.issuer->name), next, &badge});
-      const RollRow& row = steps.back().found.row;
-      if (row.in <= row.over && !is_exempt(log_, badge.issuer->id, today_)) {
+      steps.push_back({badge.issuer->name, issuer, next, &badge});
+      // One whom a later roll has by a ticket or a certificate may have come after this closing.
+      const bool was_in = issuer.is_in() && (issuer.page != Page::let_go ||
+                                             (!issuer.has(RollRow::kFree) && accept(issuer.provisos)));
+      if (!was_in && !is_exempt(log_, badge.issuer->id, today_)) {
         // The holder may have yet to hear that it no longer chairs.
         for (const Entry* word : orders_.chairs().entries_about(badge.issuer->id)) {
           if (!roll_of(word->body) || roll_of(word->body)->page == 0) note(word);
@@ -301,14 +344,18 @@ Clearance::Late Clearance::find_late_badge(const Chain& chain, const Found& own,
 
       note(log_.orders().chairs().term_of(badge.issuer->id));
       note(log_.find({kTopic<Certificate>, badge.issuer->id}));
-      const Step* step = &steps.back();
-      for (; note(step->by->entry), step->from != 0;) step = &steps[step->from];
-      if (!let_in_by_) late_stay_ = step->by->given->stay;
-      if (!let_in_by_) let_in_by_ = step->by->issuer->id;
-      return {true, step->by->entry->as<Badges>()->under};
+      std::vector<const BadgeBook::Badge*> path;
+      for (const Step* step = &steps.back(); step->by; step = &steps[step->from]) {
+        note(step->by->entry);
+        path.push_back(step->by);
+      }
+      if (!let_in_by_) late_stay_ = path.back()->given->stay;
+      for (const BadgeBook::Badge* each : path | std::views::reverse) rest_on(proviso_of(closing, *each));
+      if (issuer.by) rest_on({closing.name(), *issuer.by});
+      return {true, path.back()->entry->as<Badges>()->under};
     }
   }
-  return {};
+  return failure;
 }
 
 }  // namespace tidemesh::meeting

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "meeting/log.h"
+#include "meeting/mention.h"
 
 namespace tidemesh::meeting {
 
@@ -10,7 +11,7 @@ inline constexpr Date kLongestMeeting = 12 * kHour;
 // Why somebody has to be admitted who may well have been in at a closing.
 enum class Doubt : uint8_t {
   none,
-  roll_missing,    // its page of the roll has not come, and no badge stands in for it
+  roll_missing,    // a page of a roll has not come, and nothing stands in for it
   dated_after,     // a clock dates its coming after the closing, and no stopwatch has settled that
   said_goodbye,    // before it had heard of the closing
   unvouched,       // only others who have to be admitted saw it
@@ -34,6 +35,10 @@ class Clearance {
   // By the last that it did not clear.
   Doubt doubt() const { return doubt_; }
   bool was_listed() const { return was_listed_; }
+  // Somebody has served it who had not heard of that closing, and a page that may have it as in is awaited.
+  bool awaits_page() const { return awaits_page_ && doubt_ == Doubt::roll_missing; }
+  // The late badges by which it has cleared any.
+  const std::vector<Proviso>& provisos() const { return provisos_; }
   // The issuer of a late badge by which it has cleared one.
   const std::optional<PeerId>& let_in_by() const { return let_in_by_; }
   Stay late_stay() const { return late_stay_; }
@@ -43,16 +48,13 @@ class Clearance {
   const std::vector<const Entry*>& grounds() const { return grounds_; }
 
  private:
-  // A live closing, one that it continues, and so on.
-  using Chain = std::vector<const Entry*>;
-  struct Found {
-    RollRow row{};
-    bool has_page = false;
+  struct Found : Mention {
     const PeerId* by = nullptr;  // if an amendment has it
   };
   struct Late {
     bool is_in = false;
     std::vector<EntryId> under{};
+    bool lacks_page = false;  // of an issuer
   };
 
   bool clears(Chain& chain, std::vector<EntryId> opened);
@@ -63,6 +65,10 @@ class Clearance {
   Stay last_stay_over(const Chain& chain, const Found& own);
   Late find_late_badge(const Chain& chain, const Found& own, Stay over);
   bool is_in_time(const Chain& chain, const BadgeBook::Badge& badge, const Found& holder, Doubt& doubt);
+  bool was_heard_out(const Entry& closing, const Found& issuer, const Found& holder);
+  const Entry* withdrawal_of(const Proviso& badge) const;
+  bool accept(const std::vector<Proviso>& provisos);
+  void rest_on(const Proviso& badge);
   void note(const Entry* ground);
   bool is_removed(const PeerId& issuer);
 
@@ -76,7 +82,9 @@ class Clearance {
   Stay late_stay_ = 0;
   bool was_listed_ = false;
   bool has_used_ticket_ = false;
+  bool awaits_page_ = false;
   size_t closings_seen_ = 0;
+  std::vector<Proviso> provisos_;
   std::vector<const Entry*> grounds_;
 };
 

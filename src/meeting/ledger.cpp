@@ -13,7 +13,8 @@ constexpr size_t kKeptByStamp = 2;
 constexpr size_t kMostLapsed = 256;
 // Beside those that nothing has replaced, so that a node which lacks one link of the chain still follows it.
 constexpr size_t kRecentNamed = 8;
-// A closing keeps its roll while a live order names it among its first.
+// A closing keeps its roll while a live order names it among its first, and until more whole rolls than this
+// have followed it.
 constexpr size_t kEarlierRollsKept = 2;
 
 bool goes_by_stamp(const Entry& order) { return !order.basis || order.as<LowerHand>(); }
@@ -104,11 +105,30 @@ std::vector<const Ledger::Order*> Ledger::outranking(const Entry& order) const {
 }
 
 bool Ledger::keeps_annex(const Entry& order) const {
-  return !is_replaced(order.subject(), order) ||
+  return rolls_needed_.contains(order.name()) || !is_replaced(order.subject(), order) ||
          std::ranges::any_of(live(order.subject()), [&](const Entry* each) {
            return each->basis &&
                   contains(each->basis->replaces | std::views::take(kEarlierRollsKept), order.name());
          });
+}
+
+bool Ledger::has_whole_roll(const Entry& closing) const {
+  const Annex* annex = annex_of(closing);
+  return annex && !annex->pages.empty() && annex->pages.size() >= closing.as<Closing>()->pages;
+}
+
+bool Ledger::awaits_pages(const Entry& closing) const {
+  return counts(closing) && keeps_annex(closing) && !has_whole_roll(closing) &&
+         std::ranges::none_of(amendments_of(closing),
+                              [](const Entry* each) { return each->as<Amendment>()->gives_pages_up(); });
+}
+
+std::vector<const Entry*> Ledger::continued_by(const Entry& closing) const {
+  std::vector<const Entry*> closings;
+  for (const EntryId name : closing.as<Closing>()->continues) {
+    if (const Entry* earlier = find(name); earlier && earlier->as<Closing>()) closings.push_back(earlier);
+  }
+  return closings;
 }
 
 Ledger::Change Ledger::add(const Entry& entry) {
@@ -116,6 +136,7 @@ Ledger::Change Ledger::add(const Entry& entry) {
   if (const std::optional<PeerId> about = Chairs::is_about(entry)) {
     chairs_.add(entry);
     review(*about, change);
+    let_rolls_go(change);
     return change;
   }
   // A countersigned copy takes the place of the plain one.
@@ -142,6 +163,7 @@ Ledger::Change Ledger::add(const Entry& entry) {
   if (!order.counts && (chairs_.term_of(entry.author) || signer.lapsed.size() > kMostLapsed))
     review(entry.author, change);
   if (orders_.contains(entry.name())) trim(entry, change);
+  if (subject == kDoor || subject == kLink || entry.as<Roll>()) let_rolls_go(change);
   return change;
 }
 
@@ -155,16 +177,35 @@ void Ledger::trim(const Entry& order, Change& change) {
         needless.push_back(each->entry->name());
     }
   }
-  if (order.subject() == kDoor || order.subject() == kLink) {
-    std::erase_if(with_rolls_, [&](EntryId id) {
-      const Entry* closing = find(id);
-      if (!closing || keeps_annex(*closing)) return false;
-      for (const size_t topic : {kTopic<Roll>, kTopic<Amendment>}) {
-        for (const Order* each : matters_[{topic, {}, id}].all) needless.push_back(each->entry->name());
-      }
-      return true;
-    });
+  for (const EntryId name : needless) drop(name, change);
+}
+
+// A roll with a page missing can stand in for no other, so it makes none needless.
+void Ledger::let_rolls_go(Change& change) {
+  rolls_needed_.clear();
+  for (const Subject& subject : {kDoor, kLink}) {
+    std::multimap<size_t, const Entry*> due;  // by the whole rolls that follow each
+    for (const Entry* order : live(subject)) {
+      if (order->as<Closing>()) due.emplace(0, order);
+    }
+    for (const size_t most = rolls_needed_.size() + kMostClosingsSeen;
+         !due.empty() && rolls_needed_.size() < most;) {
+      const auto [followers, closing] = *due.begin();
+      due.erase(due.begin());
+      if (followers > kEarlierRollsKept || !rolls_needed_.insert(closing->name()).second) continue;
+      for (const Entry* earlier : continued_by(*closing))
+        due.emplace(followers + has_whole_roll(*closing), earlier);
+    }
   }
+  std::vector<EntryId> needless;
+  std::erase_if(with_rolls_, [&](EntryId id) {
+    const Entry* closing = find(id);
+    if (!closing || keeps_annex(*closing)) return false;
+    for (const size_t topic : {kTopic<Roll>, kTopic<Amendment>}) {
+      for (const Order* each : matters_[{topic, {}, id}].all) needless.push_back(each->entry->name());
+    }
+    return true;
+  });
   for (const EntryId name : needless) drop(name, change);
 }
 

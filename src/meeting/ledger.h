@@ -15,6 +15,9 @@ class Ledger {
   // Of the other orders: ninety a day for two years.
   static constexpr size_t kMostOfOneChair = 65'536;
 
+  // Each link continues the one before, for ever. Further back than this, the later rolls are believed.
+  static constexpr size_t kMostClosingsSeen = 24;
+
   explicit Ledger(const Key& meeting) : key_(meeting), chairs_(meeting) {}
 
   const Chairs& chairs() const { return chairs_; }
@@ -55,8 +58,12 @@ class Ledger {
   // The page of its roll that speaks for that name, or null.
   const Entry* page_for(const Entry& closing, const Fingerprint& name) const;
   std::vector<const Entry*> pages_of(const Entry& closing) const;
+  // The closings that it continues and that are held.
+  std::vector<const Entry*> continued_by(const Entry& closing) const;
   // Whether its roll and amendments are still kept, if they come.
   bool keeps_annex(const Entry& order) const;
+  // Some pages of its roll are missing, and no chair has said that they are lost.
+  bool awaits_pages(const Entry& closing) const;
   std::span<const Entry* const> amendments_of(const Entry& closing) const;
   const Entry* redating_of(const Entry& order) const;
   Date date_of(const Entry& order) const;
@@ -96,6 +103,8 @@ class Ledger {
   void drop(EntryId name, Change& change);
   std::vector<const Order*> outranking(const Entry& order) const;
   void trim(const Entry& order, Change& change);
+  bool has_whole_roll(const Entry& closing) const;
+  void let_rolls_go(Change& change);
 
   Key key_;
   Chairs chairs_;
@@ -105,6 +114,7 @@ class Ledger {
   std::map<PeerId, Signer> signers_;
   std::set<Subject> contested_;
   std::set<EntryId> with_rolls_;
+  std::set<EntryId> rolls_needed_;  // of closings that too few whole rolls have followed
   size_t certificates_ = 0;
 };
 

@@ -60,7 +60,8 @@ Standing Meeting::standing_by(const PeerId& id, Date today) const {
   const bool was_served = grace_.served.contains(id);
   // A node that is catching up serves nobody, and has to fetch the roll from somebody.
   const bool awaits_roll =
-      admission.doubt == Doubt::roll_missing && (grace_.is_catching_up || (was_served && grace_.for_roll));
+      admission.doubt == Doubt::roll_missing &&
+      (grace_.is_catching_up || (was_served && (grace_.for_roll || admission.awaits_page)));
   const bool awaits_badge = admission.may_have_just_come && grace_.for_badge && was_served;
   return awaits_roll || awaits_badge ? Standing::admitted : admission.standing;
 }
@@ -75,8 +76,13 @@ void Meeting::review_grace(Instant now) {
   if (std::ranges::any_of(closings, [&](EntryId name) { return !contains(grace_.closings, name); })) {
     grace_.served.clear();
     grace_.since = now;
-    if (mesh_.is_serving()) {
+    if (mesh_.is_serving() || (is_admitted() && replicator_.freshness().is_lately_back(now))) {
       grace_.served.insert(mesh_.self().id);
+      for (const PeerId& guest : doorkeeper_.served() | std::views::keys) {
+        if (!mesh_.find(guest)) grace_.served.insert(guest);
+      }
+    }
+    if (mesh_.is_serving()) {
       for (const Peer peer : mesh_.members()) grace_.served.insert(mesh_.member(peer).id);
       for (const Member& guest : mesh_.guests()) grace_.served.insert(guest.id);
     }

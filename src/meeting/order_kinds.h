@@ -24,8 +24,8 @@ struct Basis {
   EntryId term = 0;                 // its author's appointment
   std::vector<EntryId> replaces{};  // those that nothing had replaced come first
   Stamp after_old = 0;              // it also replaces the old orders that are stamped before this
-  // The chairs whom a muting of everybody spares, the bars that a spotlight lifts or brings back, or the
-  // hands that are stamped after a lowering.
+  // The chairs whom a muting of everybody spares, the bars that a spotlight lifts or brings back, the
+  // hands that are stamped after a lowering, or the amendments that have whom those heard out brought in.
   std::vector<uint64_t> names{};
   bool hides = false;  // a removal hides that member's messages
 
@@ -154,6 +154,9 @@ struct RollRow {
   static constexpr uint8_t kListed = 4;  // it was listed, so a badge for it may have been on its way
   // It was heard out at a closing that this one continues.
   static constexpr uint8_t kHeardEarlier = 8;
+  static constexpr uint8_t kShutOut = 16;  // by a closing that this one continues
+  // The chair lacked a page that decides whether it clears those.
+  static constexpr uint8_t kUnjudged = 32;
 
   Fingerprint name{};  // veiled
   Stay in = 0;         // its latest stay that was in
@@ -163,15 +166,36 @@ struct RollRow {
   static void fields(auto& code, auto& m) { code(m.name, m.in, m.over, m.flags); }
 };
 
+// A late badge without which a key would not have been in. It is written down with the key's row, so that the
+// badge can be made void after its closing's roll has been let go.
+struct Proviso {
+  EntryId closing = 0;
+  PeerId issuer;
+  // These two are zero if an amendment has made it lasting.
+  RunTag run{};
+  uint64_t at_ms = 0;
+
+  static void fields(auto& code, auto& m) { code(Fixed{m.closing}, m.issuer, m.run, m.at_ms); }
+};
+
 // A page of a closing's roll. It speaks for all names from `first` to `last`, listed or not.
 struct Roll : Lasting<27, Section::orders> {
+  struct Footnote {
+    uint8_t row = 0;
+    Proviso proviso;
+
+    static void fields(auto& code, auto& m) { code(m.row, m.proviso); }
+  };
+
   EntryId closing = 0;
   Fingerprint first{};
   Fingerprint last{};
   std::vector<RollRow> rows;
+  // A stored page that lacks this field marks nobody as shut out, so all whom it leaves off count as that.
+  std::optional<std::vector<Footnote>> footnotes{};
 
   bool in_range() const { return first <= last; }
-  static void fields(auto& code, auto& m) { code(Fixed{m.closing}, m.first, m.last, m.rows); }
+  static void fields(auto& code, auto& m) { code(Fixed{m.closing}, m.first, m.last, m.rows, m.footnotes); }
 };
 
 // What a chair has learnt since a closing.
@@ -187,6 +211,8 @@ struct Amendment : Lasting<28, Section::orders> {
   std::vector<Late> late;
   std::vector<uint64_t> heard;  // the starts of the veiled names of those who can bring in nobody more
 
+  // One that says nothing else says that the pages which its chair lacks are lost.
+  bool gives_pages_up() const { return late.empty() && heard.empty(); }
   bool in_range() const { return true; }
   static void fields(auto& code, auto& m) { code(Fixed{m.closing}, m.late, m.heard); }
 };

@@ -10,11 +10,13 @@ namespace {
 constexpr size_t kMostAtTheDoor = 12'000;
 constexpr size_t kMostOnALink = 48'000;
 constexpr size_t kMostWitnesses = 12'000;
-constexpr size_t kPageBytes = 940;  // with its head and signature it fills a letter
+constexpr size_t kPageBytes = 970;    // with its head and signature it fills a letter
+constexpr size_t kMostProvisos = 16;  // these fill a page
 
 struct Draft {
   RollRow row{};
   Credit credit = 0;
+  std::vector<Proviso> provisos{};
 };
 using Drafts = FingerprintMap<Draft>;
 
@@ -125,22 +127,53 @@ std::vector<Draft> best_of(const Drafts& drafts, size_t most) {
   return best;
 }
 
-std::vector<Roll> paginate(std::vector<RollRow> rows) {
-  std::ranges::sort(rows, {}, &RollRow::name);
-  std::vector<Roll> pages(1);
+// Says whether it clears the closings that the new one continues, and by which late badges.
+void judge(Draft& draft, const Log& log, const Subject& subject, const PeerId* id, Date today) {
+  RollRow& row = draft.row;
+  Clearance clearance{log, row.name, id, today};
+  const bool clears = std::ranges::all_of(log.orders().live(subject),
+                                          [&](const Entry* order) { return clearance.clears(*order); });
+  if (clears && clearance.provisos().size() <= kMostProvisos) {
+    draft.provisos = clearance.provisos();
+    if (clearance.has_used_ticket()) row.flags |= RollRow::kFree;
+  } else if (id && is_exempt(log, *id, today)) {
+    row.flags |= RollRow::kFree;
+  } else if (clears || clearance.doubt() == Doubt::roll_missing) {
+    row.flags |= RollRow::kUnjudged;
+  } else {
+    row.flags |= RollRow::kShutOut;
+    row.in = 0;
+  }
+}
+
+size_t bytes_of(const Draft& draft) {
   Bytes bytes;
-  for (const RollRow& row : rows) {
-    if (bytes.size() > kPageBytes) {
-      bytes.clear();
+  Writer out{bytes};
+  Packer{out}(draft.row);
+  for (const Proviso& proviso : draft.provisos) Packer{out}(Roll::Footnote{0, proviso});
+  return bytes.size();
+}
+
+std::vector<Roll> paginate(std::vector<Draft> drafts) {
+  std::ranges::sort(drafts, {}, [](const Draft& draft) { return draft.row.name; });
+  const Roll blank{.footnotes = std::vector<Roll::Footnote>{}};
+  std::vector<Roll> pages{blank};
+  size_t filled = 0;
+  for (const Draft& draft : drafts) {
+    const size_t bytes = bytes_of(draft);
+    if (filled + bytes > kPageBytes) {
+      filled = 0;
       const Fingerprint border = pages.back().last = pages.back().rows.back().name;
-      pages.emplace_back().first = border;
+      pages.emplace_back(blank).first = border;
       for (uint8_t& byte : pages.back().first | std::views::reverse) {
         if (++byte != 0) break;
       }
     }
-    Writer out{bytes};
-    Packer{out}(row);
-    pages.back().rows.push_back(row);
+    filled += bytes;
+    Roll& page = pages.back();
+    for (const Proviso& proviso : draft.provisos)
+      page.footnotes->push_back({static_cast<uint8_t>(page.rows.size()), proviso});
+    page.rows.push_back(draft.row);
   }
   pages.back().last.fill(0xff);
   return pages;
@@ -200,25 +233,19 @@ std::vector<Roll> draw_roll(const Log& log, const Subject& subject, const Compan
   for (const auto& [name, id] : keys) {
     if (heard.contains(Reader{name}.u64())) draft_of(drafts, name);
   }
-  std::vector<RollRow> rows;
-  for (auto [row, credit] : best_of(drafts, is_door ? kMostAtTheDoor : kMostOnALink)) {
+  std::vector<Draft> rows;
+  for (Draft& draft : best_of(drafts, is_door ? kMostAtTheDoor : kMostOnALink)) {
+    RollRow& row = draft.row;
     const PeerId* id = keys.contains(row.name) ? &keys.at(row.name) : nullptr;
     if (const Entry* goodbye = is_door ? log.badges().goodbye_of(row.name) : nullptr)
       row.over = goodbye->stamp;
     if (id && log.is_removed(*id)) row.over = kLatestStamp;
-    if (row.in > row.over && continues) {
-      Clearance clearance{log, row.name, id, today};
-      const bool clears =
-          std::ranges::all_of(live, [&](const Entry* order) { return clearance.clears(*order); });
-      const bool is_free = clears ? clearance.has_used_ticket() : id && is_exempt(log, *id, today);
-      if (is_free) row.flags |= RollRow::kFree;
-      if (!clears && !is_free) row.in = 0;
-    }
+    if (row.in > row.over && continues) judge(draft, log, subject, id, today);
     // One that is in needs no word of its earlier stays.
     (row.in > row.over ? row.over : row.in) = 0;
     if (row.in == 0 && over.contains(row.name)) row.over = std::max(row.over, over.at(row.name));
     if (heard.contains(Reader{row.name}.u64())) row.flags |= RollRow::kHeardEarlier;
-    if (row.in != 0 || row.over != 0 || row.flags != 0) rows.push_back(row);
+    if (row.in != 0 || row.over != 0 || row.flags != 0) rows.push_back(std::move(draft));
   }
   return paginate(std::move(rows));
 }
