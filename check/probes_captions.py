@@ -15,7 +15,8 @@ def writes(r: Room, name: str, text: str) -> bool:
 
 
 def transcript(r: Room, name: str) -> list[str]:
-    return re.findall(r"<(.*)>", r.run(name, "transcript")[1])
+    """A line that is marked as in doubt begins with a question mark."""
+    return ["?" * bool(mark) + text for mark, text in re.findall(r"(\[Perhaps.*)?<(.*)>", r.run(name, "transcript")[1])]
 
 
 def all_have(r: Room, names: str, lines: list[str], complaint: str) -> None:
@@ -79,13 +80,13 @@ def caption_handover(r: Room) -> None:
     with cut_off(r, "b"):
         given(r.chair("a", "captioner", "c") and soon(lambda: writes(r, "c", "two")), "the next captioner")
         time.sleep(6)
-        writes(r, "b", "replaced")
+        lines = ["one", "two"] + ["?replaced"] * writes(r, "b", "replaced")
     time.sleep(6)
-    all_have(r, "acd", ["one", "two"], "after a replaced captioner wrote beyond a cut")
+    all_have(r, "acd", lines, "after a replaced captioner wrote beyond a cut")
     r.nodes["c"].send_signal(signal.SIGSTOP)
     given(r.chair("a", "remove", "c"), "remove")
     r.nodes["c"].send_signal(signal.SIGCONT)
     writes(r, "c", "removed")
     time.sleep(4)
-    all_have(r, "ad", ["one", "two"], "after a removed captioner wrote")
+    all_have(r, "ad", lines, "after a removed captioner wrote")
     need(not transcript(r, "e"), "the waiting room gets captions")

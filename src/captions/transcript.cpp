@@ -41,7 +41,9 @@ std::string transcript_to_text(std::span<const api::CaptionLine> lines) {
   for (const api::CaptionLine& line : lines) {
     const std::tm time = fmt::localtime(static_cast<std::time_t>(line.time / 1000));
     if (line.after_gap) text += "[Some lines are missing here.]\n";
-    if (!line.text.empty()) text += fmt::format("{:%F %T}  {}\n", time, printable(line.with_speaker()));
+    if (line.text.empty()) continue;
+    text += fmt::format("{:%F %T}  {}{}\n", time, line.in_doubt ? "[Perhaps not by the captioner.] " : "",
+                        printable(line.with_speaker()));
   }
   return text;
 }

@@ -15,13 +15,13 @@ struct CaptionLine {
   std::string text;
   bool done = true;
   bool after_gap = false;  // the line before it is not here
+  bool in_doubt = false;   // no order that stands named its author then
 
   // The same in all of its versions.
   Id id() const { return {order, line}; }
-  std::pair<int64_t, uint64_t> place() const { return {time, line}; }
   std::string with_speaker() const { return speaker.empty() ? text : speaker + ": " + text; }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CaptionLine, order, line, time, speaker, text, done, after_gap)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CaptionLine, order, line, time, speaker, text, done, after_gap, in_doubt)
 
 struct CaptionNews {
   int64_t now = 0;

@@ -64,21 +64,18 @@ Result<uint64_t> Meeting::caption(Instant now, CaptionRequest request) {
   const Date date = caption_date();
   const PeerId& self = mesh_.self().id;
   if (const Result<> admitted = check_admitted(); !admitted) return tl::unexpected{admitted.error()};
-  // By the date, so that no run uses the numbers of an earlier one, whatever it has lost.
-  if (request.line == 0)
-    request.line = static_cast<int64_t>(last_caption_ = std::max(date, last_caption_ + 1));
-  const Result<CaptionText> text = check_caption(log_, self, date, request);
+  Result<CaptionText> text = check_caption(log_, self, date, request);
   if (!text) return tl::unexpected{text.error()};
   if (!captioning_.has(now)) return fail("you are sending too fast; wait a moment");
   captioning_.spend(now, kCaptionSpacing, (kCaptionBurst - 1) * kCaptionSpacing);
 
-  const CaptionBook& book = history_.captions();
-  const CaptionBook::Row* version = book.last_before(text->order, self, text->line + 1);
+  if (text->line == 0)
+    text->line = line_numbers_.draw(now, date, text->order, static_cast<Date>(request.ago_ms));
+  const CaptionBook::Row* version = history_.captions().last_before(text->order, self, text->line + 1);
   const bool is_finished = version != nullptr && version->line == text->line;
   if (request.done) {
-    const CaptionBook::Row* before = book.last_before(text->order, self, text->line);
     const Stamp stamp = is_finished ? std::max(date, version->stamp + 1) : date;
-    const Caption line{*text, before != nullptr ? before->line : 0};
+    const Caption line{*text, is_finished ? version->after : line_numbers_.finish(text->order, text->line)};
     const Result<> taken =
         history_.submit_caption(now, Entry::sign(mesh_.identity(), log_.key(), stamp, line));
     if (!taken) return tl::unexpected{taken.error()};

@@ -11,6 +11,7 @@
 #include "meeting/guest_counts.h"
 #include "meeting/guest_list.h"
 #include "meeting/history/visits.h"
+#include "meeting/line_numbers.h"
 #include "meeting/order_custody.h"
 #include "meeting/quiet_guests.h"
 #include "meeting/saved.h"
@@ -137,7 +138,7 @@ class Meeting {
   // As in the view.
   size_t head_count() const { return roster_.head_count(); }
   std::vector<std::string> void_orders() const;
-  // The name that a chair has vouched for, or null.
+  // The name that a chair vouches for now, or null. It says nothing of the past: see past.h.
   const std::string* vouched_name(const PeerId& id) const;
   ChatState state_of(EntryId message, const Member* guest = nullptr) const;
   // A message that brings a file has come no further than that has.
@@ -147,6 +148,8 @@ class Meeting {
   // Of a message by this node or one of its guests: this node has saved it, or else the others have.
   bool is_on_a_disk(EntryId message) const;
   std::vector<Attendee> attendance() const;
+  // The same with the names that people gave, and none vouched for.
+  std::vector<Attendee> claimed_attendance() const;
   // Those that fell silent, and whose disks may have visits that nobody else has. The latest is first.
   std::vector<PeerId> silent_hosts() const;
   Date members_date() const;
@@ -209,6 +212,8 @@ class Meeting {
   Doorkeeper::Moment door_moment(Instant now);
   Company company(Instant now) const;
   Result<> check_can_order(Instant now, const PeerId& chair, const Action& action) const;
+  std::multimap<PeerId, Date> records_since(Date date) const;
+  bool is_present(const PeerId& id, RunTag run) const;
   Situation situation_for(Instant now, const Action& action);
   Result<> give_order(Instant now, const Action& action);
   void tend_door(Instant now);
@@ -244,7 +249,7 @@ class Meeting {
   Countersigner countersigner_;
   Amender amender_;
   Allowance captioning_;
-  uint64_t last_caption_ = 0;
+  LineNumbers line_numbers_{history_.captions(), mesh_.self().id};
   std::string title_to_give_;
   bool is_joined_;
   bool is_relay_;

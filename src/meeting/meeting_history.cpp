@@ -150,23 +150,4 @@ bool Meeting::is_on_a_disk(EntryId message) const {
   return history_.archive().is_saved(message) || history_.custody().state_of(message) != ChatState::sending;
 }
 
-std::vector<Attendee> Meeting::attendance() const {
-  const auto is_present = [&](const PeerId& id, RunTag run) {
-    const Member* node = mesh_.participant(run);
-    return node && node->id == id;
-  };
-  const auto may_have_been_out = [&](const PeerId& id, Date since) {
-    const Entry* order = log_.find({kTopic<Certificate>, id});
-    return order && (order->as<Removal>() || order->stamp > since);
-  };
-  std::vector<Attendee> rows = history_.attendance().rows(is_present, may_have_been_out);
-  mark_unadmitted(rows, log_.orders(), history_.attendance());
-  for (Attendee& row : rows) {
-    const std::string* name = vouched_name(row.id);
-    row.vouched = name != nullptr;
-    if (name) row.name = *name;
-  }
-  return rows;
-}
-
 }  // namespace tidemesh::meeting

@@ -211,10 +211,11 @@ Situation Meeting::situation_for(Instant now, const Action& action) {
     tend_door(now);
     doorkeeper_.flush(door_moment(now));
   }
+  Situation situation{log_, present(), roster_.outside(), members_date()};
   // Members who lie about the date can only make a certificate last longer, and not for ever.
-  const Date today = action.verb == Verb::admit ? std::clamp(members_date(), today_, today_ + kSlowestClock)
-                                                : members_date();
-  Situation situation{log_, present(), roster_.outside(), today};
+  situation.certified_from = std::clamp(situation.today, today_, today_ + kSlowestClock);
+  if (names_records(action))
+    situation.records = records_since(situation.today - std::min(situation.today, kDatesDifferBy));
   situation.ballots = &history_.ballots();
   std::erase(situation.present, &mesh_.self());
   situation.present.insert(situation.present.begin(), &mesh_.self());

@@ -24,6 +24,9 @@ struct Situation {
   std::vector<Named> visitors{};       // all who have ever come, each by the last name that it gave
   PeerId next_ticket{};                // for a new link
   const BallotBox* ballots = nullptr;  // for closing a vote
+  Date certified_from = today;
+  // The dates of the records that are not clearly before today, by whose they are. Captions are everybody's.
+  std::multimap<PeerId, Date> records{};
 };
 
 struct Draft {
@@ -33,6 +36,8 @@ struct Draft {
 };
 
 bool has_roll(const Action& action);
+// Its orders say which records came before them.
+bool names_records(const Action& action);
 
 // It names all that the log holds on its subject.
 Draft draft_of(const Log& log, Body order);

@@ -136,7 +136,7 @@ std::vector<Unadmitted> find_unadmitted(const Log& log, const Attendance& attend
 void mark_unadmitted(std::vector<Attendee>& rows, const Ledger& orders, const Attendance& attendance) {
   std::vector<Attendee> rests;
   for (Attendee& row : rows) {
-    const Date until = row.end == Attendee::End::present ? kLatestDate : std::max(row.arrived, row.left);
+    const Date until = row.until();
     const std::optional<Date> removed = last_while_removed(orders, row, until);
     const std::optional<Date> out = std::max(removed, attendance.last_unadmitted(row.id, row.arrived, until));
     if (!out) continue;

@@ -19,12 +19,25 @@ bool is_of_this_call(const meeting::Meeting& meeting, meeting::Date time) {
   return time + CaptionBook::kBetweenCalls >= meeting.caption_date();
 }
 
+// A line that is in doubt is only for the transcript. For one that is repeated, its typist is shown the
+// first.
+const CaptionBook::Row* as_news(const CaptionBook& book, const meeting::CaptionTerms& terms,
+                                const CaptionBook::Row& row) {
+  const auto term = terms.find(row.order);
+  if (term == terms.end() || !term->second.covers(row.stamp) || book.find(terms, row.order, row.line) != &row)
+    return nullptr;
+  const CaptionBook::Row* first = book.repeated_by(terms, row);
+  return first != nullptr ? first : &row;
+}
+
 }  // namespace
 
 api::CaptionLine caption_line(const CaptionBook& book, const meeting::CaptionTerms& terms,
                               const CaptionBook::Row& row, const meeting::Entry& entry) {
   api::CaptionLine line = to_line(*entry.as<meeting::Caption>(), true);
+  line.time = static_cast<int64_t>(book.time_of(row));
   line.after_gap = book.follows_gap(terms, row);
+  line.in_doubt = !terms.at(row.order).covers(row.stamp);
   return line;
 }
 
@@ -58,8 +71,9 @@ std::vector<api::CaptionLine> CaptionFeed::take_some(const meeting::Meeting& mee
   std::vector<api::CaptionLine> lines;
   for (; !rows.empty() && lines.size() < kLinesAtOnce; rows.pop_front()) {
     const CaptionBook::Row& row = *rows.front();
-    const CaptionBook::Row* version = book.find(terms_, row.order, row.line);
-    if (version == nullptr || (version != &row && &rows == &untold_)) continue;
+    const CaptionBook::Row* version =
+        &rows == &untold_ ? as_news(book, terms_, row) : book.find(terms_, row.order, row.line);
+    if (version == nullptr) continue;
     if (const std::optional<meeting::Entry> entry = archive.find(version->id)) {
       lines.push_back(caption_line(book, terms_, *version, *entry));
     } else if (archive.contains(version->id)) {
@@ -106,7 +120,6 @@ std::optional<api::Captions> CaptionFeed::poll(Instant now, const meeting::Meeti
   const std::optional<api::TranscriptPart> part =
       transcript ? take_part(now, meeting, *transcript) : std::nullopt;
   if (news.lines.empty() && !has_changed && !part) return std::nullopt;
-  std::ranges::sort(news.lines, {}, &api::CaptionLine::place);
   nlohmann::json json = news;
   if (part) json["transcript"] = *part;
   return api::Captions{json.dump()};

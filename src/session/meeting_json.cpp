@@ -308,7 +308,8 @@ std::string chat_to_json(const Meeting& meeting, const std::vector<Entry>& messa
   Json json = Json::array();
   for (const Entry& entry : messages) {
     json.push_back(message_to_json(entry, meeting.history().transcript().place_of(entry.id),
-                                   meeting.vouched_name(entry.author), meeting.state_of(entry.id, guest)));
+                                   name_vouched_in(meeting.log().orders(), entry),
+                                   meeting.state_of(entry.id, guest)));
     if (meeting.log().is_removed(entry.author)) json.back()["removed"] = true;
   }
   return dump(json);

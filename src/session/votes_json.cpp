@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "meeting/votes/ballot_list.h"
 #include "session/meeting_json.h"
 
 namespace tidemesh {
@@ -48,17 +49,12 @@ Result<std::string> ballots_to_csv(const meeting::Meeting& meeting, const std::s
   if (!log.is_chair(meeting.self().id)) return fail("only a chair can do that; ask the organiser");
   const Result<meeting::Poll> poll = find_poll(log, question);
   if (!poll) return tl::unexpected{poll.error()};
-  std::map<PeerId, std::string> names;
-  for (meeting::Attendee& row : meeting.attendance()) names[row.id] = std::move(row.name);
-
   std::string csv = "name,id,vouched,choice,counted,taken_by\n";
-  for (const auto& [id, papers] : meeting.history().ballots().voters_on(poll->id())) {
-    const std::optional<meeting::Voter> voter = voter_of(log, *poll, id, papers);
-    if (!voter) continue;
-    csv += fmt::format("{},{},{},{},{},{:.8}\n", csv_text(names[id]), id.to_string(),
-                       meeting.vouched_name(id) != nullptr ? "yes" : "no",
-                       csv_text(poll->question().choices[voter->paper.choice]),
-                       kBallotFates[static_cast<size_t>(voter->fate)], voter->paper.node->to_string());
+  for (const auto& [voter, name, is_vouched] :
+       list_ballots(log, meeting.history().ballots(), *poll, meeting.claimed_attendance())) {
+    csv += fmt::format("{},{},{},{},{},{:.8}\n", csv_text(name), voter.id.to_string(),
+                       is_vouched ? "yes" : "no", csv_text(poll->question().choices[voter.paper.choice]),
+                       kBallotFates[static_cast<size_t>(voter.fate)], voter.paper.node->to_string());
   }
   return csv;
 }

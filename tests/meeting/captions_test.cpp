@@ -25,14 +25,15 @@ class TheCaptions : public Room {
     return line;
   }
 
-  // Its transcript, with "..." for each gap.
-  static std::vector<std::string> read(const Laptop& at) {
+  // Its transcript, with "..." for each gap, and "? " before a line that is in doubt.
+  static std::vector<std::string> read(const Laptop& at, CaptionBook::Part part = CaptionBook::Part::all) {
     const History& history = at.run->meeting.history();
     const CaptionTerms terms = caption_terms(at.log());
     std::vector<std::string> texts;
-    for (const CaptionBook::Row* row : history.captions().latest(terms, CaptionBook::Part::all)) {
+    for (const CaptionBook::Row* row : history.captions().latest(terms, part)) {
       if (history.captions().follows_gap(terms, *row)) texts.emplace_back("...");
-      texts.push_back(history.archive().find(row->id).value().as<Caption>()->text);
+      texts.push_back((terms.at(row->order).covers(row->stamp) ? "" : "? ") +
+                      history.archive().find(row->id).value().as<Caption>()->text);
     }
     return texts;
   }
@@ -99,17 +100,17 @@ TEST_F(TheCaptions, CountOnlyFromWhomAChairHasNamed) {
   const Entry forged = signed_by(mal, today(), Caption{{first, 1, today(), "Ada", "Go home"}});
   push(mal, forged);
   EXPECT_THAT(cy.run->meeting.submit(now, forged).error().message, HasSubstr("only the captioner"));
-  ASSERT_TRUE(write(bo, {"Stay"}));
+  const uint64_t line = write(bo, {"Stay"}).value();
   EXPECT_THAT(read(cy), ElementsAre("Stay"));
 
   order(ada, {Verb::captioner});
   EXPECT_FALSE(write(bo, {"More"}));
   const Date in_term = today() - 1000;
   pass(6s);
-  push(bo, signed_by(bo, today(), Caption{{first, 2, in_term, "Ada", "Go home"}}));
-  push(bo, signed_by(bo, in_term, Caption{{first, 3, today(), "Ada", "Go home"}}));
+  push(bo, signed_by(bo, today(), Caption{{first, line, in_term, "Ada", "Do not stay"}}));
+  push(bo, signed_by(bo, today(), Caption{{first, line + 1, in_term, "Ada", "Go home"}}));
   order(ada, Verb::captioner, bo);
-  EXPECT_THAT(read(cy), ElementsAre("Stay")) << "the others were written between two terms";
+  EXPECT_THAT(read(cy), ElementsAre("Stay", "? Go home")) << "the others were written between two terms";
 
   order(ada, Verb::remove, bo);
   EXPECT_FALSE(captioning(cy.log()));
@@ -174,6 +175,102 @@ TEST_F(TheCaptions, OutlastTheEndOfTheirTermWhateverTheClocksSay) {
       wrong->ahead_ms = 0;
       gather(*wrong);
     }
+  }
+}
+
+TEST_F(TheCaptions, StayWhenTheirCaptionerIsNamedAgainAcrossACut) {
+  bo.side = cy.side = 1;
+  order(ada, Verb::captioner, bo);
+  pass(7s);
+  write_many(bo, 3);
+  bo.side = cy.side = 0;
+  pass(20s);
+  write_many(bo, 1);
+  EXPECT_EQ(read(ada), written);
+}
+
+TEST_F(TheCaptions, StayUnmarkedWhenASlowChairWhoIsAloneEndsTheirTerm) {
+  write_many(bo, 20);
+  stop_all();
+  ada.ahead_ms = -3'600'000;
+  gather(ada);
+  order(ada, Verb::captioner, cy);
+  order(ada, Verb::remove, bo);
+  EXPECT_EQ(read(ada), written);
+  stop(ada);
+  gather(ada, cy, mal);
+  write_many(cy, 2);
+  EXPECT_EQ(read(mal), written);
+}
+
+TEST_F(TheCaptions, OfAnOrderThatADismissalUndoesAreMarked) {
+  order(ada, Verb::appoint, mal);
+  ASSERT_TRUE(write(bo, {"Before"}));
+  mal.side = cy.side = 1;
+  order(mal, Verb::captioner, cy);
+  ASSERT_TRUE(write(cy, {"Beyond"}));
+  order(ada, Verb::dismiss, mal);
+  mal.side = cy.side = 0;
+  pass(20s);
+  ASSERT_TRUE(write(bo, {"After"}));
+  gather(di);
+  for (const Laptop* each : {&ada, &cy, &di})
+    EXPECT_THAT(read(*each), ElementsAre("Before", "? Beyond", "After")) << each->name;
+}
+
+TEST_F(TheCaptions, OfOneWhoWasReplacedBeyondACutAreMarkedAndStandInTheirPlace) {
+  ASSERT_TRUE(write(bo, {"One"}));
+  bo.side = mal.side = 1;
+  order(ada, Verb::captioner, cy);
+  ASSERT_TRUE(write(cy, {"Two"}));
+  pass(6s);
+  ASSERT_TRUE(write(bo, {"Three"}) && write(cy, {"Four"}));
+  bo.side = mal.side = 0;
+  pass(20s);
+  EXPECT_THAT(read(ada), ElementsAre("One", "Two", "? Three", "Four"));
+}
+
+TEST_F(TheCaptions, KeepTheirPlacesWhenCorrected) {
+  const auto first = static_cast<int64_t>(write(bo, {"Nroth?"}).value());
+  ASSERT_TRUE(write(bo, {"No."}) && write(bo, {.text = "North?", .line = first}));
+  EXPECT_THAT(read(cy), ElementsAre("North?", "No."));
+}
+
+TEST_F(TheCaptions, KeepTheirTypistsOrderHoweverLongEachHasWaited) {
+  ASSERT_TRUE(write(bo, {.text = "One", .line = 1}) && write(bo, {.text = "Two", .line = 2, .ago_ms = 7000}));
+  EXPECT_THAT(read(cy), ElementsAre("One", "Two"));
+}
+
+TEST_F(TheCaptions, OfAnEngineStandWhereTheyBegan) {
+  ASSERT_TRUE(write(bo, {"First"}));
+  pass(9s);
+  ASSERT_TRUE(write(bo, {.text = "Short", .ago_ms = 2000}) && write(bo, {.text = "Long", .ago_ms = 8000}));
+  EXPECT_THAT(read(cy), ElementsAre("First", "Long", "Short"));
+}
+
+TEST_F(TheCaptions, AreThereOnceIfSentAgainInALaterTerm) {
+  ASSERT_TRUE(write(bo, {.text = "One", .line = 1}) && write(bo, {.text = "Two", .line = 2}));
+  order(ada, Verb::captioner, cy);
+  ASSERT_TRUE(write(cy, {"Three"}));
+  order(ada, Verb::captioner, bo);
+  ASSERT_TRUE(write(bo, {.text = "One", .line = 1}) && write(bo, {.text = "Four", .line = 2}));
+  EXPECT_THAT(read(ada), ElementsAre("One", "Two", "Three", "Four"));
+}
+
+TEST_F(TheCaptions, AreOneCallThoughAWrongClockHasDatedSome) {
+  for (const int64_t ahead_ms : {-7'200'000, 7'200'000}) {
+    write_many(bo, 2);
+    stop(bo);
+    bo.ahead_ms = ahead_ms;
+    bo.side = 1;
+    gather(bo);
+    write_many(bo, 2);
+    stop(bo);
+    bo.side = 0;
+    gather(bo);
+    pass(10s);
+    write_many(bo, 2);
+    EXPECT_EQ(read(cy, CaptionBook::Part::latest_call), written) << ahead_ms;
   }
 }
 

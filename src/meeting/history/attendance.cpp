@@ -293,6 +293,23 @@ std::vector<Attendee> Attendance::rows(const std::function<bool(const PeerId&, R
   return by_arrival(std::move(rows));
 }
 
+std::multimap<PeerId, Date> Attendance::ends_since(
+    Date date, const std::function<bool(const PeerId&, RunTag)>& is_present) const {
+  std::vector<Attendee> rows;
+  for (const auto& [key, run] : runs_) {
+    const bool is_here = is_present(key.first, key.second);
+    add_visits(rows, key.first, run, is_here);
+    for (const Seat& seat : run.seats | std::views::values) {
+      if (seat.end == End::open || seat.until >= date) rows.push_back(row_of(seat, run, is_here));
+    }
+  }
+  std::multimap<PeerId, Date> ends;
+  for (const Attendee& row : rows) {
+    if (row.end != Ending::present && row.until() >= date) ends.emplace(row.id, row.until());
+  }
+  return ends;
+}
+
 bool Attendance::has_had_other_nodes(const PeerId& self,
                                      const std::function<bool(const PeerId&)>& counts) const {
   return std::ranges::any_of(runs_, [&](const auto& each) {

@@ -4,14 +4,13 @@
 #include <span>
 
 #include "meeting/history/old_visits.h"
+#include "meeting/past.h"
 #include "mesh/peer.h"
 
 namespace tidemesh::meeting {
 
 // Whoever is back sooner has not left.
 inline constexpr Date kLongestAbsence = 5 * 60'000;
-// Between nodes that each go by the members' date.
-inline constexpr Date kDatesDifferBy = 5000;
 
 // Who came and when, as a function of the entries about visits, in whatever order those came. Each tells of
 // an interval in which somebody heard a run. A visit is their union, and only a goodbye makes its end exact.
@@ -77,6 +76,9 @@ class Attendance {
   // In the order of their arrival. No name is vouched for, and no row marked as not admitted.
   std::vector<Attendee> rows(const std::function<bool(const PeerId&, RunTag)>& is_present,
                              const OldVisits::MayHaveBeenOut& may_have_been_out) const;
+  // The ends of the visits and seats that are over, from that date on.
+  std::multimap<PeerId, Date> ends_since(Date date,
+                                         const std::function<bool(const PeerId&, RunTag)>& is_present) const;
   // Whether some node but this one has ever paid a visit, and `counts`.
   bool has_had_other_nodes(const PeerId& self, const std::function<bool(const PeerId&)>& counts) const;
 

@@ -21,6 +21,8 @@ struct Attendee {
   bool vouched = false;
   bool admitted = true;             // throughout
   Witness witness = Witness::link;  // of when it was last heard
+
+  Date until() const { return end == End::present ? kLatestDate : std::max(arrived, left); }
 };
 
 }  // namespace tidemesh::meeting

@@ -1,50 +1,93 @@
 #include "meeting/history/caption_book.h"
 
-#include "meeting/history/attendance.h"
-
 namespace tidemesh::meeting {
+namespace {
 
-CaptionTerms caption_terms(const Log& log) {
-  const Ledger& ledger = log.orders();
-  const Subject subject{kTopic<Captioner>};
-  const std::vector<const Entry*> orders = ledger.counting(subject);
-  CaptionTerms terms;
-  const auto end = [&](CaptionTerm& term, const Entry* by) {
-    if (by != nullptr) term.until = std::min(term.until, ledger.date_of(*by) + kDatesDifferBy);
-  };
-  for (const Entry* order : orders) {
-    const PeerId& who = order->as<Captioner>()->who;
-    if (who == kEverybody || log.is_hidden(who)) continue;
-    CaptionTerm& term = terms[order->name()] = {who};
-    if (log.is_removed(who)) end(term, log.find({kTopic<Certificate>, who}));
-    if (ledger.is_replaced(subject, *order)) end(term, log.find(subject));
+// Goes through the lines from the last to the first. Only those that a captioner wrote on after the next term
+// had begun, as beyond a cut, are placed among that term's by their times.
+class BackwardLines {
+ public:
+  BackwardLines(const CaptionBook& book, const CaptionTerms& terms) : book_(book) {
+    for (const auto& [order, term] : terms) {
+      if (const CaptionBook::Row* last = book.last_before(order, term.who, UINT64_MAX))
+        cursors_.push_back({&term, last});
+    }
+    std::ranges::sort(cursors_, {}, [](const Cursor& each) { return each.term->place; });
+    turn_to_last_term();
   }
-  for (const Entry* order : orders) {
-    for (const EntryId earlier : order->basis.value_or(Basis{}).replaces) {
-      if (const auto term = terms.find(earlier); term != terms.end()) end(term->second, order);
+
+  // Some version of the next, or null.
+  const CaptionBook::Row* take() {
+    if (cursors_.empty()) return nullptr;
+    std::erase_if(overlapping_, [&](const Cursor* each) { return !overlaps(*each); });
+    Cursor* next = &cursors_.back();
+    for (Cursor* each : overlapping_) {
+      if (book_.time_of(*each->row) > book_.time_of(*next->row)) next = each;
+    }
+    const CaptionBook::Row* row = next->row;
+    next->row = book_.last_before(row->order, row->author, row->line);
+    if (cursors_.back().row == nullptr) turn_to_last_term();
+    return row;
+  }
+
+ private:
+  struct Cursor {
+    const CaptionTerm* term;
+    const CaptionBook::Row* row;
+  };
+
+  bool overlaps(const Cursor& earlier) const {
+    return earlier.row != nullptr && cursors_.back().term->began.is_surely_before(earlier.row->stamp);
+  }
+
+  void turn_to_last_term() {
+    while (!cursors_.empty() && cursors_.back().row == nullptr) cursors_.pop_back();
+    overlapping_.clear();
+    for (Cursor& each : cursors_) {
+      if (&each != &cursors_.back() && overlaps(each)) overlapping_.push_back(&each);
     }
   }
-  return terms;
-}
+
+  const CaptionBook& book_;
+  std::vector<Cursor> cursors_;
+  std::vector<Cursor*> overlapping_;
+};
+
+bool are_of_one_call(Date a, Date b) { return std::max(a, b) - std::min(a, b) <= CaptionBook::kBetweenCalls; }
+
+}  // namespace
 
 void CaptionBook::add(const Entry& entry) {
   const auto* caption = entry.as<Caption>();
   if (caption == nullptr) return;
-  const auto [row, is_new] = rows_.insert(
-      {caption->order, entry.author, caption->line, entry.stamp, entry.id, caption->time, caption->after});
-  if (!is_new) return;
-  by_time_.insert(&*row);
-  arrivals_.push_back(&*row);
+  const auto [row, is_new] =
+      rows_.insert({caption->order, entry.author, caption->line, entry.stamp, entry.id, caption->time,
+                    caption->after, std::hash<std::string>{}(caption->text)});
+  if (is_new) arrivals_.push_back(&*row);
 }
 
+// A version that is in doubt does not replace one that is not.
 const CaptionBook::Row* CaptionBook::find(const CaptionTerms& terms, EntryId order, uint64_t line) const {
-  const auto term = terms.find(order);
-  if (term == terms.end()) return nullptr;
-  const auto& [who, until] = term->second;
-  const auto next = rows_.lower_bound({order, who, line, until + 1});
-  if (next == rows_.begin()) return nullptr;
-  const Row& row = *std::prev(next);
-  return row.order == order && row.author == who && row.line == line && row.time <= until ? &row : nullptr;
+  const auto found = terms.find(order);
+  if (found == terms.end()) return nullptr;
+  const CaptionTerm& term = found->second;
+  const auto versions = std::ranges::subrange{rows_.lower_bound({order, term.who, line}),
+                                              rows_.lower_bound({order, term.who, line, UINT64_MAX})} |
+                        std::views::reverse;
+  if (versions.empty()) return nullptr;
+  const auto sure = std::ranges::find_if(versions, [&](const Row& row) { return term.covers(row.stamp); });
+  return &*(sure != versions.end() ? sure : versions.begin());
+}
+
+const CaptionBook::Row* CaptionBook::repeated_by(const CaptionTerms& terms, const Row& row) const {
+  const Row* earlier = find(terms, terms.at(row.order).previous, row.line);
+  const bool is_same =
+      earlier != nullptr && earlier->words == row.words && are_of_one_call(earlier->time, row.time);
+  return is_same ? earlier : nullptr;
+}
+
+Date CaptionBook::time_of(const Row& row) const {
+  return rows_.lower_bound({row.order, row.author, row.line})->time;
 }
 
 const CaptionBook::Row* CaptionBook::last_before(EntryId order, const PeerId& author, uint64_t line) const {
@@ -54,13 +97,27 @@ const CaptionBook::Row* CaptionBook::last_before(EntryId order, const PeerId& au
   return row.order == order && row.author == author ? &row : nullptr;
 }
 
+// A call begins after a pause of an hour. But lines that a wrong clock has dated are no pause: those before
+// them fit those after them.
 CaptionBook::Rows CaptionBook::latest(const CaptionTerms& terms, Part part, size_t most) const {
   Rows rows;
-  for (const Row* row : by_time_ | std::views::reverse) {
-    const bool is_of_earlier_call = !rows.empty() && row->time + kBetweenCalls < rows.back()->time;
-    if (rows.size() == most || (part == Part::latest_call && is_of_earlier_call)) break;
-    if (counts(terms, *row)) rows.push_back(row);
+  size_t in_call = 0;
+  Date call_began = kLatestDate;
+  BackwardLines lines{*this, terms};
+  for (const Row* any = lines.take(); any != nullptr && rows.size() < most; any = lines.take()) {
+    const Row& row = *find(terms, any->order, any->line);
+    if (repeated_by(terms, row) != nullptr) continue;
+    const Date time = time_of(row);
+    const bool is_beyond_pause = in_call < rows.size();
+    const bool belongs = part == Part::all || rows.empty() || are_of_one_call(time, call_began) ||
+                         (time > call_began && !is_beyond_pause);
+    if (!belongs && is_beyond_pause && !are_of_one_call(time, time_of(*rows.back()))) break;
+    rows.push_back(&row);
+    if (!belongs) continue;
+    in_call = rows.size();
+    call_began = std::min(call_began, time);
   }
+  rows.resize(in_call);
   std::ranges::reverse(rows);
   return rows;
 }

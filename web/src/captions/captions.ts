@@ -13,18 +13,20 @@ export class Captions {
   on = recall("captions") ?? false;
   /** In the order in which they were said. */
   lines: Line[] = [];
+  /** The orders that named their captioners, the earliest first. */
+  private readonly terms: string[] = [];
 
   constructor(node: Connection, changed: () => void) {
     node.captions.listen(({ lines }) => {
       const byId = new Map(this.lines.map((line) => [line.id, line]));
       for (const line of lines) {
         const id = `${line.order} ${line.line}`;
-        // Each version's time is reckoned afresh, and a line must not move while it is read.
-        byId.set(id, { ...line, id, time: byId.get(id)?.time ?? line.time });
+        if (!this.terms.includes(line.order)) this.terms.push(line.order);
+        byId.set(id, { ...line, id });
       }
       this.lines = [...byId.values()]
         .filter(({ text }) => text)
-        .sort((a, b) => a.time - b.time || a.line - b.line)
+        .sort((a, b) => this.terms.indexOf(a.order) - this.terms.indexOf(b.order) || a.line - b.line)
         .slice(-MOST_KEPT);
       changed();
     });

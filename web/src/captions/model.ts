@@ -10,6 +10,8 @@ export interface CaptionLine {
   done: boolean;
   /** The line before it is missing. */
   after_gap?: boolean;
+  /** No order that stands named its author then. */
+  in_doubt?: boolean;
 }
 
 export interface TranscriptPart {

@@ -6,10 +6,11 @@ import type { CaptionLine, TranscriptPart } from "./model";
 
 const PATIENCE_MS = 10_000;
 
-function rowsOf({ time, speaker, text, after_gap }: CaptionLine): string[] {
+function rowsOf({ time, speaker, text, after_gap, in_doubt }: CaptionLine): string[] {
+  const mark = in_doubt ? `[${t("Perhaps not by the captioner.")}] ` : "";
   return [
     ...(after_gap ? [`[${t("Some lines are missing here.")}]\n`] : []),
-    ...(text ? [`${timeOfDay(time)}  ${speaker && `${isolated(speaker)}: `}${text}\n`] : []),
+    ...(text ? [`${timeOfDay(time)}  ${mark}${speaker && `${isolated(speaker)}: `}${text}\n`] : []),
   ];
 }
 

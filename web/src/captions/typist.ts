@@ -8,7 +8,7 @@ const AT_ONCE = 3;
 // Of the 20 that a node takes in a burst.
 const LONGEST_BURST = 16;
 const REPEAT_AFTER_MS = 3000;
-// Lines are put in order by their times, which the way to the node blurs. So pasted ones begin one by one.
+// Subtitles are put in order by their times, which the way to the node blurs. So pasted ones begin one by one.
 const APART_MS = 300;
 const LONGEST_AGO_MS = 600_000;
 // Fewer than a node shows to a page that has just connected, and more than it can have kept to itself.
@@ -71,6 +71,8 @@ export class Typist {
 
   confirm(shown: CaptionLine[]): void {
     for (const { line, text, done } of shown) {
+      // Its numbers put its lines in order, and its clock may have been set back.
+      this.lastLine = Math.max(this.lastLine, line);
       const own = this.unconfirmed.get(line);
       if (own?.text !== text || own.done !== done) continue;
       this.unconfirmed.delete(line);

@@ -13,6 +13,7 @@ export const captions = {
   "Download the transcript": "Descargar la transcripción",
   "transcript-{day}.txt": "transcripcion-{day}.txt",
   "There are no captions yet.": "Aún no hay subtítulos.",
+  "Perhaps not by the captioner.": "Quizá no sea de quien escribe los subtítulos.",
   "Some lines are missing here.": "Aquí faltan algunas líneas.",
   "The transcript may be incomplete. Try again in a moment.":
     "Puede que la transcripción esté incompleta. Inténtelo de nuevo en un momento.",

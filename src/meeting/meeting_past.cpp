@@ -1,0 +1,50 @@
+// The part of Meeting that gives each record the names and orders of its time.
+
+#include "meeting/meeting.h"
+#include "meeting/unadmitted.h"
+
+namespace tidemesh::meeting {
+
+bool Meeting::is_present(const PeerId& id, RunTag run) const {
+  const Member* node = mesh_.participant(run);
+  return node != nullptr && node->id == id;
+}
+
+std::vector<Attendee> Meeting::claimed_attendance() const {
+  const auto may_have_been_out = [&](const PeerId& id, Date since) {
+    const Entry* order = log_.find({kTopic<Certificate>, id});
+    return order != nullptr && (order->as<Removal>() != nullptr || order->stamp > since);
+  };
+  std::vector<Attendee> rows =
+      history_.attendance().rows(std::bind_front(&Meeting::is_present, this), may_have_been_out);
+  mark_unadmitted(rows, log_.orders(), history_.attendance());
+  return rows;
+}
+
+std::vector<Attendee> Meeting::attendance() const {
+  std::vector<Attendee> rows = claimed_attendance();
+  for (Attendee& row : rows) {
+    const Entry* order = certificate_during(log_.orders(), row.id, row.arrived, row.until());
+    row.vouched = order != nullptr;
+    if (row.vouched) row.name = order->as<Certificate>()->name;
+  }
+  return rows;
+}
+
+std::multimap<PeerId, Date> Meeting::records_since(Date date) const {
+  std::multimap<PeerId, Date> records =
+      history_.attendance().ends_since(date, std::bind_front(&Meeting::is_present, this));
+  for (const Archive::Item& item : history_.archive().between(Section::chat, {date, 0}, kBeyondAll)) {
+    const auto [stamp, id] = item.position;
+    if (history_.transcript().contains(id)) records.emplace(history_.transcript().author_of(id), stamp);
+  }
+  // Anybody can sign a caption, and so could widen the spans.
+  for (const CaptionBook::Row* row : history_.captions().arrivals()) {
+    const Entry* order = row->stamp >= date ? log_.orders().find(row->order) : nullptr;
+    const auto* named = order != nullptr ? order->as<Captioner>() : nullptr;
+    if (named != nullptr && named->who == row->author) records.emplace(kEverybody, row->stamp);
+  }
+  return records;
+}
+
+}  // namespace tidemesh::meeting

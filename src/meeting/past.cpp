@@ -1,0 +1,75 @@
+#include "meeting/past.h"
+
+#include <numeric>
+
+#include "base/algorithms.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+// With the longest name and basis, a certificate then fits a letter.
+constexpr size_t kMostSpans = 8;
+
+}  // namespace
+
+// It parts them at their widest gaps, so that one date far ahead does not take in the days before it.
+std::vector<uint64_t> spans_over(std::vector<Date> dates) {
+  sort_unique(dates);
+  if (dates.empty()) return {};
+  std::vector<size_t> starts(dates.size() - 1);
+  std::iota(starts.begin(), starts.end(), 1);
+  std::ranges::stable_sort(starts, std::greater{}, [&](size_t at) { return dates[at] - dates[at - 1]; });
+  starts.resize(std::min(starts.size(), kMostSpans - 1));
+  std::ranges::sort(starts);
+  std::vector<uint64_t> spans{dates.front()};
+  for (const size_t at : starts) spans.insert(spans.end(), {dates[at - 1], dates[at]});
+  spans.push_back(dates.back());
+  return spans;
+}
+
+OrderTime::OrderTime(const Ledger& orders, const Entry& order)
+    : date_(orders.date_of(order)), spans_(order.basis ? order.basis->names : std::vector<uint64_t>{}) {}
+
+bool OrderTime::knew(Date record) const {
+  for (size_t first = 0; first + 1 < spans_.size(); first += 2) {
+    if (spans_[first] <= record && record <= spans_[first + 1]) return true;
+  }
+  return false;
+}
+
+bool replaces(const Entry& later, const Entry& earlier) {
+  if (earlier.basis) return later.basis && contains(later.basis->replaces, earlier.name());
+  return later.basis ? earlier.stamp < later.basis->after_old : earlier.order() < later.order();
+}
+
+const Entry* certificate_during(const Ledger& orders, const PeerId& id, Date from, Date until) {
+  std::vector<const Entry*> given = orders.counting({kTopic<Certificate>, id});
+  // A removal ends the vouching only for what begins after it.
+  std::erase_if(given, [&](const Entry* order) {
+    const OrderTime time{orders, *order};
+    return time.is_surely_after(until) || (order->as<Removal>() != nullptr && !time.is_surely_before(from));
+  });
+  std::set<EntryId> replaced;
+  Stamp after_old = 0;
+  for (const Entry* order : given) {
+    if (order->basis) replaced.insert(order->basis->replaces.begin(), order->basis->replaces.end());
+    after_old = std::max(after_old, order->basis ? order->basis->after_old : order->stamp);
+  }
+  std::erase_if(given, [&](const Entry* order) {
+    return order->basis ? replaced.contains(order->name()) : order->stamp < after_old;
+  });
+  if (given.empty()) return nullptr;
+  // As the ledger ranks orders that have crossed.
+  const Entry* held = std::ranges::max(given, {}, [&](const Entry* order) {
+    return std::tuple{is_stop(*order), orders.date_of(*order), order->name()};
+  });
+  const auto* certificate = held->as<Certificate>();
+  return certificate != nullptr && from < certificate->until ? held : nullptr;
+}
+
+const std::string* name_vouched_in(const Ledger& orders, const Entry& message) {
+  const Entry* order = certificate_during(orders, message.author, message.stamp, message.stamp);
+  return order != nullptr ? &order->as<Certificate>()->name : nullptr;
+}
+
+}  // namespace tidemesh::meeting
