@@ -33,6 +33,7 @@ std::span<const Exchange> exchanges() {
                               exchange_of<api::GetMembers, api::Members>(),
                               exchange_of<api::GetStatus, Status>(),
                               exchange_of<api::GetInvitation, api::InvitationText>(),
+                              exchange_of<api::GetOwnLink, api::InvitationText>(),
                               exchange_of<api::GetClock, api::ClockReading>(),
                               exchange_of<api::GetAttendance, api::Attendance>(),
                               exchange_of<api::GetAttendancePart, api::Attendance>(),

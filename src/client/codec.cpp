@@ -41,6 +41,11 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, GuestHand>)         code(m.number, m.up);
   else if constexpr (Is<M, GuestVote>)         code(m.number, m.question, m.choice);
   else if constexpr (Is<M, DropGuest>)         code(m.number);
+  else if constexpr (Is<M, SetGuestLink>)      code(m.text);
+  else if constexpr (Is<M, GuestGap>)          code(m.number, m.frames);
+  else if constexpr (Is<M, LoseGuest>)         code(m.number, m.heard_at);
+  else if constexpr (Is<M, GuestPast>)         code(m.number, m.mutes, m.lowering, m.uncounted);
+  else if constexpr (Is<M, Removed>)           code(m.ids);
   else if constexpr (Is<M, GuestState>)        code(m.number, m.id, m.standing,
                                                     m.muted, m.held, m.hand, m.recorded,
                                                     m.question, m.choices, m.counted);

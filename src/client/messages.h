@@ -106,6 +106,23 @@ struct GuestVote {
 struct DropGuest {
   uint32_t number = 0;
 };
+// The guests whom this client brings in from now on have come by that link, whichever the node has.
+struct SetGuestLink {
+  std::string text;
+};
+// As GetInvitation, but answered at once, and also if a chair has replaced the link.
+struct GetOwnLink {};
+struct FollowRemovals {};
+// So much of a guest's speech was lost on its way to the client.
+struct GuestGap {
+  uint32_t number = 0;
+  uint32_t frames = 0;
+};
+// As DropGuest, for one who has said no goodbye.
+struct LoseGuest {
+  uint32_t number = 0;
+  Instant heard_at;
+};
 // A client gets one file at a time, and hands in one. It numbers its transfers as it likes.
 struct GetFile {
   uint32_t transfer = 0;
@@ -127,11 +144,12 @@ struct EndTransfer {
 };
 
 // A message's type on the wire is its place in its list, counted from 1. Only ever append.
-using Request = std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap,
-                             SetName, GetMembers, GetStatus, GetInvitation, GetClock, Leave, Act,
-                             FollowMeeting, GetAttendance, WatchTiles, SetThumbnail, SetSpeechLevel, Playback,
-                             GetOverview, Browse, GetAttendancePart, SetGuest, GuestSpeech, GuestHand,
-                             DropGuest, GetFile, PutFile, FileData, EndTransfer, GuestVote>;
+using Request =
+    std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap, SetName,
+                 GetMembers, GetStatus, GetInvitation, GetClock, Leave, Act, FollowMeeting, GetAttendance,
+                 WatchTiles, SetThumbnail, SetSpeechLevel, Playback, GetOverview, Browse, GetAttendancePart,
+                 SetGuest, GuestSpeech, GuestHand, DropGuest, GetFile, PutFile, FileData, EndTransfer,
+                 GuestVote, SetGuestLink, GetOwnLink, FollowRemovals, GuestGap, LoseGuest>;
 
 enum class RequestType : uint8_t { unreadable };
 inline RequestType type_of(const Request& request) { return static_cast<RequestType>(request.index() + 1); }
@@ -199,6 +217,18 @@ struct GuestState {
 
   bool operator==(const GuestState&) const = default;
 };
+// What has happened to a guest, perhaps while its node was away. Each is zero until it has happened once.
+struct GuestPast {
+  uint32_t number = 0;
+  uint64_t mutes = 0;      // it changes whenever a chair stops their microphone
+  uint64_t lowering = 0;   // the same, for their hand
+  uint64_t uncounted = 0;  // the latest question that was closed without their last ballot
+
+  bool operator==(const GuestPast&) const = default;
+};
+struct Removed {
+  std::vector<PeerId> ids;
+};
 struct Transfer {
   enum class Stage : uint8_t { fetching, wanted, taken, failed };
   uint32_t transfer = 0;
@@ -207,9 +237,9 @@ struct Transfer {
   std::string text{};  // the id of one that is taken, or why it has failed
 };
 
-using Notice =
-    std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted, MembersChanged,
-                 Members, Status, InvitationText, ClockReading, Done, MeetingState, Chat, Attendance,
-                 ThumbnailKeyWanted, FrameRateLimit, Overview, GuestState, Captions, Transfer, FileData>;
+using Notice = std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted,
+                            MembersChanged, Members, Status, InvitationText, ClockReading, Done, MeetingState,
+                            Chat, Attendance, ThumbnailKeyWanted, FrameRateLimit, Overview, GuestState,
+                            Captions, Transfer, FileData, GuestPast, Removed>;
 
 }  // namespace tidemesh::api

@@ -17,10 +17,12 @@ struct PhoneOptions {
   std::string proxy;
   std::string sip_address;
   std::vector<std::string> languages{"en"};
+  std::string state;  // the folder, which run_phone() fills in
 };
 
 // `tidemesh phone`: this process becomes tidemesh-phone, from the same folder. It returns only on failure.
-Result<> run_phone(const std::filesystem::path& api_socket, const PhoneOptions& options);
+Result<> run_phone(const std::filesystem::path& api_socket, const std::filesystem::path& state_folder,
+                   PhoneOptions options);
 // Reads the second argument that this gives it. The first is the socket.
 Result<PhoneOptions> parse_phone_options(std::string_view argument);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/frame.h"
@@ -18,6 +19,8 @@ class OwnTrack {
   Result<Numbered> accept(Instant handed_at, const FrameInfo& info, ByteView data);
   // Of the frame that has just been accepted, and will not be sent.
   void take_back_number() { --next_number_; }
+  // Of frames that were lost before they came here, so that viewers count them as missed.
+  void skip(uint32_t count) { next_number_ += std::min(count, UINT32_MAX - next_number_); }
   FrameNumber next_number() const { return next_number_; }
 
   bool on = false;

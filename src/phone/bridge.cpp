@@ -5,8 +5,11 @@
 
 #include "base/check.h"
 #include "client/client.h"
+#include "phone/caller_file.h"
 #include "phone/registration.h"
 #include "phone/sip_call.h"
+#include "phone/sip_message.h"
+#include "wire/phone_pin.h"
 
 namespace tidemesh::phone {
 namespace {
@@ -16,6 +19,12 @@ constexpr Duration kTimeForGoodbyes = 2s;
 constexpr uint32_t kHashBuckets = 128;
 
 void log_news(const std::string& news) { spdlog::info("{}", news); }
+
+// It is a secret, so it stays out of the log.
+void print_pin(const std::string& pin) {
+  std::ignore = std::printf("callers key in the PIN %s\n", in_threes(pin).c_str());
+  std::ignore = std::fflush(stdout);
+}
 
 Seed draw_seed() {
   Seed seed;
@@ -41,16 +50,18 @@ void trust_only(SSL_CTX* context, const std::string& name) {
 // Gives the switchboard its sockets and its clock.
 class Bridge {
  public:
-  Bridge(std::filesystem::path api_socket, Client node, Account account, Prompts prompts,
-         const std::atomic<bool>& stop)
+  Bridge(std::filesystem::path api_socket, Client node, Account account, Prompts prompts, CallerFile& file,
+         CallerBook book, const std::atomic<bool>& stop)
       : api_socket_(std::move(api_socket)),
         account_(std::move(account)),
         stop_(stop),
-        board_(std::move(prompts), draw_seed(),
+        file_(file),
+        board_(std::move(prompts), std::move(book), draw_seed(),
                {.tell_node = [this](const api::Request& request) { is_node_lost_ |= !node_->send(request); },
                 .send_sound = [this](CallId id, ByteView packet) { calls_.at(id).send(packet); },
                 .hang_up = [this](CallId id) { calls_.erase(id); },
-                .report = log_news},
+                .report = log_news,
+                .show_pin = print_pin},
                api_now()) {
     use_node(std::move(node));
   }
@@ -63,7 +74,8 @@ class Bridge {
     tick_.start(0s);
     re_main(nullptr);
     sip_close(stack_.get(), true);
-    return outcome_;
+    const Result<> saved = file_.finish(board_.book());
+    return outcome_ ? saved : outcome_;
   }
 
  private:
@@ -87,26 +99,49 @@ class Bridge {
                       kHandler<&Bridge::take_call>, this);
         })
         .and_then([&] {
-          return make(pings_, sip_listen, stack_.get(), true, kHandler<&Bridge::answer_ping>, this);
+          return make(other_requests_, sip_listen, stack_.get(), true, kHandler<&Bridge::answer_other>, this);
+        })
+        .and_then([&] {
+          return make(
+              stray_responses_, sip_listen, stack_.get(), false, +[](const sip_msg*, void*) { return true; },
+              nullptr);
         });
   }
 
-  bool answer_ping(const sip_msg* request) {
-    return text_of(request->met) == "OPTIONS" && sip_reply(stack_.get(), request, 200, "OK") == 0;
+  // The library would print whatever nobody takes, with the secret name in it.
+  bool answer_other(const sip_msg* request) {
+    const auto reply = [&](uint16_t code, const char* reason) {
+      sip_replyf(stack_.get(), request, code, reason, "%s%s", kAllowHeader, kNoBody);
+      return true;
+    };
+    const std::string_view method = text_of(request->met);
+    if (method == "OPTIONS") return reply(200, "OK");
+    return method == "CANCEL" ? reply(481, "Transaction Does Not Exist") : reply(501, "Not Implemented");
   }
 
   void take_call(const sip_msg* invite) {
-    const auto refuse = [&](uint16_t code, const char* reason) {
-      sip_treply(nullptr, stack_.get(), invite, code, reason);
+    const auto refuse = [&](uint16_t code, const char* reason, const std::string& headers = "") {
+      sip_treplyf(nullptr, nullptr, stack_.get(), invite, false, code, reason, "%s%s", headers.c_str(),
+                  kNoBody);
     };
     if (!registration_ || !registration_->is_from_provider(*invite)) {
       sip_reply(stack_.get(), invite, 403, "Forbidden");
       return;
     }
     if (!board_.has_room()) return refuse(486, "Busy Here");
+    if (const std::optional<std::string> unmet = unmet_requirement(*invite)) {
+      spdlog::warn("a call is refused: it requires an extension of SIP that the bridge lacks");
+      return refuse(420, "Bad Extension", fmt::format("Unsupported: {}\r\n", *unmet));
+    }
+    const std::optional<std::string_view> offer = sdp_in(*invite);
+    if (!offer) {
+      spdlog::warn("a call is refused: its body holds no SDP");
+      return refuse(415, "Unsupported Media Type", "Accept: application/sdp, multipart/mixed\r\n");
+    }
     const CallId id = ++last_call_;
-    SipCall& call = calls_.try_emplace(id, id, board_, [this, id] { end_call(id); }).first->second;
-    const Result<> answered = call.answer(sessions_.get(), *invite, account_);
+    SipCall& call =
+        calls_.try_emplace(id, id, stack_.get(), board_, [this, id] { end_call(id); }).first->second;
+    const Result<> answered = call.answer(sessions_.get(), *invite, *offer, account_);
     if (answered) return;
     spdlog::warn("a call is refused: {}", answered.error().message);
     end_call(id);
@@ -146,6 +181,8 @@ class Bridge {
     if (stop_ || !outcome_) return say_goodbyes();
     if (node_) read_node(0);
     board_.handle_timeout(api_now());
+    if (const Result<> saved = file_.tend(api_now(), board_.book()); !saved)
+      spdlog::warn("{}; the bridge keeps trying", saved.error().message);
     tick_.start(board_.next_wake() - api_now());
   }
 
@@ -162,12 +199,14 @@ class Bridge {
   const std::atomic<bool>& stop_;
   std::optional<Client> node_;
   bool is_node_lost_ = false;
+  CallerFile& file_;
   Switchboard board_;
   Owned<dnsc> dns_;
   Owned<tls> tls_;
   Owned<sip> stack_;
   Owned<sipsess_sock> sessions_;
-  Owned<sip_lsnr> pings_;
+  Owned<sip_lsnr> other_requests_;
+  Owned<sip_lsnr> stray_responses_;
   std::optional<Registration> registration_;
   std::map<CallId, SipCall> calls_;
   CallId last_call_ = 0;
@@ -186,8 +225,13 @@ Result<> run_bridge(const std::filesystem::path& api_socket, const media::PhoneO
   if (!account) return tl::unexpected{account.error()};
   Result<Client> node = Client::connect(api_socket);
   if (!node) return tl::unexpected{node.error()};
+  Result<CallerFile> file = CallerFile::open(options.state, account->user);
+  Result<CallerBook> book = file.and_then(&CallerFile::read);
+  if (!book) return tl::unexpected{book.error()};
   return speak_prompts(options.languages).and_then([&](Prompts prompts) {
-    return Bridge{api_socket, std::move(*node), std::move(*account), std::move(prompts), stop}.run();
+    return Bridge{
+        api_socket, std::move(*node), std::move(*account), std::move(prompts), *file, std::move(*book), stop}
+        .run();
   });
 }
 

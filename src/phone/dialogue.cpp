@@ -1,5 +1,6 @@
 #include "phone/dialogue.h"
 
+#include "base/algorithms.h"
 #include "wire/phone_pin.h"
 
 namespace tidemesh::phone {
@@ -32,8 +33,12 @@ void Dialogue::press(Instant now, char key) {
   if (stage_ == Stage::keying) return key_in(now, key);
   const bool follows_star = now < std::exchange(star_at_, key == '*' ? now : kLongAgo) + kStarLasts;
   const bool is_choosing = now < std::exchange(choosing_until_, kLongAgo);
-  if (follows_star && is_in()) command(now, key);
-  if (is_choosing && key != '*' && is_in()) choose(now, key - '0');
+  if (stage_ == Stage::ending) return;
+  // Muting needs no node.
+  if (!is_in() && (follows_star ? key != '6' : is_choosing && key != '*'))
+    return say_first({Prompt::not_now});
+  if (follows_star) command(now, key);
+  if (is_choosing && key != '*') choose(now, key - '0');
 }
 
 // A star begins again. A hash is not needed, but people are used to ending with one.
@@ -63,11 +68,10 @@ void Dialogue::judge(Instant now, bool is_right) {
 }
 
 void Dialogue::command(Instant now, char key) {
-  if (key == '6' && state_.muted) {
-    say_instead(Prompt::muted);
-  } else if (key == '6') {
-    microphone_ = !microphone_;
-    say_instead(microphone_ ? Prompt::microphone_on : Prompt::microphone_off);
+  if (key == '6') {
+    if (!inside_ || !inside_->muted) microphone_ = !microphone_;
+    // Whoever waits is told how it stands when they come in.
+    say_instead(microphone_ && !is_in() ? Prompt::please_hold : news_of_microphone());
   } else if (key == '9') {
     hand_to_send_ = is_hand_wanted_ = !state_.hand;
     say_instead(std::nullopt);  // they are told once the meeting has it
@@ -109,11 +113,48 @@ void Dialogue::follow(Instant now, const api::GuestState& state) {
   if (is_in()) follow_orders();
 }
 
+// No chair can turn a caller's microphone on, and none of this depends on having seen the order in force.
+void Dialogue::follow(const api::GuestPast& past) {
+  if (stage_ != Stage::joined) return;
+  const api::GuestPast before = std::exchange(past_, past).value_or(past);
+  if (past.mutes != before.mutes) mute();
+  if (past.lowering != before.lowering && !is_in() && std::exchange(is_hand_wanted_, false))
+    say(Prompt::hand_down);
+  if (past.uncounted == 0) past_->uncounted = before.uncounted;
+  if (past_->uncounted == before.uncounted) return;
+  if (uncounted_ && uncounted_->question == past.uncounted) uncounted_.reset();
+  say(Prompt::vote_uncounted);
+}
+
+void Dialogue::mute() {
+  if (stage_ != Stage::joined || !std::exchange(microphone_, false)) return;
+  say(Prompt::microphone_off);
+  say(Prompt::unmuted);
+}
+
+void Dialogue::set_cut_off(Instant now, bool is_cut_off) {
+  if (std::exchange(is_cut_off_, is_cut_off) == is_cut_off) return;
+  cut_off_at_ = now;
+  if (!is_in()) return;
+  wait(now, is_cut_off ? std::optional{Prompt::cut_off} : std::nullopt, {});
+  if (!is_cut_off) say_first({Prompt::back, news_of_microphone()});
+}
+
+void Dialogue::note_interruption() {
+  if (is_in()) say_first({Prompt::was_interrupted, news_of_microphone()});
+}
+
+Prompt Dialogue::news_of_microphone() const {
+  if (is_in() ? state_.muted : inside_ && inside_->muted) return Prompt::muted;
+  if (!microphone_) return Prompt::microphone_off;
+  return is_cut_off_ ? Prompt::cut_off : Prompt::microphone_on;
+}
+
 void Dialogue::change_standing(Instant now) {
   give_up_at_ = kNever;
   switch (state_.standing) {
     case api::GuestStanding::admitted:
-      wait(now, std::nullopt, {});
+      wait(now, is_cut_off_ ? std::optional{Prompt::cut_off} : std::nullopt, {});
       return enter();
     case api::GuestStanding::waiting:
       return wait(now, Prompt::waiting, kLineSettles);
@@ -130,25 +171,30 @@ void Dialogue::change_standing(Instant now) {
 }
 
 void Dialogue::enter() {
-  if (inside_) {
-    say_instead(Prompt::back);
-    // A hand does not outlast its node.
-    inside_->hand = false;
-    if (is_hand_wanted_ && !state_.hand) hand_to_send_ = true;
-    return;
+  const bool is_first = !inside_;
+  if (is_first) inside_.emplace();
+  if (state_.recorded && !std::exchange(inside_->recorded, true)) {
+    awaits_notice_ = true;
+    say_first({is_first ? Prompt::admitted : Prompt::back, Prompt::recorded, news_of_microphone()});
+  } else {
+    say_first({is_first ? Prompt::admitted : Prompt::back, news_of_microphone()});
   }
-  inside_.emplace();
-  say_instead(Prompt::admitted);
-  if (!state_.muted) say(Prompt::microphone_on);
+  // A hand does not outlast its node, and nor does a wish that was on its way there.
+  inside_->hand = false;
+  if (!is_first && is_hand_wanted_ != state_.hand) hand_to_send_ = is_hand_wanted_;
   follow_orders();
-  if (!state_.muted) say(Prompt::keys);
+  if (is_first && !state_.muted) say(Prompt::keys);
 }
 
 void Dialogue::follow_orders() {
   const api::GuestState before = *std::exchange(inside_, state_);
-  if (state_.recorded && !before.recorded) say(Prompt::recorded);
+  if (state_.recorded && !before.recorded) {
+    awaits_notice_ |= is_on_hold_;
+    std::erase(unsaid_, Prompt::recorded);
+    unsaid_.push_front(Prompt::recorded);
+  }
+  awaits_notice_ &= state_.recorded;
   if (state_.question != before.question && state_.question != 0) say(news_of_vote(state_));
-  // No chair can turn a caller's microphone on.
   microphone_ = microphone_ && !state_.muted;
   if (state_.muted != before.muted) say(state_.muted ? Prompt::muted : Prompt::unmuted);
   if (state_.hand == before.hand) return;
@@ -161,7 +207,9 @@ void Dialogue::handle_timeout(Instant now) {
   follow_vote(now);
   if (now >= give_up_at_) return end(stage_ == Stage::keying ? Prompt::no_entry : Prompt::unavailable);
   if (!reminder_ || now < remind_at_) return;
-  remind_at_ = now + kReminderGap;
+  // Those who go on among themselves are not talked over for good.
+  const bool is_known = reminder_ == Prompt::cut_off && now >= cut_off_at_ + kLongestInterruption;
+  remind_at_ = now + (is_known ? kLongestInterruption : kReminderGap);
   if (stage_ == Stage::keying) digits_.clear();
   say(*reminder_);
 }
@@ -172,10 +220,54 @@ void Dialogue::end(Prompt why) {
 }
 
 std::optional<Prompt> Dialogue::take_prompt() {
+  std::erase_if(unsaid_, [this](Prompt each) { return !is_true(each); });
   if (unsaid_.empty()) return std::nullopt;
-  const Prompt next = unsaid_.front();
-  unsaid_.pop_front();
+  // Nobody hears them before that.
+  const Prompt next =
+      awaits_notice_ && unsaid_.front() == Prompt::microphone_on ? Prompt::recorded : unsaid_.front();
+  std::erase(unsaid_, next);
   return next;
+}
+
+// It may have waited behind others, or through a hold.
+bool Dialogue::is_true(Prompt prompt) const {
+  switch (prompt) {
+    case Prompt::please_hold:
+    case Prompt::waiting:
+    case Prompt::locked:
+    case Prompt::full:
+    case Prompt::interrupted:
+      return !is_in();
+    case Prompt::admitted:
+    case Prompt::back:
+      return is_in();
+    case Prompt::cut_off:
+      return is_cut_off_;
+    case Prompt::microphone_on:
+      return is_in() && microphone_ && !is_cut_off_;
+    case Prompt::microphone_off:
+      return !microphone_ && !state_.muted;
+    case Prompt::muted:
+      return inside_ && inside_->muted;
+    case Prompt::unmuted:
+      return !microphone_ && !state_.muted;
+    case Prompt::recorded:
+      return inside_ && inside_->recorded;
+    case Prompt::vote_open:
+      return inside_ && inside_->question != 0;
+    default:
+      return true;
+  }
+}
+
+void Dialogue::put_back(Prompt prompt) {
+  if (!contains(unsaid_, prompt) && (!interrupts_ || must_be_heard(prompt))) unsaid_.push_front(prompt);
+}
+
+void Dialogue::say_first(std::initializer_list<Prompt> prompts) {
+  interrupts_ = true;
+  std::erase_if(unsaid_, [&](Prompt each) { return contains(prompts, each); });
+  unsaid_.insert(unsaid_.begin(), prompts);
 }
 
 void Dialogue::say(Prompt prompt) {
@@ -183,10 +275,9 @@ void Dialogue::say(Prompt prompt) {
   unsaid_.push_back(prompt);
 }
 
-// Nothing takes the place of the notice of a recording.
 void Dialogue::say_instead(std::optional<Prompt> prompt) {
   interrupts_ = true;
-  std::erase_if(unsaid_, [this](Prompt each) { return each != Prompt::recorded || stage_ == Stage::ending; });
+  std::erase_if(unsaid_, [this](Prompt each) { return !must_be_heard(each) || stage_ == Stage::ending; });
   if (prompt) unsaid_.push_front(*prompt);
 }
 

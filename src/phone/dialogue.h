@@ -23,6 +23,16 @@ class Dialogue {
   void judge(Instant now, bool is_right);
   // The node's latest word on this caller. With none, the node is gone.
   void follow(Instant now, const api::GuestState& state);
+  // It comes ahead of the state that it belongs to.
+  void follow(const api::GuestPast& past);
+  // The node reaches no other. Its own guests still hear each other, so the caller stays in.
+  void set_cut_off(Instant now, bool is_cut_off);
+  // The bridge itself has not run for a while.
+  void note_interruption();
+  // Until they themselves unmute, as they are told.
+  void mute();
+  // The caller hears nothing meanwhile.
+  void set_on_hold(bool on_hold) { is_on_hold_ = on_hold; }
   void handle_timeout(Instant now);
   void end(Prompt why);
 
@@ -30,19 +40,28 @@ class Dialogue {
   const std::string& digits() const { return digits_; }
   const api::GuestState& state() const { return state_; }
   bool is_in() const { return stage_ == Stage::joined && state_.standing == api::GuestStanding::admitted; }
+  bool is_on_hold() const { return is_on_hold_; }
   bool microphone() const { return microphone_; }
+  // The one test of whether what they say may go to the meeting.
+  bool is_on_air() const { return is_in() && microphone_ && !awaits_notice_; }
   // Up or down, if the node is to be told.
   std::optional<bool> take_hand() { return std::exchange(hand_to_send_, std::nullopt); }
   // It has no guest's number yet.
   std::optional<api::GuestVote> take_vote() { return std::exchange(vote_to_send_, std::nullopt); }
 
   std::optional<Prompt> take_prompt();
+  // Of the one that was taken last: it was heard to its end, or else is to be said again.
+  void note_said(Prompt prompt) { awaits_notice_ &= prompt != Prompt::recorded; }
+  void put_back(Prompt prompt);
   // Whether what is being said should be cut short.
   bool take_interruption() { return std::exchange(interrupts_, false); }
 
  private:
   void say(Prompt prompt);
   void say_instead(std::optional<Prompt> prompt);
+  void say_first(std::initializer_list<Prompt> prompts);
+  bool is_true(Prompt prompt) const;
+  Prompt news_of_microphone() const;
   void wait(Instant now, std::optional<Prompt> reminder, Duration first_after);
   void key_in(Instant now, char key);
   void command(Instant now, char key);
@@ -59,6 +78,11 @@ class Dialogue {
 
   api::GuestState state_;
   std::optional<api::GuestState> inside_;  // the last while they were in
+  std::optional<api::GuestPast> past_;
+  bool is_cut_off_ = false;
+  Instant cut_off_at_ = kLongAgo;
+  bool is_on_hold_ = false;
+  bool awaits_notice_ = false;  // of a recording that began while they could not be told
   bool microphone_ = true;
   bool is_hand_wanted_ = false;
   std::optional<bool> hand_to_send_;

@@ -23,8 +23,17 @@ void MeetingSound::advance(const std::vector<PeerId>& listeners) {
   encoders_.encode(mix_, [&](const PeerId& id) { return std::ranges::count(listeners, id) > 0; });
 }
 
+void Earpiece::break_off(Dialogue& dialogue) {
+  if (prompt_) dialogue.put_back(*prompt_);
+  prompt_.reset();
+  unplayed_ = {};
+}
+
 Bytes Earpiece::next_packet(Dialogue& dialogue, const MeetingSound* meeting) {
-  if ((dialogue.take_interruption() && prompt_ != Prompt::recorded) || unplayed_.empty()) {
+  if (prompt_ && unplayed_.empty()) dialogue.note_said(*std::exchange(prompt_, std::nullopt));
+  if (dialogue.is_on_hold()) {
+    break_off(dialogue);
+  } else if ((dialogue.take_interruption() && !(prompt_ && must_be_heard(*prompt_))) || !prompt_) {
     prompt_ = dialogue.take_prompt();
     unplayed_ = prompt_ ? prompts_->at({*prompt_, sample_rate_of(codec_)}) : std::span<const float>{};
   }

@@ -31,6 +31,8 @@ class Earpiece {
 
   // `meeting` is null for one who is not in it.
   Bytes next_packet(Dialogue& dialogue, const MeetingSound* meeting);
+  // What is being said will be said again, from its beginning.
+  void break_off(Dialogue& dialogue);
   bool is_prompting() const { return prompt_.has_value(); }
 
  private:

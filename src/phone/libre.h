@@ -25,6 +25,10 @@
 
 namespace tidemesh::phone {
 
+inline constexpr const char* kAllowHeader = "Allow: INVITE, ACK, BYE, CANCEL, INFO, OPTIONS\r\n";
+// The end of a message's headers.
+inline constexpr const char* kNoBody = "Content-Length: 0\r\n\r\n";
+
 struct Release {
   void operator()(void* object) const { mem_deref(object); }
 };
@@ -53,6 +57,14 @@ inline constexpr auto kHandler =
 
 inline std::string_view text_of(const pl& text) { return {text.p, text.l}; }
 inline ByteView rest_of(const mbuf* buffer) { return {mbuf_buf(buffer), mbuf_get_left(buffer)}; }
+
+// A request that is under way. The library clears it when that is over.
+struct Pending {
+  struct sip_request* request = nullptr;
+
+  ~Pending() { give_up(); }
+  void give_up() { mem_deref(std::exchange(request, nullptr)); }
+};
 
 class Timer {
  public:

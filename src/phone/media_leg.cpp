@@ -1,6 +1,6 @@
 #include "phone/media_leg.h"
 
-#include "base/algorithms.h"
+#include "platform/clock.h"
 
 namespace tidemesh::phone {
 namespace {
@@ -21,6 +21,9 @@ constexpr uint16_t kFirstRtpPort = 16'384;
 constexpr uint16_t kLastRtpPort = 32'766;
 constexpr size_t kRoomForSrtp = 16;
 constexpr uint16_t kMostReordering = 100;
+constexpr uint16_t kPacketsOfAKey = 4;
+// About a minute of one line, if the system allows it, so that no key is lost while this program is held up.
+constexpr int kSocketBytes = 1 << 20;
 
 const Format& format_of(LineCodec codec) { return kFormats[static_cast<size_t>(codec)]; }
 
@@ -34,60 +37,107 @@ std::optional<LineCodec> codec_of(const sdp_format& format) {
   return std::nullopt;
 }
 
-}  // namespace
+// With no codec wanted, the other side's first choice.
+const sdp_format* find_format(const sdp_media* media, std::optional<LineCodec> wanted) {
+  for (const le* each = list_head(sdp_media_format_lst(media, false)); each != nullptr; each = each->next) {
+    const auto* format = static_cast<const sdp_format*>(each->data);
+    const std::optional<LineCodec> codec = codec_of(*format);
+    if (codec && (!wanted || wanted == codec)) return format;
+  }
+  return nullptr;
+}
 
-Result<> MediaLeg::open(const sa& local, bool is_encrypted) {
-  const auto describe = [&] {
-    int error = sdp_media_add(&media_, session_.get(), sdp_media_audio, sa_port(rtp_local(socket_.get())),
+Result<> describe(Owned<sdp_session>& session, sdp_media*& media, const sa& local, bool is_encrypted) {
+  return make(session, sdp_session_alloc, &local).and_then([&] {
+    int error = sdp_media_add(&media, session.get(), sdp_media_audio, sa_port(&local),
                               is_encrypted ? sdp_proto_rtpsavp : sdp_proto_rtpavp);
     const auto add = [&](const char* id, const char* name, uint32_t rate, uint8_t channels,
                          const char* details) {
-      error |= sdp_format_add(nullptr, media_, false, id, name, rate, channels, nullptr, nullptr, nullptr,
+      error |= sdp_format_add(nullptr, media, false, id, name, rate, channels, nullptr, nullptr, nullptr,
                               false, details);
     };
     for (const Format& each : kFormats) add(each.id, each.name, each.clock_rate, each.channels, nullptr);
     add("101", telev_rtpfmt, 8'000, 1, "0-15");
     add("110", telev_rtpfmt, 48'000, 1, "0-15");
-    return outcome_of(error |
-                      sdp_media_set_lattr(media_, true, sdp_attr_ptime, "%d", int{kPacketTime / 1ms}));
-  };
+    return outcome_of(error | sdp_media_set_lattr(media, true, sdp_attr_ptime, "%d", int{kPacketTime / 1ms}));
+  });
+}
+
+// The library wants the last line ended too.
+bool decode_sdp(sdp_session* session, std::string_view body, bool is_offer) {
+  std::string lines = std::string{body} + "\r\n";
+  mbuf buffer{reinterpret_cast<uint8_t*>(lines.data()), lines.size(), 0, lines.size()};
+  return sdp_decode(session, &buffer, is_offer) == 0;
+}
+
+}  // namespace
+
+Result<> MediaLeg::open(const sa& local, bool is_encrypted) {
   return make(socket_, rtp_listen, IPPROTO_UDP, &local, kFirstRtpPort, kLastRtpPort, false,
               kHandler<&MediaLeg::receive>, nullptr, this)
-      .and_then([&] { return make(session_, sdp_session_alloc, &local); })
-      .and_then(describe)
       .and_then([&] {
-        return make(tones_, dtmf_dec_alloc, unsigned{kNarrowband}, 1u, kHandler<&MediaLeg::take_tone>, this);
+        udp_sockbuf_set(static_cast<udp_sock*>(rtp_sock(socket_.get())), kSocketBytes);
+        return describe(session_, media_, *rtp_local(socket_.get()), is_encrypted);
       })
       .and_then([&] { return is_encrypted ? secure_.emplace().open(socket_.get(), media_) : Result<>{}; });
 }
 
-Result<> MediaLeg::take_sdp(mbuf* body, bool is_offer) {
-  if (sdp_decode(session_.get(), body, is_offer) != 0) return fail("its SDP cannot be read");
-  if (sdp_media_rport(media_) == 0) {
+// The library forgets the other side before it reads its SDP, so that is tried on a copy of the session.
+Result<> MediaLeg::judge(std::string_view body) const {
+  Owned<sdp_session> session;
+  sdp_media* media = nullptr;
+  if (!describe(session, media, *rtp_local(socket_.get()), secure_.has_value()) ||
+      !decode_sdp(session.get(), agreed_, true) || !decode_sdp(session.get(), body, true))
+    return fail("its SDP cannot be read");
+  if (sdp_media_rport(media) == 0) {
     return secure_ ? fail("its sound is not encrypted; turn SRTP on at the provider, or use --transport udp")
                    : fail("it offers no plain RTP; for SRTP use --transport tls");
   }
-  has_key_events_ = sdp_media_rformat(media_, telev_rtpfmt) != nullptr;
-  if (!use(std::nullopt)) return fail("it offers neither G.711 nor Opus");
-  return secure_ ? secure_->agree() : Result<>{};
+  if (find_format(media, std::nullopt) == nullptr) return fail("it offers neither G.711 nor Opus");
+  if (secure_ && !SecureRtp::choose(media)) return fail("it has no SRTP key for AES_CM_128 without an MKI");
+  return {};
+}
+
+Result<> MediaLeg::take_sdp(std::string_view body, bool is_offer) {
+  if (Result<> judged = judge(body); !judged) return judged;
+  if (!decode_sdp(session_.get(), body, is_offer) || !use(std::nullopt)) {
+    decode_sdp(session_.get(), agreed_, true);
+    return fail("its answer does not fit the offer");
+  }
+  agreed_ = body;
+  const sa* address = sdp_media_raddr(media_);
+  const bool has_moved = sa_isset(address, SA_ALL) && !sa_cmp(address, &peer_, SA_ALL);
+  if (has_moved) peer_ = *address;
+  if (has_moved || sdp_media_rformat(media_, telev_rtpfmt) == nullptr) keypad_.note_new_offer();
+  out_.set_on_hold(is_on_hold());
+  const std::optional<SecureRtp::Crypto> crypto = SecureRtp::choose(media_);
+  if (!secure_ || !crypto) return {};
+  if (is_offer && (has_moved || secure_->is_new(*crypto))) secure_->renew_key();
+  return secure_->agree(*crypto);
+}
+
+void MediaLeg::prepare_to_move() {
+  if (secure_) secure_->renew_key();
+}
+
+// Older exchanges say so with the address 0.0.0.0 (RFC 3264, 8.4).
+bool MediaLeg::is_on_hold() const {
+  return (sdp_media_dir(media_) & SDP_SENDONLY) == 0 || !sa_isset(sdp_media_raddr(media_), SA_ALL);
 }
 
 bool MediaLeg::use(std::optional<LineCodec> wanted) {
-  for (const le* each = list_head(sdp_media_format_lst(media_, false)); each != nullptr; each = each->next) {
-    const sdp_format& format = *static_cast<const sdp_format*>(each->data);
-    const std::optional<LineCodec> codec = codec_of(format);
-    if (!codec || (wanted && wanted != codec)) continue;
-    payload_type_ = static_cast<uint8_t>(format.pt);
-    if (std::exchange(codec_, *codec) != *codec) out_.change_codec(*codec);
-    return true;
-  }
-  return false;
+  const sdp_format* format = find_format(media_, wanted);
+  const std::optional<LineCodec> codec = format != nullptr ? codec_of(*format) : std::nullopt;
+  if (!codec) return false;
+  payload_type_ = static_cast<uint8_t>(format->pt);
+  if (std::exchange(codec_, *codec) != *codec) out_.change_codec(*codec);
+  return true;
 }
 
 void MediaLeg::send(ByteView packet) {
   timestamp_ += static_cast<uint32_t>(format_of(codec_).clock_rate * kPacketTime / 1s);
   const sa* to = sdp_media_raddr(media_);
-  if ((sdp_media_dir(media_) & SDP_SENDONLY) == 0 || !sa_isset(to, SA_ALL)) return;
+  if (is_on_hold()) return;
   const Owned<mbuf> buffer{mbuf_alloc(RTP_HEADER_SIZE + packet.size() + kRoomForSrtp)};
   if (mbuf_fill(buffer.get(), 0, RTP_HEADER_SIZE) != 0) return;
   mbuf_write_mem(buffer.get(), packet.data(), packet.size());
@@ -98,33 +148,23 @@ void MediaLeg::send(ByteView packet) {
 
 void MediaLeg::receive(const sa* from, const rtp_header* header, mbuf* payload) {
   if (!secure_ && !sa_cmp(from, sdp_media_raddr(media_), SA_ADDR)) return;
-  is_alive_ = true;
+  heard_at_ = api_now();
+  const bool follows = latest_ && latest_->ssrc == header->ssrc;
+  const bool is_overtaken = follows && static_cast<uint16_t>(latest_->seq - header->seq) < kMostReordering;
+  if (follows && !is_overtaken && static_cast<uint16_t>(header->seq - latest_->seq) > kPacketsOfAKey)
+    out_.note_loss();
+  if (!is_overtaken) latest_ = *header;
   const sdp_format* format = sdp_media_lformat(media_, header->pt);
   if (format == nullptr) return;
-  if (str_casecmp(format->name, telev_rtpfmt) == 0) return take_key_event(header->ts, rest_of(payload));
+  if (str_casecmp(format->name, telev_rtpfmt) == 0)
+    return keypad_.take_event(heard_at_, header->ts, rest_of(payload));
 
-  const bool is_overtaken = latest_ && latest_->ssrc == header->ssrc &&
-                            static_cast<uint16_t>(latest_->seq - header->seq) < kMostReordering;
   // The meeting is spared the music of an exchange that has put it on hold.
-  const bool is_on_hold = sdp_media_dir(media_) != SDP_SENDRECV;
+  const bool is_held = is_on_hold() || sdp_media_dir(media_) != SDP_SENDRECV;
   const std::optional<LineCodec> codec = codec_of(*format);
-  if (is_overtaken || is_on_hold || !codec || (codec != codec_ && !use(codec))) return;
-  latest_ = *header;
+  if (is_overtaken || is_held || !codec || (codec != codec_ && !use(codec))) return;
   out_.take_sound(rest_of(payload));
-  if (has_key_events_ || codec_ == LineCodec::opus) return;
-  const std::vector<int16_t> samples = expand_g711(codec_, rest_of(payload));
-  dtmf_dec_probe(tones_.get(), samples.data(), samples.size());
-}
-
-// All packets of one press carry the time of its beginning. The library's reader goes by their end marks
-// instead, and so takes two like digits for one if those are lost.
-void MediaLeg::take_key_event(uint32_t began_at, ByteView payload) {
-  constexpr size_t kEventBytes = 4;
-  constexpr size_t kEventsKept = 4;
-  if (payload.size() < kEventBytes || contains(key_events_, std::pair{began_at, payload[0]})) return;
-  if (key_events_.size() == kEventsKept) key_events_.erase(key_events_.begin());
-  key_events_.emplace_back(began_at, payload[0]);
-  out_.press(static_cast<char>(telev_code2digit(payload[0])));
+  keypad_.take_sound(heard_at_, codec_, rest_of(payload));
 }
 
 }  // namespace tidemesh::phone

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 namespace tidemesh::phone {
 namespace {
@@ -32,9 +33,17 @@ Mouthpiece::Mouthpiece(LineCodec codec)
       quiet_packets_(kPacketsToFallSilent) {}
 
 void Mouthpiece::add(ByteView packet) {
-  if (waiting_.size() >= kMostPackets * packet_samples_) return;
   const std::vector<float> samples = decoder_.decode(packet);
-  waiting_.insert(waiting_.end(), samples.begin(), samples.end());
+  if (waiting_.size() < kMostPackets * packet_samples_) {
+    waiting_.insert(waiting_.end(), samples.begin(), samples.end());
+  } else if (level_of(samples) <= kTalksAbove) {
+    dropped_samples_ += samples.size();
+  }
+}
+
+uint32_t Mouthpiece::take_lost() {
+  return static_cast<uint32_t>(std::exchange(dropped_samples_, dropped_samples_ % packet_samples_) /
+                               packet_samples_);
 }
 
 std::optional<Mouthpiece::Speech> Mouthpiece::take(bool level_only) {

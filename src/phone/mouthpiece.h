@@ -20,6 +20,8 @@ class Mouthpiece {
   void add(ByteView packet);
   // Call it once in each kPacketTime. Nothing in a pause. With `level_only` nothing is encoded.
   std::optional<Speech> take(bool level_only);
+  // How many frames of their speech have been left out since the last call.
+  uint32_t take_lost();
 
  private:
   std::vector<float> take_packets_worth();
@@ -31,6 +33,7 @@ class Mouthpiece {
   bool is_filling_ = true;
   double level_ = kSilentLevel;
   int quiet_packets_;
+  size_t dropped_samples_ = 0;
 };
 
 }  // namespace tidemesh::phone

@@ -18,7 +18,7 @@ bool PinCheck::take_question(Instant now) {
 }
 
 void PinCheck::answer(std::optional<std::string> pin) {
-  if (pin) pin_ = std::move(pin);
+  pin_ = std::move(pin);
   is_asking_ = false;
   advance(Step::asked, Step::answered);
 }

@@ -28,7 +28,7 @@ class PinCheck {
 
   // A guess is judged only by a PIN that the node has confirmed since, so an old one ends with its link.
   bool take_question(Instant now);
-  // Nothing if the node could not say. The last PIN then stands.
+  // Nothing if the node could not say.
   void answer(std::optional<std::string> pin);
   void forget_question();
   void forget_pin() { pin_.reset(); }

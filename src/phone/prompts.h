@@ -21,6 +21,9 @@ enum class Prompt : uint8_t {
   back,
   removed,
   interrupted,
+  cut_off,
+  was_interrupted,
+  not_now,
   unavailable,
   microphone_on,
   microphone_off,
@@ -36,11 +39,17 @@ enum class Prompt : uint8_t {
   vote_has_no_keys,
   no_such_choice,
   vote_failed,
+  vote_uncounted,
   voted,
   digit_one,  // and the other digits after it
 };
 constexpr Prompt digit_prompt(int digit) {
   return static_cast<Prompt>(static_cast<int>(Prompt::digit_one) + digit - 1);
+}
+
+// Nothing cuts these short, or takes their place.
+constexpr bool must_be_heard(Prompt prompt) {
+  return prompt == Prompt::recorded || prompt == Prompt::vote_failed || prompt == Prompt::vote_uncounted;
 }
 
 // Their sound, at each sample rate that a line may have.

@@ -1,5 +1,7 @@
 #include "phone/registration.h"
 
+#include <netinet/tcp.h>
+
 #include <utility>
 
 namespace tidemesh::phone {
@@ -14,6 +16,11 @@ constexpr Duration kProviderPingGap = 15s;
 constexpr Duration kRetryGap = 3s;
 // Providers block an address that keeps failing to log in.
 constexpr Duration kRetryGapIfRefused = 60s;
+// By itself the kernel would try a dead connection for 15 minutes, and the library would go on using it.
+constexpr unsigned kUnacknowledgedMs = 12'000;
+
+// Negative for UDP, and once the connection is closed.
+int socket_of(const sip_msg* message) { return tcp_conn_fd(sip_msg_tcpconn(message)); }
 
 // This end of the way to the provider, as both see it. The provider sends calls back along the registered
 // one.
@@ -60,6 +67,9 @@ void Registration::begin() {
 
 void Registration::take_response(int error, const sip_msg* response) {
   if (response == nullptr || error != 0) {
+    // Something on the way may acknowledge what it does not pass on.
+    if (const int socket = socket_of(accepted_.get()); socket >= 0 && error == ETIMEDOUT)
+      shutdown(socket, SHUT_RDWR);
     const bool may_lack_tls = !provider_ && account_.transport == SIP_TRANSP_TLS;
     const char* why = error == EDESTADDRREQ ? "its name is not found" : std::strerror(error);
     return note_failure(
@@ -75,6 +85,9 @@ void Registration::take_response(int error, const sip_msg* response) {
       return note_failure(why, is_refused ? kRetryGapIfRefused : kProviderPingGap);
     return out_.give_up(fmt::format("{} refuses the account or its password: {}", account_.domain, why));
   }
+  if (const int socket = socket_of(response); socket >= 0)
+    setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedMs, sizeof kUnacknowledgedMs);
+  accepted_.reset(static_cast<sip_msg*>(mem_ref(const_cast<sip_msg*>(response))));
   provider_ = response->src;
   flow_ = flow_of(*response);
   retry_.stop();
@@ -92,9 +105,9 @@ void Registration::note_failure(const std::string& why, Duration retry_after) {
 
 void Registration::ping() {
   ping_.start(kProviderPingGap);
-  if (ping_under_way_.request != nullptr) return;
+  ping_under_way_.give_up();
   sip_drequestf(&ping_under_way_.request, stack_, true, "OPTIONS", pings_.get(), 0, nullptr, nullptr,
-                kHandler<&Registration::take_pong>, this, "Content-Length: 0\r\n\r\n");
+                kHandler<&Registration::take_pong>, this, kNoBody);
 }
 
 // Some providers never answer these, so silence says nothing.

@@ -33,14 +33,11 @@ class Registration {
   Owned<sip_dialog> pings_;
   std::optional<sa> provider_;  // once it has taken the account
   std::string flow_;
+  Owned<sip_msg> accepted_;  // the provider's last answer, for the connection that it came by
   std::string news_;
   Timer retry_{[this] { begin(); }};
   Timer ping_{[this] { ping(); }};
-  // The library clears it when the request is over.
-  struct Pending {
-    struct sip_request* request = nullptr;
-    ~Pending() { mem_deref(request); }
-  } ping_under_way_;
+  Pending ping_under_way_;
 };
 
 }  // namespace tidemesh::phone

@@ -1,50 +1,79 @@
 #include "phone/secure_rtp.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace tidemesh::phone {
+namespace {
+
+constexpr size_t kMostSources = 64;
+
+std::optional<SecureRtp::Crypto> read_crypto(std::string_view value) {
+  pl tag{};
+  pl name{};
+  pl text{};
+  pl rest{};
+  if (re_regex(value.data(), value.size(), "[0-9]+[ \t]+[^ \t]+[ \t]+inline:[^|; \t]+[^]*", &tag, nullptr,
+               &name, nullptr, &text, &rest) != 0)
+    return std::nullopt;
+  // Each of these changes the packets: a key's index, keys that are derived anew, or less protection.
+  for (const std::string_view unsupported : {":", "KDR=", "UNENCRYPTED_SRTP", "UNAUTHENTICATED_SRTP"}) {
+    if (text_of(rest).find(unsupported) != std::string_view::npos) return std::nullopt;
+  }
+  SecureRtp::Crypto crypto{
+      std::string{text_of(tag)},
+      text_of(name).ends_with("32") ? SRTP_AES_CM_128_HMAC_SHA1_32 : SRTP_AES_CM_128_HMAC_SHA1_80,
+      {}};
+  size_t length = crypto.key.size();
+  if (text_of(name) != srtp_suite_name(crypto.suite) || text.l != crypto.key.size() / 3 * 4 ||
+      base64_decode(text.p, text.l, crypto.key.data(), &length) != 0)
+    return std::nullopt;
+  return crypto;
+}
+
+}  // namespace
+
+std::optional<SecureRtp::Crypto> SecureRtp::choose(const sdp_media* media) {
+  const auto is_usable = [](const char* /*name*/, const char* value, void* /*object*/) {
+    return value != nullptr && read_crypto(value).has_value();
+  };
+  const char* chosen = sdp_media_rattr_apply(media, "crypto", is_usable, nullptr);
+  return chosen != nullptr ? read_crypto(chosen) : std::nullopt;
+}
 
 Result<> SecureRtp::open(struct rtp_sock* socket, sdp_media* media) {
   media_ = media;
-  rand_bytes(own_key_.data(), own_key_.size());
-  state_own_key("1", SRTP_AES_CM_128_HMAC_SHA1_80);
+  renew_key();
   return make(helper_, udp_register_helper, static_cast<udp_sock*>(::rtp_sock(socket)), 0,
               kHandler<&SecureRtp::encrypt>, kHandler<&SecureRtp::decrypt>, this);
 }
 
-Result<> SecureRtp::agree() {
-  if (sdp_media_rattr_apply(media_, "crypto", kHandler<&SecureRtp::take_offer>, this) != nullptr) return {};
-  return fail("it has no SRTP key for AES_CM_128");
+void SecureRtp::renew_key() {
+  rand_bytes(own_key_.data(), own_key_.size());
+  is_own_key_new_ = true;
+  state_own_key();
 }
 
-void SecureRtp::state_own_key(std::string_view tag, srtp_suite suite) {
+bool SecureRtp::is_new(const Crypto& other) const {
+  return !other_ || other_->key != other.key || other_->suite != other.suite;
+}
+
+// A context counts its packets, so one whose key stays must be kept.
+Result<> SecureRtp::agree(const Crypto& other) {
+  const bool begins = std::exchange(is_own_key_new_, false) || !other_ || other_->suite != other.suite;
+  if (is_new(other)) sources_.clear();
+  other_ = other;
+  state_own_key();
+  return begins ? make(outgoing_, srtp_alloc, other.suite, own_key_.data(), own_key_.size(), 0) : Result<>{};
+}
+
+void SecureRtp::state_own_key() {
   std::string key(own_key_.size() / 3 * 4, ' ');
   size_t length = key.size();
   base64_encode(own_key_.data(), own_key_.size(), key.data(), &length);
-  const std::string value = fmt::format("{} {} inline:{}", tag, srtp_suite_name(suite), key);
+  const Crypto other = other_.value_or(Crypto{"1", SRTP_AES_CM_128_HMAC_SHA1_80, {}});
+  const std::string value = fmt::format("{} {} inline:{}", other.tag, srtp_suite_name(other.suite), key);
   sdp_media_set_lattr(media_, true, "crypto", "%s", value.c_str());
-}
-
-bool SecureRtp::take_offer(const char* /*name*/, const char* value) {
-  pl tag{};
-  pl name{};
-  pl text{};
-  if (re_regex(value, str_len(value), "[0-9]+ [^ ]+ inline:[^| ]+", &tag, &name, &text) != 0) return false;
-  const srtp_suite suite =
-      text_of(name).ends_with("32") ? SRTP_AES_CM_128_HMAC_SHA1_32 : SRTP_AES_CM_128_HMAC_SHA1_80;
-  KeyMaterial key{};
-  size_t length = key.size();
-  if (text_of(name) != srtp_suite_name(suite) || text.l != key.size() / 3 * 4 ||
-      base64_decode(text.p, text.l, key.data(), &length) != 0)
-    return false;
-  // A context counts its packets, so one whose key stays must be kept.
-  const bool is_new = std::exchange(suite_, suite) != suite;
-  if (is_new && !make(outgoing_, srtp_alloc, suite, own_key_.data(), own_key_.size(), 0)) return false;
-  if ((std::exchange(other_key_, key) != key || is_new) &&
-      !make(incoming_, srtp_alloc, suite, key.data(), key.size(), 0))
-    return false;
-  state_own_key(text_of(tag), suite);
-  return true;
 }
 
 // These two return whether the packet is to be dropped.
@@ -52,8 +81,24 @@ bool SecureRtp::encrypt(int* /*error*/, sa* /*to*/, mbuf* packet) {
   return !outgoing_ || srtp_encrypt(outgoing_.get(), packet) != 0;
 }
 
+// One of the library's contexts takes eight sources, and notes each before it checks the tag. So a source has
+// its own, which is kept only once it has proved itself.
 bool SecureRtp::decrypt(sa* /*from*/, mbuf* packet) {
-  return !incoming_ || srtp_decrypt(incoming_.get(), packet) != 0;
+  rtp_header header{};
+  mbuf copy = *packet;
+  if (!other_ || rtp_hdr_decode(&header, &copy) != 0) return true;
+  if (const auto known = std::ranges::find(sources_, header.ssrc, &Source::ssrc); known != sources_.end()) {
+    if (srtp_decrypt(known->context.get(), packet) != 0) return true;
+    sources_.splice(sources_.begin(), sources_, known);
+    return false;
+  }
+  Source source{header.ssrc};
+  if (!make(source.context, srtp_alloc, other_->suite, other_->key.data(), other_->key.size(), 0) ||
+      srtp_decrypt(source.context.get(), packet) != 0)
+    return true;
+  if (sources_.size() == kMostSources) sources_.pop_back();
+  sources_.push_front(std::move(source));
+  return false;
 }
 
 }  // namespace tidemesh::phone

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "phone/account.h"
+#include "phone/lifeline.h"
 #include "phone/media_leg.h"
 #include "phone/switchboard.h"
 
@@ -10,9 +11,9 @@ namespace tidemesh::phone {
 class SipCall {
  public:
   // `on_end` may destroy it.
-  SipCall(CallId id, Switchboard& board, std::function<void()> on_end);
+  SipCall(CallId id, sip* stack, Switchboard& board, std::function<void()> on_end);
 
-  Result<> answer(sipsess_sock* socket, const sip_msg& invite, Account& account);
+  Result<> answer(sipsess_sock* socket, const sip_msg& invite, std::string_view offer, Account& account);
   void send(ByteView packet) { media_.send(packet); }
 
  private:
@@ -21,12 +22,16 @@ class SipCall {
   void take_info(sip* stack, const sip_msg* message);
   void take_end(int error, const sip_msg* message);
   void check_alive();
+  void take_status(int error, const sip_msg* response);
 
   CallId id_;
+  sip* stack_;
   Switchboard& board_;
   std::function<void()> on_end_;
   MediaLeg media_;
   Owned<sipsess> session_;
+  Lifeline lifeline_;
+  Pending question_;
   Timer watchdog_{[this] { check_alive(); }};
 };
 

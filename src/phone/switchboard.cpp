@@ -1,6 +1,9 @@
 #include "phone/switchboard.h"
 
+#include <ranges>
+
 #include "base/overloaded.h"
+#include "wire/local_guest_key.h"
 #include "wire/phone_pin.h"
 
 namespace tidemesh::phone {
@@ -8,6 +11,8 @@ namespace {
 
 // After a longer stall, the sound that is owed would only overflow the callers' buffers.
 constexpr Duration kMostCatchingUp = 200ms;
+// After this program was held up, all that has waited in its sockets is read within this.
+constexpr Duration kBacklogLasts = 2s;
 
 std::string digits_in(std::string_view text) {
   std::string digits;
@@ -24,8 +29,13 @@ std::string masked_name(std::string_view number) {
   return "Tel. *" + digits.substr(digits.size() - shown);
 }
 
-Switchboard::Switchboard(Prompts prompts, const Seed& entropy, Outputs outputs, Instant now)
-    : prompts_(std::move(prompts)), secrets_(entropy), out_(std::move(outputs)), packet_at_(now) {}
+Switchboard::Switchboard(Prompts prompts, CallerBook book, const Seed& entropy, Outputs outputs, Instant now)
+    : prompts_(std::move(prompts)),
+      secrets_(entropy),
+      out_(std::move(outputs)),
+      book_(std::move(book)),
+      breaks_(now),
+      packet_at_(now) {}
 
 void Switchboard::begin_call(Instant now, CallId id, std::string number, LineCodec codec) {
   calls_.emplace(id, Call{std::move(number), codec, Dialogue{now}, {codec, prompts_}, Mouthpiece{codec}});
@@ -34,13 +44,14 @@ void Switchboard::begin_call(Instant now, CallId id, std::string number, LineCod
 void Switchboard::change_codec(CallId id, LineCodec codec) {
   Call& call = calls_.at(id);
   call.codec = codec;
+  call.earpiece.break_off(call.dialogue);
   call.earpiece = {codec, prompts_};
   call.mouthpiece = Mouthpiece{codec};
 }
 
 void Switchboard::add_sound(CallId id, ByteView packet) {
   Call& call = calls_.at(id);
-  if (call.dialogue.is_in() && call.dialogue.microphone()) call.mouthpiece.add(packet);
+  if (call.dialogue.is_on_air()) call.mouthpiece.add(packet);
 }
 
 void Switchboard::press(Instant now, CallId id, char key) {
@@ -50,6 +61,12 @@ void Switchboard::press(Instant now, CallId id, char key) {
   if (was_keying && dialogue.stage() == Dialogue::Stage::checking) pins_.add(id, dialogue.digits());
 }
 
+// A socket overflows while this program is held up, and a caller who hears nothing may well have pressed *6.
+void Switchboard::note_loss(Instant now, CallId id) {
+  follow_breaks(now);
+  if (now < woke_at_ + kBacklogLasts) calls_.at(id).dialogue.mute();
+}
+
 void Switchboard::end_call(CallId id) {
   auto ended = calls_.extract(id);
   pins_.withdraw(id);
@@ -57,17 +74,20 @@ void Switchboard::end_call(CallId id) {
   Call& call = ended.mapped();
   call.dialogue.end(Prompt::unavailable);
   tell_node_of(call);
-  if (call.is_barred && !digits_in(call.number).empty()) barred_[call.number] = call.guest->key;
   out_.report(call.guest->name + " has gone");
 }
 
-void Switchboard::note_connected() { out_.tell_node(api::GetStatus{}); }
+void Switchboard::note_connected() {
+  out_.tell_node(api::GetStatus{});
+  out_.tell_node(api::FollowRemovals{});
+}
 
 void Switchboard::note_disconnected(Instant now) {
   has_node_ = false;
   pins_.forget_question();
   for (auto& [id, call] : calls_) {
     call.is_known_to_node = false;
+    call.state.reset();
     call.dialogue.follow(now, {});
   }
 }
@@ -77,24 +97,69 @@ void Switchboard::handle(Instant now, const api::Notice& notice) {
     if (track_of(frame.stream) != Track::speech || frame.info.codec != Codec::opus) return;
     for (auto& [codec, sound] : sounds_) sound.add(frame, packet_at_);
   };
-  const auto follow = [&](const api::GuestState& state) {
-    const auto found = calls_.find(state.number);
-    if (found == calls_.end()) return;
-    Call& call = found->second;
-    call.dialogue.follow(now, state);
-    call.is_barred =
-        (call.is_barred || state.standing == api::GuestStanding::removed) && !call.dialogue.is_in();
+  const auto follow_past = [&](const api::GuestPast& past) {
+    if (const auto found = calls_.find(past.number); found != calls_.end())
+      found->second.dialogue.follow(past);
   };
-  const auto refuse = [&](const api::Refused& refused) {
-    if (refused.request == api::type_of(api::GetInvitation{})) return take_pin(fail("{}", refused.reason));
-    out_.report("the node says: " + refused.reason);
+  const auto follow_status = [&](const Status& status) {
+    if (!has_node_) follow_meeting(status);
+    breaks_.note_status(now, status);
+    follow_breaks(now);
   };
-  std::visit(Overloaded{hear, follow, refuse, [&](const Status& status) { follow_meeting(status); },
-                        [&](const api::InvitationText& link) {
-                          take_pin(Invitation::parse(link.text).map(phone_pin));
-                        },
-                        [](const auto&) {}},
+  std::visit(Overloaded{hear, follow_past, follow_status,
+                        [&](const api::GuestState& state) { follow_guest(now, state); },
+                        [&](const api::Removed& removed) { follow_removals(removed); },
+                        [&](const api::Refused& refused) { take_refusal(refused); },
+                        [&](const api::InvitationText& link) { take_link(link.text); }, [](const auto&) {}},
              notice);
+}
+
+void Switchboard::follow_guest(Instant now, const api::GuestState& state) {
+  const auto found = calls_.find(state.number);
+  if (found == calls_.end()) return;
+  Call& call = found->second;
+  const bool has_moved =
+      std::exchange(call.state, state).value_or(api::GuestState{}).standing != state.standing;
+  call.dialogue.follow(now, state);
+  const bool is_removed = state.standing == api::GuestStanding::removed;
+  if (call.guest && has_moved && (is_removed || call.dialogue.is_in()))
+    book_.set_removed({local_guest_identity(call.guest->key).id()}, is_removed);
+}
+
+// The order may come when that person has hung up, or has even called again.
+void Switchboard::follow_removals(const api::Removed& removed) {
+  removed_ = {removed.ids.begin(), removed.ids.end()};
+  book_.set_removed(removed_, true);
+  for (Call& call : calls_ | std::views::values) {
+    if (call.dialogue.stage() == Dialogue::Stage::joined && is_barred(call))
+      call.dialogue.end(Prompt::removed);
+  }
+}
+
+bool Switchboard::is_barred(const Call& call) const {
+  return std::ranges::any_of(call.earlier, [this](const PeerId& id) { return removed_.contains(id); });
+}
+
+void Switchboard::follow_breaks(Instant now) {
+  if (breaks_.take_turn(now) && has_node_) out_.tell_node(api::GetStatus{});
+  while (const std::optional<Break> news = breaks_.poll()) {
+    const bool was_held_up = news->kind == Break::Kind::held_up;
+    if (news->kind == Break::Kind::out_of_touch || (was_held_up && !news->is_over())) continue;
+    const Duration length = news->to - news->from;
+    out_.report(news->is_over() ? fmt::format("callers were out of the meeting for {:.0f} s ({})",
+                                              to_seconds(length), cause_of(news->kind))
+                                : fmt::format("{}, and callers are told so", cause_of(news->kind)));
+    if (was_held_up) woke_at_ = now;
+    for (auto& [id, call] : calls_) {
+      if (news->kind == Break::Kind::node_silent && call.state)
+        call.dialogue.follow(now, news->is_over() ? *call.state : api::GuestState{});
+      if (!was_held_up) continue;
+      call.dialogue.note_interruption();
+      if (call.dialogue.is_on_air())
+        out_.tell_node(
+            api::GuestGap{id, static_cast<uint32_t>(std::min<Duration>(length, 1h) / kPacketTime)});
+    }
+  }
 }
 
 // A node may come back in another meeting, to which no caller has given the PIN.
@@ -108,20 +173,38 @@ void Switchboard::follow_meeting(const Status& status) {
   }
 }
 
-void Switchboard::take_pin(Result<std::string> pin) {
-  const std::string news =
-      pin ? "callers key in the PIN " + in_threes(*pin)
-          : fmt::format("{}: {}", pins_.pin() ? "only the last PIN is taken" : "no caller can come in",
-                        pin.error().message);
-  if (std::exchange(pin_news_, news) != news) out_.report(news);
-  pins_.answer(pin ? std::optional{*pin} : std::nullopt);
+// A link that the node will not give out still leads to the waiting room.
+void Switchboard::take_refusal(const api::Refused& refused) {
+  if (refused.request == api::type_of(api::GetOwnLink{})) pins_.answer(std::nullopt);
+  if (refused.request != api::type_of(api::GetInvitation{}))
+    return out_.report("the node says: " + refused.reason);
+  if (std::exchange(link_news_, refused.reason) != refused.reason)
+    out_.report("only the last PIN is taken: " + refused.reason);
+  out_.tell_node(api::GetOwnLink{});
+}
+
+void Switchboard::take_link(const std::string& text) {
+  const Result<Invitation> link = Invitation::parse(text);
+  if (!link) {
+    out_.report("no caller can come in: " + link.error().message);
+    return pins_.answer(std::nullopt);
+  }
+  link_ = *link;
+  const std::string pin = phone_pin(link_);
+  if (pins_.pin() != pin) {
+    if (pins_.pin()) link_news_.clear();
+    out_.show_pin(pin);
+  }
+  pins_.answer(pin);
 }
 
 void Switchboard::handle_timeout(Instant now) {
+  follow_breaks(now);
   judge_pins(now);
   for (packet_at_ = std::max(packet_at_, now - kMostCatchingUp); packet_at_ <= now;
        packet_at_ += kPacketTime) {
     for (auto& [id, call] : calls_) {
+      call.dialogue.set_cut_off(now, breaks_.is_on(Break::Kind::cut_off));
       call.dialogue.handle_timeout(now);
       tell_node_of(call);
       send_speech(now, id, call);
@@ -142,7 +225,8 @@ void Switchboard::judge_pins(Instant now) {
   }
 }
 
-// A number can be forged, so it never brings back somebody whom a chair has let in.
+// A number can be forged, so it never brings back somebody who has been in, unless a chair has removed them
+// and then let them back in.
 void Switchboard::make_guest(CallId id, Call& call) {
   std::string name = masked_name(call.number);
   const auto has_name = [&](const auto& each) {
@@ -150,9 +234,24 @@ void Switchboard::make_guest(CallId id, Call& call) {
   };
   for (int count = 2; std::ranges::any_of(calls_, has_name); ++count)
     name = fmt::format("{} ({})", masked_name(call.number), count);
-  const auto barred = barred_.extract(call.number);
-  call.is_barred = !barred.empty();
-  call.guest = {.number = id, .key = barred ? barred.mapped() : secrets_.next(), .name = name};
+  const std::optional<Mac> line = CallerBook::line_of(link_.secret, call.number);
+  std::optional<Seed> key;
+  for (const CallerBook::Row& row : line ? book_.calls_from(*line) : std::vector<CallerBook::Row>{}) {
+    const auto other = std::ranges::find_if(
+        calls_, [&](const auto& each) { return each.second.guest && each.second.guest->key == row.key; });
+    if (other == calls_.end() && row.was_removed) key = row.key;
+    // The lines of an office share a number, and somebody who is in the meeting on another is somebody else.
+    const bool is_another = other != calls_.end() && other->second.dialogue.is_in() &&
+                            !removed_.contains(row.id) && !breaks_.is_on(Break::Kind::cut_off);
+    if (!is_another) call.earlier.push_back(row.id);
+  }
+  if (is_barred(call)) {
+    out_.report(name + " is kept out, since a chair has removed a caller with that number");
+    return call.dialogue.end(Prompt::removed);
+  }
+  call.guest = {.number = id, .key = key ? *key : secrets_.next(), .name = name};
+  call.link = link_.to_string();
+  if (line && !key) book_.add(*line, call.guest->key);
   out_.report(name + " has keyed in the PIN");
 }
 
@@ -160,21 +259,28 @@ void Switchboard::tell_node_of(Call& call) {
   if (!has_node_ || !call.guest) return;
   const bool is_joined = call.dialogue.stage() == Dialogue::Stage::joined;
   const bool was_known = std::exchange(call.is_known_to_node, is_joined);
-  if (was_known && !is_joined) out_.tell_node(api::DropGuest{call.guest->number});
+  const uint32_t number = call.guest->number;
+  if (was_known && !is_joined) {
+    out_.tell_node(call.last_heard_at ? api::Request{api::LoseGuest{number, *call.last_heard_at}}
+                                      : api::DropGuest{number});
+  }
   if (!is_joined) return;
+  if (!was_known) out_.tell_node(api::SetGuestLink{call.link});
   const bool microphone = call.dialogue.is_in() && call.dialogue.microphone();
   if (std::exchange(call.guest->microphone, microphone) != microphone || !was_known)
     out_.tell_node(*call.guest);
-  if (const std::optional<bool> up = call.dialogue.take_hand())
-    out_.tell_node(api::GuestHand{call.guest->number, *up});
+  if (const std::optional<bool> up = call.dialogue.take_hand()) out_.tell_node(api::GuestHand{number, *up});
   if (const std::optional<api::GuestVote> vote = call.dialogue.take_vote())
-    out_.tell_node(api::GuestVote{call.guest->number, vote->question, vote->choice});
+    out_.tell_node(api::GuestVote{number, vote->question, vote->choice});
 }
 
 void Switchboard::send_speech(Instant now, CallId id, Call& call) {
   const std::optional<Mouthpiece::Speech> speech = call.mouthpiece.take(call.dialogue.state().held);
-  if (speech && call.dialogue.is_in() && call.dialogue.microphone())
-    out_.tell_node(api::GuestSpeech{id, speech->level, now, speech->packet});
+  const uint32_t lost = call.mouthpiece.take_lost();
+  if (!call.dialogue.is_on_air()) return;
+  // What waited while this program was held up has been told of.
+  if (lost > 0 && now >= woke_at_ + kBacklogLasts) out_.tell_node(api::GuestGap{id, lost});
+  if (speech) out_.tell_node(api::GuestSpeech{id, speech->level, now, speech->packet});
 }
 
 void Switchboard::send_sound() {

@@ -2,10 +2,12 @@
 
 #include <functional>
 
+#include "client/breaks.h"
+#include "phone/caller_book.h"
 #include "phone/earpiece.h"
 #include "phone/mouthpiece.h"
 #include "phone/pin_check.h"
-#include "wire/keys.h"
+#include "wire/invitation.h"
 
 namespace tidemesh::phone {
 
@@ -24,9 +26,12 @@ class Switchboard {
     std::function<void(CallId, ByteView)> send_sound;
     std::function<void(CallId)> hang_up;
     std::function<void(const std::string&)> report;  // to whoever runs the bridge
+    std::function<void(const std::string&)> show_pin;
   };
 
-  Switchboard(Prompts prompts, const Seed& entropy, Outputs outputs, Instant now);
+  Switchboard(Prompts prompts, CallerBook book, const Seed& entropy, Outputs outputs, Instant now);
+
+  CallerBook& book() { return book_; }
 
   // For the lines.
 
@@ -36,6 +41,11 @@ class Switchboard {
   void change_codec(CallId id, LineCodec codec);
   void add_sound(CallId id, ByteView packet);
   void press(Instant now, CallId id, char key);
+  void set_on_hold(CallId id, bool on_hold) { calls_.at(id).dialogue.set_on_hold(on_hold); }
+  // Enough packets in a row have failed to come to hide a key.
+  void note_loss(Instant now, CallId id);
+  // It is about to end with no goodbye.
+  void lose_call(CallId id, Instant heard_at) { calls_.at(id).last_heard_at = heard_at; }
   void end_call(CallId id);
 
   // For the connection to the node.
@@ -55,12 +65,21 @@ class Switchboard {
     Earpiece earpiece;
     Mouthpiece mouthpiece;
     std::optional<api::SetGuest> guest{};  // once it has given the PIN
+    std::string link{};                    // whose PIN that was
+    std::vector<PeerId> earlier{};         // who else it may be: those who have called from its number
     bool is_known_to_node = false;
-    bool is_barred = false;
+    std::optional<api::GuestState>
+        state{};  // the node's latest, which does not hold while the node is silent
+    std::optional<Instant> last_heard_at{};
   };
 
   void follow_meeting(const Status& status);
-  void take_pin(Result<std::string> pin);
+  void follow_guest(Instant now, const api::GuestState& state);
+  void follow_removals(const api::Removed& removed);
+  void follow_breaks(Instant now);
+  void take_refusal(const api::Refused& refused);
+  void take_link(const std::string& text);
+  bool is_barred(const Call& call) const;
   void judge_pins(Instant now);
   void make_guest(CallId id, Call& call);
   void tell_node_of(Call& call);
@@ -73,9 +92,12 @@ class Switchboard {
   std::map<CallId, Call> calls_;
   std::map<LineCodec, MeetingSound> sounds_;
   PinCheck pins_;
-  std::string pin_news_;
-  // One who was removed comes back as the same person, and so stays out until a chair admits them.
-  std::map<std::string, Seed> barred_;
+  Invitation link_;  // that of the PIN
+  std::string link_news_;
+  CallerBook book_;
+  std::set<PeerId> removed_;
+  Breaks breaks_;
+  Instant woke_at_ = kLongAgo;
   std::string meeting_;
   bool has_node_ = false;
   Instant packet_at_;

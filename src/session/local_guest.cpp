@@ -2,7 +2,10 @@
 
 #include "base/overloaded.h"
 #include "base/text.h"
+#include "client/codec.h"
+#include "meeting/stops.h"
 #include "meeting/votes/polls.h"
+#include "wire/local_guest_key.h"
 
 namespace tidemesh {
 namespace {
@@ -28,11 +31,12 @@ api::GuestStanding standing_for_client(meeting::Standing standing) {
 
 }  // namespace
 
-LocalGuest::LocalGuest(Node& node, const api::SetGuest& request)
+LocalGuest::LocalGuest(Node& node, const api::SetGuest& request, const std::optional<Seed>& ticket)
     : node_(node),
       wishes_(request),
-      identity_(derive_key(request.key, "tidemesh 1 local guest")),
+      identity_(local_guest_identity(request.key)),
       meeting_secret_(node.insides().config.invitation.secret),
+      ticket_(ticket),
       secrets_(node.insides().mesh.draw_secret()),
       connection_(secrets_.next()) {}
 
@@ -45,15 +49,29 @@ Result<> LocalGuest::set(Instant now, const api::SetGuest& request) {
   return {};
 }
 
+bool LocalGuest::may_speak() const {
+  return stay_ && stay_->is_taken_in && wishes_.microphone && told_ &&
+         told_->standing == api::GuestStanding::admitted && !is_muted(node_.meeting().log(), identity_.id());
+}
+
+// A gap in the numbers shows only once a frame follows it.
+void LocalGuest::skip_speech(Instant now, uint32_t frames) {
+  constexpr std::array<uint8_t, 3> kSilence{0xf8, 0xff, 0xfe};  // 20 ms of Opus
+  if (!may_speak() || stay_->is_held) return;
+  stay_->speech.skip(frames);
+  publish(now, now, kSilence);
+}
+
 void LocalGuest::speak(Instant now, Instant handed_at, const api::GuestSpeech& speech) {
   // What may not be sent takes no numbers, so that nobody counts it as missed.
-  if (!stay_ || !stay_->is_taken_in || !wishes_.microphone || !told_ ||
-      told_->standing != api::GuestStanding::admitted || is_muted(node_.meeting().log(), identity_.id()))
-    return;
+  if (!may_speak()) return;
   node_.guests().set_speech_level(now, stay_->id, speech.level);
-  if (stay_->is_held) return;
+  if (!stay_->is_held) publish(now, handed_at, speech.data);
+}
+
+void LocalGuest::publish(Instant now, Instant handed_at, ByteView speech) {
   Result<OwnTrack::Numbered> accepted =
-      stay_->speech.accept(handed_at, {.key = true, .codec = Codec::opus}, speech.data);
+      stay_->speech.accept(handed_at, {.key = true, .codec = Codec::opus}, speech);
   if (!accepted) return;
   auto& [number, frame] = *accepted;
   stay_->keys.encrypt(now, Track::speech, number, frame);
@@ -84,6 +102,12 @@ void LocalGuest::leave(Instant now) {
   disconnect(now);
 }
 
+void LocalGuest::lose(Instant now, Instant /*heard_at*/) {
+  if (!stay_) return;
+  node_.guests().disconnect(now, stay_->id);
+  stay_.reset();
+}
+
 void LocalGuest::disconnect(Instant now) {
   if (!stay_) return;
   send(now, guest::Depart{});
@@ -106,11 +130,30 @@ bool LocalGuest::tend(Instant now) {
   return true;
 }
 
-std::optional<api::GuestState> LocalGuest::poll_state(Instant now) {
-  if (now < review_at_) return std::nullopt;
+void LocalGuest::tell(Instant now, Bytes& out) {
+  if (now < review_at_) return;
   review_at_ = now + kStateReviewGap;
   const api::GuestState latest = state();
-  return std::exchange(told_, latest) == latest ? std::nullopt : told_;
+  // First, so that no client puts them on the air before it knows of a mute that it has missed.
+  if (latest.standing == api::GuestStanding::admitted) {
+    if (const api::GuestPast news = past(); std::exchange(told_past_, news) != news) api::encode(news, out);
+  }
+  if (std::exchange(told_, latest) != latest) api::encode(latest, out);
+}
+
+api::GuestPast LocalGuest::past() const {
+  const meeting::Meeting& meeting = node_.meeting();
+  api::GuestPast past{wishes_.number};
+  for (const meeting::Stop& stop : stops_of(meeting.log(), identity_.id()))
+    past.mutes += stop.microphone ? stop.id : 0;
+  if (const meeting::Entry* lowering = lowering_of(meeting.log(), identity_.id()))
+    past.lowering = lowering->name();
+  const std::vector<meeting::Vote> votes = meeting.teller().shown_to(identity_.id());
+  const auto uncounted = std::ranges::find_if(votes, [](const meeting::Vote& each) {
+    return each.own && each.own->state == meeting::Vote::Own::State::late;
+  });
+  if (uncounted != votes.end()) past.uncounted = uncounted->id;
+  return past;
 }
 
 api::GuestState LocalGuest::state() const {
@@ -169,8 +212,7 @@ void LocalGuest::take(Instant now, const guest::Notice& notice) {
     if (std::exchange(stay_->greeting, greeting)) return;
     stay_->seal.emplace(meeting_secret_, identity_.id(), stream_of(greeting.run, Track::speech));
     arrive(now);
-    if (const std::optional<Seed>& ticket = node_.meeting().ticket())
-      submit(now, meeting::make_ticket(*ticket, identity_.id()));
+    if (ticket_) submit(now, meeting::make_ticket(*ticket_, identity_.id()));
   };
   const auto hold = [&](guest::HoldSpeech speech) {
     stay_->is_held = speech.held;

@@ -13,22 +13,26 @@ namespace tidemesh {
 // person. They are sent no media.
 class LocalGuest {
  public:
-  LocalGuest(Node& node, const api::SetGuest& request);
+  // `ticket` is that of the link by which they have come, if it has one.
+  LocalGuest(Node& node, const api::SetGuest& request, const std::optional<Seed>& ticket);
 
   Result<> set(Instant now, const api::SetGuest& request);
   void speak(Instant now, Instant handed_at, const api::GuestSpeech& speech);
+  void skip_speech(Instant now, uint32_t frames);
   void set_hand(Instant now, bool up);
   Result<> vote(Instant now, const api::GuestVote& vote);
   // Ends the visit.
   void leave(Instant now);
+  // The same, with no goodbye.
+  void lose(Instant now, Instant heard_at);
   // Its client has gone, and may bring it back.
   void disconnect(Instant now);
 
   // Call it in every turn, after the node's notices to guests have been polled. True if it has left the node
   // something to do.
   bool tend(Instant now);
-  // Nothing unless it has changed.
-  std::optional<api::GuestState> poll_state(Instant now);
+  // Appends the notices of what has changed.
+  void tell(Instant now, Bytes& out);
 
  private:
   // One connection to the node's guests. The node may end it, and the next has another run.
@@ -44,18 +48,22 @@ class LocalGuest {
 
   void send(Instant now, guest::Request request);
   void submit(Instant now, meeting::Body body);
+  void publish(Instant now, Instant handed_at, ByteView speech);
   void connect(Instant now);
   void arrive(Instant now);
   void take(Instant now, const guest::Notice& notice);
   void take_answer(Instant now, guest::Answer answer);
   void draw_key(Instant now, const guest::DrawKey& draw);
   meeting::Stamp next_stay();
+  bool may_speak() const;
   api::GuestState state() const;
+  api::GuestPast past() const;
 
   Node& node_;
   api::SetGuest wishes_;
   Identity identity_;
   Seed meeting_secret_;
+  std::optional<Seed> ticket_;
   SecretSource secrets_;
   Key connection_;
   std::optional<Stay> stay_;
@@ -67,6 +75,7 @@ class LocalGuest {
   Instant ping_at_ = kLongAgo;  // or connect, while there is no stay
   Instant review_at_ = kLongAgo;
   std::optional<api::GuestState> told_;
+  std::optional<api::GuestPast> told_past_;
 };
 
 }  // namespace tidemesh

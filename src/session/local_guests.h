@@ -12,11 +12,15 @@ class LocalGuests {
 
   explicit LocalGuests(Node& node) : node_(node) {}
 
+  Result<> set_link(const api::SetGuestLink& request);
+  void follow_removals();
   Result<> set(Instant now, const api::SetGuest& request);
   Result<> speak(Instant now, Instant handed_at, const api::GuestSpeech& request);
+  Result<> skip_speech(Instant now, const api::GuestGap& request);
   Result<> set_hand(Instant now, const api::GuestHand& request);
   Result<> vote(Instant now, const api::GuestVote& request);
   Result<> drop(Instant now, const api::DropGuest& request);
+  Result<> lose(Instant now, Instant heard_at, uint32_t number);
   void disconnect(Instant now);
 
   // Appends the notices for the client to `out`. True if the node needs another turn.
@@ -24,9 +28,14 @@ class LocalGuests {
 
  private:
   Result<LocalGuest*> find(uint32_t number);
+  void tell_of_removals(Bytes& out);
 
   Node& node_;
   std::map<uint32_t, LocalGuest> guests_;
+  std::optional<Invitation> link_;  // by which the next ones come, if not by the node's own
+  bool follows_removals_ = false;
+  std::optional<uint64_t> orders_followed_;  // their hash
+  std::optional<std::set<PeerId>> told_removed_;
 };
 
 }  // namespace tidemesh

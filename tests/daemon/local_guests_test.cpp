@@ -29,8 +29,10 @@ class PeopleOfAClient : public testing::Test {
       api::Splitter splitter{api::kMaxNoticeBytes};
       splitter.append(out);
       while (const std::optional<ByteView> message = splitter.next()) {
-        const auto state = std::get<api::GuestState>(api::decode_notice(*message).value());
-        told[state.number] = state;
+        const api::Notice notice = api::decode_notice(*message).value();
+        if (const auto* state = std::get_if<api::GuestState>(&notice)) told[state->number] = *state;
+        if (const auto* news = std::get_if<api::GuestPast>(&notice)) past = *news;
+        if (const auto* news = std::get_if<api::Removed>(&notice)) removed = news->ids;
       }
     }
   }
@@ -50,6 +52,8 @@ class PeopleOfAClient : public testing::Test {
   test::Gathering all{2};
   std::optional<LocalGuests> guests{std::in_place, all[1]};
   std::map<uint32_t, api::GuestState> told;
+  api::GuestPast past;
+  std::vector<PeerId> removed;
 };
 
 TEST_F(PeopleOfAClient, WaitAtTheDoorAndAreHeardOnlyWhileAChairAllows) {
@@ -131,6 +135,79 @@ TEST_F(PeopleOfAClient, WaitAtTheDoorIfTheirNodeHasOnlyAReplacedLink) {
   bring(2);
   run_for(2s);
   EXPECT_EQ(all[1].meeting().standing(told[2].id), meeting::Standing::admitted);
+}
+
+TEST_F(PeopleOfAClient, ComeByTheirOwnLinkThoughTheirNodeHasANewerOne) {
+  const std::string old = all[0].invitation(1).to_string();
+  order({Order::new_link});
+  guests.emplace(all[0]);
+  ASSERT_TRUE(guests->set_link({old}));
+  bring(1);
+  ASSERT_TRUE(guests->set_link({all[0].invitation(1).to_string()}));
+  bring(2);
+  ASSERT_FALSE(guests->set_link({"no link"}));
+  bring(3);
+  run_for(3s);
+  EXPECT_EQ(told[1].standing, Standing::waiting);
+  EXPECT_EQ(told[2].standing, Standing::admitted);
+  EXPECT_EQ(told[3].standing, Standing::waiting);
+}
+
+TEST_F(PeopleOfAClient, LearnOfOrdersThatCameAndWentWhileTheirNodeWasAway) {
+  bring(1);
+  guests->follow_removals();
+  run_for(2s);
+  all.machines[1].paused = true;
+  for (const Order verb : {Order::mute, Order::unmute, Order::lower_hand}) {
+    ASSERT_TRUE(all[0].meeting().act(all.now, {.verb = verb, .who = told[1].id.to_string()}));
+    all.run_for(500ms);
+  }
+  all.machines[1].paused = false;
+  run_for(10s);
+  EXPECT_FALSE(told[1].muted);
+  EXPECT_NE(past.mutes, 0);
+  EXPECT_NE(past.lowering, 0);
+  ASSERT_TRUE(guests->drop(all.now, {1}));
+  order({Order::remove});
+  EXPECT_THAT(removed, testing::ElementsAre(told[1].id));
+}
+
+TEST_F(PeopleOfAClient, LearnThatAVoteWasClosedBeyondACut) {
+  bring(1);
+  run_for(2s);
+  ASSERT_TRUE(all[0].meeting().act(all.now, {.verb = Order::ask, .text = "Move the depot?"}));
+  run_for(1s);
+  const uint64_t question = told[1].question;
+  all.machines[1].side = 1;
+  ASSERT_TRUE(all[0].meeting().act(all.now, {Order::close_vote}));
+  run_for(10s);
+  ASSERT_TRUE(guests->vote(all.now, {1, question, 2}));
+  run_for(2s);
+  EXPECT_EQ(past.uncounted, 0);
+  all.machines[1].side = 0;
+  run_for(20s);
+  EXPECT_EQ(past.uncounted, question);
+}
+
+TEST_F(PeopleOfAClient, HaveSpeechThatItLostCountedAsMissed) {
+  bring(1);
+  run_for(2s);
+  EXPECT_EQ(frames_heard(), 50);
+  ASSERT_TRUE(guests->skip_speech(all.now, {1, 400}));
+  run_for(1s);
+  EXPECT_EQ(all.machines[0].missed, 400);
+  EXPECT_EQ(frames_heard(), 50);
+}
+
+TEST_F(PeopleOfAClient, WhoSayNoGoodbyeAreListedAsLastHeard) {
+  bring(1);
+  run_for(30s);
+  ASSERT_TRUE(guests->lose(all.now, all.now - 20s, 1));
+  run_for(10s);
+  const std::vector<meeting::Attendee> rows = all[0].meeting().attendance();
+  const auto row = std::ranges::find(rows, "Caller 1", &meeting::Attendee::name);
+  ASSERT_NE(row, rows.end());
+  EXPECT_EQ(row->end, meeting::Attendee::End::last_heard);
 }
 
 TEST_F(PeopleOfAClient, WaitForASeatWhenTheirNodeIsFull) {

@@ -17,14 +17,23 @@ class ACaller : public testing::Test {
     std::vector<Prompt> said;
     for (const Instant end = now + time; now < end; now += kPacketTime) {
       dialogue.handle_timeout(now);
-      if (const std::optional<Prompt> prompt = dialogue.take_prompt()) said.push_back(*prompt);
+      if (const std::optional<Prompt> prompt = dialogue.take_prompt())
+        dialogue.note_said(said.emplace_back(*prompt));
     }
     return said;
   }
   void presses(std::string_view keys) {
     for (const char key : keys) dialogue.press(now, key);
   }
+  void comes_in() {
+    presses("123456789");
+    dialogue.judge(now, true);
+    dialogue.follow(api::GuestPast{.mutes = 5, .lowering = 6, .uncounted = 7});
+    dialogue.follow(now, inside);
+    EXPECT_THAT(hears_within(1s), ElementsAre(Prompt::admitted, Prompt::microphone_on, Prompt::keys));
+  }
 
+  api::GuestState inside{.standing = api::GuestStanding::admitted};
   Instant now{10s};
   Dialogue dialogue{now};
 };
@@ -41,7 +50,7 @@ TEST_F(ACaller, IsToldEachStepOfTheWayIn) {
   EXPECT_THAT(hears_within(10min), testing::AllOf(testing::SizeIs(30), testing::Each(Prompt::waiting)));
   dialogue.follow(now, {.standing = api::GuestStanding::admitted, .recorded = true});
   EXPECT_THAT(hears_within(10min),
-              ElementsAre(Prompt::admitted, Prompt::microphone_on, Prompt::recorded, Prompt::keys));
+              ElementsAre(Prompt::admitted, Prompt::recorded, Prompt::microphone_on, Prompt::keys));
 }
 
 TEST_F(ACaller, KeepsAHandUpThroughABreakButNotAgainstAChair) {
@@ -55,7 +64,8 @@ TEST_F(ACaller, KeepsAHandUpThroughABreakButNotAgainstAChair) {
   for (const api::GuestState& state : {raised, {}, in}) dialogue.follow(now, state);
   EXPECT_EQ(dialogue.take_hand(), true);
   for (const api::GuestState& state : {raised, in}) dialogue.follow(now, state);
-  EXPECT_THAT(hears_within(1s), ElementsAre(Prompt::back, Prompt::hand_up, Prompt::hand_down));
+  EXPECT_THAT(hears_within(1s),
+              ElementsAre(Prompt::back, Prompt::microphone_on, Prompt::hand_up, Prompt::hand_down));
   for (const api::GuestState& state : {{}, in}) dialogue.follow(now, state);
   EXPECT_EQ(dialogue.take_hand(), std::nullopt);
 }
@@ -96,6 +106,42 @@ TEST_F(ACaller, VotesByKeysAndIsToldOnlyWhatWasCounted) {
   presses("*72");
   EXPECT_THAT(hears_within(1s), ElementsAre(Prompt::vote_has_no_keys));
   EXPECT_FALSE(dialogue.take_vote());
+}
+
+TEST_F(ACaller, StaysMutedAndLoweredByOrdersThatCameAndWentDuringABreak) {
+  comes_in();
+  presses("*9");
+  EXPECT_EQ(dialogue.take_hand(), true);
+  dialogue.follow(now, {});
+  dialogue.follow(api::GuestPast{.mutes = 8, .lowering = 9});
+  dialogue.follow(now, inside);
+  EXPECT_FALSE(dialogue.is_on_air());
+  EXPECT_EQ(dialogue.take_hand(), std::nullopt);
+  EXPECT_THAT(hears_within(1s),
+              ElementsAre(Prompt::back, Prompt::microphone_off, Prompt::unmuted, Prompt::hand_down));
+  presses("*6");
+  EXPECT_TRUE(dialogue.is_on_air());
+}
+
+TEST_F(ACaller, CanMuteDuringABreakAndIsAnsweredForAnyOtherKey) {
+  comes_in();
+  dialogue.follow(now, {});
+  presses("*6");
+  EXPECT_THAT(hears_within(100ms), ElementsAre(Prompt::microphone_off));
+  for (const char* keys : {"*9", "*72"}) {
+    presses(keys);
+    EXPECT_THAT(hears_within(100ms), ElementsAre(Prompt::not_now));
+  }
+  dialogue.follow(now, inside);
+  EXPECT_FALSE(dialogue.is_on_air());
+  EXPECT_THAT(hears_within(1min), ElementsAre(Prompt::back, Prompt::microphone_off));
+}
+
+TEST_F(ACaller, IsToldOfAVoteThatCameTooLate) {
+  comes_in();
+  dialogue.follow(api::GuestPast{.mutes = 5, .lowering = 6, .uncounted = 8});
+  presses("*6");
+  EXPECT_THAT(hears_within(1min), ElementsAre(Prompt::microphone_off, Prompt::vote_uncounted));
 }
 
 TEST(SpokenPrompts, AreAllThereInEachLanguage) {

@@ -6,6 +6,7 @@
 
 #include "base/overloaded.h"
 #include "sound/tones.h"
+#include "wire/local_guest_key.h"
 #include "wire/phone_pin.h"
 
 namespace tidemesh::phone {
@@ -33,20 +34,30 @@ class Calls : public testing::TestWithParam<LineCodec> {
 
   void take(const api::Request& request) {
     std::visit(
-        Overloaded{[&](api::GetStatus) { answers.emplace_back(status); },
-                   [&](api::GetInvitation) { answers.emplace_back(api::InvitationText{link.to_string()}); },
-                   [&](const api::SetGuest& guest) { guests[guest.number] = guest; },
-                   [&](api::DropGuest guest) { guests.erase(guest.number); },
-                   [&](const api::GuestSpeech& speech) {
-                     std::ranges::copy(speech_decoder.decode(speech.data), std::back_inserter(spoken));
-                   },
-                   [](const auto&) {}},
+        Overloaded{
+            [&](api::GetStatus) { answers.emplace_back(status); },
+            [&](api::FollowRemovals) { answers.emplace_back(removals); },
+            [&](api::GetOwnLink) { answers.emplace_back(api::InvitationText{link.to_string()}); },
+            [&](const api::SetGuestLink& given) { guests_link = Invitation::parse(given.text).value(); },
+            [&](api::GuestGap gap) { frames_lost += gap.frames; },
+            [&](api::GetInvitation) {
+              answers.push_back(gives_link ? api::Notice{api::InvitationText{link.to_string()}}
+                                           : api::Refused{api::type_of(request), "replaced"});
+            },
+            [&](const api::SetGuest& guest) { guests[guest.number] = guest; },
+            [&](api::DropGuest guest) { guests.erase(guest.number); },
+            [&](const api::GuestSpeech& speech) {
+              std::ranges::copy(speech_decoder.decode(speech.data), std::back_inserter(spoken));
+            },
+            [](const auto&) {}},
         request);
   }
   void run_for(
       Duration time, const std::function<void()>& each_packet = [] {}) {
     for (const Instant end = now + time; now < end; now += kPacketTime) {
-      for (const api::Notice& notice : std::exchange(answers, {})) board.handle(now, notice);
+      for (const api::Notice& notice :
+           is_node_paused ? std::vector<api::Notice>{} : std::exchange(answers, {}))
+        board.handle(now, notice);
       each_packet();
       board.handle_timeout(now);
     }
@@ -94,12 +105,29 @@ class Calls : public testing::TestWithParam<LineCodec> {
       if (packet % 3 == 0) run_for(3 * kPacketTime);
     }
   }
+  // How many packets of prompts the first caller is sent.
+  ptrdiff_t prompted_within(Duration time) {
+    heard.clear();
+    run_for(time);
+    return std::ranges::count_if(
+        heard, [](const Bytes& packet) { return packet != Bytes(packet.size(), packet[0]); });
+  }
+  void remove(const Seed& key) {
+    removals.ids.push_back(local_guest_identity(key).id());
+    board.handle(now, removals);
+    run_for(1s);
+  }
+  void restart_bridge() {
+    board = make_board(CallerBook::parse(board.book().take_unsaved().value_or("")).value());
+    board.note_connected();
+    run_for(1s);
+  }
   std::string pin() const { return phone_pin(link); }
 
   Instant now{10s};
   LineCodec codec = LineCodec::pcmu;
   Invitation link{.secret = {7}, .doors = {Address::v4(0xc6120001, 1)}};
-  Status status{.meeting = "first"};
+  Status status{.joined = true, .meeting = "first"};
   std::vector<api::Notice> answers;
   std::map<CallId, api::SetGuest> guests;
   sound::Decoder speech_decoder;
@@ -107,17 +135,29 @@ class Calls : public testing::TestWithParam<LineCodec> {
   std::vector<Bytes> heard;
   std::set<CallId> hung_up;
   size_t wrong_pins = 0;
-  Switchboard board{
-      beeps(),
-      Seed{1},
-      {.tell_node = [this](const api::Request& request) { take(request); },
-       .send_sound =
-           [this](CallId id, ByteView packet) {
-             if (id == 1) heard.emplace_back(packet.begin(), packet.end());
-           },
-       .hang_up = [this](CallId id) { hung_up.insert(id); },
-       .report = [this](const std::string& news) { wrong_pins += news.ends_with("wrong PIN") ? 1 : 0; }},
-      now};
+  api::Removed removals;
+  Invitation guests_link;
+  bool gives_link = true;
+  bool is_node_paused = false;
+  uint32_t frames_lost = 0;
+  uint8_t starts = 0;
+  Switchboard board = make_board({});
+
+ private:
+  Switchboard make_board(CallerBook book) {
+    return {beeps(),
+            std::move(book),
+            Seed{++starts},
+            {.tell_node = [this](const api::Request& request) { take(request); },
+             .send_sound =
+                 [this](CallId id, ByteView packet) {
+                   if (id == 1) heard.emplace_back(packet.begin(), packet.end());
+                 },
+             .hang_up = [this](CallId id) { hung_up.insert(id); },
+             .report = [this](const std::string& news) { wrong_pins += news.ends_with("wrong PIN") ? 1 : 0; },
+             .show_pin = [](const std::string&) {}},
+            now};
+  }
 };
 
 TEST_P(Calls, HearTheOthersOnlyWhileTheyAreAdmitted) {
@@ -231,6 +271,100 @@ TEST_F(Calls, HoldWhileTheirNodeRestartsUnlessItComesBackInAnotherMeeting) {
   restart_node();
   EXPECT_THAT(guests, testing::IsEmpty());
   EXPECT_THAT(hung_up, testing::ElementsAre(1));
+}
+
+TEST_F(Calls, ComeBackByTheLinkWhosePinTheyKeyedIn) {
+  link.ticket = Seed{8};
+  gives_link = false;
+  call(1, pin());
+  set(GuestStanding::waiting);
+  board.note_disconnected(now);
+  link.ticket = Seed{9};
+  guests_link = {};
+  board.note_connected();
+  run_for(10s);
+  EXPECT_EQ(guests_link.ticket, Seed{8});
+  call(2, pin());
+  EXPECT_EQ(guests_link.ticket, Seed{9});
+}
+
+TEST_F(Calls, FromANumberStayOutThoughItsRemovalCameAfterItHadHungUpAndTheBridgeRestarted) {
+  call(1, pin());
+  const Seed key = guests.at(1).key;
+  set(GuestStanding::admitted);
+  board.end_call(1);
+  restart_bridge();
+  call(2, pin());
+  remove(key);
+  call(3, pin(), "0015550100789");
+  call(4, pin());
+  call(5, pin(), "+15550100788");
+  run_for(1s);
+  EXPECT_THAT(hung_up, testing::ElementsAre(2, 3, 4));
+  EXPECT_THAT(guests, testing::ElementsAre(testing::Key(5)));
+
+  board.handle(now, api::Removed{});
+  call(6, pin());
+  call(7, pin());
+  EXPECT_EQ(guests.at(6).key, key);
+  EXPECT_NE(guests.at(7).key, key);
+}
+
+TEST_F(Calls, OfOthersGoOnWhenOneWithTheSameOrNoNumberIsRemoved) {
+  call(1, pin());
+  set(GuestStanding::admitted);
+  call(2, pin());
+  call(3, pin(), "anonymous");
+  for (const CallId id : {1U, 3U}) remove(guests.at(id).key);
+  call(4, pin(), "anonymous");
+  EXPECT_THAT(hung_up, testing::IsEmpty());
+  EXPECT_EQ(guests.size(), 4);
+}
+
+TEST_F(Calls, AreToldOfANodeThatHangsOrIsCutOff) {
+  call(1, pin());
+  set(GuestStanding::admitted);
+  EXPECT_EQ(prompted_within(1min), 0);
+  is_node_paused = true;
+  EXPECT_GT(prompted_within(5s), 0);
+  is_node_paused = false;
+  EXPECT_GT(prompted_within(1s), 0);
+  EXPECT_EQ(prompted_within(1min), 0);
+  status.out_of_touch = status.links_lost = 2;
+  EXPECT_GT(prompted_within(2s), 0);
+  run_for(4min);
+  talk(0.2F);
+  EXPECT_THAT(spoken, testing::Not(testing::IsEmpty())) << "the node's other guests still hear them";
+}
+
+TEST_F(Calls, AreNotHeardUntilTheyAreToldOfARecordingThatBeganOnHold) {
+  call(1, pin());
+  set(GuestStanding::admitted);
+  board.set_on_hold(1, true);
+  board.handle(now, api::GuestState{.number = 1, .standing = GuestStanding::admitted, .recorded = true});
+  talk(0.2F);
+  EXPECT_THAT(spoken, testing::IsEmpty());
+  board.set_on_hold(1, false);
+  EXPECT_EQ(prompted_within(kPacketTime), 1);
+  board.change_codec(1, codec = LineCodec::pcma);
+  EXPECT_EQ(prompted_within(1s), 2);
+  talk(0.2F);
+  EXPECT_EQ(spoken.size(), 51 * 960);
+}
+
+TEST_F(Calls, AndTheMeetingAreToldWhatAPausedBridgeHasLost) {
+  call(1, pin());
+  set(GuestStanding::admitted);
+  talk(0.2F);
+  board.note_loss(now, 1);
+  EXPECT_EQ(frames_lost, 0);
+  now += 8s;
+  EXPECT_GT(prompted_within(1s), 0);
+  EXPECT_NEAR(frames_lost, 400, 1);
+  EXPECT_TRUE(guests.at(1).microphone);
+  board.note_loss(now, 1);
+  run_for(1s);
+  EXPECT_FALSE(guests.at(1).microphone) << "a *6 may have been among what its socket had no room for";
 }
 
 TEST(MaskedName, NeverShowsMoreThanHalfOfANumber) {

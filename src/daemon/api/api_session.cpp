@@ -332,6 +332,27 @@ Result<> ApiSession::handle(const api::DropGuest& request) {
   return guests_->drop(hub_.host().now(), request);
 }
 
+Result<> ApiSession::handle(const api::SetGuestLink& request) { return guests_->set_link(request); }
+
+Result<> ApiSession::handle(api::GetOwnLink) {
+  return reply(api::InvitationText{hub_.node().invitation(1).to_string()});
+}
+
+Result<> ApiSession::handle(api::FollowRemovals) {
+  guests_->follow_removals();
+  return {};
+}
+
+Result<> ApiSession::handle(const api::GuestGap& request) {
+  return guests_->skip_speech(hub_.host().now(), request);
+}
+
+Result<> ApiSession::handle(const api::LoseGuest& request) {
+  const Instant claimed = hub_.api_clock().to_host(request.heard_at);
+  const Instant now = hub_.host().now();
+  return guests_->lose(now, std::clamp(claimed, now - 1h, now), request.number);
+}
+
 Result<> ApiSession::handle(const api::GetFile& request) {
   files_.handle(request);
   return {};

@@ -81,6 +81,11 @@ class ApiSession {
   Result<> handle(const api::GuestSpeech& request);
   Result<> handle(const api::GuestHand& request);
   Result<> handle(const api::GuestVote& request);
+  Result<> handle(const api::SetGuestLink& request);
+  Result<> handle(api::GetOwnLink);
+  Result<> handle(api::FollowRemovals);
+  Result<> handle(const api::GuestGap& request);
+  Result<> handle(const api::LoseGuest& request);
   Result<> handle(const api::DropGuest& request);
   Result<> handle(const api::GetFile& request);
   Result<> handle(const api::PutFile& request);

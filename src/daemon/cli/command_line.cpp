@@ -1,5 +1,5 @@
-#include "base/algorithms.h"
 #include "daemon/cli/command_line.h"
+#include "base/algorithms.h"
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -93,7 +93,7 @@ class CommandLine {
                                  [this] { return media::run_record(options_.socket, record_); }),
                      record_);
     add_phone_flags(add_command("phone", "Let people join by telephone, through a SIP provider",
-                                [this] { return media::run_phone(options_.socket, phone_); }),
+                                [this] { return media::run_phone(options_.socket, options_.state, phone_); }),
                     phone_);
     add_command("pin", "Print the PIN that callers key in", [this] { return print_pin(options_.socket); });
     add_network_flags(add_command("netcheck", "Say who can reach this machine, and what to do about it",
