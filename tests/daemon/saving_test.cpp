@@ -311,6 +311,18 @@ class SmallDisk : public testing::Test {
   const std::string state = "/run/disk/node";
 };
 
+TEST_F(SmallDisk, IsNotSaidToHoldEverythingWhileAMessageIsUnsaved) {
+  RunningNode host{kHost + kLocal, state};
+  ASSERT_EQ(tell(host, "chair title Daily").exit_code, 0);
+  fill();
+  Client client = host.connect();
+  const api::Act say{Json{{"do", "say"}, {"text", std::string(900, 'x')}}.dump()};
+  ASSERT_TRUE(eventually([&] { return !client.ask<api::Done>(say, kPatience); }));
+  EXPECT_THAT(host.err(), testing::Not(HasSubstr("has now been saved")));
+  free();
+  EXPECT_TRUE(catches_up(host));
+}
+
 TEST_F(SmallDisk, AMeetingFoundedWhileItIsFullIsSavedOnceThereIsRoom) {
   run("cat /dev/zero >/run/disk/filler");
   RunningNode host{kHost + kLocal, state};
@@ -572,6 +584,20 @@ class LongMeeting : public testing::Test {
 
   const ScratchFolder folder;
 };
+
+TEST_F(LongMeeting, OpensWholeOnADiskWithNoRoomToCopyIt) {
+  if (const Result<> entered = enter_own_namespaces(); !entered) GTEST_SKIP() << entered.error().message;
+  ASSERT_EQ(run("mkdir /run/disk && mount -t tmpfs -o size=4m none /run/disk && cp -a " + folder / "node" +
+                " /run/disk && ! cat /dev/zero >/run/disk/filler")
+                .exit_code,
+            0);
+  RunningNode node{kHost + kLocal, "/run/disk/node"};
+  EXPECT_EQ(std::ranges::count(tell(node, "chat").out, '\n'), kEach);
+  run("rm /run/disk/filler");
+  ASSERT_TRUE(eventually([&] { return node.err().find("has now been saved") != std::string::npos; }));
+  EXPECT_EQ(run("grep -ao 'report [0-9]*' /run/disk/node/store/*.history | wc -l").out,
+            fmt::format("{}\n", kEach));
+}
 
 TEST_F(LongMeeting, EndsInAnErrorIfABlockOfItsLogIsDamaged) {
   change(".log", zero_a_block);

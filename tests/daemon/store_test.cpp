@@ -136,9 +136,37 @@ TEST_P(OldFolder, IsNotMixedWithWhatAnOlderProgramWritesAfterwards) {
   const Seed identity = StateFolder::open(state).value().identity();
   EXPECT_THAT(names_in(state), testing::ElementsAre("notes.txt", "store"));
   for (const std::string& name : files) write_file(state / name, "of a stranger");
+  EXPECT_FALSE(StateFolder::open(state));
+  for (const std::string& name : files) {
+    EXPECT_EQ(read_file(state / name), "of a stranger");
+    fs::remove(state / name);
+  }
+  write_file(state / "identity", "of one who found no meeting");
   StateFolder folder = StateFolder::open(state).value();
   EXPECT_EQ(folder.identity(), identity);
   EXPECT_TRUE(folder.load_meeting());
+}
+
+TEST_P(OldFolder, OpensWholeIfItIsPutBackAfterAStartThatFailed) {
+  const std::string state = scratch / "new laptop";
+  fs::create_directory_symlink(state, scratch / "state");
+  ASSERT_EQ(run(fmt::format("tidemesh join{} --state '{}'", kLocal, state)).exit_code, 1);
+  fs::copy(old / "state", state);
+  expect_same_chat(scratch / "state");
+  expect_same_answers(scratch / "state");
+}
+
+TEST_P(OldFolder, IsNotPassedOverIfItIsPutBackBesideALaterOne) {
+  const std::string state = copy_after(0);
+  ASSERT_TRUE(StateFolder::open(state));
+  fs::copy(old / "state", state);
+  for (const std::string& command : {"host" + kLocal, std::string{"chat --saved"}, std::string{"meetings"}}) {
+    const Outcome refused = run(fmt::format("timeout 20 tidemesh {} --state {}", command, state));
+    EXPECT_EQ(refused.exit_code, 1) << command;
+    EXPECT_THAT(refused.err, testing::HasSubstr("move " + state + "/store out"));
+  }
+  fs::rename(state + "/store", scratch / "aside");
+  expect_same_answers(state);
 }
 
 INSTANTIATE_TEST_SUITE_P(Versions, OldFolder, testing::Values("0.1.0", "0.2.0"));

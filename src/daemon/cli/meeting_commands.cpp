@@ -15,6 +15,7 @@
 #include "daemon/cli/whole_number.h"
 #include "daemon/store/saved_history.h"
 #include "daemon/store/state_folder.h"
+#include "daemon/store/store.h"
 #include "platform/output.h"
 #include "session/chat_feed.h"
 #include "session/meeting_json.h"
@@ -286,6 +287,7 @@ Result<> print_chat(NodePaths paths, bool keep_following, bool as_json) {
 }
 
 Result<> print_saved_chat(const Path& state, bool as_json) {
+  if (const Result<> one = check_one_store(state); !one) return one;
   const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(state);
   if (known.empty()) return fail("{} holds no meeting", state.string());
   const Invitation& meeting = known.front().invitation;
@@ -325,6 +327,7 @@ Result<> print_attendance(NodePaths paths) {
 }
 
 Result<> print_meetings(const Path& state) {
+  if (const Result<> one = check_one_store(state); !one) return one;
   const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(state);
   if (known.empty())
     return fail("{} holds no meeting; run `tidemesh host` or `tidemesh join INVITATION`", state.string());

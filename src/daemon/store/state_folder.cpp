@@ -38,6 +38,7 @@ Result<StateFolder> StateFolder::open(const std::filesystem::path& path) {
   }
   folder->remove(kPageAddressFile);
   const Result<> moved = move_into_store(path, *folder);
+  if (const Result<> one = check_one_store(path); !one) return tl::unexpected{one.error()};
   const std::filesystem::path store = store_of(path);
   // On a full disk the call goes on with the files where they are.
   if (!moved && store == path) return StateFolder{path, path, *folder, *folder};

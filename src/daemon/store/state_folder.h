@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "base/bytes.h"
 #include "base/cap_debt.h"
@@ -105,6 +106,8 @@ class StateFolder {
                                  Result<>* outcome = nullptr);
   // The same for a node that starts, once it has tried to move the old history there.
   ReadPart open_history(const Invitation& meeting);
+  // Adds what it could not move to the records of a log. The node then holds that, and saves it when it can.
+  void append_unmoved_history(const Invitation& meeting, Bytes& log) const;
   // Appends, and waits for the disk. Returns the file's size.
   Result<size_t> save_history(const Invitation& meeting, ByteView records);
   // Notes its whole length, so that an end that goes missing is not taken for a torn write.
@@ -149,6 +152,7 @@ class StateFolder {
   void store(const std::string& name, File file);
   tl::unexpected<Error> note_failure(const std::string& why);
   tl::unexpected<Error> note_failure() { return note_failure(folder_.why_not()); }
+  Result<size_t> note_append(const std::string& name, std::optional<size_t> size);
   // 0.1.0 and 0.2.0 kept the history in their logs. This copies it to its file, once, and changes no old
   // file. It can be cut off at any point, and is then done again.
   Result<> move_old_history(const Invitation& meeting, bool replaces_logs);
@@ -166,6 +170,7 @@ class StateFolder {
   Folder top_;                           // holds the lock
   std::map<std::string, File> owed_;     // by name
   std::map<std::string, Seed> secrets_;  // each stays the same for the whole run
+  std::set<std::string> behind_;         // the files to which the latest append has failed
   bool warned_of_failure_ = false;
   bool has_lost_history_ = false;
 };

@@ -72,6 +72,13 @@ Result<> StateFolder::move_old_history(const Invitation& meeting, bool replaces_
   return {};
 }
 
+void StateFolder::append_unmoved_history(const Invitation& meeting, Bytes& log) const {
+  const Key key = meeting::Log{meeting.secret}.key();
+  // check_history() tells of a file that cannot be read.
+  std::ignore = read_old_history(
+      top_path_, meeting, [&](const meeting::Entry& entry) { meeting::append_record(log, key, entry); });
+}
+
 Result<> StateFolder::read_old_history(const std::filesystem::path& path, const Invitation& meeting,
                                        const std::function<void(const meeting::Entry&)>& take) {
   const StateFolder folder = look_at(path);

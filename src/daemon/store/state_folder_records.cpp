@@ -51,6 +51,7 @@ Result<> StateFolder::check_log(const std::filesystem::path& path, const Invitat
 }
 
 Result<> StateFolder::check_history(const std::filesystem::path& path, const Invitation& meeting) {
+  if (const Result<> one = check_one_store(path); !one) return one;
   const StateFolder folder = look_at(path);
   for (const char* suffix : kOldHistorySuffixes) {
     if (folder.has_moved(meeting, suffix)) continue;
@@ -91,8 +92,16 @@ Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records
     if (const Result<> moved = move_old_history(meeting, true); !moved) return tl::unexpected{moved.error()};
     if (folder_.replace(name, contents, name + ".previous")) size = contents.size();
   }
-  if (!size) return note_failure();
-  if (!owes() && std::exchange(warned_of_failure_, false))
+  return note_append(name, size);
+}
+
+Result<size_t> StateFolder::note_append(const std::string& name, std::optional<size_t> size) {
+  if (!size) {
+    behind_.insert(name);
+    return note_failure();
+  }
+  behind_.erase(name);
+  if (behind_.empty() && !owes() && std::exchange(warned_of_failure_, false))
     spdlog::info("everything has now been saved to {}", path_.string());
   return *size;
 }
@@ -133,8 +142,8 @@ Result<size_t> StateFolder::save_history(const Invitation& meeting, ByteView rec
   std::string contents(has_lost_history_ ? kDiskBlockBytes : 0, '\0');
   const bool has_gap = !contents.empty();
   contents.append(records.begin(), records.end());
-  const std::optional<size_t> size = folder_.append(name, contents);
-  if (!size) return note_failure();
+  const Result<size_t> size = note_append(name, folder_.append(name, contents));
+  if (!size) return size;
   has_lost_history_ = false;
   if (has_gap || due == 0 || *size < due || *size >= due + kHistoryNotedEvery)
     write(name + "-length", std::to_string(*size), Need::handy);

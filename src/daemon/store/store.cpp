@@ -42,10 +42,16 @@ bool is_there(const fs::path& path) {
   return fs::exists(fs::symlink_status(path, ignored));
 }
 
+// A start that fails leaves an empty one.
+bool has_store(const fs::path& state) {
+  std::error_code unreadable;
+  return is_there(state / kStore) && !fs::is_empty(state / kStore, unreadable);
+}
+
 }  // namespace
 
 Result<> move_into_store(const fs::path& state, Folder& top) {
-  if (is_there(state / kStore)) return {};
+  if (has_store(state)) return {};
   const std::vector<std::string> names = files_to_move(state);
   if (names.empty() && !is_there(state / kHalfMoved)) return {};
   if (const Result<Folder> made = Folder::make(state / kHalfMoved); !made)
@@ -57,19 +63,33 @@ Result<> move_into_store(const fs::path& state, Folder& top) {
     const std::string to = fmt::format("{}/{}", kHalfMoved, name);
     // The one at the top is then what an old program has made since.
     if (is_there(state / to)) continue;
-    top.rename(name, to);
-    if (is_there(state / name)) return fail("{} cannot be moved", name);
+    if (!top.rename(name, to)) return fail("{} cannot be moved: {}", name, top.why_not());
     moved.sync(name);
   }
-  top.rename(kHalfMoved, kStore);
+  std::error_code absent;
+  fs::remove(state / kStore, absent);
+  if (!top.rename(kHalfMoved, kStore)) return fail("{} cannot be renamed: {}", kHalfMoved, top.why_not());
   top.sync(kStore);
-  return is_there(state / kStore) ? Result<>{} : fail("{} cannot be renamed", kHalfMoved);
+  return {};
+}
+
+Result<> check_one_store(const fs::path& state) {
+  if (!has_store(state)) return {};
+  const auto is_of_a_meeting = [](const std::string& name) { return name.starts_with("meeting"); };
+  if (std::ranges::none_of(files_to_move(state), is_of_a_meeting) &&
+      files_to_move(state / kHalfMoved).empty())
+    return {};
+  return fail(
+      "{0} holds two sets of files: this version's in `{1}`, and an older version's beside it. To go on with "
+      "the older version's, move {2} out of that folder. To go on with this version's, move all else out. "
+      "Keep what you move: it opens in a folder of its own, with --state",
+      state.string(), kStore, (state / kStore).string());
 }
 
 fs::path store_of(const fs::path& state) {
   if (Folder top = Folder::look_at(state); is_there(state / kHalfMoved) && top.try_lock())
     std::ignore = move_into_store(state, top);
-  if (is_there(state / kStore)) return state / kStore;
+  if (has_store(state)) return state / kStore;
   if (is_there(state / kHalfMoved) && !fs::is_empty(state / kHalfMoved)) return state / kHalfMoved;
   return files_to_move(state).empty() ? state / kStore : state;
 }

@@ -130,7 +130,7 @@ std::optional<size_t> Folder::append(const std::string& name, std::string_view c
   if (!make_if_missing()) return std::nullopt;
   const int folder = handle_->get();
   const Fd file{openat(folder, name.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK | O_CLOEXEC, 0600)};
-  const off_t before = lseek(file.get(), 0, SEEK_END);
+  const off_t before = file ? lseek(file.get(), 0, SEEK_END) : -1;
   handle_->names_unsynced |= before == 0;
   const bool saved = file &&
                      (contents.empty() || (write_all(file, contents) && fdatasync(file.get()) == 0)) &&
@@ -150,8 +150,8 @@ void Folder::sync(const std::string& name) const {
   }
 }
 
-void Folder::rename(const std::string& name, const std::string& to) {
-  renameat(handle_->get(), name.c_str(), handle_->get(), to.c_str());
+bool Folder::rename(const std::string& name, const std::string& to) {
+  return note(renameat(handle_->get(), name.c_str(), handle_->get(), to.c_str()) == 0);
 }
 
 void Folder::remove(const std::string& name) { unlinkat(handle_->get(), name.c_str(), 0); }

@@ -167,8 +167,8 @@ void Folder::sync(const std::string& name) const {
     FlushFileBuffers(file.get());
 }
 
-void Folder::rename(const std::string& name, const std::string& to) {
-  move_file(handle_->path / name, handle_->path / to);
+bool Folder::rename(const std::string& name, const std::string& to) {
+  return note(move_file(handle_->path / name, handle_->path / to));
 }
 
 void Folder::remove(const std::string& name) { DeleteFileW((handle_->path / name).c_str()); }
