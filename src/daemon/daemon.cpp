@@ -111,9 +111,7 @@ class Daemon {
     const Result<> saved = keeper_->finish(host_now(), [this] { wait_for_disk(); });
     for (file_keeper_.tend(host_now()); file_keeper_.is_busy(); file_keeper_.tend(host_now()))
       wait_for_disk();
-    if (const size_t unsent = loop_.node().files().count_unsent())
-      spdlog::warn("too few members have {} of your files; this node passes them on when it is back", unsent);
-    const Result<> held = loop_.check_handed_over();
+    const Result<> held = loop_.node().check_handed_over();
     if (!saved) {
       return fail("left the meeting, but {}, so what is new on this node is lost{}", saved.error().message,
                   held ? "" : ", and " + held.error().message);
@@ -363,6 +361,7 @@ Result<> run_node(const NodeOptions& options) {
   meeting->config.joined = !options.waits_for_join && !options.is_relay;
   meeting->config.is_relay = options.is_relay;
   meeting->config.read_history = folder->open_history(meeting->invitation);
+  folder->append_unmoved_history(meeting->invitation, meeting->config.saved);
   std::this_thread::sleep_for(folder->load_cap_debt().wait(api_now()));
   Result<UdpSocket> socket = UdpSocket::open(options.listen);
   if (!socket) return tl::unexpected{socket.error()};

@@ -74,8 +74,11 @@ void NodeLoop::run(const std::function<void(Instant)>& after_turn) {
       wait(std::min(next_wake() - host_now(), kLongestWait));
     }
   }
-  if (node_.meeting().history().handover().is_last_holder() && check_handed_over())
+  if (!node_.check_handed_over()) return;
+  if (node_.meeting().history().handover().is_last_holder())
     spdlog::info("no other member stays, so some chat and visits may be only here until this node is back");
+  if (const size_t files = node_.files().count_only_copies())
+    spdlog::info("too few members have {} of your files; this node passes them on when it is back", files);
 }
 
 void NodeLoop::leave() {
@@ -97,12 +100,6 @@ void NodeLoop::report_handover(Instant now) {
   report_at_ = now + kReportHandoverEvery;
   spdlog::info("handing over the chat and visits, {} entries so far; Ctrl-C now stops at once",
                handover.entries_fetched());
-}
-
-Result<> NodeLoop::check_handed_over() const {
-  if (const Result<> orders = node_.check_orders_held(); !orders) return orders;
-  const meeting::Meeting& meeting = node_.meeting();
-  return meeting.is_admitted() ? meeting.history().handover().check() : Result<>{};
 }
 
 void NodeLoop::turn() {

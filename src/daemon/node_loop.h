@@ -42,8 +42,6 @@ class NodeLoop {
   void turn_soon() { turn_wanted_ = true; }
   // Asked a second time, it does not wait for the hand-over.
   void leave();
-  // After the run: fails if the node has gone before others had its orders or its history.
-  Result<> check_handed_over() const;
 
  private:
   void turn();

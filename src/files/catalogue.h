@@ -29,6 +29,7 @@ class Catalogue {
   const PeerId* author_of(const FileId& file) const;
   // Places in posts().
   std::span<const size_t> posts_by(const PeerId& author) const;
+  std::span<const size_t> posts_of(const FileId& file) const { return by_file_.at(file); }
   // Whether this node's disk takes so much more of that author's.
   Result<> check_room(const PeerId& author, size_t bytes) const;
   bool has_room_for(const FileId& file) const {

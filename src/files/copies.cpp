@@ -34,17 +34,39 @@ size_t Copies::count_saved(Instant now, const Tended& tended) const {
   return ids.size() - 1;
 }
 
+bool Copies::is_sent(const meeting::PostedFile& post) const {
+  const bool is_first = catalogue_.posts()[catalogue_.posts_of(post.file).front()].message == post.message;
+  return store_.is_sent({post.file, post.message}) || (is_first && store_.is_sent({post.file}));
+}
+
+bool Copies::has_it(const meeting::PostedFile& post, Peer peer) const {
+  const auto found = holders_.find(post.message);
+  return found != holders_.end() && found->second.contains(mesh_.member(peer).run);
+}
+
 ChatState Copies::state_of(const meeting::PostedFile& post) const {
-  if (store_.is_sent(post.file)) return ChatState::sent;
-  const auto found = delivered_.find(post.file);
+  if (is_sent(post)) return ChatState::sent;
   // To a guest, its host is another member.
   const bool has_left_its_author =
-      found != delivered_.end() || (post.author != mesh_.self().id && store_.is_listed(post.file));
-  const auto has_it = [&](Peer peer) {
-    return found != delivered_.end() && contains(found->second, mesh_.member(peer).run);
-  };
-  return has_left_its_author && std::ranges::all_of(mesh_.members(), has_it) ? ChatState::delivered
-                                                                             : ChatState::sending;
+      holders_.contains(post.message) || (post.author != mesh_.self().id && store_.is_listed(post.file));
+  const bool all_have_it =
+      std::ranges::all_of(mesh_.members(), [&](Peer peer) { return has_it(post, peer); });
+  return has_left_its_author && all_have_it ? ChatState::delivered : ChatState::sending;
+}
+
+size_t Copies::count_only_copies() const {
+  size_t count = 0;
+  for (const PeerId& author : owed_) {
+    for (const size_t place : catalogue_.posts_by(author)) {
+      const meeting::PostedFile& post = catalogue_.posts()[place];
+      const auto stays_with_it = [&](Peer peer) {
+        return has_it(post, peer) && meeting_.history().handover().may_stay(peer);
+      };
+      count += !is_sent(post) && catalogue_.author_of(post.file) && store_.has(post.file) &&
+               std::ranges::none_of(mesh_.members(), stays_with_it);
+    }
+  }
+  return count;
 }
 
 void Copies::review(Instant now) {
@@ -54,18 +76,26 @@ void Copies::review(Instant now) {
     if (guest.host == mesh_.self().run) authors.insert(guest.id);
   }
   std::vector<FileId> unsent;
+  std::map<FileId, std::vector<meeting::EntryId>> messages;
   for (const PeerId& author : authors) {
     for (const size_t place : catalogue_.posts_by(author)) {
       const meeting::PostedFile& post = catalogue_.posts()[place];
       const ChatState state = state_of(post);
       meeting_.set_file_state(post.message, state);
       if (state == ChatState::sent || !catalogue_.author_of(post.file)) continue;
+      messages[post.file].push_back(post.message);
       if (store_.has(post.file)) owed_.insert(author);
       if (state == ChatState::sending && !mesh_.linked().empty()) unsent.push_back(post.file);
     }
   }
   choose_files(now, unsent);
-  for (auto& [file, tended] : tended_) ask_keepers(now, file, tended);
+  for (auto& [file, tended] : tended_) {
+    // A receipt says nothing of a message that came after it.
+    if (std::exchange(tended.messages, messages[file]) != tended.messages) {
+      for (Keeper& keeper : tended.keepers | std::views::values) keeper.saved_at = kLongAgo;
+    }
+    ask_keepers(now, file, tended);
+  }
 }
 
 // One that nobody takes, or that has been lost, must not hold up the rest.
@@ -129,13 +159,12 @@ void Copies::handle(Instant now, Peer from, const Have& have) {
     keeper.pieces = pieces;
     keeper.progress_at = tended.progress_at = now;
   }
-  const size_t saved = count_saved(now, tended);
-  if (saved >= kCopies) {
-    store_.mark_sent(have.file);
-    delivered_.erase(have.file);
-  } else if (saved > 0 && saved == mesh_.members().size()) {
-    std::vector<RunTag>& runs = delivered_[have.file] = {};
-    for (const Peer peer : mesh_.members()) runs.push_back(mesh_.member(peer).run);
+  if (have.disk != Have::Disk::saved) return;
+  for (const meeting::EntryId message : tended.messages) {
+    holders_[message].insert(mesh_.member(from).run);
+    if (count_saved(now, tended) < kCopies) continue;
+    store_.mark_sent({have.file, message});
+    holders_.erase(message);
   }
 }
 

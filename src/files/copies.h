@@ -17,6 +17,7 @@ class Copies {
   // Call a few times a second while is_spreading(), and otherwise once.
   void review(Instant now);
   meeting::ChatState state_of(const meeting::PostedFile& post) const;
+  size_t count_only_copies() const;
   // One of them is on too few disks, and another member has lately got more of it.
   bool is_spreading(Instant now) const;
 
@@ -34,9 +35,12 @@ class Copies {
   };
   struct Tended {
     std::map<Peer, Keeper> keepers;
+    std::vector<meeting::EntryId> messages;  // that name it, and for which they were asked
     Instant progress_at;
   };
 
+  bool is_sent(const meeting::PostedFile& post) const;
+  bool has_it(const meeting::PostedFile& post, Peer peer) const;
   void choose_files(Instant now, const std::vector<FileId>& unsent);
   void ask_keepers(Instant now, const FileId& file, Tended& tended);
   size_t count_saved(Instant now, const Tended& tended) const;
@@ -50,8 +54,8 @@ class Copies {
   Offer offer_;
   std::set<PeerId> owed_;  // those with a file here that is not sent. A guest may have gone since.
   std::map<FileId, Tended> tended_;
-  // Those that all other members have, who are too few, with their runs.
-  std::map<FileId, std::vector<RunTag>> delivered_;
+  // The runs that have saved each message's file, until they are enough.
+  std::map<meeting::EntryId, std::set<RunTag>> holders_;
   std::map<FileId, size_t> turns_;  // the latest that each has had
   size_t turn_ = 0;
   Allowance proving_;

@@ -9,6 +9,16 @@
 // each.
 namespace tidemesh::files {
 
+// That three others had a file when it was sent with one message. They may have deleted it by the next.
+struct SentMark {
+  static constexpr uint64_t kFirstMessage = 0;  // whichever that was: older marks name none
+
+  FileId file;
+  uint64_t message = kFirstMessage;
+
+  auto operator<=>(const SentMark&) const = default;
+};
+
 struct DiskJob {
   enum class Kind : uint8_t {
     list,
@@ -18,7 +28,8 @@ struct DiskJob {
   };
   Kind kind = Kind::list;
   FileId file{};
-  WholeFile content{};  // to write
+  WholeFile content{};   // to write
+  uint64_t message = 0;  // to mark
 };
 
 struct DiskAnswer {
@@ -26,7 +37,7 @@ struct DiskAnswer {
   WholeFile content{};
   // Of a list.
   std::set<FileId> saved{};
-  std::set<FileId> sent{};
+  std::set<SentMark> sent{};
   uint64_t free_bytes = 0;  // that files may take
 };
 
@@ -38,13 +49,13 @@ class MemoryDisk {
     const auto kept = std::ranges::find(contents, job.file, &Content::id);
     if (kept != contents.end()) answer.content = *kept;
     if (job.kind == DiskJob::Kind::write && !answer.content) contents.push_back(job.content);
-    if (job.kind == DiskJob::Kind::mark_sent) sent.insert(job.file);
+    if (job.kind == DiskJob::Kind::mark_sent) sent.insert({job.file, job.message});
     for (const WholeFile& each : contents) answer.saved.insert(each->id());
     return answer;
   }
 
   std::vector<WholeFile> contents;
-  std::set<FileId> sent;
+  std::set<SentMark> sent;
   uint64_t free_bytes = UINT64_MAX / 2;
 };
 

@@ -83,12 +83,6 @@ std::optional<Result<>> Files::check_taken(const PeerId& author, const FileId& f
       []() -> Result<> { return fail("the node does not have that file; hand it in first"); });
 }
 
-size_t Files::count_unsent() const {
-  return static_cast<size_t>(std::ranges::count_if(catalogue_.posts_by(mesh_.self().id), [&](size_t place) {
-    return copies_.state_of(catalogue_.posts()[place]) == meeting::ChatState::sending;
-  }));
-}
-
 void Files::handle_message(Instant now, Peer from, ByteView payload) {
   const std::optional<Message> message = decode(payload);
   if (!message) {
@@ -170,6 +164,7 @@ void Files::forget(Peer peer) {
 void Files::follow_chat(Instant now) {
   for (const size_t place : catalogue_.follow()) {
     const FileId& file = catalogue_.posts()[place].file;
+    if (catalogue_.posts_of(file).size() > 1) store_.doubt(file);
     if (store_.is_held(file)) keep(now, file);
     spares_.add(now, place);
     review_at_ = now;

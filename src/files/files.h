@@ -37,8 +37,8 @@ class Files {
 
   std::optional<DiskJob> poll_disk_job() { return store_.poll_job(); }
   void handle(Instant now, DiskAnswer answer) { store_.handle(now, std::move(answer)); }
-  // How many files of the user's are neither sent nor delivered.
-  size_t count_unsent() const;
+  // How many files, of the user or of guests, are here and are not known to be with a member who stays.
+  size_t count_only_copies() const { return copies_.count_only_copies(); }
 
   // For the node.
 

@@ -85,8 +85,15 @@ void Store::save(const FileId& file) {
     jobs_.push_back({DiskJob::Kind::write, file, cache_.at(file).content});
 }
 
-void Store::mark_sent(const FileId& file) {
-  if (sent_.insert(file).second && has_disk_) jobs_.push_back({DiskJob::Kind::mark_sent, file});
+void Store::doubt(const FileId& file) {
+  if (!is_safe(file)) return;
+  cache_.at(file).is_saved = false;
+  jobs_.push_back({DiskJob::Kind::read, file});
+}
+
+void Store::mark_sent(const SentMark& mark) {
+  if (sent_.insert(mark).second && has_disk_)
+    jobs_.push_back({DiskJob::Kind::mark_sent, mark.file, nullptr, mark.message});
 }
 
 std::optional<DiskJob> Store::poll_job() {
@@ -95,7 +102,7 @@ std::optional<DiskJob> Store::poll_job() {
 }
 
 void Store::handle(Instant now, DiskAnswer answer) {
-  const auto [kind, file, content] = std::move(jobs_.front());
+  const auto [kind, file, content, message] = std::move(jobs_.front());
   jobs_.pop_front();
   is_working_ = false;
   if (kind == DiskJob::Kind::list) {

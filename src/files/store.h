@@ -37,8 +37,11 @@ class Store {
   void save(const FileId& file);
   bool is_saving(const FileId& file) const { return has_job(DiskJob::Kind::write, file); }
 
-  bool is_sent(const FileId& file) const { return sent_.contains(file); }
-  void mark_sent(const FileId& file);
+  // Its user may have deleted it since it came into memory, so it is not safe until it has been read again.
+  void doubt(const FileId& file);
+
+  bool is_sent(const SentMark& mark) const { return sent_.contains(mark); }
+  void mark_sent(const SentMark& mark);
 
   std::optional<DiskJob> poll_job();
   void handle(Instant now, DiskAnswer answer);
@@ -61,7 +64,7 @@ class Store {
 
   bool has_disk_;
   std::set<FileId> saved_;
-  std::set<FileId> sent_;
+  std::set<SentMark> sent_;
   std::set<FileId> damaged_;
   uint64_t used_bytes_ = 0;
   uint64_t free_bytes_ = 0;

@@ -141,8 +141,9 @@ OrderCustody::Wait OrderCustody::begin_wait(Instant now) {
 
 Result<> OrderCustody::check(Wait& wait) {
   while (!wait.orders.empty() && !unheld().contains(wait.orders.back())) wait.orders.pop_back();
+  if (wait.orders.empty() || (mesh_.members().empty() && !mesh_.has_given_any_up())) return {};
   // A node that has only passed on what others ordered need not wait for a line that is down.
-  if (wait.orders.empty() || mesh_.members().empty() || (mesh_.linked().empty() && !own_unheld_)) return {};
+  if (mesh_.linked().empty() && !own_unheld_) return {};
   if (std::ranges::all_of(wait.orders,
                           [&](EntryId id) { return !unheld_.contains(id) || first_receipts_.contains(id); }))
     return fail("only one other member has confirmed the latest orders");
@@ -152,7 +153,8 @@ Result<> OrderCustody::check(Wait& wait) {
 
 std::optional<Result<>> OrderCustody::outcome(Instant now, Wait& wait) {
   const Result<> held = check(wait);
-  if (held || now >= wait.since + kLongestWait || now >= std::max(wait.since, progress_at_) + kLongestStall ||
+  if (held || mesh_.members().empty() || now >= wait.since + kLongestWait ||
+      now >= std::max(wait.since, progress_at_) + kLongestStall ||
       now >= std::max(wait.since, linked_at_) + kLongestCut)
     return held;
   awaited_until_ = now + kLongestGap;

@@ -33,7 +33,7 @@ class OrderCustody {
   };
   // For the orders that this node has now.
   Wait begin_wait(Instant now);
-  // Nothing while it is worth waiting on. It succeeds at once if nobody else is present.
+  // Nothing while it is worth waiting on. It succeeds at once if all the others have left.
   std::optional<Result<>> outcome(Instant now, Wait& wait);
   // How things stand now.
   Result<> check(Wait& wait);

@@ -77,6 +77,9 @@ bool Directory::learn(Instant now, Announcement announcement) {
       entries_[index(*peer)].announcement.member.speech_frames = announcement.member.speech_frames;
       remove(now, *peer);
     }
+    if (const auto lost = given_up_.find(announcement.member.id);
+        lost != given_up_.end() && (lost->second == run || contains(announcement.earlier_runs, lost->second)))
+      given_up_.erase(lost);
     bury(now, {std::move(announcement)});
     return true;
   }
@@ -131,6 +134,7 @@ std::optional<Peer> Directory::list(Instant now, Entry entry) {
   departed_.erase(entry.announcement.member.run);
   by_run_[entry.announcement.member.run] = peer;
   by_id_[entry.announcement.member.id] = peer;
+  given_up_.erase(entry.announcement.member.id);
   store(peer, std::move(entry));
   listed_[index(peer)] = true;
   members_.push_back(peer);
@@ -164,6 +168,8 @@ void Directory::list_living(size_t part, std::vector<Rumour>& rumours) const {
 void Directory::remove(Instant now, Peer peer) {
   by_run_.erase(member(peer).run);
   by_id_.erase(member(peer).id);
+  if (!entry(peer).struck_off && given_up_.size() < kMaxMembers)
+    given_up_[member(peer).id] = member(peer).run;
   cameras_ -= member(peer).camera;
   listed_[index(peer)] = false;
   set_living(peer, {});

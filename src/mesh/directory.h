@@ -92,6 +92,8 @@ class Directory {
     bool open;
   };
   const std::vector<LastSeen>& long_silent() const { return long_silent_; }
+  // All who have been listed, and have gone with no goodbye that this node has heard.
+  const std::map<PeerId, RunTag>& given_up() const { return given_up_; }
   std::optional<Peer> find(RunTag run) const;
   std::optional<Peer> find(const PeerId& id) const;
   // Among the listed and the departed.
@@ -122,6 +124,7 @@ class Directory {
   std::map<PeerId, Peer> by_id_;
   std::map<RunTag, Entry> departed_;  // suspected_at is when each went
   std::vector<LastSeen> long_silent_;
+  std::map<PeerId, RunTag> given_up_;
   std::deque<MeshEvent> changes_;
   std::deque<MeshEvent> events_;  // at most two for each handle
 };

@@ -49,6 +49,20 @@ void Node::leave(Instant now) {
 
 Result<> Node::check_orders_held() const { return parts_->orders_held; }
 
+Result<> Node::check_handed_over() const {
+  const Parts& p = *parts_;
+  const meeting::History& history = p.meeting.history();
+  const size_t files = p.files.count_only_copies();
+  if (!p.orders_held) return p.orders_held;
+  // It is told of few members, and none takes anything from it.
+  const bool is_out = !p.meeting.is_admitted();
+  if (is_out && history.custody().has_news_that_nobody_holds())
+    return fail("no other member had confirmed the latest messages when this node was shut out");
+  if (files > 0 && !is_out && history.handover().may_any_stay())
+    return fail("no member who stays has {} of the files that were sent from here", files);
+  return is_out ? Result<>{} : history.handover().check();
+}
+
 bool Node::has_left() const { return parts_->left; }
 
 }  // namespace tidemesh

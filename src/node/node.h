@@ -115,6 +115,8 @@ class Node {
   void leave(Instant now);
   // After that, fails if it gave up on them, or is waiting still.
   Result<> check_orders_held() const;
+  // Fails unless members who stay have all that this node holds, or all the others have said goodbye.
+  Result<> check_handed_over() const;
 
   // Fills `out` and returns true while there is something to send that the pace allows.
   bool poll_transmit(Instant now, Datagram& out);

@@ -92,6 +92,56 @@ TEST(Files, OneThatIsSentOutlastsAPowerCutAndTheLossOfItsSenderAndTwoOthers) {
   EXPECT_TRUE(call.open(latecomer, call.file));
 }
 
+TEST(Files, OneThatIsSentAgainGetsOntoThreeDisksAgain) {
+  // While they still have it in memory, and afterwards.
+  for (const Duration later : {Duration{100ms}, Duration{2min}}) {
+    FileCall call{4};
+    ASSERT_TRUE(call.reaches(0, call.send(0, call.file), ChatState::sent));
+    call.run_for(later);
+    for (const size_t keeper : {1, 2, 3}) call.machines[keeper].files.contents.clear();
+    ASSERT_TRUE(call.reaches(0, call.send(0, call.file), ChatState::sent));
+    EXPECT_EQ(call.copies(), 4);
+  }
+}
+
+TEST(Files, AMarkThatNamesNoMessageStandsForTheFirstOnly) {
+  FileCall call{4};
+  const meeting::EntryId first = call.send(0, call.file);
+  ASSERT_TRUE(call.reaches(0, first, ChatState::sent));
+  call.run_for(3s);
+  call.machines[0].files.sent = {{call.file->id()}};
+  for (const size_t keeper : {1, 2, 3}) call.machines[keeper].files = {.free_bytes = 0};
+  for (const size_t each : {0, 1, 2, 3}) call.start(each);
+  call.run_for(5s);
+  EXPECT_TRUE(call.reaches(0, first, ChatState::sent));
+  EXPECT_FALSE(call.reaches(0, call.send(0, call.file), ChatState::sent));
+}
+
+TEST(Files, LeavingWithTheOnlyCopyFailsWhileAnybodyStays) {
+  for (const bool is_taken : {false, true}) {
+    FileCall call{3};
+    call.machines[1].file_disk_works = is_taken;
+    call.machines[2].file_disk_works = false;
+    call.send(0, call.file);
+    call[0].leave(call.now);
+    call.run_for(40s);
+    ASSERT_TRUE(call[0].has_left());
+    const Result<> left = call[0].check_handed_over();
+    ASSERT_EQ(left.has_value(), is_taken);
+    EXPECT_TRUE(left || left.error().message.find("1 of the files") != std::string::npos);
+  }
+}
+
+TEST(Files, TheLastToLeaveASmallMeetingDoesNotFailForThem) {
+  FileCall call{2};
+  ASSERT_TRUE(call.reaches(0, call.send(0, call.file), ChatState::delivered));
+  for (const size_t each : {1, 0}) {
+    call[each].leave(call.now);
+    call.run_for(3s);
+    EXPECT_TRUE(call[each].has_left() && call[each].check_handed_over());
+  }
+}
+
 TEST(Files, AreNotSentWhileTheThirdDiskHangsOrIsFull) {
   for (const bool is_full : {false, true}) {
     FileCall call{4};

@@ -15,6 +15,15 @@ constexpr std::string_view kSentSuffix = ".sent";
 // For the orders and the chat, and for whatever else its user does.
 constexpr uintmax_t kLeftFreeBytes = 500 << 20;
 
+// FILE.MESSAGE.sent, or FILE.sent.
+std::optional<files::SentMark> mark_in(const fs::path& path) {
+  const std::optional<FileId> file = FileId::parse(path.stem().stem().string());
+  if (!file || path.extension() != kSentSuffix) return std::nullopt;
+  const std::string message = path.stem().extension().string();
+  if (message.empty()) return files::SentMark{*file};
+  return files::SentMark{*file, std::strtoull(message.c_str() + 1, nullptr, 16)};
+}
+
 DiskAnswer list_files(const fs::path& folder) {
   DiskAnswer listing;
   std::error_code error;
@@ -26,7 +35,7 @@ DiskAnswer list_files(const fs::path& folder) {
     const std::optional<FileId> file = FileId::parse(entry.path().stem().string());
     const fs::path suffix = entry.path().extension();
     if (file && suffix.empty()) listing.saved.insert(*file);
-    if (file && suffix == kSentSuffix) listing.sent.insert(*file);
+    if (const std::optional<files::SentMark> mark = mark_in(entry.path())) listing.sent.insert(*mark);
     // A write that a kill has cut short.
     if (std::error_code ignored; file && suffix == ".new") fs::remove(entry.path(), ignored);
   }
@@ -71,7 +80,8 @@ DiskAnswer work_in_folder(const fs::path& folder, const DiskJob& job) {
     case DiskJob::Kind::write:
       return write_stored_file(folder, job.file.to_string(), job.content);
     case DiskJob::Kind::mark_sent:
-      return write_stored_file(folder, job.file.to_string().append(kSentSuffix), nullptr);
+      return write_stored_file(
+          folder, fmt::format("{}.{:016x}{}", job.file.to_string(), job.message, kSentSuffix), nullptr);
     case DiskJob::Kind::list:
       break;
   }

@@ -13,13 +13,18 @@ constexpr Duration kProofEvery = 20ms;  // each takes a key exchange
 }  // namespace
 
 void Custody::add(Instant now, EntryId message) {
+  take_on(now, message);
+  if (holders_.contains(message) && holders_.at(message).empty()) only_here_.insert(message);
+}
+
+void Custody::take_on(Instant now, EntryId message) {
   if (sent_.contains(message) || !holders_.try_emplace(message).second) return;
   gap_ = kFirstGap;
   ask_at_ = std::min(ask_at_, now + gap_);
 }
 
 void Custody::note(Instant now, const Entry& message) {
-  if (authors_.contains(message.author)) add(now, message.id);
+  if (authors_.contains(message.author)) take_on(now, message.id);
 }
 
 void Custody::note(const MeshEvent& event) {
@@ -54,6 +59,7 @@ void Custody::handle(Peer from, const Receipts& receipts) {
     const auto found = holders_.find(id);
     if (found == holders_.end() || !found->second.try_emplace(mesh_.member(from).id, arrivals_).second)
       continue;
+    only_here_.erase(id);
     // It may be an earlier holder that has lost its disk. So those who answered before it came are asked
     // again.
     std::erase_if(found->second, [&](const auto& holder) { return holder.second < arrived_as_[from]; });
@@ -102,7 +108,7 @@ void Custody::review(Instant now) {
   }
   for (const PeerId& author : authors) {
     if (authors_.contains(author)) continue;
-    for (const EntryId message : transcript_.messages_by(author)) add(now, message);
+    for (const EntryId message : transcript_.messages_by(author)) take_on(now, message);
   }
   authors_ = std::move(authors);
   for (const auto& [id, holders] : holders_) {

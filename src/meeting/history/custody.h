@@ -27,6 +27,7 @@ class Custody {
 
   // One that was sent in an earlier run.
   void restore(EntryId message) { sent_.insert(message); }
+  // One that has just been written, here or by a guest.
   void add(Instant now, EntryId message);
   // Of every message as it comes into the archive.
   void note(Instant now, const Entry& message);
@@ -38,12 +39,14 @@ class Custody {
 
   // Of a message by this node or one of its guests.
   ChatState state_of(EntryId message) const;
+  bool has_news_that_nobody_holds() const { return !only_here_.empty(); }
   const std::set<EntryId>& sent() const { return sent_; }
   bool has_newly_sent() const { return !newly_sent_.empty(); }
   // The messages that have become safe since the last call.
   std::vector<EntryId> take_sent() { return std::exchange(newly_sent_, {}); }
 
  private:
+  void take_on(Instant now, EntryId message);
   void review(Instant now);
   void give_owed_receipts();
   std::vector<EntryId> unconfirmed_by(Peer peer) const;
@@ -61,6 +64,7 @@ class Custody {
   // Of those that are not safe yet, each with the count of arrivals at its receipt.
   std::map<EntryId, std::map<PeerId, uint64_t>> holders_;
   std::set<EntryId> delivered_;  // of those, as the transcript was last told
+  std::set<EntryId> only_here_;  // written in this run, and with no receipt
   std::set<EntryId> sent_;
   std::vector<EntryId> newly_sent_;
   std::set<PeerId> authors_;          // this node and its guests, at the last review

@@ -75,9 +75,13 @@ bool Handover::is_over(Instant now) const {
   return mesh_.linked().empty() || now >= begun_at_ + kPatienceWithSilence;
 }
 
+bool Handover::may_any_stay() const {
+  return std::ranges::any_of(mesh_.members(), std::bind_front(&Handover::may_stay, this)) ||
+         mesh_.has_given_any_up();
+}
+
 Result<> Handover::check() const {
-  const bool may_any_stay = std::ranges::any_of(mesh_.members(), std::bind_front(&Handover::may_stay, this));
-  if (!is_last_holder() || !(may_any_stay || had_backlog_)) return {};
+  if (!is_last_holder() || !(may_any_stay() || had_backlog_)) return {};
   return fail("no member who stays has confirmed all the chat and visits");
 }
 

@@ -24,7 +24,10 @@ class Handover {
   bool is_over(Instant now) const;
   // No member who stays is known to have all that this node holds.
   bool is_last_holder() const;
-  // Fails if it is, unless all the others have gone or are going too, and had no backlog to fetch.
+  bool may_stay(Peer peer) const;
+  // False only if all the others have said goodbye, or are going too.
+  bool may_any_stay() const;
+  // Fails if it is the last holder, unless none may stay, and had no backlog to fetch.
   Result<> check() const;
   // By the member who has got furthest.
   uint64_t entries_fetched() const;
@@ -52,7 +55,6 @@ class Handover {
 
   void ask(Instant now, const std::function<bool(Peer)>& trusts);
   size_t takers() const;
-  bool may_stay(Peer peer) const;
 
   const Archive& archive_;
   Mesh& mesh_;

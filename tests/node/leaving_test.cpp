@@ -1,0 +1,80 @@
+#include <gmock/gmock.h>
+
+#include "node/gathering.h"
+
+namespace tidemesh::test {
+namespace {
+
+class ALeaver : public testing::Test {
+ protected:
+  Result<> leave(size_t who) {
+    call[who].leave(call.now);
+    for (const Instant end = call.now + 60s; call.now < end && !call[who].has_left();) call.run_for(100ms);
+    EXPECT_TRUE(call[who].has_left());
+    return call[who].check_handed_over();
+  }
+  void cut_off(size_t who, Duration length) {
+    call.machines[who].side = 1;
+    call.run_for(length);
+  }
+  void say(size_t who) { ASSERT_TRUE(call[who].meeting().act(call.now, {.text = "The bridge is down."})); }
+
+  Gathering call{3};
+};
+
+TEST_F(ALeaver, FailsInACutThoughAllTheOthersHaveBeenGivenUp) {
+  cut_off(2, 1min);
+  ASSERT_EQ(call[2].status(call.now).members, 1u);
+  say(2);
+  EXPECT_FALSE(leave(2));
+}
+
+TEST_F(ALeaver, AndLongForgotten) {
+  cut_off(2, 30min);
+  say(2);
+  EXPECT_FALSE(leave(2));
+}
+
+TEST_F(ALeaver, SoItDoesWithAnOrder) {
+  cut_off(0, 1min);
+  ASSERT_TRUE(call[0].meeting().act(call.now, {.verb = meeting::Action::Verb::title, .text = "Flood"}));
+  const Result<> left = leave(0);
+  ASSERT_FALSE(left);
+  EXPECT_THAT(left.error().message, testing::HasSubstr("orders"));
+}
+
+TEST_F(ALeaver, SucceedsForAllOnceTheCutHasHealed) {
+  cut_off(2, 1min);
+  say(2);
+  call.machines[2].side = 0;
+  call.run_for(1min);
+  for (const size_t each : {0, 1, 2}) EXPECT_TRUE(leave(each)) << each;
+}
+
+TEST_F(ALeaver, SucceedsForAllOnceOneWhoCrashedIsBack) {
+  call.machines[2].node.reset();
+  call.run_for(1min);
+  call.start(2);
+  call.run_for(5s);
+  for (const size_t each : {2, 1, 0}) EXPECT_TRUE(leave(each)) << each;
+}
+
+TEST_F(ALeaver, OneWhoIsShutOutFailsOnlyForWordsThatNobodyHas) {
+  call.machines[2].side = 1;
+  say(2);
+  for (const size_t each : {1, 2}) {
+    ASSERT_TRUE(call[0].meeting().act(
+        call.now, {.verb = meeting::Action::Verb::remove, .who = call[each].id().to_string()}));
+  }
+  call.run_for(1s);
+  call.machines[2].side = 0;
+  call.run_for(20s);
+  ASSERT_FALSE(call[2].meeting().is_admitted());
+  EXPECT_FALSE(leave(2));
+  EXPECT_TRUE(leave(1));
+  call.run_for(1min);
+  EXPECT_TRUE(leave(0));
+}
+
+}  // namespace
+}  // namespace tidemesh::test
