@@ -156,9 +156,10 @@ void Overseer::handle_timeout(Instant now) {
 
 // The page of a guest who chairs keeps asking.
 void Overseer::record(Instant now) {
-  if (!meeting_.log().is_chair(context_.mesh.self().id) && now > asked_at_ + kWordLasts) return;
-  if (const auto* title = meeting_.log().find<meeting::Title>()) timeline_.title = title->text;
-  timeline_.add((now.time_since_epoch() + wall_lead_) / 1s, picture(now));
+  if (!chairs() && now > asked_at_ + kWordLasts) return;
+  Timeline& timeline = chairs() ? timeline_ : guests_timeline_;
+  if (const auto* title = meeting_.log().find<meeting::Title>()) timeline.title = title->text;
+  timeline.add((now.time_since_epoch() + wall_lead_) / 1s, picture(now));
 }
 
 Result<Picture> Overseer::picture_for(Instant now, const PeerId& person) {

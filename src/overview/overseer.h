@@ -28,8 +28,10 @@ class Overseer {
 
   // Fails unless that person chairs.
   Result<Picture> picture_for(Instant now, const PeerId& person);
-  // It grows while there is a chair at this node.
+  // It grows while this node's own user chairs.
   Timeline& timeline() { return timeline_; }
+  // For a chair at this node, who may be a guest.
+  const Timeline& timeline_to_report() const { return chairs() ? timeline_ : guests_timeline_; }
   void set_wall_lead(Duration lead) { wall_lead_ = lead; }
   const Collector& collector() const { return collector_; }
 
@@ -44,6 +46,7 @@ class Overseer {
   Totals own_supply() const;
   const Picture& picture(Instant now);
   void record(Instant now);
+  bool chairs() const { return meeting_.log().is_chair(context_.mesh.self().id); }
 
   const DeliveryContext context_;
   const meeting::Meeting& meeting_;
@@ -68,6 +71,7 @@ class Overseer {
   Periodic recording_;
   Duration wall_lead_{};
   Timeline timeline_;
+  Timeline guests_timeline_;  // it is not this node's user's, so it is never saved
 };
 
 }  // namespace tidemesh::overview

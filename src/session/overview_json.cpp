@@ -102,7 +102,7 @@ Result<api::Overview> answer_overview(Instant now, Node& node, const PeerId& ask
     json["forecast"] = forecast_to_json(*picture, *expected);
   }
   if (asked.contains("report"))
-    json["report"] = overview::render_report(node.overseer().timeline()).value_or("");
+    json["report"] = overview::render_report(node.overseer().timeline_to_report()).value_or("");
   return api::Overview{json.dump(-1, ' ', false, Json::error_handler_t::replace)};
 }
 
