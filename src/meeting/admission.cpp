@@ -5,6 +5,28 @@
 namespace tidemesh::meeting {
 namespace {
 
+// A badge that it held or gave before its certificate ran out, in a stay that it has not ended. A relay that
+// has only guests holds none.
+const Entry* proof_of_overtime(const Log& log, const PeerId& id, Date today) {
+  if (!may_be_in_overtime(log, id, today)) return nullptr;
+  const Date until = log.find<Certificate>(id)->until;
+  const Fingerprint name = veil_of(log.key(), id);
+  const Entry* goodbye = log.badges().goodbye_of(name);
+  const auto is_of_that_call = [&](Date date) { return date < until && until < date + kLongestMeeting; };
+  for (const BadgeBook::Badge& badge : log.badges().badges_of(name)) {
+    if (badge.given && badge.given->stay > (goodbye ? goodbye->stamp : kNoStay) &&
+        is_of_that_call(badge.date()))
+      return badge.entry;
+  }
+  for (const Entry& entry : log.between({kTopic<Badges>, id}, {kTopic<Badges>, id, UINT64_MAX})) {
+    for (const Badges::Given& given : entry.as<Badges>()->given) {
+      const Date date = entry.as<Badges>()->started + given.at_ms;
+      if (is_of_that_call(date) && (!goodbye || goodbye->as<Goodbye>()->date < date)) return &entry;
+    }
+  }
+  return nullptr;
+}
+
 Admission judge(const Log& log, const PeerId& id, Date today, std::vector<const Entry*>* grounds) {
   if (is_exempt(log, id, today)) return {};
   if (log.is_removed(id)) return {Standing::removed};
@@ -55,7 +77,12 @@ Admission admission_of(const Log& log, const PeerId& id, Date today) {
 }
 
 bool is_exempt(const Log& log, const PeerId& id, Date today) {
-  return log.is_chair(id) || certificate_of(log, id, today);
+  return log.is_chair(id) || certificate_of(log, id, today) || proof_of_overtime(log, id, today);
+}
+
+bool may_be_in_overtime(const Log& log, const PeerId& id, Date today) {
+  const Certificate* certificate = log.find<Certificate>(id);
+  return certificate && certificate->until <= today && today - certificate->until < kLongestMeeting;
 }
 
 const Certificate* certificate_of(const Log& log, const PeerId& id, Date today) {
@@ -98,6 +125,8 @@ std::vector<const Entry*> grounds_for(const Log& log, const PeerId& id, Date tod
     }
   }
   std::ranges::for_each(cleared, add_with_term);
+  add(proof_of_overtime(log, id, today));
+  if (may_be_in_overtime(log, id, today)) add(log.badges().goodbye_of(veil_of(log.key(), id)));
   add_with_term(log.find({kTopic<Title>}));
   add(log.find({kTopic<Ticket>, id}));
   return grounds;
@@ -136,6 +165,27 @@ DoorMode door_mode(const Log& log) {
 std::optional<PeerId> current_ticket(const Log& log) {
   const Entry* link = log.find(kLink);
   return link ? std::optional{ticket_of(*link)} : std::nullopt;
+}
+
+bool may_show_ticket(const Log& log, const PeerId& member, const PeerId& key) {
+  const Ticket* shown = log.find<Ticket>(member);
+  if (!shown || shown->key == key) return !shown;
+  const Ledger& orders = log.orders();
+  const auto rank_of = [&](const PeerId& ticket) -> std::optional<std::pair<bool, Date>> {
+    for (const Entry* link : orders.counting(kLink)) {
+      if (ticket_of(*link) == ticket)
+        return std::pair{!orders.is_replaced(kLink, *link), orders.date_of(*link)};
+    }
+    return std::nullopt;
+  };
+  const auto has_void_link = [&](const PeerId& chair) {
+    return std::ranges::any_of(orders.void_orders_of(chair), [&](const Entry* order) {
+      return order->subject() == kLink && ticket_of(*order) == key;
+    });
+  };
+  const auto rank = rank_of(key);
+  return rank || std::ranges::any_of(orders.chairs().all(), has_void_link) ? rank > rank_of(shown->key)
+                                                                           : true;
 }
 
 bool is_closed(const Log& log) { return door_mode(log) != DoorMode::open || log.find(kLink); }

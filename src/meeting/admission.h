@@ -18,8 +18,11 @@ Admission admission_of(const Log& log, const PeerId& id, Date today);
 inline Standing standing_of(const Log& log, const PeerId& id, Date today) {
   return admission_of(log, id, today).standing;
 }
-// It chairs or is vouched for, so no closing concerns it.
+// It chairs or is vouched for, so no closing concerns it. A certificate that runs out during a stay lasts for
+// the rest of that, up to kLongestMeeting.
 bool is_exempt(const Log& log, const PeerId& id, Date today);
+// Its certificate has run out so lately that a badge decides whether it still counts.
+bool may_be_in_overtime(const Log& log, const PeerId& id, Date today);
 // Null if there is none, or it has expired.
 const Certificate* certificate_of(const Log& log, const PeerId& id, Date today);
 // The entries from which the standing follows, each after those that it depends on. They are all that
@@ -34,6 +37,9 @@ std::vector<EntryId> closings_cleared(const Log& log, const PeerId& id, Date tod
 DoorMode door_mode(const Log& log);
 // The public half of the key in the newest link, if the first has been replaced.
 std::optional<PeerId> current_ticket(const Log& log);
+// A member shows one ticket at a time. Whether that one may take the place of the one that it has shown:
+// never that of a link which is known to be older.
+bool may_show_ticket(const Log& log, const PeerId& member, const PeerId& key);
 // Some order in force keeps strangers out.
 bool is_closed(const Log& log);
 // The removals and closings in force, sorted by id. Whoever holds them all and finds a key admitted may hand

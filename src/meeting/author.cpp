@@ -58,10 +58,10 @@ void Author::follow_link() {
 void Author::restate(Moment at, bool admitted) {
   const Member& self = mesh_.self();
   if (ticket_ && !own_ticket_) own_ticket_ = make_ticket(*ticket_, self.id);
-  // One that works is not given up for that of an older link.
+  // A link that this node has yet to hear of can wait until it has.
   const Ticket* shown = log_.find<Ticket>(self.id);
-  if (own_ticket_ && (!shown || (shown->key != own_ticket_->key && shown->key != current_ticket(log_))) &&
-      own_news_.take(at.now)) {
+  if (own_ticket_ && (!shown || shown->key != current_ticket(log_)) &&
+      may_show_ticket(log_, self.id, own_ticket_->key) && own_news_.take(at.now)) {
     write(at, *own_ticket_);
   }
   renew_hostings(at);

@@ -43,7 +43,7 @@ void CommonDate::note(const Log& log, const PeerId& member, Date theirs, Date ow
 bool CommonDate::note_holder(const Log& log, const PeerId& member, Date theirs) {
   const Certificate* certificate = log.find<Certificate>(member);
   if (!certificate || theirs < certificate->until) return given_up_.erase(member) > 0;
-  return std::exchange(given_up_[member], certificate->until) != certificate->until;
+  return std::exchange(given_up_[member], {certificate->until, theirs}).until != certificate->until;
 }
 
 void CommonDate::note_set_back(Date by) {
@@ -115,13 +115,14 @@ Date CommonDate::for_certificates(const Log& log, Date own) const {
   return has_a_chair(log, 0) ? own : moved(own, std::max<int64_t>(middle_of(std::move(ahead), 0), 0));
 }
 
-bool CommonDate::has_given_up(const Log& log, const PeerId& holder) const {
+Date CommonDate::date_of_holder(const Log& log, const PeerId& holder) const {
   const auto found = given_up_.find(holder);
   const Certificate* certificate = found == given_up_.end() ? nullptr : log.find<Certificate>(holder);
-  return certificate && certificate->until == found->second &&
-         std::ranges::none_of(readings_, [&](const Reading& each) {
-           return each.member != holder && is_same_hour(each.ahead_ms, 0);
-         });
+  if (!certificate || certificate->until != found->second.until) return 0;
+  const auto bears_own_out = [&](const Reading& each) {
+    return each.member != holder && is_same_hour(each.ahead_ms, 0);
+  };
+  return std::ranges::any_of(readings_, bears_own_out) ? 0 : found->second.theirs;
 }
 
 }  // namespace tidemesh::meeting

@@ -11,7 +11,7 @@ namespace tidemesh::meeting {
 class CommonDate {
  public:
   void note(const Log& log, const PeerId& member, Date theirs, Date own);
-  // For anybody, admitted or not. Returns whether it changes what has_given_up() may say.
+  // For anybody, admitted or not. Returns whether it changes whether date_of_holder() may give any.
   bool note_holder(const Log& log, const PeerId& member, Date theirs);
   // This node's own clock has been set back, so the others are that much further ahead of it.
   void note_set_back(Date by);
@@ -35,8 +35,9 @@ class CommonDate {
   // That member's certificate holds by its date, which a chair has too. It has a vote even if this node's
   // clock is so far ahead that it takes that certificate for expired.
   bool is_in_by_a_chairs_date(const Log& log, const PeerId& member, Date theirs, Date own) const;
-  // By its own date that member's certificate has expired, and nobody else bears out this node's.
-  bool has_given_up(const Log& log, const PeerId& holder) const;
+  // That member's own date, if its certificate has expired by that and nobody else bears out this node's. Or
+  // else zero.
+  Date date_of_holder(const Log& log, const PeerId& holder) const;
 
  private:
   struct Reading {
@@ -49,8 +50,13 @@ class CommonDate {
   bool has_a_chair(const Log& log, int64_t ahead_ms) const;
   bool all_agree() const;
 
-  std::deque<Reading> readings_;     // the latest last
-  std::map<PeerId, Date> given_up_;  // when the certificate ends that each takes for expired
+  std::deque<Reading> readings_;  // the latest last
+  // A certificate that its holder takes for expired.
+  struct GivenUp {
+    Date until = 0;
+    Date theirs = 0;
+  };
+  std::map<PeerId, GivenUp> given_up_;
 };
 
 }  // namespace tidemesh::meeting

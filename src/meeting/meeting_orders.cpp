@@ -50,9 +50,9 @@ Doorkeeper::Moment Meeting::door_moment(Instant now) {
 // Nobody is taken to be in by a certificate that it takes for expired itself. But a chair's date is what the
 // certificates were reckoned from.
 Standing Meeting::standing(const PeerId& id) const {
-  const bool given_up = author_.common_date().has_given_up(log_, id) && !log_.is_chair(mesh_.self().id);
   if (countersigner_.awaits_witness(id)) return Standing::removed;
-  return standing_by(id, given_up ? kLatestDate : certificate_date());
+  const Date its_own = log_.is_chair(mesh_.self().id) ? 0 : author_.common_date().date_of_holder(log_, id);
+  return standing_by(id, std::max(its_own, certificate_date()));
 }
 
 Standing Meeting::standing_by(const PeerId& id, Date today) const {
@@ -223,6 +223,8 @@ Situation Meeting::situation_for(Instant now, const Action& action) {
   const std::optional<PeerId> id = PeerId::parse(action.who);
   if (!action.who.empty() && !(id && roster_.find(*id))) {
     for (Attendee& row : attendance()) situation.visitors.push_back({row.id, std::move(row.name)});
+    for (const PeerId& node : history_.ballots().nodes()) situation.relays.push_back({node});
+    for (const Member* node : roster_.relays()) situation.relays.push_back({node->id, node->name});
   }
   return situation;
 }

@@ -83,6 +83,7 @@ Result<> Meeting::submit(Instant now, Entry entry) {
   if (!entry.is_authentic(log_.key())) return fail("that is not signed by its author");
   if (const Result<> admitted = check_standing(standing(entry.author)); !admitted && !entry.as<Ticket>())
     return admitted;
+  if (entry.as<Ticket>() && !may_show_ticket(log_, entry.author, entry.as<Ticket>()->key)) return {};
   Result<> outcome;
   if (entry.as<Post>()) {
     outcome = check_caught_up(now).and_then([&] { return history_.submit(now, entry); });

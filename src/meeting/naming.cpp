@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kShortestIdPrefix = 4;
 
-enum class Where : uint8_t { here, outside, away };
+enum class Where : uint8_t { here, outside, relay, away };
 
 struct Candidate : Named {
   Where where = Where::away;
@@ -22,6 +22,7 @@ std::map<PeerId, Candidate> candidates_in(const Situation& at) {
   const auto add = [&](const PeerId& id, const std::string& name, Where where) {
     people[id] = {{id, name}, where, at.log.is_chair(id)};
   };
+  for (const Named& each : at.relays) add(each.id, each.name, Where::relay);
   for (const Named& each : at.visitors) add(each.id, each.name, Where::away);
   for (const Member* member : at.outside) add(member->id, member->name, Where::outside);
   for (const Member* member : at.present) add(member->id, member->name, Where::here);
@@ -40,7 +41,7 @@ std::map<PeerId, Candidate> candidates_in(const Situation& at) {
 }
 
 std::string describe(const Candidate& person) {
-  constexpr std::array kWhere{"here", "not admitted", "away"};
+  constexpr std::array kWhere{"here", "not admitted", "a relay", "away"};
   return fmt::format("{:.8} ({})", person.id.to_string(), kWhere[static_cast<size_t>(person.where)]);
 }
 
@@ -98,6 +99,11 @@ Result<Named> find_person(const Situation& at, const std::string& who, bool to_t
   for (const auto& [id, each] : people) {
     if (has_prefix(each) || likeness(each.name, who) >= least) fitting.push_back(each);
   }
+  // A relay often bears the name of the person who runs it.
+  const auto is_relays_name = [&](const Candidate& each) {
+    return each.where == Where::relay && !has_prefix(each);
+  };
+  if (!std::ranges::all_of(fitting, is_relays_name)) std::erase_if(fitting, is_relays_name);
   // People come back with new keys, so one who is in the meeting goes before those who only once had its
   // name.
   const auto is_here = [](const Candidate& each) { return each.where == Where::here; };

@@ -27,6 +27,8 @@ struct Situation {
   Date certified_from = today;
   // The dates of the records that are not clearly before today, by whose they are. Captions are everybody's.
   std::multimap<PeerId, Date> records{};
+  // The nodes at which nobody has joined. Those that have gone have no names.
+  std::vector<Named> relays{};
 };
 
 struct Draft {

@@ -111,7 +111,7 @@ std::string describe_meeting(const Json& state) {
                                      {"Present", "people"}}) {
     text += describe_list(heading, state[key], names);
   }
-  return text;
+  return text + describe_list("Nodes that only relay", state.value("relays", Json::array()), names);
 }
 
 std::string describe_standing(const Json& state) {

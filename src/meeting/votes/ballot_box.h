@@ -25,6 +25,7 @@ class BallotBox {
   void add(const Entry& entry);
   const Voters& voters_on(EntryId question) const;
   std::span<const Paper> papers_of(EntryId question, const PeerId& voter) const;
+  const std::set<PeerId>& nodes() const { return nodes_; }  // that took any
   uint64_t batches() const { return batches_; }
 
  private:
