@@ -68,6 +68,7 @@ Demand Guests::demand_without(const Guest* guest) const {
 std::optional<Duration> Guests::price_for(const Guest& guest) const {
   const size_t most = guest.is_local ? most_with_local_ : most_;
   if (count() + (guest.is_here() ? 0 : 1) > most || !meeting_.is_admitted()) return std::nullopt;
+  if (!guest.is_here() && !meeting_.can_seat_more()) return std::nullopt;
   if (guest.is_local) return 0ms;
   Demand demand = demand_without(&guest);
   ++demand.seats;

@@ -21,6 +21,7 @@ struct Config {
   // That part of the history's file, or as much as there is. It is called only while the meeting is made.
   // A host that gives none, such as the simulator, is handed the history with the log's records.
   std::function<Bytes(uint64_t offset, size_t length)> read_history{};
+  bool is_history_short = false;  // that file lacks some of what was written to it
 };
 
 }  // namespace tidemesh::meeting

@@ -6,6 +6,7 @@
 #include "meeting/caption_kinds.h"
 #include "meeting/history_kinds.h"
 #include "meeting/order_kinds.h"
+#include "meeting/seal_kinds.h"
 #include "meeting/votes/kinds.h"
 
 // What a meeting remembers is a set of signed entries. docs/protocol.md gives their bytes.
@@ -31,7 +32,11 @@ using Body =
                  Ballots
                  // What was said.
                  ,
-                 Captioner, CaptionDraft, Caption>;
+                 Captioner, CaptionDraft,
+                 Caption
+                 // Which runs there were.
+                 ,
+                 Opened, Seal>;
 
 // Null if it has none.
 RollPage* roll_of(Body& body);

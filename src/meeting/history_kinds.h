@@ -86,6 +86,7 @@ struct Attended {
   Date outlasts = 0;
   bool is_date_disputed =
       false;  // the clocks were evenly split, and it has gone by a chair's against its own
+  std::optional<bool> will_seal{};  // as in Opened
 
   uint64_t slot() const { return 0; }
   bool in_range() const {
@@ -94,7 +95,7 @@ struct Attended {
   }
   static void fields(auto& code, auto& m) {
     code(m.run, m.visit, m.revision, m.name, m.arrived, m.until, m.end, m.alone_since, m.outlasts,
-         m.is_date_disputed);
+         m.is_date_disputed, m.will_seal);
   }
 };
 

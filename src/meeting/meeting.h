@@ -15,6 +15,7 @@
 #include "meeting/order_custody.h"
 #include "meeting/quiet_guests.h"
 #include "meeting/saved.h"
+#include "meeting/verdict.h"
 #include "meeting/view.h"
 #include "meeting/votes/teller.h"
 
@@ -61,6 +62,7 @@ class Meeting {
 
   // The pass must have been checked. `end` is for one who is no longer here.
   void host(Instant now, const Hosting& guest, End end = End::closed);
+  bool can_seat_more() const { return visits_.guests().can_seat_more(); }
   void hear_guest(Instant now, RunTag guest) { visits_.guests().hear(now, guest); }
   // Those of other hosts who are not on the mesh's list.
   std::span<const GuestMember> quiet_guests() const { return quiet_.listed(); }
@@ -110,7 +112,11 @@ class Meeting {
   Parting& parting() { return replicator_.parting(); }
 
   Standing standing(Instant now) const;
-  // Whether this node has all the chat, or all the visits, that it knows how to get.
+  // On the rows as they are now, for a question that was asked then. Nothing while this node finds out, which
+  // it does for as long as this is repeated: about ten times a second, for up to Verdict::kLongestWait.
+  std::optional<Verdict> verdict(Matter matter, Instant asked_at, Instant now) const;
+  // No more of that section is known to be on its way. That is for a display that stays open, and is no
+  // verdict.
   bool is_complete(Section section, Instant now) const;
   // It is in, but has yet to get the whole list of people, or their hands, cameras and other signals.
   bool is_counting_heads() const;
@@ -150,7 +156,7 @@ class Meeting {
   std::vector<Attendee> attendance() const;
   // The same with the names that people gave, and none vouched for.
   std::vector<Attendee> claimed_attendance() const;
-  // Those that fell silent, and whose disks may have visits that nobody else has. The latest is first.
+  // Those that are out of touch, and whose disks may have what nobody else has. The latest is first.
   std::vector<PeerId> silent_hosts() const;
   Date members_date() const;
   // As for the attendance: where the members' clocks are evenly split, a chair's.
@@ -191,6 +197,18 @@ class Meeting {
   }
 
  private:
+  // A verdict, and how long after the question it is given up on a better one.
+  struct Finding {
+    Verdict verdict;
+    Duration stands_after = Verdict::kLongestWait;
+  };
+  Finding weigh(Matter matter, Instant asked_at, Instant now) const;
+  std::optional<Finding> find_gap(Matter matter) const;
+  bool is_in_touch(RunTag run) const;
+  std::vector<RunBook::Key> unaccounted_runs(const std::function<bool(RunTag)>& is_accounted) const;
+  std::vector<Silent> nodes_of(std::span<const RunBook::Key> runs) const;
+  std::vector<PeerId> those_without_visits() const;
+
   static Result<> check_standing(Standing standing);
   Author::Moment moment(Instant now);
   HistoryMoment history_moment(Instant now);
@@ -273,6 +291,7 @@ class Meeting {
   std::array<bool, 2> shown_complete_{};  // chat and visits
   std::array<bool, 2> shown_counting_{};
   std::array<std::vector<PeerId>, 2> shown_claimants_;
+  std::vector<PeerId> lately_silent_;  // at the last look, in order
   std::vector<PeerId> shown_silent_hosts_;
   std::map<EntryId, ChatState> file_states_;
   std::vector<PeerId> hidden_;

@@ -21,7 +21,8 @@ History::Hooks Meeting::history_hooks() {
               [this](Instant now, Peer peer) {
                 if (is_admitted() && catch_up_.done() && !outbox_.is_backed_up()) replicator_.ask(now, peer);
               },
-          .account_of = [this](const PeerId& id) { return account_of(id); }};
+          .account_of = [this](const PeerId& id) { return account_of(id); },
+          .has_unwritten = [this] { return teller_.has_unwritten() || visits_.guests().has_untold(); }};
 }
 
 Quotas::Account Meeting::account_of(const PeerId& id) const {
@@ -56,6 +57,7 @@ void Meeting::tend_history(Instant now) {
       standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id));
   const HistoryMoment at = history_moment(now);
   visits_.tick(at, {is_in, !is_admitted(), at.date != at.own && at.date != members_date()});
+  if (standing(now) == Standing::admitted) history_.open_run(at);
   tell_of_own_guests(now);
   teller_.tick(at);
   counts_.tick(now, !history_.fetcher(Section::visits).has_caught_up());
@@ -68,17 +70,13 @@ void Meeting::tend_history(Instant now) {
   changes_ += std::exchange(shown_claimants_, claimants) != claimants;
 }
 
-std::vector<PeerId> Meeting::silent_hosts() const {
-  std::vector<PeerId> hosts = history_.attendance().silent_hosts([&](RunTag run) {
-    const std::optional<Peer> peer = mesh_.find(run);
-    return peer ? !mesh_.is_suspected(*peer) : run == mesh_.self().run;
-  });
-  std::erase_if(hosts, [&](const PeerId& id) { return log_.is_removed(id); });
-  return hosts;
-}
-
+// One that has just come may not be listed yet, and the seal of one that has just left may be on its way.
 void Meeting::review_silent_hosts() {
   std::vector<PeerId> hosts = silent_hosts();
+  if (!history_.fetcher(Section::visits).has_caught_up() && !mesh_.linked().empty()) hosts.clear();
+  const std::vector<PeerId> earlier = std::exchange(lately_silent_, hosts);
+  std::ranges::sort(lately_silent_);
+  std::erase_if(hosts, [&](const PeerId& id) { return !std::ranges::binary_search(earlier, id); });
   hosts.resize(std::min(hosts.size(), View::kMostSilentHosts));
   changes_ += std::exchange(shown_silent_hosts_, hosts) != hosts;
 }
@@ -94,7 +92,7 @@ void Meeting::report_unadmitted(Instant now) {
 }
 
 bool Meeting::is_complete(Section section, Instant now) const {
-  if (standing(now) != Standing::admitted) return false;
+  if (standing(now) != Standing::admitted || history_.has_loss()) return false;
   const Freshness& freshness = replicator_.freshness();
   // Those whom it still lists may be talking on beyond a cut.
   if (freshness.is_cut_off() && !mesh_.members().empty()) return false;
@@ -103,15 +101,22 @@ bool Meeting::is_complete(Section section, Instant now) const {
   return history_.is_complete(section, freshness.question());
 }
 
-// Those who agree with this node may lack the same. With nobody to ask, it may not have attended itself.
-void Meeting::check_attendance(View& view, bool inside) const {
-  if (!view.attendance_complete || !catch_up_.done()) return;
+// With nobody to ask, this node may not have attended itself.
+std::vector<PeerId> Meeting::those_without_visits() const {
+  if (!catch_up_.done()) return {};
   std::vector<PeerId> lacking;
   for (const Member* person : roster_.on_the_mesh()) {
     const GuestMember* guest = mesh_.guest(person->run, person->id);
     const Member* node = guest ? mesh_.participant(guest->host) : person;
     if (!node || !history_.attendance().has_visit_of(*person, *node)) lacking.push_back(person->id);
   }
+  return lacking;
+}
+
+// Those who agree with this node may lack the same.
+void Meeting::check_attendance(View& view, bool inside) const {
+  if (!view.attendance_complete || !catch_up_.done()) return;
+  std::vector<PeerId> lacking = those_without_visits();
   view.attendance_complete = lacking.empty() && !is_list_partial() && quiet_.unlisted() == 0 &&
                              std::ranges::includes(shown_claimants_[1], history_.hosts_with_gaps());
   if (!view.attendance_complete && inside) view.attendance_lacks = std::move(lacking);

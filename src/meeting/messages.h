@@ -128,7 +128,7 @@ struct GuestCounts {
 using Message = std::variant<Pushed, Fetched, Summary, Branches, Listing, AskReceipts, Receipts, TurnedAway,
                              PassedOn, Aged, Doubted,
                              // The history's.
-                             AskPart, PartHolds, Have, Want, TakeOver, TookOver, GuestCounts>;
+                             AskPart, PartHolds, Have, Want, TakeOver, TookOver, GuestCounts, Wave, Echo>;
 
 Bytes encode(const Message& message);
 std::optional<Message> decode(Reader& in);

@@ -26,8 +26,8 @@ struct Retired {
   }
 };
 
-using Record =
-    std::variant<Entry, WasSent, Mark, Retired<3>, Retired<4>, Retired<5>, Retired<6>, Retired<7>, StillIn>;
+using Record = std::variant<Entry, WasSent, Mark, Retired<3>, Retired<4>, Retired<5>, Retired<6>, Retired<7>,
+                            StillIn, RanHere, Condition>;
 
 void append_record(Bytes& file, const Key& meeting, const Record& record);
 // Those that are not saved yet, or all that a fresh file needs, in the order in which to write them.

@@ -10,7 +10,8 @@ namespace tidemesh {
 namespace {
 
 constexpr Duration kLongestDoorsGap = 30s;
-// Orders, chat and ballots are written at once, as their senders wait, and so are captions. Visits and hands
+// Orders, chat and ballots are written at once, as their senders wait, and so are captions. So is a run's
+// opening, without which its folder could not seal it. Visits and hands
 // can share a write.
 constexpr Duration kPressingGap = 20ms;
 constexpr Duration kLeisurelyGap = 2s;
@@ -19,7 +20,7 @@ constexpr Duration kRetryGap = 200ms;
 
 uint64_t pressing_hash(const meeting::Meeting& meeting) {
   return meeting.log().hash(meeting::Section::orders) + meeting.teller().batches_written() +
-         meeting.history().archive().hash(meeting::Section::chat) +
+         meeting.history().has_opened() + meeting.history().archive().hash(meeting::Section::chat) +
          meeting.history().archive().hash(meeting::Section::captions);
 }
 

@@ -18,16 +18,27 @@ constexpr uint32_t kOverlapBytes = 4096;  // more than a record
 }  // namespace
 
 void Archive::load(const Read& read, const std::function<void(const Entry&, size_t)>& show) {
+  uint64_t whole_bytes = 0;
+  uint64_t end = 0;  // of the last record
+  bool has_lost = false;
   for (uint64_t start = 0;; start += kPartBytes) {
     const Bytes part = read({start, kPartBytes + kOverlapBytes});
+    bool has_gap = false;
     for_each_record(part, key_, [&](const meeting::Record& record, size_t offset, size_t length) {
       const Entry* entry = std::get_if<Entry>(&record);
       if (start > 0 && offset + length <= kOverlapBytes) return;
+      has_gap |= std::exchange(end, start + offset + length) != start + offset;
+      whole_bytes += length;
       if (!entry || !is_history(entry->section()) || contains(entry->id)) return;
       index(*entry, {start + offset, static_cast<uint32_t>(length)}).is_saved = true;
       show(*entry, length);
     });
-    if (part.size() <= kPartBytes) return;
+    const bool is_last = part.size() <= kPartBytes;
+    has_gap |= end < start + (is_last ? part.size() : kPartBytes);
+    has_lost |= has_gap && has_lost_records(part, key_, start > 0);
+    if (!is_last) continue;
+    damaged_bytes_ = has_lost ? start + part.size() - whole_bytes : 0;
+    return;
   }
 }
 
@@ -35,6 +46,7 @@ Archive::Record& Archive::index(const Entry& entry, Extent extent) {
   Shelf& onto = shelf(entry.section());
   onto.items.push_back({entry.order(), arrivals_++});
   onto.hash += entry.id;
+  lost_.erase(entry.id);
   ++version_;
   return records_[entry.id] = {extent, entry.stamp, arrivals_ - 1, entry.section()};
 }
@@ -117,6 +129,7 @@ bool Archive::note_file_lost() {
   std::unordered_map<EntryId, Record> records = std::exchange(records_, {});
   for (const auto& [id, record] : records) {
     if (in_memory_.contains(id)) ids.push_back(id);
+    if (!in_memory_.contains(id)) losses_ += lost_.insert(id).second;
   }
   std::ranges::sort(ids, {}, [&](EntryId id) { return records.at(id).arrival; });
   const std::unordered_map<EntryId, Bytes> held = std::exchange(in_memory_, {});
@@ -127,7 +140,7 @@ bool Archive::note_file_lost() {
   for (const EntryId id : ids) {
     if (const std::optional<Entry> entry = entry_in(held.at(id))) add(*entry);
   }
-  return ids.size() == records.size();
+  return lost_.empty();
 }
 
 Bytes Archive::take_all() {
@@ -169,6 +182,8 @@ void Archive::supply(EntryId id, ByteView bytes) {
   from.sorted = from.items.size();
   from.hash -= id;
   records_.erase(record);
+  lost_.insert(id);
+  ++losses_;
 }
 
 }  // namespace tidemesh::meeting

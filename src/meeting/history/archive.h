@@ -5,6 +5,7 @@
 #include <functional>
 #include <span>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "meeting/entry.h"
 
@@ -61,6 +62,14 @@ class Archive {
   uint64_t hash(Section section) const { return shelf(section).hash; }
   uint64_t version() const { return version_; }
 
+  // Of the file as it was loaded. Zero if a crash has only torn it.
+  uint64_t damaged_bytes() const { return damaged_bytes_; }
+  // It has been here in this run, the disk has lost it, and it has not come again.
+  bool has_lost(EntryId id) const { return lost_.contains(id); }
+  bool lacks_lost() const { return !lost_.empty(); }
+  // Goes up with each.
+  uint64_t losses() const { return losses_; }
+
   // The disk takes nothing, and memory can hold no more.
   bool is_choked() const;
   bool has_unsaved() const { return taken_ < unsaved_.size(); }
@@ -115,6 +124,9 @@ class Archive {
   size_t taken_ = 0;       // of those
   size_t last_taken_ = 0;  // of those again, at their end
   mutable std::vector<Wanted> wanted_;
+  std::unordered_set<EntryId> lost_;
+  uint64_t losses_ = 0;
+  uint64_t damaged_bytes_ = 0;
   uint64_t arrivals_ = 0;
   uint64_t version_ = 0;
 };

@@ -219,18 +219,6 @@ bool Attendance::has_gap_of(const PeerId& host) const {
   return first != with_gaps_.end() && first->first == host;
 }
 
-std::vector<PeerId> Attendance::silent_hosts(const std::function<bool(RunTag)>& is_in_touch) const {
-  std::vector<std::pair<Date, PeerId>> hosts;
-  for (const auto& [id, run] : may_have_more_) {
-    if (is_in_touch(run)) continue;
-    if (hosts.empty() || hosts.back().second != id) hosts.emplace_back(0, id);
-    hosts.back().first = std::max(hosts.back().first, find(id, run)->open_since());
-  }
-  std::ranges::sort(hosts, std::greater{});
-  const auto ids = hosts | std::views::values;
-  return {ids.begin(), ids.end()};
-}
-
 std::vector<PeerId> Attendance::disputed() const {
   std::vector<PeerId> ids;
   std::ranges::unique_copy(disputed_ | std::views::elements<0>, std::back_inserter(ids));

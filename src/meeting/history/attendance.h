@@ -64,8 +64,8 @@ class Attendance {
   // Those whose batches' numbers show that some have not come.
   std::vector<PeerId> hosts_with_gaps() const;
   bool has_gap_of(const PeerId& host) const;
-  // The nodes with a run that may have more to tell and is not in touch. The latest to have come is first.
-  std::vector<PeerId> silent_hosts(const std::function<bool(RunTag)>& is_in_touch) const;
+  // The runs whose visits show that they may have more to tell.
+  const std::set<std::pair<PeerId, RunTag>>& may_have_more() const { return may_have_more_; }
   // Those with a visit whose date only a chair's clock has settled, against their own.
   std::vector<PeerId> disputed() const;
   // Those who may have begun a visit, or taken a seat, since then.

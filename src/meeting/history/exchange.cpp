@@ -147,6 +147,7 @@ void Exchange::handle(Instant now, Peer from, const AskPart& ask) {
 void Exchange::send_answer(Peer to, const AskPart& ask, Priority priority) {
   PartHolds holds = answer(archive_, ask);
   holds.progress = fetcher(ask.part.section).progress(ask.back);
+  holds.progress.is_sound = hooks_.is_sound();
   outbox_.send(to, holds, priority);
 }
 
@@ -187,6 +188,13 @@ void Exchange::forget(Peer peer) {
   untold_.erase(peer);
   std::erase_if(first_questions_, [&](const auto& each) { return each.first == peer; });
   for (Fetcher& each : fetchers_) each.forget(peer);
+}
+
+bool Exchange::seek_all_of(Instant now, Section section, Peer peer, Instant since) {
+  const bool was_fetching = fetcher(section).is_fetching_from(peer);
+  const bool has_all = fetcher(section).seek_all_of(now, peer, since);
+  has_news_for_fetchers_ |= !was_fetching;
+  return has_all;
 }
 
 void Exchange::tick(Instant now, Date date) {

@@ -15,6 +15,7 @@ class Exchange {
     std::function<bool(Peer)> trusts;
     // Adds an authentic entry to the archive, unless it must be refused.
     std::function<bool(const Entry&)> take;
+    std::function<bool()> is_sound;
   };
   Exchange(const Archive& archive, const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
            bool founder, Hooks hooks);
@@ -30,6 +31,8 @@ class Exchange {
   void handle(Instant now, Peer from, const Have& have);
   void handle(Peer from, const Want& want);
   void forget(Peer peer);
+  // As the fetcher's.
+  bool seek_all_of(Instant now, Section section, Peer peer, Instant since);
 
   // Call about ten times a second.
   void tick(Instant now, Date date);

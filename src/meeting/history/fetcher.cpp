@@ -65,6 +65,17 @@ void Fetcher::fetch_all_of(Instant now, Peer peer) {
   contacts_[peer].fetched = 0;
 }
 
+bool Fetcher::seek_all_of(Instant now, Peer peer, Instant since) {
+  const Contact& contact = contacts_[peer];
+  if (contact.held_as_of >= since) return true;
+  const auto claim = claims_.find(peer);
+  // One that has gone unanswered through a cut asks ever more seldom.
+  const bool is_free = claim == claims_.end() || (!claim->second.walk.has_answered() &&
+                                                  claim->second.walk.began_at() + kAnswersComeWithin < since);
+  if (is_free && !(contact.has_more && now < contact.again_at)) begin(now, peer);
+  return false;
+}
+
 void Fetcher::tick(Instant now, std::span<const Peer> trusted) {
   for (auto next = contacts_.begin(); next != contacts_.end();) {
     const Peer peer = (next++)->first;
@@ -219,6 +230,8 @@ void Fetcher::note_done(Instant now, Peer peer, const Claim& claim) {
   reunion_.returns().note_fetched(claim.walk.began_at(), claim.back, theirs.vouches);
   contact.entries = 0;  // or a liar would be asked for ever, ahead of all others
   contact.has_more = claim.walk.refused() > 0;
+  if (!contact.has_more) contact.held_as_of = claim.walk.began_at();
+  is_refilled_ |= !contact.has_more && theirs.is_sound;
   contact.again_at = now + (contact.has_more ? kRestAfterRefusal : kLeastComparisonGap);
   // Its word alone holds up no node that has caught up.
   const bool is_borne_out = !has_caught_up_ || now < contact.backlog_since + kLongestBacklog;

@@ -6,7 +6,8 @@
 
 namespace tidemesh::meeting {
 
-// Gets one section of the history from the others, and knows whether this node has all of it.
+// Gets one section of the history from the others, and knows whether more is on its way. That it has
+// all, only a Canvass can show.
 //
 // After a start or an absence a few links each name what they hold. The section is complete once all of that
 // has come, if a chair or two members who had caught up were among them, or else after a short wait for more
@@ -41,6 +42,11 @@ class Fetcher {
   bool has_all_of(Peer peer) const { return contacts_.contains(peer) && contacts_.at(peer).is_walked; }
   uint64_t fetched_for(Peer peer) const { return contacts_.contains(peer) ? contacts_.at(peer).fetched : 0; }
 
+  // True once this node has all that the member held at some time since then. Until then it sees to a walk.
+  bool seek_all_of(Instant now, Peer peer, Instant since);
+  // It has had all that a member with a sound folder held.
+  bool is_refilled() const { return is_refilled_; }
+
   bool has_caught_up() const { return has_caught_up_; }
   // Nobody who has caught up has answered yet, so it wants to ask more of its links.
   bool lacks_witnesses() const;
@@ -69,6 +75,7 @@ class Fetcher {
     uint64_t entries = 0;      // the same, if not all of them have come
     Instant backlog_since = kLongAgo;
     Instant again_at = kLongAgo;
+    Instant held_as_of = kLongAgo;  // the start of the last walk that got to its end, and refused nothing
   };
 
   void begin(Instant now, Peer peer);
@@ -97,6 +104,7 @@ class Fetcher {
   Instant fetched_at_ = kLongAgo;  // an old entry
 
   bool has_caught_up_;
+  bool is_refilled_ = false;
   bool is_held_ = false;  // there is more within its reach, and on its way
   uint8_t backlog_hops_ = 0;
   // Of the round in which it catches up.

@@ -14,10 +14,12 @@ constexpr Duration kBacklogLasts = 2s;
 constexpr Duration kLongestLapse = 4s;
 // At 5,000 people a batch fills for 1 s, and all have it 2.1 s later. At 2.5 s it saved no bytes.
 constexpr Duration kFillingPerPerson = 200us;
-// The batches come out of this node's quota, and anybody with the link can come and go all day.
-constexpr Duration kSpacing = 5s;
+// The batches come out of this node's quota, and anybody with the link can come and go all day. So after a
+// burst they are left to fill, and after three of the largest meetings' worth of seats those are spaced too.
+constexpr Duration kSpacing = 2s;
 constexpr int kBurst = 500;
-constexpr size_t kMostWaiting = 4096;
+constexpr Duration kSeatsSpacing = 2s;
+constexpr int kSeatsBurst = 15'000;
 
 }  // namespace
 
@@ -55,8 +57,6 @@ void GuestBook::unseat(HistoryMoment at, Guest& guest, End end) {
   if (!guest.seat) return;
   const uint64_t seat = std::exchange(guest.seat, std::nullopt)->seat;
   if (at.now > awake_at_ + kGuestsGoWithin && !guest.unheard_since) guest.unheard_since = awake_at_;
-  // Of a flood of those who come and go, some are never told of.
-  if (went_.size() >= kMostWaiting && came_.erase(seat) > 0) return;
   went_[seat] = {seat, at.date_of(guest.unheard_since.value_or(at.now)),
                  guest.unheard_since ? End::unheard : end};
 }
@@ -72,6 +72,7 @@ void GuestBook::review(HistoryMoment at, const Door& door) {
     } else if (!guest.seat && door.is_sure && !is_closed_) {
       guest.seat = {seats_++, guest.hosting.pass, at.date};
       came_.emplace(guest.seat->seat, *guest.seat);
+      seating_.spend(at.now, kSeatsSpacing, kSeatsBurst * kSeatsSpacing);
     }
   }
   awake_at_ = at.now;
@@ -83,8 +84,7 @@ void GuestBook::close(HistoryMoment at) {
 }
 
 std::optional<GuestVisits> GuestBook::poll_batch(Instant now, size_t people) {
-  if ((came_.empty() && went_.empty()) || (!is_closed_ && (now < batch_at_ || !writing_.has(now))))
-    return std::nullopt;
+  if (!has_untold() || (!is_closed_ && (now < batch_at_ || !writing_.has(now)))) return std::nullopt;
   told_count_ = seated();
   most_told_ = std::max(most_told_, told_count_);
   GuestVisits batch{host_, ++batches_, told_count_};
@@ -92,8 +92,9 @@ std::optional<GuestVisits> GuestBook::poll_batch(Instant now, size_t people) {
     batch.came.push_back(std::move(came_.extract(came_.begin()).mapped()));
   while (!went_.empty() && batch.went.size() < GuestVisits::kMostWent)
     batch.went.push_back(went_.extract(went_.begin()).mapped());
+  if (has_untold()) return batch;
   writing_.spend(now, kSpacing, kBurst * kSpacing);
-  if (came_.empty() && went_.empty()) batch_at_ = now + static_cast<int64_t>(people) * kFillingPerPerson;
+  batch_at_ = now + static_cast<int64_t>(people) * kFillingPerPerson;
   return batch;
 }
 

@@ -29,6 +29,8 @@ class GuestBook {
   };
   // Seats those who are admitted, and unseats the rest. Call after any change, and several times a second.
   void review(HistoryMoment at, const Door& door);
+  // Every seat is told of, so a host that has given too many of late must give no more for a while.
+  bool can_seat_more() const { return seating_.has(awake_at_); }
   // The node stops.
   void close(HistoryMoment at);
 
@@ -39,6 +41,7 @@ class GuestBook {
 
   // Those who are here, with or without a Hosting.
   std::vector<const Hosting*> here() const;
+  bool has_untold() const { return !came_.empty() || !went_.empty(); }
   size_t seated() const;
   // The number and the count of the latest batch.
   std::pair<uint64_t, size_t> last_told() const { return {batches_, told_count_}; }
@@ -69,6 +72,7 @@ class GuestBook {
   size_t most_told_ = 0;
   Instant batch_at_ = kLongAgo;
   Allowance writing_;
+  Allowance seating_;
   bool is_closed_ = false;
   Instant awake_at_;
   Instant woke_at_ = kLongAgo;

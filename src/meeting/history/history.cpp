@@ -56,23 +56,35 @@ History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
       archive_(log.key()),
       quotas_(hooks_.account_of),
       exchange_(archive_, log, mesh, outbox, counters, founder,
-                {hooks_.trusts, [this](const Entry& entry) { return take(entry); }}),
+                {hooks_.trusts, [this](const Entry& entry) { return take(entry); },
+                 [this] { return soundness_.is_sound(); }}),
+      canvass_(
+          archive_, log, mesh, outbox, exchange_,
+          {hooks_.trusts, hooks_.compare_orders_with, hooks_.has_unwritten, [this] { return has_loss(); }}),
       custody_(archive_, transcript_, mesh, outbox, [this](EntryId id) { return is_safe_here(id); }),
       handover_(archive_, mesh, outbox, exchange_),
       notes_(mesh.self().id, mesh.self().run),
+      sealer_(runs_, mesh.self().id, mesh.self().run),
       has_own_file_(config.read_history),
       now_(now) {
+  const auto restore = [this](const Entry& entry, size_t bytes) {
+    show(entry, bytes);
+    sealer_.restore(entry);
+  };
   if (config.read_history)
-    archive_.load([&](Extent part) { return config.read_history(part.offset, part.length); },
-                  std::bind_front(&History::show, this));
+    archive_.load([&](Extent part) { return config.read_history(part.offset, part.length); }, restore);
+  std::vector<RanHere> earlier_runs;
   for_each_record(config.saved, log.key(), [&](const Record& record, size_t, size_t) {
     if (const auto* sent = std::get_if<WasSent>(&record)) custody_.restore(sent->id);
     if (const auto* note = std::get_if<StillIn>(&record)) notes_.restore(*note);
+    if (const auto* run = std::get_if<RanHere>(&record)) earlier_runs.push_back(*run);
     // 0.1.0 and 0.2.0 kept their history in the log.
     const Entry* entry = std::get_if<Entry>(&record);
     if (entry && is_history(entry->section()) && !archive_.contains(entry->id))
-      show(*entry, archive_.add(*entry));
+      restore(*entry, archive_.add(*entry));
   });
+  for (const RanHere run : earlier_runs) sealer_.restore(run);
+  soundness_.restore(config.saved, log.key(), config.is_history_short, founder);
   if (has_own_file_) return;
   std::ignore = archive_.take_unsaved(false);
   archive_.confirm_saved_with_log();
@@ -84,8 +96,17 @@ void History::show(const Entry& entry, size_t bytes) {
   attendance_.add(entry);
   ballots_.add(entry);
   captions_.add(entry);
-  handover_.note(entry);
+  runs_.add(now_, entry);
+  // A run whose seal reaches nobody is only named as silent, so leaving does not fail for that.
+  if (!entry.as<Opened>() && !entry.as<Seal>()) handover_.note(entry);
   if (said_in(entry)) custody_.note(now_, entry);
+}
+
+// What the disk has lost has been shown once, and only the chat's readers need to hear that it is back.
+void History::add(const Entry& entry) {
+  if (!archive_.has_lost(entry.id)) return show(entry, archive_.add(entry));
+  archive_.add(entry);
+  transcript_.add(entry);
 }
 
 uint64_t History::quota_for(const Entry& entry) const {
@@ -102,7 +123,7 @@ bool History::take(const Entry& entry) {
     skipped_at_ = now_;
   if (entry.as<GuestVisits>() && !attendance_.has_gap_of(entry.author))
     batch_gaps_since_[entry.author] = now_;
-  show(entry, archive_.add(entry));
+  add(entry);
   notes_.check(entry, attendance_);
   return true;
 }
@@ -110,7 +131,8 @@ bool History::take(const Entry& entry) {
 void History::publish(Instant now, const Entry& entry) {
   now_ = now;
   if (archive_.contains(entry.id) || !entry.is_in_range()) return;
-  show(entry, archive_.add(entry));
+  add(entry);
+  sealer_.note_taken(entry);
   exchange_.publish(now, entry);
 }
 
@@ -176,6 +198,20 @@ EntryId History::write(HistoryMoment at, Body body) {
   return entry.id;
 }
 
+// A folder that has lost something cannot tell what its runs took.
+void History::open_run(HistoryMoment at) {
+  if (handover_.has_begun()) return;
+  if (!sealer_.has_opened()) write(at, Opened{mesh_.self().run, mesh_.self().name});
+  if (has_loss()) return;
+  for (Seal& page : sealer_.seal_earlier_runs()) write(at, std::move(page));
+}
+
+// One that has lost something stays open, so that those who had the history from it know that it had more.
+void History::seal_run(HistoryMoment at) {
+  if (has_loss()) return;
+  for (Seal& page : sealer_.seal_own_run()) write(at, std::move(page));
+}
+
 bool History::handle_receipts(Instant now, Peer from, const Message& message) {
   if (!is_one_of<AskReceipts, Receipts, PassedOn>(message)) return false;
   if (mesh_.is_outsider(from)) return true;
@@ -190,7 +226,7 @@ bool History::handle(Instant now, Peer from, Message& message) {
   if (handle_receipts(now, from, message)) return true;
   const Entry* entry = entry_in(message);
   if (entry ? !is_history(entry->section())
-            : !is_one_of<AskPart, PartHolds, Have, Want, TakeOver, TookOver>(message))
+            : !is_one_of<AskPart, PartHolds, Have, Want, TakeOver, TookOver, Wave, Echo>(message))
     return false;
   if (mesh_.is_outsider(from)) return true;
   if (!hooks_.trusts(from)) {
@@ -199,21 +235,30 @@ bool History::handle(Instant now, Peer from, Message& message) {
   }
   if (const std::optional<Section> same = shown_the_same(archive_, message))
     handover_.note_holder(from, *same);
-  std::visit(Overloaded{[&](Pushed& m) { exchange_.receive(now, from, m.entry, true); },
-                        [&](Fetched& m) { exchange_.receive(now, from, m.entry, false); },
-                        [&](AskPart& m) { exchange_.handle(now, from, m); },
-                        [&](PartHolds& m) { exchange_.handle(now, from, m); },
-                        [&](Have& m) { exchange_.handle(now, from, m); },
-                        [&](Want& m) { exchange_.handle(from, m); },
-                        [&](TakeOver& m) { handover_.handle(now, from, m); },
-                        [&](TookOver& m) { handover_.handle(now, from, m); }, [](auto&) {}},
-             message);
+  std::visit(
+      Overloaded{[&](Pushed& m) { exchange_.receive(now, from, m.entry, true); },
+                 [&](Fetched& m) { exchange_.receive(now, from, m.entry, false); },
+                 [&](AskPart& m) { exchange_.handle(now, from, m); },
+                 [&](PartHolds& m) { exchange_.handle(now, from, m); },
+                 [&](Have& m) { exchange_.handle(now, from, m); },
+                 [&](Want& m) { exchange_.handle(from, m); }, [&](Wave& m) { canvass_.handle(now, from, m); },
+                 [&](Echo& m) { canvass_.handle(now, from, m); },
+                 [&](TakeOver& m) { handover_.handle(now, from, m); },
+                 [&](TookOver& m) { handover_.handle(now, from, m); }, [](auto&) {}},
+      message);
   return true;
 }
 
-void History::handle(const MeshEvent& event) {
+void History::handle(HistoryMoment at, const MeshEvent& event) {
   custody_.note(event);
-  if (event.kind != MeshEvent::Kind::gone) return;
+  const Member& member = mesh_.member(event.peer);
+  const bool is_in = !mesh_.is_outsider(event.peer);
+  if (event.kind != MeshEvent::Kind::gone) {
+    if (is_in) runs_.note_listed(at.now, member);
+    return;
+  }
+  runs_.note_gone(member, at.date_of(at.now - event.missed_for), is_in && event.missed_for > Duration{});
+  canvass_.forget(event.peer);
   exchange_.forget(event.peer);
   handover_.forget(event.peer);
 }
@@ -272,11 +317,15 @@ std::vector<PeerId> History::hosts_with_gaps(Instant now) const {
 
 void History::pump(Instant now) {
   handover_.pump(now, hooks_.trusts);
+  if (std::ranges::all_of(exchange_.sections(), [&](Section each) { return fetcher(each).is_refilled(); }))
+    soundness_.note_refilled();
+  canvass_.pump(now);
   exchange_.pump(now);
 }
 
 bool History::has_unsaved() const {
-  return notes_.has_unsaved() || custody_.has_newly_sent() || (!has_own_file_ && archive_.has_unsaved());
+  return notes_.has_unsaved() || sealer_.has_unsaved() || soundness_.has_unsaved() ||
+         custody_.has_newly_sent() || (!has_own_file_ && archive_.has_unsaved());
 }
 
 void History::confirm_saved() {
@@ -290,6 +339,9 @@ void History::append_unsaved(Bytes& records, bool everything) {
   everything ? void(std::ranges::for_each(custody_.sent(), append))
              : void(std::ranges::for_each(newly_sent, append));
   for (const StillIn& note : notes_.take_unsaved(everything)) append_record(records, log_.key(), note);
+  for (const RanHere run : sealer_.take_unsaved(everything)) append_record(records, log_.key(), run);
+  if (const auto condition = soundness_.take_unsaved(everything))
+    append_record(records, log_.key(), *condition);
 }
 
 }  // namespace tidemesh::meeting

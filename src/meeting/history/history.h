@@ -2,12 +2,15 @@
 
 #include "meeting/config.h"
 #include "meeting/history/attendance.h"
+#include "meeting/history/canvass.h"
 #include "meeting/history/caption_book.h"
 #include "meeting/history/custody.h"
 #include "meeting/history/handover.h"
 #include "meeting/history/moment.h"
 #include "meeting/history/notes.h"
 #include "meeting/history/quotas.h"
+#include "meeting/history/sealer.h"
+#include "meeting/history/soundness.h"
 #include "meeting/votes/ballot_box.h"
 
 namespace tidemesh::meeting {
@@ -23,6 +26,8 @@ class History {
     // It is not trusted yet, and one of the two needs the other's history.
     std::function<void(Instant, Peer)> compare_orders_with;
     std::function<Quotas::Account(const PeerId&)> account_of;
+    // This node has taken ballots or visits that it has yet to write.
+    std::function<bool()> has_unwritten;
   };
   History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters, const Config& config, bool founder,
           Hooks hooks, Instant now);
@@ -30,7 +35,7 @@ class History {
 
   // False if the message is none of the history's, and is left as it was.
   bool handle(Instant now, Peer from, Message& message);
-  void handle(const MeshEvent& event);
+  void handle(HistoryMoment at, const MeshEvent& event);
   // `absences` changes whenever this node has been out of touch. Call about ten times a second.
   void tick(HistoryMoment at, uint64_t absences);
   // Call after anything else.
@@ -48,6 +53,12 @@ class History {
   bool take(const Entry& entry);
   // This node's own word for the attendance, or its ballots.
   EntryId write(HistoryMoment at, Body body);
+  // Call while this node is in the meeting. It makes its run known, and seals those that crashed in its
+  // folder.
+  void open_run(HistoryMoment at);
+  bool has_opened() const { return sealer_.has_opened(); }
+  // It takes nothing more.
+  void seal_run(HistoryMoment at);
 
   const Archive& archive() const { return archive_; }
   Archive& archive() { return archive_; }
@@ -57,7 +68,10 @@ class History {
   const CaptionBook& captions() const { return captions_; }
   const Custody& custody() const { return custody_; }
   const Fetcher& fetcher(Section section) const { return exchange_.fetcher(section); }
-  // Nothing is, from the moment that `absences` has changed.
+  const RunBook& runs() const { return runs_; }
+  const Canvass& canvass() const { return canvass_; }
+  bool has_loss() const { return soundness_.has_loss(); }
+  // No more is known to be on its way. Nothing is, from the moment that `absences` has changed.
   bool is_complete(Section section, uint64_t absences) const;
   // The authors whose numbering has had a gap for longer than news takes.
   const std::vector<PeerId>& lasting_gaps() const { return lasting_gaps_; }
@@ -67,7 +81,8 @@ class History {
   const Handover& handover() const { return handover_; }
   uint64_t version() const { return archive_.version() + transcript_.changes().size() + changes_; }
 
-  // The history keeps two small things in the log's file: which messages are safe, and that its node is in.
+  // The history keeps a few small things in the log's file: which messages are safe, that its node is in,
+  // which runs the folder has had, and whether it is sound.
   Notes& notes() { return notes_; }
   // What belongs in the log's file: those, and all the rest if the host has no file for that.
   bool has_unsaved() const;
@@ -76,6 +91,7 @@ class History {
 
  private:
   void show(const Entry& entry, size_t bytes);
+  void add(const Entry& entry);
   void publish(Instant now, const Entry& entry);
   Result<> check_room(const PeerId& author) const;
   uint64_t quota_for(const Entry& entry) const;
@@ -91,11 +107,15 @@ class History {
   Attendance attendance_;
   BallotBox ballots_;
   CaptionBook captions_;
+  RunBook runs_{archive_};
+  Soundness soundness_{archive_};
   Quotas quotas_;
   Exchange exchange_;
+  Canvass canvass_;
   Custody custody_;
   Handover handover_;
   Notes notes_;
+  Sealer sealer_;
 
   bool has_own_file_;
   Instant now_;

@@ -1,0 +1,140 @@
+#include "meeting/history/run_book.h"
+
+#include <ranges>
+
+namespace tidemesh::meeting {
+namespace {
+
+constexpr size_t kMostOnlyListed = 4096;  // anybody can make up members
+
+}  // namespace
+
+RunBook::Run& RunBook::note_sign(Instant now, const Key& key, Date date) {
+  Run& run = runs_.try_emplace(key, Run{now}).first->second;
+  run.last_sign = std::max(run.last_sign, date);
+  return run;
+}
+
+void RunBook::open(Instant now, const Key& key, Date date) {
+  Run& run = note_sign(now, key, date);
+  run.has_opened = true;
+  if (!run.is_sealed) open_.insert(key);
+}
+
+void RunBook::add(Instant now, const Entry& entry) {
+  if (entry.section() != Section::visits) return;
+  if (const auto* opened = entry.as<Opened>()) {
+    const Key key{opened->run, entry.author};
+    open(now, key, entry.stamp);
+    if (open_.contains(key)) names_[key] = opened->name;
+  }
+  if (const auto* visit = entry.as<Attended>()) {
+    note_sign(now, {visit->run, entry.author}, entry.stamp);
+    if (visit->will_seal.value_or(false)) open(now, {visit->run, entry.author}, entry.stamp);
+    note_activity(entry);
+  }
+  if (const auto* old = entry.as<Visit>()) note_sign(now, {old->run, entry.author}, old->arrived);
+  if (const auto* batch = entry.as<GuestVisits>()) {
+    note_sign(now, {batch->host, entry.author}, entry.stamp);
+    note_activity(entry);
+  }
+  if (const auto* seal = entry.as<Seal>()) {
+    note_sign(now, {seal->run, entry.author}, 0);
+    add({seal->run, entry.author}, *seal);
+  }
+  if (const auto* heard = entry.as<LastHeard>()) {
+    for (const LastHeard::Run& each : heard->runs) {
+      Run& run = note_sign(now, {each.run, each.who}, each.until);
+      if (each.who != entry.author && heard->witness != Witness::note)
+        run.seen_to_go = std::max(run.seen_to_go, each.until);
+    }
+  }
+}
+
+void RunBook::add(const Key& key, const Seal& seal) {
+  Pages& pages = sealing_[key];
+  if (seal.pages > pages.count) pages.held.clear();
+  pages.count = std::max(pages.count, seal.pages);
+  if (seal.pages == pages.count) pages.held.insert(seal.page);
+  std::ranges::copy_if(seal.ids, std::back_inserter(pages.lacking),
+                       [&](EntryId id) { return !archive_.contains(id); });
+  Run& run = runs_.at(key);
+  run.has_opened = true;
+  run.is_sealed = is_sealed(key);
+  if (run.is_sealed) {
+    open_.erase(key);
+    sealing_.erase(key);
+    names_.erase(key);
+  } else {
+    open_.insert(key);
+  }
+}
+
+void RunBook::note_activity(const Entry& entry) {
+  std::optional<PeerId>& writer = writers_.try_emplace(entry.stamp / kHour, entry.author).first->second;
+  if (writer != entry.author) writer.reset();
+}
+
+void RunBook::note_listed(Instant now, const Member& member) {
+  const Key key{member.run, member.id};
+  // If its earlier run took anything, this one brings that run's opening.
+  if (const auto earlier = only_listed_.extract(member.id); earlier && earlier.mapped() != member.run) {
+    const Key before{earlier.mapped(), member.id};
+    if (!runs_.at(before).has_opened) open_.erase(before);
+  }
+  if (!note_sign(now, key, 0).is_sealed) open_.insert(key);
+}
+
+void RunBook::note_gone(const Member& member, Date last_sign, bool is_silent) {
+  const auto found = runs_.find({member.run, member.id});
+  if (found == runs_.end()) return;
+  Run& run = found->second;
+  if (!run.has_opened && (!is_silent || only_listed_.size() == kMostOnlyListed)) {
+    open_.erase(found->first);
+    if (run.last_sign == 0) runs_.erase(found);
+    return;
+  }
+  if (!run.has_opened) only_listed_[member.id] = member.run;
+  run.last_sign = std::max(run.last_sign, last_sign);
+  run.seen_to_go = std::max(run.seen_to_go, last_sign);
+}
+
+const RunBook::Run* RunBook::find(const Key& key) const {
+  const auto found = runs_.find(key);
+  return found == runs_.end() ? nullptr : &found->second;
+}
+
+std::optional<RunBook::Key> RunBook::key_of(RunTag run) const {
+  const auto found = runs_.lower_bound({run, PeerId{}});
+  return found != runs_.end() && found->first.first == run ? std::optional{found->first} : std::nullopt;
+}
+
+bool RunBook::is_sealed(const Key& key) const {
+  const auto found = sealing_.find(key);
+  if (found == sealing_.end()) return runs_.contains(key) && runs_.at(key).is_sealed;
+  const Pages& pages = found->second;
+  return pages.held.size() == pages.count &&
+         std::ranges::all_of(pages.lacking, [&](EntryId id) { return archive_.contains(id); });
+}
+
+std::vector<RunBook::Key> RunBook::unsealed() const {
+  std::vector<Key> keys;
+  std::ranges::copy_if(open_, std::back_inserter(keys),
+                       [&](const Key& key) { return !sealing_.contains(key) || !is_sealed(key); });
+  return keys;
+}
+
+bool RunBook::knows_others_than(const PeerId& self) const {
+  return std::ranges::any_of(runs_ | std::views::keys, [&](const Key& key) { return key.second != self; });
+}
+
+Date RunBook::missed_a_call_before(Date today) const {
+  for (const auto& [hour, only_writer] : writers_ | std::views::reverse) {
+    const Date held = hour * kHour;
+    if (!only_writer && held + kHour + kCallIsOverAfter <= today)
+      return held - std::min(held, kCallIsOverAfter);
+  }
+  return 0;
+}
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "meeting/history/archive.h"
+#include "mesh/peer.h"
+
+namespace tidemesh::meeting {
+
+// The runs that this node knows of, from the history and from the mesh, and which of them may have more to
+// tell.
+class RunBook {
+ public:
+  using Key = std::pair<RunTag, PeerId>;
+  struct Run {
+    Instant known_at;
+    Date last_sign = 0;
+    Date seen_to_go = 0;
+    bool has_opened = false;
+    bool is_sealed = false;
+  };
+  // Longer than any pause within a call, and shorter than a night.
+  static constexpr Date kCallIsOverAfter = 6 * kHour;
+
+  explicit RunBook(const Archive& archive) : archive_(archive) {}
+
+  // Any entry, once it is in the archive.
+  void add(Instant now, const Entry& entry);
+  void note_listed(Instant now, const Member& member);
+  // `is_silent` unless it has said goodbye, has restarted or is shut out.
+  void note_gone(const Member& member, Date last_sign, bool is_silent);
+
+  const Run* find(const Key& key) const;
+  // Of one that opened with nobody at it, and is not sealed. Otherwise empty.
+  std::string name_of(const Key& key) const { return names_.contains(key) ? names_.at(key) : ""; }
+  // Whoever has it.
+  std::optional<Key> key_of(RunTag run) const;
+  // All of its seal is here, with all that it names.
+  bool is_sealed(const Key& key) const;
+  std::vector<Key> unsealed() const;
+  bool knows_others_than(const PeerId& self) const;
+  // A run with no sign since then has stayed away from a whole later call.
+  Date missed_a_call_before(Date today) const;
+
+ private:
+  // What has come of a seal. A run that was sealed and whose folder then went back in time has two.
+  struct Pages {
+    uint64_t count = 0;
+    std::set<uint64_t> held;
+    std::vector<EntryId> lacking;
+  };
+
+  Run& note_sign(Instant now, const Key& key, Date date);
+  void open(Instant now, const Key& key, Date date);
+  void add(const Key& key, const Seal& seal);
+  void note_activity(const Entry& entry);
+
+  const Archive& archive_;
+  std::map<Key, Run> runs_;
+  std::set<Key> open_;
+  std::map<Key, Pages> sealing_;
+  std::map<Key, std::string> names_;
+  std::map<PeerId, RunTag> only_listed_;  // those that fell silent before any entry of theirs had come
+  // By the hour: the one node that wrote in it, or nothing if several did.
+  std::map<Date, std::optional<PeerId>> writers_;
+};
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,74 @@
+#include "meeting/history/sealer.h"
+
+#include <utility>
+
+#include "base/algorithms.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+std::optional<RunTag> opened_by(const Entry& entry) {
+  if (const auto* opened = entry.as<Opened>()) return opened->run;
+  const auto* visit = entry.as<Attended>();
+  return visit != nullptr && visit->will_seal.value_or(false) ? std::optional{visit->run} : std::nullopt;
+}
+
+void add_pages(std::vector<Seal>& seals, RunTag run, std::span<const EntryId> ids) {
+  const uint64_t pages = std::max<uint64_t>(divide_up(ids.size(), Seal::kMostIds), 1);
+  for (uint64_t page = 0; page < pages; ++page) {
+    const auto some = ids.first(std::min(ids.size(), Seal::kMostIds));
+    seals.push_back({run, page, pages, {some.begin(), some.end()}});
+    ids = ids.subspan(some.size());
+  }
+}
+
+}  // namespace
+
+void Sealer::restore(const Entry& entry) {
+  if (entry.author != self_) {
+    if (earlier_guests_.contains(entry.author)) taken_earlier_.push_back(entry.id);
+    return;
+  }
+  if (const std::optional<RunTag> run = opened_by(entry)) open_on_disk_.insert(*run);
+  if (const auto* batch = entry.as<GuestVisits>()) {
+    for (const GuestVisits::Came& each : batch->came) earlier_guests_.insert(each.pass.who);
+  }
+  if (entry.as<Seal>() == nullptr) return taken_earlier_.push_back(entry.id);
+  std::erase_if(open_on_disk_, [&](RunTag run) { return runs_.is_sealed({run, self_}); });
+  if (!open_on_disk_.empty()) return;
+  earlier_guests_.clear();
+  taken_earlier_.clear();
+}
+
+void Sealer::restore(RanHere note) {
+  if (note.run != run_ && !runs_.is_sealed({note.run, self_})) crashed_.insert(note.run);
+}
+
+void Sealer::note_taken(const Entry& entry) {
+  has_opened_ |= entry.author == self_ && opened_by(entry) == run_;
+  if (entry.as<Seal>() == nullptr) taken_.push_back(entry.id);
+}
+
+std::vector<Seal> Sealer::seal_earlier_runs() {
+  std::vector<Seal> seals;
+  if (std::exchange(has_sealed_crashed_, true)) return seals;
+  for (const RunTag run : crashed_) add_pages(seals, run, taken_earlier_);
+  taken_earlier_ = {};
+  return seals;
+}
+
+std::vector<Seal> Sealer::seal_own_run() {
+  std::vector<Seal> seals;
+  if (has_opened_ && !std::exchange(is_sealed_, true)) add_pages(seals, run_, taken_);
+  return seals;
+}
+
+// Their seals go to another file, so those that crashed are noted until a start finds the seals there.
+std::vector<RanHere> Sealer::take_unsaved(bool everything) {
+  std::vector<RanHere> notes;
+  for (const RunTag run : everything ? crashed_ : std::set<RunTag>{}) notes.push_back({run});
+  if (has_opened_ && (!std::exchange(is_noted_, true) || everything)) notes.push_back({run_});
+  return notes;
+}
+
+}  // namespace tidemesh::meeting

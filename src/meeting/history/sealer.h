@@ -1,0 +1,43 @@
+#pragma once
+
+#include "meeting/history/run_book.h"
+
+namespace tidemesh::meeting {
+
+// Drafts this run's seal, and those of the earlier runs in its folder that crashed.
+class Sealer {
+ public:
+  Sealer(const RunBook& runs, const PeerId& self, RunTag run) : runs_(runs), self_(self), run_(run) {}
+
+  // From the disk: first the entries, each once the book has it, and then the notes.
+  void restore(const Entry& entry);
+  void restore(RanHere note);
+  // This run has taken it from its user or a guest, or has written it.
+  void note_taken(const Entry& entry);
+
+  bool has_opened() const { return has_opened_; }
+  // Each is given once.
+  std::vector<Seal> seal_earlier_runs();
+  std::vector<Seal> seal_own_run();
+
+  bool has_unsaved() const { return has_opened_ && !is_noted_; }
+  std::vector<RanHere> take_unsaved(bool everything);
+
+ private:
+  const RunBook& runs_;
+  PeerId self_;
+  RunTag run_;
+  bool has_opened_ = false;
+  bool is_noted_ = false;
+  bool is_sealed_ = false;
+  std::vector<EntryId> taken_;
+
+  std::set<RunTag> crashed_;
+  bool has_sealed_crashed_ = false;
+  // Since the last moment on the disk at which none of this key's runs was open.
+  std::set<RunTag> open_on_disk_;
+  std::set<PeerId> earlier_guests_;
+  std::vector<EntryId> taken_earlier_;
+};
+
+}  // namespace tidemesh::meeting

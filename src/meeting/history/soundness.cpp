@@ -1,0 +1,43 @@
+#include "meeting/history/soundness.h"
+
+#include <utility>
+
+#include "meeting/saved.h"
+
+namespace tidemesh::meeting {
+
+void Soundness::restore(ByteView log, const Key& meeting, bool is_short, bool founder) {
+  size_t whole_bytes = 0;
+  for_each_record(log, meeting, [&](const Record& record, size_t, size_t length) {
+    whole_bytes += length;
+    if (const auto* noted = std::get_if<Condition>(&record)) saved_ = *noted;
+  });
+  const bool is_log_damaged = whole_bytes < log.size() && has_lost_records(log, meeting);
+  damage_ = {is_log_damaged ? log.size() - whole_bytes : 0, archive_.damaged_bytes()};
+
+  const auto is_new = [](uint64_t found, uint64_t made_good) { return found != 0 && found != made_good; };
+  condition_ = saved_;
+  if (log.empty() && !founder) condition_.state = Condition::State::empty;
+  if (is_short || (log.empty() && archive_.arrivals() > 0) ||
+      is_new(damage_.of_log, saved_.made_good.of_log) ||
+      is_new(damage_.of_history, saved_.made_good.of_history))
+    condition_.state = Condition::State::damaged;
+  // A log that has been begun afresh may be damaged again, and by as much.
+  if (damage_.of_log == 0) condition_.made_good.of_log = 0;
+  at_start_ = condition_;
+}
+
+void Soundness::note_refilled() {
+  if (condition_.state == Condition::State::sound) return;
+  condition_ = {Condition::State::sound, damage_};
+  refilled_by_ = archive_.arrivals();
+}
+
+Condition Soundness::to_save() const { return archive_.has_saved(refilled_by_) ? condition_ : at_start_; }
+
+std::optional<Condition> Soundness::take_unsaved(bool everything) {
+  const bool has_changed = std::exchange(saved_, to_save()) != to_save();
+  return has_changed || everything ? std::optional{saved_} : std::nullopt;
+}
+
+}  // namespace tidemesh::meeting

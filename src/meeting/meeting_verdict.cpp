@@ -1,0 +1,165 @@
+// The part of Meeting that says whether an answer is whole. Nothing else does.
+
+#include <fmt/format.h>
+
+#include "meeting/meeting.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+using Kind = Verdict::Kind;
+
+// For a run that the mesh takes for alive, and that no wave reaches. A link takes a second or two to come up.
+constexpr Duration kAnswersWithin = 5s;
+// In a rush somebody has always just come. Such a run was not known at the question.
+constexpr Duration kNewcomersCountFor = 1s;
+// From a goodbye to the seal, over a thin line.
+constexpr Date kSealComesWithin = 5000;
+constexpr Duration kGapFillsWithin = 3s;
+constexpr size_t kMostNamed = 5;
+
+Section section_of(Matter matter) {
+  if (matter == Matter::chat) return Section::chat;
+  return matter == Matter::transcript ? Section::captions : Section::visits;
+}
+
+std::string names_of(std::span<const Silent> nodes) {
+  std::vector<std::string> names;
+  for (const Silent& each : nodes.first(std::min(nodes.size(), kMostNamed))) {
+    const std::string id = each.id.to_string().substr(0, 8);
+    names.push_back(each.name.empty() ? id : fmt::format("{} ({})", each.name, id));
+  }
+  if (nodes.size() > kMostNamed) names.push_back(fmt::format("and {} more", nodes.size() - kMostNamed));
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+}  // namespace
+
+bool Meeting::is_in_touch(RunTag run) const {
+  const std::optional<Peer> peer = mesh_.find(run);
+  return peer ? !mesh_.is_suspected(*peer) : run == mesh_.self().run;
+}
+
+// A crash looks like a cut, so nothing proves that such a run has no more. It is left out once it belongs to
+// an earlier call: members saw it go and most are here again, or a whole later call has been held without it.
+std::vector<RunBook::Key> Meeting::unaccounted_runs(const std::function<bool(RunTag)>& is_accounted) const {
+  const RunBook& book = history_.runs();
+  std::vector<RunBook::Key> runs = book.unsealed();
+  // Those of releases that wrote no seals, and those that an old copy of their folder has sealed.
+  for (const auto& [id, run] : history_.attendance().may_have_more()) runs.emplace_back(run, id);
+  std::erase_if(
+      runs, [&](const RunBook::Key& key) { return is_accounted(key.first) || log_.is_removed(key.second); });
+  sort_unique(runs);
+
+  const Date today = members_date();
+  const Date missed_a_call = book.missed_a_call_before(today);
+  std::erase_if(runs, [&](const RunBook::Key& key) {
+    return !mesh_.participant(key.first) && book.find(key)->last_sign != 0 &&
+           book.find(key)->last_sign < missed_a_call;
+  });
+  if (runs.size() > mesh_.members().size()) return runs;
+  std::erase_if(runs, [&](const RunBook::Key& key) {
+    const RunBook::Run& run = *book.find(key);
+    return !mesh_.participant(key.first) && run.seen_to_go != 0 &&
+           run.seen_to_go + kLongestAbsence >= run.last_sign &&
+           run.last_sign + RunBook::kCallIsOverAfter < today;
+  });
+  return runs;
+}
+
+std::vector<Silent> Meeting::nodes_of(std::span<const RunBook::Key> runs) const {
+  std::map<PeerId, Silent> by_id;
+  for (const auto& [run, id] : runs) {
+    Silent& node = by_id.try_emplace(id, Silent{id, history_.runs().name_of({run, id})}).first->second;
+    node.last_sign = std::max(node.last_sign, history_.runs().find({run, id})->last_sign);
+    const Attendance::Run* visits = history_.attendance().find(id, run);
+    if (visits != nullptr && visits->last_visit() != nullptr) node.name = visits->last_visit()->name;
+    if (const Member* member = mesh_.participant(id)) node.name = member->name;
+  }
+  const auto all = by_id | std::views::values;
+  std::vector<Silent> nodes{all.begin(), all.end()};
+  std::ranges::stable_sort(nodes, std::greater{}, &Silent::last_sign);
+  return nodes;
+}
+
+std::vector<PeerId> Meeting::silent_hosts() const {
+  std::vector<PeerId> ids;
+  for (const Silent& each : nodes_of(unaccounted_runs(std::bind_front(&Meeting::is_in_touch, this))))
+    ids.push_back(each.id);
+  return ids;
+}
+
+// What the rows themselves show to be missing.
+std::optional<Meeting::Finding> Meeting::find_gap(Matter matter) const {
+  std::vector<PeerId> ids;
+  if (matter == Matter::chat) ids = history_.transcript().authors_with_gaps();
+  if (matter == Matter::attendance) ids = history_.hosts_with_gaps();
+  std::erase_if(ids, [&](const PeerId& id) { return log_.is_removed(id) || log_.is_hidden(id); });
+  if (!ids.empty()) {
+    return Finding{
+        {Kind::partial,
+         fmt::format("{} has shown that there is more, and it has not come; try again later or once that "
+                     "member is back, or ask one who was there throughout",
+                     ids.front().to_string())},
+        kGapFillsWithin};
+  }
+  if (matter == Matter::attendance) ids = those_without_visits();
+  if (ids.empty()) return std::nullopt;
+  return Finding{
+      {Kind::partial, fmt::format("it lacks {} of those who are here, such as {}; try again in a moment, "
+                                  "or once they have gone",
+                                  ids.size(), ids.front().to_string())}};
+}
+
+Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) const {
+  const Standing own = standing(now);
+  const bool is_kept_out = own != Standing::admitted && own != Standing::catching_up;
+  if (history_.has_loss()) {
+    const bool may_refill = !is_kept_out && (own == Standing::catching_up || !mesh_.linked().empty());
+    return {
+        {Kind::partial,
+         "some of this node's folder is damaged, missing or unreadable, and no member who has the rest has "
+         "been here since; see this node's log, or ask a member who was there throughout"},
+        may_refill ? Verdict::kLongestWait : Duration{}};
+  }
+  if (is_kept_out)
+    return {{Kind::but_for_silent, "this node is not in the meeting, and has only what it had before"}, {}};
+
+  const Canvass::Findings& found = history_.canvass().findings(section_of(matter));
+  const Finding fetching{
+      {Kind::partial, "this node has yet to get it all from the others; try again in a moment"}};
+  if (own == Standing::catching_up || !found.holds(mesh_.self().run, asked_at)) return fetching;
+  std::vector<RunBook::Key> runs = unaccounted_runs([&](RunTag run) { return found.holds(run, asked_at); });
+  if (found.ended_wide >= asked_at + kNewcomersCountFor && !is_list_partial()) {
+    std::erase_if(runs, [&](const RunBook::Key& key) {
+      return history_.runs().find(key)->known_at > found.ended_wide && is_in_touch(key.first);
+    });
+  }
+  if (!runs.empty() && found.ended_wide < asked_at) return fetching;
+  if (std::optional<Finding> gap = find_gap(matter)) return std::move(*gap);
+
+  // Others may have met meanwhile, unless it has seen them all go and has listened ever since.
+  const bool is_alone =
+      mesh_.linked().empty() && !replicator_.freshness().is_in_touch() &&
+      (history_.runs().knows_others_than(mesh_.self().id) || !log_.is_chair(mesh_.self().id));
+  if (runs.empty() && !is_alone) return {{Kind::whole}, {}};
+
+  const bool may_answer = std::ranges::any_of(runs, [&](const RunBook::Key& key) {
+    return is_in_touch(key.first) || history_.runs().find(key)->last_sign + kSealComesWithin > members_date();
+  });
+  Verdict verdict{Kind::but_for_silent, mesh_.linked().empty() ? "no other member is here" : "",
+                  nodes_of(runs)};
+  if (!runs.empty())
+    verdict.why += fmt::format("{}there is no word from {}", verdict.why.empty() ? "" : ", and ",
+                               names_of(verdict.silent));
+  return {std::move(verdict), may_answer && !mesh_.linked().empty() ? kAnswersWithin : Duration{}};
+}
+
+std::optional<Verdict> Meeting::verdict(Matter matter, Instant asked_at, Instant now) const {
+  Finding finding = weigh(matter, asked_at, now);
+  if (now >= asked_at + finding.stands_after) return std::move(finding.verdict);
+  history_.canvass().want(section_of(matter), asked_at, now);
+  return std::nullopt;
+}
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <vector>
+
+#include "meeting/fields.h"
+#include "meeting/kinds.h"
+
+// The entries that say which runs there have been, and that one has nothing more to tell.
+namespace tidemesh::meeting {
+
+// A run's word that it is in the meeting, and will be sealed. Its first visit says the same, so only one at
+// which nobody has joined writes this.
+struct Opened {
+  static constexpr uint8_t kKind = 57;
+  static constexpr Section kSection = Section::visits;
+
+  RunTag run{};
+  std::string name;
+
+  static uint64_t slot() { return 0; }
+  bool in_range() const { return is_label(name); }
+  static void fields(auto& code, auto& m) { code(m.run, m.name); }
+};
+
+// One page of all that a run took from its user and its guests. The run writes it as it leaves. After a crash
+// the next run in its folder does.
+struct Seal {
+  static constexpr uint8_t kKind = 58;
+  static constexpr Section kSection = Section::visits;
+  static constexpr size_t kMostIds = 100;
+
+  RunTag run{};
+  uint64_t page = 0;
+  uint64_t pages = 1;
+  std::vector<EntryId> ids{};
+
+  static uint64_t slot() { return 0; }
+  bool in_range() const { return page < pages && ids.size() <= kMostIds; }
+  static void fields(auto& code, auto& m) { code(m.run, m.page, m.pages, m.ids); }
+};
+
+// On a node's own disk only.
+
+// That run has written to this folder.
+struct RanHere {
+  RunTag run{};
+
+  static void fields(auto& code, auto& m) { code(m.run); }
+};
+
+// How many bytes of each file belong to no record. Zero for a file that a crash has only torn.
+struct Damage {
+  uint64_t of_log = 0;
+  uint64_t of_history = 0;
+
+  bool operator==(const Damage&) const = default;
+};
+
+// What this folder is good for.
+struct Condition {
+  enum class State : uint8_t {
+    sound,    // it has founded the meeting, or has had all that a sound one held
+    empty,    // it began with nothing, and has yet to
+    damaged,  // it has lost something, and has yet to
+  };
+  State state = State::sound;
+  Damage made_good{};
+
+  bool operator==(const Condition&) const = default;
+  static void fields(auto& code, auto& m) {
+    code(m.state, m.made_good.of_log, m.made_good.of_history);
+    code.require(m.state <= State::damaged);
+  }
+};
+
+}  // namespace tidemesh::meeting

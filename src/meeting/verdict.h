@@ -1,0 +1,38 @@
+#pragma once
+
+#include <vector>
+
+#include "base/time.h"
+#include "meeting/kinds.h"
+
+namespace tidemesh::meeting {
+
+// What a user can ask for.
+enum class Matter : uint8_t { chat, attendance, votes, transcript };
+
+// A node that may have taken what nobody within reach has.
+struct Silent {
+  PeerId id;
+  std::string name;  // if it is known
+  Date last_sign = 0;
+
+  bool operator==(const Silent&) const = default;
+};
+
+// Whether an answer has all that any known run took before the question.
+struct Verdict {
+  static constexpr Duration kLongestWait = 10s;
+
+  enum class Kind : uint8_t {
+    whole,
+    but_for_silent,  // it has all that is within reach. To be alone is one case of that.
+    partial,
+  };
+  Kind kind = Kind::partial;
+  std::string why{};             // for a person, unless it is whole
+  std::vector<Silent> silent{};  // the latest first
+
+  bool is_whole() const { return kind == Kind::whole; }
+};
+
+}  // namespace tidemesh::meeting
