@@ -73,6 +73,7 @@ class Daemon {
     keeper_.emplace(folder_, loop_.node(), invitation_,
                     [this] { asio::post(io_, [this] { loop_.turn_soon(); }); });
     loop_.hub().save_with(*keeper_);
+    if (!options_.waits_for_join && !options_.is_relay) loop_.hub().presence().expect_commands();
     calls_.emplace(options_.state, invitation_.secret, loop_.node().overseer().timeline());
     spdlog::info("listening on UDP {}", bound_.to_string());
     if (const std::optional<Rate> cap = loop_.hub().status().cap; cap && !options_.cap)
@@ -358,7 +359,8 @@ Result<> run_node(const NodeOptions& options) {
   if (!folder) return tl::unexpected{folder.error()};
   Result<ChosenMeeting> meeting = choose_meeting(options, *folder);
   if (!meeting) return tl::unexpected{meeting.error()};
-  meeting->config.joined = !options.waits_for_join && !options.is_relay;
+  // With no name given, its person has yet to come through the page's lobby.
+  meeting->config.joined = !options.waits_for_join && !options.is_relay && (options.name || !options.page);
   meeting->config.is_relay = options.is_relay;
   meeting->config.read_history = folder->open_history(meeting->invitation);
   folder->append_unmoved_history(meeting->invitation, meeting->config.saved);

@@ -15,7 +15,6 @@ namespace tidemesh {
 namespace {
 
 constexpr size_t kDoorsForAPerson = 3;
-constexpr Duration kReloadsWithin = 10s;
 
 constexpr size_t slot(Track track) { return track == Track::speech; }
 
@@ -39,11 +38,7 @@ void Hub::deliver(const Event& event) {
 }
 
 void Hub::flush() {
-  if (host_.now() >= visit_ends_at_) {
-    visit_ends_at_ = kNever;
-    node_.meeting().note_stop();
-    node_.meeting().set_joined(host_.now(), false);
-  }
+  presence_.tick(host_.now());
   for (ApiSession* session : sessions_) session->flush();
 }
 
@@ -70,9 +65,7 @@ void Hub::remove(ApiSession& session) {
   if (publishes(session, Track::video)) set_camera(session, std::nullopt);
   if (publishes(session, Track::speech)) set_microphone(session, false);
   for (const auto& [kind, holders] : flags_) act(session, FlagRequest{{{kind, false}}});
-  const auto joined = has_joined_.extract(&session);
-  if (joined && joined.mapped() && !is_anybody_joined() && !stays_joined_)
-    visit_ends_at_ = host_.now() + kReloadsWithin;
+  presence_.disconnect(host_.now(), session);
   std::erase(sessions_, &session);
   merge_watches();
   host_.on_request();
@@ -222,21 +215,9 @@ ActionReply Hub::act(ApiSession&, const VotesRequest& request) {
   return ActionReply{std::move(json)};
 }
 
-bool Hub::is_anybody_joined() const {
-  return std::ranges::any_of(has_joined_, [](const auto& each) { return each.second; });
-}
-
-void Hub::take_part(const ApiSession& session) {
-  if (!has_joined_.try_emplace(&session, true).first->second) return;
-  visit_ends_at_ = kNever;
-  node_.meeting().set_joined(host_.now(), true);
-}
-
 ActionReply Hub::act(ApiSession& session, JoinRequest request) {
   host_.read_date();
-  has_joined_[&session] = request.joins;
-  visit_ends_at_ = kNever;
-  node_.meeting().set_joined(host_.now(), is_anybody_joined());
+  request.joins ? presence_.join(host_.now(), session) : presence_.leave(host_.now(), session);
   return ActionReply{done_json()};
 }
 

@@ -7,6 +7,7 @@
 #include "client/messages.h"
 #include "daemon/api/answer.h"
 #include "daemon/api/api_clock.h"
+#include "daemon/api/presence.h"
 #include "node/node.h"
 #include "session/meeting_json.h"
 
@@ -29,7 +30,7 @@ class Hub {
       : node_(node),
         host_(std::move(host)),
         deadline_(node.invitation(0).deadline),
-        stays_joined_(node.meeting().is_joined()) {}
+        presence_(node.meeting()) {}
 
   // For the loop.
   void deliver(const Event& event);  // a frame's times are on the API's clock by now
@@ -62,14 +63,14 @@ class Hub {
   ActionReply act(ApiSession& session, const VotesRequest& request);
   ActionReply act(ApiSession& session, const meeting::CaptionRequest& request);
   ActionReply act(ApiSession& session, JoinRequest request);
-  // A client that sends, speaks or watches has joined, unless it has said that it leaves.
-  void take_part(const ApiSession& session);
+  void take_part(const ApiSession& session) { presence_.take_part(host_.now(), session); }
   // A frame that one client has published goes to the others that watch this node by its id, as a recorder
   // does.
   void echo(const ApiSession& publisher, const api::Publish& published, Instant handed_at,
             FrameNumber number);
 
   Node& node() { return node_; }
+  Presence& presence() { return presence_; }
   const Host& host() const { return host_; }
   const ApiClock& api_clock() {
     api_clock_.read(host_.now(), host_.api_lead());
@@ -82,7 +83,6 @@ class Hub {
 
  private:
   Result<> claim(ApiSession& session, Track track, bool on);
-  bool is_anybody_joined() const;
   void signal_flag(meeting::Signal::Kind kind);
   ActionReply once_saved(ActionReply::Outcome outcome, const char* unsaved);
 
@@ -92,10 +92,7 @@ class Hub {
   std::function<std::optional<DoorName>(Instant)> choose_web_door_;
   std::optional<DoorName> web_door_;
   Duration deadline_;
-  // A node that was started from the command line is a person with no client too.
-  bool stays_joined_;
-  std::map<const ApiSession*, bool> has_joined_;
-  Instant visit_ends_at_ = kNever;
+  Presence presence_;
   ApiClock api_clock_;
   std::vector<ApiSession*> sessions_;
   std::array<ApiSession*, 2> publishers_{};  // of the camera, with its thumbnail, and of the microphone

@@ -129,7 +129,8 @@ void OwnVisit::say_goodbye(HistoryMoment at) {
   ended_by_order_ = false;
   if (shut_out_) end(shut_out_->date, End::unheard);
   // Nothing more will show whether it has slept.
-  end(leap_ && links_confirmed_at() < leap_->now ? leap_->date : at.date, End::goodbye);
+  const Date until = leap_ && links_confirmed_at() < leap_->now ? leap_->date : at.date;
+  end(std::min(until, at.date_of(std::min(at.now, unattended_since_))), End::goodbye);
 }
 
 }  // namespace tidemesh::meeting

@@ -19,6 +19,7 @@ class OwnVisit {
   };
   // Call several times a second.
   void look_around(HistoryMoment at, State state);
+  void set_unattended_since(Instant since) { unattended_since_ = since; }
   void say_goodbye(HistoryMoment at);
   // What is to be written.
   std::vector<Attended> take_words() { return std::exchange(words_, {}); }
@@ -40,6 +41,7 @@ class OwnVisit {
   std::optional<Attended> visit_;
   std::vector<Attended> words_;
   Date heard_until_ = 0;
+  Instant unattended_since_ = kNever;  // a goodbye is dated no later
   Instant written_at_ = kLongAgo;
   Instant corrected_at_ = kLongAgo;
   Duration correction_gap_{};

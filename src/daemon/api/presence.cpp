@@ -1,0 +1,53 @@
+#include "daemon/api/presence.h"
+
+#include <algorithm>
+
+namespace tidemesh {
+namespace {
+
+constexpr Duration kReloadsWithin = 10s;
+
+}  // namespace
+
+void Presence::join(Instant now, const ApiSession& client) {
+  words_[&client] = Word::joined;
+  outlasts_clients_ = has_left_ = false;
+  set_joined(now, true);
+}
+
+void Presence::leave(Instant now, const ApiSession& client) {
+  words_[&client] = Word::left;
+  outlasts_clients_ = false;
+  has_left_ = is_anybody_in();
+  set_joined(now, is_anybody_in());
+}
+
+void Presence::take_part(Instant now, const ApiSession& client) {
+  if (words_.try_emplace(&client, Word::takes_part).first->second != Word::left) set_joined(now, true);
+}
+
+void Presence::disconnect(Instant now, const ApiSession& client) {
+  const auto gone = words_.extract(&client);
+  if (!gone || gone.mapped() == Word::left) return;
+  has_left_ &= gone.mapped() != Word::joined;
+  if (is_anybody_in() || outlasts_clients_) return;
+  if (std::exchange(has_left_, false)) return set_joined(now, false);
+  ends_at_ = now + kReloadsWithin;
+}
+
+void Presence::tick(Instant now) {
+  if (now < ends_at_) return;
+  meeting_.note_stop();
+  set_joined(now, false);
+}
+
+bool Presence::is_anybody_in() const {
+  return std::ranges::any_of(words_, [](const auto& each) { return each.second != Word::left; });
+}
+
+void Presence::set_joined(Instant now, bool joined) {
+  ends_at_ = kNever;
+  meeting_.set_joined(now, joined);
+}
+
+}  // namespace tidemesh
