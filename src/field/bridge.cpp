@@ -21,6 +21,8 @@ constexpr Duration kMixingTakes = 3ms;
 // At 64 kbit/s a piece holds speech up for 30 ms. So many last from one call of fill() to the next.
 constexpr size_t kPieceBytes = 240;
 constexpr size_t kPiecesReady = 3;
+// As in web/src/screen/player.ts.
+constexpr Duration kScreenStallsAfter = 3s;
 
 Bytes take_piece(Bytes& from) {
   const auto end = from.begin() + static_cast<ptrdiff_t>(std::min(from.size(), kPieceBytes));
@@ -44,6 +46,12 @@ struct Bridge::Line {
   std::optional<StreamId> screen;
   Stills stills;
   Bytes still;  // the same
+  std::optional<Motion> motion;  // as the page was told
+
+  void forget_screen() {
+    stills = {};
+    motion.reset();
+  }
 };
 
 Bridge::Bridge(guest::Guests& guests, Duration deadline, AssociationOf association_of, std::launch launch)
@@ -59,9 +67,12 @@ void Bridge::handle(Instant now, GuestId id, const webrtc::Message& message) {
   } else if (message.channel == post_channel) {
     line.post.add(message.bytes);
   } else if (message.bytes == Bytes{make_room}) {
-    line.dialled_at = now;
+    // A page that is cut off dials without end, and speech would leave no room for news.
+    const webrtc::Sctp* association = association_of_(id);
+    const bool news_waits = association != nullptr && association->reliable_waiting() > 0;
+    if (!news_waits || now >= line.dialled_at + 2 * kDialTakes) line.dialled_at = now;
   } else {
-    line.stills = {};  // a page asks again when it has dropped what it had of a screen
+    line.forget_screen();  // a page asks again when it has dropped what it had of a screen
   }
 }
 
@@ -112,6 +123,7 @@ void Bridge::tend(Instant now) {
   for (PlayFrame& frame : guests_.take_bridged()) {
     if (const auto screen = screens_.find(frame.stream); screen != screens_.end()) {
       screen->second.source = frame.source;
+      screen->second.stalls_at = now + kScreenStallsAfter;
       screen->second.kept.add(frame.number, frame.data);
     } else if (track_of(frame.stream) == Track::speech) {
       speech_.push_back(std::move(frame));
@@ -171,7 +183,7 @@ void Bridge::follow_screens() {
   std::map<StreamId, Screen> wanted;
   for (const auto& [id, line] : lines_) {
     const std::optional<StreamId> screen = guests_.first_video(id);
-    if (std::exchange(line->screen, screen) != screen) line->stills = {};
+    if (std::exchange(line->screen, screen) != screen) line->forget_screen();
     if (screen) wanted.try_emplace(*screen, std::move(screens_[*screen]));
   }
   screens_ = std::move(wanted);
@@ -185,9 +197,10 @@ void Bridge::fill(Instant now, GuestId id, const std::function<Bytes()>& poll_ne
   if (line.news.empty() && has_room()) line.news = line.deflater.deflate(poll_news());
   while (!line.news.empty() && has_room()) association.send({guest::api_channel, take_piece(line.news)});
   while (has_room()) {
-    if (line.still.empty() && line.screen) {
+    if (line.still.empty() && line.screen && screens_.at(*line.screen).stalls_at != kNever) {
       const Screen& screen = screens_.at(*line.screen);
-      line.still = line.stills.next(screen.kept);
+      const Motion motion = now < screen.stalls_at ? moving : stalled;
+      line.still = std::exchange(line.motion, motion) == motion ? line.stills.next(screen.kept) : Bytes{motion};
       if (!line.still.empty()) Writer{line.still}.u32(static_cast<uint32_t>(short_id(screen.source)));
     }
     if (line.still.empty()) return;

@@ -45,6 +45,7 @@ class Bridge {
   struct Screen {
     PeerId source;
     KeptScreen kept;
+    Instant stalls_at = kNever;
   };
 
   void open(Instant now, guest::GuestId id);

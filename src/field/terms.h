@@ -12,6 +12,9 @@ enum Channel : uint16_t { control_channel = 8, voice_channel, post_channel };
 // What a page says on the first of them.
 enum Control : uint8_t { ask, make_room };
 
+// A still of one byte says whether the sharer's frames reach the bridge.
+enum Motion : uint8_t { moving, stalled };
+
 // The longest that Opus has. Headers take 109 bytes of each packet, and a signature and dates 90 more.
 inline constexpr Duration kFrameLength = 120ms;
 // Of the mix. Answers have 7 kbit/s, to make up for their signatures.

@@ -128,6 +128,17 @@ TEST_F(AFieldLine, LeavesRoomForADialAndKeepsItsSpeech) {
   EXPECT_GT(Rate::of(static_cast<double>(bytes_down), 4s), Rate::from_kbps(30));
 }
 
+TEST_F(AFieldLine, BringsNewsToAPageThatNeverStopsDialling) {
+  Random random{1};
+  news.resize(4000);
+  for (uint8_t& byte : news) byte = static_cast<uint8_t>(random());
+  for (int dials = 0; dials < 8; ++dials) {
+    page.send({field::control_channel, Bytes{field::make_room}});
+    pass(2s);
+  }
+  EXPECT_GT(deflated.size(), 4000U);
+}
+
 TEST_F(AFieldLine, TakesPostInPiecesOfAnySize) {
   const std::vector<std::pair<uint16_t, Bytes>> sent{{2, Bytes(700, 1)}, {0, {}}, {4, Bytes(3, 2)}};
   Bytes stream;

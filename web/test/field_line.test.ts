@@ -92,6 +92,10 @@ await test("a field line", async (t) => {
       "nine tenths of the slide are right",
       async () => (await wrongPixels(ben, 1)) < (1920 * 1080) / 10,
     );
+    const held = ben.getByText("Picture held: nothing is arriving");
+    chair.child.kill("SIGSTOP");
+    await held.waitFor().finally(() => chair.child.kill("SIGCONT"));
+    await ben.locator('#large .tile:is([data-picture="sharp"], [data-picture="blurred"])').waitFor();
     await button(ada, "Stop sharing").click();
   });
 

@@ -63,6 +63,27 @@ await test("chat goes before a file, and each keeps its order", () => {
   assert.deepEqual(post([file!, more!, chat!, hand!], 5, false).came, [chat, hand, file, more]);
 });
 
+await test("speech waits for no file, but for all else that the bridge must be told", () => {
+  const open = (): unknown => ({ readyState: "open", send: (): void => undefined });
+  const made = new Post({ open } as unknown as Carrier, new Pace());
+  made.isOn = true;
+  made.open({ id: 4 }, () => undefined).send(new Uint8Array(5000));
+  made.open({ id: 2 }, () => undefined).send(new Uint8Array(300));
+  for (const hasToldAll of [false, true]) {
+    now += 1000;
+    made.tick();
+    assert.equal(made.hasToldAll, hasToldAll);
+  }
+  assert(!made.isEmpty);
+});
+
+await test("a page that speaks and dials without end still gets its post out", () => {
+  const pace = new Pace();
+  pace.notePosted(now, 220);
+  pace.dialsAt = pace.spokeAt = now += 4000;
+  assert(pace.hasRoom(now));
+});
+
 await test("two packets of Opus are joined only if they are of one kind", () => {
   const packets = new LongPackets();
   const add = (capturedAt: number, ...data: number[]): unknown =>

@@ -94,6 +94,10 @@ export class FieldChannels {
     if (this.post.isOn && this.control.readyState === "open") this.control.send(Uint8Array.of(MAKE_ROOM));
   }
 
+  noteMuted(): void {
+    this.hasSpoken = false;
+  }
+
   notePong(askedAt: number, nodeMs: number): void {
     this.wayUp.add(nodeMs - askedAt);
     this.roundTrip.add(performance.now() - askedAt);
@@ -107,8 +111,8 @@ export class FieldChannels {
 
   /** Without a frame, it tells only of the level. */
   say(date: number, levelDb: number, frame?: { number: number; sealed: Uint8Array }): void {
-    // A new bridge takes no speech until it has been told all else.
-    if (!(this.hasSpoken ||= this.post.isEmpty)) return;
+    // A bridge takes no speech until it has been told of the microphone, and speech would hold that up.
+    if (!(this.hasSpoken ||= this.post.hasToldAll)) return;
     const rest = frame ? [write.varint(frame.number), frame.sealed] : [];
     this.send(concat([write.u16(date), write.u8(Math.max(0, -levelDb)), ...rest]), FRAME_MS + SPARE_MS);
   }

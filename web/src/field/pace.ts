@@ -4,6 +4,8 @@ import { FRAME_MS } from "./terms";
 const HEADER_BYTES = 93;
 // Speech takes 3,400 bytes of each second's 5,000. Pings, acknowledgements and the browser's checks take up to 1,200.
 const [BESIDE_SPEECH, BESIDE_A_DIAL, ALONE] = [300, 600, 2600];
+// A page that is cut off dials without end, and a vote must still get through.
+const BESIDE_BOTH = 100;
 // In this time a browser sends 4 kB of checks and handshake, which no page can slow down.
 const DIAL_MS = 2500;
 
@@ -21,7 +23,7 @@ export class Pace {
 
   hasRoom(now: number): boolean {
     const isSpeaking = now < this.spokeAt + 2 * FRAME_MS;
-    const [busy, idle] = this.isDialling(now) ? [0, BESIDE_A_DIAL] : [BESIDE_SPEECH, ALONE];
+    const [busy, idle] = this.isDialling(now) ? [BESIDE_BOTH, BESIDE_A_DIAL] : [BESIDE_SPEECH, ALONE];
     return (now - this.posted.at) * (isSpeaking ? busy : idle) >= 1000 * this.posted.bytes;
   }
 

@@ -15,6 +15,8 @@ export class Post {
   private readonly channel: Channel;
   private readonly waiting: { id: number; message: Bytes }[] = [];
   private begun: Uint8Array = new Uint8Array();
+  /** Beyond so many of those bytes there is only a file. */
+  private urgentBytes = 0;
 
   constructor(
     private readonly carrier: Carrier,
@@ -25,6 +27,11 @@ export class Post {
 
   get isEmpty(): boolean {
     return this.begun.length + this.waiting.length === 0;
+  }
+
+  /** Nothing waits but a file. */
+  get hasToldAll(): boolean {
+    return this.urgentBytes <= 0 && this.waiting.every(({ id }) => id === FILE_CHANNEL);
   }
 
   open(options: RTCDataChannelInit, take: (bytes: Bytes) => void): Channel {
@@ -54,9 +61,11 @@ export class Post {
       const first = this.waiting.findIndex(({ id }) => id !== FILE_CHANNEL);
       const { id, message } = this.waiting.splice(Math.max(first, 0), 1)[0]!;
       this.begun = concat([this.begun, write.u8(id), write.u32(message.length), message]);
+      if (id !== FILE_CHANNEL) this.urgentBytes = this.begun.length;
     }
     const piece = this.begun.slice(0, PIECE_BYTES);
     this.begun = this.begun.subarray(PIECE_BYTES);
+    this.urgentBytes -= piece.length;
     this.pace.notePosted(performance.now(), piece.length);
     if (this.channel.readyState === "open") this.channel.send(piece);
   }

@@ -2,6 +2,7 @@
 
 export const [CONTROL_CHANNEL, VOICE_CHANNEL, POST_CHANNEL] = [8, 9, 10];
 export const [ASK, MAKE_ROOM] = [0, 1];
+export const STALLED = 1;
 export const FRAME_MS = 120;
 export const VOICE_BITRATE = 7000;
 /** A frame that was lost is whole again this much later than it would have come. */

@@ -46,6 +46,8 @@ export class Players {
     node.meeting.listen(({ people }) => this.followScreens(people));
     const bridged = new SpeechPlayer(this.bridgedTimeline, this.loudspeaker);
     node.field?.voice.listen((frame) => this.listening && bridged.take(frame));
+    // Until the next bridge says otherwise.
+    node.closed.listen(() => this.sources.forEach(({ screen }) => screen?.loseBridge()));
     node.field?.still.listen(({ sharer, data }) => this.takeStill(sharer, data));
   }
 
@@ -105,7 +107,10 @@ export class Players {
   }
 
   private screenOf(id: PeerId, source: SourcePlayer): ScreenPlayer {
-    return (source.screen ??= new ScreenPlayer(() => this.node.requestKeyFrame(id)));
+    return (source.screen ??= new ScreenPlayer(
+      () => this.node.requestKeyFrame(id),
+      () => this.node.inTouch,
+    ));
   }
 
   private playerFor(frame: Frame, source: SourcePlayer) {

@@ -1,3 +1,4 @@
+import { STALLED } from "../field/terms";
 import type { Frame } from "../node/model";
 import { areaOf, blocksOf, pixelsOf, readScreenFrame, type ScreenFrame } from "./format";
 import { Holdings } from "./holdings";
@@ -27,11 +28,16 @@ export class ScreenPlayer {
   private askedAt = -Infinity;
   /** It comes from a bridge, which sends each part once, slowly and surely. */
   private isStill = false;
+  private isStalledAtBridge = false;
 
-  constructor(private readonly askForAll: () => void) {}
+  constructor(
+    private readonly askForAll: () => void,
+    private readonly hearsBridge: () => boolean,
+  ) {}
 
   state(now: number): ScreenState {
     if (!this.holdings) return "waiting";
+    if (this.isStill && (this.isStalledAtBridge || !this.hearsBridge())) return "stalled";
     if (!this.isStill && now - this.paintedAt > STALLED_AFTER_MS) return "stalled";
     return this.holdings.missing > 0 ? "partial" : this.holdings.sharp ? "sharp" : "blurred";
   }
@@ -63,9 +69,14 @@ export class ScreenPlayer {
     return true;
   }
 
+  loseBridge(): void {
+    this.isStalledAtBridge = true;
+  }
+
   takeStill(data: Uint8Array): void {
     this.isStill = true;
-    this.enqueue(data);
+    if (data.length === 1) this.isStalledAtBridge = data[0] === STALLED;
+    else this.enqueue(data);
   }
 
   private enqueue(data: Uint8Array): void {
