@@ -6,7 +6,7 @@
 
 **Cause.** Letters were shortcuts whenever the focus was outside a box. Two earlier mends each covered one way of losing the focus.
 
-**Fix.** `ui/typing.ts` has the one rule, and replaces both. Letters go to the box that was last written in, or nowhere if that has gone, until the user closes it or presses Escape. A space does not press a button that was only clicked.
+**Fix.** `ui/typing.ts` has the one rule, and replaces both. Letters go to the box that was last written in, or nowhere if that has gone, until the user closes it, presses Escape, or clicks *Unmute* with an empty box. A space does not press a button that was only clicked.
 
 **Test.** `page.keyboard`.
 

@@ -12,6 +12,7 @@ constexpr size_t kChunkBytes = webrtc::kMaxFragmentBytes - 16;
 constexpr size_t kThinChunkBytes = 300;
 constexpr size_t kChunkOnLine = kMaxDatagramBytes + kIpv4UdpBytes;
 constexpr size_t kFileWindowBytes = 128 << 10;
+constexpr size_t kMostUnreadBytes = 8 * kFileWindowBytes;
 // A guest who is further away may be on a satellite line, and begins at the least rate.
 constexpr Duration kThinLinesBeyond = 300ms;
 constexpr Rate kFirstRate = Rate::from_kbps(200);
@@ -20,6 +21,12 @@ constexpr Duration kTransferSpacing = 100ms;
 constexpr Duration kChunkSpacing = 4ms;
 constexpr Duration kGrantSpacing = 12ms;
 constexpr Duration kGrantIsOverdueAfter = 100ms;
+
+std::optional<uint32_t> transfer_begun_by(const api::Request& request) {
+  if (const auto* get = std::get_if<api::GetFile>(&request)) return get->transfer;
+  if (const auto* put = std::get_if<api::PutFile>(&request)) return put->transfer;
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -33,8 +40,9 @@ void GuestTransfers::handle(Instant now, guest::GuestId id, ByteView message) {
       message.size() > 4 ? api::decode_request(message.subspan(4)) : fail("");
   if (!request) return;
   Guest& guest = guests_.try_emplace(id, Guest{FileSession{node_.files()}}).first->second;
-  if (!holds_alternative<api::FileData>(*request)) {
-    if (!guest.requests.has(now)) return;
+  if (const std::optional<uint32_t> transfer = transfer_begun_by(*request)) {
+    if (!guest.requests.has(now))
+      return tell(id, {*transfer, api::Transfer::Stage::failed, 0, "you are sending too fast; wait a moment"});
     guest.requests.spend(now, kTransferSpacing);
   }
   FileSession& session = guest.session;
@@ -57,14 +65,18 @@ void GuestTransfers::handle(Instant now, guest::GuestId id, ByteView message) {
 }
 
 void GuestTransfers::send_news(Instant now, guest::GuestId id, Guest& guest) {
-  if (!admitted(id)) guest.session.fail_all({"files are only for those who are in the meeting"});
+  if (!admitted(id)) {
+    const Result<> caught_up = node_.meeting().check_caught_up(now);
+    guest.session.fail_all(caught_up ? Error{"files are only for those who are in the meeting"} : caught_up.error());
+  }
   for (const api::Transfer& news : guest.session.poll_news(now)) tell(id, news);
 }
 
 void GuestTransfers::tell(guest::GuestId id, const api::Transfer& news) {
   Bytes bytes;
   api::encode(news, bytes);
-  if (webrtc::Sctp* association = association_(id))
+  // Nothing more is kept for one that asks and never reads.
+  if (webrtc::Sctp* association = association_(id); association && association->reliable_bytes() < kMostUnreadBytes)
     association->send({guest::file_channel, std::move(bytes)});
 }
 

@@ -1,5 +1,7 @@
 import type { SavedCompany } from "./capture/company";
 import type { Address } from "./guest/invitation";
+import type { Belongings } from "./guest/satchel";
+import type { Letter } from "./outbox";
 
 export interface Choices {
   joined: boolean;
@@ -11,13 +13,13 @@ export interface Choices {
   stopsSeen: string[];
   /** When the user's hand was last known to be up, by the wall clock. */
   handUpAt: number;
-  /** What is in the chat's box. */
-  draft: { meeting: string; text: string };
-  /** The captions that were typed and not yet shown, each with when it was begun by the wall clock. */
+  /** What is in the chat's box, and the messages that no node has confirmed. */
+  draft: { meeting: string; text: string; held?: { id: string; typed: string }; letters?: Letter[] };
+  /** The captions that were typed and may not be saved, each with when it was begun by the wall clock. */
   unsentCaptions: {
     meeting: string;
-    lines: { line: number; speaker: string; text: string; begunAt: number }[];
-  };
+    lines: { line: number; speaker: string; text: string; begunAt: number; wasShown?: boolean }[];
+  } | null;
   /** How far in the user has been, before any removal. */
   reached: { meeting: string; standing: "waiting" | "admitted" };
   camera: boolean;
@@ -43,6 +45,8 @@ export interface Choices {
   guestDoors: { meeting: string; doors: Address[][] }[];
   /** The signed orders that bear on it, in hex. The latest meeting first. */
   guestOrders: { meeting: string; entries: string }[];
+  /** The latest meeting first. */
+  guestSatchels: { meeting: string; keptAt: number; belongings: Partial<Belongings> }[];
   /** The keys of the links that it has made as a chair, the latest first. */
   guestTickets: string[];
   /** Where the organisation keeps the guests' page. */
@@ -71,7 +75,7 @@ const unsaved: Partial<Choices> = {};
 
 export function recall<Key extends keyof Choices>(key: Key): Choices[Key] | undefined {
   try {
-    return unsaved[key] ?? JSON.parse(storeOf(key).getItem(key) ?? "");
+    return key in unsaved ? unsaved[key] : JSON.parse(storeOf(key).getItem(key) ?? "");
   } catch {
     return undefined;
   }

@@ -16,6 +16,11 @@ export class News {
     this.bySubject.set(subject, { tone, text, at: performance.now() });
   }
 
+  /** For what the user must act on. It stays until they dismiss it. */
+  insist(subject: string, tone: Tone, text: string): void {
+    this.bySubject.set(subject, { tone, text, at: Infinity });
+  }
+
   withdraw(subject: string): void {
     this.bySubject.delete(subject);
   }

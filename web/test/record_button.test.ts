@@ -5,12 +5,12 @@ import { test } from "node:test";
 import { assertAccessible } from "./harness/accessibility";
 import { ADA, browserOf, button, enter, joinAs } from "./harness/browser";
 import { press } from "./harness/chairing";
-import { execute, scratchFolder, startPair } from "./harness/nodes";
+import { execute, scratchFolder, startNode, startPair, stop, tidemesh } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 
 void test("the Record button", async (t) => {
   const videos = join((process.env.HOME = scratchFolder()), "Videos");
-  const { host, guest } = await startPair(t);
+  const { host, guest, hostState, guestState } = await startPair(t);
   const ada = await browserOf(t, ADA);
   const ben = await ada.context().newPage();
   await joinAs(ada, host.page, ADA.name);
@@ -19,7 +19,10 @@ void test("the Record button", async (t) => {
   await t.test("says why it cannot record", async () => {
     writeFileSync(videos, "");
     await press(ben, "Record");
-    await ben.getByText(`Tidemesh cannot record: cannot make ${videos}`).waitFor();
+    const notice = ben.locator(".notice", { hasText: `Tidemesh cannot record: cannot make ${videos}` });
+    await notice.getByRole("button").click();
+    await press(ben, "Record");
+    await notice.waitFor();
     rmSync(videos);
   });
 
@@ -61,7 +64,34 @@ void test("the Record button", async (t) => {
     await press(ben, "Leave");
     await ben.getByText("The recording is saved").waitFor();
     assert.equal(readdirSync(videos).length, 2);
+    await eventually("his visit is over", async () =>
+      /Ben.*,left/.test(await tidemesh(hostState, "attendance").catch(() => "")),
+    );
   });
+
+  await t.test("shows in a tab that was open before, and is stopped by Leave there", async () => {
+    await button(ben, "Join meeting").click();
+    const other = await ben.context().newPage();
+    await enter(other, guest.page, "Ben");
+    await press(other, "Record");
+    await button(ben, "Stop recording").waitFor();
+    await other.close();
+    await press(ben, "Leave");
+    await ada.locator("#recording").waitFor({ state: "hidden" });
+  });
+
+  await t.test(
+    "does not claim to record while its node is gone, and names the file afterwards",
+    async (t) => {
+      await button(ben, "Join meeting").click();
+      await press(ben, "Record");
+      await ben.getByText("Recording to").waitFor();
+      await stop(guest.child, "SIGKILL");
+      await ben.getByText("Recording to").waitFor({ state: "hidden" });
+      await startNode(t, guestState, "join");
+      await ben.getByText(`Anything that it had is in ${videos}`).waitFor();
+    },
+  );
 
   await t.test("tells of a recording that broke off while the page was closed", async () => {
     await press(ada, "Record");

@@ -19,6 +19,22 @@ void test("a line keeps its number and its speaker, and is repeated until the me
   assert.deepEqual(typist.due(9000), []);
 });
 
+void test("the open line can be given its right speaker", () => {
+  const typist = new Typist(0);
+  typist.write(0, "The bridge", "Ada", false);
+  typist.rename("Ben");
+  typist.write(900, "The bridge is down", "Ben", true);
+  assert.deepEqual(
+    typist.due(1200).map(({ speaker, text }) => [speaker, text]),
+    [["Ben", "The bridge is down"]],
+  );
+});
+
+void test("a line that is too old to be sent after a reload is given back", () => {
+  const line = { line: 1, speaker: "", text: "Old", begunAt: 0 };
+  assert.deepEqual(new Typist(5).resume(700_000, [line]), [line]);
+});
+
 void test("a pasted speech goes out whole and in order, in lines that a node takes", () => {
   for (const [speech, between] of [
     ["Water for all. ".repeat(99).trim(), " "],

@@ -3,7 +3,7 @@ import { recall, remember } from "../memory";
 import { isolated } from "../text";
 import { byId, element, List, setHidden, setText } from "../ui/dom";
 import { t } from "../words";
-import { Typist } from "./typist";
+import { type Begun, Typist } from "./typist";
 
 // About three words. Twice as often is more than thin lines pass on: see journal/captions.md.
 const SEND_EVERY_MS = 1200;
@@ -31,6 +31,7 @@ export class Desk {
   private meetingId = "";
   private timer = 0;
   private typedAt = Infinity;
+  private endedByItself = false;
 
   constructor(private readonly meeting: Meeting) {
     this.box.addEventListener("input", (event) => {
@@ -42,7 +43,10 @@ export class Desk {
       event.preventDefault();
       this.write(true);
     });
-    this.choice.addEventListener("change", () => this.write(true));
+    this.box.addEventListener("keydown", ({ key }) => {
+      if (key === "Backspace" && this.endedByItself) this.box.value ||= this.typist?.reopen() ?? "";
+    });
+    this.choice.addEventListener("change", () => this.typist?.rename(this.speaker));
     meeting.node.captions.listen(({ lines }) => this.typist?.confirm(lines));
     meeting.node.opened.listen(() => this.typist?.doubt(performance.now()));
     meeting.leaving.listen(() => {
@@ -52,35 +56,49 @@ export class Desk {
       setHidden(byId("lobby-captions"), rest.length === 0);
     });
     void meeting.node.meetingId.then((id) => (this.meetingId = id));
-    addEventListener("pagehide", () => this.keepUnsent());
+    addEventListener("pagehide", () => {
+      this.typist?.doubt(performance.now());
+      this.keepUnsent();
+    });
   }
 
   update(now: number, isCaptioner: boolean): void {
     setHidden(this.box.form!, !isCaptioner);
-    if (this.meeting.joined) setHidden(byId("lobby-captions"), true);
-    if (isCaptioner !== (this.typist !== null)) {
-      if (!isCaptioner) this.standDown(now);
-      this.typist = isCaptioner ? new Typist(Date.now()) : null;
-      clearInterval(this.timer);
-      if (isCaptioner) this.meeting.news.withdraw("captioner");
-      if (isCaptioner) this.takeUnsent();
-      if (isCaptioner) this.timer = window.setInterval(() => this.send(), SEND_EVERY_MS);
-    }
+    const { joined, status, state } = this.meeting;
+    if (joined) setHidden(byId("lobby-captions"), true);
+    if (isCaptioner && !this.typist) this.sitDown();
+    if (!isCaptioner && this.typist) this.standUp();
     if (isCaptioner) this.followSpeakers(now);
+    else if (joined && status && state.standing === "admitted") this.tellOfReplacement();
   }
 
-  /** A node takes no line from a captioner whom a chair has replaced. */
-  private standDown(now: number): void {
-    if (!this.meeting.joined || this.meeting.state.standing !== "admitted") return this.keepUnsent();
-    const words = isolated(
-      this.typist!.close(now, this.box.value)
-        .map(({ text }) => text)
-        .join(" ")
-        .trim(),
-    );
-    this.box.value = "";
-    const lost = words && ` ${t("These words may not be in the transcript: {words}", { words })}`;
-    this.meeting.news.tell("captioner", "warn", t("You are no longer writing the captions.") + lost);
+  private sitDown(): void {
+    this.typist = new Typist(Date.now());
+    this.meeting.news.withdraw("captioner");
+    this.showUnsaved(this.typist.resume(performance.now(), this.takeUnsent() ?? []));
+    this.timer = window.setInterval(() => this.send(), SEND_EVERY_MS);
+  }
+
+  private standUp(): void {
+    this.keepUnsent();
+    this.typist = null;
+    clearInterval(this.timer);
+  }
+
+  /** A node takes no line from a captioner whom a chair has replaced. The page may learn of that long after. */
+  private tellOfReplacement(): void {
+    const lines = this.takeUnsent();
+    if (!lines) return;
+    const notice = t("You are no longer writing the captions.");
+    if (!this.showUnsaved(lines, `${notice} `)) this.meeting.news.tell("captioner", "warn", notice);
+  }
+
+  /** Returns whether there are any. */
+  private showUnsaved(lines: Begun[], lead = ""): boolean {
+    const typed = lines.flatMap(({ text, wasShown }) => (wasShown || !text ? [] : [text])).join(" ");
+    const notice = lead + t("These words may not be in the transcript: {words}", { words: isolated(typed) });
+    if (typed) this.meeting.news.insist("captioner", "warn", notice);
+    return typed !== "";
   }
 
   private keepUnsent(): void {
@@ -94,13 +112,13 @@ export class Desk {
     });
   }
 
-  private takeUnsent(): void {
+  /** Null unless the user has stood up from the desk since the last call. */
+  private takeUnsent(): Begun[] | null {
     const kept = recall("unsentCaptions");
-    if (kept?.meeting !== this.meetingId) return;
-    remember("unsentCaptions", { ...kept, lines: [] });
+    if (kept?.meeting !== this.meetingId) return null;
+    remember("unsentCaptions", null);
     const ahead = Date.now() - performance.now();
-    const lines = kept.lines.map((each) => ({ ...each, begunAt: each.begunAt - ahead }));
-    this.typist!.resume(performance.now(), lines);
+    return kept.lines.map((each) => ({ ...each, begunAt: each.begunAt - ahead }));
   }
 
   private followSpeakers(now: number): void {
@@ -123,18 +141,26 @@ export class Desk {
     ]);
   }
 
-  private write(ends: boolean): void {
+  private get speaker(): string {
     const { value } = this.choice;
-    const speaker = (value === LAST_HEARD ? [...this.heard.values()].at(-1) : this.heard.get(value)) ?? "";
+    return (value === LAST_HEARD ? [...this.heard.values()].at(-1) : this.heard.get(value)) ?? "";
+  }
+
+  private write(ends: boolean): void {
+    this.endedByItself = false;
     const now = performance.now();
-    const rest = this.typist?.write(now, this.box.value, speaker, ends) ?? this.box.value;
+    const rest = this.typist?.write(now, this.box.value, this.speaker, ends) ?? this.box.value;
     if (rest !== this.box.value) this.box.value = rest;
     this.typedAt = ends ? Infinity : now;
   }
 
   private send(): void {
     const { node } = this.meeting;
-    if (performance.now() - this.typedAt > ENDS_AFTER_MS) this.write(true);
+    if (performance.now() - this.typedAt > ENDS_AFTER_MS) {
+      const wasOpen = this.box.value.trim() !== "";
+      this.write(true);
+      this.endedByItself = wasOpen;
+    }
     if (node.inTouch) for (const action of this.typist!.due(performance.now())) void node.act(action);
   }
 }

@@ -14,11 +14,13 @@ const LONGEST_AGO_MS = 600_000;
 // Fewer than a node shows to a page that has just connected, and more than it can have kept to itself.
 const MOST_DOUBTED = 32;
 
-type Begun = Pick<Unconfirmed, "line" | "speaker" | "text" | "begunAt">;
+export type Begun = Pick<Unconfirmed, "line" | "speaker" | "text" | "begunAt" | "wasShown">;
 
 interface Unconfirmed extends Typed {
   begunAt: number;
   sentAt: number;
+  /** By a node that may have died with it. */
+  wasShown?: boolean;
 }
 
 function send(now: number, each: Unconfirmed): CaptionAction {
@@ -39,6 +41,8 @@ export class Typist {
   private readonly unconfirmed = new Map<number, Unconfirmed>();
   private confirmed: Unconfirmed[] = [];
   private open: Pick<Unconfirmed, "line" | "speaker" | "begunAt"> | null = null;
+  private openText = "";
+  private lastEnded: Unconfirmed | null = null;
   private lastBegunAt = -Infinity;
 
   /** `lastLine` must be above all that an earlier page has used, as the date is. */
@@ -56,6 +60,22 @@ export class Typist {
     return ends ? "" : letters.join("");
   }
 
+  /** Gives the open line another speaker. */
+  rename(speaker: string): void {
+    if (!this.open) return;
+    this.open.speaker = speaker;
+    this.revise(this.open.begunAt, this.openText, speaker, false);
+  }
+
+  /** Opens the last line again, and returns its text. */
+  reopen(): string {
+    if (!this.lastEnded) return "";
+    const { line, speaker, begunAt, text } = this.lastEnded;
+    this.open = { line, speaker, begunAt };
+    this.confirmed = this.confirmed.filter((each) => each.line !== line);
+    return (this.openText = text);
+  }
+
   due(now: number): CaptionAction[] {
     const lines = [...this.unconfirmed.values()].filter(
       ({ begunAt, sentAt }) => begunAt <= now && now - sentAt >= REPEAT_AFTER_MS,
@@ -70,20 +90,21 @@ export class Typist {
   }
 
   confirm(shown: CaptionLine[]): void {
-    for (const { line, text, done } of shown) {
+    for (const { line, speaker, text, done } of shown) {
       // Its numbers put its lines in order, and its clock may have been set back.
       this.lastLine = Math.max(this.lastLine, line);
       const own = this.unconfirmed.get(line);
-      if (own?.text !== text || own.done !== done) continue;
+      if (own?.text !== text || own.done !== done || (!done && own.speaker !== speaker)) continue;
       this.unconfirmed.delete(line);
-      if (done) this.confirmed = [...this.confirmed, own].slice(-MOST_DOUBTED);
+      if (done) this.confirmed = [...this.confirmed.filter((each) => each.line !== line), own].slice(-MOST_DOUBTED);
     }
   }
 
   /** The node that showed the last lines may have died with them. They are offered again, unless the next shows them soon. */
   doubt(now: number): void {
     for (const each of this.confirmed.splice(0))
-      if (now - each.begunAt < LONGEST_AGO_MS) this.unconfirmed.set(each.line, { ...each, sentAt: now });
+      if (now - each.begunAt < LONGEST_AGO_MS && !this.unconfirmed.has(each.line))
+        this.unconfirmed.set(each.line, { ...each, sentAt: now, wasShown: true });
   }
 
   /** Ends the open line, and gives all that the meeting has yet to show. */
@@ -92,11 +113,12 @@ export class Typist {
     return [...this.unconfirmed.values()];
   }
 
-  /** Takes on what `close` gave before a reload. */
-  resume(now: number, lines: Begun[]): void {
-    for (const each of lines)
-      if (now - each.begunAt < LONGEST_AGO_MS)
-        this.unconfirmed.set(each.line, { ...each, done: true, sentAt: -Infinity });
+  /** Takes on what `close` gave before a reload. Returns those that are too old for a node to take. */
+  resume(now: number, lines: Begun[]): Begun[] {
+    const tooOld = lines.filter(({ begunAt }) => now - begunAt >= LONGEST_AGO_MS);
+    for (const each of lines.filter((line) => !tooOld.includes(line)))
+      this.unconfirmed.set(each.line, { ...each, done: true, sentAt: each.wasShown ? now : -Infinity });
+    return tooOld;
   }
 
   private revise(now: number, typed: string, speaker: string, done: boolean): void {
@@ -107,7 +129,10 @@ export class Typist {
       speaker,
       begunAt: (this.lastBegunAt = Math.max(now, this.lastBegunAt + APART_MS)),
     };
-    this.unconfirmed.set(this.open.line, { ...this.open, text, done, sentAt: -Infinity });
-    if (done) this.open = null;
+    // A line that has been saved is corrected only by another saved one.
+    const version = { ...this.open, text, done: done || this.open.line === this.lastEnded?.line, sentAt: -Infinity };
+    this.unconfirmed.set(version.line, version);
+    this.openText = text;
+    if (done) [this.open, this.lastEnded] = [null, version];
   }
 }

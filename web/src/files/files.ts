@@ -59,6 +59,8 @@ export class Files {
   /** A guest has no disk, so its page hands these to each new host until three members have them. */
   private readonly unsent = new Map<string, Unsent>();
   private count = 0;
+  /** Each waits for the message of the last, since a node takes only a few messages a second. */
+  private lastSent = Promise.resolve();
 
   constructor(private readonly node: Connection) {
     this.transfers = new Transfers(node);
@@ -95,12 +97,21 @@ export class Files {
     const task = new Task(String(this.count++), nameInChat(file.name));
     void this.follow(this.sending, task, async () => {
       const bytes = await bytesOf(file);
-      const id = await this.transfers.put(bytes, task);
-      task.stopper.signal.throwIfAborted();
-      if (this.node.isGuest) this.unsent.set(id, { bytes, name: task.name });
-      if (await this.node.act({ do: "say", text: task.name, file: id })) return;
-      throw new Error("its message was not confirmed; look in the chat before you send it again");
+      const turn = this.lastSent.then(() => this.post(bytes, task));
+      this.lastSent = turn.catch(() => undefined);
+      await turn;
     });
+  }
+
+  accept(task: Task): void {
+    this.dismiss(task);
+    this.send(task.offered!);
+  }
+
+  /** One that will take minutes needs a word of its own. */
+  acceptQuickOffers(): void {
+    for (const task of [...this.sending.values()])
+      if (task.offered && this.minutesFor(task.offered.size) === 0) this.accept(task);
   }
 
   fetch(id: string, take: (bytes: Uint8Array<ArrayBuffer>) => void): void {
@@ -120,6 +131,15 @@ export class Files {
       task.stopper.abort();
     }
     this.fetching.forEach((task) => this.dismiss(task));
+  }
+
+  private async post(bytes: Uint8Array<ArrayBuffer>, task: Task): Promise<void> {
+    const id = await this.transfers.put(bytes, task);
+    const { signal } = task.stopper;
+    signal.throwIfAborted();
+    if (this.node.isGuest) this.unsent.set(id, { bytes, name: task.name });
+    if (await this.node.insist({ do: "say", text: task.name, file: id }, () => !signal.aborted)) return;
+    throw new Error("its message was not confirmed; look in the chat before you send it again");
   }
 
   private async follow(tasks: Map<string, Task>, task: Task, work: () => Promise<void>): Promise<void> {

@@ -1,5 +1,6 @@
 import type { Connection } from "../node/connection";
 import { request, type TransferNotice } from "../node/messages";
+import { willPass } from "../node/refusals";
 import { idOf, sizeOf } from "./file_id";
 
 const CHUNK_BYTES = 64 << 10;
@@ -112,8 +113,10 @@ export class Transfers {
     return new Promise((settle) => {
       signal.onabort = (): void => settle(null);
       this.listeners.set(transfer, (notice) => {
-        if (notice?.type === "transfer" && notice.stage === "failed")
-          return settle(performance.now() - this.openedAt < SETTLES_MS ? null : new Error(notice.text));
+        if (notice?.type === "transfer" && notice.stage === "failed") {
+          const passes = willPass(notice.text) || performance.now() - this.openedAt < SETTLES_MS;
+          return settle(passes ? null : new Error(notice.text));
+        }
         const outcome = notice && step(notice);
         if (outcome !== undefined) settle(outcome);
       });

@@ -77,11 +77,7 @@ function offerOf(
   file: File,
   card: Card,
 ): { root: HTMLElement; update: () => void } {
-  const accept = (): void => {
-    files.dismiss(task);
-    files.send(file);
-  };
-  const send = button("", accept, "small");
+  const send = button("", () => files.accept(task), "small");
   card.root.append(send);
   const update = (): void => {
     card.show(undefined, describeSize(files, file.size), t("Cancel#transfer"));

@@ -10,10 +10,13 @@ import { type Bytes, deriveKey, Identity } from "./keys";
 import type { Line } from "./line";
 import { ask } from "./messages";
 import type { Invitation } from "./invitation";
+import { Satchel } from "./satchel";
 
 /** Nodes follow no stamp beyond this plus today's date: see meeting/log.cpp. */
 const LATEST_DATE = 253_402_300_799_000;
 const [MOST_ORDER_BYTES, MEETINGS_KEPT] = [32 << 10, 8];
+// More than a captioner ever sends again.
+const LINKS_KEPT = 512;
 const [SIGNAL, TICKET, GOODBYE, POST, BALLOT] = [12, 13, 33, 48, 55];
 const [CHAT_SECTION, VISITS_SECTION, BADGES_SECTION] = [2, 3, 4];
 const [CAPTION_DRAFT, CAPTION, SIGNALS_SECTION, CAPTIONS_SECTION] = [61, 62, 1, 5];
@@ -28,6 +31,7 @@ const drawRun = () => crypto.getRandomValues(new Uint32Array(1))[0]!;
 
 /** Signs this guest's passes and entries, and hands them to its host in the order of their making. */
 export class Author {
+  readonly satchel: Satchel;
   private readonly key: Bytes;
   /** Names the meeting in the browser's store, and gives nothing of it away. */
   private readonly meeting: string;
@@ -36,8 +40,6 @@ export class Author {
   private stay = 0;
   /** Its messages are numbered within this, so that every gap shows. */
   private series = { run: drawRun(), next: 0 };
-  /** The finished lines that this page has signed under that order, each with the one before it. */
-  private captions = { order: "", after: new Map<number, number>(), last: 0 };
   private saidAt = 0;
   private queue: Promise<unknown> = Promise.resolve();
   private readonly signals = new Map<SignalKind, { on: boolean; stamp: number }>();
@@ -51,6 +53,7 @@ export class Author {
   ) {
     this.key = deriveKey(invitation.secret, "tidemesh 1 entry");
     this.meeting = toHex(deriveKey(invitation.secret, "tidemesh 1 goodbye"));
+    this.satchel = new Satchel(this.meeting);
   }
 
   /** Asks a node to take it in, or its host to change its name. */
@@ -152,11 +155,8 @@ export class Author {
     this.series = { run: drawRun(), next: 0 };
   }
 
-  /**
-   * Signs a chat message that follows the one with the id `after`. Its stamp is its time. `send` hands it to
-   * whoever is the host by then.
-   */
-  say(text: string, after = "", file?: string): { stamp: number; send: () => void } {
+  /** Signs a chat message that follows the one with the id `after`. Its stamp is its time. */
+  say(text: string, after = "", file?: string): { stamp: number; signed: Promise<Bytes>; send: () => void } {
     const stamp = (this.saidAt = Math.max(this.saidAt + 1, Date.now()));
     const fields = concat([
       u32(this.series.run),
@@ -166,12 +166,14 @@ export class Author {
       counted(write.text(asTyped(text, true), MAX_MESSAGE_BYTES)),
       ...(file ? [utf8("f"), fromHex(file.slice(0, 64)), u32(sizeOf(file))] : []),
     ]);
-    const message = this.sign(stamp, u8(POST), u8(CHAT_SECTION), varint(0), counted(fields));
-    const send = () => {
-      const { line } = this;
-      this.inTurn(async () => line?.send(await message));
-    };
-    return { stamp, send };
+    const signed = this.sign(stamp, u8(POST), u8(CHAT_SECTION), varint(0), counted(fields));
+    return { stamp, signed, send: () => this.handIn(signed) };
+  }
+
+  /** To whoever is the host now. */
+  handIn(signed: Bytes | Promise<Bytes>): void {
+    const { line } = this;
+    this.inTurn(async () => line?.send(await signed));
   }
 
   vote({ question, revision, choice }: Ballot): void {
@@ -203,12 +205,18 @@ export class Author {
         varint(1),
         counted(concat(fields)),
       );
-    if (this.captions.order !== order) this.captions = { order, after: new Map(), last: 0 };
-    const { captions } = this;
-    if (!captions.after.has(line)) captions.after.set(line, captions.last);
-    captions.last = Math.max(captions.last, line);
-    fields.push(varint(captions.after.get(line)!));
+    fields.push(varint(this.lineBefore(order, line)));
     this.submit(time + ago_ms, u8(CAPTION), u8(CAPTIONS_SECTION), varint(0), counted(concat(fields)));
+  }
+
+  /** Each line names the one before it, in whichever page that was typed, so that every gap shows. */
+  private lineBefore(order: string, line: number): number {
+    const kept = this.satchel.belongings.captions;
+    const { after, last } = kept?.order === order ? kept : { after: [], last: 0 };
+    const links = new Map(after);
+    if (!links.has(line)) links.set(line, last);
+    this.satchel.keep({ captions: { order, after: [...links].slice(-LINKS_KEPT), last: Math.max(last, line) } });
+    return links.get(line)!;
   }
 
   private showOrders(line: Line): void {

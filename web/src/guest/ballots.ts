@@ -19,7 +19,20 @@ export class OwnBallots {
   private readonly cast = new Map<string, Cast>();
   private votes: Vote[] = [];
 
-  constructor(private readonly send: (ballot: Ballot) => void) {}
+  constructor(
+    private readonly send: (ballot: Ballot) => void,
+    private readonly store: (ballots: Ballot[]) => void,
+  ) {}
+
+  /** Those of an earlier page, or of another tab. */
+  restore(ballots: Ballot[]): void {
+    for (const ballot of ballots) {
+      const own = this.cast.get(ballot.question);
+      if (own && own.revision >= ballot.revision) continue;
+      own?.settle(false);
+      this.cast.set(ballot.question, { ...ballot, sentAt: -Infinity, settle: () => undefined });
+    }
+  }
 
   /** True once a host has it on its disk. False if the vote is closed first, or the user chooses again. */
   vote(now: number, question: string, words: string): Promise<boolean> {
@@ -30,13 +43,18 @@ export class OwnBallots {
     const revision = Math.max(Date.now(), (earlier?.revision ?? 0) + 1, (vote.own?.revision ?? 0) + 1);
     const ballot = { question, revision, choice: vote.choices.indexOf(words) };
     this.send(ballot);
-    return new Promise((settle) => this.cast.set(question, { ...ballot, sentAt: now, settle }));
+    return new Promise((settle) => {
+      this.cast.set(question, { ...ballot, sentAt: now, settle });
+      this.store([...this.cast.values()]);
+    });
   }
 
   follow(votes: Vote[]): void {
     this.votes = votes;
-    for (const { id, own, closed } of votes) {
+    for (const vote of votes) {
+      const { id, own, closed } = vote;
       const cast = this.cast.get(id);
+      vote.lacksLatest = !!cast && cast.revision > (own?.revision ?? 0) && cast.choice !== own?.choice;
       if (cast && own && own.revision >= cast.revision) {
         if (own.state !== "saving") cast.settle(own.state === "counted");
       } else if (closed) cast?.settle(false);

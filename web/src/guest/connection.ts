@@ -1,6 +1,6 @@
 import { FieldLine } from "../field/field_line";
 import { recall, remember } from "../memory";
-import { concat, toHex, utf8 } from "../node/bytes";
+import { concat, fromHex, toHex, utf8 } from "../node/bytes";
 import { Connection } from "../node/connection";
 import { type Notice, request, RequestType, streamOf } from "../node/messages";
 import type {
@@ -75,8 +75,11 @@ export class GuestConnection extends Connection {
   /** Frames of speech since the host last answered. The next run skips as many numbers, so listeners know. */
   private unconfirmedSpeech: number | null = null;
   private readonly ownKeys: OwnKeys;
-  private readonly unsent = new Unsent();
-  private readonly ballots = new OwnBallots((ballot) => this.author.vote(ballot));
+  private readonly unsent = new Unsent((messages) => this.author.satchel.keep({ messages }));
+  private readonly ballots = new OwnBallots(
+    (ballot) => this.author.vote(ballot),
+    (ballots) => this.author.satchel.keep({ ballots }),
+  );
   private everybody: Member[] = [];
   private watched: Watched[] = [];
   private shed = new Set<string>();
@@ -140,6 +143,11 @@ export class GuestConnection extends Connection {
     super.setCamera(range);
   }
 
+  override setMicrophone(on: boolean): void {
+    if (!on) this.hosts.host?.field.noteMuted();
+    super.setMicrophone(on);
+  }
+
   override watch(cameras: Watched[]): void {
     this.watched = cameras;
     super.watch(cameras);
@@ -170,9 +178,12 @@ export class GuestConnection extends Connection {
     if (action.do === "leave") return this.leave();
     // Every guest is, and one who signals has to be made known to all.
     if (action.do === "present") return true;
+    if (this.seat.isLost && !("on" in action)) return false;
     if (action.do === "say") {
       if (!this.connected) return false;
-      const { stamp, send } = this.author.say(action.text, this.lastMessage.id, action.file);
+      const { stamp, signed, send } = this.author.say(action.text, this.lastMessage.id, action.file);
+      // A file's bytes go with the page, and its message must not come without them.
+      if (!action.file) void signed.then((bytes) => this.unsent.keep(stamp, toHex(bytes)));
       return this.unsent.say(stamp, send);
     }
     if (action.do === "vote") return this.ballots.vote(performance.now(), action.question, action.choice);
@@ -369,6 +380,10 @@ export class GuestConnection extends Connection {
     if (this.joined) return true;
     this.joined = true;
     void this.seat.take();
+    const { messages = [], ballots = [] } = this.author.satchel.belongings;
+    for (const { stamp, signed } of messages)
+      this.unsent.restore(stamp, signed, () => this.author.handIn(fromHex(signed)));
+    this.ballots.restore(ballots);
     const line = this.hosts.host;
     if (line && line !== this.left) this.author.arrive(line);
     return true;

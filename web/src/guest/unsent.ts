@@ -1,7 +1,11 @@
 // A guest has no disk, so its page looks after its chat messages until the meeting has them safe.
 
+import type { Belongings } from "./satchel";
+
 /** A host takes a burst of 40 entries of all kinds, and then four a second. New messages need some. */
 const REPEATED_AT_ONCE = 20;
+// Among fewer than three members none is ever safe.
+const MOST_STORED = 64;
 
 interface Message {
   /** Hands it to the present host, which answers each with a receipt, in order. */
@@ -10,6 +14,8 @@ interface Message {
   answer?: (taken: boolean) => void;
   /** A host was lost before it answered for it. */
   mayBeTaken?: boolean;
+  /** If it is to outlast this page. */
+  signed?: string;
 }
 
 /** The messages that three members do not yet have on their disks. Each is repeated at every new host. */
@@ -17,6 +23,21 @@ export class Unsent {
   private readonly byStamp = new Map<number, Message>();
   private awaitingReceipts: number[] = [];
   private toRepeat: number[] = [];
+
+  constructor(private readonly store?: (messages: Belongings["messages"]) => void) {}
+
+  /** That message is to outlast this page. */
+  keep(stamp: number, signed: string): void {
+    const message = this.byStamp.get(stamp);
+    if (!message) return;
+    message.signed = signed;
+    this.save();
+  }
+
+  /** One that an earlier page kept. It goes to the next host. */
+  restore(stamp: number, signed: string, send: () => void): void {
+    if (!this.byStamp.has(stamp)) this.byStamp.set(stamp, { send, signed, mayBeTaken: true });
+  }
 
   /** Says whether a host has taken it, however many moves that takes. */
   say(stamp: number, send: () => void): Promise<boolean> {
@@ -36,7 +57,7 @@ export class Unsent {
     if (answer) delete message.answer;
     answer?.(!refusal);
     if (!refusal) return false;
-    if (answer) this.byStamp.delete(stamp);
+    if (answer) this.forget(stamp);
     else if (!this.toRepeat.includes(stamp)) this.toRepeat.push(stamp);
     return answer !== undefined;
   }
@@ -44,7 +65,7 @@ export class Unsent {
   /** That message is safe. */
   forget(stamp: number): void {
     this.byStamp.get(stamp)?.answer?.(true);
-    this.byStamp.delete(stamp);
+    if (this.byStamp.delete(stamp)) this.save();
   }
 
   loseHost(): void {
@@ -68,10 +89,15 @@ export class Unsent {
     if (stamp !== undefined) this.send(stamp);
   }
 
-  /** There will be no other host. */
+  /** Another tab has taken over, with all that was kept. */
   giveUp(): void {
     for (const { answer } of this.byStamp.values()) answer?.(false);
     this.byStamp.clear();
+  }
+
+  private save(): void {
+    const kept = [...this.byStamp].flatMap(([stamp, { signed }]) => (signed ? [{ stamp, signed }] : []));
+    this.store?.(kept.slice(-MOST_STORED));
   }
 
   private send(stamp: number): void {

@@ -19,9 +19,11 @@ import type {
   Status,
   Watched,
 } from "./model";
+import { willPass } from "./refusals";
 
 const MEMBERS_EVERY_MS = 200;
 const REFUSAL_SHOWN_MS = 8000;
+const [INSISTS_EVERY_MS, MOST_TRIES] = [500, 120];
 // The page hears from its node or host at least twice a second.
 const OUT_OF_TOUCH_MS = 3000;
 
@@ -106,7 +108,9 @@ export abstract class Connection {
   setCamera(range: RateRange | null): void {
     this.changeSelf(request.setCamera(range));
   }
-  setMicrophone = (on: boolean) => this.changeSelf(request.setMicrophone(on));
+  setMicrophone(on: boolean): void {
+    this.changeSelf(request.setMicrophone(on));
+  }
   /** In dB of full scale. Among many open microphones, only the loudest are heard. */
   setSpeechLevel = (db: number): void => {
     if (this.field?.on) this.field.levelDb = db;
@@ -139,6 +143,19 @@ export abstract class Connection {
     const before = JSON.stringify(this.browsing);
     this.browsing = { ...this.browsing, ...change };
     if (JSON.stringify(this.browsing) !== before) this.send(request.browse(this.browsing));
+  }
+
+  /** As `act`, but for a minute it tries again after a refusal that will pass. */
+  async insist(action: Action, isWanted: () => boolean): Promise<boolean> {
+    for (let tries = 1; isWanted(); tries++) {
+      const before = this.refused;
+      if (await this.act(action)) return true;
+      const passes = this.connected && this.refused !== before && willPass(this.refused.reason);
+      if (!passes || tries === MOST_TRIES) break;
+      this.forgetRefusal();
+      await new Promise((resume) => setTimeout(resume, INSISTS_EVERY_MS));
+    }
+    return false;
   }
 
   /** Says whether it was done. If not, `refusal` or `problem` has the reason. */

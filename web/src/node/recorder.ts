@@ -2,9 +2,13 @@ import { fromNode, t } from "../words";
 import { post } from "./form";
 
 const LOOK_MS = 500;
+// The recorder says when a trouble begins, and not when it ends.
+const COMPLAINT_SHOWN_MS = 15_000;
 
 const WORDS = {
   started: (file: string): string => t("Recording to {file}. Everybody can see that you do.", { file }),
+  marred: (file: string): string =>
+    t("Recording to {file}. Some of the call may be missing from it.", { file }),
   saved: (file: string): string => t("The recording is saved as {file}.", { file }),
   failed: (file: string, why: string): string =>
     t("The recording has broken off{reason}. Anything that it had is in {file}.", {
@@ -27,8 +31,12 @@ export class Recorder {
   on = false;
   private told: { tone: "good" | "warn"; text: () => string } = { tone: "good", text: () => "" };
   private file = "";
+  private isRefused = false;
+  private complained = { complaint: "", at: 0 };
   private queue = Promise.resolve();
   private timer = 0;
+
+  constructor(private readonly changed: () => void) {}
 
   /** What the user should know of it. */
   get note(): { tone: "good" | "warn"; text: string } {
@@ -36,10 +44,14 @@ export class Recorder {
   }
 
   ask(record: "start" | "stop" | "look"): void {
+    // So that an answer is shown again, though the last was the same and was dismissed.
+    if (record === "start" || this.isRefused) this.tellNothing();
     this.queue = this.queue
       .then(async () => this.follow(JSON.parse(await post({ record })) as State))
       .catch(({ message }: Error) => {
-        if (record !== "look") this.told = { tone: "warn", text: () => WORDS.refused(message) };
+        if (this.on) this.tellNothing();
+        this.isRefused = record === "start" || (record === "stop" && this.on);
+        if (this.isRefused) this.told = { tone: "warn", text: () => WORDS.refused(message) };
       })
       .finally(() => {
         clearTimeout(this.timer);
@@ -47,12 +59,21 @@ export class Recorder {
       });
   }
 
+  private tellNothing(): void {
+    [this.told, this.isRefused] = [{ tone: "good", text: (): string => "" }, false];
+    this.changed();
+  }
+
   private follow({ on, file, complaint, failed }: State): void {
-    if (on && complaint) this.told = { tone: "warn", text: () => WORDS.complains(complaint) };
+    const lastFile = file || this.file;
+    if (complaint !== this.complained.complaint) this.complained = { complaint, at: performance.now() };
+    const isFresh = performance.now() - this.complained.at < COMPLAINT_SHOWN_MS;
+    if (on && complaint)
+      this.told = { tone: "warn", text: () => (isFresh ? WORDS.complains(complaint) : WORDS.marred(file)) };
     else if (on) this.told = { tone: "good", text: () => WORDS.started(file) };
     // A node that has been restarted knows of no file.
     else if (failed || (this.on && !file))
-      this.told = { tone: "warn", text: () => WORDS.failed(file || this.file, complaint) };
+      this.told = { tone: "warn", text: () => WORDS.failed(lastFile, complaint) };
     else if (this.on) this.told = { tone: "good", text: () => WORDS.saved(file) };
     [this.on, this.file] = [on, file];
   }

@@ -13,6 +13,8 @@ export interface Vote {
   struck?: number;
   /** Voters whose ballots were cast in time, and had yet to reach the chair at the close. */
   sinceClose?: number;
+  /** A guest's page has a later choice of its user's than `own`. */
+  lacksLatest?: boolean;
   own?: { choice: number; revision: number; state: "saving" | "counted" | "late"; final?: boolean };
 }
 

@@ -221,6 +221,9 @@ export class Controls {
       return Array.from(buttons, (button) => bind(button, control));
     });
     document.addEventListener("keydown", (event) => this.press(event));
+    document
+      .querySelector('[data-action="microphone"]')!
+      .addEventListener("click", () => meeting.own.microphone.wanted && this.typing.noteUnmuting());
     byId("summary").addEventListener("click", () => panels.toggle("health"));
     byId("audio-only-chip").addEventListener("click", () => panels.toggle("devices"));
   }

@@ -63,7 +63,7 @@ function aboutThisPage(meeting: Meeting): Notice[] {
       () => node.field?.turn(false),
     ),
     warning(node.refusal),
-    meeting.recorder.note,
+    meeting.recorder.on && !node.inTouch ? warning("") : meeting.recorder.note,
     warning(status && node.inTouch && describeOtherVersions(status)),
     ...[own.camera, own.microphone].map(
       (input): Notice => ({ ...warning(input.problem), offer: [t("Try again"), () => input.retry()] }),

@@ -39,6 +39,11 @@ export class Typing {
     if (!goesOn || !this.box?.checkVisibility()) this.box = null;
   }
 
+  /** Somebody who has sent their words and unmutes is speaking now, and M must mute them. */
+  noteUnmuting(): void {
+    if (this.box?.matches("#chat-text:placeholder-shown")) this.box = null;
+  }
+
   /** Whether the key is a part of somebody's words. If so, it is sent to their box. */
   takes(event: KeyboardEvent): boolean {
     const target = event.target as Element;

@@ -12,7 +12,7 @@ export class VoteCard {
   private readonly own = element("p");
   private readonly close: HTMLButtonElement;
   /** The user's last press, until it is known to be counted. */
-  private pressed: { place: number; isAnswered: boolean } | null = null;
+  private pressed: { place: number; isAnswered: boolean; isTaken: boolean } | null = null;
 
   constructor(
     private readonly meeting: Meeting,
@@ -34,6 +34,7 @@ export class VoteCard {
 
   update(vote: Vote): void {
     const { counts, own, closed, struck, sinceClose } = vote;
+    if (this.pressed?.isAnswered && this.pressed.place === own?.choice) this.pressed = null;
     const total = counts.reduce((sum, count) => sum + count, 0);
     for (const [place, { choice, count }] of this.choices.entries()) {
       const n = counts[place] ?? 0;
@@ -62,25 +63,35 @@ export class VoteCard {
     setHidden(this.close, !!closed || !this.meeting.state.chair);
   }
 
-  private describeOwn({ own, closed }: Vote): string {
-    if (this.pressed?.isAnswered === false || own?.state === "saving") return t("Sending…");
+  /** The answer to a press can come before the state that shows it. */
+  private get isSending(): boolean {
+    return !!this.pressed && (!this.pressed.isAnswered || this.pressed.isTaken);
+  }
+
+  private describeOwn({ own, closed, lacksLatest }: Vote): string {
+    const isRepeated = lacksLatest && !own?.final && !(closed && this.meeting.state.votesComplete);
+    if (this.isSending || own?.state === "saving" || isRepeated) return t("Sending…");
     if (own?.state === "late") return t("Your vote came too late.");
-    if (this.pressed && this.pressed.place !== own?.choice)
+    if (lacksLatest || (this.pressed && this.pressed.place !== own?.choice))
       return t(own ? "Your change was not taken, so your earlier vote stands." : "Your vote was not taken.");
     if (!own) return "";
-    return t(
-      closed || own.final
-        ? "Your vote is counted."
-        : "Your vote is counted. You can change it until the close.",
-    );
+    if (own.final && !closed) return t("Your vote is counted. You have changed it as often as one can.");
+    return t(closed ? "Your vote is counted." : "Your vote is counted. You can change it until the close.");
   }
 
   private async vote(question: string, choice: string, place: number): Promise<void> {
-    const press = (this.pressed = { place, isAnswered: false as boolean });
+    // Each voter has only so many ballots.
+    const vote = this.meeting.state.votes?.find(({ id }) => id === question);
+    const standing = vote?.lacksLatest || this.pressed ? undefined : vote?.own?.choice;
+    if (place === (this.isSending ? this.pressed!.place : standing)) return;
+    const press = (this.pressed = { place, isAnswered: false as boolean, isTaken: false as boolean });
     this.meeting.changed.raise();
-    const isTaken = await this.meeting.node.act({ do: "vote", question, choice });
+    const isTaken = await this.meeting.node.insist(
+      { do: "vote", question, choice },
+      () => this.pressed === press,
+    );
     press.isAnswered = true;
-    if (isTaken && this.pressed === press) this.pressed = null;
+    press.isTaken = isTaken;
   }
 
   private async closeVote(question: string): Promise<void> {

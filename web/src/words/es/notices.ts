@@ -69,6 +69,8 @@ export const notices = {
     "No se pudo activar su {device}. Puede que otro programa use el dispositivo. Ciérrelo o elija otro en Dispositivos.",
   "Recording to {file}. Everybody can see that you do.":
     "Grabando en {file}. Todos pueden ver que usted graba.",
+  "Recording to {file}. Some of the call may be missing from it.":
+    "Grabando en {file}. Puede que le falte parte de la llamada.",
   "The recording is saved as {file}.": "La grabación se guardó como {file}.",
   "The recording has broken off{reason}. Anything that it had is in {file}.":
     "La grabación se interrumpió{reason}. Lo grabado está en {file}.",

@@ -30,6 +30,8 @@ export const votes = {
   "Your vote is counted. You can change it until the close.":
     "Su voto ya se contó. Puede cambiarlo hasta el cierre.",
   "Your vote came too late.": "Su voto llegó demasiado tarde.",
+  "Your vote is counted. You have changed it as often as one can.":
+    "Su voto está contado. Ya lo cambió tantas veces como se permite.",
   "Your vote was not taken.": "Su voto no se aceptó.",
   "Your change was not taken, so your earlier vote stands.":
     "Su cambio no se aceptó, así que vale su voto anterior.",

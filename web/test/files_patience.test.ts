@@ -1,0 +1,54 @@
+// A refusal that will pass costs no file. Run it with ./isolated.
+
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import { button, enter, launch, openTab } from "./harness/browser";
+import { open } from "./harness/chairing";
+import { guestLink, invitationOf, startMember } from "./harness/guests";
+
+const pick = (page: Page, names: string[]): Promise<void> =>
+  page
+    .locator("#chat-picker")
+    .setInputFiles(names.map((name) => ({ name, mimeType: "text/plain", buffer: randomBytes(500) })));
+
+void test("files", async (t) => {
+  const chair = await startMember(t, "Ada", "host", "--deadline-ms", "2000", "--guests", "0");
+  const host = await startMember(t, "Ben", "join", await invitationOf(chair));
+  const browser = await launch(t);
+  const [member, guest] = [await openTab(browser), await openTab(browser)];
+  await enter(member, host.page, "Ben");
+  await enter(guest, guestLink(await invitationOf(host)), "Gil");
+  for (const page of [member, guest]) await open(page, "Chat");
+  const listed = member.locator("#chat-list .message");
+
+  await t.test("all come, though they are more than a host takes at once", async () => {
+    await pick(guest, [...Array(50).keys()].map((n) => `note ${n}.txt`));
+    await listed.nth(49).waitFor();
+    await guest.locator("#chat-uploads .file").waitFor({ state: "detached" });
+    assert.equal(await listed.count(), 50);
+  });
+
+  await t.test("come after their node was frozen", async () => {
+    host.child.kill("SIGSTOP");
+    try {
+      await pick(member, ["member.txt"]);
+      await pick(guest, ["guest.txt"]);
+      await member.locator("#summary", { hasText: "Not connected" }).waitFor();
+    } finally {
+      host.child.kill("SIGCONT");
+    }
+    for (const name of ["member.txt", "guest.txt"]) await listed.getByText(name).waitFor();
+  });
+
+  await t.test("that were pasted go with the chat's own Send", async () => {
+    await member.getByLabel("Write to everybody").evaluate((box) => {
+      const clipboardData = new DataTransfer();
+      clipboardData.items.add(new File(["picture"], "pasted.png"));
+      box.dispatchEvent(new ClipboardEvent("paste", { clipboardData, bubbles: true }));
+    });
+    await button(member, "Send").click();
+    await listed.getByText("pasted.png").waitFor();
+  });
+});
