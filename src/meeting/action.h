@@ -39,16 +39,17 @@ struct Action {
   int64_t days = 30;
   Place place = Place::line;
   DoorMode door = DoorMode::open;
-  // --now lets a chair who is alone, or held up, replace the link, dismiss, or close the door. That gain has
-  // no figure. Off, because the order then goes by what this node knows: it can strand members, or undo
-  // orders that were missed. Use it when the order cannot wait. See journal/bug-organiser-alone.md and
+  // --now lets a chair who is alone, or held up, replace the link, dismiss, or close the door or a vote. That
+  // gain has no figure. Off, because the order then goes by what this node knows: it can strand members, or
+  // undo orders that were missed. Use it when the order cannot wait. See journal/bug-organiser-alone.md and
   // journal/bug-outwaited.md.
   bool at_once = false;   // without waiting to hear what happened while this node was away
   bool in_doubt = false;  // of all who wait, only those who may have been in already
   bool hide = false;      // a removed member's messages
   std::vector<std::string> choices{};
-  std::string question{};  // an id, or the start of one
+  std::string question{};        // an id, or the start of one
   std::optional<FileId> file{};  // that a message brings, whose text is then its name
+  OutOfReach out_of_reach{};     // of a close, as its wait has found
 };
 
 }  // namespace tidemesh::meeting

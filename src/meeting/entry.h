@@ -24,11 +24,11 @@ using Body =
                  Goodbye
                  // Who was there.
                  ,
-                 Post, Attended, LastHeard, GuestVisits, Hosting, Unadmitted,
+                 Post, Redated, Attended, LastHeard, GuestVisits, Hosting, Unadmitted,
                  Miscounted
                  // Votes.
                  ,
-                 Question, VoteClosed, Ballot,
+                 Question, VoteClosed, TallyPage, Ballot,
                  Ballots
                  // What was said.
                  ,

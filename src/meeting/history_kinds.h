@@ -35,6 +35,29 @@ struct Attachment {
     return {FileId::read(in)};
   }
 };
+// Other messages that its author had seen, and that might yet move behind the last. With none it takes no
+// bytes.
+struct AlsoAfter {
+  static constexpr uint8_t kMark = 'a';
+  static constexpr size_t kMost = 8;
+
+  std::vector<EntryId> messages;
+
+  // The longest message has room for one.
+  static size_t room_beside(const std::string& text) {
+    return std::min(kMost, 1 + (kMaxChatBytes - text.size()) / sizeof(EntryId));
+  }
+  void write(Writer& out) const {
+    if (!messages.empty()) Packer{out}(kMark, messages);
+  }
+  static AlsoAfter read(Reader& in) {
+    AlsoAfter named;
+    if (in.empty() || in.rest().front() != kMark) return named;
+    in.u8();
+    Unpacker{in}(named.messages);
+    return named;
+  }
+};
 inline bool is_file_name(const std::string& text) {
   return !text.empty() && text.size() <= kMaxFileNameBytes && is_plain_text(text);
 }
@@ -49,15 +72,38 @@ struct Post {
   std::string name;
   std::string text;  // or the file's name
   Attachment attached{};
+  AlsoAfter also{};
 
   uint64_t slot() const { return 0; }
   bool in_range() const {
-    return number <= UINT32_MAX && is_label(name) && text.size() <= kMaxChatBytes &&
-           (attached.file ? is_file_name(text) : is_plain_text(text, true));
+    return number <= UINT32_MAX && also.messages.size() <= AlsoAfter::kMost && is_label(name) &&
+           text.size() <= kMaxChatBytes && (attached.file ? is_file_name(text) : is_plain_text(text, true));
   }
   static void fields(auto& code, auto& m) {
-    code(m.run, m.number, Fixed{m.after}, m.name, m.text, m.attached);
+    code(m.run, m.number, Fixed{m.after}, m.name, m.text, m.attached, m.also);
   }
+};
+
+// A node's word on the true dates of its own messages and captions.
+struct Redated {
+  static constexpr uint8_t kKind = 63;
+  static constexpr Section kSection = Section::visits;
+  static constexpr size_t kMostRows = 64;
+
+  struct Row {
+    EntryId id = 0;
+    Date date = 0;
+
+    static void fields(auto& code, auto& m) { code(Fixed{m.id}, m.date); }
+  };
+  uint64_t revision = 0;  // the highest counts
+  std::vector<Row> rows{};
+
+  uint64_t slot() const { return 0; }
+  bool in_range() const {
+    return std::ranges::all_of(rows, [](const Row& each) { return each.date <= kLatestDate; });
+  }
+  static void fields(auto& code, auto& m) { code(m.revision, m.rows); }
 };
 
 // How a visit has ended, as far as the one who tells of it knows.

@@ -366,6 +366,13 @@ std::vector<const Entry*> Ledger::counting(const Subject& subject) const {
   return orders;
 }
 
+std::vector<const Entry*> Ledger::all_on(const Subject& subject) const {
+  std::vector<const Entry*> orders;
+  if (const Matter* matter = matter_of(subject))
+    std::ranges::transform(matter->all, std::back_inserter(orders), &Order::entry);
+  return orders;
+}
+
 std::vector<const Entry*> Ledger::chain_on(const Subject& subject) const {
   std::vector<const Entry*> chain;
   std::set<EntryId> named;

@@ -44,6 +44,8 @@ class Ledger {
   bool is_replaced(const Subject& subject, const Entry& order) const;
   // All on that subject that count, replaced or not.
   std::vector<const Entry*> counting(const Subject& subject) const;
+  // Void ones too.
+  std::vector<const Entry*> all_on(const Subject& subject) const;
   // As few as show that every order on that subject which is not live has been replaced.
   std::vector<const Entry*> chain_on(const Subject& subject) const;
   // All that a chair has signed and that count, or that are void.

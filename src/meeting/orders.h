@@ -8,6 +8,7 @@
 namespace tidemesh::meeting {
 
 class BallotBox;
+struct Poll;
 
 struct Named {
   PeerId id;
@@ -21,9 +22,10 @@ struct Situation {
   Present outside;
   Date today;
   Company company{};
-  std::vector<Named> visitors{};       // all who have ever come, each by the last name that it gave
-  PeerId next_ticket{};                // for a new link
-  const BallotBox* ballots = nullptr;  // for closing a vote
+  std::vector<Named> visitors{};                // all who have ever come, each by the last name that it gave
+  PeerId next_ticket{};                         // for a new link
+  const BallotBox* ballots = nullptr;           // for closing a vote
+  std::function<Outcome(const Poll&)> count{};  // for closing a vote
   Date certified_from = today;
   // The dates of the records that are not clearly before today, by whose they are. Captions are everybody's.
   std::multimap<PeerId, Date> records{};

@@ -42,13 +42,7 @@ bool replaces(const Entry& later, const Entry& earlier) {
   return later.basis ? earlier.stamp < later.basis->after_old : earlier.order() < later.order();
 }
 
-const Entry* certificate_during(const Ledger& orders, const PeerId& id, Date from, Date until) {
-  std::vector<const Entry*> given = orders.counting({kTopic<Certificate>, id});
-  // A removal ends the vouching only for what begins after it.
-  std::erase_if(given, [&](const Entry* order) {
-    const OrderTime time{orders, *order};
-    return time.is_surely_after(until) || (order->as<Removal>() != nullptr && !time.is_surely_before(from));
-  });
+const Entry* holding_among(const Ledger& orders, std::vector<const Entry*> given) {
   std::set<EntryId> replaced;
   Stamp after_old = 0;
   for (const Entry* order : given) {
@@ -60,10 +54,20 @@ const Entry* certificate_during(const Ledger& orders, const PeerId& id, Date fro
   });
   if (given.empty()) return nullptr;
   // As the ledger ranks orders that have crossed.
-  const Entry* held = std::ranges::max(given, {}, [&](const Entry* order) {
+  return std::ranges::max(given, {}, [&](const Entry* order) {
     return std::tuple{is_stop(*order), orders.date_of(*order), order->name()};
   });
-  const auto* certificate = held->as<Certificate>();
+}
+
+const Entry* certificate_during(const Ledger& orders, const PeerId& id, Date from, Date until) {
+  std::vector<const Entry*> given = orders.counting({kTopic<Certificate>, id});
+  // A removal ends the vouching only for what begins after it.
+  std::erase_if(given, [&](const Entry* order) {
+    const OrderTime time{orders, *order};
+    return time.is_surely_after(until) || (order->as<Removal>() != nullptr && !time.is_surely_before(from));
+  });
+  const Entry* held = holding_among(orders, std::move(given));
+  const auto* certificate = held != nullptr ? held->as<Certificate>() : nullptr;
   return certificate != nullptr && from < certificate->until ? held : nullptr;
 }
 

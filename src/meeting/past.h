@@ -33,6 +33,9 @@ class OrderTime {
 // By name, or by their stamps if the earlier is an old order. They must be on one subject.
 bool replaces(const Entry& later, const Entry& earlier);
 
+// The one that would hold, were these all the orders on their subject. Null if there are none.
+const Entry* holding_among(const Ledger& orders, std::vector<const Entry*> given);
+
 // The certificate that vouched for that key in a record from `from` to `until`, or null. Of several it is the
 // last. No later order changes it, and nor does its running out.
 const Entry* certificate_during(const Ledger& orders, const PeerId& id, Date from, Date until);

@@ -149,9 +149,8 @@ api::GuestPast LocalGuest::past() const {
   if (const meeting::Entry* lowering = lowering_of(meeting.log(), identity_.id()))
     past.lowering = lowering->name();
   const std::vector<meeting::Vote> votes = meeting.teller().shown_to(identity_.id());
-  const auto uncounted = std::ranges::find_if(votes, [](const meeting::Vote& each) {
-    return each.own && each.own->state == meeting::Vote::Own::State::late;
-  });
+  const auto uncounted =
+      std::ranges::find_if(votes, [](const meeting::Vote& each) { return each.own && each.own->is_lost(); });
   if (uncounted != votes.end()) past.uncounted = uncounted->id;
   return past;
 }

@@ -5,11 +5,7 @@ namespace {
 
 // Void ones too. Each comes after those that it names, and otherwise by its date.
 std::vector<const Entry*> captioner_orders(const Ledger& ledger) {
-  std::vector<const Entry*> due = ledger.counting({kTopic<Captioner>});
-  for (const PeerId& chair : ledger.chairs().all()) {
-    std::ranges::copy_if(ledger.void_orders_of(chair), std::back_inserter(due),
-                         [](const Entry* order) { return order->as<Captioner>() != nullptr; });
-  }
+  std::vector<const Entry*> due = ledger.all_on({kTopic<Captioner>});
   std::ranges::sort(due, std::greater{}, [&](const Entry* order) {
     return std::pair{ledger.date_of(*order), order->name()};
   });

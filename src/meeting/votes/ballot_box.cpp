@@ -5,16 +5,25 @@
 namespace tidemesh::meeting {
 
 void BallotBox::add(const Entry& entry) {
+  if (const auto* page = entry.as<TallyPage>()) pages_.emplace(entry.id, *page);
   const auto* batch = entry.as<Ballots>();
   if (batch == nullptr) return;
   ++batches_;
   const PeerId* node = &*nodes_.insert(entry.author).first;
   const auto rank = [](const Paper& each) { return std::tuple{~each.revision, each.taken, each.batch}; };
-  for (const Ballots::Cast& cast : batch->cast) {
-    const Paper paper{cast.revision, cast.choice, batch->taken, entry.id, node};
+  for (size_t place = 0; place < batch->cast.size(); ++place) {
+    const Ballots::Cast& cast = batch->cast[place];
+    Paper paper{cast.revision, cast.choice, batch->taken, entry.id, node, static_cast<uint8_t>(place)};
+    if (batch->names && !(*batch->names)[place].empty())
+      paper.name = &*names_.insert((*batch->names)[place]).first;
     std::vector<Paper>& papers = by_question_[batch->question][cast.voter];
     papers.insert(std::ranges::upper_bound(papers, rank(paper), {}, rank), paper);
   }
+}
+
+const TallyPage* BallotBox::page(EntryId id) const {
+  const auto found = pages_.find(id);
+  return found == pages_.end() ? nullptr : &found->second;
 }
 
 const BallotBox::Voters& BallotBox::voters_on(EntryId question) const {

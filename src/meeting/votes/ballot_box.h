@@ -17,7 +17,9 @@ class BallotBox {
     uint8_t choice = 0;
     Date taken = 0;
     EntryId batch = 0;
-    const PeerId* node = nullptr;  // that took it
+    const PeerId* node = nullptr;       // that took it
+    uint8_t place = 0;                  // in that batch
+    const std::string* name = nullptr;  // that its voter gave, if the batch says
   };
   using Voters = std::map<PeerId, std::vector<Paper>>;  // each one's highest revision first
 
@@ -27,10 +29,15 @@ class BallotBox {
   std::span<const Paper> papers_of(EntryId question, const PeerId& voter) const;
   const std::set<PeerId>& nodes() const { return nodes_; }  // that took any
   uint64_t batches() const { return batches_; }
+  // Null if it is not here.
+  const TallyPage* page(EntryId id) const;
+  size_t pages() const { return pages_.size(); }
 
  private:
   std::map<EntryId, Voters> by_question_;
   std::set<PeerId> nodes_;
+  std::set<std::string> names_;
+  std::map<EntryId, TallyPage> pages_;
   uint64_t batches_ = 0;
 };
 
