@@ -31,7 +31,7 @@ Freshness::Freshness(const Log& log, const Mesh& mesh, CatchUp& orders, Instant 
     : log_(log),
       mesh_(mesh),
       orders_(orders),
-      badges_(orders.done(), now, kEnoughForBadges),
+      badges_(CatchUp::for_badges(orders.done(), now, kEnoughForBadges)),
       headcount_(orders.done()),
       unlinked_at_(now),
       awake_at_(now),
@@ -56,8 +56,11 @@ void Freshness::describe(Summary& own) const {
 void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs) {
   const PeerId& id = mesh_.member(from).id;
   const bool is_recent = absences_ == 0 || theirs.answers == question();
+  today_ = today;
   orders_.set_blank(!log_.organiser());
   remember_hashes();
+  // It is back, and speaks for itself.
+  if (is_recent && !orders_.done()) gone_claimants_.erase(id);
   const auto has_had = [&](Section section) {
     return contains(own_hashes_[place_of(section)], theirs.hashes[place_of(section)]);
   };
@@ -86,23 +89,32 @@ void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs) 
     const Summary::Holding& holding = theirs.holdings[place];
     const bool in_step = explained || has_had(section);
     if (in_step && !(is_recent && (is_orders || orders_.done()))) continue;
+    if (is_orders && waived_.contains(id)) {
+      if (!in_step) unmet_[id] = hash;
+      orders_.note(now, from, {.in_step = true});
+      continue;
+    }
     catch_up(section).note(now, from,
                            {.in_step = in_step,
                             .caught_up = is_orders ? theirs.caught_up : holding.complete,
                             .chair = log_.is_chair(id),
                             .has_more = holding.entries > log_.by_id(section).size(),
                             .is_behind = holding.is_behind,
-                            .vouched = certificate_of(log_, id, today) != nullptr});
+                            .vouched = certificate_of(log_, id, today) != nullptr,
+                            .has_same = hash == log_.hash(section)});
   }
   review_claims();
 }
 
 void Freshness::review_claims() {
-  std::erase_if(unmet_, [&](const auto& each) {
-    return log_.is_removed(each.first) || each.second == log_.hash(Section::orders);
-  });
-  std::erase_if(gone_claimants_, [&](const PeerId& id) { return log_.is_removed(id); });
+  const auto is_over = [&](const auto& each) {
+    return log_.is_removed(each.first) || contains(own_hashes_[place_of(Section::orders)], each.second);
+  };
+  std::erase_if(unmet_, is_over);
+  std::erase_if(gone_claimants_, is_over);
   if (orders_.has_witnesses()) gone_claimants_.clear();
+  orders_.set_owed(std::ranges::any_of(gone_claimants_, [&](const auto& each) { return is_in(each.first); }));
+  if (orders_.done()) waived_.clear();
   if (!orders_.done() || orders_shown_.empty()) return;
   for (const Peer peer : orders_.claimants()) {
     if (unmet_.size() < kMostUnmet && orders_shown_.contains(peer))
@@ -111,9 +123,33 @@ void Freshness::review_claims() {
   orders_shown_.clear();
 }
 
-std::vector<PeerId> Freshness::unmet_claims() const {
+// The word of somebody who is shut out holds nobody up, unless that is only for want of what it claimed.
+bool Freshness::is_in(const PeerId& id) const {
+  const Admission admission = admission_of(log_, id, today_);
+  return admission.standing == Standing::admitted || admission.doubt == Doubt::roll_missing;
+}
+
+std::vector<PeerId> Freshness::claimants() const {
+  std::vector<PeerId> ids;
+  if (orders_.done()) return ids;
+  for (const Peer peer : orders_.claimants()) ids.push_back(mesh_.member(peer).id);
+  std::ranges::copy_if(gone_claimants_ | std::views::keys, std::back_inserter(ids),
+                       [&](const PeerId& id) { return is_in(id); });
+  sort_unique(ids);
+  return ids;
+}
+
+std::vector<PeerId> Freshness::unmet_claims(Instant now) const {
+  if (orders_.is_stuck(now)) return claimants();
   const auto ids = unmet_ | std::views::keys;
   return {ids.begin(), ids.end()};
+}
+
+void Freshness::waive_claims() {
+  std::ranges::copy(claimants(), std::inserter(waived_, waived_.end()));
+  for (const Peer peer : orders_.claimants()) orders_.forget(peer);
+  gone_claimants_.clear();
+  review_claims();
 }
 
 bool Freshness::has_same_badges(Peer peer, Instant now) const {
@@ -157,8 +193,10 @@ void Freshness::note_taken(Instant now, Peer from, const Entry& entry, bool push
 }
 
 void Freshness::forget(Peer peer) {
-  if (!orders_.done() && contains(orders_.claimants(), peer) && gone_claimants_.size() < kMostUnmet)
-    gone_claimants_.insert(mesh_.member(peer).id);
+  if (!orders_.done() && orders_.is_ahead(peer) && gone_claimants_.size() < kMostUnmet) {
+    gone_claimants_[mesh_.member(peer).id] = orders_shown_[peer];
+    review_claims();
+  }
   agreed_.erase(peer);
   same_badges_at_.erase(peer);
   orders_shown_.erase(peer);

@@ -18,9 +18,14 @@ class Freshness {
   // Fills in all that a summary says of this node's log.
   void describe(Summary& own) const;
   void note(Instant now, Date today, Peer from, const Summary& theirs);
-  // Those whose claim to have more orders it has given up on, and who have not shown the same ones since.
-  std::vector<PeerId> unmet_claims() const;
-  // There are such, or one has gone before its claim was met and no witnesses have spoken since.
+  // Those who have claimed more orders, of which none come. It has long waited for them, or was let off that
+  // by witnesses or its own chair.
+  std::vector<PeerId> unmet_claims(Instant now) const;
+  // Those for whose orders it waits, be they still there or not.
+  std::vector<PeerId> claimants() const;
+  // Its user chairs, and has chosen to go on without those.
+  void waive_claims();
+  // It serves, though somebody has claimed more and has not shown the same orders since.
   bool lacks_orders() const { return !unmet_.empty() || !gone_claimants_.empty(); }
   // A comparison has shown that member to lack this entry, or has brought this one from it.
   void note_it_lacks(Peer peer, const Entry& entry);
@@ -72,6 +77,7 @@ class Freshness {
   void review_search(Instant now);
   void remember_hashes();
   void review_claims();
+  bool is_in(const PeerId& id) const;
 
   const Log& log_;
   const Mesh& mesh_;
@@ -83,8 +89,10 @@ class Freshness {
   std::array<std::deque<uint64_t>, kSections> own_hashes_;  // the latest few
   std::set<Peer> agreed_;
   std::map<Peer, Instant> same_badges_at_;
-  std::map<PeerId, uint64_t> unmet_;  // the hash of the orders that each claimed
-  std::set<PeerId> gone_claimants_;
+  std::map<PeerId, uint64_t> unmet_;           // the hash of the orders that each claimed
+  std::map<PeerId, uint64_t> gone_claimants_;  // the same, until witnesses have spoken
+  std::set<PeerId> waived_;
+  Date today_ = 0;
 
   bool admitted_ = false;
   // Those who have turned it away since it started or came back. Nothing once that is beyond doubt.

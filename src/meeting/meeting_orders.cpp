@@ -107,7 +107,7 @@ void Meeting::tend_door(Instant now) {
   // Any badge can put a node that is locked out in doubt.
   if (grace_ends || admission_stale_ || (!is_admitted() && log_.hash(Section::badges) != badges_followed_))
     review_admission(now);
-  const std::vector<PeerId> unmet = replicator_.freshness().unmet_claims();
+  const std::vector<PeerId> unmet = replicator_.freshness().unmet_claims(now);
   changes_ += std::exchange(shown_unmet_, unmet) != unmet;
 }
 
@@ -175,11 +175,11 @@ Result<> Meeting::check_can_order(Instant now, const PeerId& chair, const Action
               "removals");
   }
   if (chairs && acts_as == Standing::catching_up && catch_up_.is_held_up(now) &&
-      !catch_up_.claimants().empty()) {
+      !freshness.claimants().empty()) {
     return fail(
         "this node is still catching up, and has long waited for orders from {}; if they never come, remove "
         "that member or dismiss that chair, and use `tidemesh chair door locked --now` if it returns",
-        mesh_.member(catch_up_.claimants().front()).id.to_string());
+        freshness.claimants().front().to_string());
   }
   if (goes_by_the_list(action) && is_counting_heads() && (chairs || organiser_key()))
     return fail("{}; try again in a moment, or give a whole id", kStillCounting);
@@ -230,8 +230,14 @@ Situation Meeting::situation_for(Instant now, const Action& action) {
 }
 
 Result<> Meeting::give_order(Instant now, const Action& action) {
+  Freshness& freshness = replicator_.freshness();
+  const std::vector<PeerId> claimants = freshness.claimants();
+  const auto waits_for_a_chair = [&] { return claimants.size() == 1 && log_.is_chair(claimants.front()); };
+  const bool waited_for_a_chair = waits_for_a_chair();
   return chair_.give(now, situation_for(now, action), action).map([&](const std::optional<Seed>& ticket) {
     if (ticket) author_.take_ticket(*ticket);
+    const bool insists = action.verb == Verb::door || (waited_for_a_chair && !waits_for_a_chair());
+    if (action.at_once && insists) freshness.waive_claims();
   });
 }
 

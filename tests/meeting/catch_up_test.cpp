@@ -56,8 +56,27 @@ TEST(CatchUp, NodesThatAllStartTogetherBelieveEachOtherOnceNobodyKnowsMore) {
   EXPECT_TRUE(node.done());
 }
 
-TEST(CatchUp, AMemberThatNeverAgreesHoldsItUpOnlyWhileOrdersComeOfIt) {
+TEST(CatchUp, NoTimerEndsTheWaitForOneMembersOrders) {
   CatchUp node{false, kStart};
+  node.note(kStart, Peer{1}, kClaim);
+  node.note(kStart + 1h, Peer{2}, kAgrees);
+  EXPECT_FALSE(node.done());
+  node.follow_links(kStart + 2h, {});
+  EXPECT_FALSE(node.is_alone(kStart + 2h));
+}
+
+TEST(CatchUp, OnlyAChairGainsaysAChair) {
+  CatchUp node{false, kStart};
+  node.note(kStart, Peer{1}, {.caught_up = true, .chair = true, .has_more = true});
+  node.note(kStart, Peer{2}, kAgrees);
+  node.note(kStart + 1h, Peer{3}, kAgrees);
+  EXPECT_FALSE(node.done());
+  node.note(kStart + 1h, Peer{4}, {.in_step = true, .caught_up = true, .chair = true});
+  EXPECT_TRUE(node.done());
+}
+
+TEST(CatchUp, AClaimToMoreBadgesHoldsItUpOnlyWhileTheyCome) {
+  CatchUp node = CatchUp::for_badges(false, kStart, 6);
   node.note(kStart, Peer{1}, kClaim);
   node.note_progress(kStart + 20s);
   node.note(kStart + 49s, Peer{1}, kClaim);
@@ -80,6 +99,7 @@ TEST(CatchUp, ALiarDoesNotUseUpThePatienceThatAChairIsOwed) {
   CatchUp node{false, kStart};
   node.note(kStart, Peer{1}, kClaim);
   node.note(kStart + 29s, Peer{2}, {.caught_up = true, .chair = true});
+  node.note(kStart + 30s, Peer{3}, {.in_step = true, .caught_up = true, .chair = true});
   node.note(kStart + 58s, Peer{1}, kClaim);
   EXPECT_FALSE(node.done());
   node.note(kStart + 60s, Peer{1}, kClaim);
@@ -135,9 +155,11 @@ TEST(CatchUp, OneWhoHasNothingWaitsHalfAMinuteForMoreThanAnotherWhoHasNothing) {
   EXPECT_TRUE(node.done());
 }
 
-TEST(CatchUp, MadeUpMembersCannotHoldItUpForEver) {
+TEST(CatchUp, MadeUpMembersCannotHoldItUpAgainstWitnesses) {
   CatchUp node{false, kStart};
   for (uint16_t liar = 0; liar < 32; ++liar) node.note(kStart + liar * 1s, Peer{liar}, kClaim);
+  EXPECT_FALSE(node.done());
+  for (const Peer witness : {Peer{40}, Peer{41}}) node.note(kStart + 31s, witness, kAgrees);
   EXPECT_TRUE(node.done());
 }
 

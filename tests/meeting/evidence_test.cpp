@@ -1,6 +1,6 @@
 #include "meeting/room.h"
 
-// An order is short, and is its own proof. A claim that brings none is given up, and its maker is named.
+// A node that has been told of orders which it lacks waits for them, for witnesses or for its own chair.
 namespace tidemesh::meeting {
 namespace {
 
@@ -27,9 +27,11 @@ class LostOrders : public Room {
     lock_without_di();
     stop_all();
   }
-  void expect_di_not_to_serve_mal(Duration time) {
-    for (const Instant end = now + time; now < end; pass(100ms))
-      ASSERT_FALSE(di.run->mesh.is_serving() && standing(mal, di) == Standing::admitted);
+  void expect_di_to_wait(Duration time) {
+    for (const Instant end = now + time; now < end; pass(100ms)) {
+      ASSERT_EQ(di.run->meeting.standing(now), Standing::catching_up);
+      ASSERT_FALSE(di.run->mesh.is_serving());
+    }
   }
   void expect_di_to_catch_up() {
     loses_long_letters = false;
@@ -66,26 +68,26 @@ class LostOrders : public Room {
   Bytes mal_as_it_was;
 };
 
-TEST_F(LostOrders, AreObeyedThoughOnlyOnePlainMemberHasThemAndNoLongLetterComes) {
+TEST_F(LostOrders, AreWaitedForThoughOnlyOnePlainMemberHasThem) {
   meet_and_lock_while_di_is_off();
   gather(bo, di);
   EXPECT_EQ(door_mode(di.log()), DoorMode::locked);
-  expect_di_not_to_serve_mal(120s);
+  expect_di_to_wait(120s);
   expect_di_to_catch_up();
 }
 
-TEST_F(LostOrders, AreObeyedThoughThatMemberHasGoneAndWhoeverTheyShutOutAgrees) {
+TEST_F(LostOrders, AreWaitedForThoughThatMemberHasGoneAndWhoeverTheyShutOutAgrees) {
   meet_and_lock_while_di_is_off();
   gather(bo, di);
   stop(bo);
   mal.disk = mal_as_it_was;
   start(mal);
-  expect_di_not_to_serve_mal(120s);
+  expect_di_to_wait(120s);
   start(cy);
   expect_di_to_catch_up();
 }
 
-TEST_F(LostOrders, AreObeyedOnceAPartitionHasHealed) {
+TEST_F(LostOrders, StopANodeFromServingOnceAPartitionHasHealed) {
   gather(ada, bo, di, mal);
   di.side = 1;
   pass(5s);
@@ -93,21 +95,62 @@ TEST_F(LostOrders, AreObeyedOnceAPartitionHasHealed) {
   di.side = 0;
   pass(10s);
   EXPECT_EQ(door_mode(di.log()), DoorMode::locked);
-  expect_di_not_to_serve_mal(40s);
+  expect_di_to_wait(40s);
   expect_di_to_catch_up();
 }
 
-TEST_F(LostOrders, ThatNeverComeAreGivenUpAndTheirClaimantIsNamed) {
-  gather(ada, mal);
-  stop(ada);
-  start(ada);
-  claim(mal, 20s);
-  EXPECT_EQ(ada.run->meeting.standing(now), Standing::catching_up);
-  claim(mal, 20s);
-  EXPECT_TRUE(ada.run->mesh.is_serving());
-  EXPECT_THAT(ada.run->meeting.view(now).may_lack_orders_of, ElementsAre(mal.id));
+TEST_F(LostOrders, AreWaitedForThoughNobodyElseIsLeft) {
+  meet_and_lock_while_di_is_off();
+  gather(bo, di);
+  stop(bo);
+  expect_di_to_wait(120s);
+  start(bo);
+  expect_di_to_catch_up();
+}
+
+TEST_F(LostOrders, OfOneMemberHoldUpNobodyWhoHasThem) {
+  meet_and_lock_while_di_is_off();
+  gather(bo, cy, di);
+  expect_di_to_wait(40s);
+  EXPECT_TRUE(bo.run->mesh.is_serving());
+  EXPECT_TRUE(cy.run->mesh.is_serving());
+}
+
+class AnEmptyClaim : public LostOrders {
+ protected:
+  void SetUp() override {
+    gather(ada, mal);
+    stop(ada);
+    start(ada);
+    claim(mal, 120s);
+    ASSERT_EQ(ada.run->meeting.standing(now), Standing::catching_up);
+    ASSERT_FALSE(ada.run->mesh.is_serving());
+    ASSERT_THAT(ada.run->meeting.view(now).may_lack_orders_of, ElementsAre(mal.id));
+  }
+};
+
+TEST_F(AnEmptyClaim, HoldsAChairUpOnlyUntilItRemovesWhomItIsTold) {
+  stop(mal);
+  pass(60s);
+  const Result<EntryId> refusal = act(ada, {.verb = Verb::title, .text = "Ours"});
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, testing::HasSubstr(mal.id.to_string()));
   order(ada, Verb::remove, mal);
+  gather(bo);
+  EXPECT_TRUE(ada.run->mesh.is_serving());
   EXPECT_THAT(ada.run->meeting.view(now).may_lack_orders_of, ElementsAre());
+}
+
+TEST_F(AnEmptyClaim, OrInsistsOnClosingTheDoor) {
+  ASSERT_TRUE(act(ada, {.verb = Verb::door, .door = DoorMode::waiting_room, .at_once = true}));
+  claim(mal, 5s);
+  EXPECT_TRUE(ada.run->mesh.is_serving());
+}
+
+TEST_F(AnEmptyClaim, MakesNoWitnessOfTheNodeThatItHoldsUp) {
+  start(bo);
+  claim(mal, 60s);
+  EXPECT_EQ(bo.run->meeting.standing(now), Standing::catching_up);
 }
 
 class ATrickleOfOrders : public LostOrders {
