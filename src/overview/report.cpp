@@ -177,7 +177,8 @@ Result<std::string> render_report(const Timeline& call) {
 <html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width, initial-scale=1">
 <meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
 <title>{}</title><style>{}{}</style>
-<header><h1>{}</h1><p>{:%A %d %B %Y, %H:%M} to {:%H:%M %Z} · {}</p></header>
+<header><h1>{}</h1><p>{:%A %d %B %Y, %H:%M} to {:%H:%M %Z} · {}</p>
+<p>This covers only the time in which there was sound or video, and a chair was at this computer. The meeting may have been longer.</p></header>
 <main><div class="tiles">{}</div><div class="charts">{}</div>
 <div class="charts">{}</div>{}</main></html>
 )",

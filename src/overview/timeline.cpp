@@ -10,7 +10,6 @@ using Episode = Timeline::Episode;
 
 // Trouble that is back within so many seconds is the same trouble.
 constexpr int64_t kRelapseWithin = 20;
-// A region that has no name goes by a member's, and so gets another when that one leaves.
 constexpr size_t kMostRegionNames = 64;
 
 void keep_most(Sample& sample, const Sample& other) {
@@ -51,6 +50,20 @@ void add_episode(Timeline& timeline, int64_t at, const Picture::Person& person) 
   episode->viewers = std::max(episode->viewers, person.viewers);
 }
 
+// One whose name is new carries on the row of one whose name has just gone.
+void follow_renamed_regions(Timeline& timeline, const Picture& picture) {
+  std::map<std::string, std::string> before = std::exchange(timeline.rows_of_regions, {});
+  std::vector<std::string> renamed;
+  for (const Picture::Area& area : picture.areas) {
+    if (!area.place.empty() || area.totals.people == 0) continue;
+    const std::string name = describe_region("", area.member);
+    if (!timeline.rows_of_regions.insert(before.extract(name)).inserted) renamed.push_back(name);
+  }
+  const bool is_plain = renamed.size() == 1 && before.size() == 1;
+  for (const std::string& name : renamed)
+    timeline.rows_of_regions.emplace(name, is_plain ? before.begin()->second : name);
+}
+
 }  // namespace
 
 void Timeline::Sums::add(const Totals& totals) {
@@ -71,10 +84,12 @@ void Timeline::add(int64_t at, const Picture& picture) {
   Sample sample{
       at, totals.people, totals.guests, totals.hear_badly, totals.see_badly, totals.mean_delay_ms()};
   all.add(totals);
+  follow_renamed_regions(*this, picture);
   for (const Picture::Area& area : picture.areas) {
     if (area.totals.people == 0) continue;
     sample.slowest_region_ms = std::max(sample.slowest_region_ms, area.totals.mean_delay_ms());
-    const std::string name = describe_region(area.place, area.member);
+    std::string name = describe_region(area.place, area.member);
+    if (area.place.empty()) name = rows_of_regions.at(name);
     const bool has_room = regions.contains(name) || regions.size() < kMostRegionNames;
     regions[has_room ? name : describe_region("", "")].add(area.totals);
   }

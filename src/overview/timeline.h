@@ -54,6 +54,10 @@ struct Timeline {
   std::map<std::string, Sums> regions{};
   std::array<uint64_t, kTroubles> causes{};  // people, summed over the seconds
 
+  // A region that has no name goes by a member's, which changes. These say which row each such name adds to.
+  // They are not saved.
+  std::map<std::string, std::string> rows_of_regions{};
+
   // Once a second. After a long break it begins anew.
   void add(int64_t at, const Picture& picture);
 };

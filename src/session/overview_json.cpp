@@ -101,8 +101,11 @@ Result<api::Overview> answer_overview(Instant now, Node& node, const PeerId& ask
     if (!expected) return tl::unexpected{expected.error()};
     json["forecast"] = forecast_to_json(*picture, *expected);
   }
-  if (asked.contains("report"))
-    json["report"] = overview::render_report(node.overseer().timeline_to_report()).value_or("");
+  if (asked.contains("report")) {
+    const overview::Timeline& call = node.overseer().timeline();
+    json["report"] = overview::render_report(call).value_or("");
+    if (!call.samples.empty()) json["report_began"] = 1000 * call.samples.front().at;
+  }
   return api::Overview{json.dump(-1, ' ', false, Json::error_handler_t::replace)};
 }
 

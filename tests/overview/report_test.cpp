@@ -53,6 +53,17 @@ TEST(Timelines, StayBoundedAndKeepTheirPeaksAndLongestTroubles) {
   EXPECT_EQ(call.episodes.front().to - call.episodes.front().from, 301);
 }
 
+TEST(Timelines, KeepOneRowForARegionThatIsNamedAfterOneMemberAndThenAnother) {
+  Timeline call;
+  int64_t at = kMorning;
+  for (const char* member : {"Ada", "Ben", "Ben", "Cy"}) {
+    Picture picture = picture_of(6);
+    picture.areas = {{"", member, picture.totals}, {"", "Far", picture.totals}};
+    call.add(++at, picture);
+  }
+  EXPECT_EQ(call.regions.size(), 2);
+}
+
 TEST(Timelines, OutlastABreakButNotANight) {
   Timeline call;
   for (const int64_t at : {kMorning, kMorning + 600}) call.add(at, picture_of(5));
