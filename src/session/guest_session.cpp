@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kStatusSpacing = 500ms;
 constexpr Duration kLobbySpacing = 1s;
+constexpr uint8_t kChatType = 15;  // as in docs/api.md
 constexpr Rate kMostRate = Rate::from_kbps(400);
 constexpr Duration kLongestBurst = 4s;  // the outline, and the latest of the chat
 constexpr Rate kMostForOverview = Rate::from_kbps(40);
@@ -139,7 +140,8 @@ void GuestSession::tell(const api::Notice& notice, Bytes& out) {
 // Only what lies between the beginning and the end that it shares with the last of its type.
 void GuestSession::tell(uint8_t type, Bytes body, Bytes& out) {
   Bytes& last = told_[type];
-  if (body == last) return;
+  // Messages are passed on again when they are no longer hidden, and the page has dropped them meanwhile.
+  if (body == last && type != kChatType) return;
   const auto front = std::ranges::mismatch(body, last).in1 - body.begin();
   const auto back =
       std::mismatch(body.rbegin(), body.rend() - front, last.rbegin(), last.rend() - front).first -

@@ -67,6 +67,8 @@ export class GuestConnection extends Connection {
   private left: Line | null = null;
   private lastMessage = { id: "", order: "" };
   private admitted = false;
+  /** It has closed its lines itself. */
+  private isRedialling = false;
   private isSpeechHeld = false;
   private closings: string[] | undefined;
   private atTheDoor: AtTheDoor = { waiting: [] };
@@ -105,7 +107,7 @@ export class GuestConnection extends Connection {
       invitation.doors.map((address) => ({ addresses: [address] })),
       (door, openOnly, waitMs) => this.dial(door, openOnly, waitMs),
     );
-    this.deputy = new Deputy(identity, invitation, () => this.hosts.answering);
+    this.deputy = new Deputy(identity, invitation, () => this.hosts.answering, this.author.satchel);
     void this.linkId.then((link) => keepDoors(link, this.hosts));
     fallBackTo(invitation.webDoors ?? [], this.hosts);
     this.hosts.moved.listen((line) => this.moveTo(line));
@@ -266,6 +268,7 @@ export class GuestConnection extends Connection {
   /** A line that has been a field line stays one. */
   private followFieldLine(): void {
     this.author.setSignal("bridged", this.field.on);
+    this.isRedialling = !this.field.on && this.connected;
     for (const line of this.field.on ? [] : this.hosts.answering) line.close();
   }
 
@@ -361,7 +364,8 @@ export class GuestConnection extends Connection {
     this.unsent.loseHost();
     this.tracks.clear();
     this.ownKeys.clear();
-    this.trouble = this.joined ? PROBLEMS.lost : "";
+    this.trouble = this.joined && !this.isRedialling ? PROBLEMS.lost : "";
+    this.isRedialling &&= !line;
     this.admitted = this.connected = this.isSpeechHeld = false;
     this.refusedBy = null;
     this.closed.raise();
@@ -432,6 +436,7 @@ export class GuestConnection extends Connection {
     if (admitted) this.author.followHand(hands.includes(this.identity.id));
     if (admitted && !this.admitted) {
       this.author.restate();
+      this.deputy.showUnconfirmed(this.hosts.host!);
       this.unsent.repeatAll();
     }
     this.admitted = admitted;

@@ -10,8 +10,13 @@ import { type Invitation, withTicket } from "./invitation";
 import { type Bytes, deriveKey, Identity } from "./keys";
 import type { Line } from "./line";
 import { ask } from "./messages";
+import type { Belongings, Satchel } from "./satchel";
 
 const TICKETS_KEPT = 32;
+// As in src/guest/messages.h.
+const MOST_BYTES_SHOWN = 32 << 10;
+// Time enough to find another host. Much later, an order would take everybody by surprise.
+const SHOWN_FOR_MS = 15 * 60_000;
 const UNSIGNED = new Uint8Array(64);
 
 const REASONS = {
@@ -27,6 +32,16 @@ export const reasonOf = (failure: unknown): string =>
       ? REASONS.silence
       : REASONS.otherOrder;
 
+/** In hex, and as many together as a host takes. */
+function bundled(entries: Bytes[]): string[] {
+  const bundles: string[] = [];
+  for (const entry of entries.map(toHex)) {
+    const fits = (bundles.at(-1)?.length ?? Infinity) + entry.length <= 2 * MOST_BYTES_SHOWN;
+    bundles.push(fits ? bundles.pop()! + entry : entry);
+  }
+  return bundles;
+}
+
 export class Deputy {
   private queue: Promise<unknown> = Promise.resolve();
 
@@ -35,6 +50,7 @@ export class Deputy {
     private readonly invitation: Invitation,
     /** All that answer. */
     private readonly lines: () => Line[],
+    private readonly satchel: Satchel,
   ) {}
 
   /** It is over once a member other than the host holds the order. Gives the ticket of a new link. */
@@ -42,9 +58,23 @@ export class Deputy {
     // An order names those that it replaces, so it is drafted only once the last is signed.
     const signed = this.queue.then(() => this.sign(host, action, door));
     this.queue = signed.catch(reasonOf);
-    const { held, ticket } = await signed;
-    await held;
+    const { held, ticket, entries } = await signed;
+    try {
+      await held;
+      this.forget(entries);
+    } catch (failure) {
+      if (failure instanceof Refusal && !failure.message.includes("in force at your host"))
+        this.forget(entries);
+      // A host that is removed cannot answer.
+      const isOfHost = action.do === "remove" && action.who === host.key && failure instanceof Silence;
+      if (!isOfHost) throw failure;
+    }
     return ticket;
+  }
+
+  /** To each new host. Otherwise an order that the last one died with would seem not given, and come back with it. */
+  showUnconfirmed(host: Line): void {
+    for (const { entries } of this.unconfirmed) host.send(ask.ownOrders(fromHex(entries)));
   }
 
   /** The invitation that carries the key with that public half, if this page came by it or has made it. */
@@ -56,11 +86,21 @@ export class Deputy {
     return null;
   }
 
+  private get unconfirmed(): Belongings["orders"] {
+    return (this.satchel.belongings.orders ?? []).filter(
+      ({ signedAt }) => Date.now() - signedAt < SHOWN_FOR_MS,
+    );
+  }
+
+  private forget(entries: string[]): void {
+    this.satchel.keep({ orders: this.unconfirmed.filter((each) => !entries.includes(each.entries)) });
+  }
+
   private async sign(
     host: Line,
     action: Action,
     door: AtTheDoor,
-  ): Promise<{ held: Promise<Bytes[]>; ticket: string }> {
+  ): Promise<{ held: Promise<Bytes[]>; ticket: string; entries: string[] }> {
     const seed = crypto.getRandomValues(new Uint8Array(32));
     const ticket = (await Identity.of(seed)).id;
     const drafts = await host.chair.ask("draft", [write.id(ticket), utf8(JSON.stringify(action))]);
@@ -71,10 +111,15 @@ export class Deputy {
     );
     if (action.do === "new_link")
       remember("guestTickets", [toHex(seed), ...(recall("guestTickets") ?? [])].slice(0, TICKETS_KEPT));
+    const entries = bundled(
+      drafts.flatMap((draft, place) => (wanted[place] ? [concat([draft, signatures[place]!])] : [])),
+    );
+    const given = entries.map((each) => ({ entries: each, signedAt: Date.now() }));
+    this.satchel.keep({ orders: [...this.unconfirmed, ...given] });
     const held = host.chair.ask("signatures", signatures);
     // The host may be the one who is removed, or a friend of theirs.
     for (const line of action.do === "remove" ? this.lines() : [])
-      if (line !== host) line.send(ask.ownOrders(concat([...drafts, ...signatures])));
-    return { held, ticket };
+      if (line !== host) this.showUnconfirmed(line);
+    return { held, ticket, entries };
   }
 }
