@@ -28,7 +28,8 @@ Crowd Meeting::crowd(const Present& people) const {
   Crowd crowd = crowd_of(log_, roster_, people, certificate_date());
   crowd.waiting = those_who_wait(log_, roster_.outside(), certificate_date());
   crowd.no_room = guests_without_room();
-  for (const Member* node : roster_.relays()) crowd.relays.push_back({node->id, node->name});
+  for (const Member* node : roster_.relays())
+    crowd.relays.push_back({.id = node->id, .name = node->name, .chair = log_.is_chair(node->id)});
   crowd.head_count = head_count();
   return crowd;
 }

@@ -94,7 +94,7 @@ void Outline::refresh_state(const meeting::Meeting& meeting) {
   crowd.head_count = meeting.head_count();
   if (counts) std::ranges::for_each(crowd.people, count_as_present);
   for (const Member* node : counts ? Present{} : roster.relays())
-    crowd.relays.push_back({node->id, node->name});
+    crowd.relays.push_back({.id = node->id, .name = node->name, .chair = meeting.log().is_chair(node->id)});
   if (state_edition_ > 0 && crowd == crowd_ && counts == counts_ && cameras_.line == line_before) return;
 
   ++state_edition_;

@@ -10,6 +10,7 @@ const LINE_BYTES = 75;
 const DAYS = ["SU", "MO", "TU", "WE", "TH", "FR", "SA"];
 
 export interface Appointment {
+  /** Of the meeting. It outlasts a link. */
   id: string;
   title: string;
   description: string;
@@ -70,6 +71,13 @@ function firstCall(start: Date, repeats: string): number {
   return new Date(start).setDate(start.getDate() + wait);
 }
 
+/** A calendar replaces the event that has the same. A series is known by its rule and its hour, whenever it starts. */
+function uidOf(meeting: string, begins: number, repeats: string): string {
+  const [day, hour] = asTime(begins, offsetAt(begins)).split("T");
+  const rule = repeats === "FREQ=WEEKLY" ? DAYS[new Date(begins).getDay()] : repeats.replace(/\W/g, "");
+  return [meeting, rule || day, hour].join("-");
+}
+
 export function calendarFile({ id, title, description, link, start, minutes, repeats }: Appointment): string {
   const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
   const begins = firstCall(start, repeats);
@@ -79,7 +87,9 @@ export function calendarFile({ id, title, description, link, start, minutes, rep
     "PRODID:-//Tidemesh//Invitation//EN",
     ...describeZone(zone, begins - DAY_MS),
     "BEGIN:VEVENT",
-    `UID:${id}`,
+    `UID:${uidOf(id, begins, repeats)}`,
+    // The later file wins. In seconds since 2020, since it must fit 31 bits.
+    `SEQUENCE:${Math.max(0, Math.floor((Date.now() - Date.UTC(2020, 0)) / 1000))}`,
     `DTSTAMP:${asTime(Date.now(), 0)}Z`,
     `DTSTART;TZID=${zone}:${asTime(begins, offsetAt(begins))}`,
     `DURATION:PT${minutes}M`,

@@ -7,6 +7,8 @@ const PER_PAGE = 200;
 export const MOST_KEPT = 20_000;
 // On a field line the usual page would take a quarter of a minute, and as long again at each new bridge.
 const FEW = 20;
+// A node fetches the earlier chat only once it has been let in.
+const HISTORY_COMES_WITHIN_MS = 30_000;
 
 /** The meeting's messages, in the order that everybody has. */
 export class Chat {
@@ -25,6 +27,9 @@ export class Chat {
   private hidden: string[] = [];
   private hasHistory = false;
   private nodeHasAll = false;
+  private isKeptOut = false;
+  /** By the wall clock. */
+  private letInAt = 0;
 
   constructor(private readonly node: Connection) {
     const spareLine = (): void => {
@@ -33,7 +38,9 @@ export class Chat {
     spareLine();
     node.field?.turned.listen(spareLine);
     node.opened.listen(() => (this.moreFollows = true));
-    node.meeting.listen(({ chatComplete, hidden = [] }) => {
+    node.meeting.listen(({ chatComplete, standing, hidden = [] }) => {
+      if (this.isKeptOut) this.letInAt = Date.now();
+      if (standing !== "catching_up") this.isKeptOut = standing !== "admitted";
       if (String(hidden) !== String(this.hidden)) this.hide(hidden);
       this.nodeHasAll = chatComplete;
       this.hasHistory ||= this.isComplete;
@@ -41,7 +48,8 @@ export class Chat {
     node.chat.listen((messages) => {
       for (const message of messages) {
         const isNews = this.hasHistory && message.order > this.historyUntil && !this.byId.has(message.id);
-        if (isNews && message.state === "received") this.unread.push(message);
+        const isEarlier = message.time < this.letInAt && Date.now() < this.letInAt + HISTORY_COMES_WITHIN_MS;
+        if (isNews && !isEarlier && message.state === "received") this.unread.push(message);
         this.byId.set(message.id, message);
       }
       this.unread = this.unread.slice(-MOST_KEPT);

@@ -1,7 +1,6 @@
 import type { Meeting } from "./meeting";
 import { recall, remember } from "./memory";
 import { LONGEST_BREAK_MS } from "./sitting";
-import { t } from "./words";
 
 // A chair's leave to speak and the lowering of the hand are two orders, and may come in either order.
 const ANSWERED_WITHIN_MS = 5000;
@@ -36,7 +35,7 @@ export class Hand {
 
   toggle(): void {
     if (this.meeting.node.connected) return this.meeting.act({ do: "hand", on: !this.isUp });
-    this.meeting.tellNotDone(this.isUp ? t("Your hand was not lowered") : t("Your hand was not raised"));
+    this.meeting.tellNotDone(this.isUp ? "Your hand was not lowered" : "Your hand was not raised");
   }
 
   /** It belongs to one visit. */
@@ -49,7 +48,7 @@ export class Hand {
     if (!joined || !status || !node.inTouch || !this.stateIsFresh || state.standing !== "admitted") return;
     if (this.mayBeForgotten && this.upAt > 0) {
       if (Date.now() - this.upAt <= LONGEST_BREAK_MS) this.meeting.act({ do: "hand", on: true });
-      else if (!this.isUp) news.tell("hand", "warn", t("Your hand was lowered while this page was away."));
+      else if (!this.isUp) news.tell("hand", "warn", "Your hand was lowered while this page was away.");
     }
     this.mayBeForgotten = false;
     this.upAt = this.isUp ? Date.now() : 0;

@@ -22,6 +22,8 @@ export interface Choices {
   } | null;
   /** How far in the user has been, before any removal. */
   reached: { meeting: string; standing: "waiting" | "admitted" };
+  /** The meeting in which this tab has known of a captioner. */
+  captioned: string;
   camera: boolean;
   microphone: boolean;
   cameraDevice: string;
@@ -66,7 +68,7 @@ const OF_THIS_TAB: (keyof Choices)[] = [
   "handUpAt",
   "draft",
   "unsentCaptions",
-  "reached",
+  "captioned",
 ];
 const storeOf = (key: keyof Choices) => (OF_THIS_TAB.includes(key) ? sessionStorage : localStorage);
 

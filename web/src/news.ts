@@ -1,23 +1,29 @@
+import { type Label, t } from "./words";
+
 // Long enough to be noticed by somebody who was looking at the speaker.
 const SHOWN_MS = 12_000;
 
 export type Tone = "good" | "warn" | "bad";
+/** They are put into the language of the moment at which they are shown. */
+type Words = Label | (() => string);
 
 /** What has just happened to the user. Unlike a state it cannot stop being true, so it is shown for a while. */
 export class News {
-  private readonly bySubject = new Map<string, { tone: Tone; text: string; at: number }>();
+  private readonly bySubject = new Map<string, { tone: Tone; text: Words; at: number }>();
 
   get recent(): { tone: Tone; text: string }[] {
-    return [...this.bySubject.values()].filter(({ at }) => performance.now() - at < SHOWN_MS);
+    return [...this.bySubject.values()]
+      .filter(({ at }) => performance.now() - at < SHOWN_MS)
+      .map(({ tone, text }) => ({ tone, text: typeof text === "string" ? t(text) : text() }));
   }
 
   /** It replaces the last on that subject. */
-  tell(subject: string, tone: Tone, text: string): void {
+  tell(subject: string, tone: Tone, text: Words): void {
     this.bySubject.set(subject, { tone, text, at: performance.now() });
   }
 
   /** For what the user must act on. It stays until they dismiss it. */
-  insist(subject: string, tone: Tone, text: string): void {
+  insist(subject: string, tone: Tone, text: Words): void {
     this.bySubject.set(subject, { tone, text, at: Infinity });
   }
 

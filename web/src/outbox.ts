@@ -1,5 +1,4 @@
 import type { Meeting } from "./meeting";
-import { t } from "./words";
 
 /** A chat message that the user has sent, and no node has confirmed. */
 export interface Letter {
@@ -49,7 +48,8 @@ export class Outbox {
   /** A node or a page can die between a message's saving and its confirmation. The chat then shows it. */
   follow(): void {
     if (!this.meeting.node.connected) return;
-    for (const letter of this.letters) if (letter.state !== "sending" && this.isListed(letter)) this.settle(letter);
+    for (const letter of this.letters)
+      if (letter.state !== "sending" && this.isListed(letter)) this.settle(letter);
   }
 
   private async sendNext(): Promise<void> {
@@ -57,12 +57,15 @@ export class Outbox {
     if (!letter || this.letters.some(({ state }) => state === "sending")) return;
     const [{ node }, { text }, last] = [this.meeting, letter, this.lastConfirmed];
     letter.state = "sending";
-    letter.twins ??= { listed: this.idsOf(text), unlisted: Number(last?.text === text && !this.isListed(last)) };
+    letter.twins ??= {
+      listed: this.idsOf(text),
+      unlisted: Number(last?.text === text && !this.isListed(last)),
+    };
     if (await node.insist({ do: "say", text }, () => this.meeting.joined)) {
       this.settle((this.lastConfirmed = letter));
     } else {
       letter.state = "failed";
-      if (!node.connected) this.meeting.tellNotDone(t("Your message may not have been sent"));
+      if (!node.connected) this.meeting.tellNotDone("Your message may not have been sent");
     }
     await this.sendNext();
   }
@@ -78,6 +81,8 @@ export class Outbox {
 
   private idsOf(words: string): string[] {
     const { meeting } = this;
-    return meeting.chat.messages.filter(({ from, text }) => text === words && meeting.isSelf(from)).map(({ id }) => id);
+    return meeting.chat.messages
+      .filter(({ from, text }) => text === words && meeting.isSelf(from))
+      .map(({ id }) => id);
   }
 }

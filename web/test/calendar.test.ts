@@ -19,6 +19,14 @@ void test("a title stays text, in lines of at most 75 bytes that split no letter
   assert(linesOf(file).includes(`URL:${LINK}`));
 });
 
+void test("a series that is downloaded again replaces itself, and no other call", () => {
+  const uidOf = (start: string, repeats?: string): string =>
+    /^UID:.*/m.exec(fileOf("Call", start, repeats))![0];
+  assert.equal(uidOf("2027-01-11T09:00"), uidOf("2027-02-03T09:00"));
+  assert.notEqual(uidOf("2027-01-11T09:00"), uidOf("2027-01-11T17:00"));
+  assert.notEqual(uidOf("2027-01-11T09:00", ""), uidOf("2027-01-12T09:00", ""));
+});
+
 void test("a daily call keeps its hour when the clocks change", () => {
   process.env.TZ = "America/New_York";
   const text = linesOf(fileOf("Daily call", "2027-01-11T09:00")).join(" ");

@@ -1,6 +1,7 @@
 #include "platform/process.h"
 
 #include <fcntl.h>
+#include <pwd.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -40,8 +41,9 @@ std::filesystem::path default_config_file() {
 }
 
 std::string user_name() {
-  const char* user = std::getenv("USER");
-  return user ? user : "";
+  if (const char* user = std::getenv("USER")) return user;
+  const passwd* account = getpwuid(getuid());
+  return account ? account->pw_name : "";
 }
 
 bool input_is_a_file() {

@@ -16,7 +16,16 @@ export class Captions {
   /** The orders that named their captioners, the earliest first. */
   private readonly terms: string[] = [];
 
+  /** There has been a captioner, so there may be a transcript. */
+  haveBegun = false;
+
   constructor(node: Connection, changed: () => void) {
+    void node.meetingId.then((id) => (this.haveBegun ||= recall("captioned") === id));
+    node.meeting.listen(({ captioner }) => {
+      if (!captioner || this.haveBegun) return;
+      this.haveBegun = true;
+      void node.meetingId.then((id) => remember("captioned", id));
+    });
     node.captions.listen(({ lines }) => {
       const byId = new Map(this.lines.map((line) => [line.id, line]));
       for (const line of lines) {

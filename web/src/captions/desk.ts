@@ -2,7 +2,7 @@ import type { Meeting } from "../meeting";
 import { recall, remember } from "../memory";
 import { isolated } from "../text";
 import { byId, element, List, setHidden, setText } from "../ui/dom";
-import { t } from "../words";
+import { type Label, t } from "../words";
 import { type Begun, Typist } from "./typist";
 
 // About three words. Twice as often is more than thin lines pass on: see journal/captions.md.
@@ -89,14 +89,16 @@ export class Desk {
   private tellOfReplacement(): void {
     const lines = this.takeUnsent();
     if (!lines) return;
-    const notice = t("You are no longer writing the captions.");
-    if (!this.showUnsaved(lines, `${notice} `)) this.meeting.news.tell("captioner", "warn", notice);
+    const notice = "You are no longer writing the captions.";
+    if (!this.showUnsaved(lines, notice)) this.meeting.news.tell("captioner", "warn", notice);
   }
 
   /** Returns whether there are any. */
-  private showUnsaved(lines: Begun[], lead = ""): boolean {
+  private showUnsaved(lines: Begun[], lead?: Label): boolean {
     const typed = lines.flatMap(({ text, wasShown }) => (wasShown || !text ? [] : [text])).join(" ");
-    const notice = lead + t("These words may not be in the transcript: {words}", { words: isolated(typed) });
+    const notice = (): string =>
+      (lead ? `${t(lead)} ` : "") +
+      t("These words may not be in the transcript: {words}", { words: isolated(typed) });
     if (typed) this.meeting.news.insist("captioner", "warn", notice);
     return typed !== "";
   }

@@ -1,10 +1,11 @@
 import type { Meeting } from "../meeting";
 import { isolated } from "../text";
-import { download } from "../ui/download";
+import { dayOf, download } from "../ui/download";
 import { dateTime, t, timeOfDay } from "../words";
 import type { CaptionLine, TranscriptPart } from "./model";
 
 const PATIENCE_MS = 10_000;
+const INCOMPLETE = "The transcript may be incomplete. Try again in a moment.";
 
 function rowsOf({ time, speaker, text, after_gap, in_doubt }: CaptionLine): string[] {
   const mark = in_doubt ? `[${t("Perhaps not by the captioner.")}] ` : "";
@@ -15,13 +16,15 @@ function rowsOf({ time, speaker, text, after_gap, in_doubt }: CaptionLine): stri
 }
 
 function save(meeting: Meeting, lines: CaptionLine[], complete: boolean): void {
-  const warning = complete ? "" : t("The transcript may be incomplete. Try again in a moment.");
+  const warning = complete ? "" : t(INCOMPLETE);
   if (warning || !lines[0])
-    meeting.news.tell("transcript", "warn", warning || t("There are no captions yet."));
+    meeting.news.tell("transcript", "warn", complete ? "There are no captions yet." : INCOMPLETE);
   if (!lines[0]) return;
   const rows = [...lines.flatMap(rowsOf), warning && `[${warning}]\n`];
+  const isOpen = meeting.state.captioner && meeting.captions.lines.at(-1)?.done === false;
+  if (isOpen) rows.push(`[${t("A further line was still being written.")}]\n`);
   const heading = `${meeting.state.title || t("Tidemesh meeting")}\n${dateTime(lines[0].time)}\n\n`;
-  const day = new Date(lines[0].time).toISOString().slice(0, 10);
+  const day = dayOf(lines[0].time);
   download(
     t("transcript-{day}.txt", { day }),
     new Blob(["\ufeff", heading, ...rows], { type: "text/plain" }),

@@ -44,8 +44,7 @@ export class CaptionsView {
     const { meeting } = this;
     const { captions, node, state, joined } = meeting;
     const isCaptioner = joined && !!state.captioner && meeting.isSelf(state.captioner);
-    const isShown =
-      joined && (captions.on || isCaptioner) && (!!state.captioner || captions.lines.length > 0);
+    const isShown = joined && (captions.on || isCaptioner) && captions.haveBegun;
     node.browse({ captions: isShown || undefined });
     this.desk.update(now, isCaptioner);
 

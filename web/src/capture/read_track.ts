@@ -98,6 +98,10 @@ export async function readSound(
   }
   if (stop.aborted) return context.close();
   stop.addEventListener("abort", () => void context.close());
+  // A browser may hold a context back until the user has touched the page, as after a reload.
+  const resume = (): void => void context.resume().catch(() => {});
+  resume();
+  for (const touch of ["click", "keydown"]) addEventListener(touch, resume, { signal: stop });
   const mono = { numberOfOutputs: 0, channelCount: 1, channelCountMode: "explicit" } as const;
   const ear = new AudioWorkletNode(context, "listening", mono);
   context.createMediaStreamSource(new MediaStream([track])).connect(ear);

@@ -66,4 +66,6 @@ export interface Overview extends Totals {
   forecast?: Forecast;
   /** HTML, or empty if there has been no call. */
   report?: string;
+  /** When that call did, in milliseconds since 1970. */
+  reportBegan?: number;
 }

@@ -1,7 +1,7 @@
 import type { Meeting } from "../meeting";
 import { button, element } from "../ui/dom";
-import { download } from "../ui/download";
-import { live, t } from "../words";
+import { dayOf, download } from "../ui/download";
+import { live } from "../words";
 import { words } from "./words";
 
 /** Saves the report of the call so far. */
@@ -14,19 +14,16 @@ export class ReportButton {
   );
 
   constructor(meeting: Meeting) {
-    meeting.node.overview.listen(({ report }) => {
+    meeting.node.overview.listen(({ report, reportBegan }) => {
       if (!this.isWanted || report === undefined) return;
       this.isWanted = false;
       if (!report)
         return meeting.news.tell(
           "report",
           "warn",
-          t("There is no report yet: nobody has had anything to hear or see."),
+          "There is no report yet: nobody has had anything to hear or see.",
         );
-      download(
-        words.reportFile(new Date().toISOString().slice(0, 10)),
-        new Blob([report], { type: "text/html" }),
-      );
+      download(words.reportFile(dayOf(reportBegan!)), new Blob([report], { type: "text/html" }));
     });
   }
 }

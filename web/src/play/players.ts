@@ -44,6 +44,7 @@ export class Players {
     node.opened.listen(() => node.watch(this.watched));
     node.members.listen((members) => this.keepOnly(new Set(members.map(({ id }) => id))));
     node.meeting.listen(({ people }) => this.followScreens(people));
+    node.field?.turned.listen(() => this.reception.forget());
     const bridged = new SpeechPlayer(this.bridgedTimeline, this.loudspeaker);
     node.field?.voice.listen((frame) => this.listening && bridged.take(frame));
     // Until the next bridge says otherwise.

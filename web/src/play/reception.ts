@@ -45,6 +45,11 @@ export class Reception {
     this.totals = new Map(streams.map((stream) => [keyOf(stream), stream]));
   }
 
+  /** What went before says nothing of another kind of line. */
+  forget(): void {
+    [this.steps, this.drops, this.totals] = [[], [], new Map()];
+  }
+
   noteDrop(source: PeerId, now: number): void {
     this.drops.push({ at: now, source });
   }

@@ -70,7 +70,7 @@ export class Composer {
     const text = asTyped(typed, true);
     meeting.files.acceptQuickOffers();
     if (!text || this.isSending) return;
-    if (!meeting.node.connected) return meeting.tellNotDone(t("Your message was not sent"));
+    if (!meeting.node.connected) return meeting.tellNotDone("Your message was not sent");
     if (heldLetter?.text === text) return outbox.retry(heldLetter);
     if (heldLetter) outbox.drop(heldLetter);
     this.held = { id: outbox.add(text).id, typed };

@@ -2,6 +2,7 @@ import type { Input } from "../capture/input";
 import { canCapture } from "../capture/read_track";
 import type { Meeting } from "../meeting";
 import { type Label, t } from "../words";
+import { confirm } from "./confirm";
 import { byId, element, icon, setAttribute, setHidden, setIcon, setText } from "./dom";
 import type { PanelName, Panels } from "./panels";
 import { Typing } from "./typing";
@@ -72,6 +73,13 @@ function deviceControls(meeting: Meeting): Control[] {
   ];
 }
 
+async function leave(meeting: Meeting): Promise<void> {
+  const { chair, waiting, people } = meeting.state;
+  const strands = chair && waiting.length > 0 && !people.some((each) => each.chair && !meeting.isSelf(each.id));
+  const ask = () => confirm(t("Leave while people wait?"), t("No other chair is here to let them in."), t("Leave"));
+  if (!strands || (await ask())) meeting.leave();
+}
+
 function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] {
   const panel = (
     action: PanelName,
@@ -117,7 +125,7 @@ function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] 
         look: meeting.captions.on ? "active" : undefined,
         hidden: meeting.state.captioner
           ? meeting.isSelf(meeting.state.captioner)
-          : meeting.captions.lines.length === 0,
+          : !meeting.captions.haveBegun,
       }),
       run: () => meeting.captions.toggle(),
     },
@@ -138,7 +146,7 @@ function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] 
       run: () =>
         meeting.node.connected || meeting.node.isGuest
           ? meeting.node.requestInvitation()
-          : meeting.tellNotDone(t("There is no link to give")),
+          : meeting.tellNotDone("There is no link to give"),
     },
     {
       action: "more",
@@ -151,7 +159,7 @@ function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] 
       }),
       run: () => more.show(!more.isOpen),
     },
-    { action: "leave", face: () => ({ icon: "leave", label: "Leave" }), run: () => meeting.leave() },
+    { action: "leave", face: () => ({ icon: "leave", label: "Leave" }), run: () => void leave(meeting) },
   ];
 }
 
@@ -244,7 +252,7 @@ export class Controls {
     if (event.key === "Escape" && !event.isComposing) return this.escape();
     if (this.typing.takes(event) || event.ctrlKey || event.metaKey || event.altKey || event.repeat) return;
     const control = this.controls.find(({ key }) => key === letterOf(event));
-    if (control?.face().hint) this.meeting.news.tell("control", "warn", t(control.face().hint!));
+    if (control?.face().hint) this.meeting.news.tell("control", "warn", control.face().hint!);
     if (!control || control.face().disabled || control.face().hidden) return;
     event.preventDefault();
     control.run();

@@ -80,7 +80,7 @@ export function describeReach(hosts: string[]): string {
 export function showInvitations(meeting: Meeting): void {
   const { node } = meeting;
   const box = byId<HTMLTextAreaElement>("invitation-line");
-  const offerExtras = linkExtras(() => meeting.state.title);
+  const offerExtras = linkExtras(meeting);
   const offerGuestLink = guestLinkOffer(offerExtras);
   let use = "";
   const copyAndTell = async () =>

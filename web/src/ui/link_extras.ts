@@ -3,6 +3,7 @@
 /*! QR codes are drawn by qrcode-generator, copyright (c) 2009 Kazuhiko Arase, under the MIT licence. */
 import qrcode from "qrcode-generator";
 import { calendarFile } from "../calendar";
+import type { Meeting } from "../meeting";
 import { t } from "../words";
 import { byId, setHidden } from "./dom";
 import { download } from "./download";
@@ -40,14 +41,14 @@ function nextHour(): string {
 }
 
 /** Returns what offers them for a link, or hides them for an empty one. */
-export function linkExtras(title: () => string): (link: string) => void {
+export function linkExtras(meeting: Meeting): (link: string) => void {
   const field = (id: string): HTMLInputElement => byId(id);
   let link = "";
   byId("calendar").addEventListener("submit", (event) => {
     event.preventDefault();
     const file = calendarFile({
-      id: crypto.randomUUID(),
-      title: title() || t("Tidemesh meeting"),
+      id: meeting.id.slice(0, 32),
+      title: meeting.state.title || t("Tidemesh meeting"),
       description: describe(link),
       link,
       start: new Date(field("event-start").value),

@@ -111,7 +111,7 @@ export class Lobby {
     if (!status?.joined || !node.hasFoundMeeting) return t("Looking for the meeting…");
     // A guest is told no names until it has joined, and a count only if the door is open.
     if (node.isGuest && state.door !== "open")
-      return state.door === "locked" ? t("This meeting is locked.") : t("A chair may have to let you in.");
+      return state.door === "locked" ? t("This meeting is locked to newcomers.") : t("A chair may have to let you in.");
     if (node.isGuest && (state.peoplePartial || state.headCount === undefined)) return "";
     const others = node.isGuest
       ? state.headCount!

@@ -22,6 +22,7 @@ const REDRAW_MS = 150;
 function showPart(shown: "lobby" | "outside" | "meeting"): void {
   if (!byId(shown).hidden) return;
   for (const part of ["lobby", "outside", "meeting"]) setHidden(byId(part), part !== shown);
+  for (const dialog of document.querySelectorAll("dialog")) dialog.close();
   // In the meeting, notices go where they move no list.
   if (shown === "meeting") byId("stage").before(byId("notices"));
   else document.body.prepend(byId("notices"));

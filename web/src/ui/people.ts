@@ -60,7 +60,7 @@ export class PersonRow {
   constructor(
     private readonly meeting: Meeting,
     id: PeerId,
-    private readonly options: { shortcuts?: Shortcut[]; menu?: PersonMenu; numbered?: boolean },
+    private readonly options: { shortcuts?: Shortcut[]; menu?: PersonMenu; numbered?: boolean; atTheDoor?: boolean },
   ) {
     const { shortcuts = [], menu } = options;
     this.shortcuts = shortcuts.map(([label, run]) => button(live(label), () => run(id), "small"));
@@ -83,7 +83,9 @@ export class PersonRow {
     setAvatar(this.avatar, person, options.numbered ? place + 1 : undefined);
     setText(this.name, name);
     setHidden(this.vouched, !person.vouched);
-    setText(this.detail, describe(person));
+    const isNamesake =
+      options.atTheDoor && meeting.people.some(({ id, name }) => id !== person.id && plain(name) === plain(person.name));
+    setText(this.detail, isNamesake ? t("Somebody who is in has the same name") : describe(person));
     setHidden(this.microphone, !person.microphone);
     setHidden(this.camera, !camera);
     setText(
@@ -104,10 +106,16 @@ export class People {
   private readonly search = byId<HTMLInputElement>("search");
   private readonly pager: Pager;
   private readonly aim = new Aim(byId("people-lists"));
+  /** Those who wait, in the order in which this page saw them come. */
+  private arrivals: PeerId[] = [];
   private readonly lists: Record<Section, List<Standing>>;
 
   constructor(private readonly meeting: Meeting) {
     const menu = new PersonMenu(meeting);
+    meeting.node.meeting.listen(({ waiting }) => {
+      const ids = waiting.map(({ id }) => id);
+      this.arrivals = [...new Set([...this.arrivals.filter((id) => ids.includes(id)), ...ids])];
+    });
     const list = (name: string, options: ConstructorParameters<typeof PersonRow>[2]) =>
       new List<Standing>(byId(`${name}-list`), ({ id }) => new PersonRow(meeting, id, options));
     const letSpeak = (who: PeerId) => {
@@ -117,6 +125,7 @@ export class People {
     };
     this.lists = {
       waiting: list("waiting", {
+        atTheDoor: true,
         shortcuts: [
           ["Admit", (who) => meeting.act({ do: "admit", who })],
           ["Refuse", (who) => meeting.act({ do: "remove", who })],
@@ -149,7 +158,9 @@ export class People {
     const matches = ({ name }: Standing) => !query || plain(name).includes(query);
     const known = (ids: PeerId[]) => ids.flatMap((id) => this.meeting.person(id) ?? []);
     const held = this.heldDownTo();
-    this.showQueue("waiting", t("Waiting room"), state.chair ? state.waiting.filter(matches) : [], held);
+    const waiting = state.chair ? state.waiting.filter(matches) : [];
+    waiting.sort((a, b) => this.arrivals.indexOf(a.id) - this.arrivals.indexOf(b.id));
+    this.showQueue("waiting", t("Waiting room"), waiting, held);
     setHidden(byId("admit-all"), query !== "" || state.waiting.length < 2);
     this.showQueue("hands", t("Hands up"), query ? [] : known(state.hands), held);
     this.showQueue("line", t("Waiting for a camera place"), query ? [] : known(state.line), held);

@@ -4,6 +4,7 @@ import { asTyped, isolated, MAX_NAME_BYTES } from "../text";
 import { type Label, t } from "../words";
 import { confirm } from "./confirm";
 import { button, byId, setHidden, setText } from "./dom";
+import { orderEvenIfAlone } from "./hasty_order";
 import { limit } from "./text_box";
 
 /** All that the user can do about one person. */
@@ -25,7 +26,7 @@ export class PersonMenu {
       button(t(label), () => (this.dialog.close(), run()), className);
     const choices = [
       choice(this.meeting.pinned === id ? "Unpin" : "Pin for me", () => this.meeting.togglePin(id)),
-      ...this.orders(person).map(([label, action]) => choice(label, () => this.meeting.act(action))),
+      ...this.orders(person).map(([label, action]) => choice(label, () => this.give(action))),
     ];
     // A chair has to be dismissed first.
     if (this.meeting.state.chair && !person.chair)
@@ -47,6 +48,11 @@ export class PersonMenu {
       this.dialog.close();
       this.meeting.act({ do: "admit", who: id, name: asTyped(box.value) });
     };
+  }
+
+  private give(action: Action): void {
+    if (action.do === "dismiss") void orderEvenIfAlone(this.meeting, { ...action, do: action.do });
+    else this.meeting.act(action);
   }
 
   private orders(person: Person): [Label, Action][] {

@@ -14,7 +14,9 @@ export function limit(box: HTMLInputElement | HTMLTextAreaElement, maxBytes: num
     const over = lettersOver(asTyped(box.value, box instanceof HTMLTextAreaElement), maxBytes);
     const words =
       over > 0 ? t("This is {n} letter too long.|This is {n} letters too long.", { n: over }) : "";
-    box.setCustomValidity(words);
+    // The browser's own words for this are in its language, and not the page's.
+    const isBlank = box instanceof HTMLInputElement && (box.required || box.value) && !asTyped(box.value);
+    box.setCustomValidity(isBlank ? t("Type more than spaces.") : words);
     setText(complaint, words);
   };
   box.addEventListener("input", check);

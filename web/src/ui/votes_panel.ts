@@ -43,6 +43,6 @@ export class VotesPanel {
     const isAsked = await meeting.node.act({ do: "ask", text, choices: choices.filter(Boolean) });
     this.isAsking = false;
     if (isAsked) byId<HTMLFormElement>("ask").reset();
-    else if (!meeting.node.connected) meeting.tellNotDone(t("That may not have been done"));
+    else if (!meeting.node.connected) meeting.tellNotDone("That may not have been done");
   }
 }

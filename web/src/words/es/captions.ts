@@ -35,4 +35,5 @@ export const captions = {
     "Puede que estas palabras no estén en la transcripción: {words}",
   "Your last captions may not have arrived. Join again now to send them.":
     "Puede que sus últimos subtítulos no hayan llegado. Vuelva a unirse ahora para enviarlos.",
+  "A further line was still being written.": "Aún se estaba escribiendo otra línea.",
 } as const;

@@ -41,4 +41,13 @@ export const chair = {
     "{cameras} y {n} espera en la fila|{cameras} y {n} esperan en la fila",
   "Nobody is in the spotlight.": "No hay nadie en primer plano.",
   "Let back in": "Readmitir",
+  "This computer may not know of everybody who has come. Some of them may then have to be admitted.":
+    "Puede que este equipo no sepa de todos los que han venido. Quizá haya que admitir después a algunos.",
+  "This computer has not heard what happened while it was away. That chair's orders of that time are then undone, but for removals.":
+    "Este equipo no sabe qué pasó mientras no estaba. Se anularán las órdenes que ese moderador dio entonces, salvo las expulsiones.",
+  "Do it without waiting?": "¿Hacerlo sin esperar?",
+  "Do it now": "Hacerlo ahora",
+  "Leave while people wait?": "¿Salir mientras hay gente esperando?",
+  "No other chair is here to let them in.": "No hay otro moderador presente que pueda dejarlos entrar.",
+  "The attendance was not fetched": "No se obtuvo la asistencia",
 } as const;

@@ -24,4 +24,5 @@ export const common = {
   "Next page of {what}": "Página siguiente de {what}",
   "Page {page} of {pages}": "Página {page} de {pages}",
   "This is {n} letter too long.|This is {n} letters too long.": "Sobra {n} letra.|Sobran {n} letras.",
+  "Type more than spaces.": "Escriba algo más que espacios.",
 } as const;

@@ -84,8 +84,10 @@ export const lobby = {
   "Ready to join?": "¿Todo listo para entrar?",
   "A chair will let you in.": "Un moderador le permitirá entrar.",
   "Looking for the meeting…": "Buscando la reunión…",
-  "This meeting is locked.": "Esta reunión está cerrada.",
+  "This meeting is locked to newcomers.": "Esta reunión está cerrada para quienes llegan ahora.",
   "A chair may have to let you in.": "Puede que un moderador tenga que permitirle entrar.",
   "{n} other person is here.|{n} other people are here.": "Hay {n} persona más.|Hay {n} personas más.",
   "Nobody else is here yet.": "Todavía no hay nadie más.",
+  "A chair has vouched for you as {name}, so the others see that name.":
+    "Un moderador verificó que usted es {name}, así que los demás ven ese nombre.",
 } as const;

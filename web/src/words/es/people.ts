@@ -48,4 +48,5 @@ export const people = {
   "Stop their camera and screen": "Bloquear su cámara y su pantalla",
   "Dismiss as chair": "Quitarle la moderación",
   "Make a chair": "Nombrar moderador",
+  "Somebody who is in has the same name": "Alguien que ya está dentro se llama igual",
 } as const;

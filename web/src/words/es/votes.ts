@@ -50,4 +50,6 @@ export const votes = {
   "that question is open already": "esa pregunta ya está abierta",
   "{count} votes are open; close one first": "hay {count} votaciones abiertas; cierre una primero",
   "that vote is closed": "esa votación está cerrada",
+  "Only the last three closed votes are shown here. On a member's computer, “tidemesh vote” lists them all, and “tidemesh chair ballots” who voted how.":
+    "Aquí solo se muestran las tres últimas votaciones cerradas. En el equipo de un miembro, «tidemesh vote» las enumera todas, y «tidemesh chair ballots» dice quién votó qué.",
 } as const;
