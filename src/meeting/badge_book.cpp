@@ -179,19 +179,43 @@ void BadgeBook::for_each_trusted(const Names& also, const Ledger& orders, const 
   }
 }
 
-BadgeBook::Names BadgeBook::brought_in_only_by(const std::function<bool(const PeerId&)>& is_such) const {
-  Names names;
-  std::vector<const Issuer*> due;
+std::vector<const BadgeBook::Issuer*> BadgeBook::unrooted(
+    const std::function<bool(const Issuer&)>& fits) const {
+  std::vector<const Issuer*> some;
   for (const Issuer& issuer : issuers_ | std::views::values) {
-    if (!issuer.is_rooted && is_such(issuer.id)) due.push_back(&issuer);
+    if (!issuer.is_rooted && fits(issuer)) some.push_back(&issuer);
   }
+  return some;
+}
+
+BadgeBook::Names BadgeBook::brought_in_only_by(const std::function<bool(const PeerId&)>& is_such) const {
+  return reached_from(unrooted([&](const Issuer& each) { return is_such(each.id); }),
+                      [](const Fingerprint&) { return false; });
+}
+
+// A removal that does not hide must not put those whom that member served at the mercy of one that does.
+BadgeBook::Names BadgeBook::hidden_with(const std::function<bool(const PeerId&)>& is_such,
+                                        const Ledger& orders) const {
+  const auto such = unrooted([&](const Issuer& each) { return is_such(each.id); });
+  const Names suspects = brought_in_only_by(is_such);
+  const Names spared = reached_from(
+      unrooted([&](const Issuer& each) {
+        return !is_such(each.id) && is_removed(orders, each.id) && !suspects.contains(each.name);
+      }),
+      [&](const Fingerprint& name) { return issuers_.contains(name) && is_such(issuers_.at(name).id); });
+  return reached_from(such, [&](const Fingerprint& name) { return spared.contains(name); });
+}
+
+BadgeBook::Names BadgeBook::reached_from(std::vector<const Issuer*> due,
+                                         const std::function<bool(const Fingerprint&)>& stops) const {
+  Names names;
   for (size_t next = 0; next < due.size(); ++next) {
     const Issuer& issuer = *due[next];
     for (const Entry* entry : issuer.entries | std::views::values) {
       for_each_in(issuer, *entry, [&](const Fingerprint& name, const Badge&) {
         const auto found = issuers_.find(name);
         const bool is_rooted = has_been_in(name) || (found != issuers_.end() && found->second.is_rooted);
-        if (is_rooted || std::exchange(names[name], true)) return;
+        if (is_rooted || stops(name) || std::exchange(names[name], true)) return;
         if (found != issuers_.end()) due.push_back(&found->second);
       });
     }

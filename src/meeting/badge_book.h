@@ -57,6 +57,8 @@ class BadgeBook {
   void for_each_trusted(const Names& also, const Ledger& orders, const Take& take) const;
   // Those to whom a chain leads from such an issuer, and none from a root.
   Names brought_in_only_by(const std::function<bool(const PeerId&)>& is_such) const;
+  // Nor from another issuer who is removed.
+  Names hidden_with(const std::function<bool(const PeerId&)>& is_such, const Ledger& orders) const;
 
  private:
   struct Holder {
@@ -65,6 +67,10 @@ class BadgeBook {
   };
 
   void for_each_in(const Issuer& issuer, const Entry& entry, const Take& take) const;
+  std::vector<const Issuer*> unrooted(const std::function<bool(const Issuer&)>& fits) const;
+  // Those to whom a chain leads from these, past nobody who `stops` it, and none from a root.
+  Names reached_from(std::vector<const Issuer*> due,
+                     const std::function<bool(const Fingerprint&)>& stops) const;
   void root(Issuer& issuer, const Ledger& orders);
   void spread(std::vector<std::pair<const Issuer*, const Entry*>> due, const Ledger& orders);
   void reroot(const Ledger& orders);

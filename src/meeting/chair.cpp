@@ -1,6 +1,7 @@
 #include "meeting/chair.h"
 
 #include "base/algorithms.h"
+#include "meeting/history/date_watch.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -17,11 +18,19 @@ constexpr Stamp kRoomForNewHosts = 32;
 constexpr Date kLeastCorrection = 5000;
 constexpr Stamp kMostCorrections = 3;
 
-// A date can count against a late badge, and decides between two titles.
+template <typename... Kinds>
+bool is_any_of(const Body& order) {
+  return (std::holds_alternative<Kinds>(order) || ...);
+}
+
+// Its date can count against a late badge, or places it in the record.
+bool has_lasting_date(const Body& order) {
+  return is_any_of<Closing, Door, Certificate, Removal, Captioner, Question, VoteClosed>(order);
+}
+
+// Or it decides between two that have crossed.
 bool has_telling_date(const Body& order) {
-  return std::holds_alternative<Closing>(order) || std::holds_alternative<Title>(order) ||
-         std::holds_alternative<Spotlight>(order) || std::holds_alternative<Places>(order) ||
-         std::holds_alternative<Captioner>(order);
+  return has_lasting_date(order) || is_any_of<Title, Spotlight, Places>(order);
 }
 
 }  // namespace
@@ -178,6 +187,8 @@ void Chair::redate(Instant now, Date today) {
   const std::vector<const Entry*> closings = closings_in_effect(orders);
   std::erase_if(given_at_, [&](const auto& each) {
     const Entry* order = orders.find(each.first);
+    if (order && !order->as<Closing>() && has_lasting_date(order->body))
+      return each.second + Correction::kReachesBack < now;
     return !order || (orders.is_replaced(order->subject(), *order) && !contains(closings, order));
   });
   for (const auto& [name, given_at] : std::map{given_at_}) {
@@ -186,7 +197,7 @@ void Chair::redate(Instant now, Date today) {
     const Date shown = orders.date_of(order);
     const Stamp count = orders.redating_of(order) ? orders.redating_of(order)->stamp : 0;
     if (std::max(date, shown) - std::min(date, shown) > kLeastCorrection && count < kMostCorrections &&
-        (order.as<Closing>() || orders.are_crossed(order.subject())))
+        (has_lasting_date(order.body) || orders.are_crossed(order.subject())))
       sign(now, mesh_.identity(), count + 1, {Redating{{}, name, date}, Basis{}});
   }
 }

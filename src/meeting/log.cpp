@@ -172,7 +172,7 @@ bool Log::is_hidden(const PeerId& id) const {
   if (hidden_.empty() || hidden_.contains(id)) return !hidden_.empty();
   if (std::exchange(hidden_at_, hash(Section::orders) + hash(Section::badges)) != hidden_at_)
     hidden_with_them_ =
-        badges_.brought_in_only_by([&](const PeerId& each) { return hidden_.contains(each); });
+        badges_.hidden_with([&](const PeerId& each) { return hidden_.contains(each); }, orders_);
   return hidden_with_them_.contains(veil_of(key_, id)) && !has_been_seen(id);
 }
 

@@ -52,9 +52,11 @@ void Meeting::tend_history(Instant now) {
   // Until it has the orders it can trust nobody, and that time must not count as a wait for the history.
   if (is_admitted() && catch_up_.done())
     history_.tick(history_moment(now), replicator_.freshness().question());
-  // Somebody who finds nobody has not attended, unless it chairs.
-  const bool is_in =
-      standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id));
+  // Somebody who finds nobody has not attended, unless it chairs or takes part all the same.
+  const bool takes_part =
+      history_.has_spoken() || teller_.batches_written() > 0 || visits_.guests().has_ever_seated();
+  const bool is_in = standing(now) == Standing::admitted &&
+                     (catch_up_.done() || log_.is_chair(mesh_.self().id) || takes_part);
   const HistoryMoment at = history_moment(now);
   visits_.tick(at, {is_in, !is_admitted(), at.date != at.own && at.date != members_date()});
   if (standing(now) == Standing::admitted) history_.open_run(at);
@@ -81,14 +83,21 @@ void Meeting::review_silent_hosts() {
   changes_ += std::exchange(shown_silent_hosts_, hosts) != hosts;
 }
 
-// Another's badge may yet show that somebody was in.
+// Another's badge may yet show that somebody was in. A chair also speaks for issuers who have gone.
 void Meeting::report_unadmitted(Instant now) {
-  const uint64_t grounds = log_.hash(Section::orders) + doorkeeper_.batches_signed();
+  const PeerId& self = mesh_.self().id;
+  std::vector<PeerId> issuers = log_.is_chair(self) ? late_issuers(log_) : std::vector<PeerId>{};
+  std::erase_if(issuers, [&](const PeerId& id) { return id == self || mesh_.participant(id) != nullptr; });
+  const uint64_t grounds = log_.hash(Section::orders) + doorkeeper_.batches_signed() + issuers.size() +
+                           (issuers.empty() ? 0 : history_.archive().size(Section::visits));
+  issuers.push_back(self);
   if (!is_admitted() || !replicator_.freshness().is_abreast() ||
       std::exchange(unadmitted_sought_, grounds) == grounds)
     return;
-  for (const Unadmitted& word : find_unadmitted(log_, history_.attendance(), mesh_.self().id, today_))
-    history_.write(history_moment(now), word);
+  for (const PeerId& issuer : issuers) {
+    for (const Unadmitted& word : find_unadmitted(log_, history_.attendance(), issuer, today_))
+      history_.write(history_moment(now), word);
+  }
 }
 
 bool Meeting::is_complete(Section section, Instant now) const {

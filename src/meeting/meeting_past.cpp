@@ -24,7 +24,9 @@ std::vector<Attendee> Meeting::claimed_attendance() const {
 std::vector<Attendee> Meeting::attendance() const {
   std::vector<Attendee> rows = claimed_attendance();
   for (Attendee& row : rows) {
-    const Entry* order = certificate_during(log_.orders(), row.id, row.arrived, row.until());
+    // The order that ended it is for the next row.
+    if (row.end == Attendee::End::admitted) continue;
+    const Entry* order = certificate_during(log_.orders(), row.id, {row.arrived}, {row.until()});
     row.vouched = order != nullptr;
     if (row.vouched) row.name = order->as<Certificate>()->name;
   }
@@ -37,6 +39,10 @@ std::multimap<PeerId, Date> Meeting::records_since(Date date) const {
   for (const Archive::Item& item : history_.archive().between(Section::chat, {date, 0}, kBeyondAll)) {
     const auto [stamp, id] = item.position;
     if (history_.transcript().contains(id)) records.emplace(history_.transcript().author_of(id), stamp);
+  }
+  // These go by dates.
+  for (const Entry& close : log_.all<VoteClosed>()) {
+    if (!close.as<VoteClosed>()->outcome && close.stamp >= date) records.emplace(kEverybody, close.stamp);
   }
   // Anybody can sign a caption, and so could widen the spans.
   for (const CaptionBook::Row* row : history_.captions().arrivals()) {

@@ -10,6 +10,10 @@ namespace {
 // With the longest name and basis, a certificate then fits a letter.
 constexpr size_t kMostSpans = 8;
 
+bool appoints(const Entry& word) {
+  return word.as<Reappointment>() || (word.as<Appointment>() && word.as<Appointment>()->chair);
+}
+
 }  // namespace
 
 // It parts them at their widest gaps, so that one date far ahead does not take in the days before it.
@@ -28,7 +32,11 @@ std::vector<uint64_t> spans_over(std::vector<Date> dates) {
 }
 
 OrderTime::OrderTime(const Ledger& orders, const Entry& order)
-    : date_(orders.date_of(order)), spans_(order.basis ? order.basis->names : std::vector<uint64_t>{}) {}
+    : date_(orders.date_of(order)), spans_(order.basis ? order.basis->names : std::vector<uint64_t>{}) {
+  // One that has crossed an appointment holds only once that term is over.
+  if (const auto* removal = order.as<Removal>())
+    date_ = out_of_chair_from(orders.chairs(), removal->who, date_);
+}
 
 bool OrderTime::knew(Date record) const {
   for (size_t first = 0; first + 1 < spans_.size(); first += 2) {
@@ -40,6 +48,18 @@ bool OrderTime::knew(Date record) const {
 bool replaces(const Entry& later, const Entry& earlier) {
   if (earlier.basis) return later.basis && contains(later.basis->replaces, earlier.name());
   return later.basis ? earlier.stamp < later.basis->after_old : earlier.order() < later.order();
+}
+
+Date out_of_chair_from(const Chairs& chairs, const PeerId& id, Date date) {
+  std::vector<const Entry*> words = chairs.entries_about(id);
+  std::ranges::sort(words, {}, &Entry::stamp);
+  for (auto word = words.begin(); word != words.end() && (*word)->stamp <= date + kDatesDifferBy; ++word) {
+    if (!appoints(**word)) continue;
+    const auto end = std::find_if(word, words.end(), [](const Entry* each) { return !appoints(*each); });
+    if (end == words.end() || *word == chairs.term_of(id)) return kLatestDate;
+    date = std::max(date, std::min<Date>((*end)->stamp, kLatestDate) + kRemovalTakes);
+  }
+  return date;
 }
 
 const Entry* holding_among(const Ledger& orders, std::vector<const Entry*> given) {
@@ -59,7 +79,7 @@ const Entry* holding_among(const Ledger& orders, std::vector<const Entry*> given
   });
 }
 
-const Entry* certificate_during(const Ledger& orders, const PeerId& id, Date from, Date until) {
+const Entry* certificate_during(const Ledger& orders, const PeerId& id, When from, When until) {
   std::vector<const Entry*> given = orders.counting({kTopic<Certificate>, id});
   // A removal ends the vouching only for what begins after it.
   std::erase_if(given, [&](const Entry* order) {
@@ -68,11 +88,11 @@ const Entry* certificate_during(const Ledger& orders, const PeerId& id, Date fro
   });
   const Entry* held = holding_among(orders, std::move(given));
   const auto* certificate = held != nullptr ? held->as<Certificate>() : nullptr;
-  return certificate != nullptr && from < certificate->until ? held : nullptr;
+  return certificate != nullptr && from.date < certificate->until ? held : nullptr;
 }
 
-const std::string* name_vouched_in(const Ledger& orders, const Entry& message) {
-  const Entry* order = certificate_during(orders, message.author, message.stamp, message.stamp);
+const std::string* name_vouched_in(const Ledger& orders, const PeerId& author, When when) {
+  const Entry* order = certificate_during(orders, author, when, when);
   return order != nullptr ? &order->as<Certificate>()->name : nullptr;
 }
 

@@ -6,37 +6,19 @@
 namespace tidemesh::meeting {
 namespace {
 
-// An order takes a second to spread, and the members' dates can be 5 s apart.
-constexpr Date kRemovalTakes = 7000;
+// A host that is away for longer has seldom any of its badges left.
+constexpr Date kJudgedFor = 31 * kDay;
+// As for a roll.
+constexpr Date kStayLasts = kDay / 2;
 
-bool replaces(const Entry* later, const Entry& order) {
-  return later && later->basis && contains(later->basis->replaces, order.name());
-}
-
-Date replaced_at(const Ledger& orders, const Entry& order) {
+// An order that knew of a visit which ended at `over` has no bearing on it.
+Date replaced_at(const Ledger& orders, const Entry& order, Date over = kLatestDate) {
   Date first = kLatestDate;
   for (const Entry* later : orders.counting(order.subject())) {
-    if (replaces(later, order)) first = std::min(first, orders.date_of(*later));
+    if (replaces(*later, order) && later->basis && order.basis && !OrderTime{orders, *later}.knew(over))
+      first = std::min(first, orders.date_of(*later));
   }
   return first;
-}
-
-bool appoints(const Entry& word) {
-  return word.as<Reappointment>() || (word.as<Appointment>() && word.as<Appointment>()->chair);
-}
-
-// The first date, from that one on, at which that member did not chair. A first appointment bears no date,
-// and so counts from the beginning.
-Date out_of_chair_from(const Chairs& chairs, const PeerId& id, Date date) {
-  std::vector<const Entry*> words = chairs.entries_about(id);
-  std::ranges::sort(words, {}, &Entry::stamp);
-  for (auto word = words.begin(); word != words.end() && (*word)->stamp <= date + kDatesDifferBy; ++word) {
-    if (!appoints(**word)) continue;
-    const auto end = std::find_if(word, words.end(), [](const Entry* each) { return !appoints(*each); });
-    if (end == words.end() || *word == chairs.term_of(id)) return kLatestDate;
-    date = std::max(date, std::min<Date>((*end)->stamp, kLatestDate) + kRemovalTakes);
-  }
-  return date;
 }
 
 bool was_exempt(const Ledger& orders, const PeerId& id, Date date) {
@@ -54,7 +36,8 @@ std::multimap<Fingerprint, Date> badged_unawares(const Log& log, const PeerId& i
   const Date closed = orders.date_of(closing);
   const Date replaced = replaced_at(orders, closing);
   const auto shows_it = [&](EntryId name) {
-    return name == closing.name() || replaces(orders.find(name), closing);
+    const Entry* order = orders.find(name);
+    return name == closing.name() || (order != nullptr && replaces(*order, closing));
   };
   std::multimap<Fingerprint, Date> badged;
   for (const Entry& entry : log.between({kTopic<Badges>, issuer}, {kTopic<Badges>, issuer, UINT64_MAX})) {
@@ -68,25 +51,31 @@ std::multimap<Fingerprint, Date> badged_unawares(const Log& log, const PeerId& i
   return badged;
 }
 
-std::vector<const Entry*> closings_with_rolls(const Ledger& orders) {
+// Without its roll, only a door's can be judged: nothing shows who had a link.
+std::vector<const Entry*> closings_to_judge(const Ledger& orders, Date today) {
   std::vector<const Entry*> closings;
   for (const Subject& subject : {kDoor, kLink}) {
-    std::ranges::copy_if(orders.counting(subject), std::back_inserter(closings),
-                         [&](const Entry* each) { return each->as<Closing>() && orders.keeps_annex(*each); });
+    std::ranges::copy_if(orders.counting(subject), std::back_inserter(closings), [&](const Entry* each) {
+      return each->as<Closing>() &&
+             (orders.keeps_annex(*each) || (subject == kDoor && orders.date_of(*each) + kJudgedFor > today));
+    });
   }
   return closings;
 }
 
 // From when it went on under the latest removal that it outlasted. One that it spans was only a short
-// absence.
-std::optional<Date> last_while_removed(const Ledger& orders, const Attendee& visit, Date until) {
+// absence, unless it broke off late.
+std::optional<Date> last_while_removed(const Ledger& orders, const Attendance& attendance,
+                                       const Attendee& visit, Date until) {
   std::optional<Date> last;
   for (const Entry* order : orders.counting({kTopic<Certificate>, visit.id})) {
-    if (order->as<Removal>() == nullptr) continue;
+    if (order->as<Removal>() == nullptr || OrderTime{orders, *order}.knew(until)) continue;
     const Date from = out_of_chair_from(orders.chairs(), visit.id,
                                         std::max(visit.arrived, orders.date_of(*order) + kRemovalTakes));
-    const Date replaced = replaced_at(orders, *order);
-    if (from <= until && from + kDatesDifferBy < replaced && (from == visit.arrived || until <= replaced))
+    const Date replaced = replaced_at(orders, *order, until);
+    if (from <= until && from + kDatesDifferBy < replaced &&
+        (from == visit.arrived || until <= replaced ||
+         attendance.broke_off_between(visit.id, from, replaced)))
       last = std::max(last.value_or(0), from);
   }
   return last;
@@ -94,10 +83,11 @@ std::optional<Date> last_while_removed(const Ledger& orders, const Attendee& vis
 
 // The date of the first order of that kind since then.
 template <typename Kind>
-Date first_after(const Ledger& orders, const Subject& subject, Date date) {
+Date first_after(const Ledger& orders, const Subject& subject, Date date, Date over = kLatestDate) {
   Date first = kLatestDate;
   for (const Entry* order : orders.counting(subject)) {
-    if (order->as<Kind>() != nullptr && order->basis && orders.date_of(*order) >= date)
+    if (order->as<Kind>() != nullptr && order->basis && orders.date_of(*order) >= date &&
+        !OrderTime{orders, *order}.knew(over))
       first = std::min(first, orders.date_of(*order));
   }
   return first;
@@ -114,14 +104,21 @@ Date opened_after(const Ledger& orders, Date date) {
 std::vector<Unadmitted> find_unadmitted(const Log& log, const Attendance& attendance, const PeerId& issuer,
                                         Date today) {
   std::vector<Unadmitted> found;
-  for (const Entry* closing : closings_with_rolls(log.orders())) {
+  for (const Entry* closing : closings_to_judge(log.orders(), today)) {
     std::multimap<Fingerprint, Date> badged = badged_unawares(log, issuer, *closing);
+    const bool has_roll = log.orders().keeps_annex(*closing);
+    const Date closed = log.orders().date_of(*closing);
+    const std::set<PeerId> earlier =
+        has_roll || badged.empty()
+            ? std::set<PeerId>{}
+            : attendance.perhaps_in_between(closed - std::min(closed, kStayLasts), closed + kDatesDifferBy);
     const auto may_have_been_in = [&](const Fingerprint& name, const PeerId* id) {
+      if (!has_roll) return id != nullptr && earlier.contains(*id);
       return Clearance{log, name, id, today}.may_have_been_in_at(*closing);
     };
     std::erase_if(badged, [&](const auto& each) { return may_have_been_in(each.first, nullptr); });
     if (badged.empty()) continue;
-    for (const PeerId& id : attendance.arrivals_since(log.orders().date_of(*closing))) {
+    for (const PeerId& id : attendance.arrivals_since(closed)) {
       const auto [first, end] = badged.equal_range(veil_of(log.key(), id));
       for (const auto& [name, date] : std::ranges::subrange{first, end}) {
         if (!attendance.last_unadmitted(id, date, date) && !was_exempt(log.orders(), id, date) &&
@@ -133,14 +130,30 @@ std::vector<Unadmitted> find_unadmitted(const Log& log, const Attendance& attend
   return found;
 }
 
+std::vector<PeerId> late_issuers(const Log& log) {
+  std::vector<PeerId> issuers;
+  for (const Subject& subject : {kDoor, kLink}) {
+    const Entry* closing = log.find(subject);
+    if (closing == nullptr || closing->as<Closing>() == nullptr) continue;
+    const Date known_by = log.orders().date_of(*closing) + kRemovalTakes;
+    for (const Entry& entry : log.all<Badges>()) {
+      const Badges& batch = *entry.as<Badges>();
+      const bool is_late = !batch.given.empty() && batch.started + batch.given.back().at_ms > known_by;
+      if (is_late && !contains(batch.under, closing->name())) issuers.push_back(entry.author);
+    }
+  }
+  sort_unique(issuers);
+  return issuers;
+}
+
 void mark_unadmitted(std::vector<Attendee>& rows, const Ledger& orders, const Attendance& attendance) {
   std::vector<Attendee> rests;
   for (Attendee& row : rows) {
     const Date until = row.until();
-    const std::optional<Date> removed = last_while_removed(orders, row, until);
+    const std::optional<Date> removed = last_while_removed(orders, attendance, row, until);
     const std::optional<Date> out = std::max(removed, attendance.last_unadmitted(row.id, row.arrived, until));
     if (!out) continue;
-    const Date let_in = std::min(first_after<Certificate>(orders, {kTopic<Certificate>, row.id}, *out),
+    const Date let_in = std::min(first_after<Certificate>(orders, {kTopic<Certificate>, row.id}, *out, until),
                                  removed ? kLatestDate : opened_after(orders, *out));
     row.admitted = let_in <= row.arrived;
     if (row.admitted || let_in + kDatesDifferBy >= until) continue;

@@ -33,6 +33,13 @@ TEST_F(SavedCalls, GoOnThroughARestartButNotIntoAnotherDayOrMeeting) {
   EXPECT_EQ(people, (std::vector<uint64_t>{9, 3, 5 + 7}));
 }
 
+TEST_F(SavedCalls, KeepTheirOrderThoughAClockWasAhead) {
+  attend(1, kMorning + 2'600'000, 5);
+  attend(1, kMorning, 7);
+  attend(1, kMorning + 60, 1);
+  EXPECT_EQ(read_saved_calls(state, "", 1).at(0).all.people, 7 + 1);
+}
+
 TEST_F(SavedCalls, ThatAreDamagedArePassedOverAndLeftAlone) {
   attend(1, kMorning, 5);
   const std::filesystem::path file = *std::filesystem::directory_iterator{state / "calls"};

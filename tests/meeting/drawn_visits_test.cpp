@@ -4,8 +4,7 @@
 
 #include <fmt/ranges.h>
 
-#include <numeric>
-
+#include "meeting/drawn_seeds.h"
 #include "meeting/history_rig.h"
 #include "meeting/room.h"
 
@@ -244,16 +243,8 @@ TEST_P(DrawnVisits, EndWhenTheyDidOrSayThatNobodyKnows) {
   judge();
 }
 
-std::vector<uint64_t> seeds() {
-  unsigned long long first = 1, count = 24;
-  if (const char* chosen = std::getenv("TIDEMESH_DRAWN_SEEDS"))
-    std::sscanf(chosen, "%llu,%llu", &first, &count);
-  std::vector<uint64_t> all(count);
-  std::iota(all.begin(), all.end(), first);
-  return all;
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, DrawnVisits, testing::ValuesIn(seeds()), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seeds, DrawnVisits, testing::ValuesIn(drawn_seeds(24)),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace tidemesh::meeting

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
+#include <charconv>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -31,13 +32,22 @@ using Path = std::filesystem::path;
 constexpr const char* kCallsFolder = "calls";
 constexpr Duration kSaveEvery = 15s;
 
+// Calls are numbered as they come, since a clock can be wrong. A name that begins with its date has no
+// number, and is older than any that has.
+uint64_t number_of(const Path& file) {
+  const std::string name = file.filename().string();
+  uint64_t number = 0;
+  const char* end = std::from_chars(name.data(), name.data() + name.size(), number).ptr;
+  return *end == '-' ? number : 0;
+}
+
 std::vector<Path> newest_first(const Path& folder, const std::string& suffix) {
   std::vector<Path> files;
   std::error_code missing;
   for (const auto& entry : std::filesystem::directory_iterator{folder, missing}) {
     if (entry.path().filename().string().ends_with(suffix)) files.push_back(entry.path());
   }
-  std::ranges::sort(files, std::greater{});
+  std::ranges::sort(files, std::greater{}, [](const Path& file) { return std::pair{number_of(file), file}; });
   return files;
 }
 
@@ -62,11 +72,19 @@ std::optional<Timeline> read_call(const Path& file) {
   return std::nullopt;
 }
 
+std::string name_for(const Path& folder, const std::string& ending) {
+  if (const std::vector<Path> own = newest_first(folder, ending); !own.empty())
+    return own.front().filename().string();
+  const std::vector<Path> all = newest_first(folder, ".json");
+  return fmt::format("{:06}-{}", all.empty() ? 1 : number_of(all.front()) + 1, ending);
+}
+
 // Returns the time up to which the call is now on the disk, or zero.
 int64_t write_call(const Path& path, const std::string& suffix, const Timeline& call) {
   Result<Folder> folder = Folder::make(path);
-  const std::string name = fmt::format(
-      "{:%Y%m%dT%H%M%SZ}{}", fmt::gmtime(static_cast<std::time_t>(call.samples.front().at)), suffix);
+  const std::string name =
+      name_for(path, fmt::format("{:%Y%m%dT%H%M%SZ}{}",
+                                 fmt::gmtime(static_cast<std::time_t>(call.samples.front().at)), suffix));
   const std::string text =
       nlohmann::json(call).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   if (folder && folder->replace(name, text, "")) return call.last_at;

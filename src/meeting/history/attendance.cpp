@@ -174,6 +174,7 @@ void Attendance::add(const Entry& entry) {
         runs_[{entry.author, visit->run}].visits.try_emplace(visit->visit, *visit, entry.id).first->second;
     if (std::pair{visit->revision, entry.id} > std::pair{known.revision, id})
       std::tie(known, id) = std::tie(*visit, entry.id);
+    if (visit->end == End::unheard) runs_[{entry.author, visit->run}].broken_off.push_back(*visit);
     disputed_.erase({entry.author, known.run, known.visit});
     if (known.is_date_disputed) disputed_.emplace(entry.author, known.run, known.visit);
     review(entry.author, visit->run);
@@ -200,11 +201,13 @@ void Attendance::add(const PeerId& host, const GuestVisits& batch) {
   for (const auto& [number, pass, date] : batch.came) {
     Seat& seat = run.seats[number];
     if (batch.number >= seat.named_in)
-      seat = {pass.who, pass.run, seat.end, pass.since, pass.name, batch.number, date, seat.until};
+      seat = {pass.who,     pass.run, seat.end,   pass.since,   pass.name,
+              batch.number, date,     seat.until, seat.ended_in};
   }
   for (const auto& [number, date, end] : batch.went) {
     Seat& seat = run.seats[number];
-    std::tie(seat.until, seat.end) = std::max(std::pair{seat.until, seat.end}, std::pair{date, end});
+    std::tie(seat.ended_in, seat.until, seat.end) =
+        std::max(std::tuple{seat.ended_in, seat.until, seat.end}, std::tuple{batch.number, date, end});
   }
 }
 
@@ -234,6 +237,26 @@ std::set<PeerId> Attendance::arrivals_since(Date date) const {
     }
   }
   return ids;
+}
+
+std::set<PeerId> Attendance::perhaps_in_between(Date from, Date until) const {
+  std::set<PeerId> ids;
+  const auto never = [](const auto&...) { return false; };
+  for (const Attendee& row : rows(never, never)) {
+    if (row.arrived <= until && (row.left == 0 || row.left >= from)) ids.insert(row.id);
+  }
+  return ids;
+}
+
+bool Attendance::broke_off_between(const PeerId& id, Date from, Date until) const {
+  for (auto each = runs_.lower_bound({id, RunTag{}}); each != runs_.end() && each->first.first == id;
+       ++each) {
+    for (const Attended& visit : each->second.broken_off) {
+      const Date left = end_of(each->second, visit, visit.until + kDatesDifferBy).first;
+      if (from <= left && left <= until) return true;
+    }
+  }
+  return false;
 }
 
 std::optional<Date> Attendance::last_unadmitted(const PeerId& id, Date from, Date until) const {

@@ -26,6 +26,7 @@ class Attendance {
     uint64_t named_in = 0;  // the number of that batch
     Date arrived = 0;
     Date until = 0;
+    uint64_t ended_in = 0;
 
     bool is_taken() const { return run != RunTag{} && end == End::open; }
   };
@@ -39,6 +40,7 @@ class Attendance {
   struct Run {
     std::map<uint64_t, std::pair<Attended, EntryId>> visits;  // by number, each in its latest revision
     std::vector<Heard> heard;
+    std::vector<Attended> broken_off;  // with no goodbye. A later revision may have taken the visit up again.
     std::map<uint64_t, Seat> seats;
     uint64_t batch = 0;   // the latest
     uint64_t guests = 0;  // by that one's count
@@ -70,6 +72,10 @@ class Attendance {
   std::vector<PeerId> disputed() const;
   // Those who may have begun a visit, or taken a seat, since then.
   std::set<PeerId> arrivals_since(Date date) const;
+  // Those who had come by `until`, and are not known to have gone before `from`.
+  std::set<PeerId> perhaps_in_between(Date from, Date until) const;
+  // A visit of that node ended then, though it may have been taken up again.
+  bool broke_off_between(const PeerId& id, Date from, Date until) const;
   // The latest date, in about that span, at which some node has said that it wrongly served that key.
   std::optional<Date> last_unadmitted(const PeerId& id, Date from, Date until) const;
 

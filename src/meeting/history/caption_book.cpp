@@ -37,7 +37,8 @@ class BackwardLines {
   };
 
   bool overlaps(const Cursor& earlier) const {
-    return earlier.row != nullptr && cursors_.back().term->began.is_surely_before(earlier.row->stamp);
+    return earlier.row != nullptr &&
+           cursors_.back().term->began.is_surely_before(book_.written(*earlier.row));
   }
 
   void turn_to_last_term() {
@@ -58,6 +59,7 @@ bool are_of_one_call(Date a, Date b) { return std::max(a, b) - std::min(a, b) <=
 }  // namespace
 
 void CaptionBook::add(const Entry& entry) {
+  dates_.add(entry);
   const auto* caption = entry.as<Caption>();
   if (caption == nullptr) return;
   const auto [row, is_new] =
@@ -75,7 +77,7 @@ const CaptionBook::Row* CaptionBook::find(const CaptionTerms& terms, EntryId ord
                                               rows_.lower_bound({order, term.who, line, UINT64_MAX})} |
                         std::views::reverse;
   if (versions.empty()) return nullptr;
-  const auto sure = std::ranges::find_if(versions, [&](const Row& row) { return term.covers(row.stamp); });
+  const auto sure = std::ranges::find_if(versions, [&](const Row& row) { return term.covers(written(row)); });
   return &*(sure != versions.end() ? sure : versions.begin());
 }
 
@@ -87,7 +89,9 @@ const CaptionBook::Row* CaptionBook::repeated_by(const CaptionTerms& terms, cons
 }
 
 Date CaptionBook::time_of(const Row& row) const {
-  return rows_.lower_bound({row.order, row.author, row.line})->time;
+  const Row& first = *rows_.lower_bound({row.order, row.author, row.line});
+  const auto [stamp, date] = written(first);
+  return std::clamp(first.time + date, stamp, stamp + kLatestDate) - stamp;
 }
 
 const CaptionBook::Row* CaptionBook::last_before(EntryId order, const PeerId& author, uint64_t line) const {

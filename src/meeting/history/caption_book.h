@@ -4,6 +4,7 @@
 #include <set>
 
 #include "meeting/history/caption_terms.h"
+#include "meeting/history/true_dates.h"
 
 namespace tidemesh::meeting {
 
@@ -40,7 +41,8 @@ class CaptionBook {
   bool follows_gap(const CaptionTerms& terms, const Row& row) const {
     return row.after != 0 && find(terms, row.order, row.after) == nullptr;
   }
-  // When it began to be said. No correction changes that.
+  When written(const Row& row) const { return dates_.of(row.id, row.author, row.stamp); }
+  // When it began to be said. No later version changes that.
   Date time_of(const Row& row) const;
   // The last of that author's lines under that order with a lower number, or null.
   const Row* last_before(EntryId order, const PeerId& author, uint64_t line) const;
@@ -52,6 +54,7 @@ class CaptionBook {
  private:
   std::set<Row> rows_;
   Rows arrivals_;
+  TrueDates dates_;
 };
 
 }  // namespace tidemesh::meeting

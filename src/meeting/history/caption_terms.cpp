@@ -43,7 +43,7 @@ std::vector<CaptionTerm::Break> breaks_of(const Ledger& ledger, const PeerId& wh
 
 }  // namespace
 
-bool CaptionTerm::covers(Stamp written) const {
+bool CaptionTerm::covers(When written) const {
   const auto falls_in = [&](const Break& each) {
     return each.from.is_surely_before(written) && (!each.until || each.until->is_surely_after(written));
   };

@@ -24,7 +24,7 @@ struct CaptionTerm {
   std::vector<Break> breaks{};
 
   // A line that was written then is not in doubt.
-  bool covers(Stamp written) const;
+  bool covers(When written) const;
   bool operator==(const CaptionTerm&) const = default;
 };
 using CaptionTerms = std::map<EntryId, CaptionTerm>;  // by that order

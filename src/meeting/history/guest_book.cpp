@@ -20,6 +20,8 @@ constexpr Duration kSpacing = 2s;
 constexpr int kBurst = 500;
 constexpr Duration kSeatsSpacing = 2s;
 constexpr int kSeatsBurst = 15'000;
+// To tell of them all again takes half of a burst.
+constexpr size_t kMostCorrected = 1000;
 
 }  // namespace
 
@@ -33,6 +35,8 @@ void GuestBook::note(HistoryMoment at, const Hosting& hosting, End end) {
   if (has_new_pass && guest.seat) {
     guest.seat->pass = hosting.pass;
     came_.insert_or_assign(guest.seat->seat, *guest.seat);
+    if (const auto kept = latest_seats_.find(guest.seat->seat); kept != latest_seats_.end())
+      kept->second.came = *guest.seat;
   }
   if (hosting.stage == Hosting::Stage::gone) guests_.erase(found);
 }
@@ -57,8 +61,25 @@ void GuestBook::unseat(HistoryMoment at, Guest& guest, End end) {
   if (!guest.seat) return;
   const uint64_t seat = std::exchange(guest.seat, std::nullopt)->seat;
   if (at.now > awake_at_ + kGuestsGoWithin && !guest.unheard_since) guest.unheard_since = awake_at_;
-  went_[seat] = {seat, at.date_of(guest.unheard_since.value_or(at.now)),
-                 guest.unheard_since ? End::unheard : end};
+  const Instant went_at = guest.unheard_since.value_or(at.now);
+  went_[seat] = {seat, at.date_of(went_at), guest.unheard_since ? End::unheard : end};
+  if (const auto kept = latest_seats_.find(seat); kept != latest_seats_.end()) {
+    kept->second.went = went_[seat];
+    kept->second.went_at = went_at;
+  }
+}
+
+bool GuestBook::correct_dates(const Correction& correction) {
+  bool has_changed = false;
+  for (auto& [number, seat] : latest_seats_) {
+    const bool came_wrong = correction.mend(seat.came.date, seat.came_at);
+    const bool went_wrong = seat.went && correction.mend(seat.went->date, seat.went_at);
+    if (came_wrong) came_.insert_or_assign(number, seat.came);
+    if (came_wrong && !seat.went) guests_.at(seat.came.pass.run).seat = seat.came;
+    if (went_wrong && seat.went) went_.insert_or_assign(number, *seat.went);
+    has_changed |= came_wrong || went_wrong;
+  }
+  return has_changed;
 }
 
 void GuestBook::review(HistoryMoment at, const Door& door) {
@@ -72,6 +93,8 @@ void GuestBook::review(HistoryMoment at, const Door& door) {
     } else if (!guest.seat && door.is_sure && !is_closed_) {
       guest.seat = {seats_++, guest.hosting.pass, at.date};
       came_.emplace(guest.seat->seat, *guest.seat);
+      latest_seats_.emplace(guest.seat->seat, Seat{*guest.seat, at.now});
+      if (latest_seats_.size() > kMostCorrected) latest_seats_.erase(latest_seats_.begin());
       seating_.spend(at.now, kSeatsSpacing, kSeatsBurst * kSeatsSpacing);
     }
   }

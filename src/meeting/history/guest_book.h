@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "meeting/entry.h"
-#include "meeting/history/moment.h"
+#include "meeting/history/date_watch.h"
 #include "mesh/allowance.h"
 
 namespace tidemesh::meeting {
@@ -31,6 +31,8 @@ class GuestBook {
   void review(HistoryMoment at, const Door& door);
   // Every seat is told of, so a host that has given too many of late must give no more for a while.
   bool can_seat_more() const { return seating_.has(awake_at_); }
+  // It tells again of each seat whose dates were wrong. True if there are any.
+  bool correct_dates(const Correction& correction);
   // The node stops.
   void close(HistoryMoment at);
 
@@ -58,6 +60,13 @@ class GuestBook {
     std::optional<Instant> unheard_since{};  // since this node fell asleep
   };
 
+  struct Seat {
+    GuestVisits::Came came;
+    Instant came_at;
+    std::optional<GuestVisits::Went> went{};
+    Instant went_at{};
+  };
+
   void make_known(Guest& guest);
   void unseat(HistoryMoment at, Guest& guest, End end);
 
@@ -66,6 +75,7 @@ class GuestBook {
   std::vector<Hosting> hostings_;
   std::map<uint64_t, GuestVisits::Came> came_;  // by seat, since the last batch
   std::map<uint64_t, GuestVisits::Went> went_;
+  std::map<uint64_t, Seat> latest_seats_;
   uint64_t seats_ = 0;
   uint64_t batches_ = 0;
   size_t told_count_ = 0;

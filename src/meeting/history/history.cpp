@@ -133,6 +133,10 @@ void History::publish(Instant now, const Entry& entry) {
   if (archive_.contains(entry.id) || !entry.is_in_range()) return;
   add(entry);
   sealer_.note_taken(entry);
+  if (entry.author == mesh_.self().id && (entry.as<Post>() || entry.as<Caption>())) {
+    own_dates_.note(now, entry);
+    has_spoken_ = true;
+  }
   exchange_.publish(now, entry);
 }
 
@@ -164,9 +168,9 @@ Result<EntryId> History::say(HistoryMoment at, const std::string& text, const st
   if (const Result<> room = check_room(self.id); !room) return tl::unexpected{room.error()};
   if (!saying_.has(at.now)) return fail("you are sending too fast; wait a moment");
   saying_.spend(at.now, kSaySpacing, (kSayBurst - 1) * kSaySpacing);
-  const EntryId after = transcript_.order().empty() ? 0 : transcript_.order().rbegin()->id;
-  const Entry message = Entry::sign(mesh_.identity(), log_.key(), at.date,
-                                    Post{self.run, said_++, after, self.name, text, {file}});
+  Post post{self.run, said_++, 0, self.name, text, {file}};
+  transcript_.name_those_seen(post);
+  const Entry message = Entry::sign(mesh_.identity(), log_.key(), at.date, std::move(post));
   const EntryId id = message.id;
   publish(at.now, message);
   custody_.add(at.now, id);
@@ -210,6 +214,12 @@ void History::open_run(HistoryMoment at) {
 void History::seal_run(HistoryMoment at) {
   if (has_loss()) return;
   for (Seal& page : sealer_.seal_own_run()) write(at, std::move(page));
+}
+
+bool History::correct_dates(const Correction& correction) {
+  const std::vector<Redated> words = own_dates_.correct(correction);
+  for (const Redated& word : words) write(correction.at, word);
+  return !words.empty();
 }
 
 bool History::handle_receipts(Instant now, Peer from, const Message& message) {

@@ -60,6 +60,10 @@ class History {
   // It takes nothing more.
   void seal_run(HistoryMoment at);
 
+  bool has_spoken() const { return has_spoken_; }  // in this run, in the chat or the captions
+  // For this node's messages and captions. True if any was wrong.
+  bool correct_dates(const Correction& correction);
+
   const Archive& archive() const { return archive_; }
   Archive& archive() { return archive_; }
   const Transcript& transcript() const { return transcript_; }
@@ -128,6 +132,8 @@ class History {
   std::vector<PeerId> lasting_gaps_;
   std::map<PeerId, Instant> batch_gaps_since_;  // but for those that were on the disk
   uint64_t changes_ = 0;
+  OwnDates own_dates_;
+  bool has_spoken_ = false;
   Allowance saying_;
   uint64_t said_ = 0;
 };

@@ -27,7 +27,7 @@ Instant OwnVisit::links_confirmed_at() const {
 void OwnVisit::look_around(HistoryMoment at, State state) {
   const HistoryMoment last = std::exchange(looked_, at).value_or(at);
   if (mesh_.linked().empty() || at.now > last.now + kLongestLapse) disturbed_at_ = at.now;
-  if (std::abs(ms_between(last.own, at.own) - (at.now - last.now) / 1ms) > kLeastErrorMs) arrived_.reset();
+  has_leapt_ |= ms_between(last.own, at.own) - (at.now - last.now) / 1ms > kLeastErrorMs;
   if (at.own > last.own + kLongestAbsence) leap_ = {at.now, last.own, last.date};
   if (leap_ && at.now > leap_->now + kSleepShowsWithin) leap_.reset();
   if (leap_ && disturbed_at_ + kLongestLapse >= leap_->now) {
@@ -36,7 +36,7 @@ void OwnVisit::look_around(HistoryMoment at, State state) {
   }
   follow_company(at, last);
   follow_standing(at, state.is_shut_out);
-  if (state.is_in && !lost_touch_ && !leap_) heard_until_ = at.date;
+  if (state.is_in && (!lost_touch_ || state.has_guests) && !leap_) heard_until_ = at.date;
   if (state.is_in && !is_open() && !mesh_.self().relays_only) begin(at);
   if (state.is_in && is_open() && !leap_ && at.now >= written_at_ + kRestateSpacing)
     restate(at, state.is_date_disputed);
@@ -74,21 +74,10 @@ void OwnVisit::follow_standing(HistoryMoment at, bool is_shut_out) {
 void OwnVisit::restate(HistoryMoment at, bool is_date_disputed) {
   Attended& visit = *visit_;
   bool has_changed = std::exchange(visit.name, mesh_.self().name) != visit.name;
-  // More members have come, and show its clock to be wrong.
-  const int64_t lead = ms_between(at.own, at.date);
-  if (arrived_ && at.now >= corrected_at_ + correction_gap_ &&
-      std::abs(lead - ms_between(arrived_->own, visit.arrived)) > kLeastErrorMs) {
-    // Ever more seldom: where the clocks are evenly split, the members' date swings.
-    corrected_at_ = at.now;
-    correction_gap_ = 4 * correction_gap_ + kRestateSpacing;
-    visit.arrived = arrived_->own + static_cast<Date>(lead);
-    visit.outlasts = std::min(visit.outlasts, at.date);
-    company_until_ = std::min(company_until_, at.date);
-    has_changed = true;
-  }
-  if (arrived_ && visit.is_date_disputed != is_date_disputed &&
-      (has_changed ||
-       at.now >= written_at_ + static_cast<int64_t>(visit.revision * visit.revision) * kRestateSpacing)) {
+  const bool is_dated_so =
+      !has_leapt_ && !Correction{at, kLongAgo}.finds_wrong(visit.arrived, timed_.back().arrived_at);
+  if (is_dated_so && visit.is_date_disputed != is_date_disputed &&
+      at.now >= written_at_ + static_cast<int64_t>(visit.revision * visit.revision) * kRestateSpacing) {
     visit.is_date_disputed = is_date_disputed;
     has_changed = true;
   }
@@ -102,9 +91,30 @@ void OwnVisit::restate(HistoryMoment at, bool is_date_disputed) {
   if (has_changed) write(at.date, End::open);
 }
 
+bool OwnVisit::correct_dates(const Correction& correction, bool is_date_disputed) {
+  const size_t before = words_.size();
+  for (auto& [visit, arrived_at, until_at] : timed_) {
+    if (!correction.mend(visit.arrived, arrived_at)) continue;
+    const Date alone_for = visit.until - std::min(visit.until, visit.alone_since);
+    visit.until = correction.at.date_of(std::clamp(until_at, arrived_at, correction.at.now));
+    if (visit.alone_since != 0)
+      visit.alone_since = visit.until - std::min(alone_for, visit.until - visit.arrived);
+    visit.outlasts = std::min(visit.outlasts, visit.until);
+    visit.is_date_disputed = is_date_disputed;
+    ++visit.revision;
+    words_.push_back(visit);
+  }
+  if (words_.size() == before) return false;
+  visit_ = timed_.back().visit;
+  company_until_ = std::min(company_until_, correction.at.date);
+  written_at_ = correction.at.now;
+  return true;
+}
+
 void OwnVisit::begin(HistoryMoment at) {
   visit_ = Attended{mesh_.self().run, visit_ ? visit_->visit + 1 : 0, 0, mesh_.self().name, at.date};
-  arrived_ = at;
+  timed_.push_back({*visit_, at.now});
+  has_leapt_ = false;
   leap_.reset();
   ended_by_order_ = false;
   write(at.date, End::open);
@@ -121,6 +131,8 @@ void OwnVisit::write(Date until, End how) {
   visit_->until = std::min(until, kLatestDate);
   visit_->end = how;
   words_.push_back(*visit_);
+  timed_.back().visit = *visit_;
+  timed_.back().until_at = looked_->now - ms_between(until, looked_->date) * 1ms;
   written_at_ = looked_->now;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "meeting/history/attendance.h"
-#include "meeting/history/moment.h"
+#include "meeting/history/date_watch.h"
 #include "mesh/mesh.h"
 
 namespace tidemesh::meeting {
@@ -16,11 +16,14 @@ class OwnVisit {
     bool is_in = false;  // it is admitted, and knows that
     bool is_shut_out = false;
     bool is_date_disputed = false;
+    bool has_guests = false;  // so the meeting goes on here, whoever else is lost
   };
   // Call several times a second.
   void look_around(HistoryMoment at, State state);
   void set_unattended_since(Instant since) { unattended_since_ = since; }
   void say_goodbye(HistoryMoment at);
+  // True if any was wrong.
+  bool correct_dates(const Correction& correction, bool is_date_disputed);
   // What is to be written.
   std::vector<Attended> take_words() { return std::exchange(words_, {}); }
   bool is_open() const { return visit_ && visit_->end == End::open; }
@@ -43,9 +46,14 @@ class OwnVisit {
   Date heard_until_ = 0;
   Instant unattended_since_ = kNever;  // a goodbye is dated no later
   Instant written_at_ = kLongAgo;
-  Instant corrected_at_ = kLongAgo;
-  Duration correction_gap_{};
-  std::optional<HistoryMoment> arrived_;  // nothing once its clock has jumped, or it has slept
+  // Each visit of this run, as it was last written, and when its dates were by the stopwatch.
+  struct Timed {
+    Attended visit;
+    Instant arrived_at;
+    Instant until_at{};
+  };
+  std::vector<Timed> timed_;
+  bool has_leapt_ = false;  // since it arrived, its clock has been set forward or it has slept
 
   std::optional<HistoryMoment> looked_;
   std::optional<HistoryMoment> leap_;  // when its date leapt, and from what

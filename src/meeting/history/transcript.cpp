@@ -14,14 +14,18 @@ std::optional<Said> said_in(const Entry& entry) {
 }
 
 void Transcript::add(const Entry& message) {
+  dates_.add(message);
+  if (const auto* word = message.as<Redated>()) {
+    for (const Redated::Row& row : word->rows) {
+      if (contains(row.id) && author_of(row.id) == message.author) note_change(row.id);
+    }
+  }
   const std::optional<Said> said = said_in(message);
   if (!said) return;
   if (rows_.contains(message.id)) return note_change(message.id);
   Place place{message.stamp, message.stamp, message.id};
   if (const Post* post = message.as<Post>()) {
-    if (post->after != 0) answers_.emplace(post->after, message.id);
-    if (const auto named = rows_.find(post->after); named != rows_.end())
-      place.rank = std::max(place.rank, named->second.place.rank + 1);
+    place.rank = std::max(place.rank, follow(message.id, *post));
     const std::pair run{message.author, post->run};
     Numbers& numbers = runs_[run];
     numbers = {numbers.held + 1, std::max(numbers.end, post->number + 1)};
@@ -36,22 +40,55 @@ void Transcript::add(const Entry& message) {
   move_answers_to(message.id);
 }
 
-// They came first, and were placed by their dates.
+// Returns the least rank that it can have.
+uint64_t Transcript::follow(EntryId message, const Post& post) {
+  std::vector<EntryId> named = post.also.messages;
+  if (post.after != 0) named.push_back(post.after);
+  uint64_t rank = 0;
+  for (const EntryId id : named) {
+    answers_.emplace(id, message);
+    std::erase(adrift_, id);
+    if (contains(id)) {
+      rank = std::max(rank, place_of(id).rank + 1);
+    } else {
+      awaited_.insert(id);
+    }
+  }
+  awaited_.erase(message);
+  if (!answers_.contains(message)) adrift_.push_back(message);
+  if (adrift_.size() > AlsoAfter::kMost + 1) adrift_.erase(adrift_.begin());
+  if (awaited_.empty()) adrift_.clear();
+  return rank;
+}
+
+void Transcript::name_those_seen(Post& next) const {
+  next.after = order_.empty() ? 0 : order_.rbegin()->id;
+  for (const EntryId id : adrift_ | std::views::reverse) {
+    if (id != next.after && next.also.messages.size() < AlsoAfter::room_beside(next.text))
+      next.also.messages.push_back(id);
+  }
+}
+
+// They came first, and were placed by their dates. It takes them in their old order, and so moves each once.
 void Transcript::move_answers_to(EntryId message) {
-  for (std::vector<EntryId> moved{message}; !moved.empty();) {
-    const Place named = place_of(moved.back());
-    moved.pop_back();
+  std::map<Place, uint64_t> due;  // with their new ranks
+  const auto push_behind = [&](Place named, Place was) {
     const auto [first, end] = answers_.equal_range(named.id);
     for (const EntryId answer : std::ranges::subrange{first, end} | std::views::values) {
-      Place& place = rows_.at(answer).place;
+      const Place place = place_of(answer);
       // With two messages of one id, an author could make a ring of them.
-      if (place.rank > named.rank || answer == message) continue;
-      order_.erase(place);
-      place.rank = named.rank + 1;
-      order_.insert(place);
-      note_change(answer);
-      moved.push_back(answer);
+      if (place.rank <= named.rank && place > was && answer != message)
+        due[place] = std::max(due[place], named.rank + 1);
     }
+  };
+  for (push_behind(place_of(message), {}); !due.empty();) {
+    const auto next = due.extract(due.begin());
+    Place& place = rows_.at(next.key().id).place;
+    order_.erase(place);
+    place.rank = next.mapped();
+    order_.insert(place);
+    note_change(place.id);
+    push_behind(place, next.key());
   }
 }
 

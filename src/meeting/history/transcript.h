@@ -5,7 +5,7 @@
 #include <set>
 #include <unordered_map>
 
-#include "meeting/entry.h"
+#include "meeting/history/true_dates.h"
 
 namespace tidemesh::meeting {
 
@@ -25,7 +25,7 @@ struct PostedFile {
 // Nothing if it is no message, or of a kind that this version does not know.
 std::optional<Said> said_in(const Entry& entry);
 
-// The order of the chat, and its gaps. A message sorts after the one that it names, or else by its date. That
+// The order of the chat, and its gaps. A message sorts after those that it names, or else by its date. That
 // is worked out here and not signed, so no date need be refused and no count can run out.
 class Transcript {
  public:
@@ -45,6 +45,11 @@ class Transcript {
   Place place_of(EntryId message) const { return rows_.at(message).place; }
   const PeerId& author_of(EntryId message) const { return *rows_.at(message).author; }
   std::span<const EntryId> messages_by(const PeerId& author) const;
+  When date_of(EntryId message) const {
+    return dates_.of(message, author_of(message), place_of(message).date);
+  }
+  // Names in it all that it must stand behind.
+  void name_those_seen(Post& next) const;
   // In the order in which they came.
   std::span<const PostedFile> files() const { return files_; }
   bool brings_file(EntryId message) const { return rows_.at(message).brings_file; }
@@ -70,11 +75,15 @@ class Transcript {
     uint64_t end = 0;
   };
 
+  uint64_t follow(EntryId message, const Post& post);
   void move_answers_to(EntryId message);
 
   std::unordered_map<EntryId, Row> rows_;
   std::unordered_multimap<EntryId, EntryId> answers_;  // by the message that they name
   std::set<Place> order_;
+  std::set<EntryId> awaited_;    // named, and not here
+  std::vector<EntryId> adrift_;  // the latest that came while any was awaited, and that none names
+  TrueDates dates_;
   std::map<PeerId, std::vector<EntryId>> by_author_;
   std::map<std::pair<PeerId, RunTag>, Numbers> runs_;
   std::set<std::pair<PeerId, RunTag>> with_gaps_;

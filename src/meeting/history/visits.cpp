@@ -4,10 +4,20 @@ namespace tidemesh::meeting {
 
 void Visits::tick(HistoryMoment at, OwnVisit::State state) {
   state.is_in &= !is_closed_;
+  state.has_guests = guests_.seated() > 0;
   has_been_in_ |= state.is_in;
+  correct_dates(at, state);
   own_.look_around(at, state);
   watcher_.look_around(at.now);
   write(at);
+}
+
+void Visits::correct_dates(HistoryMoment at, OwnVisit::State state) {
+  const std::optional<Correction> due = dates_.look(at, state.is_in);
+  if (!due) return;
+  const std::array changed{own_.correct_dates(*due, state.is_date_disputed), guests_.correct_dates(*due),
+                           history_.correct_dates(*due)};
+  if (std::ranges::count(changed, true) > 0) dates_.note_effect(at.now);
 }
 
 void Visits::see_go(HistoryMoment at, const MeshEvent& gone, bool is_admitted) {

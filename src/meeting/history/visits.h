@@ -32,6 +32,7 @@ class Visits {
   void write(HistoryMoment at);
 
  private:
+  void correct_dates(HistoryMoment at, OwnVisit::State state);
   void note_still_in(HistoryMoment at);
   std::vector<RunTag> company_at(HistoryMoment at, Date date) const;
 
@@ -40,6 +41,7 @@ class Visits {
   OwnVisit own_;
   Watcher watcher_;
   GuestBook guests_;
+  DateWatch dates_;
   bool has_been_in_ = false;
   bool is_closed_ = false;
 };

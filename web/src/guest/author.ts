@@ -14,6 +14,7 @@ import { Satchel } from "./satchel";
 
 /** Nodes follow no stamp beyond this plus today's date: see meeting/log.cpp. */
 const LATEST_DATE = 253_402_300_799_000;
+const [DATE_READINGS, DATES_DIFFER_BY_MS] = [120, 4000];
 const [MOST_ORDER_BYTES, MEETINGS_KEPT] = [32 << 10, 8];
 // More than a captioner ever sends again.
 const LINKS_KEPT = 512;
@@ -41,6 +42,8 @@ export class Author {
   /** Its messages are numbered within this, so that every gap shows. */
   private series = { run: drawRun(), next: 0 };
   private saidAt = 0;
+  private dateLeadMs = 0;
+  private dateReadings: number[] = [];
   private queue: Promise<unknown> = Promise.resolve();
   private readonly signals = new Map<SignalKind, { on: boolean; stamp: number }>();
   /** What the meeting has shown of its hand, since that was last signed. */
@@ -150,21 +153,39 @@ export class Author {
     this.writeSignal(kind, on, stamp);
   }
 
+  /** Its host has told the members' date. A reading can only be late, so the highest of the last few counts. */
+  followDate(date: number): void {
+    this.dateReadings = [...this.dateReadings, date - Date.now()].slice(-DATE_READINGS);
+    const lead = Math.max(...this.dateReadings);
+    this.dateLeadMs = Math.abs(lead) > DATES_DIFFER_BY_MS ? lead : 0;
+  }
+
   /** The next message begins another series, since that number will never be in the chat. */
   noteRefusal(): void {
     this.series = { run: drawRun(), next: 0 };
   }
 
-  /** Signs a chat message that follows the one with the id `after`. Its stamp is its time. */
-  say(text: string, after = "", file?: string): { stamp: number; signed: Promise<Bytes>; send: () => void } {
-    const stamp = (this.saidAt = Math.max(this.saidAt + 1, Date.now()));
+  /** Signs a chat message that follows those with the ids `seen`, of which the last in the chat comes first.
+   * Its stamp is its time. */
+  say(
+    text: string,
+    seen: string[] = [],
+    file?: string,
+  ): { stamp: number; signed: Promise<Bytes>; send: () => void } {
+    const words = write.text(asTyped(text, true), MAX_MESSAGE_BYTES);
+    // The longest message has room for two.
+    const [after = "", ...also] = seen.slice(0, 2 + Math.floor((MAX_MESSAGE_BYTES - words.length) / 8));
+    const stamp = (this.saidAt = Math.max(this.saidAt + 1, Date.now() + this.dateLeadMs));
     const fields = concat([
       u32(this.series.run),
       varint(this.series.next++),
       fromHex(after.padStart(16, "0")).reverse(),
       label(this.name),
-      counted(write.text(asTyped(text, true), MAX_MESSAGE_BYTES)),
+      counted(words),
       ...(file ? [utf8("f"), fromHex(file.slice(0, 64)), u32(sizeOf(file))] : []),
+      ...(also.length > 0
+        ? [utf8("a"), varint(also.length), ...also.map((each) => fromHex(each).reverse())]
+        : []),
     ]);
     const signed = this.sign(stamp, u8(POST), u8(CHAT_SECTION), varint(0), counted(fields));
     return { stamp, signed, send: () => this.handIn(signed) };
@@ -215,7 +236,9 @@ export class Author {
     const { after, last } = kept?.order === order ? kept : { after: [], last: 0 };
     const links = new Map(after);
     if (!links.has(line)) links.set(line, last);
-    this.satchel.keep({ captions: { order, after: [...links].slice(-LINKS_KEPT), last: Math.max(last, line) } });
+    this.satchel.keep({
+      captions: { order, after: [...links].slice(-LINKS_KEPT), last: Math.max(last, line) },
+    });
     return links.get(line)!;
   }
 

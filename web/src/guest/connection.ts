@@ -29,6 +29,7 @@ import { OwnKeys } from "./media_keys";
 import { ask, type Door, type Told } from "./messages";
 import { FrameSeal } from "./seal";
 import { Seat } from "./seat";
+import { SeenMessages } from "./seen";
 import { Unsent } from "./unsent";
 import { fallBackTo } from "./web_doors";
 
@@ -65,7 +66,7 @@ export class GuestConnection extends Connection {
   private joined = false;
   /** The host of its last visit. The next needs another run, and so another line. */
   private left: Line | null = null;
-  private lastMessage = { id: "", order: "" };
+  private readonly seen = new SeenMessages();
   private admitted = false;
   /** It has closed its lines itself. */
   private isRedialling = false;
@@ -183,7 +184,7 @@ export class GuestConnection extends Connection {
     if (this.seat.isLost && !("on" in action)) return false;
     if (action.do === "say") {
       if (!this.connected) return false;
-      const { stamp, signed, send } = this.author.say(action.text, this.lastMessage.id, action.file);
+      const { stamp, signed, send } = this.author.say(action.text, this.seen.toName(), action.file);
       // A file's bytes go with the page, and its message must not come without them.
       if (!action.file) void signed.then((bytes) => this.unsent.keep(stamp, toHex(bytes)));
       return this.unsent.say(stamp, send);
@@ -252,7 +253,7 @@ export class GuestConnection extends Connection {
     if (notice.type === "meeting") this.followState(notice.state);
     if (notice.type === "meeting") this.ballots.follow(notice.state.votes ?? []);
     for (const { id, order, from, state, time } of notice.type === "chat" ? notice.messages : []) {
-      if (order > this.lastMessage.order) this.lastMessage = { id, order };
+      this.seen.note(id, order);
       if (from === this.identity.id && state === "sent") this.unsent.forget(time);
     }
     // These would be frames that nobody here has checked, or an order to reload.
@@ -442,7 +443,8 @@ export class GuestConnection extends Connection {
     this.admitted = admitted;
   }
 
-  private followHost({ streams }: Status): void {
+  private followHost({ streams, date }: Status): void {
+    if (date) this.author.followDate(date);
     this.shed = new Set();
     for (const { source, track, state, framesPlayed } of streams) {
       if (state === "shed") this.shed.add(`${source} ${track}`);

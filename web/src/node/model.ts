@@ -218,6 +218,8 @@ export interface StreamStatus {
 }
 
 export interface Status {
+  /** The members', which only a guest is told. */
+  date?: number;
   id: PeerId;
   name: string;
   joined: boolean;
