@@ -126,6 +126,7 @@ struct Status {
   std::vector<StreamStatus> streams;
   Counters counters;
   bool reach_unconfirmed = false;  // open, but only to those whom its NAT may have known before
+  uint64_t voices_capped = 0;  // it rises while somebody who speaks may be held back behind the six loudest
 
   // Only through the local API.
   std::string meeting;  // tells one meeting from another, and gives nothing of either away

@@ -1,125 +1,69 @@
 #include "captions/captioner.h"
 
+#include <atomic>
+#include <csignal>
 #include <iostream>
-#include <nlohmann/json.hpp>
 #include <thread>
 
-#include "captions/engine.h"
 #include "captions/lines.h"
+#include "captions/transcriber.h"
 #include "client/client.h"
 #include "platform/filter.h"
 
 namespace tidemesh::captions {
 namespace {
 
-using Json = nlohmann::json;
-
-constexpr Duration kLineSpacing = 250ms;  // a little more than a node asks
 constexpr Duration kEnginePatience = 60s;
 constexpr size_t kMostPrinted = 16 << 10;
-// Beyond the meeting's deadline: by then the speech for a moment has come.
-constexpr Duration kSpeechSlack = 100ms;
-// This program was paused, or its machine slept.
-constexpr Duration kLongestCatchUp = 10s;
-constexpr const char* kGapMark = "[…]";
+constexpr Duration kRefusalPassesWithin = 60s;
+// For the engine's last utterance, and then for the node.
+constexpr Duration kEndsWithin = kEnginePatience + 30s;
 
-api::Act caption_act(const std::string& speaker, const std::string& text, Duration ago) {
-  const Json act{{"do", "caption"}, {"speaker", speaker}, {"text", text}, {"ago_ms", ago / 1ms}};
-  return {act.dump(-1, ' ', false, Json::error_handler_t::replace)};
+std::atomic<int> stop_requests = 0;
+
+// The third ends the program.
+void note_stop_request(int signal) {
+  std::ignore = std::signal(signal, ++stop_requests < 2 ? note_stop_request : SIG_DFL);
 }
 
-class Transcriber {
- public:
-  Transcriber(Client& client, Engine::Recognise recognise) : client_(client), engine_(std::move(recognise)) {}
-
-  // Fails when the node stops.
-  Result<> take_turn() {
-    return client_.wait(UtteranceCutter::kStep).map([this](const std::optional<api::Notice>& notice) {
-      const Instant now = api_now();
-      cut_speech(now);
-      if (notice) std::visit([this](const auto& which) { handle(which); }, *notice);
-      while (const std::optional<Engine::Heard> heard = engine_.poll(now)) take(*heard);
-      if (unsent_.empty() || now < sent_at_ + kLineSpacing) return;
-      const Unsent& line = unsent_.front();
-      std::ignore = client_.send(caption_act(names_[line.speaker], line.text, now - line.began));
-      unsent_.pop_front();
-      sent_at_ = now;
+Result<api::Done> send_typed(const std::filesystem::path& api_socket, const std::string& speaker,
+                             const std::string& text) {
+  for (const Instant began = api_now();;) {
+    Result<api::Done> sent = Client::connect(api_socket).and_then([&](Client client) {
+      return client.ask_while_alive<api::Done>(caption_act(speaker, text, api_now() - began));
     });
+    std::this_thread::sleep_for(kLineSpacing);
+    if (sent || !will_pass(sent.error().message) || api_now() > began + kRefusalPassesWithin) return sent;
   }
+}
 
- private:
-  struct Unsent {
-    PeerId speaker;
-    Instant began;
-    std::string text;
-  };
+void print_now(const std::string& news) {
+  fmt::print("{}\n", news);
+  std::ignore = std::fflush(stdout);
+}
 
-  void handle(const api::Welcome& welcome) {
-    self_ = welcome.id;
-    lag_ = welcome.deadline + kSpeechSlack;
-    // Watching its own node brings what this user says.
-    std::ignore = client_.send(Watch{{self_}});
-  }
-  void handle(const api::Frame& frame) {
-    if (is_named_ != true || frame.info.codec != Codec::opus || track_of(frame.stream) != Track::speech)
-      return;
-    const Duration sent = std::min(frame.sent_at, frame.read_at) - start_;
-    mixer_.add(frame.source, mixer_.samples_in(sent - frame.info.capture_lead), frame.data, sent);
-  }
-  void handle(const api::MeetingState& notice) {
-    const Json state = Json::parse(notice.json);
-    for (const Json& person : state["people"])
-      names_[PeerId::parse(person["id"].get<std::string>()).value_or(PeerId{})] = person["name"];
-    const bool is_named = state.value("captioner", "") == self_.to_string();
-    if (state["standing"] == "catching_up" || std::exchange(is_named_, is_named) == is_named) return;
-    if (is_named) {
-      fmt::print("Writing captions. Ctrl-C ends it.\n");
-    } else {
-      fmt::print("Waiting for a chair to name this node: tidemesh chair captioner {:.8}\n",
-                 self_.to_string());
+Result<> transcribe(Client& client, Engine::Recognise recognise) {
+  Transcriber transcriber{
+      api_now(),
+      std::move(recognise),
+      {.tell_node = [&](const api::Request& request) { std::ignore = client.send(request); },
+       .report = print_now,
+       .warn = [](const std::string& news) { fmt::print(stderr, "tidemesh: {}\n", news); }}};
+  for (const int signal : {SIGINT, SIGTERM}) std::ignore = std::signal(signal, note_stop_request);
+  for (Instant until = kNever; !transcriber.is_done();) {
+    const Result<std::optional<api::Notice>> notice = client.wait(UtteranceCutter::kStep);
+    if (!notice) return tl::unexpected{notice.error()};
+    transcriber.take_turn(api_now(), *notice);
+    if (stop_requests > 0 && until == kNever) {
+      until = api_now() + kEndsWithin;
+      transcriber.stop_listening();
+      print_now("Finishing what has been said. Another Ctrl-C marks it as missing instead.");
     }
-    std::ignore = std::fflush(stdout);
+    if (stop_requests > 1) transcriber.hurry();
+    if (api_now() > until) return fail("the node has not taken the last captions; see whether it is paused");
   }
-  static void handle(const api::Refused& refused) {
-    fmt::print(stderr, "tidemesh: a caption was refused: {}\n", refused.reason);
-  }
-  void handle(const auto& /*notice*/) {}
-
-  void cut_speech(Instant now) {
-    const auto next = [this] { return start_ + mixer_.time_of(mixer_.taken()); };
-    if (now > next() + lag_ + kLongestCatchUp) start_ += now - lag_ - next();
-    for (Instant at = next(); at + lag_ <= now; at = next()) {
-      for (Utterance& each : cutter_.add(at, mixer_.take(UtteranceCutter::kStepSamples)))
-        engine_.add(std::move(each));
-    }
-  }
-
-  void take(const Engine::Heard& heard) {
-    if (!heard.words)
-      fmt::print(stderr, "tidemesh: the engine has missed some speech: {}\n", heard.words.error().message);
-    std::vector<std::string> lines = cut_into_lines(heard.words.value_or(kGapMark));
-    // Nobody says more in one breath, but an engine that has lost its way repeats itself.
-    constexpr size_t kMostLines = 4;
-    if (lines.size() > kMostLines) lines.resize(kMostLines);
-    Instant began = heard.began;
-    for (std::string& text : lines) {
-      unsent_.push_back({heard.speaker, began, std::move(text)});
-      began += kLineSpacing;
-    }
-  }
-
-  Client& client_;
-  Engine engine_;
-  sound::Mixer mixer_{kSampleRate};
-  UtteranceCutter cutter_;
-  Instant start_ = api_now();
-  Duration lag_{};
-  PeerId self_;
-  std::optional<bool> is_named_;
-  std::map<PeerId, std::string> names_;
-  std::deque<Unsent> unsent_;
-  Instant sent_at_ = kLongAgo;
-};
+  return transcriber.is_whole() ? Result<>{} : fail("some speech was not captioned, for the reasons above");
+}
 
 }  // namespace
 
@@ -127,14 +71,12 @@ Result<> caption_from_input(const std::filesystem::path& api_socket) {
   // A connection that waited with this for its input would be closed for not reading.
   if (const Result<Client> client = Client::connect(api_socket); !client)
     return tl::unexpected{client.error()};
-  for (std::string input; std::getline(std::cin, input);) {
+  size_t number = 1;
+  for (std::string input; std::getline(std::cin, input); ++number) {
     const TypedLine line = parse_typed_line(input);
     for (const std::string& text : line.captions) {
-      const Result<api::Done> sent = Client::connect(api_socket).and_then([&](Client client) {
-        return client.ask<api::Done>(caption_act(line.speaker, text, 0s));
-      });
-      if (!sent) return tl::unexpected{sent.error()};
-      std::this_thread::sleep_for(kLineSpacing);
+      if (const Result<api::Done> sent = send_typed(api_socket, line.speaker, text); !sent)
+        return fail("stopped at line {}: {}", number, sent.error().message);
     }
   }
   return {};
@@ -148,12 +90,11 @@ Result<> caption_with_engine(const std::filesystem::path& api_socket, const std:
     return fail("the engine fails on a second of silence: {}; see docs/captions.md", trial.error().message);
   Result<Client> client = Client::connect(api_socket);
   if (!client) return tl::unexpected{client.error()};
-  Result<> running = client->send(api::Act{R"({"do":"present"})"})
-                         .and_then([&] { return client->send(api::Browse{R"({"messages":0})"}); })
-                         .and_then([&] { return client->send(api::FollowMeeting{}); });
-  Transcriber transcriber{*client, recognise};
-  while (running) running = transcriber.take_turn();
-  return running;
+  client->keep_late_speech();
+  return client->send(api::Act{R"({"do":"present"})"})
+      .and_then([&] { return client->send(api::Browse{R"({"messages":0})"}); })
+      .and_then([&] { return client->send(api::FollowMeeting{}); })
+      .and_then([&] { return transcribe(*client, recognise); });
 }
 
 }  // namespace tidemesh::captions

@@ -9,7 +9,8 @@ namespace tidemesh::captions {
 
 // Sends each line of standard input, until that ends.
 Result<> caption_from_input(const std::filesystem::path& api_socket);
-// Runs that shell command for each utterance while this node is the captioner, until the node stops.
+// Runs that shell command for each utterance while this node is the captioner, until Ctrl-C or the node
+// stops. It fails if any speech was not captioned.
 Result<> caption_with_engine(const std::filesystem::path& api_socket, const std::string& command);
 
 }  // namespace tidemesh::captions

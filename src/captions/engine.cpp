@@ -13,6 +13,11 @@ std::optional<Engine::Heard> Engine::poll(Instant now) {
   const auto is_running = [](const Job& job) {
     return job.words.valid() && job.words.wait_for(0s) != std::future_status::ready;
   };
+  if (has_given_up_ && !jobs_.empty()) {
+    const Utterance& said = abandoned_.emplace_back(std::move(jobs_.front())).utterance;
+    jobs_.pop_front();
+    return Heard{said.speaker, said.began, fail("it was stopped")};
+  }
   size_t running = 0;
   for (Job& job : jobs_) {
     const bool waits = !job.words.valid();

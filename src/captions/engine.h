@@ -23,6 +23,9 @@ class Engine {
   void add(Utterance utterance) { jobs_.push_back({std::move(utterance)}); }
   // Never waits. An utterance that has waited too long for its turn fails, so that captions catch up.
   std::optional<Heard> poll(Instant now);
+  // All fail from now on.
+  void give_up() { has_given_up_ = true; }
+  bool is_idle() const { return jobs_.empty(); }
 
  private:
   struct Job {
@@ -33,6 +36,8 @@ class Engine {
 
   Recognise recognise_;
   std::deque<Job> jobs_;
+  std::vector<Job> abandoned_;  // destroying one would wait for it
+  bool has_given_up_ = false;
 };
 
 }  // namespace tidemesh::captions

@@ -1,32 +1,32 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "base/time.h"
 #include "client/captions.h"
 
 namespace tidemesh::captions {
 
-// Turns captions into the cues of a WebVTT file. Each goes where its words were said, not where it came.
+// Turns captions into a WebVTT file. Each goes where its words were said, not where it came.
 class Subtitles {
  public:
-  static constexpr std::string_view kHeading = "WEBVTT\n";
+  // Times are from the recording's start, of which that is the date in ms by this machine's clock.
+  explicit Subtitles(int64_t start_date) : start_date_(start_date * 1ms) {}
 
-  // Times are from the recording's start.
-  void add(Duration now, const api::CaptionNews& news);
-  // The cues before which no more are to be expected; or with `all`, the rest.
-  std::string take(Duration now, bool all = false);
+  // The node has sent it between those two times.
+  void add(Duration earliest, Duration latest, const api::CaptionNews& news);
+  // The whole file, or nothing. A line that is still being written is only in the last.
+  std::string text(bool is_last) const;
 
  private:
   struct Cue {
     Duration start;
-    Duration changed_at;
     api::CaptionLine line;
   };
 
-  std::vector<Cue> waiting_;  // in order
-  std::set<api::CaptionLine::Id> written_;
-  Duration last_start_{};
+  Duration start_date_;  // by the members' clocks, as far as the notices have shown
+  std::string order_;
+  std::map<api::CaptionLine::Id, Cue> cues_;
 };
 
 }  // namespace tidemesh::captions

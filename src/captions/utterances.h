@@ -23,6 +23,7 @@ class UtteranceCutter {
 
   // Takes the next step of sound, and gives those that have ended with it.
   std::vector<Utterance> add(Instant at, const sound::Mix& mix);
+  bool is_idle() const { return open_.empty(); }
 
  private:
   struct Open {

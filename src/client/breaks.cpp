@@ -31,11 +31,12 @@ bool Breaks::take_turn(Instant now) {
   if (const Instant before = std::exchange(ran_at_, now); now > before + kLongestLapse) {
     set(Break::Kind::held_up, true, before, now);
     set(Break::Kind::held_up, false, before, now);
+    woke_at_ = now;
     answer_by_ = now + kLongestLapse;  // the answer may be waiting in the socket
   }
   if (is_asking_ && now > answer_by_) set(Break::Kind::node_silent, true, answered_at_, now);
-  if (is_asking_ || now < ask_at_) return false;
-  ask_at_ = now + kStatusGap;
+  if (is_asking_ || now < asked_at_ + kStatusGap) return false;
+  asked_at_ = now;
   answer_by_ = now + kLongestLapse;
   return is_asking_ = true;
 }
@@ -43,6 +44,7 @@ bool Breaks::take_turn(Instant now) {
 void Breaks::note_status(Instant now, const Status& status) {
   const Instant from = std::exchange(answered_at_, now) - kLinkFailsWithin;
   is_asking_ = false;
+  read_until_ = asked_at_;
   set(Break::Kind::node_silent, false, from, now);
   has_been_linked_ |= status.links > 0;
   // Whoever is beyond that link may have begun to speak, and news of that would not have come either.

@@ -36,6 +36,11 @@ class Breaks {
   void note_status(Instant now, const Status& status);
 
   bool is_on(Break::Kind kind) const { return open_.contains(kind); }
+  std::optional<Instant> since(Break::Kind kind) const {
+    return is_on(kind) ? std::optional{open_.at(kind)} : std::nullopt;
+  }
+  // The application was held up, and the node may hold more for it than its socket has shown.
+  bool has_backlog() const { return read_until_ < woke_at_ && !is_on(Break::Kind::node_silent); }
   // Gives each break when it is found, and again when it is over.
   std::optional<Break> poll();
 
@@ -44,7 +49,9 @@ class Breaks {
 
   Instant ran_at_;
   Instant answered_at_;
-  Instant ask_at_ = kLongAgo;
+  Instant asked_at_ = kLongAgo;
+  Instant read_until_ = kLongAgo;  // when the last question that has its answer was asked
+  Instant woke_at_ = kLongAgo;
   Instant answer_by_ = kNever;
   bool is_asking_ = false;
   std::optional<uint64_t> links_lost_;  // by the last status

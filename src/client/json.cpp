@@ -100,6 +100,7 @@ Status read_status(const Json& json) {
   status.out_of_touch = json.value("out_of_touch", size_t{0});
   status.reach_unconfirmed = json.value("reach_unconfirmed", false);
   status.links_lost = json.value("links_lost", uint64_t{0});
+  status.voices_capped = json.value("voices_capped", uint64_t{0});
   status.meeting = json.value("meeting", "");
   status.others_camera = json.value("others_camera", false);
   status.others_microphone = json.value("others_microphone", false);
@@ -132,6 +133,7 @@ std::string status_to_json(const Status& status) {
             {"links", status.links},
             {"out_of_touch", status.out_of_touch},
             {"links_lost", status.links_lost},
+            {"voices_capped", status.voices_capped},
             {"cap_kbps", status.cap ? Json(whole_kbps(*status.cap)) : Json()},
             {"capacity_kbps", whole_kbps(status.capacity)},
             {"upload_kbps", whole_kbps(status.upload)},

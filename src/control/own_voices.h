@@ -10,8 +10,7 @@ namespace tidemesh {
 // levels of those that are sent.
 class OwnVoices {
  public:
-  // Twice the three that must be heard, since others' levels are up to a second old.
-  static constexpr size_t kMostHeard = 6;
+  static constexpr size_t kMostHeard = Speakers::kMostHeard;
 
   OwnVoices(Mesh& mesh, const Speakers& speakers)
       : mesh_(mesh), speakers_(speakers), random_(static_cast<uint32_t>(mesh.self().run)) {}

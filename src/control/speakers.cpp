@@ -10,6 +10,8 @@ constexpr Duration kLevelLasts = SpeechLevels::kRepeatEvery * 5 / 2;  // one may
 constexpr Duration kChooseEvery = 200ms;
 // A new speaker is not heard until then.
 constexpr Duration kSoonestChoice = 20ms;
+// In dB below full scale. Whatever is held back behind something this quiet is no speech.
+constexpr AudioLevel kBelowSpeech = 60;
 
 }  // namespace
 
@@ -70,6 +72,7 @@ bool Speakers::choose(Instant now) {
     if (is_crowded()) ranked.emplace_back(microphone.level, idle, speaker);
   }
   std::ranges::sort(ranked);
+  if (is_crowded() && count_louder({RunTag{}, kBelowSpeech}) >= kMostHeard) ++times_capped_;
 
   boost::container::flat_set<RunTag> chosen;
   size_t chairs = 0;

@@ -15,6 +15,8 @@ class Speakers {
   // loudest, and then those that last spoke or came on, so that a conversation loses no first words.
   static constexpr size_t kMostFetched = 16;
   static constexpr size_t kMostChairs = 8;  // beside those
+  // Twice the three that must be heard, since others' levels are up to a second old.
+  static constexpr size_t kMostHeard = 6;
 
   enum class Role : uint8_t { muted, speaker, chair };
   using RoleOf = std::function<Role(const Member&)>;
@@ -35,6 +37,8 @@ class Speakers {
   bool is_fetched(RunTag speaker) const { return !is_crowded() || fetched_.contains(speaker); }
   // How many others, chairs aside, say that they are louder. The lower run wins a tie.
   size_t count_louder(SpeechLevel voice) const;
+  // It rises five times a second while so many are loud that somebody who speaks may be held back.
+  uint64_t times_capped() const { return times_capped_; }
 
  private:
   struct Microphone {
@@ -54,6 +58,7 @@ class Speakers {
   boost::container::flat_map<RunTag, Microphone> microphones_;
   boost::container::flat_set<RunTag> fetched_;  // while it is crowded
   Instant chosen_at_ = kLongAgo;
+  uint64_t times_capped_ = 0;
   bool is_list_stale_ = false;
   bool has_new_speaker_ = false;
 };

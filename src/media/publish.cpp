@@ -23,7 +23,8 @@ class IvfFeed {
       if (const Result<> waited = publisher_.wait(std::array{kStandardInput}); !waited) return waited;
       const ssize_t count = read(kStandardInput, buffer.data(), buffer.size());
       if (count < 0) return unusable({errno_text()});
-      if (count == 0) return reader_.finish().or_else(unusable);
+      if (count == 0)
+        return reader_.finish().or_else(unusable).and_then([this] { return publisher_.outcome(); });
       reader_.append(ByteView{buffer}.first(static_cast<size_t>(count)));
       if (const Result<> published = publish_whole_frames(); !published) return published;
     }

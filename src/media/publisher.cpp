@@ -48,11 +48,18 @@ void Publisher::publish(Track track, const FeedFrame& frame) {
   const Result<api::Published> published =
       client_.ask<api::Published>(api::Publish{track, *info, handed_at, frame.data});
   if (client_.now() - now > kLongestUsualAnswer) backed_up_since_ = handed_at;
+  has_published_ |= published.has_value();
   if (published) return;
+  refusal_ = published.error();
   labeller.break_chain();
   if (track == Track::speech) return warn(fmt::format("speech was left out: {}", published.error().message));
   warn(fmt::format("a frame was left out: {}. The feed must keep to --kbps {:.0f}, in real time (-re)",
                    published.error().message, rate_.kbps()));
+}
+
+Result<> Publisher::outcome() const {
+  if (has_published_ || !refusal_) return {};
+  return fail("no frame of the feed was published: {}", refusal_->message);
 }
 
 Result<> Publisher::wait(std::span<const int> inputs, Instant until) {

@@ -18,6 +18,8 @@ class Publisher {
   void publish(Track track, const FeedFrame& frame);
   // Attends to the node until one of `inputs` can be read, or `until`. Fails once the node is gone.
   Result<> wait(std::span<const int> inputs, Instant until = kNever);
+  // For a feed that has ended. Fails if the node has refused all of its frames.
+  Result<> outcome() const;
 
  private:
   Result<> read_notices();
@@ -32,6 +34,8 @@ class Publisher {
   Instant warned_at_ = kLongAgo;
   std::optional<Instant> stuck_since_;  // video has been left out since then
   Duration key_frame_time_{};           // of the camera's latest, by the feed's clock
+  std::optional<Error> refusal_;        // the latest
+  bool has_published_ = false;
   bool frame_rate_limited_ = false;
   bool told_of_few_key_frames_ = false;
 };

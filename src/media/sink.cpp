@@ -66,6 +66,8 @@ class RtpSink final : public Sink {
       if (!outlet.writer) continue;
       // A reader that has gone shows at the next frame.
       for (const Bytes& packet : outlet.writer->poll(host_now())) outlet.media.send(packet);
+      // ffmpeg ends for good after 10 s with no packet of either kind.
+      outlet.report_if_due();
     }
   }
 
@@ -78,6 +80,11 @@ class RtpSink final : public Sink {
     Instant reported_at = kLongAgo;
     bool told_of_cut = false;
 
+    void report_if_due() {
+      if (host_now() - reported_at >= kReportInterval && reports.send(writer->report()))
+        reported_at = host_now();
+    }
+
     Outcome send(ByteView frame, Instant captured, Instant origin, bool beside_video) {
       const bool first = !writer;
       if (first) writer.emplace(*track.format, origin, beside_video);
@@ -87,7 +94,7 @@ class RtpSink final : public Sink {
             stderr,
             "tidemesh: speech came in a burst, and some is left out to stay in step with the picture\n");
       // Ahead of the packets, so that even the first can be placed beside the other track's.
-      if (captured - reported_at >= kReportInterval && reports.send(writer->report())) reported_at = captured;
+      report_if_due();
       if (std::ranges::all_of(packets, [&](const Bytes& packet) { return media.send(packet); }))
         return Outcome::taken;
       writer.reset();

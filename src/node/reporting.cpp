@@ -83,6 +83,7 @@ Status Node::status(Instant now) const {
                 .counters = p.counters};
   for (const Peer peer : p.mesh.members()) status.out_of_touch += p.mesh.is_out_of_touch(now, peer);
   status.reach_unconfirmed = self.reach_unconfirmed;
+  status.voices_capped = p.speakers.times_capped();
   status.links_lost = p.mesh.links_lost() + p.meeting.guests().speakers_lost;
   for (const Peer peer : p.mesh.on_site()) status.site.push_back(p.mesh.member(peer).id);
   const std::optional<Peer> gateway = p.uplink.site().gateway();

@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "recorder/losses.h"
 #include "recorder/painter.h"
 
 namespace tidemesh::recorder {
@@ -12,22 +13,6 @@ namespace tidemesh::recorder {
 inline Instant captured_at(const PlayFrame& frame) { return frame.sent_at - frame.info.capture_lead; }
 
 // Why some of what a member sent is not in the recording.
-enum class Loss {
-  too_slow,
-  undecodable,
-  frozen,
-  no_pictures,
-  stalled_disk,
-  burst,
-  no_tile,
-  missed_speech,
-  missed_video,
-  out_of_touch,
-  out_of_meeting
-};
-// The last two kinds are nobody's in particular.
-using Losses = std::set<std::pair<PeerId, Loss>>;
-
 // One member's video stream, decoded on a thread of its own. A few bytes can take seconds to decode, so
 // nothing here ever has to wait for that. A stream that falls behind keeps its last picture.
 class Feed {

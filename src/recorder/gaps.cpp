@@ -6,10 +6,6 @@
 namespace tidemesh::recorder {
 namespace {
 
-// Any call misses a packet now and then. A word is lost with 0.3 s at once, or with over one packet in
-// twenty.
-constexpr uint64_t kPlayedForEachMissed = 20;
-constexpr uint64_t kMissedWorthTelling = 15;
 // Statuses come a second apart, so this is 3 to 4 s. A feed that loses a frame is back within 2 s. Time is
 // counted in statuses so that nobody is blamed when this program is held up.
 constexpr int kStatusesForNextFrame = 4;
@@ -18,51 +14,63 @@ constexpr int kStatusesForFirstFrame = 11;
 
 }  // namespace
 
+bool Gaps::take_turn(Instant now) {
+  now_ = now;
+  const bool asks = breaks_.take_turn(now);
+  collect();
+  return asks;
+}
+
+void Gaps::note(const PeerId& source, Loss loss, Duration length) {
+  add_to(found_, {source, loss, now_ - length, now_});
+}
+
+void Gaps::collect() {
+  for (const auto& [source, length] : speech_.take()) note(source, Loss::missed_speech, length);
+  // The node keeps the speech while this program is held up, so that kind is no loss.
+  for (const auto& [kind, loss] : {std::pair{Break::Kind::node_silent, Loss::node_silent},
+                                   {Break::Kind::cut_off, Loss::out_of_meeting},
+                                   {Break::Kind::out_of_touch, Loss::out_of_touch}}) {
+    if (const std::optional<Instant> since = breaks_.since(kind)) note({}, loss, now_ - *since);
+  }
+  while (breaks_.poll()) {
+  }
+}
+
 void Gaps::note_played(const PlayFrame& frame) {
   if (track_of(frame.stream) == Track::video && !media::is_screen(frame) && patience_.contains(frame.source))
     patience_[frame.source] = kStatusesForNextFrame;
-  if (track_of(frame.stream) != Track::speech) return;
-  const auto debt = debts_.find(frame.source);
-  if (debt != debts_.end() && --debt->second == 0) debts_.erase(debt);
+  speech_.note_played(frame);
 }
 
 void Gaps::note_missed(const MissedFrames& missed) {
-  if (track_of(missed.stream) != Track::speech) return;
-  uint64_t& debt = debts_[missed.source];
-  debt += (uint64_t{missed.last - missed.first} + 1) * kPlayedForEachMissed;
-  if (debt < kMissedWorthTelling * kPlayedForEachMissed) return;
-  found_.emplace(missed.source, Loss::missed_speech);
-  debts_.erase(missed.source);
+  speech_.note_missed(missed);
+  collect();
 }
 
 // A stream that has stopped tells of no missed frames until it is back. Only what two in a row say counts, as
 // a stream passes through such states when it begins and ends.
 void Gaps::note_status(const Status& status, const std::vector<PeerId>& cameras) {
-  // Whoever is beyond that link may have begun to speak, and news of that would not have come either.
-  if (std::exchange(links_lost_, status.links_lost).value_or(status.links_lost) != status.links_lost)
-    found_.emplace(PeerId{}, Loss::out_of_touch);
+  breaks_.note_status(now_, status);
+  speech_.note_status(status);
+  collect();
+  if (std::exchange(voices_capped_, status.voices_capped).value_or(UINT64_MAX) < status.voices_capped)
+    note({}, Loss::many_voices, 1s);
   Losses losses;
-  // A host counts as joined though it is alone. But those who leave are no longer listed.
-  has_been_linked_ |= status.links > 0;
-  if (is_out_ || (status.links == 0 && (has_been_linked_ ? status.members > 1 : !status.joined)))
-    losses.emplace(PeerId{}, Loss::out_of_meeting);
-  if (status.links > 0 && status.out_of_touch > 0) losses.emplace(PeerId{}, Loss::out_of_touch);
+  if (is_out_) losses.insert({PeerId{}, Loss::out_of_meeting});
   for (const StreamStatus& stream : status.streams) {
-    if (stream.frames_overdue >= kMissedWorthTelling) found_.emplace(stream.source, Loss::missed_speech);
-    if (!contains(std::array{StreamState::shed, StreamState::too_far, StreamState::unreachable},
-                  stream.state))
-      continue;
-    if (stream.track == Track::speech) losses.emplace(stream.source, Loss::missed_speech);
-    if (stream.track == Track::video && contains(cameras, stream.source))
-      losses.emplace(stream.source, Loss::missed_video);
+    if (is_failing(stream.state) && stream.track == Track::video && contains(cameras, stream.source))
+      losses.insert({stream.source, Loss::missed_video});
   }
   // A source that holds its frames back leaves no gap in their numbers, and its stream counts as playing.
   for (auto& [source, left] : patience_) {
     const bool explained =
-        losses.contains({PeerId{}, Loss::out_of_meeting}) || losses.contains({source, Loss::missed_video});
-    if (!explained && left > 0 && --left == 0) found_.emplace(source, Loss::no_pictures);
+        is_out_ || breaks_.is_on(Break::Kind::cut_off) || losses.contains({source, Loss::missed_video});
+    if (!explained && --left <= 0) note(source, Loss::no_pictures, kStatusesForNextFrame * 1s);
   }
-  std::ranges::set_intersection(losses, in_last_status_, std::inserter(found_, found_.end()));
+  for (const Lack& lack : losses) {
+    if (in_last_status_.contains(lack)) note(lack.source, lack.loss, 2s);
+  }
   in_last_status_ = std::move(losses);
 }
 
@@ -78,7 +86,7 @@ void Gaps::note_scene(const Scene& scene) {
 void Gaps::note_standing(bool is_in) {
   is_out_ = !is_in;
   has_been_in_ |= is_in;
-  if (is_out_ && has_been_in_) found_.emplace(PeerId{}, Loss::out_of_meeting);
+  if (is_out_ && has_been_in_) note({}, Loss::out_of_meeting, 0s);
 }
 
 }  // namespace tidemesh::recorder

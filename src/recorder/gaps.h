@@ -3,8 +3,10 @@
 #include <map>
 #include <optional>
 
+#include "client/breaks.h"
 #include "client/messages.h"
-#include "recorder/feed.h"
+#include "client/missed_speech.h"
+#include "recorder/losses.h"
 #include "recorder/scene.h"
 
 namespace tidemesh::recorder {
@@ -12,20 +14,29 @@ namespace tidemesh::recorder {
 // Finds out what never reaches the recorder.
 class Gaps {
  public:
+  explicit Gaps(Instant now = {}) : now_(now), breaks_(now) {}
+
+  // Before each notice, and several times a second. True if the node is to be asked for its status.
+  bool take_turn(Instant now);
   void note_played(const PlayFrame& frame);
   void note_missed(const MissedFrames& missed);
-  // About once a second. `cameras` are those that the recorder has asked for.
+  // `cameras` are those that the recorder has asked for.
   void note_status(const Status& status, const std::vector<PeerId>& cameras);
   void note_standing(bool is_in);
   void note_scene(const Scene& scene);
 
+  const Breaks& breaks() const { return breaks_; }
   Losses take() { return std::exchange(found_, {}); }
 
  private:
-  std::map<PeerId, uint64_t> debts_;    // of missed speech, which what is played pays off
-  std::optional<uint64_t> links_lost_;  // by the last status
-  std::map<PeerId, int> patience_;      // for each camera that is shown: statuses until a frame is overdue
-  bool has_been_linked_ = false;
+  void note(const PeerId& source, Loss loss, Duration length);
+  void collect();
+
+  Instant now_;
+  Breaks breaks_;
+  MissedSpeech speech_;
+  std::optional<uint64_t> voices_capped_;  // by the last status
+  std::map<PeerId, int> patience_;         // for each camera that is shown: statuses until a frame is overdue
   bool has_been_in_ = false;
   bool is_out_ = false;
   Losses in_last_status_;

@@ -21,7 +21,7 @@ bool Handover::put(PlayFrame frame) {
   size_t& held = room.by_source[frame.source];
   const size_t bytes = sizeof frame + frame.data.size();
   if (held + room.bytes + bytes > kRoomBytes) {
-    losses_.emplace(frame.source, Loss::stalled_disk);
+    add_to(losses_, {frame.source, Loss::stalled_disk, frame.sent_at, frame.sent_at});
     return false;
   }
   held += bytes;
@@ -32,7 +32,7 @@ bool Handover::put(PlayFrame frame) {
 
 void Handover::put(Losses losses) {
   const std::lock_guard lock{mutex_};
-  losses_.merge(losses);
+  for (const Lack& lack : losses) add_to(losses_, lack);
 }
 
 void Handover::note_all_read(Instant at) {
@@ -55,7 +55,7 @@ Instant Handover::exchange_with(Recording& recording) {
   const Instant read_until = read_until_;
   lock.unlock();
   if (scene) recording.set_scene(std::move(scene->first), scene->second);
-  for (const auto& [source, loss] : losses) recording.note_loss(source, loss);
+  for (const Lack& lack : losses) recording.note_loss(lack);
   for (PlayFrame& frame : frames) recording.add(std::move(frame));
   return read_until;
 }

@@ -28,6 +28,18 @@ Box within(Box box, Box outer) {
   return {box.x, box.y, std::min(box.width, outer.width - box.x), std::min(box.height, outer.height - box.y)};
 }
 
+PangoLayout* lay_out(const std::string& text, int text_px) {
+  PangoContext* context = pango_font_map_create_context(pango_cairo_font_map_get_default());
+  PangoLayout* layout = pango_layout_new(context);
+  PangoFontDescription* font = pango_font_description_from_string("Inter, Sans");
+  pango_font_description_set_absolute_size(font, text_px * PANGO_SCALE);
+  pango_layout_set_font_description(layout, font);
+  pango_layout_set_text(layout, text.c_str(), -1);
+  pango_font_description_free(font);
+  g_object_unref(context);
+  return layout;
+}
+
 }  // namespace
 
 Picture::Picture(int width, int height) : frame_(av_frame_alloc()) {
@@ -38,18 +50,20 @@ Picture::Picture(int width, int height) : frame_(av_frame_alloc()) {
   fill(box(), kBlack);
 }
 
+bool Picture::has_letters_for(const std::string& text) {
+  PangoLayout* layout = lay_out(text, 16);
+  const int unknown = pango_layout_get_unknown_glyphs_count(layout);
+  g_object_unref(layout);
+  return unknown == 0;
+}
+
 Picture Picture::of_text(const std::string& text, int text_px, int max_width) {
   const int margin = text_px / 3;
-  PangoContext* context = pango_font_map_create_context(pango_cairo_font_map_get_default());
-  PangoLayout* layout = pango_layout_new(context);
-  PangoFontDescription* font = pango_font_description_from_string("Inter, Sans");
-  pango_font_description_set_absolute_size(font, text_px * PANGO_SCALE);
-  pango_layout_set_font_description(layout, font);
+  PangoLayout* layout = lay_out(text, text_px);
   pango_layout_set_auto_dir(layout, false);
   pango_layout_set_single_paragraph_mode(layout, true);
   pango_layout_set_width(layout, std::max(max_width - 2 * margin, 1) * PANGO_SCALE);
   pango_layout_set_ellipsize(layout, PANGO_ELLIPSIZE_END);
-  pango_layout_set_text(layout, text.c_str(), -1);
   int width = 0, height = 0;
   pango_layout_get_pixel_size(layout, &width, &height);
 
@@ -67,9 +81,7 @@ Picture Picture::of_text(const std::string& text, int text_px, int max_width) {
   }
   cairo_destroy(pen);
   cairo_surface_destroy(ink);
-  pango_font_description_free(font);
   g_object_unref(layout);
-  g_object_unref(context);
   return picture;
 }
 

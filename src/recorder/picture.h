@@ -23,6 +23,8 @@ class Picture {
   Picture(int width, int height);
   // White on dark grey, in any script. What is wider than `max_width` ends in an ellipsis.
   static Picture of_text(const std::string& text, int text_px, int max_width);
+  // Some font on this machine has each of them.
+  static bool has_letters_for(const std::string& text);
 
   Box box() const { return {0, 0, frame_->width, frame_->height}; }
   AVFrame& frame() const { return *frame_; }

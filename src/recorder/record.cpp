@@ -16,6 +16,8 @@ constexpr Duration kLongestWait = 100ms;
 // Leaves over half of a picture's time for drawing and encoding it.
 constexpr Duration kPatienceWithDecoders = 15ms;
 constexpr Duration kKeyRequestInterval = 1s;
+// A node takes this long to find out that it is cut off.
+constexpr Duration kCutShowsWithin = 2s;
 
 Result<> write_until(const std::atomic<bool>& ended, Recording& recording, Handover& handover,
                      SubtitleFile& subtitles) {
@@ -28,7 +30,7 @@ Result<> write_until(const std::atomic<bool>& ended, Recording& recording, Hando
     const Result<> written = last ? recording.finish(now) : recording.advance(known);
     for (const std::string& warning : recording.take_warnings())
       std::fprintf(stderr, "tidemesh: %s\n", warning.c_str());
-    if (const Result<> noted = subtitles.write(now, recording, last || !written); !noted)
+    if (const Result<> noted = subtitles.tend(now, recording); !noted)
       std::fprintf(stderr, "tidemesh: %s\n", noted.error().message.c_str());
     if (last || !written) return written;
   }
@@ -46,16 +48,17 @@ class Listener {
       asked_at_ = api_now();
       for (const PeerId& source : handover_.take_key_frames_wanted())
         client_.send(api::RequestKeyFrame{source});
-      client_.send(api::GetStatus{});
     }
     if (screen_.is_stalled(api_now()) != widened_) choose_scene();
     const Instant began = api_now();
-    return client_.wait(has_read_all_ ? kLongestWait : 0ms).map([&](std::optional<api::Notice> notice) {
-      has_read_all_ = !notice;
-      if (has_read_all_) handover_.note_all_read(began);
-      if (notice) std::visit([this](auto& which) { handle(std::move(which)); }, *notice);
-      handover_.put(gaps_.take());
-    });
+    return client_.wait(has_read_all_ || gaps_.breaks().has_backlog() ? kLongestWait : 0ms)
+        .map([&](std::optional<api::Notice> notice) {
+          if (gaps_.take_turn(api_now())) client_.send(api::GetStatus{});
+          has_read_all_ = !notice && !gaps_.breaks().has_backlog();
+          if (has_read_all_) handover_.note_all_read(read_until_ = began);
+          if (notice) std::visit([this](auto& which) { handle(std::move(which)); }, *notice);
+          handover_.put(gaps_.take());
+        });
   }
 
   // What the node still holds for it belongs in the recording.
@@ -65,22 +68,43 @@ class Listener {
     }
   }
 
+  // A break in the last moments shows only afterwards.
+  Losses find_last_breaks(Instant end) {
+    Losses breaks;
+    while (status_at_ < end + (has_links_ ? kCutShowsWithin : 0s) &&
+           !gaps_.breaks().is_on(Break::Kind::node_silent)) {
+      if (gaps_.take_turn(api_now())) client_.send(api::GetStatus{});
+      const Result<std::optional<api::Notice>> notice = client_.wait(kLongestWait);
+      if (!notice) break;
+      if (const Status* status = *notice ? std::get_if<Status>(&**notice) : nullptr) handle(*status);
+    }
+    for (const Lack& lack : gaps_.take()) {
+      if (lack.source == PeerId{} && lack.from < end) breaks.insert({lack.source, lack.loss, lack.from, end});
+    }
+    return breaks;
+  }
+
  private:
   void handle(api::Welcome welcome) { self_ = welcome.id; }
   void handle(api::Frame frame) {
     frame.sent_at = std::min(frame.sent_at, frame.read_at);  // whatever its source claims
     if (media::is_screen(frame)) screen_.on_screen_frame(frame.read_at, frame.source);
     gaps_.note_played(frame);
+    read_until_ = std::max(read_until_, frame.sent_at);
     handover_.put(std::move(frame));
   }
   void handle(MissedFrames missed) { gaps_.note_missed(missed); }
-  void handle(Status status) { gaps_.note_status(status, watch_.cameras); }
+  void handle(Status status) {
+    status_at_ = api_now();
+    has_links_ = status.links > 0;
+    gaps_.note_status(status, watch_.cameras);
+  }
   void handle(api::MeetingState state) {
     meeting_ = std::move(state.json);
     gaps_.note_standing(scene_of(meeting_, grid_).has_value());
     choose_scene();
   }
-  void handle(api::Captions news) { subtitles_.put(api_now(), std::move(news.json)); }
+  void handle(api::Captions news) { subtitles_.put(read_until_, api_now(), std::move(news.json)); }
   void handle(const auto&) {}
 
   // A screen that has stalled keeps only a tile among the cameras.
@@ -110,7 +134,10 @@ class Listener {
   Watch watch_;
   std::string meeting_;
   ScreenWatch screen_;
-  Gaps gaps_;
+  Gaps gaps_{api_now()};
+  Instant read_until_ = api_now();  // whatever is read next was sent after that
+  Instant status_at_ = kLongAgo;
+  bool has_links_ = false;
   bool widened_ = false;
   bool has_read_all_ = false;
   Instant asked_at_ = kLongAgo;
@@ -120,6 +147,10 @@ class Listener {
 
 Result<> record(const std::filesystem::path& api_socket, const media::RecordOptions& options,
                 const std::atomic<bool>& stop) {
+  const std::filesystem::path subtitles_path = SubtitleFile::beside(options.file);
+  if (std::error_code unknown;
+      std::filesystem::exists(subtitles_path, unknown) && !std::filesystem::exists(options.file, unknown))
+    return fail("cannot create {} ({}); choose another name", subtitles_path.native(), std::strerror(EEXIST));
   Result<Client> client = Client::connect(api_socket);
   if (!client) return tl::unexpected{client.error()};
   if (const auto told = client->ask<api::Done>(api::Act{R"({"do":"record"})"}); !told)
@@ -138,7 +169,7 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
   Recording recording{**file, size, api_now(), kPatienceWithDecoders};
   recording.allow_for(status->deadline);
   Handover handover;
-  SubtitleFile subtitles{options.file};
+  SubtitleFile subtitles{subtitles_path};
   std::atomic<bool> ended = false;
   std::future<Result<>> writing =
       std::async(std::launch::async, [&] { return write_until(ended, recording, handover, subtitles); });
@@ -147,14 +178,22 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
   while (listening && !stop && writing.wait_for(0s) != std::future_status::ready)
     listening = listener.take_turn();
   listener.catch_up();
+  const Instant end = api_now();
   ended = true;
-  return writing.get().and_then([&]() -> Result<> {
-    const Duration length = recording.length(api_now());
+  const Losses last = listening ? listener.find_last_breaks(end) : Losses{};
+  const Result<> written = writing.get();
+  const Result<> subtitled = subtitles.finish(recording);
+  for (const Lack& lack : last) recording.note_loss(lack);
+  for (const std::string& line : recording.losses().lines())
+    std::fprintf(stderr, "tidemesh: %s\n", line.c_str());
+  return written.and_then([&]() -> Result<> {
+    const Duration length = recording.length(end);
     const std::string saved =
         fmt::format("{} holds {} min {} s", options.file.native(), length / 1min, length % 1min / 1s);
     if (!listening) return fail("the node stopped, and so did the recording; {}", saved);
     fmt::print("{}.\n", saved);
-    return {};
+    const std::string times = recording.losses().times();
+    return times.empty() ? subtitled : fail("the file lacks some of the meeting, at {}", times);
   });
 }
 

@@ -12,28 +12,12 @@ constexpr uint8_t kEmptyTile = 40;
 constexpr size_t kMaxLabels = 256;
 // Those that are shown, and those that were and are still busy. Each has a thread.
 constexpr size_t kMaxFeeds = 128;
-// Members can be made up without end.
-constexpr size_t kMaxWarnings = 4096;
 
 // A gap with nothing to record that is longer than this is cut to the second figure.
 constexpr Duration kLongestGap = 1min;
 constexpr Duration kCutGap = 2s;
 constexpr Duration kGapWorthTelling = kCutGap + Recording::kLag;
-
-const char* words_for(Loss loss) {
-  if (loss == Loss::too_slow) return "this machine cannot decode their video in time";
-  if (loss == Loss::undecodable) return "their camera's pictures are damaged, or need too much memory";
-  if (loss == Loss::frozen)
-    return "their camera stands still or is blank, because frames are lost or it sends too few key frames";
-  if (loss == Loss::no_pictures)
-    return "their camera stands still or is blank, because it has stopped, has no room or awaits a key frame";
-  if (loss == Loss::no_tile) return "there are more cameras and screens than the picture has tiles";
-  if (loss == Loss::burst) return "more of their speech came at once than there is time for";
-  if (loss == Loss::missed_speech) return "their speech did not reach this program in time";
-  if (loss == Loss::missed_video)
-    return "their video does not reach this node, or its line has no room for it";
-  return "the disk or the encoder has stalled";
-}
+constexpr Duration kLongestStill = 1s;
 
 }  // namespace
 
@@ -66,10 +50,9 @@ void Recording::follow_scenes(Instant to) {
     if (feeds_.contains(id) || feeds_.size() < kMaxFeeds) {
       feeds_[id].show(screen, tiles_[at]);
     } else {
-      note_loss(id, Loss::too_slow);
+      note_loss({id, Loss::too_slow});
     }
   }
-  for (const PeerId& id : scene_.left_out) note_loss(id, Loss::no_tile);
 }
 
 void Recording::add(PlayFrame frame) {
@@ -79,7 +62,7 @@ void Recording::add(PlayFrame frame) {
     cut_gap_before(captured_at(frame));
     if (!sound_.add(frame.source, sound_.samples_in(captured_at(frame) - start_), frame.data,
                     frame.sent_at - start_))
-      note_loss(frame.source, Loss::burst);
+      note_loss({frame.source, Loss::burst});
   }
 }
 
@@ -89,6 +72,7 @@ void Recording::cut_gap_before(Instant next) {
   const Duration gap = next - start_ - sound_.time_of(sound_.end());
   if (gap <= kLongestGap) return;
   start_ += gap - kCutGap;
+  losses_.note({}, {}, Loss::time_left_out, next - start_ - kCutGap, next - start_);
   warnings_.push_back(
       fmt::format("nothing could be recorded for {} min, and that time is left out of the file", gap / 1min));
 }
@@ -97,11 +81,18 @@ Result<> Recording::advance(Instant now) {
   cut_gap_before(now);
   const Duration time = now - lag_ - start_;
   if (time < next_picture_) return {};
-  if (const Duration gap = time - next_picture_; gap > kGapWorthTelling && !std::exchange(told_of_gap_, true))
+  const Duration gap = time - next_picture_;
+  if (gap > kGapWorthTelling && !std::exchange(told_of_gap_, true))
     warnings_.push_back(
         fmt::format("the file has {:.0f} s without a picture: this program was held up, or {}",
-                    to_seconds(gap), words_for(Loss::stalled_disk)));
+                    to_seconds(gap), "the disk or the encoder has stalled"));
+  const bool had_tiles = !tiles_.empty();
   follow_scenes(start_ + time);
+  if (gap > kLongestStill && (had_tiles || !tiles_.empty())) {
+    const auto warning = losses_.note({}, {}, Loss::pictures_left_out, next_picture_, time);
+    if (warning && !told_of_gap_) warnings_.push_back(*warning);
+  }
+  for (const PeerId& id : scene_.left_out) note_loss({id, Loss::no_tile});
   decode(start_ + time);
   // Some players want the first picture at the very beginning.
   Result<> done = file_.add_picture(draw(), next_picture_ == 0s ? 0s : time);
@@ -124,24 +115,19 @@ void Recording::decode(Instant to) {
   const auto until = std::chrono::steady_clock::now() + patience_;
   for (Feed* feed : begun) feed->wait_until(until);
   for (auto& [id, feed] : feeds_) {
-    if (const std::optional<Loss> loss = feed.poll_loss()) note_loss(id, *loss);
+    if (const std::optional<Loss> loss = feed.poll_loss()) note_loss({id, *loss});
   }
 }
 
-void Recording::note_loss(const PeerId& source, Loss loss) {
-  if (losses_.size() >= kMaxWarnings || !losses_.emplace(source, loss).second) return;
-  if (loss == Loss::out_of_meeting)
-    return warnings_.push_back(
-        "this node is cut off or out of the meeting, and nobody else is recorded meanwhile");
-  if (loss == Loss::out_of_touch)
-    return warnings_.push_back(
-        "this node has lost touch with some members: if they are still there, what they say meanwhile is not "
-        "recorded");
+void Recording::note_loss(const Lack& lack) {
+  const PeerId& source = lack.source;
   // One who has just come is only in a scene that the movie has yet to reach.
   const bool is_new = !coming_.empty() && coming_.back().second.names.contains(source);
   const std::string& name = (is_new ? coming_.back().second : scene_).names[source];
-  warnings_.push_back(fmt::format("some of what {} sends is not being recorded: {}",
-                                  name.empty() ? source.to_string().substr(0, 8) : name, words_for(loss)));
+  const bool is_timed = lack.from != kNever;
+  if (const auto warning = losses_.note(source, name, lack.loss, is_timed ? length(lack.from) : next_picture_,
+                                        is_timed ? length(lack.to) : next_picture_))
+    warnings_.push_back(*warning);
 }
 
 Result<> Recording::finish(Instant now) {
@@ -174,14 +160,26 @@ Picture Recording::draw() {
     } else {
       canvas.fill(tile, kEmptyTile);
     }
-    label(canvas, scene_.names[id] + (screen ? "’s screen" : ""), tile, false);
+    label(canvas, shown_name(id) + (screen ? "’s screen" : ""), tile, false);
   }
   if (tiles_.empty()) label(canvas, scene_.title.empty() ? "No camera is on" : scene_.title, size_, false);
 
   std::vector<std::string> speakers;
-  for (const PeerId& id : sound_.speakers()) speakers.push_back(scene_.names[id]);
+  for (const PeerId& id : sound_.speakers()) speakers.push_back(shown_name(id));
   if (!speakers.empty()) label(canvas, fmt::format("Speaking: {}", fmt::join(speakers, ", ")), size_, true);
   return canvas;
+}
+
+// One that comes out as boxes can still be found in the attendance by its id.
+std::string Recording::shown_name(const PeerId& id) {
+  const std::string& name = scene_.names[id];
+  if (drawable_.size() > kMaxLabels) drawable_.clear();
+  if (!drawable_.contains(name)) drawable_[name] = Picture::has_letters_for(name);
+  if (drawable_[name]) return name;
+  if (!std::exchange(told_of_font_, true))
+    warnings_.push_back(fmt::format(
+        "no font here has the letters of the name {}, so its id is shown too; install the Noto fonts", name));
+  return fmt::format("{:.8} {}", id.to_string(), name);
 }
 
 // At the bottom left of the tile, or at its top right.

@@ -34,7 +34,8 @@ class Recording {
   Duration length(Instant now) const { return now - start_; }
 
   std::vector<PeerId> take_key_frames_wanted();
-  void note_loss(const PeerId& source, Loss loss);
+  void note_loss(const Lack& lack);
+  const LossReport& losses() const { return losses_; }
   // For the user: one line for each member and kind of loss, when it first happens.
   std::vector<std::string> take_warnings() { return std::exchange(warnings_, {}); }
 
@@ -43,6 +44,7 @@ class Recording {
   void follow_scenes(Instant to);
   void decode(Instant to);
   Picture draw();
+  std::string shown_name(const PeerId& id);
   void label(Picture& canvas, const std::string& text, Box tile, bool at_top);
 
   MovieFile& file_;
@@ -57,11 +59,13 @@ class Recording {
   sound::Limiter limiter_{kSampleRate};
   std::map<PeerId, Feed> feeds_;
   std::map<std::pair<std::string, int>, Picture> labels_;  // by their text and their tile's width
-  Losses losses_;
+  std::map<std::string, bool> drawable_;                   // by name
+  LossReport losses_;
   std::vector<std::string> warnings_;
   Duration next_picture_{};
   Duration saved_{};
   bool told_of_gap_ = false;
+  bool told_of_font_ = false;
 };
 
 }  // namespace tidemesh::recorder

@@ -2,29 +2,68 @@
 
 #include <fcntl.h>
 
-namespace tidemesh::recorder {
+#include "platform/descriptor.h"
 
-void SubtitleFile::put(Instant at, std::string notice) {
+namespace tidemesh::recorder {
+namespace {
+
+// An hour of speech is about 100 kB.
+constexpr Duration kRewriteGap = 5s;
+
+}  // namespace
+
+SubtitleFile::SubtitleFile(std::filesystem::path path)
+    : subtitles_(std::chrono::system_clock::now().time_since_epoch() / 1ms), path_(std::move(path)) {}
+
+void SubtitleFile::put(Instant earliest, Instant latest, std::string notice) {
   const std::scoped_lock lock{mutex_};
-  notices_.emplace_back(at, std::move(notice));
+  notices_.push_back({earliest, latest, std::move(notice)});
 }
 
-Result<> SubtitleFile::write(Instant now, const Recording& recording, bool is_last) {
+void SubtitleFile::take_notices(const Recording& recording) {
   std::unique_lock lock{mutex_};
-  const auto notices = std::exchange(notices_, {});
+  const std::vector<Notice> notices = std::exchange(notices_, {});
   lock.unlock();
-  for (const auto& [at, json] : notices) subtitles_.add(recording.length(at), nlohmann::json::parse(json));
-  std::string text = subtitles_.take(recording.length(now), is_last);
-  if (has_failed_ || (text.empty() && !(is_last && file_))) return {};
-  if (!file_) {
-    text.insert(0, captions::Subtitles::kHeading);
-    file_ = Fd{open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)};
+  for (const auto& [earliest, latest, json] : notices)
+    subtitles_.add(recording.length(earliest), recording.length(latest), nlohmann::json::parse(json));
+  has_changed_ |= !notices.empty();
+}
+
+Result<> SubtitleFile::tend(Instant now, const Recording& recording) {
+  take_notices(recording);
+  if (writing_.valid()) {
+    if (writing_.wait_for(0s) == std::future_status::timeout) return {};
+    const Result<> written = writing_.get();
+    return std::exchange(has_failed_, !written) ? Result<>{} : written;
   }
-  has_failed_ = !file_ || ::write(file_.get(), text.data(), text.size()) != std::ssize(text) ||
-                (is_last && fdatasync(file_.get()) != 0);
-  if (!has_failed_) return {};
-  return fail("cannot write the subtitles to {} ({}); the transcript still has them", path_.native(),
-              errno_text());
+  if (now < write_at_ || !(std::exchange(has_changed_, false) || has_failed_)) return {};
+  write_at_ = now + kRewriteGap;
+  writing_ = std::async(std::launch::async | std::launch::deferred, &SubtitleFile::write, this,
+                        subtitles_.text(false));
+  return {};
+}
+
+Result<> SubtitleFile::finish(const Recording& recording) {
+  take_notices(recording);
+  if (writing_.valid()) writing_.wait();
+  return write(subtitles_.text(true));
+}
+
+Result<> SubtitleFile::write(const std::string& text) {
+  if (text.empty()) {
+    is_made_ = is_made_ && unlink(path_.c_str()) != 0;
+    return is_made_ ? fail("cannot delete {} ({})", path_.native(), errno_text()) : Result<>{};
+  }
+  is_made_ = is_made_ || Fd{open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)};
+  std::string draft = path_.native() + ".XXXXXX";
+  const Fd file{is_made_ ? mkostemp(draft.data(), O_CLOEXEC) : -1};
+  if (file) errno = ENOSPC;  // a short write gives no reason
+  if (file && ::write(file.get(), text.data(), text.size()) == std::ssize(text) &&
+      fdatasync(file.get()) == 0 && rename(draft.c_str(), path_.c_str()) == 0)
+    return {};
+  const std::string reason = errno_text();
+  if (file) unlink(draft.c_str());
+  return fail("cannot write the subtitles to {} ({}); the transcript still has them", path_.native(), reason);
 }
 
 }  // namespace tidemesh::recorder

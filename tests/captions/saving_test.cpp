@@ -15,18 +15,43 @@ api::CaptionLine line_at(int64_t ms, uint64_t number, std::string text, bool don
 }
 
 TEST(TheSubtitles, StandWhereTheWordsWereSaidInOrderAndOnce) {
-  Subtitles subtitles;
-  subtitles.add(0s, {kNoon, "order", {line_at(-60'000, 1, "Before the recording")}});
-  subtitles.add(5s, {kNoon + 5000, "order", {line_at(4000, 2, "Ye", false)}});
-  subtitles.add(9s, {kNoon + 9000, "order", {line_at(4000, 2, "Yes"), line_at(1000, 3, "<b> & -->")}});
-  EXPECT_EQ(subtitles.take(10s), "");
-  EXPECT_EQ(subtitles.take(20s),
-            "\n00:00:01.000 --> 00:00:02.500\nAda: &lt;b&gt; &amp; --&gt;\n"
-            "\n00:00:04.000 --> 00:00:05.500\nAda: Yes\n");
-  subtitles.add(1h,
+  Subtitles subtitles{0};
+  subtitles.add(0s, 0s, {kNoon, "order", {line_at(-60'000, 1, "Before the recording")}});
+  subtitles.add(5s, 5s, {kNoon + 5000, "order", {line_at(4000, 2, "Ye", false)}});
+  EXPECT_EQ(subtitles.text(false), "");
+  subtitles.add(9s, 9s, {kNoon + 9000, "order", {line_at(4000, 2, "Yes"), line_at(1000, 3, "<b> & -->")}});
+  const std::string first =
+      "WEBVTT\n\n00:00:01.000 --> 00:00:02.500\nAda: &lt;b&gt; &amp; --&gt;\n"
+      "\n00:00:04.000 --> 00:00:05.500\nAda: Yes\n";
+  EXPECT_EQ(subtitles.text(false), first);
+  subtitles.add(1h, 1h,
                 {kNoon + 3'600'000, "order", {line_at(4000, 2, "Yes"), line_at(3'600'000, 4, "Go", false)}});
-  EXPECT_EQ(subtitles.take(1h + 20s), "");
-  EXPECT_EQ(subtitles.take(1h + 20s, true), "\n01:00:00.000 --> 01:00:01.500\nAda: Go\n");
+  EXPECT_EQ(subtitles.text(false), first);
+  EXPECT_EQ(subtitles.text(true), first + "\n01:00:00.000 --> 01:00:01.500\nAda: Go\n");
+}
+
+TEST(TheSubtitles, KeepTheirPlacesIfTheRecorderIsHeldUp) {
+  Subtitles subtitles{0};
+  subtitles.add(0s, 0s, {kNoon, "order"});
+  subtitles.add(1s, 30s, {kNoon + 9000, "order", {line_at(9000, 1, "Yes")}});
+  EXPECT_THAT(subtitles.text(true), testing::HasSubstr("00:00:09.000 -->"));
+}
+
+TEST(TheSubtitles, FollowOneAnotherSlowlyEnoughToBeRead) {
+  Subtitles subtitles{kNoon};
+  subtitles.add(1s, 1s,
+                {kNoon + 1000, "order", {line_at(0, 1, std::string(100, 'a')), line_at(250, 2, "Yes")}});
+  EXPECT_THAT(subtitles.text(true), testing::AllOf(testing::HasSubstr("00:00:00.000 --> 00:00:04.000"),
+                                                   testing::HasSubstr("00:00:04.000 --> 00:00:05.500")));
+}
+
+TEST(TheSubtitles, SayWhatTheTranscriptDoesHoweverLateItChanges) {
+  Subtitles subtitles{kNoon};
+  subtitles.add(
+      0s, 0s,
+      {kNoon, "order", {line_at(0, 1, "Send 15", false), line_at(0, 2, "Oops"), line_at(0, 3, "Op", false)}});
+  subtitles.add(1h, 1h, {kNoon + 3'600'000, "next", {line_at(0, 1, "Send 1500"), line_at(0, 2, "")}});
+  EXPECT_EQ(subtitles.text(true), "WEBVTT\n\n00:00:00.000 --> 00:00:01.500\nAda: Send 1500\n");
 }
 
 TEST(TheTranscript, SaysWhereLinesAreMissing) {

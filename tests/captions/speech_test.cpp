@@ -92,7 +92,7 @@ TEST(ATypedLine, AlwaysHasASpeakerThatANodeTakes) {
   using testing::FieldsAre;
   EXPECT_THAT(parse_typed_line("no name"), FieldsAre("", ElementsAre("no name")));
   EXPECT_THAT(parse_typed_line("Ada\tone\ttwo\r"), FieldsAre("Ada", ElementsAre("one two")));
-  EXPECT_THAT(parse_typed_line("\x1b[DJos\xe9\thola"), FieldsAre("?[DJos?", ElementsAre("hola")));
+  EXPECT_THAT(parse_typed_line("\x1b[DJos\xe9\thola"), FieldsAre("?[DJosé", ElementsAre("hola")));
   const std::string longest(64, 'x');
   EXPECT_THAT(parse_typed_line(longest + "\ty"), FieldsAre(longest, ElementsAre("y")));
   EXPECT_THAT(parse_typed_line(longest + "x\ty"), FieldsAre("", ElementsAre(longest + "x y")));

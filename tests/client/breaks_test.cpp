@@ -45,7 +45,10 @@ TEST_F(AConnector, TellsItsOwnPauseFromItsNodes) {
   run_for(10s, well);
   run_for(1s, std::nullopt);
   now += 20s;
+  run_for(100ms, well);
+  EXPECT_TRUE(breaks.has_backlog()) << "that answer is from before the pause";
   run_for(10s, well);
+  EXPECT_FALSE(breaks.has_backlog());
   EXPECT_THAT(ended, ElementsAre(Pair(Kind::node_silent, 4), Pair(Kind::held_up, 20)));
 }
 

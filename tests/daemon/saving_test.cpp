@@ -223,6 +223,25 @@ TEST(Saving, WhoeverSendsAMessageAsTheNodeDiesIsToldThatItMayHaveBeenSaved) {
   EXPECT_THAT(sender.err(), HasSubstr("before you send it again"));
 }
 
+TEST(SlowDisk, SubtitlesThatWaitForItHoldUpNoPicture) {
+  const ScratchFolder folder;
+  const RunningNode host{kHost + kLocal, folder / "host"};
+  ASSERT_EQ(tell(host, "chair captioner " + host.status().id.to_string()).exit_code, 0);
+  Process recorder{on_slow_disk(
+      "STUCK_WHILE=" + folder / "stuck" + " STUCK_WRITE_OF=WEBVTT",
+      fmt::format("tidemesh record {} --height 360 --state {}", folder / "a.mp4", host.state()))};
+  ASSERT_TRUE(eventually([&] { return !recorder.out().empty(); })) << recorder.err();
+  write_file(folder / "stuck", "");
+  ASSERT_EQ(run("echo Hello | tidemesh caption --state " + host.state()).exit_code, 0);
+  ASSERT_TRUE(eventually([&] { return std::filesystem::exists(folder / "a.vtt"); }));
+  for (int count = 0; count < 3; ++count) {
+    const size_t size = read_file(folder / "a.mp4").size();
+    ASSERT_TRUE(eventually([&] { return read_file(folder / "a.mp4").size() > size; }));
+  }
+  std::filesystem::remove(folder / "stuck");
+  EXPECT_TRUE(eventually([&] { return read_file(folder / "a.vtt").ends_with("Hello\n"); }));
+}
+
 TEST(Saving, ARecorderSaysThatItsNodeWasRemoved) {
   const ScratchFolder folder;
   const RunningNode host{kHost + kLocal, folder / "host"};

@@ -51,5 +51,26 @@ TEST(ARecorderThatIsHeldUp, KeepsAllTheSpeechThatItsNodeHadMeanwhile) {
   EXPECT_GE(heard, taken - 3) << recorder.err();
 }
 
+TEST(ARecorder, FailsIfItsNodeHangsEvenJustBeforeTheEnd) {
+  const ScratchFolder folder;
+  RunningNode host{kHost + kLocal, folder / "host"};
+  Process recorder{fmt::format("tidemesh record {} --height 360 --state {}", folder / "a.mp4", host.state())};
+  ASSERT_TRUE(eventually([&] { return !recorder.out().empty(); })) << recorder.err();
+  host.signal(SIGSTOP);
+  recorder.signal(SIGINT);
+  EXPECT_EQ(recorder.wait(), 1);
+  host.signal(SIGCONT);
+  EXPECT_NE(recorder.err().find("the node does not answer"), std::string::npos) << recorder.err();
+}
+
+TEST(ARecorder, DoesNotLeaveOldSubtitlesBesideANewFilm) {
+  const ScratchFolder folder;
+  const RunningNode host{kHost + kLocal, folder / "host"};
+  write_file(folder / "a.vtt", "yesterday's");
+  EXPECT_EQ(
+      run(fmt::format("timeout 20 tidemesh record {} --state {}", folder / "a.mp4", host.state())).exit_code,
+      1);
+}
+
 }  // namespace
 }  // namespace tidemesh

@@ -42,6 +42,23 @@ TEST(Publisher, FramesThatCameWhileTheNodeKeptOneWaitingAreNotStampedAsFresh) {
   EXPECT_EQ(handed_at(), now);
 }
 
+TEST(Publisher, FailsIfEveryFrameWasRefused) {
+  int ends[2];
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends), 0);
+  const Fd node{ends[1]};
+  Client client{Fd{ends[0]}, [] { return Instant{100s}; }};
+  Publisher publisher{client};
+  ASSERT_TRUE(publisher.turn_on(Track::speech, Codec::opus, {}));
+  for (const bool is_taken : {false, true}) {
+    Bytes bytes;
+    api::encode(is_taken ? api::Notice{api::Published{}} : api::Refused{api::type_of(api::Publish{}), "no"},
+                bytes);
+    ASSERT_EQ(write(node.get(), bytes.data(), bytes.size()), std::ssize(bytes));
+    publisher.publish(Track::speech, {Bytes(40), Role::standalone});
+    EXPECT_EQ(publisher.outcome().has_value(), is_taken);
+  }
+}
+
 TEST(Publisher, SaysOnceThatAFeedHasTooFewKeyFrames) {
   int ends[2];
   ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends), 0);

@@ -101,6 +101,17 @@ TEST_F(ManyMicrophones, TheLoudestAndTheChairAreHeardAndTheRestCostNothing) {
   }
 }
 
+TEST_F(ManyMicrophones, AListenerIsToldWhenAVoiceMayBeHeldBack) {
+  open(20);
+  std::ranges::fill(levels, 75);
+  std::fill_n(levels.begin(), 3, kLoud);
+  talk_for(3s);
+  EXPECT_EQ(nodes[3]->status(now).voices_capped, 0);
+  std::fill_n(levels.begin(), 9, kLoud);
+  talk_for(2s);
+  EXPECT_GT(nodes[3]->status(now).voices_capped, 0);
+}
+
 TEST_F(ManyMicrophones, AllWhoBeginAtOnceAreSoonDownToAFew) {
   open(100);
   std::ranges::fill(levels, kNoise);

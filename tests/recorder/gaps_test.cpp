@@ -110,9 +110,29 @@ TEST(Gaps, AHostIsCutOffIfItStillListsThoseWhomItHasLost) {
   for (const size_t listed : {1, 3}) {
     Gaps gaps;
     gaps.note_status({.joined = true, .members = 3, .links = 2}, {});
-    for (int times = 0; times < 2; ++times) gaps.note_status({.joined = true, .members = listed}, {});
+    for (int times = 0; times < 2; ++times)
+      gaps.note_status({.joined = true, .members = listed, .out_of_touch = listed - 1}, {});
     EXPECT_EQ(gaps.take().empty(), listed == 1);
   }
+}
+
+TEST(Gaps, VoicesThatMayBeHeldBackAreToldOf) {
+  Gaps gaps;
+  for (int times = 0; times < 2; ++times) gaps.note_status({.joined = true, .voices_capped = 7}, {});
+  EXPECT_EQ(gaps.take(), Losses{});
+  gaps.note_status({.joined = true, .voices_capped = 8}, {});
+  EXPECT_EQ(gaps.take(), (Losses{{PeerId{}, Loss::many_voices}}));
+}
+
+TEST(TheReportOfLosses, SaysWhenEachWasThoughItWarnsOnlyOnce) {
+  LossReport report;
+  EXPECT_EQ(report.times(), "");
+  EXPECT_TRUE(report.note({}, "", Loss::node_silent, 5s, 6s));
+  for (Duration to = 55min; to < 65min; to += 1s)
+    EXPECT_FALSE(report.note({}, "", Loss::node_silent, 55min, to));
+  EXPECT_TRUE(report.note(kAda, "Ada", Loss::missed_speech, -1s, 20s));
+  EXPECT_TRUE(report.lines().at(0).starts_with("at 0:05-0:07, 55:00-1:05:00: the node"));
+  EXPECT_EQ(report.times(), "0:00-0:21, 55:00-1:05:00");
 }
 
 class SilentCamera : public testing::Test {
@@ -163,7 +183,7 @@ TEST_F(SilentCamera, IsNotBlamedForWhatThisNodeCannotFetch) {
   picture();
   status.streams = {{kAda, Track::video, StreamState::shed}};
   EXPECT_EQ(after_seconds(20), (Losses{{kAda, Loss::missed_video}}));
-  status = {.joined = true, .members = 3};
+  status = {.joined = true, .members = 3, .out_of_touch = 2};
   EXPECT_EQ(after_seconds(20), (Losses{{PeerId{}, Loss::out_of_meeting}}));
 }
 

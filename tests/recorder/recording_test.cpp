@@ -389,6 +389,19 @@ TEST_F(RecordingTest, SaysSoIfItHasLeftOutSecondsOfPictures) {
   EXPECT_THAT(recording.take_warnings(), testing::ElementsAre(HasSubstr("5 s without a picture")));
 }
 
+TEST_F(RecordingTest, CountsEachShorterFreezeToo) {
+  recording.set_scene({.subjects = {{kAda}}});
+  for (int times = 0; times < 2; ++times, now += 1500ms) run_for(5s);
+  run_for(1s);
+  EXPECT_EQ(recording.losses().times(), "0:04-0:07, 0:11-0:13");
+}
+
+TEST_F(RecordingTest, SaysSoIfNoFontHasAName) {
+  recording.set_scene({.names = {{kAda, "Ada"}, {kBo, "\U000ABCDE"}}, .subjects = {{kAda}, {kBo}}});
+  run_for(1s);
+  EXPECT_THAT(recording.take_warnings(), testing::ElementsAre(HasSubstr("name \U000ABCDE")));
+}
+
 TEST_F(RecordingTest, RubbishFromAMemberSpoilsNothing) {
   recording.set_scene({.names = {{kAda, std::string(64, 'W')}}, .subjects = {{kAda}, {kAda, true}, {kBo}}});
   show(kBo, 200);

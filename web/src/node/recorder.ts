@@ -4,6 +4,8 @@ import { post } from "./form";
 const LOOK_MS = 500;
 // The recorder says when a trouble begins, and not when it ends.
 const COMPLAINT_SHOWN_MS = 15_000;
+// How the recorder begins to fail when it has written its file to the end.
+const LACKS = "the file lacks";
 
 const WORDS = {
   started: (file: string): string => t("Recording to {file}. Everybody can see that you do.", { file }),
@@ -71,6 +73,8 @@ export class Recorder {
     if (on && complaint)
       this.told = { tone: "warn", text: () => (isFresh ? WORDS.complains(complaint) : WORDS.marred(file)) };
     else if (on) this.told = { tone: "good", text: () => WORDS.started(file) };
+    else if (failed && complaint.startsWith(LACKS))
+      this.told = { tone: "warn", text: () => `${WORDS.saved(file)} ${WORDS.complains(complaint)}` };
     // A node that has been restarted knows of no file.
     else if (failed || (this.on && !file))
       this.told = { tone: "warn", text: () => WORDS.failed(lastFile, complaint) };

@@ -34,6 +34,17 @@ export const warnings = {
   "their speech did not reach this program in time": "su voz no llegó a tiempo a este programa",
   "their video does not reach this node, or its line has no room for it":
     "su video no llega a este nodo o no cabe en la conexión",
+  "the file lacks some of the meeting, at {times}": "al archivo le falta parte de la reunión, en {times}",
+  "the node does not answer, and nothing is recorded meanwhile":
+    "el nodo no responde, y entretanto no se graba nada",
+  "six people sound at once among many microphones, and any quieter voice is not recorded":
+    "suenan seis personas a la vez entre muchos micrófonos, y no se graba ninguna voz más baja",
+  "the picture stands still, because this program was held up or the disk or the encoder has stalled":
+    "la imagen está detenida porque este programa se demoró o el disco o el codificador se atascó",
+  "no font here has the letters of the name {name}, so its id is shown too; install the Noto fonts":
+    "ninguna fuente tiene las letras del nombre {name}, así que se muestra también su id; instale las fuentes Noto",
+  "cannot write the subtitles to {file} ({error}); the transcript still has them":
+    "no se pueden escribir los subtítulos en {file} ({error}); siguen en la transcripción",
   "the disk or the encoder has stalled": "el disco o el codificador se atascó",
   "nothing could be recorded for {count} min, and that time is left out of the file":
     "no se pudo grabar nada durante {count} min, y ese tiempo se omite del archivo",

@@ -1,0 +1,13 @@
+# Speech that never reached the engine left no mark in the transcript
+
+**How it showed.** The captioning program or its node was paused, or a node was cut off, for 12 s. Six utterances were missing, with no mark or warning. Ctrl-C dropped what the engine still had. By reading, so did a node that was catching up, and an utterance was cut to four lines in silence. Typed lines in Latin-1 lost their accents.
+
+**Cause.** The program ignored missed frames and refusals, read no status, and skipped the time that it had been paused for.
+
+**Fix.** `Transcriber` goes on only as far as it has read, so its own pause loses nothing. It shares `Breaks` and `MissedSpeech` with the recorder, and writes a caption such as `[… 12 s]` for each loss. It sends a line again after a refusal that will pass. Ctrl-C finishes the work, and a second one marks it as missing. The command fails if anything was lost. Bytes that are not UTF-8 are read as Windows-1252.
+
+**Tests.** `ATranscriber.*`, `ATypedLine.*`.
+
+**Cost.** Ctrl-C takes as long as the engine is behind. A member who falls silent gives only a warning, unless some of their speech is known to be missed: in a large call a mark for each would fill the captions.
+
+**Found by** testers of the connectors and of the clients.

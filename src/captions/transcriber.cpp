@@ -1,0 +1,163 @@
+#include "captions/transcriber.h"
+
+#include <nlohmann/json.hpp>
+
+#include "captions/lines.h"
+
+namespace tidemesh::captions {
+namespace {
+
+// Beyond the meeting's deadline: by then the speech for a moment has come.
+constexpr Duration kSpeechSlack = 100ms;
+// Its machine has slept, and hours of silence would take long to go through.
+constexpr Duration kLongestSilence = 10s;
+constexpr Duration kLongestAgo = 10min;  // that a node takes
+// A loss that lasts is noted about once a second.
+constexpr Duration kGapEndsAfter = 2s;
+constexpr Duration kLongestUnmarked = 30s;
+
+}  // namespace
+
+api::Act caption_act(const std::string& speaker, const std::string& text, Duration ago) {
+  const nlohmann::json act{{"do", "caption"},
+                           {"speaker", speaker},
+                           {"text", text},
+                           {"ago_ms", std::clamp(ago, Duration{}, kLongestAgo) / 1ms}};
+  return {act.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
+}
+
+bool will_pass(std::string_view refusal) { return refusal.ends_with("a moment"); }
+
+void Transcriber::take_turn(Instant now, const std::optional<api::Notice>& notice) {
+  now_ = now;
+  if (breaks_.take_turn(now)) out_.tell_node(api::GetStatus{});
+  // Time goes on only as far as has been read, or the speech that waits after a pause would lose its place.
+  if (!notice && !breaks_.has_backlog()) cut_speech(now);
+  if (notice) std::visit([this](const auto& which) { handle(which); }, *notice);
+  follow_losses();
+  while (const std::optional<Engine::Heard> heard = engine_.poll(now)) take(*heard);
+  send_line();
+}
+
+bool Transcriber::is_done() const {
+  return now_ - lag_ >= stopped_at_ && mixer_.taken() == mixer_.end() && cutter_.is_idle() &&
+         engine_.is_idle() && gaps_.empty() && unsent_.empty() && unanswered_.empty();
+}
+
+void Transcriber::handle(const api::Welcome& welcome) {
+  self_ = welcome.id;
+  lag_ = welcome.deadline + kSpeechSlack;
+  // Watching its own node brings what this user says.
+  out_.tell_node(Watch{{self_}});
+}
+
+void Transcriber::handle(const api::Frame& frame) {
+  if (!is_listening() || frame.info.codec != Codec::opus || track_of(frame.stream) != Track::speech) return;
+  missed_.note_played(frame);
+  const Instant sent_at = std::min(frame.sent_at, frame.read_at);
+  cut_speech(sent_at);
+  const Duration sent = sent_at - start_;
+  if (!mixer_.add(frame.source, mixer_.samples_in(sent - frame.info.capture_lead), frame.data, sent))
+    missed_.note_missed({frame.source, frame.stream, frame.number, frame.number});
+}
+
+void Transcriber::handle(const Status& status) {
+  breaks_.note_status(now_, status);
+  missed_.note_status(status);
+}
+
+void Transcriber::handle(const api::MeetingState& notice) {
+  const auto state = nlohmann::json::parse(notice.json);
+  for (const nlohmann::json& person : state["people"])
+    names_[PeerId::parse(person["id"].get<std::string>()).value_or(PeerId{})] = person["name"];
+  const bool is_named = state.value("captioner", "") == self_.to_string();
+  if (state["standing"] == "catching_up" || std::exchange(is_named_, is_named) == is_named) return;
+  out_.report(is_named ? "Writing captions. Ctrl-C ends it."
+                       : fmt::format("Waiting for a chair to name this node: tidemesh chair captioner {:.8}",
+                                     self_.to_string()));
+}
+
+void Transcriber::handle(const api::Done& /*done*/) {
+  if (!unanswered_.empty()) unanswered_.pop_front();
+}
+
+void Transcriber::handle(const api::Refused& refused) {
+  if (refused.request != api::type_of(api::Act{}) || unanswered_.empty()) return out_.warn(refused.reason);
+  if (will_pass(refused.reason)) {
+    unsent_.push_front(std::move(unanswered_.front()));
+  } else {
+    is_whole_ = false;
+    out_.warn(fmt::format("the caption \"{}\" was refused: {}", unanswered_.front().text, refused.reason));
+  }
+  unanswered_.pop_front();
+}
+
+void Transcriber::cut_speech(Instant until) {
+  const auto next = [this] { return start_ + mixer_.time_of(mixer_.taken()); };
+  while (next() + lag_ <= until) {
+    if (until > next() + lag_ + kLongestSilence && mixer_.taken() == mixer_.end() && cutter_.is_idle())
+      start_ += until - lag_ - next();
+    const Instant at = next();
+    for (Utterance& each : cutter_.add(at, mixer_.take(UtteranceCutter::kStepSamples)))
+      engine_.add(std::move(each));
+  }
+}
+
+void Transcriber::follow_losses() {
+  for (const Break::Kind kind : {Break::Kind::node_silent, Break::Kind::cut_off}) {
+    if (const std::optional<Instant> since = breaks_.since(kind)) note_gap({}, *since, cause_of(kind));
+  }
+  // The node keeps the speech while this program is held up, and says what it missed of members who come
+  // back.
+  while (const std::optional<Break> news = breaks_.poll()) {
+    if (news->kind == Break::Kind::out_of_touch && !news->is_over() && is_listening())
+      out_.warn(cause_of(news->kind));
+  }
+  for (const auto& [source, length] : missed_.take())
+    note_gap(source, now_ - length, fmt::format("what {} said has not come in time", names_[source]));
+  std::erase_if(gaps_, [this](const auto& each) {
+    const auto& [speaker, gap] = each;
+    // A mark for the node's own break could not go anywhere before that is over.
+    const bool is_long = speaker != PeerId{} && gap.to - gap.from >= kLongestUnmarked;
+    if (is_listening() && now_ < gap.to + kGapEndsAfter && !is_long) return false;
+    unsent_.push_back({speaker, gap.from, gap_mark(gap.to - gap.from)});
+    return true;
+  });
+}
+
+void Transcriber::note_gap(const PeerId& speaker, Instant from, const std::string& why) {
+  if (!is_listening()) return;
+  is_whole_ = false;
+  const auto [gap, is_new] = gaps_.try_emplace(speaker, Gap{from, now_});
+  gap->second = {std::min(gap->second.from, from), now_};
+  if (is_new) out_.warn("some speech is not captioned: " + why);
+}
+
+void Transcriber::take(const Engine::Heard& heard) {
+  std::vector<std::string> lines = cut_into_lines(heard.words.value_or(""));
+  // Nobody says more in one breath, but an engine that has lost its way repeats itself.
+  constexpr size_t kMostLines = 4;
+  if (!heard.words || lines.size() > kMostLines) {
+    is_whole_ = false;
+    out_.warn("the engine has missed some speech: " +
+              (heard.words ? "it printed more than can have been said" : heard.words.error().message));
+    lines.resize(std::min(lines.size(), kMostLines));
+    lines.push_back(gap_mark());
+  }
+  Instant began = heard.began;
+  for (std::string& text : lines) {
+    unsent_.push_back({heard.speaker, began, std::move(text)});
+    began += kLineSpacing;
+  }
+}
+
+// A paused node would date a line from when it reads it.
+void Transcriber::send_line() {
+  if (unsent_.empty() || now_ < sent_at_ + kLineSpacing || breaks_.is_on(Break::Kind::node_silent)) return;
+  const Line& line = unanswered_.emplace_back(std::move(unsent_.front()));
+  unsent_.pop_front();
+  out_.tell_node(caption_act(names_[line.speaker], line.text, now_ - line.began));
+  sent_at_ = now_;
+}
+
+}  // namespace tidemesh::captions

@@ -1,0 +1,83 @@
+#pragma once
+
+#include "captions/engine.h"
+#include "client/breaks.h"
+#include "client/messages.h"
+#include "client/missed_speech.h"
+
+namespace tidemesh::captions {
+
+inline constexpr Duration kLineSpacing = 250ms;  // a little more than a node asks
+
+api::Act caption_act(const std::string& speaker, const std::string& text, Duration ago);
+// The node has not taken the caption, and soon would.
+bool will_pass(std::string_view refusal);
+
+// Has an engine write down what a node hears, and marks whatever it could not. It has no clock or socket.
+class Transcriber {
+ public:
+  struct Outputs {
+    std::function<void(const api::Request&)> tell_node;
+    std::function<void(const std::string&)> report;
+    std::function<void(const std::string&)> warn;
+  };
+
+  Transcriber(Instant now, Engine::Recognise recognise, Outputs outputs)
+      : out_(std::move(outputs)), engine_(std::move(recognise)), breaks_(now), now_(now), start_(now) {}
+
+  // With no notice, the socket is empty.
+  void take_turn(Instant now, const std::optional<api::Notice>& notice);
+  // What has been said so far is still written down.
+  void stop_listening() { stopped_at_ = std::min(stopped_at_, now_); }
+  // It is marked as missing instead.
+  void hurry() { engine_.give_up(); }
+  bool is_done() const;
+  bool is_whole() const { return is_whole_; }
+
+ private:
+  struct Line {
+    PeerId speaker;
+    Instant began;
+    std::string text;
+  };
+  struct Gap {
+    Instant from;
+    Instant to;
+  };
+
+  void handle(const api::Welcome& welcome);
+  void handle(const api::Frame& frame);
+  void handle(const MissedFrames& missed) { missed_.note_missed(missed); }
+  void handle(const Status& status);
+  void handle(const api::MeetingState& notice);
+  void handle(const api::Done& done);
+  void handle(const api::Refused& refused);
+  void handle(const auto& /*notice*/) {}
+  bool is_listening() const { return is_named_ == true && now_ - lag_ < stopped_at_; }
+  void cut_speech(Instant until);
+  void follow_losses();
+  void note_gap(const PeerId& speaker, Instant from, const std::string& why);
+  void take(const Engine::Heard& heard);
+  void send_line();
+
+  Outputs out_;
+  Engine engine_;
+  sound::Mixer mixer_{kSampleRate, media::SpeechLag::Burst::batch};
+  UtteranceCutter cutter_;
+  Breaks breaks_;
+  MissedSpeech missed_;
+  Instant now_;
+  Instant start_;  // of the mixer's time
+  Instant stopped_at_ = kNever;
+  Duration lag_{};
+  PeerId self_;
+  std::optional<bool> is_named_;
+  std::map<PeerId, std::string> names_;
+  std::map<PeerId, Gap> gaps_;  // that have no mark yet
+  std::deque<Line> unsent_;
+  std::deque<Line> unanswered_;
+  Instant sent_at_ = kLongAgo;
+  bool is_whole_ = true;
+};
+
+}  // namespace tidemesh::captions

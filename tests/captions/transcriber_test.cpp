@@ -1,0 +1,119 @@
+#include "captions/transcriber.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "captions/lines.h"
+#include "sound/tones.h"
+
+namespace tidemesh::captions {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+
+// In virtual time, with a node at which Ada says a word each 2 s.
+class ATranscriber : public testing::Test {
+ protected:
+  ATranscriber() {
+    const nlohmann::json state{{"people", nlohmann::json::array()},
+                               {"standing", "admitted"},
+                               {"captioner", PeerId{{9}}.to_string()}};
+    unread = {api::Welcome{.id = PeerId{{9}}, .deadline = 150ms}, api::MeetingState{state.dump()}};
+  }
+  void answer(const api::Request& request) {
+    if (std::holds_alternative<api::GetStatus>(request)) unread.emplace_back(status);
+    const auto* act = std::get_if<api::Act>(&request);
+    if (act == nullptr) return;
+    if (refusal.empty()) saved.push_back(nlohmann::json::parse(act->json)["text"]);
+    unread.push_back(refusal.empty() ? api::Notice{api::Done{}}
+                                     : api::Refused{api::type_of(request), refusal});
+  }
+  void step() {
+    now += 20ms;
+    if (is_paused) return;
+    for (const api::Notice& notice : is_node_paused ? std::vector<api::Notice>{} : std::exchange(unread, {}))
+      transcriber.take_turn(now, notice);
+    transcriber.take_turn(now, std::nullopt);
+  }
+  void say_words(int count, bool arrive = true) {
+    for (int frame = 0; frame < 100 * count; ++frame, step()) {
+      if (!arrive || frame % 100 < 50) continue;
+      const Bytes packet = encoder.encode(tone.next(960));
+      unread.emplace_back(api::Frame{{ada, speech, 0, {.codec = Codec::opus}, now, now + 1s, packet}, now});
+    }
+  }
+  // The engine's threads run in real time, so this goes nearly as slowly.
+  std::vector<std::string> finish() {
+    transcriber.stop_listening();
+    for (const Instant end = now + 1min; !transcriber.is_done() && now < end; step())
+      std::this_thread::sleep_for(5ms);
+    return saved;
+  }
+
+  const PeerId ada{{1}};
+  const StreamId speech = stream_of(RunTag{2}, Track::speech);
+  sound::Tone tone{500, 0.3F, sound::kFullRate};
+  sound::Encoder encoder{{}};
+  Instant now{100s};
+  Status status{.joined = true, .links = 1};
+  std::vector<api::Notice> unread;
+  bool is_paused = false;
+  bool is_node_paused = false;
+  std::string refusal;
+  std::string words = "word";
+  std::vector<std::string> saved;
+  Transcriber transcriber{now,
+                          [this](ByteView) { return words; },
+                          {.tell_node = [this](const api::Request& request) { answer(request); },
+                           .report = [](const std::string&) {},
+                           .warn = [](const std::string&) {}}};
+};
+
+TEST_F(ATranscriber, LosesNothingToItsOwnPauseToANodeThatCatchesUpOrToCtrlC) {
+  say_words(1);
+  is_paused = true;
+  say_words(6);
+  is_paused = false;
+  refusal = "this node is still catching up with the meeting; try again in a moment";
+  say_words(2);
+  refusal.clear();
+  EXPECT_EQ(finish(), std::vector<std::string>(9, "word"));
+  EXPECT_TRUE(transcriber.is_whole());
+}
+
+TEST_F(ATranscriber, MarksTheTimeInWhichItsNodeHung) {
+  say_words(1);
+  is_node_paused = true;
+  say_words(6, false);
+  is_node_paused = false;
+  say_words(1);
+  EXPECT_THAT(finish(), testing::UnorderedElementsAre("word", "[… 13 s]", "word"));
+  EXPECT_FALSE(transcriber.is_whole());
+}
+
+TEST_F(ATranscriber, MarksACutAndSpeechThatWasMissed) {
+  say_words(1);
+  unread.emplace_back(MissedFrames{ada, speech, 1, 250});
+  status = {.joined = true, .out_of_touch = 1, .links_lost = 1};
+  say_words(5, false);
+  EXPECT_THAT(finish(), testing::AllOf(Contains("[… 5 s]"), Contains(testing::Truly(is_gap_mark)).Times(2)));
+}
+
+TEST_F(ATranscriber, MarksWhatItCutsOff) {
+  words = std::string(1000, 'a');
+  say_words(1);
+  EXPECT_THAT(finish(), Contains("[…]"));
+}
+
+TEST(ATypedLine, MayBeInAWindowsCodePage) {
+  const TypedLine line = parse_typed_line("Jos\xe9\t\x93\xbfQu\xe9?\x94 s\xc3\xad\r");
+  EXPECT_EQ(line.speaker, "José");
+  EXPECT_THAT(line.captions, ElementsAre("“¿Qué?” sí"));
+  EXPECT_EQ(parse_typed_line("\xef\xbb\xbfJo\tYes").speaker, "Jo");
+}
+
+}  // namespace
+}  // namespace tidemesh::captions
