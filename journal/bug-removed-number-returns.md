@@ -4,12 +4,12 @@
 
 **Cause.** A number was barred only if its call saw the removal. The bar was in memory, and was out of the table while the next call lasted.
 
-**Fix.** The bridge notes every call's key under a mark of its number, on the disk (`CallerBook`). The node tells it who is removed, now and at each change. A call is refused or ended if an earlier one from its number is removed. Somebody who was in the meeting on another line when it began does not count as earlier, since an office's lines share a number.
+**Fix.** The bridge notes every call's id under a mark of its number, on the disk (`CallerBook`). The node tells it who is removed, now and at each change. A call is refused or ended if an earlier one from its number is removed. Somebody who was in the meeting on another line when it began does not count as earlier, since an office's lines share a number.
 
 **Not taken.** Keys that follow from the number would need no file, but a forged number could then pass for somebody who was admitted.
 
 **Tests.** `Calls.FromANumberStayOut...`, `Calls.OfOthersGoOn...`, `PeopleOfAClient.LearnOfOrders...`, `feeds.BridgeCalls`.
 
-**Cost.** A file of 81 bytes a call, for the last 8,192 and all that were removed. Whoever has that file and the link can test guesses at the numbers. One more request and notice.
+**Cost.** A file of 49 bytes a call, for the last 8,192 and all that were removed. Whoever has that file and the link can test guesses at the numbers. One more request and notice.
 
 **Found by** the testers of the connectors and of the guards.

@@ -44,7 +44,8 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, SetGuestLink>)      code(m.text);
   else if constexpr (Is<M, GuestGap>)          code(m.number, m.frames);
   else if constexpr (Is<M, LoseGuest>)         code(m.number, m.heard_at);
-  else if constexpr (Is<M, GuestPast>)         code(m.number, m.mutes, m.lowering, m.uncounted);
+  else if constexpr (Is<M, GuestPast>)         code(m.number, m.mutes, m.lowering, m.uncounted,
+                                                    m.latest_question, m.captioner);
   else if constexpr (Is<M, Removed>)           code(m.ids);
   else if constexpr (Is<M, GuestState>)        code(m.number, m.id, m.standing,
                                                     m.muted, m.held, m.hand, m.recorded,

@@ -220,9 +220,11 @@ struct GuestState {
 // What has happened to a guest, perhaps while its node was away. Each is zero until it has happened once.
 struct GuestPast {
   uint32_t number = 0;
-  uint64_t mutes = 0;      // it changes whenever a chair stops their microphone
-  uint64_t lowering = 0;   // the same, for their hand
-  uint64_t uncounted = 0;  // the latest question that was closed without their last ballot
+  uint64_t mutes = 0;            // it changes whenever a chair stops their microphone
+  uint64_t lowering = 0;         // the same, for their hand
+  uint64_t uncounted = 0;        // the latest question that was closed without their last ballot
+  uint64_t latest_question = 0;  // the one that was asked last, whether open or not
+  uint64_t captioner = 0;        // the order that names one, while there is one
 
   bool operator==(const GuestPast&) const = default;
 };

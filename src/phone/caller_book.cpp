@@ -4,12 +4,10 @@
 #include <cctype>
 #include <utility>
 
-#include "wire/local_guest_key.h"
-
 namespace tidemesh::phone {
 namespace {
 
-// Rows of a mark, a key, an id and a flag follow it, and then a checksum of it all.
+// Rows of a mark, an id and a flag follow it, and then a checksum of it all.
 constexpr uint8_t kFormat = 1;
 
 Mac checksum_of(ByteView bytes) { return mac_of({}, bytes); }
@@ -40,7 +38,6 @@ Result<CallerBook> CallerBook::parse(std::string_view saved) {
   while (in.ok() && !in.empty()) {
     Row& row = book.rows_.emplace_back();
     in.fill(row.line);
-    in.fill(row.key);
     in.fill(row.id.key);
     row.was_removed = in.u8() != 0;
   }
@@ -54,7 +51,6 @@ std::optional<std::string> CallerBook::take_unsaved() {
   out.u8(kFormat);
   for (const Row& row : rows_) {
     out.bytes(row.line);
-    out.bytes(row.key);
     out.bytes(row.id.key);
     out.u8(row.was_removed ? 1 : 0);
   }
@@ -62,17 +58,17 @@ std::optional<std::string> CallerBook::take_unsaved() {
   return std::string{bytes.begin(), bytes.end()};
 }
 
-void CallerBook::add(const Mac& line, const Seed& key) {
+void CallerBook::add(const Mac& line, const PeerId& id) {
   if (std::cmp_greater_equal(std::ranges::count(rows_, false, &Row::was_removed), kMostCalls))
     rows_.erase(std::ranges::find(rows_, false, &Row::was_removed));
-  rows_.push_back({line, key, local_guest_identity(key).id()});
+  rows_.push_back({line, id});
   has_changed_ = true;
 }
 
-void CallerBook::set_removed(const std::set<PeerId>& ids, bool was_removed) {
+void CallerBook::keep(const std::set<PeerId>& removed) {
   for (Row& row : rows_) {
-    if (row.was_removed == was_removed || !ids.contains(row.id)) continue;
-    row.was_removed = was_removed;
+    if (row.was_removed || !removed.contains(row.id)) continue;
+    row.was_removed = true;
     has_changed_ = true;
   }
 }

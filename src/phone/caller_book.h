@@ -18,17 +18,17 @@ class CallerBook {
 
   struct Row {
     Mac line;
-    Seed key;
     PeerId id;
-    bool was_removed = false;  // and has not been in since
+    bool was_removed = false;
   };
 
   // Nothing for a number that is withheld.
   static std::optional<Mac> line_of(const Seed& meeting_secret, std::string_view number);
   static Result<CallerBook> parse(std::string_view saved);
 
-  void add(const Mac& line, const Seed& key);
-  void set_removed(const std::set<PeerId>& ids, bool was_removed);
+  void add(const Mac& line, const PeerId& id);
+  // For good.
+  void keep(const std::set<PeerId>& removed);
   std::vector<Row> calls_from(const Mac& line) const;
   // All of it, if it has changed since the last call.
   std::optional<std::string> take_unsaved();

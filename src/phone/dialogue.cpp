@@ -77,7 +77,7 @@ void Dialogue::command(Instant now, char key) {
     say_instead(std::nullopt);  // they are told once the meeting has it
   } else if (key == '7') {
     say_instead(state_.choices != 0 ? Prompt::vote_choose : news_of_vote(state_));
-    choosing_on_ = state_.question;
+    choosing_on_ = is_question_untold_ ? 0 : state_.question;
     if (state_.choices != 0) choosing_until_ = now + kTimeToChoose;
   } else {
     say_instead(Prompt::keys);
@@ -116,8 +116,10 @@ void Dialogue::follow(Instant now, const api::GuestState& state) {
 // No chair can turn a caller's microphone on, and none of this depends on having seen the order in force.
 void Dialogue::follow(const api::GuestPast& past) {
   if (stage_ != Stage::joined) return;
+  const bool was_captioned = past_ && past_->captioner != 0;
   const api::GuestPast before = std::exchange(past_, past).value_or(past);
   if (past.mutes != before.mutes) mute();
+  if (past.captioner != 0 && !was_captioned) say(Prompt::captioned);
   if (past.lowering != before.lowering && !is_in() && std::exchange(is_hand_wanted_, false))
     say(Prompt::hand_down);
   if (past.uncounted == 0) past_->uncounted = before.uncounted;
@@ -194,7 +196,12 @@ void Dialogue::follow_orders() {
     unsaid_.push_front(Prompt::recorded);
   }
   awaits_notice_ &= state_.recorded;
-  if (state_.question != before.question && state_.question != 0) say(news_of_vote(state_));
+  if (state_.question != before.question) {
+    is_question_untold_ =
+        before.question != 0 && state_.question != 0 && past_ && state_.question != past_->latest_question;
+    if (is_question_untold_) say(Prompt::vote_changed);
+    say(state_.question != 0 ? news_of_vote(state_) : Prompt::vote_closed);
+  }
   microphone_ = microphone_ && !state_.muted;
   if (state_.muted != before.muted) say(state_.muted ? Prompt::muted : Prompt::unmuted);
   if (state_.hand == before.hand) return;
@@ -253,11 +260,22 @@ bool Dialogue::is_true(Prompt prompt) const {
       return !microphone_ && !state_.muted;
     case Prompt::recorded:
       return inside_ && inside_->recorded;
+    case Prompt::captioned:
+      return past_ && past_->captioner != 0;
+    case Prompt::vote_changed:
+      return is_question_untold_;
+    case Prompt::vote_closed:
+      return inside_ && inside_->question == 0;
     case Prompt::vote_open:
       return inside_ && inside_->question != 0;
     default:
       return true;
   }
+}
+
+void Dialogue::note_said(Prompt prompt) {
+  awaits_notice_ &= prompt != Prompt::recorded;
+  is_question_untold_ &= prompt != Prompt::vote_changed;
 }
 
 void Dialogue::put_back(Prompt prompt) {

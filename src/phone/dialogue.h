@@ -51,7 +51,7 @@ class Dialogue {
 
   std::optional<Prompt> take_prompt();
   // Of the one that was taken last: it was heard to its end, or else is to be said again.
-  void note_said(Prompt prompt) { awaits_notice_ &= prompt != Prompt::recorded; }
+  void note_said(Prompt prompt);
   void put_back(Prompt prompt);
   // Whether what is being said should be cut short.
   bool take_interruption() { return std::exchange(interrupts_, false); }
@@ -87,7 +87,8 @@ class Dialogue {
   bool is_hand_wanted_ = false;
   std::optional<bool> hand_to_send_;
 
-  uint64_t choosing_on_ = 0;  // the question that was open at their *7
+  bool is_question_untold_ = false;  // a close has brought an older one back
+  uint64_t choosing_on_ = 0;         // the question that was open at their *7
   Instant choosing_until_ = kLongAgo;
   std::optional<api::GuestVote> vote_to_send_;
   std::optional<api::GuestVote> uncounted_;

@@ -50,6 +50,12 @@ constexpr Wording kWordings[] = {
     {Prompt::hand_up, "Your hand is raised.", "Ha levantado la mano."},
     {Prompt::hand_down, "Your hand is lowered.", "Su mano está bajada."},
     {Prompt::recorded, "This meeting is being recorded.", "Esta reunión se está grabando."},
+    {Prompt::captioned, "What is said in this meeting is written down as captions, and saved.",
+     "Lo que se dice en esta reunión se escribe en subtítulos y se guarda."},
+    {Prompt::vote_closed, "The vote is closed.", "La votación se ha cerrado."},
+    {Prompt::vote_changed,
+     "That vote is closed. Your keys now vote on another question, which is still open.",
+     "Esa votación se ha cerrado. Sus teclas votan ahora en otra pregunta, que sigue abierta."},
     {Prompt::keys, "To mute or unmute, press star six. To raise or lower your hand, press star nine.",
      "Para silenciar o activar el micrófono, marque asterisco seis. Para levantar o bajar la mano, asterisco "
      "nueve."},

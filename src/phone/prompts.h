@@ -32,8 +32,11 @@ enum class Prompt : uint8_t {
   hand_up,
   hand_down,
   recorded,
+  captioned,
   keys,
   vote_open,
+  vote_closed,
+  vote_changed,
   vote_choose,
   no_vote,
   vote_has_no_keys,
@@ -49,7 +52,8 @@ constexpr Prompt digit_prompt(int digit) {
 
 // Nothing cuts these short, or takes their place.
 constexpr bool must_be_heard(Prompt prompt) {
-  return prompt == Prompt::recorded || prompt == Prompt::vote_failed || prompt == Prompt::vote_uncounted;
+  return prompt == Prompt::recorded || prompt == Prompt::captioned || prompt == Prompt::vote_changed ||
+         prompt == Prompt::vote_failed || prompt == Prompt::vote_uncounted;
 }
 
 // Their sound, at each sample rate that a line may have.

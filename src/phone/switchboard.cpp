@@ -118,18 +118,14 @@ void Switchboard::follow_guest(Instant now, const api::GuestState& state) {
   const auto found = calls_.find(state.number);
   if (found == calls_.end()) return;
   Call& call = found->second;
-  const bool has_moved =
-      std::exchange(call.state, state).value_or(api::GuestState{}).standing != state.standing;
+  call.state = state;
   call.dialogue.follow(now, state);
-  const bool is_removed = state.standing == api::GuestStanding::removed;
-  if (call.guest && has_moved && (is_removed || call.dialogue.is_in()))
-    book_.set_removed({local_guest_identity(call.guest->key).id()}, is_removed);
 }
 
 // The order may come when that person has hung up, or has even called again.
 void Switchboard::follow_removals(const api::Removed& removed) {
   removed_ = {removed.ids.begin(), removed.ids.end()};
-  book_.set_removed(removed_, true);
+  book_.keep(removed_);
   for (Call& call : calls_ | std::views::values) {
     if (call.dialogue.stage() == Dialogue::Stage::joined && is_barred(call))
       call.dialogue.end(Prompt::removed);
@@ -225,8 +221,7 @@ void Switchboard::judge_pins(Instant now) {
   }
 }
 
-// A number can be forged, so it never brings back somebody who has been in, unless a chair has removed them
-// and then let them back in.
+// A number can be forged, so it only ever keeps somebody out. Each call is a new person.
 void Switchboard::make_guest(CallId id, Call& call) {
   std::string name = masked_name(call.number);
   const auto has_name = [&](const auto& each) {
@@ -235,11 +230,9 @@ void Switchboard::make_guest(CallId id, Call& call) {
   for (int count = 2; std::ranges::any_of(calls_, has_name); ++count)
     name = fmt::format("{} ({})", masked_name(call.number), count);
   const std::optional<Mac> line = CallerBook::line_of(link_.secret, call.number);
-  std::optional<Seed> key;
   for (const CallerBook::Row& row : line ? book_.calls_from(*line) : std::vector<CallerBook::Row>{}) {
-    const auto other = std::ranges::find_if(
-        calls_, [&](const auto& each) { return each.second.guest && each.second.guest->key == row.key; });
-    if (other == calls_.end() && row.was_removed) key = row.key;
+    const auto other =
+        std::ranges::find(calls_, row.id, [](const auto& each) { return each.second.dialogue.state().id; });
     // The lines of an office share a number, and somebody who is in the meeting on another is somebody else.
     const bool is_another = other != calls_.end() && other->second.dialogue.is_in() &&
                             !removed_.contains(row.id) && !breaks_.is_on(Break::Kind::cut_off);
@@ -249,9 +242,9 @@ void Switchboard::make_guest(CallId id, Call& call) {
     out_.report(name + " is kept out, since a chair has removed a caller with that number");
     return call.dialogue.end(Prompt::removed);
   }
-  call.guest = {.number = id, .key = key ? *key : secrets_.next(), .name = name};
+  call.guest = {.number = id, .key = secrets_.next(), .name = name};
   call.link = link_.to_string();
-  if (line && !key) book_.add(*line, call.guest->key);
+  if (line) book_.add(*line, local_guest_identity(call.guest->key).id());
   out_.report(name + " has keyed in the PIN");
 }
 

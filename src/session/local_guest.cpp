@@ -148,7 +148,10 @@ api::GuestPast LocalGuest::past() const {
     past.mutes += stop.microphone ? stop.id : 0;
   if (const meeting::Entry* lowering = lowering_of(meeting.log(), identity_.id()))
     past.lowering = lowering->name();
+  if (const std::optional<meeting::Captioning> named = captioning(meeting.log()))
+    past.captioner = named->order;
   const std::vector<meeting::Vote> votes = meeting.teller().shown_to(identity_.id());
+  if (!votes.empty()) past.latest_question = votes.front().id;
   const auto uncounted =
       std::ranges::find_if(votes, [](const meeting::Vote& each) { return each.own && each.own->is_lost(); });
   if (uncounted != votes.end()) past.uncounted = uncounted->id;

@@ -144,6 +144,28 @@ TEST_F(ACaller, IsToldOfAVoteThatCameTooLate) {
   EXPECT_THAT(hears_within(1min), ElementsAre(Prompt::microphone_off, Prompt::vote_uncounted));
 }
 
+TEST_F(ACaller, DoesNotVoteOnAnOlderQuestionUnawares) {
+  comes_in();
+  dialogue.follow(api::GuestPast{.mutes = 5, .latest_question = 2});
+  inside.choices = 3;
+  for (const uint64_t question : {2U, 1U}) {
+    hears_within(1s);
+    inside.question = question;
+    dialogue.follow(now, inside);
+  }
+  presses("*72");
+  EXPECT_FALSE(dialogue.take_vote());
+  EXPECT_THAT(hears_within(1s), ElementsAre(Prompt::no_such_choice, Prompt::vote_changed));
+  presses("*72");
+  EXPECT_EQ(dialogue.take_vote().value().question, 1);
+}
+
+TEST_F(ACaller, IsToldOfCaptions) {
+  comes_in();
+  for (const uint64_t order : {1U, 2U}) dialogue.follow(api::GuestPast{.mutes = 5, .captioner = order});
+  EXPECT_THAT(hears_within(1min), ElementsAre(Prompt::captioned));
+}
+
 TEST(SpokenPrompts, AreAllThereInEachLanguage) {
   for (const char* language : {"en", "es"}) {
     const Prompts prompts = speak_prompts({language}).value();

@@ -236,7 +236,7 @@ TEST_F(Calls, NeedTheNewPinAsSoonAsTheLinkIsReplaced) {
   EXPECT_EQ(guests.at(2).name, "Tel. *789 (2)");
 }
 
-TEST_F(Calls, FromANumberComeBackAsTheSamePersonOnlyAfterARemoval) {
+TEST_F(Calls, FromANumberNeverComeBackAsTheSamePerson) {
   const auto key_of_a_call_that_ends = [&](GuestStanding standing) {
     call(1, pin());
     const Seed key = guests.at(1).key;
@@ -248,7 +248,10 @@ TEST_F(Calls, FromANumberComeBackAsTheSamePersonOnlyAfterARemoval) {
   const Seed removed = key_of_a_call_that_ends(GuestStanding::removed);
   EXPECT_THAT(hung_up, testing::ElementsAre(1));
   EXPECT_NE(removed, admitted);
-  EXPECT_EQ(key_of_a_call_that_ends(GuestStanding::admitted), removed);
+  remove(removed);
+  call(2, pin());
+  EXPECT_FALSE(guests.contains(2));
+  board.handle(now, api::Removed{});
   EXPECT_NE(key_of_a_call_that_ends(GuestStanding::admitted), removed);
 }
 
@@ -306,13 +309,13 @@ TEST_F(Calls, FromANumberStayOutThoughItsRemovalCameAfterItHadHungUpAndTheBridge
   board.handle(now, api::Removed{});
   call(6, pin());
   call(7, pin());
-  EXPECT_EQ(guests.at(6).key, key);
+  EXPECT_NE(guests.at(6).key, key);
   EXPECT_NE(guests.at(7).key, key);
 }
 
 TEST_F(Calls, OfOthersGoOnWhenOneWithTheSameOrNoNumberIsRemoved) {
   call(1, pin());
-  set(GuestStanding::admitted);
+  board.handle(now, api::GuestState{1, local_guest_identity(guests.at(1).key).id(), GuestStanding::admitted});
   call(2, pin());
   call(3, pin(), "anonymous");
   for (const CallId id : {1U, 3U}) remove(guests.at(id).key);
