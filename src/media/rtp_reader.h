@@ -10,8 +10,8 @@ namespace tidemesh::media {
 // loss.
 //
 // A picture ends where the next begins, by its timestamp or its first slice. The marker only saves waiting
-// for that, and H.264's is a hint that cameras get wrong (RFC 6184, 5.1). So it counts only once it has been
-// right for a key frame, which has the most slices, and never again after it has been wrong.
+// for that, and H.264's is a hint that cameras get wrong (RFC 6184, 5.1). A camera may begin to at any time,
+// so only VP8's counts.
 class RtpReader {
  public:
   using Frames = std::vector<FeedFrame>;
@@ -27,8 +27,6 @@ class RtpReader {
   Result<Frames> flush();
 
  private:
-  enum class Markers : uint8_t { untried, right, wrong };
-
   Result<> follow(const RtpPacket& packet, const PayloadPlace& place, Frames& done);
   Result<> assemble(const RtpPacket& packet, const PayloadPlace& place, Frames& done);
   Result<> finish_frame(Frames& done);
@@ -38,7 +36,6 @@ class RtpReader {
 
   const Format& format_;
   H264Parameters h264_parameters_;
-  Markers markers_ = Markers::untried;
   bool has_marked_ = false;        // this sender, any picture
   std::optional<RtpPacket> last_;  // its header only
   int64_t ticks_ = 0;              // its timestamp, without wrapping

@@ -79,22 +79,13 @@ TEST(Markers, PicturesOfOneSliceDoNotVouchForThem) {
   EXPECT_EQ(camera.frames.at(5).data, whole(picture(5)));
 }
 
-TEST(Markers, ThatAreRightCostNoWaitAfterTheFirstKeyFrame) {
+TEST(Markers, ThatGoWrongLaterSpoilNoPicture) {
   Camera camera;
-  camera.send(picture(5), Marks::picture, 5);
-  for (size_t number = 6; number < 30; ++number) {
-    camera.send(picture(number), Marks::picture, number);
-    ASSERT_EQ(camera.frames.size(), number - 4);
+  for (size_t number = 5; number < 30; ++number) {
+    camera.send(picture(number), number < 16 ? Marks::picture : Marks::unit, number);
+    ASSERT_EQ(camera.frames.size(), number - 5);
   }
-}
-
-TEST(Markers, ThatGoWrongLaterSpoilOnePictureAndTheNextSaysSo) {
-  Camera camera;
-  camera.send(picture(5), Marks::picture, 5);
-  for (size_t number = 6; number < 30; ++number) camera.send(picture(number), Marks::unit, number);
-  ASSERT_EQ(camera.frames.size(), 24);
-  EXPECT_TRUE(camera.frames[3].after_loss);
-  for (size_t i = 3; i < 24; ++i) EXPECT_EQ(camera.frames[i].data, whole(picture(i + 5))) << i;
+  for (size_t i = 0; i < 24; ++i) EXPECT_EQ(camera.frames[i].data, whole(picture(i + 5))) << i;
 }
 
 TEST(Markers, ParametersWithATimestampOfTheirOwnGoWithTheNextPictureAndReservedUnitsAreIgnored) {
@@ -104,6 +95,7 @@ TEST(Markers, ParametersWithATimestampOfTheirOwnGoWithTheNextPictureAndReservedU
     for (const uint8_t reserved : {0, 30, 31}) camera.send(Bytes{reserved, 1, 2}, false, time + 1);
     camera.send({h264_key_slice(10)}, Marks::unit, time + 1);
   }
+  camera.take(camera.reader.flush());
   ASSERT_EQ(camera.frames.size(), 30);
   for (const FeedFrame& frame : camera.frames) EXPECT_EQ(frame.data, h264_key(10));
 }
