@@ -1,13 +1,14 @@
-# A dismissal that had lost its last pages stayed without effect for good
+# A missing page of a dismissal let people in
 
-**How it showed.** The organiser's machine crashed with half of a long dismissal written. The deputy was shown as no chair, a changed node of its could still give any order, and `dismiss` said that it was not a chair.
+**Found by** a review of the known issues, by reading. Both ways were then shown in virtual time.
 
-**Cause.** Nothing is void until the last page, and nothing could supply that page.
+**How it showed.** A dismissed chair dated an admission back. If it fell on a page that a node lacked, that node obeyed it, and gave its holder the media keys. If the page was lost, the organiser's node then named it as standing.
+And somebody who had been removed was back in 2 s after the page that voided the removal, while the page that named its witness was on its way.
 
-**Fix.** `dismiss` is taken again while pages are missing, and the organiser's node does it by itself after 30 s. The new dismissal names nothing that the pages in hand had left out.
+**Cause.** A missing page was read as "stands" for every order, and a timer ended the wait for a witness.
 
-**Tests.** `HalfADismissal.*`. One of them shows that what the chair orders while the last page is merely on its way is undone by it, removals too; that held before.
+**Fix.** Each stands as before. While a page is missing, a node keeps the orders on it that it held, and takes no more that let anybody in. So the organiser's node has none to name. The wait for a witness runs only while the dismissal is whole.
 
-**Cost.** None. An order that the chair gave meanwhile, and that falls on a lost page, stands until it is overruled.
+**Tests.** `HalfDismissed.*`. Two fail without the fix, and the third shows that nobody is put out.
 
-**Found by** a reviewer who attacked the fix of [dismissals](bug-dismissal-loses-orders.md).
+**Cost.** A newcomer lacks that chair's admissions on a missing page, until it comes. If the page is lost together with the organiser's disk, they are void, and the chairs are told.

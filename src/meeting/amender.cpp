@@ -88,15 +88,7 @@ void Amender::amend(Instant now, Date today, const Entry& closing) {
       done.emplace(each.row.name, each.row.over);
   }
   std::vector<Amendment::Late> late;
-  for (const Entry* page :
-       closing.subject() == kDoor ? orders.pages_of(closing) : std::vector<const Entry*>{}) {
-    for (const RollRow& row : page->as<Roll>()->rows) {
-      const Entry* goodbye = row.in == 0 ? nullptr : log_.badges().goodbye_of(row.name);
-      if (goodbye && row.in <= goodbye->stamp && !contains(goodbye->as<Goodbye>()->knew, closing.name()) &&
-          !done.contains({row.name, row.in}))
-        late.push_back({{row.name, 0, row.in}, {}});
-    }
-  }
+  for (const RollRow* row : rows_of_leavers(log_, closing)) late.push_back({{row->name, 0, row->in}, {}});
 
   const std::vector<PeerId> heard = due_to_be_heard(now, closing);
   const auto keep_if_late = [&](const Fingerprint& name, const PeerId* id) {

@@ -16,7 +16,10 @@ constexpr size_t kMostRepeated = 4;
 constexpr Duration kShowBarrierEvery = 1s;  // it is twice as long as the summary
 // One lights the sign, but a newcomer may have yet to hear of its author.
 constexpr size_t kMostRecordersShown = 4;
-// Of those at the door. Among a crowd, a goodbye is left to the comparisons and to the chair's amendment.
+// They take half of the shortest queue. Any more are left to the comparisons and to the chair's amendment.
+constexpr size_t kMostLeaversShown = 24;
+constexpr Duration kShowLeaversEvery = 5s;
+// Of those at the door who are on no roll, and so could pass only by a late badge.
 constexpr size_t kMostGoodbyesSought = 8;
 
 }  // namespace
@@ -55,8 +58,16 @@ void Briefing::show_recorders(Instant now, Peer to) {
 void Briefing::show_goodbyes(Instant now, Peer to) {
   if (door_mode(log_) == DoorMode::open || now < contact(to).shown_goodbyes_at + kShowEvery) return;
   contact(to).shown_goodbyes_at = now;
-  for (const Peer outsider : mesh_.outsiders() | std::views::take(kMostGoodbyesSought)) {
-    if (const Entry* goodbye = log_.badges().goodbye_of(veil_of(log_.key(), mesh_.member(outsider).id)))
+  std::set<Fingerprint> names;
+  for (const Peer outsider : mesh_.outsiders() | std::views::take(kMostGoodbyesSought))
+    names.insert(veil_of(log_.key(), mesh_.member(outsider).id));
+  if (now >= contact(to).shown_leavers_at + kShowLeaversEvery && !outbox_.is_backed_up()) {
+    contact(to).shown_leavers_at = now;
+    for (const RollRow* row : rows_of_leavers(log_, *log_.find(kDoor)) | std::views::take(kMostLeaversShown))
+      names.insert(row->name);
+  }
+  for (const Fingerprint& name : names) {
+    if (const Entry* goodbye = log_.badges().goodbye_of(name))
       outbox_.send(to, Fetched{*goodbye}, Priority::order);
   }
 }

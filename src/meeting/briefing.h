@@ -32,6 +32,7 @@ class Briefing {
     Instant shown_barrier_at = kLongAgo;
     Instant shown_recorders_at = kLongAgo;
     Instant shown_goodbyes_at = kLongAgo;
+    Instant shown_leavers_at = kLongAgo;
     size_t barriers_shown = 0;
     bool is_blank = false;   // it could not check an order, and gives up no claim
     bool is_behind = false;  // by its last summary, it is catching up and has other orders

@@ -207,15 +207,26 @@ bool Chairs::counted_in_old_log(const Person& author, const Entry& order, const 
           lists(*whole, order.witness->by) == Listed::yes);
 }
 
-bool Chairs::outlasts(const Person& author, const Endings& endings, const Entry& order,
-                      const Fingerprint& name) const {
-  // No order that stands may lapse while the pages come in. A removal also waits for its witnesses' pages.
+// A removal also waits for its witnesses' pages.
+bool Chairs::is_spoken_for(const Endings& endings, const Entry& order, const Fingerprint& name) {
   const bool goes_by_stamp = !order.as<Removal>() && !order.as<LowerHand>();
-  const auto is_spoken_for = [&](const Dismissed* each) {
+  return std::ranges::any_of(endings, [&](const Dismissed* each) {
     return (goes_by_stamp && order.stamp > each->latest_named) ||
            lists(*each, {}, name) != Listed::page_missing;
-  };
-  if (std::ranges::none_of(endings, is_spoken_for)) return true;
+  });
+}
+
+bool Chairs::lets_in_unchecked(const Entry& order) const {
+  if (!order.basis || !lets_in(order) || !is_half_dismissed(order.author)) return false;
+  const Person& author = people_.at(order.author);
+  const Endings endings = author.endings_over(order);
+  return !endings.empty() && !is_spoken_for(endings, order, veil_of(key_, order.fingerprint()));
+}
+
+bool Chairs::outlasts(const Person& author, const Endings& endings, const Entry& order,
+                      const Fingerprint& name) const {
+  // No order that stands may lapse while the pages come in.
+  if (!is_spoken_for(endings, order, name)) return true;
   for (const Dismissed& each : author.dismissals | std::views::values) {
     if (lists(each, {}, name) == Listed::yes) return true;
   }

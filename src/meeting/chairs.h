@@ -46,6 +46,8 @@ class Chairs {
   };
   // `name` is its veiled fingerprint.
   Force force_of(const Entry& order, const Fingerprint& name) const;
+  // It lets somebody in or on the air, and the page of a dismissal that says whether it stands is missing.
+  bool lets_in_unchecked(const Entry& order) const;
   // The pages of its author's dismissals that speak for it or for its witness.
   std::vector<const Entry*> pages_for(const Entry& order) const;
   // A dismissal that ends that order's term names that member.
@@ -87,6 +89,7 @@ class Chairs {
   static Listed lists(const Dismissed& dismissal, const Fingerprint& plain, const Fingerprint& veiled);
   Listed lists(const Dismissed& dismissal, const PeerId& member) const;
   bool counted_in_old_log(const Person& author, const Entry& order, const Fingerprint& name) const;
+  static bool is_spoken_for(const Endings& endings, const Entry& order, const Fingerprint& name);
   bool outlasts(const Person& author, const Endings& endings, const Entry& order,
                 const Fingerprint& name) const;
 

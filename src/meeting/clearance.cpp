@@ -45,6 +45,25 @@ std::vector<const Entry*> closings_in_effect(const Ledger& orders) {
   return all;
 }
 
+std::vector<const RollRow*> rows_of_leavers(const Log& log, const Entry& closing) {
+  if (closing.subject() != kDoor) return {};
+  std::set<std::pair<Fingerprint, Stay>> amended;
+  for (const Entry* amendment : log.orders().amendments_of(closing)) {
+    for (const Amendment::Late& each : amendment->as<Amendment>()->late)
+      amended.emplace(each.row.name, each.row.over);
+  }
+  std::vector<const RollRow*> rows;
+  for (const Entry* page : log.orders().pages_of(closing)) {
+    for (const RollRow& row : page->as<Roll>()->rows) {
+      const Entry* goodbye = row.in == 0 ? nullptr : log.badges().goodbye_of(row.name);
+      if (goodbye && row.in <= goodbye->stamp && !contains(goodbye->as<Goodbye>()->knew, closing.name()) &&
+          !amended.contains({row.name, row.in}))
+        rows.push_back(&row);
+    }
+  }
+  return rows;
+}
+
 const PeerId& ticket_of(const Entry& link) {
   return link.as<OldLink>() ? link.as<OldLink>()->ticket : link.as<Closing>()->ticket;
 }

@@ -90,6 +90,8 @@ class Clearance {
 
 // The live closings on the door and the link, and those that they continue. None is old.
 std::vector<const Entry*> closings_in_effect(const Ledger& orders);
+// The rows of a door's roll that only a goodbye ends: no amendment has repeated it yet.
+std::vector<const RollRow*> rows_of_leavers(const Log& log, const Entry& closing);
 // The public half of the key that a new link carries.
 const PeerId& ticket_of(const Entry& link);
 

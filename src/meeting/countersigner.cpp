@@ -40,6 +40,12 @@ bool Countersigner::review(Instant now, Date today, bool can_witness) {
     const Entry* removal = orders.find(name);
     if (removal && orders.counts(*removal) && log_.is_chair(removal->author)) obeyed_.insert(name);
   }
+  // No witness can sign until the page that names it has come.
+  for (Awaited& each : awaited_ | std::views::values) {
+    const Entry* removal = orders.find(each.removal);
+    if (removal && orders.chairs().is_half_dismissed(removal->author))
+      each.until = now + kWitnessesSignWithin;
+  }
   const bool has_expired =
       std::erase_if(awaited_, [&](const auto& each) { return now >= each.second.until; }) > 0;
   if (std::exchange(orders_seen_, log_.hash(Section::orders)) == orders_seen_) return has_expired;

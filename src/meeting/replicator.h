@@ -69,6 +69,7 @@ class Replicator {
   bool is_sure(Instant now) const;
   bool takes_from_outsider(Peer from, const Entry& entry) const;
   bool may_pass_on(Instant now, const Entry& entry, bool pushed);
+  bool wants(const Entry& entry) const;
   bool may_tell(Peer peer, const Entry& entry) const;
   bool may_compare(Peer peer, Section section) const;
   void handle(Instant now, Date today, Peer from, const Summary& theirs);

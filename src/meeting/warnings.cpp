@@ -63,6 +63,10 @@ std::vector<std::string> crossed_orders(const Log& log) {
   for (const PeerId& id : log.orders().chairs().all()) {
     if (log.orders().chairs().is_crossed(id))
       add(subjects, fmt::format("whether {:.8} chairs", id.to_string()));
+    // It has crossed the appointment, and holds again once that member no longer chairs.
+    const Entry* admission = log.find({kTopic<Certificate>, id});
+    if (log.is_chair(id) && admission && admission->as<Removal>())
+      add(subjects, describe(admission->subject()));
   }
   return subjects;
 }

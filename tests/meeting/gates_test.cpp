@@ -26,6 +26,18 @@ TEST_F(Gates, ARelayIsRemovedByTheStartOfItsId) {
   EXPECT_EQ(ada->standing(relay.id()), Standing::removed);
 }
 
+TEST_F(Gates, ANodeAtWhichNobodyHasJoinedIsNeitherHeardNorSeen) {
+  Machine& relay = add_relay();
+  for (const bool joined : {false, true, false}) {
+    relay->set_joined(now, joined);
+    run_for(3s);
+    for (const Track track : {Track::speech, Track::video}) {
+      EXPECT_EQ(relay->may_send(relay->self(), track), joined);
+      EXPECT_EQ(ada->may_send(*ada.run->mesh.participant(relay.id()), track), joined);
+    }
+  }
+}
+
 TEST_F(Gates, AGuestWhoComesBackByAnOlderLinkKeepsTheTicketThatWorks) {
   std::vector<Seed> tickets;
   for (int link = 0; link < 2; ++link) {
