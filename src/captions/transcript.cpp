@@ -9,7 +9,7 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr Duration kPatience = 10s;  // for the next part, or for a complete transcript after one that is not
+constexpr Duration kPatience = 15s;  // for the next part. The node may take 10 s over its verdict.
 
 }  // namespace
 
@@ -18,9 +18,7 @@ Result<Transcript> ask_for_transcript(Client& client, bool of_all_calls) {
   const Result<> asked =
       client.send(api::Browse{browse.dump()}).and_then([&] { return client.send(api::FollowMeeting{}); });
   if (!asked) return tl::unexpected{asked.error()};
-  Transcript transcript{
-      {},
-      fail("this node has yet to get it all from the others; try again in a moment, or ask another member")};
+  Transcript transcript{{}, {{"why", "the node did not give all of it; see whether it is paused"}}};
   for (Instant until = api_now() + kPatience; api_now() < until;) {
     const Result<std::optional<api::Notice>> notice = client.wait(until - api_now());
     if (!notice) return tl::unexpected{notice.error()};
@@ -30,7 +28,7 @@ Result<Transcript> ask_for_transcript(Client& client, bool of_all_calls) {
     const auto part = news["transcript"].get<api::TranscriptPart>();
     transcript.lines.resize(part.from);
     transcript.lines.insert(transcript.lines.end(), part.lines.begin(), part.lines.end());
-    if (part.last && part.complete) return Transcript{std::move(transcript.lines), {}};
+    if (part.last) return Transcript{std::move(transcript.lines), news["transcript"]};
     until = api_now() + kPatience;
   }
   return transcript;

@@ -10,11 +10,10 @@ namespace tidemesh::captions {
 
 struct Transcript {
   std::vector<api::CaptionLine> lines;
-  // Why it may lack lines that no gap shows, if it may.
-  Result<> whole;
+  nlohmann::json verdict;  // as the local API gives it
 };
 
-// From a running node, which is given some time to get what it lacks.
+// From a running node.
 Result<Transcript> ask_for_transcript(Client& client, bool of_all_calls);
 
 // With local times, and a row for each gap.

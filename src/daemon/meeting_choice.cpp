@@ -59,6 +59,7 @@ Result<Invitation> to_join(const NodeOptions& options, const StateFolder& folder
 ChosenMeeting recall(Invitation invitation, StateFolder& folder) {
   meeting::Config config{wall_clock(), folder.load_log(invitation), folder.load_organiser_key(invitation)};
   config.earlier_tickets = folder.load_tickets(invitation);
+  config.is_history_short = !StateFolder::check_history(folder.path(), invitation);
   return {std::move(invitation), std::move(config)};
 }
 

@@ -54,11 +54,6 @@ Date Meeting::caption_date() const {
                   kLatestDate);
 }
 
-bool Meeting::has_all_captions(Instant now) const {
-  if (log_.find({kTopic<Captioner>}) == nullptr) return standing(now) == Standing::admitted;
-  return is_complete(Section::captions, now) && history_.fetcher(Section::captions).claimants().empty();
-}
-
 Result<uint64_t> Meeting::caption(Instant now, CaptionRequest request) {
   const Date today = moment(now).today;
   const Date date = caption_date();

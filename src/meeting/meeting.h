@@ -161,7 +161,6 @@ class Meeting {
   Date members_date() const;
   // As for the attendance: where the members' clocks are evenly split, a chair's.
   Date caption_date() const;
-  bool has_all_captions(Instant now) const;
   // By which certificates expire.
   Date certificate_date() const { return today_ + certificate_lead_; }
   const Log& log() const { return log_; }

@@ -113,7 +113,7 @@ void Meeting::take_orders(Instant now, std::vector<Entry> orders, const std::fun
 
 void Meeting::review_guests_if_due(Instant now) {
   if (guests_rebuilding_.is_stale && now >= guests_rebuilding_.not_before) review_guests(now);
-  quiet_.follow_batches();
+  quiet_.follow_batches(now);
   mesh_.set_quiet_guests(quiet_.count());
 }
 

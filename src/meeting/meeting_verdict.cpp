@@ -96,6 +96,14 @@ std::optional<Meeting::Finding> Meeting::find_gap(Matter matter) const {
   if (matter == Matter::attendance) ids = history_.hosts_with_gaps();
   std::erase_if(ids, [&](const PeerId& id) { return log_.is_removed(id) || log_.is_hidden(id); });
   if (!ids.empty()) {
+    // What a run that is left out took with it is not awaited either.
+    const std::vector<RunBook::Key> unsealed = history_.runs().unsealed();
+    const std::vector<RunBook::Key> awaited = unaccounted_runs([](RunTag) { return false; });
+    std::erase_if(ids, [&](const PeerId& id) {
+      return contains(unsealed, id, &RunBook::Key::second) && !contains(awaited, id, &RunBook::Key::second);
+    });
+  }
+  if (!ids.empty()) {
     return Finding{
         {Kind::partial,
          fmt::format("{} has shown that there is more, and it has not come; try again later or once that "
@@ -116,19 +124,20 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) co
   const bool is_kept_out = own != Standing::admitted && own != Standing::catching_up;
   if (history_.has_loss()) {
     const bool may_refill = !is_kept_out && (own == Standing::catching_up || !mesh_.linked().empty());
-    return {
-        {Kind::partial,
-         "some of this node's folder is damaged, missing or unreadable, and no member who has the rest has "
-         "been here since; see this node's log, or ask a member who was there throughout"},
-        may_refill ? Verdict::kLongestWait : Duration{}};
+    return {{Kind::partial,
+             "some of this node's folder is damaged, moved or unreadable, and no member who has the rest has "
+             "been here since; see this node's log, or ask a member who was there throughout"},
+            may_refill ? Verdict::kLongestWait : Duration{}};
   }
   if (is_kept_out)
     return {{Kind::but_for_silent, "this node is not in the meeting, and has only what it had before"}, {}};
 
   const Canvass::Findings& found = history_.canvass().findings(section_of(matter));
   const Finding fetching{
-      {Kind::partial, "this node has yet to get it all from the others; try again in a moment"}};
-  if (own == Standing::catching_up || !found.holds(mesh_.self().run, asked_at)) return fetching;
+      {Kind::partial,
+       "it is incomplete until this node has got it all from the others; try again in a moment"}};
+  if (own == Standing::catching_up || !log_.organiser() || !found.holds(mesh_.self().run, asked_at))
+    return fetching;
   std::vector<RunBook::Key> runs = unaccounted_runs([&](RunTag run) { return found.holds(run, asked_at); });
   if (found.ended_wide >= asked_at + kNewcomersCountFor && !is_list_partial()) {
     std::erase_if(runs, [&](const RunBook::Key& key) {

@@ -68,10 +68,22 @@ std::vector<GuestCounts::Count> QuietGuests::counts() const {
   return all;
 }
 
-void QuietGuests::follow_batches() {
+void QuietGuests::follow_batches(Instant now) {
+  constexpr size_t kFewSeats = 500;
+  // A seat takes about 2 µs, so this is 2% of a core.
+  constexpr Duration kRestPerSeat = 100us;
   const std::span<const RunTag> all = attendance_.hosts_of_batches();
   const std::span<const RunTag> news = all.subspan(std::exchange(batches_followed_, all.size()));
-  for (const RunTag host : std::set<RunTag>{news.begin(), news.end()}) review_host(host);
+  hosts_with_news_.insert(news.begin(), news.end());
+  std::erase_if(hosts_with_news_, [&](RunTag host) {
+    const size_t seats = hosts_.contains(host) ? hosts_.at(host).guests.size() : 0;
+    if (seats > kFewSeats) {
+      if (!reviewing_.has(now)) return false;
+      reviewing_.spend(now, static_cast<int64_t>(seats) * kRestPerSeat);
+    }
+    review_host(host);
+    return true;
+  });
 }
 
 void QuietGuests::handle(const MeshEvent& event) {

@@ -3,6 +3,7 @@
 #include "meeting/guest_list.h"
 #include "meeting/history/attendance.h"
 #include "meeting/messages.h"
+#include "mesh/allowance.h"
 
 namespace tidemesh::meeting {
 
@@ -14,8 +15,9 @@ class QuietGuests {
   QuietGuests(Log& log, const Mesh& mesh, const Attendance& attendance, const GuestList& known)
       : log_(log), mesh_(mesh), attendance_(attendance), known_(known) {}
 
-  // Takes in those that have come since the last call.
-  void follow_batches();
+  // Takes in those that have come since the last call. A host that has had thousands of guests is looked at
+  // less often.
+  void follow_batches(Instant now);
   void handle(const MeshEvent& event);
   // Call when the orders or the known guests have changed.
   void review_exceptions();
@@ -88,6 +90,8 @@ class QuietGuests {
   std::map<RunTag, Tally> tallies_;
   int64_t surplus_ = 0;  // of them all. One who has moved may be known only at its old host.
   size_t unlisted_ = 0;
+  std::set<RunTag> hosts_with_news_;
+  Allowance reviewing_;
   size_t batches_followed_ = 0;
   uint64_t changes_ = 0;
 };

@@ -1,6 +1,7 @@
 #include "session/caption_feed.h"
 
 #include "session/meeting_json.h"
+#include "session/verdict_json.h"
 
 namespace tidemesh {
 namespace {
@@ -95,19 +96,29 @@ std::optional<api::CaptionLine> CaptionFeed::take_draft(const meeting::Meeting& 
   return to_line(draft, false);
 }
 
-std::optional<api::TranscriptPart> CaptionFeed::take_part(Instant now, const meeting::Meeting& meeting,
-                                                          Part part) {
-  const bool is_complete = meeting.has_all_captions(now);
-  if (!copy_ || copy_->part != part || (is_complete && !copy_->is_complete)) {
-    const CaptionBook::Rows rows = meeting.history().captions().latest(terms_, part);
-    copy_ = {part, is_complete, {rows.begin(), rows.end()}};
-  }
+std::optional<nlohmann::json> CaptionFeed::take_part(Instant now, const meeting::Meeting& meeting,
+                                                     Part part) {
+  if (!copy_ || copy_->part != part) copy_ = {part, now};
   if (copy_->is_given) return std::nullopt;
+  // If the disk turns out to have lost a line, it begins again.
+  const uint64_t losses = meeting.history().archive().losses();
+  if (!copy_->verdict || copy_->losses != losses) {
+    copy_ = {part, copy_->asked_at, meeting.verdict(meeting::Matter::transcript, copy_->asked_at, now),
+             losses};
+    if (!copy_->verdict) return std::nullopt;
+    const CaptionBook::Rows rows = meeting.history().captions().latest(terms_, part);
+    copy_->rest = {rows.begin(), rows.end()};
+  }
   std::vector<api::CaptionLine> lines = take_some(meeting, copy_->rest);
   copy_->is_given = copy_->rest.empty();
   if (lines.empty() && !copy_->is_given) return std::nullopt;
   const size_t from = std::exchange(copy_->given, copy_->given + lines.size());
-  return api::TranscriptPart{from, copy_->is_given, copy_->is_complete, std::move(lines)};
+  if (std::ranges::any_of(lines, &api::CaptionLine::after_gap))
+    copy_->verdict = {meeting::Verdict::Kind::partial, "it lacks some lines, where it says so"};
+  nlohmann::json json =
+      api::TranscriptPart{from, copy_->is_given, copy_->verdict->is_whole(), std::move(lines)};
+  if (copy_->is_given) json.update(nlohmann::json(verdict_to_json(*copy_->verdict)));
+  return std::optional<nlohmann::json>{std::in_place, std::move(json)};
 }
 
 std::optional<api::Captions> CaptionFeed::poll(Instant now, const meeting::Meeting& meeting,
@@ -117,8 +128,7 @@ std::optional<api::Captions> CaptionFeed::poll(Instant now, const meeting::Meeti
   api::CaptionNews news{static_cast<int64_t>(meeting.caption_date()), named_ ? message_id(named_->order) : "",
                         take_some(meeting, untold_)};
   if (const std::optional<api::CaptionLine> draft = take_draft(meeting)) news.lines.push_back(*draft);
-  const std::optional<api::TranscriptPart> part =
-      transcript ? take_part(now, meeting, *transcript) : std::nullopt;
+  const std::optional<nlohmann::json> part = transcript ? take_part(now, meeting, *transcript) : std::nullopt;
   if (news.lines.empty() && !has_changed && !part) return std::nullopt;
   nlohmann::json json = news;
   if (part) json["transcript"] = *part;

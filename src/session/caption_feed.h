@@ -16,7 +16,7 @@ class CaptionFeed {
  public:
   using Part = meeting::CaptionBook::Part;
 
-  // Nothing if there is no news. `transcript` is given once, and again if it was not yet complete.
+  // Nothing if there is no news. `transcript` is given once it has a verdict.
   std::optional<api::Captions> poll(Instant now, const meeting::Meeting& meeting,
                                     std::optional<Part> transcript);
   void forget_transcript() { copy_.reset(); }
@@ -27,8 +27,10 @@ class CaptionFeed {
   using Queue = std::deque<const meeting::CaptionBook::Row*>;
   struct Copy {
     Part part;
-    bool is_complete = false;
-    Queue rest;
+    Instant asked_at;
+    std::optional<meeting::Verdict> verdict{};
+    uint64_t losses = 0;  // the archive's, at the verdict
+    Queue rest{};
     size_t given = 0;
     bool is_given = false;
   };
@@ -37,7 +39,7 @@ class CaptionFeed {
   void follow_book(const meeting::Meeting& meeting);
   std::vector<api::CaptionLine> take_some(const meeting::Meeting& meeting, Queue& rows) const;
   std::optional<api::CaptionLine> take_draft(const meeting::Meeting& meeting);
-  std::optional<api::TranscriptPart> take_part(Instant now, const meeting::Meeting& meeting, Part part);
+  std::optional<nlohmann::json> take_part(Instant now, const meeting::Meeting& meeting, Part part);
 
   std::optional<uint64_t> orders_;  // their hash
   std::optional<meeting::Captioning> named_;

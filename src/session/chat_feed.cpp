@@ -67,6 +67,12 @@ void ChatFeed::follow(const meeting::Meeting& meeting, const PeerId& viewer) {
   }
 }
 
+bool ChatFeed::has_told_all(const meeting::Meeting& meeting) const {
+  return changes_ == meeting.history().transcript().changes().size() && hidden_ == meeting.hidden_authors() &&
+         untold_.empty() && !more_to_tell_;
+}
+
+// One that the disk has lost is told once it has been fetched again. Until then no verdict is whole.
 std::optional<api::Chat> ChatFeed::poll(const meeting::Meeting& meeting, const Member* guest) {
   const meeting::Archive& archive = meeting.history().archive();
   std::vector<meeting::Entry> news;

@@ -22,6 +22,7 @@ class ChatFeed {
   std::optional<api::Chat> poll(const meeting::Meeting& meeting, const Member* guest);
 
   bool has_more() const { return more_to_tell_; }
+  bool has_told_all(const meeting::Meeting& meeting) const;
   bool awaits_disk() const { return awaits_disk_; }
   // There are earlier messages.
   bool is_trimmed() const { return floor_.has_value(); }

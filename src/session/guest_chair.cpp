@@ -1,7 +1,10 @@
 #include "session/guest_chair.h"
 
+#include <nlohmann/json.hpp>
+
 #include "guest/messages.h"
 #include "session/meeting_json.h"
+#include "session/verdict_json.h"
 
 namespace tidemesh {
 namespace {
@@ -32,7 +35,7 @@ void GuestChair::handle(Instant now, const PeerId& guest, ByteView request) {
   const Result<> taken = !meeting_.log().is_chair(guest) ? fail("only a chair can do that; ask the organiser")
                          : kind == Request::draft        ? draft(now, number, guest, in)
                          : kind == Request::signatures   ? take_signatures(now, number, guest, in)
-                         : kind == Request::attendance   ? give_attendance(now, number)
+                         : kind == Request::attendance   ? ask_for_attendance(now, number)
                                                          : fail("there is no such request");
   if (!taken) conclude(number, taken);
 }
@@ -77,13 +80,22 @@ Result<> GuestChair::take_signatures(Instant now, uint32_t number, const PeerId&
   });
 }
 
-Result<> GuestChair::give_attendance(Instant now, uint32_t number) {
+Result<> GuestChair::ask_for_attendance(Instant now, uint32_t number) {
   return meeting_.check_caught_up(now).and_then([&] { return afford(now, 4 * kListsSpacing); }).map([&] {
-    const std::string csv = attendance_to_csv(meeting_.attendance());
-    for (size_t from = 0; from < csv.size(); from += kPieceBytes)
-      answer(number, Answer::piece, bytes_of(std::string_view{csv}.substr(from, kPieceBytes)));
-    answer(number, Answer::done);
+    attendance_asked_.emplace_back(number, now);
   });
+}
+
+void GuestChair::give_attendance(Instant now) {
+  const auto [number, asked_at] = attendance_asked_.front();
+  const std::optional<meeting::Verdict> verdict =
+      meeting_.verdict(meeting::Matter::attendance, asked_at, now);
+  if (!verdict) return;
+  attendance_asked_.pop_front();
+  const std::string csv = attendance_to_csv(meeting_.attendance());
+  for (size_t from = 0; from < csv.size(); from += kPieceBytes)
+    answer(number, Answer::piece, bytes_of(std::string_view{csv}.substr(from, kPieceBytes)));
+  answer(number, Answer::done, bytes_of(verdict_to_json(*verdict)["verdict"].get<std::string>()));
 }
 
 void GuestChair::answer(uint32_t number, Answer kind, ByteView body) {
@@ -98,6 +110,7 @@ void GuestChair::conclude(uint32_t number, const Result<>& outcome) {
 }
 
 std::optional<Bytes> GuestChair::poll_answer(Instant now) {
+  if (answers_.empty() && !attendance_asked_.empty()) give_attendance(now);
   // A page keeps nothing, so its order is done only once it would outlast this node.
   while (answers_.empty() && !given_.empty()) {
     Given& given = given_.front();

@@ -31,14 +31,16 @@ class GuestChair {
 
   Result<> draft(Instant now, uint32_t number, const PeerId& guest, Reader in);
   Result<> take_signatures(Instant now, uint32_t number, const PeerId& guest, Reader in);
-  Result<> give_attendance(Instant now, uint32_t number);
+  Result<> ask_for_attendance(Instant now, uint32_t number);
+  void give_attendance(Instant now);
   Result<> afford(Instant now, Duration cost);
   void answer(uint32_t number, Answer kind, ByteView body = {});
   void conclude(uint32_t number, const Result<>& outcome);
 
   meeting::Meeting& meeting_;
-  std::vector<meeting::Entry> drafts_;  // the latest, until they are signed
-  std::list<Given> given_;              // until another member holds them
+  std::vector<meeting::Entry> drafts_;                         // the latest, until they are signed
+  std::list<Given> given_;                                     // until another member holds them
+  std::deque<std::pair<uint32_t, Instant>> attendance_asked_;  // until there is a verdict
   std::deque<Bytes> answers_;
   Allowance work_;
 };

@@ -16,6 +16,7 @@ class MeetingFollower {
   std::vector<api::Notice> poll(Instant now, const meeting::Meeting& meeting, const Member* guest = nullptr);
   // The next poll would give more of the chat, however soon it came.
   bool has_more() const { return is_in_backlog_ && !chat_.awaits_disk(); }
+  bool has_told_chat(const meeting::Meeting& meeting) const { return chat_.has_told_all(meeting); }
   // Tells the state again, changed or not.
   void repeat_state();
 

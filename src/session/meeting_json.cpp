@@ -29,6 +29,7 @@ constexpr std::array kDoubts{"",          "roll_missing", "dated_after",   "said
                              "unvouched", "heard_late",   "was_restarting"};
 constexpr std::array kStandings{"catching_up", "admitted", "waiting", "locked_out", "removed"};
 constexpr std::array kChatStates{"received", "sending", "delivered", "sent"};
+constexpr std::array kMatters{"chat", "attendance", "votes", "transcript"};
 constexpr std::array kEnds{"unknown", "", "left", "last heard", "admitted"};
 constexpr std::array kWitnesses{"last heard", "roughly", "or later"};
 
@@ -212,6 +213,11 @@ Result<ActRequest> parse_act(std::string_view text) {
   if (word == "votes" || word == "ballots") {
     VotesRequest request;
     if (word == "ballots") fields.take("question", request.ballots_of.emplace());
+    return fields.finish(request);
+  }
+  if (word == "confirm") {
+    ConfirmRequest request;
+    fields.choose("what", request.matter, kMatters);
     return fields.finish(request);
   }
   if (word == "caption") return fields.finish(take_caption(fields));

@@ -26,8 +26,12 @@ struct JoinRequest {
 struct VotesRequest {
   std::optional<std::string> ballots_of;
 };
+// Asks whether this node has all of that.
+struct ConfirmRequest {
+  meeting::Matter matter = meeting::Matter::chat;
+};
 using ActRequest = std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest, SpreadRequest, JoinRequest,
-                                VotesRequest, meeting::CaptionRequest>;
+                                VotesRequest, ConfirmRequest, meeting::CaptionRequest>;
 
 Result<ActRequest> parse_act(std::string_view json);
 

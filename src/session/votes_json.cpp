@@ -6,6 +6,7 @@
 
 #include "meeting/votes/ballot_list.h"
 #include "session/meeting_json.h"
+#include "session/verdict_json.h"
 
 namespace tidemesh {
 namespace {
@@ -37,10 +38,10 @@ nlohmann::ordered_json votes_to_json(std::span<const meeting::Vote> votes) {
   return all;
 }
 
-std::string all_votes_to_json(Instant now, const meeting::Meeting& meeting) {
-  nlohmann::ordered_json json;
+std::string all_votes_to_json(const meeting::Meeting& meeting, const meeting::Verdict& verdict) {
+  nlohmann::ordered_json json = verdict_to_json(verdict);
   json["votes"] = votes_to_json(meeting.teller().all_for(meeting.self().id));
-  json["votes_complete"] = meeting.is_complete(meeting::Section::visits, now);
+  json["votes_complete"] = verdict.is_whole();
   return json.dump();
 }
 

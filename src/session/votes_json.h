@@ -9,7 +9,7 @@ namespace tidemesh {
 
 nlohmann::ordered_json votes_to_json(std::span<const meeting::Vote> votes);
 // The answer to the action `votes`.
-std::string all_votes_to_json(Instant now, const meeting::Meeting& meeting);
+std::string all_votes_to_json(const meeting::Meeting& meeting, const meeting::Verdict& verdict);
 // Who has voted how, for a chair.
 Result<std::string> ballots_to_csv(const meeting::Meeting& meeting, const std::string& question);
 

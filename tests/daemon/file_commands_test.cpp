@@ -45,7 +45,8 @@ TEST_F(FileCommands, WhatIsSentOutlastsTheKillingOfEverybody) {
   const RunningNode latecomer{join(), folder / "late"};
   ASSERT_TRUE(eventually([&] {
     const Outcome listed = tell("late", "list");
-    return listed.exit_code == 0 && listed.out.ends_with("200000 bytes: ../.profile\n");
+    // Three who were killed are not back.
+    return listed.exit_code == 3 && listed.out.ends_with("200000 bytes: ../.profile\n");
   }));
   EXPECT_EQ(tell("late", "get " + stored_at("host").filename().string()).out, "_._.profile\n");
   EXPECT_EQ(read_file(folder / "saved/_._.profile"), contents);

@@ -106,12 +106,12 @@ TEST(DamagedFiles, AreToldOfAndDoNotKeepAMemberOut) {
       eventually([&] { return run("test -s " + member.state() + "/store/*.history").exit_code == 0; }));
   stop(member, SIGINT);
   ASSERT_EQ(run("cd " + member.state() + "/store; truncate -s -1 *.history").exit_code, 0);
-  EXPECT_THAT(tell(member, "chat --saved").err, HasSubstr("Some messages may be missing"));
+  expect_complaint(tell(member, "chat --saved"), "only a part of the chat");
   ASSERT_EQ(
       run("cd " + member.state() + "/store; echo x >meeting; yes | head -c 900 | tee *.history >$(ls *.log)")
           .exit_code,
       0);
-  EXPECT_THAT(tell(member, "chat --saved").err, HasSubstr("Some messages may be missing"));
+  expect_complaint(tell(member, "chat --saved"), "only a part of the chat");
   const RunningNode back{"tidemesh join" + kLocal, member.state()};
   EXPECT_TRUE(has_met(back, 2));
   EXPECT_THAT(back.err(), HasSubstr("900 of the 900 bytes"));
@@ -558,11 +558,12 @@ class LongMeeting : public testing::Test {
     ASSERT_EQ(run("rm " + own.path().string() + "/store/*.history*").exit_code, 0);
   }
 
-  void expect_all_printed(int exit_code) {
+  // It is alone, so the other member may have more.
+  void expect_all_printed() {
     const RunningNode node{kHost + kLocal, folder / "node"};
     const Outcome chat = tell(node, "chat"), attendance = tell(node, "attendance");
-    EXPECT_EQ(chat.exit_code, exit_code) << chat.err;
-    EXPECT_EQ(attendance.exit_code, exit_code) << attendance.err;
+    EXPECT_EQ(chat.exit_code, 3) << chat.err;
+    EXPECT_EQ(attendance.exit_code, 3) << attendance.err;
     EXPECT_EQ(std::ranges::count(chat.out, '\n'), kEach);
     size_t place = 0;
     for (size_t number = 1; number <= kEach; ++number)
@@ -640,7 +641,7 @@ TEST_F(LongMeeting, AlsoIfTheArchiveIsMovedAwayUntilItIsPutBack) {
   begin_afresh();
   expect_told_of_a_gap("moved");
   change(".log.chat", [&](std::string& bytes) { bytes.insert(0, moved); });
-  expect_all_printed(0);
+  expect_all_printed();
 }
 
 TEST_F(LongMeeting, AlsoIfThePreviousLogIsGone) {
@@ -648,7 +649,7 @@ TEST_F(LongMeeting, AlsoIfThePreviousLogIsGone) {
   change(".log.previous", [&](std::string& bytes) { moved.swap(bytes); });
   expect_told_of_a_gap("moved");
   change(".log.previous", [&](std::string& bytes) { bytes = moved; });
-  expect_all_printed(0);
+  expect_all_printed();
 }
 
 TEST_F(LongMeeting, AlsoOnceThatWouldHaveBeenReplaced) {
@@ -666,21 +667,21 @@ TEST_F(LongMeeting, AlsoIfItsHistoryWasTakenWhileItRan) {
 }
 
 TEST_F(LongMeeting, IsPrintedWholeThoughCrashesHaveTornWrites) {
-  expect_all_printed(0);
+  expect_all_printed();
   for (const size_t written : {1, 2, 40}) {
     change(".history", [&](std::string& bytes) { bytes += bytes.substr(0, written); });
-    expect_all_printed(0);
+    expect_all_printed();
   }
 }
 
 TEST_F(LongMeeting, IsPrintedWholeWhereverItsMoveWasCutOff) {
   for (const size_t moved : {0, 1, 100'000, 200'001}) {
-    expect_all_printed(0);
+    expect_all_printed();
     change(".history", [&](std::string& bytes) { bytes.resize(moved); });
     ASSERT_EQ(
         run("rm " + StateFolder::open(folder / "node")->path().string() + "/store/*.history-*").exit_code, 0);
   }
-  expect_all_printed(0);
+  expect_all_printed();
 }
 
 TEST(Saving, ChatPrintsAllOfALongHistoryThoughTheNodeStalls) {

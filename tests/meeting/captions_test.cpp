@@ -130,11 +130,11 @@ TEST_F(TheCaptions, DoNotReachTheWaitingRoom) {
 TEST_F(TheCaptions, AreAllMadeUpAfterACut) {
   cy.side = 1;
   write_many(bo, 100);
-  EXPECT_FALSE(cy.run->meeting.has_all_captions(now));
+  EXPECT_FALSE(cy.run->meeting.is_complete(Section::captions, now));
   cy.side = 0;
   pass(20s);
   EXPECT_EQ(read(cy), written);
-  EXPECT_TRUE(cy.run->meeting.has_all_captions(now));
+  EXPECT_TRUE(cy.run->meeting.is_complete(Section::captions, now));
   EXPECT_TRUE(cy.log().all<Caption>().empty());
 }
 

@@ -39,6 +39,7 @@ class Story : public Assembly {
   void do_harm() {
     Seat& seat = seats[draw(seats.size())];
     const size_t harm = draw(10);
+    harms_ += fmt::format("\n{} ms: harm {} to N{}", (now - kStart) / 1ms, harm, seat.number);
     if (harm < 2) {
       for (Seat& each : seats) each.side = static_cast<int>(draw(3));
     } else if (harm < 4) {
@@ -157,15 +158,18 @@ class Story : public Assembly {
         if (each.matter != matter || each.at >= asked_at || known == asker.known.end() ||
             known->second > asked_at)
           continue;
-        ASSERT_TRUE(each.is_at(seat.run->meeting)) << fmt::format(
-            "N{} asked for matter {} at {} ms, and lacks what N{} took at {} ms", seat.number,
-            static_cast<int>(matter), (asked_at - kStart) / 1ms, each.seat, (each.at - kStart) / 1ms);
+        ASSERT_TRUE(each.is_at(seat.run->meeting))
+            << fmt::format("N{} asked for matter {} at {} ms, and lacks what N{} took at {} ms", seat.number,
+                           static_cast<int>(matter), (asked_at - kStart) / 1ms, each.seat,
+                           (each.at - kStart) / 1ms)
+            << harms_;
       }
     }
   }
 
   void restart(Seat& seat) {
     const size_t fate = spoils_folders ? draw(6) : 6;
+    harms_ += fmt::format(", which starts with fate {}", fate);
     Bytes& file = fate == 0 ? seat.folder.log : seat.folder.history;
     has_lost_a_folder_ |= fate < 4;
     if (fate < 2 && file.size() > 600)
@@ -191,6 +195,7 @@ class Story : public Assembly {
   std::map<RunTag, size_t> visits_;
   std::map<RunTag, Asker> askers_;
   std::map<uint32_t, std::pair<Folder, Instant>> copies_;
+  std::string harms_;
   bool has_lost_a_folder_ = false;
 };
 

@@ -129,6 +129,18 @@ TEST_F(AnAnswer, OrInTheNextCall) {
   expect_all(seats[1], whole, 500ms);
 }
 
+TEST_F(AnAnswer, AlsoIfItTookOneOfItsMessagesWithIt) {
+  const Post second{seats[3]->self().run, 1, 0, "N3", "Hello again"};
+  ASSERT_TRUE(give(seats[1].run->meeting,
+                   Entry::sign(Identity{seats[3].seed()}, seats[3]->log().key(), today(), second)));
+  seats[3].run.reset();
+  pass(2min);
+  EXPECT_EQ(ask(seats[0], Matter::chat).kind, partial);
+  end_call();
+  begin_call({0, 1});
+  expect_all(seats[1], whole, 500ms);
+}
+
 TEST_F(AnAnswer, OrInTheOneAfterIfNobodySawItGo) {
   for (const size_t number : {2, 1, 0}) leave(seats[number]);
   seats[3].run.reset();

@@ -40,6 +40,12 @@ ActionReply ActionReply::once_orders_are_held(Instant now, meeting::Meeting& mee
   return answer;
 }
 
+ActionReply ActionReply::once_known(Poll poll) {
+  ActionReply answer{done_json()};
+  answer.wait_ = std::move(poll);
+  return answer;
+}
+
 bool ActionReply::may_be_overtaken_by_state() const {
   const auto* write = std::get_if<Write>(&wait_);
   return write && !write->message;
@@ -57,6 +63,7 @@ std::optional<Result<>> ActionReply::Write::poll(Instant now, const meeting::Mee
 }
 
 std::optional<ActionReply::Outcome> ActionReply::poll(Instant now, meeting::Meeting& meeting) {
+  if (const auto* other = std::get_if<Poll>(&wait_)) return (*other)(now);
   std::optional<Result<>> safe = Result<>{};
   if (const auto* write = std::get_if<Write>(&wait_)) safe = write->poll(now, meeting);
   if (auto* wait = std::get_if<meeting::OrderCustody::Wait>(&wait_)) {

@@ -22,6 +22,9 @@ class ActionReply {
   static ActionReply once_ballot_is_saved(Instant now, MeetingKeeper& keeper, meeting::EntryId batch);
   // This gives it once another member holds the orders that the node has now.
   static ActionReply once_orders_are_held(Instant now, meeting::Meeting& meeting);
+  // This gives what `poll` does, once that is anything.
+  using Poll = std::function<std::optional<Outcome>(Instant)>;
+  static ActionReply once_known(Poll poll);
   explicit ActionReply(Outcome at_once) : outcome_(std::move(at_once)) {}
 
   // The meeting's state may show what the action did before its answer is given.
@@ -42,7 +45,7 @@ class ActionReply {
   };
 
   Outcome outcome_;
-  std::variant<std::monostate, Write, meeting::OrderCustody::Wait> wait_;
+  std::variant<std::monostate, Poll, Write, meeting::OrderCustody::Wait> wait_;
 };
 
 }  // namespace tidemesh

@@ -258,6 +258,7 @@ void ApiSession::answer_in_turn(ActionReply answer) {
 
 void ApiSession::give_answers() {
   for (; !answers_.empty() && !ended_; answers_.pop_front()) {
+    if (output_.size() > kMaxOutputBytes) return end(api::type_of(api::Act{}), "too many answers are unread");
     const std::optional<ActionReply::Outcome> outcome =
         answers_.front().poll(hub_.host().now(), hub_.node().meeting());
     if (!outcome) return;
@@ -414,6 +415,10 @@ bool ApiSession::wants(const PeerId& source, StreamId stream) const {
          std::ranges::find(watch_->cameras, source) != watch_->cameras.end();
 }
 
+bool ApiSession::has_been_told_chat() const {
+  return !follower_ || follower_->has_told_chat(hub_.node().meeting());
+}
+
 bool ApiSession::stalled() const { return output_.size() >= kStalledBytes; }
 
 void ApiSession::flush() {
@@ -425,6 +430,7 @@ void ApiSession::flush() {
   if (follower_ && !ended_ && !stalled()) {
     for (const api::Notice& notice : follower_->poll(hub_.host().now(), hub_.node().meeting())) reply(notice);
     if (follower_->has_more()) hub_.host().on_request();
+    give_answers();
   }
   if (ended_ || !output_.empty()) on_output_();
 }

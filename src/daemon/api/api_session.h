@@ -47,6 +47,8 @@ class ApiSession {
   void flush();
   void report_leaving(const Result<>& outcome);
   bool asked_to_leave() const { return asked_to_leave_; }
+  // If it follows the meeting, it has been told all the chat that it wants and that the node has.
+  bool has_been_told_chat() const;
   const std::optional<Watch>& watch() const { return watch_; }
   // The rate of the thumbnail that goes with this client's camera.
   Rate thumbnail() const { return thumbnail_; }

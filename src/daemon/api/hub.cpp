@@ -9,7 +9,6 @@
 #include "daemon/api/api_session.h"
 #include "daemon/store/state_folder.h"
 #include "files/files.h"
-#include "session/votes_json.h"
 
 namespace tidemesh {
 namespace {
@@ -201,18 +200,6 @@ ActionReply Hub::act(ApiSession&, const meeting::CaptionRequest& request) {
 
 ActionReply Hub::act(ApiSession&, SpreadRequest) {
   return ActionReply::once_orders_are_held(host_.now(), node_.meeting());
-}
-
-ActionReply Hub::act(ApiSession&, const VotesRequest& request) {
-  Result<std::string> json =
-      request.ballots_of
-          ? ballots_to_csv(node_.meeting(), *request.ballots_of).map([](const std::string& csv) {
-              return done_json("csv", csv);
-            })
-          : all_votes_to_json(host_.now(), node_.meeting());
-  if (json && json->size() >= api::kMaxNoticeBytes)
-    json = fail("that is over {} MB, and so too long for an answer", api::kMaxNoticeBytes >> 20);
-  return ActionReply{std::move(json)};
 }
 
 ActionReply Hub::act(ApiSession& session, JoinRequest request) {

@@ -61,6 +61,7 @@ class Hub {
   ActionReply act(ApiSession& session, const OrganiserKeyRequest& request);
   ActionReply act(ApiSession& session, SpreadRequest);
   ActionReply act(ApiSession& session, const VotesRequest& request);
+  ActionReply act(ApiSession& session, ConfirmRequest request);
   ActionReply act(ApiSession& session, const meeting::CaptionRequest& request);
   ActionReply act(ApiSession& session, JoinRequest request);
   void take_part(const ApiSession& session) { presence_.take_part(host_.now(), session); }

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "captions/captioner.h"
+#include "daemon/cli/verdicts.h"
 #include "daemon/store/saved_history.h"
 #include "daemon/store/state_folder.h"
 
@@ -25,13 +26,8 @@ bool is_in_meeting(Client& client) {
 }
 
 Result<captions::Transcript> get_transcript(const NodePaths& paths, bool of_all_calls) {
-  if (Result<Client> client = Client::connect(paths.socket); client && is_in_meeting(*client)) {
-    Result<captions::Transcript> transcript = captions::ask_for_transcript(*client, of_all_calls);
-    if (const Result<Status> status = client->ask<Status>(api::GetStatus{}); status && status->links == 0)
-      fmt::print(stderr,
-                 "No other member is here, so this is the transcript as far as this node knows it.\n");
-    return transcript;
-  }
+  if (Result<Client> client = Client::connect(paths.socket); client && is_in_meeting(*client))
+    return captions::ask_for_transcript(*client, of_all_calls);
   const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(paths.state);
   if (known.empty()) return fail("{} holds no meeting", paths.state.string());
   fmt::print(stderr,
@@ -43,13 +39,12 @@ Result<captions::Transcript> get_transcript(const NodePaths& paths, bool of_all_
 Result<> print_transcript(const NodePaths& paths, const CaptionFlags& flags) {
   Result<captions::Transcript> transcript = get_transcript(paths, flags.all);
   if (!transcript) return tl::unexpected{transcript.error()};
-  auto& [lines, whole] = *transcript;
+  auto& [lines, verdict] = *transcript;
   std::erase_if(lines, [](const api::CaptionLine& line) { return line.text.empty() && !line.after_gap; });
-  if (lines.empty() && whole)
+  if (lines.empty() && verdict.value("verdict", "partial") != "partial")
     return fail("this node has seen no captions in its meeting; see docs/captions.md");
   fmt::print("{}", flags.json ? nlohmann::json(lines).dump() + "\n" : captions::transcript_to_text(lines));
-  if (!whole) return fail("this may be only a part of the transcript: {}", whole.error().message);
-  if (std::ranges::none_of(lines, &api::CaptionLine::after_gap)) return {};
+  if (std::ranges::none_of(lines, &api::CaptionLine::after_gap)) return conclude_by(verdict, "transcript");
   return fail("the transcript lacks some lines, where it says so; the captioner's node may have them");
 }
 

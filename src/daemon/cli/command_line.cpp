@@ -16,6 +16,7 @@
 #include "daemon/cli/node_flags.h"
 #include "daemon/cli/phone_flags.h"
 #include "daemon/cli/start_page.h"
+#include "daemon/cli/verdicts.h"
 #include "daemon/daemon.h"
 #include "platform/output.h"
 #include "wire/pasted_invitation.h"
@@ -130,7 +131,9 @@ class CommandLine {
   }
 
  private:
-  static int conclude(const Result<>& done) { return done ? 0 : complain(done.error().message, 1); }
+  static int conclude(const Result<>& done) {
+    return done ? 0 : complain(done.error().message, exit_code_of(done.error()));
+  }
 
   // Not by fmt::print, which throws if this cannot be written either.
   static int complain(const std::string& message, int exit_code) {

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "client/files.h"
 #include "daemon/cli/meeting_wording.h"
+#include "daemon/cli/verdicts.h"
 #include "meeting/history_kinds.h"
 
 namespace tidemesh {
@@ -15,6 +16,8 @@ namespace {
 
 using Json = nlohmann::json;
 using Path = std::filesystem::path;
+
+constexpr size_t kListedOfAnId = 8;
 
 Result<Bytes> read_file_to_send(const Path& path) {
   std::error_code error;
@@ -40,16 +43,24 @@ Result<> send_file(const Path& socket, const Path& path, std::string name) {
   });
 }
 
-Result<Json> find_file(NodePaths paths, const std::string& which) {
+// A silent node may have sent another file of that name, so `take` may be followed by that verdict.
+Result<> with_file(NodePaths paths, const std::string& which,
+                   const std::function<Result<>(const Json&)>& take) {
   std::map<std::string, Json> fitting;  // by id
   const Result<> complete = read_chat(paths, false, [&](const Json& message) {
     const std::string file = message.value("file", "");
     if (!file.empty() && (message["text"] == which || (which.size() >= 4 && file.starts_with(which))))
       fitting.try_emplace(file, message);
   });
-  if (fitting.contains(which)) return fitting[which];
-  if (!complete) return tl::unexpected{complete.error()};
-  if (fitting.size() == 1) return fitting.begin()->second;
+  if (fitting.contains(which)) return take(fitting[which]);
+  const std::string only = fitting.size() == 1 ? fitting.begin()->first : "";
+  if (which.size() >= kListedOfAnId && only.starts_with(which)) return take(fitting[only]);
+  if (!complete && only.empty()) return fail("no file is saved: {}", complete.error().message);
+  if (!complete && !is_whole_but_for_silent(complete.error())) {
+    return fail("another file may have that name, so get this one by its id, {:.{}}: {}", only, kListedOfAnId,
+                complete.error().message);
+  }
+  if (fitting.size() == 1) return take(fitting.begin()->second).and_then([&] { return complete; });
   if (fitting.empty()) return fail("the chat has no such file; `tidemesh file list` shows those that it has");
   return fail("{} files fit that; name one by its id, which `tidemesh file list` shows", fitting.size());
 }
@@ -116,9 +127,7 @@ void add_file_commands(const AddCommand& add, NodePaths paths) {
   send.add_option("--name", *name, "What the chat calls it (default: its own name)");
 
   CLI::App& get = add(&file, "get", "Fetch a file and save it. Nothing is overwritten", [=] {
-    return find_file(paths, *subject).and_then([&](const Json& found) {
-      return save_file(paths, found, *name);
-    });
+    return with_file(paths, *subject, [&](const Json& found) { return save_file(paths, found, *name); });
   });
   get.add_option("which", *subject, "Its name, or its id or the start of that")->required();
   get.add_option("--to", *name, "A folder, or a new file (default: this folder)")->type_name("PATH");

@@ -11,6 +11,7 @@
 #include "daemon/cli/meeting_wording.h"
 #include "daemon/cli/overview_commands.h"
 #include "daemon/cli/overview_wording.h"
+#include "daemon/cli/verdicts.h"
 #include "daemon/cli/vote_commands.h"
 #include "daemon/cli/whole_number.h"
 #include "daemon/store/saved_history.h"
@@ -64,22 +65,22 @@ bool is_alone(const Json& state) {
 }
 
 using Readiness = bool (*)(const Json& state);
-bool has_chat(const Json& state) { return state["chat_complete"] == true; }
-bool has_attendance(const Json& state) { return state["attendance_complete"] == true; }
 // A roll has those who are present whether they have a visit or not.
-bool has_visits(const Json& state) { return has_attendance(state) || state.contains("attendance_lacks"); }
+bool has_visits(const Json& state) {
+  return state["attendance_complete"] == true || state.contains("attendance_lacks");
+}
 bool has_people(const Json& state) { return !state.contains("people_partial"); }
 
 // Gives a node that has only just started the time to catch up, and then to make `is_ready` true, if given.
-Result<Following> follow_meeting(const Path& socket, Readiness is_ready = nullptr) {
+Result<Following> follow_meeting(const Path& socket, Readiness is_ready = nullptr, bool waits = true) {
   Result<Client> client = Client::connect(socket);
   if (!client) return tl::unexpected{client.error()};
-  if (!is_ready || is_ready == has_chat) client->send(api::Browse{R"({"messages": 0})"});
+  if (!is_ready) client->send(api::Browse{R"({"messages": 0})"});
   client->send(api::FollowMeeting{});
   Json state;
   const Result<bool> waited = follow<api::MeetingState>(*client, kCatchUpPatience, [&](const Json& latest) {
     state = latest;
-    return is_of_older_version(state) || is_kept_out(state) ||
+    return !waits || is_of_older_version(state) || is_kept_out(state) ||
            (state["standing"] == "admitted" && (!is_ready || is_ready(state)));
   });
   if (!waited) return tl::unexpected{waited.error()};
@@ -89,48 +90,9 @@ Result<Following> follow_meeting(const Path& socket, Readiness is_ready = nullpt
   return Following{std::move(*client), std::move(state)};
 }
 
-// For after what there is has been printed.
-Result<> check_complete(const Json& state, const char* complete, std::string_view what) {
-  if (is_kept_out(state)) {
-    fmt::print(stderr, "This node is not in the meeting, so this is only the {} that it had before.\n", what);
-  } else if (const Json lacking = state.value(fmt::format("{}_lacks", what), Json::array());
-             !lacking.empty()) {
-    return fail(
-        "the {} is incomplete: it lacks {} of those who are here, such as {}; try again in a moment, or once "
-        "they have gone",
-        what, lacking.size(), lacking.front().get<std::string>());
-  } else if (state[complete] != true) {
-    return fail(
-        "the {} is incomplete: this node has yet to get it all from the others; try again in a moment", what);
-  } else if (const Json from = state.value(fmt::format("{}_missed_from", what), Json::array());
-             !from.empty()) {
-    return fail(
-        "this may be only a part of the {}: {} has shown that there is more, and it has not come; try again "
-        "later or once that member is back, or ask one who was there throughout",
-        what, from.front().get<std::string>());
-  } else if (is_alone(state)) {
-    fmt::print(stderr, "No other member is here, so this is the {} as far as this node knows it.\n", what);
-  }
-  return {};
-}
+Result<Following> look_at_meeting(const Path& socket) { return follow_meeting(socket, nullptr, false); }
 
-// Nothing shows that anybody is missing, and after most crashes nobody is. So this is no failure.
-void warn_of_silent_hosts(const Json& state) {
-  std::string ids;
-  for (const Json& id : state.value("attendance_may_lack", Json::array()))
-    ids += fmt::format("{}{:.8}", ids.empty() ? "" : ", ", id.get<std::string>());
-  if (ids.empty()) return;
-  fmt::print(
-      stderr,
-      "Guests may be missing who came only to a node that then fell silent, or was cut off, and has not "
-      "been back with its folder. The latest such: {}.\n",
-      ids);
-}
-
-// Damage can leave a node so little that it seems to hold all. Other members would soon show otherwise.
-Result<> check_folder(const Json& state, const Path& folder, std::string_view what) {
-  return is_alone(state) ? check_saved_history(folder, what) : Result<>{};
-}
+Json confirm(const char* what) { return {{"do", "confirm"}, {"what", what}}; }
 
 Result<Json> act(Client& client, const Json& action) {
   return client
@@ -167,8 +129,8 @@ Result<Json> act_patiently(Client& client, const Json& action) {
 
 }  // namespace
 
-Result<Json> act_once_caught_up(const Path& socket, const Json& action) {
-  return follow_meeting(socket).and_then([&](Following following) { return act(following.client, action); });
+Result<Json> ask_node(const Path& socket, const Json& action) {
+  return look_at_meeting(socket).and_then([&](Following following) { return act(following.client, action); });
 }
 
 Result<> act_and_print(const Path& socket, const Json& action) {
@@ -242,38 +204,44 @@ Result<> say(const Path& socket, const std::string& text, std::optional<FileId> 
 }
 
 Result<> read_chat(NodePaths paths, bool keep_following, const std::function<void(const Json&)>& show) {
-  const Path& socket = paths.socket;
-  // Whoever follows is shown the rest as it comes.
-  const Result<Following> ready = follow_meeting(socket, keep_following ? nullptr : has_chat);
-  if (!ready) return tl::unexpected{ready.error()};
-  // On a connection of its own, where nothing comes before the history.
-  Result<Client> client = Client::connect(socket);
+  if (const Result<Following> there = look_at_meeting(paths.socket); !there)
+    return tl::unexpected{there.error()};
+  // On a connection of its own, where nothing comes before the history. The verdict comes after its rows.
+  Result<Client> client = Client::connect(paths.socket);
   if (!client) return tl::unexpected{client.error()};
   client->send(api::FollowMeeting{});
-  std::map<std::string, Json> unprinted;  // by order
-  std::set<std::string> seen;
-  bool has_all = false;
-  const auto take = [&](const Json& messages) {
-    for (const Json& message : messages) {
-      if (seen.insert(message["id"]).second) unprinted[message["order"]] = message;
+  client->send(api::Act{confirm("chat").dump()});
+  std::map<std::string, Json> unprinted;  // by id
+  std::set<std::string> printed;
+  const auto print = [&] {
+    std::map<std::string, Json> in_order;
+    for (auto& [id, message] : std::exchange(unprinted, {})) {
+      if (printed.insert(id).second) in_order.emplace(message.value("order", ""), message);
     }
-    has_all = messages.size() < ChatFeed::kMostMessagesAtOnce;
-    return true;
+    for (const auto& [order, message] : in_order) show(message);
+    return flush_output();
   };
-  Result<> folder_is_whole = check_folder(ready->state, paths.state, "chat");
-  while (true) {
-    const Result<bool> answered = follow<api::Chat>(*client, kHistoryPatience, take);
-    if (!answered) return tl::unexpected{answered.error()};
-    if (*answered && !has_all) continue;
-    for (const auto& [order, message] : std::exchange(unprinted, {})) show(message);
-    if (const Result<> written = flush_output(); !written) return written;
-    if (!folder_is_whole && !keep_following) return folder_is_whole;
-    if (!folder_is_whole) fmt::print(stderr, "{}\n", std::exchange(folder_is_whole, {}).error().message);
-    if (keep_following) continue;
-    if (!*answered)
-      return fail("the chat is incomplete: the node did not give all of it; see whether it is paused");
-    return check_complete(ready->state, "chat_complete", "chat");
+  for (Instant heard_at = host_now(); keep_following || host_now() < heard_at + kHistoryPatience;) {
+    const Result<std::optional<api::Notice>> notice = client->wait(1s);
+    if (!notice) return tl::unexpected{notice.error()};
+    if (!*notice) continue;
+    if (const auto* refused = std::get_if<api::Refused>(&**notice)) return fail("{}", refused->reason);
+    if (const auto* done = std::get_if<api::Done>(&**notice)) {
+      const Result<> whole = print().and_then([&] { return conclude_by(Json::parse(done->json), "chat"); });
+      if (!keep_following) return whole;
+      if (!whole) fmt::print(stderr, "So far {}.\n", whole.error().message);
+    }
+    const auto* chat = std::get_if<api::Chat>(&**notice);
+    if (!chat) continue;
+    heard_at = host_now();
+    const Json messages = Json::parse(chat->json);
+    for (const Json& message : messages) unprinted[message["id"]] = message;
+    if (!keep_following || messages.size() == ChatFeed::kMostMessagesAtOnce) continue;
+    if (const Result<> written = print(); !written) return written;
   }
+  return print().and_then([]() -> Result<> {
+    return fail("the chat is incomplete: the node did not give all of it; see whether it is paused");
+  });
 }
 
 namespace {
@@ -291,8 +259,6 @@ Result<> print_saved_chat(const Path& state, bool as_json) {
   const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(state);
   if (known.empty()) return fail("{} holds no meeting", state.string());
   const Invitation& meeting = known.front().invitation;
-  if (const Result<> whole = StateFolder::check_history(state, meeting); !whole)
-    fmt::print(stderr, "Some messages may be missing: {}.\n", whole.error().message);
   return read_saved_chat(state, meeting,
                          [&](const meeting::Entry& message, meeting::Transcript::Place place) {
                            print_message(Json::parse(saved_message_to_json(message, place)), as_json);
@@ -309,21 +275,19 @@ Result<> print_attendance_parts(Client& client) {
 }
 
 Result<> print_attendance(NodePaths paths) {
-  Result<Following> following = follow_meeting(paths.socket, has_attendance);
+  Result<Following> following = look_at_meeting(paths.socket);
   if (!following) return tl::unexpected{following.error()};
-  return print_attendance_parts(following->client)
-      .and_then([&] {
-        for (const Json& id : following->state.value("attendance_disputed", Json::array())) {
-          fmt::print(stderr,
-                     "A visit of {:.8} is dated by a chair's clock, which disagreed with its own: either may "
-                     "be wrong.\n",
-                     id.get<std::string>());
-        }
-        warn_of_silent_hosts(following->state);
-        return flush_output();
-      })
-      .and_then([&] { return check_folder(following->state, paths.state, "attendance"); })
-      .and_then([&] { return check_complete(following->state, "attendance_complete", "attendance"); });
+  const Result<Json> verdict = act(following->client, confirm("attendance"));
+  if (!verdict) return tl::unexpected{verdict.error()};
+  return print_attendance_parts(following->client).and_then([&] {
+    for (const Json& id : verdict->value("disputed", Json::array())) {
+      fmt::print(stderr,
+                 "A visit of {:.8} is dated by a chair's clock, which disagreed with its own: either may "
+                 "be wrong.\n",
+                 id.get<std::string>());
+    }
+    return conclude_by(*verdict, "attendance");
+  });
 }
 
 Result<> print_meetings(const Path& state) {

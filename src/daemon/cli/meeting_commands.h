@@ -36,9 +36,10 @@ Result<> read_chat(NodePaths paths, bool keep_following,
 
 void add_meeting_commands(const AddCommand& add, NodePaths paths);
 
-// Both give a node that has only just started the time to catch up. The first also waits until an order has
-// spread, and prints what the action gives, if anything.
+// Gives a node that has only just started the time to catch up, waits until an order has spread, and prints
+// what the action gives, if anything.
 Result<> act_and_print(const std::filesystem::path& socket, const nlohmann::json& action);
-Result<nlohmann::json> act_once_caught_up(const std::filesystem::path& socket, const nlohmann::json& action);
+// For an action whose answer has a verdict. The node itself waits for that.
+Result<nlohmann::json> ask_node(const std::filesystem::path& socket, const nlohmann::json& action);
 
 }  // namespace tidemesh

@@ -4,20 +4,15 @@
 
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
-#include <thread>
 
-#include "client/client.h"
+#include "daemon/cli/verdicts.h"
 #include "meeting/votes/polls.h"
-#include "platform/clock.h"
-#include "platform/output.h"
 
 namespace tidemesh {
 namespace {
 
 using Json = nlohmann::json;
 using Path = std::filesystem::path;
-
-constexpr Duration kBallotsComeWithin = 10s;
 
 std::string describe_vote(const Json& vote) {
   const auto asked = static_cast<std::time_t>(vote["asked"].get<uint64_t>() / 1000);
@@ -41,42 +36,26 @@ std::string describe_vote(const Json& vote) {
   return text;
 }
 
-// Gives a node that has only just come the time to fetch the ballots.
-Result<Json> fetch_votes(const Path& socket) {
-  for (const Instant until = host_now() + kBallotsComeWithin;; std::this_thread::sleep_for(100ms)) {
-    Result<Json> answer = act_once_caught_up(socket, {{"do", "votes"}});
-    if (!answer || (*answer)["votes_complete"] == true || host_now() >= until) return answer;
-  }
-}
-
-// For after what there is has been printed.
-Result<> check_votes_complete(const Json& answer) {
-  if (const Result<> written = flush_output(); !written || answer["votes_complete"] == true) return written;
-  return fail("this node has yet to get all the ballots from the others; try again in a moment");
-}
-
 Result<> print_votes(const Path& socket, const std::string& question, bool as_json) {
-  return fetch_votes(socket).and_then([&](const Json& answer) -> Result<> {
+  return ask_node(socket, {{"do", "votes"}}).and_then([&](const Json& answer) -> Result<> {
     size_t printed = 0;
     for (const Json& vote : answer["votes"]) {
       if (!vote["id"].get<std::string>().starts_with(question)) continue;
       if (printed++ > 0 && !as_json) fmt::print("\n");
       fmt::print("{}", as_json ? vote.dump() + "\n" : describe_vote(vote));
     }
-    if (printed == 0 && !question.empty())
-      return fail("there is no such question; `tidemesh vote` lists them");
-    if (printed == 0) fmt::print(stderr, "No chair has asked a question.\n");
-    return check_votes_complete(answer);
+    const Result<> whole = conclude_by(answer, "votes");
+    if (printed > 0 || !whole) return whole;
+    if (!question.empty()) return fail("there is no such question; `tidemesh vote` lists them");
+    fmt::print(stderr, "No chair has asked a question.\n");
+    return {};
   });
 }
 
 Result<> print_ballots(const Path& socket, const std::string& question) {
-  return fetch_votes(socket).and_then([&](const Json& votes) {
-    return act_once_caught_up(socket, {{"do", "ballots"}, {"question", question}})
-        .and_then([&](const Json& done) {
-          fmt::print("{}", done["csv"].get<std::string>());
-          return check_votes_complete(votes);
-        });
+  return ask_node(socket, {{"do", "ballots"}, {"question", question}}).and_then([](const Json& answer) {
+    fmt::print("{}", answer["csv"].get<std::string>());
+    return conclude_by(answer, "ballots");
   });
 }
 

@@ -1,9 +1,11 @@
 #include "daemon/store/saved_history.h"
 
 #include "daemon/store/state_folder.h"
-#include "meeting/history/archive.h"
+#include "meeting/history/run_book.h"
+#include "meeting/history/soundness.h"
 #include "meeting/saved.h"
 #include "session/caption_feed.h"
+#include "session/verdict_json.h"
 
 namespace tidemesh {
 namespace {
@@ -16,16 +18,37 @@ std::optional<meeting::Entry> read_entry(meeting::Archive& archive, const StateF
   return archive.find(entry);
 }
 
-}  // namespace
-
-Result<> check_saved_history(const std::filesystem::path& folder, std::string_view what) {
-  const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(folder);
-  const Result<> whole =
-      known.empty() ? Result<>{} : StateFolder::check_history(folder, known.front().invitation);
-  if (whole) return {};
-  return fail("this may be only a part of the {}: {}; ask a member who was there throughout", what,
-              whole.error().message);
+// Nobody can be asked, so it is whole only if whoever was writing had gone, or was this folder's user.
+meeting::Verdict verdict_on_saved_captions(const meeting::Log& log, const meeting::RunBook& runs,
+                                           ByteView saved) {
+  std::vector<meeting::RunBook::Key> open = runs.unsealed();
+  const std::optional<meeting::Captioning> named = captioning(log);
+  bool is_captioner = false;
+  meeting::for_each_record(saved, log.key(), [&](const meeting::Record& record, size_t, size_t) {
+    const auto* own = std::get_if<meeting::RanHere>(&record);
+    const auto key = own != nullptr ? runs.key_of(own->run) : std::nullopt;
+    if (key) std::erase(open, *key);
+    is_captioner |= key && named && key->second == named->who;
+  });
+  if (open.empty() || is_captioner || !named) return {meeting::Verdict::Kind::whole};
+  return {meeting::Verdict::Kind::but_for_silent,
+          "this node is not in the meeting, and others stayed after it"};
 }
+
+// As a node would find that started in that folder.
+Result<> check_for_loss(const std::filesystem::path& folder, const Invitation& meeting,
+                        const meeting::Archive& archive) {
+  return StateFolder::check_history(folder, meeting).and_then([&]() -> Result<> {
+    meeting::Soundness soundness{archive};
+    soundness.restore(StateFolder::read_log(folder, meeting), meeting::Log{meeting.secret}.key(), false,
+                      false);
+    if (!soundness.has_loss()) return {};
+    return fail("some of {} is damaged; start the node beside a member who was there throughout",
+                folder.string());
+  });
+}
+
+}  // namespace
 
 Result<> read_saved_chat(const std::filesystem::path& folder, const Invitation& meeting,
                          const std::function<void(const meeting::Entry&, meeting::Transcript::Place)>& take) {
@@ -44,7 +67,10 @@ Result<> read_saved_chat(const std::filesystem::path& folder, const Invitation& 
   for (const meeting::Transcript::Place& place : transcript.order()) {
     if (const auto message = read_entry(archive, read, place.id)) take(*message, place);
   }
-  return outcome ? old : outcome;
+  return (outcome ? old : outcome)
+      .and_then([&] { return check_for_loss(folder, meeting, archive); })
+      .map_error(
+          [](const Error& error) { return Error{"this may be only a part of the chat: " + error.message}; });
 }
 
 captions::Transcript read_saved_captions(const std::filesystem::path& folder, const Invitation& meeting,
@@ -54,16 +80,23 @@ captions::Transcript read_saved_captions(const std::filesystem::path& folder, co
   const meeting::CaptionTerms terms = caption_terms(log);
   meeting::Archive archive{log.key()};
   meeting::CaptionBook book;
-  captions::Transcript transcript{{}, StateFolder::check_log(folder, meeting).and_then([&] {
-                                    return StateFolder::check_history(folder, meeting);
-                                  })};
-  const StateFolder::ReadPart read = StateFolder::history_reader(folder, meeting, &transcript.whole);
+  meeting::RunBook runs{archive};
+  captions::Transcript transcript;
+  Result<> whole;
+  const StateFolder::ReadPart read = StateFolder::history_reader(folder, meeting, &whole);
   archive.load([&](meeting::Extent extent) { return read(extent.offset, extent.length); },
-               [&](const meeting::Entry& entry, size_t) { book.add(entry); });
+               [&](const meeting::Entry& entry, size_t) {
+                 book.add(entry);
+                 runs.add({}, entry);
+               });
   for (const meeting::CaptionBook::Row* row : book.latest(terms, part)) {
     if (const auto entry = read_entry(archive, read, row->id))
       transcript.lines.push_back(caption_line(book, terms, *row, *entry));
   }
+  whole = whole.and_then([&] { return check_for_loss(folder, meeting, archive); });
+  transcript.verdict =
+      verdict_to_json(whole ? verdict_on_saved_captions(log, runs, StateFolder::read_log(folder, meeting))
+                            : meeting::Verdict{meeting::Verdict::Kind::partial, whole.error().message});
   return transcript;
 }
 

@@ -90,9 +90,8 @@ class StateFolder {
   Bytes load_log(const Invitation& meeting) const;
   // The same for a command beside the node. Needs no lock.
   static Bytes read_log(const std::filesystem::path& path, const Invitation& meeting);
-  // Says how much of the log cannot be read, if any. Needs no lock.
-  static Result<> check_log(const std::filesystem::path& path, const Invitation& meeting);
-  // Fails if any of the files that may hold chat has lost some of it. Needs no lock.
+  // Fails if the history's file is short, or an old log has lost some that is yet to be moved there. Damage
+  // within that file is found as it is loaded. Needs no lock.
   static Result<> check_history(const std::filesystem::path& path, const Invitation& meeting);
   // Appends, and waits for the disk. Returns the log's size.
   Result<size_t> save_log(const Invitation& meeting, ByteView records, bool afresh);
@@ -112,7 +111,7 @@ class StateFolder {
   Result<size_t> save_history(const Invitation& meeting, ByteView records);
   // Notes its whole length, so that an end that goes missing is not taken for a torn write.
   void close_history(const Invitation& meeting);
-  // The next save leaves a gap, for check_history() to find.
+  // The next save leaves a gap, for the next start to find.
   void note_lost_history() { has_lost_history_ = true; }
   // A flood has brought the disk so near to full that the rest is for orders.
   bool is_cramped(const Invitation& meeting) const;

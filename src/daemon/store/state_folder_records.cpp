@@ -41,15 +41,6 @@ Bytes StateFolder::read_log(const std::filesystem::path& path, const Invitation&
   return read_records(store_of(path) / (stem_of(meeting) + ".log")).bytes;
 }
 
-Result<> StateFolder::check_log(const std::filesystem::path& path, const Invitation& meeting) {
-  const std::filesystem::path log = store_of(path) / (stem_of(meeting) + ".log");
-  // A running node may be in the middle of a write.
-  return check_records(log, read_records(log).bytes, meeting).or_else([&](const Error&) {
-    std::this_thread::sleep_for(100ms);
-    return check_records(log, read_records(log).bytes, meeting);
-  });
-}
-
 Result<> StateFolder::check_history(const std::filesystem::path& path, const Invitation& meeting) {
   if (const Result<> one = check_one_store(path); !one) return one;
   const StateFolder folder = look_at(path);
@@ -57,7 +48,8 @@ Result<> StateFolder::check_history(const std::filesystem::path& path, const Inv
     if (folder.has_moved(meeting, suffix)) continue;
     if (const Result<> whole = folder.check_file(meeting, suffix); !whole) return whole;
   }
-  return folder.check_file(meeting, kHistorySuffix);
+  if (!folder.is_short(meeting, kHistorySuffix)) return {};
+  return fail("{} has been moved or cut short", history_path(path, meeting).string());
 }
 
 bool StateFolder::is_short(const Invitation& meeting, const std::string& suffix) const {
@@ -74,7 +66,8 @@ Result<> StateFolder::check_file(const Invitation& meeting, const std::string& s
   if (error) size = 0;
   if (is_short(meeting, suffix)) return fail("{} has been moved or cut short", name.string());
   std::ifstream file{name, std::ios::binary};
-  for (uintmax_t start = 0; file.is_open() && start < size; start += kLongestLogBytes) {
+  if (size > 0 && !file) return fail("cannot read {}", name.string());
+  for (uintmax_t start = 0; start < size; start += kLongestLogBytes) {
     const Records part =
         read_part(file, start, std::min<uintmax_t>(size - start, kLongestLogBytes + kMaxFileBytes));
     if (meeting::has_lost_records(part.bytes, key, start > 0))

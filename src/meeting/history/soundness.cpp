@@ -18,13 +18,14 @@ void Soundness::restore(ByteView log, const Key& meeting, bool is_short, bool fo
   const auto is_new = [](uint64_t found, uint64_t made_good) { return found != 0 && found != made_good; };
   condition_ = saved_;
   if (log.empty() && !founder) condition_.state = Condition::State::empty;
-  if (is_short || (log.empty() && archive_.arrivals() > 0) ||
-      is_new(damage_.of_log, saved_.made_good.of_log) ||
-      is_new(damage_.of_history, saved_.made_good.of_history))
+  if ((log.empty() && archive_.arrivals() > 0) || is_new(damage_.of_log, saved_.made_good.of_log))
     condition_.state = Condition::State::damaged;
   // A log that has been begun afresh may be damaged again, and by as much.
   if (damage_.of_log == 0) condition_.made_good.of_log = 0;
   at_start_ = condition_;
+  // The history's file goes on showing its own loss, until somebody puts it right.
+  if (is_short || is_new(damage_.of_history, saved_.made_good.of_history))
+    condition_.state = Condition::State::damaged;
 }
 
 void Soundness::note_refilled() {
@@ -33,7 +34,10 @@ void Soundness::note_refilled() {
   refilled_by_ = archive_.arrivals();
 }
 
-Condition Soundness::to_save() const { return archive_.has_saved(refilled_by_) ? condition_ : at_start_; }
+Condition Soundness::to_save() const {
+  return condition_.state == Condition::State::sound && archive_.has_saved(refilled_by_) ? condition_
+                                                                                         : at_start_;
+}
 
 std::optional<Condition> Soundness::take_unsaved(bool everything) {
   const bool has_changed = std::exchange(saved_, to_save()) != to_save();

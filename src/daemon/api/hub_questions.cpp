@@ -1,0 +1,67 @@
+// The part of Hub that gives the record with its verdict.
+
+#include <nlohmann/json.hpp>
+
+#include "client/codec.h"
+#include "daemon/api/api_session.h"
+#include "daemon/api/hub.h"
+#include "session/verdict_json.h"
+#include "session/votes_json.h"
+
+namespace tidemesh {
+namespace {
+
+using meeting::Matter;
+using meeting::Verdict;
+using Outcome = ActionReply::Outcome;
+
+// A disk that takes longer to give the chat has hung, or its file cannot be opened.
+constexpr Duration kReadPatience = 20s;
+
+Outcome votes_with(const Verdict& verdict, const meeting::Meeting& meeting, const VotesRequest& request) {
+  if (!request.ballots_of) return all_votes_to_json(meeting, verdict);
+  return ballots_to_csv(meeting, *request.ballots_of).map([&](const std::string& csv) {
+    nlohmann::ordered_json json = verdict_to_json(verdict);
+    json["csv"] = csv;
+    return json.dump();
+  });
+}
+
+}  // namespace
+
+ActionReply Hub::act(ApiSession& /*session*/, const VotesRequest& request) {
+  host_.read_date();
+  return ActionReply::once_known(
+      [this, request, asked_at = host_.now()](Instant now) -> std::optional<Outcome> {
+        const std::optional<Verdict> verdict = node_.meeting().verdict(Matter::votes, asked_at, now);
+        if (!verdict) return std::nullopt;
+        Outcome json = votes_with(*verdict, node_.meeting(), request);
+        if (json && json->size() >= api::kMaxNoticeBytes)
+          json = fail("that is over {} MB, and so too long for an answer", api::kMaxNoticeBytes >> 20);
+        return json;
+      });
+}
+
+ActionReply Hub::act(ApiSession& session, ConfirmRequest request) {
+  host_.read_date();
+  const Instant asked_at = host_.now();
+  return ActionReply::once_known([this, &session, request, asked_at](Instant now) -> std::optional<Outcome> {
+    const meeting::Meeting& meeting = node_.meeting();
+    std::optional<Verdict> verdict = meeting.verdict(request.matter, asked_at, now);
+    // Only reading it shows whether the disk still has it.
+    if (request.matter == Matter::chat && !session.has_been_told_chat()) {
+      if (now < asked_at + kReadPatience) return std::nullopt;
+      verdict = {Verdict::Kind::partial, "this node's disk does not give it; see this node's log"};
+    }
+    if (!verdict) return std::nullopt;
+    nlohmann::ordered_json json = verdict_to_json(*verdict);
+    if (status().links == 0) json["alone"] = true;
+    if (request.matter == Matter::attendance) {
+      for (const PeerId& id : meeting.history().attendance().disputed())
+        json["disputed"].push_back(id.to_string());
+    }
+    return json.dump();
+  });
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,124 @@
+#include "daemon/process.h"
+
+// The commands that print the record exit 0 only if it is whole, 3 if some nodes are silent, and otherwise 1.
+namespace tidemesh {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::array kQuestions{"chat", "attendance", "vote", "chair ballots", "transcript", "file list"};
+constexpr ptrdiff_t kMessages = 12;
+
+// Amara organises, and Ben captions.
+class TheRecord : public testing::Test {
+ protected:
+  void SetUp() override {
+    start_amara();
+    link = amara->invitation();
+    start_ben();
+    ASSERT_TRUE(eventually([&] { return tell("amara", "chair captioner Ben").exit_code == 0; }));
+    ASSERT_EQ(tell("amara", "chair ask 'Move the depot?'").exit_code, 0);
+    ASSERT_TRUE(eventually([&] { return tell("ben", "vote no").exit_code == 0; }));
+    ASSERT_EQ(run("echo 'The bridge is open.' | tidemesh caption --state " + folder / "ben").exit_code, 0);
+    for (ptrdiff_t number = 0; number < kMessages; ++number)
+      ASSERT_EQ(tell("ben", fmt::format("chat {}{}", number, std::string(800, 'x'))).exit_code, 0);
+    expect_whole_soon("amara");
+  }
+
+  void start_amara() { amara.emplace(kHost + kLocal + " --name Amara", folder / "amara"); }
+  void start_ben() { ben.emplace("tidemesh join " + link + kLocal + " --name Ben", folder / "ben"); }
+  static void leave(std::optional<RunningNode>& node) {
+    node->signal(SIGINT);
+    node->wait();
+    node.reset();
+  }
+  Outcome tell(const std::string& name, const std::string& words) const {
+    return run(fmt::format("tidemesh {} --state {}", words, folder / name));
+  }
+  void expect_all(const std::string& name, int exit_code, const std::string& why) const {
+    for (const char* question : kQuestions) {
+      const Outcome outcome = tell(name, question);
+      EXPECT_EQ(outcome.exit_code, exit_code) << question << ": " << outcome.err;
+      EXPECT_THAT(outcome.err, HasSubstr(why)) << question;
+    }
+  }
+  // It is never called whole with a message missing.
+  void expect_whole_soon(const std::string& name) const {
+    for (const std::string question : kQuestions) {
+      Outcome outcome{};
+      EXPECT_TRUE(eventually([&] { return (outcome = tell(name, question)).exit_code == 0; })) << outcome.err;
+      EXPECT_TRUE(outcome.err.empty() || !ben) << question << ": " << outcome.err;
+      EXPECT_TRUE(question != "chat" || std::ranges::count(outcome.out, '\n') == kMessages) << outcome.out;
+    }
+  }
+  void in_amaras_store(const std::string& command) const {
+    ASSERT_EQ(run(fmt::format("cd {}/store && {}", folder / "amara", command)).exit_code, 0);
+  }
+  void spoil_sector() const {
+    in_amaras_store("dd if=/dev/zero of=$(echo *.history) bs=4096 seek=1 count=1 conv=notrunc");
+  }
+
+  const ScratchFolder folder;
+  std::string link;
+  std::optional<RunningNode> amara;
+  std::optional<RunningNode> ben;
+};
+
+TEST_F(TheRecord, IsWholeAtTheLastToStay) {
+  leave(ben);
+  expect_whole_soon("amara");
+}
+
+TEST_F(TheRecord, NamesWhoStayedAtOneWhoLeftEarlyAndIsBackAlone) {
+  leave(amara);
+  ASSERT_EQ(tell("ben", "vote yes").exit_code, 0);
+  leave(ben);
+  EXPECT_EQ(tell("amara", "transcript").exit_code, 3);
+  start_amara();
+  expect_all("amara", 3, "no word from Ben");
+  EXPECT_THAT(tell("amara", "vote").out, HasSubstr("Move the depot?"));
+}
+
+TEST_F(TheRecord, IsPartialFromADamagedFolderUntilItIsRefilled) {
+  leave(ben);
+  leave(amara);
+  spoil_sector();
+  EXPECT_EQ(tell("amara", "chat --saved").exit_code, 1);
+  start_amara();
+  ASSERT_TRUE(eventually([&] { return tell("amara", "chair show").exit_code == 0; }));
+  expect_all("amara", 1, "damaged");
+
+  link = amara->invitation();
+  start_ben();
+  expect_whole_soon("amara");
+  leave(amara);
+  EXPECT_EQ(tell("amara", "chat --saved").exit_code, 0);
+}
+
+TEST_F(TheRecord, AndFromOneWhoseHistoryCannotBeRead) {
+  leave(ben);
+  leave(amara);
+  in_amaras_store("name=$(echo *.history) && rm $name && mkdir $name");
+  start_amara();
+  expect_all("amara", 1, "unreadable");
+}
+
+TEST_F(TheRecord, IsFetchedAgainIfASectorGoesBadInACall) {
+  leave(amara);
+  start_amara();
+  ASSERT_TRUE(eventually([&] { return tell("amara", "vote").exit_code == 0; }));
+  spoil_sector();
+  expect_whole_soon("amara");
+}
+
+TEST_F(TheRecord, LosesNothingByATornLog) {
+  leave(ben);
+  leave(amara);
+  in_amaras_store("truncate -s -5 *.log");
+  const Outcome outcome = tell("amara", "transcript");
+  EXPECT_EQ(outcome.exit_code, 0) << outcome.err;
+  EXPECT_THAT(outcome.out, HasSubstr("The bridge is open."));
+}
+
+}  // namespace
+}  // namespace tidemesh
