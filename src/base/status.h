@@ -133,6 +133,7 @@ struct Status {
   // Some other client than the one that asks has that track on.
   bool others_camera = false;
   bool others_microphone = false;
+  uint64_t date = 0;  // only for a guest: the members', in ms since 1970
 };
 
 // What the next run should take the uplink to carry. A cap that is believed refutes a lower figure.

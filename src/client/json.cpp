@@ -146,6 +146,7 @@ std::string status_to_json(const Status& status) {
             {"others_camera", status.others_camera},
             {"others_microphone", status.others_microphone},
             {"streams", Json::array()}};
+  if (status.date != 0) json["date"] = status.date;
   for (const PeerId& id : status.site) json["site"].push_back(id.to_string());
   for (const StreamStatus& stream : status.streams) json["streams"].push_back(write_stream_status(stream));
   for (const CounterField& field : kCounterFields)

@@ -251,10 +251,12 @@ struct GuestVisits {
   uint64_t count = 0;   // of the seats that are taken after this batch
   std::vector<Came> came{};
   std::vector<Went> went{};
+  std::optional<Date> outlasts{};  // as in Attended, for a host with no visit of its own
 
   uint64_t slot() const { return 0; }
   bool in_range() const {
-    return std::ranges::all_of(came,
+    return outlasts <= kLatestDate &&
+           std::ranges::all_of(came,
                                [&](const Came& each) {
                                  return each.pass.in_range() && each.pass.host == host &&
                                         each.date <= kLatestDate;
@@ -263,7 +265,7 @@ struct GuestVisits {
              return each.date <= kLatestDate && each.end > End::open && each.end <= End::goodbye;
            });
   }
-  static void fields(auto& code, auto& m) { code(m.host, m.number, m.count, m.came, m.went); }
+  static void fields(auto& code, auto& m) { code(m.host, m.number, m.count, m.came, m.went, m.outlasts); }
 };
 
 // A host's word on a guest whom everybody must know of at once: it sends, signals, waits at the door or has

@@ -68,6 +68,21 @@ TEST_F(AHostApart, GoesOnNotingItsGuestsAfterTheOnlyOtherNodeHasCrashed) {
   EXPECT_GE(rows_of(guest.id(), ada.run->meeting).at(0).left, crashed - 15'000);
 }
 
+TEST_F(AHostApart, ThatOnlyRelaysEndsNoGuestsVisitAtAnEarlierCut) {
+  gather(ada, bo, cy, di);
+  cy.run->meeting.set_joined(now, false);
+  come_to(cy);
+  pass(5s);
+  cy.side = 1;
+  pass(1min);
+  cy.side = 0;
+  pass(6min);
+  stop(cy);
+  const Date crashed = today();
+  pass(2min);
+  EXPECT_GE(rows_of(guest.id(), ada.run->meeting).at(0).left, crashed - 15'000);
+}
+
 TEST_F(AHostApart, ThatIsFirstInAttendsOnceItTakesPart) {
   gather(ada, bo);
   stop_all();

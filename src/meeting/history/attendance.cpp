@@ -87,9 +87,7 @@ Attendee row_of(const Attendance::Seat& seat, const Attendance::Run& host, bool 
   } else if (is_host_present) {
     row.end = Ending::present;
   } else {
-    const Attended* visit = host.last_visit();
-    row.left =
-        latest_heard(host, std::max(seat.arrived, visit ? visit->outlasts + 1 : 0), UINT64_MAX, is_anybodys);
+    row.left = latest_heard(host, std::max(seat.arrived, host.back_since()), UINT64_MAX, is_anybodys);
     row.end = row.left == 0 ? Ending::unknown : Ending::last_heard;
     if (row.left != 0) row.witness = witness_of(host, row.left);
   }
@@ -135,8 +133,7 @@ std::vector<Attendee> by_arrival(std::vector<Attendee> rows) {
 
 Date Attendance::Run::seen_to_go() const {
   const Attended* visit = last_visit();
-  return latest_heard(*this, visit ? std::max(visit->arrived, visit->outlasts + 1) : 0, UINT64_MAX,
-                      is_a_watchers);
+  return latest_heard(*this, std::max(visit ? visit->arrived : 0, back_since()), UINT64_MAX, is_a_watchers);
 }
 
 Date Attendance::Run::open_since() const {
@@ -195,6 +192,7 @@ void Attendance::add(const PeerId& host, const GuestVisits& batch) {
   hosts_of_batches_.push_back(batch.host);
   Run& run = runs_[{host, batch.host}];
   if (batch.number >= run.batch) std::tie(run.batch, run.guests) = std::tie(batch.number, batch.count);
+  run.outlasts = std::max(run.outlasts, batch.outlasts.value_or(0));
   with_gaps_.erase({host, batch.host});
   if (++run.batches_held < run.batch) with_gaps_.emplace(host, batch.host);
   review(host, batch.host);

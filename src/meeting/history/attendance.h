@@ -45,9 +45,12 @@ class Attendance {
     uint64_t batch = 0;   // the latest
     uint64_t guests = 0;  // by that one's count
     uint64_t batches_held = 0;
+    Date outlasts = 0;                   // by its batches
     std::optional<uint64_t> last_batch;  // on its own disk, as its next run has told
 
     const Attended* last_visit() const { return visits.empty() ? nullptr : &visits.rbegin()->second.first; }
+    // Words that it was last heard before then are of absences that it came back from.
+    Date back_since() const { return std::max(outlasts, last_visit() ? last_visit()->outlasts : 0) + 1; }
     // The latest that a watcher has given, unless it is of an absence that the run came back from. Or zero.
     Date seen_to_go() const;
     // The latest arrival, its own or a guest's, whose end it has not told. Zero if there is none.

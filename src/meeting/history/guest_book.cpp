@@ -111,6 +111,7 @@ std::optional<GuestVisits> GuestBook::poll_batch(Instant now, size_t people) {
   told_count_ = seated();
   most_told_ = std::max(most_told_, told_count_);
   GuestVisits batch{host_, ++batches_, told_count_};
+  batch.outlasts = std::exchange(outlasts_, std::nullopt);
   while (!came_.empty() && batch.came.size() < GuestVisits::kMostCame)
     batch.came.push_back(std::move(came_.extract(came_.begin()).mapped()));
   while (!went_.empty() && batch.went.size() < GuestVisits::kMostWent)

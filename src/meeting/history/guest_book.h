@@ -33,6 +33,8 @@ class GuestBook {
   bool can_seat_more() const { return seating_.has(awake_at_); }
   // It tells again of each seat whose dates were wrong. True if there are any.
   bool correct_dates(const Correction& correction);
+  // Others have said that this node was last heard then, and it is back.
+  void outlast(Date missed) { outlasts_ = missed; }
   // The node stops.
   void close(HistoryMoment at);
 
@@ -43,7 +45,7 @@ class GuestBook {
 
   // Those who are here, with or without a Hosting.
   std::vector<const Hosting*> here() const;
-  bool has_untold() const { return !came_.empty() || !went_.empty(); }
+  bool has_untold() const { return !came_.empty() || !went_.empty() || outlasts_; }
   size_t seated() const;
   // The number and the count of the latest batch.
   std::pair<uint64_t, size_t> last_told() const { return {batches_, told_count_}; }
@@ -76,6 +78,7 @@ class GuestBook {
   std::map<uint64_t, GuestVisits::Came> came_;  // by seat, since the last batch
   std::map<uint64_t, GuestVisits::Went> went_;
   std::map<uint64_t, Seat> latest_seats_;
+  std::optional<Date> outlasts_;
   uint64_t seats_ = 0;
   uint64_t batches_ = 0;
   size_t told_count_ = 0;

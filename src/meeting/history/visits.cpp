@@ -8,6 +8,11 @@ void Visits::tick(HistoryMoment at, OwnVisit::State state) {
   has_been_in_ |= state.is_in;
   correct_dates(at, state);
   own_.look_around(at, state);
+  if (state.is_in && state.has_guests && !own_.is_open() && !mesh_.linked().empty()) {
+    const Attendance::Run* run = history_.attendance().find(mesh_.self().id, mesh_.self().run);
+    if (const Date missed = run ? run->seen_to_go() : 0; missed != 0 && missed <= at.date)
+      guests_.outlast(missed);
+  }
   watcher_.look_around(at.now);
   write(at);
 }
