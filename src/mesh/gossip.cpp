@@ -82,6 +82,7 @@ Gossip::Gossip(OwnAnnouncement& self, Directory& directory, Links& links, Vettin
       counters_(counters),
       random_(seed),
       wishes_(links),
+      twin_watch_(now),
       compare_at_(now) {}
 
 void Gossip::handle(Instant now, Peer from, Announcement announcement) {
@@ -167,7 +168,8 @@ void Gossip::learn(Instant now, Peer from, Announcement announcement) {
   }
   if (before) changes_[key].spend(now, OwnAnnouncement::kLastingSpacing, kBurstOfChanges);
   if (announcement.member.id == self_.member().id) {
-    self_.succeed({run, announcement.version});
+    twin_watch_.note(now, self_.announced(), announcement);
+    if (!gives_way()) self_.succeed({run, announcement.version});
     return directory_.bury(now, {std::move(announcement)});
   }
   const std::optional<Peer> namesake = before ? std::nullopt : directory_.find(announcement.member.id);
@@ -274,6 +276,10 @@ std::optional<Peer> Gossip::admit(Instant now, Announcement announcement) {
   const bool is_news = announcement.stage == Stage::present &&
                        (!before || before->announcement.version < announcement.version);
   const bool was_suspected = before && before->rumour().suspected;
+  if (const std::optional<Peer> namesake = directory_.find(announcement.member.id)) {
+    const Announcement& listed = directory_.entry(*namesake).announcement;
+    if (contains(listed.earlier_runs, announcement.member.run)) displaced_twin_ = listed;
+  }
   make_room(now);
   const std::optional<Peer> peer = directory_.admit(now, std::move(announcement));
   if (peer && (was_suspected || links_.is_lost(now, *peer))) healed_at_ = now;
@@ -284,6 +290,8 @@ std::optional<Peer> Gossip::admit(Instant now, Announcement announcement) {
 void Gossip::link_came_up(Instant now, Peer peer) {
   const Rumour rumour = directory_.entry(peer).rumour();
   if (rumour.suspected) tell(links_, peer, {&rumour, 1});
+  if (displaced_twin_ && contains(displaced_twin_->earlier_runs, rumour.run))
+    links_.send(peer, *std::exchange(displaced_twin_, std::nullopt));
   if (!self_.is_present()) return;
   // This node may have announced itself again while the handshake was under way.
   const Rumour own{self_.run(), self_.announced().version};

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "mesh/own_announcement.h"
+#include "mesh/twin_watch.h"
 #include "mesh/vetting.h"
 #include "mesh/wishes.h"
 
@@ -40,6 +41,7 @@ class Gossip {
   // A node was refused under that one. Others, who joined later, may have listed it.
   bool is_claimed(RunTag reserved) const { return claimed_.contains(reserved); }
   void note_knows_everybody() { knows_everybody_ = true; }
+  bool gives_way() const { return twin_watch_.gives_way(); }
   Instant matched_at() const { return matched_at_; }
   void link_came_up(Instant now, Peer peer);
   // They may have moved, along with the partners who would have said so. Whoever spoke last is asked for
@@ -96,6 +98,9 @@ class Gossip {
   Counters& counters_;
   Random random_;
   Wishes wishes_;
+  TwinWatch twin_watch_;
+  // It lost its place to a run that it had succeeded. No rumour would tell that one, as nobody lists both.
+  std::optional<Announcement> displaced_twin_;
   uint64_t salt_ = random_();
   std::unordered_map<uint64_t, Allowance> changes_;  // of those that have changed lately, by the salted run
   std::vector<News> news_;

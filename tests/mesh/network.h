@@ -62,6 +62,7 @@ class Network {
   // A fresh run, with the same identity unless told otherwise.
   void start(size_t host, bool new_identity = false);
   void crash(size_t host) { hosts_[host].mesh.reset(); }
+  void copy_identity(size_t from, size_t to) { identities_[to] = identities_[from]; }
   void move(size_t host);
   void resume(size_t host);
   void inject(Packet packet, Duration after = {});
