@@ -15,10 +15,23 @@ export interface Vote {
   sinceClose?: number;
   /** A guest's page has a later choice of its user's than `own`. */
   lacksLatest?: boolean;
-  own?: { choice: number; revision: number; state: "saving" | "counted" | "late"; final?: boolean };
+  /** Voters whose last choice came too late. */
+  late?: number;
+  outOfReach?: { nodes: number; names: string[] };
+  /** The counts of other closes. */
+  disputed?: number[][];
+  void?: boolean;
+  unchecked?: boolean;
+  own?: {
+    choice: number;
+    revision: number;
+    state: "saving" | "counted" | "late" | "removed";
+    final?: boolean;
+    lateChoice?: number;
+  };
 }
 
 export type VoteAction =
   | { do: "ask"; text: string; choices: string[] }
-  | { do: "close_vote"; question: string }
+  | { do: "close_vote"; question: string; now?: true }
   | { do: "vote"; question: string; choice: string };

@@ -1,8 +1,27 @@
 import type { Meeting } from "../meeting";
 import type { Vote } from "../node/votes";
+import { isolated } from "../text";
 import { live, t } from "../words";
 import { confirm } from "./confirm";
 import { button, element, nameElement, setAttribute, setHidden, setText } from "./dom";
+
+function doubtsAbout({ late, outOfReach, disputed = [], unchecked, void: isVoid }: Vote): string[] {
+  const names =
+    outOfReach &&
+    outOfReach.names.map(isolated).join(", ") + (outOfReach.nodes > outOfReach.names.length ? ", …" : "");
+  return [
+    late ? t("{n} vote came too late.|{n} votes came too late.", { n: late }) : "",
+    names
+      ? t("{n} member was out of reach: {names}.|{n} members were out of reach: {names}.", {
+          n: outOfReach.nodes,
+          names,
+        })
+      : "",
+    ...disputed.map((counts) => t("Disputed: it was also closed at {counts}.", { counts: counts.join("–") })),
+    isVoid ? t("Disputed: the chair who closed it has been dismissed.") : "",
+    unchecked ? t("This is the chair's count. Some of its ballots are not here.") : "",
+  ];
+}
 
 /** One question. Each choice is a button, and a bar that shows its share. */
 export class VoteCard {
@@ -13,6 +32,7 @@ export class VoteCard {
   private readonly close: HTMLButtonElement;
   /** The user's last press, until it is known to be counted. */
   private pressed: { place: number; isAnswered: boolean; isTaken: boolean } | null = null;
+  private isClosing = false;
 
   constructor(
     private readonly meeting: Meeting,
@@ -57,10 +77,12 @@ export class VoteCard {
         t("{n} vote is left out because of a removal.|{n} votes are left out because of a removal.", {
           n: struck,
         }),
+      ...doubtsAbout(vote),
+      this.isClosing && !closed && t("Waiting for the votes that are on their way…"),
     ];
     setText(this.sum, sentences.filter(Boolean).join(" "));
     setText(this.own, this.describeOwn(vote));
-    setHidden(this.close, !!closed || !this.meeting.state.chair);
+    setHidden(this.close, (!!closed && !vote.void) || !this.meeting.state.chair);
   }
 
   /** The answer to a press can come before the state that shows it. */
@@ -71,12 +93,17 @@ export class VoteCard {
   private describeOwn({ own, closed, lacksLatest }: Vote): string {
     const isRepeated = lacksLatest && !own?.final && !(closed && this.meeting.state.votesComplete);
     if (this.isSending || own?.state === "saving" || isRepeated) return t("Sending…");
-    if (own?.state === "late") return t("Your vote came too late.");
+    if (own?.state === "late") return t("Your vote came too late. It is not counted.");
+    if (own?.state === "removed") return t("Your vote is not counted, because of a removal.");
+    if (own?.lateChoice !== undefined) return t("Your change came too late, so your earlier vote stands.");
     if (lacksLatest || (this.pressed && this.pressed.place !== own?.choice))
       return t(own ? "Your change was not taken, so your earlier vote stands." : "Your vote was not taken.");
     if (!own) return "";
-    if (own.final && !closed) return t("Your vote is counted. You have changed it as often as one can.");
-    return t(closed ? "Your vote is counted." : "Your vote is counted. You can change it until the close.");
+    if (closed) return t("Your vote is counted.");
+    const change = t(
+      own.final ? "You have changed it as often as one can." : "You can change it until the close.",
+    );
+    return `${t("Taken. Your vote is counted if it reaches the chair by the close.")} ${change}`;
   }
 
   private async vote(question: string, choice: string, place: number): Promise<void> {
@@ -96,7 +123,20 @@ export class VoteCard {
 
   private async closeVote(question: string): Promise<void> {
     const consequence = t("Nobody can vote any more, and it cannot be opened again.");
-    if (await confirm(t("Close the vote?"), consequence, t("Close the vote")))
-      this.meeting.act({ do: "close_vote", question });
+    if (!(await confirm(t("Close the vote?"), consequence, t("Close the vote")))) return;
+    this.isClosing = true;
+    this.meeting.changed.raise();
+    const isClosed = await this.meeting.ask({ do: "close_vote", question });
+    this.isClosing = false;
+    const { node, state } = this.meeting;
+    if (isClosed || !node.connected || state.votes?.find(({ id }) => id === question)?.closed) return;
+    if (
+      await confirm(
+        t("Close it all the same?"),
+        t("Votes that have not come will not count."),
+        t("Close the vote"),
+      )
+    )
+      this.meeting.act({ do: "close_vote", question, now: true });
   }
 }

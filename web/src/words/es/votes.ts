@@ -27,11 +27,25 @@ export const votes = {
   "{n} vote is left out because of a removal.|{n} votes are left out because of a removal.":
     "{n} voto no cuenta por una expulsión.|{n} votos no cuentan por una expulsión.",
   "Your vote is counted.": "Su voto ya se contó.",
-  "Your vote is counted. You can change it until the close.":
-    "Su voto ya se contó. Puede cambiarlo hasta el cierre.",
-  "Your vote came too late.": "Su voto llegó demasiado tarde.",
-  "Your vote is counted. You have changed it as often as one can.":
-    "Su voto está contado. Ya lo cambió tantas veces como se permite.",
+  "Taken. Your vote is counted if it reaches the chair by the close.":
+    "Recibido. Su voto se cuenta si llega al moderador antes del cierre.",
+  "You have changed it as often as one can.": "Ya lo cambió tantas veces como se permite.",
+  "You can change it until the close.": "Puede cambiarlo hasta el cierre.",
+  "Your vote came too late. It is not counted.": "Su voto llegó demasiado tarde. No se contó.",
+  "Your vote is not counted, because of a removal.": "Su voto no cuenta por una expulsión.",
+  "Your change came too late, so your earlier vote stands.":
+    "Su cambio llegó demasiado tarde, así que vale su voto anterior.",
+  "{n} vote came too late.|{n} votes came too late.":
+    "{n} voto llegó demasiado tarde.|{n} votos llegaron demasiado tarde.",
+  "{n} member was out of reach: {names}.|{n} members were out of reach: {names}.":
+    "{n} miembro estaba sin conexión: {names}.|{n} miembros estaban sin conexión: {names}.",
+  "Disputed: it was also closed at {counts}.": "En disputa: también se cerró con {counts}.",
+  "Disputed: the chair who closed it has been dismissed.": "En disputa: quien la cerró ya no es moderador.",
+  "This is the chair's count. Some of its ballots are not here.":
+    "Este es el recuento del moderador. Aquí faltan algunos de sus votos.",
+  "Waiting for the votes that are on their way…": "Esperando los votos que están en camino…",
+  "Close it all the same?": "¿Cerrarla de todos modos?",
+  "Votes that have not come will not count.": "Los votos que no hayan llegado no contarán.",
   "Your vote was not taken.": "Su voto no se aceptó.",
   "Your change was not taken, so your earlier vote stands.":
     "Su cambio no se aceptó, así que vale su voto anterior.",
@@ -49,6 +63,8 @@ export const votes = {
   "the choice '{choice}' is there twice": "la opción «{choice}» está repetida",
   "that question is open already": "esa pregunta ya está abierta",
   "{count} votes are open; close one first": "hay {count} votaciones abiertas; cierre una primero",
+  "this node may lack ballots, so the vote is still open; try again later, or use `tidemesh chair close-vote --now`":
+    "a este nodo le pueden faltar votos, así que la votación sigue abierta; inténtelo más tarde o use `tidemesh chair close-vote --now`",
   "that vote is closed": "esa votación está cerrada",
   "Only the last three closed votes are shown here. On a member's computer, “tidemesh vote” lists them all, and “tidemesh chair ballots” who voted how.":
     "Aquí solo se muestran las tres últimas votaciones cerradas. En el equipo de un miembro, «tidemesh vote» las enumera todas, y «tidemesh chair ballots» dice quién votó qué.",
