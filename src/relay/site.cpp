@@ -20,6 +20,12 @@ constexpr double kMostForUpkeep = 0.3;
 // The rest goes to the gateway and to each camera alike. Speech takes this much of what a camera does.
 constexpr double kWeightOfSpeech = 0.15;
 
+// A round trip of 90 ms on the gateway's Wi-Fi lost no frame from sources 15 ms away, but far ones have less
+// to spare. Sound Wi-Fi takes a few. See journal/bug-slow-office-gateway.md.
+constexpr Duration kBearableHandicap = 25ms;
+// So losing a tenth is not bearable.
+constexpr double kHandicapOfLossMs = 300;
+
 double weight_of(const Member& member) { return member.camera + kWeightOfSpeech * member.microphone; }
 
 }  // namespace
@@ -56,6 +62,7 @@ bool Site::review(Instant now) {
   std::erase_if(others_, [&](const auto& other) { return !mesh_.is_on_site(other.first); });
   sum_up_traffic(now);
   own_.fit = !mesh_.on_site().empty() && reaches_outside(now) && !leaving_;
+  own_.handicap = own_handicap();
   choose_gateway(now);
   return !mesh_.on_site().empty();
 }
@@ -72,17 +79,35 @@ bool Site::reaches_outside(Instant now) {
   return silence < (gateway_ && own_.fit ? kIdleLinksSpeakWithin : kAskAfter + kSilentAfter);
 }
 
+// Every link crosses this node's own hop, so that is no worse than the best of them.
+Duration Site::own_handicap() const {
+  if (mesh_.on_site().empty()) return {};
+  Duration least = UINT8_MAX * 1ms;  // the most that a report can say
+  for (const Peer peer : mesh_.linked()) {
+    const LinkView& link = mesh_.link(peer);
+    if (!link.dozes())
+      least = std::min(least, link.rtt + from_ms(kHandicapOfLossMs * std::max(link.loss_in, link.loss_out)));
+  }
+  return std::chrono::floor<std::chrono::milliseconds>(least);
+}
+
 void Site::choose_gateway(Instant now) {
   std::map<RunTag, int> votes{{own_.vote, 1}};
   for (const auto& [peer, other] : others_) votes[other.report.vote] += other.is_heard(now);
 
-  const auto standing = [&](const Member& member, bool is_fit) {
-    return std::tuple{is_fit, member.stalls == 0, votes[member.run], member.run};
+  Duration least = own_.fit ? own_.handicap : Duration::max();
+  for (const auto& [peer, other] : others_) {
+    if (other.is_heard(now) && other.report.fit) least = std::min(least, other.report.handicap);
+  }
+
+  const auto standing = [&](const Member& member, const SiteReport& report) {
+    const bool is_quick = report.handicap - kBearableHandicap <= least;
+    return std::tuple{report.fit, is_quick, member.stalls == 0, votes[member.run], member.run};
   };
-  auto best = standing(mesh_.self(), own_.fit);
+  auto best = standing(mesh_.self(), own_);
   gateway_.reset();
   for (const auto& [peer, other] : others_) {
-    const auto its = standing(mesh_.member(peer), other.report.fit);
+    const auto its = standing(mesh_.member(peer), other.report);
     if (!other.is_heard(now) || its < best) continue;
     best = its;
     gateway_ = peer;

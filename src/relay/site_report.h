@@ -32,6 +32,7 @@ struct SiteReport {
   Rate sending;   // over the line, since its last report
   Rate receiving;
   std::vector<StreamId> wanted;  // cameras, most important first
+  Duration handicap{};  // what its own last hop, such as its Wi-Fi, can cost all that passes through it
   // Only the gateway's are heeded.
   LineState line;
   std::optional<ShortDownlink> shortage;
