@@ -53,12 +53,14 @@ Result<Files::Reservation> Files::reserve(Instant now, const PeerId& author, siz
   follow_chat(now);
   stir(now);
   store_.list_again(now);
-  const Result<> fits = check_file_size(bytes).and_then([&] { return catalogue_.check_room(author, bytes); });
-  if (!fits) return tl::unexpected{fits.error()};
   std::erase_if(reservations_, [](const auto& each) { return each.expired(); });
+  size_t coming = bytes;
+  for (const std::weak_ptr<const size_t>& each : reservations_) coming += *each.lock();
+  const Result<> fits =
+      check_file_size(bytes).and_then([&] { return catalogue_.check_room(author, coming); });
+  if (!fits) return tl::unexpected{fits.error()};
   const bool is_guest = author != mesh_.self().id;
-  size_t reserved = bytes + (is_guest ? kMaxChatFileBytes : 0);
-  for (const std::weak_ptr<const size_t>& each : reservations_) reserved += *each.lock();
+  const size_t reserved = coming + (is_guest ? kMaxChatFileBytes : 0);
   if (reserved > kMostReservedBytes || (is_guest && !store_.can_hold(now, bytes)))
     return fail("too many files are being sent at once; try again in a moment");
   Reservation reservation = std::make_shared<const size_t>(bytes);
@@ -125,7 +127,7 @@ void Files::handle(Instant now, Peer from, const Request& request) {
 }
 
 void Files::keep(Instant now, const FileId& file) {
-  if (!catalogue_.has_room_for(file)) return;
+  if (!catalogue_.has_room_for(file)) return store_.list_again(now);
   store_.is_held(file) ? store_.save(file) : fetcher_.want(now, file, Purpose::keeping);
 }
 

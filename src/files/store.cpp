@@ -12,6 +12,8 @@ constexpr Duration kCachedAtLeast = 3s;
 constexpr size_t kMostCachedFiles = 256;
 constexpr size_t kMostWaitingJobs = 64;
 constexpr Duration kListSpacing = 5s;
+// Receipts are given for the files in memory, which their user may delete at any time.
+constexpr Duration kListSpacingInUse = 500ms;
 
 }  // namespace
 
@@ -126,11 +128,12 @@ void Store::handle(Instant now, DiskAnswer answer) {
 
 void Store::tidy(Instant now) {
   std::erase_if(cache_, [&](const auto& each) { return now > each.second.used_at + kCachedFor; });
-  if (is_list_in_doubt_ || !check_room(kMaxChatFileBytes)) list_again(now);
+  if (!cache_.empty() || is_list_in_doubt_ || !check_room(kMaxChatFileBytes)) list_again(now);
 }
 
 void Store::list_again(Instant now) {
-  if (!has_disk_ || now < listed_at_ + kListSpacing || has_job(DiskJob::Kind::list, {})) return;
+  const Duration spacing = cache_.empty() || !failure_.empty() ? kListSpacing : kListSpacingInUse;
+  if (!has_disk_ || now < listed_at_ + spacing || has_job(DiskJob::Kind::list, {})) return;
   listed_at_ = now;
   is_list_in_doubt_ = false;
   jobs_.emplace_back();

@@ -104,6 +104,43 @@ TEST(Files, OneThatIsSentAgainGetsOntoThreeDisksAgain) {
   }
 }
 
+TEST(Files, ACopyThatItsKeeperHasDeletedDoesNotCount) {
+  FileCall call{3};
+  const meeting::EntryId message = call.send(0, call.file);
+  ASSERT_TRUE(call.reaches(0, message, ChatState::delivered));
+  for (const size_t keeper : {1, 2}) call.machines[keeper].files.contents.clear();
+  call.run_for(2s);
+  call.add_member();
+  ASSERT_TRUE(call.reaches(0, message, ChatState::sent));
+  EXPECT_EQ(call.copies(), 4);
+}
+
+TEST(Files, ThoseThatAreHandedInTogetherShareTheRoom) {
+  FileCall call{1};
+  call.machines[0].files.free_bytes = 1500;
+  call.start(0);
+  const auto first = call[0].files().reserve(call.now, call[0].id(), 1000);
+  EXPECT_TRUE(first);
+  EXPECT_FALSE(call[0].files().reserve(call.now, call[0].id(), 1000));
+}
+
+TEST(Files, ThoseThatAKeeperHasMovedAwayLeaveRoomForTheirAuthorsNext) {
+  FileCall call{2};
+  for (uint8_t number = 0; number < 82; ++number) {
+    const FileId large{{number}, kMaxChatFileBytes};
+    ASSERT_TRUE(call[0].meeting().act(call.now, {.text = "film.mp4", .file = large}));
+    call.machines[1].files.contents.push_back(std::make_shared<files::Content>(large));
+    call.run_for(500ms);
+  }
+  call.start(1);
+  call.run_for(10s);
+  const meeting::EntryId message = call.send(0, call.file);
+  ASSERT_FALSE(call.reaches(0, message, ChatState::delivered));
+  call.machines[1].files.contents.clear();
+  call.run_for(30s);
+  EXPECT_TRUE(call.reaches(0, message, ChatState::delivered));
+}
+
 TEST(Files, AMarkThatNamesNoMessageStandsForTheFirstOnly) {
   FileCall call{4};
   const meeting::EntryId first = call.send(0, call.file);

@@ -15,6 +15,12 @@ constexpr std::string_view kSentSuffix = ".sent";
 // For the orders and the chat, and for whatever else its user does.
 constexpr uintmax_t kLeftFreeBytes = 500 << 20;
 
+uintmax_t free_bytes_in(const fs::path& folder) {
+  std::error_code error;
+  const fs::space_info space = fs::space(fs::exists(folder, error) ? folder : folder.parent_path(), error);
+  return error ? 0 : space.available - std::min(space.available, kLeftFreeBytes);
+}
+
 // FILE.MESSAGE.sent, or FILE.sent.
 std::optional<files::SentMark> mark_in(const fs::path& path) {
   const std::optional<FileId> file = FileId::parse(path.stem().stem().string());
@@ -27,10 +33,8 @@ std::optional<files::SentMark> mark_in(const fs::path& path) {
 DiskAnswer list_files(const fs::path& folder) {
   DiskAnswer listing;
   std::error_code error;
-  const bool is_made = fs::exists(folder, error);
-  const fs::space_info space = fs::space(is_made ? folder : folder.parent_path(), error);
-  if (!error) listing.free_bytes = space.available - std::min(space.available, kLeftFreeBytes);
-  if (!is_made) return listing;
+  listing.free_bytes = free_bytes_in(folder);
+  if (!fs::exists(folder, error)) return listing;
   for (const fs::directory_entry& entry : fs::directory_iterator{folder, error}) {
     const std::optional<FileId> file = FileId::parse(entry.path().stem().string());
     const fs::path suffix = entry.path().extension();
@@ -78,6 +82,8 @@ DiskAnswer work_in_folder(const fs::path& folder, const DiskJob& job) {
     case DiskJob::Kind::read:
       return read_stored_file(folder, job.file);
     case DiskJob::Kind::write:
+      // Other programs may have filled the disk since it was listed.
+      if (job.file.size > free_bytes_in(folder)) return {"the disk is too full; free some space"};
       return write_stored_file(folder, job.file.to_string(), job.content);
     case DiskJob::Kind::mark_sent:
       return write_stored_file(
