@@ -6,12 +6,13 @@
 
 **Cause.** The site's vote asked only whether a member reaches the outside at all. And a member of a site takes no other upstream than its gateway.
 
-**Fix.** Each member reports a handicap: the round trip of its best link, with 3 ms for each per cent of loss. All its links cross its own hop, so that hop is no worse. One whose handicap is 25 ms above the least loses the vote.
-The best link of *all* is used, and not only those on the LAN, because two colleagues see the same round trip between them, and only the outside tells which is slow.
+**Fix.** Each member reports the handicap of its best link on the LAN, and of its best to the outside: the round trip, with 3 ms for each per cent of loss. One whose LAN shows over 25 ms, and who is 25 ms worse than a colleague by either figure, loses the vote.
+The outside is needed because two colleagues see the same of the link between them. A single figure, for the best link of all, was tried first. It missed a lossy gateway among two.
 The three then played 10,200 of 10,200, from 5 s after the change.
+Loss is seen much later than delay, since a link remembers it for long: in virtual time a gateway that lost 15% still stood after 10 s, and had gone within a minute.
 
 **What we turned down.** Letting each colleague fetch for itself. That multiplies what comes down the line, which is what sites are there to prevent.
 
-**Cost.** One byte in a site's report. The 25 ms are a judgement: no real Wi-Fi was measured.
+**Cost.** Two bytes in a site's report. The 25 ms are a judgement: no real Wi-Fi was measured.
 
 **Tests.** `AnOfficeOf.*`, with two colleagues and with four. One of them shows that another colleague's trouble changes nothing.

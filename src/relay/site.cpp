@@ -26,6 +26,13 @@ constexpr Duration kBearableHandicap = 25ms;
 // So losing a tenth is not bearable.
 constexpr double kHandicapOfLossMs = 300;
 
+// Two colleagues see the same of the link between them, and only the outside tells whose fault that is. But
+// the outside alone is no evidence, since they have other neighbours.
+bool is_slow(const Handicap& its, const Handicap& least) {
+  return its.on_lan > kBearableHandicap &&
+         std::max(its.on_lan - least.on_lan, its.outside - least.outside) > kBearableHandicap;
+}
+
 double weight_of(const Member& member) { return member.camera + kWeightOfSpeech * member.microphone; }
 
 }  // namespace
@@ -79,29 +86,31 @@ bool Site::reaches_outside(Instant now) {
   return silence < (gateway_ && own_.fit ? kIdleLinksSpeakWithin : kAskAfter + kSilentAfter);
 }
 
-// Every link crosses this node's own hop, so that is no worse than the best of them.
-Duration Site::own_handicap() const {
-  if (mesh_.on_site().empty()) return {};
-  Duration least = UINT8_MAX * 1ms;  // the most that a report can say
+Handicap Site::own_handicap() const {
+  Handicap handicap;
+  if (mesh_.on_site().empty()) return handicap;
   for (const Peer peer : mesh_.linked()) {
     const LinkView& link = mesh_.link(peer);
+    Duration& least = link.on_site ? handicap.on_lan : handicap.outside;
     if (!link.dozes())
       least = std::min(least, link.rtt + from_ms(kHandicapOfLossMs * std::max(link.loss_in, link.loss_out)));
   }
-  return std::chrono::floor<std::chrono::milliseconds>(least);
+  return handicap;
 }
 
 void Site::choose_gateway(Instant now) {
   std::map<RunTag, int> votes{{own_.vote, 1}};
   for (const auto& [peer, other] : others_) votes[other.report.vote] += other.is_heard(now);
 
-  Duration least = own_.fit ? own_.handicap : Duration::max();
+  Handicap least = own_.fit ? own_.handicap : Handicap{};
   for (const auto& [peer, other] : others_) {
-    if (other.is_heard(now) && other.report.fit) least = std::min(least, other.report.handicap);
+    if (!other.is_heard(now) || !other.report.fit) continue;
+    least.on_lan = std::min(least.on_lan, other.report.handicap.on_lan);
+    least.outside = std::min(least.outside, other.report.handicap.outside);
   }
 
   const auto standing = [&](const Member& member, const SiteReport& report) {
-    const bool is_quick = report.handicap - kBearableHandicap <= least;
+    const bool is_quick = !is_slow(report.handicap, least);
     return std::tuple{report.fit, is_quick, member.stalls == 0, votes[member.run], member.run};
   };
   auto best = standing(mesh_.self(), own_);

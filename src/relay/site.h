@@ -56,7 +56,7 @@ class Site {
 
   void sum_up_traffic(Instant now);
   bool reaches_outside(Instant now);
-  Duration own_handicap() const;
+  Handicap own_handicap() const;
   void choose_gateway(Instant now);
 
   Mesh& mesh_;

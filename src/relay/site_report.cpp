@@ -46,7 +46,7 @@ Bytes SiteReport::encode() const {
   write_rate(out, line.pace);
   out.varint(static_cast<uint64_t>(std::ceil(to_ms(line.queue))));
   out.u8(line.busy);
-  out.u8(static_cast<uint8_t>(std::min<int64_t>(handicap / 1ms, UINT8_MAX)));
+  for (const Duration each : {handicap.on_lan, handicap.outside}) out.u8(static_cast<uint8_t>(each / 1ms));
   write_rate(out, shortage ? std::optional{shortage->capacity} : std::nullopt);
   if (shortage) write_rate(out, shortage->allowance);
   size_t count = 0, words = 0;
@@ -75,7 +75,7 @@ std::optional<SiteReport> SiteReport::decode(ByteView payload) {
       .line{.estimate = read_rate(in), .capacity = read_needed_rate(in), .pace = read_needed_rate(in)}};
   report.line.queue = 1ms * std::min(in.varint(), kLongestQueueMs);
   report.line.busy = in.u8() != 0;
-  report.handicap = 1ms * in.u8();
+  report.handicap = {1ms * in.u8(), 1ms * in.u8()};
   if (const std::optional<Rate> capacity = read_rate(in)) report.shortage = {*capacity, read_needed_rate(in)};
   for (uint64_t left = in.varint(); left > 0 && in.ok(); --left) report.wanted.push_back(read_stream(in));
   while (!in.empty()) {

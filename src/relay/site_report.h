@@ -23,6 +23,15 @@ struct LineState {
 // The most cameras that one report names, of those wanted and of those shed.
 inline constexpr size_t kMaxReportedCameras = 118;  // a thumbnail counts for two
 
+// What a member's best link of each kind costs a frame. All of them cross its own last hop, such as its
+// Wi-Fi.
+struct Handicap {
+  static constexpr Duration kMost = UINT8_MAX * 1ms;
+
+  Duration on_lan = kMost;
+  Duration outside = kMost;
+};
+
 // What each member of a site tells the others, twenty times a second.
 struct SiteReport {
   RunTag vote{};     // for the site's gateway
@@ -32,7 +41,7 @@ struct SiteReport {
   Rate sending;   // over the line, since its last report
   Rate receiving;
   std::vector<StreamId> wanted;  // cameras, most important first
-  Duration handicap{};  // what its own last hop, such as its Wi-Fi, can cost all that passes through it
+  Handicap handicap{};
   // Only the gateway's are heeded.
   LineState line;
   std::optional<ShortDownlink> shortage;

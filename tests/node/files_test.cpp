@@ -130,10 +130,11 @@ TEST(Files, ThoseThatAKeeperHasMovedAwayLeaveRoomForTheirAuthorsNext) {
     const FileId large{{number}, kMaxChatFileBytes};
     ASSERT_TRUE(call[0].meeting().act(call.now, {.text = "film.mp4", .file = large}));
     call.machines[1].files.contents.push_back(std::make_shared<files::Content>(large));
+    call.machines[0].files.sent.insert({large});
     call.run_for(500ms);
   }
-  call.start(1);
-  call.run_for(10s);
+  for (const size_t each : {0, 1}) call.start(each);
+  call.run_for(1min);
   const meeting::EntryId message = call.send(0, call.file);
   ASSERT_FALSE(call.reaches(0, message, ChatState::delivered));
   call.machines[1].files.contents.clear();

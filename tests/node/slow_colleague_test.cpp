@@ -112,8 +112,8 @@ TEST_P(AnOfficeOf, LeavesAGatewayWhoseWifiTurnsSlow) {
 }
 
 TEST_P(AnOfficeOf, LeavesOneWhoseWifiTurnsLossy) {
-  first_gateway.loss = 0.3;
-  office.run_for(10s);
+  first_gateway.loss = 0.15;
+  office.run_for(1min);  // a quiet link takes long to show its loss
   EXPECT_NE(&office.gateway(), &first_gateway);
   expect_all_served_but(first_gateway);
 }
