@@ -112,8 +112,11 @@ def vote_cut(r: Room) -> None:
         given(soon(lambda: r.chair("a", "remove", "c")) and r.chair("a", "close-vote", question), "close")
         time.sleep(8)
         given(casts(r, "e", "port") and casts(r, "f", "port"), "a late vote")
-    all_count(r, "abdef", question, ["north", "south", "south"], "after the cut")
-    need(shown(r, "f", question)["own"]["state"] == "late", "one who voted late is not told")
+    all_count(r, "abdef", question, ["north", "east"], "after the cut")
+    need(soon(lambda: shown(r, "a", question).get("late") == 3), "the ballots that did not count are not kept")
+    need(all(shown(r, name, question)["own"]["state"] == "late" for name in "ef"), "one who voted late is not told")
+    need("your change came too late" in r.run("d", "vote")[1], "one whose change did not count is not told")
+    need(shown(r, "b", question)["out_of_reach"]["nodes"] == 3, "the result does not say who was out of reach")
     need(shown(r, "d", question).get("struck") == 1, "the result does not say that a vote is left out")
     need(not casts(r, "b", "east") and not r.chair("b", "ask", "Mine?"), "a closed vote or a member's question works")
 

@@ -37,6 +37,11 @@ bool has_telling_date(const Body& order) {
 
 Stamp Chair::stamp_for(const Body& order, Date today) const {
   if (std::holds_alternative<Appointment>(order)) return kFirstAppointment;
+  // A chair's visits are excused from its date on, so no slow clock may put that before an admission.
+  if (const auto* again = std::get_if<Reappointment>(&order)) {
+    for (const Entry* earlier : log_.orders().counting({kTopic<Certificate>, again->who}))
+      today = std::max(today, std::min(log_.orders().date_of(*earlier), kLatestDate));
+  }
   const auto* lowering = std::get_if<LowerHand>(&order);
   if (!lowering) return today;
   const Entry* earlier = log_.find({kTopic<LowerHand>, lowering->who});

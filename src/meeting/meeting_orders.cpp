@@ -217,6 +217,9 @@ Situation Meeting::situation_for(Instant now, const Action& action) {
   if (names_records(action))
     situation.records = records_since(situation.today - std::min(situation.today, kDatesDifferBy));
   situation.ballots = &history_.ballots();
+  situation.count = [this, now](const Poll& poll) {
+    return teller_.count_for_close(history_moment(now), poll, claimed_attendance());
+  };
   std::erase(situation.present, &mesh_.self());
   situation.present.insert(situation.present.begin(), &mesh_.self());
   if (has_roll(action)) situation.company = company(now);

@@ -23,10 +23,16 @@ std::vector<Attendee> Meeting::claimed_attendance() const {
 
 std::vector<Attendee> Meeting::attendance() const {
   std::vector<Attendee> rows = claimed_attendance();
-  for (Attendee& row : rows) {
+  std::map<PeerId, Date> next_arrivals;
+  for (Attendee& row : rows | std::views::reverse) {
+    if (log_.find({kTopic<Certificate>, row.id}) == nullptr) continue;
+    const Date next =
+        std::exchange(next_arrivals.try_emplace(row.id, kLatestDate).first->second, row.arrived);
     // The order that ended it is for the next row.
     if (row.end == Attendee::End::admitted) continue;
-    const Entry* order = certificate_during(log_.orders(), row.id, {row.arrived}, {row.until()});
+    When until = row.latest_end();
+    until.date = std::max(until.written, std::min(until.date, next - std::min(next, kDatesDifferBy)));
+    const Entry* order = certificate_during(log_.orders(), row.id, row.arrived, until);
     row.vouched = order != nullptr;
     if (row.vouched) row.name = order->as<Certificate>()->name;
   }
@@ -40,13 +46,27 @@ std::multimap<PeerId, Date> Meeting::records_since(Date date) const {
     const auto [stamp, id] = item.position;
     if (history_.transcript().contains(id)) records.emplace(history_.transcript().author_of(id), stamp);
   }
+  const Transcript& chat = history_.transcript();
+  for (const EntryId id : chat.true_dates().moved_past(date)) {
+    if (chat.contains(id)) records.emplace(chat.author_of(id), chat.date_of(id).written);
+  }
+  for (const Poll& poll : polls_in(log_)) {
+    if (history_.ballots().last_taken(poll.id()) < date) continue;
+    for (const auto& [voter, papers] : history_.ballots().voters_on(poll.id())) {
+      for (const BallotBox::Paper& paper : papers) {
+        if (paper.taken >= date) records.emplace(voter, paper.taken);
+      }
+    }
+  }
   // These go by dates.
   for (const Entry& close : log_.all<VoteClosed>()) {
     if (!close.as<VoteClosed>()->outcome && close.stamp >= date) records.emplace(kEverybody, close.stamp);
   }
   // Anybody can sign a caption, and so could widen the spans.
   for (const CaptionBook::Row* row : history_.captions().arrivals()) {
-    const Entry* order = row->stamp >= date ? log_.orders().find(row->order) : nullptr;
+    const Entry* order = std::max(row->stamp, history_.captions().written(*row).date) >= date
+                             ? log_.orders().find(row->order)
+                             : nullptr;
     const auto* named = order != nullptr ? order->as<Captioner>() : nullptr;
     if (named != nullptr && named->who == row->author) records.emplace(kEverybody, row->stamp);
   }

@@ -60,8 +60,5 @@ const Entry* holding_among(const Ledger& orders, std::vector<const Entry*> given
 const Entry* certificate_during(const Ledger& orders, const PeerId& id, When from, When until);
 // Its name, for the author of a message.
 const std::string* name_vouched_in(const Ledger& orders, const PeerId& author, When when);
-inline const std::string* name_vouched_in(const Ledger& orders, const Entry& message) {
-  return name_vouched_in(orders, message.author, message.stamp);
-}
 
 }  // namespace tidemesh::meeting

@@ -54,19 +54,39 @@ Result<> GuestChair::draft(Instant now, uint32_t number, const PeerId& guest, Re
   if (!act) return tl::unexpected{act.error()};
   const auto* action = std::get_if<meeting::Action>(&*act);
   if (!action) return fail("that is no order");
-  return afford(now, has_roll(*action) ? kListsSpacing : kDraftsSpacing)
-      .and_then([&] { return meeting_.draft_for(now, guest, *action, ticket); })
-      .map([&](std::vector<meeting::Entry> drafts) {
-        drafts_ = std::move(drafts);
-        if (drafts_.size() > kMostDrafts) drafts_.resize(kMostDrafts);
-        for (const meeting::Entry& each : drafts_) {
-          Bytes bytes;
-          Writer out{bytes};
-          each.write(out);
-          answer(number, Answer::piece, ByteView{bytes}.first(bytes.size() - sizeof(Signature)));
-        }
-        answer(number, Answer::done);
-      });
+  const bool closes = action->verb == meeting::Action::Verb::close_vote;
+  if (closing_) return fail("you are giving orders too fast; wait a moment");
+  return afford(now, has_roll(*action) || closes ? kListsSpacing : kDraftsSpacing).and_then([&] {
+    if (!closes) return send_drafts(now, number, guest, *action, ticket);
+    return meeting::CloseWait::begin(now, meeting_, guest, *action).map([&](meeting::CloseWait wait) {
+      closing_ = {number, guest, std::move(wait)};
+    });
+  });
+}
+
+void GuestChair::draft_close_if_due(Instant now) {
+  const auto close = closing_ ? closing_->wait.poll(now, meeting_) : std::nullopt;
+  if (!closing_ || !close) return;
+  const Closing due = std::move(*closing_);
+  closing_.reset();
+  const Result<> drafted = close->and_then(
+      [&](const meeting::Action& action) { return send_drafts(now, due.number, due.by, action, {}); });
+  if (!drafted) conclude(due.number, drafted);
+}
+
+Result<> GuestChair::send_drafts(Instant now, uint32_t number, const PeerId& guest,
+                                 const meeting::Action& action, const PeerId& ticket) {
+  return meeting_.draft_for(now, guest, action, ticket).map([&](std::vector<meeting::Entry> drafts) {
+    drafts_ = std::move(drafts);
+    if (drafts_.size() > kMostDrafts) drafts_.resize(kMostDrafts);
+    for (const meeting::Entry& each : drafts_) {
+      Bytes bytes;
+      Writer out{bytes};
+      each.write(out);
+      answer(number, Answer::piece, ByteView{bytes}.first(bytes.size() - sizeof(Signature)));
+    }
+    answer(number, Answer::done);
+  });
 }
 
 Result<> GuestChair::take_signatures(Instant now, uint32_t number, const PeerId& guest, Reader in) {
@@ -110,6 +130,7 @@ void GuestChair::conclude(uint32_t number, const Result<>& outcome) {
 }
 
 std::optional<Bytes> GuestChair::poll_answer(Instant now) {
+  draft_close_if_due(now);
   if (answers_.empty() && !attendance_asked_.empty()) give_attendance(now);
   // A page keeps nothing, so its order is done only once it would outlast this node.
   while (answers_.empty() && !given_.empty()) {

@@ -3,7 +3,7 @@
 #include <deque>
 #include <list>
 
-#include "meeting/meeting.h"
+#include "meeting/votes/close_wait.h"
 #include "webrtc/sctp.h"
 
 namespace tidemesh {
@@ -29,6 +29,15 @@ class GuestChair {
     meeting::OrderCustody::Wait wait;
   };
 
+  struct Closing {
+    uint32_t number;
+    PeerId by;
+    meeting::CloseWait wait;
+  };
+
+  Result<> send_drafts(Instant now, uint32_t number, const PeerId& guest, const meeting::Action& action,
+                       const PeerId& ticket);
+  void draft_close_if_due(Instant now);
   Result<> draft(Instant now, uint32_t number, const PeerId& guest, Reader in);
   Result<> take_signatures(Instant now, uint32_t number, const PeerId& guest, Reader in);
   Result<> ask_for_attendance(Instant now, uint32_t number);
@@ -41,6 +50,7 @@ class GuestChair {
   std::vector<meeting::Entry> drafts_;                         // the latest, until they are signed
   std::list<Given> given_;                                     // until another member holds them
   std::deque<std::pair<uint32_t, Instant>> attendance_asked_;  // until there is a verdict
+  std::optional<Closing> closing_;
   std::deque<Bytes> answers_;
   Allowance work_;
 };

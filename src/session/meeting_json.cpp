@@ -115,7 +115,7 @@ Action take_action(Action::Verb verb, Fields& fields) {
   if (is_one_of(admit)) fields.take("in_doubt", action.in_doubt);
   if (is_one_of(remove)) fields.take("hide", action.hide);
   action.all |= action.in_doubt;
-  if (is_one_of(door, new_link, dismiss)) fields.take("now", action.at_once);
+  if (is_one_of(door, new_link, dismiss, close_vote)) fields.take("now", action.at_once);
   if (is_one_of(vote, close_vote)) fields.take("question", action.question);
   if (verb == vote) fields.take("choice", action.text);
   if (verb == ask) fields.take("choices", action.choices);
@@ -295,15 +295,18 @@ std::string view_to_json(const View& view) {
   return dump(state);
 }
 
-static Json message_to_json(const Entry& entry, Transcript::Place place, const std::string* vouched,
+static Json message_to_json(const Entry& entry, const Transcript& transcript, const meeting::Log& log,
                             meeting::ChatState state) {
   const Said chat = *said_in(entry);
+  const Transcript::Place place = transcript.place_of(entry.id);
+  const meeting::When when = transcript.date_of(entry.id);
+  const std::string* vouched = name_vouched_in(log.orders(), entry.author, when);
   Json json{{"id", message_id(entry.id)},
             {"order", fmt::format("{:014x}{:014x}{:016x}", place.rank, place.date, place.id)},
             {"from", entry.author.to_string()},
             {"name", vouched ? *vouched : chat.name},
             {"vouched", vouched != nullptr},
-            {"time", chat.time},
+            {"time", when.date != when.written ? when.date : chat.time},
             {"text", chat.text},
             {"state", word_for(state, kChatStates)}};
   if (chat.file) json["file"] = chat.file->to_string();
@@ -313,16 +316,16 @@ static Json message_to_json(const Entry& entry, Transcript::Place place, const s
 std::string chat_to_json(const Meeting& meeting, const std::vector<Entry>& messages, const Member* guest) {
   Json json = Json::array();
   for (const Entry& entry : messages) {
-    json.push_back(message_to_json(entry, meeting.history().transcript().place_of(entry.id),
-                                   name_vouched_in(meeting.log().orders(), entry),
+    json.push_back(message_to_json(entry, meeting.history().transcript(), meeting.log(),
                                    meeting.state_of(entry.id, guest)));
     if (meeting.log().is_removed(entry.author)) json.back()["removed"] = true;
   }
   return dump(json);
 }
 
-std::string saved_message_to_json(const Entry& message, Transcript::Place place) {
-  return dump(message_to_json(message, place, nullptr, meeting::ChatState::received));
+std::string saved_message_to_json(const Entry& message, const Transcript& transcript,
+                                  const meeting::Log& log) {
+  return dump(message_to_json(message, transcript, log, meeting::ChatState::received));
 }
 
 std::string attendance_to_csv(std::span<const Attendee> attendees, bool with_heading) {

@@ -12,8 +12,8 @@ namespace tidemesh {
 namespace {
 
 // In the order of their enums.
-constexpr std::array kOwnVoteStates{"saving", "counted", "late"};
-constexpr std::array kBallotFates{"yes", "late", "removed"};
+constexpr std::array kOwnVoteStates{"saving", "counted", "late", "removed"};
+constexpr std::array kBallotFates{"yes", "late", "removed", "unknown"};
 
 }  // namespace
 
@@ -29,11 +29,18 @@ nlohmann::ordered_json votes_to_json(std::span<const meeting::Vote> votes) {
     json["counts"] = vote.counts;
     if (vote.struck > 0) json["struck"] = vote.struck;
     if (vote.since_close > 0) json["since_close"] = vote.since_close;
+    if (vote.late > 0) json["late"] = vote.late;
+    if (const auto& [nodes, names] = vote.out_of_reach; nodes > 0)
+      json["out_of_reach"] = {{"nodes", nodes}, {"names", names}};
+    if (!vote.disputed.empty()) json["disputed"] = vote.disputed;
+    if (vote.is_void) json["void"] = true;
+    if (vote.is_unchecked) json["unchecked"] = true;
     if (!vote.own) continue;
     json["own"] = {{"choice", vote.own->choice},
                    {"revision", vote.own->revision},
                    {"state", kOwnVoteStates[static_cast<size_t>(vote.own->state)]}};
     if (vote.own->is_final) json["own"]["final"] = true;
+    if (vote.own->late_choice) json["own"]["late_choice"] = *vote.own->late_choice;
   }
   return all;
 }
@@ -51,10 +58,11 @@ Result<std::string> ballots_to_csv(const meeting::Meeting& meeting, const std::s
   const Result<meeting::Poll> poll = find_poll(log, question);
   if (!poll) return tl::unexpected{poll.error()};
   std::string csv = "name,id,vouched,choice,counted,taken_by\n";
-  for (const auto& [voter, name, is_vouched] :
+  for (const auto& [voter, name, certificate] :
        list_ballots(log, meeting.history().ballots(), *poll, meeting.claimed_attendance())) {
     csv += fmt::format("{},{},{},{},{},{:.8}\n", csv_text(name), voter.id.to_string(),
-                       is_vouched ? "yes" : "no", csv_text(poll->question().choices[voter.paper.choice]),
+                       certificate != nullptr ? "yes" : "no",
+                       csv_text(poll->question().choices[voter.paper.choice]),
                        kBallotFates[static_cast<size_t>(voter.fate)], voter.paper.node->to_string());
   }
   return csv;

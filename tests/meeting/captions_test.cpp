@@ -32,7 +32,7 @@ class TheCaptions : public Room {
     std::vector<std::string> texts;
     for (const CaptionBook::Row* row : history.captions().latest(terms, part)) {
       if (history.captions().follows_gap(terms, *row)) texts.emplace_back("...");
-      texts.push_back((terms.at(row->order).covers(row->stamp) ? "" : "? ") +
+      texts.push_back((terms.at(row->order).covers(history.captions().written(*row)) ? "" : "? ") +
                       history.archive().find(row->id).value().as<Caption>()->text);
     }
     return texts;
@@ -246,6 +246,15 @@ TEST_F(TheCaptions, OfAnEngineStandWhereTheyBegan) {
   pass(9s);
   ASSERT_TRUE(write(bo, {.text = "Short", .ago_ms = 2000}) && write(bo, {.text = "Long", .ago_ms = 8000}));
   EXPECT_THAT(read(cy), ElementsAre("First", "Long", "Short"));
+}
+
+TEST_F(TheCaptions, AlsoIfTheyWereStoredWithTheNumbersOfTheirEnds) {
+  const EntryId order = captioning(bo.log()).value().order;
+  for (const auto& [ago, text] : {std::pair{Date{2000}, "Short"}, {8000, "Long"}}) {
+    push(bo, signed_by(bo, today(), Caption{{order, today(), today() - ago, "", text}}));
+    pass(1s);
+  }
+  EXPECT_THAT(read(cy), ElementsAre("Long", "Short"));
 }
 
 TEST_F(TheCaptions, AreThereOnceIfSentAgainInALaterTerm) {

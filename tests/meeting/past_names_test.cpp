@@ -44,13 +44,14 @@ class APastCall : public Room {
     }
     for (const EntryId id : at.history().transcript().messages_by(bo.id)) {
       const Entry message = at.history().archive().find(id).value();
-      const std::string* vouched = name_vouched_in(at.log().orders(), message);
+      const std::string* vouched =
+          name_vouched_in(at.log().orders(), bo.id, at.history().transcript().date_of(id));
       all.push_back(vouched != nullptr ? *vouched + "!" : said_in(message).value().name);
     }
     for (const Poll& poll : polls_in(at.log())) {
       for (const ListedBallot& row :
            list_ballots(at.log(), at.history().ballots(), poll, at.claimed_attendance()))
-        all.push_back(row.name + (row.is_vouched ? "!" : ""));
+        all.push_back(row.name + (row.certificate != nullptr ? "!" : ""));
     }
     return all;
   }
@@ -82,6 +83,77 @@ TEST_F(APastCall, IsNotTakenOverByTheNextUserOfTheComputer) {
   vouch("Hassan");
   take_part();
   EXPECT_THAT(names(), ElementsAre("Bo", "Hassan!", "Bo", "Hassan!", "Bo", "Hassan!"));
+}
+
+TEST_F(APastCall, IsNotChangedByAChairWithASlowClockWhoIsAlone) {
+  take_part();
+  adjourn(1);
+  ada.ahead_ms = -1000 * static_cast<int64_t>(kDay);
+  gather(ada);
+  order(ada, Verb::remove, bo);
+  EXPECT_THAT(names(), ElementsAre("Bo", "Bo", "Bo"));
+  stop(ada);
+  ada.ahead_ms = -2 * static_cast<int64_t>(kDay);
+  gather(ada);
+  vouch("Hassan");
+  EXPECT_THAT(names(), ElementsAre("Bo", "Bo", "Bo"));
+}
+
+TEST_F(APastCall, NorByOneWhoHadMissedItOnceOthersHaveCome) {
+  order(ada, Verb::appoint, cy);
+  stop(ada);
+  stop(bo);
+  gather(bo, di);
+  order(bo, {.verb = Verb::say, .text = "Here"});
+  stop_all();
+  now += 24h;
+  ada.ahead_ms = -2 * static_cast<int64_t>(kDay);
+  gather(ada);
+  vouch("Hassan");
+  order(ada, Verb::remove, bo);
+  gather(cy, di);
+  pass(15s);
+  EXPECT_THAT(names(), ElementsAre("Bo", "Bo", "Bo"));
+}
+
+TEST_F(APastCall, KeepsItsMarkWhenThatPersonFirstBecomesAChair) {
+  stop(bo);
+  cy.side = bo.side = 1;
+  order(ada, Verb::remove, bo);
+  pass(40s);
+  gather(bo);
+  pass(20s);
+  cy.side = bo.side = 0;
+  pass(40s);
+  adjourn(1);
+  gather(ada, cy);
+  ASSERT_THAT(names(), ElementsAre("Bo", "Bo unadmitted"));
+  vouch("Bo");
+  order(ada, Verb::appoint, bo);
+  EXPECT_TRUE(cy.log().is_chair(bo.id));
+  EXPECT_THAT(names(), ElementsAre("Bo", "Bo unadmitted"));
+}
+
+TEST_F(APastCall, KeepsItsMarkWhenThatPersonIsSoonAdmittedAgain) {
+  cy.side = bo.side = 1;
+  order(ada, Verb::remove, bo);
+  pass(40s);
+  cy.side = bo.side = 0;
+  pass(40s);
+  ASSERT_THAT(names(), ElementsAre("Bo unadmitted"));
+  vouch("Bo");
+  pass(20s);
+  EXPECT_THAT(names(), ElementsAre("Bo unadmitted", "Bo!"));
+}
+
+TEST_F(APastCall, KeepsTheVouchedNameOfAVisitWhoseEndIsUnknown) {
+  pass(20s);
+  vouch("Grace");
+  take_part();
+  stop_all();
+  now += 24h;
+  gather(ada);
+  EXPECT_THAT(names(), ElementsAre("Grace!", "Grace!", "Grace!"));
 }
 
 TEST(TheSpansOfAnOrder, LeaveOutTheWidestGaps) {

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "meeting/gathering.h"
+#include "meeting/votes/close_wait.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -32,7 +33,16 @@ class AVote : public Gathering {
   Result<> vote_as_guest(Machine& host, uint64_t guest, uint8_t choice) {
     return host->submit(now, ballot(guest, choice, host->log().key()));
   }
-  void close() { ASSERT_TRUE(act(ada, {Verb::close_vote})); }
+  Result<EntryId> close_at(Machine& chair, bool at_once = false) {
+    const Meeting& meeting = chair.run->meeting;
+    return CloseWait::begin(now, meeting, chair.id(), {.verb = Verb::close_vote, .at_once = at_once})
+        .and_then([&](const CloseWait& wait) {
+          while (!wait.poll(now, meeting)) run_for(20ms);
+          return wait.poll(now, meeting).value();
+        })
+        .and_then([&](const Action& action) { return act(chair, action); });
+  }
+  void close() { ASSERT_EQ(refusal(close_at(ada)), ""); }
   void heal() {
     for (Machine& each : machines) each.side = 0;
     run_for(30s);
@@ -45,13 +55,16 @@ class AVote : public Gathering {
     }
   }
   // What a changed node could send.
-  void push_batch(Machine& cheat, const Entry& ballot, uint8_t choice) {
-    const Ballots batch{
-        question, today(), {{ballot.author, ballot.as<Ballot>()->revision, choice, ballot.signature}}};
+  void push(Machine& cheat, const Body& body, const std::optional<Basis>& basis = {}) {
     Mesh& mesh = cheat.run->mesh;
     for (const Peer peer : mesh.linked())
-      mesh.post(peer, encode(Pushed{Entry::sign(mesh.identity(), cheat->log().key(), today(), batch)}));
+      mesh.post(peer, encode(Pushed{Entry::sign(mesh.identity(), cheat->log().key(), today(), body, basis)}));
     run_for(5s);
+  }
+  void push_batch(Machine& cheat, const Entry& ballot, uint8_t choice, std::optional<Date> taken = {}) {
+    push(cheat, Ballots{question,
+                        taken.value_or(today()),
+                        {{ballot.author, ballot.as<Ballot>()->revision, choice, ballot.signature}}});
   }
 
   Machine& ada = add();
@@ -142,18 +155,139 @@ TEST_F(AVote, RefusesWhatMakesNoSenseAndSaysWhy) {
   EXPECT_THAT(refusal(vote(bo, "yes")), HasSubstr("4 questions fit"));
 }
 
-TEST_F(AVote, CountsWhatWasCastInTimeBeyondACutAndNothingLater) {
+TEST_F(AVote, StaysAsItWasClosedAndListsWhatWasCastBeyondACut) {
   ask();
+  ASSERT_TRUE(vote(cy, "no"));
   cy.side = di.side = 1;
-  ASSERT_TRUE(vote(ada, "yes") && vote(cy, "no") && vote_as_guest(di, 0, 1));
+  ASSERT_TRUE(vote(ada, "yes") && vote_as_guest(di, 0, 1));
   close();
   run_for(10s);
   ASSERT_TRUE(vote(di, "no") && vote(cy, "yes"));
   heal();
-  expect_everywhere({1, 2, 0});
-  EXPECT_EQ(seen_at(bo).since_close, 2U);
+  expect_everywhere({1, 1, 0});
+  EXPECT_EQ(seen_at(bo).late, 3U);
+  EXPECT_EQ(seen_at(bo).out_of_reach.nodes, 2U);
   EXPECT_EQ(seen_at(di).own.value().state, Vote::Own::State::late);
   EXPECT_EQ(seen_at(cy).own.value().choice, 1);
+  EXPECT_EQ(seen_at(cy).own.value().late_choice, 0);
+  EXPECT_EQ(list_ballots(bo->log(), bo->history().ballots(), polls_in(bo->log()).at(0), {}).size(), 5U);
+}
+
+TEST_F(AVote, WaitsAtTheCloseForBallotsThatAreOnTheirWay) {
+  ask();
+  di.side = 1;
+  ASSERT_TRUE(di->act(now, {.verb = Verb::vote, .text = "no"}));
+  run_for(300ms);
+  di.side = 0;
+  ASSERT_TRUE(vote_as_guest(cy, 0, 2));
+  close();
+  expect_everywhere({0, 1, 1});
+  const Vote result = seen_at(bo);
+  EXPECT_TRUE(result.late == 0 && result.out_of_reach.nodes == 0 && !result.is_unchecked);
+}
+
+TEST_F(AVote, IsNotClosedFromAnOldDiskAloneUnlessTheChairInsists) {
+  ask();
+  ada.run.reset();
+  ASSERT_TRUE(vote(bo, "no"));
+  ada.side = 1;
+  start(ada);
+  run_for(5s);
+  EXPECT_THAT(refusal(close_at(ada)), HasSubstr("may lack ballots"));
+  EXPECT_TRUE(close_at(ada, true));
+}
+
+TEST_F(AVote, TakesNoBallotThatIsDatedBack) {
+  ask();
+  ASSERT_TRUE(vote(di, "yes"));
+  const Date while_open = today();
+  close();
+  push_batch(di, Entry::sign(di.run->mesh.identity(), ada->log().key(), 0, Ballot{question, today(), 1}), 1,
+             while_open);
+  push_batch(di, ballot(0, 1, ada->log().key()), 1, while_open);
+  expect_everywhere({1, 0, 0});
+  EXPECT_EQ(seen_at(bo).late, 2U);
+}
+
+TEST_F(AVote, ThatIsClosedOnBothSidesOfACutIsDisputed) {
+  ASSERT_TRUE(act(ada, {Verb::appoint, cy.id().to_string()}));
+  ask();
+  ASSERT_TRUE(vote(ada, "yes"));
+  cy.side = di.side = 1;
+  close();
+  ASSERT_TRUE(vote(cy, "no") && vote(di, "no") && close_at(cy));
+  heal();
+  expect_everywhere({1, 0, 0});
+  EXPECT_EQ(seen_at(di).disputed, (std::vector<Counts>{{1, 2, 0}}));
+}
+
+TEST_F(AVote, IsNotOpenedAgainByADismissal) {
+  ASSERT_TRUE(act(ada, {Verb::appoint, cy.id().to_string()}));
+  ask();
+  cy.side = di.side = 1;
+  ASSERT_TRUE(vote(di, "no") && close_at(cy) && vote(bo, "yes"));
+  ASSERT_TRUE(act(cy, {.verb = Verb::ask, .text = "Beyond?"}) && vote(di, "yes"));
+  ASSERT_TRUE(act(ada, {Verb::dismiss, cy.id().to_string()}));
+  heal();
+  expect_everywhere({0, 1, 0});
+  const std::vector<Vote> all = bo->teller().all_for(bo.id());
+  ASSERT_EQ(all.size(), 2U);
+  for (const Vote& each : all) EXPECT_TRUE(each.closed && each.is_void) << each.question;
+  EXPECT_EQ(all.back().counts, (Counts{1, 0, 0}));
+
+  close();
+  expect_everywhere({1, 1, 0});
+  EXPECT_EQ(seen_at(di).disputed, (std::vector<Counts>{{0, 1, 0}}));
+}
+
+TEST_F(AVote, CannotBeClosedByAChairWhoWasDismissedBeforeIt) {
+  ASSERT_TRUE(act(ada, {Verb::appoint, cy.id().to_string()}));
+  const Basis term{cy->log().orders().chairs().term_of(cy.id())->id};
+  ASSERT_TRUE(act(ada, {Verb::dismiss, cy.id().to_string()}));
+  ask();
+  push(cy, VoteClosed{question, 0, 0, Outcome{{{0}, {9}, {0}}}}, term);
+  EXPECT_EQ(bo->log().orders().void_orders_of(cy.id()).size(), 1U);
+  EXPECT_FALSE(seen_at(bo).closed);
+}
+
+TEST_F(AVote, ThatWasClosedByADateKeepsItsResult) {
+  ask();
+  ASSERT_TRUE(vote(bo, "yes"));
+  cy.side = di.side = 1;
+  ASSERT_TRUE(vote(di, "no"));
+  push(ada, VoteClosed{question, today() + 5000, 1},
+       Basis{ada->log().orders().chairs().term_of(ada.id())->id});
+  run_for(10s);
+  ASSERT_TRUE(vote(di, "abstain"));
+  heal();
+  ada.side = 1;
+  ada.clock_ahead = -static_cast<int64_t>(kHour);
+  start(ada);
+  run_for(5s);
+  ASSERT_TRUE(act(ada, {Verb::remove, bo.id().to_string()}));
+  expect_everywhere({1, 1, 0});
+  EXPECT_EQ(seen_at(ada).since_close, 1U);
+}
+
+TEST_F(AVote, KeepsItsResultThoughANamedBallotIsMissing) {
+  ask();
+  const TallyPage page{0, {{7, {{TallyPage::kCounted}}}}};
+  push(ada, VoteClosed{question, 0, 0, Outcome{.counts = {{1}, {0}, {0}}, .first = page}},
+       Basis{ada->log().orders().chairs().term_of(ada.id())->id});
+  expect_everywhere({1, 0, 0});
+  EXPECT_TRUE(seen_at(bo).is_unchecked);
+}
+
+TEST_F(AVote, NamesItsBallotsOnAsManyPagesAsItTakes) {
+  for (Machine& each : machines) each.run->mesh.set_strength(now, Rate::from_kbps(25'000));
+  ask();
+  for (uint64_t guest = 0; guest < 300; ++guest, run_for(40ms))
+    ASSERT_TRUE(vote_as_guest(machines[guest % 4], guest, guest % 3));
+  close();
+  run_for(5s);
+  expect_everywhere({100, 100, 100});
+  EXPECT_GE(bo->history().ballots().pages(), 3U);
+  EXPECT_FALSE(seen_at(bo).is_unchecked);
 }
 
 TEST_F(AVote, LosesNoBallotToTheSlowClockOfAChairWhoIsAlone) {
@@ -163,7 +297,7 @@ TEST_F(AVote, LosesNoBallotToTheSlowClockOfAChairWhoIsAlone) {
   ada.clock_ahead = -static_cast<int64_t>(kDay);
   start(ada);
   run_for(5s);
-  close();
+  ASSERT_TRUE(close_at(ada, true));
   heal();
   EXPECT_TRUE(seen_at(bo).closed);
   expect_everywhere({0, 1, 0});
@@ -214,7 +348,7 @@ struct AVoteAmidFaults : AVote, testing::WithParamInterface<uint64_t> {
     const bool is_taken =
         guest < kGuests ? vote_as_guest(at, guest, choice).has_value()
                         : at->act(now, {.verb = Verb::vote, .text = std::to_string(choice + 1)}).has_value();
-    if (is_taken && now <= counts_until) chosen[guest < kGuests ? voter(guest).id() : at.id()] = choice;
+    if (is_taken) chosen[guest < kGuests ? voter(guest).id() : at.id()].push_back({choice, &at});
     run_for(200ms);  // it is then on that node's disk
   }
   void draw_fault(Machine& at) {
@@ -227,21 +361,32 @@ struct AVoteAmidFaults : AVote, testing::WithParamInterface<uint64_t> {
     }
   }
 
+  // The last that a node within reach had taken, or a later one that had come from elsewhere. -1 is for none.
+  Counts close_amid_faults() {
+    start(ada);
+    run_for(15s);
+    close_at(ada, true).value();
+    for (const auto& [id, ballots] : chosen) {
+      may_count[id] = {-1};
+      for (const auto& [choice, at] : ballots) {
+        if (at->run && at->side == ada.side) may_count[id].clear();
+        may_count[id].insert(choice);
+      }
+    }
+    return seen_at(ada).counts;
+  }
+
   Random random{GetParam()};
-  std::map<PeerId, uint8_t> chosen;
-  Instant counts_until = kNever;
+  std::map<PeerId, std::vector<std::pair<int, const Machine*>>> chosen;
+  std::map<PeerId, std::set<int>> may_count;
 };
 
-TEST_P(AVoteAmidFaults, EndsEverywhereWithEachLastChoiceThatWasTakenInTime) {
+TEST_P(AVoteAmidFaults, EndsEverywhereAsItWasClosedAndListsEachLastChoice) {
   add();
   ask();
+  Counts at_close;
   for (int draw = 0; draw < 80; ++draw) {
-    if (draw == 60) {
-      start(ada);
-      while (!ada->act(now, {Verb::close_vote})) run_for(1s);
-      counts_until = now + 5s;
-      run_for(10ms);  // it is then saved
-    }
+    if (draw == 60) at_close = close_amid_faults();
     Machine& at = machines[random.below(machines.size())];
     at.run.has_value() && random.chance(0.75) ? draw_vote(at) : draw_fault(at);
     run_for(static_cast<int64_t>(random.below(200)) * 5ms);
@@ -252,7 +397,16 @@ TEST_P(AVoteAmidFaults, EndsEverywhereWithEachLastChoiceThatWasTakenInTime) {
   start(bo);
   run_for(10s);
   Counts counts(3);
-  for (const auto& [id, choice] : chosen) ++counts[choice];
+  const Poll poll = polls_in(bo->log()).at(0);
+  for (const auto& [id, ballots] : chosen) {
+    const Voter listed = Count{bo->log(), bo->history().ballots(), poll}.voter(id).value();
+    const bool is_counted = listed.fate == Voter::Fate::counted;
+    EXPECT_EQ(listed.later.value_or(listed.paper).choice, ballots.back().first);
+    EXPECT_THAT(may_count.try_emplace(id, std::set{-1}).first->second,
+                testing::Contains(is_counted ? listed.paper.choice : -1));
+    if (is_counted) ++counts[listed.paper.choice];
+  }
+  EXPECT_EQ(counts, at_close);
   EXPECT_GT(chosen.size(), 4U);
   EXPECT_TRUE(seen_at(ada).closed);
   expect_everywhere(counts);

@@ -18,10 +18,19 @@ using Outcome = ActionReply::Outcome;
 // A disk that takes longer to give the chat has hung, or its file cannot be opened.
 constexpr Duration kReadPatience = 20s;
 
+bool lacks_named_ballots(const meeting::Meeting& meeting, const std::string& question) {
+  const Result<meeting::Poll> poll = find_poll(meeting.log(), question);
+  return poll && meeting::Count{meeting.log(), meeting.history().ballots(), *poll}.result().is_unchecked;
+}
+
 Outcome votes_with(const Verdict& verdict, const meeting::Meeting& meeting, const VotesRequest& request) {
   if (!request.ballots_of) return all_votes_to_json(meeting, verdict);
   return ballots_to_csv(meeting, *request.ballots_of).map([&](const std::string& csv) {
-    nlohmann::ordered_json json = verdict_to_json(verdict);
+    nlohmann::ordered_json json = verdict_to_json(
+        lacks_named_ballots(meeting, *request.ballots_of)
+            ? Verdict{Verdict::Kind::partial,
+                      "some that the close names are not here; ask the chair who closed the vote"}
+            : verdict);
     json["csv"] = csv;
     return json.dump();
   });

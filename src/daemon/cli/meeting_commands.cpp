@@ -260,9 +260,7 @@ Result<> print_saved_chat(const Path& state, bool as_json) {
   if (known.empty()) return fail("{} holds no meeting", state.string());
   const Invitation& meeting = known.front().invitation;
   return read_saved_chat(state, meeting,
-                         [&](const meeting::Entry& message, meeting::Transcript::Place place) {
-                           print_message(Json::parse(saved_message_to_json(message, place)), as_json);
-                         });
+                         [&](const std::string& message) { print_message(Json::parse(message), as_json); });
 }
 
 Result<> print_attendance_parts(Client& client) {

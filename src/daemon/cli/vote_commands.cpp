@@ -6,13 +6,36 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/cli/verdicts.h"
-#include "meeting/votes/polls.h"
+#include "meeting/votes/close_wait.h"
 
 namespace tidemesh {
 namespace {
 
 using Json = nlohmann::json;
 using Path = std::filesystem::path;
+
+const char* describe_own(const Json& own, size_t place, bool is_closed) {
+  if (own.value("late_choice", SIZE_MAX) == place) return "  (your change came too late: not counted)";
+  if (own["choice"] != place) return "";
+  if (own["state"] == "late") return "  (your vote came too late: not counted)";
+  if (own["state"] == "removed") return "  (your vote: not counted, because of a removal)";
+  return is_closed && own["state"] == "counted" ? "  (your vote: counted)" : "  (your vote: taken)";
+}
+
+std::string describe_doubts(const Json& vote) {
+  std::string text;
+  if (vote.contains("out_of_reach")) {
+    const meeting::OutOfReach nodes{vote["out_of_reach"]["nodes"], vote["out_of_reach"]["names"]};
+    text += fmt::format("Out of reach at the close: {}.\n", list_in_words(nodes));
+  }
+  for (const std::vector<size_t>& counts : vote.value("disputed", std::vector<std::vector<size_t>>{}))
+    text += fmt::format("Disputed: it was also closed at {}.\n", fmt::join(counts, " to "));
+  if (vote.contains("void"))
+    text += "Disputed: its chair was dismissed by an organiser who had not heard of it.\n";
+  if (vote.contains("unchecked"))
+    text += "This is the chair's count. Some of the ballots that it names are not here.\n";
+  return text;
+}
 
 std::string describe_vote(const Json& vote) {
   const auto asked = static_cast<std::time_t>(vote["asked"].get<uint64_t>() / 1000);
@@ -24,8 +47,7 @@ std::string describe_vote(const Json& vote) {
     text += fmt::format("{:>8}  {}{}", vote["counts"][place].get<size_t>(),
                         are_numbered ? fmt::format("{}. ", place + 1) : "for ",
                         vote["choices"][place].get<std::string>());
-    if (vote.contains("own") && vote["own"]["choice"] == place)
-      text += vote["own"]["state"] == "late" ? "  (your vote came too late)" : "  (your vote)";
+    if (vote.contains("own")) text += describe_own(vote["own"], place, vote.contains("closed"));
     text += '\n';
   }
   if (vote.contains("since_close"))
@@ -33,7 +55,9 @@ std::string describe_vote(const Json& vote) {
         fmt::format("{:>8}  of these were still on their way at the close\n", vote.value("since_close", 0));
   if (vote.contains("struck"))
     text += fmt::format("{:>8}  left out, because of a removal\n", vote.value("struck", 0));
-  return text;
+  if (vote.contains("late"))
+    text += fmt::format("{:>8}  came too late, and not counted\n", vote.value("late", 0));
+  return text + describe_doubts(vote);
 }
 
 Result<> print_votes(const Path& socket, const std::string& question, bool as_json) {
@@ -65,6 +89,7 @@ struct VoteWords {
   std::string question;
   std::optional<std::string> choice;
   bool json = false;
+  bool now = false;
 };
 
 }  // namespace
@@ -82,16 +107,23 @@ void add_vote_commands(const AddCommand& add, CLI::App& chair, NodePaths paths) 
   });
   ask.add_option("question", words->text, "Up to 300 bytes, in quotes")->required();
   ask.add_option("choices", words->choices, "2 to 8, of up to 64 bytes each (default: Yes No Abstain)");
-  add(&chair, "close-vote", "End a vote", [words, &socket] {
-    return act_and_print(socket, {{"do", "close_vote"}, {"question", words->question}});
-  }).add_option("question", words->question, which);
+  CLI::App& close = add(
+      &chair, "close-vote", "End a vote, once the ballots that are on their way have come", [words, &socket] {
+        return act_and_print(socket,
+                             {{"do", "close_vote"}, {"question", words->question}, {"now", words->now}});
+      });
+  close.add_option("question", words->question, which);
+  close.add_flag("--now", words->now, "Close it though this node may lack ballots, which then do not count");
   add(&chair, "ballots", "Print who has voted how, as CSV", [words, &socket] {
     return print_ballots(socket, words->question);
   }).add_option("question", words->question, which);
 
   CLI::App& vote = add(nullptr, "vote", "Vote, or print the questions and their results", [words, &socket] {
     if (!words->choice) return print_votes(socket, words->question, words->json);
-    return act_and_print(socket, {{"do", "vote"}, {"question", words->question}, {"choice", *words->choice}});
+    return act_and_print(socket, {{"do", "vote"}, {"question", words->question}, {"choice", *words->choice}})
+        .map([] {
+          fmt::print("Your vote is taken. After the close, `tidemesh vote` says whether it is counted.\n");
+        });
   });
   CLI::Option* choice = vote.add_option_function<std::string>(
       "choice", [words](const std::string& word) { words->choice = word; }, "Its words, or its number");

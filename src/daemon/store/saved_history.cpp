@@ -5,6 +5,7 @@
 #include "meeting/history/soundness.h"
 #include "meeting/saved.h"
 #include "session/caption_feed.h"
+#include "session/meeting_json.h"
 #include "session/verdict_json.h"
 
 namespace tidemesh {
@@ -51,9 +52,10 @@ Result<> check_for_loss(const std::filesystem::path& folder, const Invitation& m
 }  // namespace
 
 Result<> read_saved_chat(const std::filesystem::path& folder, const Invitation& meeting,
-                         const std::function<void(const meeting::Entry&, meeting::Transcript::Place)>& take) {
-  const Key key = meeting::Log{meeting.secret}.key();
-  meeting::Archive archive{key};
+                         const std::function<void(const std::string& json)>& take) {
+  meeting::Log log{meeting.secret};
+  load_records(StateFolder::read_log(folder, meeting), log);
+  meeting::Archive archive{log.key()};
   meeting::Transcript transcript;
   Result<> outcome;
   const StateFolder::ReadPart read = StateFolder::history_reader(folder, meeting, &outcome);
@@ -65,7 +67,8 @@ Result<> read_saved_chat(const std::filesystem::path& folder, const Invitation& 
     archive.add(entry);
   });
   for (const meeting::Transcript::Place& place : transcript.order()) {
-    if (const auto message = read_entry(archive, read, place.id)) take(*message, place);
+    if (const auto message = read_entry(archive, read, place.id))
+      take(saved_message_to_json(*message, transcript, log));
   }
   return (outcome ? old : outcome)
       .and_then([&] { return check_for_loss(folder, meeting, archive); })

@@ -15,7 +15,7 @@ namespace tidemesh {
 // Gives every message once, in order, the hidden ones too. If the folder has lost any, it gives the rest,
 // and then fails.
 Result<> read_saved_chat(const std::filesystem::path& folder, const Invitation& meeting,
-                         const std::function<void(const meeting::Entry&, meeting::Transcript::Place)>& take);
+                         const std::function<void(const std::string& json)>& take);
 
 captions::Transcript read_saved_captions(const std::filesystem::path& folder, const Invitation& meeting,
                                          meeting::CaptionBook::Part part);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "meeting/history_kinds.h"
+#include "meeting/past.h"
 
 namespace tidemesh::meeting {
 
@@ -23,6 +23,8 @@ struct Attendee {
   Witness witness = Witness::link;  // of when it was last heard
 
   Date until() const { return end == End::present ? kLatestDate : std::max(arrived, left); }
+  // For vouching. With no end, it may have lasted as long as any call.
+  When latest_end() const { return {until(), end == End::unknown ? arrived + kDay / 2 : until()}; }
 };
 
 }  // namespace tidemesh::meeting

@@ -9,8 +9,7 @@ class BackwardLines {
  public:
   BackwardLines(const CaptionBook& book, const CaptionTerms& terms) : book_(book) {
     for (const auto& [order, term] : terms) {
-      if (const CaptionBook::Row* last = book.last_before(order, term.who, UINT64_MAX))
-        cursors_.push_back({&term, last});
+      if (const CaptionBook::Row* last = book.placed_last(order, term.who)) cursors_.push_back({&term, last});
     }
     std::ranges::sort(cursors_, {}, [](const Cursor& each) { return each.term->place; });
     turn_to_last_term();
@@ -25,7 +24,7 @@ class BackwardLines {
       if (book_.time_of(*each->row) > book_.time_of(*next->row)) next = each;
     }
     const CaptionBook::Row* row = next->row;
-    next->row = book_.last_before(row->order, row->author, row->line);
+    next->row = book_.placed_before(*row);
     if (cursors_.back().row == nullptr) turn_to_last_term();
     return row;
   }
@@ -56,6 +55,14 @@ class BackwardLines {
 
 bool are_of_one_call(Date a, Date b) { return std::max(a, b) - std::min(a, b) <= CaptionBook::kBetweenCalls; }
 
+// State folders hold lines that are numbered by when they were finished, and not by when they began.
+auto place_of(const CaptionBook::Row& first) {
+  constexpr uint64_t kMostAtOnce = 20;
+  const bool is_numbered_late = first.line - first.stamp < kMostAtOnce && first.time <= first.stamp;
+  return std::tuple{first.order, first.author, first.line - (is_numbered_late ? first.stamp - first.time : 0),
+                    first.line};
+}
+
 }  // namespace
 
 void CaptionBook::add(const Entry& entry) {
@@ -65,7 +72,29 @@ void CaptionBook::add(const Entry& entry) {
   const auto [row, is_new] =
       rows_.insert({caption->order, entry.author, caption->line, entry.stamp, entry.id, caption->time,
                     caption->after, std::hash<std::string>{}(caption->text)});
-  if (is_new) arrivals_.push_back(&*row);
+  if (!is_new) return;
+  arrivals_.push_back(&*row);
+  if (&first_version(*row) != &*row) return;
+  if (const auto next = std::next(row); next != rows_.end() && &first_version(*next) == &*row)
+    places_.erase(place_of(*next));
+  places_.insert(place_of(*row));
+}
+
+const CaptionBook::Row* CaptionBook::placed_before(const Place& place) const {
+  const auto next = places_.lower_bound(place);
+  if (next == places_.begin()) return nullptr;
+  const auto& [order, author, rank, line] = *std::prev(next);
+  return order == std::get<0>(place) && author == std::get<1>(place)
+             ? &*rows_.lower_bound({order, author, line})
+             : nullptr;
+}
+
+const CaptionBook::Row* CaptionBook::placed_before(const Row& row) const {
+  return placed_before(place_of(first_version(row)));
+}
+
+const CaptionBook::Row* CaptionBook::placed_last(EntryId order, const PeerId& author) const {
+  return placed_before(Place{order, author, UINT64_MAX, 0});
 }
 
 // A version that is in doubt does not replace one that is not.
@@ -89,7 +118,7 @@ const CaptionBook::Row* CaptionBook::repeated_by(const CaptionTerms& terms, cons
 }
 
 Date CaptionBook::time_of(const Row& row) const {
-  const Row& first = *rows_.lower_bound({row.order, row.author, row.line});
+  const Row& first = first_version(row);
   const auto [stamp, date] = written(first);
   return std::clamp(first.time + date, stamp, stamp + kLatestDate) - stamp;
 }

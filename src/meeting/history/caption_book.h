@@ -46,13 +46,24 @@ class CaptionBook {
   Date time_of(const Row& row) const;
   // The last of that author's lines under that order with a lower number, or null.
   const Row* last_before(EntryId order, const PeerId& author, uint64_t line) const;
+  // Some version of the line that stands before that one in its term, or of the last. Null if there is none.
+  const Row* placed_before(const Row& row) const;
+  const Row* placed_last(EntryId order, const PeerId& author) const;
 
   enum class Part : bool { latest_call, all };
   // So many of the last lines that count, by their terms and then by their numbers.
   Rows latest(const CaptionTerms& terms, Part part, size_t most = SIZE_MAX) const;
 
  private:
+  using Place = std::tuple<EntryId, PeerId, uint64_t, uint64_t>;  // ends with the line's number
+
+  const Row& first_version(const Row& row) const {
+    return *rows_.lower_bound({row.order, row.author, row.line});
+  }
+  const Row* placed_before(const Place& place) const;
+
   std::set<Row> rows_;
+  std::set<Place> places_;
   Rows arrivals_;
   TrueDates dates_;
 };

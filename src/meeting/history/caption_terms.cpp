@@ -33,8 +33,8 @@ std::vector<CaptionTerm::Break> breaks_of(const Ledger& ledger, const PeerId& wh
     if (removal->as<Removal>() == nullptr) continue;
     CaptionTerm::Break pause{{ledger, *removal}};
     for (const Entry* later : orders) {
-      if (replaces(*later, *removal) && (!pause.until || ledger.date_of(*later) < pause.until->date()))
-        pause.until = {ledger, *later};
+      if (later->as<Certificate>() != nullptr && replaces(*later, *removal))
+        pause.until.emplace_back(ledger, *later);
     }
     breaks.push_back(std::move(pause));
   }
@@ -45,7 +45,9 @@ std::vector<CaptionTerm::Break> breaks_of(const Ledger& ledger, const PeerId& wh
 
 bool CaptionTerm::covers(When written) const {
   const auto falls_in = [&](const Break& each) {
-    return each.from.is_surely_before(written) && (!each.until || each.until->is_surely_after(written));
+    return each.from.is_surely_before(written) && std::ranges::all_of(each.until, [&](const OrderTime& end) {
+             return end.is_surely_after(written);
+           });
   };
   return !is_void && !(ended && ended->is_surely_before(written)) && std::ranges::none_of(breaks, falls_in);
 }

@@ -10,7 +10,7 @@ struct CaptionTerm {
   // Its captioner was removed.
   struct Break {
     OrderTime from;
-    std::optional<OrderTime> until{};
+    std::vector<OrderTime> until{};  // the first of these ends it
 
     bool operator==(const Break&) const = default;
   };

@@ -48,6 +48,7 @@ class Transcript {
   When date_of(EntryId message) const {
     return dates_.of(message, author_of(message), place_of(message).date);
   }
+  const TrueDates& true_dates() const { return dates_; }
   // Names in it all that it must stand behind.
   void name_those_seen(Post& next) const;
   // In the order in which they came.

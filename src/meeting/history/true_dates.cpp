@@ -16,6 +16,14 @@ When TrueDates::of(EntryId id, const PeerId& author, Stamp stamp) const {
   return {stamp, found == corrected_.end() ? stamp : found->second.second};
 }
 
+std::vector<EntryId> TrueDates::moved_past(Date date) const {
+  std::vector<EntryId> ids;
+  for (const auto& [key, latest] : corrected_) {
+    if (latest.second >= date) ids.push_back(key.first);
+  }
+  return ids;
+}
+
 void OwnDates::note(Instant now, const Entry& entry) {
   written_.push_back({now, {entry.id, entry.stamp}});
   while (written_.front().first + Correction::kReachesBack < now) written_.pop_front();

@@ -14,6 +14,8 @@ class TrueDates {
   // It takes any entry, and keeps what it needs.
   void add(const Entry& entry);
   When of(EntryId id, const PeerId& author, Stamp stamp) const;
+  // Those that have been given that date, or a later one.
+  std::vector<EntryId> moved_past(Date date) const;
 
  private:
   std::map<std::pair<EntryId, PeerId>, std::pair<uint64_t, Date>> corrected_;  // with their revisions

@@ -9,6 +9,7 @@ void BallotBox::add(const Entry& entry) {
   const auto* batch = entry.as<Ballots>();
   if (batch == nullptr) return;
   ++batches_;
+  last_taken_[batch->question] = std::max(last_taken(batch->question), batch->taken);
   const PeerId* node = &*nodes_.insert(entry.author).first;
   const auto rank = [](const Paper& each) { return std::tuple{~each.revision, each.taken, each.batch}; };
   for (size_t place = 0; place < batch->cast.size(); ++place) {

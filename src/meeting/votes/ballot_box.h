@@ -29,12 +29,16 @@ class BallotBox {
   std::span<const Paper> papers_of(EntryId question, const PeerId& voter) const;
   const std::set<PeerId>& nodes() const { return nodes_; }  // that took any
   uint64_t batches() const { return batches_; }
+  Date last_taken(EntryId question) const {
+    return last_taken_.contains(question) ? last_taken_.at(question) : 0;
+  }
   // Null if it is not here.
   const TallyPage* page(EntryId id) const;
   size_t pages() const { return pages_.size(); }
 
  private:
   std::map<EntryId, Voters> by_question_;
+  std::map<EntryId, Date> last_taken_;
   std::set<PeerId> nodes_;
   std::set<std::string> names_;
   std::map<EntryId, TallyPage> pages_;

@@ -9,11 +9,16 @@ namespace tidemesh::meeting {
 struct ListedBallot {
   Voter voter;
   std::string name{};
-  bool is_vouched = false;
+  const Entry* certificate = nullptr;  // that vouched for that name
 };
 
-// `visits` have the names that people gave.
+// One for each voter, and after it another for a change that came too late. `visits` have the names that
+// people gave.
 std::vector<ListedBallot> list_ballots(const Log& log, const BallotBox& box, const Poll& poll,
                                        std::span<const Attendee> visits);
+
+// For a close: it fixes that list as it stands, were the vote open.
+Outcome draw_outcome(const Log& log, const BallotBox& box, const Poll& poll, std::span<const Attendee> visits,
+                     const WritePage& write);
 
 }  // namespace tidemesh::meeting

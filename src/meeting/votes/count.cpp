@@ -2,20 +2,25 @@
 
 #include <algorithm>
 
+#include "meeting/past.h"
+
 namespace tidemesh::meeting {
 namespace {
 
-// A removal after the close changes no result.
-bool was_removed_at_close(const Log& log, const Poll& poll, const PeerId& id) {
-  if (!poll.closed) return log.is_removed(id);
-  const std::vector<const Entry*> orders = log.orders().counting({kTopic<Certificate>, id});
-  const Entry* last = nullptr;
-  bool has_later = false;
-  for (const Entry* order : orders) {
-    has_later |= order->stamp > *poll.closed;
-    if (order->stamp <= *poll.closed && (last == nullptr || order->order() > last->order())) last = order;
-  }
-  return has_later ? last != nullptr && last->as<Removal>() != nullptr : log.is_removed(id);
+using Fate = Voter::Fate;
+
+// For a vote that is open, or whose close names nobody.
+bool was_removed(const Log& log, const Poll& poll, const PeerId& id) {
+  if (!poll.dated) return log.is_removed(id);
+  const Ledger& ledger = log.orders();
+  std::vector<const Entry*> orders = ledger.counting({kTopic<Certificate>, id});
+  const size_t later = std::erase_if(orders, [&, closed = poll.dated->stamp](const Entry* order) {
+    const OrderTime time{ledger, *order};
+    return time.date() > closed || time.knew(closed);
+  });
+  if (later == 0) return log.is_removed(id);
+  const Entry* held = holding_among(ledger, std::move(orders));
+  return held != nullptr && held->as<Removal>() != nullptr;
 }
 
 // Or else a node that is hidden may have made that key up.
@@ -23,37 +28,81 @@ bool is_hidden_voter(const Log& log, const Voter& voter) {
   return log.is_hidden(voter.id) || (log.is_hidden(*voter.paper.node) && !log.has_been_seen(voter.id));
 }
 
-}  // namespace
-
-std::optional<Voter> voter_of(const Log& log, const Poll& poll, const PeerId& id,
-                              std::span<const BallotBox::Paper> papers) {
-  std::optional<Voter> late;
-  for (const BallotBox::Paper& paper : papers) {
-    if (paper.choice >= poll.question().choices.size()) continue;
-    if (paper.taken > poll.until) {
-      late = late.value_or(Voter{id, paper, Voter::Fate::late});
-      continue;
-    }
-    Voter voter{id, paper};
-    if (was_removed_at_close(log, poll, id) || is_hidden_voter(log, voter)) voter.fate = Voter::Fate::struck;
-    return voter;
-  }
-  return late;
+Fate fate_by(std::optional<uint64_t> mark) {
+  if (!mark) return Fate::unknown;
+  if (*mark == TallyPage::kUnnamed) return Fate::late;
+  return *mark == TallyPage::kStruck ? Fate::struck : Fate::counted;
 }
 
-Vote count_vote(const Log& log, const BallotBox& box, const Poll& poll) {
-  const Question& question = poll.question();
-  Vote vote{poll.id(), question.text, question.choices, std::min(poll.order->stamp, kLatestDate),
-            poll.closed};
-  vote.counts.resize(question.choices.size());
-  uint64_t in_time = 0;
-  for (const auto& [id, papers] : box.voters_on(poll.id())) {
-    const std::optional<Voter> voter = voter_of(log, poll, id, papers);
-    if (!voter || voter->fate == Voter::Fate::late) continue;
-    ++in_time;
-    ++(voter->fate == Voter::Fate::struck ? vote.struck : vote.counts[voter->paper.choice]);
+std::vector<size_t> counts_in(const Outcome& outcome) {
+  const auto counts = outcome.counts | std::views::transform(&Outcome::Number::value);
+  return {counts.begin(), counts.end()};
+}
+
+}  // namespace
+
+Count::Count(const Log& log, const BallotBox& box, const Poll& poll) : log_(log), box_(box), poll_(poll) {
+  if (poll.outcome != nullptr) tally_.emplace(box, *poll.outcome);
+}
+
+Voter Count::judge(const PeerId& id, const BallotBox::Paper& paper) const {
+  Voter voter{id, paper};
+  if (tally_) {
+    voter.mark = tally_->mark_of(paper);
+    voter.fate = fate_by(voter.mark);
+  } else if (poll_.dated && paper.taken > poll_.dated->until) {
+    voter.fate = Fate::late;
+  } else if (was_removed(log_, poll_, id)) {
+    voter.fate = Fate::struck;
   }
-  if (poll.closed) vote.since_close = in_time - std::min(in_time, poll.voters_at_close);
+  if (voter.fate == Fate::counted && is_hidden_voter(log_, voter)) voter.fate = Fate::struck;
+  return voter;
+}
+
+std::optional<Voter> Count::judge(const PeerId& id, std::span<const BallotBox::Paper> papers) const {
+  std::optional<Voter> latest;
+  for (const BallotBox::Paper& paper : papers) {
+    if (paper.choice >= poll_.question().choices.size()) continue;
+    Voter voter = judge(id, paper);
+    if (voter.fate == Fate::counted || voter.fate == Fate::struck) {
+      if (latest && latest->paper.choice != paper.choice) voter.later = latest->paper;
+      return voter;
+    }
+    if (!latest) latest = voter;
+    if (voter.fate == Fate::unknown) latest->fate = Fate::unknown;
+  }
+  return latest;
+}
+
+Vote Count::result() const {
+  const Question& question = poll_.question();
+  Vote vote{poll_.id(), question.text, question.choices, poll_.asked, poll_.closed};
+  vote.counts.resize(question.choices.size());
+  std::vector<size_t> hidden(question.choices.size());
+  uint64_t in_time = 0;
+  for (const auto& [id, papers] : box_.voters_on(poll_.id())) {
+    const std::optional<Voter> voter = judge(id, papers);
+    if (voter && (voter->fate == Fate::late || voter->later)) ++vote.late;
+    if (!voter || voter->fate == Fate::late || voter->fate == Fate::unknown) continue;
+    ++in_time;
+    ++(voter->fate == Fate::struck ? vote.struck : vote.counts[voter->paper.choice]);
+    if (voter->fate == Fate::struck && voter->mark > TallyPage::kStruck) ++hidden[voter->paper.choice];
+  }
+  if (poll_.dated) vote.since_close = in_time - std::min(in_time, poll_.dated->voters);
+  if (tally_ && tally_->ballots_named() != in_time) {
+    vote.is_unchecked = true;
+    vote.counts = counts_in(*poll_.outcome);
+    vote.struck = poll_.outcome->struck;
+    for (size_t choice = 0; choice < hidden.size(); ++choice) {
+      vote.counts[choice] -= std::min(vote.counts[choice], hidden[choice]);
+      vote.struck += hidden[choice];
+    }
+  }
+  if (poll_.outcome != nullptr) vote.out_of_reach = poll_.outcome->out_of_reach;
+  for (const Outcome* rival : poll_.rivals) {
+    if (counts_in(*rival) != vote.counts) vote.disputed.push_back(counts_in(*rival));
+  }
+  vote.is_void = poll_.is_void;
   return vote;
 }
 

@@ -6,24 +6,67 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/algorithms.h"
 #include "base/text.h"
-#include "meeting/history/attendance.h"
 #include "meeting/naming.h"
-#include "meeting/votes/ballot_box.h"
 
 namespace tidemesh::meeting {
 namespace {
 
-// Of two closings that have crossed, each keeps the ballots that it lets count.
-Poll poll_of(const Log& log, const Entry& question) {
-  Poll poll{&question};
-  const auto closings = log.orders().live({kTopic<VoteClosed>, {}, question.id});
-  if (!closings.empty()) poll.until = 0;
-  for (const Entry* order : closings) {
-    poll.closed = std::min(poll.closed.value_or(kLatestDate), order->stamp);
-    poll.until = std::max(poll.until, order->as<VoteClosed>()->until);
-    poll.voters_at_close = std::max(poll.voters_at_close, order->as<VoteClosed>()->voters);
+constexpr size_t kMostRivals = 4;
+
+const Outcome* outcome_in(const Entry& close) {
+  const std::optional<Outcome>& outcome = close.as<VoteClosed>()->outcome;
+  return outcome ? &*outcome : nullptr;
+}
+
+// Those that name their ballots: the ones that stand before the void ones, and then the earliest first. A
+// dismissed chair can go on signing, so it has no say in a question that was asked without it.
+std::vector<const Entry*> closes_of(const Ledger& orders, const Entry& question) {
+  std::vector<const Entry*> closes = orders.all_on({kTopic<VoteClosed>, {}, question.id});
+  std::erase_if(closes, [&](const Entry* close) {
+    const Outcome* outcome = outcome_in(*close);
+    const bool has_a_say = orders.counts(*close) || (question.basis && close->basis &&
+                                                     contains(question.basis->names, close->basis->term));
+    return !has_a_say || outcome == nullptr ||
+           outcome->counts.size() != question.as<Question>()->choices.size();
+  });
+  std::ranges::sort(closes, {}, [&](const Entry* close) {
+    return std::tuple{!orders.counts(*close), orders.date_of(*close), close->id};
+  });
+  return closes;
+}
+
+// Of two that have crossed, each keeps the ballots that it lets count.
+std::optional<Poll::Dated> dated_closes_of(const Ledger& orders, const Entry& question) {
+  std::optional<Poll::Dated> dated;
+  for (const Entry* order : orders.live({kTopic<VoteClosed>, {}, question.id})) {
+    const VoteClosed& close = *order->as<VoteClosed>();
+    const auto [stamp, until, voters] = dated.value_or(Poll::Dated{});
+    if (!close.outcome)
+      dated = {std::min(stamp, order->stamp), std::max(until, close.until), std::max(voters, close.voters)};
   }
+  return dated;
+}
+
+Poll poll_of(const Log& log, const Entry& question) {
+  const Ledger& orders = log.orders();
+  Poll poll{&question, std::min(orders.date_of(question), kLatestDate)};
+  poll.is_void = !orders.counts(question);
+  poll.dated = dated_closes_of(orders, question);
+  if (poll.dated) poll.closed = poll.dated->stamp;
+  for (const Entry* close : closes_of(orders, question)) {
+    const Outcome* outcome = outcome_in(*close);
+    if (!poll.closed) {
+      poll.closed = std::min(orders.date_of(*close), kLatestDate);
+      poll.outcome = outcome;
+      poll.is_void |= !orders.counts(*close);
+    } else if (poll.rivals.size() < kMostRivals &&
+               (poll.outcome == nullptr || outcome->counts != poll.outcome->counts)) {
+      poll.rivals.push_back(outcome);
+    }
+  }
+  if (poll.is_void && !poll.closed) poll.closed = poll.asked;
   return poll;
 }
 
@@ -74,7 +117,12 @@ Result<> check_question(const Question& question) {
 std::vector<Poll> polls_in(const Log& log) {
   std::vector<Poll> polls;
   for (const Entry& question : log.all<Question>()) polls.push_back(poll_of(log, question));
-  std::ranges::sort(polls, {}, [](const Poll& poll) { return poll.order->order(); });
+  for (const PeerId& chair : log.orders().chairs().all()) {
+    for (const Entry* order : log.orders().void_orders_of(chair)) {
+      if (order->as<Question>() != nullptr && !log.is_hidden(chair)) polls.push_back(poll_of(log, *order));
+    }
+  }
+  std::ranges::sort(polls, {}, [](const Poll& poll) { return std::pair{poll.asked, poll.id()}; });
   return polls;
 }
 
@@ -92,7 +140,8 @@ EntryId open_question(const Log& log, const std::string& text) {
 }
 
 Result<Poll> find_poll(const Log& log, const std::string& id) {
-  const std::vector<Poll> all = polls_in(log);
+  std::vector<Poll> all = polls_in(log);
+  std::erase_if(all, [&](const Poll& poll) { return id.empty() && !log.orders().counts(*poll.order); });
   if (all.empty()) return fail("no chair has asked a question");
   std::vector<Poll> polls = id.empty() ? open_polls(log) : all;
   std::erase_if(polls, [&](const Poll& poll) { return !fmt::format("{:016x}", poll.id()).starts_with(id); });
@@ -128,18 +177,28 @@ Result<std::vector<Draft>> draft_question(const Situation& at, const Action& act
   if (open_question(at.log, question.text) != 0) return fail("that question is open already");
   if (const size_t open = open_polls(at.log).size(); open >= Poll::kMostOpen)
     return fail("{} votes are open; close one first", open);
-  return std::vector{Draft{std::move(question), Basis{}}};
+  Basis basis;
+  const Chairs& chairs = at.log.orders().chairs();
+  for (const PeerId& id : chairs.all()) {
+    if (const Entry* term = chairs.term_of(id); term != nullptr && basis.names.size() < Question::kMostTerms)
+      basis.names.push_back(term->id);
+  }
+  return std::vector{Draft{std::move(question), std::move(basis)}};
 }
 
-// Whatever the clocks say, no ballot that the chair has counted is left out.
+Result<Poll> find_poll_to_close(const Log& log, const std::string& id) {
+  Result<Poll> poll = find_poll(log, id);
+  if (poll && poll->closed && !(poll->is_void && log.orders().counts(*poll->order)))
+    return fail("that vote is closed");
+  return poll;
+}
+
 Result<std::vector<Draft>> draft_close(const Situation& at, const Action& action) {
-  const Result<Poll> poll = find_poll(at.log, action.question);
-  if (!poll) return tl::unexpected{poll.error()};
-  if (poll->closed) return fail("that vote is closed");
-  const BallotBox::Voters& voters = at.ballots->voters_on(poll->id());
-  VoteClosed close{poll->id(), std::min(at.today + kDatesDifferBy, kLatestDate), voters.size()};
-  for (const auto& [voter, papers] : voters) close.until = std::max(close.until, papers.front().taken);
-  return std::vector{Draft{close, Basis{}}};
+  return find_poll_to_close(at.log, action.question).map([&](const Poll& poll) {
+    Outcome outcome = at.count(poll);
+    outcome.out_of_reach = action.out_of_reach;
+    return std::vector{Draft{VoteClosed{.question = poll.id(), .outcome = std::move(outcome)}, Basis{}}};
+  });
 }
 
 }  // namespace tidemesh::meeting

@@ -10,17 +10,28 @@ struct Poll {
   // Two chairs who are cut off from each other can each open so many.
   static constexpr size_t kMostOpen = 4;
 
+  // Closes that name no ballots, as state folders hold them. They go by dates.
+  struct Dated {
+    Stamp stamp = kLatestDate;
+    Date until = 0;
+    uint64_t voters = 0;
+  };
+
   const Entry* order = nullptr;
+  Date asked = 0;
   std::optional<Date> closed{};
-  Date until = kLatestDate;
-  uint64_t voters_at_close = 0;
+  const Outcome* outcome = nullptr;
+  std::optional<Dated> dated{};
+  std::vector<const Outcome*> rivals{};  // of other closes, with other counts
+  bool is_void = false;                  // a dismissal has undone the question, or all of its closes
 
   EntryId id() const { return order->id; }
   const Question& question() const { return *order->as<Question>(); }
 };
 
-// The first that was asked comes first.
+// The first that was asked comes first. Those that a dismissal has undone are closed.
 std::vector<Poll> polls_in(const Log& log);
+// Nothing unless that question stands.
 std::optional<Poll> poll_on(const Log& log, EntryId question);
 // The id of the one with those words, or zero.
 EntryId open_question(const Log& log, const std::string& text);
@@ -32,6 +43,8 @@ bool are_numbered(const std::vector<std::string>& choices);
 Result<uint8_t> find_choice(const Question& question, const Action& action);
 
 Result<std::vector<Draft>> draft_question(const Situation& at, const Action& action);
+// It is open, or a dismissal has undone its close.
+Result<Poll> find_poll_to_close(const Log& log, const std::string& id);
 Result<std::vector<Draft>> draft_close(const Situation& at, const Action& action);
 
 }  // namespace tidemesh::meeting

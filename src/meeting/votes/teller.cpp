@@ -16,6 +16,9 @@ constexpr size_t kMostBallotsWaiting = 1024;
 // To count one takes under 0.1 µs, so this is 0.1% of a core. It also spaces what each guest is sent.
 constexpr Duration kRestPerVoter = 100us;
 constexpr size_t kClosedShown = 3;
+// A batch must fit a letter.
+constexpr size_t kBytesOfBallots = 1070;
+constexpr size_t kBytesBesideAName = 106;
 
 }  // namespace
 
@@ -28,13 +31,13 @@ Result<EntryId> Teller::cast(HistoryMoment at, const Action& action) {
   // The date outdoes a ballot that was lost with this node's disk, and has yet to come back.
   Ballot ballot{poll->id(), at.date, *choice};
   if (!own().empty()) ballot.revision = std::clamp(own().front().revision + 1, at.date, kLatestStamp);
-  return take(at, Entry::sign(mesh_.identity(), log_.key(), 0, ballot)).map([&] {
+  return take(at, Entry::sign(mesh_.identity(), log_.key(), 0, ballot), mesh_.self().name).map([&] {
     flush(at);
     return own().front().batch;
   });
 }
 
-Result<> Teller::take(HistoryMoment at, const Entry& ballot) {
+Result<> Teller::take(HistoryMoment at, const Entry& ballot, const std::string& name) {
   const auto& [question, revision, choice] = *ballot.as<Ballot>();
   const std::optional<Poll> poll = poll_on(log_, question);
   // Anything else that its signature covers would be lost in the batch, and spoil it for all.
@@ -51,7 +54,7 @@ Result<> Teller::take(HistoryMoment at, const Entry& ballot) {
 
   Waiting& waiting = waiting_[{question, ballot.author}];
   if (waiting.taken == 0 || revision > waiting.cast.revision)
-    waiting = {{ballot.author, revision, choice, ballot.signature}, at.date};
+    waiting = {{ballot.author, revision, choice, ballot.signature}, at.date, name};
   flush_at_ = std::min(flush_at_, at.now + static_cast<int64_t>(mesh_.heads()) * kBallotsFillPerPerson);
   return {};
 }
@@ -60,16 +63,25 @@ void Teller::flush(HistoryMoment at) {
   flush_at_ = kNever;
   while (!waiting_.empty()) {
     Ballots batch{waiting_.begin()->first.first};
-    while (!waiting_.empty() && waiting_.begin()->first.first == batch.question &&
-           batch.cast.size() < Ballots::kMost) {
+    std::vector<std::string>& names = batch.names.emplace();
+    for (size_t bytes = 0; !waiting_.empty() && waiting_.begin()->first.first == batch.question;) {
+      bytes += kBytesBesideAName + waiting_.begin()->second.name.size();
+      if (bytes > kBytesOfBallots) break;
       const Waiting next = waiting_.extract(waiting_.begin()).mapped();
       batch.taken = std::max(batch.taken, next.taken);
       batch.cast.push_back(next.cast);
+      names.push_back(next.name);
     }
     unsaved_.push_back(history_.write(at, std::move(batch)));
     writing_.spend(at.now, kBallotsSpacing, kBallotsBurst * kBallotsSpacing);
     ++batches_written_;
   }
+}
+
+Outcome Teller::count_for_close(HistoryMoment at, const Poll& poll, std::span<const Attendee> visits) {
+  flush(at);
+  return draw_outcome(log_, history_.ballots(), poll, visits,
+                      [&](TallyPage page) { return history_.write(at, std::move(page)); });
 }
 
 void Teller::tick(HistoryMoment at) {
@@ -78,7 +90,8 @@ void Teller::tick(HistoryMoment at) {
   if ((at.now >= flush_at_ || has_new_order) && writing_.has(at.now)) flush(at);
   changes_ += std::erase_if(unsaved_, [&](EntryId batch) { return history_.archive().is_saved(batch); });
   if (shown_.empty() && log_.all<Question>().empty()) return;
-  const uint64_t grounds = history_.ballots().batches() + log_.hash(Section::orders) +
+  const uint64_t grounds = history_.ballots().batches() + history_.ballots().pages() +
+                           log_.hash(Section::orders) +
                            (log_.hides_anybody() ? log_.hash(Section::badges) : 0);
   if ((has_new_order || at.now >= recount_at_) && std::exchange(counted_, grounds) != grounds)
     recount(at.now);
@@ -93,8 +106,9 @@ void Teller::recount(Instant now) {
   size_t closed = 0;
   size_t most_voters = 0;
   for (const Poll& poll : polls) {
+    if (!log_.orders().counts(*poll.order)) continue;
     if (poll.closed ? ++closed > kClosedShown : ++open > 2 * Poll::kMostOpen) continue;
-    shown.push_back(count_vote(log_, history_.ballots(), poll));
+    shown.push_back(Count{log_, history_.ballots(), poll}.result());
     most_voters = std::max(most_voters, history_.ballots().voters_on(poll.id()).size());
   }
   std::ranges::sort(shown, std::greater{}, [](const Vote& vote) { return std::pair{vote.asked, vote.id}; });
@@ -103,29 +117,35 @@ void Teller::recount(Instant now) {
   shown_ = std::move(shown);
 }
 
-Vote Teller::with_own(Vote vote, const PeerId& viewer) const {
-  const std::optional<Poll> poll = poll_on(log_, vote.id);
+Vote Teller::with_own(Vote vote, const Poll& poll, const PeerId& viewer) const {
   const auto papers = history_.ballots().papers_of(vote.id, viewer);
-  const std::optional<Voter> voter = poll ? voter_of(log_, *poll, viewer, papers) : std::nullopt;
+  const std::optional<Voter> voter = Count{log_, history_.ballots(), poll}.voter(viewer);
   if (!voter) return vote;
   vote.own = {voter->paper.choice, voter->paper.revision, Vote::Own::State::counted,
               papers.size() >= kMostBallotsOfOne};
   if (std::ranges::count(unsaved_, voter->paper.batch) > 0) vote.own->state = Vote::Own::State::saving;
   if (voter->fate == Voter::Fate::late) vote.own->state = Vote::Own::State::late;
-  if (voter->fate == Voter::Fate::struck) vote.own.reset();
+  if (voter->fate == Voter::Fate::struck) vote.own->state = Vote::Own::State::removed;
+  if (voter->fate == Voter::Fate::unknown) vote.own->state = Vote::Own::State::saving;
+  if (voter->later) vote.own->late_choice = voter->later->choice;
   return vote;
 }
 
 std::vector<Vote> Teller::shown_to(const PeerId& viewer) const {
   std::vector<Vote> votes = shown_;
-  for (Vote& vote : votes) vote = with_own(std::move(vote), viewer);
+  for (Vote& vote : votes) {
+    if (const std::optional<Poll> poll = poll_on(log_, vote.id))
+      vote = with_own(std::move(vote), *poll, viewer);
+  }
   return votes;
 }
 
 std::vector<Vote> Teller::all_for(const PeerId& viewer) const {
   std::vector<Vote> votes;
-  for (const Poll& poll : polls_in(log_))
-    votes.push_back(with_own(count_vote(log_, history_.ballots(), poll), viewer));
+  for (const Poll& poll : polls_in(log_)) {
+    if (log_.orders().counts(*poll.order) || !history_.ballots().voters_on(poll.id()).empty())
+      votes.push_back(with_own(Count{log_, history_.ballots(), poll}.result(), poll, viewer));
+  }
   return votes;
 }
 

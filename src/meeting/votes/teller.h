@@ -1,7 +1,7 @@
 #pragma once
 
 #include "meeting/history/history.h"
-#include "meeting/votes/count.h"
+#include "meeting/votes/ballot_list.h"
 #include "mesh/allowance.h"
 
 namespace tidemesh::meeting {
@@ -18,10 +18,12 @@ class Teller {
   // The user's. Returns the id of the entry that holds it.
   Result<EntryId> cast(HistoryMoment at, const Action& action);
   // A guest's, which must be authentic. It waits for its batch. One that is here already changes nothing.
-  Result<> take(HistoryMoment at, const Entry& ballot);
+  Result<> take(HistoryMoment at, const Entry& ballot, const std::string& name = "");
   // Writes the batches that are due, and counts. Call about ten times a second.
   void tick(HistoryMoment at);
   void flush(HistoryMoment at);
+  // For a close. It writes the pages that do not fit that.
+  Outcome count_for_close(HistoryMoment at, const Poll& poll, std::span<const Attendee> visits);
 
   // Those that are open and the last that were closed, the latest first. The counts can be a moment old.
   std::vector<Vote> shown_to(const PeerId& viewer) const;
@@ -35,9 +37,10 @@ class Teller {
   struct Waiting {
     Ballots::Cast cast;
     Date taken = 0;
+    std::string name{};
   };
 
-  Vote with_own(Vote vote, const PeerId& viewer) const;
+  Vote with_own(Vote vote, const Poll& poll, const PeerId& viewer) const;
   void recount(Instant now);
 
   const Log& log_;
