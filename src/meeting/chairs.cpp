@@ -155,12 +155,14 @@ Chairs::Listed Chairs::lists(const Dismissed& dismissal, const PeerId& member) c
 
 std::vector<const Entry*> Chairs::pages_for(const Entry& order) const {
   std::vector<const Entry*> pages = entries_about(order.author);
-  std::erase_if(pages, [&, name = order.fingerprint()](const Entry* each) {
+  const Fingerprint name = veil_of(key_, order.fingerprint());
+  const Fingerprint witness = order.witness ? veil_of(key_, order.witness->by) : name;
+  std::erase_if(pages, [&](const Entry* each) {
     const RollPage* roll = roll_of(each->body);
     const auto falls_on_it = [&](const Fingerprint& one) {
       return RollPage::page_of(one, roll->pages) == roll->page;
     };
-    return !roll || !(falls_on_it(name) || (order.witness && falls_on_it(fingerprint_of(order.witness->by))));
+    return !roll || !(falls_on_it(name) || falls_on_it(witness));
   });
   return pages;
 }

@@ -177,7 +177,9 @@ void Clearance::rest_on(const Proviso& badge) {
 }
 
 // A chair's word that the key clears earlier closings holds for as long as the badges that it went by.
-bool Clearance::accept(const std::vector<Proviso>& provisos) {
+// It has `cleared` the later closings already, perhaps by other badges.
+bool Clearance::accept(std::vector<Proviso> provisos, std::span<const Entry* const> cleared) {
+  std::erase_if(provisos, [&](const Proviso& each) { return contains(cleared, each.closing, &Entry::name); });
   const auto is_void = [&](const Proviso& badge) {
     const Entry* withdrawal = withdrawal_of(badge);
     const bool is_withdrawn = withdrawal && badge.at_ms >= withdrawal->as<Withdrawal>()->from_ms;
@@ -195,12 +197,8 @@ bool Clearance::clears(Chain& chain, std::vector<EntryId> opened) {
   doubt_ = Doubt::none;
   const Found own = look_up(chain, name_);
   const Stay over = last_stay_over(chain, own);
-  // It has cleared the later closings already, perhaps by other badges.
   const auto settles_it = [&](Mention word) {
-    std::erase_if(word.provisos, [&](const Proviso& each) {
-      return each.closing != closing.name() && contains(chain, each.closing, &Entry::name);
-    });
-    return word.row.in > over && accept(word.provisos);
+    return word.row.in > over && accept(std::move(word.provisos), std::span{chain}.first(chain.size() - 1));
   };
   if (own.page == Page::let_go) {
     if (settles_it(own)) return true;
@@ -234,6 +232,18 @@ bool Clearance::clears(Chain& chain, std::vector<EntryId> opened) {
   return false;
 }
 
+// The chain's last closing continues one that is not held, which is like one whose pages are all missing. But
+// no badge can be dated against it.
+bool Clearance::clears_unknown(const Chain& chain) {
+  Mentions mentions{orders_, name_, grounds_};
+  Mention word = mentions.by(chain);
+  if (word.is_in() ? accept(std::move(word.provisos), chain) : mentions.stay_before(*chain.back()) != 0)
+    return true;
+  doubt_ = Doubt::roll_missing;
+  awaits_page_ = !word.is_in() && orders_.awaits_pages(*chain.back());
+  return false;
+}
+
 bool Clearance::clears_continued(Chain& chain, const std::vector<EntryId>& opened) {
   const Entry& closing = *chain.back();
   // It came in while another chair had opened the door, unknown to this one.
@@ -246,12 +256,16 @@ bool Clearance::clears_continued(Chain& chain, const std::vector<EntryId>& opene
       return opens;
     });
   };
-  for (const EntryId name : closing.as<Closing>()->continues) {
-    if (was_opened([&](const Basis& basis) { return contains(basis.replaces, name); })) continue;
-    const Entry* earlier = orders_.find(name);
-    if (!earlier && let_in_by_) doubt_ = Doubt::roll_missing;
-    if (!earlier && let_in_by_) return false;
-    if (!earlier || !earlier->as<Closing>() || ++closings_seen_ > Ledger::kMostClosingsSeen) continue;
+  const auto was_lifted = [&](EntryId name) {
+    return was_opened([&](const Basis& basis) { return contains(basis.replaces, name); });
+  };
+  const std::vector<EntryId>& continues = closing.as<Closing>()->continues;
+  const bool lacks_one =
+      std::ranges::any_of(continues, [&](EntryId name) { return !orders_.find(name) && !was_lifted(name); });
+  for (const Entry* earlier : orders_.continued_by(closing)) {
+    if (was_lifted(earlier->name()) || !(lacks_one || contains(continues, earlier->name())) ||
+        ++closings_seen_ > Ledger::kMostClosingsSeen)
+      continue;
     note(earlier);
     chain.push_back(earlier);
     const bool is_cleared =
@@ -259,6 +273,7 @@ bool Clearance::clears_continued(Chain& chain, const std::vector<EntryId>& opene
     chain.pop_back();
     if (!is_cleared) return false;
   }
+  if (lacks_one && !clears_unknown(chain)) return false;
   const Stamp after_old = closing.basis->after_old;
   doubt_ = Doubt::none;
   return !closing.as<Closing>()->continues_old || clears_old(closing.subject(), after_old) ||

@@ -67,7 +67,8 @@ class Clearance {
   bool is_in_time(const Chain& chain, const BadgeBook::Badge& badge, const Found& holder, Doubt& doubt);
   bool was_heard_out(const Entry& closing, const Found& issuer, const Found& holder);
   const Entry* withdrawal_of(const Proviso& badge) const;
-  bool accept(const std::vector<Proviso>& provisos);
+  bool accept(std::vector<Proviso> provisos, std::span<const Entry* const> cleared = {});
+  bool clears_unknown(const Chain& chain);
   void rest_on(const Proviso& badge);
   void note(const Entry* ground);
   bool is_removed(const PeerId& issuer);

@@ -38,6 +38,10 @@ bool is_same_page(const Entry& a, const Entry& b) {
   return !one || (one->pages == other->pages && one->page == other->page);
 }
 
+uint64_t page_of(const Entry& order, const Fingerprint& name) {
+  return order.witness ? RollPage::kMostPages : RollPage::page_of(name, RollPage::kMostPages);
+}
+
 std::pair<bool, EntryId> rank_if_lapsed(const Entry& order) {
   return {order.as<Certificate>() != nullptr, order.name()};
 }
@@ -128,13 +132,48 @@ std::vector<const Entry*> Ledger::continued_by(const Entry& closing) const {
   for (const EntryId name : closing.as<Closing>()->continues) {
     if (const Entry* earlier = find(name); earlier && earlier->as<Closing>()) closings.push_back(earlier);
   }
+  if (closings.size() == closing.as<Closing>()->continues.size()) return closings;
+  std::vector<const Entry*> named;
+  for (const EntryId name : closing.basis->replaces) {
+    if (const Entry* earlier = find(name); earlier && earlier->basis) named.push_back(earlier);
+  }
+  for (const Entry* earlier : named) {
+    const auto replaces_it = [&](const Entry* each) {
+      return contains(each->basis->replaces, earlier->name());
+    };
+    if (earlier->as<Closing>() && !contains(closings, earlier) && std::ranges::none_of(named, replaces_it))
+      closings.push_back(earlier);
+  }
   return closings;
+}
+
+// A review of all that chair's orders for each of thousands of pages would stop the node.
+bool Ledger::changes_nothing(const Dismissal& page) const {
+  if (!signers_.contains(page.who)) return true;
+  const auto& by_page = signers_.at(page.who).by_page;
+  const auto stands = [&](EntryId name) {
+    const Order& order = orders_.at(name);
+    return order.counts && chairs_.force_of(*order.entry, order.name) == Chairs::Force::full;
+  };
+  const auto all_stand = [&](uint64_t place) {
+    return !by_page.contains(place) || std::ranges::all_of(by_page.at(place), stands);
+  };
+  for (uint64_t place = page.roll.page; place < RollPage::kMostPages; place += page.roll.pages) {
+    if (!all_stand(place)) return false;
+  }
+  return all_stand(RollPage::kMostPages);
 }
 
 Ledger::Change Ledger::add(const Entry& entry) {
   Change change;
   if (const std::optional<PeerId> about = Chairs::is_about(entry)) {
+    const auto* page = entry.as<Dismissal>();
+    const auto is_of_it = [&](const Entry* word) {
+      return word->as<Dismissal>() && word->as<Dismissal>()->number == page->number;
+    };
+    const bool is_further_page = page && std::ranges::any_of(chairs_.entries_about(*about), is_of_it);
     chairs_.add(entry);
+    if (is_further_page && changes_nothing(*page)) return change;
     review(*about, change);
     let_rolls_go(change);
     return change;
@@ -145,6 +184,7 @@ Ledger::Change Ledger::add(const Entry& entry) {
       orders_.emplace(entry.name(), Order{&entry, veil_of(key_, entry.fingerprint())}).first->second;
   Signer& signer = signers_[entry.author];
   signer.orders.insert(entry.name());
+  signer.by_page[page_of(entry, order.name)].insert(entry.name());
   signer.certificates += entry.as<Certificate>() != nullptr;
   certificates_ += entry.as<Certificate>() != nullptr;
   Matter& matter = matters_[entry.subject()];
@@ -310,6 +350,7 @@ void Ledger::drop(EntryId name, Change& change) {
   std::erase(matter.by_stamp, order);
   Signer& signer = signers_.at(entry.author);
   signer.orders.erase(name);
+  signer.by_page.at(page_of(entry, order->name)).erase(name);
   signer.lapsed.erase(rank_if_lapsed(entry));
   signer.certificates -= entry.as<Certificate>() != nullptr;
   certificates_ -= entry.as<Certificate>() != nullptr;

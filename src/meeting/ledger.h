@@ -60,7 +60,7 @@ class Ledger {
   // The page of its roll that speaks for that name, or null.
   const Entry* page_for(const Entry& closing, const Fingerprint& name) const;
   std::vector<const Entry*> pages_of(const Entry& closing) const;
-  // The closings that it continues and that are held.
+  // The closings that it continues. For one that is not held, the latest before that which are.
   std::vector<const Entry*> continued_by(const Entry& closing) const;
   // Whether its roll and amendments are still kept, if they come.
   bool keeps_annex(const Entry& order) const;
@@ -92,6 +92,8 @@ class Ledger {
   struct Signer {
     std::set<EntryId> orders;
     std::set<std::pair<bool, EntryId>> lapsed;  // certificates last
+    // By the page of the longest dismissal on which each falls. Those with witnesses come after the last.
+    std::map<uint64_t, std::set<EntryId>> by_page;
     size_t certificates = 0;
   };
 
@@ -101,6 +103,7 @@ class Ledger {
   void replace(const Subject& subject, Matter& matter, const Entry& by);
   void rank(const Subject& subject, Matter& matter);
   void settle(const Subject& subject, Change& change);
+  bool changes_nothing(const Dismissal& page) const;
   void review(const PeerId& chair, Change& change);
   void drop(EntryId name, Change& change);
   std::vector<const Order*> outranking(const Entry& order) const;

@@ -195,10 +195,19 @@ std::optional<PeerId> Log::sponsor_of(const PeerId& id) const {
 
 // A stamp beyond the limit is taken, and only stands last in the line. To follow it would use the numbers up.
 // The limit lies beyond every date, and rises, so that there is room above a cheat who meets it.
-void Log::set_dates(Date own, Date common) { follows_up_to_ = kLatestDate + std::max(own, common); }
+void Log::set_dates(Date own, Date common) {
+  follows_up_to_ = kLatestDate + std::max(own, common);
+  // Ahead of the date it runs on, or the two sides of a cut could not be put in one order. At half the pace
+  // the date catches up. It rests a turn when it has followed, or members would drive each other on.
+  const Date before = std::exchange(own_date_, own);
+  if (!std::exchange(has_followed_, false) && followed_ > own && own > before && before != 0)
+    followed_ += (own - before) / 2;
+}
 
 void Log::follow_clock(Stamp theirs) {
-  if (theirs <= follows_up_to_ + 1) followed_ = std::max(followed_, theirs);
+  if (theirs > follows_up_to_ + 1 || theirs <= followed_) return;
+  followed_ = theirs;
+  has_followed_ = true;
 }
 
 Stamp Log::next_stamp(Date today) const { return std::max(today, followed_); }

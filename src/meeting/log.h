@@ -149,6 +149,8 @@ class Log {
   News news_;
   bool lacks_orders_ = false;
   Stamp followed_ = 0;
+  bool has_followed_ = false;  // since the dates were last set
+  Date own_date_ = 0;
   Stamp follows_up_to_ = 2 * kLatestDate;
   uint64_t version_ = 0;
   uint64_t urgent_orders_ = 0;

@@ -48,10 +48,10 @@ Stay Mentions::stay_before(const Entry& closing) {
 }
 
 // A chair who had not heard of the key, or lacked a page itself, has no word on it.
-Mention Mentions::after(const Chain& chain) {
+Mention Mentions::by(std::span<const Entry* const> closings) {
   constexpr uint8_t kHeardOut = RollRow::kHeard | RollRow::kHeardEarlier;
   Mention word;
-  for (const Entry* later : chain | std::views::reverse | std::views::drop(1)) {
+  for (const Entry* later : closings | std::views::reverse) {
     const Roll* page = page_of(*later);
     if (page == nullptr) continue;
     Mention own = read(*page);

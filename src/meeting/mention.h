@@ -33,12 +33,15 @@ class Mentions {
   // At the chain's last closing. While the page is missing, the key is in if the roll before had it so.
   Mention at(const Chain& chain);
   // The latest word that a later roll has on whether the key clears the chain's last closing.
-  Mention after(const Chain& chain);
+  Mention after(const Chain& chain) { return by(std::span{chain}.first(chain.size() - 1)); }
+  // The same from the rolls of those closings, for any that the last of them continues.
+  Mention by(std::span<const Entry* const> closings);
+  // Its latest stay that the rolls before that closing's have as in.
+  Stay stay_before(const Entry& closing);
 
  private:
   const Roll* page_of(const Entry& closing);
   Mention read(const Roll& page) const;
-  Stay stay_before(const Entry& closing);
 
   const Ledger& orders_;
   Fingerprint name_;

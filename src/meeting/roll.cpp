@@ -9,8 +9,8 @@
 namespace tidemesh::meeting {
 namespace {
 
-// Added to the number of pages on the wire.
-constexpr uint64_t kVeiled = 2 * RollPage::kMostPages;
+// Added to the number of pages on the wire, so no roll has just that many.
+constexpr uint64_t kVeiled = 1024;
 
 }  // namespace
 
@@ -21,7 +21,6 @@ Fingerprint fingerprint_of(const PeerId& id) {
 }
 
 Fingerprint veil_of(const Key& meeting, const Fingerprint& name) {
-  static_assert(RollPage::kMostPages == 1 << 9, "these bits choose the page");
   Fingerprint veil = mac_of(meeting, name);
   veil[0] = name[0];
   veil[1] = static_cast<uint8_t>((veil[1] & 0xfe) | (name[1] & 1));
@@ -52,6 +51,7 @@ RollPage RollPage::read(Reader& in) {
 std::vector<RollPage> make_roll(const std::vector<Fingerprint>& members, bool veiled) {
   const uint64_t fewest = std::bit_ceil(divide_up(members.size(), RollPage::kMostListed));
   for (uint64_t pages = std::min(fewest, RollPage::kMostPages);; pages *= 2) {
+    if (pages == kVeiled) continue;
     std::vector<RollPage> roll;
     for (uint64_t page = 0; page < pages; ++page) roll.push_back({pages, page, {}, veiled});
     bool fits = true;

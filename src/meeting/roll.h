@@ -8,8 +8,8 @@ namespace tidemesh::meeting {
 using Fingerprint = std::array<uint8_t, 16>;
 Fingerprint fingerprint_of(const PeerId& id);
 
-// What stands for that name on the rolls of one meeting. It falls on the same page. It is the same on every
-// roll, so that one roll can take over the names of another without knowing them.
+// What stands for that name on the rolls of one meeting. Among up to 512 pages it falls on the same. It is
+// the same on every roll, so that one roll can take over the names of another without knowing them.
 Fingerprint veil_of(const Key& meeting, const Fingerprint& name);
 
 inline Fingerprint veil_of(const Key& meeting, const PeerId& id) {
@@ -20,7 +20,8 @@ inline Fingerprint veil_of(const Key& meeting, const PeerId& id) {
 // listed or not, so it can be obeyed before the others have come.
 struct RollPage {
   static constexpr size_t kMostListed = 60;
-  static constexpr uint64_t kMostPages = 512;
+  // They hold all the orders that a chair can give, and all witnesses, at under half of their room.
+  static constexpr uint64_t kMostPages = 8192;
   static uint64_t page_of(const Fingerprint& member, uint64_t pages);
 
   uint64_t pages = 1;  // a power of two

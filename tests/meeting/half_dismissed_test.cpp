@@ -55,7 +55,39 @@ TEST_F(HalfDismissed, LetsNobodyBackInWhileAWitnessesPageIsMissing) {
   expect_everywhere(mal, Standing::removed);
 }
 
+TEST(ADismissal, HasRoomForTensOfThousandsOfAdmissions) {
+  Log log = founded_log();
+  std::vector<Fingerprint> names;
+  for (uint64_t number = 0; number < 32'000; ++number) {
+    const Entry order = order_by(log, kAda.id(), 0, Certificate{stranger(number), "Guest", kToday + kDay});
+    offer(log, order);
+    names.push_back(veil_of(log.key(), order.fingerprint()));
+  }
+  for (RollPage& page : make_roll(names, true))
+    ASSERT_TRUE(
+        offer(log, entry_by(kOrganiser.id(), 1, Dismissal{.who = kAda.id(), .roll = std::move(page)})));
+  EXPECT_FALSE(log.is_chair(kAda.id()));
+  EXPECT_FALSE(log.orders().chairs().is_half_dismissed(kAda.id()));
+  EXPECT_EQ(log.orders().standing_orders_of(kAda.id()).size(), names.size());
+}
+
 using Crossed = Room;
+
+TEST_F(Crossed, LoweringSparesALaterHandThoughAFastClockHasBeenThere) {
+  mal.ahead_ms = kDay;
+  gather(ada, bo, cy, di, mal);
+  order(mal, {.verb = Verb::hand, .on = true});
+  stop(mal);
+  cy.side = di.side = 1;
+  order(cy, {.verb = Verb::hand, .on = true});
+  pass(30s);
+  order(ada, {.verb = Verb::lower_hand, .all = true});
+  pass(3s);
+  order(di, {.verb = Verb::hand, .on = true});
+  cy.side = di.side = 0;
+  pass(30s);
+  EXPECT_THAT(ada.run->meeting.view(now).hands, testing::ElementsAre(di.id));
+}
 
 TEST_F(Crossed, RemovalAndAppointmentAreShownToTheChairsUntilOneAdmitsThatMember) {
   gather(ada, bo, cy);
