@@ -232,15 +232,17 @@ bool Clearance::clears(Chain& chain, std::vector<EntryId> opened) {
   return false;
 }
 
-// The chain's last closing continues one that is not held, which is like one whose pages are all missing. But
-// no badge can be dated against it.
+// The chain's last closing continues one that is not held. Where no roll says what that did to the key, it
+// stands as it did before. But one that is left off may have been shut out by it.
 bool Clearance::clears_unknown(const Chain& chain) {
   Mentions mentions{orders_, name_, grounds_};
-  Mention word = mentions.by(chain);
-  if (word.is_in() ? accept(std::move(word.provisos), chain) : mentions.stay_before(*chain.back()) != 0)
-    return true;
+  const Mention word = mentions.by(chain);
+  const bool is_unjudged =
+      !word.has(RollRow::kShutOut) &&
+      (orders_.page_for(*chain.back(), name_) == nullptr || mentions.stay_before(*chain.back()) != 0);
+  if (word.is_in() ? accept(word.provisos, chain) : is_unjudged) return true;
   doubt_ = Doubt::roll_missing;
-  awaits_page_ = !word.is_in() && orders_.awaits_pages(*chain.back());
+  awaits_page_ = false;
   return false;
 }
 
