@@ -12,6 +12,8 @@
 
 **Fix.** `Node::check_handed_over` is the one verdict, for orders, history and files. The directory remembers who went with no goodbye, until they are back or their goodbye is heard, and such a member may be staying. An order that is given then is not called held either.
 
-**Cost.** After anybody has crashed, the last to leave that call gets exit 1, and is told to keep its folder. It cannot tell a crash from a cut.
+**What failed.** A tester of this fix restarted the node in the same cut. That forgot who had been given up, and `leave` succeeded. Now a run that has met nobody fails if the history has runs of others that have not ended. The same tester found that one who was removed still left with the only copy of a file.
+
+**Cost.** One who left a call early, and later starts and leaves with nobody in reach, gets exit 1. After anybody has crashed, the last to leave that call gets exit 1, and is told to keep its folder. It cannot tell a crash from a cut.
 
 **Tests.** `ALeaver.*`, `Files.LeavingWithTheOnlyCopyFailsWhileAnybodyStays`, and for the ordinary case `Files.TheLastToLeaveASmallMeetingDoesNotFailForThem`.

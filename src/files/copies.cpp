@@ -62,6 +62,8 @@ size_t Copies::count_only_copies() const {
       const auto stays_with_it = [&](Peer peer) {
         return has_it(post, peer) && meeting_.history().handover().may_stay(peer);
       };
+      // One who is out is told of few members.
+      if (!meeting_.is_admitted() && holders_.contains(post.message)) continue;
       count += !is_sent(post) && catalogue_.author_of(post.file) && store_.has(post.file) &&
                std::ranges::none_of(mesh_.members(), stays_with_it);
     }

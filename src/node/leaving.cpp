@@ -58,7 +58,10 @@ Result<> Node::check_handed_over() const {
   const bool is_out = !p.meeting.is_admitted();
   if (is_out && history.custody().has_news_that_nobody_holds())
     return fail("no other member had confirmed the latest messages when this node was shut out");
-  if (files > 0 && !is_out && history.handover().may_any_stay())
+  // An earlier run may have ended in the same cut.
+  if (!is_out && p.counters.links_opened == 0 && !p.meeting.silent_hosts().empty())
+    return fail("members who had not said goodbye are out of reach, and may lack the latest chat and visits");
+  if (files > 0 && (is_out || history.handover().may_any_stay()))
     return fail("no member who stays has {} of the files that were sent from here", files);
   return is_out ? Result<>{} : history.handover().check();
 }

@@ -170,6 +170,20 @@ TEST(Files, LeavingWithTheOnlyCopyFailsWhileAnybodyStays) {
   }
 }
 
+TEST(Files, SoItDoesForOneWhoHasBeenRemoved) {
+  for (const bool is_taken : {false, true}) {
+    FileCall call{2};
+    call.machines[0].file_disk_works = is_taken;
+    ASSERT_EQ(call.reaches(1, call.send(1, call.file), ChatState::delivered), is_taken);
+    ASSERT_TRUE(call[0].meeting().act(
+        call.now, {.verb = meeting::Action::Verb::remove, .who = call[1].id().to_string()}));
+    call.run_for(2s);
+    call[1].leave(call.now);
+    call.run_for(40s);
+    EXPECT_EQ(call[1].check_handed_over().has_value(), is_taken);
+  }
+}
+
 TEST(Files, TheLastToLeaveASmallMeetingDoesNotFailForThem) {
   FileCall call{2};
   ASSERT_TRUE(call.reaches(0, call.send(0, call.file), ChatState::delivered));

@@ -35,6 +35,25 @@ TEST_F(ALeaver, AndLongForgotten) {
   EXPECT_FALSE(leave(2));
 }
 
+TEST_F(ALeaver, AndAfterARestartInTheSameCut) {
+  cut_off(2, 1s);
+  say(2);
+  call.run_for(1s);
+  for (int again = 0; again < 2; ++again) {
+    call.start(2);
+    call.run_for(10s);
+    EXPECT_FALSE(leave(2));
+  }
+}
+
+TEST_F(ALeaver, SucceedsAloneOnALaterDayIfItSawAllTheOthersGo) {
+  for (const size_t each : {2, 1, 0}) ASSERT_TRUE(leave(each));
+  call.start(0);
+  call.run_for(10s);
+  say(0);
+  EXPECT_TRUE(leave(0));
+}
+
 TEST_F(ALeaver, SoItDoesWithAnOrder) {
   cut_off(0, 1min);
   ASSERT_TRUE(call[0].meeting().act(call.now, {.verb = meeting::Action::Verb::title, .text = "Flood"}));
