@@ -15,7 +15,8 @@ add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
 if(TIDEMESH_SANITIZE)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
-  add_link_options(-fsanitize=address,undefined)
+  # Relocations and line tables are a large part of a sanitized program, and sixty of those have filled a disk.
+  add_link_options(-fsanitize=address,undefined LINKER:-z,pack-relative-relocs,--compress-debug-sections=zlib)
 endif()
 
 if(TIDEMESH_FUZZ)
