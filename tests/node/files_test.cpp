@@ -134,6 +134,7 @@ TEST(Files, ThoseThatAKeeperHasMovedAwayLeaveRoomForTheirAuthorsNext) {
     call.run_for(500ms);
   }
   for (const size_t each : {0, 1}) call.start(each);
+  call[0].set_cap(call.now, Rate::from_kbps(2500));  // so that it fetches no spare copies of those
   call.run_for(1min);
   const meeting::EntryId message = call.send(0, call.file);
   ASSERT_FALSE(call.reaches(0, message, ChatState::delivered));
