@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { enter, launch, openTab } from "./harness/browser";
 import { open } from "./harness/chairing";
-import { scratchFolder, startNode } from "./harness/nodes";
+import { scratchFolder, startNode, tidemesh } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { jsonMessage, Tap } from "./harness/tap";
 
@@ -50,6 +51,31 @@ test("the page does not give a part of the chat or the attendance as the whole",
   await page.getByText("A member fell silent and has not been back").waitFor();
   await open(page, "Chat");
   await page.getByText("The chat is longer than this page holds").waitFor();
+});
+
+test("an attendance that is not whole says so in its name", async (t) => {
+  const state = scratchFolder();
+  const node = await startNode(t, state, "host");
+  const link = /tidemesh1_\S+/.exec(await tidemesh(state, "invite"))![0];
+  const ben = await startNode(t, scratchFolder(), "join", link);
+  const page = await openTab(await launch(t));
+  await enter(page, node.page, "Ada");
+  await tidemesh(state, "chair", "ask", "Move the depot?");
+  const save = async (name: RegExp) =>
+    eventually(`a file named ${name}`, async () => {
+      const coming = page.waitForEvent("download");
+      await page.getByRole("button", { name: "Download attendance" }).click();
+      const file = await coming;
+      return name.test(file.suggestedFilename()) ? readFileSync(await file.path(), "utf8") : "";
+    });
+  await open(page, "Chair");
+  assert.match(await save(/^attendance-[-\d]+\.csv$/), /Ada/);
+
+  ben.child.kill("SIGKILL");
+  assert.match(await save(/-incomplete\.csv$/), /Ada/);
+  await page.locator("#notices").getByText("some members cannot be reached").waitFor();
+  await page.getByRole("button", { name: "Ask a question" }).click();
+  await page.getByText("A member cannot be reached, so the counts may be short").waitFor();
 });
 
 test("the page tells a chair of orders that have crossed", async (t) => {

@@ -1,5 +1,7 @@
 // The `captions` notice and the action `caption`: see docs/captions.md.
 
+import type { Verdict } from "../node/model";
+
 export interface CaptionLine {
   order: string;
   line: number;
@@ -18,6 +20,8 @@ export interface TranscriptPart {
   from: number;
   last: boolean;
   complete: boolean;
+  /** With the last. */
+  verdict?: Verdict;
   lines: CaptionLine[];
 }
 

@@ -1,11 +1,17 @@
 import type { Meeting } from "../meeting";
+import type { Verdict } from "../node/model";
 import { isolated } from "../text";
 import { dayOf, download } from "../ui/download";
 import { dateTime, t, timeOfDay } from "../words";
 import type { CaptionLine, TranscriptPart } from "./model";
 
-const PATIENCE_MS = 10_000;
-const INCOMPLETE = "The transcript may be incomplete. Try again in a moment.";
+// A node may take 10 s over its verdict.
+const PATIENCE_MS = 15_000;
+const WARNINGS = {
+  whole: "",
+  but_for_silent: "The transcript may be incomplete: some members cannot be reached.",
+  partial: "The transcript may be incomplete. Try again in a moment.",
+} as const;
 
 function rowsOf({ time, speaker, text, after_gap, in_doubt }: CaptionLine): string[] {
   const mark = in_doubt ? `[${t("Perhaps not by the captioner.")}] ` : "";
@@ -15,12 +21,11 @@ function rowsOf({ time, speaker, text, after_gap, in_doubt }: CaptionLine): stri
   ];
 }
 
-function save(meeting: Meeting, lines: CaptionLine[], complete: boolean): void {
-  const warning = complete ? "" : t(INCOMPLETE);
-  if (warning || !lines[0])
-    meeting.news.tell("transcript", "warn", complete ? "There are no captions yet." : INCOMPLETE);
+function save(meeting: Meeting, lines: CaptionLine[], verdict: Verdict): void {
+  const warning = WARNINGS[verdict];
+  if (warning || !lines[0]) meeting.news.tell("transcript", "warn", warning || "There are no captions yet.");
   if (!lines[0]) return;
-  const rows = [...lines.flatMap(rowsOf), warning && `[${warning}]\n`];
+  const rows = [...lines.flatMap(rowsOf), warning && `[${t(warning)}]\n`];
   const isOpen = meeting.state.captioner && meeting.captions.lines.at(-1)?.done === false;
   if (isOpen) rows.push(`[${t("A further line was still being written.")}]\n`);
   const heading = `${meeting.state.title || t("Tidemesh meeting")}\n${dateTime(lines[0].time)}\n\n`;
@@ -48,21 +53,21 @@ export class TranscriptDownload {
 
   private wait(): void {
     clearTimeout(this.timer);
-    this.timer = window.setTimeout(() => this.finish(false), PATIENCE_MS);
+    this.timer = window.setTimeout(() => this.finish("partial"), PATIENCE_MS);
   }
 
-  /** A node starts again from the first line once it has them all, and so does a new host. */
-  private take({ from, lines, last, complete }: TranscriptPart): void {
+  /** A node starts again from the first line if its disk has lost one, and so does a new host. */
+  private take({ from, lines, last, verdict }: TranscriptPart): void {
     if (!this.lines || from > this.lines.length) return;
     this.lines.splice(from, Infinity, ...lines);
-    if (last && complete) this.finish(true);
+    if (last) this.finish(verdict ?? "partial");
     else this.wait();
   }
 
-  private finish(complete: boolean): void {
+  private finish(verdict: Verdict): void {
     clearTimeout(this.timer);
     this.meeting.node.browse({ transcript: undefined });
-    save(this.meeting, this.lines!, complete);
+    save(this.meeting, this.lines!, verdict);
     this.lines = null;
   }
 }

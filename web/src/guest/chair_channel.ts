@@ -57,7 +57,12 @@ export class ChairChannel {
   private take(from: Reader): void {
     const [question, kind] = [this.questions.get(from.u32()), from.u8()];
     if (!question) return;
-    if (kind !== PIECE) return question.settle(kind === DONE ? question.pieces : new Refusal(from.text()));
+    if (kind === DONE) {
+      // What it says at the end, if anything, is the last piece.
+      const last = from.bytes() as Bytes;
+      return question.settle(last.length > 0 ? [...question.pieces, last] : question.pieces);
+    }
+    if (kind !== PIECE) return question.settle(new Refusal(from.text()));
     if (question.pieces.push(from.bytes() as Bytes) > MOST_PIECES) return question.settle(new Silence());
     waitOn(question);
   }

@@ -12,6 +12,7 @@ import type {
   Status,
   Track,
   Watched,
+  Verdict,
 } from "../node/model";
 import { type Label, t } from "../words";
 import { type Access, Association } from "./association";
@@ -172,9 +173,11 @@ export class GuestConnection extends Connection {
   }
 
   override requestAttendance = (): void =>
-    void this.askHost(async ({ chair }) =>
-      this.attendance.raise(new TextDecoder().decode(concat(await chair.ask("attendance")))),
-    );
+    void this.askHost(async ({ chair }) => {
+      const pieces = await chair.ask("attendance");
+      const verdict = new TextDecoder().decode(pieces.pop()) as Verdict;
+      this.attendance.raise({ csv: new TextDecoder().decode(concat(pieces)), verdict });
+    });
 
   async act(action: Action): Promise<boolean> {
     if (action.do === "join") return this.join();

@@ -5,6 +5,7 @@ import { Signal } from "../signal";
 import { fromNode, t } from "../words";
 import { type Notice, request, RequestType, type TransferNotice } from "./messages";
 import type {
+  Attendance,
   Action,
   Browsing,
   ChatMessage,
@@ -45,7 +46,7 @@ export abstract class Connection {
   readonly members = new Signal<Member[]>();
   readonly status = new Signal<Status>();
   readonly invitation = new Signal<string>();
-  readonly attendance = new Signal<string>();
+  readonly attendance = new Signal<Attendance>();
   readonly overview = new Signal<Overview>();
   readonly captions = new Signal<CaptionNews>();
   readonly meeting = new Signal<MeetingState>();
@@ -61,14 +62,12 @@ export abstract class Connection {
   /** Only a guest can use one. */
   readonly field: FieldLine | null = null;
   private browsing: Browsing = {};
-  private attendanceSoFar: string[] | null = null;
   private isLarge = false;
   private membersStale = false;
   private refused = { reason: "", at: -Infinity };
   private heardAt = -Infinity;
 
   constructor() {
-    this.closed.listen(() => (this.attendanceSoFar = null));
     this.heard.listen(() => (this.heardAt = performance.now()));
   }
 
@@ -129,11 +128,6 @@ export abstract class Connection {
   requestInvitation(): void {
     this.send(request.getInvitation());
   }
-  requestAttendance = (): void => {
-    if (this.attendanceSoFar || !this.connected) return;
-    this.attendanceSoFar = [];
-    this.send(request.getAttendancePart());
-  };
   requestOverview = (asked: object) => this.send(request.getOverview(asked));
   tellPlayback = (playback: Playback) => this.send(request.playback(playback));
   sendAboutFile(message: Uint8Array<ArrayBuffer>): void {
@@ -160,6 +154,7 @@ export abstract class Connection {
 
   /** Says whether it was done. If not, `refusal` or `problem` has the reason. */
   abstract act(action: Action): Promise<boolean>;
+  abstract requestAttendance: () => void;
   abstract publish(frame: OwnFrame): void;
   protected abstract send(message: Uint8Array<ArrayBuffer>): void;
 
@@ -190,8 +185,6 @@ export abstract class Connection {
         return this.status.raise(notice.status);
       case "invitation":
         return this.invitation.raise(notice.text);
-      case "attendance":
-        return this.takeAttendance(notice.text);
       case "captions":
         return this.captions.raise(notice.news);
       case "overview":
@@ -209,13 +202,6 @@ export abstract class Connection {
       case "refused":
         return this.noteRefusal(notice.request, notice.reason);
     }
-  }
-
-  private takeAttendance(part: string): void {
-    this.attendanceSoFar?.push(part);
-    if (part) return this.send(request.getAttendancePart());
-    if (this.attendanceSoFar) this.attendance.raise(this.attendanceSoFar.join(""));
-    this.attendanceSoFar = null;
   }
 
   /** Six hundred people joining at once make one request now and then, not six hundred. */

@@ -5,7 +5,7 @@ import { type Label, t } from "../words";
 import { NodeClock, readClocks, type Reading } from "./clock";
 import { Connection } from "./connection";
 import { type Notice, readNotices, request, RequestType } from "./messages";
-import type { Action, Frame, OwnFrame } from "./model";
+import type { Action, Attendance, Frame, OwnFrame } from "./model";
 import { NodeProof } from "./proof";
 
 const RECONNECT_MS = 500;
@@ -31,8 +31,9 @@ export class LocalConnection extends Connection {
   private socket!: WebSocket;
   private clock = new NodeClock();
   private clockAsked: Reading[] = [];
-  /** Told whether their actions were done, in the order asked. */
-  private acting: ((done: boolean) => void)[] = [];
+  /** Told what their actions gave, or null if they were not done, in the order asked. */
+  private acting: ((done: string | null) => void)[] = [];
+  private attendanceSoFar: Attendance | null = null;
   private lost: Label | "" = "";
   private readonly proof: NodeProof;
 
@@ -47,8 +48,30 @@ export class LocalConnection extends Connection {
     return this.clockAsked.length >= MAX_UNANSWERED ? t(PROBLEMS.frozen) : this.lost && t(this.lost);
   }
 
-  act(action: Action): Promise<boolean> {
-    if (!this.connected) return Promise.resolve(false);
+  async act(action: Action): Promise<boolean> {
+    return (await this.answerTo(action)) !== null;
+  }
+
+  /** The verdict comes first, since the rows only grow. */
+  requestAttendance = async (): Promise<void> => {
+    if (this.attendanceSoFar) return;
+    this.attendanceSoFar = { csv: "", verdict: "partial" };
+    const answer = await this.answerTo({ do: "confirm", what: "attendance" });
+    this.attendanceSoFar = answer ? { csv: "", verdict: (JSON.parse(answer) as Attendance).verdict } : null;
+    if (answer) this.send(request.getAttendancePart());
+  };
+
+  private takeAttendance(part: string): void {
+    const soFar = this.attendanceSoFar;
+    if (!soFar) return;
+    soFar.csv += part;
+    if (part) return this.send(request.getAttendancePart());
+    this.attendanceSoFar = null;
+    this.attendance.raise(soFar);
+  }
+
+  private answerTo(action: Action): Promise<string | null> {
+    if (!this.connected) return Promise.resolve(null);
     this.send(request.act(action));
     return new Promise((answer) => this.acting.push(answer));
   }
@@ -83,7 +106,8 @@ export class LocalConnection extends Connection {
       this.connected = false;
       this.clock = new NodeClock();
       this.clockAsked = [];
-      for (const answer of this.acting.splice(0)) answer(false);
+      for (const answer of this.acting.splice(0)) answer(null);
+      this.attendanceSoFar = null;
       this.closed.raise();
       if (!this.abandoned) void this.waitForNode();
     };
@@ -117,7 +141,8 @@ export class LocalConnection extends Connection {
     }
     super.handle(notice);
     if (notice.type === "done" || (notice.type === "refused" && notice.request === RequestType.act))
-      this.acting.shift()?.(notice.type === "done");
+      this.acting.shift()?.(notice.type === "done" ? notice.text : null);
+    if (notice.type === "attendance") this.takeAttendance(notice.text);
   }
 
   /** One address serves every meeting of a node. Nothing that this page has or does belongs in the next. */

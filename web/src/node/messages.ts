@@ -114,10 +114,10 @@ export type Notice =
   | { type: "target"; kbps: number }
   | { type: "frameRateLimit"; perSecond: number }
   | { type: "keyFrameWanted"; size: Size }
-  | { type: "membersChanged" | "done" }
+  | { type: "membersChanged" }
   | { type: "members"; members: Member[] }
   | { type: "status"; status: Status }
-  | { type: "invitation" | "attendance"; text: string }
+  | { type: "invitation" | "attendance" | "done"; text: string }
   | { type: "meeting"; state: MeetingState }
   | { type: "chat"; messages: ChatMessage[] }
   | { type: "overview"; overview: Overview }
@@ -196,7 +196,7 @@ function readNotice(from: Reader): Notice | null {
     case 12:
       return { type: "clock", now: from.time() };
     case 13:
-      return { type: "done" };
+      return { type: "done", text: from.text() };
     case 14:
       return { type: "meeting", state: readJson(from) };
     case 15:

@@ -176,9 +176,17 @@ export interface ChatMessage {
   state: "received" | "sending" | "delivered" | "sent";
 }
 
+export type Verdict = "whole" | "but_for_silent" | "partial";
+
+export interface Attendance {
+  csv: string;
+  verdict: Verdict;
+}
+
 export type Action =
   | VoteAction
   | { do: "say"; text: string; file?: string }
+  | { do: "confirm"; what: "attendance" }
   | { do: "title"; text: string }
   | { do: "hand" | "present"; on: boolean }
   | { do: "screen"; on: boolean; only: boolean }

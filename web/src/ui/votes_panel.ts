@@ -28,9 +28,10 @@ export class VotesPanel {
   }
 
   update(): void {
-    const { votes = [], votesComplete, chair } = this.meeting.state;
+    const { votes = [], votesComplete, attendanceMayLack, chair } = this.meeting.state;
     this.cards.show(votes);
     setHidden(byId("ask"), !chair);
+    setHidden(byId("votes-may-lack"), votes.length === 0 || !attendanceMayLack);
     setHidden(byId("votes-incomplete"), votes.length === 0 || !!votesComplete);
   }
 

@@ -15,6 +15,8 @@ export const captions = {
   "There are no captions yet.": "Aún no hay subtítulos.",
   "Perhaps not by the captioner.": "Quizá no sea de quien escribe los subtítulos.",
   "Some lines are missing here.": "Aquí faltan algunas líneas.",
+  "The transcript may be incomplete: some members cannot be reached.":
+    "Puede que la transcripción esté incompleta: algunos miembros no responden.",
   "The transcript may be incomplete. Try again in a moment.":
     "Puede que la transcripción esté incompleta. Inténtelo de nuevo en un momento.",
   "Who is speaking": "Quién habla",

@@ -26,7 +26,14 @@ export const chair = {
   "A member fell silent and has not been back. Guests who came only to them may be missing.":
     "Un miembro dejó de responder y no ha vuelto. Pueden faltar invitados que solo se conectaron a su nodo.",
   "Removed or refused": "Personas expulsadas o rechazadas",
+  "A member cannot be reached, so the counts may be short.":
+    "Un miembro no responde, así que pueden faltar votos.",
   "attendance-{day}.csv": "asistencia-{day}.csv",
+  "attendance-{day}-incomplete.csv": "asistencia-{day}-incompleta.csv",
+  "That attendance is incomplete. Try again in a moment.":
+    "Esa lista de asistencia está incompleta. Inténtelo de nuevo en un momento.",
+  "That attendance may be incomplete: some members cannot be reached.":
+    "Puede que esa lista de asistencia esté incompleta: algunos miembros no responden.",
   "Everybody who has been here can still come back. For anybody else, the old link leads only to the waiting room.":
     "Quienes ya estuvieron aquí podrán volver. Para los demás, el enlace anterior solo llevará a la sala de espera.",
   "Replace the link?": "¿Cambiar el enlace?",

@@ -1,0 +1,50 @@
+# Whole by evidence
+
+**Problem.** An answer was called whole when no timer was running, and seven places judged that. Testers got a closed vote with the wrong winner, 20 of 1,001 ballots, and partial chats after cuts, all with exit 0. Three earlier mends had each left a corner ([bug-whole-as-a-cut-heals](bug-whole-as-a-cut-heals.md)).
+
+**Rule.** An answer that is called whole has all that any known run took before the question. [docs/history.md](../docs/history.md#whole-answers) has the design.
+
+## Options
+
+Only the last of each table was built. The others' figures are estimates.
+
+| for a live run | |
+| --- | --- |
+| Signed high-water marks, renewed | An old mark looks like a quiet author. Renewing 1,000 every 10 s takes about 80 kbit/s of each node. |
+| Ages, passed on with every walk | About 13 kbit/s a section, whether or not anybody asks. A toy model needed 45 s among 1,000. |
+| One wave whose result goes back down to all askers | Cheapest when hundreds ask, but each must prove that the wave began after its question, which takes two rounds. |
+| **A wave and its echoes for each asker** | Nothing is sent unless somebody asks. Runs cross only the edges of a tree. Waves share letters. |
+
+| for a run that has ended | |
+| --- | --- |
+| Whoever takes its handover says so | When all leave at once there is no taker, and the next day's answers would name them all. |
+| **A seal that lists its ids** | One more entry for each run, and 8 bytes for each thing that it took. |
+
+**A node that never returns.** Age alone will not do: three who left early and are first in on the next day would call their part whole. So a run is left out only if somebody saw it go and more are here than silent, or if a whole later call was held without it. That is a judgement and no proof.
+
+**Alone.** The last to stay, who has seen every seal come, is whole: otherwise each ordinary call would end in a warning. So is a chair who has never known another node. Any other node that is alone is not.
+
+## Measured
+
+In virtual time, with nodes 25 ms apart on 5 Mbit/s, one seed, and at least 20 questions a row. Every answer was whole. Before, an answer took no time at any size, because nobody was asked.
+
+| nodes | loss | ask at once | median | longest |
+| --- | --- | --- | --- | --- |
+| 5 | 0 | 1 | 0.15 s | 0.2 s |
+| 5 | 1% | 1 | 0.15 s | 0.95 s |
+| 100 | 0 | 1 | 0.3 s | 0.35 s |
+| 100 | 1% | 1 | 1.3 s | 1.75 s |
+| 100 | 1% | 20 | 2.1 s | 2.95 s |
+| 100 | 1% | 100 | 2.85 s | 3.5 s |
+
+Loss costs most: a lost letter holds its branch up for 0.4 s.
+
+## What failed
+
+- A loss was at first always noted in the log. A file that was moved away and put back then stayed a loss. Now only damage to the log is noted, since the history's file goes on showing its own.
+
+## Left
+
+- The flags `chat_complete` and `attendance_complete` still rest on the waits for members who are back. No verdict uses them. To drive them by waves, every open page would start one whenever anybody came back, which among thousands is always.
+- Echoes are not signed.
+- The list of people and the report of a call have no verdict.
