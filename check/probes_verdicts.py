@@ -7,16 +7,17 @@ import time
 import wire
 from voices import Listener, Speaker
 from probes_votes import ask, casts, shown
-from room import Room, given, need, probe, soon
+from room import Room, given, need, probe
 from storm import cut_off
 
 GUEST_VOTE = 32
+NAME = b"A caller with a name of a usual length"
 
 
 def guests_vote(link: wire.Link, question: str) -> None:
     """Fifty come, vote for the second choice, and go."""
     for number in range(50):
-        link.send(wire.SET_GUEST, struct.pack("<I", number) + os.urandom(32) + b"\0A caller with a name of a usual length")
+        link.send(wire.SET_GUEST, struct.pack("<I", number) + os.urandom(32) + b"\0" + NAME)
     inside: set[bytes] = set()
     while len(inside) < 50:
         fields = link.expect(wire.GUEST)[1]
@@ -33,7 +34,7 @@ def guests_vote(link: wire.Link, question: str) -> None:
 
 @probe
 def vote_part_as_whole(r: Room) -> None:
-    """Beyond a cut, 1,000 guests vote at d, which speaks on a line of 400 kbit/s. Their ballots take minutes to come."""
+    """Beyond a cut, 1,000 guests vote at d, which speaks on a line of 400 kbit/s. The ballots take minutes."""
     def make_thin(name: str) -> None:
         with r.link(name) as link:
             link.send(wire.SET_CAP, struct.pack("<?I", True, 400))
