@@ -44,8 +44,9 @@ struct Seal {
 // That run has written to this folder.
 struct RanHere {
   RunTag run{};
+  uint64_t damaged_bytes = 0;  // of the history, when it began
 
-  static void fields(auto& code, auto& m) { code(m.run); }
+  static void fields(auto& code, auto& m) { code(m.run, m.damaged_bytes); }
 };
 
 // How many bytes of each file belong to no record. Zero for a file that a crash has only torn.

@@ -115,6 +115,21 @@ TEST_F(AnAnswer, IsWholeAgainOnceACrashedNodeIsBackWithItsFolder) {
   EXPECT_TRUE(holds(seats[0].run->meeting, last_words));
 }
 
+TEST_F(AnAnswer, ButNotIfThatFolderHasSinceLostItsLastWords) {
+  seats[3].side = 1;
+  const auto before = std::ssize(seats[3].folder.history);
+  ASSERT_TRUE(say(seats[3]));
+  pass(1s);
+  seats[3].run.reset();
+  std::fill(seats[3].folder.history.begin() + before, seats[3].folder.history.end(), 0);
+  seats[3].side = 0;
+  for (int round = 0; round < 2; ++round, leave(seats[3])) {
+    start(seats[3]);
+    pass(6s);
+    EXPECT_THAT(silent_at(seats[0], Matter::chat), ElementsAre("N3"));
+  }
+}
+
 TEST_F(AnAnswer, OrOnceAChairHasRemovedIt) {
   seats[3].run.reset();
   ASSERT_TRUE(seats[0]->act(now, {Action::Verb::remove, seats[3].id().to_string()}));

@@ -83,7 +83,7 @@ History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
     if (entry && is_history(entry->section()) && !archive_.contains(entry->id))
       restore(*entry, archive_.add(*entry));
   });
-  for (const RanHere run : earlier_runs) sealer_.restore(run);
+  sealer_.restore(earlier_runs, archive_.damaged_bytes(), config.is_history_short);
   soundness_.restore(config.saved, log.key(), config.is_history_short, founder);
   if (has_own_file_) return;
   std::ignore = archive_.take_unsaved(false);

@@ -40,8 +40,13 @@ void Sealer::restore(const Entry& entry) {
   taken_earlier_.clear();
 }
 
-void Sealer::restore(RanHere note) {
-  if (note.run != run_ && !runs_.is_sealed({note.run, self_})) crashed_.insert(note.run);
+void Sealer::restore(std::span<const RanHere> notes, uint64_t damaged_bytes, bool is_short) {
+  damaged_bytes_ = damaged_bytes;
+  may_seal_crashed_ = !is_short;
+  for (const RanHere& note : notes) {
+    if (note.run != run_ && note.damaged_bytes == damaged_bytes && !runs_.is_sealed({note.run, self_}))
+      crashed_.insert(note.run);
+  }
 }
 
 void Sealer::note_taken(const Entry& entry) {
@@ -51,7 +56,7 @@ void Sealer::note_taken(const Entry& entry) {
 
 std::vector<Seal> Sealer::seal_earlier_runs() {
   std::vector<Seal> seals;
-  if (std::exchange(has_sealed_crashed_, true)) return seals;
+  if (!std::exchange(may_seal_crashed_, false)) return seals;
   for (const RunTag run : crashed_) add_pages(seals, run, taken_earlier_);
   taken_earlier_ = {};
   return seals;
@@ -66,8 +71,8 @@ std::vector<Seal> Sealer::seal_own_run() {
 // Their seals go to another file, so those that crashed are noted until a start finds the seals there.
 std::vector<RanHere> Sealer::take_unsaved(bool everything) {
   std::vector<RanHere> notes;
-  for (const RunTag run : everything ? crashed_ : std::set<RunTag>{}) notes.push_back({run});
-  if (has_opened_ && (!std::exchange(is_noted_, true) || everything)) notes.push_back({run_});
+  for (const RunTag run : everything ? crashed_ : std::set<RunTag>{}) notes.push_back({run, damaged_bytes_});
+  if (has_opened_ && (!std::exchange(is_noted_, true) || everything)) notes.push_back({run_, damaged_bytes_});
   return notes;
 }
 

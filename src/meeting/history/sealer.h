@@ -11,7 +11,8 @@ class Sealer {
 
   // From the disk: first the entries, each once the book has it, and then the notes.
   void restore(const Entry& entry);
-  void restore(RanHere note);
+  // A run is left open if the history has been damaged since it began, for it may have taken more.
+  void restore(std::span<const RanHere> notes, uint64_t damaged_bytes, bool is_short);
   // This run has taken it from its user or a guest, or has written it.
   void note_taken(const Entry& entry);
 
@@ -33,7 +34,8 @@ class Sealer {
   std::vector<EntryId> taken_;
 
   std::set<RunTag> crashed_;
-  bool has_sealed_crashed_ = false;
+  uint64_t damaged_bytes_ = 0;
+  bool may_seal_crashed_ = false;
   // Since the last moment on the disk at which none of this key's runs was open.
   std::set<RunTag> open_on_disk_;
   std::set<PeerId> earlier_guests_;
