@@ -11,9 +11,9 @@ export interface CaptionLine {
   text: string;
   done: boolean;
   /** The line before it is missing. */
-  after_gap?: boolean;
+  afterGap?: boolean;
   /** No order that stands named its author then. */
-  in_doubt?: boolean;
+  inDoubt?: boolean;
 }
 
 export interface TranscriptPart {

@@ -13,10 +13,10 @@ const WARNINGS = {
   partial: "The transcript may be incomplete. Try again in a moment.",
 } as const;
 
-function rowsOf({ time, speaker, text, after_gap, in_doubt }: CaptionLine): string[] {
-  const mark = in_doubt ? `[${t("Perhaps not by the captioner.")}] ` : "";
+function rowsOf({ time, speaker, text, afterGap, inDoubt }: CaptionLine): string[] {
+  const mark = inDoubt ? `[${t("Perhaps not by the captioner.")}] ` : "";
   return [
-    ...(after_gap ? [`[${t("Some lines are missing here.")}]\n`] : []),
+    ...(afterGap ? [`[${t("Some lines are missing here.")}]\n`] : []),
     ...(text ? [`${timeOfDay(time)}  ${mark}${speaker && `${isolated(speaker)}: `}${text}\n`] : []),
   ];
 }

@@ -53,6 +53,13 @@ export async function tidemesh(state: string, ...command: string[]): Promise<str
   return (await execute(program("tidemesh"), [...command, "--state", state])).stdout;
 }
 
+/** The same for a command that prints the record, in a meeting in which a node may have been killed. */
+export async function withinReach(state: string, ...command: string[]): Promise<string> {
+  return tidemesh(state, ...command).catch((error) =>
+    error.code === 3 ? error.stdout : Promise.reject(error),
+  );
+}
+
 /** One node on loopback, with nothing emulated. */
 export async function startNode(owner: Owner, state: string, ...command: string[]) {
   const listen = command.includes("--listen") ? [] : ["--listen", "127.0.0.1:0"];
