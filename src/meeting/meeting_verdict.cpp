@@ -98,9 +98,10 @@ std::optional<Meeting::Finding> Meeting::find_gap(Matter matter) const {
   if (!ids.empty()) {
     // What a run that is left out took with it is not awaited either.
     const std::vector<RunBook::Key> unsealed = history_.runs().unsealed();
-    const std::vector<RunBook::Key> awaited = unaccounted_runs([](RunTag) { return false; });
+    const std::vector<RunBook::Key> awaited = unaccounted_runs(std::bind_front(&Meeting::is_in_touch, this));
     std::erase_if(ids, [&](const PeerId& id) {
-      return contains(unsealed, id, &RunBook::Key::second) && !contains(awaited, id, &RunBook::Key::second);
+      return !mesh_.participant(id) && contains(unsealed, id, &RunBook::Key::second) &&
+             !contains(awaited, id, &RunBook::Key::second);
     });
   }
   if (!ids.empty()) {
