@@ -278,7 +278,8 @@ std::optional<Peer> Gossip::admit(Instant now, Announcement announcement) {
   const bool was_suspected = before && before->rumour().suspected;
   if (const std::optional<Peer> namesake = directory_.find(announcement.member.id)) {
     const Announcement& listed = directory_.entry(*namesake).announcement;
-    if (contains(listed.earlier_runs, announcement.member.run)) displaced_twin_ = listed;
+    if (before && listed.member.run != announcement.member.run && listed.stage == Stage::present)
+      displaced_twin_ = listed;
   }
   make_room(now);
   const std::optional<Peer> peer = directory_.admit(now, std::move(announcement));
@@ -290,7 +291,7 @@ std::optional<Peer> Gossip::admit(Instant now, Announcement announcement) {
 void Gossip::link_came_up(Instant now, Peer peer) {
   const Rumour rumour = directory_.entry(peer).rumour();
   if (rumour.suspected) tell(links_, peer, {&rumour, 1});
-  if (displaced_twin_ && contains(displaced_twin_->earlier_runs, rumour.run))
+  if (displaced_twin_ && displaced_twin_->member.id == directory_.member(peer).id)
     links_.send(peer, *std::exchange(displaced_twin_, std::nullopt));
   if (!self_.is_present()) return;
   // This node may have announced itself again while the handshake was under way.
