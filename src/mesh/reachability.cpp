@@ -149,10 +149,13 @@ void Reachability::handle_dial_back(Instant now, const Address& from, Instant to
 }
 
 // Some NATs let in any port of a host that they know. So a dial-back overturns a verdict of cone only if
-// strangers have got in too, and hardly any are left to ask now that the old holes have closed.
+// strangers have got in too, and hardly any are left to ask now that the old holes have closed. With no NAT
+// and no verdict it is enough by itself: members who start together are no strangers to each other.
 void Reachability::follow_dial_backs(Instant now) {
   const std::optional<DialBacks::Verdict> verdict = dial_backs_.poll_verdict();
-  const bool may_be_open = greeted_by_stranger_ && !may_have_holes(now);
+  const bool is_untested_and_public = filter_ == Reach::unknown && address_.is_untranslated() &&
+                                      !address_.seen_at()->is_private() && !address_.seen_at()->is_loopback();
+  const bool may_be_open = (greeted_by_stranger_ || is_untested_and_public) && !may_have_holes(now);
   if (verdict == DialBacks::Verdict::shut_out && filter_ == Reach::open) refute_open();
   if (verdict == DialBacks::Verdict::shut_out && filter_ != Reach::open) set_cone();
   if (verdict == DialBacks::Verdict::arrived && filter_ != Reach::open && may_be_open &&
