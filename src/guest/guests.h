@@ -126,8 +126,8 @@ class Guests {
   // For the chairs' overview. Nothing for one who is not admitted.
   std::optional<Reading> reading(Instant now, GuestId id) const;
   std::vector<Reading> readings(Instant now) const;
-  // The upload that guests could have here.
-  Rate usable_room() const;
+  // The upload that guests could have here, and how many may share it.
+  std::pair<Rate, size_t> usable_room() const;
   bool is_here(GuestId id) const { return guests_.contains(id) && guests_.at(id).is_here(); }
   bool is_sent_pictures(GuestId id) const {
     return is_here(id) && std::ranges::any_of(guests_.at(id).fitting, is_picture);

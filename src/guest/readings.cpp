@@ -12,8 +12,6 @@ constexpr double kLimitTellsWithin = 2;
 constexpr Rate kThinLine = Rate::from_kbps(1000);
 // A limit is set a fifth below what the line carried.
 constexpr double kLeftBeyondLimit = 0.08;
-// More than any page asks for.
-constexpr Rate kLargestSeat = Rate::from_kbps(3000);
 
 }  // namespace
 
@@ -61,6 +59,6 @@ Guests::SpareLine Guests::spare_line(GuestId id) const {
   return line;
 }
 
-Rate Guests::usable_room() const { return std::min(room(), kLargestSeat * static_cast<double>(most_)); }
+std::pair<Rate, size_t> Guests::usable_room() const { return {room(), most_}; }
 
 }  // namespace tidemesh::guest

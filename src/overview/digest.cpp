@@ -1,5 +1,6 @@
 #include "overview/digest.h"
 
+#include <cmath>
 #include <ranges>
 #include <set>
 
@@ -15,10 +16,22 @@ constexpr uint32_t kLargestCount = (1 << 21) - 1;
 constexpr uint32_t kLargestDelaySum = (1 << 28) - 1;
 constexpr size_t kCaseBytes = 11;
 
-constexpr std::array kCounts{
-    &Totals::people,    &Totals::guests,      &Totals::receiving,   &Totals::troubled, &Totals::hear_badly,
-    &Totals::see_badly, &Totals::playing,     &Totals::walled,      &Totals::nodes,    &Totals::open_nodes,
-    &Totals::upload,    &Totals::open_upload, &Totals::guest_upload};
+constexpr std::array kCounts{&Totals::people,
+                             &Totals::guests,
+                             &Totals::receiving,
+                             &Totals::troubled,
+                             &Totals::hear_badly,
+                             &Totals::see_badly,
+                             &Totals::playing,
+                             &Totals::walled,
+                             &Totals::nodes,
+                             &Totals::open_nodes,
+                             &Totals::upload,
+                             &Totals::open_upload,
+                             &Totals::guest_upload,
+                             &Totals::guest_upload_medium,
+                             &Totals::guest_upload_small,
+                             &Totals::untested_upload};
 
 void increase(uint32_t& count, uint32_t by) { count = std::min(count + by, kLargestCount); }
 
@@ -84,6 +97,15 @@ Totals& Totals::operator+=(const Totals& other) {
   for (const auto count : kCounts) increase(this->*count, other.*count);
   delay_ms = std::min(delay_ms + other.delay_ms, kLargestDelaySum);
   return *this;
+}
+
+Totals room_for_guests(Rate room, size_t most_guests) {
+  Totals totals;
+  for (const auto& [seat, count] : kSeats) {
+    const Rate usable = std::min(room, seat * static_cast<double>(most_guests));
+    totals.*count = static_cast<uint32_t>(std::lround(usable / kUploadUnit));
+  }
+  return totals;
 }
 
 void Digest::add(const Diagnosis& person) {

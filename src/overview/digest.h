@@ -29,12 +29,22 @@ struct Totals {
   uint32_t open_nodes = 0;
   uint32_t upload = 0;  // in kUploadUnit
   uint32_t open_upload = 0;
-  uint32_t guest_upload = 0;  // the part that guests may have
+  uint32_t untested_upload = 0;  // of nodes that may yet turn out to be open
+  // The part that guests could have, within each node's limit on their number, if each took one of kSeats.
+  uint32_t guest_upload_small = 0;
+  uint32_t guest_upload_medium = 0;
+  uint32_t guest_upload = 0;
 
   Totals& operator+=(const Totals& other);
   uint32_t mean_delay_ms() const { return playing > 0 ? delay_ms / playing : 0; }
 };
 inline constexpr Rate kUploadUnit = Rate::from_kbps(250);
+// From speech alone to more than a page asks for.
+inline constexpr std::array kSeats{std::pair{Rate::from_kbps(250), &Totals::guest_upload_small},
+                                   std::pair{Rate::from_kbps(1000), &Totals::guest_upload_medium},
+                                   std::pair{Rate::from_kbps(3000), &Totals::guest_upload}};
+// Of one node.
+Totals room_for_guests(Rate room, size_t most_guests);
 
 // Members who are near each other, and their guests.
 struct Region {

@@ -32,15 +32,15 @@ constexpr size_t kMostForOneDoor = 50;
 struct Supply {
   double upload = 0;
   double open_upload = 0;
-  double guest_upload = 0;
-  size_t nodes = 0;
+  double untested_upload = 0;
+  std::array<double, kSeats.size()> guest_upload{};
   size_t open_nodes = 0;
 
   void add(const Supply& other) {
     upload += other.upload;
     open_upload += other.open_upload;
-    guest_upload += other.guest_upload;
-    nodes += other.nodes;
+    untested_upload += other.untested_upload;
+    for (size_t i = 0; i < kSeats.size(); ++i) guest_upload[i] += other.guest_upload[i];
     open_nodes += other.open_nodes;
   }
 };
@@ -50,7 +50,23 @@ struct Part {
   double share = 0;  // of the people
 };
 
-double room_in(double upload) { return guest::room_in(Rate::from_kbps(upload)).kbps(); }
+Supply supply_of(const Totals& totals) {
+  const double unit = kUploadUnit.kbps();
+  Supply supply{
+      unit * totals.upload, unit * totals.open_upload, unit * totals.untested_upload, {}, totals.open_nodes};
+  for (size_t i = 0; i < kSeats.size(); ++i) supply.guest_upload[i] = unit * totals.*kSeats[i].second;
+  return supply;
+}
+
+// Of so many nodes, each with that upload.
+Supply supply_of(double nodes, Rate upload) {
+  Supply supply{nodes * upload.kbps()};
+  for (size_t i = 0; i < kSeats.size(); ++i) {
+    const Rate when_full = kSeats[i].first * static_cast<double>(meeting::kMostGuestsOfOneHost);
+    supply.guest_upload[i] = nodes * std::min(guest::room_in(upload), when_full).kbps();
+  }
+  return supply;
+}
 
 class Reckoning {
  public:
@@ -64,14 +80,10 @@ class Reckoning {
     walled_ = all.walled + std::floor(kWalledMembers * members_to_come +
                                       kWalledGuests * beyond(expected.guests, all.guests));
     needs_door_ = expected.people > all.people;
-    const double unit = kUploadUnit.kbps();
     for (const auto& [place, member, totals] : areas) {
       const double share = (totals.nodes + totals.guests) / std::max<double>(all.nodes + all.guests, 1);
-      const double brought = share * members_to_come * kUsualUpload;
-      parts_.push_back({{unit * totals.upload + brought, unit * totals.open_upload,
-                         unit * totals.guest_upload + room_in(brought),
-                         totals.nodes + static_cast<size_t>(share * members_to_come), totals.open_nodes},
-                        share});
+      parts_.push_back({supply_of(totals), share});
+      parts_.back().supply.add(supply_of(share * members_to_come, Rate::from_kbps(kUsualUpload)));
     }
   }
 
@@ -91,7 +103,11 @@ class Reckoning {
     const auto is_met = [](const Forecast::Balance& balance) { return balance.has >= balance.needs; };
     const bool is_ample = fits(all, kLargeTile) && is_met(result.open_nodes) &&
                           std::ranges::all_of(parts_, [&](const Part& part) { return unseated(part) < 1; });
-    const bool will_do = (all.open_nodes > 0 || !needs_door_) && fits(all, kLargeTileAtItsFloor);
+    // What is only unknown is no reason for a yes, and none for a no.
+    Supply at_best = all;
+    at_best.open_upload += all.untested_upload;
+    const bool may_have_door = all.open_nodes > 0 || all.untested_upload > 0;
+    const bool will_do = (may_have_door || !needs_door_) && fits(at_best, kLargeTileAtItsFloor);
     result.verdict = is_ample ? Verdict::yes : will_do ? Verdict::tight : Verdict::no;
     return result;
   }
@@ -108,8 +124,10 @@ class Reckoning {
 
  private:
   static Supply relay() {
-    const double upload = Pacer::pace_for(kRelayUpload).kbps();
-    return {upload, upload, room_in(upload), 1, 1};
+    Supply supply = supply_of(1, Pacer::pace_for(kRelayUpload));
+    supply.open_upload = supply.upload;
+    supply.open_nodes = 1;
+    return supply;
   }
   double people() const { return static_cast<double>(expected_.people); }
   double guests() const { return static_cast<double>(expected_.guests); }
@@ -129,9 +147,16 @@ class Reckoning {
   double need(double large_tile) const {
     return (people() - guests()) * seat(SIZE_MAX, large_tile) + guests() * seat(kTilesOfAGuest, large_tile);
   }
+  // What guests could have grows ever more slowly with the seat, so a straight line never overstates it.
   double places(const Supply& supply, double large_tile) const {
-    return std::min(supply.guest_upload / seat(kTilesOfAGuest, large_tile),
-                    static_cast<double>(supply.nodes * meeting::kMostGuestsOfOneHost));
+    const double each = seat(kTilesOfAGuest, large_tile);
+    double smaller = 0, upload = 0;
+    for (size_t i = 0; i < kSeats.size() && each > smaller; ++i) {
+      const double larger = kSeats[i].first.kbps();
+      upload += (supply.guest_upload[i] - upload) * (std::min(each, larger) - smaller) / (larger - smaller);
+      smaller = larger;
+    }
+    return upload / each;
   }
   double unseated(const Part& part) const {
     return std::max((1 - kGuestsFromElsewhere) * part.share * guests() - places(part.supply, kLargeTile),

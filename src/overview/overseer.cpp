@@ -117,12 +117,14 @@ void Overseer::add_guests(Instant now, Digest& digest) {
 Totals Overseer::own_supply() const {
   const Reach reach = context_.mesh.self().reach;
   const uint32_t upload = in_units(context_.uplink.capacity_with_guests());
-  return {.walled = reach == Reach::symmetric && meeting_.is_joined(),
-          .nodes = 1,
-          .open_nodes = reach == Reach::open,
-          .upload = reach == Reach::symmetric ? 0 : upload,
-          .open_upload = reach == Reach::open ? upload : 0,
-          .guest_upload = reach == Reach::symmetric ? 0 : in_units(guests_.usable_room())};
+  Totals totals{.walled = reach == Reach::symmetric && meeting_.is_joined(),
+                .nodes = 1,
+                .open_nodes = reach == Reach::open,
+                .upload = reach == Reach::symmetric ? 0 : upload,
+                .open_upload = reach == Reach::open ? upload : 0,
+                .untested_upload = reach == Reach::unknown ? upload : 0};
+  if (reach != Reach::symmetric) totals += std::apply(room_for_guests, guests_.usable_room());
+  return totals;
 }
 
 void Overseer::handle_timeout(Instant now) {
@@ -158,8 +160,17 @@ void Overseer::handle_timeout(Instant now) {
 void Overseer::record(Instant now) {
   if (!chairs() && now > asked_at_ + kWordLasts) return;
   Timeline& timeline = chairs() ? timeline_ : guests_timeline_;
-  if (const auto* title = meeting_.log().find<meeting::Title>()) timeline.title = title->text;
-  timeline.add((now.time_since_epoch() + wall_lead_) / 1s, picture(now));
+  const Mesh& mesh = context_.mesh;
+  const auto is_lost = [&](Peer peer) { return mesh.is_out_of_touch(now, peer); };
+  has_lost_everybody_ =
+      mesh.linked().empty() && (has_lost_everybody_ || std::ranges::any_of(mesh.members(), is_lost));
+  const Picture& seen = picture(now);
+  // The others' last word is stale. But its own guests may carry on a call.
+  if (has_lost_everybody_ && (seen.totals.nodes > 1 || seen.totals.guests == 0 || seen.totals.receiving == 0))
+    return timeline.add_blind_second();
+  timeline.add((now.time_since_epoch() + wall_lead_) / 1s, seen);
+  const auto* title = meeting_.log().find<meeting::Title>();
+  if (title && seen.totals.receiving > 0) timeline.title = title->text;
 }
 
 Result<Picture> Overseer::picture_for(Instant now, const PeerId& person) {
@@ -173,7 +184,7 @@ const Picture& Overseer::picture(Instant now) {
   Digest whole = collector_.whole();
   const bool lacks_many = whole.totals().nodes < picture_.totals.nodes * 3 / 4;
   if (lacks_many && now < pictured_at_ + kTreeMendsWithin) return picture_;
-  picture_ = portray(std::move(whole), context_.mesh, meeting_);
+  picture_ = portray(now, std::move(whole), context_.mesh, meeting_);
   pictured_at_ = now;
   return picture_;
 }

@@ -69,6 +69,7 @@ class Overseer {
   Instant pictured_at_ = kLongAgo;
   Instant asked_at_ = kLongAgo;
   Periodic recording_;
+  bool has_lost_everybody_ = false;
   Duration wall_lead_{};
   Timeline timeline_;
   Timeline guests_timeline_;  // it is not this node's user's, so it is never saved

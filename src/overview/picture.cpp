@@ -7,6 +7,11 @@ namespace {
 
 using Names = std::map<ShortId, Picture::Person>;
 
+std::string name_of(const Member& member, const meeting::Meeting& meeting) {
+  const std::string* vouched = meeting.vouched_name(member.id);
+  return vouched ? *vouched : member.name;
+}
+
 // One pass, which ends as soon as all are found. In a healthy call that is before it comes to the guests.
 Names look_up(const Digest& whole, const Mesh& mesh, const meeting::Meeting& meeting) {
   std::vector<ShortId> wanted;
@@ -20,8 +25,7 @@ Names look_up(const Digest& whole, const Mesh& mesh, const meeting::Meeting& mee
   Names names;
   const auto has_all_after = [&](const Member& member) {
     if (std::ranges::binary_search(wanted, short_id(member.id))) {
-      const std::string* vouched = meeting.vouched_name(member.id);
-      names[short_id(member.id)] = {member.id, vouched ? *vouched : member.name};
+      names[short_id(member.id)] = {member.id, name_of(member, meeting)};
     }
     return names.size() == wanted.size();
   };
@@ -34,6 +38,21 @@ Names look_up(const Digest& whole, const Mesh& mesh, const meeting::Meeting& mee
 
 void lessen(uint32_t& count, uint32_t by) { count -= std::min(count, by); }
 
+// A parent stands in for a silent child, but nobody does for those who fell silent along with their parent.
+std::vector<Peer> dropped_unnoticed(Instant now, const Digest& whole, const Mesh& mesh, size_t unreported) {
+  std::vector<Peer> lost;
+  if (unreported == 0 || mesh.linked().empty()) return lost;
+  std::ranges::copy_if(mesh.members(), std::back_inserter(lost), [&](Peer peer) {
+    const Member& member = mesh.member(peer);
+    return !member.relays_only && mesh.is_out_of_touch(now, peer) &&
+           !contains(whole.cases, short_id(member.id), &Case::who);
+  });
+  // Then some have lost only their link to this node.
+  if (lost.size() > unreported) std::erase_if(lost, [&](Peer peer) { return !mesh.is_suspected(peer); });
+  lost.resize(std::min(lost.size(), unreported));
+  return lost;
+}
+
 }  // namespace
 
 // A camera may be on only some pages. But a whole far region can find a source too far, with no fault of its.
@@ -44,7 +63,7 @@ bool is_to_blame(const Suspect& suspect, uint32_t receiving) {
   return are_most || suspect.viewers >= suspect.as_too_far + std::max(kMany, receiving / 5);
 }
 
-Picture portray(Digest whole, const Mesh& mesh, const meeting::Meeting& meeting) {
+Picture portray(Instant now, Digest whole, const Mesh& mesh, const meeting::Meeting& meeting) {
   Names names = look_up(whole, mesh, meeting);
   Picture picture{.totals = whole.totals(), .causes = whole.causes};
   const size_t heads = meeting.present().size();
@@ -83,6 +102,14 @@ Picture portray(Digest whole, const Mesh& mesh, const meeting::Meeting& meeting)
     ++count_of(Trouble::no_host);
     if (picture.troubled.size() < kMostCases / 2)
       picture.troubled.push_back({id, latest.pass.name, Trouble::no_host, 100, 100});
+  }
+  for (const Peer peer : dropped_unnoticed(now, whole, mesh, picture.unreported)) {
+    --picture.unreported;
+    picture.totals += {.people = 1, .troubled = 1, .hear_badly = 1, .see_badly = 1};
+    ++count_of(Trouble::disconnected);
+    const Member& member = mesh.member(peer);
+    if (picture.troubled.size() < kMostCases / 2)
+      picture.troubled.push_back({member.id, name_of(member, meeting), Trouble::disconnected, 100, 100});
   }
   for (const Case& each : whole.cases) {
     const auto named = names.find(each.who);

@@ -31,7 +31,7 @@ struct Picture {
 };
 
 // Gives a digest its names, and decides which troubles are a speaker's.
-Picture portray(Digest whole, const Mesh& mesh, const meeting::Meeting& meeting);
+Picture portray(Instant now, Digest whole, const Mesh& mesh, const meeting::Meeting& meeting);
 
 // Whether so many get that source badly that the fault must be at its end.
 bool is_to_blame(const Suspect& suspect, uint32_t receiving);

@@ -103,13 +103,18 @@ std::string chart(const Timeline& call, std::string unit, std::initializer_list<
   return fmt::format(R"({}<p class="legend">{}</p>)", plot.svg(), legend);
 }
 
-std::string headline_figures(const Timeline::Sums& all) {
+std::string headline_figures(const Timeline& call) {
+  const Timeline::Sums& all = call.all;
+  const auto well = [&](uint64_t badly) {
+    return describe_well(badly + call.unknown, all.people + call.unknown);
+  };
+  const std::string doubt = call.unknown > 0 ? ", as far as is known" : "";
   const auto tile = [](const std::string& figure, std::string_view words) {
     return fmt::format("<section><b>{}</b><p>{}</p></section>", figure, words);
   };
   return tile(std::to_string(all.most_people), "people at the peak") +
-         tile(describe_well(all.hear_badly, all.people), "of the time they heard well") +
-         tile(describe_well(all.see_badly, all.people), "of the time they saw well") +
+         tile(well(all.hear_badly), "of the time they heard well" + doubt) +
+         tile(well(all.see_badly), "of the time they saw well" + doubt) +
          tile(describe_delay(all), "typical delay");
 }
 
@@ -124,7 +129,12 @@ std::string cause_bars(const Timeline& call) {
                         kTroubleWords[cause], 100 * call.causes[cause] / call.causes[order.front()],
                         describe_span(call.causes[cause]));
   }
-  return bars.empty() ? "Nobody was in trouble." : R"(<div class="bars">)" + bars + "</div>";
+  if (!bars.empty()) bars = R"(<div class="bars">)" + bars + "</div>";
+  if (call.unknown == 0) return bars.empty() ? "Nobody was in trouble." : bars;
+  return bars + fmt::format(
+                    "<p>Nothing is known of another {}, while this computer was cut off from everybody. The "
+                    "figures at the top do not count that time as good.</p>",
+                    describe_span(call.unknown));
 }
 
 std::string region_table(const Timeline& call) {
@@ -184,7 +194,7 @@ Result<std::string> render_report(const Timeline& call) {
 )",
       escape_markup(printable(title)), kStyleSheet, kOwnStyle, as_text(title), local(began),
       local(call.last_at), describe_span(static_cast<uint64_t>(call.last_at + 1 - began)),
-      headline_figures(call.all), charts,
+      headline_figures(call), charts,
       card("By region", "The most people that each had, and the share of their time that was good.",
            region_table(call)),
       card("Who was in trouble",

@@ -80,6 +80,7 @@ void Timeline::add(int64_t at, const Picture& picture) {
   if (totals.receiving == 0) return;
   if (std::abs(at - last_at) > kLongestBreak) *this = {.title = title};
   last_at = at = std::max(at, last_at);  // the clock may have been set back
+  unknown += std::exchange(blind_seconds, 0) * (samples.empty() ? 0 : samples.back().people);
 
   Sample sample{
       at, totals.people, totals.guests, totals.hear_badly, totals.see_badly, totals.mean_delay_ms()};

@@ -53,6 +53,10 @@ struct Timeline {
   Sums all{};
   std::map<std::string, Sums> regions{};
   std::array<uint64_t, kTroubles> causes{};  // people, summed over the seconds
+  uint64_t unknown = 0;                      // likewise, while this node was cut off from all of them
+
+  // Since the last sample. They count only if the call goes on, and are not saved.
+  uint64_t blind_seconds = 0;
 
   // A region that has no name goes by a member's, which changes. These say which row each such name adds to.
   // They are not saved.
@@ -60,6 +64,8 @@ struct Timeline {
 
   // Once a second. After a long break it begins anew.
   void add(int64_t at, const Picture& picture);
+  // In place of that, while this node is cut off.
+  void add_blind_second() { ++blind_seconds; }
 };
 
 }  // namespace tidemesh::overview

@@ -78,6 +78,7 @@ Json forecast_to_json(const Picture& picture, const overview::Expected& expected
       {"open_nodes", balance(forecast.open_nodes)},
       {"guest_places", balance(forecast.guest_places)},
       {"unheard_nodes", picture.unheard_nodes},
+      {"has_untested_nodes", picture.totals.untested_upload > 0},
       {"relays", Json::array()}};
   for (const auto& [place, member, count] : forecast.relays)
     json["relays"].push_back({{"place", place}, {"near", member}, {"count", count}});
@@ -102,7 +103,7 @@ Result<api::Overview> answer_overview(Instant now, Node& node, const PeerId& ask
     json["forecast"] = forecast_to_json(*picture, *expected);
   }
   if (asked.contains("report")) {
-    const overview::Timeline& call = node.overseer().timeline();
+    const overview::Timeline& call = node.overseer().timeline_to_report();
     json["report"] = overview::render_report(call).value_or("");
     if (!call.samples.empty()) json["report_began"] = 1000 * call.samples.front().at;
   }

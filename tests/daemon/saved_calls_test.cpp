@@ -29,15 +29,18 @@ TEST_F(SavedCalls, GoOnThroughARestartButNotIntoAnotherDayOrMeeting) {
   attend(2, kMorning + 120, 3);
   attend(1, kMorning + 86'400, 9);
   std::vector<uint64_t> people;
-  for (const overview::Timeline& call : read_saved_calls(state, "", 10)) people.push_back(call.all.people);
-  EXPECT_EQ(people, (std::vector<uint64_t>{9, 3, 5 + 7}));
+  for (const overview::Timeline& call : read_saved_calls(state, Seed{1}, "", 10))
+    people.push_back(call.all.people);
+  EXPECT_EQ(people, (std::vector<uint64_t>{9, 5 + 7}));
+  EXPECT_EQ(read_saved_calls(state, Seed{2}, "", 1).at(0).all.people, 3);
+  EXPECT_TRUE(read_saved_calls(state, Seed{3}, "", 1).empty());
 }
 
 TEST_F(SavedCalls, KeepTheirOrderThoughAClockWasAhead) {
   attend(1, kMorning + 2'600'000, 5);
   attend(1, kMorning, 7);
   attend(1, kMorning + 60, 1);
-  EXPECT_EQ(read_saved_calls(state, "", 1).at(0).all.people, 7 + 1);
+  EXPECT_EQ(read_saved_calls(state, Seed{1}, "", 1).at(0).all.people, 7 + 1);
 }
 
 TEST_F(SavedCalls, ThatAreDamagedArePassedOverAndLeftAlone) {
@@ -45,7 +48,7 @@ TEST_F(SavedCalls, ThatAreDamagedArePassedOverAndLeftAlone) {
   const std::filesystem::path file = *std::filesystem::directory_iterator{state / "calls"};
   std::filesystem::resize_file(file, 40);
   attend(1, kMorning + 60, 7);
-  ASSERT_EQ(read_saved_calls(state, "", 10).size(), 1);
+  ASSERT_EQ(read_saved_calls(state, Seed{1}, "", 10).size(), 1);
   EXPECT_EQ(std::filesystem::file_size(file), 40);
 }
 

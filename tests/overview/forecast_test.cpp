@@ -14,11 +14,9 @@ Totals relays(size_t count) {
   const auto nodes = static_cast<uint32_t>(count);
   const Rate upload = Pacer::pace_for(kRelayUpload) * nodes;
   const auto units = [&](Rate rate) { return static_cast<uint32_t>(rate / kUploadUnit) + (count > 0); };
-  return {.nodes = nodes,
-          .open_nodes = nodes,
-          .upload = units(upload),
-          .open_upload = units(upload),
-          .guest_upload = units(guest::room_in(upload))};
+  Totals totals{.nodes = nodes, .open_nodes = nodes, .upload = units(upload), .open_upload = units(upload)};
+  totals += room_for_guests(guest::room_in(upload), 64 * count);
+  return totals;
 }
 
 constexpr Expected kBriefing{.people = 300, .guests = 300, .cameras = 20};
@@ -43,6 +41,29 @@ TEST(Forecasts, PutRelaysWhereTheGuestsAre) {
   EXPECT_EQ(result.verdict, tight);
   ASSERT_EQ(result.relays.size(), 1);
   EXPECT_EQ(result.relays[0].place, "Miami");
+}
+
+TEST(Forecasts, CountNoMorePlacesThanTheNodesWouldGive) {
+  for (const size_t limit : {5, 64}) {
+    Totals totals{.nodes = 5, .open_nodes = 2, .upload = 2000, .open_upload = 2000};
+    for (int relay = 0; relay < 2; ++relay) totals += room_for_guests(Rate::from_kbps(170'000), limit);
+    for (int member = 0; member < 3; ++member) totals += room_for_guests(Rate::from_kbps(2000), 64);
+    for (const auto& [cameras, seat] : std::map<size_t, size_t>{{0, 250}, {1, 765}, {4, 1520}, {40, 2960}}) {
+      const size_t given = std::min(2 * limit, 340'000 / seat) + 6000 / seat;
+      const Forecast result =
+          forecast({{"Miami", "", totals}}, {.people = given + 2, .guests = given + 2, .cameras = cameras});
+      EXPECT_LE(result.guest_places.has, given) << cameras;
+      EXPECT_GE(result.guest_places.has, given * 9 / 10) << cameras;
+      EXPECT_NE(result.verdict, yes) << cameras;
+    }
+  }
+}
+
+TEST(Forecasts, SayNeitherYesNorNoWhileItIsUnknownWhoCanBeReached) {
+  Totals untested = relays(5);
+  untested.untested_upload = untested.upload;
+  untested.open_nodes = untested.open_upload = 0;
+  EXPECT_EQ(forecast({{"", "Amara", untested}}, {.people = 20, .guests = 19, .cameras = 2}).verdict, tight);
 }
 
 TEST(Forecasts, SayNoWhileNobodyCanBeReached) {

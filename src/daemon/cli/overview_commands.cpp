@@ -9,6 +9,7 @@
 #include "daemon/cli/overview_wording.h"
 #include "daemon/cli/whole_number.h"
 #include "daemon/store/saved_calls.h"
+#include "daemon/store/state_folder.h"
 #include "overview/report.h"
 
 namespace tidemesh {
@@ -41,11 +42,14 @@ Result<> check_capacity(const Path& socket, const Json& expected) {
 Result<std::string> report_of(NodePaths paths, const std::string& day) {
   const Result<Json> live = day.empty() ? ask_overview(paths.socket, {{"report", true}}) : Json::object();
   if (live && !live->value("report", "").empty()) return (*live)["report"].get<std::string>();
+  const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(paths.state);
+  const Seed meeting = known.empty() ? Seed{} : known.front().invitation.secret;
   const std::vector<overview::Timeline> calls =
-      read_saved_calls(paths.state, day, day.empty() ? 1 : SIZE_MAX);
+      read_saved_calls(paths.state, meeting, day, day.empty() ? 1 : SIZE_MAX);
   if (calls.empty()) {
-    return fail("{} holds no call{}; a node keeps only those in which its user was a chair",
-                paths.state.string(), day.empty() ? "" : " of that day (write it as 2026-09-30)");
+    return fail(
+        "{} holds no call{} in its latest meeting; a node keeps only those in which its user was a chair",
+        paths.state.string(), day.empty() ? "" : " of that day (write it as 2026-09-30)");
   }
   return overview::render_report(
       std::ranges::max(calls, {}, [](const overview::Timeline& call) { return call.all.people; }));
@@ -57,8 +61,10 @@ Result<> write_report(NodePaths paths, const std::string& day, const Path& file)
     return fail("{} is there already; choose another name", file.string());
   return report_of(paths, day).and_then([&](const std::string& html) -> Result<> {
     std::ofstream out{file, std::ios::binary};
-    if (!(out << html).flush()) return fail("{} cannot be written", file.string());
-    return {};
+    if ((out << html).flush()) return {};
+    out.close();
+    if (std::filesystem::is_regular_file(file, ignored)) std::filesystem::remove(file, ignored);
+    return fail("{} cannot be written", file.string());
   });
 }
 

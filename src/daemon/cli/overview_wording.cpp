@@ -75,6 +75,9 @@ std::string describe_forecast(const Json& forecast) {
   if (forecast["unheard_nodes"] > 0)
     text += fmt::format("No word has come from {} of the members, who are not counted.\n",
                         forecast["unheard_nodes"].dump());
+  if (forecast.value("has_untested_nodes", false) &&
+      forecast["open_nodes"]["has"] < forecast["open_nodes"]["needs"])
+    text += "Some members do not know yet whether their port is open, and are not counted as such.\n";
   if (forecast["relays"].empty()) return text;
   text += "\nWhat to do\n";
   for (const Json& each : forecast["relays"]) {

@@ -32,6 +32,10 @@ using Path = std::filesystem::path;
 constexpr const char* kCallsFolder = "calls";
 constexpr Duration kSaveEvery = 15s;
 
+std::string suffix_of(const Seed& meeting) {
+  return fmt::format("-{:.8}.json", PeerId{derive_key(meeting, "tidemesh 1 saved calls")}.to_string());
+}
+
 // Calls are numbered as they come, since a clock can be wrong. A name that begins with its date has no
 // number, and is older than any that has.
 uint64_t number_of(const Path& file) {
@@ -64,7 +68,10 @@ bool is_sound(const Timeline& call) {
 
 std::optional<Timeline> read_call(const Path& file) {
   try {
-    if (Timeline call = nlohmann::json::parse(std::ifstream{file}); is_sound(call)) return call;
+    const nlohmann::json saved = nlohmann::json::parse(std::ifstream{file});
+    Timeline call = saved;
+    call.unknown = saved.value("unknown", uint64_t{0});
+    if (is_sound(call)) return call;
   } catch (const nlohmann::json::exception& error) {
     spdlog::debug("{}", error.what());
   }
@@ -85,8 +92,9 @@ int64_t write_call(const Path& path, const std::string& suffix, const Timeline& 
   const std::string name =
       name_for(path, fmt::format("{:%Y%m%dT%H%M%SZ}{}",
                                  fmt::gmtime(static_cast<std::time_t>(call.samples.front().at)), suffix));
-  const std::string text =
-      nlohmann::json(call).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  nlohmann::json saved = call;
+  if (call.unknown > 0) saved["unknown"] = call.unknown;
+  const std::string text = saved.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   if (folder && folder->replace(name, text, "")) return call.last_at;
   spdlog::warn("the call's report is not saved: {}", folder ? folder->why_not() : folder.error().message);
   return 0;
@@ -94,9 +102,10 @@ int64_t write_call(const Path& path, const std::string& suffix, const Timeline& 
 
 }  // namespace
 
-std::vector<Timeline> read_saved_calls(const Path& state, const std::string& day, size_t most) {
+std::vector<Timeline> read_saved_calls(const Path& state, const Seed& meeting, const std::string& day,
+                                       size_t most) {
   std::vector<Timeline> calls;
-  for (const Path& file : newest_first(state / kCallsFolder, ".json")) {
+  for (const Path& file : newest_first(state / kCallsFolder, suffix_of(meeting))) {
     if (calls.size() == most) break;
     std::optional<Timeline> call = read_call(file);
     if (!call) continue;
@@ -107,9 +116,7 @@ std::vector<Timeline> read_saved_calls(const Path& state, const std::string& day
 }
 
 CallKeeper::CallKeeper(const Path& state, const Seed& meeting, Timeline& timeline)
-    : folder_(state / kCallsFolder),
-      suffix_(fmt::format("-{:.8}.json", PeerId{derive_key(meeting, "tidemesh 1 saved calls")}.to_string())),
-      timeline_(timeline) {
+    : folder_(state / kCallsFolder), suffix_(suffix_of(meeting)), timeline_(timeline) {
   if (const std::vector<Path> files = newest_first(folder_, suffix_); !files.empty())
     timeline = read_call(files.front()).value_or(Timeline{});
   saved_until_ = timeline.last_at;

@@ -10,8 +10,8 @@ namespace tidemesh {
 
 // The latest first. Needs no lock. A file that cannot be read is passed over, with a warning.
 // `day`, as 2026-09-30, takes only those that began then.
-std::vector<overview::Timeline> read_saved_calls(const std::filesystem::path& state, const std::string& day,
-                                                 size_t most);
+std::vector<overview::Timeline> read_saved_calls(const std::filesystem::path& state, const Seed& meeting,
+                                                 const std::string& day, size_t most);
 
 // Saves the running node's timeline now and then, on another thread, and once more as it is destroyed.
 class CallKeeper {

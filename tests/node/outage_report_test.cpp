@@ -1,0 +1,55 @@
+// What a chair is told of an outage.
+#include <gtest/gtest.h>
+
+#include "node/gathering.h"
+#include "overview/overseer.h"
+
+namespace tidemesh::test {
+namespace {
+
+struct OutageReports : testing::Test {
+  void SetUp() override {
+    call[1].set_microphone(call.now, true);
+    for (size_t node = 0; node < call.machines.size(); ++node)
+      call[node].watch(call.now, {.all_others = true});
+    speak_for(8s);
+  }
+  void speak_for(Duration time) {
+    for (const Instant end = call.now + time; call.now < end; call.run_for(20ms))
+      std::ignore = call[1].publish(call.now, call.now, Track::speech, {}, Bytes(80));
+  }
+  const overview::Timeline& timeline() { return call[0].overseer().timeline(); }
+
+  Gathering call{6};
+};
+
+TEST_F(OutageReports, CountAllWhoDropTogether) {
+  for (const size_t node : {2, 3, 4, 5}) call.machines[node].side = static_cast<int>(node);
+  speak_for(18s);
+  const overview::Picture picture = call[0].overseer().picture_for(call.now, call[0].id()).value();
+  EXPECT_EQ(picture.causes[static_cast<size_t>(overview::Trouble::disconnected)], 4);
+  EXPECT_EQ(picture.troubled.size(), 4);
+  EXPECT_EQ(picture.unreported, 0);
+  EXPECT_EQ(timeline().unknown, 0);
+}
+
+TEST_F(OutageReports, CountTheTimeThatTheChairWasCutOff) {
+  call.machines[0].side = 1;
+  speak_for(20s);
+  call.machines[0].side = 0;
+  speak_for(10s);
+  EXPECT_NEAR(static_cast<double>(timeline().unknown), 6 * 20, 6 * 3);
+}
+
+TEST_F(OutageReports, KeepTheTitleThatTheCallHad) {
+  ASSERT_TRUE(call[0].meeting().act(call.now, {.verb = meeting::Action::Verb::title, .text = "Monday"}));
+  speak_for(3s);
+  call[1].set_microphone(call.now, false);
+  call.run_for(15s);
+  ASSERT_TRUE(call[0].meeting().act(call.now, {.verb = meeting::Action::Verb::title, .text = "Tuesday"}));
+  call.run_for(3s);
+  EXPECT_EQ(timeline().title, "Monday");
+}
+
+}  // namespace
+}  // namespace tidemesh::test
