@@ -24,6 +24,11 @@ Result<std::string> read_pem(const std::filesystem::path& path) {
   return text;
 }
 
+bool is_for(X509* certificate, const std::string& host) {
+  return X509_check_host(certificate, host.c_str(), 0, X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr) == 1 ||
+         X509_check_ip_asc(certificate, host.c_str(), 0) == 1;
+}
+
 Result<Certificate::Loaded> load(const Certificate::Files& files, const std::string& host) {
   const Result<std::string> chain = read_pem(files.chain), key = read_pem(files.key);
   if (!chain || !key) return tl::unexpected{(chain ? key : chain).error()};
@@ -40,15 +45,20 @@ Result<Certificate::Loaded> load(const Certificate::Files& files, const std::str
   ErrorCode error;
   if (context->use_certificate_chain(asio::buffer(*chain), error))
     return fail("{} holds no certificate in PEM form", files.chain.string());
+  STACK_OF(X509)* rest = nullptr;
+  SSL_CTX_ctrl(native, SSL_CTRL_GET_EXTRA_CHAIN_CERTS, 0, static_cast<void*>(&rest));
+  X509* own = SSL_CTX_get0_certificate(native);
+  for (int place = 0; !is_for(own, host) && place < sk_X509_num(rest); ++place) {
+    if (is_for(sk_X509_value(rest, place), host))
+      return fail("the chain in {} is in the wrong order: put the certificate for {} first",
+                  files.chain.string(), host);
+  }
   if (context->use_private_key(asio::buffer(*key), Context::pem, error) ||
       SSL_CTX_check_private_key(native) != 1) {
     return fail("{} does not hold the key of {}, in PEM form and with no password", files.key.string(),
                 files.chain.string());
   }
-  X509* own = SSL_CTX_get0_certificate(native);
-  if (X509_check_host(own, host.c_str(), 0, X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr) != 1 &&
-      X509_check_ip_asc(own, host.c_str(), 0) != 1)
-    return fail("the certificate in {} is not for {}", files.chain.string(), host);
+  if (!is_for(own, host)) return fail("the certificate in {} is not for {}", files.chain.string(), host);
   const bool is_current = X509_cmp_current_time(X509_get0_notBefore(own)) < 0 &&
                           X509_cmp_current_time(X509_get0_notAfter(own)) > 0;
   const double size = EVP_PKEY_get_bits(X509_get0_pubkey(own)) / 2048.0;
