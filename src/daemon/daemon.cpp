@@ -19,6 +19,7 @@
 #include "daemon/store/meeting_keeper.h"
 #include "daemon/store/saved_calls.h"
 #include "https/door_check.h"
+#include "mesh/mesh.h"
 #include "overview/overseer.h"
 #include "platform/clock.h"
 #include "platform/heap.h"
@@ -31,6 +32,7 @@ namespace {
 
 constexpr Duration kChoreGap = 1s;
 constexpr Duration kKnockPatience = 10s;
+constexpr Duration kDoorKeepersGap = 30s;
 constexpr Duration kDiskPatience = 3s;  // so that two quick Ctrl-Cs lose nothing on a disk that works
 
 // Everything around a running node: its clients, its addresses, its state folder and its user's terminal.
@@ -91,10 +93,13 @@ class Daemon {
       if (keeper_->tend(now)) loop_.turn_soon();  // for the answers that waited
       if (file_keeper_.tend(now)) loop_.turn_soon();
       find_doors(now);
+      learn_door_keepers(now);
       invite();
+      give_way_to_twin();
     });
     const Result<> left = finish();
     loop_.hub().report_leaving(left);
+    if (gave_way_) return fail("{}{}", kHasTwin, left ? "" : ". It " + left.error().message);
     if (left) spdlog::info("left the meeting");
     if (left || loop_.hub().was_asked_to_leave()) return left;
     // Ctrl-C asks only that the node stops, and it has.
@@ -108,6 +113,7 @@ class Daemon {
   }
 
   Result<> finish() {
+    if (!door_check_.removed().empty()) do_chores();  // or a door removed just now would stay in the folder
     finishing_since_ = host_now();
     const Result<> saved = keeper_->finish(host_now(), [this] { wait_for_disk(); });
     for (file_keeper_.tend(host_now()); file_keeper_.is_busy(); file_keeper_.tend(host_now()))
@@ -160,8 +166,10 @@ class Daemon {
     const auto& [chain, key] = options_.certificate;
     if (options_.https.has_value() == chain.empty())
       return fail("give both --https and --certificate, or neither");
-    if (invitation_.web_doors.size() > 1)
-      loop_.hub().choose_web_door_with(std::bind_front(&https::DoorCheck::poll, &door_check_));
+    loop_.hub().choose_web_door_with([this](Instant now) -> std::optional<DoorName> {
+      if (!check_doors(now)) return std::nullopt;
+      return door_check_.doors().empty() ? DoorName{} : door_check_.doors().front();
+    });
     if (options_.https)
       return loop_.open_web_door(*options_.https, {chain, key.empty() ? chain : key}, options_.most_guests);
     if (invitation_.web_doors.empty()) return {};
@@ -213,6 +221,7 @@ class Daemon {
   // Once, as soon as the founder's addresses are known, and whether its link has been replaced.
   void invite() {
     if (!options_.hosts || invited_ || !knows_addresses_ || !loop_.hub().check_caught_up()) return;
+    if (!is_new_ && !loop_.hub().check_web_doors()) return;
     invited_ = true;
     const Result<std::string> link = loop_.hub().invitation();
     link_shown_ = link.has_value();
@@ -232,6 +241,34 @@ class Daemon {
     if (invitation_.names.empty())
       show("For a link that outlasts this machine's address, add --door NAME:PORT with a DNS name.\n");
     if (invitation_.web_doors.empty() || options_.https) show(describe_addresses(addresses_, bound_.port));
+  }
+
+  void give_way_to_twin() {
+    if (!loop_.node().mesh().gives_way_to_twin() || std::exchange(gave_way_, true)) return;
+    spdlog::error("{}", kHasTwin);
+    if (stops_ == 0 && !loop_.hub().was_asked_to_leave()) loop_.leave();
+  }
+
+  https::DoorCheck::Trust trust_in(const PeerId& member) {
+    using Trust = https::DoorCheck::Trust;
+    const meeting::Standing standing = loop_.node().meeting().standing(member);
+    if (standing == meeting::Standing::removed) return Trust::removed;
+    return standing == meeting::Standing::admitted ? Trust::admitted : Trust::kept_out;
+  }
+
+  // A new link does not rest on an answer from before it.
+  bool check_doors(Instant now) {
+    if (std::exchange(checked_ticket_, loop_.node().meeting().ticket()) != checked_ticket_)
+      door_check_.begin_afresh();
+    return door_check_.poll(now);
+  }
+
+  // Ahead of any removal, after which a door may no longer say whose it is.
+  void learn_door_keepers(Instant now) {
+    if (now < learn_keepers_at_ || alone_) return;
+    const bool chairs = loop_.node().meeting().log().is_chair(loop_.node().id());
+    if (!chairs || !door_check_.has_more_to_learn() || door_check_.poll(now))
+      learn_keepers_at_ = now + kDoorKeepersGap;
   }
 
   void find_doors(Instant now) {
@@ -256,7 +293,7 @@ class Daemon {
     std::vector<Address> own = addresses_;
     if (status.seen_at) own.push_back(*status.seen_at);
     if (WebDoor* door = loop_.web_door()) door->set_addresses(own);
-    keeper_->look_around(host_now(), status, own);
+    keeper_->look_around(host_now(), status, own, door_check_.removed());
     calls_->tend(host_now());
     loop_.node().meeting().set_date(host_now(), wall_clock());
     alone_ = status.links == 0;
@@ -333,7 +370,10 @@ class Daemon {
   std::vector<Address> on_lan_;  // those for which the router has been asked
   std::optional<PortMapper> mapper_;
   DoorFinder door_finder_{invitation_.names};
-  https::DoorCheck door_check_{io_, invitation_.web_doors, proxy_of(options_)};
+  https::DoorCheck door_check_{io_, invitation_, proxy_of(options_),
+                               std::bind_front(&Daemon::trust_in, this)};
+  std::optional<Seed> checked_ticket_;
+  Instant learn_keepers_at_ = kLongAgo;
 
   std::string standing_;  // why this node is not admitted
   std::vector<std::string> void_orders_;
@@ -345,6 +385,7 @@ class Daemon {
   std::string versions_;  // what was last said of other versions
   bool is_vast_ = false;  // and its user has been told
   bool joined_ = false;
+  bool gave_way_ = false;
   int stops_ = 0;  // that were asked for by Ctrl-C or the like
   std::optional<Instant> finishing_since_;
   bool told_of_disk_ = false;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/algorithms.h"
 #include "daemon/store/meeting_keeper.h"
 #include "meeting/entry.h"
 #include "platform/udp_socket.h"
@@ -15,13 +16,17 @@ using Known = StateFolder::KnownMeeting;
 Result<std::optional<Known>> hosted_before(const NodeOptions& options, std::vector<Known> known) {
   // A title may also name a meeting whose key is elsewhere, but those that were hosted here come first.
   std::ranges::stable_partition(known, &Known::hosted);
+  const auto is_named = [&](const Known& each) {
+    return !options.title.empty() &&
+           (each.title == options.title ||
+            (options.title_is_a_setting && contains(each.earlier_titles, options.title)));
+  };
   std::erase_if(known, [&](const Known& each) {
-    const bool is_named = !options.title.empty() && each.title == options.title;
-    return !(each.hosted || is_named) ||
+    return !(each.hosted || is_named(each)) ||
            (options.invitation && each.invitation.secret != options.invitation->secret);
   });
   if (options.new_meeting || known.empty()) return std::nullopt;
-  auto found = std::ranges::find(known, options.title, &Known::title);
+  auto found = std::ranges::find_if(known, is_named);
   if (options.title.empty() || (found == known.end() && known.front().title.empty())) found = known.begin();
   if (found == known.end()) {
     return fail(
@@ -89,7 +94,9 @@ Result<ChosenMeeting> find_or_found(const NodeOptions& options, StateFolder& fol
         ChosenMeeting chosen = earlier ? recall(std::move(earlier->invitation), folder) : found(options);
         // A title that chose the meeting is no order to rename it.
         if (!earlier || earlier->title.empty()) chosen.config.title = options.title;
-        const Invitation& old = chosen.invitation;
+        Invitation& old = chosen.invitation;
+        // Whoever gets a name that has lapsed would be given the link by every browser.
+        if (!options.web_doors.empty()) old.web_doors.clear();
         chosen.invitation = with_doors_of({.secret = old.secret,
                                            .deadline = old.deadline,
                                            .names = options.doors,

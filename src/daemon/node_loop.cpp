@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "files/files.h"
+#include "mesh/mesh.h"
 #include "platform/clock.h"
 #include "platform/scheduling.h"
 
@@ -52,7 +53,10 @@ void NodeLoop::keep_tunnel_ready(https::Tunnel::Config config,
     node_.handle_datagram(now, now, from, bytes);
     turn_soon();
   };
-  tunnel_.emplace(io_, std::move(config), https::Tunnel::Owner{on_datagram, std::move(on_doors)}, host_now());
+  tunnel_.emplace(io_, std::move(config),
+                  https::Tunnel::Owner{on_datagram, std::move(on_doors),
+                                       std::bind_front(&Mesh::has_link_at, &node_.mesh())},
+                  host_now());
 }
 
 Instant NodeLoop::next_wake() const {

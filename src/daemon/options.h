@@ -19,8 +19,9 @@ struct NodeOptions {
   bool hosts = false;
   // --new gives a fresh link and an empty record. Off, so that yesterday's link goes on working. Use it for
   // another meeting. No gain was measured. journal/bug-link-without-proof.md has one more use for it.
-  bool new_meeting = false;  // even if it has hosted one before
-  std::string title;         // chooses among those that it remembers, or names a new one
+  bool new_meeting = false;         // even if it has hosted one before
+  std::string title;                // chooses among those that it remembers, or names a new one
+  bool title_is_a_setting = false;  // and so may date from before a renaming
   std::optional<Duration> deadline;
   // --prove-deadline keeps frames from being late on a lopsided path whose wall clocks are wrong: of 1,000
   // such simulated meetings none played a late frame, and 236 did without it. Off, because a frame then needs

@@ -2,7 +2,9 @@
 
 #include "daemon/api/page_files.h"
 #include "daemon/store/state_folder.h"
+#include "https/nameplate.h"
 #include "https/tunnel.h"
+#include "mesh/mesh.h"
 #include "platform/clock.h"
 #include "platform/tcp_endpoint.h"
 
@@ -41,7 +43,8 @@ WebDoor::WebDoor(Parts parts, const DoorName& name, asio::ip::tcp::acceptor acce
       chores_(kReviewGap, host_now()),
       server_(std::move(acceptor), std::move(certificate),
               {name, secret_, page_file("tidemesh-guest.html").value_or(""),
-               page_file("tidemesh-guest.html.gz").value_or("")},
+               page_file("tidemesh-guest.html.gz").value_or(""),
+               https::write_nameplate(secret_, name, parts_.node.mesh().identity(), fresh_seed())},
               *this, fresh_seed(), {std::bind_front(&WebDoor::take, this), parts_.on_work}) {}
 
 void WebDoor::take(const Address& from, const https::Caller& caller,

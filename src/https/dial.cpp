@@ -3,15 +3,20 @@
 #include <fmt/format.h>
 
 #include <future>
+#include <list>
 #include <thread>
 
+#include "https/nameplate.h"
 #include "https/streams.h"
 #include "platform/authorities.h"
+#include "platform/clock.h"
 
 namespace tidemesh::https {
 namespace {
 
 using Endpoints = std::vector<Tcp::endpoint>;
+
+constexpr Duration kNextAddressAfter = 250ms;  // as RFC 8305 advises
 
 // Reading the authorities takes tens of milliseconds.
 asio::ssl::context make_client_context() {
@@ -53,11 +58,15 @@ class Dial::Steps : public std::enable_shared_from_this<Steps> {
       : io_(io), door_(std::move(door)), proxy_(std::move(proxy)) {}
 
   std::optional<Outcome> poll() {
-    if (is_ready(endpoints_) && is_ready(context_)) connect();
+    if (is_ready(endpoints_) && is_ready(context_)) begin();
+    if (!untried_.empty() && host_now() >= next_try_at_) try_next_address();
     return std::exchange(outcome_, {});
   }
 
+  std::string nameplate() const { return std::string{welcome_[kNameplateField]}; }
+
   void give_up() {
+    end_race();
     if (stream_) tcp().close();
   }
 
@@ -79,17 +88,43 @@ class Dial::Steps : public std::enable_shared_from_this<Steps> {
     return [go_on = then(failure, next)](ErrorCode error, const auto&) { go_on(error); };
   }
 
-  void connect() {
+  void begin() {
     asio::ssl::context context = context_.get();
-    const Endpoints endpoints = endpoints_.get();
-    if (endpoints.empty()) {
+    untried_ = endpoints_.get();
+    if (untried_.empty()) {
       outcome_ = fail("the DNS does not know {}", proxy_ ? proxy_->name.host : door_.host);
       return;
     }
     stream_ = std::make_shared<WebSocket>(io_, context);
+  }
+
+  // Those that were tried before go on, since an address that drops packets never says so.
+  void try_next_address() {
+    next_try_at_ = host_now() + kNextAddressAfter;
+    const auto socket = racing_.emplace(racing_.end(), io_);
+    socket->async_connect(untried_.front(), [self = shared_from_this(), socket](ErrorCode error) {
+      if (!self->racing_.empty()) self->take_connection(socket, error);
+    });
+    untried_.erase(untried_.begin());
+  }
+
+  void take_connection(std::list<Tcp::socket>::iterator socket, ErrorCode error) {
+    if (error) {
+      racing_.erase(socket);
+      if (!untried_.empty()) try_next_address();
+      if (racing_.empty())
+        outcome_ = fail("{} does not answer ({})", proxy_ ? "the proxy" : "it", error.message());
+      return;
+    }
+    tcp().socket() = std::move(*socket);
+    end_race();
     open_budget(*stream_);
-    tcp().async_connect(endpoints, proxy_ ? then_whatever("the proxy does not answer", &Steps::ask_proxy)
-                                          : then_whatever("it does not answer", &Steps::shake_hands));
+    proxy_ ? ask_proxy() : shake_hands();
+  }
+
+  void end_race() {
+    untried_.clear();
+    racing_.clear();
   }
 
   void ask_proxy() {
@@ -121,7 +156,7 @@ class Dial::Steps : public std::enable_shared_from_this<Steps> {
   }
 
   void upgrade() {
-    stream_->async_handshake(authority(), "/socket", then("it takes no WebSocket", &Steps::finish));
+    stream_->async_handshake(welcome_, authority(), "/socket", then("it takes no WebSocket", &Steps::finish));
   }
   void finish() { outcome_ = carry_packets(std::move(stream_)); }
 
@@ -130,18 +165,24 @@ class Dial::Steps : public std::enable_shared_from_this<Steps> {
   std::optional<Proxy> proxy_;
   std::future<Endpoints> endpoints_ = look_up(proxy_ ? proxy_->name : door_);
   std::future<asio::ssl::context> context_ = std::async(std::launch::async, make_client_context);
+  Endpoints untried_;
+  std::list<Tcp::socket> racing_;
+  Instant next_try_at_ = kLongAgo;
   std::shared_ptr<WebSocket> stream_;
   http::request<http::empty_body> request_;
   beast::flat_buffer input_;
   http::response_parser<http::empty_body> answer_;
+  beast::websocket::response_type welcome_;
   std::optional<Outcome> outcome_;
 };
 
 Dial::Dial(asio::io_context& io, const DoorName& door, const std::optional<Proxy>& proxy)
-    : steps_(std::make_shared<Steps>(io, door, proxy)) {}
+    : steps_(std::make_shared<Steps>(io, door, proxy && proxy->serves(door) ? proxy : std::nullopt)) {}
 
 Dial::~Dial() { steps_->give_up(); }
 
 std::optional<Dial::Outcome> Dial::poll() { return steps_->poll(); }
+
+std::string Dial::nameplate() const { return steps_->nameplate(); }
 
 }  // namespace tidemesh::https

@@ -18,6 +18,8 @@ class Dial {
 
   // Nothing until it is over. Call it a few times a second.
   std::optional<Outcome> poll();
+  // Once it has succeeded: the door's nameplate, or nothing.
+  std::string nameplate() const;
 
  private:
   class Steps;

@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include <boost/algorithm/string.hpp>
 #include <charconv>
 
 #include "base/bytes.h"
@@ -28,6 +29,16 @@ std::string base64_of(ByteView bytes) {
 }
 
 }  // namespace
+
+bool Proxy::serves(const DoorName& door) const {
+  std::vector<std::string> names;
+  boost::split(names, exceptions, boost::is_any_of(", "));
+  return std::ranges::none_of(names, [&](const std::string& each) {
+    const std::string domain = "." + boost::trim_copy_if(each, boost::is_any_of("*."));
+    return each == "*" || boost::iends_with("." + door.host, domain) ||
+           boost::iends_with(fmt::format(".{}:{}", door.host, door.port), domain);
+  });
+}
 
 std::optional<Proxy> Proxy::parse(std::string_view url) {
   constexpr std::string_view kScheme = "http://";

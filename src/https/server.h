@@ -25,6 +25,7 @@ class Server {
     Seed secret{};  // the meeting's
     std::string_view page;
     std::string_view gzipped_page;
+    std::string nameplate{};
   };
   struct Owner {
     std::function<void(const Address& from, const Caller&, std::shared_ptr<PacketSocket>)> on_caller;

@@ -46,8 +46,7 @@ bool Tunnel::handle_datagram(Instant now, const Address& from, ByteView bytes) {
     is_meeting_private_ = is_local(from);
     end(now, "");
   }
-  // Colleagues behind the same firewall say nothing of the way out.
-  if (!is_local(from) || is_meeting_private_) udp_heard_at_ = now;
+  if (is_outside(from) && (is_probe || is_answered_)) udp_heard_at_ = now;
   if (stage_ == Stage::in_use && is_local(from) && on_lan_.size() < kMostOnLan) on_lan_.insert(from);
   return is_probe;
 }
@@ -63,6 +62,9 @@ bool Tunnel::divert(const Datagram& datagram) {
   return !is_local(datagram.to);
 }
 
+// Colleagues behind the same firewall say nothing of the way out.
+bool Tunnel::is_outside(const Address& address) const { return !is_local(address) || is_meeting_private_; }
+
 bool Tunnel::seems_served(Instant now) const {
   return !is_way_out_shut_ && now - udp_heard_at_ < kUdpSilence;
 }
@@ -73,6 +75,7 @@ void Tunnel::enter(Stage stage, Instant now) {
 }
 
 void Tunnel::tend(Instant now) {
+  is_answered_ = owner_.has_link_at([this](const Address& address) { return is_outside(address); });
   if (stage_ == Stage::idle) {
     if (seems_served(now) || (tries_ % config_.doors.size() == 0 && now - since_ < pause_)) return;
     dial_.emplace(io_, door(), config_.proxy);
@@ -84,8 +87,9 @@ void Tunnel::tend(Instant now) {
   } else if (stage_ >= Stage::probing) {
     probe(now);
   } else if (stage_ != Stage::idle && now - since_ > kDialPatience) {
-    end(now, config_.proxy ? "it does not answer through the proxy"
-                           : "it does not answer; if this network has a web proxy, name it with --proxy");
+    end(now, config_.proxy && config_.proxy->serves(door())
+                 ? "it does not answer through the proxy"
+                 : "it does not answer; if this network has a web proxy, name it with --proxy");
   }
 }
 

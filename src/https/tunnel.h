@@ -10,7 +10,7 @@
 namespace tidemesh::https {
 
 // Carries a node's datagrams by WebSocket to a TunnelExit, for as long as UDP does not get out. It dials the
-// link's web doors in turn when nothing has come from the internet for a while. It then sends that door
+// link's web doors in turn when nobody on the internet has answered for a while. It then sends that door
 // probes by UDP, and is used only while none of them comes back.
 class Tunnel {
  public:
@@ -24,6 +24,8 @@ class Tunnel {
   struct Owner {
     std::function<void(const Address& from, MutableBytes)> on_datagram;
     std::function<void(const std::vector<Address>&)> on_doors;  // where the far end's own node is
+    // Whether the node is heard by anybody at such an address.
+    std::function<bool(const std::function<bool(const Address&)>&)> has_link_at;
   };
 
   Tunnel(asio::io_context& io, Config config, Owner owner, Instant now);
@@ -48,6 +50,7 @@ class Tunnel {
   enum class Stage : uint8_t { idle, dialling, awaits_nonce, awaits_welcome, probing, in_use };
 
   const DoorName& door() const { return config_.doors[tries_ % config_.doors.size()]; }
+  bool is_outside(const Address& address) const;
   bool seems_served(Instant now) const;  // by UDP
   void enter(Stage stage, Instant now);
   void follow_dial(Instant now);
@@ -75,6 +78,7 @@ class Tunnel {
   std::set<std::string> complaints_;  // each is made once
 
   Instant udp_heard_at_;
+  bool is_answered_ = false;         // what comes in may otherwise be from those who seek a lost member
   bool is_way_out_shut_ = false;     // until a probe is answered, since a firewall may let UDP in and not out
   bool is_meeting_private_ = false;  // a web door has answered from a private address
   std::set<Address> on_lan_;         // those that are reached without the tunnel

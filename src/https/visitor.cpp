@@ -2,6 +2,8 @@
 
 #include <sstream>
 
+#include "https/nameplate.h"
+
 namespace tidemesh::https {
 namespace {
 
@@ -54,8 +56,13 @@ void Server::Visitor::read_request() {
 void Server::Visitor::route() {
   const http::request<http::empty_body>& request = parser_.get();
   const beast::string_view path = request.target().substr(0, request.target().find('?'));
-  if (path == "/socket" && beast::websocket::is_upgrade(request))
+  if (path == "/socket" && beast::websocket::is_upgrade(request)) {
+    stream_->set_option(beast::websocket::stream_base::decorator(
+        [plate = server_.site_.nameplate](beast::websocket::response_type& welcome) {
+          welcome.set(kNameplateField, plate);
+        }));
     return stream_->async_accept(request, after(&Visitor::challenge));
+  }
   if (path != "/") return answer(http::status::not_found);
   http::response_header<> header;
   if (request.method() != http::verb::get && request.method() != http::verb::head) {

@@ -139,6 +139,7 @@ class Node {
   // node alone, and NodeConfig::earlier_nat.
   Invitation way_back(size_t doors) const;
   std::optional<Address> nat() const;
+  const Mesh& mesh() const;
   // A host stores this as soon as it changes, and waits it out before it starts the next run.
   CapDebt cap_debt() const;
 

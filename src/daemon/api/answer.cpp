@@ -76,6 +76,7 @@ std::optional<ActionReply::Outcome> ActionReply::poll(Instant now, meeting::Meet
     }
   }
   if (!safe) return std::nullopt;
+  if (*safe && sequel_) return sequel_(now);
   return safe->and_then([&] { return outcome_; });
 }
 

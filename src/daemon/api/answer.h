@@ -26,6 +26,8 @@ class ActionReply {
   using Poll = std::function<std::optional<Outcome>(Instant)>;
   static ActionReply once_known(Poll poll);
   explicit ActionReply(Outcome at_once) : outcome_(std::move(at_once)) {}
+  // In place of its own outcome, once its wait has ended well.
+  void then_give(Poll poll) { sequel_ = std::move(poll); }
 
   // The meeting's state may show what the action did before its answer is given.
   bool may_be_overtaken_by_state() const;
@@ -45,6 +47,7 @@ class ActionReply {
   };
 
   Outcome outcome_;
+  Poll sequel_;
   std::variant<std::monostate, Poll, Write, meeting::OrderCustody::Wait> wait_;
 };
 

@@ -187,8 +187,13 @@ ActionReply Hub::act(ApiSession& session, const meeting::Action& action) {
   if (action.verb != Verb::new_link)
     return once_saved(action.verb == Verb::ask ? done_json("id", message_id(*done)) : done_json(),
                       "the order is in force, but is not saved");
-  return once_saved(invitation().map([](const std::string& link) { return done_json("link", link); }),
-                    "the link is replaced, and `tidemesh invite` prints the new one, but it is not saved");
+  ActionReply reply = once_saved(
+      done_json(), "the link is replaced, and `tidemesh invite` prints the new one, but it is not saved");
+  reply.then_give([this](Instant) -> std::optional<ActionReply::Outcome> {
+    if (!check_web_doors()) return std::nullopt;
+    return invitation().map([](const std::string& link) { return done_json("link", link); });
+  });
+  return reply;
 }
 
 ActionReply Hub::act(ApiSession&, const meeting::CaptionRequest& request) {
@@ -262,6 +267,7 @@ Result<std::string> Hub::invitation() const {
     return fail("a chair has replaced the link; ask them for the new one");
   Invitation fresh = node_.invitation(kDoorsForAPerson);
   std::ranges::stable_partition(fresh.web_doors, [this](const DoorName& door) { return door == web_door_; });
+  if (web_door_ == DoorName{}) fresh.web_doors.clear();  // all are of removed members
   return fresh.to_string();
 }
 

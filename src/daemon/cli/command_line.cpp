@@ -132,12 +132,14 @@ class CommandLine {
 
  private:
   static int conclude(const Result<>& done) {
-    return done ? 0 : complain(done.error().message, exit_code_of(done.error()));
+    if (done) return 0;
+    const Error& error = done.error();
+    return complain(error.message, error.message.starts_with(kHasTwin) ? 4 : exit_code_of(error));
   }
 
   // Not by fmt::print, which throws if this cannot be written either.
   static int complain(const std::string& message, int exit_code) {
-    std::fprintf(stderr, "tidemesh: %s\n", message.c_str());
+    std::fprintf(stderr, "tidemesh: %s\n", without_invitations(message).c_str());
     let_last_words_be_read();
     return exit_code;
   }
@@ -233,7 +235,8 @@ class CommandLine {
     if (!settings) throw CLI::ValidationError{settings.error().message};
     for (const auto& [key, values] : *settings) {
       if (!app_.get_subcommand("host")->get_option_no_throw("--" + key)) {
-        throw CLI::ValidationError{path.string(), fmt::format("there is no setting '{}'", key)};
+        throw CLI::ValidationError{
+            path.string(), fmt::format("there is no setting '{}', as `tidemesh host` has no such flag", key)};
       }
       // A second command has flags of its own, such as the name in `chair admit`, which are no settings.
       const auto is_given = [&, flag = "--" + key](const CLI::App* command) {
@@ -243,6 +246,7 @@ class CommandLine {
       if (key == "title" && commands.front()->get_name() == "join") continue;
       CLI::Option* option = commands.front()->get_option_no_throw("--" + key);
       if (!option || std::ranges::any_of(commands, is_given)) continue;
+      options_.title_is_a_setting |= key == "title";
       try {
         for (const std::string& value : values) option->add_result(option->get_flag_value(key, value));
         option->run_callback();

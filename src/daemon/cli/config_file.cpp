@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/algorithms.h"
+
 namespace tidemesh {
 namespace {
 
@@ -15,9 +17,21 @@ std::optional<std::string> as_typed(const toml::node& value) {
   return std::nullopt;
 }
 
+// A shell does this for a flag.
+Result<std::string> with_home(const std::string& flag, const std::string& value) {
+  constexpr std::array<std::string_view, 4> kPaths{"state", "socket", "certificate", "certificate-key"};
+  if (!contains(kPaths, flag) || !value.starts_with('~')) return value;
+  const char* home = std::getenv("HOME");
+  if (!home || !*home || *std::filesystem::path{value}.begin() != "~")
+    return fail("write the path of {} in full, without the ~", flag);
+  return home + value.substr(1);
+}
+
 }  // namespace
 
 Result<Settings> read_config_file(const std::filesystem::path& path) {
+  if (std::error_code ignored; std::filesystem::is_directory(path, ignored))
+    return fail("{} is a folder; give --config the file", path.string());
   toml::table table;
   try {
     table = toml::parse_file(path.string());
@@ -33,7 +47,9 @@ Result<Settings> read_config_file(const std::filesystem::path& path) {
     for (const toml::node& one : values) {
       const std::optional<std::string> typed = as_typed(one);
       if (!typed) return fail("{}: give {} a string, a number, or true or false", path.string(), key.str());
-      settings[flag].push_back(*typed);
+      const Result<std::string> meant = with_home(flag, *typed);
+      if (!meant) return fail("{}: {}", path.string(), meant.error().message);
+      settings[flag].push_back(*meant);
     }
   }
   return settings;

@@ -1,5 +1,7 @@
 #include "daemon/cli/file_commands.h"
 
+#include <utf8proc.h>
+
 #include <CLI/CLI.hpp>
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -43,13 +45,21 @@ Result<> send_file(const Path& socket, const Path& path, std::string name) {
   });
 }
 
+// A Mac often writes an accent apart from its letter, and a keyboard does not.
+std::string composed(const std::string& name) {
+  const std::unique_ptr<uint8_t, decltype(&std::free)> text{
+      utf8proc_NFC(reinterpret_cast<const uint8_t*>(name.c_str())), std::free};
+  return text ? reinterpret_cast<const char*>(text.get()) : name;
+}
+
 // A silent node may have sent another file of that name, so `take` may be followed by that verdict.
 Result<> with_file(NodePaths paths, const std::string& which,
                    const std::function<Result<>(const Json&)>& take) {
   std::map<std::string, Json> fitting;  // by id
   const Result<> complete = read_chat(paths, false, [&](const Json& message) {
     const std::string file = message.value("file", "");
-    if (!file.empty() && (message["text"] == which || (which.size() >= 4 && file.starts_with(which))))
+    if (!file.empty() &&
+        (composed(message["text"]) == composed(which) || (which.size() >= 4 && file.starts_with(which))))
       fitting.try_emplace(file, message);
   });
   if (fitting.contains(which)) return take(fitting[which]);
@@ -121,7 +131,7 @@ void add_file_commands(const AddCommand& add, NodePaths paths) {
 
   const auto subject = std::make_shared<std::string>();
   const auto name = std::make_shared<std::string>();
-  CLI::App& send = add(&file, "send", "Send a file of up to 25 MB, and wait until it is safe",
+  CLI::App& send = add(&file, "send", "Send a file of up to 25 MB, and wait until others have it",
                        [=] { return send_file(paths.socket, *subject, *name); });
   send.add_option("path", *subject, "Such as report.pdf")->required();
   send.add_option("--name", *name, "What the chat calls it (default: its own name)");

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 #include <fstream>
+#include <iostream>
 
 #include "platform/sockets.h"
 #include "wire/pasted_invitation.h"
@@ -13,6 +14,7 @@ namespace tidemesh {
 namespace {
 
 constexpr size_t kMostBytes = 1 << 20;
+constexpr size_t kMostKeyBytes = 1024;
 // The lines of one paste, or of one program's output, come closer together than this.
 constexpr Duration kNextLinePatience = 1s;
 
@@ -59,6 +61,28 @@ Result<Invitation> read_invitation_from_input() {
     wait_for({&input, 1}, kNextLinePatience);
     if (!input.ready) return found;
   }
+}
+
+// A key is ASCII. So a byte order mark, and the zeros of UTF-16, are simply passed over.
+std::string read_key_from_input() {
+  std::string key;
+  char letter = 0;
+  for (size_t count = 0; count < kMostKeyBytes && std::cin.get(letter); ++count) {
+    if (letter > ' ' && letter <= '~') key += letter;
+    if (letter > '\0' && letter <= ' ' && !key.empty()) break;
+  }
+  return key;
+}
+
+std::string without_invitations(const std::string& text) {
+  constexpr std::string_view kLetters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+  std::string shown = text;
+  for (size_t at = 0; (at = shown.find(Invitation::kPrefix, at)) != std::string::npos;) {
+    at += Invitation::kPrefix.size();
+    const size_t end = std::min(shown.find_first_not_of(kLetters, at), shown.size());
+    if (end > at) shown.replace(at, end - at, "...");
+  }
+  return shown;
 }
 
 }  // namespace tidemesh

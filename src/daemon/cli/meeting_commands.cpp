@@ -8,6 +8,7 @@
 #include "daemon/api/answer.h"
 #include "daemon/cli/caption_commands.h"
 #include "daemon/cli/file_commands.h"
+#include "daemon/cli/invitation_input.h"
 #include "daemon/cli/meeting_wording.h"
 #include "daemon/cli/overview_commands.h"
 #include "daemon/cli/overview_wording.h"
@@ -139,7 +140,8 @@ Result<> act_and_print(const Path& socket, const Json& action) {
       (action["do"] == "new_link" || action["do"] == "dismiss") && !action.contains("now");
   return follow_meeting(socket, needs_visits ? has_visits : nullptr).and_then([&](Following following) {
     return act_patiently(following.client, action).and_then([&](const Json& outcome) -> Result<> {
-      for (const Json& value : outcome) fmt::print("{}\n", value.get<std::string>());
+      for (const auto& [field, value] : outcome.items())
+        fmt::print("{}\n", field == "link" ? link_for(value) : value.get<std::string>());
       const Result<> written = flush_output();
       const Json& verb = action["do"];
       if (verb != "hand" && verb != "vote" && verb != "forget_key") {
@@ -403,9 +405,7 @@ void add_chair(const AddCommand& add, NodePaths paths) {
       [&socket] { return export_key(socket); });
   add(&chair, "import-key", "Read the organiser's key from standard input, and become an organiser",
       [&socket] {
-        std::string key;
-        std::cin >> std::setw(256) >> key;
-        return act_and_print(socket, {{"do", "import_key"}, {"text", key}});
+        return act_and_print(socket, {{"do", "import_key"}, {"text", read_key_from_input()}});
       });
   order("forget-key", "Delete this node's copy of the organiser's key");
 }
@@ -422,7 +422,7 @@ void add_chat(const AddCommand& add, NodePaths paths) {
   };
   const auto flags = std::make_shared<Flags>();
   CLI::App& chat =
-      add(nullptr, "chat", "Send a message and wait until it is safe, or print the chat", [flags, paths] {
+      add(nullptr, "chat", "Send a message and wait until others have it, or print the chat", [flags, paths] {
         if (flags->saved) return print_saved_chat(paths.state, flags->json);
         for (std::string& word : flags->words) std::erase(word, kLiteralMark);
         return flags->words.empty() ? print_chat(paths, flags->follow, flags->json)

@@ -80,7 +80,8 @@ void add_node_flags(CLI::App& command, NodeOptions& options) {
              [&](double kbps) { options.cap = Rate::from_kbps(kbps); });
   add_number(
       command, "--guests", {0, 64},
-      "Take in at most this many guests, who join from a browser (default: as many as the upload bears)",
+      "Take in at most this many guests, who join from a browser (default: as many as the upload bears, "
+      "up to 64)",
       [&](double count) { options.most_guests = static_cast<size_t>(count); })
       ->transform(whole_number());
   add_network_flags(command, options);

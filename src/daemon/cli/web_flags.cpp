@@ -38,6 +38,9 @@ std::optional<https::Proxy> proxy_of(const NodeOptions& options) {
     if (!url || !*url) continue;
     std::optional<https::Proxy> proxy = https::Proxy::parse(url);
     if (!proxy) spdlog::warn("${} is not of the form http://HOST:PORT, so no proxy is used", variable);
+    for (const char* list : {"NO_PROXY", "no_proxy"}) {
+      if (const char* names = std::getenv(list); proxy && names && *names) proxy->exceptions = names;
+    }
     return proxy;
   }
   return std::nullopt;

@@ -62,17 +62,22 @@ MeetingKeeper::MeetingKeeper(StateFolder& folder, Node& node, Invitation meeting
   note_title();
 }
 
-void MeetingKeeper::look_around(Instant now, const Status& status, const std::vector<Address>& own) {
+void MeetingKeeper::look_around(Instant now, const Status& status, const std::vector<Address>& own,
+                                const std::vector<DoorName>& removed_doors) {
   if (std::exchange(name_, status.name) != name_)
     renew_chore(File::name, [this, name = name_] { folder_.save_name(name); });
   if (std::exchange(nat_, node_.nat()) != nat_)
     renew_chore(File::nat, [this, nat = nat_] { folder_.save_nat(nat); });
+  const auto is_removed = [&](const DoorName& door) { return contains(removed_doors, door); };
+  if (std::erase_if(stored_.web_doors, is_removed) > 0)
+    renew_chore(File::meeting, [this, meeting = stored_] { folder_.save_meeting(meeting); });
   if (now < doors_at_) return;
   const std::string network = name_network(own);
   if (lines_.note(network, uplink_to_remember(status, lines_.uplink(network))))
     renew_chore(File::lines, [this, lines = lines_] { folder_.save_lines(lines); });
   Invitation fresh = node_.way_back(kStoredDoors);
   std::erase_if(fresh.doors, [&](const Address& door) { return contains(own, door); });
+  std::erase_if(fresh.web_doors, is_removed);
   if (fresh.doors.empty()) return;
   fresh.ticket.reset();  // a new one goes with the order's own write, which may leave these chores out
 

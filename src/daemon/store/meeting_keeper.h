@@ -26,7 +26,8 @@ class MeetingKeeper {
   // Call after every turn of the node: it is cheap while there is nothing to do. True if a write has ended.
   bool tend(Instant now);
   // Call about once a second. `own` are this node's addresses, which are no use to it as doors.
-  void look_around(Instant now, const Status& status, const std::vector<Address>& own);
+  void look_around(Instant now, const Status& status, const std::vector<Address>& own,
+                   const std::vector<DoorName>& removed_doors = {});
   // For the next run.
   void keep_cap(std::optional<Rate> cap) { unsaved_cap_.emplace(cap); }
   // Waits until everything is on the disk, by calling `wait`, which should return soon after `wake`.

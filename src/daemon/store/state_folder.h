@@ -65,6 +65,7 @@ class StateFolder {
     std::string title;
     bool hosted = false;                   // the organiser's key is here, or has been
     std::filesystem::file_time_type used;  // when its log, or else its link, was last written
+    std::vector<std::string> earlier_titles{};
   };
   // The latest first. Needs no lock.
   static std::vector<KnownMeeting> known_meetings(const std::filesystem::path& path);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
 #include <sstream>
 
 #include "base/algorithms.h"
@@ -14,6 +15,24 @@ namespace tidemesh {
 namespace {
 
 constexpr size_t kMostTickets = 32;
+constexpr const char* kOrderFile = "meetings-order";  // the names of the links, the latest first
+constexpr size_t kMostOrdered = 200;
+constexpr size_t kMostTitles = 128;  // the first ones and the latest
+
+std::vector<std::string> lines_of(const std::optional<std::string>& text) {
+  std::vector<std::string> lines;
+  std::istringstream in{text.value_or("")};
+  for (std::string line; std::getline(in, line);) lines.push_back(line);
+  return lines;
+}
+
+std::string order_after(const Invitation& latest, const std::vector<StateFolder::KnownMeeting>& known) {
+  std::string others;
+  for (const StateFolder::KnownMeeting& each : known | std::views::take(kMostOrdered)) {
+    if (each.invitation.secret != latest.secret) others += fmt::format("\n{}.link", stem_of(each.invitation));
+  }
+  return stem_of(latest) + ".link" + others;
+}
 
 }  // namespace
 
@@ -27,6 +46,9 @@ std::vector<StateFolder::KnownMeeting> StateFolder::known_meetings(const std::fi
       files.emplace_back(file.last_write_time(ignored), file.path().filename().string());
   }
   std::ranges::sort(files, std::greater{});
+  // A copy may not keep the files' times, which decide only for those that the list lacks.
+  const std::string order = "meeting\n" + folder.read(kOrderFile).value_or("");
+  std::ranges::stable_sort(files, {}, [&](const auto& file) { return order.find(file.second); });
   std::vector<KnownMeeting> known;
   for (const auto& [time, name] : files) {
     const Result<Invitation> meeting = Invitation::parse(folder.read(name).value_or(""));
@@ -35,8 +57,8 @@ std::vector<StateFolder::KnownMeeting> StateFolder::known_meetings(const std::fi
     const std::string stem = stem_of(*meeting);
     const fs::file_time_type used = std::max(fs::last_write_time(folder.path_ / name, ignored),
                                              fs::last_write_time(folder.path_ / (stem + ".log"), ignored));
-    known.push_back(
-        {*meeting, printable(folder.read(stem + ".title").value_or("")), folder.was_hosted(stem), used});
+    known.push_back({*meeting, printable(folder.read(stem + ".title").value_or("")), folder.was_hosted(stem),
+                     used, lines_of(folder.read(stem + ".titles"))});
   }
   return known;
 }
@@ -62,7 +84,10 @@ void StateFolder::save_meeting(const Invitation& meeting) {
       read("meeting") == line && read(stem_of(meeting) + ".link") == line)
     return;
   const Result<Invitation> stored = load_meeting();
-  if (stored && stored->secret != meeting.secret) put_aside("meeting", ".previous");
+  if (stored && stored->secret != meeting.secret) {
+    write(kOrderFile, order_after(meeting, known_meetings(path())), Need::handy);
+    put_aside("meeting", ".previous");
+  }
   if (!stored && try_read("meeting").value_or(std::nullopt)) {
     spdlog::warn("{} is damaged; it is kept as meeting.damaged, and the call goes on",
                  (path_ / "meeting").string());
@@ -112,8 +137,7 @@ std::vector<Seed> StateFolder::load_tickets(const Invitation& meeting) const {
   std::vector<Seed> tickets;
   const Result<Invitation> stored = Invitation::parse(read(stem_of(meeting) + ".link").value_or(""));
   if (stored && stored->ticket) tickets.push_back(*stored->ticket);
-  std::istringstream lines{read(stem_of(meeting) + ".tickets").value_or("")};
-  for (std::string line; std::getline(lines, line);) {
+  for (const std::string& line : lines_of(read(stem_of(meeting) + ".tickets"))) {
     const std::optional<Seed> ticket = secret_from_line(line);
     if (ticket && !contains(tickets, *ticket)) tickets.push_back(*ticket);
   }
@@ -121,6 +145,13 @@ std::vector<Seed> StateFolder::load_tickets(const Invitation& meeting) const {
 }
 
 void StateFolder::save_title(const Invitation& meeting, const std::string& title) {
+  const std::string before = read(stem_of(meeting) + ".title").value_or("");
+  if (!before.empty() && before != title) {
+    std::vector<std::string> earlier = lines_of(read(stem_of(meeting) + ".titles"));
+    if (!contains(earlier, before)) earlier.push_back(before);
+    if (earlier.size() > kMostTitles) earlier.erase(earlier.begin() + kMostTitles / 2);
+    write(stem_of(meeting) + ".titles", fmt::to_string(fmt::join(earlier, "\n")), Need::handy);
+  }
   write(stem_of(meeting) + ".title", title, Need::handy);
 }
 
