@@ -208,21 +208,18 @@ bool Clearance::clears(Chain& chain, std::vector<EntryId> opened) {
   }
 
   note(orders_.redating_of(closing));
-  // Badges stand in for a page that is missing, and so does a later roll. But a node that cannot get a page
-  // may lack the goodbyes too, and may have drawn up that roll itself.
+  // Badges stand in for a page that is missing, and so does a later roll.
   const bool is_missing = own.page == Page::missing;
-  const bool is_kept_from_it = is_missing && log_.lacks_orders();
-  const Late late = is_kept_from_it ? Late{} : find_late_badge(chain, own, over);
+  const Late late = find_late_badge(chain, own, over);
   was_listed_ = chain.size() == 1 && own.has(RollRow::kListed) && own.row.in == 0;
   if (late.is_in) {
     opened.insert(opened.end(), late.under.begin(), late.under.end());
     return clears_continued(chain, opened);
   }
-  if (is_missing && !is_kept_from_it && settles_it(Mentions{orders_, name_, grounds_}.after(chain)))
-    return true;
+  if (is_missing && settles_it(Mentions{orders_, name_, grounds_}.after(chain))) return true;
 
-  const bool was_served = doubt_ == Doubt::dated_after || doubt_ == Doubt::unvouched || is_kept_from_it ||
-                          doubt_ == Doubt::heard_late;
+  const bool was_served =
+      doubt_ == Doubt::dated_after || doubt_ == Doubt::unvouched || doubt_ == Doubt::heard_late;
   const Doubt doubt = is_missing || late.lacks_page ? Doubt::roll_missing : doubt_;
   // There is no doubt about somebody whom an earlier closing shut out.
   if (doubt != Doubt::none && (clears_continued(chain, opened) || awaits_page())) {
