@@ -98,6 +98,8 @@ class Meeting {
   // Whether a person takes part at this node. Otherwise it only relays, and hosts guests.
   void set_joined(Instant now, bool joined);
   bool is_joined() const { return is_joined_; }
+  // Its last page was closed then, or never. If none comes back, that is when the visit has ended.
+  void set_unattended_since(Instant since) { visits_.set_unattended_since(since); }
   // This visit is about to end because the program or its page was stopped, which may be only to restart it.
   void note_stop() { was_stopped_ = true; }
   // Any kind but a hand, which a chair can lower too and so is an action.

@@ -9,6 +9,20 @@ namespace {
 
 // Rebuilding a list takes under 1 µs for each name, so this is 2% of a core at most.
 constexpr Duration kRestPerName = 50us;
+// After a longer break, the attendance begins another visit anyway.
+constexpr Stamp kRejoinsWithinMs = 120'000;
+
+// A guest who pressed Leave with no host in reach has shown its goodbye only now. Both stamps are by its own
+// clock.
+std::optional<Duration> left_unnoted(const Log& log, const Attendance& attendance, const Pass& pass) {
+  const Entry* goodbye = log.badges().goodbye_of(fingerprint_of(pass.who));
+  if (!goodbye || goodbye->as<Goodbye>()->was_stopped || goodbye->stamp >= pass.since) return std::nullopt;
+  const Stamp ago = pass.since - goodbye->stamp;
+  if (ago > kRejoinsWithinMs) return std::nullopt;
+  const Attendance::Seat* seat = attendance.latest_seat_of(pass.who);
+  if (!seat || seat->since > goodbye->stamp || seat->end == End::goodbye) return std::nullopt;
+  return std::chrono::milliseconds{ago};
+}
 
 }  // namespace
 
@@ -62,8 +76,10 @@ void Meeting::host(Instant now, const Hosting& guest, End end) {
 
 void Meeting::tell_of_own_guests(Instant now) {
   const HistoryMoment at = history_moment(now);
-  visits_.guests().review(at, {[this](const PeerId& id) { return standing(id) == Standing::admitted; },
-                               standing(now) == Standing::admitted, door_mode(log_) == DoorMode::open});
+  visits_.guests().review(
+      at, {[this](const PeerId& id) { return standing(id) == Standing::admitted; },
+           standing(now) == Standing::admitted, door_mode(log_) == DoorMode::open,
+           [this](const Pass& pass) { return left_unnoted(log_, history_.attendance(), pass); }});
   // Every node must be able to find a chair's host.
   for (const Hosting* guest : visits_.guests().here()) {
     if (log_.is_chair(guest->pass.who)) visits_.guests().make_known(guest->pass.who);

@@ -1,5 +1,6 @@
 #include "session/caption_feed.h"
 
+#include "base/algorithms.h"
 #include "session/meeting_json.h"
 #include "session/verdict_json.h"
 
@@ -131,6 +132,10 @@ std::optional<api::Captions> CaptionFeed::poll(Instant now, const meeting::Meeti
   const std::optional<nlohmann::json> part = transcript ? take_part(now, meeting, *transcript) : std::nullopt;
   if (news.lines.empty() && !has_changed && !part) return std::nullopt;
   nlohmann::json json = news;
+  for (const auto& [order, term] : terms_) {
+    if (const std::string id = message_id(order); contains(news.lines, id, &api::CaptionLine::order))
+      json["captioners"][id] = term.who.to_string();
+  }
   if (part) json["transcript"] = *part;
   return api::Captions{json.dump()};
 }

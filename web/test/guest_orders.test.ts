@@ -24,16 +24,36 @@ void test("a guest's page", async (t) => {
   const page = await openTab(browser);
   await enter(page, guestLink(link), "Gil");
 
-  await t.test("shows a hidden author's last message again once they are let back in", async () => {
+  await t.test("ends a visit at Leave, though no host is in reach", async () => {
+    const visits = async (): Promise<string[]> =>
+      (await tidemesh(organiser.state, "attendance").catch(() => "")).match(/^"Gil".*/gm) ?? [];
+    await eventually("it has a visit", async () => (await visits()).length === 1);
+    await page.evaluate(() => void (RTCDataChannel.prototype.send = (): void => {}));
+    await press(page, "Leave");
+    await page.reload();
+    await page.getByText("Looking for the meeting").first().waitFor({ state: "hidden" });
+    await page.getByLabel("Your name").fill("Gil");
+    await button(page, "Join meeting").click();
+    await eventually("it has two", async () => /^[^|]*,left,[^|]*\|[^|]*$/.test((await visits()).join("|")));
+  });
+
+  await t.test("drops a hidden author's words, and shows them again once they are let back in", async () => {
     await chair("admit", "Max");
     await open(page, "Chat");
     await tidemesh(writer.state, "chat", "The ford is open");
     const message = page.locator("#chat-list").getByText("The ford is open");
-    await message.waitFor();
+    await chair("captioner", "Max");
+    const desk = await openTab(browser);
+    await enter(desk, writer.page, "Max");
+    await desk.locator("#caption-text").fill("Good morning");
+    await desk.keyboard.press("Enter");
+    await page.locator("#notices").getByRole("button", { name: "Show captions" }).click();
+    const caption = page.locator('#caption-lines [aria-hidden="false"]');
+    for (const words of [message, caption]) await words.waitFor();
     await chair("remove", "Max", "--hide");
-    await message.waitFor({ state: "hidden" });
+    for (const words of [message, caption]) await words.waitFor({ state: "detached" });
     await chair("admit", "Max");
-    await message.waitFor();
+    for (const words of [message, caption]) await words.waitFor();
   });
 
   await t.test(

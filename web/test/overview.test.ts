@@ -19,6 +19,29 @@ test("a chair sees the whole call", async (t) => {
     await chair.getByRole("rowheader", { name: "Miami" }).waitFor();
   });
 
+  await t.test("and a member whose page is frozen, though its node gets everything", async (t) => {
+    const { page, name } = await call.addViewer(t, "Dev", "member");
+    assert(page);
+    await page.locator('.tile[data-picture="live"]').first().waitFor();
+    // Its node judges it only once it has said how well it plays.
+    await page.evaluate(
+      () =>
+        new Promise<void>((told) => {
+          WebSocket.prototype.send = new Proxy(WebSocket.prototype.send, {
+            apply(send, socket, [message]: [Uint8Array]): void {
+              send.call(socket, message);
+              if (message[4] === 20) told();
+            },
+          });
+        }),
+    );
+    const tools = await page.context().newCDPSession(page);
+    await tools.send("Debugger.enable");
+    await tools.send("Debugger.pause");
+    await rowOf(chair, name, "Their computer cannot keep up").waitFor();
+    await tools.send("Debugger.resume");
+  });
+
   await t.test(
     "and a guest whose host is full, on the page, in the terminal and in the metrics",
     async () => {

@@ -27,6 +27,10 @@ constexpr size_t kFileBytesAtOnce = 128 << 10;
 constexpr size_t kMaxOwedStreams = 16384;
 // Further ahead than this, a client's time is no estimate of the node's clock, but some other clock.
 constexpr Duration kMaxClockLead = 10s;
+// A page that is well speaks every 2 s.
+constexpr Duration kPlayerSpeaksWithin = 5s;
+constexpr Duration kFrozenPlayerIsNotedEvery = 500ms;
+constexpr uint16_t kAllFramesOfAReading = 1000;
 
 size_t room_for(StreamId stream) { return is_picture(stream) ? kStalledBytes : kStalledForSpeechBytes; }
 
@@ -305,7 +309,17 @@ Result<> ApiSession::handle(api::GetAttendancePart) {
 
 Result<> ApiSession::handle(const Playback& request) {
   hub_.node().overseer().note_playback(request);
+  playback_due_ = hub_.host().now() + kPlayerSpeaksWithin;
   return {};
+}
+
+// The node gets every frame in time for a page that is frozen, but its user has none of them.
+void ApiSession::notice_frozen_player() {
+  const Instant now = hub_.host().now();
+  if (now < playback_due_) return;
+  playback_due_ = now + kFrozenPlayerIsNotedEvery;
+  if (hub_.holds_flag(*this, meeting::Signal::Kind::present))
+    hub_.node().overseer().note_playback({.dropped = kAllFramesOfAReading, .lag_ms = 1000});
 }
 
 Result<> ApiSession::handle(const api::GetOverview& request) {
@@ -422,6 +436,7 @@ bool ApiSession::has_been_told_chat() const {
 bool ApiSession::stalled() const { return output_.size() >= kStalledBytes; }
 
 void ApiSession::flush() {
+  notice_frozen_player();
   release_frames();
   give_answers();
   give_invitations();

@@ -101,6 +101,7 @@ class ApiSession {
   void answer_in_turn(ActionReply answer);
   void give_answers();
   void give_invitations();
+  void notice_frozen_player();
   void go_on_with_files();
   void pass_on(const PlayFrame& frame);
   void pass_on(const MissedFrames& missed);
@@ -118,6 +119,7 @@ class ApiSession {
   bool ended_ = false;
   std::optional<Watch> watch_;  // a client that has sent none is sent no frames, not even speech
   Rate thumbnail_;
+  Instant playback_due_ = kNever;                           // once the client has said how well it plays
   std::optional<sound::SpeechMeter> meter_{std::in_place};  // until the client gives a level itself
   std::optional<Browsing> browsing_;
   Outline outline_;

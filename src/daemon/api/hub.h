@@ -52,6 +52,9 @@ class Hub {
   Result<> set_camera(ApiSession& session, std::optional<RateRange> range);
   Result<> set_microphone(ApiSession& session, bool on);
   bool publishes(const ApiSession& session, Track track) const;
+  bool holds_flag(const ApiSession& session, meeting::Signal::Kind kind) const {
+    return flags_.contains(kind) && flags_.at(kind).contains(&session);
+  }
   bool has_published(Track track) const { return next_echo_[static_cast<size_t>(track)] > 0; }
   void set_cap(std::optional<Rate> cap);
   Result<> check_caught_up();

@@ -33,6 +33,7 @@ void Presence::disconnect(Instant now, const ApiSession& client) {
   if (is_anybody_in() || outlasts_clients_) return;
   if (std::exchange(has_left_, false)) return set_joined(now, false);
   ends_at_ = now + kReloadsWithin;
+  meeting_.set_unattended_since(now);
 }
 
 void Presence::tick(Instant now) {
@@ -48,6 +49,7 @@ bool Presence::is_anybody_in() const {
 void Presence::set_joined(Instant now, bool joined) {
   ends_at_ = kNever;
   meeting_.set_joined(now, joined);
+  meeting_.set_unattended_since(kNever);
 }
 
 }  // namespace tidemesh

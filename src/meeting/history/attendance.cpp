@@ -111,6 +111,10 @@ void add_guests(std::vector<Attendee>& rows, std::vector<SeatRef> seats) {
                     row.arrived <= std::max(before->arrived, rows.back().left) + kLongestMove)) {
       row.arrived = rows.back().arrived;
       rows.pop_back();
+    } else if (each.seat->end == End::goodbye && each.seat->until == each.seat->arrived &&
+               &each != &seats.back() && std::next(&each)->who == each.who &&
+               std::next(&each)->seat->run == each.seat->run) {
+      continue;  // it only told of the end of that guest's visit before, and that is known
     }
     rows.push_back(std::move(row));
     before = &each;
@@ -273,6 +277,16 @@ bool Attendance::was_wrongly_given(const Seat& seat, const PeerId& host) const {
       return true;
   }
   return false;
+}
+
+const Attendance::Seat* Attendance::latest_seat_of(const PeerId& guest) const {
+  const Seat* latest = nullptr;
+  for (const Run& run : runs_ | std::views::values) {
+    for (const Seat& seat : run.seats | std::views::values) {
+      if (seat.who == guest && (!latest || seat.since > latest->since)) latest = &seat;
+    }
+  }
+  return latest;
 }
 
 const Attendance::Run* Attendance::find(const PeerId& id, RunTag run) const {

@@ -61,6 +61,8 @@ class Attendance {
 
   // It takes any entry, and keeps what it needs.
   void add(const Entry& entry);
+  // By its passes. Null if that guest has had none.
+  const Seat* latest_seat_of(const PeerId& guest) const;
   const Run* find(const PeerId& id, RunTag run) const;
   // `node` is that person's own, or its host.
   bool has_visit_of(const Member& person, const Member& node) const;

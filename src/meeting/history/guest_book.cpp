@@ -61,8 +61,20 @@ void GuestBook::unseat(HistoryMoment at, Guest& guest, End end) {
   if (!guest.seat) return;
   const uint64_t seat = std::exchange(guest.seat, std::nullopt)->seat;
   if (at.now > awake_at_ + kGuestsGoWithin && !guest.unheard_since) guest.unheard_since = awake_at_;
-  const Instant went_at = guest.unheard_since.value_or(at.now);
-  went_[seat] = {seat, at.date_of(went_at), guest.unheard_since ? End::unheard : end};
+  end_seat(at, seat, guest.unheard_since.value_or(at.now), guest.unheard_since ? End::unheard : end);
+}
+
+uint64_t GuestBook::add_seat(HistoryMoment at, const Pass& pass, Instant came_at) {
+  const GuestVisits::Came came{seats_++, pass, at.date_of(came_at)};
+  came_.emplace(came.seat, came);
+  latest_seats_.emplace(came.seat, Seat{came, came_at});
+  if (latest_seats_.size() > kMostCorrected) latest_seats_.erase(latest_seats_.begin());
+  seating_.spend(at.now, kSeatsSpacing, kSeatsBurst * kSeatsSpacing);
+  return came.seat;
+}
+
+void GuestBook::end_seat(HistoryMoment at, uint64_t seat, Instant went_at, End end) {
+  went_[seat] = {seat, at.date_of(went_at), end};
   if (const auto kept = latest_seats_.find(seat); kept != latest_seats_.end()) {
     kept->second.went = went_[seat];
     kept->second.went_at = went_at;
@@ -91,11 +103,11 @@ void GuestBook::review(HistoryMoment at, const Door& door) {
       unseat(at, guest, End::closed);
       if (!door.is_open || at.now >= guest.since + kShowsTicketWithin) make_known(guest);
     } else if (!guest.seat && door.is_sure && !is_closed_) {
-      guest.seat = {seats_++, guest.hosting.pass, at.date};
-      came_.emplace(guest.seat->seat, *guest.seat);
-      latest_seats_.emplace(guest.seat->seat, Seat{*guest.seat, at.now});
-      if (latest_seats_.size() > kMostCorrected) latest_seats_.erase(latest_seats_.begin());
-      seating_.spend(at.now, kSeatsSpacing, kSeatsBurst * kSeatsSpacing);
+      const Pass& pass = guest.hosting.pass;
+      // A seat of no length ends the visit before.
+      if (const std::optional<Duration> ago = door.left_unnoted(pass))
+        end_seat(at, add_seat(at, pass, guest.since - *ago), guest.since - *ago, End::goodbye);
+      guest.seat = came_.at(add_seat(at, pass, at.now));
     }
   }
   awake_at_ = at.now;

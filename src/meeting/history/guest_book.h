@@ -26,6 +26,8 @@ class GuestBook {
     std::function<bool(const PeerId&)> admits;
     bool is_sure = false;  // this node has caught up
     bool is_open = false;
+    // How long before that pass its guest had left, if no host has told of that.
+    std::function<std::optional<Duration>(const Pass&)> left_unnoted;
   };
   // Seats those who are admitted, and unseats the rest. Call after any change, and several times a second.
   void review(HistoryMoment at, const Door& door);
@@ -70,6 +72,9 @@ class GuestBook {
   };
 
   void make_known(Guest& guest);
+  // Returns its number.
+  uint64_t add_seat(HistoryMoment at, const Pass& pass, Instant came_at);
+  void end_seat(HistoryMoment at, uint64_t seat, Instant went_at, End end);
   void unseat(HistoryMoment at, Guest& guest, End end);
 
   RunTag host_;

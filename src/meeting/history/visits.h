@@ -21,6 +21,7 @@ class Visits {
   void tick(HistoryMoment at, OwnVisit::State state);
   void see_come(Instant now, Peer peer) { watcher_.see_come(now, peer); }
   void see_go(HistoryMoment at, const MeshEvent& gone, bool is_admitted);
+  void set_unattended_since(Instant since) { own_.set_unattended_since(since); }
   // The person leaves. The node may go on relaying, and hosting guests.
   void say_goodbye(HistoryMoment at);
   // The node stops.

@@ -6,12 +6,15 @@ import { Progress, Transfers } from "./transfers";
 
 // A bridge's 32 kbit/s, less headers. The way up has less, and speech leaves little of either.
 const FIELD_BYTES_A_MINUTE = 180_000;
+const UNCONFIRMED = "its message was not confirmed; look in the chat before you send it again";
 
 export class Task extends Progress {
   /** In a node's words. */
   failure = "";
   /** It was pasted, or will take long, and its user has yet to say that it is to be sent. */
   offered?: File;
+  /** Its message has gone to the node, and cannot be taken back. */
+  isPosted = false;
 
   constructor(
     readonly id: string,
@@ -119,6 +122,12 @@ export class Files {
     void this.follow(this.fetching, task, async () => take(await this.transfers.get(id, task)));
   }
 
+  cancel(task: Task): void {
+    if (!task.isPosted || task.failure) return this.dismiss(task);
+    task.failure = UNCONFIRMED;
+    task.stopper.abort();
+  }
+
   dismiss(task: Task): void {
     task.stopper.abort();
     for (const tasks of [this.sending, this.fetching]) if (tasks.get(task.id) === task) tasks.delete(task.id);
@@ -127,7 +136,7 @@ export class Files {
   /** Nothing may be posted in the name of somebody who has left. */
   leave(): void {
     for (const task of this.sending.values()) {
-      task.failure ||= "you left the meeting";
+      task.failure ||= task.isPosted ? UNCONFIRMED : "you left the meeting";
       task.stopper.abort();
     }
     this.fetching.forEach((task) => this.dismiss(task));
@@ -138,8 +147,9 @@ export class Files {
     const { signal } = task.stopper;
     signal.throwIfAborted();
     if (this.node.isGuest) this.unsent.set(id, { bytes, name: task.name });
+    task.isPosted = true;
     if (await this.node.insist({ do: "say", text: task.name, file: id }, () => !signal.aborted)) return;
-    throw new Error("its message was not confirmed; look in the chat before you send it again");
+    throw new Error(UNCONFIRMED);
   }
 
   private async follow(tasks: Map<string, Task>, task: Task, work: () => Promise<void>): Promise<void> {

@@ -93,7 +93,7 @@ export class FileTray {
 
   constructor(private readonly files: Files) {
     this.list = new List(byId("chat-uploads"), (task) => {
-      const card = new Card(task.name, () => files.dismiss(task));
+      const card = new Card(task.name, () => files.cancel(task));
       if (task.offered) return offerOf(files, task, task.offered, card);
       const update = (): void =>
         task.failure

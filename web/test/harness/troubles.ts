@@ -17,6 +17,7 @@ import type { Owner } from "./patience";
 export interface Viewer {
   name: string;
   home: Home;
+  page?: Page;
 }
 
 export interface Call {
@@ -57,7 +58,9 @@ export async function startCall(owner: Owner, deadlineMs: number): Promise<Call>
       const watcher = spawn(program("tidemesh"), flags, { stdio: "ignore" });
       its.after(() => stop(watcher, "SIGKILL"));
     } else {
-      await enter(await home.openBrowser("chromium"), node?.page ?? guestLink(invitation), name);
+      const page = await home.openBrowser("chromium");
+      await enter(page, node?.page ?? guestLink(invitation), name);
+      return { name, home, page };
     }
     return { name, home };
   };
