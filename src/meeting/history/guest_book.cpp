@@ -105,7 +105,7 @@ void GuestBook::review(HistoryMoment at, const Door& door) {
     } else if (!guest.seat && door.is_sure && !is_closed_) {
       const Pass& pass = guest.hosting.pass;
       // A seat of no length ends the visit before.
-      if (const std::optional<Duration> ago = door.left_unnoted(pass))
+      if (const std::optional<Duration> ago = door.left_unnoted ? door.left_unnoted(pass) : std::nullopt)
         end_seat(at, add_seat(at, pass, guest.since - *ago), guest.since - *ago, End::goodbye);
       guest.seat = came_.at(add_seat(at, pass, at.now));
     }
