@@ -169,6 +169,37 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [guest-gives-replaced-link](bug-guest-gives-replaced-link.md): A guest's *Invite* handed out a link that had been replaced.
 - [previous-log-gone](bug-previous-log-gone.md): `chat` exited 0 without its oldest messages once `.log.previous` had been deleted.
 - [equal-words-taken](bug-equal-words-taken.md): Words that no node had saved left the box, because an equal message had been.
+- [attendance-after-freeze](bug-attendance-after-freeze.md): The page saved an old attendance as whole.
+- [caption-order](bug-caption-order.md): Captions were doubled, out of order, or hid the rest of their call.
+- [captions-vanish](bug-captions-vanish.md): Saved captions vanished from every transcript.
+- [closed-vote-changes](bug-closed-vote-changes.md): A closed result turned over.
+- [damage-passed-for-whole](bug-damage-passed-for-whole.md): A damaged folder gave a part as the whole.
+- [engine-gaps-unmarked](bug-engine-gaps-unmarked.md): Speech that never reached the engine left no mark in the transcript.
+- [file-sent-again](bug-file-sent-again.md): A file that was sent again was *sent* at once, with no other copy.
+- [files-by-an-old-listing](bug-files-by-an-old-listing.md): Files went by an old look at the disk.
+- [guest-chair-order-comes-back](bug-guest-chair-order-comes-back.md): A guest chair's order vanished with her host, and came back later.
+- [guest-visit-lost](bug-guest-visit-lost.md): A host dropped visits, and left a guest off the list.
+- [hands-after-a-fast-clock](bug-hands-after-a-fast-clock.md): A fast clock spoilt the order of hands after its owner had gone.
+- [leave-with-no-host](bug-leave-with-no-host.md): A guest's Leave with no host in reach ended no visit.
+- [leave-with-the-only-copy](bug-leave-with-the-only-copy.md): `leave` succeeded with the only copy.
+- [lone-host-attendance](bug-lone-host-attendance.md): A lone node's attendance stood still, or lacked its user.
+- [marks-wiped](bug-marks-wiped.md): Later orders took `admitted: no` off a visit, or kept it from being set.
+- [misdated-while-alone](bug-misdated-while-alone.md): What a node had dated while it was alone stayed wrong.
+- [names-of-today](bug-names-of-today.md): Old ballots, visits and messages took today's names.
+- [old-files-beside-the-store](bug-old-files-beside-the-store.md): An older version's files beside `store` were passed over.
+- [paused-bridge-untold](bug-paused-bridge-untold.md): Speech that a paused bridge lost was reported by nobody.
+- [plain-removal-hides](bug-plain-removal-hides.md): A removal without `--hide` hid guests, and struck their votes.
+- [program-counted-for-person](bug-program-counted-for-person.md): The attendance counted the program and not the person.
+- [recorder-silent-on-hung-node](bug-recorder-silent-on-hung-node.md): A recording lacked most of a call, and called itself whole.
+- [relay-guests-misdated](bug-relay-guests-misdated.md): A relay's guests were shown as gone since an old cut.
+- [reload-forgets](bug-reload-forgets.md): A reload lost what a dead host had taken.
+- [reply-before-question](bug-reply-before-question.md): A reply stood before its question.
+- [subtitles-stall-recording](bug-subtitles-stall-recording.md): Subtitles on a slow disk froze the picture.
+- [typist-not-told](bug-typist-not-told.md): A captioner who was replaced during a break was not shown her lost words.
+- [upgrade-short-of-room](bug-upgrade-short-of-room.md): An upgrade on a full disk gave a part of the chat.
+- [vote-from-old-folder](bug-vote-from-old-folder.md): An old result passed for the whole one.
+- [vote-part-as-whole](bug-vote-part-as-whole.md): A part of the ballots, or of the chat, passed for the whole after a cut.
+- [watch-recording-ends](bug-watch-recording-ends.md): `watch | ffmpeg` ended for good at a gap of 12 s.
 
 ## Security
 
@@ -220,6 +251,33 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [shared-allowance](bug-shared-allowance.md): One member's endless announcements held up another's.
 - [guest-behind-chat](bug-guest-behind-chat.md): A guest saw no recording sign while a long chat came, and took a part of it for the whole.
 - [appointment-stops-microphone](bug-appointment-stops-microphone.md): Appointing a deputy again could turn its microphone off.
+- [caller-unmuted-by-break](bug-caller-unmuted-by-break.md): A caller was on the air after a mute that its node had missed.
+- [closing-before-is-missing](bug-closing-before-is-missing.md): A closing that had not come put people out.
+- [costly-json](bug-costly-json.md): JSON from a guest stalled its host, and a deep form killed the start page.
+- [day-31](bug-day-31.md): An admission ran out in the middle of a call.
+- [dismissal-overflows](bug-dismissal-overflows.md): A dismissal voided admissions that did not fit its pages.
+- [field-line-starved](bug-field-line-starved.md): A field line that was cut off got no news, and stayed on the air.
+- [fourth-closing](bug-fourth-closing.md): From the fourth closing on, those who were in were put out.
+- [hosts-report](bug-hosts-report.md): A member who was no chair got the chair's report.
+- [late-badge-outlasts-its-roll](bug-late-badge-outlasts-its-roll.md): A stranger passed a link once its roll was let go.
+- [leaver-at-a-newcomer](bug-leaver-at-a-newcomer.md): Somebody who had left passed a lock at a node that had just started.
+- [long-trailer](bug-long-trailer.md): One HTTP request from a stranger aborted a node.
+- [mute-key-lost-in-break](bug-mute-key-lost-in-break.md): A caller's *6 was dropped while the node restarted.
+- [new-link-at-removed-door](bug-new-link-at-removed-door.md): A new link opened at a removed member's web door.
+- [number-passes-for-admitted](bug-number-passes-for-admitted.md): After *Let back in*, any call from that number passed for the vouched person.
+- [old-pin-gets-in](bug-old-pin-gets-in.md): A caller with the old PIN got in when the bridge's node was given the new link.
+- [older-link](bug-older-link.md): An older link sent a guest who had been in to the waiting room.
+- [pin-in-log](bug-pin-in-log.md): The bridge logged the PIN.
+- [put-out-by-a-claim](bug-put-out-by-a-claim.md): A claim that witnesses had gainsaid put members out.
+- [queued-answers](bug-queued-answers.md): Answers that waited their turn filled a node's memory.
+- [recording-notice-lost-on-hold](bug-recording-notice-lost-on-hold.md): A caller on hold was never told of a recording.
+- [removed-number-returns](bug-removed-number-returns.md): A removed caller's number got back in.
+- [served-after-giving-up](bug-served-after-giving-up.md): A node that knew it lacked orders served after 30 s.
+- [silent-guest-unlisted](bug-silent-guest-unlisted.md): A guest who joined in silence was missing from the chair's page.
+- [two-links-two-tabs](bug-two-links-two-tabs.md): Two tabs that came by two links took a guest's seat from each other.
+- [typed-words-as-shortcuts](bug-typed-words-as-shortcuts.md): Words typed after a click turned the microphone and camera on.
+- [unlisted-speaker](bug-unlisted-speaker.md): Somebody was heard and seen, and was on no list.
+- [unnamed-relay](bug-unnamed-relay.md): A relay could not be seen or named from the command line.
 
 ## Late or wrong frames
 
@@ -258,6 +316,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [silent-camera-untold](bug-silent-camera-untold.md): `record` said nothing of a camera that was on but sent no frames.
 - [recorder-in-a-short-cut](bug-recorder-in-a-short-cut.md): `record` did not warn of a shared cut of a few seconds, nor of speech that it missed after an unmute. Cuts of under 2 s are partly open.
 - [several-pps](bug-several-pps.md): An H.264 key frame was given only the last of several parameter sets.
+- [feed-changes-its-marks](bug-feed-changes-its-marks.md): `publish` sent one broken picture when a sender changed how it marks.
 
 ## Blackouts
 
@@ -291,6 +350,12 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [guest-keeps-moving](bug-guest-keeps-moving.md): A guest with a full downlink changed host every few seconds.
 - [crashed-camera-keeps-place](bug-crashed-camera-keeps-place.md): A crashed camera keeps its place for a minute and a half (open).
 - [firefox-guest-by-name](bug-firefox-guest-by-name.md): A guest in Firefox cannot get in by the DNS names in a link (open).
+- [copied-folder-fights](bug-copied-folder-fights.md): A copied folder and its original displaced each other.
+- [field-line-unheard](bug-field-line-unheard.md): A field-line guest who was sending a file was not heard.
+- [ipv6-rejoin](bug-ipv6-rejoin.md): A member with only IPv6 could not come back.
+- [slow-office-gateway](bug-slow-office-gateway.md): One colleague's slow Wi-Fi left a whole office dark.
+- [storage-blocked](bug-storage-blocked.md): A guest whose browser blocks site data could never join.
+- [tunnel-not-taken](bug-tunnel-not-taken.md): A node never turned to the web door.
 
 ## Caps, steady rates and the 98%
 
@@ -333,6 +398,35 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [slow-recovery-one-way](bug-slow-recovery-one-way.md): After the busiest relays are cut one way, some viewers recover late (open).
 - [cut-as-a-cut-heals](bug-cut-as-a-cut-heals.md): A camera is cut when relays that were cut off come back (open).
 - [phone-without-guardians](bug-phone-without-guardians.md): A phone can lose its guardians after a relay has been slow (open).
+
+## Pages, telephones and tools
+
+- [caller-not-told-of-break](bug-caller-not-told-of-break.md): A caller talked to nobody, and was not told.
+- [caller-overwrites-other-vote](bug-caller-overwrites-other-vote.md): A caller's vote changed their ballot on an older question.
+- [certificate-hook](bug-certificate-hook.md): The certificate hook replaced a good file with a broken one.
+- [check-counts-too-many-places](bug-check-counts-too-many-places.md): The forecast counted more places than the nodes would give.
+- [check-says-no-after-restart](bug-check-says-no-after-restart.md): The forecast said no for want of a stranger.
+- [dates-of-downloads](bug-dates-of-downloads.md): Downloads had the wrong day, and a calendar file could not replace the last.
+- [dead-connection-reused](bug-dead-connection-reused.md): After a router's restart nobody could call in for 15 minutes.
+- [desk-makes-wrong-captions](bug-desk-makes-wrong-captions.md): The captioner's desk made wrong captions.
+- [field-line-old-screen](bug-field-line-old-screen.md): A field line showed an old slide with no note.
+- [frozen-page-hears-well](bug-frozen-page-hears-well.md): Reception said that all was well while a member's page was frozen.
+- [ghost-caller](bug-ghost-caller.md): A dead telephone stayed in the meeting.
+- [guest-unhidden-chat](bug-guest-unhidden-chat.md): A guest's page did not show a message again once its author was let back in.
+- [host-opens-abandoned-meeting](bug-host-opens-abandoned-meeting.md): `host` opened a meeting that had been abandoned.
+- [inputs-as-people-give-them](bug-inputs-as-people-give-them.md): Settings, backups and names as people give them were misread.
+- [keys-doubled](bug-keys-doubled.md): A caller's key counted twice, or not at all.
+- [page-small-faults](bug-page-small-faults.md): Smaller faults of the pages.
+- [passing-refusals](bug-passing-refusals.md): Files hung or failed on a refusal that would have passed.
+- [recorder-notices](bug-recorder-notices.md): The page's word on a recording was out of date.
+- [recording-missing-letters](bug-recording-missing-letters.md): A recording showed names as boxes.
+- [refused-offer-breaks-call](bug-refused-offer-breaks-call.md): An offer that the bridge refused left the call without sound.
+- [report-hides-outage](bug-report-hides-outage.md): The report hid an outage.
+- [report-of-another-call](bug-report-of-another-call.md): The report was that of another call.
+- [srtp-move-deafens](bug-srtp-move-deafens.md): A call that moved to another media server had no sound there.
+- [srtp-ninth-source](bug-srtp-ninth-source.md): An encrypted call was unheard from its ninth source on.
+- [struck-captions-stay](bug-struck-captions-stay.md): Struck captions stayed under the tiles.
+- [subtitles-misplaced](bug-subtitles-misplaced.md): Subtitles piled up, flashed by, or kept words that were never saved.
 
 ## The tests
 
