@@ -122,6 +122,23 @@ def vote_cut(r: Room) -> None:
 
 
 @probe
+def vote_closed_twice(r: Room) -> None:
+    """Two vote beyond a cut 15 s after the close, and the deputy on their side then closes too."""
+    r.gather("bcd")
+    given(r.chair("a", "appoint", "c"), "appoint")
+    question = ask(r)
+    given(casts(r, "a", "north"), "vote")
+    all_count(r, "abcd", question, ["north"], "before the cut")
+    with cut_off(r, "cd"):
+        given(r.chair("a", "close-vote"), "close")
+        time.sleep(15)
+        given(casts(r, "c", "south") and casts(r, "d", "south") and r.chair("c", "close-vote"), "the second close")
+    both = lambda name: [shown(r, name, question).get(key) for key in ("late", "disputed")]
+    need(soon(lambda: all(both(name) == [2, [[1, 2, 0, 0, 0, 0, 0, 0]]] for name in "abcd"), 60), "no dispute is shown")
+    all_count(r, "abcd", question, ["north"], "the first result has changed")
+
+
+@probe
 def vote_power(r: Room) -> None:
     """A voter who is cut off loses power as soon as the command has returned."""
     with_disks(r, "b")

@@ -84,6 +84,8 @@ Bytes GuestSession::poll(Instant now) {
   if (now >= status_at_) {
     status_at_ = now + kStatusSpacing;
     Status status;
+    // Fewer than three clocks are no better than the guest's own.
+    if (node_.mesh().linked().size() >= 2) status.date = meeting.members_date();
     for (const auto& [source, track] : node_.guests().shed_for(id_))
       status.streams.push_back({source, track, StreamState::shed});
     // Speech pauses, so nothing else tells a page silence from the loss of every frame.

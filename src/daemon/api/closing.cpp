@@ -10,8 +10,8 @@ namespace {
 
 class Closing {
  public:
-  Closing(Hub& hub, ApiSession& session, meeting::CloseWait wait)
-      : hub_(hub), session_(session), wait_(std::move(wait)) {}
+  Closing(Hub& hub, GiveOrder give, meeting::CloseWait wait)
+      : hub_(hub), give_(std::move(give)), wait_(std::move(wait)) {}
 
   std::optional<ActionReply::Outcome> operator()(Instant now) {
     meeting::Meeting& meeting = hub_.node().meeting();
@@ -20,7 +20,7 @@ class Closing {
       if (!close) return std::nullopt;
       if (!*close) return tl::unexpected{close->error()};
       silent_ = (*close)->out_of_reach;
-      given_ = hub_.act(session_, **close);
+      given_ = give_(**close);
     }
     std::optional<ActionReply::Outcome> outcome = given_->poll(now, meeting);
     if (!outcome || !*outcome || silent_.nodes == 0) return outcome;
@@ -33,7 +33,7 @@ class Closing {
 
  private:
   Hub& hub_;
-  ApiSession& session_;
+  GiveOrder give_;
   meeting::CloseWait wait_;
   meeting::OutOfReach silent_;
   std::optional<ActionReply> given_;
@@ -41,12 +41,12 @@ class Closing {
 
 }  // namespace
 
-ActionReply close_vote(Hub& hub, ApiSession& session, const meeting::Action& close) {
+ActionReply close_vote(Hub& hub, const meeting::Action& close, GiveOrder give) {
   hub.host().read_date();
   Result<meeting::CloseWait> wait =
       meeting::CloseWait::begin(hub.host().now(), hub.node().meeting(), hub.node().id(), close);
   if (!wait) return ActionReply{tl::unexpected{wait.error()}};
-  return ActionReply::once_known(Closing{hub, session, std::move(*wait)});
+  return ActionReply::once_known(Closing{hub, std::move(give), std::move(*wait)});
 }
 
 }  // namespace tidemesh

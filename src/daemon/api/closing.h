@@ -4,7 +4,8 @@
 
 namespace tidemesh {
 
-// Waits for the ballots, and then has the hub close the vote.
-ActionReply close_vote(Hub& hub, ApiSession& session, const meeting::Action& close);
+// Waits for the ballots, and then calls `give` with the close.
+using GiveOrder = std::function<ActionReply(const meeting::Action&)>;
+ActionReply close_vote(Hub& hub, const meeting::Action& close, GiveOrder give);
 
 }  // namespace tidemesh

@@ -7,6 +7,7 @@
 #include "base/algorithms.h"
 #include "client/codec.h"
 #include "daemon/api/api_session.h"
+#include "daemon/api/closing.h"
 #include "daemon/store/state_folder.h"
 #include "files/files.h"
 
@@ -165,6 +166,14 @@ ActionReply Hub::act(ApiSession& session, const meeting::Action& action) {
   // Its user may have been removed, and would be told that a message is on its way which nobody will get.
   if (const Result<> caught_up = node_.meeting().check_caught_up(host_.now()); !caught_up)
     return ActionReply{tl::unexpected{caught_up.error()}};
+  static constexpr const char* kOrderUnsaved = "the order is in force, but is not saved";
+  if (action.verb == Verb::close_vote) {
+    return close_vote(*this, action, [this](const meeting::Action& close) {
+      return once_saved(
+          node_.meeting().act(host_.now(), close).map([](meeting::EntryId) { return done_json(); }),
+          kOrderUnsaved);
+    });
+  }
   if (action.file) {
     const Result<> taken =
         node_.files().check_taken(node_.id(), *action.file).value_or(fail("that file is still being saved"));
@@ -186,7 +195,7 @@ ActionReply Hub::act(ApiSession& session, const meeting::Action& action) {
                    : ActionReply{done_json()};
   if (action.verb != Verb::new_link)
     return once_saved(action.verb == Verb::ask ? done_json("id", message_id(*done)) : done_json(),
-                      "the order is in force, but is not saved");
+                      kOrderUnsaved);
   ActionReply reply = once_saved(
       done_json(), "the link is replaced, and `tidemesh invite` prints the new one, but it is not saved");
   reply.then_give([this](Instant) -> std::optional<ActionReply::Outcome> {
@@ -198,6 +207,8 @@ ActionReply Hub::act(ApiSession& session, const meeting::Action& action) {
 
 ActionReply Hub::act(ApiSession&, const meeting::CaptionRequest& request) {
   host_.read_date();
+  if (const Result<> ready = node_.meeting().check_caught_up(host_.now()); !ready)
+    return ActionReply{tl::unexpected{ready.error()}};
   return ActionReply{node_.meeting().caption(host_.now(), request).map([](uint64_t line) {
     return fmt::format(R"({{"line":{}}})", line);
   })};

@@ -31,10 +31,11 @@ ListedBallot with_name(const Ledger& orders, const Poll& poll, const VisitsByKey
   const Date taken = voter.paper.taken;
   const Attendee* visit = visit_at(visits, voter.id, taken);
   When until = visit != nullptr && visit->latest_end().date > taken ? visit->latest_end() : taken;
-  if (poll.closed) until = {taken, poll.dated ? std::clamp(*poll.closed, taken, until.date) : taken};
+  const When cast{taken, std::min(taken, poll.closed.value_or(kLatestDate))};
+  if (poll.closed) until = poll.dated ? When{taken, std::min(*poll.closed, until.date)} : cast;
   ListedBallot row{voter, visit != nullptr ? visit->name : "",
                    voter.mark > TallyPage::kStruck ? certificate_marked(orders, voter)
-                                                   : certificate_during(orders, voter.id, taken, until)};
+                                                   : certificate_during(orders, voter.id, cast, until)};
   if (voter.paper.name != nullptr) row.name = *voter.paper.name;
   if (row.certificate != nullptr) row.name = row.certificate->as<Certificate>()->name;
   return row;
