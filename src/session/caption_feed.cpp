@@ -26,7 +26,8 @@ bool is_of_this_call(const meeting::Meeting& meeting, meeting::Date time) {
 const CaptionBook::Row* as_news(const CaptionBook& book, const meeting::CaptionTerms& terms,
                                 const CaptionBook::Row& row) {
   const auto term = terms.find(row.order);
-  if (term == terms.end() || !term->second.covers(row.stamp) || book.find(terms, row.order, row.line) != &row)
+  if (term == terms.end() || !term->second.covers(book.written(row)) ||
+      book.find(terms, row.order, row.line) != &row)
     return nullptr;
   const CaptionBook::Row* first = book.repeated_by(terms, row);
   return first != nullptr ? first : &row;
@@ -39,7 +40,7 @@ api::CaptionLine caption_line(const CaptionBook& book, const meeting::CaptionTer
   api::CaptionLine line = to_line(*entry.as<meeting::Caption>(), true);
   line.time = static_cast<int64_t>(book.time_of(row));
   line.after_gap = book.follows_gap(terms, row);
-  line.in_doubt = !terms.at(row.order).covers(row.stamp);
+  line.in_doubt = !terms.at(row.order).covers(book.written(row));
   return line;
 }
 
@@ -52,7 +53,7 @@ bool CaptionFeed::follow_orders(const meeting::Meeting& meeting) {
     const CaptionBook& book = meeting.history().captions();
     if (arrivals_ == 0) arrivals_ = book.arrivals().size();
     for (const CaptionBook::Row* row : book.latest(terms_, Part::latest_call, kLinesAtOnce)) {
-      if (is_of_this_call(meeting, row->time)) untold_.push_back(row);
+      if (is_of_this_call(meeting, book.time_of(*row))) untold_.push_back(row);
     }
   }
   return std::exchange(named_, captioning(log)) != named_;
@@ -61,7 +62,7 @@ bool CaptionFeed::follow_orders(const meeting::Meeting& meeting) {
 void CaptionFeed::follow_book(const meeting::Meeting& meeting) {
   const CaptionBook::Rows& arrivals = meeting.history().captions().arrivals();
   for (const CaptionBook::Row* row : std::span{arrivals}.subspan(std::exchange(arrivals_, arrivals.size()))) {
-    if (is_of_this_call(meeting, row->time)) untold_.push_back(row);
+    if (is_of_this_call(meeting, meeting.history().captions().time_of(*row))) untold_.push_back(row);
   }
 }
 
