@@ -4,7 +4,7 @@
 
 **Cause.** The program ignored missed frames and refusals, read no status, and skipped the time that it had been paused for.
 
-**Fix.** `Transcriber` goes on only as far as it has read, so its own pause loses nothing. It shares `Breaks` and `MissedSpeech` with the recorder, and writes a caption such as `[… 12 s]` for each loss. It sends a line again after a refusal that will pass. Ctrl-C finishes the work, and a second one marks it as missing. The command fails if anything was lost. Bytes that are not UTF-8 are read as Windows-1252.
+**Fix.** `Transcriber` goes on only as far as it has read, so its own pause loses nothing. It shares `Breaks` and `MissedSpeech` with the recorder, and writes a caption such as `[… 12 s]` for each loss. It sends a line again after a refusal that will pass. Ctrl-C finishes the work, and a second one marks it as missing. The command fails if anything was lost, and so does `transcript` for any such mark. Bytes that are not UTF-8 are read as Windows-1252.
 
 **Tests.** `ATranscriber.*`, `ATypedLine.*`.
 

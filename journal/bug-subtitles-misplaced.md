@@ -1,6 +1,6 @@
 # Subtitles piled up, flashed by, or kept words that were never saved
 
-**How it showed.** After the recorder was paused for 21 s, that time's seven subtitles stood at its end. The first piece of a long caption showed for 0.25 s in an MP4. A line that was open during a cut of 35 s stayed as "Send 15", where the transcript had "Send 1500 litres". A line that was open at a change of captioner stayed too, and so did one that was corrected after 15 s.
+**How it showed.** After the recorder was paused for 21 s, that time's seven subtitles stood at its end. The first piece of a long caption showed for 0.25 s in an MP4. A line that was open during a cut of 35 s stayed as "Send 15", where the transcript had "Send 1500 litres". A line that was open at a change of captioner stayed too, and so did one that was corrected after 15 s, or struck by a chair.
 
 **Cause.** A notice was dated when it was read. Cues overlapped, and an MP4 cuts each at the next. The file was only appended to, so a timer decided that a line was final.
 

@@ -59,6 +59,8 @@ std::string Subtitles::text(bool is_last) const {
   };
   std::vector<Cue> shown;
   for (const auto& [id, cue] : cues_) {
+    const auto captioner = captioners_.find(cue.line.order);
+    if (captioner != captioners_.end() && hidden_.contains(captioner->second)) continue;
     const bool counts = cue.line.done || (is_last && cue.line.order == order_);
     if (counts && letters(cue) > 0 && end_of(cue) > 0s) shown.push_back(cue);
   }

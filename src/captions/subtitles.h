@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/time.h"
 #include "client/captions.h"
@@ -15,6 +16,9 @@ class Subtitles {
 
   // The node has sent it between those two times.
   void add(Duration earliest, Duration latest, const api::CaptionNews& news);
+  // Whom each order names, and those whose lines a chair has struck.
+  void note_captioners(std::map<std::string, std::string> by_order) { captioners_.merge(by_order); }
+  void set_hidden(std::set<std::string> ids) { hidden_ = std::move(ids); }
   // The whole file, or nothing. A line that is still being written is only in the last.
   std::string text(bool is_last) const;
 
@@ -26,6 +30,8 @@ class Subtitles {
 
   Duration start_date_;  // by the members' clocks, as far as the notices have shown
   std::string order_;
+  std::map<std::string, std::string> captioners_;
+  std::set<std::string> hidden_;
   std::map<api::CaptionLine::Id, Cue> cues_;
 };
 

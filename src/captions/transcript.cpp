@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include "base/text.h"
+#include "captions/lines.h"
 
 namespace tidemesh::captions {
 namespace {
@@ -32,6 +33,15 @@ Result<Transcript> ask_for_transcript(Client& client, bool of_all_calls) {
     until = api_now() + kPatience;
   }
   return transcript;
+}
+
+Result<> check_for_gaps(std::span<const api::CaptionLine> lines) {
+  if (std::ranges::any_of(lines, &api::CaptionLine::after_gap))
+    return fail("the transcript lacks some lines, where it says so; the captioner's node may have them");
+  if (std::ranges::any_of(lines, is_gap_mark, &api::CaptionLine::text))
+    return fail("the transcript lacks speech that was never captioned, where it has a mark like {}",
+                gap_mark());
+  return {};
 }
 
 std::string transcript_to_text(std::span<const api::CaptionLine> lines) {

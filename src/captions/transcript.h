@@ -16,6 +16,9 @@ struct Transcript {
 // From a running node.
 Result<Transcript> ask_for_transcript(Client& client, bool of_all_calls);
 
+// Fails if lines are missing, or a captioner has marked speech as lost.
+Result<> check_for_gaps(std::span<const api::CaptionLine> lines);
+
 // With local times, and a row for each gap.
 std::string transcript_to_text(std::span<const api::CaptionLine> lines);
 

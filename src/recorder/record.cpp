@@ -101,7 +101,9 @@ class Listener {
   }
   void handle(api::MeetingState state) {
     meeting_ = std::move(state.json);
-    gaps_.note_standing(scene_of(meeting_, grid_).has_value());
+    const std::optional<Scene> scene = scene_of(meeting_, grid_);
+    gaps_.note_standing(scene.has_value());
+    if (scene) subtitles_.put_hidden(scene->hidden);
     choose_scene();
   }
   void handle(api::Captions news) { subtitles_.put(read_until_, api_now(), std::move(news.json)); }

@@ -16,6 +16,7 @@ constexpr Duration kBackAfter = 4s;
 
 Scene read_scene(const nlohmann::json& meeting, bool grid) {
   Scene scene{.title = meeting.value("title", "")};
+  scene.hidden = meeting.value("hidden", std::set<std::string>{});
   std::vector<Scene::Subject> screens, cameras;
   std::optional<PeerId> spotlight;
   for (const nlohmann::json& person : meeting.at("people")) {

@@ -23,7 +23,8 @@ struct Scene {
   std::string title;
   std::map<PeerId, std::string> names;  // of everybody
   std::vector<Subject> subjects;
-  std::vector<PeerId> left_out;  // for want of tiles
+  std::vector<PeerId> left_out;    // for want of tiles
+  std::set<std::string> hidden{};  // the ids of those whose words a chair has struck
 };
 
 // From the local API's `meeting` notice: a shared screen, or else the spotlight, or else all cameras.

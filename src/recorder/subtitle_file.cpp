@@ -20,12 +20,24 @@ void SubtitleFile::put(Instant earliest, Instant latest, std::string notice) {
   notices_.push_back({earliest, latest, std::move(notice)});
 }
 
+void SubtitleFile::put_hidden(const std::set<std::string>& ids) {
+  const std::scoped_lock lock{mutex_};
+  is_hidden_new_ |= std::exchange(hidden_, ids) != ids;
+}
+
 void SubtitleFile::take_notices(const Recording& recording) {
   std::unique_lock lock{mutex_};
   const std::vector<Notice> notices = std::exchange(notices_, {});
+  if (std::exchange(is_hidden_new_, false)) {
+    subtitles_.set_hidden(hidden_);
+    has_changed_ = true;
+  }
   lock.unlock();
-  for (const auto& [earliest, latest, json] : notices)
-    subtitles_.add(recording.length(earliest), recording.length(latest), nlohmann::json::parse(json));
+  for (const auto& [earliest, latest, json] : notices) {
+    const auto news = nlohmann::json::parse(json);
+    subtitles_.note_captioners(news.value("captioners", std::map<std::string, std::string>{}));
+    subtitles_.add(recording.length(earliest), recording.length(latest), news);
+  }
   has_changed_ |= !notices.empty();
 }
 

@@ -19,6 +19,7 @@ class SubtitleFile {
 
   // For the thread that reads the node, which has sent it between those two times.
   void put(Instant earliest, Instant latest, std::string notice);
+  void put_hidden(const std::set<std::string>& ids);
   // For the one that draws. It never waits for the disk, and fails once for each run of writes that do.
   Result<> tend(Instant now, const Recording& recording);
   Result<> finish(const Recording& recording);
@@ -35,6 +36,8 @@ class SubtitleFile {
 
   std::mutex mutex_;
   std::vector<Notice> notices_;
+  std::set<std::string> hidden_;
+  bool is_hidden_new_ = false;
 
   captions::Subtitles subtitles_;
   bool has_changed_ = false;

@@ -54,6 +54,21 @@ TEST(TheSubtitles, SayWhatTheTranscriptDoesHoweverLateItChanges) {
   EXPECT_EQ(subtitles.text(true), "WEBVTT\n\n00:00:00.000 --> 00:00:01.500\nAda: Send 1500\n");
 }
 
+TEST(TheSubtitles, LeaveOutACaptionerWhomAChairHasStruck) {
+  Subtitles subtitles{kNoon};
+  subtitles.note_captioners({{"order", "max"}});
+  subtitles.add(0s, 0s, {kNoon, "order", {line_at(0, 1, "Yes")}});
+  subtitles.set_hidden({"max"});
+  EXPECT_EQ(subtitles.text(true), "");
+  subtitles.set_hidden({"bo"});
+  EXPECT_NE(subtitles.text(true), "");
+}
+
+TEST(TheTranscript, FailsForSpeechThatWasMarkedAsLost) {
+  EXPECT_TRUE(check_for_gaps(std::array{line_at(0, 1, "[… and so on]")}));
+  EXPECT_FALSE(check_for_gaps(std::array{line_at(0, 1, "[… 12 s]")}));
+}
+
 TEST(TheTranscript, SaysWhereLinesAreMissing) {
   std::array lines{line_at(0, 1, "One"), line_at(1000, 2, ""), line_at(2000, 4, "Four")};
   lines[2].after_gap = true;

@@ -44,8 +44,8 @@ Result<> print_transcript(const NodePaths& paths, const CaptionFlags& flags) {
   if (lines.empty() && verdict.value("verdict", "partial") != "partial")
     return fail("this node has seen no captions in its meeting; see docs/captions.md");
   fmt::print("{}", flags.json ? nlohmann::json(lines).dump() + "\n" : captions::transcript_to_text(lines));
-  if (std::ranges::none_of(lines, &api::CaptionLine::after_gap)) return conclude_by(verdict, "transcript");
-  return fail("the transcript lacks some lines, where it says so; the captioner's node may have them");
+  return captions::check_for_gaps(lines).and_then(
+      [&] { return conclude_by(transcript->verdict, "transcript"); });
 }
 
 }  // namespace
