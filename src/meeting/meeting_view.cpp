@@ -74,7 +74,7 @@ View Meeting::lobby() const {
   view.joined = false;
   view.people_partial = !serves_guests() || view.door != DoorMode::open || current_ticket(log_);
   if (view.people_partial) return view;
-  view.recording = signalling(log_, roster_.signallers(Signal::Kind::recording), Signal::Kind::recording);
+  view.recording = roster_.recorders();
   view.head_count = head_count();
   if (roster_.is_large()) return view;
   // As the page counts them.

@@ -33,7 +33,8 @@ requires(!Is<M, Range>) void fields(Coder& code, M& m) {
     code(m.clock, m.caught_up, m.with_badges, m.is_out, m.is_answer, date, m.question, m.answers);
     if constexpr (!std::is_const_v<M>)
       std::tie(m.date, m.is_chairs_date) = std::pair{date / 2, date % 2 == 1};
-    code(m.stay, m.wants_badge, m.gives_badge);
+    code(m.stay, m.wants_badge, m.gives_badge, m.recorder);
+    code.require(m.recorder.size() <= 1);
   }
   if constexpr (Is<M, Aged>) code(Fixed{m.closing}, m.ms);
   if constexpr (Is<M, PassedOn>) code(m.from, m.to, m.is_answer, m.proof);

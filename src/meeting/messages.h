@@ -48,6 +48,9 @@ struct Summary {
   std::array<Holding, kSections> holdings{};
   uint64_t question = 0;  // unless zero, it is answered with the receiver's summary
   uint64_t answers = 0;   // the question that this one answers
+
+  // One of those who record, if any do. So the word that lets a node take part cannot come without the sign.
+  std::vector<PeerId> recorder{};
 };
 
 // The entries of a section whose ids start with the same `digits` hex digits.

@@ -58,6 +58,12 @@ Present Roster::signallers(Signal::Kind kind) const {
   return people;
 }
 
+std::vector<PeerId> Roster::recorders() const {
+  std::vector<PeerId> ids = signalling(log_, signallers(Signal::Kind::recording), Signal::Kind::recording);
+  if (ids.empty() && reported_recorder_) ids.push_back(*reported_recorder_);
+  return ids;
+}
+
 Present Roster::camera_claimants() const {
   Present people = signallers(Signal::Kind::camera);
   std::ranges::copy_if(senders(), std::back_inserter(people), &Member::camera);

@@ -39,6 +39,9 @@ class Roster {
   Present senders() const;
   // Of any kind but `present`.
   Present signallers(Signal::Kind kind) const;
+  // Those who record. Until this node knows who is here, another's word for that stands in.
+  std::vector<PeerId> recorders() const;
+  bool set_reported_recorder(std::optional<PeerId> id) { return std::exchange(reported_recorder_, id) != id; }
   // All who have a camera place, or want one.
   Present camera_claimants() const;
   // Those with the lowest keys, in order: a fair sample that seldom changes.
@@ -62,6 +65,7 @@ class Roster {
   std::set<PeerId> joined_;   // other members
   std::set<PeerId> sending_;  // of those
   std::vector<RunTag> sending_guests_;
+  std::optional<PeerId> reported_recorder_;
 };
 
 // Sorts them by key.

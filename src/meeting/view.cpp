@@ -25,7 +25,7 @@ Crowd crowd_of(const Log& log, const Roster& roster, const Present& present, Dat
   const Cameras cameras = place_cameras(log, present, places(log).value_or(SIZE_MAX));
   Crowd crowd{.hands = signalling(log, present, Signal::Kind::hand),
               .line = cameras.line,
-              .recording = signalling(log, present, Signal::Kind::recording),
+              .recording = roster.recorders(),
               .spotlight = spotlight(log)};
   if (crowd.spotlight && !contains(present, *crowd.spotlight, &Member::id)) crowd.spotlight.reset();
   for (const Member* member : present)

@@ -170,8 +170,7 @@ api::GuestState LocalGuest::state() const {
   state.muted = is_muted(meeting.log(), state.id);
   state.held = stay_->is_held;
   state.hand = signal_of(meeting.log(), *member, Kind::hand) != nullptr;
-  state.recorded =
-      !signalling(meeting.log(), meeting.roster().signallers(Kind::recording), Kind::recording).empty();
+  state.recorded = !meeting.roster().recorders().empty();
   const std::vector<meeting::Vote> votes = meeting.teller().shown_to(state.id);
   const auto open = std::ranges::find_if(votes, [](const meeting::Vote& each) { return !each.closed; });
   if (open == votes.end()) return state;

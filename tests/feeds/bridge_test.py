@@ -58,7 +58,8 @@ class Provider(Meeting):
 
         def head(verb):
             return [f"{verb} {self.contact} SIP/2.0", f"Via: SIP/2.0/TCP 127.0.0.1;branch=z9hG4bK{verb}{number}",
-                    f"From: <sip:{CALLER}@127.0.0.1>;tag=1", self.to, f"Call-ID: {self.call_id}", f"CSeq: {number} {verb}",
+                    f"From: <sip:{CALLER}@127.0.0.1>;tag=1", self.to,
+                    f"Call-ID: {self.call_id}", f"CSeq: {number} {verb}",
                     f"Contact: <sip:caller@127.0.0.1:{self.door.getsockname()[1]};transport=tcp>"]
 
         self.send([*head(method), *more], body)
@@ -86,7 +87,8 @@ class Calls(Provider):
         pin = self.output_of("tidemesh pin").strip()
         self.assertEqual(self.dial(self.offer, "Content-Type: application/sdp"), 200)
         self.key_in(pin)
-        who = self.wait_for(lambda: re.findall(r"Tel. \*789\W+(\w+)", self.run_as("Drone", "tidemesh attendance").stdout))[0]
+        row = re.compile(r"Tel. \*789\W+(\w+)")
+        who = self.wait_for(lambda: row.findall(self.run_as("Drone", "tidemesh attendance").stdout))[0]
         self.assertEqual(self.request("UPDATE"), 501)
         self.assertEqual(self.request("BYE"), 200)
         book = self.wait_for(lambda: list(self.folder.rglob("*.callers")))[0]

@@ -43,6 +43,30 @@ TEST_F(RecordingSign, ALatecomerHasItBeforeTakingPart) {
   EXPECT_EQ(unwarned(di) / 1ms, 0);
 }
 
+class RecordingSignOnALossyLine : public RecordingSign {
+ protected:
+  void deliver(const Laptop& from, Laptop& to, Instant arrived, Datagram& datagram) override {
+    if (&to != &di || luck.unit() > 0.4) Room::deliver(from, to, arrived, datagram);
+  }
+
+  Random luck{1};
+};
+
+TEST_F(RecordingSignOnALossyLine, ComesWithTheWordThatLetsALatecomerIn) {
+  record(bo);
+  pass(1s);
+  Duration time{};
+  for (int times = 0; times < 30; ++times) {
+    start(di);
+    pass(5s, [&] {
+      if (di.run->mesh.is_serving() && !di.run->mesh.linked().empty() && shown_at(di).empty()) time += step;
+    });
+    stop(di);
+    di.disk.clear();
+  }
+  EXPECT_EQ(time / 1ms, 0);
+}
+
 TEST_F(RecordingSign, SoHasOneWhoSleptWhileItWentOn) {
   cy.asleep = true;
   cy.side = 1;
