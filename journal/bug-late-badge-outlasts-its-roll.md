@@ -14,4 +14,6 @@ A roll also marks those whom earlier closings shut out. So to be left off by a c
 
 **Cost.** About 48 bytes for each proviso, on every later roll, and one byte a page. Stored pages have no provisos, and are read as before.
 
+**What failed.** One of 1,000 drawn meetings, 42000272, still kept such a key in. A search that ended at its limit of 24 closings took the rest for cleared. It now goes by the later rolls' provisos.
+
 **Not built.** To keep every roll would have each newcomer fetch them all.

@@ -262,9 +262,11 @@ bool Clearance::clears_continued(Chain& chain, const std::vector<EntryId>& opene
   const bool lacks_one =
       std::ranges::any_of(continues, [&](EntryId name) { return !orders_.find(name) && !was_lifted(name); });
   for (const Entry* earlier : orders_.continued_by(closing)) {
-    if (was_lifted(earlier->name()) || !(lacks_one || contains(continues, earlier->name())) ||
-        ++closings_seen_ > Ledger::kMostClosingsSeen)
+    if (was_lifted(earlier->name()) || !(lacks_one || contains(continues, earlier->name()))) continue;
+    if (++closings_seen_ > Ledger::kMostClosingsSeen) {
+      if (!clears_unknown(chain)) return false;
       continue;
+    }
     note(earlier);
     chain.push_back(earlier);
     const bool is_cleared =

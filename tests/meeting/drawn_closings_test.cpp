@@ -205,6 +205,8 @@ std::vector<uint64_t> seeds() {
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnClosings, testing::ValuesIn(seeds()), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(GainsaidClaim, DrawnClosings, testing::Values(41000012, 41000134, 41000222),
                          testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(LongChain, DrawnClosings, testing::Values(42000272),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace tidemesh::meeting

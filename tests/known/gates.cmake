@@ -1,0 +1,2 @@
+known_cpp_bug(only-the-ignorant meeting OpenGates ANodeThatMeetsOnlyTheIgnorantServesNobodyWhoWasRemoved)
+known_cpp_bug(equally-slow-clocks meeting OpenGates AnIssuerAndAChairWithEquallySlowClocksPassNoStranger)
