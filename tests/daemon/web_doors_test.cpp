@@ -90,6 +90,8 @@ TEST_F(WebDoors, AreTakenWhenUdpComesInButDoesNotGetOut) {
   const RunningNode ben = start(2, join), cy = start(3, join), tom = start(4, join);
   ASSERT_TRUE(eventually([&] { return tom.status().links == 3; }));
   drop("ip daddr != 198.18.0.4 ip saddr 198.18.0.4 meta l4proto udp");
+  // As from members who seek it, but with no lucky pause.
+  const Process knocks{"while sleep 0.2; do echo knock >/dev/udp/198.18.0.4/7400; done"};
   EXPECT_TRUE(goes_by_a_door(tom)) << tom.err();
 }
 
