@@ -10,4 +10,6 @@
 
 **Test.** `page.counted`, and `page.record_button`.
 
-**Cost.** A node that is restarted with no `--name`, and is used with no page, counts only from its first message, hand or track.
+**What failed.** The first fix ended the node's stay with its visit. A tester showed that the next lock then put out a node whose tab was closed or never opened, and its callers with it. So a node from the command line now keeps its stay until *Leave*. And plain `tidemesh join` with a saved name counts from its start, as the manual had promised.
+
+**Cost.** After `host` or `join LINK` with no `--name`, a node that is used with no page counts only from its first message, hand or track. After plain `join`, the program is still counted before its person presses *Join*.

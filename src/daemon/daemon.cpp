@@ -75,7 +75,11 @@ class Daemon {
     keeper_.emplace(folder_, loop_.node(), invitation_,
                     [this] { asio::post(io_, [this] { loop_.turn_soon(); }); });
     loop_.hub().save_with(*keeper_);
-    if (!options_.waits_for_join && !options_.is_relay) loop_.hub().presence().expect_commands();
+    if (!options_.waits_for_join && !options_.is_relay) {
+      loop_.hub().presence().expect_commands();
+      loop_.hub().host().read_date();
+      loop_.node().meeting().stay_until_leave(host_now());
+    }
     calls_.emplace(options_.state, invitation_.secret, loop_.node().overseer().timeline());
     spdlog::info("listening on UDP {}", bound_.to_string());
     if (const std::optional<Rate> cap = loop_.hub().status().cap; cap && !options_.cap)
@@ -400,8 +404,11 @@ Result<> run_node(const NodeOptions& options) {
   if (!folder) return tl::unexpected{folder.error()};
   Result<ChosenMeeting> meeting = choose_meeting(options, *folder);
   if (!meeting) return tl::unexpected{meeting.error()};
+  const bool goes_back_by_name =
+      !options.hosts && !options.invitation && folder->load_name().value_or(user_name()) != user_name();
   // With no name given, its person has yet to come through the page's lobby.
-  meeting->config.joined = !options.waits_for_join && !options.is_relay && (options.name || !options.page);
+  meeting->config.joined =
+      !options.waits_for_join && !options.is_relay && (options.name || !options.page || goes_back_by_name);
   meeting->config.is_relay = options.is_relay;
   meeting->config.read_history = folder->open_history(meeting->invitation);
   folder->append_unmoved_history(meeting->invitation, meeting->config.saved);

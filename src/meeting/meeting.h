@@ -98,6 +98,8 @@ class Meeting {
   // Whether a person takes part at this node. Otherwise it only relays, and hosts guests.
   void set_joined(Instant now, bool joined);
   bool is_joined() const { return is_joined_; }
+  // No lock puts it out, or its guests, because nobody has joined yet or the last page has been closed.
+  void stay_until_leave(Instant now);
   // Its last page was closed then, or never. If none comes back, that is when the visit has ended.
   void set_unattended_since(Instant since) { visits_.set_unattended_since(since); }
   // This visit is about to end because the program or its page was stopped, which may be only to restart it.
@@ -272,6 +274,7 @@ class Meeting {
   std::string title_to_give_;
   bool is_joined_;
   bool is_relay_;
+  bool stays_until_leave_ = false;
   bool was_stopped_ = false;
 
   Instant date_set_at_;

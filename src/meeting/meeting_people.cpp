@@ -32,7 +32,7 @@ void Meeting::set_joined(Instant now, bool joined) {
     std::ignore = author_.raise_hand(moment(now), false);
     visits_.say_goodbye(history_moment(now));
   }
-  if (!is_relay_)
+  if (!is_relay_ && (joined || !was_stopped_ || !stays_until_leave_))
     joined ? doorkeeper_.begin_stay(door_moment(now)) : doorkeeper_.end_stay(door_moment(now), was_stopped_);
   is_joined_ = joined;
   was_stopped_ = false;
@@ -41,6 +41,11 @@ void Meeting::set_joined(Instant now, bool joined) {
   cameras_stale_ = floor_changed_ = true;
   ++changes_;
   follow_log(now);
+}
+
+void Meeting::stay_until_leave(Instant now) {
+  stays_until_leave_ = true;
+  if (!is_joined_) doorkeeper_.begin_stay(door_moment(now));
 }
 
 // The chairs see only people at the door, so a relay passes for one until it is let in.

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { enter, launch, openTab } from "./harness/browser";
-import { scratchFolder, startNode, tidemesh } from "./harness/nodes";
+import { scratchFolder, startNode, stop, tidemesh } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 
 void test("a node that is given no name", async (t) => {
@@ -18,7 +18,8 @@ void test("a node that is given no name", async (t) => {
     >;
     return String(state[list]!.map(({ name }) => name));
   };
-  const node = await startNode(t, scratchFolder(), "join", link);
+  const folder = scratchFolder();
+  const node = await startNode(t, folder, "join", link);
   const page = await openTab(await launch(t));
 
   await t.test("knocks only after Join, under the name that was typed", async () => {
@@ -43,5 +44,26 @@ void test("a node that is given no name", async (t) => {
     });
     assert.ok(Date.parse(ended) < closedAt + 7000, "the time that was allowed for a reload does not count");
     assert.equal(await names("people"), "Ada");
+  });
+
+  await t.test("attends at once if plain `join` takes it back under its name", async (t) => {
+    await stop(node.child);
+    await startNode(t, folder, "join");
+    await eventually("he is in", async () => (await names("people")) === "Ada,Ben");
+  });
+
+  await t.test("is not put out by a lock that comes after its tab was closed", async (t) => {
+    const isListed = async (): Promise<boolean> => (await names("people")).includes("Cy");
+    await tidemesh(chair, "chair", "door", "open");
+    const { page: address } = await startNode(t, scratchFolder(), "join", link);
+    const tab = await page.context().newPage();
+    await enter(tab, address, "Cy");
+    await eventually("she is in", isListed);
+    await tab.goto("about:blank");
+    await eventually("her visit is over", async () => !(await isListed()));
+    await tidemesh(chair, "chair", "door", "locked");
+    await enter(tab, address, "Cy");
+    await tab.locator("#locked").waitFor();
+    await eventually("she is back", isListed);
   });
 });
