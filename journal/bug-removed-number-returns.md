@@ -4,7 +4,7 @@
 
 **Cause.** A number was barred only if its call saw the removal. The bar was in memory, and was out of the table while the next call lasted.
 
-**Fix.** The bridge notes every call's id under a mark of its number, on the disk (`CallerBook`). The node tells it who is removed, now and at each change. A call is refused or ended if an earlier one from its number is removed. Somebody who was in the meeting on another line when it began does not count as earlier, since an office's lines share a number.
+**Fix.** The bridge notes every call's id under a mark of its number, on the disk (`CallerBook`). The node tells it who is removed, now and at each change. A call is refused or ended if an earlier one from its number is removed. Somebody who was on another line when it began does not count as earlier, outside a break, since an office's lines share a number. At first only those who were already in were spared, and a tester of the fix had a colleague hung up on who had waited at the door with the removed one.
 
 **Not taken.** Keys that follow from the number would need no file, but a forged number could then pass for somebody who was admitted.
 

@@ -40,6 +40,7 @@ class Dialogue {
   const std::string& digits() const { return digits_; }
   const api::GuestState& state() const { return state_; }
   bool is_in() const { return stage_ == Stage::joined && state_.standing == api::GuestStanding::admitted; }
+  bool is_interrupted() const { return inside_ && state_.standing == api::GuestStanding::catching_up; }
   bool is_on_hold() const { return is_on_hold_; }
   bool microphone() const { return microphone_; }
   // The one test of whether what they say may go to the meeting.

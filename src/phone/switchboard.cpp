@@ -231,10 +231,10 @@ void Switchboard::make_guest(CallId id, Call& call) {
     name = fmt::format("{} ({})", masked_name(call.number), count);
   const std::optional<Mac> line = CallerBook::line_of(link_.secret, call.number);
   for (const CallerBook::Row& row : line ? book_.calls_from(*line) : std::vector<CallerBook::Row>{}) {
-    const auto other =
-        std::ranges::find(calls_, row.id, [](const auto& each) { return each.second.dialogue.state().id; });
-    // The lines of an office share a number, and somebody who is in the meeting on another is somebody else.
-    const bool is_another = other != calls_.end() && other->second.dialogue.is_in() &&
+    const auto other = std::ranges::find(calls_, row.id, [](const auto& each) { return each.second.person; });
+    // The lines of an office share a number. Whoever is on another is somebody else, unless a break may be
+    // hiding their removal.
+    const bool is_another = other != calls_.end() && !other->second.dialogue.is_interrupted() &&
                             !removed_.contains(row.id) && !breaks_.is_on(Break::Kind::cut_off);
     if (!is_another) call.earlier.push_back(row.id);
   }
@@ -244,7 +244,8 @@ void Switchboard::make_guest(CallId id, Call& call) {
   }
   call.guest = {.number = id, .key = secrets_.next(), .name = name};
   call.link = link_.to_string();
-  if (line) book_.add(*line, local_guest_identity(call.guest->key).id());
+  call.person = local_guest_identity(call.guest->key).id();
+  if (line) book_.add(*line, call.person);
   out_.report(name + " has keyed in the PIN");
 }
 

@@ -67,6 +67,7 @@ class Switchboard {
     std::optional<api::SetGuest> guest{};  // once it has given the PIN
     std::string link{};                    // whose PIN that was
     std::vector<PeerId> earlier{};         // who else it may be: those who have called from its number
+    PeerId person{};
     bool is_known_to_node = false;
     std::optional<api::GuestState>
         state{};  // the node's latest, which does not hold while the node is silent

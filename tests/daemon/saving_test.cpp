@@ -354,6 +354,14 @@ TEST_F(SmallDisk, AMeetingFoundedWhileItIsFullIsSavedOnceThereIsRoom) {
   EXPECT_EQ(state_of(again)["organiser"], true);
 }
 
+TEST_F(SmallDisk, ACaptionThatItHasNoRoomForIsNotConfirmed) {
+  const RunningNode host{kHost + kLocal, state};
+  ASSERT_EQ(tell(host, "chair captioner " + host.status().id.to_string()).exit_code, 0);
+  ASSERT_EQ(run("echo Hello | tidemesh caption --state " + state).exit_code, 0);
+  fill();
+  expect_complaint(run("seq -f %0110g 40 | tidemesh caption --state " + state), "saved");
+}
+
 TEST_F(SmallDisk, AFolderForWhichThereWasNoRoomIsMadeLater) {
   run("touch /run/disk/filler{1..64}");
   Process host{fmt::format("exec {}{} --state {}", kHost, kLocal, state)};

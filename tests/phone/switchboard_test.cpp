@@ -324,6 +324,14 @@ TEST_F(Calls, OfOthersGoOnWhenOneWithTheSameOrNoNumberIsRemoved) {
   EXPECT_EQ(guests.size(), 4);
 }
 
+TEST_F(Calls, OfColleaguesWhoWaitedTogetherAreNotEndedTogether) {
+  call(1, pin());
+  set(GuestStanding::waiting);
+  call(2, pin());
+  remove(guests.at(1).key);
+  EXPECT_TRUE(guests.contains(2));
+}
+
 TEST_F(Calls, AreToldOfANodeThatHangsOrIsCutOff) {
   call(1, pin());
   set(GuestStanding::admitted);

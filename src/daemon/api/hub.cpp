@@ -209,9 +209,15 @@ ActionReply Hub::act(ApiSession&, const meeting::CaptionRequest& request) {
   host_.read_date();
   if (const Result<> ready = node_.meeting().check_caught_up(host_.now()); !ready)
     return ActionReply{tl::unexpected{ready.error()}};
-  return ActionReply{node_.meeting().caption(host_.now(), request).map([](uint64_t line) {
-    return fmt::format(R"({{"line":{}}})", line);
-  })};
+  meeting::Meeting& meeting = node_.meeting();
+  const Result<uint64_t> line = meeting.caption(host_.now(), request);
+  if (!line) return ActionReply{tl::unexpected{line.error()}};
+  const std::string json = fmt::format(R"({{"line":{}}})", *line);
+  if (!request.done || !keeper_) return ActionReply{json};
+  const meeting::CaptionBook::Row* row = meeting.history().captions().last_before(
+      captioning(meeting.log()).value().order, node_.id(), *line + 1);
+  if (row == nullptr || row->line != *line) return ActionReply{fail("this node could not keep that caption")};
+  return ActionReply::once_message_is_saved(host_.now(), *keeper_, json, row->id);
 }
 
 ActionReply Hub::act(ApiSession&, SpreadRequest) {
