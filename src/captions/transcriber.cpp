@@ -105,6 +105,7 @@ void Transcriber::cut_speech(Instant until) {
 
 void Transcriber::follow_losses() {
   for (const Break::Kind kind : {Break::Kind::node_silent, Break::Kind::cut_off}) {
+    if (kind == Break::Kind::cut_off && breaks_.awaits_others()) continue;
     if (const std::optional<Instant> since = breaks_.since(kind)) note_gap({}, *since, cause_of(kind));
   }
   // The node keeps the speech while this program is held up, and says what it missed of members who come

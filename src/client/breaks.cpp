@@ -46,7 +46,7 @@ void Breaks::note_status(Instant now, const Status& status) {
   is_asking_ = false;
   read_until_ = asked_at_;
   set(Break::Kind::node_silent, false, from, now);
-  has_been_linked_ |= status.links > 0;
+  has_been_linked_ |= status.links > 0 || status.out_of_touch > 0;
   // Whoever is beyond that link may have begun to speak, and news of that would not have come either.
   const bool has_lost_link =
       std::exchange(links_lost_, status.links_lost).value_or(UINT64_MAX) < status.links_lost;

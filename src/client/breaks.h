@@ -39,6 +39,8 @@ class Breaks {
   std::optional<Instant> since(Break::Kind kind) const {
     return is_on(kind) ? std::optional{open_.at(kind)} : std::nullopt;
   }
+  // It is cut off only in that it has met nobody yet. It may be the first to come.
+  bool awaits_others() const { return !has_been_linked_; }
   // The application was held up, and the node may hold more for it than its socket has shown.
   bool has_backlog() const { return read_until_ < woke_at_ && !is_on(Break::Kind::node_silent); }
   // Gives each break when it is found, and again when it is over.

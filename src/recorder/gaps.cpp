@@ -31,7 +31,10 @@ void Gaps::collect() {
   for (const auto& [kind, loss] : {std::pair{Break::Kind::node_silent, Loss::node_silent},
                                    {Break::Kind::cut_off, Loss::out_of_meeting},
                                    {Break::Kind::out_of_touch, Loss::out_of_touch}}) {
-    if (const std::optional<Instant> since = breaks_.since(kind)) note({}, loss, now_ - *since);
+    const std::optional<Instant> since = breaks_.since(kind);
+    // To be the first to come is worth a warning. It is a loss only if nobody has come by the end.
+    const bool is_early = kind == Break::Kind::cut_off && breaks_.awaits_others();
+    if (since) add_to(found_, {{}, loss, is_early ? kLongAgo : *since, is_early ? kLongAgo : now_});
   }
   while (breaks_.poll()) {
   }

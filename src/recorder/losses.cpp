@@ -66,6 +66,7 @@ void add_to(Losses& losses, const Lack& lack) {
 }
 
 void LossReport::Spans::add(Duration from, Duration to) {
+  if (to < from) return;
   spans_.insert(std::ranges::upper_bound(spans_, std::pair{from, to}), {from, to});
   const auto pause_before = [this](size_t at) { return spans_[at].first - spans_[at - 1].second; };
   while (spans_.size() > 1) {
@@ -89,7 +90,6 @@ std::string LossReport::Spans::to_string() const {
 std::optional<std::string> LossReport::note(const PeerId& source, const std::string& name, Loss loss,
                                             Duration from, Duration to) {
   from = std::max(from, Duration{});
-  to = std::max(to, from);
   all_.add(from, to);
   const bool is_nobodys = loss >= Loss::out_of_touch;
   if (entries_.size() >= kMostEntries && !is_nobodys && !entries_.contains({source, loss}))
@@ -106,8 +106,10 @@ std::optional<std::string> LossReport::note(const PeerId& source, const std::str
 std::vector<std::string> LossReport::lines() const {
   std::vector<std::string> lines;
   lines.reserve(entries_.size());
-  for (const auto& [which, entry] : entries_)
+  for (const auto& [which, entry] : entries_) {
+    if (entry.spans.to_string().empty()) continue;
     lines.push_back(fmt::format("at {}: {}", entry.spans.to_string(), entry.words));
+  }
   return lines;
 }
 

@@ -48,7 +48,8 @@ void add_to(Losses& losses, const Lack& lack);
 // All that a recording lacks, and where in the file.
 class LossReport {
  public:
-  // Gives a line for the user when it is the first of its source and kind.
+  // Gives a line for the user when it is the first of its source and kind. One that was over before
+  // the file began gives only that.
   std::optional<std::string> note(const PeerId& source, const std::string& name, Loss loss, Duration from,
                                   Duration to);
 

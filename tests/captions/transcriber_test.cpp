@@ -102,6 +102,14 @@ TEST_F(ATranscriber, MarksACutAndSpeechThatWasMissed) {
   EXPECT_THAT(finish(), testing::AllOf(Contains("[… 5 s]"), Contains(testing::Truly(is_gap_mark)).Times(2)));
 }
 
+TEST_F(ATranscriber, MarksNothingForBeingTheFirstToCome) {
+  status = {};
+  say_words(5, false);
+  status = {.joined = true, .links = 1};
+  say_words(1);
+  EXPECT_THAT(finish(), ElementsAre("word"));
+}
+
 TEST_F(ATranscriber, MarksWhatItCutsOff) {
   words = std::string(1000, 'a');
   say_words(1);
