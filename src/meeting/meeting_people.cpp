@@ -24,6 +24,13 @@ std::optional<Duration> left_unnoted(const Log& log, const Attendance& attendanc
   return std::chrono::milliseconds{ago};
 }
 
+std::string name_of(const GuestBook& guests, const PeerId& id) {
+  for (const Hosting* guest : guests.here()) {
+    if (guest->pass.who == id) return guest->pass.name;
+  }
+  return "";
+}
+
 }  // namespace
 
 void Meeting::set_joined(Instant now, bool joined) {
@@ -111,8 +118,9 @@ Result<> Meeting::submit(Instant now, Entry entry) {
   } else if (entry.as<Caption>()) {
     outcome = history_.submit_caption(now, entry);
   } else if (entry.as<Ballot>()) {
-    outcome =
-        check_standing(standing(now)).and_then([&] { return teller_.take(history_moment(now), entry); });
+    outcome = check_standing(standing(now)).and_then([&] {
+      return teller_.take(history_moment(now), entry, name_of(visits_.guests(), entry.author));
+    });
   } else {
     if (entry.as<Signal>() && entry.as<Signal>()->on) visits_.guests().make_known(entry.author);
     tell_of_own_guests(now);
