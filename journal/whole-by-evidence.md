@@ -42,6 +42,10 @@ Loss costs most: a lost letter holds its branch up for 0.4 s.
 ## What failed
 
 - A loss was at first always noted in the log. A file that was moved away and put back then stayed a loss. Now only damage to the log is noted, since the history's file goes on showing its own.
+- A drawn meeting, seed 122, had a crashed run sealed from a history that was damaged since. Such a run now stays open.
+- A tester of this change cut two of five off in a vote, until the call ended. On the next day they were left out, and the wrong winner passed for whole. Now a run counts while the latest question is of its call, and is named in a note after that. An older question's result can still lack its ballots, with exit 0 and that note.
+- On a busy machine a live node was called silent after 5 s. By reading, that test had killed it before its first write and then given it a history, which passed for a lost log. That now takes a visit in the history. Besides, one that the mesh still lists now gets all 10 s, and one that is heard makes the answer partial.
+- `file get NAME` at first exited 3 with the file saved. That read as a lost file after any crash.
 
 ## Left
 

@@ -9,8 +9,6 @@ namespace {
 
 using Kind = Verdict::Kind;
 
-// For a run that the mesh takes for alive, and that no wave reaches. A link takes a second or two to come up.
-constexpr Duration kAnswersWithin = 5s;
 // In a rush somebody has always just come. Such a run was not known at the question.
 constexpr Duration kNewcomersCountFor = 1s;
 // From a goodbye to the seal, over a thin line.
@@ -33,6 +31,30 @@ std::string names_of(std::span<const Silent> nodes) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
+std::vector<RunBook::Key> open_runs(const History& history, const Log& log,
+                                    const std::function<bool(RunTag)>& is_accounted) {
+  std::vector<RunBook::Key> runs = history.runs().unsealed();
+  // Those of releases that wrote no seals, and those that an old copy of their folder has sealed.
+  for (const auto& [id, run] : history.attendance().may_have_more()) runs.emplace_back(run, id);
+  std::erase_if(
+      runs, [&](const RunBook::Key& key) { return is_accounted(key.first) || log.is_removed(key.second); });
+  sort_unique(runs);
+  return runs;
+}
+
+// Until there is a later question or caption, such an answer is about the call that had the last. Or zero.
+Date date_of_call_asked_about(Matter matter, const History& history, const Log& log) {
+  Date latest = 0;
+  if (matter == Matter::votes) {
+    for (const Entry& question : log.all<Question>()) latest = std::max(latest, question.stamp);
+  }
+  if (matter == Matter::transcript) {
+    const auto lines = history.archive().between(Section::captions, {}, kBeyondAll);
+    if (!lines.empty()) latest = lines.back().position.first;
+  }
+  return latest;
+}
+
 }  // namespace
 
 bool Meeting::is_in_touch(RunTag run) const {
@@ -44,13 +66,7 @@ bool Meeting::is_in_touch(RunTag run) const {
 // an earlier call: members saw it go and most are here again, or a whole later call has been held without it.
 std::vector<RunBook::Key> Meeting::unaccounted_runs(const std::function<bool(RunTag)>& is_accounted) const {
   const RunBook& book = history_.runs();
-  std::vector<RunBook::Key> runs = book.unsealed();
-  // Those of releases that wrote no seals, and those that an old copy of their folder has sealed.
-  for (const auto& [id, run] : history_.attendance().may_have_more()) runs.emplace_back(run, id);
-  std::erase_if(
-      runs, [&](const RunBook::Key& key) { return is_accounted(key.first) || log_.is_removed(key.second); });
-  sort_unique(runs);
-
+  std::vector<RunBook::Key> runs = open_runs(history_, log_, is_accounted);
   const Date today = members_date();
   const Date missed_a_call = book.missed_a_call_before(today);
   std::erase_if(runs, [&](const RunBook::Key& key) {
@@ -139,20 +155,45 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) co
        "it is incomplete until this node has got it all from the others; try again in a moment"}};
   if (own == Standing::catching_up || !log_.organiser() || !found.holds(mesh_.self().run, asked_at))
     return fetching;
-  std::vector<RunBook::Key> runs = unaccounted_runs([&](RunTag run) { return found.holds(run, asked_at); });
+  const auto has_answered = [&](RunTag run) { return found.holds(run, asked_at); };
+  std::vector<RunBook::Key> runs = unaccounted_runs(has_answered);
+  std::vector<RunBook::Key> of_earlier_calls;
+  std::ranges::set_difference(open_runs(history_, log_, has_answered), runs,
+                              std::back_inserter(of_earlier_calls));
+  const Date call = date_of_call_asked_about(matter, history_, log_);
+  std::ranges::copy_if(of_earlier_calls, std::back_inserter(runs), [&](const RunBook::Key& key) {
+    const Date last_sign = history_.runs().find(key)->last_sign;
+    return std::max(call, last_sign) < std::min(call, last_sign) + RunBook::kCallIsOverAfter;
+  });
   if (found.ended_wide >= asked_at + kNewcomersCountFor && !is_list_partial()) {
     std::erase_if(runs, [&](const RunBook::Key& key) {
       return history_.runs().find(key)->known_at > found.ended_wide && is_in_touch(key.first);
     });
   }
   if (!runs.empty() && found.ended_wide < asked_at) return fetching;
+  // One that is heard and has not answered is busy, and not silent.
+  const auto is_heard = [&](const RunBook::Key& key) {
+    const std::optional<Peer> peer = mesh_.find(key.first);
+    return peer && mesh_.link(*peer).up && mesh_.link(*peer).heard_at > asked_at;
+  };
+  const auto may_be_sending = [&](const RunBook::Key& key) {
+    return is_in_touch(key.first) &&
+           !history_.fetcher(matter == Matter::chat ? Section::chat : Section::visits).is_complete();
+  };
+  if (std::ranges::any_of(runs, is_heard) || std::ranges::any_of(runs, may_be_sending)) return fetching;
   if (std::optional<Finding> gap = find_gap(matter)) return std::move(*gap);
 
   // Others may have met meanwhile, unless it has seen them all go and has listened ever since.
   const bool is_alone =
       mesh_.linked().empty() && !replicator_.freshness().is_in_touch() &&
       (history_.runs().knows_others_than(mesh_.self().id) || !log_.is_chair(mesh_.self().id));
-  if (runs.empty() && !is_alone) return {{Kind::whole}, {}};
+  if (runs.empty() && !is_alone) {
+    Verdict whole{Kind::whole, "", nodes_of(of_earlier_calls)};
+    if (!whole.silent.empty())
+      whole.why =
+          "earlier calls may lack what only these held, who fell silent then: " + names_of(whole.silent);
+    return {std::move(whole), {}};
+  }
 
   const bool may_answer = std::ranges::any_of(runs, [&](const RunBook::Key& key) {
     return is_in_touch(key.first) || history_.runs().find(key)->last_sign + kSealComesWithin > members_date();
@@ -162,7 +203,7 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) co
   if (!runs.empty())
     verdict.why += fmt::format("{}there is no word from {}", verdict.why.empty() ? "" : ", and ",
                                names_of(verdict.silent));
-  return {std::move(verdict), may_answer && !mesh_.linked().empty() ? kAnswersWithin : Duration{}};
+  return {std::move(verdict), may_answer && !mesh_.linked().empty() ? Verdict::kLongestWait : Duration{}};
 }
 
 std::optional<Verdict> Meeting::verdict(Matter matter, Instant asked_at, Instant now) const {

@@ -15,7 +15,7 @@ constexpr size_t kMostListed = 50;
 nlohmann::ordered_json verdict_to_json(const meeting::Verdict& verdict) {
   nlohmann::ordered_json json;
   json["verdict"] = kKinds[static_cast<size_t>(verdict.kind)];
-  if (!verdict.is_whole()) json["why"] = verdict.why;
+  if (!verdict.why.empty()) json["why"] = verdict.why;
   if (!verdict.silent.empty()) json["silent_count"] = verdict.silent.size();
   for (const meeting::Silent& each : verdict.silent | std::views::take(kMostListed))
     json["silent"].push_back(

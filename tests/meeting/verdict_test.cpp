@@ -144,6 +144,21 @@ TEST_F(AnAnswer, OrInTheNextCall) {
   expect_all(seats[1], whole, 500ms);
 }
 
+TEST_F(AnAnswer, ButNotTheResultOfTheCallInWhichItFellSilent) {
+  ASSERT_TRUE(seats[0]->act(now, {.verb = Action::Verb::ask, .text = "Move the depot?"}));
+  pass(1s);
+  seats[3].side = 1;
+  pass(2min);
+  end_call();
+  begin_call({0, 1, 2});
+  EXPECT_THAT(silent_at(seats[1]), ElementsAre("N3"));
+
+  ASSERT_TRUE(seats[0]->act(now, {.verb = Action::Verb::ask, .text = "Move it back?"}));
+  const Verdict later = ask(seats[0], Matter::votes);
+  EXPECT_EQ(later.kind, whole);
+  EXPECT_THAT(later.why, testing::HasSubstr("N3"));
+}
+
 TEST_F(AnAnswer, AlsoIfItTookOneOfItsMessagesWithIt) {
   const Post second{seats[3]->self().run, 1, 0, "N3", "Hello again"};
   ASSERT_TRUE(give(seats[1].run->meeting,
@@ -190,6 +205,17 @@ TEST_F(AnAnswer, NorOnTheNextDayAtTheSmallSideOfACut) {
   EXPECT_THAT(silent_at(seats[3]), UnorderedElementsAre("N0", "N1", "N2"));
 }
 
+TEST_F(AnAnswer, DoesNotCallANodeSilentThatOnlyStalls) {
+  seats[3].is_paused = true;
+  const Instant asked_at = now;
+  std::optional<Verdict> verdict;
+  for (; !verdict; pass(step)) {
+    seats[3].is_paused = now < asked_at + 5500ms;
+    verdict = seats[0]->verdict(Matter::chat, asked_at, now);
+  }
+  EXPECT_EQ(verdict->kind, whole) << verdict->why;
+}
+
 TEST_F(AnAnswer, StaysPartialHoweverLongABacklogTakes) {
   seats[3].run->mesh.set_strength(now, Rate::from_kbps(400), true);
   seats[3].side = 1;
@@ -218,7 +244,7 @@ TEST_F(AnAnswer, IsPartialFromADamagedFolderUntilAMemberWhoWasThereHasRefilledIt
   for (int round = 0; round < 2; ++round, end_call(), begin_call({0, 4})) {
     pass(40s);
     expect_all(seats[0], partial);
-    EXPECT_THAT(silent_at(newcomer), testing::Contains("N0"));
+    expect_all(newcomer, partial);
   }
 
   start(seats[1]);

@@ -52,7 +52,7 @@ std::string composed(const std::string& name) {
   return text ? reinterpret_cast<const char*>(text.get()) : name;
 }
 
-// A silent node may have sent another file of that name, so `take` may be followed by that verdict.
+// A silent node is no reason to fail: a file that was sent must outlast its sender.
 Result<> with_file(NodePaths paths, const std::string& which,
                    const std::function<Result<>(const Json&)>& take) {
   std::map<std::string, Json> fitting;  // by id
@@ -70,7 +70,8 @@ Result<> with_file(NodePaths paths, const std::string& which,
     return fail("another file may have that name, so get this one by its id, {:.{}}: {}", only, kListedOfAnId,
                 complete.error().message);
   }
-  if (fitting.size() == 1) return take(fitting.begin()->second).and_then([&] { return complete; });
+  if (!complete) fmt::print(stderr, "Another file may have that name: {}.\n", complete.error().message);
+  if (fitting.size() == 1) return take(fitting.begin()->second);
   if (fitting.empty()) return fail("the chat has no such file; `tidemesh file list` shows those that it has");
   return fail("{} files fit that; name one by its id, which `tidemesh file list` shows", fitting.size());
 }

@@ -17,6 +17,7 @@ Result<> conclude_by(const nlohmann::json& answer, std::string_view what) {
   const std::string verdict = answer.value("verdict", "");
   if (Result<> written = flush_output(); !written) return written;
   if (verdict == "whole") {
+    if (answer.contains("why")) fmt::print(stderr, "Note: {}.\n", answer.value("why", ""));
     if (answer.value("alone", false))
       fmt::print(stderr, "No other member is here, and this is the {} of all who are known to have been.\n",
                  what);

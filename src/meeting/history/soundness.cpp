@@ -18,7 +18,8 @@ void Soundness::restore(ByteView log, const Key& meeting, bool is_short, bool fo
   const auto is_new = [](uint64_t found, uint64_t made_good) { return found != 0 && found != made_good; };
   condition_ = saved_;
   if (log.empty() && !founder) condition_.state = Condition::State::empty;
-  if ((log.empty() && archive_.arrivals() > 0) || is_new(damage_.of_log, saved_.made_good.of_log))
+  // A node saves its log before its first visit.
+  if ((log.empty() && archive_.size(Section::visits) > 0) || is_new(damage_.of_log, saved_.made_good.of_log))
     condition_.state = Condition::State::damaged;
   // A log that has been begun afresh may be damaged again, and by as much.
   if (damage_.of_log == 0) condition_.made_good.of_log = 0;
