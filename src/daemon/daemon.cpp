@@ -170,10 +170,8 @@ class Daemon {
     const auto& [chain, key] = options_.certificate;
     if (options_.https.has_value() == chain.empty())
       return fail("give both --https and --certificate, or neither");
-    loop_.hub().choose_web_door_with([this](Instant now) -> std::optional<DoorName> {
-      if (!check_doors(now)) return std::nullopt;
-      return door_check_.doors().empty() ? DoorName{} : door_check_.doors().front();
-    });
+    loop_.hub().choose_web_doors_with({std::bind_front(&Daemon::check_doors, this),
+                                       std::bind_front(&https::DoorCheck::doors, &door_check_)});
     if (options_.https)
       return loop_.open_web_door(*options_.https, {chain, key.empty() ? chain : key}, options_.most_guests);
     if (invitation_.web_doors.empty()) return {};

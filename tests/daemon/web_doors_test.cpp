@@ -69,6 +69,7 @@ TEST_F(WebDoors, ThatOfARemovedMemberIsInNoLink) {
   EXPECT_TRUE(eventually([&] { return ask(amara, "invite").starts_with("https://one.example.org/#"); }));
   ask(amara, "chair remove " + one.status().id.to_string());
   EXPECT_THAT(ask(amara, "chair new-link"), StartsWith("https://two.example.org/#tidemesh1_"));
+  EXPECT_EQ(Invitation::parse(amara.invitation()).value().web_doors.size(), 1);
 
   ask(amara, "leave");
   amara.wait();

@@ -273,18 +273,13 @@ ActionReply Hub::act(ApiSession&, const OrganiserKeyRequest& request) {
   return once_saved(done_json(), "the key is out of use, but may still be on the disk");
 }
 
-bool Hub::check_web_doors() {
-  if (!choose_web_door_) return true;
-  web_door_ = choose_web_door_(host_.now());
-  return web_door_.has_value();
-}
+bool Hub::check_web_doors() { return !web_doors_ || web_doors_->check(host_.now()); }
 
 Result<std::string> Hub::invitation() const {
   if (!node_.meeting().has_current_link())
     return fail("a chair has replaced the link; ask them for the new one");
   Invitation fresh = node_.invitation(kDoorsForAPerson);
-  std::ranges::stable_partition(fresh.web_doors, [this](const DoorName& door) { return door == web_door_; });
-  if (web_door_ == DoorName{}) fresh.web_doors.clear();  // all are of removed members
+  if (web_doors_) fresh.web_doors = web_doors_->for_links();
   return fresh.to_string();
 }
 

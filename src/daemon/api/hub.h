@@ -38,10 +38,11 @@ class Hub {
   // From then on, what is to last is confirmed only once that keeper has written it. A node with none has no
   // disk.
   void save_with(MeetingKeeper& keeper) { keeper_ = &keeper; }
-  // From then on, links name first the web door that `choose` gives. It gives none until it has tried them.
-  void choose_web_door_with(std::function<std::optional<DoorName>(Instant)> choose) {
-    choose_web_door_ = std::move(choose);
-  }
+  struct WebDoors {
+    std::function<bool(Instant)> check;  // false until it has tried them
+    std::function<std::vector<DoorName>()> for_links;
+  };
+  void choose_web_doors_with(WebDoors doors) { web_doors_ = std::move(doors); }
   // Tells the clients that asked it to leave how that went.
   void report_leaving(const Result<>& outcome);
   bool was_asked_to_leave() const;
@@ -93,8 +94,7 @@ class Hub {
   Node& node_;
   MeetingKeeper* keeper_ = nullptr;
   Host host_;
-  std::function<std::optional<DoorName>(Instant)> choose_web_door_;
-  std::optional<DoorName> web_door_;
+  std::optional<WebDoors> web_doors_;
   Duration deadline_;
   Presence presence_;
   ApiClock api_clock_;
