@@ -10,4 +10,6 @@
 
 **Cost.** A call that sends no sound is ended if its provider is down for 50 s.
 
+**Still open.** The node does not yet use the time in `lose_guest`, so the visit ends when the call is given up: up to 90 s after it was last heard.
+
 **Found by** a tester of the connectors.

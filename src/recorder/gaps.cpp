@@ -60,7 +60,10 @@ void Gaps::note_status(const Status& status, const std::vector<PeerId>& cameras)
   if (std::exchange(voices_capped_, status.voices_capped).value_or(UINT64_MAX) < status.voices_capped)
     note({}, Loss::many_voices, 1s);
   Losses losses;
-  if (is_out_) losses.insert({PeerId{}, Loss::out_of_meeting});
+  // The first to come catches up with the second, as if it had just started.
+  const bool is_early = breaks_.is_on(Break::Kind::cut_off) && breaks_.awaits_others();
+  has_been_in_ &= !is_early;
+  if (is_out_ && !is_early) losses.insert({PeerId{}, Loss::out_of_meeting});
   for (const StreamStatus& stream : status.streams) {
     if (is_failing(stream.state) && stream.track == Track::video && contains(cameras, stream.source))
       losses.insert({stream.source, Loss::missed_video});
