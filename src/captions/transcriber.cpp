@@ -55,6 +55,7 @@ void Transcriber::handle(const api::Frame& frame) {
   if (!is_listening() || frame.info.codec != Codec::opus || track_of(frame.stream) != Track::speech) return;
   missed_.note_played(frame);
   const Instant sent_at = std::min(frame.sent_at, frame.read_at);
+  heard_at_ = sent_at;
   cut_speech(sent_at);
   const Duration sent = sent_at - start_;
   if (!mixer_.add(frame.source, mixer_.samples_in(sent - frame.info.capture_lead), frame.data, sent))
@@ -121,7 +122,10 @@ void Transcriber::follow_losses() {
     // A mark for the node's own break could not go anywhere before that is over.
     const bool is_long = speaker != PeerId{} && gap.to - gap.from >= kLongestUnmarked;
     if (is_listening() && now_ < gap.to + kGapEndsAfter && !is_long) return false;
-    unsent_.push_back({speaker, gap.from, gap_mark(gap.to - gap.from)});
+    // If the talk has gone on here and the others never came back, it is they who have missed it.
+    const bool went_on_here =
+        speaker == PeerId{} && breaks_.is_on(Break::Kind::cut_off) && heard_at_ > gap.from + kLongestSilence;
+    if (!went_on_here) unsent_.push_back({speaker, gap.from, gap_mark(gap.to - gap.from)});
     return true;
   });
 }

@@ -68,6 +68,7 @@ class Transcriber {
   MissedSpeech missed_;
   Instant now_;
   Instant start_;  // of the mixer's time
+  Instant heard_at_ = kLongAgo;
   Instant stopped_at_ = kNever;
   Duration lag_{};
   PeerId self_;

@@ -215,7 +215,7 @@ void Dialogue::handle_timeout(Instant now) {
   if (now >= give_up_at_) return end(stage_ == Stage::keying ? Prompt::no_entry : Prompt::unavailable);
   if (!reminder_ || now < remind_at_) return;
   // Those who go on among themselves are not talked over for good.
-  const bool is_known = reminder_ == Prompt::cut_off && now >= cut_off_at_ + kLongestInterruption;
+  const bool is_known = reminder_ == Prompt::cut_off && now >= cut_off_at_ + kReminderGap;
   remind_at_ = now + (is_known ? kLongestInterruption : kReminderGap);
   if (stage_ == Stage::keying) digits_.clear();
   say(*reminder_);

@@ -110,6 +110,13 @@ TEST_F(ATranscriber, MarksNothingForBeingTheFirstToCome) {
   EXPECT_THAT(finish(), ElementsAre("word"));
 }
 
+TEST_F(ATranscriber, OnlyWarnsIfTheTalkGoesOnAtItsNodeAndTheOthersStayAway) {
+  status = {.joined = true, .out_of_touch = 1};
+  say_words(8);
+  EXPECT_EQ(finish(), std::vector<std::string>(8, "word"));
+  EXPECT_FALSE(transcriber.is_whole());
+}
+
 TEST_F(ATranscriber, MarksWhatItCutsOff) {
   words = std::string(1000, 'a');
   say_words(1);
