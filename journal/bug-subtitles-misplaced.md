@@ -12,4 +12,6 @@
 
 **Cost.** About 100 kB written each 5 s after an hour of speech. A crash now loses 5 s of subtitles, where it lost 15 to 30.
 
+**Still open.** The recorder leaves out the lines of a captioner whom the state lists as `hidden`. But that lists only those who have written in the chat, so the struck lines of any other stay in the file.
+
 **Found by** testers of the connectors and of the clients, and one who played a coordinator.
