@@ -44,6 +44,10 @@ class Roster {
   bool set_reported_recorder(std::optional<PeerId> id) { return std::exchange(reported_recorder_, id) != id; }
   // All who have a camera place, or want one.
   Present camera_claimants() const;
+  // Those of them whose nodes are suspected, and have had the time to refute that.
+  std::span<const PeerId> missed_claimants() const { return missed_claimants_; }
+  // Returns whether those have changed.
+  bool follow_silence(Instant now);
   // Those with the lowest keys, in order: a fair sample that seldom changes.
   Present sample(size_t count) const;
 
@@ -66,6 +70,8 @@ class Roster {
   std::set<PeerId> sending_;  // of those
   std::vector<RunTag> sending_guests_;
   std::optional<PeerId> reported_recorder_;
+  std::map<RunTag, Instant> suspected_since_;  // of the claimants
+  std::vector<PeerId> missed_claimants_;
 };
 
 // Sorts them by key.
