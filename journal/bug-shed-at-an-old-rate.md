@@ -6,7 +6,7 @@
 
 **Fix.** A member announces its camera's ceiling, and a camera that is not fetched counts for no more than that. Trying a shed camera now and then would have filled the line each time, and cost speech.
 
-**Cost.** Two bytes in a camera's announcement, and an announcement when its ceiling changes.
+**Cost.** Two bytes in the announcement of a camera whose ceiling is not the usual 400 kbit/s, and an announcement when its ceiling changes.
 
 **What is left.** A guest's ceiling is not announced, so its camera still waits for the downlink's estimate to lapse.
 

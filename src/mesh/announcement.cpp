@@ -19,6 +19,9 @@ constexpr uint8_t kHasGuestsFlag = 0x10;
 constexpr uint8_t kNoGuestsFlag = 0x20;
 constexpr uint8_t kUnconfirmedFlag = 0x04;
 constexpr uint8_t kHistoryFlag = 0x40;
+constexpr uint8_t kCeilingFlag = 0x80;
+constexpr uint8_t kAnchorCountMask = 0x03;
+constexpr uint64_t kUsualCeilingKbps = 400;  // which goes without saying
 
 uint8_t strength_step(Rate upload) {
   return static_cast<uint8_t>(
@@ -48,13 +51,16 @@ void write_signed_part(Writer& out, const Announcement& announcement) {
          (earlier.empty() ? 0 : kEarlierRunsFlag));
   out.u8(static_cast<uint8_t>(member.name.size()));
   out.bytes({reinterpret_cast<const uint8_t*>(member.name.data()), member.name.size()});
+  const auto ceiling_kbps = static_cast<uint64_t>(std::ceil(member.ceiling.kbps()));
+  const bool tells_ceiling = member.camera && ceiling_kbps != kUsualCeilingKbps;
   out.u8(static_cast<uint8_t>(
-      member.anchors.size() | (member.relays_only ? kRelaysOnlyFlag : 0) |
-      (member.has_guests ? kHasGuestsFlag : 0) | (member.takes_guests ? 0 : kNoGuestsFlag) |
-      (member.reach_unconfirmed ? kUnconfirmedFlag : 0) | (member.brings_history ? kHistoryFlag : 0)));
+      member.anchors.size() | (tells_ceiling ? kCeilingFlag : 0) |
+      (member.relays_only ? kRelaysOnlyFlag : 0) | (member.has_guests ? kHasGuestsFlag : 0) |
+      (member.takes_guests ? 0 : kNoGuestsFlag) | (member.reach_unconfirmed ? kUnconfirmedFlag : 0) |
+      (member.brings_history ? kHistoryFlag : 0)));
   for (const RunTag anchor : member.anchors) out.u32(static_cast<uint32_t>(anchor));
   out.varint(member.speech_frames);
-  if (member.camera) out.varint(static_cast<uint64_t>(std::ceil(member.ceiling.kbps())));
+  if (tells_ceiling) out.varint(ceiling_kbps);
   out.u8(static_cast<uint8_t>(announcement.addresses.size()));
   for (const Address& address : announcement.addresses) write_address(out, address);
   if (earlier.empty()) return;
@@ -110,15 +116,17 @@ Announcement Announcement::read(Reader& in) {
   member.takes_guests = !(anchors & kNoGuestsFlag);
   member.reach_unconfirmed = anchors & kUnconfirmedFlag;
   member.brings_history = anchors & kHistoryFlag;
-  member.anchors.resize(
-      anchors & ~(kRelaysOnlyFlag | kHasGuestsFlag | kNoGuestsFlag | kUnconfirmedFlag | kHistoryFlag));
-  if (member.anchors.size() > kMaxAnchors) in.reject();
+  member.anchors.resize(anchors & kAnchorCountMask);
+  static_assert(kAnchorCountMask == kMaxAnchors);
   for (RunTag& anchor : member.anchors) anchor = RunTag{in.u32()};
   const uint64_t speech_frames = in.varint();
   if (speech_frames > UINT32_MAX) in.reject();
   member.speech_frames = static_cast<uint32_t>(speech_frames);
-  const uint64_t ceiling_kbps = member.camera ? in.varint() : 0;
-  if (ceiling_kbps > UINT32_MAX) in.reject();
+  uint64_t ceiling_kbps = member.camera ? kUsualCeilingKbps : 0;
+  if (anchors & kCeilingFlag) {
+    ceiling_kbps = in.varint();
+    if (!member.camera || ceiling_kbps == kUsualCeilingKbps || ceiling_kbps > UINT32_MAX) in.reject();
+  }
   member.ceiling = Rate::from_kbps(static_cast<uint32_t>(ceiling_kbps));
   result.addresses.resize(read_up_to(in, kMaxAddresses));
   for (Address& address : result.addresses) address = read_address(in);

@@ -30,6 +30,7 @@ void Node::Parts::follow_track(Instant now, Track which) {
 void Node::Parts::announce_tracks(Instant now) {
   if (now < announce_at) return;
   announce_at = kNever;
+  if (track(Track::video).sent && camera_range) mesh.set_ceiling(camera_range->max);
   mesh.set_tracks(now, track(Track::video).sent, track(Track::speech).sent, thumbnail_rate > Rate{},
                   speech_frames);
   speakers.invalidate();
@@ -42,10 +43,12 @@ void Node::set_camera(Instant now, std::optional<RateRange> range) {
   const bool was_sent = camera.sent;
   camera.on = range.has_value();
   p.camera_range = range;
-  if (range) p.mesh.set_ceiling(range->max);
   p.meeting.set_signal(now, meeting::Signal::Kind::camera, camera.on);
   p.follow_track(now, Track::video);
-  if (was_sent && camera.sent) p.rates->set_camera(now, range);
+  if (was_sent && camera.sent) {
+    p.rates->set_camera(now, range);
+    p.mesh.set_ceiling(range->max);
+  }
   if (camera.on && !camera.sent) p.events.emplace_back(TargetRate{});
   set_thumbnail(now, p.thumbnail_rate);
 }
