@@ -4,7 +4,8 @@
 
 **Cause.** The stall detector remembers 128 gaps, and one such frame has more datagrams. So the quiet after each passed for a stall, which puts requests off.
 
-**Fix.** A node that has lately been silent for a third of the time takes no silence for a stall.
+**Fix.** A node that has lately spent a third of its time in such silences takes none for a stall.
+A first form counted every silence, which by reading blinds a node for 2 s after a quiet spell. `lines/upload-failover` failed with it.
 
 **Test.** `Stalls.TheQuietAfterEachLargeFrameIsNone`.
 

@@ -27,7 +27,8 @@ void StallDetector::on_datagram(Instant now) {
   const Duration gap = now - std::exchange(heard_at_, now);
   const double gap_ms = to_ms(std::min(gap, kLongestStall));
   share_ += ((gap > kNoticedBeyond && is_stall(gap)) - share_) * gap_ms / to_ms(kMemory);
-  silent_share_ += ((gap > kNoticedBeyond) - silent_share_) * gap_ms / to_ms(kSilenceMemory);
+  const bool follows_burst = gap > kNoticedBeyond && gap_ms > kUsualGaps * usual_gap_ms_;
+  silent_share_ += (follows_burst - silent_share_) * gap_ms / to_ms(kSilenceMemory);
   usual_gap_ms_ += (gap_ms - usual_gap_ms_) / kGapsRemembered;
 }
 
