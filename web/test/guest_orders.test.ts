@@ -66,7 +66,7 @@ void test("a guest's page", async (t) => {
       await page.keyboard.press("Enter");
       await page.locator("#title", { hasText: "Given once" }).waitFor();
       await stop(host.child, "SIGKILL");
-      await page.getByText("has gone").first().waitFor();
+      await page.locator("#summary", { hasText: "Not connected" }).waitFor();
       await page.getByRole("radio", { name: "Locked" }).click();
       await page.getByText("That may not have been done").waitFor();
       await startMember(t, "Cy", "join", link);
