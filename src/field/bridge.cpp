@@ -45,7 +45,7 @@ struct Bridge::Line {
   Bytes news;  // that has yet to be sent
   std::optional<StreamId> screen;
   Stills stills;
-  Bytes still;  // the same
+  Bytes still;                   // the same
   std::optional<Motion> motion;  // as the page was told
 
   void forget_screen() {
@@ -200,7 +200,8 @@ void Bridge::fill(Instant now, GuestId id, const std::function<Bytes()>& poll_ne
     if (line.still.empty() && line.screen && screens_.at(*line.screen).stalls_at != kNever) {
       const Screen& screen = screens_.at(*line.screen);
       const Motion motion = now < screen.stalls_at ? moving : stalled;
-      line.still = std::exchange(line.motion, motion) == motion ? line.stills.next(screen.kept) : Bytes{motion};
+      line.still =
+          std::exchange(line.motion, motion) == motion ? line.stills.next(screen.kept) : Bytes{motion};
       if (!line.still.empty()) Writer{line.still}.u32(static_cast<uint32_t>(short_id(screen.source)));
     }
     if (line.still.empty()) return;

@@ -42,7 +42,8 @@ void GuestTransfers::handle(Instant now, guest::GuestId id, ByteView message) {
   Guest& guest = guests_.try_emplace(id, Guest{FileSession{node_.files()}}).first->second;
   if (const std::optional<uint32_t> transfer = transfer_begun_by(*request)) {
     if (!guest.requests.has(now))
-      return tell(id, {*transfer, api::Transfer::Stage::failed, 0, "you are sending too fast; wait a moment"});
+      return tell(id,
+                  {*transfer, api::Transfer::Stage::failed, 0, "you are sending too fast; wait a moment"});
     guest.requests.spend(now, kTransferSpacing);
   }
   FileSession& session = guest.session;
@@ -67,7 +68,8 @@ void GuestTransfers::handle(Instant now, guest::GuestId id, ByteView message) {
 void GuestTransfers::send_news(Instant now, guest::GuestId id, Guest& guest) {
   if (!admitted(id)) {
     const Result<> caught_up = node_.meeting().check_caught_up(now);
-    guest.session.fail_all(caught_up ? Error{"files are only for those who are in the meeting"} : caught_up.error());
+    guest.session.fail_all(caught_up ? Error{"files are only for those who are in the meeting"}
+                                     : caught_up.error());
   }
   for (const api::Transfer& news : guest.session.poll_news(now)) tell(id, news);
 }
@@ -76,7 +78,8 @@ void GuestTransfers::tell(guest::GuestId id, const api::Transfer& news) {
   Bytes bytes;
   api::encode(news, bytes);
   // Nothing more is kept for one that asks and never reads.
-  if (webrtc::Sctp* association = association_(id); association && association->reliable_bytes() < kMostUnreadBytes)
+  if (webrtc::Sctp* association = association_(id);
+      association && association->reliable_bytes() < kMostUnreadBytes)
     association->send({guest::file_channel, std::move(bytes)});
 }
 
