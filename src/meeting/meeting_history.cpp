@@ -44,6 +44,11 @@ void Meeting::review_hidden() {
   std::vector<PeerId> hidden;
   std::ranges::copy_if(authors, std::back_inserter(hidden),
                        [&](const PeerId& id) { return log_.is_hidden(id); });
+  for (const Entry* order : log_.orders().all_on({kTopic<Captioner>})) {
+    const PeerId& who = order->as<Captioner>()->who;
+    if (log_.is_hidden(who) && std::ranges::find(hidden, who) == hidden.end()) hidden.push_back(who);
+  }
+  std::ranges::sort(hidden);
   changes_ += hidden != hidden_;
   hidden_ = std::move(hidden);
 }

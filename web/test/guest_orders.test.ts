@@ -40,7 +40,6 @@ void test("a guest's page", async (t) => {
   await t.test("drops a hidden author's words, and shows them again once they are let back in", async () => {
     await chair("admit", "Max");
     await open(page, "Chat");
-    await tidemesh(writer.state, "chat", "The ford is open");
     const message = page.locator("#chat-list").getByText("The ford is open");
     await chair("captioner", "Max");
     const desk = await openTab(browser);
@@ -49,11 +48,16 @@ void test("a guest's page", async (t) => {
     await desk.keyboard.press("Enter");
     await page.locator("#notices").getByRole("button", { name: "Show captions" }).click();
     const caption = page.locator('#caption-lines [aria-hidden="false"]');
-    for (const words of [message, caption]) await words.waitFor();
-    await chair("remove", "Max", "--hide");
-    for (const words of [message, caption]) await words.waitFor({ state: "detached" });
-    await chair("admit", "Max");
-    for (const words of [message, caption]) await words.waitFor();
+    for (const words of [caption, message]) {
+      if (words === message) await tidemesh(writer.state, "chat", "The ford is open");
+      await words.waitFor();
+      await chair("remove", "Max", "--hide");
+      await words.waitFor({ state: "detached" });
+      await desk.locator("#outside").waitFor();
+      await chair("admit", "Max");
+      await words.waitFor();
+      await desk.locator("#meeting").waitFor();
+    }
   });
 
   await t.test(
