@@ -200,6 +200,12 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [vote-from-old-folder](bug-vote-from-old-folder.md): An old result passed for the whole one.
 - [vote-part-as-whole](bug-vote-part-as-whole.md): A part of the ballots, or of the chat, passed for the whole after a cut.
 - [watch-recording-ends](bug-watch-recording-ends.md): `watch | ffmpeg` ended for good at a gap of 12 s.
+- [captions-lost-on-full-disk](bug-captions-lost-on-full-disk.md): Captions were confirmed that no disk had.
+- [corrected-order-takes-a-record](bug-corrected-order-takes-a-record.md): An order whose date is corrected can pass for earlier than a call that was dated ahead.
+- [false-missed-speech](bug-false-missed-speech.md): A latecomer was told that it had missed speech from before it came.
+- [gates-left-open](bug-gates-left-open.md): Ways past the door that are still open.
+- [guest-behind-still-upload](bug-guest-behind-still-upload.md): A still queue on a guest's uplink makes its frames late (open).
+- [recording-sign-lost](bug-recording-sign-lost.md): A latecomer on a lossy line could speak before it was shown the recording.
 
 ## Security
 
@@ -317,6 +323,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [recorder-in-a-short-cut](bug-recorder-in-a-short-cut.md): `record` did not warn of a shared cut of a few seconds, nor of speech that it missed after an unmute. Cuts of under 2 s are partly open.
 - [several-pps](bug-several-pps.md): An H.264 key frame was given only the last of several parameter sets.
 - [feed-changes-its-marks](bug-feed-changes-its-marks.md): `publish` sent one broken picture when a sender changed how it marks.
+- [guest-path-turns-lopsided](bug-guest-path-turns-lopsided.md): A guest played frames late when its path turned lopsided.
 
 ## Blackouts
 
@@ -356,6 +363,13 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [slow-office-gateway](bug-slow-office-gateway.md): One colleague's slow Wi-Fi left a whole office dark.
 - [storage-blocked](bug-storage-blocked.md): A guest whose browser blocks site data could never join.
 - [tunnel-not-taken](bug-tunnel-not-taken.md): A node never turned to the web door.
+- [dead-microphones-count](bug-dead-microphones-count.md): Crashed members' microphones kept living speakers off the air.
+- [large-frames-unrepaired](bug-large-frames-unrepaired.md): Large frames were not asked for again.
+- [long-deadline-fills-gateway](bug-long-deadline-fills-gateway.md): With a long deadline, a gateway dropped a fast stream's frames.
+- [long-deadline-stops-tile](bug-long-deadline-stops-tile.md): With a long deadline, a change of tile size stopped the picture.
+- [shed-at-an-old-rate](bug-shed-at-an-old-rate.md): A camera that was shed during a screen share stayed shed.
+- [slow-direct-path](bug-slow-direct-path.md): A slow direct path was never gone round in a small meeting.
+- [thin-anchor](bug-thin-anchor.md): One member's low cap held a walled camera at its floor.
 
 ## Caps, steady rates and the 98%
 
