@@ -36,10 +36,11 @@ void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {
   const Member& self = context_.mesh.self();
   if (guest.referrals.poll_new_anchors(self.anchors) && self.reach == Reach::cone) send_greeting(id, guest);
   guest.stated_need = ping.need;
-  if (ping.wall != Duration{}) guest.last_hop.add_wall_reading(now, ping.wall);
   guest.last_hop.add_queue_bound(now, ping.most_queue);
   Pong pong{ping.number, now, meeting_.next_stamp(now), guest.is_outdated ? 0ms : price_for(guest),
             need_of(guest)};
+  if (ping.wall != Duration{})
+    pong.took = guest.last_hop.add_wall_reading(now, ping.wall, context_.mesh.wall_leads());
   guest.least_ways = pong.least = pong.price ? least_ways_of(guest) : Ways{};
   outbox_.push_back({id, pong, now + 1s, true});
   if (pong.price) guest.offer_lasts_until = now + kOfferLasts;

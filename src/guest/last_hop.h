@@ -23,8 +23,9 @@ class LastHop {
  public:
   // Call it several times a second. `own` is this node's wall clock.
   void add(Instant now, const LineReport& report, const WallLeads& own);
-  // A ping has come that left when the guest's wall clock showed this.
-  void add_wall_reading(Instant now, Duration reading);
+  // A ping has come that left when the guest's wall clock showed this. least() follows a path that turns
+  // lopsided only seconds later, so the guest must hold this round trip to what is returned.
+  WallTiming add_wall_reading(Instant now, Duration reading, const WallLeads& own);
   // That ping's `most_queue`.
   void add_queue_bound(Instant now, Duration most);
 
@@ -50,8 +51,9 @@ class LastHop {
   Duration base_ = Duration::max();
   bool was_level_ = false;  // a later queue casts no doubt on the base
   std::vector<Duration> queue_bounds_;
-  Duration queue_on_uplink_ = Ping::kAnyQueue;        // at most, by those
-  Ways witnessed_{Duration::max(), Duration::max()};  // the least ever, since a clock may have been stepped
+  Duration queue_on_uplink_ = Ping::kAnyQueue;          // at most, by those
+  Ways witnessed_{Duration::max(), Duration::max()};    // the least ever, since a clock may have been stepped
+  std::array<bool, WallLeads{}.size()> was_witness_{};  // in the last period
 
   // Of the present period. Each time is the least.
   Instant period_ends_ = kLongAgo;

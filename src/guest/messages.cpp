@@ -169,6 +169,9 @@ Bytes encode(const Notice& notice) {
                           write_need(out, m.need);
                           write_us(out, m.least.up);
                           write_us(out, m.least.down);
+                          if (m.took.least > m.took.most) return;
+                          write_us(out, m.took.least);
+                          write_us(out, m.took.most);
                         },
                         [&](const Answer& m) { out.u8(static_cast<uint8_t>(m.verdict)); },
                         [&](const Media& m) { out.bytes(m.bytes); },

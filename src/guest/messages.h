@@ -28,6 +28,12 @@ struct Ways {
   Duration up{};  // from the guest to its host
   Duration down{};
 };
+// How long one ping took by the wall clocks. A host whose clock was stepped has two opinions of that. With no
+// witness, these limit nothing.
+struct WallTiming {
+  Duration least = 1h;
+  Duration most{};
+};
 struct Ping {
   static constexpr Duration kAnyQueue = 255ms;
 
@@ -111,6 +117,7 @@ struct Pong {
   std::optional<Duration> price;
   Rate need{};   // what that seat takes, or zero if unknown
   Ways least{};  // see last_hop.h
+  WallTiming took{};
 };
 struct Answer {
   enum class Verdict : uint8_t { taken_in, no_room };

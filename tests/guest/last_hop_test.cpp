@@ -11,9 +11,13 @@ class AGuestsLastHop : public testing::Test {
  protected:
   static constexpr Duration kWallLead = 1'000'000s;
 
+  WallTiming ping(Duration up) {
+    return hop_.add_wall_reading(now_, now_.time_since_epoch() + kWallLead + wall_error_ - up,
+                                 {kWallLead, std::nullopt});
+  }
   void time_for(Duration time, Duration up, Duration down) {
     for (const Instant end = now_ + time; now_ < end; now_ += 100ms) {
-      hop_.add_wall_reading(now_, now_.time_since_epoch() + kWallLead + wall_error_ - up);
+      ping(up);
       hop_.add(now_, {.least_rtt = up + down, .timings = std::exchange(timings_, {})},
                {kWallLead, std::nullopt});
       hop_.add_queue_bound(now_, most_queue_);
@@ -181,6 +185,18 @@ TEST_F(AGuestsLastHop, WallClocksShowThatItIsLopsidedAndAStepDoesNotUndoThat) {
   wall_error_ = -25ms;
   time_for(10s, 5ms, 55ms);
   EXPECT_EQ(ways(), of(4ms, 29ms));
+}
+
+TEST_F(AGuestsLastHop, RightWallClocksTimeEachPingAtOnceAndWrongOnesNone) {
+  time_for(10s, 50ms, 50ms);
+  EXPECT_EQ(ping(5ms).least, WallTiming{}.least);
+  wall_error_ = -500ms;
+  time_for(10s, 50ms, 50ms);
+  EXPECT_EQ(ping(95ms).most, 0ms);
+  wall_error_ = 0ms;
+  time_for(10s, 50ms, 50ms);
+  EXPECT_EQ(ping(5ms).least, 5ms);
+  EXPECT_EQ(ping(195ms).most, 195ms);
 }
 
 }  // namespace

@@ -328,3 +328,14 @@ test("a clock gains the least time that each way takes, until the node takes tha
   clock.learn(asked, 1100, 200);
   assert.deepEqual(bounds(), [979, 1021]);
 });
+
+test("a path that turns lopsided moves neither bound on the node's clock", () => {
+  const clock = new NodeClock(0);
+  const asked = { page: 0, wall: 0 };
+  for (const up of [50, 5, 95]) {
+    clock.learn(asked, 1000 + up, 100, { up: 49, down: 49 }, { least: up, most: up });
+    assert.ok(clock.nodeNow(0) <= 1000 && clock.nodeNow(0) >= 998, `what it sends, at ${up} ms up`);
+    const most = clock.aheadAtMost(asked);
+    assert.ok(most >= 1000 && most <= 1002, `what it plays, at ${up} ms up`);
+  }
+});

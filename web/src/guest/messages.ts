@@ -1,7 +1,7 @@
 // What a guest and its host say to each other beside the local API: see "Guests" in docs/protocol.md.
 
 import { concat, Reader, write } from "../node/bytes";
-import { NO_WAYS, type Ways } from "../node/clock";
+import { NO_WAYS, NO_WITNESS, type WallTiming, type Ways } from "../node/clock";
 import { TRACKS } from "../node/messages";
 import type { PeerId, Size, Track } from "../node/model";
 import { type Address, readAddress } from "./invitation";
@@ -89,6 +89,7 @@ export type Told =
       priceMs: number;
       needKbps: number | null;
       least: Ways;
+      took: WallTiming;
     }
   | { type: "refer"; doors: Door[] }
   | { type: "laneTerms"; terms: LaneTerms }
@@ -133,6 +134,7 @@ export function readTold(bytes: Bytes): Told | null {
         priceMs: from.empty ? Infinity : from.u32() / 1000,
         needKbps: from.empty ? null : from.u16(),
         least: from.empty ? NO_WAYS : { up: from.u32() / 1000, down: from.u32() / 1000 },
+        took: from.empty ? NO_WITNESS : { least: from.u32() / 1000, most: from.u32() / 1000 },
       };
     case 2:
       return { type: "answer", verdict: VERDICTS[from.u8()] ?? "no_room" };

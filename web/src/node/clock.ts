@@ -18,6 +18,13 @@ export interface Ways {
 }
 export const NO_WAYS: Ways = { up: 0, down: 0 };
 
+/** How long one question took to the node, by the two wall clocks. */
+export interface WallTiming {
+  least: number;
+  most: number;
+}
+export const NO_WITNESS: WallTiming = { least: Infinity, most: 0 };
+
 export const readClocks = (): Reading => ({ page: performance.now(), wall: Date.now() });
 
 /** The page's clock may stand still during sleep, while the node's runs on. */
@@ -39,13 +46,16 @@ export class NodeClock {
   constructor(private readonly drift = MAX_DRIFT) {}
 
   /** Returns as much of `ways` as it has believed. */
-  learn(asked: Reading, nodeMs: number, heard: number, ways = NO_WAYS): Ways {
+  learn(asked: Reading, nodeMs: number, heard: number, ways = NO_WAYS, took = NO_WITNESS): Ways {
     // What the node takes back is taken out of the bounds that rest on it.
     if (this.most) this.most.ahead += Math.max(this.ways.up - ways.up, 0);
     this.least.ahead -= Math.max(this.ways.down - ways.down, 0);
     this.ways = ways;
     // A shorter round trip has taken another path.
-    const { up, down } = 2 * Math.max(ways.up, ways.down) <= heard - asked.page ? ways : NO_WAYS;
+    const even = 2 * Math.max(ways.up, ways.down) <= heard - asked.page ? ways : NO_WAYS;
+    // One of the usual length may have too, and only the wall clocks can show that.
+    const up = Math.min(even.up, took.least);
+    const down = Math.min(even.down, Math.max(heard - asked.page - took.most, 0));
     const [most, least] = [nodeMs - up - asked.page + BLUR_MS, nodeMs + down - heard - BLUR_MS];
     if (most < this.aheadAtMost(asked)) this.most = { ahead: most, at: asked };
     if (least > this.aheadAtLeast(heard)) this.least = { ahead: least, at: heard };
