@@ -28,6 +28,10 @@ std::string draw_late_queue_scenario(uint64_t seed);
 enum class WallClocks : uint8_t { right, wrong };
 std::string make_lopsided(std::string_view scenario, uint64_t seed, WallClocks walls);
 
+// The same meeting, with one route between two regions that takes 90 to 250 ms each way, and a viewer in a
+// region of its own at the end of it. Every other route is a way round.
+std::string add_slow_path(std::string_view scenario, uint64_t seed);
+
 // The same meeting, with up to 60 guests, and accidents of theirs. Any of them may have one of its cameras.
 std::string add_guests(std::string_view scenario, uint64_t seed);
 

@@ -4,6 +4,9 @@
 
 namespace tidemesh {
 
+// How often a member's upload would have to double before it could pass on all that a walled source sends.
+float thinness(const Member& anchor, const Member& source);
+
 // Chooses the few members through which others reach this node: near, strong and, if there are any, open.
 // A change costs every member a signature check, so anchors that work are replaced only by far better ones.
 class Anchors {

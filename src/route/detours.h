@@ -5,7 +5,7 @@
 
 namespace tidemesh {
 
-// Ways to a source other than the direct link, for when that is cut. The best
+// Ways to a source other than the direct link, for when that is cut or slow. The best
 // are its other gateways, which have the stream already. The source names them to each of its gateways.
 class Detours {
  public:
@@ -15,6 +15,8 @@ class Detours {
   std::optional<Peer> deputy(Instant now, const StreamRoute& stream);
   // The quickest other gateway that has answered since the source was lost.
   std::optional<Peer> through_sibling(Instant now, const StreamRoute& stream);
+  // Another gateway, for as long as the source answers but the way through that one is much the quicker.
+  std::optional<Peer> round_slow_link(Instant now, const StreamRoute& stream);
   // Anybody at all who has answered since then.
   std::optional<Peer> through_anyone(const StreamRoute& stream) const;
   // Whether a peer could serve, and is not cut off together with the source.

@@ -1,0 +1,46 @@
+// Small, ordinary meetings in which a first choice of upstream fails, and must not be kept.
+
+#include <gmock/gmock.h>
+
+#include "chaos/trial.h"
+
+namespace tidemesh::lab {
+namespace {
+
+using testing::IsEmpty;
+
+TEST(Blackouts, ASlowDirectPathIsGoneRoundWhereTheSourceServesAll) {
+  const Trial trial = try_scenario(R"(
+duration_s = 25
+warmup_s = 8
+network = { regions = ["a", "b", "c"], rtt_ms = [[4, 340, 26], [340, 4, 26], [26, 26, 26]], loss = 0.005 }
+group = [
+  { name = "source", count = 1, regions = { a = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
+  { name = "viewer", count = 2, regions = { b = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
+  { name = "other", count = 5, regions = { c = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
+]
+camera = [{ who = { group = "source" }, talking = 1 }]
+)");
+  EXPECT_THAT(trial.broken_promises, IsEmpty());
+  EXPECT_EQ(trial.figures["served_pairs"], 1);
+}
+
+TEST(Blackouts, AWalledCameraLeavesAnAnchorThatHasLoweredItsCap) {
+  const Trial trial = try_scenario(R"(
+duration_s = 45
+warmup_s = 25
+network = { regions = ["a", "b"], rtt_ms = [[6, 26], [26, 26]], loss = 0.005 }
+group = [
+  { name = "other", count = 8, regions = { b = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1, nat = "none" },
+  { name = "near", count = 1, regions = { a = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1, nat = "none" },
+  { name = "source", count = 1, regions = { a = 1 }, up_kbps = 3000, down_kbps = 100000, access_ms = 1, nat = "symmetric" },
+]
+camera = [{ who = { group = "source" }, talking = 1 }]
+event = [{ at_s = 12, do = "set", who = { group = "near" }, up_kbps = 1000 }]
+)");
+  EXPECT_THAT(trial.broken_promises, IsEmpty());
+  EXPECT_GT(trial.figures["rate_kbps"], 380);
+}
+
+}  // namespace
+}  // namespace tidemesh::lab
