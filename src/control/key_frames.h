@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "base/ids.h"
@@ -12,11 +13,10 @@ namespace tidemesh {
 // At a source: merges all viewers' requests into one a second at most.
 class KeyFrameLimiter {
  public:
-  // `crossing` is the longest that a frame, or a request, takes between the source and a viewer.
   // With `follows_up`, a second key frame need not wait after a quiet spell: it is for those who just missed
   // the first.
-  explicit KeyFrameLimiter(Duration crossing = {}, bool follows_up = false)
-      : crossing_(crossing), follows_up_(follows_up) {}
+  explicit KeyFrameLimiter(Duration deadline = {}, bool follows_up = false)
+      : crossing_(std::min(deadline, kLongestCrossing)), follows_up_(follows_up) {}
 
   void request() { wanted_ = true; }
   void key_frame_sent();
@@ -24,7 +24,11 @@ class KeyFrameLimiter {
   bool poll(Instant now);
 
  private:
-  Duration crossing_;
+  // A long deadline makes no request slower. Twice this must be shorter than a viewer's plea, or a whole plea
+  // could be ignored.
+  static constexpr Duration kLongestCrossing = 300ms;
+
+  Duration crossing_;  // the longest that a frame, or a request, takes between the source and a viewer
   bool follows_up_;
   bool may_follow_up_ = false;
   bool wanted_ = false;

@@ -6,16 +6,20 @@ namespace tidemesh {
 namespace {
 
 // An encoder that ignores requests, as ffmpeg does, usually makes a key frame every 2 s.
-constexpr Duration kLongestChange = 3s;
+constexpr Duration kUsualKeyFrameGap = 2s;
+constexpr int kCrossings = 4;  // the subscription, its answer, the request and the key frame
+constexpr Duration kLeastPatience = 3s;
 
 }  // namespace
 
-void SizeChanges::follow(Instant now, std::span<const StreamId> before, std::span<const StreamId> after) {
+void SizeChanges::follow(Instant now, std::span<const StreamId> before, std::span<const StreamId> after,
+                         Duration deadline) {
+  const Instant until = now + std::max(kLeastPatience, kUsualKeyFrameGap + kCrossings * deadline);
   for (const StreamId stream : after) {
     if (!is_picture(stream) || contains(before, stream) || !contains(before, other_size(stream))) continue;
     // Whoever changes back before the new size has come still has the old one.
     const auto undone = std::ranges::find(changes_, other_size(stream), &Change::to);
-    if (undone == changes_.end() || undone->until < now) changes_.push_back({stream, now + kLongestChange});
+    if (undone == changes_.end() || undone->until < now) changes_.push_back({stream, until});
   }
   std::erase_if(changes_, [&](const Change& change) { return !contains(after, change.to); });
 }

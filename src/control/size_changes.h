@@ -13,7 +13,8 @@ namespace tidemesh {
 class SizeChanges {
  public:
   // The node took `before`, and is about to take `after`.
-  void follow(Instant now, std::span<const StreamId> before, std::span<const StreamId> after);
+  void follow(Instant now, std::span<const StreamId> before, std::span<const StreamId> after,
+              Duration deadline);
   // Whether the stream is a new size that still lacks its key frame, after this frame of it.
   bool awaits_key_frame(StreamId stream, bool key);
   // Ends the changes that are done or have taken too long. Returns whether there were any.

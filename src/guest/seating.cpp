@@ -74,7 +74,7 @@ Rate Guests::rate_of(StreamId stream) const {
 // Returns all that the guest is now sent: those, and the old sizes of pictures that are changing.
 std::vector<StreamId> Guests::take_streams(Instant now, Guest& guest, std::vector<StreamId> streams) {
   guest.size_changes.expire(now);
-  guest.size_changes.follow(now, guest.fitting, streams);
+  guest.size_changes.follow(now, guest.fitting, streams, context_.deadline);
   guest.fitting = streams;
   std::ranges::copy(guest.size_changes.old_sizes(), std::back_inserter(streams));
 

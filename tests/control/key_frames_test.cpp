@@ -59,5 +59,15 @@ TEST(KeyFrames, AViewerWhoWatchesAgainStartsAfresh) {
   EXPECT_TRUE(allowance.may_ask(now, kCamera));
 }
 
+TEST(KeyFrames, ALongDeadlineKeepsNoViewerWaitingWhoAsksJustAfterAnother) {
+  KeyFrameLimiter limiter{2s};
+  std::vector<Duration> asked;
+  for (Duration at{}; at < 2s; at += 10ms) {
+    limiter.request();
+    if (limiter.poll(Instant{at})) asked.push_back(at);
+  }
+  EXPECT_EQ(asked, (std::vector<Duration>{300ms, 1300ms}));
+}
+
 }  // namespace
 }  // namespace tidemesh
