@@ -18,6 +18,7 @@ constexpr AudioLevel kBelowSpeech = 60;
 void Speakers::handle(const MeshEvent& event) {
   const bool is_on = event.kind == MeshEvent::Kind::announced && mesh_.member(event.peer).microphone;
   is_list_stale_ |= is_on ? members_.insert(event.peer).second : members_.erase(event.peer) > 0;
+  is_list_stale_ |= is_on && missed_ > 0;  // it may be back
 }
 
 void Speakers::handle(Instant now, const SpeechLevels& levels) {
@@ -65,6 +66,9 @@ void Speakers::relist(Instant now) {
 bool Speakers::choose(Instant now) {
   chosen_at_ = now;
   has_new_speaker_ = false;
+  missed_ = static_cast<size_t>(std::ranges::count_if(members_, [&](Peer peer) {
+    return mesh_.is_suspected(peer) && !mesh_.link(peer).up && is_open(mesh_.member(peer).run);
+  }));
   std::vector<std::tuple<AudioLevel, Duration, RunTag>> ranked;
   for (auto& [speaker, microphone] : microphones_) {
     if (now > microphone.stated_at + kLevelLasts) microphone.level = kSilentLevel;

@@ -30,7 +30,8 @@ class Speakers {
   // Returns whether is_fetched() has changed for anybody.
   bool refresh(Instant now);
 
-  size_t open() const { return microphones_.size(); }
+  // Those of members who have fallen silent take no place, but are still listened for.
+  size_t open() const { return microphones_.size() - missed_; }
   bool is_crowded() const { return open() > kMostFetched; }
   bool is_open(RunTag speaker) const { return microphones_.contains(speaker); }
   bool is_chair(RunTag speaker) const { return is_open(speaker) && microphones_.at(speaker).is_chair; }
@@ -59,6 +60,7 @@ class Speakers {
   boost::container::flat_set<RunTag> fetched_;  // while it is crowded
   Instant chosen_at_ = kLongAgo;
   uint64_t times_capped_ = 0;
+  size_t missed_ = 0;
   bool is_list_stale_ = false;
   bool has_new_speaker_ = false;
 };
