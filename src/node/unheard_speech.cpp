@@ -8,6 +8,7 @@ namespace tidemesh {
 namespace {
 
 constexpr Duration kTimeToConnect = 3s;  // as much as promise 3 gives a newcomer
+constexpr size_t kMostGone = 16384;      // about 1.5 MB
 
 }  // namespace
 
@@ -22,7 +23,13 @@ void UnheardSpeech::handle(Instant now, const MeshEvent& event) {
   const bool is_gone = event.kind == MeshEvent::Kind::gone;
   // Once the list has been whole, whoever is new to it came after this node.
   note_count(now, member, !is_gone && list_whole_at() != kNever, is_gone || !member.microphone);
-  if (is_gone) speakers_.erase(member.run);
+  forget_if_many();
+}
+
+// Whoever was given up may come back in the same run, and would then be counted from its first frame.
+void UnheardSpeech::forget_if_many() {
+  if (speakers_.size() > mesh_.heads() + kMostGone)
+    std::erase_if(speakers_, [&](const auto& each) { return !mesh_.participant(each.first); });
 }
 
 void UnheardSpeech::review_guests(Instant now, const meeting::GuestList& guests) {
@@ -38,19 +45,21 @@ void UnheardSpeech::review_guests(Instant now, const meeting::GuestList& guests)
     note_count(now, guest, now - kTimeToConnect > list_whole_at(), !guest.microphone);
     if (guest.microphone) speaking_guests_.push_back(guest);
   }
-  // No event tells of a guest who goes.
-  if (speakers_.size() > 2 * mesh_.heads())
-    std::erase_if(speakers_, [&](const auto& each) { return !mesh_.participant(each.first); });
+  forget_if_many();
 }
 
 void UnheardSpeech::note_count(Instant now, const Member& member, bool came_later, bool has_stopped) {
-  const Speaker fresh = came_later ? Speaker{now} : Speaker{now, member.speech_frames, member.microphone};
+  const Speaker fresh =
+      came_later ? Speaker{member.id, now} : Speaker{member.id, now, member.speech_frames, member.microphone};
   Speaker& speaker = speakers_.try_emplace(member.run, fresh).first->second;
+  if (speaker.id != member.id) speaker = fresh;
   if (!has_stopped) return;
   const StreamId stream = stream_of(member.run, Track::speech);
   if (!speaker.came_midway) playout_.miss_start(member.id, stream, speaker.next, member.speech_frames);
   playout_.miss_end(now, member.id, stream, member.speech_frames);
-  speaker = {speaker.listed_at, std::max(speaker.next, member.speech_frames)};
+  // The count of one who went with its microphone on may date from when that came on.
+  speaker.came_midway &= member.microphone && member.speech_frames <= speaker.next;
+  speaker.next = std::max(speaker.next, member.speech_frames);
 }
 
 void UnheardSpeech::note_frame(const Member& source, FrameNumber number, Instant sent_at,
@@ -62,7 +71,8 @@ void UnheardSpeech::note_frame(const Member& source, FrameNumber number, Instant
       since_previous < kMaxSincePrevious && sent_at - since_previous > speaker.listed_at + kTimeToConnect;
   if (!speaker.came_midway || lost_previous)
     playout_.miss_start(source.id, stream_of(source.run, Track::speech), speaker.next, number);
-  speaker = {speaker.listed_at, std::max(speaker.next, number)};
+  speaker.came_midway = false;
+  speaker.next = std::max(speaker.next, number);
 }
 
 uint64_t UnheardSpeech::overdue(RunTag run, FrameSpan due) const {

@@ -25,6 +25,7 @@ class UnheardSpeech {
 
  private:
   struct Speaker {
+    PeerId id;
     Instant listed_at;
     FrameNumber next = 0;  // the first number that is not accounted for
     // It was speaking when this node came, and nothing says how far it had got.
@@ -32,6 +33,7 @@ class UnheardSpeech {
   };
 
   Instant list_whole_at();  // for the first time
+  void forget_if_many();
   void note_count(Instant now, const Member& member, bool came_later, bool has_stopped);
 
   const Mesh& mesh_;

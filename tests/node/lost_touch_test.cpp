@@ -184,5 +184,44 @@ TEST(LostTouch, FirstWordsInACutShowThoughTheMicrophoneWasOpenBeforeThisNodeCame
   EXPECT_GE(call.machines[3].missed, 15u);
 }
 
+TEST(LostTouch, ALatecomerHasMissedNothingOfOneWhoSpokeBeforeItCameAndThenSlept) {
+  for (const bool stays_on : {false, true}) {
+    Gathering call{4};
+    call[0].set_microphone(call.now, true);
+    ASSERT_GT(speak(call, 2s), 0u);
+    call[0].set_microphone(call.now, false);
+    call.run_for(1s);
+    call[0].set_microphone(call.now, stays_on);
+    call.run_for(1s);
+    call.start(3);
+    call.machines[3].missed = 0;
+    call.run_for(5s);
+    call.machines[0].paused = true;
+    call.run_for(stays_on ? 100s : 40s);
+    call.machines[0].paused = false;
+    call.run_for(15s);
+    call[0].set_microphone(call.now, false);
+    call.run_for(2s);
+    EXPECT_EQ(call.machines[3].missed, 0u) << stays_on;
+  }
+}
+
+TEST(LostTouch, TheMicrophonesOfThoseWhoHaveCrashedKeepNobodyOffTheAir) {
+  Gathering call{17};
+  for (size_t i = 0; i < 17; ++i) call[i].set_microphone(call.now, true);
+  call.run_for(3s);
+  for (size_t i = 12; i < 17; ++i) call.machines[i].node.reset();
+  call.run_for(25s);
+  size_t refused = 0;
+  for (const Instant end = call.now + 3s; call.now < end; call.run_for(20ms)) {
+    for (size_t i = 1; i <= 10; ++i) {
+      call[i].set_speech_level(call.now, 30);
+      refused += !call[i].publish(call.now, call.now, Track::speech, {}, Bytes(40));
+    }
+  }
+  EXPECT_EQ(refused, 0u);
+  EXPECT_GT(call.machines[11].played, 1470u);
+}
+
 }  // namespace
 }  // namespace tidemesh::test
