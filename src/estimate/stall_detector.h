@@ -27,6 +27,7 @@ class StallDetector {
   Instant heard_at_ = kLongAgo;
   double usual_gap_ms_ = to_ms(kLongestStall);
   double share_ = 0;
+  double silent_share_ = 0;  // of the last few seconds, in stalls or not
 };
 
 }  // namespace tidemesh

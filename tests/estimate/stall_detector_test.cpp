@@ -40,5 +40,16 @@ TEST_F(Stalls, TheirShareOfTheTimeIsMeasuredAndForgottenAndAPauseIsNone) {
   EXPECT_LT(detector.share(), 0.002);
 }
 
+TEST_F(Stalls, TheQuietAfterEachLargeFrameIsNone) {
+  for (const Duration quiet : {190ms, 90ms}) {
+    detector = {};
+    for (int frame = 0; frame < 20; ++frame) {
+      now += quiet;
+      hear(10ms, 25us);
+    }
+    EXPECT_FALSE(detector.is_stalled(now + 60ms));
+  }
+}
+
 }  // namespace
 }  // namespace tidemesh
