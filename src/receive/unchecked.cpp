@@ -8,6 +8,10 @@ namespace {
 
 constexpr size_t kMaxSlots = 512;  // a feed can hand over 10 s of speech at once
 constexpr size_t kMaxHeldBytes = 8 * kMaxSealedFrameBytes;
+// A gateway keeps the frames that have passed for a whole deadline, of up to 2 s. These have room of their
+// own, for 100 Mbit/s and 1,000 frames a second.
+constexpr size_t kMaxPassedSlots = 2560;
+constexpr size_t kMaxPassedBytes = 32 << 20;
 // An honest relay may bring a fooled distributor's false header, and then a spoilt try, before the true
 // frame.
 constexpr ptrdiff_t kMostTriesBySender = 3;
@@ -56,13 +60,22 @@ bool in_doubt(const FrameSlot& slot, Sender sender, const FrameHeader& header) {
   });
 }
 
+bool fits(const StreamFrames& frames, const FrameHeader& header) {
+  const size_t bytes = frames.held_bytes + header.sealed_bytes;
+  if (frames.slots.size() < kMaxSlots && bytes <= kMaxHeldBytes) return true;
+  size_t passed = 0, passed_bytes = 0;
+  for (const FrameSlot& slot : frames.slots) {
+    passed += slot.done;
+    if (slot.done && slot.assembly) passed_bytes += slot.assembly->header().sealed_bytes;
+  }
+  return frames.slots.size() < kMaxSlots + std::min(passed, kMaxPassedSlots) &&
+         bytes <= kMaxHeldBytes + std::min(passed_bytes, kMaxPassedBytes);
+}
+
 }  // namespace
 
 bool make_room(StreamFrames& frames, Sender sender, const FrameHeader& header) {
-  const auto fits = [&] {
-    return frames.slots.size() < kMaxSlots && frames.held_bytes + header.sealed_bytes <= kMaxHeldBytes;
-  };
-  if (fits()) return true;
+  if (fits(frames, header)) return true;
   if (FrameSlot* slot = frames.slots.find(header.number)) {
     bool begun = slot->done;
     for_each_assembly(*slot,
@@ -81,7 +94,7 @@ bool make_room(StreamFrames& frames, Sender sender, const FrameHeader& header) {
       std::ranges::max_element(held, {}, [](const auto& entry) { return entry.second; })->first;
   if (greediest == sender) return false;
   drop_if(frames, [&](const Assembly& each) { return each.first_sender() == greediest; });
-  return fits();
+  return fits(frames, header);
 }
 
 Assembly* assembly_for(StreamFrames& frames, FrameSlot& slot, Sender sender, const FrameHeader& header) {

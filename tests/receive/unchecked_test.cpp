@@ -102,5 +102,21 @@ TEST_F(Unchecked, AFarOffNumberIsRefutedByTheNextTrueFrame) {
   EXPECT_EQ(frames.slots.size(), 2u);
 }
 
+TEST_F(Unchecked, FramesThatHavePassedLeaveRoomForTwoSecondsOfAFastStreamButNotWithoutEnd) {
+  for (const auto& [bytes, needed] : {std::pair{50'000u, 60u}, {200u, 2000u}}) {
+    frames.slots = {};
+    frames.held_bytes = 0;
+    FrameNumber count = 0;
+    for (; count < 10'000; ++count) {
+      Assembly* assembly = give(kHonest, {kStream, 100 + count, bytes, header.stamp}, 0);
+      if (!assembly) break;
+      unchecked::settle(frames, *frames.slots.find(100 + count), *assembly);
+    }
+    EXPECT_GT(count, needed);
+    EXPECT_LT(count, 10'000u);
+    EXPECT_LT(frames.held_bytes, 40u << 20);
+  }
+}
+
 }  // namespace
 }  // namespace tidemesh
