@@ -118,8 +118,8 @@ std::optional<size_t> places(const Log& log) {
   return chaired ? std::optional{kUsualPlaces} : std::nullopt;
 }
 
-Cameras place_cameras(const Log& log, const Present& present, size_t places) {
-  enum Rank { chosen, sharing, asked, has_yet_to_ask };
+Cameras place_cameras(const Log& log, const Present& present, size_t places, std::span<const PeerId> missed) {
+  enum Rank { chosen, sharing, asked, has_yet_to_ask, silent };
   struct Claim {
     Rank rank;
     Stamp since;
@@ -138,7 +138,11 @@ Cameras place_cameras(const Log& log, const Present& present, size_t places) {
                       : wish    ? asked
                                 : has_yet_to_ask,
                       wish ? wish->stamp : 0, member->id});
-    claimants.push_back(member);
+    if (contains(missed, member->id)) {
+      claims.back().rank = silent;
+    } else {
+      claimants.push_back(member);
+    }
   }
   if (const std::vector<PeerId> sharers = signalling(log, claimants, Signal::Kind::screen);
       !sharers.empty()) {

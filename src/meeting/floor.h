@@ -36,7 +36,9 @@ struct Cameras {
 
   bool operator==(const Cameras&) const = default;
 };
-// The spotlight and the presenters come first, then one shared screen, then the rest as they asked.
-Cameras place_cameras(const Log& log, const Present& present, size_t places);
+// The spotlight and the presenters come first, then one shared screen, then the rest as they asked. Those who
+// are `missed` keep only the places that nobody else wants.
+Cameras place_cameras(const Log& log, const Present& present, size_t places,
+                      std::span<const PeerId> missed = {});
 
 }  // namespace tidemesh::meeting

@@ -11,6 +11,7 @@ void remove_repeats(Present& people) {
 
 // Another run of that key may have taken its place.
 void Roster::handle(const MeshEvent& event) {
+  if (!mesh_.is_suspected(event.peer)) std::erase(missed_claimants_, mesh_.member(event.peer).id);
   const PeerId& id = mesh_.member(event.peer).id;
   const std::optional<Peer> peer = mesh_.find(id);
   joined_.erase(id);
@@ -63,6 +64,19 @@ Present Roster::camera_claimants() const {
   std::ranges::copy_if(senders(), std::back_inserter(people), &Member::camera);
   remove_repeats(people);
   return people;
+}
+
+bool Roster::follow_silence(Instant now) {
+  constexpr Duration kRefutedWithin = 5s;
+  std::map<RunTag, Instant> before = std::exchange(suspected_since_, {});
+  std::vector<PeerId> missed;
+  for (const Member* member : camera_claimants()) {
+    const std::optional<Peer> peer = mesh_.find(member->id);
+    if (!peer || !mesh_.is_suspected(*peer)) continue;
+    const Instant since = suspected_since_[member->run] = before.try_emplace(member->run, now).first->second;
+    if (now - since >= kRefutedWithin) missed.push_back(member->id);
+  }
+  return std::exchange(missed_claimants_, missed) != missed;
 }
 
 Present Roster::sample(size_t count) const {

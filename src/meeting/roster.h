@@ -41,6 +41,10 @@ class Roster {
   Present signallers(Signal::Kind kind) const;
   // All who have a camera place, or want one.
   Present camera_claimants() const;
+  // Those of them whose nodes are suspected, and have had the time to refute that.
+  std::span<const PeerId> missed_claimants() const { return missed_claimants_; }
+  // Returns whether those have changed.
+  bool follow_silence(Instant now);
   // Those with the lowest keys, in order: a fair sample that seldom changes.
   Present sample(size_t count) const;
 
@@ -62,6 +66,8 @@ class Roster {
   std::set<PeerId> joined_;   // other members
   std::set<PeerId> sending_;  // of those
   std::vector<RunTag> sending_guests_;
+  std::map<RunTag, Instant> suspected_since_;  // of the claimants
+  std::vector<PeerId> missed_claimants_;
 };
 
 // Sorts them by key.

@@ -22,7 +22,8 @@ Person person_of(const Log& log, const Member& member, bool is_guest, std::span<
 }
 
 Crowd crowd_of(const Log& log, const Roster& roster, const Present& present, Date today) {
-  const Cameras cameras = place_cameras(log, present, places(log).value_or(SIZE_MAX));
+  const Cameras cameras =
+      place_cameras(log, present, places(log).value_or(SIZE_MAX), roster.missed_claimants());
   Crowd crowd{.hands = signalling(log, present, Signal::Kind::hand),
               .line = cameras.line,
               .recording = signalling(log, present, Signal::Kind::recording),

@@ -86,7 +86,8 @@ void Outline::refresh_state(const meeting::Meeting& meeting) {
   const meeting::Log& log = meeting.log();
   const meeting::Roster& roster = meeting.roster();
   const std::vector<PeerId> line_before = std::move(cameras_.line);
-  cameras_ = place_cameras(log, roster.camera_claimants(), places(log).value_or(SIZE_MAX));
+  cameras_ = place_cameras(log, roster.camera_claimants(), places(log).value_or(SIZE_MAX),
+                           roster.missed_claimants());
   std::optional<Counts> counts;
   const Present people =
       roster.is_large() ? pick_people(meeting, counts.emplace(Counts{})) : roster.everybody();

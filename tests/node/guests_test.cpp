@@ -160,7 +160,7 @@ TEST_F(Guests, AHandThatWasLoweredStaysDownWhenItIsRestatedAfterAFastClock) {
   EXPECT_TRUE(raise(guest.host->meeting().next_stamp(now)));
 }
 
-TEST_F(Guests, DISABLED_GetTheCameraPlaceOfAMemberThatHasCrashed) {
+TEST_F(Guests, GetTheCameraPlaceOfAMemberThatHasCrashed) {
   nodes[3]->set_camera(now, kCamera);
   ASSERT_TRUE(chair().meeting().act(now, {.verb = Verb::places, .count = 2}));
   run_for(1s);
@@ -168,12 +168,12 @@ TEST_F(Guests, DISABLED_GetTheCameraPlaceOfAMemberThatHasCrashed) {
   run_for(1s);
   guest.send(now, guest.entry(now, meeting::Signal{meeting::Signal::Kind::camera, guest.pass.run, true}));
   run_for(2s);
-  if (guest.target > Rate{}) std::abort();  // it must wait, or the test shows nothing
+  ASSERT_EQ(guest.target, Rate{});
   nodes[3].reset();
   run_for(30s);
   EXPECT_GT(guest.target, Rate{});
   run_for(60s);
-  if (guest.target == Rate{}) std::abort();  // worse than what is known
+  EXPECT_GT(guest.target, Rate{});
 }
 
 // Its first pass has a high number, and the second host hears of that too late, as across a cut.
