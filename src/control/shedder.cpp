@@ -36,6 +36,11 @@ void Shedder::set_rate(StreamId camera, Rate rate) {
   if (Camera* found = cameras_.find(camera)) found->rate = rate;
 }
 
+void Shedder::limit_rate(StreamId camera, Rate ceiling) {
+  Rate& rate = cameras_.obtain(camera, camera).rate;
+  rate = std::min(rate, ceiling);
+}
+
 void Shedder::set_cost(StreamId camera, Rate cost) { set_rate(camera, cost * (1 / kOverhead)); }
 
 void Shedder::on_frame(StreamId stream, uint8_t layer, size_t bytes) {

@@ -21,6 +21,8 @@ class Shedder {
  public:
   // What there is to go on: each camera's rate as its source announces it, and how its frames divide.
   void set_rate(StreamId camera, Rate rate);
+  // One that is not being fetched tells of no rate, but cannot have more than this.
+  void limit_rate(StreamId camera, Rate ceiling);
   // Or all that it takes, if that has been measured.
   void set_cost(StreamId camera, Rate cost);
   void on_frame(StreamId stream, uint8_t layer, size_t bytes);

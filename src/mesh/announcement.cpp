@@ -54,6 +54,7 @@ void write_signed_part(Writer& out, const Announcement& announcement) {
       (member.reach_unconfirmed ? kUnconfirmedFlag : 0) | (member.brings_history ? kHistoryFlag : 0)));
   for (const RunTag anchor : member.anchors) out.u32(static_cast<uint32_t>(anchor));
   out.varint(member.speech_frames);
+  if (member.camera) out.varint(static_cast<uint64_t>(std::ceil(member.ceiling.kbps())));
   out.u8(static_cast<uint8_t>(announcement.addresses.size()));
   for (const Address& address : announcement.addresses) write_address(out, address);
   if (earlier.empty()) return;
@@ -116,6 +117,9 @@ Announcement Announcement::read(Reader& in) {
   const uint64_t speech_frames = in.varint();
   if (speech_frames > UINT32_MAX) in.reject();
   member.speech_frames = static_cast<uint32_t>(speech_frames);
+  const uint64_t ceiling_kbps = member.camera ? in.varint() : 0;
+  if (ceiling_kbps > UINT32_MAX) in.reject();
+  member.ceiling = Rate::from_kbps(static_cast<uint32_t>(ceiling_kbps));
   result.addresses.resize(read_up_to(in, kMaxAddresses));
   for (Address& address : result.addresses) address = read_address(in);
   if (strength & kEarlierRunsFlag) {

@@ -37,6 +37,7 @@ class OwnAnnouncement {
   void set_strength(Rate upload, Grant grant);
   void set_stalls(double share, Grant grant);
   void set_tracks(bool camera, bool microphone, bool thumbnail = false, uint32_t speech_frames = 0);
+  void set_ceiling(Rate ceiling);
   void set_relays_only(bool relays_only);
   void set_has_guests();
   void take_no_guests();

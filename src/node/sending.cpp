@@ -42,6 +42,7 @@ void Node::set_camera(Instant now, std::optional<RateRange> range) {
   const bool was_sent = camera.sent;
   camera.on = range.has_value();
   p.camera_range = range;
+  if (range) p.mesh.set_ceiling(range->max);
   p.meeting.set_signal(now, meeting::Signal::Kind::camera, camera.on);
   p.follow_track(now, Track::video);
   if (was_sent && camera.sent) p.rates->set_camera(now, range);

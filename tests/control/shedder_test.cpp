@@ -140,5 +140,19 @@ TEST(Shedder, ALineThatShouldBeAmpleButStaysFullShedsUntilItDrains) {
   EXPECT_EQ(shedder.layers(cameras.back()), kAllLayers);
 }
 
+TEST(Shedder, ACameraThatWasShedComesBackOnceItsCeilingFits) {
+  Shedder shedder;
+  const std::array cameras{kFirst};
+  shedder.fit(Instant{0s}, cameras, link_allowing(1000), 1);
+  shedder.set_rate(kFirst, Rate::from_kbps(800));
+  shedder.fit(Instant{1s}, cameras, link_allowing(1000), 1);
+  shedder.limit_rate(kFirst, Rate::from_kbps(800));
+  shedder.fit(Instant{5s}, cameras, link_allowing(1000), 1);
+  EXPECT_EQ(shedder.layers(kFirst), 0);
+  shedder.limit_rate(kFirst, Rate::from_kbps(400));
+  shedder.fit(Instant{6s}, cameras, link_allowing(1000), 1);
+  EXPECT_EQ(shedder.layers(kFirst), kAllLayers);
+}
+
 }  // namespace
 }  // namespace tidemesh
