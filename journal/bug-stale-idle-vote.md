@@ -11,4 +11,7 @@ But its vote from before the queues stood for up to a period more, and showed it
 
 **Test.** `Clocks.AreNotMovedByEqualQueuesAtTwoHosts`. Before the fix a clock there was 66 ms out, and admitted to 1.6. A meeting of 24 with two such downloads took the false verdict too, but played nothing late on twelve seeds.
 
-**What is left.** If most of a node's links lengthen alike, they can vote it idle afresh. We did not try that case.
+**When most links lengthen alike,** they voted the line idle afresh. With such downloads at five members of six, 23 frames were late by up to 99 ms, 70 s after they began.
+So a lengthened link takes no verdict from any vote while the node's other links see a queue of over a quarter of its rise. The test is `StillQueues.OfOneLengthAtMostMembersMakeNothingLate`.
+
+**What is left.** If every link lengthens, none sees the queue. A link that opens later to a member without one may take half of it for distance. That was not played.

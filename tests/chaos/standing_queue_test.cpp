@@ -335,5 +335,36 @@ TEST(StandingQueues, MakeNothingLateWhenTheClearWayFillsToo) {
   { at_s = 22, do = "bulk", direction = "up", who = { group = "source" }, for_s = 15 },)"));
 }
 
+TEST(StillQueues, OfOneLengthAtMostMembersMakeNothingLate) {
+  const Trial trial = try_scenario(R"(
+duration_s = 90
+warmup_s = 10
+network = { regions = ["a"], rtt_ms = [[10]], loss = 0.02, jitter_ms = 2 }
+group = [
+  { name = "home", count = 1, up_kbps = 300000, down_kbps = 300000, access_ms = 2, clock_offset_ms = [-2000, 2000], stall_ms = 120, stall_every_s = 2 },
+  { name = "busy", count = 5, up_kbps = 300000, down_kbps = 300000, access_ms = 2, buffer_ms = 500, clock_offset_ms = [-2000, 2000] },
+]
+camera = [{ who = { group = "home" }, talking = 1 }, { who = { group = "busy", count = 2 } }]
+event = [{ at_s = 15, do = "bulk", direction = "down", who = { group = "busy" } }]
+)");
+  EXPECT_FALSE(trial.wrong_or_late);
+  EXPECT_FALSE(trial.could_be_late()) << trial.margin->where;
+}
+
+TEST(StillQueues, DISABLED_OnAGuestsUplinkMakeNothingLate) {
+  const Trial trial = try_scenario(R"(
+duration_s = 40
+warmup_s = 10
+network = { regions = ["a", "b"], rtt_ms = [[4, 20], [20, 4]], loss = 0.02, jitter_ms = 2 }
+group = [
+  { name = "home", count = 10, up_kbps = 20000, down_kbps = 100000, access_ms = [2, 6], stall_ms = 120, stall_every_s = 2 },
+  { name = "g", count = 2, up_kbps = 600000, down_kbps = 500000, access_ms = 2, buffer_ms = 500, guest = true, start_s = 6, clock_offset_ms = 1500 },
+]
+camera = [{ who = { group = "g" }, talking = 1 }]
+event = [{ at_s = 0, do = "bulk", direction = "up", who = { group = "g" } }]
+)");
+  EXPECT_FALSE(trial.wrong_or_late);
+}
+
 }  // namespace
 }  // namespace tidemesh::lab

@@ -2,3 +2,4 @@ known_cpp_bug(lopsided-and-wrong-clocks chaos Lopsided NothingIsLateThoughTheWal
 known_cpp_bug(sudden-runaway mesh LinkClock AllowsForAClockThatSuddenlyRunsAwayUnderJitter)
 known_cpp_bug(clock-set-right chaos SteppedClocks GiveAPictureBackThatTheyHadCost)
 known_cpp_bug(daemon-holds-it-wrong chaos Lopsided NorDoThoseThatATimeDaemonHoldsWrong)
+known_cpp_bug(guest-behind-still-upload chaos StillQueues OnAGuestsUplinkMakeNothingLate)
