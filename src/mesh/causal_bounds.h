@@ -28,9 +28,10 @@ class CausalBounds {
   double runaway_drift() const { return most_drift_; }
   // They have been seen to drift as crystals do, for long enough to forget any runaway.
   bool keeps_time() const;
-  // They may do so, for all that is known: neither way's floor has been seen to keep level. Seeing a runaway
-  // takes seconds of a calm link, and frames must not be late meanwhile.
-  bool is_in_doubt() const { return doubted_drift_ > 0; }
+  // They may do so, for all that is known: neither way's floor has been seen to keep level.
+  bool is_in_doubt() const { return level_periods_ == 0; }
+  // A runaway may begin at any time. Seeing it takes seconds of a calm link, and frames must not be late
+  // meanwhile, so this is never under kUntriedDrift. See journal/bug-runaway-clock.md for what that costs.
   double most_drift() const { return std::max(most_drift_, doubted_drift_); }
   // The peer says that its clock runs away. A link that opened behind a queue cannot see that for itself.
   void allow_for(double drift);
