@@ -10,3 +10,5 @@ The source's own queue now counts in the hops that it names, or a full uplink th
 **Test.** `Blackouts.ASlowDirectPathIsGoneRoundWhereTheSourceServesAll`. `chaos --slow-path` draws such a route.
 
 **Found by** a tester of the media path.
+
+**What failed.** A node on a satellite line took its own queue for a slow path, and changed its route 76 times in a minute, which overran that line. A node whose nearest member is far no longer goes round. `call.field-line` shows it.
