@@ -38,6 +38,17 @@ TEST_F(Gates, ANodeAtWhichNobodyHasJoinedIsNeitherHeardNorSeen) {
   }
 }
 
+TEST_F(Gates, ANodeKnocksOnlyOnceItsPersonHasJoined) {
+  ASSERT_TRUE(act(ada, {.verb = Verb::door, .door = DoorMode::waiting_room}));
+  Machine& bo = machines.emplace_back(uint8_t{1});
+  bo.joined = false;
+  start(bo);
+  for (const Instant end = now + 5s; now < end; run_for(5ms)) ASSERT_TRUE(ada->roster().outside().empty());
+  bo->set_joined(now, true);
+  run_for(1s);
+  EXPECT_EQ(ada->roster().outside().size(), 1U);
+}
+
 TEST_F(Gates, AGuestWhoComesBackByAnOlderLinkKeepsTheTicketThatWorks) {
   std::vector<Seed> tickets;
   for (int link = 0; link < 2; ++link) {
