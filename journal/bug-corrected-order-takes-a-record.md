@@ -6,8 +6,10 @@
 
 **Cause.** By reading: the ballot was clearly earlier than the order as that was given, so the order did not name it. The order was then moved back to its true date, and the ballot was not.
 
-**Fix.** None yet. A redating should carry spans of its own, over the records that its chair held when it gave the order.
+**Fix.** A redating names, in spans of its own, the records that are dated between the true present and the order's first date.
+
+**Cost.** Up to 130 bytes in a redating, and one pass over the chat's future when it is signed.
 
 **Not chosen.** To date a ballot no later than its close is kept, but did not mend this seed.
 
-**Tests.** `known.corrected-order-takes-a-ballot`.
+**Tests.** `AnOrderIsRedatedPastABallot/DrawnPast`.

@@ -2,6 +2,7 @@
 
 #include "base/algorithms.h"
 #include "meeting/history/date_watch.h"
+#include "meeting/past.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -186,7 +187,7 @@ void Chair::finish_dismissal(Instant now, const Situation& situation, const Peer
   }
 }
 
-void Chair::redate(Instant now, Date today) {
+void Chair::redate(Instant now, Date today, const RecordsSince& records_since) {
   const Ledger& orders = log_.orders();
   if (given_at_.empty() || !log_.is_chair(mesh_.self().id)) return;
   const std::vector<const Entry*> closings = closings_in_effect(orders);
@@ -201,9 +202,15 @@ void Chair::redate(Instant now, Date today) {
     const Date date = today - std::min(today, static_cast<Date>((now - given_at) / 1ms));
     const Date shown = orders.date_of(order);
     const Stamp count = orders.redating_of(order) ? orders.redating_of(order)->stamp : 0;
-    if (std::max(date, shown) - std::min(date, shown) > kLeastCorrection && count < kMostCorrections &&
-        (has_lasting_date(order.body) || orders.are_crossed(order.subject())))
-      sign(now, mesh_.identity(), count + 1, {Redating{{}, name, date}, Basis{}});
+    if (std::max(date, shown) - std::min(date, shown) <= kLeastCorrection || count >= kMostCorrections ||
+        (!has_lasting_date(order.body) && !orders.are_crossed(order.subject())))
+      continue;
+    // An earlier call may have been dated ahead too. The order still follows its records.
+    std::vector<Date> passed;
+    for (const auto& [owner, written] : records_since(today + kDatesDifferBy)) {
+      if (today + kDatesDifferBy <= written && written < order.stamp) passed.push_back(written);
+    }
+    sign(now, mesh_.identity(), count + 1, {Redating{{}, name, date}, Basis{.names = spans_over(passed)}});
   }
 }
 

@@ -35,7 +35,8 @@ class Chair {
   void finish_dismissal(Instant now, const Situation& situation, const PeerId& chair);
 
   // Corrects the dates of this run's orders that still matter. Call while some member bears that date out.
-  void redate(Instant now, Date today);
+  using RecordsSince = std::function<std::multimap<PeerId, Date>(Date)>;
+  void redate(Instant now, Date today, const RecordsSince& records_since);
   // The machine may have slept, which its stopwatch has missed.
   void note_leap() { given_at_.clear(); }
 

@@ -33,6 +33,8 @@ std::vector<uint64_t> spans_over(std::vector<Date> dates) {
 
 OrderTime::OrderTime(const Ledger& orders, const Entry& order)
     : date_(orders.date_of(order)), spans_(order.basis ? order.basis->names : std::vector<uint64_t>{}) {
+  if (const Entry* redating = orders.redating_of(order))
+    std::ranges::copy(redating->basis->names, std::back_inserter(spans_));
   // One that has crossed an appointment holds only once that term is over.
   if (const auto* removal = order.as<Removal>())
     date_ = out_of_chair_from(orders.chairs(), removal->who, date_);

@@ -121,6 +121,7 @@ TEST_P(DrawnPast, StaysAsItWas) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnPast, testing::ValuesIn(drawn_seeds(24)),
                          testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(AnOrderIsRedatedPastABallot, DrawnPast, testing::Values(1094));
 
 }  // namespace
 }  // namespace tidemesh::meeting
