@@ -73,6 +73,18 @@ None was in a parser, and none was a memory error.
    puts extremes in place of whole varints.
 3. A node's own lasting load came out negative when parity was queued faster than it was sent, and was then cast to an unsigned size. This one needs no attacker.
 
+## The entrances
+Two to three minutes each, on a shared core, with only the entrance's own files and their headers instrumented. None found a fault.
+
+| target | inputs | edges |
+| --- | --- | --- |
+| `json` | 465,790 | 2,457 |
+| `page_server` | 62,495 | 3,651 |
+| `web_door` | 7,692 | 4,799 |
+| `sip` | 868,919 | 427 |
+
+`web_door` pays a TLS handshake for each input, so that was a shallow search. libre is the system's build, so `sip` is neither guided nor checked inside it.
+
 ## What it does not cover
-The daemon's HTTP and WebSocket parsing is Beast's, and its config file toml++'s; neither is fuzzed here. At 14 inputs a second, ten minutes of `node` is a shallow search,
+The config file, libre's transactions and RTP, and the answers to what a node dials are not fuzzed. At 14 inputs a second, ten minutes of `node` is a shallow search,
 and it was still finding new edges at the end. `./dev test` runs only a few seconds of blind mutations for each target.
