@@ -9,6 +9,7 @@
 #include "phone/registration.h"
 #include "phone/sip_call.h"
 #include "phone/sip_message.h"
+#include "phone/strangers.h"
 #include "wire/phone_pin.h"
 
 namespace tidemesh::phone {
@@ -16,6 +17,7 @@ namespace {
 
 constexpr Duration kReconnectGap = 500ms;
 constexpr Duration kTimeForGoodbyes = 2s;
+constexpr Duration kSweepGap = 50ms;
 constexpr uint32_t kHashBuckets = 128;
 
 void log_news(const std::string& news) { spdlog::info("{}", news); }
@@ -72,6 +74,7 @@ class Bridge {
     const auto give_up = [this](const std::string& why) { outcome_ = fail("{}", why); };
     registration_.emplace(stack_.get(), account_, Registration::Outputs{log_news, give_up});
     tick_.start(0s);
+    if (account_.transport != SIP_TRANSP_UDP) sweep_.start(kSweepGap);
     re_main(nullptr);
     sip_close(stack_.get(), true);
     const Result<> saved = file_.finish(board_.book());
@@ -95,6 +98,15 @@ class Bridge {
           return outcome_of(sip_transp_add(stack_.get(), account_.transport, &account_.local, tls_.get()));
         })
         .and_then([&] {
+          sa own{};
+          const int error = sip_transp_laddr(stack_.get(), &own, account_.transport, &account_.local);
+          strangers_ = Strangers{sa_port(&own)};
+          return outcome_of(error);
+        })
+        .and_then([&] {
+          return make(all_requests_, sip_listen, stack_.get(), true, kHandler<&Bridge::drops>, this);
+        })
+        .and_then([&] {
           return make(sessions_, sipsess_listen, stack_.get(), int{kHashBuckets},
                       kHandler<&Bridge::take_call>, this);
         })
@@ -106,6 +118,19 @@ class Bridge {
               stray_responses_, sip_listen, stack_.get(), false, +[](const sip_msg*, void*) { return true; },
               nullptr);
         });
+  }
+
+  bool drops(const sip_msg* request) {
+    const bool is_providers =
+        (registration_ && registration_->is_from_provider(*request)) ||
+        std::ranges::any_of(calls_, [&](const auto& each) { return each.second.is_meant_by(*request); });
+    if (is_providers) strangers_.trust(*request);
+    return !is_providers && !strangers_.may_answer(api_now(), *request);
+  }
+
+  void sweep() {
+    strangers_.sweep(api_now());
+    sweep_.start(kSweepGap);
   }
 
   // The library would print whatever nobody takes, with the secret name in it.
@@ -204,6 +229,8 @@ class Bridge {
   Owned<dnsc> dns_;
   Owned<tls> tls_;
   Owned<sip> stack_;
+  Strangers strangers_{0};
+  Owned<sip_lsnr> all_requests_;
   Owned<sipsess_sock> sessions_;
   Owned<sip_lsnr> other_requests_;
   Owned<sip_lsnr> stray_responses_;
@@ -212,6 +239,7 @@ class Bridge {
   CallId last_call_ = 0;
   Result<> outcome_;
   Timer tick_{[this] { tick(); }};
+  Timer sweep_{[this] { sweep(); }};
   Timer reconnect_{[this] { reconnect(); }};
   Timer exit_{re_cancel};
 };

@@ -14,6 +14,9 @@ class SipCall {
   SipCall(CallId id, sip* stack, Switchboard& board, std::function<void()> on_end);
 
   Result<> answer(sipsess_sock* socket, const sip_msg& invite, std::string_view offer, Account& account);
+  bool is_meant_by(const sip_msg& request) const {
+    return session_ && sip_dialog_cmp(sipsess_dialog(session_.get()), &request);
+  }
   void send(ByteView packet) { media_.send(packet); }
 
  private:
