@@ -1,6 +1,6 @@
 # Another user of the computer could learn the page's token from an open tab while the node was stopped
 
-An open tab is mended: `page.squatter`. A reload is open: `known.squatter-reload`.
+An open tab is mended: `page.squatter`. On Linux, so is the token's use by another user. Its use by the squatter's page, in the owner's browser, is open: `known.squatter-reload`.
 
 **How it showed.** With the node stopped, a plain HTTP server took the page's port. A tab that was left open asked it for the page, token and all. When the node ran again, that token opened it.
 
@@ -12,7 +12,7 @@ An open tab is mended: `page.squatter`. A reload is open: `known.squatter-reload
 
 **What remains.** A reload, a bookmark or a restored tab sends the whole address before any of the page's code runs, and then runs whatever the squatter serves, with the camera permission that the page had. So does a tab whose node stops in the moment between its proof and its connection.
 
-**Considered for that, and not tried.**
+**Considered for that.**
 - A token in the fragment, a cookie or the tab's storage is open to the squatter's page, which has the same origin.
 - A service worker could answer a reload, but the browser fetches its script afresh from the same port.
 - The node could ask the system which user is at the other end. That would shut out forwarded ports and collectors of metrics, and would not stop the squatter's page, which runs in the owner's browser.
@@ -37,5 +37,9 @@ A token for each run on one origin costs less, and would pass `known.squatter-re
 A tab that is still loading as its node stops has the same hole, since it has already asked for its scripts.
 
 `page.squatter` was red although no token had leaked: it tries what it overheard as a token, and the node answered `/proof?` with anything after it. Now a challenge must be hexadecimal.
+
+**Asking the system who is there** is now in, for Linux. The token opens the page only for the node's own user, root, and the user behind `sudo`. A socket that its program has already closed counts as another's, or requests could be sent blind. `metrics` stays open to whoever has the token, since collectors run as users of their own. `Entrances.AnotherUserGetsOnlyTheMetricsWithThePagesToken` fails without it.
+It costs a port that is forwarded under another account. Where the kernel has no `sock_diag`, and on Windows, the token still decides alone: nobody could try there that no browser or virus scanner is shut out.
+An origin for each run would close the rest, but has become dearer. The page now keeps unconfirmed messages in its origin's storage, so a reload after a crash would lose them.
 
 **Found by** earlier work on the project. The review of b8965d0 listed it as known.

@@ -12,6 +12,17 @@ constexpr Duration kRequestPatience = 10s;
 constexpr Duration kDownloadPatience = 120s;
 constexpr size_t kStrangersBytesInASecond = Budget::kLongestHead;
 
+bool accepts_gzip(beast::string_view encodings) {
+  for (const auto& [name, parameters] : http::ext_list{encodings}) {
+    const auto refuses = [](const auto& each) {
+      return beast::iequals(each.first, "q") &&
+             each.second.find_first_not_of("0.") == beast::string_view::npos;
+    };
+    if (beast::iequals(name, "gzip")) return std::none_of(parameters.begin(), parameters.end(), refuses);
+  }
+  return false;
+}
+
 }  // namespace
 
 Server::Visitor::Visitor(Server& server, Tcp::socket socket, const Address& from, Instant now)
@@ -78,7 +89,7 @@ void Server::Visitor::route() {
   // The page holds the rest of its policy.
   header.set("Content-Security-Policy", "frame-ancestors 'none'");
   header.set("X-Content-Type-Options", "nosniff");
-  const bool takes_gzip = http::ext_list{request[http::field::accept_encoding]}.exists("gzip");
+  const bool takes_gzip = accepts_gzip(request[http::field::accept_encoding]);
   if (takes_gzip) header.set(http::field::content_encoding, "gzip");
   answer(http::status::ok, takes_gzip ? server_.site_.gzipped_page : server_.site_.page, header);
 }

@@ -10,6 +10,8 @@
 #include <boost/asio/write.hpp>
 #include <regex>
 
+#include <sys/fsuid.h>
+
 #include "daemon/namespaces.h"
 #include "session/request_json.h"
 
@@ -138,6 +140,31 @@ TEST_F(Entrances, NothingEndlessIsReadFromAStranger) {
   EXPECT_LT(bytes_taken(connect(kPagePort), chunked("GET / HTTP/1.1") + "0;", letters), kEndless);
   EXPECT_LT(bytes_taken(connect(kPagePort), "GET / HTTP/1.1\r\nNote: ", letters), kEndless);
   EXPECT_TRUE(goes_on(node)) << node.err();
+}
+
+TEST_F(Entrances, ADoorSendsNoGzipToThoseWhoRefuseIt) {
+  const RunningNode node = start_door();
+  for (const auto& [weight, is_sent] : {std::pair{"0", false}, {"0.000", false}, {"0.5", true}}) {
+    const std::string request =
+        fmt::format("HEAD / HTTP/1.1\r\nAccept-Encoding: br, gzip;q={}\r\n\r\n", weight);
+    EXPECT_EQ(answer_to(visit_door(), request).find(": gzip") != std::string::npos, is_sent) << weight;
+  }
+}
+
+TEST_F(Entrances, AnotherUserGetsOnlyTheMetricsWithThePagesToken) {
+  constexpr uid_t kNobody = 65'534;
+  const RunningNode node = start();
+  const std::string path = page_of(node).second;
+  const auto status_for = [&](uid_t user, const char* name) {
+    const auto own = static_cast<uid_t>(setfsuid(user));
+    Tcp::socket line = connect(kPagePort);
+    setfsuid(own);
+    return answer_to(line, fmt::format("GET {}{} HTTP/1.1\r\nHost: localhost\r\n\r\n", path, name))
+        .substr(9, 3);
+  };
+  EXPECT_EQ(status_for(geteuid(), ""), "200");
+  for (const char* name : {"", "api", "form"}) EXPECT_EQ(status_for(kNobody, name), "403") << name;
+  EXPECT_EQ(status_for(kNobody, "metrics"), "200");
 }
 
 TEST_F(Entrances, AStrangerGetsFewPongs) {

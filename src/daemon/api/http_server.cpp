@@ -15,6 +15,7 @@
 #include "daemon/api/page_files.h"
 #include "https/tcp_stream.h"
 #include "platform/listeners.h"
+#include "platform/tcp_peer.h"
 #include "session/overview_json.h"
 
 namespace tidemesh {
@@ -119,6 +120,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (const std::optional<std::string> proof = answer_challenge(request, site_.token, site_.port))
       return respond(response_of(http::status::ok, *proof));
     const Result<std::string_view> name = admit(request, site_.token);
+    // Whoever held this port while the node was stopped may have been sent the token.
+    if (name && *name != "metrics" && is_from_another_user(static_cast<int>(socket().native_handle()))) {
+      return respond(response_of(http::status::forbidden,
+                                 "This page is only for the user who runs Tidemesh. Open it, or forward its "
+                                 "port, as that user."));
+    }
     if (name && *name == "api" && request.websocket && site_.hub) return upgrade();
     if (name && *name == "form" && request_.method() == http::verb::post && site_.form) return read_form();
     respond(name ? answer(*name) : response_of(http::status::forbidden, name.error().message));
