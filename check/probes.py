@@ -5,7 +5,6 @@ Usage: probes.py [--results FILE] [--seed N] [NAME...]     from the root of a ch
 """
 import json
 import os
-import signal
 import subprocess
 import sys
 import tempfile
@@ -30,7 +29,7 @@ import probes_visits  # noqa: F401
 import probes_calls  # noqa: F401
 import probes_doors  # noqa: F401
 import probes_browsers  # noqa: F401
-from room import PROBES, PROGRAM, Broken, Room
+from room import PROBES, PROGRAM, Broken, Room, isolate
 
 
 def run(name, seed):
@@ -47,27 +46,17 @@ def run(name, seed):
             ended = {node: process.returncode for node, process in room.nodes.items() if process.poll() is not None}
             return ("BROKEN", f"ended by itself: {ended}") if any(code < 0 for code in ended.values()) else ("no evidence", repr(error))
         finally:
-            for process in room.others:
-                process.kill()
-                process.wait()
-            room.afterwards.close()
+            room.close()
 
 
 def main(names):
-    signal.signal(signal.SIGINT, signal.default_int_handler)  # a background shell ignores it, and so would all that we start
     results = Path(names[1]).resolve() if names[:1] == ["--results"] else None
     names = names[2:] if results else names
     seed, names = (int(names[1]), names[2:]) if names[:1] == ["--seed"] else (1, names)
-    os.environ["PATH"] += ":/usr/sbin:/sbin"
     if not set(names) <= set(PROBES) or not PROGRAM.exists():
         print(__doc__, "Names:", *PROBES)
         return 2
-    if os.getpid() != 1 or not os.environ.get("PROMISES_INSIDE"):
-        unshare = ["unshare", *["--map-root-user"] * bool(os.getuid()), "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
-        if subprocess.run([*unshare, "true"]).returncode:
-            return 2
-        os.execvpe("unshare", [*unshare, sys.executable, *sys.argv], os.environ | {"PROMISES_INSIDE": "1"})
-    if subprocess.run("ip link set lo up && ip route add local 198.18.0.0/24 dev lo", shell=True).returncode:
+    if not isolate():
         return 2
     outcomes = {}
     for name in names or PROBES:

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from room import Room, given, need, probe, soon
 from storm import cut_off
+from web_door import make_certificate
 
 NAME = "door.example.org"
 FLAGS = ("--https", NAME, "--certificate", "door.pem", "--certificate-key", "door.key")
@@ -26,9 +27,7 @@ def prepare(r: Room) -> None:
     given(subprocess.run(["mount", "--bind", "hosts", "/etc/hosts"]).returncode == 0, "mount")
     r.afterwards.callback(subprocess.call, ["umount", "/etc/hosts"])
     for pair in ("first", "second"):
-        subprocess.run(f"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN={NAME} "
-                       f"-addext subjectAltName=DNS:{NAME} -keyout {pair}.key -out {pair}.pem".split(),
-                       check=True, capture_output=True)
+        make_certificate(NAME, pair=pair)
     install("first", "first")
 
 

@@ -26,16 +26,13 @@ def addresses(names: str) -> str:
 
 @contextlib.contextmanager
 def dropping(r: Room, *matches: str) -> Iterator[None]:
-    rules = "".join(f"{match} drop\n" for match in matches)
-    heal = r.filter("cut", f"table ip cut {{\nchain in {{\ntype filter hook input priority 0\n{rules}}}\n}}\n")
+    heal = r.drop(*matches)
     yield
     heal()
 
 
 def cut_off(r: Room, names: str, only: str = "") -> contextlib.AbstractContextManager[None]:
-    island = addresses(names)
-    return dropping(r, f"{only} ip saddr {island} ip daddr != {island}",
-                    f"{only} ip daddr {island} ip saddr != {island}")
+    return r.cut(names, only)
 
 
 def add_load(r: Room, names: str) -> None:

@@ -1,4 +1,5 @@
 """Clients that speak and listen in the background, through restarts of their nodes."""
+import array
 import contextlib
 import functools
 import random
@@ -20,6 +21,19 @@ def note() -> list[bytes]:
     command = f"ffmpeg -v error -f lavfi -i sine={HERTZ}:d=4 -c:a libopus -vbr off -b:a 32k -map 0 -f data -"
     data = subprocess.run(command.split(), capture_output=True, check=True).stdout
     return [data[at:at + FRAME_BYTES] for at in range(10 * FRAME_BYTES, 190 * FRAME_BYTES, FRAME_BYTES)]
+
+
+def hum(r: Room, node: str, source: str = f"sine={HERTZ}") -> None:
+    """That member's microphone sends one note, through `publish` and ffmpeg."""
+    r[node].spawn("publish.log", "publish", "--opus", "5006")
+    command = f"ffmpeg -v error -re -f lavfi -i {source} -t 1190 -c:a libopus -b:a 32k -f rtp rtp://127.0.0.1:5006"
+    r.launch("ffmpeg.log", *command.split())
+
+
+def seconds_of_sound(recording: str) -> float:
+    command = f"ffmpeg -v error -i {recording} -ar 8000 -f s16le -"
+    sound = array.array("h", subprocess.run(command.split(), stdin=subprocess.DEVNULL, capture_output=True).stdout)
+    return sum(max(sound[at:at + 800]) > 1000 for at in range(0, len(sound) - 800, 800)) / 10
 
 
 class Listener:
@@ -53,6 +67,14 @@ class Listener:
 
     def since(self, moment: float) -> set[str]:
         return {source for at, source, _ in list(self.heard) if at >= moment}
+
+    def count(self, who: str, since: float) -> int:
+        return sum(at >= since and source == who for at, source, _ in list(self.heard))
+
+    def count_for(self, who: str, seconds: float) -> int:
+        began = time.monotonic()
+        time.sleep(seconds)
+        return self.count(who, began)
 
     def lately(self) -> set[str]:
         return self.since(time.monotonic() - 2)
