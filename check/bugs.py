@@ -19,10 +19,11 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 sys.dont_write_bytecode = True
-from basics import PROGRAM, ROOT, NotSetUp, given  # noqa: E402
+from basics import PROGRAM, ROOT, NotSetUp  # noqa: E402
 from room import HERE, Room, isolate  # noqa: E402
 
 LOGS = ROOT / "build/bugs"
+SKIPPED = 77  # for ctest
 LONGEST_S = 1500  # srtp-move-deafens waits for up to 15 minutes
 
 
@@ -40,8 +41,10 @@ def listed_cases() -> list[Case]:
 
 def play(case: Case, control: bool) -> int:
     """In this process. A story returns whether its bug showed, and what it saw."""
+    if not isolate():
+        print("could not set up: there are no namespaces")
+        return SKIPPED
     try:
-        given(isolate(), "there are no namespaces")
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         story = importlib.import_module(f"cases.{case.story}_test").story
         gc.freeze()

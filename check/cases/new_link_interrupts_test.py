@@ -23,7 +23,7 @@ def story(r, control, *variant):
     clients, speaker = [node.player for node in nodes], nodes[5].player
     for client in clients:
         client.send(wire.FOLLOW)
-    given(clients[0].order(do="appoint", who=clients[1].id.hex()).startswith("done"))
+    given(clients[0].order(do="appoint", who=clients[1].id.hex()).startswith("done"), "appoint")
     speaker.microphone()
     speaker.talk()
     call.run(8)

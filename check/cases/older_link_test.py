@@ -22,6 +22,7 @@ def story(r, control):
     page.press("Leave")
     given(soon(lambda: not where()), "the guest does not go")
     page.call("Page.navigate", url="about:blank")
+    given(soon(lambda: page.run("location.href") == "about:blank"), "the page stays")
     page.join(guest_link(links[0 if control else 1]), "Cy")
     given(soon(where, 30), "the guest does not come back")
     time.sleep(5)

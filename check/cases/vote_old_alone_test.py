@@ -24,7 +24,6 @@ def story(r, control):
         soon(lambda: r["d"].vote(question).get("counts") == [1, 3] and "closed" in r["d"].vote(question)),
         "the result does not spread",
     )
-    r.stop("d")
     r.restore("d")
     with contextlib.nullcontext() if control else r.cut("d"):
         r.start("d", "join")
