@@ -12,11 +12,11 @@ const Subject kMutingOfAll{kTopic<Mute>, kEverybody};
 
 // The order by name that holds. In old logs a later one about everybody took its place.
 const Entry* own_muting(const Log& log, const PeerId& id) {
-  const Entry* old_of_all = log.orders().latest_old(kMutingOfAll);
   for (const Entry* order : log.orders().live({kTopic<Mute>, id})) {
-    const bool is_overtaken = !order->basis && old_of_all && old_of_all->order() > order->order() &&
-                              !(is_stop(*old_of_all) && is_stop(*order));
-    if (!is_overtaken) return order;
+    const auto overtakes = [&](const Entry* of_all) {
+      return !of_all->basis && of_all->order() > order->order() && !(is_stop(*of_all) && is_stop(*order));
+    };
+    if (order->basis || std::ranges::none_of(log.orders().counting(kMutingOfAll), overtakes)) return order;
   }
   return nullptr;
 }

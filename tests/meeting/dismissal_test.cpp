@@ -660,5 +660,21 @@ TEST(OlderLog, ADismissalThatSignedOrdersAgainLeavesWhatItLeftThen) {
   EXPECT_FALSE(log.is_chair(kBo.id()));
 }
 
+TEST(OlderLog, AnUnmutingOfAllStillFreesAChairAfterTheNextMutingOfAll) {
+  for (const bool were_all_unmuted : {false, true}) {
+    std::vector<Entry> entries{entry_by(kOrganiser.id(), 0, founding_of(kOrganiserKey)),
+                               entry_by(kOrganiser.id(), 1, Appointment{kBo.id()}),
+                               entry_by(kOrganiser.id(), 2, Mute{kBo.id(), true})};
+    if (were_all_unmuted) entries.push_back(entry_by(kOrganiser.id(), 3, Mute{kEverybody, false}));
+    entries.push_back(entry_by(kOrganiser.id(), 4, Mute{kEverybody, true}));
+    Log log{kSecret};
+    Bytes file;
+    for (const Entry& entry : entries) append_record(file, log.key(), entry);
+    load_records(file, log);
+    EXPECT_EQ(is_muted(log, kBo.id()), !were_all_unmuted);
+    EXPECT_TRUE(is_muted(log, kCy.id()));
+  }
+}
+
 }  // namespace
 }  // namespace tidemesh::meeting
