@@ -128,6 +128,7 @@ class LoadProbe {
   bool wants_repeat(Direction direction) const;
   void add_up(Instant now, Direction direction, Peer peer, Duration rise, Duration tolerance);
   void conclude(Instant now, Direction direction, bool decisive);
+  void count_failure(Direction direction);
   void count_pass(Instant now, Direction direction, Peer peer, Duration tolerance, bool slow);
   void take_result(Instant now, const Probed& probed, Duration nearest_rtt, bool decisive);
   void note(Instant arrived, Direction direction, Peer from, Load::Phase phase, uint32_t delay);

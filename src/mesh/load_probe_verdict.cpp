@@ -20,6 +20,10 @@ constexpr double kALittleLighter = 0.6;
 constexpr double kShareOfLighter = 0.75;  // that must come, allowing for loss
 constexpr double kShareOfPeak = 0.8;      // at which datagrams come back to back, allowing for clumps
 constexpr double kShareLeftByOverflow = 0.7;
+// The call's own traffic moves a standing queue too, and can hide over half of a load's rise. So one of more
+// than this part of a telling rise is no pass, even within the tolerance. See journal/freezes.md.
+constexpr int kDoubtfulPart = 3;
+constexpr Duration kRiseOfBursts = 200us;  // in which a slow sender's timings leave under load
 constexpr int kMostFailures = 3;
 // A few repeats do for a load of 1 Mbit/s under 2 ms of jitter. More cost frames, and are spread out.
 constexpr int kQuickRepeats = 10;
@@ -71,9 +75,11 @@ void LoadProbe::finish(Instant now, Direction direction) {
     const bool filled = sure_rise > own.lead / kSlowLine;
     return Lighter{peer, filled ? std::max(own.expected * share, kLeastRate) : kMostRate * kALittleLighter};
   };
-  const bool passed =
-      kept_level && std::chrono::abs(rise) < tolerance && loaded.count >= LoadSender::kTimings / 2;
-  const bool tells_alone = passed && telling_rise(now, direction, peer, load_of(direction)) > tolerance;
+  const Duration telling = telling_rise(now, direction, peer, load_of(direction));
+  const bool is_doubtful = telling > tolerance && rise > std::max(telling / kDoubtfulPart, kRiseOfBursts);
+  const bool passed = kept_level && !is_doubtful && std::chrono::abs(rise) < tolerance &&
+                      loaded.count >= LoadSender::kTimings / 2;
+  const bool tells_alone = passed && telling > tolerance;
   if (own.adds_up && overran_again) {
     conclude_overrun(now, direction, lighter());
   } else if (own.adds_up && slow) {
@@ -86,8 +92,11 @@ void LoadProbe::finish(Instant now, Direction direction) {
     own.lighter = lighter();
     own.next_at = now + kShortestPause;
   } else if (sure_rise > tolerance) {
-    own.failures = std::min(own.failures + !crowded_out, kMostFailures);
-    if (!crowded_out) links_.last_mile().hidden_queue().fail_probe(direction);
+    if (!crowded_out) {
+      count_failure(direction);
+      for (const Peer colleague : links_.on_site())
+        links_.send(colleague, Probed{.direction = direction, .failed = true});
+    }
     if (own.lighter && own.lighter->lighten(sure_rise, tolerance)) {
       own.pause = kShortestPause;
       own.next_at = now + kShortestPause;
@@ -178,6 +187,11 @@ void LoadProbe::conclude_overrun(Instant now, Direction direction, Lighter light
   if (lighter.peer != first && wants_second_opinion(now, direction)) trial(direction).lighter = lighter;
 }
 
+void LoadProbe::count_failure(Direction direction) {
+  trial(direction).failures = std::min(trial(direction).failures + 1, kMostFailures);
+  links_.last_mile().hidden_queue().fail_probe(direction);
+}
+
 // A still queue is probed again and again, so one lucky pass must not be enough for it.
 void LoadProbe::count_pass(Instant now, Direction direction, Peer peer, Duration tolerance, bool slow) {
   Trial& own = trial(direction);
@@ -195,9 +209,11 @@ void LoadProbe::count_pass(Instant now, Direction direction, Peer peer, Duration
       telling || (slow ? would_show_on_slow_uplink(tolerance) : overran && (fitted || overran_twice));
   // A second opinion that takes several passes is given by the last of them.
   const bool counts = convincing && (own.failures == 0 || !own.seconds);
+  // The passes before it could not tell, and so are no check on its luck.
+  const bool is_lone = telling && !own.seconds && !voucher(now, direction);
   const bool decisive = counts && vouch(now, direction, peer);
-  if (own.failures > 0) {
-    own = {.lighter = own.lighter, .failures = own.failures - 1, .seconds = own.seconds};
+  if (own.failures > 0 || is_lone) {
+    own = {.lighter = own.lighter, .failures = std::max(own.failures - 1, 0), .seconds = own.seconds};
     if (own.lighter) own.lighter = Lighter{own.lighter->peer, own.lighter->rate};
     return;
   }

@@ -118,10 +118,11 @@ void write(Writer& out, const Probed& probed) {
   out.u16(static_cast<uint16_t>(probed.load.kbps()));
   out.u8(probed.telling);
   out.u8(probed.conclusive);
+  out.u8(probed.failed);
 }
 void read(Reader& in, Probed& probed) {
   probed = {static_cast<DelaySample::Direction>(in.u8() != 0), Rate::from_kbps(in.u16()), in.u8() != 0,
-            in.u8() != 0};
+            in.u8() != 0, in.u8() != 0};
 }
 
 void write(Writer& out, const WallReading& reading) {

@@ -84,6 +84,7 @@ struct Probed {
   Rate load;  // the most for which that holds
   bool telling = false;
   bool conclusive = false;
+  bool failed = false;  // instead, which colleagues must make up for too
 };
 
 // For a WallWitness.

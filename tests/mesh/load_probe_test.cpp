@@ -114,5 +114,66 @@ TEST_F(ASiteUnderJitter, KeepsATallyWhenAColleaguesPassTellsNoMore) {
   EXPECT_TRUE(rises.empty());
 }
 
+// A node whose downlink has yet to pass, and which is given the timings of each probe.
+struct AnUntestedDownlink : testing::Test {
+  static constexpr Rate kFullLoad = LoadSender::kMostRate;  // would raise a queue by 1 ms
+
+  AnUntestedDownlink() {
+    for (int i = 0; i < 4; ++i) network.add({});
+    network.run_for(20s);
+    hidden().set_probe(kIn, {});
+    probe().trial(kIn) = {};
+    probe().vouchers_ = {};
+  }
+
+  HiddenQueue& hidden() { return network[0].mesh->parts_->links.last_mile().hidden_queue(); }
+  LoadProbe& probe() { return network[0].mesh->parts_->load_probe; }
+  bool has_passed() { return hidden().probed_at(kIn) != kLongAgo; }
+
+  void probe_with(size_t host, Rate load, Duration rise) {
+    const Instant now = network.clock(0);
+    LoadProbe::Trial& trial = probe().trial(kIn);
+    trial.peer = network.peer(0, host);
+    trial.ask = {100ms, trial.expected = load};
+    trial.paddings = static_cast<size_t>(load.bytes_in(LoadSender::load_length(trial.ask))) /
+                     LoadSender::kPaddingPacketBytes;
+    trial.floors.fill({0ms, LoadSender::kTimings, now - LoadSender::kPhase, now});
+    trial.floors[Load::loaded].least = rise;
+    ASSERT_LT(rise, probe().tolerance_of(*trial.peer, 1));
+    probe().finish(now, kIn);
+  }
+
+  Network network;
+};
+
+TEST_F(AnUntestedDownlink, DoesNotPassByRisesThatAreOnlyJustWithinTheTolerance) {
+  for (const size_t host : {1, 2, 3}) probe_with(host, kFullLoad, 350us);
+  EXPECT_FALSE(has_passed());
+  for (const size_t host : {1, 2}) probe_with(host, kFullLoad, 100us);
+  EXPECT_TRUE(has_passed());
+}
+
+TEST_F(AnUntestedDownlink, NeedsTwoPassesThatCouldTell) {
+  probe_with(1, kFullLoad * 0.1, 0ms);
+  probe_with(2, kFullLoad, 0ms);
+  EXPECT_FALSE(has_passed());
+  probe_with(3, kFullLoad, 0ms);
+  EXPECT_TRUE(has_passed());
+}
+
+TEST_F(ASiteUnderJitter, MustMakeUpForAColleaguesFailure) {
+  network.run_for(30s);
+  const LoadProbe::Trial& colleagues = network[first + 1].mesh->parts_->load_probe.trial(kIn);
+  const int owed = colleagues.failures;
+  LoadProbe& probe = network[first].mesh->parts_->load_probe;
+  const Instant now = network.clock(first);
+  LoadProbe::Trial& trial = probe.trial(kIn) = {.peer = network.peer(first, 0)};
+  trial.floors.fill({0ms, LoadSender::kTimings, now - LoadSender::kPhase, now});
+  trial.floors[Load::loaded].least = 3ms;
+  probe.finish(now, kIn);
+  network.run_for(200ms);
+  EXPECT_EQ(colleagues.failures, owed + 1);
+}
+
 }  // namespace
 }  // namespace tidemesh::test
