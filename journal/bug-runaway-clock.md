@@ -26,20 +26,21 @@ and no more than the least timed round trip is believed (`LinkClock.DoesNotTakeH
 
 Measuring the change from the floors' base, which follows a longer path, took two equal queues of which one drains for a runaway.
 
-**What is left.** The first milliseconds of a sudden runaway look like jitter: `known.sudden-runaway`. A queue on the way in hides it for longer, and so does a path that has lengthened.
+**What that left.** The first milliseconds of a sudden runaway look like jitter. A queue on the way in hides it for longer, and so does a path that has lengthened.
 Those further down a chain learn of it with their next feed.
 
-**Doubting every link for good** ends that: with `doubted_drift_` never under 1%, the known test passes. It takes 1% of a timing's age off the deadline on each link of a path, some 7 ms in all, and parity makes up for the lost time.
+**Doubting every link for good** ends that: with `doubted_drift_` never under 1%, `LinkClock.AllowsForAClockThatSuddenlyRunsAwayUnderJitter` passes. It takes 1% of a timing's age off the deadline on each link of a path, some 7 ms in all, and parity makes up for the lost time.
 A link's offset is worked out for the next 400 ms. Working it out for 120 ms (`LinkClock::holds_for`) halves the cost. All is simulated:
 
-| pairs served; on time; upload per useful byte | as it is | in doubt for good | and 120 ms |
+| pairs served; on time; upload per useful byte | without | in doubt for good | and 120 ms |
 | --- | --- | --- | --- |
 | `quick/daily-call`, seed 5101 | 100%; 99.987%; 1.313 | 99.94%; 99.900%; 1.395 | 100%; 99.954%; 1.355 |
 | seed 5102 | 100%; 99.988%; 1.309 | 99.87%; 99.954%; 1.401 | 100%; 99.972%; 1.364 |
 | `call-200`, seed 5101 | 100%; 99.996% | 100%; 99.973% | |
 | `daily-call`, seed 5103 | | 99.96%; 99.967%; 1.313 | 99.98%; 99.981%; 1.291; one pair broke promise 3 |
 
-Both forms lose the daily call's 100%, and cost every meeting 2 to 7% more upload. So neither is in the code.
+Both forms lose the daily call's 100%, and cost every meeting 2 to 7% more upload. The second is in the code all the same, since a late frame is a wrong answer. In 27 s of the daily call it raised the useless bytes from 4.4 to 5.9%, past that scenario's 5%.
+A link still counts as tried once its floors are level. Otherwise two peers that run away would convince a node that its own clock does.
 Only the clocks at a path's two ends matter, since a relay's drift cancels. But charged once for a path, the doubt still grows with the age of a feed as well as of a timing. By reckoning that is 3 to 5 ms, no less than the last column's, so it was not built.
 
 **Found by** somebody during the round's mending. Who it was is not recorded.

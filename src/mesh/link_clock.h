@@ -5,6 +5,7 @@
 #include "mesh/delay_floors.h"
 #include "mesh/peer.h"
 #include "mesh/spell.h"
+#include "mesh/unseen_runaway.h"
 
 namespace tidemesh {
 
@@ -49,6 +50,7 @@ class LinkClock {
 
   void note_middle(const Spell::Sample& sample);
   void check_for_runaway(double now, double out);
+  void limit_runaway(const Spell::Sample& sample);
   void begin_spell();
   void reckon(double now);
   double clear_low(Instant at) const;
@@ -58,6 +60,7 @@ class LinkClock {
   CausalBounds bounds_;
   DelayFloors floors_;
   ClearWay clear_way_;
+  UnseenRunaway unseen_runaway_;
   bool way_in_is_clear_ = false;
   Spell spell_{kFirstCalmMs};
   bool vouched_ = false;           // any spell so far

@@ -62,7 +62,7 @@ class Encoder {
   void operator()(const ClockOffset& clock) {
     offset(clock.offset);
     each(*this, clock.uncertainty, clock.wander, clock.queue_doubt, clock.way_back, clock.runaway,
-         clock.untested_queue);
+         clock.untested_queue, clock.unseen_fall);
     const auto& [present, former] = clock.wall_leads;
     out_.u8(static_cast<uint8_t>(present.has_value() + 2 * former.has_value()));
     if (present) offset(*present);
@@ -127,7 +127,7 @@ class Decoder {
   void operator()(ClockOffset& clock) {
     clock.offset = offset();
     each(*this, clock.uncertainty, clock.wander, clock.queue_doubt, clock.way_back, clock.runaway,
-         clock.untested_queue);
+         clock.untested_queue, clock.unseen_fall);
     const auto leads = bounded(3);
     if (leads & 1) clock.wall_leads[0] = offset();
     if (leads & 2) clock.wall_leads[1] = offset();

@@ -232,6 +232,7 @@ void Subscriptions::check_clock(Instant now, StreamRoute& stream, const Upstream
        (!stream.clock.is_sure(now) || stream.clock.too_generous(now, reading))))
     stream.clock.learn(now, reading);
   stream.clock.doubt_at_least(reading.queue_doubt);
+  stream.clock.learn_unseen_fall(now, reading);
 }
 
 bool Subscriptions::settled(Instant now, const StreamRoute& stream) const {

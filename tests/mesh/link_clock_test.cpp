@@ -97,7 +97,7 @@ TEST(LinkClock, NoticesASuddenRunawayOnceItExceedsTheJitter) {
   }
 }
 
-TEST(LinkClock, DISABLED_AllowsForAClockThatSuddenlyRunsAwayUnderJitter) {
+TEST(LinkClock, AllowsForAClockThatSuddenlyRunsAwayUnderJitter) {
   for (uint64_t seed = 1; seed <= 50; ++seed) ASSERT_LT(worst_excess_ms(0.005, 15s, 20, seed), 0.6) << seed;
 }
 

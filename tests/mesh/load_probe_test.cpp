@@ -134,12 +134,12 @@ struct AnUntestedDownlink : testing::Test {
     const Instant now = network.clock(0);
     LoadProbe::Trial& trial = probe().trial(kIn);
     trial.peer = network.peer(0, host);
-    trial.ask = {100ms, trial.expected = load};
-    trial.paddings = static_cast<size_t>(load.bytes_in(LoadSender::load_length(trial.ask))) /
+    trial.lead = 100ms;
+    trial.expected = load;
+    trial.paddings = static_cast<size_t>(load.bytes_in(LoadSender::load_length(trial.lead))) /
                      LoadSender::kPaddingPacketBytes;
     trial.floors.fill({0ms, LoadSender::kTimings, now - LoadSender::kPhase, now});
     trial.floors[Load::loaded].least = rise;
-    ASSERT_LT(rise, probe().tolerance_of(*trial.peer, 1));
     probe().finish(now, kIn);
   }
 
@@ -148,6 +148,7 @@ struct AnUntestedDownlink : testing::Test {
 
 TEST_F(AnUntestedDownlink, DoesNotPassByRisesThatAreOnlyJustWithinTheTolerance) {
   for (const size_t host : {1, 2, 3}) probe_with(host, kFullLoad, 350us);
+  ASSERT_LE(probe().trial(kIn).failures, 1) << "those rises are beyond the tolerance";
   EXPECT_FALSE(has_passed());
   for (const size_t host : {1, 2}) probe_with(host, kFullLoad, 100us);
   EXPECT_TRUE(has_passed());
