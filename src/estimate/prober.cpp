@@ -21,6 +21,7 @@ constexpr double kSignificant = 3;  // standard errors
 constexpr int kMostQueues = 8;      // in a round
 constexpr int kMostProbes = 24;
 constexpr int kMostLost = 2;
+constexpr int kShorterAfterLoss = 4;
 
 constexpr double kDatagrams = 25;
 constexpr double kFewestDatagrams = 8;
@@ -201,7 +202,7 @@ bool Prober::has_room(Instant now, const LineEstimator& line, double bytes, bool
     const bool unsure = is_vague(line) || (round_->surprised && !has_been_cut_);
     if (!has_been_better(line) && !line.is_only_cut() && !(unsure && leeway_.is_open(now))) return false;
   } else if (capped || bytes < kHarmlessBytes) {
-    return true;
+    return capped || leeway_.is_open(now) || probed_.between(now - 1s, now) + bytes < kHarmlessBytes;
   }
   return round_->overfills = leeway_.take(now) || !has_looked_;
 }
@@ -275,6 +276,9 @@ bool Prober::weigh(Instant now, std::span<const ProbeDatagram> probe, LineEstima
   if (!seen) {
     // Too much of it was lost. To begin again later would leave a figure untested, and take longer.
     const bool wanted = round_->aim == Aim::measure || round_->aim == Aim::find_bucket;
+    // On a very thin line its own queue may have held up the reports.
+    if (round_->aim == Aim::measure && !line.is_measured() && !cap)
+      round_->bytes = std::max(round_->bytes / kShorterAfterLoss, kFewestDatagrams * kSmallestBytes);
     return wanted && sent_bytes < kHarmlessBytes && ++round_->lost <= kMostLost;
   }
 
