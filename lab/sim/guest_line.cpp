@@ -86,8 +86,10 @@ void GuestLine::take_pong(Instant now, const guest::Pong& pong) {
   most_ahead_.ahead += std::max(before.up - ways_.up, 0us);
   least_ahead_.ahead -= std::max(before.down - ways_.down, 0us);
   const guest::Ways even = 2 * std::max(ways_.up, ways_.down) <= now - asked_at ? ways_ : guest::Ways{};
-  const Duration up = std::min(even.up, pong.took.least);
-  const Duration down = std::clamp<Duration>(now - asked_at - pong.took.most, 0us, even.down);
+  Duration up = std::min(even.up, pong.took.least);
+  Duration down = std::clamp<Duration>(now - asked_at - pong.took.most, 0us, even.down);
+  if (rtt_ && pong.now - up - asked_at < least_ahead_.at(now, -1) + kBlur) up = 0us;
+  if (rtt_ && pong.now + down - now > most_ahead_.at(asked_at, 1) - kBlur) down = 0us;
   most_queue_ = now - asked_at - 2 * down;
   const Bound most{pong.now - up - asked_at + kBlur, asked_at}, least{pong.now + down - now - kBlur, now};
   if (!rtt_ || most.ahead < most_ahead_.at(asked_at, 1)) most_ahead_ = most;

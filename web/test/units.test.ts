@@ -329,6 +329,18 @@ test("a clock gains the least time that each way takes, until the node takes tha
   assert.deepEqual(bounds(), [979, 1021]);
 });
 
+test("a way that shortens unseen, while the other holds a queue, moves neither bound on the node's clock", () => {
+  for (const shorter of [3, 5, 15]) {
+    for (const up of [20 - shorter, 20 + shorter]) {
+      const clock = new NodeClock(0);
+      const asked = { page: 0, wall: 0 };
+      clock.learn(asked, 1020, 40, { up: 19, down: 19 });
+      clock.learn(asked, 1000 + up, 40, { up: 19, down: 19 });
+      assert.deepEqual([clock.nodeNow(0), clock.aheadAtMost(asked)], [998, 1002], `at ${up} ms up`);
+    }
+  }
+});
+
 test("a path that turns lopsided moves neither bound on the node's clock", () => {
   const clock = new NodeClock(0);
   const asked = { page: 0, wall: 0 };

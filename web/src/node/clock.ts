@@ -54,8 +54,11 @@ export class NodeClock {
     // A shorter round trip has taken another path.
     const even = 2 * Math.max(ways.up, ways.down) <= heard - asked.page ? ways : NO_WAYS;
     // One of the usual length may have too, and only the wall clocks can show that.
-    const up = Math.min(even.up, took.least);
-    const down = Math.min(even.down, Math.max(heard - asked.page - took.most, 0));
+    let up = Math.min(even.up, took.least);
+    let down = Math.min(even.down, Math.max(heard - asked.page - took.most, 0));
+    // The clocks cannot jump. So a way that would take its bound past the other has just grown shorter.
+    if (nodeMs - up - asked.page < this.aheadAtLeast(heard) + BLUR_MS) up = 0;
+    if (nodeMs + down - heard > this.aheadAtMost(asked) - BLUR_MS) down = 0;
     const [most, least] = [nodeMs - up - asked.page + BLUR_MS, nodeMs + down - heard - BLUR_MS];
     if (most < this.aheadAtMost(asked)) this.most = { ahead: most, at: asked };
     if (least > this.aheadAtLeast(heard)) this.least = { ahead: least, at: heard };
