@@ -19,7 +19,8 @@ constexpr double kOverflowsFrom = 3;
 constexpr double kOverflowsAt = 8;
 // A healthy call on busy machines has short queues too. So they count only after the mean has risen this far.
 constexpr double kStandsFrom = 3;
-constexpr double kPressedFrom = 0.7;
+// From 0.7, those short queues kept the pressure up for good. 1 cost hosts that are 90% full more frames.
+constexpr double kPressedFrom = 0.85;
 constexpr double kPressedAt = 2;
 constexpr double kSurgesFrom = 1;
 constexpr double kSurgesAt = 3;
