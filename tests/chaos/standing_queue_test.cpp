@@ -351,7 +351,7 @@ event = [{ at_s = 15, do = "bulk", direction = "down", who = { group = "busy" } 
   EXPECT_FALSE(trial.could_be_late()) << trial.margin->where;
 }
 
-TEST(StillQueues, DISABLED_OnAGuestsUplinkMakeNothingLate) {
+TEST(StillQueues, OnAGuestsUplinkMakeNothingLate) {
   const Trial trial = try_scenario(R"(
 duration_s = 40
 warmup_s = 10

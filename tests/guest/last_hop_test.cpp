@@ -59,6 +59,7 @@ class AGuestsLastHop : public testing::Test {
 };
 
 TEST_F(AGuestsLastHop, IsTakenToBeEvenForPlayingOnceProbedAndForSendingOnceLevelForEightSeconds) {
+  wall_error_ = 0ms;
   time_for(1500ms, 20ms, 20ms);
   EXPECT_EQ(ways(), of(0ms, 0ms));
   time_for(6s, 20ms, 20ms);
@@ -67,7 +68,13 @@ TEST_F(AGuestsLastHop, IsTakenToBeEvenForPlayingOnceProbedAndForSendingOnceLevel
   EXPECT_EQ(ways(), of(19ms, 19ms));
 }
 
+TEST_F(AGuestsLastHop, ButNeverForSendingWithoutAWitness) {
+  time_for(30s, 20ms, 20ms);
+  EXPECT_EQ(ways(), of(19ms, 0ms));
+}
+
 TEST_F(AGuestsLastHop, DoesNotTakeALaterQueueForDistanceAndBeginsAfreshOnAShorterPath) {
+  wall_error_ = 0ms;
   time_for(17s, 20ms, 20ms);
   time_for(60s, 20ms, 50ms);
   EXPECT_EQ(ways(), of(19ms, 19ms));
@@ -115,6 +122,7 @@ TEST_F(AGuestsLastHop, IsTrustedForPlayingOnALongPathEvenIfTheProbeOverrunsIt) {
 }
 
 TEST_F(AGuestsLastHop, IfLongAndLevelCountsAsAShortOneOnceAnotherNodeHasShownTheUplinkClear) {
+  wall_error_ = 0ms;
   is_downloading_ = true;
   most_queue_ = 5ms;
   time_for(7s, 50ms, 50ms);

@@ -1,4 +1,4 @@
 known_cpp_bug(lopsided-and-wrong-clocks chaos Lopsided NothingIsLateThoughTheWallClocksWereSetOverTheSamePath)
 known_cpp_bug(clock-set-right chaos SteppedClocks GiveAPictureBackThatTheyHadCost)
 known_cpp_bug(daemon-holds-it-wrong chaos Lopsided NorDoThoseThatATimeDaemonHoldsWrong)
-known_cpp_bug(guest-behind-still-upload chaos StillQueues OnAGuestsUplinkMakeNothingLate)
+known_cpp_bug(far-guest-with-wrong-clock sim SimulatedGuests OnMobileNetworksAreSeenThroughFarStandbysWhateverTheClocks)
