@@ -35,6 +35,9 @@ constexpr Duration kUseLasts = 200ms;
 
 // Links that fall due within this of each other share a wake-up.
 constexpr Duration kWakeSpacing = 20ms;
+// Colleagues take streams only from each other. Beyond this round trip they do better as strangers, who have
+// other ways.
+constexpr Duration kLongestOnSite = 200ms;
 
 }  // namespace
 
@@ -92,7 +95,7 @@ void Links::allow_on_site(Peer peer, const Address& address, Duration within) {
 void Links::place(Peer peer) {
   Tie& own = ties_[index(peer)];
   own.view.on_site = own.on_site_at && own.view.up && own.on_site_at == address(peer) &&
-                     (own.view.on_site || own.view.base_rtt < own.on_site_within);
+                     own.view.base_rtt < (own.view.on_site ? kLongestOnSite : own.on_site_within);
   if (!own.view.on_site || own.outsider) {
     std::erase(on_site_, peer);
   } else if (std::ranges::count(on_site_, peer) == 0) {
