@@ -1,4 +1,4 @@
-# A still queue on a guest's uplink makes its frames late (open)
+# A still queue on a guest's uplink made its frames late
 
 All figures are simulated.
 
@@ -7,8 +7,22 @@ None was late at 150 to 500 Mbit/s, where the queue is too long to be trusted, n
 
 **Cause.** No probe loads a guest's uplink, so a level round trip of up to 75 ms is taken to be even.
 
-**Why it is open.** The proof on every hop without a witness ends it, but a trial of that served 11% of the pairs of `quick/far-guests`. The proof for sending alone was not tried. The right mend is a load that the page sends.
+**Fix.** What a guest sends stays on the proof unless its wall clock and its host's are witnesses. What it plays is as before: the proof both ways served 11% of the pairs of `quick/far-guests`.
 
-**Test.** `known.guest-behind-still-upload`.
+**Test.** `StillQueues.OnAGuestsUplinkMakeNothingLate`, and `AGuestsLastHop.ButNeverForSendingWithoutAWitness`. Three tests of `AGuestsLastHop` that expect an even hop for sending now have right wall clocks.
+
+**Cost.** With wrong clocks, half of that hop's round trip comes off the deadline, up to 37 ms.
+
+| pairs served | before | after |
+| --- | --- | --- |
+| `browser-call` | 100% | 99.99%, for 1.4% more upload |
+| `browser-small` | 100% | 98.7%, for 3% more |
+| `quick/far-guests` | 100% | 100% |
+| two mobile cameras whose town's hosts die | over 96% | **83%** |
+
+The last was an ordinary test, and fails on all of six timings. It is `known.far-guest-with-wrong-clock` now, with its limits as they were, and an ordinary test plays it with right clocks. A late frame is the worse bug.
+A load that the page sends would win those pairs back, but would not show a queue on a line as fast as these.
+
+**What is left.** Clocks that are wrong by less than the round trip pass for witnesses. That is [the lopsided path](bug-late-on-lopsided-paths.md).
 
 **Found by** reading.

@@ -5,7 +5,7 @@
 **Cause.** The call's own traffic can hide part of a load's rise, and each member of a site gave the queue a fresh chance to pass. See [freezes](freezes.md).
 
 **Fix.** The three stricter rules that had been reverted are back. A third of a telling rise is no pass, a lone telling pass must be repeated, and colleagues share their failures.
-That left two timings of five, and none together with [doubting every link's clock](bug-runaway-clock.md).
+Alone they left two timings of five.
 
 **What is left.** Without `--prove-deadline` the chance is never zero.
 

@@ -39,8 +39,20 @@ A link's offset is worked out for the next 400 ms. Working it out for 120 ms (`L
 | `call-200`, seed 5101 | 100%; 99.996% | 100%; 99.973% | |
 | `daily-call`, seed 5103 | | 99.96%; 99.967%; 1.313 | 99.98%; 99.981%; 1.291; one pair broke promise 3 |
 
-Both forms lose the daily call's 100%, and cost every meeting 2 to 7% more upload. The second is in the code all the same, since a late frame is a wrong answer. In 27 s of the daily call it raised the useless bytes from 4.4 to 5.9%, past that scenario's 5%.
-A link still counts as tried once its floors are level. Otherwise two peers that run away would convince a node that its own clock does.
-Only the clocks at a path's two ends matter, since a relay's drift cancels. But charged once for a path, the doubt still grows with the age of a feed as well as of a timing. By reckoning that is 3 to 5 ms, no less than the last column's, so it was not built.
+Both forms lose the daily call's 100%, and cost every meeting 2 to 7% more upload. The second is ae54df40, and was not kept. It hears only the way out, so its doubt grows for as long as a queue stands there: to 147 ms behind an upload.
+24 tests of `Clocks` failed with it, and `quick/cameras-together` on three timings of four. Even a calm link's uncertainty went from under 1.5 ms to 7.
+
+**What is in the code** (`mesh/unseen_runaway.h`) is a bound beside the estimate, which it leaves alone. The bound falls by 0.5% of the time, and each timing that shows no fall puts it back. The way in counts too while it keeps level, and a viewer has many timings of that.
+A path takes the most of its links, not their sum, since one clock is allowed for. Those further down a chain add 0.5% of their feed's age.
+
+| one link, a clock that gains 0.5% from the 15th second | 2 ms of jitter | 5 ms | 20 ms |
+| --- | --- | --- | --- |
+| too generous by at most, before | 1.7 | 4.4 | 15 |
+| in 300 seeds of a draft of this | none | none | 1.0, or 1.4 behind an upload |
+| what that took off the deadline | 0.6 | 0.9 | 0.6 |
+
+The draft allowed three mean changes for jitter, and let the floors' round trip exceed any that was timed. With 3.5 and without that, the test's 50 seeds stay under 0.6 ms.
+
+**What is left.** A clock that begins to run over 0.5% off, or two on one path at once, until that shows.
 
 **Found by** somebody during the round's mending. Who it was is not recorded.
