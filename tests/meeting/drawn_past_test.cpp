@@ -69,8 +69,11 @@ class DrawnPast : public Room, public testing::WithParamInterface<uint64_t> {
     pass(2s);
     mal.side = 0;
     // Or what only they hold would join the record on a later day.
-    for (const PeerId& id : std::set{ada.log().removed()})
+    for (const PeerId& id : std::set{ada.log().removed()}) {
       order(ada, {.verb = Verb::admit, .who = id.to_string(), .text = words()});
+      // It has removed all the others, and catches up with the first who is back.
+      if (!ada.run->meeting.check_caught_up(now)) pass(3s);
+    }
     pass(12s);
   }
   void adjourn() {

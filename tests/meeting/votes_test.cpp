@@ -197,6 +197,23 @@ TEST_F(AVote, IsNotClosedFromAnOldDiskAloneUnlessTheChairInsists) {
   EXPECT_TRUE(close_at(ada, true));
 }
 
+TEST_F(AVote, NorByAChairWhoLeftLastAndIsFirstInUnlessNobodyElseKnowsOfIt) {
+  ask();
+  for (Machine& each : machines | std::views::reverse) {
+    each->leave(now);
+    run_for(3s);
+    each.run.reset();
+  }
+  start(ada);
+  run_for(5s);
+  EXPECT_THAT(refusal(close_at(ada)), HasSubstr("may lack ballots"));
+  EXPECT_TRUE(close_at(ada, true));
+
+  ask("Shall we begin?");
+  ASSERT_TRUE(vote_as_guest(ada, 1, 0));
+  close();
+}
+
 TEST_F(AVote, TakesNoBallotThatIsDatedBack) {
   ask();
   ASSERT_TRUE(vote(di, "yes"));

@@ -10,7 +10,7 @@ Result<CloseWait> CloseWait::begin(Instant now, const Meeting& meeting, const Pe
   return find_poll_to_close(meeting.log(), close.question).map([&](const Poll& poll) {
     // Another may be asked meanwhile.
     close.question = fmt::format("{:016x}", poll.id());
-    return CloseWait{now, std::move(close)};
+    return CloseWait{now, std::move(close), meeting.log().was_loaded(*poll.order)};
   });
 }
 
@@ -18,9 +18,10 @@ std::optional<Result<Action>> CloseWait::poll(Instant now, const Meeting& meetin
   const std::optional<Verdict> verdict = meeting.verdict(Matter::votes, asked_at_, now);
   if (!verdict) return std::nullopt;
   // The vote may have gone on for long without this node.
-  const bool has_old_disk =
-      !verdict->silent.empty() && !meeting.history().fetcher(Section::visits).has_caught_up();
-  if (!close_.at_once && (verdict->kind == Verdict::Kind::partial || has_old_disk))
+  const bool has_met_anybody = meeting.history().fetcher(Section::visits).has_caught_up();
+  const bool was_away =
+      verdict->kind != Verdict::Kind::whole && (has_met_anybody ? verdict->silent.empty() : is_from_disk_);
+  if (!close_.at_once && (verdict->kind == Verdict::Kind::partial || was_away))
     return fail(
         "this node may lack ballots, so the vote is still open; try again later, or use `tidemesh chair "
         "close-vote --now`");
