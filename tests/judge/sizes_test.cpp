@@ -43,6 +43,16 @@ class TwoSizes : public testing::Test, public FlawlessCall {
   }
 };
 
+TEST_F(TwoSizes, JoiningEndsWithTheSizeThatIsAskedFor) {
+  record.peers[kViewer].runs = {{20s}};
+  record.peers[kViewer].watches.clear();
+  watch(20s, Track::video);
+  miss(kViewer, kSource, {});
+  EXPECT_EQ(judge(record, 1).figures["join_s"], 1000);
+  watch(22s, Track::thumbnail);
+  EXPECT_EQ(judge(record, 1).figures["join_s"], 2);
+}
+
 TEST_F(TwoSizes, EitherWillDoInTheSecondAfterAChange) {
   const Verdict verdict = change_size(20600ms, 20600ms);
   EXPECT_THAT(verdict.broken_promises, IsEmpty());

@@ -542,6 +542,22 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     return words;
   }
 
+  // Whether a watcher has said that this visit's run went during it.
+  bool was_seen_to_go(size_t member, const Entry& word, Date before) {
+    const Attended& visit = *word.as<Attended>();
+    const auto is_of_it = [&](const LastHeard::Run& each) {
+      return each.run == visit.run && each.until >= visit.arrived && each.until > visit.outlasts &&
+             each.until < before;
+    };
+    const Archive& archive = meeting(member).history().archive();
+    for (const Archive::Item& item : archive.between(Section::visits, {}, kBeyondAll)) {
+      const std::optional<Entry> entry = archive.find(item.position.second);
+      const auto* heard = entry && entry->author != word.author ? entry->as<LastHeard>() : nullptr;
+      if (heard && heard->witness != Witness::note && std::ranges::any_of(heard->runs, is_of_it)) return true;
+    }
+    return false;
+  }
+
   void follow_visit(size_t member) {
     Seat& seat = seats_[member];
     const uint64_t version = meeting(member).history().archive().version();
@@ -629,7 +645,8 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
       for (const Entry& later : word == words.end() ? std::vector<Entry>{} : words) {
         const Attended &first = *word->as<Attended>(), &next = *later.as<Attended>();
         if (next.run == first.run && next.visit > first.visit &&
-            next.arrived > each.arrived + kLongestAbsence && (each.left == 0 || next.arrived < each.left))
+            next.arrived > each.arrived + kLongestAbsence && (each.left == 0 || next.arrived < each.left) &&
+            !was_seen_to_go(member, *word, next.arrived))
           joined.insert(name_of_visit(later));
       }
     }
