@@ -1,4 +1,4 @@
-# ./dev scoreboard judges how well these scenarios play. Here they only have to play no frame wrongly.
+# ./dev scoreboard judges how well these scenarios play. Here they must play no frame wrongly, and keep their floors.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS scenarios.txt)
 file(STRINGS scenarios.txt rows REGEX "^[a-z]")
 list(TRANSFORM rows REPLACE " .*" "" OUTPUT_VARIABLE names)
@@ -12,13 +12,12 @@ foreach(row ${rows})
     # The chaos command also measures how near each frame came to being late.
     set(seed ${CMAKE_MATCH_1})
     string(REGEX MATCH "--lines" lines ${row})
-    add_test(NAME frames.${name} COMMAND tidemesh-lab chaos ${lines} --seed ${seed} --count 1 --threads 1)
-    set_tests_properties(frames.${name} PROPERTIES
+    add_test(NAME frames.${name}/margin COMMAND tidemesh-lab chaos ${lines} --seed ${seed} --count 1 --threads 1)
+    set_tests_properties(frames.${name}/margin PROPERTIES
       PASS_REGULAR_EXPRESSION " 0 could have been late, 0 broke promise 1 or 2, 0 crashed")
-  else()
-    add_test(NAME frames.${name}
-      COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/frames.py $<TARGET_FILE:tidemesh-lab> ${name})
   endif()
+  add_test(NAME frames.${name}
+    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/frames.py $<TARGET_FILE:tidemesh-lab> ${name})
 endforeach()
 
 add_test(NAME tools.scoreboard COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/scoreboard_test.py $<TARGET_FILE:tidemesh-lab>)

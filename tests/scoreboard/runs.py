@@ -36,6 +36,8 @@ class Run:
     held: bool  # it kept every promise and met every expectation
     figures: Figures
     faults: list[str]  # what is never excused: a breach of promise 1 or 2, or a crash
+    breaches: Sequence[str] = ()
+    missed: Sequence[str] = ()  # of its expectations
 
 
 def listed_scenarios() -> list[Scenario]:
@@ -55,7 +57,7 @@ def read_report(report: dict[str, Any]) -> Run:
     # A node that died is listed among the broken promises, under no number.
     faults = [line for line in report["broken_promises"] if not line.startswith(("promise 3", "promise 4"))]
     faults += [f"{name} is {figures[name]}" for name in FRAME_FAULTS if figures[name] != 0]
-    return Run(report["exit_code"] == 0, figures, faults)
+    return Run(report["exit_code"] == 0, figures, faults, report["broken_promises"], report["missed_expectations"])
 
 
 def scenario_file(lab: Path, scenario: Scenario, scratch: Path) -> Path:

@@ -7,6 +7,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
+from floors import shortfalls
 from runs import FRAME_FAULTS, HERE, Run, listed_scenarios, read_report
 from table import COLUMNS, overall_change, read_table, scenario_change
 
@@ -21,6 +22,27 @@ def table_of(figure, values, name="call"):
 
 def verdict(figure, before, after):
     return scenario_change(COLUMN[figure], table_of(figure, before), table_of(figure, after), "call").verdict
+
+
+class Floors(unittest.TestCase):
+    def short(self, name, breaches=(), missed=(), with_open=False, **figures):
+        run = Run(False, {"on_time": 1, "worst_pair": 1, "rate_kbps": 400} | figures, [], breaches, missed)
+        return [line.split()[0] for line in shortfalls(name, run, with_open)]
+
+    def test_a_figure_that_is_low_or_absent_is_under_its_floor(self):
+        self.assertEqual(self.short("limits/blackout"), [])
+        self.assertEqual(self.short("limits/blackout", on_time=0.96, worst_pair=None), ["on_time", "worst_pair"])
+
+    def test_a_breach_may_not_be_deeper_or_of_another_promise(self):
+        self.assertEqual(self.short(SMALL, ["promise 3, starved pair: played only 96.0%"]), [])
+        self.assertEqual(self.short(SMALL, ["promise 3, starved pair: played only 94.0%"]), ["played_in_a_breach"])
+        self.assertEqual(self.short(SMALL, ["promise 4, over cap: 5.0% over"]), ["promise"])
+        self.assertEqual(self.short("limits/own-queue", ["promise 4, over cap: 250.0% over"]), ["overrun"])
+
+    def test_only_the_listed_expectations_may_be_missed_and_only_so_far(self):
+        for figure, value, short in ("join_s", 1.5, False), ("join_s", 2.5, True), ("freeze_ms", 1.5, True):
+            missed = [f"{figure} from 0 to 8 s was {value}, and should be at most 0.6"]
+            self.assertEqual(self.short("limits/cold-start", missed=missed), [figure] * short)
 
 
 class Comparing(unittest.TestCase):
