@@ -94,8 +94,11 @@ class Member:
         given(code == 0, f"{self.name}: {' '.join(words)} exits {code}: {errors.strip()}")
         return out.strip()
 
-    def table(self, *words: str) -> list[dict[str, str]]:
-        return list(csv.DictReader(self.must(*words).splitlines()))
+    def table(self, *words: str, in_reach: bool = False) -> list[dict[str, str]]:
+        """It must be whole, unless all that is within reach will do, as while a cut heals."""
+        code, out, errors = self.run(*words)
+        given(code == 0 or (code == 3 and in_reach), f"{self.name}: {' '.join(words)} exits {code}: {errors.strip()}")
+        return list(csv.DictReader(out.splitlines()))
 
     def invite(self) -> str:
         return given(re.search(r"tidemesh1_\S+", self.run("invite").stdout), f"{self.name} gives no link")[0]

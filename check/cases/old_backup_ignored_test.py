@@ -44,7 +44,7 @@ def story(r, control):
     print(*[line for line in laptop.log().splitlines() if line and "tidemesh1_" not in line][:3], sep="\n")
     kept = {
         "identity": laptop.status()["id"] == own,
-        "key": laptop.run("chair", "export-key").stdout == key,
+        "key": laptop.run("chair", "export-key").stdout.strip() == key,
         "chat": "bridge" in laptop.run("chat").stdout,
         "lock": laptop.view()["door"] == "locked",
     }

@@ -34,7 +34,7 @@ def story(r, control, variant):
             if not control:
                 r["c"].must("chair", "close-vote")
     given(
-        soon(lambda: [row["choice"] for row in r["a"].table("chair", "ballots")].count("No") == 2, 40),
+        soon(lambda: [row["choice"] for row in r["a"].table("chair", "ballots", in_reach=True)].count("No") == 2, 40),
         "the cut does not heal",
     )
     time.sleep(5)

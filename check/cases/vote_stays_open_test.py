@@ -32,7 +32,8 @@ def story(r, control):
     given(
         soon(
             lambda: (
-                "e" in [row["name"] for row in r["a"].table("chair", "ballots")] and "closed" in r["e"].vote(question)
+                "e" in [row["name"] for row in r["a"].table("chair", "ballots", in_reach=True)]
+                and "closed" in r["e"].vote(question)
             ),
             40,
         ),
