@@ -11,4 +11,4 @@ The source's own queue now counts in the hops that it names, or a full uplink th
 
 **Found by** a tester of the media path.
 
-**What failed.** A node on a satellite line took its own queue for a slow path, and changed its route 76 times in a minute, which overran that line. A node whose nearest member is far no longer goes round. `call.field-line` shows it.
+**What failed.** A node on a satellite line took its own queue for a slow path, and changed its route 76 times in a minute, which overran that line. `call.field-line` shows it. Barring every node whose nearest member is far was too much: a viewer 80 ms from everybody then played 59%, with a way of 61 ms open (`Blackouts.AlsoByAViewerWhoIsFarFromEverybody`). So such a node goes round only if the source is further again, by half a deadline there and back.

@@ -25,6 +25,22 @@ camera = [{ who = { group = "source" }, talking = 1 }]
   EXPECT_EQ(trial.figures["served_pairs"], 1);
 }
 
+TEST(Blackouts, AlsoByAViewerWhoIsFarFromEverybody) {
+  const Trial trial = try_scenario(R"(
+duration_s = 25
+warmup_s = 12
+network = { regions = ["a", "b", "c"], rtt_ms = [[4, 340, 26], [340, 4, 80], [26, 80, 26]], loss = 0.005 }
+group = [
+  { name = "source", count = 1, regions = { a = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
+  { name = "viewer", count = 1, regions = { b = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
+  { name = "other", count = 5, regions = { c = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
+]
+camera = [{ who = { group = "source" }, talking = 1 }]
+)");
+  EXPECT_THAT(trial.broken_promises, IsEmpty());
+  EXPECT_EQ(trial.figures["served_pairs"], 1);
+}
+
 TEST(Blackouts, AWalledCameraLeavesAnAnchorThatHasLoweredItsCap) {
   const Trial trial = try_scenario(R"(
 duration_s = 45
