@@ -147,6 +147,17 @@ TEST_P(OldFolder, IsNotMixedWithWhatAnOlderProgramWritesAfterwards) {
   EXPECT_TRUE(folder.load_meeting());
 }
 
+TEST_P(OldFolder, LeavesItsUsersOwnFilesAlone) {
+  const fs::path state = copy_after(0);
+  for (const char* name : {"identity.spare.damaged", "meeting-notes-friday.odt", "meeting.mp4", "name.txt"})
+    write_file(state / name, "text");
+  EXPECT_TRUE(StateFolder::open(state));
+  EXPECT_THAT(names_in(state),
+              testing::ElementsAre("meeting-notes-friday.odt", "meeting.mp4", "name.txt", "store"));
+  write_file(state / "meeting.html", "a report");
+  EXPECT_TRUE(StateFolder::open(state));
+}
+
 TEST_P(OldFolder, OpensWholeIfItIsPutBackAfterAStartThatFailed) {
   const std::string state = scratch / "new laptop";
   fs::create_directory_symlink(state, scratch / "state");

@@ -2,10 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <array>
+#include <algorithm>
+#include <regex>
 #include <vector>
-
-#include "base/algorithms.h"
 
 namespace tidemesh {
 namespace {
@@ -15,13 +14,12 @@ namespace fs = std::filesystem;
 constexpr const char* kStore = "store";
 constexpr const char* kHalfMoved = "store.moving";
 
-// With whatever follows a dot, as in `identity.damaged`. All else is the user's, or belongs to a running
-// node.
+// All else is the user's, such as `meeting.mp4`, or belongs to a running node.
 bool is_stored(const std::string& name) {
-  constexpr std::array kNames{"identity", "meeting", "name", "cap", "cap-debt", "lines", "nat", "page-token"};
-  constexpr size_t kStemBytes = std::string_view{"meeting-0123456789ab"}.size();
-  const std::string stem = name.substr(0, name.find('.'));
-  return contains(kNames, stem) || (stem.starts_with("meeting-") && stem.size() == kStemBytes);
+  static const std::regex kStored{
+      R"((identity|meeting|name|cap|cap-debt|lines|nat|page-token)(\.(damaged|new|previous|spare))*)"
+      R"(|meeting-[0-9a-f]{12}\..*)"};
+  return std::regex_match(name, kStored);
 }
 
 std::vector<std::string> files_to_move(const fs::path& state) {
