@@ -218,6 +218,21 @@ TEST_F(TheCaptions, OfAnOrderThatADismissalUndoesAreMarked) {
     EXPECT_THAT(read(*each), ElementsAre("Before", "? Beyond", "After")) << each->name;
 }
 
+class TheFirstCaptions : public TheCaptions {
+  void SetUp() override { gather(ada, bo, cy, mal); }
+};
+
+TEST_F(TheFirstCaptions, SpreadThoughADismissalUndoesTheirOrder) {
+  order(ada, Verb::appoint, mal);
+  mal.side = cy.side = 1;
+  order(mal, Verb::captioner, cy);
+  ASSERT_TRUE(write(cy, {"Beyond"}));
+  order(ada, Verb::dismiss, mal);
+  mal.side = cy.side = 0;
+  pass(20s);
+  EXPECT_THAT(read(bo), ElementsAre("? Beyond"));
+}
+
 TEST_F(TheCaptions, OfOneWhoWasReplacedBeyondACutAreMarkedAndStandInTheirPlace) {
   ASSERT_TRUE(write(bo, {"One"}));
   bo.side = mal.side = 1;

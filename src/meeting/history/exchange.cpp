@@ -44,7 +44,8 @@ Exchange::Exchange(const Archive& archive, const Log& log, Mesh& mesh, Outbox& o
                 Fetcher{Section::captions, archive, log, mesh, outbox, founder}} {}
 
 std::span<const Section> Exchange::sections() const {
-  return std::span{kHistorySections}.first(history_place(Section::captions) + !log_.all<Captioner>().empty());
+  return std::span{kHistorySections}.first(history_place(Section::captions) +
+                                           !log_.orders().all_on({kTopic<Captioner>}).empty());
 }
 
 std::vector<Peer> Exchange::partners(Instant now) const {
