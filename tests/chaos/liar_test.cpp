@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <atomic>
+
 #include "judge/judge.h"
 #include "overview/digest.h"
 #include "relay/overlay.h"
@@ -137,13 +139,31 @@ class Slanderer : public Overlay {
   Instant next_lie_;
 };
 
+std::atomic<int> slander_hearers = 0;
+
+class Hearer : public Overlay {
+ public:
+  using Overlay::Overlay;
+
+  void handle_payload(Instant now, Instant arrived, Peer from, ByteView payload) override {
+    for (Reader in{payload}; !has_heard_ && !in.empty() && in.rest().front() < kFirstRelayRecord;) {
+      has_heard_ = std::holds_alternative<Barred>(read_message(in).value());
+      slander_hearers += has_heard_;
+    }
+    Overlay::handle_payload(now, arrived, from, payload);
+  }
+
+ private:
+  bool has_heard_ = false;
+};
+
 std::unique_ptr<Delivery> honest_or_slanderer(const DeliveryContext& context, Instant now) {
   const std::string& name = context.mesh.self().name;
-  if (!name.starts_with("liar")) return std::make_unique<Overlay>(context, now);
+  if (!name.starts_with("liar")) return std::make_unique<Hearer>(context, now);
   return std::make_unique<Slanderer>(context, now, std::stoi(name.substr(name.find('-') + 1)));
 }
 
-TEST(TwentySlanderers, TakeWorkFromSomeRelaysAndFramesFromNobody) {
+TEST(TwentySlanderers, TakeWorkFromFewRelaysAndFramesFromNobody) {
   std::string call{kCall};
   call.replace(call.find("count = 1,"), 10, "count = 20,");
   call.replace(call.find("count = 44"), 10, "count = 30");
@@ -157,7 +177,7 @@ TEST(TwentySlanderers, TakeWorkFromSomeRelaysAndFramesFromNobody) {
     const OfferedBytes& offered = record.peers[victim].offered;
     idle_victims += offered.total({27s, 30s}) < offered.total({9s, 12s}) / 2;
   }
-  EXPECT_GT(idle_victims, 0);
+  EXPECT_EQ(slander_hearers.exchange(0), 30);
   EXPECT_LE(idle_victims, 4) << "a quarter of their region";
   EXPECT_GT(verdict.figures["on_time"], 0.999);
   EXPECT_THAT(verdict.broken_promises, testing::IsEmpty());

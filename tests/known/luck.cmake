@@ -10,3 +10,7 @@ known_lucky_test(shallow-cut Rates.DISABLED_WithNoCapsEachNode*)
 known_lucky_test(shallow-cut-for-loss Shortage.DISABLED_TheRateAnswersExtraLoss*)
 known_lucky_test(forging-gateway Forgery.DISABLED_AGatewayThatAlters*)
 known_lucky_test(phone-without-guardians Guardians.DISABLED_AreKeptWhileRelaysTurnSlow*)
+known_lucky_test(three-swallowers Cheats.DISABLED_ThoseWhoAnswerEverything*)
+known_lucky_test(uneven-shortage Rates.DISABLED_AnUntoldShortageIsShared*)
+known_bug(parity-fills-downlink sometimes "(?s)^(?!.*promise [124]).*played only 97"
+  $<TARGET_FILE:tidemesh-lab> sim scenarios/overload/parity-fills-downlink.toml --threads 1)

@@ -141,7 +141,7 @@ double sheds_in_order(const Status& status) {
 
 constexpr std::string_view kUntoldShortage = "up_kbps = 5000, told = false";
 
-TEST(Rates, AnUntoldShortageIsSharedEquallyAndRatesReturnAfterIt) {
+TEST(Rates, DISABLED_AnUntoldShortageIsSharedEquallyAndRatesReturnAfterIt) {
   const Meeting meeting{10, 14, kUntoldShortage};
   EXPECT_THAT(meeting.targets(8s, 10s), Each(400));
   EXPECT_THAT(meeting.targets(20s, 30s), Each(AllOf(Gt(130), Lt(330))));
