@@ -441,6 +441,19 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [srtp-ninth-source](bug-srtp-ninth-source.md): An encrypted call was unheard from its ninth source on.
 - [struck-captions-stay](bug-struck-captions-stay.md): Struck captions stayed under the tiles.
 - [subtitles-misplaced](bug-subtitles-misplaced.md): Subtitles piled up, flashed by, or kept words that were never saved.
+- [close-first-in](bug-close-first-in.md): A chair who left last and was first in closed a vote without the others' ballots.
+- [guests-way-shortens](bug-guests-way-shortens.md): A guest's frame could be late just as its last mile grew shorter.
+- [knocks-while-arriving](bug-knocks-while-arriving.md): A node knocked under its login name for its first second.
+- [lucky-load-probe](bug-lucky-load-probe.md): A load probe passed a queue by luck.
+- [pressure-outlasts-shock](bug-pressure-outlasts-shock.md): Pressure outlasted the shock that caused it.
+- [probes-overrun-a-field-line](bug-probes-overrun-a-field-line.md): Probes overran a satellite line again and again.
+- [sip-strangers](bug-sip-strangers.md): Strangers could use up the telephone bridge's descriptors.
+- [slow-path-in-an-office](bug-slow-path-in-an-office.md): In an office nobody went round one slow path.
+- [under-the-floors](bug-under-the-floors.md): Scenarios had sunk under floors that were no longer checked.
+- [upgrade-mutes-chair](bug-upgrade-mutes-chair.md): An upgrade from 0.1.0 muted a chair.
+- [users-files-in-state](bug-users-files-in-state.md): A user's own files in the state folder.
+- [void-captions-stuck](bug-void-captions-stuck.md): Captions never spread if every order that named a captioner was void.
+- [whole-corners](bug-whole-corners.md): Three wrong "whole" answers, and a false alarm.
 
 ## The tests
 
