@@ -42,17 +42,28 @@ std::vector<RunBook::Key> open_runs(const History& history, const Log& log,
   return runs;
 }
 
-// Until there is a later question or caption, such an answer is about the call that had the last. Or zero.
-Date date_of_call_asked_about(Matter matter, const History& history, const Log& log) {
+// Until there is a later question or caption, such an answer is about the call that had the last. It is about
+// that of each open vote too, whose ballots count whenever they come.
+std::vector<Date> calls_asked_about(Matter matter, const History& history, const Log& log) {
+  std::vector<Date> dates;
   Date latest = 0;
   if (matter == Matter::votes) {
     for (const Entry& question : log.all<Question>()) latest = std::max(latest, question.stamp);
+    for (const Poll& poll : polls_in(log)) {
+      if (!poll.closed) dates.push_back(poll.asked);
+    }
   }
   if (matter == Matter::transcript) {
     const auto lines = history.archive().between(Section::captions, {}, kBeyondAll);
     if (!lines.empty()) latest = lines.back().position.first;
   }
-  return latest;
+  dates.push_back(latest);
+  return dates;
+}
+
+bool is_call_over(const Archive& archive, Date today) {
+  const auto visits = archive.between(Section::visits, {}, kBeyondAll);
+  return !visits.empty() && visits.back().position.first + RunBook::kCallIsOverAfter < today;
 }
 
 }  // namespace
@@ -160,10 +171,12 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) co
   std::vector<RunBook::Key> of_earlier_calls;
   std::ranges::set_difference(open_runs(history_, log_, has_answered), runs,
                               std::back_inserter(of_earlier_calls));
-  const Date call = date_of_call_asked_about(matter, history_, log_);
+  const std::vector<Date> calls = calls_asked_about(matter, history_, log_);
   std::ranges::copy_if(of_earlier_calls, std::back_inserter(runs), [&](const RunBook::Key& key) {
     const Date last_sign = history_.runs().find(key)->last_sign;
-    return std::max(call, last_sign) < std::min(call, last_sign) + RunBook::kCallIsOverAfter;
+    return std::ranges::any_of(calls, [&](Date call) {
+      return std::max(call, last_sign) < std::min(call, last_sign) + RunBook::kCallIsOverAfter;
+    });
   });
   if (found.ended_wide >= asked_at + kNewcomersCountFor && !is_list_partial()) {
     std::erase_if(runs, [&](const RunBook::Key& key) {
@@ -183,9 +196,10 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) co
   if (std::ranges::any_of(runs, is_heard) || std::ranges::any_of(runs, may_be_sending)) return fetching;
   if (std::optional<Finding> gap = find_gap(matter)) return std::move(*gap);
 
-  // Others may have met meanwhile, unless it has seen them all go and has listened ever since.
+  // Others may have met meanwhile, unless it has seen them all go in this call and has listened ever since.
   const bool is_alone =
-      mesh_.linked().empty() && !replicator_.freshness().is_in_touch() &&
+      mesh_.linked().empty() &&
+      (!replicator_.freshness().is_in_touch() || is_call_over(history_.archive(), members_date())) &&
       (history_.runs().knows_others_than(mesh_.self().id) || !log_.is_chair(mesh_.self().id));
   if (runs.empty() && !is_alone) {
     Verdict whole{Kind::whole, "", nodes_of(of_earlier_calls)};

@@ -79,6 +79,14 @@ TEST_F(TheRecord, NamesWhoStayedAtOneWhoLeftEarlyAndIsBackAlone) {
   EXPECT_THAT(tell("amara", "vote").out, HasSubstr("Move the depot?"));
 }
 
+TEST_F(TheRecord, OfCaptionsIsNotWholeAtOneWhoLeftWhileNobodyWasCaptioner) {
+  ASSERT_EQ(tell("amara", "chair captioner").exit_code, 0);
+  leave(amara);
+  const Outcome outcome = tell("amara", "transcript");
+  EXPECT_EQ(outcome.exit_code, 3) << outcome.err;
+  EXPECT_THAT(outcome.out, HasSubstr("The bridge is open."));
+}
+
 TEST_F(TheRecord, IsPartialFromADamagedFolderUntilItIsRefilled) {
   leave(ben);
   leave(amara);

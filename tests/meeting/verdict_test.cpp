@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "meeting/assembly.h"
 #include "meeting/history_rig.h"
 
@@ -115,6 +117,21 @@ TEST_F(AnAnswer, IsWholeAgainOnceACrashedNodeIsBackWithItsFolder) {
   EXPECT_TRUE(holds(seats[0].run->meeting, last_words));
 }
 
+TEST_F(AnAnswer, AlsoIfItsLastGuestWasToldOfAndNotYetSaved) {
+  for (const Duration folder_is_behind : {0s, 25s}) {
+    pass(12s);
+    const Folder saved = seats[3].folder;
+    pass(folder_is_behind);
+    seat_guest(seats[3]);
+    pass(1s);
+    seats[3].run.reset();
+    seats[3].folder = saved;
+    start(seats[3]);
+    pass(6s);
+    expect_all(seats[0], folder_is_behind == 0s ? whole : but_for_silent);
+  }
+}
+
 TEST_F(AnAnswer, ButNotIfThatFolderHasSinceLostItsLastWords) {
   seats[3].side = 1;
   const auto before = std::ssize(seats[3].folder.history);
@@ -154,6 +171,10 @@ TEST_F(AnAnswer, ButNotTheResultOfTheCallInWhichItFellSilent) {
   EXPECT_THAT(silent_at(seats[1]), ElementsAre("N3"));
 
   ASSERT_TRUE(seats[0]->act(now, {.verb = Action::Verb::ask, .text = "Move it back?"}));
+  EXPECT_THAT(silent_at(seats[0]), ElementsAre("N3")) << "its ballot would still count in the first";
+
+  const std::string first = fmt::format("{:016x}", polls_in(seats[0]->log()).front().id());
+  ASSERT_TRUE(seats[0]->act(now, {.verb = Action::Verb::close_vote, .question = first}));
   const Verdict later = ask(seats[0], Matter::votes);
   EXPECT_EQ(later.kind, whole);
   EXPECT_THAT(later.why, testing::HasSubstr("N3"));
@@ -194,6 +215,16 @@ TEST_F(AnAnswer, NorAtOneWhoLeftLastSinceOthersMayHaveMetMeanwhile) {
   end_call();
   begin_call({0});
   EXPECT_THAT(silent_at(seats[0]), testing::IsEmpty());
+}
+
+TEST_F(AnAnswer, NorAtOneWhoHasStayedOnAloneOvernight) {
+  for (const size_t number : {3, 2, 1}) leave(seats[number]);
+  pass(5s);
+  step = 200ms;
+  pass(1h);
+  expect_all(seats[0], whole);
+  pass(6h);
+  expect_all(seats[0], but_for_silent);
 }
 
 TEST_F(AnAnswer, NorOnTheNextDayAtTheSmallSideOfACut) {

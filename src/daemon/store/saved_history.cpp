@@ -19,19 +19,16 @@ std::optional<meeting::Entry> read_entry(meeting::Archive& archive, const StateF
   return archive.find(entry);
 }
 
-// Nobody can be asked, so it is whole only if whoever was writing had gone, or was this folder's user.
+// Nobody can be asked, so it is whole only if all others had gone: any of them may have been named since.
 meeting::Verdict verdict_on_saved_captions(const meeting::Log& log, const meeting::RunBook& runs,
                                            ByteView saved) {
   std::vector<meeting::RunBook::Key> open = runs.unsealed();
-  const std::optional<meeting::Captioning> named = captioning(log);
-  bool is_captioner = false;
   meeting::for_each_record(saved, log.key(), [&](const meeting::Record& record, size_t, size_t) {
     const auto* own = std::get_if<meeting::RanHere>(&record);
     const auto key = own != nullptr ? runs.key_of(own->run) : std::nullopt;
     if (key) std::erase(open, *key);
-    is_captioner |= key && named && key->second == named->who;
   });
-  if (open.empty() || is_captioner || !named) return {meeting::Verdict::Kind::whole};
+  if (open.empty()) return {meeting::Verdict::Kind::whole};
   return {meeting::Verdict::Kind::but_for_silent,
           "this node is not in the meeting, and others stayed after it"};
 }

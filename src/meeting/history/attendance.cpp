@@ -151,8 +151,15 @@ Date Attendance::Run::open_since() const {
 bool Attendance::Run::may_have_more() const {
   const Attended* visit = last_visit();
   if (guests == 0 && (!visit || visit->end != End::open)) return false;
-  if (last_batch.value_or(batch) != batch) return true;
+  if (last_batch.value_or(batch) > batch) return true;
   const Date noted = latest_heard(*this, 0, UINT64_MAX, std::mem_fn(&Heard::by_itself));
+  // A batch is sent before it is saved, so a crash can take the last few. Only a copy lacks later ones.
+  constexpr Date kCrashFollowsNoteWithin = 15'000;
+  const auto is_after_a_copy = [&](const Seat& seat) {
+    return std::max(seat.arrived, seat.until) > noted + kCrashFollowsNoteWithin;
+  };
+  if (last_batch.value_or(batch) < batch && std::ranges::any_of(seats | std::views::values, is_after_a_copy))
+    return true;
   // An earlier note is from an old copy of its folder.
   return noted == 0 || noted + kNoteTrailsBy < latest_heard(*this, 0, UINT64_MAX, is_anybodys);
 }
