@@ -156,7 +156,10 @@ void test("captions", async (t) => {
       return text.includes("boat") ? text : "";
     });
     await tidemesh(machine.state, "leave");
-    const saved = await tidemesh(machine.state, "transcript");
+    const { code, stdout: saved } = (await tidemesh(machine.state, "transcript").catch(
+      (error: unknown) => error,
+    )) as { code: number; stdout: string };
+    assert.equal(code, 3, "others stayed after it");
     for (const text of [
       printed,
       saved,
