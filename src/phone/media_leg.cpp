@@ -148,11 +148,12 @@ void MediaLeg::send(ByteView packet) {
 
 void MediaLeg::receive(const sa* from, const rtp_header* header, mbuf* payload) {
   if (!secure_ && !sa_cmp(from, sdp_media_raddr(media_), SA_ADDR)) return;
-  heard_at_ = api_now();
+  const Instant before = std::exchange(heard_at_, api_now());
   const bool follows = latest_ && latest_->ssrc == header->ssrc;
   const bool is_overtaken = follows && static_cast<uint16_t>(latest_->seq - header->seq) < kMostReordering;
-  if (follows && !is_overtaken && static_cast<uint16_t>(header->seq - latest_->seq) > kPacketsOfAKey)
-    out_.note_loss();
+  const int step = follows && !is_overtaken ? static_cast<uint16_t>(header->seq - latest_->seq) : 0;
+  // An exchange may also jump to other numbers, with no time between them.
+  if (step > kPacketsOfAKey) out_.note_loss(std::min<Duration>((step - 1) * kPacketTime, heard_at_ - before));
   if (!is_overtaken) latest_ = *header;
   const sdp_format* format = sdp_media_lformat(media_, header->pt);
   if (format == nullptr) return;

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kMostCatchingUp = 200ms;
 // After this program was held up, all that has waited in its sockets is read within this.
 constexpr Duration kBacklogLasts = 2s;
+constexpr Duration kLongestPacket = 60ms;
 
 std::string digits_in(std::string_view text) {
   std::string digits;
@@ -62,9 +63,12 @@ void Switchboard::press(Instant now, CallId id, char key) {
 }
 
 // A socket overflows while this program is held up, and a caller who hears nothing may well have pressed *6.
-void Switchboard::note_loss(Instant now, CallId id) {
+void Switchboard::note_loss(Instant now, CallId id, Duration length) {
   follow_breaks(now);
-  if (now < woke_at_ + kBacklogLasts) calls_.at(id).dialogue.mute();
+  Dialogue& dialogue = calls_.at(id).dialogue;
+  if (now < woke_at_ + kBacklogLasts) dialogue.mute();
+  if (dialogue.is_on_air() && length > kLongestPacket)
+    out_.tell_node(api::GuestGap{id, static_cast<uint32_t>(length / kPacketTime)});
 }
 
 void Switchboard::end_call(CallId id) {

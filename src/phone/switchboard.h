@@ -43,7 +43,7 @@ class Switchboard {
   void press(Instant now, CallId id, char key);
   void set_on_hold(CallId id, bool on_hold) { calls_.at(id).dialogue.set_on_hold(on_hold); }
   // Enough packets in a row have failed to come to hide a key.
-  void note_loss(Instant now, CallId id);
+  void note_loss(Instant now, CallId id, Duration length);
   // It is about to end with no goodbye.
   void lose_call(CallId id, Instant heard_at) { calls_.at(id).last_heard_at = heard_at; }
   void end_call(CallId id);

@@ -44,7 +44,7 @@ struct End {
                 .take_sound = [this](ByteView) { has_heard = true; },
                 .press = [](char) {},
                 .set_on_hold = [](bool) {},
-                .note_loss = [] {}}};
+                .note_loss = [](Duration) {}}};
 };
 
 void call(End& from, End& to) {

@@ -367,15 +367,26 @@ TEST_F(Calls, AndTheMeetingAreToldWhatAPausedBridgeHasLost) {
   call(1, pin());
   set(GuestStanding::admitted);
   talk(0.2F);
-  board.note_loss(now, 1);
+  board.note_loss(now, 1, kPacketTime);
   EXPECT_EQ(frames_lost, 0);
   now += 8s;
   EXPECT_GT(prompted_within(1s), 0);
   EXPECT_NEAR(frames_lost, 400, 1);
   EXPECT_TRUE(guests.at(1).microphone);
-  board.note_loss(now, 1);
+  board.note_loss(now, 1, kPacketTime);
   run_for(1s);
   EXPECT_FALSE(guests.at(1).microphone) << "a *6 may have been among what its socket had no room for";
+}
+
+TEST_F(Calls, HaveWhatTheirLineLostCountedAsMissed) {
+  call(1, pin());
+  board.note_loss(now, 1, 8s);
+  EXPECT_EQ(frames_lost, 0) << "nobody would have heard it";
+  set(GuestStanding::admitted);
+  talk(0.2F);
+  board.note_loss(now, 1, 8s);
+  run_for(1s);
+  EXPECT_EQ(frames_lost, 400);
 }
 
 TEST(MaskedName, NeverShowsMoreThanHalfOfANumber) {
