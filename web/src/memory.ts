@@ -1,4 +1,5 @@
 import type { SavedCompany } from "./capture/company";
+import type { Goodbye } from "./guest/goodbyes";
 import type { Address } from "./guest/invitation";
 import type { Belongings } from "./guest/satchel";
 import type { Letter } from "./outbox";
@@ -41,8 +42,11 @@ export interface Choices {
   guestKey: string;
   /** The number of that key's latest pass. */
   guestStay: number;
-  /** Its latest Leave, or the closing of its tab. */
-  guestGoodbye: { meeting: string; stay: number; date: number; closings: string[]; wasStopped: boolean };
+  /** Its latest Leave, or the closing of its tab, in each meeting. */
+  guestGoodbyes: Goodbye[];
+  guestSpareGoodbyes: Goodbye[];
+  /** Earlier pages stored only one. */
+  guestGoodbye: Goodbye;
   /** The latest meeting first. */
   guestDoors: { meeting: string; doors: Address[][] }[];
   /** The signed orders that bear on it, in hex. The latest meeting first. */

@@ -157,3 +157,66 @@ test("a visit runs from Join to Leave", async (t) => {
     await eventually("she waits", async () => String(await names("waiting")) === "Di");
   });
 });
+
+test("a guest whose tab is closed", async (t) => {
+  const chair = await startMember(t, "Ada", "host", "--title", "Flood response");
+  const link = guestLink(await invitationOf(chair));
+  const browser = await launch(t);
+  const door = (how: string) => tidemesh(chair.state, "chair", "door", how);
+  const join = async (page: Page, address: string, name: string) => {
+    await page.goto("about:blank");
+    await page.goto(address);
+    await page.getByLabel("Your name").fill(name);
+    await page.getByLabel("Your name").press("Enter");
+  };
+  const isIn = async (page: Page) => {
+    await open(page, "Chat");
+    await page.getByText("No messages yet").waitFor();
+  };
+  const waits = (page: Page) => page.getByText("Waiting for a chair to let you in").waitFor();
+
+  await t.test("with no last word passes only a lock that it was in under", async () => {
+    const page = await openTab(browser);
+    await page.addInitScript(() => addEventListener("pagehide", (event) => event.stopImmediatePropagation()));
+    await join(page, link, "Ben");
+    await isIn(page);
+    await door("locked");
+    await page.locator("header").getByText("Locked").waitFor();
+    await join(page, link, "Ben");
+    await isIn(page);
+    await door("open");
+    await page.locator("header").getByText("Locked").waitFor({ state: "hidden" });
+    await page.goto("about:blank");
+    await door("locked");
+    await join(page, link, "Ben");
+    await waits(page);
+  });
+
+  await t.test("passes no lock after a visit to another meeting", async () => {
+    await door("open");
+    const other = await startMember(t, "Eve", "host", "--title", "Logistics");
+    const page = await openTab(browser);
+    await join(page, link, "Cy");
+    await isIn(page);
+    await join(page, guestLink(await invitationOf(other)), "Cy");
+    await isIn(page);
+    await door("locked");
+    await join(page, link, "Cy");
+    await waits(page);
+  });
+
+  await t.test("has sent a caption as soon as it was finished", async () => {
+    await door("open");
+    const page = await openTab(browser);
+    await join(page, link, "Dee");
+    await isIn(page);
+    // The desk's timer never has its turn.
+    await page.evaluate("void (window.setInterval = () => 0)");
+    await tidemesh(chair.state, "chair", "captioner", "Dee");
+    await page.locator("#caption-text").fill("Go by boat.");
+    await page.keyboard.press("Enter");
+    await eventually("it is saved", async () =>
+      (await tidemesh(chair.state, "transcript").catch(() => "")).includes("Go by boat."),
+    );
+  });
+});

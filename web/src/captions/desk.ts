@@ -42,6 +42,8 @@ export class Desk {
     this.box.form!.addEventListener("submit", (event) => {
       event.preventDefault();
       this.write(true);
+      // The tab may be closed before the timer's turn.
+      if (this.typist) this.send();
     });
     this.box.addEventListener("keydown", ({ key }) => {
       if (key === "Backspace" && this.endedByItself) this.box.value ||= this.typist?.reopen() ?? "";

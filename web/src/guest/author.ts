@@ -2,10 +2,11 @@
 
 import type { CaptionAction, CaptionLine } from "../captions/model";
 import { sizeOf } from "../files/file_id";
-import { type Choices, recall, remember } from "../memory";
+import { recall, remember } from "../memory";
 import { concat, fromHex, toHex, utf8, write } from "../node/bytes";
 import { asTyped, MAX_MESSAGE_BYTES, MAX_NAME_BYTES } from "../text";
 import type { Ballot } from "./ballots";
+import { type Goodbye, Goodbyes } from "./goodbyes";
 import { type Bytes, deriveKey, Identity } from "./keys";
 import type { Line } from "./line";
 import { ask } from "./messages";
@@ -33,6 +34,7 @@ const drawRun = () => crypto.getRandomValues(new Uint32Array(1))[0]!;
 /** Signs this guest's passes and entries, and hands them to its host in the order of their making. */
 export class Author {
   readonly satchel: Satchel;
+  readonly goodbyes: Goodbyes;
   private readonly key: Bytes;
   /** Names the meeting in the browser's store, and gives nothing of it away. */
   private readonly meeting: string;
@@ -57,6 +59,7 @@ export class Author {
     this.key = deriveKey(invitation.secret, "tidemesh 1 entry");
     this.meeting = toHex(deriveKey(invitation.secret, "tidemesh 1 goodbye"));
     this.satchel = new Satchel(this.meeting);
+    this.goodbyes = new Goodbyes(this.meeting);
   }
 
   /** Asks a node to take it in, or its host to change its name. */
@@ -82,12 +85,11 @@ export class Author {
   }
 
   /**
-   * Ends every stay of this browser, in whichever tab. `closings` are those of the door under which it was in, if
+   * It ends every stay of this browser, in any tab. `closings` are those of the door under which it was in, if
    * this page has been in. It signs nothing yet, so a page that is closing can call it.
    */
-  endStay(wasStopped: boolean, closings = this.lastGoodbye()?.closings ?? []): void {
-    const { meeting } = this;
-    remember("guestGoodbye", { meeting, stay: this.nextStay(), date: Date.now(), closings, wasStopped });
+  draftGoodbye(wasStopped: boolean, closings = this.goodbyes.last?.closings ?? []): Goodbye {
+    return { meeting: this.meeting, stay: this.nextStay(), date: Date.now(), closings, wasStopped };
   }
 
   /** Ends its visit. */
@@ -101,7 +103,7 @@ export class Author {
 
   /** It may have had no host when it left, or one that has died since. No later stay is ended by it. */
   repeatGoodbye(line: Line): void {
-    const goodbye = this.lastGoodbye();
+    const goodbye = this.goodbyes.last;
     if (!goodbye) return;
     const knew = goodbye.closings.map((closing) => fromHex(closing).reverse());
     const fields = counted(
@@ -245,11 +247,6 @@ export class Author {
   private showOrders(line: Line): void {
     const kept = recall("guestOrders")?.find(({ meeting }) => meeting === this.meeting);
     if (kept) line.send(ask.ownOrders(fromHex(kept.entries)));
-  }
-
-  private lastGoodbye(): Choices["guestGoodbye"] | undefined {
-    const goodbye = recall("guestGoodbye");
-    return goodbye?.meeting === this.meeting ? goodbye : undefined;
   }
 
   private writeSignal(kind: SignalKind, on: boolean, stamp: number): void {

@@ -37,6 +37,7 @@ import { fallBackTo } from "./web_doors";
 const STATUS_MS = 500;
 const REPEAT_MS = 500;
 const GOODBYE_MS = 500;
+const SPARE_GOODBYE_MS = 1000;
 const COMPLAIN_AFTER_MS = 8000;
 
 const PROBLEMS = {
@@ -118,6 +119,7 @@ export class GuestConnection extends Connection {
     setInterval(() => this.report(), STATUS_MS);
     setInterval(() => this.admitted && this.unsent.repeatNext(), REPEAT_MS);
     setInterval(() => this.admitted && this.ballots.repeat(performance.now()), REPEAT_MS);
+    setInterval(() => this.keepSpareGoodbye(), SPARE_GOODBYE_MS);
     addEventListener("pagehide", () => {
       this.endStay(true);
       this.hosts.host?.field.post.flush();
@@ -388,6 +390,7 @@ export class GuestConnection extends Connection {
     if (this.joined) return true;
     this.joined = true;
     void this.seat.take();
+    this.author.goodbyes.saySpare();
     const { messages = [], ballots = [] } = this.author.satchel.belongings;
     for (const { stamp, signed } of messages)
       this.unsent.restore(stamp, signed, () => this.author.handIn(fromHex(signed)));
@@ -399,7 +402,13 @@ export class GuestConnection extends Connection {
 
   /** But not that of a tab which has taken its place. */
   private endStay(wasStopped: boolean): void {
-    if (this.joined && !this.seat.isLost) this.author.endStay(wasStopped, this.closings);
+    const { author, closings } = this;
+    if (this.joined && !this.seat.isLost) author.goodbyes.say(author.draftGoodbye(wasStopped, closings));
+  }
+
+  private keepSpareGoodbye(): void {
+    const { author, closings } = this;
+    if (this.joined && !this.seat.isLost) author.goodbyes.keepSpare(author.draftGoodbye(true, closings));
   }
 
   private leave(): boolean {
@@ -434,7 +443,11 @@ export class GuestConnection extends Connection {
 
   private followState({ standing, hands, ticket, waiting, counts, closings = [] }: MeetingState): void {
     this.atTheDoor = { waiting, counts };
-    if (this.joined && this.connected && standing === "admitted") this.closings = closings;
+    const isIn = this.joined && this.connected && standing === "admitted";
+    if (isIn && String(closings) !== String(this.closings)) {
+      this.closings = closings;
+      this.keepSpareGoodbye();
+    }
     this.ticketInForce = ticket ?? this.ticketInForce;
     const admitted = standing === "admitted";
     if (admitted) this.author.followHand(hands.includes(this.identity.id));
