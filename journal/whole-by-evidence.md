@@ -39,6 +39,19 @@ In virtual time, with nodes 25 ms apart on 5 Mbit/s, one seed, and at least 20 q
 
 Loss costs most: a lost letter holds its branch up for 0.4 s.
 
+### Among hundreds
+
+One seed, with no fault. A node at first echoed only when all of its branches had ended, or when it was asked again. From 250 ms on it now echoes each run as it comes.
+
+| nodes | echoes | loss | ask at once | median | longest | not whole |
+| --- | --- | --- | --- | --- | --- | --- |
+| 300 | when asked | 0 | 1 | 1.75 s | 5.5 s | 1 of 20 |
+| 600 | when asked | 0 | 1 | 8.85 s | 9.8 s | 12 of 20 |
+| 300 | as they come | 0 | 1 | 1.25 s | 4.1 s | none of 20 |
+| 300 | as they come | 1% | 1 | 1.6 s | 9.95 s | at least 1 of 20 |
+
+The times are of whole answers. The 600 have not been played again. A trace among 300 shows that most dropped branches are links that are no longer up, and the rest trusted links that never answer. Neither cause is traced.
+
 ## What failed
 
 - A loss was at first always noted in the log. A file that was moved away and put back then stayed a loss. Now only damage to the log is noted, since the history's file goes on showing its own.

@@ -247,7 +247,8 @@ TEST(DrawnAnswers, DISABLED_HaveWhatTenOfSixHundredTook) { cut_off(10, 0, 600); 
 
 // For the figures in docs/history.md.
 TEST(DrawnAnswers, DISABLED_TakeSoLong) {
-  for (const size_t count : {5, 100, 600}) {
+  for (const size_t count : {5, 100, 300, 600}) {
+    if (setting("TIDEMESH_NODES", count) != count) continue;
     Story story{1};
     story.step = 25ms;
     story.begin(count);

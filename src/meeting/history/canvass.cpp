@@ -8,6 +8,9 @@ constexpr Duration kLeastGap = 200ms;
 // Before a wave that has missed somebody on every link is tried again.
 constexpr Duration kWideGap = 1s;
 constexpr Duration kAskAgainAfter = 400ms;
+// Among hundreds some branch is always slow to end. From then on a node echoes each run as it comes, and does
+// not wait to be asked: see journal/whole-by-evidence.md.
+constexpr Duration kEchoesUnaskedAfter = 250ms;
 // So many take about as long as a link takes to be found dead.
 constexpr int kMostUnanswered = 7;
 // A while longer than any asker waits.
@@ -89,12 +92,13 @@ void Canvass::handle(Instant now, Peer from, const Echo& echo) {
   if (share == shares_.end() || !share->second.branches.contains(from)) return;
   Branch& branch = share->second.branches.at(from);
   branch.unanswered = 0;
-  if (echo.first != branch.echoed) return;
+  if (echo.first > branch.echoed || echo.first + echo.runs.size() < branch.echoed) return;
+  const auto fresh = std::span{echo.runs}.subspan(branch.echoed - echo.first);
   branch.hashes = echo.hashes;
   branch.has_ended = echo.is_last;
-  if (echo.runs.empty()) return;
-  branch.echoed += echo.runs.size();
-  std::ranges::copy(echo.runs, std::back_inserter(branch.unproven));
+  if (fresh.empty()) return;
+  branch.echoed += fresh.size();
+  std::ranges::copy(fresh, std::back_inserter(branch.unproven));
   branch.unproven_since = now;
   branch.has_same_orders = false;
   if (echo.runs.size() == Echo::kMostRuns) branch.ask_at = now;
@@ -137,7 +141,8 @@ void Canvass::review(Instant now, Share& share) {
     next = is_over ? share.branches.erase(next) : std::next(next);
   }
   if (share.parent) {
-    share.owes_echo |= share.has_ended();
+    share.owes_echo |= share.has_ended() ||
+                       (share.runs.size() > share.parent_has && now >= share.began_at + kEchoesUnaskedAfter);
     return;
   }
   Findings& findings = inquiries_[history_place(share.section)].findings;
@@ -201,6 +206,7 @@ void Canvass::send(Instant now) {
                                              {page.begin(), page.end()},
                                              share.has_ended() && page.size() == rest.size(),
                                              hashes(share.section)});
+    share.parent_has += page.size();
     bytes += kWaveBytes + sizeof(Echo::Hashes) + page.size_bytes();
   }
   for (const Peer peer : to_compare) hooks_.compare_orders_with(now, peer);
