@@ -3,11 +3,13 @@
 #include <atomic>
 #include <csignal>
 #include <iostream>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "captions/lines.h"
 #include "captions/transcriber.h"
 #include "client/client.h"
+#include "client/copies.h"
 #include "platform/filter.h"
 
 namespace tidemesh::captions {
@@ -29,10 +31,11 @@ void note_stop_request(int signal) {
 Result<api::Done> send_typed(const std::filesystem::path& api_socket, const std::string& speaker,
                              const std::string& text) {
   for (const Instant began = api_now();;) {
+    const auto next_at = std::chrono::steady_clock::now() + kLineSpacing;
     Result<api::Done> sent = Client::connect(api_socket).and_then([&](Client client) {
       return client.ask_while_alive<api::Done>(caption_act(speaker, text, api_now() - began));
     });
-    std::this_thread::sleep_for(kLineSpacing);
+    std::this_thread::sleep_until(next_at);
     if (sent || !will_pass(sent.error().message) || api_now() > began + kRefusalPassesWithin) return sent;
   }
 }
@@ -72,11 +75,15 @@ Result<> caption_from_input(const std::filesystem::path& api_socket) {
   if (const Result<Client> client = Client::connect(api_socket); !client)
     return tl::unexpected{client.error()};
   size_t number = 1;
+  size_t fewest_copies = SIZE_MAX;
   for (std::string input; std::getline(std::cin, input); ++number) {
     const TypedLine line = parse_typed_line(input);
     for (const std::string& text : line.captions) {
-      if (const Result<api::Done> sent = send_typed(api_socket, line.speaker, text); !sent)
-        return fail("stopped at line {}: {}", number, sent.error().message);
+      const Result<api::Done> sent = send_typed(api_socket, line.speaker, text);
+      if (!sent) return fail("stopped at line {}: {}", number, sent.error().message);
+      const size_t copies = nlohmann::json::parse(sent->json).value("copies", SIZE_MAX);
+      if (copies < std::exchange(fewest_copies, copies))
+        fmt::print(stderr, "From line {}: {}\n", number, api::describe_copies(copies));
     }
   }
   return {};

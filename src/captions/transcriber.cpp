@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "captions/lines.h"
+#include "client/copies.h"
 
 namespace tidemesh::captions {
 namespace {
@@ -78,7 +79,10 @@ void Transcriber::handle(const api::MeetingState& notice) {
                                      self_.to_string()));
 }
 
-void Transcriber::handle(const api::Done& /*done*/) {
+void Transcriber::handle(const api::Done& done) {
+  const size_t copies = nlohmann::json::parse(done.json.empty() ? "{}" : done.json).value("copies", SIZE_MAX);
+  if (copies < std::exchange(copies_, copies))
+    out_.report("The latest captions: " + api::describe_copies(copies));
   if (!unanswered_.empty()) unanswered_.pop_front();
 }
 

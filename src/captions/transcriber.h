@@ -78,6 +78,7 @@ class Transcriber {
   std::deque<Line> unsent_;
   std::deque<Line> unanswered_;
   Instant sent_at_ = kLongAgo;
+  size_t copies_ = SIZE_MAX;  // of the last line, if they were too few
   bool is_whole_ = true;
 };
 

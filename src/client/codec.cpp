@@ -45,7 +45,7 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, GuestGap>)          code(m.number, m.frames);
   else if constexpr (Is<M, LoseGuest>)         code(m.number, m.heard_at);
   else if constexpr (Is<M, GuestPast>)         code(m.number, m.mutes, m.lowering, m.uncounted,
-                                                    m.latest_question, m.captioner);
+                                                    m.latest_question, m.captioner, m.few_copies);
   else if constexpr (Is<M, Removed>)           code(m.ids);
   else if constexpr (Is<M, GuestState>)        code(m.number, m.id, m.standing,
                                                     m.muted, m.held, m.hand, m.recorded,

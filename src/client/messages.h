@@ -225,6 +225,7 @@ struct GuestPast {
   uint64_t uncounted = 0;        // the latest question that was closed without their last ballot
   uint64_t latest_question = 0;  // the one that was asked last, whether open or not
   uint64_t captioner = 0;        // the order that names one, while there is one
+  uint64_t few_copies = 0;  // the open question, while fewer than three other members have their ballot on it
 
   bool operator==(const GuestPast&) const = default;
 };

@@ -36,12 +36,15 @@ Result<> Meeting::give_guests_orders(Instant now, std::vector<Entry> orders) {
     const EntryId id = order.id;
     const bool is_admission = order.as<Certificate>();
     if (!log_.is_chair(order.author)) return not_a_chair();
-    replicator_.publish(now, std::move(order));
+    const PeerId chair = order.author;
+    order_custody_.take_own(now, chair, [&] {
+      publisher()(now, std::move(order));
+      return true;
+    });
     if (log_.by_id(Section::orders).contains(id)) continue;
     outcome = Chair::why_not_taken(is_admission);
     break;
   }
-  order_custody_.note_own(now);
   follow_log(now);
   return outcome;
 }

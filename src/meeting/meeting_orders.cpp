@@ -36,7 +36,10 @@ bool lacks_badges(const Log& log, const Mesh& mesh, Date today) {
 }  // namespace
 
 Chair::Publish Meeting::publisher() {
-  return [this](Instant now, Entry entry) { replicator_.publish(now, std::move(entry)); };
+  return [this](Instant now, Entry entry) {
+    order_custody_.note(entry);
+    replicator_.publish(now, std::move(entry));
+  };
 }
 
 Date Meeting::members_date() const { return std::min(author_.common_date().from(log_, today_), kLatestDate); }

@@ -45,7 +45,10 @@ View Meeting::view_without_crowd(Instant now, const Member* guest) const {
   view.joined = guest || is_joined();
   add_history_to(view, now, is_inside(now, guest));
   add_orders_to(view, guest);
-  if (is_inside(now, guest)) view.votes = teller_.shown_to((guest ? *guest : self()).id);
+  const PeerId& viewer = (guest ? *guest : self()).id;
+  view.order_copies = history_.custody().fewest_copies(viewer, Custody::Kind::order);
+  view.caption_copies = history_.custody().fewest_copies(viewer, Custody::Kind::caption);
+  if (is_inside(now, guest)) view.votes = teller_.shown_to(viewer);
   view.votes_complete = !view.votes.empty() && view.attendance_complete;
   return view;
 }

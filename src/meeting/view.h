@@ -77,6 +77,9 @@ struct View : Crowd {
   std::vector<PeerId> hidden;  // whose messages are not to be shown
   bool chat_trimmed = false;   // only for a guest, who is given the latest
   bool joined = true;
+  // How many other members have the worst kept of the user's, if those are fewer than three.
+  std::optional<size_t> order_copies;
+  std::optional<size_t> caption_copies;
   std::vector<Vote> votes;
   bool votes_complete = false;
 

@@ -99,6 +99,7 @@ void Dialogue::follow_vote(Instant now) {
   if (state_.question == uncounted_->question && state_.counted == uncounted_->choice) {
     say(Prompt::voted);
     say(digit_prompt(state_.counted));
+    if (past_ && past_->few_copies == state_.question) say(Prompt::vote_has_few_copies);
   } else if (now >= counted_by_) {
     say(Prompt::vote_failed);
   } else {

@@ -70,6 +70,8 @@ constexpr Wording kWordings[] = {
     {Prompt::vote_failed, "Your vote may not have been counted.", "Puede que su voto no se haya contado."},
     {Prompt::vote_uncounted, "The vote was closed without your latest answer, so that was not counted.",
      "La votación se ha cerrado sin su última respuesta, que no se ha contado."},
+    {Prompt::vote_has_few_copies, "Few computers have saved it so far.",
+     "De momento lo han guardado pocos equipos."},
     {Prompt::voted, "You have voted for number", "Ha votado por la opción número"},
     {digit_prompt(1), "1", "1"},
     {digit_prompt(2), "2", "2"},

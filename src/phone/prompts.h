@@ -43,6 +43,7 @@ enum class Prompt : uint8_t {
   no_such_choice,
   vote_failed,
   vote_uncounted,
+  vote_has_few_copies,
   voted,
   digit_one,  // and the other digits after it
 };

@@ -96,7 +96,7 @@ Result<> GuestChair::take_signatures(Instant now, uint32_t number, const PeerId&
   std::erase_if(orders, [](const meeting::Entry& order) { return order.signature == Signature{}; });
   if (!in.ok() || !in.empty() || orders.empty()) return fail("those signatures fit no drafts");
   return meeting_.give_guests_orders(now, std::move(orders)).map([&] {
-    given_.push_back({number, guest, meeting_.order_custody().begin_wait(now)});
+    given_.push_back({number, guest, meeting_.order_custody().wait_for_own(now)});
   });
 }
 
@@ -135,13 +135,19 @@ std::optional<Bytes> GuestChair::poll_answer(Instant now) {
   // A page keeps nothing, so its order is done only once it would outlast this node.
   while (answers_.empty() && !given_.empty()) {
     Given& given = given_.front();
-    const std::optional<Result<>> held = meeting_.order_custody().outcome(now, given.wait);
+    const std::optional<size_t> copies = meeting_.order_custody().copies(given.wait);
+    if (!copies && now < given.wait.since + meeting::OrderCustody::kLongestWait) break;
+    meeting::OrderCustody::Wait rest = given.wait;
+    const std::optional<Result<>> held = meeting_.order_custody().outcome(now, rest);
     if (!held) break;
+    if (copies && *copies < meeting::Custody::kCopies)
+      answer(given.number, Answer::piece, Bytes{static_cast<uint8_t>(*copies)});
     conclude(given.number,
              !meeting_.log().is_chair(given.by)
                  ? fail("you have been dismissed as a chair, so that order may be void")
-             : *held ? *held
-                     : fail("that order is in force at your host, but no other member has confirmed it yet"));
+             : *held && copies
+                 ? *held
+                 : fail("that order is in force at your host, but no other member has confirmed it yet"));
     given_.pop_front();
   }
   if (answers_.empty()) return std::nullopt;

@@ -155,6 +155,8 @@ api::GuestPast LocalGuest::past() const {
   const auto uncounted =
       std::ranges::find_if(votes, [](const meeting::Vote& each) { return each.own && each.own->is_lost(); });
   if (uncounted != votes.end()) past.uncounted = uncounted->id;
+  const auto open = std::ranges::find_if(votes, [](const meeting::Vote& each) { return !each.closed; });
+  if (open != votes.end() && open->own && open->own->copies) past.few_copies = open->id;
   return past;
 }
 

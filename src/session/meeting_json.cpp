@@ -278,6 +278,8 @@ static Json rest_of(const View& view) {
   if (!view.lost_removals.empty()) state["lost_removals"] = view.lost_removals;
   if (!view.witnessed_removals.empty()) state["witnessed_removals"] = view.witnessed_removals;
   if (!view.void_orders.empty()) state["void_orders"] = view.void_orders;
+  if (view.order_copies) state["order_copies"] = *view.order_copies;
+  if (view.caption_copies) state["caption_copies"] = *view.caption_copies;
   if (!view.votes.empty()) {
     state["votes_complete"] = view.votes_complete;
     state["votes"] = votes_to_json(view.votes);

@@ -39,6 +39,7 @@ nlohmann::ordered_json votes_to_json(std::span<const meeting::Vote> votes) {
     json["own"] = {{"choice", vote.own->choice},
                    {"revision", vote.own->revision},
                    {"state", kOwnVoteStates[static_cast<size_t>(vote.own->state)]}};
+    if (vote.own->copies) json["own"]["copies"] = *vote.own->copies;
     if (vote.own->is_final) json["own"]["final"] = true;
     if (vote.own->late_choice) json["own"]["late_choice"] = *vote.own->late_choice;
   }

@@ -758,7 +758,7 @@ TEST(Saving, AnswersKeepTheirOrderAndAStateFollowsAnOrdersAnswer) {
     if (std::holds_alternative<api::Refused>(notice)) answers.push_back("refused");
     followed |= !answers.empty() && std::holds_alternative<api::MeetingState>(notice);
   }
-  EXPECT_THAT(answers, testing::ElementsAre("{}", "refused", HasSubstr("key")));
+  EXPECT_THAT(answers, testing::ElementsAre(R"({"copies":0})", "refused", HasSubstr("key")));
 }
 
 TEST(Saving, ChairAndLeaveSayWhenNoOtherMemberHasTheOrder) {

@@ -1,6 +1,7 @@
 // old_folders holds the organiser's state folder after one call on each earlier version, and what that
 // version then printed. Bo chaired, and removed Mal. Di chaired, muted Cy and was dismissed. All were muted
-// and Di unmuted, the link was replaced and the door locked.
+// and Di unmuted, the link was replaced and the door locked. old_folders/write_call plays it on the versions
+// that have votes, files and captions.
 
 #include "daemon/store/store.h"
 
@@ -9,7 +10,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "daemon/process.h"
+#include "daemon/old_call.h"
 #include "daemon/store/state_folder.h"
 #include "meeting/admission.h"
 #include "meeting/floor.h"
@@ -20,13 +21,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
-
-std::vector<std::string> lines_of(const std::string& text) {
-  std::vector<std::string> lines;
-  std::istringstream in{text};
-  for (std::string line; std::getline(in, line);) lines.push_back(line);
-  return lines;
-}
 
 std::vector<std::string> names_in(const fs::path& folder) {
   std::vector<std::string> names;
@@ -46,9 +40,6 @@ class OldFolder : public testing::TestWithParam<const char*> {
     for (size_t step = 1; step < steps; ++step)
       fs::rename(state / files[step - 1], state / "store.moving" / files[step - 1]);
     return state;
-  }
-  static std::string output_of(const std::string& command, const std::string& state) {
-    return run(fmt::format("tidemesh {} --state {}", command, state)).out;
   }
 
   void expect_same_chat(const std::string& state) const {
@@ -79,7 +70,7 @@ class OldFolder : public testing::TestWithParam<const char*> {
   }
 
   const ScratchFolder scratch;
-  const fs::path old = fs::path{TIDEMESH_SOURCE_DIR} / "tests/daemon/old_folders" / GetParam();
+  const fs::path old = old_call(GetParam());
   const std::vector<std::string> files = names_in(old / "state");
 };
 
@@ -181,6 +172,22 @@ TEST_P(OldFolder, IsNotPassedOverIfItIsPutBackBesideALaterOne) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Versions, OldFolder, testing::Values("0.1.0", "0.2.0"));
+
+TEST(AFolderWithVotesFilesAndCaptions, OpensWholeAlsoAfterGoingBackAndAfterACrash) {
+  for (const char* version : {"561f9996", "561f9996-again"}) {
+    const ScratchFolder scratch;
+    fs::copy(old_call(version) / "state", scratch / "node", fs::copy_options::recursive);
+    for (int start = 0; start < 2; ++start) {
+      const RunningNode node{"tidemesh host" + kLocal, scratch / "node"};
+      expect_record_of(old_call(version), node.state());
+      for (const char* command : {"chat", "attendance", "vote", "transcript"}) {
+        const Outcome outcome = run(fmt::format("tidemesh {} --state {}", command, node.state()));
+        EXPECT_EQ(outcome.exit_code, 0) << version << ' ' << outcome.err;
+      }
+      EXPECT_THAT(node.err(), testing::Not(testing::HasSubstr("damaged")));
+    }
+  }
+}
 
 }  // namespace
 }  // namespace tidemesh

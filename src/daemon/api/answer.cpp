@@ -1,5 +1,7 @@
 #include "daemon/api/answer.h"
 
+#include <nlohmann/json.hpp>
+
 #include "session/meeting_json.h"
 
 namespace tidemesh {
@@ -28,9 +30,17 @@ ActionReply ActionReply::once_message_is_saved(Instant now, MeetingKeeper& keepe
   return answer;
 }
 
-ActionReply ActionReply::once_ballot_is_saved(Instant now, MeetingKeeper& keeper, meeting::EntryId batch) {
-  ActionReply answer = once_saved(now, keeper, done_json(), "your vote is counted, but is not saved here");
-  std::get<Write>(answer.wait_).message = batch;
+ActionReply ActionReply::once_entry_is_kept(Instant now, MeetingKeeper& keeper, std::string json,
+                                            meeting::EntryId entry, const char* unsaved) {
+  ActionReply answer = once_saved(now, keeper, std::move(json), unsaved);
+  std::get<Write>(answer.wait_).entry = entry;
+  return answer;
+}
+
+ActionReply ActionReply::once_orders_are_kept(Instant now, MeetingKeeper& keeper, std::string json,
+                                              meeting::Meeting& meeting, const char* unsaved) {
+  ActionReply answer = once_saved(now, keeper, std::move(json), unsaved);
+  std::get<Write>(answer.wait_).orders = meeting.order_custody().wait_for_own(now);
   return answer;
 }
 
@@ -48,24 +58,40 @@ ActionReply ActionReply::once_known(Poll poll) {
 
 bool ActionReply::may_be_overtaken_by_state() const {
   const auto* write = std::get_if<Write>(&wait_);
-  return write && !write->message;
+  return write && !write->message && !write->entry;
 }
 
 std::optional<Result<>> ActionReply::Write::poll(Instant now, const meeting::Meeting& meeting) const {
   std::optional<Result<>> saved = keeper->outcome_of(number);
-  if (message ? meeting.is_on_a_disk(*message) : saved && *saved) return Result<>{};
+  const meeting::Custody& custody = meeting.history().custody();
+  const bool is_on_a_disk =
+      message ? meeting.is_on_a_disk(*message)
+      : entry ? meeting.history().archive().is_saved(*entry) || custody.copies(*entry).has_value()
+              : saved && *saved;
+  if (is_on_a_disk) return Result<>{};
   if (saved && *saved)
     saved =
         fail("the disk is nearly full, or failing");  // that write was of orders alone, or saved no history
   if (!saved && now >= since + kDiskPatience) saved = fail("the disk does not answer");
-  if (!saved || (message && now < since + kReceiptPatience)) return std::nullopt;
+  if (!saved || ((message || entry) && now < since + kReceiptPatience)) return std::nullopt;
   return fail("{}: {}; the node keeps trying while it runs", unsaved, saved->error().message);
+}
+
+std::optional<size_t> ActionReply::Write::copies(meeting::Meeting& meeting) {
+  if (orders) return meeting.order_custody().copies(*orders);
+  return entry ? meeting.history().custody().copies(*entry) : meeting::Custody::kCopies;
 }
 
 std::optional<ActionReply::Outcome> ActionReply::poll(Instant now, meeting::Meeting& meeting) {
   if (const auto* other = std::get_if<Poll>(&wait_)) return (*other)(now);
   std::optional<Result<>> safe = Result<>{};
-  if (const auto* write = std::get_if<Write>(&wait_)) safe = write->poll(now, meeting);
+  std::optional<size_t> copies = meeting::Custody::kCopies;
+  if (auto* write = std::get_if<Write>(&wait_)) {
+    safe = write->poll(now, meeting);
+    if (safe && *safe) copies = write->copies(meeting);
+    if (safe && *safe && write->orders && meeting.order_custody().has_lost_chair())
+      return fail("{}", kDismissedMeanwhile);
+  }
   if (auto* wait = std::get_if<meeting::OrderCustody::Wait>(&wait_)) {
     safe = meeting.order_custody().outcome(now, *wait);
     if (safe && meeting.order_custody().has_lost_chair()) {
@@ -75,9 +101,12 @@ std::optional<ActionReply::Outcome> ActionReply::poll(Instant now, meeting::Meet
                   safe->error().message);
     }
   }
-  if (!safe) return std::nullopt;
-  if (*safe && sequel_) return sequel_(now);
-  return safe->and_then([&] { return outcome_; });
+  if (!safe || !copies) return std::nullopt;
+  std::optional<Outcome> outcome = *safe && sequel_ ? sequel_(now) : safe->and_then([&] { return outcome_; });
+  if (!outcome || !*outcome || *copies == meeting::Custody::kCopies) return outcome;
+  auto done = nlohmann::ordered_json::parse(**outcome);
+  done["copies"] = *copies;
+  return done.dump();
 }
 
 }  // namespace tidemesh

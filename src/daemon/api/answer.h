@@ -19,7 +19,13 @@ class ActionReply {
   // Other members' disks will do as well for a message, so that a full one does not end the chat.
   static ActionReply once_message_is_saved(Instant now, MeetingKeeper& keeper, std::string json,
                                            meeting::EntryId message);
-  static ActionReply once_ballot_is_saved(Instant now, MeetingKeeper& keeper, meeting::EntryId batch);
+  // The same for a ballot or a caption, which also waits for three other members' disks, or else says how
+  // many `copies` there are.
+  static ActionReply once_entry_is_kept(Instant now, MeetingKeeper& keeper, std::string json,
+                                        meeting::EntryId entry, const char* unsaved);
+  // The same for the orders that have been given here, but those need this node's disk too.
+  static ActionReply once_orders_are_kept(Instant now, MeetingKeeper& keeper, std::string json,
+                                          meeting::Meeting& meeting, const char* unsaved);
   // This gives it once another member holds the orders that the node has now.
   static ActionReply once_orders_are_held(Instant now, meeting::Meeting& meeting);
   // This gives what `poll` does, once that is anything.
@@ -41,9 +47,12 @@ class ActionReply {
     uint64_t number;
     Instant since;
     const char* unsaved;
-    std::optional<meeting::EntryId> message;
+    std::optional<meeting::EntryId> message{};
+    std::optional<meeting::EntryId> entry{};
+    std::optional<meeting::OrderCustody::Wait> orders{};
 
     std::optional<Result<>> poll(Instant now, const meeting::Meeting& meeting) const;
+    std::optional<size_t> copies(meeting::Meeting& meeting);
   };
 
   Outcome outcome_;

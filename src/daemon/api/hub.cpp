@@ -160,6 +160,12 @@ ActionReply Hub::once_saved(ActionReply::Outcome outcome, const char* unsaved) {
   return ActionReply::once_saved(host_.now(), *keeper_, std::move(*outcome), unsaved);
 }
 
+ActionReply Hub::once_orders_are_kept(ActionReply::Outcome outcome, const char* unsaved) {
+  if (!outcome || !keeper_) return ActionReply{std::move(outcome)};
+  return ActionReply::once_orders_are_kept(host_.now(), *keeper_, std::move(*outcome), node_.meeting(),
+                                           unsaved);
+}
+
 ActionReply Hub::act(ApiSession& session, const meeting::Action& action) {
   using Verb = meeting::Action::Verb;
   host_.read_date();
@@ -169,7 +175,7 @@ ActionReply Hub::act(ApiSession& session, const meeting::Action& action) {
   static constexpr const char* kOrderUnsaved = "the order is in force, but is not saved";
   if (action.verb == Verb::close_vote) {
     return close_vote(*this, action, [this](const meeting::Action& close) {
-      return once_saved(
+      return once_orders_are_kept(
           node_.meeting().act(host_.now(), close).map([](meeting::EntryId) { return done_json(); }),
           kOrderUnsaved);
     });
@@ -191,12 +197,13 @@ ActionReply Hub::act(ApiSession& session, const meeting::Action& action) {
                    : ActionReply{json};
   }
   if (action.verb == Verb::vote)
-    return keeper_ ? ActionReply::once_ballot_is_saved(host_.now(), *keeper_, *done)
+    return keeper_ ? ActionReply::once_entry_is_kept(host_.now(), *keeper_, done_json(), *done,
+                                                     "your vote is counted, but is not saved here")
                    : ActionReply{done_json()};
   if (action.verb != Verb::new_link)
-    return once_saved(action.verb == Verb::ask ? done_json("id", message_id(*done)) : done_json(),
-                      kOrderUnsaved);
-  ActionReply reply = once_saved(
+    return once_orders_are_kept(action.verb == Verb::ask ? done_json("id", message_id(*done)) : done_json(),
+                                kOrderUnsaved);
+  ActionReply reply = once_orders_are_kept(
       done_json(), "the link is replaced, and `tidemesh invite` prints the new one, but it is not saved");
   reply.then_give([this](Instant) -> std::optional<ActionReply::Outcome> {
     if (!check_web_doors()) return std::nullopt;
@@ -217,7 +224,9 @@ ActionReply Hub::act(ApiSession&, const meeting::CaptionRequest& request) {
   const meeting::CaptionBook::Row* row = meeting.history().captions().last_before(
       captioning(meeting.log()).value().order, node_.id(), *line + 1);
   if (row == nullptr || row->line != *line) return ActionReply{fail("this node could not keep that caption")};
-  return ActionReply::once_message_is_saved(host_.now(), *keeper_, json, row->id);
+  return ActionReply::once_entry_is_kept(
+      host_.now(), *keeper_, json, row->id,
+      "the message is on its way, so do not send it again, but nobody has saved it");
 }
 
 ActionReply Hub::act(ApiSession&, SpreadRequest) {
@@ -254,7 +263,7 @@ void Hub::signal_flag(meeting::Signal::Kind kind) {
 ActionReply Hub::act(ApiSession&, const OrganiserKeyRequest& request) {
   meeting::Meeting& meeting = node_.meeting();
   if (request.verb == OrganiserKeyRequest::Verb::import_key) {
-    return once_saved(
+    return once_orders_are_kept(
         organiser_key_from_text(request.text)
             .and_then([&](const Seed& key) { return meeting.import_organiser_key(host_.now(), key); })
             .map([&] {

@@ -90,6 +90,7 @@ class Hub {
   Result<> claim(ApiSession& session, Track track, bool on);
   void signal_flag(meeting::Signal::Kind kind);
   ActionReply once_saved(ActionReply::Outcome outcome, const char* unsaved);
+  ActionReply once_orders_are_kept(ActionReply::Outcome outcome, const char* unsaved);
 
   Node& node_;
   MeetingKeeper* keeper_ = nullptr;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "client/client.h"
+#include "client/copies.h"
 #include "daemon/api/answer.h"
 #include "daemon/cli/caption_commands.h"
 #include "daemon/cli/file_commands.h"
@@ -101,19 +102,12 @@ Result<Json> act(Client& client, const Json& action) {
       .map([](const api::Done& done) { return Json::parse(done.json); });
 }
 
-// An order that is saved takes effect, however this ends. To fail would tell a script that it was refused.
-Result<> wait_until_spread(Client& client, bool warn_if_alone) {
-  const Result<Json> spread = act(client, {{"do", "spread"}});
-  if (!spread && spread.error().message == ActionReply::kDismissedMeanwhile)
-    return tl::unexpected{spread.error()};
-  if (!spread) {
-    fmt::print(stderr, "Saved here, but not known to have spread: {}.\n", spread.error().message);
-    return {};
-  }
+// What is saved here takes effect all the same. To fail would tell a script that it was refused.
+void tell_of_few_copies(Client& client, size_t copies) {
   const Result<api::MeetingState> state = client.ask<api::MeetingState>(api::FollowMeeting{});
-  if (warn_if_alone && state && is_alone(Json::parse(state->json)))
-    fmt::print(stderr, "No other member is here, so only this node knows that until it meets one.\n");
-  return {};
+  if (copies == 0 && state && is_alone(Json::parse(state->json)))
+    return fmt::print(stderr, "No other member is here, so only this node knows that until it meets one.\n");
+  fmt::print(stderr, "{}\n", api::describe_copies(copies));
 }
 
 // A node that has only just started, or woken, needs a moment before it can close the door, or tell who is
@@ -140,16 +134,13 @@ Result<> act_and_print(const Path& socket, const Json& action) {
       (action["do"] == "new_link" || action["do"] == "dismiss") && !action.contains("now");
   return follow_meeting(socket, needs_visits ? has_visits : nullptr).and_then([&](Following following) {
     return act_patiently(following.client, action).and_then([&](const Json& outcome) -> Result<> {
-      for (const auto& [field, value] : outcome.items())
-        fmt::print("{}\n", field == "link" ? link_for(value) : value.get<std::string>());
-      const Result<> written = flush_output();
-      const Json& verb = action["do"];
-      if (verb != "hand" && verb != "vote" && verb != "forget_key") {
-        const bool shuts_out = verb == "remove" || verb == "new_link" || verb == "dismiss" || verb == "door";
-        if (const Result<> held = wait_until_spread(following.client, shuts_out && written); !held)
-          return held;
+      for (const auto& [field, value] : outcome.items()) {
+        if (value.is_string())
+          fmt::print("{}\n", field == "link" ? link_for(value) : value.get<std::string>());
       }
-      if (verb == "remove" && following.state["door"] == "open")
+      const Result<> written = flush_output();
+      if (outcome.contains("copies") && written) tell_of_few_copies(following.client, outcome["copies"]);
+      if (action["do"] == "remove" && following.state["door"] == "open")
         fmt::print(
             "Removed. The link still lets them come back as somebody new; `tidemesh chair new-link` ends "
             "that.\n");

@@ -36,7 +36,7 @@ Result<> read_chat(NodePaths paths, bool keep_following,
 
 void add_meeting_commands(const AddCommand& add, NodePaths paths);
 
-// Gives a node that has only just started the time to catch up, waits until an order has spread, and prints
+// Gives a node that has only just started the time to catch up, waits until the action is saved, and prints
 // what the action gives, if anything.
 Result<> act_and_print(const std::filesystem::path& socket, const nlohmann::json& action);
 // For an action whose answer has a verdict. The node itself waits for that.

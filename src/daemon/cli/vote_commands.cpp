@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "client/copies.h"
 #include "daemon/cli/verdicts.h"
 #include "meeting/votes/close_wait.h"
 
@@ -24,6 +25,8 @@ const char* describe_own(const Json& own, size_t place, bool is_closed) {
 
 std::string describe_doubts(const Json& vote) {
   std::string text;
+  if (!vote.contains("closed") && vote.contains("own") && vote["own"].contains("copies"))
+    text += fmt::format("Your vote: {}\n", api::describe_copies(vote["own"]["copies"]));
   if (vote.contains("out_of_reach")) {
     const meeting::OutOfReach nodes{vote["out_of_reach"]["nodes"], vote["out_of_reach"]["names"]};
     text += fmt::format("Out of reach at the close: {}.\n", list_in_words(nodes));

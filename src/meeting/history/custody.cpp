@@ -9,28 +9,40 @@ constexpr size_t kAskedAtOnce = 2 * Custody::kCopies;
 constexpr Duration kFirstGap = 100ms;
 constexpr Duration kLongestGap = 2s;
 constexpr Duration kProofEvery = 20ms;  // each takes a key exchange
+constexpr Duration kPumpEvery = 10ms;
+// A member who has given no receipt for so long may have a full disk, and holds up each entry only briefly.
+constexpr Duration kAnswersWithin = 5s;
+constexpr Duration kShortestWait = 500ms;
+constexpr Duration kLongestWait = 10s;
+constexpr Duration kLongestWaitForOrders = 50s;  // a roll has hundreds of pages
 
 }  // namespace
 
-void Custody::add(Instant now, EntryId message) {
-  take_on(now, message);
-  if (holders_.contains(message) && holders_.at(message).empty()) only_here_.insert(message);
+void Custody::add(Instant now, EntryId id, Kind kind, const PeerId& author) {
+  if (take_on(now, id, kind, author) && kind != Kind::message) {
+    awaited_.insert(id);
+    is_pressing_ = true;
+  }
+  const bool is_written_here = kind == Kind::message || (kind != Kind::order && author != PeerId{});
+  if (is_written_here && items_.contains(id) && items_.at(id).holders.empty()) only_here_.insert(id);
 }
 
-void Custody::take_on(Instant now, EntryId message) {
-  if (sent_.contains(message) || !holders_.try_emplace(message).second) return;
+bool Custody::take_on(Instant now, EntryId id, Kind kind, const PeerId& author) {
+  if (is_sent(id) || !items_.try_emplace(id, Item{kind, author, now}).second) return false;
   gap_ = kFirstGap;
   ask_at_ = std::min(ask_at_, now + gap_);
+  return true;
 }
 
 void Custody::note(Instant now, const Entry& message) {
-  if (authors_.contains(message.author)) take_on(now, message.id);
+  if (authors_.contains(message.author)) take_on(now, message.id, Kind::message);
 }
 
 void Custody::note(const MeshEvent& event) {
   if (event.kind == MeshEvent::Kind::gone) {
     arrived_as_.erase(event.peer);
     owed_.erase(event.peer);
+    unanswered_since_.erase(event.peer);
   } else if (!arrived_as_.contains(event.peer)) {
     arrived_as_[event.peer] = ++arrivals_;
   }
@@ -41,7 +53,10 @@ void Custody::handle(Peer from, const AskReceipts& ask) {
   std::erase_if(receipts.ids, std::not_fn(is_safe_here_));
   if (!receipts.ids.empty()) outbox_.send(from, receipts, Outbox::Priority::news);
   AskReceipts rest = ask;
-  std::erase_if(rest.ids, [&](EntryId id) { return !transcript_.contains(id) || archive_.is_saved(id); });
+  std::erase_if(rest.ids, [&](EntryId id) {
+    if (log_.by_id(Section::orders).contains(id)) return log_.is_saved(Section::orders, id);
+    return !archive_.contains(id) || archive_.is_saved(id);
+  });
   if (!rest.ids.empty()) owed_[from] = std::move(rest);
 }
 
@@ -52,25 +67,38 @@ void Custody::give_owed_receipts() {
   }
 }
 
-void Custody::handle(Peer from, const Receipts& receipts) {
+void Custody::handle(Instant now, Peer from, const Receipts& receipts) {
   if (mesh_.member(from).id == mesh_.self().id) return;
   note({MeshEvent::Kind::announced, from});  // its letter may have overtaken that news
   for (const EntryId id : receipts.ids) {
-    const auto found = holders_.find(id);
-    if (found == holders_.end() || !found->second.try_emplace(mesh_.member(from).id, arrivals_).second)
-      continue;
+    const auto found = items_.find(id);
+    if (found == items_.end() || !is_due_from(found->second, from)) continue;
+    Item& item = found->second;
+    item.holders[mesh_.member(from).id] = arrivals_;
     only_here_.erase(id);
     // It may be an earlier holder that has lost its disk. So those who answered before it came are asked
     // again.
-    std::erase_if(found->second, [&](const auto& holder) { return holder.second < arrived_as_[from]; });
+    std::erase_if(item.holders, [&](const auto& holder) { return holder.second < arrived_as_[from]; });
+    unanswered_since_.erase(mesh_.link(from).up ? std::optional{from} : std::nullopt);
+    last_receipt_at_ = pump_at_ = now;
     gap_ = kFirstGap;
-    if (found->second.size() < kCopies) continue;
-    holders_.erase(found);
-    sent_.insert(id);
-    newly_sent_.push_back(id);
-    delivered_.erase(id);
-    transcript_.note_change(id);
+    changes_ += item.kind != Kind::message;
+    if (item.holders.size() >= kCopies) note_sent(id, item.kind);
   }
+}
+
+void Custody::note_sent(EntryId id, Kind kind) {
+  forget(id);
+  const bool lasts = kind == Kind::message || kind == Kind::ballot;
+  (lasts ? sent_ : sent_in_this_run_).insert(id);
+  if (lasts) newly_sent_.push_back(id);
+  if (kind == Kind::message) transcript_.note_change(id);
+}
+
+void Custody::forget(EntryId id) {
+  items_.erase(id);
+  awaited_.erase(id);
+  delivered_.erase(id);
 }
 
 Mac Custody::proof_of(PassedOn answer, Peer other_end) const {
@@ -90,7 +118,7 @@ void Custody::handle(Instant now, Peer from, PassedOn message) {
   if (!other_end || mesh_.is_outsider(*other_end) || !proving_[from].has(now)) return;
   proving_[from].spend(now, kProofEvery);
   if (message.is_answer) {
-    if (message.proof == proof_of(message, *other_end)) handle(*other_end, Receipts{message.ids});
+    if (message.proof == proof_of(message, *other_end)) handle(now, *other_end, Receipts{message.ids});
     return;
   }
   PassedOn answer{own, message.from, true, std::move(message.ids)};
@@ -108,10 +136,11 @@ void Custody::review(Instant now) {
   }
   for (const PeerId& author : authors) {
     if (authors_.contains(author)) continue;
-    for (const EntryId message : transcript_.messages_by(author)) take_on(now, message);
+    for (const EntryId message : transcript_.messages_by(author)) take_on(now, message, Kind::message);
   }
   authors_ = std::move(authors);
-  for (const auto& [id, holders] : holders_) {
+  for (const auto& [id, item] : items_) {
+    if (item.kind != Kind::message) continue;
     const bool has_changed =
         state_of(id) == ChatState::delivered ? delivered_.insert(id).second : delivered_.erase(id) > 0;
     if (has_changed) transcript_.note_change(id);
@@ -120,8 +149,70 @@ void Custody::review(Instant now) {
 
 void Custody::tick(Instant now) {
   review(now);
+  if (now >= ask_at_) ask(now);
+}
+
+void Custody::pump(Instant now) {
+  if (now < pump_at_ && !is_pressing_) return;
+  pump_at_ = now + kPumpEvery;
   give_owed_receipts();
-  if (holders_.empty() || now < ask_at_) return;
+  // A chair can give some orders while its node is catching up, and so does not tick.
+  const bool is_due = !awaited_.empty() && now >= ask_at_;
+  if ((std::exchange(is_pressing_, false) && !outbox_.is_backed_up(Outbox::Priority::news)) || is_due)
+    ask(now);
+  end_waits(now);
+}
+
+void Custody::end_waits(Instant now) {
+  changes_ += std::erase_if(awaited_, [&](EntryId id) { return !is_worth_waiting_for(now, items_.at(id)); });
+  const uint64_t grounds = changes_ + log_.hash(Section::orders);
+  if (std::exchange(changes_counted_, grounds) == grounds) return;
+  fewest_.clear();
+  std::vector<EntryId> replaced;
+  for (const auto& [id, item] : items_) {
+    if (item.kind == Kind::order && !log_.by_id(Section::orders).contains(id) && !archive_.contains(id)) {
+      replaced.push_back(id);
+    } else if (item.kind != Kind::message && !awaited_.contains(id)) {
+      size_t& fewest = fewest_.try_emplace({item.author, item.kind}, kCopies).first->second;
+      fewest = std::min(fewest, item.holders.size());
+    }
+  }
+  for (const EntryId id : replaced) forget(id);
+}
+
+bool Custody::is_worth_waiting_for(Instant now, const Item& item) const {
+  if (mesh_.linked().empty() ||
+      now >= item.since + (item.kind == Kind::order ? kLongestWaitForOrders : kLongestWait))
+    return false;
+  const auto may_answer = [&](Peer peer) {
+    const bool is_linked = mesh_.link(peer).up;
+    if (!is_due_from(item, peer) || (!is_linked && mesh_.is_out_of_touch(now, peer))) return false;
+    const auto asked = unanswered_since_.find(is_linked ? std::optional{peer} : std::nullopt);
+    return asked == unanswered_since_.end() || outbox_.has_pushes_for(peer) ||
+           now < std::max(asked->second + kAnswersWithin, item.since + kShortestWait);
+  };
+  return std::ranges::any_of(has_too_few_links() ? mesh_.members() : mesh_.linked(), may_answer);
+}
+
+bool Custody::keeps_orders(Peer peer) const {
+  const auto is_dismissed = [&](Peer each) {
+    const PeerId& id = mesh_.member(each).id;
+    return log_.orders().chairs().has_chaired(id) && !log_.is_chair(id);
+  };
+  return !mesh_.is_outsider(peer) &&
+         (!is_dismissed(peer) || std::ranges::all_of(mesh_.members(), is_dismissed));
+}
+
+bool Custody::is_due_from(const Item& item, Peer peer) const {
+  return !item.holders.contains(mesh_.member(peer).id) && (item.kind != Kind::order || keeps_orders(peer));
+}
+
+bool Custody::has_too_few_links() const {
+  return !mesh_.linked().empty() && mesh_.linked().size() < std::min(kCopies, mesh_.members().size());
+}
+
+void Custody::ask(Instant now) {
+  if (items_.empty()) return;
   // Its partners were sent it first.
   std::vector<Peer> candidates{mesh_.linked().begin(), mesh_.linked().end()};
   std::ranges::shuffle(candidates, random_);
@@ -129,47 +220,85 @@ void Custody::tick(Instant now) {
   if (gap_ < kLongestGap)
     std::ranges::stable_partition(candidates, [&](Peer peer) { return contains(partners, peer); });
 
+  const auto is_order = [&](EntryId id) { return items_.at(id).kind == Kind::order; };
   size_t asked = 0;
+  size_t ids = 0;
   for (const Peer peer : candidates) {
     const AskReceipts ask{unconfirmed_by(peer)};
     if (ask.ids.empty()) continue;
-    outbox_.send(peer, ask, Outbox::Priority::news);
+    // A question on orders waits behind no chat, but must not crowd out orders that are still on their way.
+    ids += ask.ids.size();
+    const bool goes_first =
+        std::ranges::any_of(ask.ids, is_order) && ids <= kMostIds && !outbox_.is_backed_up();
+    outbox_.send(peer, ask, goes_first ? Outbox::Priority::order : Outbox::Priority::news);
+    unanswered_since_.try_emplace(peer, now);
     // While nobody answers, the questions must not fill a thin line.
     if (++asked == (gap_ < kLongestGap ? kAskedAtOnce : Custody::kCopies)) break;
   }
-  const bool too_few_links =
-      !candidates.empty() && candidates.size() < std::min(kCopies, mesh_.members().size());
-  if (too_few_links) ask_beyond_links(candidates[random_.below(candidates.size())]);
+  if (has_too_few_links()) ask_beyond_links(now, candidates[random_.below(candidates.size())]);
   ask_at_ = now + gap_;
-  if (asked > 0 || too_few_links) gap_ = std::min(gap_ * 3 / 2, kLongestGap);
+  if (asked > 0 || has_too_few_links()) gap_ = std::min(gap_ * 3 / 2, kLongestGap);
 }
 
-std::vector<EntryId> Custody::unconfirmed_by(Peer peer) const {
+// Those that somebody waits for come first. A member may lack the same others for good, so those take turns.
+std::vector<EntryId> Custody::unconfirmed_by(Peer peer) {
   std::vector<EntryId> ids;
-  for (const auto& [id, holders] : holders_) {
-    if (ids.size() < kMostIds && !holders.contains(mesh_.member(peer).id)) ids.push_back(id);
+  for (const auto& [id, item] : items_) {
+    if (is_due_from(item, peer)) ids.push_back(id);
   }
+  if (ids.size() <= kMostIds) return ids;
+  std::ranges::shuffle(ids, random_);
+  std::ranges::stable_partition(ids, [&](EntryId id) { return awaited_.contains(id); });
+  ids.resize(kMostIds);
   return ids;
 }
 
 // Two members who are both behind strict NATs can have no link, and in a small meeting each needs the other.
-void Custody::ask_beyond_links(Peer through) {
+void Custody::ask_beyond_links(Instant now, Peer through) {
   std::vector<Peer> beyond{mesh_.members().begin(), mesh_.members().end()};
   std::erase_if(beyond, [&](Peer peer) { return mesh_.link(peer).up; });
   std::ranges::shuffle(beyond, random_);
   for (const Peer peer : beyond | std::views::take(kCopies)) {
     const PassedOn ask{mesh_.self().run, mesh_.member(peer).run, false, unconfirmed_by(peer)};
-    if (!ask.ids.empty()) outbox_.send(through, ask, Outbox::Priority::news);
+    if (ask.ids.empty()) continue;
+    outbox_.send(through, ask, Outbox::Priority::news);
+    unanswered_since_.try_emplace(std::nullopt, now);
   }
 }
 
+std::optional<size_t> Custody::copies(EntryId id) const {
+  if (is_sent(id)) return kCopies;
+  const auto found = items_.find(id);
+  if (found == items_.end() || awaited_.contains(id)) return std::nullopt;
+  const size_t holders = found->second.holders.size();
+  if (holders == 0 && !archive_.is_saved(id) && !log_.is_saved(Section::orders, id)) return std::nullopt;
+  return holders;
+}
+
+std::optional<size_t> Custody::fewest_copies(const PeerId& author, Kind kind) const {
+  const auto found = fewest_.find({author, kind});
+  return found == fewest_.end() ? std::nullopt : std::optional{found->second};
+}
+
+bool Custody::has_receipt(EntryId id, Peer from) const {
+  return items_.contains(id) && items_.at(id).holders.contains(mesh_.member(from).id);
+}
+
+std::vector<EntryId> Custody::own_orders() const {
+  std::vector<EntryId> ids;
+  for (const auto& [id, item] : items_) {
+    if (item.kind == Kind::order && item.author != PeerId{}) ids.push_back(id);
+  }
+  return ids;
+}
+
 ChatState Custody::state_of(EntryId message) const {
-  const auto found = holders_.find(message);
-  if (found == holders_.end()) return sent_.contains(message) ? ChatState::sent : ChatState::sending;
-  const auto has_it = [&](Peer peer) { return found->second.contains(mesh_.member(peer).id); };
+  const auto found = items_.find(message);
+  if (found == items_.end()) return is_sent(message) ? ChatState::sent : ChatState::sending;
+  const auto has_it = [&](Peer peer) { return has_receipt(message, peer); };
   // To a guest, its host is another member.
   const bool has_left_its_author =
-      !found->second.empty() ||
+      !found->second.holders.empty() ||
       (archive_.is_saved(message) && transcript_.author_of(message) != mesh_.self().id);
   return has_left_its_author && std::ranges::all_of(mesh_.members(), has_it) ? ChatState::delivered
                                                                              : ChatState::sending;

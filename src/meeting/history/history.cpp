@@ -61,7 +61,7 @@ History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
       canvass_(
           archive_, log, mesh, outbox, exchange_,
           {hooks_.trusts, hooks_.compare_orders_with, hooks_.has_unwritten, [this] { return has_loss(); }}),
-      custody_(archive_, transcript_, mesh, outbox, [this](EntryId id) { return is_safe_here(id); }),
+      custody_(log, archive_, transcript_, mesh, outbox, [this](EntryId id) { return is_safe_here(id); }),
       handover_(archive_, mesh, outbox, exchange_),
       notes_(mesh.self().id, mesh.self().run),
       sealer_(runs_, mesh.self().id, mesh.self().run),
@@ -143,8 +143,8 @@ void History::publish(Instant now, const Entry& entry) {
 // Once it has begun to hand over, what it takes may stay with it.
 bool History::is_safe_here(EntryId id) const {
   if (log_.is_saved(Section::orders, id)) return true;
-  return !handover_.has_begun() && archive_.is_saved(id) && transcript_.contains(id) &&
-         quotas_.has_room(transcript_.author_of(id), Section::chat);
+  return !handover_.has_begun() && archive_.is_saved(id) &&
+         (!transcript_.contains(id) || quotas_.has_room(transcript_.author_of(id), Section::chat));
 }
 
 Result<> History::check_room(const PeerId& author) const {
@@ -173,7 +173,7 @@ Result<EntryId> History::say(HistoryMoment at, const std::string& text, const st
   const Entry message = Entry::sign(mesh_.identity(), log_.key(), at.date, std::move(post));
   const EntryId id = message.id;
   publish(at.now, message);
-  custody_.add(at.now, id);
+  custody_.add(at.now, id, Custody::Kind::message);
   return id;
 }
 
@@ -182,7 +182,7 @@ Result<> History::submit(Instant now, const Entry& message) {
   const Result<> room = archive_.contains(id) ? Result<>{} : check_room(message.author);
   if (!room) return room;
   publish(now, message);
-  custody_.add(now, id);
+  custody_.add(now, id, Custody::Kind::message);
   return {};
 }
 
@@ -193,12 +193,15 @@ Result<> History::submit_caption(Instant now, const Entry& line) {
     return fail("a captioner may write {} MB, and that is used up; ask a chair to name another",
                 quota_for(line) >> 20);
   publish(now, line);
+  custody_.add(now, line.id, Custody::Kind::caption, line.author);
   return {};
 }
 
 EntryId History::write(HistoryMoment at, Body body) {
   const Entry entry = Entry::sign(mesh_.identity(), log_.key(), at.date, std::move(body));
   publish(at.now, entry);
+  if (entry.as<Ballots>()) custody_.add(at.now, entry.id, Custody::Kind::ballot, entry.author);
+  if (entry.as<TallyPage>()) custody_.add(at.now, entry.id, Custody::Kind::order, entry.author);
   return entry.id;
 }
 
@@ -226,7 +229,7 @@ bool History::handle_receipts(Instant now, Peer from, const Message& message) {
   if (!is_one_of<AskReceipts, Receipts, PassedOn>(message)) return false;
   if (mesh_.is_outsider(from)) return true;
   if (const auto* ask = std::get_if<AskReceipts>(&message)) custody_.handle(from, *ask);
-  if (const auto* receipts = std::get_if<Receipts>(&message)) custody_.handle(from, *receipts);
+  if (const auto* receipts = std::get_if<Receipts>(&message)) custody_.handle(now, from, *receipts);
   if (const auto* passed = std::get_if<PassedOn>(&message)) custody_.handle(now, from, *passed);
   return true;
 }
@@ -331,6 +334,7 @@ void History::pump(Instant now) {
     soundness_.note_refilled();
   canvass_.pump(now);
   exchange_.pump(now);
+  custody_.pump(now);
 }
 
 bool History::has_unsaved() const {

@@ -71,6 +71,7 @@ class History {
   const BallotBox& ballots() const { return ballots_; }
   const CaptionBook& captions() const { return captions_; }
   const Custody& custody() const { return custody_; }
+  Custody& custody() { return custody_; }
   const Fetcher& fetcher(Section section) const { return exchange_.fetcher(section); }
   const RunBook& runs() const { return runs_; }
   const Canvass& canvass() const { return canvass_; }
@@ -83,7 +84,9 @@ class History {
   std::vector<PeerId> hosts_with_gaps(Instant now = kNever) const;
   Handover& handover() { return handover_; }
   const Handover& handover() const { return handover_; }
-  uint64_t version() const { return archive_.version() + transcript_.changes().size() + changes_; }
+  uint64_t version() const {
+    return archive_.version() + transcript_.changes().size() + custody_.changes() + changes_;
+  }
 
   // The history keeps a few small things in the log's file: which messages are safe, that its node is in,
   // which runs the folder has had, and whether it is sound.

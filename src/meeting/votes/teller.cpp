@@ -95,6 +95,22 @@ void Teller::tick(HistoryMoment at) {
                            (log_.hides_anybody() ? log_.hash(Section::badges) : 0);
   if ((has_new_order || at.now >= recount_at_) && std::exchange(counted_, grounds) != grounds)
     recount(at.now);
+  look_after_earlier_ballots(at.now);
+}
+
+// Those of an earlier run, or that another host took.
+void Teller::look_after_earlier_ballots(Instant now) {
+  for (const Vote& vote : shown_) {
+    if (vote.closed) continue;
+    const auto look_after = [&](const PeerId& voter) {
+      const auto papers = history_.ballots().papers_of(vote.id, voter);
+      if (!papers.empty()) history_.custody().add(now, papers.front().batch, Custody::Kind::ballot);
+    };
+    look_after(mesh_.self().id);
+    for (const GuestMember& guest : mesh_.guests()) {
+      if (guest.host == mesh_.self().run) look_after(guest.id);
+    }
+  }
 }
 
 void Teller::recount(Instant now) {
@@ -123,7 +139,11 @@ Vote Teller::with_own(Vote vote, const Poll& poll, const PeerId& viewer) const {
   if (!voter) return vote;
   vote.own = {voter->paper.choice, voter->paper.revision, Vote::Own::State::counted,
               papers.size() >= kMostBallotsOfOne};
-  if (std::ranges::count(unsaved_, voter->paper.batch) > 0) vote.own->state = Vote::Own::State::saving;
+  const Custody& custody = history_.custody();
+  const std::optional<size_t> copies = custody.copies(voter->paper.batch);
+  if (!copies && (!poll.closed || custody.is_open(voter->paper.batch)))
+    vote.own->state = Vote::Own::State::saving;
+  if (copies < Custody::kCopies) vote.own->copies = copies;
   if (voter->fate == Voter::Fate::late) vote.own->state = Vote::Own::State::late;
   if (voter->fate == Voter::Fate::struck) vote.own->state = Vote::Own::State::removed;
   if (voter->fate == Voter::Fate::unknown) vote.own->state = Vote::Own::State::saving;

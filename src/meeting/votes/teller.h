@@ -42,6 +42,7 @@ class Teller {
 
   Vote with_own(Vote vote, const Poll& poll, const PeerId& viewer) const;
   void recount(Instant now);
+  void look_after_earlier_ballots(Instant now);
 
   const Log& log_;
   const Mesh& mesh_;

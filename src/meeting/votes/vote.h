@@ -17,6 +17,7 @@ struct Vote {
     State state = State::saving;
     bool is_final = false;                 // it has been changed as often as it may
     std::optional<uint8_t> late_choice{};  // of a change that did not count
+    std::optional<size_t> copies{};        // at other members, if those are fewer than three
 
     bool is_lost() const { return state == State::late || state == State::removed || late_choice; }
     bool operator==(const Own&) const = default;

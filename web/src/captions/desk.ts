@@ -1,6 +1,7 @@
 import type { Meeting } from "../meeting";
 import { recall, remember } from "../memory";
 import { isolated } from "../text";
+import { describeCopies } from "../ui/copies";
 import { byId, element, List, setHidden, setText } from "../ui/dom";
 import { type Label, t } from "../words";
 import { type Begun, Typist } from "./typist";
@@ -49,7 +50,7 @@ export class Desk {
       if (key === "Backspace" && this.endedByItself) this.box.value ||= this.typist?.reopen() ?? "";
     });
     this.choice.addEventListener("change", () => this.typist?.rename(this.speaker));
-    meeting.node.captions.listen(({ lines }) => this.typist?.confirm(lines));
+    meeting.node.captions.listen(({ lines }) => this.typist?.confirm(lines, meeting.state.captionCopies !== undefined));
     meeting.node.opened.listen(() => this.typist?.doubt(performance.now()));
     meeting.leaving.listen(() => {
       this.write(true);
@@ -67,6 +68,8 @@ export class Desk {
   update(now: number, isCaptioner: boolean): void {
     setHidden(this.box.form!, !isCaptioner);
     const { joined, status, state } = this.meeting;
+    setText(byId("caption-copies"), describeCopies(state.captionCopies));
+    setHidden(byId("caption-copies"), state.captionCopies === undefined);
     if (joined) setHidden(byId("lobby-captions"), true);
     if (isCaptioner && !this.typist) this.sitDown();
     if (!isCaptioner && this.typist) this.standUp();

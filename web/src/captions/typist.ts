@@ -11,7 +11,7 @@ const REPEAT_AFTER_MS = 3000;
 // Subtitles are put in order by their times, which the way to the node blurs. So pasted ones begin one by one.
 const APART_MS = 300;
 const LONGEST_AGO_MS = 600_000;
-// Fewer than a node shows to a page that has just connected, and more than it can have kept to itself.
+// Fewer than a node shows to a page that has just connected, and more than it takes before it says that few have them.
 const MOST_DOUBTED = 32;
 
 export type Begun = Pick<Unconfirmed, "line" | "speaker" | "text" | "begunAt" | "wasShown">;
@@ -89,14 +89,16 @@ export class Typist {
     return lines.map((each) => send(Math.max(now, lines.at(-1)!.begunAt, each.begunAt), each));
   }
 
-  confirm(shown: CaptionLine[]): void {
+  /** While fewer than three other members have some of its lines, it keeps them all. */
+  confirm(shown: CaptionLine[], haveFewCopies = false): void {
     for (const { line, speaker, text, done } of shown) {
       // Its numbers put its lines in order, and its clock may have been set back.
       this.lastLine = Math.max(this.lastLine, line);
       const own = this.unconfirmed.get(line);
       if (own?.text !== text || own.done !== done || (!done && own.speaker !== speaker)) continue;
       this.unconfirmed.delete(line);
-      if (done) this.confirmed = [...this.confirmed.filter((each) => each.line !== line), own].slice(-MOST_DOUBTED);
+      if (done) this.confirmed = [...this.confirmed.filter((each) => each.line !== line), own];
+      if (!haveFewCopies) this.confirmed = this.confirmed.slice(-MOST_DOUBTED);
     }
   }
 

@@ -53,15 +53,15 @@ export class Deputy {
     private readonly satchel: Satchel,
   ) {}
 
-  /** It is over once a member other than the host holds the order. Gives the ticket of a new link. */
+  /** It is over once three more members hold the order, or all within reach. Gives the ticket of a new link. */
   async order(host: Line, action: Action, door: AtTheDoor): Promise<string> {
     // An order names those that it replaces, so it is drafted only once the last is signed.
     const signed = this.queue.then(() => this.sign(host, action, door));
     this.queue = signed.catch(reasonOf);
     const { held, ticket, entries } = await signed;
     try {
-      await held;
-      this.forget(entries);
+      const hasFewCopies = (await held).length > 0;
+      if (!hasFewCopies) this.forget(entries);
     } catch (failure) {
       if (failure instanceof Refusal && !failure.message.includes("in force at your host"))
         this.forget(entries);

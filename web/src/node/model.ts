@@ -135,6 +135,9 @@ export interface MeetingState {
   /** Those that are open and the last that were closed, the latest first. */
   votes?: Vote[];
   votesComplete?: boolean;
+  /** How many other members have the worst kept of the user's, if those are fewer than three. */
+  orderCopies?: number;
+  captionCopies?: number;
   /** Nodes at which nobody has joined. */
   relays?: Standing[];
   /** The list of people may be old or short. */

@@ -28,6 +28,8 @@ export interface Vote {
     state: "saving" | "counted" | "late" | "removed";
     final?: boolean;
     lateChoice?: number;
+    /** At other members, if those are fewer than three. */
+    copies?: number;
   };
 }
 

@@ -3,6 +3,7 @@ import type { Vote } from "../node/votes";
 import { isolated } from "../text";
 import { live, t } from "../words";
 import { confirm } from "./confirm";
+import { describeCopies } from "./copies";
 import { button, element, nameElement, setAttribute, setHidden, setText } from "./dom";
 
 function doubtsAbout({ late, outOfReach, disputed = [], unchecked, void: isVoid }: Vote): string[] {
@@ -103,7 +104,8 @@ export class VoteCard {
     const change = t(
       own.final ? "You have changed it as often as one can." : "You can change it until the close.",
     );
-    return `${t("Taken. Your vote is counted if it reaches the chair by the close.")} ${change}`;
+    const taken = t("Taken. Your vote is counted if it reaches the chair by the close.");
+    return [taken, change, describeCopies(own.copies)].filter(Boolean).join(" ");
   }
 
   private async vote(question: string, choice: string, place: number): Promise<void> {

@@ -1,5 +1,6 @@
 /** The chair's controls. */
 export const chair = {
+  "Your latest orders: {saved}": "Sus últimas órdenes: {saved}",
   "Who may speak": "Quién puede hablar",
   "Mute all": "Silenciar a todos",
   "Allow all": "Permitir a todos",

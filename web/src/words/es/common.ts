@@ -5,6 +5,8 @@ export const common = {
     "Esta traducción la hizo un modelo de IA y puede tener errores.",
   "{n} person|{n} people": "{n} persona|{n} personas",
   "{n} camera|{n} cameras": "{n} cámara|{n} cámaras",
+  "Saved on only {n} computer so far.|Saved on only {n} computers so far.":
+    "De momento, guardado solo en {n} equipo.|De momento, guardado solo en {n} equipos.",
   people: "personas",
   cameras: "cámaras",
   camera: "cámara",
