@@ -83,7 +83,7 @@ Result<> caption_from_input(const std::filesystem::path& api_socket) {
       if (!sent) return fail("stopped at line {}: {}", number, sent.error().message);
       const size_t copies = nlohmann::json::parse(sent->json).value("copies", SIZE_MAX);
       if (copies < std::exchange(fewest_copies, copies))
-        fmt::print(stderr, "From line {}: {}\n", number, api::describe_copies(copies));
+        print_now(fmt::format("From line {}: {}", number, api::describe_copies(copies)));
     }
   }
   return {};

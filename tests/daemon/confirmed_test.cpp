@@ -57,6 +57,7 @@ TEST_P(AConfirmedItem, IsOnThreeOtherDisks) {
     const Outcome outcome = at_first(item.how);
     ASSERT_EQ(outcome.exit_code, 0);
     ASSERT_EQ(outcome.err, "");
+    ASSERT_THAT(outcome.out, testing::Not(HasSubstr("Saved here")));
   }
   for (const RunningNode& node : nodes) node.signal(SIGKILL);
   nodes.clear();
@@ -96,7 +97,7 @@ TEST_F(Confirmed, ByFewerThanThreeIsSaidToBeSo) {
          {"tidemesh vote South", "echo Hello | tidemesh caption", "tidemesh chair title Storm"}) {
       const Outcome outcome = at_first(command);
       EXPECT_EQ(outcome.exit_code, 0);
-      EXPECT_THAT(outcome.err, HasSubstr(words)) << command;
+      EXPECT_THAT(outcome.out + outcome.err, HasSubstr(words)) << command;
     }
     const Json state = Json::parse(at_first("tidemesh chair show --json").out);
     EXPECT_EQ(state.value("order_copies", -1), copies);

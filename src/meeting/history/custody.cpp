@@ -10,6 +10,9 @@ constexpr Duration kFirstGap = 100ms;
 constexpr Duration kLongestGap = 2s;
 constexpr Duration kProofEvery = 20ms;  // each takes a key exchange
 constexpr Duration kPumpEvery = 10ms;
+// A node may have a backlog of ballots or captions. Questions on those take an eighth of the pace at most.
+constexpr size_t kAskingBytes = 8 * 56;
+constexpr size_t kBytesForEachId = 8 * sizeof(EntryId);
 // A member who has given no receipt for so long may have a full disk, and holds up each entry only briefly.
 constexpr Duration kAnswersWithin = 5s;
 constexpr Duration kShortestWait = 500ms;
@@ -21,7 +24,7 @@ constexpr Duration kLongestWaitForOrders = 50s;  // a roll has hundreds of pages
 void Custody::add(Instant now, EntryId id, Kind kind, const PeerId& author) {
   if (take_on(now, id, kind, author) && kind != Kind::message) {
     awaited_.insert(id);
-    is_pressing_ = true;
+    is_pressing_ |= kind != Kind::ballot;  // those take longer to spread
   }
   const bool is_written_here = kind == Kind::message || (kind != Kind::order && author != PeerId{});
   if (is_written_here && items_.contains(id) && items_.at(id).holders.empty()) only_here_.insert(id);
@@ -30,7 +33,7 @@ void Custody::add(Instant now, EntryId id, Kind kind, const PeerId& author) {
 bool Custody::take_on(Instant now, EntryId id, Kind kind, const PeerId& author) {
   if (is_sent(id) || !items_.try_emplace(id, Item{kind, author, now}).second) return false;
   gap_ = kFirstGap;
-  ask_at_ = std::min(ask_at_, now + gap_);
+  if (kind != Kind::ballot || items_.size() <= kCopies) ask_at_ = std::min(ask_at_, now + gap_);
   return true;
 }
 
@@ -223,6 +226,8 @@ void Custody::ask(Instant now) {
   const auto is_order = [&](EntryId id) { return items_.at(id).kind == Kind::order; };
   size_t asked = 0;
   size_t ids = 0;
+  const auto is_bulk = [&](EntryId id) { return !is_order(id) && items_.at(id).kind != Kind::message; };
+  size_t bytes = 0;
   for (const Peer peer : candidates) {
     const AskReceipts ask{unconfirmed_by(peer)};
     if (ask.ids.empty()) continue;
@@ -232,11 +237,13 @@ void Custody::ask(Instant now) {
         std::ranges::any_of(ask.ids, is_order) && ids <= kMostIds && !outbox_.is_backed_up();
     outbox_.send(peer, ask, goes_first ? Outbox::Priority::order : Outbox::Priority::news);
     unanswered_since_.try_emplace(peer, now);
+    const auto in_bulk = static_cast<size_t>(std::ranges::count_if(ask.ids, is_bulk));
+    if (in_bulk > 0) bytes += kAskingBytes + in_bulk * kBytesForEachId;
     // While nobody answers, the questions must not fill a thin line.
     if (++asked == (gap_ < kLongestGap ? kAskedAtOnce : Custody::kCopies)) break;
   }
   if (has_too_few_links()) ask_beyond_links(now, candidates[random_.below(candidates.size())]);
-  ask_at_ = now + gap_;
+  ask_at_ = now + std::max(gap_, outbox_.pace().time_for(static_cast<double>(bytes)));
   if (asked > 0 || has_too_few_links()) gap_ = std::min(gap_ * 3 / 2, kLongestGap);
 }
 
