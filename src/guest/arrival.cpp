@@ -57,7 +57,10 @@ void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arriva
     if (other_id != id && other.is_here() && other.hosting->pass.who == pass.who)
       dismiss(now, other_id, other, Answer::Verdict::no_room);
   }
-  const bool fits = guest.is_here() || price_for(guest);
+  const meeting::Standing standing = meeting_.standing(pass.who);
+  const bool fits = guest.is_here() || price_for(guest, standing);
+  if (const auto other = fits && is_full_for(guest) ? giving_way_to(guest, standing) : std::nullopt)
+    dismiss(now, *other, guests_.at(*other), Answer::Verdict::no_room);
   guest.outrun.reset();
   // It has only lost a race for the last seat. In a rush hundreds do, so the meeting is not told.
   if (!fits && !guest.hosting && now < guest.offer_lasts_until) {

@@ -95,7 +95,7 @@ void Guests::handle_timeout(Instant now) {
   if (now >= bundles_due_) send_bundles(now);
   if (now < next_wake() || !tick_.due(now)) return;
   for (auto& [id, guest] : guests_) {
-    if (!meeting_.is_admitted() || needs_another_run(now, guest))
+    if (!meeting_.may(meeting::Deed::seat_guests) || needs_another_run(now, guest))
       dismiss(now, id, guest, Answer::Verdict::no_room);
     submit_signals(now, guest);
     give_receipts(now, id, guest);

@@ -260,7 +260,11 @@ class Guests {
   Rate need_of(const Guest& guest) const;
   Rate booking_of(const Guest& guest) const;
   Demand demand_without(const Guest* guest) const;
-  std::optional<Duration> price_for(const Guest& guest) const;
+  // Until it has said who it is, it may be admitted.
+  std::optional<Duration> price_for(const Guest& guest,
+                                    meeting::Standing standing = meeting::Standing::admitted) const;
+  bool is_full_for(const Guest& guest) const;
+  std::optional<GuestId> giving_way_to(const Guest& guest, meeting::Standing standing) const;
   Duration own_delay() const;
   void refer_to_nearer(Instant now, GuestId id, Guest& guest);
   void make_room(Instant now);

@@ -10,9 +10,10 @@ constexpr Duration kSlack = 450ms;
 
 }  // namespace
 
-std::optional<DrawKey> KeyDuties::poll(Instant now, const meeting::BarrierNames& in_force, bool may_send) {
+std::optional<DrawKey> KeyDuties::poll(Instant now, const meeting::BarrierNames& in_force, bool may_send,
+                                       size_t lapsed) {
   advance(now);
-  const std::optional<Duration> lead = schedule_.poll(now, in_force, may_send);
+  const std::optional<Duration> lead = schedule_.poll(now, in_force, may_send, lapsed);
   if (!lead) return std::nullopt;
   if (*lead == 0s) due_.clear();
   due_.emplace_back(*lead == 0s ? now : now + *lead + kSlack, ++asked_);
@@ -40,7 +41,8 @@ bool KeyDuties::allows(Instant now, KeyNumber number) {
 void Guests::ask_for_key(Instant now, GuestId id, Guest& guest) {
   const meeting::BarrierNames* in_force = keys_.barriers();
   if (in_force == nullptr) return;
-  if (auto draw = guest.keys.poll(now, *in_force, guest.is_here() && meeting_.serves_guests()))
+  if (auto draw =
+          guest.keys.poll(now, *in_force, guest.is_here() && meeting_.serves_guests(), meeting_.lapsed()))
     outbox_.push_back({id, std::move(*draw), kNever, true});
 }
 
@@ -51,7 +53,7 @@ void Guests::take_key(Instant now, Guest& guest, const MediaKey& key) {
 
 void Guests::give_keys(GuestId id, const Guest& guest, const PeerId& source, RunTag run, KeyNumber& given) {
   const KeyRing::Source* held = keys_.ring().find(source, run);
-  if (held == nullptr || held->checked <= given || !guest.is_here() ||
+  if (held == nullptr || held->checked <= given || !guest.is_here() || !meeting_.serves_guests() ||
       meeting_.standing(guest.hosting->pass.who) != meeting::Standing::admitted)
     return;
   for (const MediaKey* key : held->checked_after(std::exchange(given, held->checked)))

@@ -10,7 +10,8 @@ namespace tidemesh::guest {
 // A guest hears no orders, so its host tells it when to draw a media key, and holds it to that.
 class KeyDuties {
  public:
-  std::optional<DrawKey> poll(Instant now, const meeting::BarrierNames& in_force, bool may_send);
+  std::optional<DrawKey> poll(Instant now, const meeting::BarrierNames& in_force, bool may_send,
+                              size_t lapsed = 0);
   // False if it has not been asked for another. Each costs every viewer a signature.
   bool note_drawn(KeyNumber number);
   // Whether a frame under that key may still be passed on.

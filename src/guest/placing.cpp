@@ -23,6 +23,8 @@ constexpr double kMostForStandbys = 0.3;
 constexpr size_t kTellingCameras = 6;
 // Of an open host, for a guest who can reach the others too. It is less than the way to the next town.
 constexpr Duration kSurcharge = 6ms;
+// Of a host that has to be admitted itself. Any other is better.
+constexpr Duration kLastResort = 500ms;
 // Of the room. Below this, no other host's price can be enough lower to be worth a move.
 constexpr double kCrowdedAbove = 0.6;
 // A node whose nearest peer is further is alone in its town, and need not have a slow line.
@@ -65,9 +67,25 @@ Demand Guests::demand_without(const Guest* guest) const {
   return demand;
 }
 
-std::optional<Duration> Guests::price_for(const Guest& guest) const {
-  const size_t most = guest.is_local ? most_with_local_ : most_;
-  if (count() + (guest.is_here() ? 0 : 1) > most || !meeting_.is_admitted()) return std::nullopt;
+bool Guests::is_full_for(const Guest& guest) const {
+  return count() + (guest.is_here() ? 0 : 1) > (guest.is_local ? most_with_local_ : most_);
+}
+
+// Whoever is furthest from being let in, and came last, if that one's place would do.
+std::optional<GuestId> Guests::giving_way_to(const Guest& guest, meeting::Standing standing) const {
+  if (guest.is_here() || count() > (guest.is_local ? most_with_local_ : most_)) return std::nullopt;
+  std::optional<std::tuple<meeting::Standing, Instant, GuestId>> worst;
+  for (const auto& [id, other] : guests_) {
+    if (!other.is_here() || admitted(other) != nullptr) continue;
+    const std::tuple rank{meeting_.standing(other.hosting->pass.who), other.arrived_at, id};
+    if (std::get<meeting::Standing>(rank) > standing && (!worst || rank > *worst)) worst = rank;
+  }
+  return worst ? std::optional{std::get<GuestId>(*worst)} : std::nullopt;
+}
+
+std::optional<Duration> Guests::price_for(const Guest& guest, meeting::Standing standing) const {
+  if (!meeting_.may(meeting::Deed::seat_guests) || (is_full_for(guest) && !giving_way_to(guest, standing)))
+    return std::nullopt;
   if (!guest.is_here() && !meeting_.can_seat_more()) return std::nullopt;
   if (guest.is_local) return 0ms;
   Demand demand = demand_without(&guest);
@@ -81,7 +99,7 @@ std::optional<Duration> Guests::price_for(const Guest& guest) const {
   std::optional<Duration> price = price_of(demand, room(), context_.deadline);
   if (!price) return std::nullopt;
   const bool is_kept = context_.mesh.self().reach <= Reach::open && !guest.open_only;
-  return *price + own_delay() + (is_kept ? kSurcharge : 0ms);
+  return *price + own_delay() + (is_kept ? kSurcharge : 0ms) + (meeting_.is_admitted() ? 0ms : kLastResort);
 }
 
 // What this node's line adds to a frame's way beyond the guest's round trip, even while it is idle.

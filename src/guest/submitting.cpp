@@ -6,7 +6,11 @@ namespace tidemesh::guest {
 void Guests::submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry) {
   // A page that had no host when its user left says so at the next, without coming in.
   const bool is_late_goodbye = entry.as<meeting::Goodbye>() && meeting_.log().has_been_seen(entry.author);
-  if (!is_late_goodbye && (!guest.is_here() || entry.author != guest.hosting->pass.who)) return;
+  // A ticket may be what earns it a place.
+  const bool is_early_ticket = entry.as<meeting::Ticket>() && !guest.is_here() && is_full_for(guest) &&
+                               entry.as<meeting::Ticket>()->key == current_ticket(meeting_.log());
+  if (!is_late_goodbye && !is_early_ticket && (!guest.is_here() || entry.author != guest.hosting->pass.who))
+    return;
   const bool is_chat = entry.as<meeting::Post>();
   if (is_chat && guest.receipts.is_full()) return;
   // A page says each signal once, and gets no answer. So the last of each kind waits until it can be taken.
@@ -37,7 +41,7 @@ Result<> Guests::submit_message(Instant now, Guest& guest, meeting::Entry entry)
 }
 
 void Guests::submit_signals(Instant now, Guest& guest) {
-  while (!guest.signals.empty() && guest.is_here() &&
+  while (!guest.signals.empty() && guest.is_here() && meeting_.may(now, meeting::Deed::sign) &&
          meeting_.standing(guest.hosting->pass.who) == meeting::Standing::admitted && guest.afford(now))
     (void)meeting_.submit(now, std::move(guest.signals.extract(guest.signals.begin()).mapped()));
 }

@@ -39,8 +39,11 @@ std::vector<const meeting::Entry*> new_evidence_about(const meeting::Log& log, c
 void Guests::bear_witness(Instant now, GuestId id, Guest& guest, const PeerId& about) {
   using enum Word::Verdict;
   Word word{about, shut_out};
-  if (meeting_.standing(about) == meeting::Standing::admitted)
-    word.verdict = meeting_.standing(now) == meeting::Standing::catching_up ? cannot_tell : admitted;
+  if (meeting_.standing(about) == meeting::Standing::admitted) {
+    word.verdict = meeting_.may(now, meeting::Deed::witness) ? admitted : cannot_tell;
+  } else if (about == context_.mesh.self().id && meeting_.may(now, meeting::Deed::seat_guests)) {
+    word.verdict = cannot_tell;  // that guest may be about to admit it
+  }
   if (guest.is_outdated || (word.verdict != shut_out && about != context_.mesh.self().id))
     return outbox_.push_back({id, word, now + 1s, true});
 

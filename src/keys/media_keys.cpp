@@ -19,6 +19,7 @@ MediaKeys::MediaKeys(const DeliveryContext& context, Delivery& delivery, meeting
                      Instant now)
     : context_(context),
       delivery_(delivery),
+      meeting_(meeting),
       is_carried_(delivery.carry_keys(*this)),
       barriers_(meeting.log()),
       ring_(context.secret, context.deadline),
@@ -34,7 +35,7 @@ const meeting::BarrierNames* MediaKeys::barriers() {
 void MediaKeys::follow_orders(Instant now, bool is_sending) {
   const meeting::BarrierNames* in_force = barriers();
   if (in_force == nullptr) return;
-  if (const std::optional<Duration> lead = schedule_.poll(now, *in_force, is_sending)) {
+  if (const std::optional<Duration> lead = schedule_.poll(now, *in_force, is_sending, meeting_.lapsed())) {
     Mesh& mesh = context_.mesh;
     MediaKey key{mesh.self().run, ++own_number_, mesh.draw_secret(), *in_force};
     key.sign(mesh.identity(), context_.secret);

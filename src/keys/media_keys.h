@@ -63,6 +63,7 @@ class MediaKeys : public KeyCarrier {
 
   const DeliveryContext context_;
   Delivery& delivery_;
+  const meeting::Meeting& meeting_;
   const bool is_carried_;
   meeting::Barriers barriers_;
   bool must_check_ = false;  // the orders have changed

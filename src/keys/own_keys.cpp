@@ -11,13 +11,14 @@ constexpr Duration kFirstRenewal = 15s;
 
 }  // namespace
 
-std::optional<Duration> KeySchedule::poll(Instant now, const meeting::BarrierNames& in_force,
-                                          bool is_sending) {
+std::optional<Duration> KeySchedule::poll(Instant now, const meeting::BarrierNames& in_force, bool is_sending,
+                                          size_t lapsed) {
   const bool begins = !std::exchange(was_sending_, is_sending);
   if (!is_sending) return std::nullopt;
-  const bool has_changed = in_force != named_;
+  const bool has_changed = in_force != named_ || lapsed != lapsed_;
   if (has_changed ? !begins && now < drawn_at_ + kLeastGap : now < renew_at_) return std::nullopt;
   named_ = in_force;
+  lapsed_ = lapsed;
   drawn_at_ = now;
   renew_at_ = now + (has_changed ? kFirstRenewal : kKeyRenewal);
   // One who begins may have had those orders for long, and its key travels with its first frames.

@@ -9,7 +9,7 @@ namespace tidemesh {
 // From the drawing of a key to its first frame. It has that long to reach every viewer, and their gateways to
 // get the orders that it names. See journal/media-keys.md.
 inline constexpr Duration kKeyLead = 500ms;
-// For those who are out with no new order, as when a certificate expires. It costs a viewer of forty cameras
+// For those who are out with no new order, as by a goodbye or a late page. It costs a viewer of forty cameras
 // about 1 kbit/s.
 inline constexpr Duration kKeyRenewal = 60s;
 
@@ -17,11 +17,14 @@ inline constexpr Duration kKeyRenewal = 60s;
 class KeySchedule {
  public:
   // If one is due, how long it is to wait for its first frame. Call it whenever the orders may have changed,
-  // and several times a second. A meeting that has never shut anybody out needs none.
-  std::optional<Duration> poll(Instant now, const meeting::BarrierNames& in_force, bool is_sending);
+  // and several times a second. A meeting that has never shut anybody out needs none. `lapsed` is as in
+  // Meeting.
+  std::optional<Duration> poll(Instant now, const meeting::BarrierNames& in_force, bool is_sending,
+                               size_t lapsed = 0);
 
  private:
   meeting::BarrierNames named_;
+  size_t lapsed_ = 0;
   Instant drawn_at_ = kLongAgo;
   Instant renew_at_ = kNever;
   bool was_sending_ = false;

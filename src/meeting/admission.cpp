@@ -85,6 +85,14 @@ bool may_be_in_overtime(const Log& log, const PeerId& id, Date today) {
   return certificate && certificate->until <= today && today - certificate->until < kLongestMeeting;
 }
 
+size_t count_lapsed(const Log& log, Date today) {
+  if (!is_closed(log)) return 0;
+  return static_cast<size_t>(std::ranges::count_if(log.all<Certificate>(), [&](const Entry& order) {
+    const Certificate* certificate = order.as<Certificate>();
+    return certificate && certificate->until <= today && !is_exempt(log, certificate->who, today);
+  }));
+}
+
 const Certificate* certificate_of(const Log& log, const PeerId& id, Date today) {
   const Certificate* certificate = log.find<Certificate>(id);
   return certificate && today < certificate->until ? certificate : nullptr;
@@ -127,7 +135,7 @@ std::vector<const Entry*> grounds_for(const Log& log, const PeerId& id, Date tod
   std::ranges::for_each(cleared, add_with_term);
   add(proof_of_overtime(log, id, today));
   if (may_be_in_overtime(log, id, today)) add(log.badges().goodbye_of(veil_of(log.key(), id)));
-  add_with_term(log.find({kTopic<Title>}));
+  if (!log.is_removed(id) || log.is_chair(id)) add_with_term(log.find({kTopic<Title>}));
   add(log.find({kTopic<Ticket>, id}));
   return grounds;
 }

@@ -23,6 +23,8 @@ inline Standing standing_of(const Log& log, const PeerId& id, Date today) {
 bool is_exempt(const Log& log, const PeerId& id, Date today);
 // Its certificate has run out so lately that a badge decides whether it still counts.
 bool may_be_in_overtime(const Log& log, const PeerId& id, Date today);
+// The certificates that no longer pass the closings in force.
+size_t count_lapsed(const Log& log, Date today);
 // Null if there is none, or it has expired.
 const Certificate* certificate_of(const Log& log, const PeerId& id, Date today);
 // The entries from which the standing follows, each after those that it depends on. They are all that

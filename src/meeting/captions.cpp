@@ -58,7 +58,8 @@ Result<uint64_t> Meeting::caption(Instant now, CaptionRequest request) {
   const Date today = moment(now).today;
   const Date date = caption_date();
   const PeerId& self = mesh_.self().id;
-  if (const Result<> admitted = check_admitted(); !admitted) return tl::unexpected{admitted.error()};
+  notice_absence(now);
+  if (const Result<> allowed = check(now, Deed::take_part); !allowed) return tl::unexpected{allowed.error()};
   Result<CaptionText> text = check_caption(log_, self, date, request);
   if (!text) return tl::unexpected{text.error()};
   if (!captioning_.has(now)) return fail("you are sending too fast; wait a moment");

@@ -373,10 +373,24 @@ void Doorkeeper::note_old_visitors(Instant now, const std::set<PeerId>& visitors
 void Doorkeeper::begin_stay(const Moment& at) {
   if (has_left_) return;
   has_stay_ = true;
+  users_goodbye_.reset();
   own_stay_ = std::max(own_stay_ + 1, at.date);
   follow_own_stay();
   issuers_.clear();
   ask_at_ = at.now;
+}
+
+void Doorkeeper::see_user_off(const Moment& at, bool was_stopped) {
+  if (!users_goodbye_)
+    users_goodbye_ = Goodbye{at.date, closings_cleared(log_, mesh_.self().id, at.date), was_stopped};
+}
+
+void Doorkeeper::stay_without_user(const Moment& at) {
+  if (has_stay_) return;
+  see_user_off(at, false);
+  std::optional<Goodbye> goodbye = users_goodbye_;
+  begin_stay(at);
+  users_goodbye_ = std::move(goodbye);
 }
 
 void Doorkeeper::close(const Moment& at, bool was_stopped) {
@@ -395,7 +409,8 @@ void Doorkeeper::end_stay(const Moment& at, bool was_stopped) {
   for (const BadgeBook::Badge& badge : log_.badges().badges_of(own_name_)) {
     if (badge.given && badge.given->stay <= kLatestDate) own_stay_ = std::max(own_stay_, badge.given->stay);
   }
-  write(at.now, own_stay_, Goodbye{at.date, closings_cleared(log_, mesh_.self().id, at.date), was_stopped});
+  see_user_off(at, was_stopped);
+  write(at.now, own_stay_, users_goodbye_.value());
 }
 
 void Doorkeeper::write(Instant now, Stamp earliest, Body body) {

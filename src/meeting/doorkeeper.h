@@ -44,6 +44,11 @@ class Doorkeeper {
   // Signs all that is owed, however little.
   void flush(const Moment& at);
   void begin_stay(const Moment& at);
+  // Whenever the stay ends, its goodbye is as of now.
+  void see_user_off(const Moment& at, bool was_stopped);
+  // Begins a stay, unless it has one, that is not its user's.
+  void stay_without_user(const Moment& at);
+  const std::optional<Goodbye>& users_goodbye() const { return users_goodbye_; }
   // With a goodbye. The node may go on relaying.
   void end_stay(const Moment& at, bool was_stopped);
   // The node stops.
@@ -91,6 +96,7 @@ class Doorkeeper {
   bool has_chairs_date_ = false;         // its own clock still does
   Stay own_stay_;                        // the latest
   bool has_stay_;
+  std::optional<Goodbye> users_goodbye_;
   Fingerprint own_name_;
   std::map<RunTag, Stay> told_;  // by its links
   std::set<PeerId> asking_;

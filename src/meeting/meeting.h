@@ -8,6 +8,7 @@
 #include "meeting/captions.h"
 #include "meeting/config.h"
 #include "meeting/countersigner.h"
+#include "meeting/gate.h"
 #include "meeting/guest_counts.h"
 #include "meeting/guest_list.h"
 #include "meeting/history/visits.h"
@@ -45,9 +46,12 @@ class Meeting {
   tl::unexpected<Error> why_silenced(Track own) const;
   bool is_admitted() const { return own_standing_ == Standing::admitted; }
   Result<> check_admitted() const;
-  // It is admitted, and has caught up or finds nobody to ask.
-  bool serves_guests() const { return shown_standing_ == Standing::admitted; }
-  // Fails while it is catching up.
+  // Whatever signs, serves or bears witness asks one of these. The second goes by the start of this turn.
+  Result<> check(Instant now, Deed deed) const { return meeting::check(footing(now), deed); }
+  bool may(Deed deed) const { return allows(footing_, deed); }
+  bool may(Instant now, Deed deed) const { return allows(footing(now), deed); }
+  bool serves_guests() const { return may(Deed::serve_guests); }
+  // For a request that is worth holding until then. It permits nothing.
   Result<> check_caught_up(Instant now) const;
   // True if that may have changed for anybody since the last call.
   bool take_change() { return std::exchange(floor_changed_, false); }
@@ -100,6 +104,8 @@ class Meeting {
   bool is_joined() const { return is_joined_; }
   // No lock puts it out, or its guests, because nobody has joined yet or the last page has been closed.
   void stay_until_leave(Instant now);
+  // Nor because its user has left: callers have no other host. That user is still kept out.
+  void stay_for_callers(Instant now);
   // Its last page was closed then, or never. If none comes back, that is when the visit has ended.
   void set_unattended_since(Instant since) { visits_.set_unattended_since(since); }
   // This visit is about to end because the program or its page was stopped, which may be only to restart it.
@@ -115,7 +121,7 @@ class Meeting {
   OrderCustody& order_custody() { return order_custody_; }
   Parting& parting() { return replicator_.parting(); }
 
-  Standing standing(Instant now) const;
+  Standing standing(Instant now) const { return footing(now).shown(); }
   // On the rows as they are now, for a question that was asked then. Nothing while this node finds out, which
   // it does for as long as this is repeated: about ten times a second, for up to Verdict::kLongestWait.
   std::optional<Verdict> verdict(Matter matter, Instant asked_at, Instant now) const;
@@ -167,6 +173,8 @@ class Meeting {
   Date caption_date() const;
   // By which certificates expire.
   Date certificate_date() const { return today_ + certificate_lead_; }
+  // How many have, which can shut their holders out with no new order.
+  size_t lapsed() const { return lapsed_; }
   const Log& log() const { return log_; }
   const History& history() const { return history_; }
   const Teller& teller() const { return teller_; }
@@ -212,7 +220,10 @@ class Meeting {
   std::vector<Silent> nodes_of(std::span<const RunBook::Key> runs) const;
   std::vector<PeerId> those_without_visits() const;
 
-  static Result<> check_standing(Standing standing);
+  Knowledge knowledge(Instant now) const;
+  Footing footing(Instant now) const;
+  bool has_door_closed_on_user() const;
+  Standing shown_to(Instant now, const Member* guest) const;
   Author::Moment moment(Instant now);
   HistoryMoment history_moment(Instant now);
   History::Hooks history_hooks();
@@ -243,7 +254,6 @@ class Meeting {
   void review_grace(Instant now);
   Standing standing_by(const PeerId& id, Date today) const;
   void add_orders_to(View& view, const Member* guest) const;
-  bool serves_members() const;
   void announce_role(Instant now);
   void review_serving(Instant now);
   bool is_treated_wrongly(const PeerId& id) const;
@@ -275,6 +285,9 @@ class Meeting {
   bool is_joined_;
   bool is_relay_;
   bool stays_until_leave_ = false;
+  bool stays_for_callers_ = false;
+  bool user_is_out_ = false;
+  bool joins_once_admitted_ = false;
   bool was_stopped_ = false;
 
   Instant date_set_at_;
@@ -291,7 +304,8 @@ class Meeting {
   uint64_t urgent_orders_followed_ = 0;
   Instant orders_followed_at_ = kLongAgo;
   Standing own_standing_ = Standing::admitted;  // as the log has it
-  Standing shown_standing_ = Standing::catching_up;
+  Footing footing_;
+  size_t lapsed_ = 0;
   std::array<bool, 2> shown_complete_{};  // chat and visits
   std::array<bool, 2> shown_counting_{};
   std::array<std::vector<PeerId>, 2> shown_claimants_;

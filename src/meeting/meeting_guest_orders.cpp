@@ -31,6 +31,9 @@ Result<> Meeting::give_guests_orders(Instant now, std::vector<Entry> orders) {
   const auto is_authentic = [this](const Entry& order) { return order.is_authentic(log_.key()); };
   if (!std::ranges::all_of(orders, is_authentic)) return fail("that is not signed by its author");
   moment(now);
+  notice_absence(now);
+  // They were drafted for one of these, and the node may have been paused since, or begun to leave.
+  if (!may(now, Deed::end_wait) && !may(now, Deed::admit_host)) return check(now, Deed::order);
   Result<> outcome;
   for (Entry& order : orders) {
     const EntryId id = order.id;

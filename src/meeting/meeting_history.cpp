@@ -14,12 +14,12 @@ HistoryMoment Meeting::history_moment(Instant now) {
 History::Hooks Meeting::history_hooks() {
   return {.trusts =
               [this](Peer peer) {
-                return is_admitted() && !mesh_.is_outsider(peer) &&
+                return is_admitted() && may(Deed::share_history) && !mesh_.is_outsider(peer) &&
                        replicator_.freshness().has_same_orders(peer);
               },
           .compare_orders_with =
               [this](Instant now, Peer peer) {
-                if (is_admitted() && catch_up_.done() && !outbox_.is_backed_up()) replicator_.ask(now, peer);
+                if (may(now, Deed::share_history) && !outbox_.is_backed_up()) replicator_.ask(now, peer);
               },
           .account_of = [this](const PeerId& id) { return account_of(id); },
           .has_unwritten = [this] { return teller_.has_unwritten() || visits_.guests().has_untold(); }};
@@ -55,16 +55,15 @@ void Meeting::review_hidden() {
 
 void Meeting::tend_history(Instant now) {
   // Until it has the orders it can trust nobody, and that time must not count as a wait for the history.
-  if (is_admitted() && catch_up_.done())
-    history_.tick(history_moment(now), replicator_.freshness().question());
+  if (may(now, Deed::share_history)) history_.tick(history_moment(now), replicator_.freshness().question());
   // Somebody who finds nobody has not attended, unless it chairs or takes part all the same.
   const bool takes_part =
       history_.has_spoken() || teller_.batches_written() > 0 || visits_.guests().has_ever_seated();
-  const bool is_in = standing(now) == Standing::admitted &&
-                     (catch_up_.done() || log_.is_chair(mesh_.self().id) || takes_part);
+  const bool is_in =
+      may(now, Deed::sign) && (catch_up_.done() || log_.is_chair(mesh_.self().id) || takes_part);
   const HistoryMoment at = history_moment(now);
   visits_.tick(at, {is_in, !is_admitted(), at.date != at.own && at.date != members_date()});
-  if (standing(now) == Standing::admitted) history_.open_run(at);
+  if (may(now, Deed::sign)) history_.open_run(at);
   tell_of_own_guests(now);
   teller_.tick(at);
   counts_.tick(now, !history_.fetcher(Section::visits).has_caught_up());
@@ -96,7 +95,7 @@ void Meeting::report_unadmitted(Instant now) {
   const uint64_t grounds = log_.hash(Section::orders) + doorkeeper_.batches_signed() + issuers.size() +
                            (issuers.empty() ? 0 : history_.archive().size(Section::visits));
   issuers.push_back(self);
-  if (!is_admitted() || !replicator_.freshness().is_abreast() ||
+  if (!may(now, Deed::sign) || !replicator_.freshness().is_abreast() ||
       std::exchange(unadmitted_sought_, grounds) == grounds)
     return;
   for (const PeerId& issuer : issuers) {

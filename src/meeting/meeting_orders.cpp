@@ -46,8 +46,7 @@ Date Meeting::members_date() const { return std::min(author_.common_date().from(
 
 Doorkeeper::Moment Meeting::door_moment(Instant now) {
   moment(now);
-  return {now, members_date(), standing(now) == Standing::admitted, replicator_.freshness().is_abreast(),
-          today_};
+  return {now, members_date(), may(now, Deed::sign), replicator_.freshness().is_abreast(), today_};
 }
 
 // Nobody is taken to be in by a certificate that it takes for expired itself. But a chair's date is what the
@@ -116,13 +115,12 @@ void Meeting::tend_door(Instant now) {
 
 void Meeting::review_removals(Instant now) {
   for (const EntryId name : replicator_.take_removals()) countersigner_.note(name);
-  if (countersigner_.review(now, today_, catch_up_.done() && catch_up_.has_searched(now)))
-    review_admission(now);
+  if (countersigner_.review(now, today_, may(now, Deed::witness))) review_admission(now);
 }
 
 void Meeting::review_orders(Instant now) {
   const Freshness& freshness = replicator_.freshness();
-  const bool is_in_touch = standing(now) == Standing::admitted && freshness.is_in_touch();
+  const bool is_in_touch = may(now, Deed::sign) && freshness.is_in_touch();
   amender_.review(now, members_date(), is_in_touch && freshness.is_abreast());
   if (!is_in_touch) return;
   if (author_.common_date().is_borne_out(log_, today_))
@@ -142,9 +140,7 @@ bool Meeting::may_lack_news() const {
 }
 
 Result<> Meeting::check_can_order(Instant now, const PeerId& chair, const Action& action) const {
-  // Leaving waits only for the orders that there were when it began.
-  if (replicator_.parting().has_begun())
-    return fail("this node is leaving the meeting; join again to give that order");
+  if (footing(now).is_leaving) return check(now, Deed::order);
   const Freshness& freshness = replicator_.freshness();
   const bool chairs = log_.is_chair(chair);
   const bool closes_door = action.verb == Verb::door && action.door != DoorMode::open;
@@ -165,10 +161,13 @@ Result<> Meeting::check_can_order(Instant now, const PeerId& chair, const Action
   const bool ends_the_wait = action.verb == Verb::remove || action.verb == Verb::dismiss
                                  ? catch_up_.is_held_up(now)
                                  : closes_door && action.at_once && catch_up_.is_stuck(now);
-  const Standing acts_as = is_admitted() && ends_the_wait ? own_standing_ : standing(now);
+  const bool admits_host = chairs && action.verb == Verb::admit;
+  Result<> allowed = check(now, ends_the_wait ? Deed::end_wait
+                                : admits_host ? Deed::admit_host
+                                              : Deed::order);
   // Either would undo what was ordered, or strand those who came, while this node was away.
   if ((action.verb == Verb::dismiss || is_new_link) && !action.at_once && (chairs || organiser_key()) &&
-      acts_as == Standing::admitted && may_lack_news()) {
+      allowed && may_lack_news()) {
     return fail(
         "this node has not heard what happened while it was away; try again once another member has come, or "
         "use {}",
@@ -178,8 +177,7 @@ Result<> Meeting::check_can_order(Instant now, const PeerId& chair, const Action
             : "`tidemesh chair dismiss WHO --now`, which undoes that chair's orders of that time, but for "
               "removals");
   }
-  if (chairs && acts_as == Standing::catching_up && catch_up_.is_held_up(now) &&
-      !freshness.claimants().empty()) {
+  if (chairs && !allowed && catch_up_.is_held_up(now) && !freshness.claimants().empty()) {
     return fail(
         "this node is still catching up, and has long waited for orders from {}; if they never come, remove "
         "that member or dismiss that chair, and use `tidemesh chair door locked --now` if it returns",
@@ -187,7 +185,7 @@ Result<> Meeting::check_can_order(Instant now, const PeerId& chair, const Action
   }
   if (goes_by_the_list(action) && is_counting_heads() && (chairs || organiser_key()))
     return fail("{}; try again in a moment, or give a whole id", kStillCounting);
-  return check_standing(acts_as);
+  return allowed;
 }
 
 Company Meeting::company(Instant now) const {
@@ -216,6 +214,7 @@ Situation Meeting::situation_for(Instant now, const Action& action) {
     doorkeeper_.flush(door_moment(now));
   }
   Situation situation{log_, present(), roster_.outside(), members_date()};
+  if (footing(now).has_lapsed) situation.outside.push_back(&mesh_.self());
   // Members who lie about the date can only make a certificate last longer, and not for ever.
   situation.certified_from = std::clamp(situation.today, today_, today_ + kSlowestClock);
   if (names_records(action))

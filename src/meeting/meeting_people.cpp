@@ -34,13 +34,17 @@ std::string name_of(const GuestBook& guests, const PeerId& id) {
 }  // namespace
 
 void Meeting::set_joined(Instant now, bool joined) {
-  if (joined == is_joined()) return;
+  joins_once_admitted_ = joined && user_is_out_;
+  if (joined == is_joined() || joins_once_admitted_) return;
   if (!joined) {
     std::ignore = author_.raise_hand(moment(now), false);
     visits_.say_goodbye(history_moment(now));
   }
-  if (!is_relay_ && (joined || !was_stopped_ || !stays_until_leave_))
-    joined ? doorkeeper_.begin_stay(door_moment(now)) : doorkeeper_.end_stay(door_moment(now), was_stopped_);
+  if (!is_relay_ && joined) doorkeeper_.begin_stay(door_moment(now));
+  if (!is_relay_ && !joined && !(was_stopped_ && stays_until_leave_)) {
+    doorkeeper_.see_user_off(door_moment(now), was_stopped_);
+    if (!stays_for_callers_) doorkeeper_.end_stay(door_moment(now), was_stopped_);
+  }
   is_joined_ = joined;
   was_stopped_ = false;
   announce_role(now);
@@ -53,6 +57,10 @@ void Meeting::set_joined(Instant now, bool joined) {
 void Meeting::stay_until_leave(Instant now) {
   stays_until_leave_ = true;
   if (!is_joined_) doorkeeper_.begin_stay(door_moment(now));
+}
+
+void Meeting::stay_for_callers(Instant now) {
+  if (!std::exchange(stays_for_callers_, true)) doorkeeper_.stay_without_user(door_moment(now));
 }
 
 // The chairs see only people at the door, so a relay passes for one until it is let in.
@@ -89,8 +97,8 @@ void Meeting::host(Instant now, const Hosting& guest, End end) {
 void Meeting::tell_of_own_guests(Instant now) {
   const HistoryMoment at = history_moment(now);
   visits_.guests().review(
-      at, {[this](const PeerId& id) { return standing(id) == Standing::admitted; },
-           standing(now) == Standing::admitted, door_mode(log_) == DoorMode::open,
+      at, {[this](const PeerId& id) { return standing(id) == Standing::admitted; }, may(now, Deed::sign),
+           door_mode(log_) == DoorMode::open,
            [this](const Pass& pass) { return left_unnoted(log_, history_.attendance(), pass); }});
   // Every node must be able to find a chair's host.
   for (const Hosting* guest : visits_.guests().here()) {
@@ -112,15 +120,17 @@ Result<> Meeting::submit(Instant now, Entry entry) {
   if (const Result<> admitted = check_standing(standing(entry.author)); !admitted && !entry.as<Ticket>())
     return admitted;
   if (entry.as<Ticket>() && !may_show_ticket(log_, entry.author, entry.as<Ticket>()->key)) return {};
+  notice_absence(now);
+  // What keeps its host out is not the guest's to mend.
+  if (!entry.as<Ticket>() && !entry.as<Goodbye>() && !may(now, Deed::sign))
+    return check_standing(Standing::catching_up);
   Result<> outcome;
   if (entry.as<Post>()) {
-    outcome = check_caught_up(now).and_then([&] { return history_.submit(now, entry); });
+    outcome = history_.submit(now, entry);
   } else if (entry.as<Caption>()) {
     outcome = history_.submit_caption(now, entry);
   } else if (entry.as<Ballot>()) {
-    outcome = check_standing(standing(now)).and_then([&] {
-      return teller_.take(history_moment(now), entry, name_of(visits_.guests(), entry.author));
-    });
+    outcome = teller_.take(history_moment(now), entry, name_of(visits_.guests(), entry.author));
   } else {
     if (entry.as<Signal>() && entry.as<Signal>()->on) visits_.guests().make_known(entry.author);
     tell_of_own_guests(now);

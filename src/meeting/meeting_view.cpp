@@ -6,8 +6,8 @@ namespace tidemesh::meeting {
 
 // A node that is catching up cannot tell whether its guest is still in the meeting.
 bool Meeting::is_inside(Instant now, const Member* guest) const {
-  return is_admitted() && standing((guest ? *guest : self()).id) == Standing::admitted &&
-         !(guest && standing(now) == Standing::catching_up);
+  return (guest ? may(now, Deed::serve_guests) : is_admitted() && !user_is_out_) &&
+         standing((guest ? *guest : self()).id) == Standing::admitted;
 }
 
 MemberStatus Meeting::status_of(const Member& member) const {
@@ -36,8 +36,9 @@ Crowd Meeting::crowd(const Present& people) const {
 
 View Meeting::view_without_crowd(Instant now, const Member* guest) const {
   View view;
-  if (const auto* title = log_.find<Title>()) view.title = title->text;
-  view.standing = guest && standing(now) != Standing::catching_up ? standing(guest->id) : standing(now);
+  if (const auto* title = log_.find<Title>(); title && !(guest && log_.is_removed(guest->id)))
+    view.title = title->text;
+  view.standing = shown_to(now, guest);
   view.door = door_mode(log_);
   view.all_muted = all_muted(log_);
   view.places = places(log_);
@@ -64,6 +65,8 @@ View Meeting::view(Instant now, const Member* guest) const {
   check_attendance(view, inside);
   if (guest && !inside) view.removed.clear();
   if (!log_.is_chair(viewer.id)) return view;
+  if (!is_admitted() && may(now, Deed::admit_host))
+    view.waiting.push_back({.id = self().id, .name = self().name});
   for (Person& person : view.people)
     person.let_in_by = admission_of(log_, person.id, certificate_date()).let_in_by;
   return view;

@@ -90,8 +90,8 @@ Result<FrameNumber> Node::publish(Instant now, Instant handed_at, Track track, c
     }
   }
   p.meeting.notice_absence(now);
-  if (const Result<> caught_up = p.meeting.check_caught_up(now); !caught_up)
-    return tl::unexpected{caught_up.error()};
+  if (const Result<> allowed = p.meeting.check(now, meeting::Deed::take_part); !allowed)
+    return tl::unexpected{allowed.error()};
   if (!p.rates->admit(now, track, data.size())) {
     return fail("frames are coming much faster than the target allows");
   }

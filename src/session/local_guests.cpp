@@ -27,6 +27,7 @@ Result<> LocalGuests::set(Instant now, const api::SetGuest& request) {
     return fail("a guest's name must be 1 to {} bytes of plain UTF-8", api::kMaxNameBytes);
   if (guests_.size() >= kMost && !guests_.contains(request.number))
     return fail("a client may bring at most {} guests", kMost);
+  node_.meeting().stay_for_callers(now);
   const std::optional<Seed>& ticket = link_ ? link_->ticket : node_.meeting().ticket();
   return guests_.try_emplace(request.number, node_, request, ticket).first->second.set(now, request);
 }
