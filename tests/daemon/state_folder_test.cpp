@@ -24,7 +24,9 @@ Invitation meeting_with(uint16_t doors) {
 
 TEST(StateFolder, IsPrivateToItsUser) {
   const ScratchFolder scratch;
-  const RunningNode node{kHost + kLocal, scratch / "a/b"};
+  RunningNode node{kHost + kLocal, scratch / "a/b"};
+  node.signal(SIGKILL);  // a running node renames files while they are listed
+  node.wait();
   for (const std::string& folder : {node.state(), node.state() + "/store"})
     EXPECT_EQ(fs::status(folder).permissions(), fs::perms{0700});
   for (const fs::directory_entry& file : fs::directory_iterator{node.state() + "/store"}) {
