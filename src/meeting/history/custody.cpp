@@ -10,7 +10,7 @@ constexpr Duration kFirstGap = 100ms;
 constexpr Duration kLongestGap = 2s;
 constexpr Duration kProofEvery = 20ms;  // each takes a key exchange
 constexpr Duration kPumpEvery = 10ms;
-// A node may have a backlog of ballots or captions. Questions on those take an eighth of the pace at most.
+// Questions on ballots, captions or a backlog of messages take an eighth of the pace at most.
 constexpr size_t kAskingBytes = 8 * 56;
 constexpr size_t kBytesForEachId = 8 * sizeof(EntryId);
 // A member who has given no receipt for so long may have a full disk, and holds up each entry only briefly.
@@ -226,7 +226,10 @@ void Custody::ask(Instant now) {
   const auto is_order = [&](EntryId id) { return items_.at(id).kind == Kind::order; };
   size_t asked = 0;
   size_t ids = 0;
-  const auto is_bulk = [&](EntryId id) { return !is_order(id) && items_.at(id).kind != Kind::message; };
+  const auto is_ballot = [&](EntryId id) { return items_.at(id).kind == Kind::ballot; };
+  const auto is_bulk = [&](EntryId id) {
+    return !is_order(id) && (items_.at(id).kind != Kind::message || items_.size() > kMostIds);
+  };
   size_t bytes = 0;
   for (const Peer peer : candidates) {
     const AskReceipts ask{unconfirmed_by(peer)};
@@ -239,8 +242,9 @@ void Custody::ask(Instant now) {
     unanswered_since_.try_emplace(peer, now);
     const auto in_bulk = static_cast<size_t>(std::ranges::count_if(ask.ids, is_bulk));
     if (in_bulk > 0) bytes += kAskingBytes + in_bulk * kBytesForEachId;
-    // While nobody answers, the questions must not fill a thin line.
-    if (++asked == (gap_ < kLongestGap ? kAskedAtOnce : Custody::kCopies)) break;
+    // While nobody answers, the questions must not fill a thin line. And in a vote every node asks at once.
+    const bool asks_few = gap_ == kLongestGap || std::ranges::all_of(ask.ids, is_ballot);
+    if (++asked >= (asks_few ? kCopies : kAskedAtOnce)) break;
   }
   if (has_too_few_links()) ask_beyond_links(now, candidates[random_.below(candidates.size())]);
   ask_at_ = now + std::max(gap_, outbox_.pace().time_for(static_cast<double>(bytes)));
