@@ -75,20 +75,21 @@ TEST_P(AConfirmedItem, IsOnThreeOtherDisks) {
 
 INSTANTIATE_TEST_SUITE_P(
     Kinds, AConfirmedItem,
-    testing::Values(
-        Item{"message", "tidemesh chat Flooded", "chat --saved", "Flooded"},
-        Item{"file", "echo Flooded >~/map; tidemesh file send ~/map",
-             "file get $(ls $STATE/store/*.files | head -c 16) --to ~/got", "Flooded"},
-        Item{"ballot", "tidemesh vote South", "vote --json", "[0,1]"},
-        Item{"caption", "echo Flooded | tidemesh caption", "transcript", "Flooded"},
-        Item{"order", "tidemesh chair title Flooded", "chair show --json", "Flooded"},
-        Item{"lock", "tidemesh chair door locked", "chair show --json", "locked"},
-        Item{"close", "tidemesh chair close-vote", "vote --json", "closed"},
-        Item{"ballot-by-api", R"({"do":"vote","choice":"South"})", "vote --json", "[0,1]"},
-        Item{"caption-by-api", R"({"do":"caption","text":"Flooded"})", "transcript", "Flooded"},
-        Item{"order-by-api", R"({"do":"title","text":"Flooded"})", "chair show --json", "Flooded"},
-        Item{"link-by-api", R"({"do":"new_link","now":true})", "chair show --json", "waiting_room"},
-        Item{"close-by-api", R"({"do":"close_vote"})", "vote --json", "closed"}));
+    testing::Values(Item{"message", "tidemesh chat Flooded", "chat --saved", "Flooded"},
+                    Item{"file", "echo Flooded >~/map; tidemesh file send ~/map",
+                         "file get $(ls $STATE/store/*.files | head -c 16) --to ~/got", "Flooded"},
+                    Item{"ballot", "tidemesh vote South", "vote --json", "[0,1]"},
+                    Item{"caption", "echo Flooded | tidemesh caption", "transcript", "Flooded"},
+                    Item{"order", "tidemesh chair title Flooded", "chair show --json", "Flooded"},
+                    Item{"lock", "tidemesh chair door locked", "chair show --json", "locked"},
+                    Item{"close", "tidemesh chair close-vote", "vote --json", "closed"},
+                    Item{"ballot-by-api", R"({"do":"vote","choice":"South"})", "vote --json", "[0,1]"},
+                    Item{"caption-by-api", R"({"do":"caption","text":"Flooded"})", "transcript", "Flooded"},
+                    Item{"order-by-api", R"({"do":"title","text":"Flooded"})", "chair show --json",
+                         "Flooded"},
+                    Item{"link-by-api", R"({"do":"new_link","now":true})", "invite 2>&1",
+                         "a chair has replaced the link"},
+                    Item{"close-by-api", R"({"do":"close_vote"})", "vote --json", "closed"}));
 
 TEST_F(Confirmed, ByFewerThanThreeIsSaidToBeSo) {
   ASSERT_NO_FATAL_FAILURE(gather(3));

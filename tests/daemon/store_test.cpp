@@ -182,7 +182,12 @@ TEST(AFolderWithVotesFilesAndCaptions, OpensWholeAlsoAfterGoingBackAndAfterACras
       expect_record_of(old_call(version), node.state());
       for (const char* command : {"chat", "attendance", "vote", "transcript"}) {
         const Outcome outcome = run(fmt::format("tidemesh {} --state {}", command, node.state()));
-        EXPECT_EQ(outcome.exit_code, 0) << version << ' ' << outcome.err;
+        EXPECT_EQ(outcome.exit_code, 3) << version;
+        EXPECT_THAT(outcome.err, testing::EndsWith("may have more: no other member is here\n")) << version;
+      }
+      if (std::string{version}.ends_with("again")) {
+        const Json closed_by_newer = Json::parse(lines_of(output_of("vote --json", node.state())).at(2));
+        EXPECT_EQ(closed_by_newer["counts"], Json({1, 0, 0}));
       }
       EXPECT_THAT(node.err(), testing::Not(testing::HasSubstr("damaged")));
     }
