@@ -135,7 +135,7 @@ std::vector<const Entry*> grounds_for(const Log& log, const PeerId& id, Date tod
   std::ranges::for_each(cleared, add_with_term);
   add(proof_of_overtime(log, id, today));
   if (may_be_in_overtime(log, id, today)) add(log.badges().goodbye_of(veil_of(log.key(), id)));
-  if (!log.is_removed(id) || log.is_chair(id)) add_with_term(log.find({kTopic<Title>}));
+  add_with_term(log.find({kTopic<Title>}));
   add(log.find({kTopic<Ticket>, id}));
   return grounds;
 }

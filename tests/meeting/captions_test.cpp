@@ -155,6 +155,7 @@ TEST_F(TheCaptions, OutlastARestartOfTheCaptionerFromAnOldDisk) {
   stop(bo);
   bo.disk = old_disk;
   start(bo);
+  catch_up(bo);
   write_many(bo, 30);
   cy.side = 0;
   pass(40s);

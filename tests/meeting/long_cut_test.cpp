@@ -208,7 +208,7 @@ TEST_F(AMessage, FromARunThatFindsNobodyHidesNoCrashOfTheRunBefore) {
   pass(60s);
   bo.side = 1;
   start(bo);
-  pass(1s);
+  catch_up(bo);
   say(bo);
   pass(10s);
   heal();

@@ -75,6 +75,9 @@ class Room : public testing::Test {
     (start(laptops), ...);
     pass(6s);
   }
+  void catch_up(const Laptop& own) {
+    for (const Instant end = now + 3s; now < end && !own.run->meeting.check_caught_up(now);) pass(step);
+  }
   void stop_all() {
     for (Laptop& each : laptops_) {
       if (each.run) stop(each);
