@@ -11,7 +11,7 @@ namespace {
 using namespace phone;
 
 void negotiate(std::string_view sdp, bool is_encrypted) {
-  MediaLeg leg{{[](LineCodec) {}, [](ByteView) {}, [](char) {}, [](bool) {}, [] {}}};
+  MediaLeg leg{{[](LineCodec) {}, [](ByteView) {}, [](char) {}, [](bool) {}, [](Duration) {}}};
   sa local{};
   TM_CHECK(sa_set_str(&local, "127.0.0.1", 0) == 0 && leg.open(local, is_encrypted));
   for (const bool is_offer : {true, false}) {
