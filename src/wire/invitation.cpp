@@ -53,7 +53,7 @@ void write_name(Writer& out, uint8_t tag, const DoorName& name) {
 Mac checksum_of(ByteView body) { return mac_of(derive_key({}, "invitation"), body); }
 
 std::string_view trimmed(std::string_view text) {
-  constexpr std::string_view kSpace = " \t\r\n";
+  constexpr std::string_view kSpace = " \t\r\n\f";
   text.remove_prefix(std::min(text.find_first_not_of(kSpace), text.size()));
   return text.substr(0, text.find_last_not_of(kSpace) + 1);
 }

@@ -7,6 +7,7 @@
 
 #include "daemon/namespaces.h"
 #include "daemon/process.h"
+#include "daemon/store/state_files.h"
 #include "meeting/saved.h"
 #include "platform/clock.h"
 
@@ -103,7 +104,20 @@ TEST(StateFolder, KeepsTheMeetingThatANewOneReplaces) {
   folder.save_meeting(meeting_with(2));
   folder.save_meeting({.secret = {8}});
   folder.save_meeting({.secret = {8}});
-  EXPECT_EQ(read_file(scratch / "state/store/meeting.previous"), meeting_with(2).to_string() + "\n");
+  EXPECT_EQ(Invitation::parse(read_file(scratch / "state/store/meeting.previous"))->to_string(),
+            meeting_with(2).to_string());
+}
+
+TEST(StateFolder, MarksAMeetingThatAnOlderBuildHadStoredOnceItGoesBackToIt) {
+  const ScratchFolder scratch;
+  StateFolder folder = StateFolder::open(scratch / "state").value();
+  const std::string link = meeting_with(2).to_string();
+  const std::array files{scratch / "state/store/meeting",
+                         scratch / ("state/store/" + stem_of(meeting_with(2)) + ".link")};
+  for (const std::string& file : files) write_file(file, link + "\n");
+  folder.save_meeting(folder.load_meeting().value());
+  for (const std::string& file : files) EXPECT_EQ(read_file(file), link + "\f\n");
+  EXPECT_EQ(folder.load_meeting()->to_string(), link);
 }
 
 TEST(StateFolder, KeepsEveryMessageOfAnOldLogOnceHoweverOftenTheLogStartsAgain) {

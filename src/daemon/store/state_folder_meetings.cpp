@@ -19,6 +19,10 @@ constexpr const char* kOrderFile = "meetings-order";  // the names of the links,
 constexpr size_t kMostOrdered = 200;
 constexpr size_t kMostTitles = 128;  // the first ones and the latest
 
+// Builds up to 561f9996 would misread this version's closes. They take a form feed for damage, and so do not
+// go back to that meeting. To all else it is white space.
+std::string stored_line(const Invitation& meeting) { return meeting.to_string() + '\f'; }
+
 std::vector<std::string> lines_of(const std::optional<std::string>& text) {
   std::vector<std::string> lines;
   std::istringstream in{text.value_or("")};
@@ -80,7 +84,7 @@ Result<Invitation> StateFolder::load_meeting() const {
 
 void StateFolder::save_meeting(const Invitation& meeting) {
   // To write both takes four syncs, behind which a message would wait.
-  if (const std::string line = meeting.to_string();
+  if (const std::string line = stored_line(meeting);
       read("meeting") == line && read(stem_of(meeting) + ".link") == line)
     return;
   const Result<Invitation> stored = load_meeting();
@@ -99,7 +103,7 @@ void StateFolder::save_meeting(const Invitation& meeting) {
   // One that cannot be read just now may have the only copy of a link, so both are left for the next start.
   if (try_read(stem_of(meeting) + ".link") && try_read(stem_of(meeting) + ".tickets"))
     save_link(meeting, need);
-  write("meeting", meeting.to_string(), need);
+  write("meeting", stored_line(meeting), need);
 }
 
 void StateFolder::save_link(const Invitation& meeting, Need need) {
@@ -111,7 +115,7 @@ void StateFolder::save_link(const Invitation& meeting, Need need) {
   const std::string lines = fmt::to_string(fmt::join(displaced, "\n"));
   if (!displaced.empty() && read(stem_of(meeting) + ".tickets") != lines)
     write(stem_of(meeting) + ".tickets", lines, need);
-  write(stem_of(meeting) + ".link", meeting.to_string(), need);
+  write(stem_of(meeting) + ".link", stored_line(meeting), need);
 }
 
 Result<> StateFolder::check_links_readable() const {
