@@ -296,6 +296,8 @@ class Daemon {
     if (status.seen_at) own.push_back(*status.seen_at);
     if (WebDoor* door = loop_.web_door()) door->set_addresses(own);
     keeper_->look_around(host_now(), status, own, door_check_.removed());
+    if (const bool has_had_join = loop_.hub().presence().has_had_join(); has_had_join || options_.name)
+      keeper_->keep_uses_lobby(has_had_join);
     calls_->tend(host_now());
     loop_.node().meeting().set_date(host_now(), wall_clock());
     alone_ = status.links == 0;
@@ -402,8 +404,8 @@ Result<> run_node(const NodeOptions& options) {
   if (!folder) return tl::unexpected{folder.error()};
   Result<ChosenMeeting> meeting = choose_meeting(options, *folder);
   if (!meeting) return tl::unexpected{meeting.error()};
-  const bool goes_back_by_name =
-      !options.hosts && !options.invitation && folder->load_name().value_or(user_name()) != user_name();
+  const bool goes_back_by_name = !options.hosts && !options.invitation && !folder->uses_lobby() &&
+                                 folder->load_name().value_or(user_name()) != user_name();
   // With no name given, its person has yet to come through the page's lobby.
   meeting->config.joined =
       !options.waits_for_join && !options.is_relay && (options.name || !options.page || goes_back_by_name);

@@ -11,12 +11,12 @@ void test("a node that is given no name", async (t) => {
   await startNode(t, chair, "host", "--name", "Ada", "--title", "Daily call");
   await tidemesh(chair, "chair", "door", "waiting-room");
   const link = (await tidemesh(chair, "invite")).trim();
-  const names = async (list: "people" | "waiting"): Promise<string> => {
+  const names = async (list: "people" | "waiting" | "relays"): Promise<string> => {
     const state = JSON.parse(await tidemesh(chair, "chair", "show", "--json")) as Record<
       string,
       { name: string }[]
     >;
-    return String(state[list]!.map(({ name }) => name));
+    return String((state[list] ?? []).map(({ name }) => name));
   };
   const folder = scratchFolder();
   const node = await startNode(t, folder, "join", link);
@@ -46,10 +46,26 @@ void test("a node that is given no name", async (t) => {
     assert.equal(await names("people"), "Ada");
   });
 
-  await t.test("attends at once if plain `join` takes it back under its name", async (t) => {
+  await t.test("waits for Join again when plain `join` takes it back", async (t) => {
     await stop(node.child);
-    await startNode(t, folder, "join");
+    const again = await startNode(t, folder, "join");
+    await eventually("it relays", async () => (await names("relays")) !== "");
+    assert.equal(await names("people"), "Ada");
+    assert.equal((await tidemesh(chair, "attendance")).match(/^"Ben"/gm)?.length, 1);
+    const tab = await page.context().newPage();
+    await enter(tab, again.page, "Ben");
     await eventually("he is in", async () => (await names("people")) === "Ada,Ben");
+    await tab.close();
+    await stop(again.child);
+  });
+
+  await t.test("but attends at once after it has been given its name by a flag", async (t) => {
+    for (const flags of [["--name", "Ben"], []]) {
+      await eventually("he is away", async () => (await names("people")) === "Ada");
+      const { child } = await startNode(t, folder, "join", ...flags);
+      await eventually("he is in", async () => (await names("people")) === "Ada,Ben");
+      await stop(child);
+    }
   });
 
   await t.test("is not put out by a lock that comes after its tab was closed", async (t) => {

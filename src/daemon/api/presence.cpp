@@ -12,6 +12,7 @@ constexpr Duration kReloadsWithin = 10s;
 void Presence::join(Instant now, const ApiSession& client) {
   words_[&client] = Word::joined;
   outlasts_clients_ = has_left_ = false;
+  has_had_join_ = true;
   set_joined(now, true);
 }
 

@@ -24,6 +24,7 @@ class Presence {
   void take_part(Instant now, const ApiSession& client);
   void disconnect(Instant now, const ApiSession& client);
   void tick(Instant now);
+  bool has_had_join() const { return has_had_join_; }
 
  private:
   enum class Word { takes_part, joined, left };
@@ -35,6 +36,7 @@ class Presence {
   bool outlasts_clients_;
   std::map<const ApiSession*, Word> words_;
   bool has_left_ = false;  // and only what it had started is still running, such as a recorder
+  bool has_had_join_ = false;
   Instant ends_at_ = kNever;
 };
 

@@ -50,6 +50,7 @@ MeetingKeeper::MeetingKeeper(StateFolder& folder, Node& node, Invitation meeting
       history_reader_(StateFolder::history_path(folder.path(), stored_), wake_),
       organiser_key_(node.meeting().organiser_key()),
       name_(folder.load_name().value_or("")),
+      uses_lobby_(folder.uses_lobby()),
       lines_(folder.load_lines()),
       nat_(folder.load_nat()) {
   if (organiser_key_) folder_.save_organiser_key(stored_, organiser_key_);
@@ -60,6 +61,11 @@ MeetingKeeper::MeetingKeeper(StateFolder& folder, Node& node, Invitation meeting
       std::filesystem::file_size(StateFolder::history_path(folder_.path(), stored_), error);
   history_bytes_ = error ? 0 : size;
   note_title();
+}
+
+void MeetingKeeper::keep_uses_lobby(bool does) {
+  if (std::exchange(uses_lobby_, does) != does)
+    renew_chore(File::lobby, [this, does] { folder_.save_uses_lobby(does); });
 }
 
 void MeetingKeeper::look_around(Instant now, const Status& status, const std::vector<Address>& own,

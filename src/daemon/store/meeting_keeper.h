@@ -30,6 +30,7 @@ class MeetingKeeper {
                    const std::vector<DoorName>& removed_doors = {});
   // For the next run.
   void keep_cap(std::optional<Rate> cap) { unsaved_cap_.emplace(cap); }
+  void keep_uses_lobby(bool does);
   // Waits until everything is on the disk, by calling `wait`, which should return soon after `wake`.
   Result<> finish(Instant now, const std::function<void()>& wait);
 
@@ -55,7 +56,7 @@ class MeetingKeeper {
   };
 
   // Each chore writes the whole of one small file.
-  enum class File { name, nat, lines, meeting, title, organiser_key, cap, cap_debt };
+  enum class File { name, lobby, nat, lines, meeting, title, organiser_key, cap, cap_debt };
   struct Chore {
     File file;
     std::function<void()> write;
@@ -82,6 +83,7 @@ class MeetingKeeper {
   bool doubts_key_file_ = false;
   std::string title_;
   std::string name_;
+  bool uses_lobby_;
   std::optional<std::optional<Rate>> unsaved_cap_;
   KnownLines lines_;
   std::optional<Address> nat_;

@@ -43,6 +43,9 @@ class StateFolder {
 
   std::optional<std::string> load_name() const;
   void save_name(const std::string& name) { write("name", name, Need::handy); }
+  // Whether its user has come through the lobby since the node was last given a name by a flag.
+  bool uses_lobby() const { return read("lobby") == "yes"; }
+  void save_uses_lobby(bool does) { write("lobby", does ? "yes" : "no", Need::handy); }
 
   // The cap that a client last set, such as the page. Nothing if it lifted the cap.
   std::optional<Rate> load_cap() const;
