@@ -74,6 +74,9 @@ Picture portray(Instant now, Digest whole, const Mesh& mesh, const meeting::Meet
     picture.totals.*count = std::min(picture.totals.*count, static_cast<uint32_t>(heads));
   const size_t nodes = mesh.members().size() + 1;
   picture.unheard_nodes = nodes - std::min<size_t>(nodes, picture.totals.nodes);
+  const auto lost =
+      std::ranges::count_if(mesh.members(), [&](Peer peer) { return mesh.is_out_of_touch(now, peer); });
+  picture.counts_too_many = picture.totals.nodes + static_cast<size_t>(lost) > nodes;
   picture.cameras = mesh.cameras() + mesh.self().camera +
                     static_cast<size_t>(std::ranges::count(mesh.guests(), true, &Member::camera));
   const auto count_of = [&](Trouble cause) -> uint32_t& {

@@ -25,6 +25,7 @@ struct Picture {
   size_t unreported = 0;    // people who are in the meeting, and in no digest
   std::vector<Area> areas;  // the largest first
   size_t unheard_nodes = 0;
+  bool counts_too_many = false;  // for some seconds after a member has died, its branch can be there twice
   size_t cameras = 0;
   std::array<uint32_t, kTroubles> causes{};
   std::vector<Person> troubled;  // speakers, and then the worst

@@ -93,6 +93,7 @@ void Outline::refresh_state(const meeting::Meeting& meeting) {
       roster.is_large() ? pick_people(meeting, counts.emplace(Counts{})) : roster.everybody();
   meeting::Crowd crowd = crowd_of(log, roster, people, meeting.certificate_date());
   crowd.head_count = meeting.head_count();
+  if (counts) counts->is_rough = crowd.head_count > meeting.present().size();
   if (counts) std::ranges::for_each(crowd.people, count_as_present);
   for (const Member* node : counts ? Present{} : roster.relays())
     crowd.relays.push_back({.id = node->id, .name = node->name, .chair = meeting.log().is_chair(node->id)});
@@ -154,6 +155,7 @@ std::string Outline::state_json(const Own& own) const {
   }
   json += "],";
   if (counts_) json += fmt::format(R"("listed_up_to":"{}",)", counts_->listed_up_to.to_string());
+  if (counts_ && counts_->is_rough) json += R"("head_count_rough":true,)";
   if (own.found) json += fmt::format(R"("page":{},"found":{},)", people_to_json(own.page), *own.found);
 
   std::tie(view.hands, view.line, view.recording, view.spotlight, view.head_count) =

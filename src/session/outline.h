@@ -36,6 +36,7 @@ class Outline {
     size_t hands = 0;
     size_t muted = 0;
     PeerId listed_up_to;
+    bool is_rough = false;
 
     bool operator==(const Counts&) const = default;
   };

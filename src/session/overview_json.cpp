@@ -67,7 +67,9 @@ Result<overview::Expected> read_expected(const Json& asked, const Picture& pictu
 }
 
 Json forecast_to_json(const Picture& picture, const overview::Expected& expected) {
-  const overview::Forecast forecast = overview::forecast(picture.areas, expected);
+  overview::Forecast forecast = overview::forecast(picture.areas, expected);
+  if (picture.counts_too_many && forecast.verdict == overview::Forecast::Verdict::yes)
+    forecast.verdict = overview::Forecast::Verdict::tight;
   const auto balance = [](overview::Forecast::Balance of) {
     return Json{{"has", of.has}, {"needs", of.needs}};
   };
@@ -78,6 +80,7 @@ Json forecast_to_json(const Picture& picture, const overview::Expected& expected
       {"open_nodes", balance(forecast.open_nodes)},
       {"guest_places", balance(forecast.guest_places)},
       {"unheard_nodes", picture.unheard_nodes},
+      {"counts_too_many", picture.counts_too_many},
       {"has_untested_nodes", picture.totals.untested_upload > 0},
       {"relays", Json::array()}};
   for (const auto& [place, member, count] : forecast.relays)

@@ -86,6 +86,19 @@ TEST_F(APageOfALargeMeeting, IsToldTheCountAndASampleInPlaceOfEverybody) {
   }
 }
 
+TEST_F(APageOfALargeMeeting, IsToldThatTheCountIsRoughWhileItGoesByHearsay) {
+  seat_up_to(300);
+  EXPECT_FALSE(state.contains("head_count_rough"));
+  // The host that could put it right is out of reach.
+  all.machines[2].side = 1;
+  Mesh& teller = const_cast<Mesh&>(all[1].mesh());
+  teller.post(teller.find(all[0].id()).value(),
+              encode(meeting::GuestCounts{{{all[2].meeting().self().run, 1000, 64}}, true}));
+  listen();
+  EXPECT_EQ(state["head_count"], 310);
+  EXPECT_TRUE(state.contains("head_count_rough"));
+}
+
 TEST_F(APageOfALargeMeeting, FindsEverybodyOnceByTurningPages) {
   seat_up_to(170);
   std::set<std::string> ids;

@@ -19,6 +19,7 @@ using Json = nlohmann::json;
 using Path = std::filesystem::path;
 
 constexpr Duration kWordPatience = 8s;
+constexpr Duration kRecountPatience = 20s;
 
 Result<Json> ask_overview(const Path& socket, const Json& asked) {
   return Client::connect(socket)
@@ -28,11 +29,12 @@ Result<Json> ask_overview(const Path& socket, const Json& asked) {
 
 // A relay that has only just been started takes a few seconds to be counted.
 Result<> check_capacity(const Path& socket, const Json& expected) {
-  for (const Instant until = host_now() + kWordPatience;; std::this_thread::sleep_for(250ms)) {
+  for (const Instant began = host_now();; std::this_thread::sleep_for(250ms)) {
     const Result<Json> overview = ask_overview(socket, {{"expect", expected}});
     if (!overview) return tl::unexpected{overview.error()};
     const Json& forecast = (*overview)["forecast"];
-    if (forecast["unheard_nodes"] > 0 && host_now() < until) continue;
+    if (forecast["unheard_nodes"] > 0 && host_now() < began + kWordPatience) continue;
+    if (forecast.value("counts_too_many", false) && host_now() < began + kRecountPatience) continue;
     fmt::print("{}", describe_forecast(forecast));
     return forecast["verdict"] == "no" ? fail("the meeting cannot carry that call as it is") : Result<>{};
   }

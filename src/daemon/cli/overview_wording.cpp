@@ -75,6 +75,8 @@ std::string describe_forecast(const Json& forecast) {
   if (forecast["unheard_nodes"] > 0)
     text += fmt::format("No word has come from {} of the members, who are not counted.\n",
                         forecast["unheard_nodes"].dump());
+  if (forecast.value("counts_too_many", false))
+    text += "A member has just been lost, so these figures may be too high. Ask again in a moment.\n";
   if (forecast.value("has_untested_nodes", false) &&
       forecast["open_nodes"]["has"] < forecast["open_nodes"]["needs"])
     text += "Some members do not know yet whether their port is open, and are not counted as such.\n";

@@ -144,6 +144,8 @@ export interface MeetingState {
   peoplePartial?: boolean;
   /** It can be ahead of `people`. */
   headCount?: number;
+  /** It goes by hosts' word on guests whose names have yet to come, and may count one twice. */
+  headCountRough?: boolean;
   /** The meeting is large: `people` has all up to this id, and beyond it only those who matter to the call. */
   listedUpTo?: PeerId;
   /** The page of people that was asked for, and how many there are on all pages. Only in a large meeting. */

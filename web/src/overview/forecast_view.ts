@@ -85,7 +85,7 @@ export class ForecastView {
       ]);
     redraw(
       this.answer,
-      forecast ? drawForecast(forecast) : [verdictBox("plain", t("Waiting for news…"), "")],
+      forecast && !forecast.countsTooMany ? drawForecast(forecast) : [verdictBox("plain", t("Waiting for news…"), "")],
     );
   }
 }

@@ -51,6 +51,8 @@ export interface Balance {
 export interface Forecast {
   expected: Expected;
   verdict: "yes" | "tight" | "no";
+  /** A lost member's figures may still be in it. */
+  countsTooMany?: boolean;
   uploadKbps: Balance;
   openNodes: Balance;
   guestPlaces: Balance;

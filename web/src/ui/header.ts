@@ -17,12 +17,10 @@ export function updateHeader(meeting: Meeting, now: number): void {
 
   const [present, cameras] = [meeting.headCount, people.filter(showsFace).length];
   const isKnown = meeting.node.inTouch && present > 0;
-  setText(
-    byId("headcount"),
-    isKnown
-      ? `${t("{n} person|{n} people", { n: present })} · ${t("{n} camera|{n} cameras", { n: cameras })}`
-      : "",
-  );
+  const heads = meeting.state.headCountRough
+    ? t("about {n} people", { n: present })
+    : t("{n} person|{n} people", { n: present });
+  setText(byId("headcount"), isKnown ? `${heads} · ${t("{n} camera|{n} cameras", { n: cameras })}` : "");
   const speaking = people.filter(({ id }) => meeting.isSpeaking(id, now)).map(({ id }) => meeting.nameOf(id));
   setText(
     byId("speaking"),

@@ -4,6 +4,7 @@ export const common = {
   "This translation was made by an AI model, and may have errors.":
     "Esta traducción la hizo un modelo de IA y puede tener errores.",
   "{n} person|{n} people": "{n} persona|{n} personas",
+  "about {n} people": "unas {n} personas",
   "{n} camera|{n} cameras": "{n} cámara|{n} cámaras",
   "Saved on only {n} computer so far.|Saved on only {n} computers so far.":
     "De momento, guardado solo en {n} equipo.|De momento, guardado solo en {n} equipos.",
