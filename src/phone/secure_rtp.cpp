@@ -7,6 +7,8 @@ namespace tidemesh::phone {
 namespace {
 
 constexpr size_t kMostSources = 64;
+constexpr int kHalfARound = 1 << 15;
+constexpr size_t kLongestTrail = 4096;  // two weeks of speech
 
 std::optional<SecureRtp::Crypto> read_crypto(std::string_view value) {
   pl tag{};
@@ -88,17 +90,48 @@ bool SecureRtp::decrypt(sa* /*from*/, mbuf* packet) {
   mbuf copy = *packet;
   if (!other_ || rtp_hdr_decode(&header, &copy) != 0) return true;
   if (const auto known = std::ranges::find(sources_, header.ssrc, &Source::ssrc); known != sources_.end()) {
-    if (srtp_decrypt(known->context.get(), packet) != 0) return true;
+    if (!take(*known, header.seq, packet)) return true;
     sources_.splice(sources_.begin(), sources_, known);
     return false;
   }
   Source source{header.ssrc};
-  if (!make(source.context, srtp_alloc, other_->suite, other_->key.data(), other_->key.size(), 0) ||
-      srtp_decrypt(source.context.get(), packet) != 0)
-    return true;
+  if (!begin_context(source) || !take(source, header.seq, packet)) return true;
   if (sources_.size() == kMostSources) sources_.pop_back();
   sources_.push_front(std::move(source));
   return false;
+}
+
+// The library also counts a wrap of the numbers before it checks the tag, and has no way to take that back.
+// So after a forged wrap a fresh context is led along the source's trail.
+bool SecureRtp::take(Source& source, uint16_t number, mbuf* packet) const {
+  auto& trail = source.trail;
+  const ByteView rest = rest_of(packet);
+  Bytes sealed{rest.begin(), rest.end()};
+  if (srtp_decrypt(source.context.get(), packet) != 0) {
+    if (!trail.empty() && trail.back().first - number >= kHalfARound && trail.size() < kLongestTrail)
+      begin_context(source);
+    return false;
+  }
+  const auto past = [&](size_t back) {
+    return static_cast<uint16_t>(number - (trail.end() - static_cast<ptrdiff_t>(back))->first);
+  };
+  if (trail.size() == kLongestTrail || (!trail.empty() && past(1) > kHalfARound)) return true;
+  if (trail.size() >= 2 && past(1) < past(2) && past(2) < kHalfARound / 2) trail.pop_back();
+  trail.emplace_back(number, std::move(sealed));
+  return true;
+}
+
+bool SecureRtp::begin_context(Source& source) const {
+  Owned<srtp> context;
+  if (!make(context, srtp_alloc, other_->suite, other_->key.data(), other_->key.size(), 0)) return false;
+  for (const auto& [number, sealed] : source.trail) {
+    const Owned<mbuf> packet{mbuf_alloc(sealed.size())};
+    if (!packet || mbuf_write_mem(packet.get(), sealed.data(), sealed.size()) != 0) return false;
+    packet->pos = 0;
+    srtp_decrypt(context.get(), packet.get());
+  }
+  source.context = std::move(context);
+  return true;
 }
 
 }  // namespace tidemesh::phone

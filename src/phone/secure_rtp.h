@@ -32,11 +32,15 @@ class SecureRtp {
   struct Source {
     uint32_t ssrc;
     Owned<srtp> context{};
+    // Authentic packets, from its first to its latest, and never half of a round of numbers apart.
+    std::vector<std::pair<uint16_t, Bytes>> trail{};
   };
 
   void state_own_key();
   bool encrypt(int* error, sa* to, mbuf* packet);
   bool decrypt(sa* from, mbuf* packet);
+  bool take(Source& source, uint16_t number, mbuf* packet) const;
+  bool begin_context(Source& source) const;
 
   sdp_media* media_ = nullptr;
   KeyMaterial own_key_{};

@@ -83,32 +83,54 @@ TEST(AnEncryptedCall, GoesOnAfterAnOfferThatIsRefused) {
   EXPECT_TRUE(bridge.leg.take_sdp(std::regex_replace(good, std::regex{"inline:.*"}, "$&|2^31"), true));
 }
 
-TEST(AnEncryptedCall, IsHeardFromAnyNumberOfSourcesAmongStrayPackets) {
-  End bridge;
-  ASSERT_TRUE(
-      bridge.leg.take_sdp("v=0\r\nc=IN IP4 0.0.0.0\r\nm=audio 9 RTP/SAVP 0\r\nc=IN IP4 127.0.0.1\r\n"
-                          "a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:" +
-                              std::string(40, 'A'),
-                          true));
-  const std::string answer = bridge.sdp(false);
-  sa to{};
-  sa_set_str(&to, "127.0.0.1", static_cast<uint16_t>(std::stoi(answer.substr(answer.find("m=audio") + 8))));
-  const auto send = [&](uint32_t source, const SecureRtp::KeyMaterial& key) {
+// The bridge's end of a call whose other end has a key of zeros.
+struct AnsweredEnd : End {
+  AnsweredEnd() {
+    EXPECT_TRUE(
+        leg.take_sdp("v=0\r\nc=IN IP4 0.0.0.0\r\nm=audio 9 RTP/SAVP 0\r\nc=IN IP4 127.0.0.1\r\n"
+                     "a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:" +
+                         std::string(40, 'A'),
+                     true));
+    const std::string answer = sdp(false);
+    sa_set_str(&address, "127.0.0.1",
+               static_cast<uint16_t>(std::stoi(answer.substr(answer.find("m=audio") + 8))));
+  }
+  static Owned<srtp> context_with(const SecureRtp::KeyMaterial& key) {
     Owned<srtp> context;
-    ASSERT_TRUE(make(context, srtp_alloc, SRTP_AES_CM_128_HMAC_SHA1_80, key.data(), key.size(), 0));
+    EXPECT_TRUE(make(context, srtp_alloc, SRTP_AES_CM_128_HMAC_SHA1_80, key.data(), key.size(), 0));
+    return context;
+  }
+  void receive(const Owned<srtp>& context, uint32_t source, uint16_t number = 0) const {
     const Owned<mbuf> packet{mbuf_alloc(200)};
     rtp_header header{};
     header.ver = RTP_VERSION;
     header.ssrc = source;
+    header.seq = number;
     rtp_hdr_encode(packet.get(), &header);
     mbuf_fill(packet.get(), 0xff, 160);
     packet->pos = 0;
     ASSERT_EQ(srtp_encrypt(context.get(), packet.get()), 0);
-    udp_send_anon(&to, packet.get());
-  };
+    udp_send_anon(&address, packet.get());
+  }
+
+  sa address{};
+};
+
+TEST(AnEncryptedCall, IsHeardFromAnyNumberOfSourcesAmongStrayPackets) {
+  AnsweredEnd bridge;
   for (uint32_t source = 1; source <= 100; ++source) {
-    send(1000 + source, {1});
-    ASSERT_TRUE(bridge.hears([&] { send(source, {}); })) << source;
+    bridge.receive(bridge.context_with({1}), 1000 + source);
+    ASSERT_TRUE(bridge.hears([&] { bridge.receive(bridge.context_with({}), source); })) << source;
+  }
+}
+
+TEST(AnEncryptedCall, IsHeardOnAfterAStrayPacketThatLooksLikeAWrapOfItsNumbers) {
+  AnsweredEnd bridge;
+  const Owned<srtp> own = bridge.context_with({});
+  uint16_t number = 40'000;
+  for (int step = 0; step < 40; ++step, number += 7000) {
+    ASSERT_TRUE(bridge.hears([&] { bridge.receive(own, 1, ++number); })) << step;
+    bridge.receive(bridge.context_with({1}), 1, 0);
   }
 }
 
