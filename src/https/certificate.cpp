@@ -62,7 +62,9 @@ Result<Certificate::Loaded> load(const Certificate::Files& files, const std::str
   const bool is_current = X509_cmp_current_time(X509_get0_notBefore(own)) < 0 &&
                           X509_cmp_current_time(X509_get0_notAfter(own)) > 0;
   const double size = EVP_PKEY_get_bits(X509_get0_pubkey(own)) / 2048.0;
-  return Certificate::Loaded{context, *chain, is_current, std::pow(std::max(size, 1.0), 3)};
+  // Only a certificate whose issuer is not a root says where to fetch that issuer.
+  const bool lacks_chain = sk_X509_num(rest) <= 0 && X509_get_ext_by_NID(own, NID_info_access, -1) >= 0;
+  return Certificate::Loaded{context, *chain, is_current, std::pow(std::max(size, 1.0), 3), lacks_chain};
 }
 
 }  // namespace
@@ -94,6 +96,11 @@ void Certificate::take(Result<Loaded> read) {
   } else if (read->chain != loaded_.chain) {
     loaded_ = std::move(*read);
     spdlog::info("took up a renewed certificate for {}", host_);
+  }
+  if (complaint.empty() && loaded_.lacks_chain) {
+    complaint = fmt::format(
+        "{} holds a certificate without its chain, which nodes and some browsers refuse; give the full chain",
+        files_.chain.string());
   }
   if (std::exchange(complaint_, complaint) != complaint && !complaint.empty()) spdlog::warn("{}", complaint);
 }

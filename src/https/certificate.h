@@ -26,6 +26,7 @@ class Certificate {
     std::string chain;
     bool is_current = false;
     double signing_cost = 1;  // against a key of RSA with 2,048 bits, or anything quicker
+    bool lacks_chain = false;
   };
 
   static Result<Certificate> open(Files files, std::string host, Instant now);

@@ -85,6 +85,15 @@ TEST_F(WebDoors, TheHostsFlagsReplaceThoseOfTheLink) {
   EXPECT_THAT(link.web_doors, testing::ElementsAre(DoorName{"two.example.org", 443}));
 }
 
+TEST_F(WebDoors, WarnOfACertificateThatLacksItsChain) {
+  must(
+      "openssl req -x509 -key door.pem -subj /CN=door -addext 'subjectAltName=DNS:*.example.org' -addext "
+      "'authorityInfoAccess=caIssuers;URI:http://example.org/' -out alone.pem; openssl pkey -in door.pem "
+      ">>alone.pem");
+  const RunningNode host = start(1, "host --https one.example.org --certificate " + scratch / "alone.pem");
+  EXPECT_TRUE(eventually([&] { return host.err().find("without its chain") != std::string::npos; }));
+}
+
 TEST_F(WebDoors, AreTakenWhenUdpComesInButDoesNotGetOut) {
   const RunningNode host = start(1, "host" + door("one"));
   const std::string join = "join " + host.invitation();
