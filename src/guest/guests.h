@@ -172,7 +172,8 @@ class Guests {
     Instant contested_at = kNever;             // when another claim to its run was first heard of
     std::vector<RunTag> present_at_arrival{};  // of the members, in order
     OwedReceipts receipts;
-    std::optional<std::pair<RunTag, uint64_t>> refused{};     // the run and number of a message
+    std::optional<std::tuple<RunTag, uint64_t, meeting::EntryId>>
+        refused{};                                            // a message, by its run and number
     std::map<meeting::Signal::Kind, meeting::Entry> signals;  // that came too fast
 
     bool open_only = false;  // as its latest hello said

@@ -30,13 +30,15 @@ void Guests::submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry)
 
 // One that was already on its way when an earlier was refused would leave a gap in the numbers for good.
 Result<> Guests::submit_message(Instant now, Guest& guest, meeting::Entry entry) {
-  const std::pair number{entry.as<meeting::Post>()->run, entry.as<meeting::Post>()->number};
-  if (guest.refused && guest.refused->first == number.first && guest.refused->second < number.second)
+  const std::tuple message{entry.as<meeting::Post>()->run, entry.as<meeting::Post>()->number, entry.id};
+  // It may have come since, from this guest or by another host.
+  if (guest.refused && meeting_.history().transcript().contains(get<2>(*guest.refused)))
+    guest.refused.reset();
+  if (guest.refused && get<0>(*guest.refused) == get<0>(message) && get<1>(*guest.refused) < get<1>(message))
     return fail("your last message was not taken, so neither is this; send them again");
   const Result<> done = guest.afford(now) ? meeting_.submit(now, std::move(entry))
                                           : fail("you are sending too fast; wait a moment");
-  if (!done) guest.refused = number;
-  if (done && guest.refused == number) guest.refused.reset();
+  if (!done) guest.refused = message;
   return done;
 }
 

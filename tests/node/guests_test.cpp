@@ -254,6 +254,25 @@ TEST_F(Guests, CannotIgnoreAChair) {
   EXPECT_EQ(nodes[2]->meeting().view(now, &self).people.size(), 1u);
 }
 
+TEST_F(Guests, WriteOnOnceAMessageThatWasRefusedHasComeByAnotherHost) {
+  Guest& guest = add(1);
+  run_for(2s);
+  const auto message = [&](uint64_t number) {
+    return guest.entry(now, meeting::Post{.run = RunTag{5}, .number = number, .text = "Hello"});
+  };
+  const auto first = message(0);
+  // These use up its allowance.
+  for (int each = 0; each < 100; ++each) guest.send(now, guest.entry(now, meeting::Ballot{}));
+  guest.send(now, first);
+  run_for(1s);
+  ASSERT_EQ(guest.receipts, std::vector<std::string>{"you are sending too fast; wait a moment"});
+  ASSERT_TRUE(nodes[2]->meeting().submit(now, first.entry));
+  run_for(1s);
+  guest.send(now, message(1));
+  run_for(1s);
+  EXPECT_EQ(guest.receipts.back(), "");
+}
+
 TEST_F(Guests, GetNothingForgedLateOrRepeatedPlayed) {
   Guest& guest = add(1, true);
   Guest& witness = add(1);

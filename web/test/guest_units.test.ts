@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { createHash, webcrypto } from "node:crypto";
 import { test } from "node:test";
 import { Author } from "../src/guest/author";
+import { ToldDate } from "../src/guest/told_date";
 import { deriveKey, Identity } from "../src/guest/keys";
 import type { Line } from "../src/guest/line";
 import { readOrder } from "../src/guest/orders";
@@ -76,6 +77,17 @@ test("a page numbers each pass above its last, whatever stamp a host tells it", 
   assert(first >= now && first < now + 1000);
   for (const [place, told] of [0, endOf9999 + now, 2 ** 52].entries())
     assert.equal(await stampOfPass(told), first + place + 1);
+});
+
+test("a date that has waited on its way misdates nothing, and one that is set back is followed", () => {
+  let clock = 0;
+  const date = new ToldDate(() => clock, 2);
+  date.read(50_000);
+  clock += 10_000;
+  date.read(51_000);
+  assert.equal(date.now(), 60_000);
+  date.read(51_000);
+  assert.equal(date.now(), 51_000);
 });
 
 test("a guest takes the cheapest node by price and delay, and the next within a second of its death", () => {

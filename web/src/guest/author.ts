@@ -12,6 +12,7 @@ import type { Line } from "./line";
 import { ask } from "./messages";
 import type { Invitation } from "./invitation";
 import { Satchel } from "./satchel";
+import { ToldDate } from "./told_date";
 
 /** Nodes follow no stamp beyond this plus today's date: see meeting/log.cpp. */
 const LATEST_DATE = 253_402_300_799_000;
@@ -45,7 +46,7 @@ export class Author {
   private series = { run: drawRun(), next: 0 };
   private saidAt = 0;
   private dateLeadMs = 0;
-  private dateReadings: number[] = [];
+  private readonly membersDate = new ToldDate(() => Date.now(), DATE_READINGS);
   private queue: Promise<unknown> = Promise.resolve();
   private readonly signals = new Map<SignalKind, { on: boolean; stamp: number }>();
   /** What the meeting has shown of its hand, since that was last signed. */
@@ -155,10 +156,10 @@ export class Author {
     this.writeSignal(kind, on, stamp);
   }
 
-  /** Its host has told the members' date. A reading can only be late, so the highest of the last few counts. */
+  /** Its host has told the members' date. */
   followDate(date: number): void {
-    this.dateReadings = [...this.dateReadings, date - Date.now()].slice(-DATE_READINGS);
-    const lead = Math.max(...this.dateReadings);
+    this.membersDate.read(date);
+    const lead = this.membersDate.leadMs;
     this.dateLeadMs = Math.abs(lead) > DATES_DIFFER_BY_MS ? lead : 0;
   }
 

@@ -31,6 +31,7 @@ import { ask, type Door, type Told } from "./messages";
 import { FrameSeal } from "./seal";
 import { Seat } from "./seat";
 import { SeenMessages } from "./seen";
+import { ToldDate } from "./told_date";
 import { Unsent } from "./unsent";
 import { fallBackTo } from "./web_doors";
 
@@ -38,6 +39,7 @@ const STATUS_MS = 500;
 const REPEAT_MS = 500;
 const GOODBYE_MS = 500;
 const SPARE_GOODBYE_MS = 1000;
+const CAPTION_DATE_READINGS = 16;
 const COMPLAIN_AFTER_MS = 8000;
 
 const PROBLEMS = {
@@ -61,8 +63,9 @@ export class GuestConnection extends Connection {
   private readonly seat: Seat;
   private readonly startedAt = performance.now();
   private trouble: Label | "" = "";
-  /** The order that names the captioner, and how far the members' date is ahead of this page's clock. */
-  private captioning = { order: "", aheadMs: 0 };
+  /** The order that names the captioner. */
+  private captioning = "";
+  private readonly hostsDate = new ToldDate(() => performance.now(), CAPTION_DATE_READINGS);
   private refusedBy: Line | null = null;
   /** Until then no node is told who this is, and it takes no guest's place. */
   private joined = false;
@@ -196,13 +199,8 @@ export class GuestConnection extends Connection {
     }
     if (action.do === "vote") return this.ballots.vote(performance.now(), action.question, action.choice);
     if (action.do === "caption") {
-      const { order, aheadMs } = this.captioning;
-      if (order)
-        this.author.caption({
-          ...action,
-          order,
-          time: Math.round(performance.now() + aheadMs) - action.ago_ms,
-        });
+      const order = this.captioning;
+      if (order) this.author.caption({ ...action, order, time: this.hostsDate.now() - action.ago_ms });
       return order !== "";
     }
     if (action.do === "screen") this.author.setSignal("screen_only", action.on && action.only);
@@ -252,8 +250,10 @@ export class GuestConnection extends Connection {
 
   protected override handle(notice: Notice): void {
     if (notice.type === "status") return this.followHost(notice.status);
-    if (notice.type === "captions")
-      this.captioning = { order: notice.news.order, aheadMs: notice.news.now - performance.now() };
+    if (notice.type === "captions") {
+      this.captioning = notice.news.order;
+      this.hostsDate.read(notice.news.now);
+    }
     if (notice.type === "members") this.everybody = notice.members;
     if (notice.type === "meeting") this.followState(notice.state);
     if (notice.type === "meeting") this.ballots.follow(notice.state.votes ?? []);
