@@ -25,6 +25,8 @@ export interface Choices {
   reached: { meeting: string; standing: "waiting" | "admitted" };
   /** The meeting in which this tab has known of a captioner. */
   captioned: string;
+  /** The id of the box that letters go to, if any. */
+  writingIn: string;
   camera: boolean;
   microphone: boolean;
   cameraDevice: string;
@@ -73,6 +75,7 @@ const OF_THIS_TAB: (keyof Choices)[] = [
   "draft",
   "unsentCaptions",
   "captioned",
+  "writingIn",
 ];
 const storeOf = (key: keyof Choices) => (OF_THIS_TAB.includes(key) ? sessionStorage : localStorage);
 

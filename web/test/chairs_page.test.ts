@@ -4,12 +4,28 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import type { Locator } from "playwright-core";
-import { button, enter, launch, openTab } from "./harness/browser";
+import { button, enter, IN_FIREFOX, launch, openTab } from "./harness/browser";
 import { open, order, press } from "./harness/chairing";
 import { scratchFolder, startNode, stop, tidemesh } from "./harness/nodes";
 import { eventually, PATIENCE_MS } from "./harness/patience";
 
+/** Playwright is told of no download in Firefox, so this takes the file as the page hands it over. */
+async function offeredBy(pressed: Locator): Promise<{ name: string; text: string }> {
+  const offer = await pressed.page().evaluateHandle(() => ({
+    file: new Promise<{ name: string; text: string }>((take) => {
+      let last: Blob;
+      URL.createObjectURL = (blob): string => ((last = blob as Blob), "about:blank");
+      HTMLAnchorElement.prototype.click = function (): void {
+        void last.text().then((text) => take({ name: this.download, text }));
+      };
+    }),
+  }));
+  await pressed.click();
+  return offer.evaluate(({ file }) => file);
+}
+
 async function saved(pressed: Locator): Promise<{ name: string; text: string }> {
+  if (IN_FIREFOX) return offeredBy(pressed);
   const [file] = await Promise.all([pressed.page().waitForEvent("download"), pressed.click()]);
   return { name: file.suggestedFilename(), text: readFileSync(await file.path(), "utf8") };
 }

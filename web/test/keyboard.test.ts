@@ -63,6 +63,21 @@ void test("the keyboard", async (t) => {
     for (const label of ["Unmute", "Start camera"]) assert.ok(await button(ada, label).isVisible());
   });
 
+  await t.test("writes on after a reload", async () => {
+    await tidemesh(state, "chair", "captioner", ADA.name);
+    await open(ada, "Chat");
+    for (const box of [ada.locator("#chat-text"), ada.locator("#caption-text")]) {
+      await box.fill("We");
+      await ada.reload();
+      await ada.locator("#caption-text").waitFor();
+      await ada.keyboard.type(WORDS);
+      assert.ok((await box.inputValue()).endsWith(WORDS));
+      await box.clear();
+    }
+    await tidemesh(state, "chair", "captioner");
+    for (const label of ["Unmute", "Start camera"]) assert.ok(await button(ada, label).isVisible());
+  });
+
   await t.test("writes the question after Ask a question", async () => {
     await open(ada, "Chair");
     await button(ada, "Ask a question").click();

@@ -217,7 +217,7 @@ export class Controls {
   private readonly controls: Control[];
   private readonly redraws: (() => void)[];
   private readonly more = new More(() => this.meeting.changed.raise());
-  private readonly typing = new Typing();
+  private readonly typing = new Typing(() => this.panels.open === "chat" || this.panels.toggle("chat"));
 
   constructor(
     private readonly meeting: Meeting,

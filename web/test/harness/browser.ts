@@ -1,6 +1,7 @@
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { type Browser, chromium, type Page } from "playwright-core";
+import { launchFirefox } from "./firefox";
 import { execute, scratchFolder } from "./nodes";
 import { type Owner, PATIENCE_MS } from "./patience";
 import { installEar } from "./senses";
@@ -39,11 +40,15 @@ export const onPath = (name: string): string | undefined =>
     .map((folder) => join(folder, name))
     .find(existsSync);
 
+/** BROWSER=firefox plays a test there, with that browser's own made-up devices. */
+export const IN_FIREFOX = process.env.BROWSER === "firefox";
+
 export async function launch(
   owner: Owner,
   flags: string[] = [],
   executablePath = process.env.CHROMIUM ?? onPath("chromium"),
 ): Promise<Browser> {
+  if (IN_FIREFOX) return launchFirefox(owner);
   const args = ["--use-fake-device-for-media-stream", ...flags];
   const browser = await chromium.launch({ executablePath, args, timeout: PATIENCE_MS });
   owner.after(() => browser.close());
@@ -52,7 +57,7 @@ export async function launch(
 
 /** A blank tab. An exception that a page in it fails to catch fails the test. */
 export async function openTab(browser: Browser, permissions = ["camera", "microphone"]): Promise<Page> {
-  const context = await browser.newContext({ permissions, viewport: { width: 1280, height: 720 } });
+  const context = await browser.newContext({ permissions: IN_FIREFOX ? [] : permissions, viewport: { width: 1280, height: 720 } });
   context.setDefaultTimeout(PATIENCE_MS);
   await context.addInitScript(installEar);
   return (await context.newPage()).on("pageerror", (error) => {

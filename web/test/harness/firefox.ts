@@ -1,13 +1,16 @@
-// Playwright drives only a Firefox of its own making, so Puppeteer drives Debian's.
+// Debian's Firefox, by WebDriver BiDi. Puppeteer does all that there, and Playwright most.
 
 import { spawn } from "node:child_process";
 import { existsSync } from "node:fs";
 import { join } from "node:path";
+import playwright, { type Browser, type BrowserType } from "playwright-core";
 import puppeteer, { type LaunchOptions, type Page } from "puppeteer-core";
 import { onPath } from "./browser";
 import { scratchFolder, stop } from "./nodes";
 import { eventually, type Owner, PATIENCE_MS } from "./patience";
 import { installEar } from "./senses";
+
+const MADE_UP_DEVICES = { "media.navigator.streams.fake": true, "media.navigator.permission.disabled": true };
 
 /** Firefox's audio does not run without a device, so it gets a sound server of its own. Returns its address. */
 async function startSoundServer(owner: Owner): Promise<string> {
@@ -28,7 +31,7 @@ export async function openFirefox(owner: Owner, options: LaunchOptions = {}): Pr
     executablePath: onPath("firefox-esr"),
     timeout: PATIENCE_MS,
     env: { ...process.env, PULSE_SERVER: await startSoundServer(owner) },
-    extraPrefsFirefox: { "media.navigator.streams.fake": true, "media.navigator.permission.disabled": true },
+    extraPrefsFirefox: MADE_UP_DEVICES,
     ...options,
   });
   owner.after(() => browser.close());
@@ -36,4 +39,15 @@ export async function openFirefox(owner: Owner, options: LaunchOptions = {}): Pr
   fox.setDefaultTimeout(PATIENCE_MS);
   await fox.evaluateOnNewDocument(installEar);
   return fox;
+}
+
+export async function launchFirefox(owner: Owner): Promise<Browser> {
+  const browser = await (playwright as unknown as { _bidiFirefox: BrowserType })._bidiFirefox.launch({
+    executablePath: onPath("firefox-esr"),
+    timeout: PATIENCE_MS,
+    env: { ...process.env, PULSE_SERVER: await startSoundServer(owner) },
+    firefoxUserPrefs: MADE_UP_DEVICES,
+  });
+  owner.after(() => browser.close());
+  return browser;
 }
