@@ -34,6 +34,10 @@ bool has_telling_date(const Body& order) {
   return has_lasting_date(order) || is_any_of<Title, Spotlight, Places>(order);
 }
 
+bool only_dates_the_record(const Entry* order) {
+  return order != nullptr && order->as<Closing>() == nullptr && has_lasting_date(order->body);
+}
+
 }  // namespace
 
 Stamp Chair::stamp_for(const Body& order, Date today) const {
@@ -187,18 +191,18 @@ void Chair::finish_dismissal(Instant now, const Situation& situation, const Peer
   }
 }
 
-void Chair::redate(Instant now, Date today, const RecordsSince& records_since) {
+void Chair::redate(Instant now, Date today, Instant stopwatch_since, const RecordsSince& records_since) {
   const Ledger& orders = log_.orders();
   if (given_at_.empty() || !log_.is_chair(mesh_.self().id)) return;
   const std::vector<const Entry*> closings = closings_in_effect(orders);
   std::erase_if(given_at_, [&](const auto& each) {
     const Entry* order = orders.find(each.first);
-    if (order && !order->as<Closing>() && has_lasting_date(order->body))
-      return each.second + Correction::kReachesBack < now;
+    if (only_dates_the_record(order)) return each.second + Correction::kReachesBack < now;
     return !order || (orders.is_replaced(order->subject(), *order) && !contains(closings, order));
   });
   for (const auto& [name, given_at] : std::map{given_at_}) {
     const Entry& order = *orders.find(name);
+    if (only_dates_the_record(&order) && given_at < stopwatch_since) continue;
     const Date date = today - std::min(today, static_cast<Date>((now - given_at) / 1ms));
     const Date shown = orders.date_of(order);
     const Stamp count = orders.redating_of(order) ? orders.redating_of(order)->stamp : 0;
@@ -212,6 +216,11 @@ void Chair::redate(Instant now, Date today, const RecordsSince& records_since) {
     }
     sign(now, mesh_.identity(), count + 1, {Redating{{}, name, date}, Basis{.names = spans_over(passed)}});
   }
+}
+
+void Chair::note_leap() {
+  std::erase_if(given_at_,
+                [&](const auto& each) { return !only_dates_the_record(log_.orders().find(each.first)); });
 }
 
 }  // namespace tidemesh::meeting

@@ -36,9 +36,9 @@ class Chair {
 
   // Corrects the dates of this run's orders that still matter. Call while some member bears that date out.
   using RecordsSince = std::function<std::multimap<PeerId, Date>(Date)>;
-  void redate(Instant now, Date today, const RecordsSince& records_since);
-  // The machine may have slept, which its stopwatch has missed.
-  void note_leap() { given_at_.clear(); }
+  void redate(Instant now, Date today, Instant stopwatch_since, const RecordsSince& records_since);
+  // The machine may have slept, which its stopwatch has missed. No closing may be dated later for that.
+  void note_leap();
 
  private:
   EntryId sign(Instant now, const Identity& signer, Stamp stamp, Draft order);

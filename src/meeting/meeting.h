@@ -68,6 +68,7 @@ class Meeting {
   void host(Instant now, const Hosting& guest, End end = End::closed);
   bool can_seat_more() const { return visits_.guests().can_seat_more(); }
   void hear_guest(Instant now, RunTag guest) { visits_.guests().hear(now, guest); }
+  void lose_guest(RunTag guest, Instant heard_at) { visits_.guests().lose(guest, heard_at); }
   // Those of other hosts who are not on the mesh's list.
   std::span<const GuestMember> quiet_guests() const { return quiet_.listed(); }
   // Publishes what a guest has signed.

@@ -124,7 +124,8 @@ void Meeting::review_orders(Instant now) {
   amender_.review(now, members_date(), is_in_touch && freshness.is_abreast());
   if (!is_in_touch) return;
   if (author_.common_date().is_borne_out(log_, today_))
-    chair_.redate(now, members_date(), std::bind_front(&Meeting::records_since, this));
+    chair_.redate(now, members_date(), visits_.stopwatch_since(history_moment(now)),
+                  std::bind_front(&Meeting::records_since, this));
   chair_.merge_appointments(now, members_date());
   for (const PeerId& chair : chair_.take_half_dismissed(now))
     chair_.finish_dismissal(now, situation_for(now, {Verb::dismiss, chair.to_string()}), chair);

@@ -32,7 +32,9 @@ std::vector<Attendee> Meeting::attendance() const {
     if (row.end == Attendee::End::admitted) continue;
     When until = row.latest_end();
     until.date = std::max(until.written, std::min(until.date, next - std::min(next, kDatesDifferBy)));
-    const Entry* order = certificate_during(log_.orders(), row.id, row.arrived, until);
+    const Entry* order = certificate_during(log_.orders(), row.id, row.arrived, until, [&](Date since) {
+      return has_stayed(rows, row.id, since, row.arrived);
+    });
     row.vouched = order != nullptr;
     if (row.vouched) row.name = order->as<Certificate>()->name;
   }

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/algorithms.h"
+#include "meeting/clearance.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -81,7 +82,8 @@ const Entry* holding_among(const Ledger& orders, std::vector<const Entry*> given
   });
 }
 
-const Entry* certificate_during(const Ledger& orders, const PeerId& id, When from, When until) {
+const Entry* certificate_during(const Ledger& orders, const PeerId& id, When from, When until,
+                                const StayedSince& stayed_since) {
   std::vector<const Entry*> given = orders.counting({kTopic<Certificate>, id});
   // A removal ends the vouching only for what begins after it.
   std::erase_if(given, [&](const Entry* order) {
@@ -90,12 +92,9 @@ const Entry* certificate_during(const Ledger& orders, const PeerId& id, When fro
   });
   const Entry* held = holding_among(orders, std::move(given));
   const auto* certificate = held != nullptr ? held->as<Certificate>() : nullptr;
-  return certificate != nullptr && from.date < certificate->until ? held : nullptr;
-}
-
-const std::string* name_vouched_in(const Ledger& orders, const PeerId& author, When when) {
-  const Entry* order = certificate_during(orders, author, when, when);
-  return order != nullptr ? &order->as<Certificate>()->name : nullptr;
+  if (certificate == nullptr) return nullptr;
+  const Date end = certificate->until;
+  return from.date < end || (from.date - end < kLongestMeeting && stayed_since(end)) ? held : nullptr;
 }
 
 }  // namespace tidemesh::meeting

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "meeting/ledger.h"
 
 // Which came first: an order, or a message, a caption or the end of a visit. What the chair held came first,
@@ -55,10 +57,13 @@ Date out_of_chair_from(const Chairs& chairs, const PeerId& id, Date date);
 // The one that would hold, were these all the orders on their subject. Null if there are none.
 const Entry* holding_among(const Ledger& orders, std::vector<const Entry*> given);
 
+// Whether the record's author was still in a stay that had begun before that date.
+using StayedSince = std::function<bool(Date)>;
+
 // The certificate that vouched for that key in a record from `from` to `until`, or null. Of several it is the
-// last. No later order changes it, and nor does its running out.
-const Entry* certificate_during(const Ledger& orders, const PeerId& id, When from, When until);
-// Its name, for the author of a message.
-const std::string* name_vouched_in(const Ledger& orders, const PeerId& author, When when);
+// last. No later order changes it, and nor does its running out. One that runs out during a stay lasts for
+// the rest of that, as it does at the door.
+const Entry* certificate_during(const Ledger& orders, const PeerId& id, When from, When until,
+                                const StayedSince& stayed_since);
 
 }  // namespace tidemesh::meeting

@@ -102,8 +102,9 @@ void LocalGuest::leave(Instant now) {
   disconnect(now);
 }
 
-void LocalGuest::lose(Instant now, Instant /*heard_at*/) {
+void LocalGuest::lose(Instant now, Instant heard_at) {
   if (!stay_) return;
+  if (stay_->greeting) node_.meeting().lose_guest(stay_->greeting->run, heard_at);
   node_.guests().disconnect(now, stay_->id);
   stay_.reset();
 }

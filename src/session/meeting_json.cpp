@@ -298,11 +298,11 @@ std::string view_to_json(const View& view) {
 }
 
 static Json message_to_json(const Entry& entry, const Transcript& transcript, const meeting::Log& log,
-                            meeting::ChatState state) {
+                            const meeting::Attendance& visits, meeting::ChatState state) {
   const Said chat = *said_in(entry);
   const Transcript::Place place = transcript.place_of(entry.id);
   const meeting::When when = transcript.date_of(entry.id);
-  const std::string* vouched = name_vouched_in(log.orders(), entry.author, when);
+  const std::string* vouched = name_vouched_in(log.orders(), visits, entry.author, when);
   Json json{{"id", message_id(entry.id)},
             {"order", fmt::format("{:014x}{:014x}{:016x}", place.rank, place.date, place.id)},
             {"from", entry.author.to_string()},
@@ -319,15 +319,15 @@ std::string chat_to_json(const Meeting& meeting, const std::vector<Entry>& messa
   Json json = Json::array();
   for (const Entry& entry : messages) {
     json.push_back(message_to_json(entry, meeting.history().transcript(), meeting.log(),
-                                   meeting.state_of(entry.id, guest)));
+                                   meeting.history().attendance(), meeting.state_of(entry.id, guest)));
     if (meeting.log().is_removed(entry.author)) json.back()["removed"] = true;
   }
   return dump(json);
 }
 
-std::string saved_message_to_json(const Entry& message, const Transcript& transcript,
-                                  const meeting::Log& log) {
-  return dump(message_to_json(message, transcript, log, meeting::ChatState::received));
+std::string saved_message_to_json(const Entry& message, const Transcript& transcript, const meeting::Log& log,
+                                  const meeting::Attendance& visits) {
+  return dump(message_to_json(message, transcript, log, visits, meeting::ChatState::received));
 }
 
 std::string attendance_to_csv(std::span<const Attendee> attendees, bool with_heading) {

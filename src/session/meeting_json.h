@@ -44,7 +44,7 @@ std::string people_to_json(std::span<const meeting::Person> people);
 std::string chat_to_json(const meeting::Meeting& meeting, const std::vector<meeting::Entry>& messages,
                          const Member* guest = nullptr);
 std::string saved_message_to_json(const meeting::Entry& message, const meeting::Transcript& transcript,
-                                  const meeting::Log& log);
+                                  const meeting::Log& log, const meeting::Attendance& visits);
 std::string csv_text(const std::string& text);
 std::string attendance_to_csv(std::span<const meeting::Attendee> attendees, bool with_heading = true);
 

@@ -208,6 +208,7 @@ TEST_F(PeopleOfAClient, WhoSayNoGoodbyeAreListedAsLastHeard) {
   const auto row = std::ranges::find(rows, "Caller 1", &meeting::Attendee::name);
   ASSERT_NE(row, rows.end());
   EXPECT_EQ(row->end, meeting::Attendee::End::last_heard);
+  EXPECT_NEAR(static_cast<double>(row->left - row->arrived), 10'000, 2000);
 }
 
 TEST_F(PeopleOfAClient, WaitForASeatWhenTheirNodeIsFull) {

@@ -73,6 +73,45 @@ TEST_P(AWrongClock, ThatIsSetBackLeavesItsVisitRight) {
   expect_visit(ada.id, began, leave_once_others_have_come());
 }
 
+TEST_P(AWrongClock, ThatIsSetRightBeforeAnybodyComesMisdatesNothing) {
+  const Date written = today();
+  const EntryId message = act(ada, {.verb = Verb::say, .text = "Anybody?"}).value();
+  ASSERT_TRUE(act(ada, {.verb = Verb::ask, .text = "Go?"}));
+  pass(3s);
+  ada.run->meeting.set_date(now, today());
+  pass(3s);
+  expect_visit(ada.id, began, leave_once_others_have_come());
+  const History& history = cy.run->meeting.history();
+  EXPECT_THAT(history.transcript().date_of(message).date, about(written));
+  EXPECT_THAT(polls_in(cy.log()).at(0).asked, about(written));
+  // After a step forward, its machine may have stood still instead.
+  EXPECT_EQ(history.attendance().disputed().size(), GetParam() < 0 ? 1U : 0U);
+}
+
+TEST_P(AWrongClock, NorWhileOnlyAGuestIsThere) {
+  const Date came = today();
+  const Hosting stays = guest(1);
+  pass(3s);
+  ada.run->meeting.set_date(now, today());
+  pass(9s, [&] { ada.run->meeting.hear_guest(now, stays.pass.run); });
+  expect_visit(stays.pass.who, came, leave_once_others_have_come());
+}
+
+TEST_P(AWrongClock, IsNotTakenForTheCauseWhenAHostOfGuestsHasStoodStill) {
+  ada.run->meeting.set_date(now, today() - 2 * kHour);
+  pass(3s);
+  const Date came = today() - 2 * kHour;
+  const Hosting goes = guest(1);
+  ASSERT_TRUE(act(ada, {.verb = Verb::ask, .text = "Go?"}));
+  pass(9s);
+  ada.run->meeting.host(now, {goes.pass, Hosting::Stage::gone}, End::goodbye);
+  pass(1s);
+  ada.run->meeting.set_date(now, today());
+  leave_once_others_have_come();
+  expect_visit(goes.pass.who, came, came + 9000);
+  EXPECT_THAT(polls_in(cy.log()).at(0).asked, about(came));
+}
+
 TEST_P(AWrongClock, CannotBeAnExcuseToRedateAnothersMessage) {
   gather(bo, cy, mal);
   const Date written = today();

@@ -18,8 +18,8 @@ inline Exports exports_of(const Meeting& at) {
   }
   for (const Transcript::Place& place : history.transcript().order()) {
     const Entry message = history.archive().find(place.id).value();
-    const std::string* vouched =
-        name_vouched_in(at.log().orders(), message.author, history.transcript().date_of(place.id));
+    const std::string* vouched = name_vouched_in(at.log().orders(), history.attendance(), message.author,
+                                                 history.transcript().date_of(place.id));
     all["chat"].push_back(
         fmt::format("{}: by {}", said_in(message).value().text, vouched != nullptr ? *vouched : "anybody"));
   }

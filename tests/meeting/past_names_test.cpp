@@ -44,8 +44,8 @@ class APastCall : public Room {
     }
     for (const EntryId id : at.history().transcript().messages_by(bo.id)) {
       const Entry message = at.history().archive().find(id).value();
-      const std::string* vouched =
-          name_vouched_in(at.log().orders(), bo.id, at.history().transcript().date_of(id));
+      const std::string* vouched = name_vouched_in(at.log().orders(), at.history().attendance(), bo.id,
+                                                   at.history().transcript().date_of(id));
       all.push_back(vouched != nullptr ? *vouched + "!" : said_in(message).value().name);
     }
     for (const Poll& poll : polls_in(at.log())) {
@@ -64,6 +64,21 @@ TEST_F(APastCall, KeepsItsVouchedNamesWhenTheAdmissionRunsOut) {
   gather(ada, bo, cy);
   take_part();
   EXPECT_THAT(names(), ElementsAre("Grace!", "Bo", "Grace!", "Bo", "Grace!", "Bo"));
+}
+
+TEST_F(APastCall, InWhichTheAdmissionRunsOutIsVouchedForUntilThatPersonLeaves) {
+  order(ada, {.verb = Verb::admit, .who = bo.id.to_string(), .text = "Grace", .days = 1});
+  adjourn(1);
+  now -= 30s;
+  gather(ada, bo, cy);
+  pass(40s);
+  take_part();
+  bo.run->meeting.leave(now);
+  pass(1s);
+  stop(bo);
+  gather(bo);
+  take_part();
+  EXPECT_THAT(names(), ElementsAre("Grace!", "Grace!", "Bo", "Grace!", "Bo", "Grace!", "Bo"));
 }
 
 TEST_F(APastCall, KeepsThemAfterARemoval) {

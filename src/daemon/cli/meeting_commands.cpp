@@ -272,10 +272,11 @@ Result<> print_attendance(NodePaths paths) {
   if (!verdict) return tl::unexpected{verdict.error()};
   return print_attendance_parts(following->client).and_then([&] {
     for (const Json& id : verdict->value("disputed", Json::array())) {
-      fmt::print(stderr,
-                 "A visit of {:.8} is dated by a chair's clock, which disagreed with its own: either may "
-                 "be wrong.\n",
-                 id.get<std::string>());
+      fmt::print(
+          stderr,
+          "A visit of {:.8} is dated by a chair's clock, which disagreed with its own, or by a clock that "
+          "was set forward before it met anybody: its times may be wrong.\n",
+          id.get<std::string>());
     }
     return conclude_by(*verdict, "attendance");
   });

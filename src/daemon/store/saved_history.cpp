@@ -54,10 +54,14 @@ Result<> read_saved_chat(const std::filesystem::path& folder, const Invitation& 
   load_records(StateFolder::read_log(folder, meeting), log);
   meeting::Archive archive{log.key()};
   meeting::Transcript transcript;
+  meeting::Attendance visits;
   Result<> outcome;
   const StateFolder::ReadPart read = StateFolder::history_reader(folder, meeting, &outcome);
   archive.load([&](meeting::Extent part) { return read(part.offset, part.length); },
-               [&](const meeting::Entry& entry, size_t) { transcript.add(entry); });
+               [&](const meeting::Entry& entry, size_t) {
+                 transcript.add(entry);
+                 visits.add(entry);
+               });
   const Result<> old = StateFolder::read_old_history(folder, meeting, [&](const meeting::Entry& entry) {
     if (!said_in(entry) || archive.contains(entry.id)) return;
     transcript.add(entry);
@@ -65,7 +69,7 @@ Result<> read_saved_chat(const std::filesystem::path& folder, const Invitation& 
   });
   for (const meeting::Transcript::Place& place : transcript.order()) {
     if (const auto message = read_entry(archive, read, place.id))
-      take(saved_message_to_json(*message, transcript, log));
+      take(saved_message_to_json(*message, transcript, log, visits));
   }
   return (outcome ? old : outcome)
       .and_then([&] { return check_for_loss(folder, meeting, archive); })

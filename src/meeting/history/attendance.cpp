@@ -135,6 +135,16 @@ std::vector<Attendee> by_arrival(std::vector<Attendee> rows) {
 
 }  // namespace
 
+bool has_stayed(std::span<const Attendee> visits, const PeerId& id, Date since, Date date) {
+  bool is_in = false;
+  for (const Attendee& row : visits) {
+    if (row.id != id) continue;
+    if (row.arrived < since) is_in = row.end == Ending::unknown || row.until() + kLongestAbsence > since;
+    if (row.end == Ending::left && row.left < date) is_in = false;
+  }
+  return is_in;
+}
+
 Date Attendance::Run::seen_to_go() const {
   const Attended* visit = last_visit();
   return latest_heard(*this, std::max(visit ? visit->arrived : 0, back_since()), UINT64_MAX, is_a_watchers);
@@ -323,6 +333,25 @@ std::vector<Attendee> Attendance::rows(const std::function<bool(const PeerId&, R
   return by_arrival(std::move(rows));
 }
 
+std::vector<Attendee> Attendance::rows_of(const PeerId& id, Date since) const {
+  std::vector<Attendee> rows;
+  for (auto each = runs_.lower_bound({id, RunTag{}}); each != runs_.end() && each->first.first == id; ++each)
+    add_visits(rows, id, each->second, false);
+  if (!rows.empty()) return by_arrival(std::move(rows));
+  std::vector<SeatRef> seats;
+  for (const auto& [key, run] : runs_) {
+    // Seats are numbered as they are taken. The last may be known only by its end.
+    if (run.seats.empty()) continue;
+    if (const Seat& last = run.seats.rbegin()->second; std::max(last.arrived, last.until) < since) continue;
+    for (const Seat& seat : run.seats | std::views::values) {
+      if (seat.who == id)
+        seats.push_back({id, seat.arrived, &seat, &run, false, was_wrongly_given(seat, key.first)});
+    }
+  }
+  add_guests(rows, std::move(seats));
+  return rows;
+}
+
 std::multimap<PeerId, Date> Attendance::ends_since(
     Date date, const std::function<bool(const PeerId&, RunTag)>& is_present) const {
   std::vector<Attendee> rows;
@@ -346,6 +375,14 @@ bool Attendance::has_had_other_nodes(const PeerId& self,
     const PeerId& id = each.first.first;
     return id != self && !each.second.visits.empty() && counts(id);
   });
+}
+
+const std::string* name_vouched_in(const Ledger& orders, const Attendance& visits, const PeerId& author,
+                                   When when) {
+  const Entry* order = certificate_during(orders, author, when, when, [&](Date since) {
+    return has_stayed(visits.rows_of(author, since - std::min(since, kDay / 2)), author, since, when.date);
+  });
+  return order != nullptr ? &order->as<Certificate>()->name : nullptr;
 }
 
 }  // namespace tidemesh::meeting

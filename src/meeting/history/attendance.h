@@ -87,6 +87,8 @@ class Attendance {
   // In the order of their arrival. No name is vouched for, and no row marked as not admitted.
   std::vector<Attendee> rows(const std::function<bool(const PeerId&, RunTag)>& is_present,
                              const OldVisits::MayHaveBeenOut& may_have_been_out) const;
+  // The same for one key. It takes no run for present, and may leave out what began before that date.
+  std::vector<Attendee> rows_of(const PeerId& id, Date since) const;
   // The ends of the visits and seats that are over, from that date on.
   std::multimap<PeerId, Date> ends_since(Date date,
                                          const std::function<bool(const PeerId&, RunTag)>& is_present) const;
@@ -107,5 +109,9 @@ class Attendance {
   std::set<std::pair<PeerId, RunTag>> may_have_more_;
   std::set<std::tuple<PeerId, RunTag, uint64_t>> disputed_;
 };
+
+// For the author of a message. Null if no chair vouched for it then.
+const std::string* name_vouched_in(const Ledger& orders, const Attendance& visits, const PeerId& author,
+                                   When when);
 
 }  // namespace tidemesh::meeting

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "meeting/past.h"
 
 namespace tidemesh::meeting {
@@ -26,5 +28,9 @@ struct Attendee {
   // For vouching. With no end, it may have lasted as long as any call.
   When latest_end() const { return {until(), end == End::unknown ? arrived + kDay / 2 : until()}; }
 };
+
+// Whether that key was in the call before `since`, and had not left by `date`. The visits are by their
+// arrival.
+bool has_stayed(std::span<const Attendee> visits, const PeerId& id, Date since, Date date);
 
 }  // namespace tidemesh::meeting

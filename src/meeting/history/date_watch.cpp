@@ -24,17 +24,32 @@ bool Correction::mend(Date& date, Instant then) const {
   return true;
 }
 
-std::optional<Correction> DateWatch::look(HistoryMoment at, bool may_write) {
+bool DateWatch::has_leapt(HistoryMoment at) const {
+  return looked_ && at.own > looked_->own + static_cast<Date>((at.now - looked_->now) / 1ms) + kDatesDifferBy;
+}
+
+Instant DateWatch::reach(HistoryMoment at) const {
+  return has_leapt(at) ? at.now : std::max(leapt_at_, at.now - Correction::kReachesBack);
+}
+
+// A machine that has stood still, stopwatch and all, looks like one whose clock has been set forward. So a
+// call that it has held stays where it is, unless a guest shows that it was awake. With no call yet, the
+// clock is the likelier cause.
+std::optional<Correction> DateWatch::look(HistoryMoment at, const State& state) {
   if (!looked_) steady_ = at;
-  const HistoryMoment last = std::exchange(looked_, at).value_or(at);
-  // A machine that has stood still, stopwatch and all, looks like one whose clock has been set forward.
-  if (at.own > last.own + static_cast<Date>((at.now - last.now) / 1ms) + kDatesDifferBy) leapt_at_ = at.now;
+  if (has_leapt(at) && state.has_had_company) leapt_before_ = std::exchange(leapt_at_, at.now);
+  if (has_leapt(at) && !state.has_had_company) unsure_until_ = at.now;
+  looked_ = at;
+  if (leapt_at_ > leapt_before_ && state.was_awake_at(leapt_at_)) {
+    leapt_at_ = leapt_before_;
+    has_moved_ = true;
+  }
   if (apart(at.date_of(steady_.now), steady_.date) > kLeastMove) {
     steady_ = at;
     has_moved_ = true;
   }
-  if (!may_write || at.now < rests_until_ || !std::exchange(has_moved_, false)) return std::nullopt;
-  return Correction{at, std::max(leapt_at_, at.now - Correction::kReachesBack)};
+  if (!state.may_write || at.now < rests_until_ || !std::exchange(has_moved_, false)) return std::nullopt;
+  return Correction{at, reach(at), unsure_until_};
 }
 
 void DateWatch::note_effect(Instant now) {

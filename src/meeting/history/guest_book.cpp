@@ -53,8 +53,20 @@ void GuestBook::make_known(const PeerId& id) {
 
 void GuestBook::hear(Instant now, RunTag run) {
   const auto guest = guests_.find(run);
-  if (guest != guests_.end() && now > woke_at_ + kBacklogLasts && now <= awake_at_ + kLongestLapse)
-    guest->second.unheard_since.reset();
+  if (guest == guests_.end() || now <= woke_at_ + kBacklogLasts || now > awake_at_ + kLongestLapse) return;
+  guest->second.unheard_since.reset();
+  guest->second.heard_at = now;
+}
+
+void GuestBook::lose(RunTag run, Instant heard_at) {
+  if (const auto guest = guests_.find(run); guest != guests_.end())
+    guest->second.unheard_since = std::max(heard_at, guest->second.since);
+}
+
+bool GuestBook::has_heard_across(Instant then) const {
+  return std::ranges::any_of(guests_ | std::views::values, [&](const Guest& guest) {
+    return guest.since < then && guest.heard_at > then + kBacklogLasts;
+  });
 }
 
 void GuestBook::unseat(HistoryMoment at, Guest& guest, End end) {

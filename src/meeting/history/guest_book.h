@@ -22,6 +22,10 @@ class GuestBook {
   void make_known(const PeerId& guest);
   // It is still there.
   void hear(Instant now, RunTag guest);
+  // It is about to be given up, and its seat ends when it was last heard.
+  void lose(RunTag guest, Instant heard_at);
+  // A guest who was here before then has been heard well after, so this machine did not stand still then.
+  bool has_heard_across(Instant then) const;
   struct Door {
     std::function<bool(const PeerId&)> admits;
     bool is_sure = false;  // this node has caught up
@@ -61,7 +65,8 @@ class GuestBook {
     Instant since;
     bool is_known = false;
     std::optional<GuestVisits::Came> seat{};
-    std::optional<Instant> unheard_since{};  // since this node fell asleep
+    std::optional<Instant> unheard_since{};  // since it was lost, or this node fell asleep
+    Instant heard_at = kLongAgo;
   };
 
   struct Seat {

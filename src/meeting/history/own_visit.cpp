@@ -28,7 +28,8 @@ void OwnVisit::look_around(HistoryMoment at, State state) {
   const HistoryMoment last = std::exchange(looked_, at).value_or(at);
   if (mesh_.linked().empty() || at.now > last.now + kLongestLapse) disturbed_at_ = at.now;
   has_leapt_ |= ms_between(last.own, at.own) - (at.now - last.now) / 1ms > kLeastErrorMs;
-  if (at.own > last.own + kLongestAbsence) leap_ = {at.now, last.own, last.date};
+  const bool may_have_slept = state.has_had_company || at.now > last.now + kLongestLapse;
+  if (may_have_slept && at.own > last.own + kLongestAbsence) leap_ = {at.now, last.own, last.date};
   if (leap_ && at.now > leap_->now + kSleepShowsWithin) leap_.reset();
   if (leap_ && disturbed_at_ + kLongestLapse >= leap_->now) {
     end(std::exchange(leap_, std::nullopt)->date, End::unheard);
@@ -100,7 +101,7 @@ bool OwnVisit::correct_dates(const Correction& correction, bool is_date_disputed
     if (visit.alone_since != 0)
       visit.alone_since = visit.until - std::min(alone_for, visit.until - visit.arrived);
     visit.outlasts = std::min(visit.outlasts, visit.until);
-    visit.is_date_disputed = is_date_disputed;
+    visit.is_date_disputed = is_date_disputed || arrived_at < correction.unsure_until;
     ++visit.revision;
     words_.push_back(visit);
   }

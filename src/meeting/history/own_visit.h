@@ -17,6 +17,7 @@ class OwnVisit {
     bool is_shut_out = false;
     bool is_date_disputed = false;
     bool has_guests = false;  // so the meeting goes on here, whoever else is lost
+    bool has_had_company = true;
   };
   // Call several times a second.
   void look_around(HistoryMoment at, State state);

@@ -6,6 +6,7 @@ void Visits::tick(HistoryMoment at, OwnVisit::State state) {
   state.is_in &= !is_closed_;
   state.has_guests = guests_.seated() > 0;
   has_been_in_ |= state.is_in;
+  state.has_had_company = has_had_company_ |= state.has_guests || !mesh_.linked().empty();
   correct_dates(at, state);
   own_.look_around(at, state);
   if (state.is_in && state.has_guests && !own_.is_open() && !mesh_.linked().empty()) {
@@ -18,7 +19,8 @@ void Visits::tick(HistoryMoment at, OwnVisit::State state) {
 }
 
 void Visits::correct_dates(HistoryMoment at, OwnVisit::State state) {
-  const std::optional<Correction> due = dates_.look(at, state.is_in);
+  const std::optional<Correction> due = dates_.look(
+      at, {state.is_in, state.has_had_company, std::bind_front(&GuestBook::has_heard_across, &guests_)});
   if (!due) return;
   const std::array changed{own_.correct_dates(*due, state.is_date_disputed), guests_.correct_dates(*due),
                            history_.correct_dates(*due)};

@@ -27,6 +27,7 @@ class Visits {
   // The node stops.
   void close(HistoryMoment at);
 
+  Instant stopwatch_since(HistoryMoment at) const { return dates_.reach(at); }
   GuestBook& guests() { return guests_; }
   const GuestBook& guests() const { return guests_; }
   // Writes what is due.
@@ -44,6 +45,7 @@ class Visits {
   GuestBook guests_;
   DateWatch dates_;
   bool has_been_in_ = false;
+  bool has_had_company_ = false;
   bool is_closed_ = false;
 };
 

@@ -33,9 +33,15 @@ ListedBallot with_name(const Ledger& orders, const Poll& poll, const VisitsByKey
   When until = visit != nullptr && visit->latest_end().date > taken ? visit->latest_end() : taken;
   const When cast{taken, std::min(taken, poll.closed.value_or(kLatestDate))};
   if (poll.closed) until = poll.dated ? When{taken, std::min(*poll.closed, until.date)} : cast;
+  const auto stayed_since = [&](Date since) {
+    std::vector<Attendee> own;
+    for (auto [each, end] = visits.equal_range(voter.id); each != end; ++each) own.push_back(*each->second);
+    return has_stayed(own, voter.id, since, cast.date);
+  };
   ListedBallot row{voter, visit != nullptr ? visit->name : "",
-                   voter.mark > TallyPage::kStruck ? certificate_marked(orders, voter)
-                                                   : certificate_during(orders, voter.id, cast, until)};
+                   voter.mark > TallyPage::kStruck
+                       ? certificate_marked(orders, voter)
+                       : certificate_during(orders, voter.id, cast, until, stayed_since)};
   if (voter.paper.name != nullptr) row.name = *voter.paper.name;
   if (row.certificate != nullptr) row.name = row.certificate->as<Certificate>()->name;
   return row;
