@@ -57,6 +57,17 @@ TEST_F(Platform, AFolderKeepsWhatIsWrittenByteForByte) {
   EXPECT_EQ(again.read("kept", 100), std::nullopt);
 }
 
+TEST_F(Platform, APathBeyondAsciiNamesTheFileThatOtherProgramsSee) {
+  const std::string typed = "Zoë 李 Ωμ 🌊.txt";
+  const fs::path real = u"Zoë 李 Ωμ 🌊.txt";
+  EXPECT_EQ(fs::path{typed}, real);
+  EXPECT_EQ(real.string(), typed);
+
+  ASSERT_TRUE(Folder::make(scratch).value().replace(typed, "text", ""));
+  EXPECT_TRUE(fs::exists(scratch / real));
+  EXPECT_EQ(Folder::look_at(scratch.string()).read(real.string(), 100), "text");
+}
+
 TEST_F(Platform, AFolderThatWasBarredToOlderProgramsStillTakesOneNodeAtATime) {
 #ifdef _WIN32
   fs::create_directories(scratch / "lock");
