@@ -1,6 +1,7 @@
 #include "meeting/saved.h"
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "base/algorithms.h"
@@ -36,6 +37,18 @@ std::optional<Record> take_record(ByteView& file, const Key& meeting) {
   return record;
 }
 
+// Gives how far it has moved. A record's length has two bytes, and is never zero. A disk can lose megabytes
+// to zeros, and an order's answer may wait for them to be read.
+size_t skip_damage(ByteView& file) {
+  static constexpr std::array<uint8_t, 256> kZeros{};
+  size_t zeros = 0;
+  while (file.size() - zeros >= kZeros.size() && std::memcmp(&file[zeros], kZeros.data(), kZeros.size()) == 0)
+    zeros += kZeros.size();
+  const size_t skipped = zeros > 0 ? zeros - 1 : 1;
+  file = file.subspan(skipped);
+  return skipped;
+}
+
 constexpr size_t kBytesAroundABody = sizeof(uint16_t) + sizeof(uint64_t);
 
 // It is shorter than it says, and not because its length is what was damaged.
@@ -57,7 +70,7 @@ void for_each_until(ByteView file, const Key& meeting, const std::function<bool(
   while (!file.empty()) {
     const std::optional<Record> record = take_record(file, meeting);
     if (record && !take(*record)) return;
-    if (!record) file = file.subspan(1);
+    if (!record) skip_damage(file);
   }
 }
 
@@ -149,7 +162,7 @@ void load_records(ByteView file, Log& log) {
       all.push_back({std::move(*entry), !may_be_planted});
     }
     if (file.empty()) break;
-    file = file.subspan(1);
+    skip_damage(file);
     has_damage = true;
   }
   std::ranges::stable_sort(all, {}, [](const Saved& each) { return rank_in_loading(each.entry); });
@@ -176,8 +189,7 @@ size_t damaged_bytes(ByteView file, const Key& meeting) {
   size_t damaged = 0;
   while (!file.empty()) {
     if (take_record(file, meeting)) continue;
-    file = file.subspan(1);
-    ++damaged;
+    damaged += skip_damage(file);
   }
   return damaged;
 }
@@ -209,7 +221,7 @@ void for_each_record(ByteView file, const Key& meeting,
       if (!may_be_planted || (entry && entry->is_authentic(meeting)))
         take(*record, offset, size - file.size() - offset);
     }
-    if (!file.empty()) file = file.subspan(1);
+    if (!file.empty()) skip_damage(file);
   }
 }
 
