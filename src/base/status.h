@@ -66,6 +66,14 @@ struct MemberStatus {
   bool operator==(const MemberStatus&) const = default;
 };
 
+// One who has fallen silent with no goodbye.
+struct SilentMember {
+  PeerId id;
+  std::string name;
+  bool was_sending = false;  // its camera or its microphone was on
+  bool has_guests = false;
+};
+
 enum class StreamState : uint8_t {
   connecting,
   playing,
@@ -127,6 +135,7 @@ struct Status {
   Counters counters;
   bool reach_unconfirmed = false;  // open, but only to those whom its NAT may have known before
   uint64_t voices_capped = 0;  // it rises while somebody who speaks may be held back behind the six loudest
+  std::vector<SilentMember> silent;  // the first few of `out_of_touch`, senders first
 
   // Only through the local API.
   std::string meeting;  // tells one meeting from another, and gives nothing of either away

@@ -98,6 +98,9 @@ Status read_status(const Json& json) {
   for (const Json& id : json.value("site", Json::array())) status.site.push_back(read_id(id));
   if (!json.value("site_gateway", Json()).is_null()) status.site_gateway = read_id(json["site_gateway"]);
   status.out_of_touch = json.value("out_of_touch", size_t{0});
+  for (const Json& each : json.value("silent", Json::array()))
+    status.silent.push_back(
+        {read_id(each.at("id")), each.at("name"), each.at("was_sending"), each.at("has_guests")});
   status.reach_unconfirmed = json.value("reach_unconfirmed", false);
   status.links_lost = json.value("links_lost", uint64_t{0});
   status.voices_capped = json.value("voices_capped", uint64_t{0});
@@ -146,6 +149,12 @@ std::string status_to_json(const Status& status) {
             {"others_camera", status.others_camera},
             {"others_microphone", status.others_microphone},
             {"streams", Json::array()}};
+  for (const SilentMember& each : status.silent) {
+    json["silent"].push_back({{"id", each.id.to_string()},
+                              {"name", each.name},
+                              {"was_sending", each.was_sending},
+                              {"has_guests", each.has_guests}});
+  }
   if (status.date != 0) json["date"] = status.date;
   for (const PeerId& id : status.site) json["site"].push_back(id.to_string());
   for (const StreamStatus& stream : status.streams) json["streams"].push_back(write_stream_status(stream));

@@ -81,7 +81,15 @@ Status Node::status(Instant now) const {
                 .streams_relayed = p.delivery->streams_relayed(),
                 .line = p.rates->line(now),
                 .counters = p.counters};
-  for (const Peer peer : p.mesh.members()) status.out_of_touch += p.mesh.is_out_of_touch(now, peer);
+  for (const Peer peer : p.mesh.members()) {
+    if (!p.mesh.is_out_of_touch(now, peer)) continue;
+    const Member& member = p.mesh.member(peer);
+    status.silent.push_back({member.id, member.name, member.camera || member.microphone, member.has_guests});
+  }
+  constexpr size_t kMostSilentNamed = 8;
+  status.out_of_touch = status.silent.size();
+  std::ranges::stable_partition(status.silent, &SilentMember::was_sending);
+  status.silent.resize(std::min(status.silent.size(), kMostSilentNamed));
   status.reach_unconfirmed = self.reach_unconfirmed;
   status.voices_capped = p.speakers.times_capped();
   status.links_lost = p.mesh.links_lost() + p.meeting.guests().speakers_lost;

@@ -12,6 +12,8 @@ constexpr size_t kMostEntries = 4096;
 constexpr size_t kMostSpans = 12;
 // What lasts is noted about once a second.
 constexpr Duration kShortestPause = 3s;
+// A node that has no link to a member suspects it after some 10 s.
+constexpr Duration kSilenceShowsWithin = 15s;
 
 const char* words_for(Loss loss) {
   switch (loss) {
@@ -80,6 +82,14 @@ void LossReport::Spans::add(Duration from, Duration to) {
   }
 }
 
+void LossReport::Spans::add(const Spans& others) {
+  for (const auto& [from, to] : others.spans_) add(from, to);
+}
+
+bool LossReport::Spans::is_within(Duration from, Duration to) const {
+  return spans_.empty() || (spans_.front().first >= from && spans_.back().second <= to);
+}
+
 std::string LossReport::Spans::to_string() const {
   std::string text;
   for (const auto& [from, to] : spans_)
@@ -90,10 +100,11 @@ std::string LossReport::Spans::to_string() const {
 std::optional<std::string> LossReport::note(const PeerId& source, const std::string& name, Loss loss,
                                             Duration from, Duration to) {
   from = std::max(from, Duration{});
-  all_.add(from, to);
   const bool is_nobodys = loss >= Loss::out_of_touch;
-  if (entries_.size() >= kMostEntries && !is_nobodys && !entries_.contains({source, loss}))
+  if (entries_.size() >= kMostEntries && !is_nobodys && !entries_.contains({source, loss})) {
+    unlisted_.add(from, to);
     return std::nullopt;
+  }
   Entry& entry = entries_[{source, loss}];
   entry.spans.add(from, to);
   if (!entry.words.empty()) return std::nullopt;
@@ -101,6 +112,28 @@ std::optional<std::string> LossReport::note(const PeerId& source, const std::str
              is_nobodys ? words_for(loss)
                         : fmt::format("some of what {} sends is not being recorded: {}",
                                       name.empty() ? source.to_string().substr(0, 8) : name, words_for(loss));
+}
+
+void LossReport::excuse_camera(const PeerId& source, Duration from, Duration to) {
+  for (const Loss loss : {Loss::frozen, Loss::no_pictures, Loss::missed_video}) {
+    const auto entry = entries_.find({source, loss});
+    if (entry != entries_.end() &&
+        entry->second.spans.is_within(from - kSilenceShowsWithin, to + kSilenceShowsWithin))
+      entries_.erase(entry);
+  }
+}
+
+std::string LossReport::times() const {
+  Spans all = unlisted_;
+  for (const auto& [which, entry] : entries_) {
+    if (which.second != Loss::out_of_touch) all.add(entry.spans);
+  }
+  return all.to_string();
+}
+
+std::string LossReport::doubts() const {
+  const auto entry = entries_.find({PeerId{}, Loss::out_of_touch});
+  return entry == entries_.end() ? "" : entry->second.spans.to_string();
 }
 
 std::vector<std::string> LossReport::lines() const {

@@ -53,16 +53,24 @@ class LossReport {
   std::optional<std::string> note(const PeerId& source, const std::string& name, Loss loss, Duration from,
                                   Duration to);
 
+  // That source has fallen silent, so pictures that stopped only then were no loss of this node's.
+  void excuse_camera(const PeerId& source, Duration from, Duration to);
+  void clear_doubt() { entries_.erase({PeerId{}, Loss::out_of_touch}); }
+
   // One for each source and kind.
   std::vector<std::string> lines() const;
   // Of them all, as "0:06-0:46, 12:00-12:02". Empty if nothing is lacking.
-  std::string times() const { return all_.to_string(); }
+  std::string times() const;
+  // The same for when members were out of touch, which is a loss only if they talked on.
+  std::string doubts() const;
 
  private:
   // Too many are joined across their shortest pauses, so they always cover all that was added.
   class Spans {
    public:
     void add(Duration from, Duration to);
+    void add(const Spans& others);
+    bool is_within(Duration from, Duration to) const;
     std::string to_string() const;
 
    private:
@@ -74,7 +82,7 @@ class LossReport {
   };
 
   std::map<std::pair<PeerId, Loss>, Entry> entries_;
-  Spans all_;
+  Spans unlisted_;  // for which `entries_` had no room
 };
 
 }  // namespace tidemesh::recorder

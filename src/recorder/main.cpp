@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "client/within_reach.h"
 #include "platform/output.h"
 #include "recorder/av.h"
 #include "recorder/record.h"
@@ -29,5 +30,5 @@ int main(int argc, char** argv) {
   });
   if (!done) std::fprintf(stderr, "tidemesh: %s\n", done.error().message.c_str());
   std::fflush(stdout);
-  std::_Exit(done ? 0 : 1);  // a decoder may still be at work
+  std::_Exit(done ? 0 : tidemesh::exit_code_of(done.error()));  // a decoder may still be at work
 }

@@ -4,8 +4,10 @@
 #include <thread>
 
 #include "client/client.h"
+#include "client/within_reach.h"
 #include "recorder/gaps.h"
 #include "recorder/handover.h"
+#include "recorder/silences.h"
 #include "recorder/subtitle_file.h"
 
 namespace tidemesh::recorder {
@@ -84,6 +86,8 @@ class Listener {
     return breaks;
   }
 
+  const Silences& silences() const { return silences_; }
+
  private:
   void handle(api::Welcome welcome) { self_ = welcome.id; }
   void handle(api::Frame frame) {
@@ -98,11 +102,13 @@ class Listener {
     status_at_ = api_now();
     has_links_ = status.links > 0;
     gaps_.note_status(status, watch_.cameras);
+    silences_.note_status(status_at_, status, present_);
   }
   void handle(api::MeetingState state) {
     meeting_ = std::move(state.json);
     const std::optional<Scene> scene = scene_of(meeting_, grid_);
     gaps_.note_standing(scene.has_value());
+    if (scene) present_ = scene->names;
     if (scene) subtitles_.put_hidden(scene->hidden);
     choose_scene();
   }
@@ -137,6 +143,8 @@ class Listener {
   std::string meeting_;
   ScreenWatch screen_;
   Gaps gaps_{api_now()};
+  Silences silences_;
+  std::map<PeerId, std::string> present_;
   Instant read_until_ = api_now();  // whatever is read next was sent after that
   Instant status_at_ = kLongAgo;
   bool has_links_ = false;
@@ -144,6 +152,15 @@ class Listener {
   bool has_read_all_ = false;
   Instant asked_at_ = kLongAgo;
 };
+
+LossReport settle_losses(const Recording& recording, const Silences& silences) {
+  LossReport losses = recording.losses();
+  if (!silences.leave_doubt()) losses.clear_doubt();
+  if (losses.doubts().empty()) return losses;
+  for (const Silences::Silence& each : silences.all())
+    losses.excuse_camera(each.member.id, recording.length(each.from), recording.length(each.to));
+  return losses;
+}
 
 }  // namespace
 
@@ -186,16 +203,20 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
   const Result<> written = writing.get();
   const Result<> subtitled = subtitles.finish(recording);
   for (const Lack& lack : last) recording.note_loss(lack);
-  for (const std::string& line : recording.losses().lines())
-    std::fprintf(stderr, "tidemesh: %s\n", line.c_str());
+  const LossReport losses = settle_losses(recording, listener.silences());
+  for (const std::string& line : losses.lines()) std::fprintf(stderr, "tidemesh: %s\n", line.c_str());
   return written.and_then([&]() -> Result<> {
     const Duration length = recording.length(end);
     const std::string saved =
         fmt::format("{} holds {} min {} s", options.file.native(), length / 1min, length % 1min / 1s);
     if (!listening) return fail("the node stopped, and so did the recording; {}", saved);
     fmt::print("{}.\n", saved);
-    const std::string times = recording.losses().times();
-    return times.empty() ? subtitled : fail("the file lacks some of the meeting, at {}", times);
+    if (const std::string times = losses.times(); !times.empty())
+      return fail("the file lacks some of the meeting, at {}", times);
+    if (!subtitled || losses.doubts().empty()) return subtitled;
+    const std::string absent = listener.silences().names_of_the_absent();
+    return fail("{}, but members fell silent at {}, and may have talked on beyond a cut{}", kWithinReach,
+                losses.doubts(), absent.empty() ? "" : "; not back by the end: " + absent);
   });
 }
 

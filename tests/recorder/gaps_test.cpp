@@ -135,6 +135,19 @@ TEST(TheReportOfLosses, SaysWhenEachWasThoughItWarnsOnlyOnce) {
   EXPECT_EQ(report.times(), "0:00-0:21, 55:00-1:05:00");
 }
 
+TEST(TheReportOfLosses, KeepsADoubtAndTheCameraOfOneWhoFellSilentApartFromLosses) {
+  LossReport report;
+  report.note({}, "", Loss::out_of_touch, 60s, 80s);
+  report.note(kAda, "Ada", Loss::no_pictures, 52s, 80s);
+  report.excuse_camera(kAda, 60s, 80s);
+  EXPECT_EQ(report.times(), "");
+  EXPECT_EQ(report.doubts(), "1:00-1:21");
+  report.note(kAda, "Ada", Loss::missed_speech, 60s, 61s);
+  report.note(kAda, "Ada", Loss::frozen, 5s, 6s);
+  report.excuse_camera(kAda, 60s, 80s);
+  EXPECT_EQ(report.times(), "0:05-0:07, 1:00-1:02");
+}
+
 class SilentCamera : public testing::Test {
  protected:
   SilentCamera() { gaps.note_scene(scene); }

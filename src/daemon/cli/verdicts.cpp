@@ -5,13 +5,6 @@
 #include "platform/output.h"
 
 namespace tidemesh {
-namespace {
-
-constexpr std::string_view kWithinReach = "this is all that is within reach";
-constexpr int kFailed = 1;
-constexpr int kButForSilent = 3;
-
-}  // namespace
 
 Result<> conclude_by(const nlohmann::json& answer, std::string_view what) {
   const std::string verdict = answer.value("verdict", "");
@@ -28,9 +21,5 @@ Result<> conclude_by(const nlohmann::json& answer, std::string_view what) {
   if (verdict == "but_for_silent") return fail("{}, but the {} may have more: {}", kWithinReach, what, why);
   return fail("this may be only a part of the {}: {}", what, why);
 }
-
-bool is_whole_but_for_silent(const Error& error) { return error.message.starts_with(kWithinReach); }
-
-int exit_code_of(const Error& error) { return is_whole_but_for_silent(error) ? kButForSilent : kFailed; }
 
 }  // namespace tidemesh

@@ -6,12 +6,14 @@ const LOOK_MS = 500;
 const COMPLAINT_SHOWN_MS = 15_000;
 // How the recorder begins to fail when it has written its file to the end.
 const LACKS = "the file lacks";
+const WITHIN_REACH = "this is all that is within reach";
 
 const WORDS = {
   started: (file: string): string => t("Recording to {file}. Everybody can see that you do.", { file }),
   marred: (file: string): string =>
     t("Recording to {file}. Some of the call may be missing from it.", { file }),
   saved: (file: string): string => t("The recording is saved as {file}.", { file }),
+  butForSilent: (): string => t("It has nothing from members while they were out of touch."),
   failed: (file: string, why: string): string =>
     t("The recording has broken off{reason}. Anything that it had is in {file}.", {
       reason: why && ": " + fromNode(why),
@@ -75,6 +77,8 @@ export class Recorder {
     else if (on) this.told = { tone: "good", text: () => WORDS.started(file) };
     else if (failed && complaint.startsWith(LACKS))
       this.told = { tone: "warn", text: () => `${WORDS.saved(file)} ${WORDS.complains(complaint)}` };
+    else if (failed && complaint.startsWith(WITHIN_REACH))
+      this.told = { tone: "good", text: () => `${WORDS.saved(file)} ${WORDS.butForSilent()}` };
     // A node that has been restarted knows of no file.
     else if (failed || (this.on && !file))
       this.told = { tone: "warn", text: () => WORDS.failed(lastFile, complaint) };

@@ -74,6 +74,8 @@ export const notices = {
   "The recording is saved as {file}.": "La grabación se guardó como {file}.",
   "The recording has broken off{reason}. Anything that it had is in {file}.":
     "La grabación se interrumpió{reason}. Lo grabado está en {file}.",
+  "It has nothing from members while they were out of touch.":
+    "No tiene nada de los miembros mientras estuvieron sin contacto.",
   "The recording: {why}.": "La grabación: {why}.",
   "Tidemesh cannot record: {why}.": "Tidemesh no puede grabar: {why}.",
 } as const;
