@@ -91,6 +91,9 @@ class Node {
   // The track must be on. `handed_at`, at or before `now`, is where the frame's deadline runs from.
   Result<FrameNumber> publish(Instant now, Instant handed_at, Track track, const FrameInfo& info,
                               ByteView data);
+  // So much of its user's speech may have been lost before it came here. Listeners count it as missed once a
+  // frame follows. False if the meeting would not have heard it.
+  bool skip_speech(uint32_t frames);
   void watch(Instant now, Watch watch);
   void request_key_frame(Instant now, const PeerId& source);
   void set_cap(Instant now, std::optional<Rate> cap);

@@ -71,6 +71,13 @@ void Node::set_speech_level(Instant now, AudioLevel level) {
   parts_->voices.set_level(now, parts_->mesh.self().run, level);
 }
 
+bool Node::skip_speech(uint32_t frames) {
+  OwnTrack& speech = parts_->track(Track::speech);
+  if (!speech.sent || parts_->voices.is_held(parts_->mesh.self().run)) return false;
+  speech.skip(frames);
+  return true;
+}
+
 Result<FrameNumber> Node::publish(Instant now, Instant handed_at, Track track, const FrameInfo& info,
                                   ByteView data) {
   Parts& p = *parts_;

@@ -72,5 +72,54 @@ TEST(ARecorder, DoesNotLeaveOldSubtitlesBesideANewFilm) {
       1);
 }
 
+class ARecorderAmongThree : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(eventually([&] { return host.status().links == 2; }));
+    recorder.emplace(
+        fmt::format("tidemesh record {} --height 360 --state {}", folder / "a.mp4", host.state()));
+    ASSERT_TRUE(eventually([&] { return !recorder->out().empty(); })) << recorder->err();
+  }
+  bool comes_to_say(const char* words) {
+    return eventually([&] { return recorder->err().find(words) != std::string::npos; });
+  }
+  int stop_recording() {
+    recorder->signal(SIGINT);
+    return recorder->wait();
+  }
+
+  const ScratchFolder folder;
+  const RunningNode host{kHost + kLocal, folder / "host"};
+  const RunningNode other{"tidemesh join " + host.invitation() + kLocal, folder / "other"};
+  const RunningNode bo{"tidemesh join --name Bo " + host.invitation() + kLocal, folder / "bo"};
+  std::optional<Process> recorder;
+};
+
+TEST_F(ARecorderAmongThree, NamesAListenerWhoHasCrashedAndCallsThatNoLoss) {
+  bo.signal(SIGKILL);
+  ASSERT_TRUE(comes_to_say("lost touch"));
+  EXPECT_EQ(stop_recording(), 3) << recorder->err();
+  EXPECT_THAT(recorder->err(), testing::EndsWith("not back by the end: Bo\n"));
+}
+
+TEST_F(ARecorderAmongThree, FailsIfAPageFreezesWithItsMicrophoneOn) {
+  Client page = bo.connect();
+  page.send(api::SetMicrophone{true});
+  page.send(Playback{});
+  EXPECT_TRUE(comes_to_say("some of what Bo sends is not being recorded: their speech")) << recorder->err();
+  EXPECT_EQ(stop_recording(), 1);
+}
+
+TEST_F(ARecorderAmongThree, ButNotIfItsUserOrAFeedOnlySaysNothing) {
+  Client page = bo.connect();
+  page.send(api::SetMicrophone{true});
+  page.send(Playback{});
+  Client feed = other.connect();
+  feed.send(api::SetMicrophone{true});
+  for (int count = 0; count < 50; ++count, std::this_thread::sleep_for(100ms)) page.send(api::GetClock{});
+  page.send(api::SetMicrophone{false});
+  EXPECT_EQ(stop_recording(), 0) << recorder->err();
+}
+
 }  // namespace
 }  // namespace tidemesh

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "daemon/api/hub.h"
+#include "media/opus.h"
 #include "overview/overseer.h"
 #include "session/local_guests.h"
 #include "session/overview_json.h"
@@ -30,6 +31,9 @@ constexpr Duration kMaxClockLead = 10s;
 // A page that is well speaks every 2 s.
 constexpr Duration kPlayerSpeaksWithin = 5s;
 constexpr Duration kFrozenPlayerIsNotedEvery = 500ms;
+// It asks for the clock twice a second, or at least once while it is hidden and its microphone is on.
+constexpr Duration kSpeakerFreezesAfter = 2s;
+constexpr Duration kSpeechFrame = 20ms;
 constexpr uint16_t kAllFramesOfAReading = 1000;
 
 size_t room_for(StreamId stream) { return is_picture(stream) ? kStalledBytes : kStalledForSpeechBytes; }
@@ -60,6 +64,7 @@ ApiSession::~ApiSession() {
 
 void ApiSession::feed(ByteView bytes) {
   if (ended_) return;
+  heard_until_ = hub_.host().now();
   input_.append(bytes);
   while (const std::optional<ByteView> message = ended_ ? std::nullopt : input_.next())
     handle_message(*message);
@@ -322,6 +327,24 @@ void ApiSession::notice_frozen_player() {
     hub_.node().overseer().note_playback({.dropped = kAllFramesOfAReading, .lag_ms = 1000});
 }
 
+// Silence sends nothing, so nobody else could tell a page that is frozen from a user who says nothing.
+void ApiSession::notice_frozen_speaker() {
+  const Instant now = hub_.host().now();
+  // If it is this node that has not run, what the page has sent is yet to be read.
+  if (now > std::exchange(flushed_at_, now) + kSpeakerFreezesAfter) heard_until_ = now;
+  if (playback_due_ == kNever || !hub_.publishes(*this, Track::speech) ||
+      now < heard_until_ + kSpeakerFreezesAfter)
+    return;
+  const auto frames = static_cast<uint32_t>((now - std::exchange(heard_until_, now)) / kSpeechFrame);
+  if (!hub_.check_caught_up() || !hub_.node().skip_speech(frames)) return;
+  const api::Publish silence{
+      .track = Track::speech, .info = {.key = true, .codec = Codec::opus}, .data = media::kOpusSilence};
+  if (const Result<FrameNumber> number =
+          hub_.node().publish(now, now, silence.track, silence.info, silence.data))
+    hub_.echo(*this, silence, now, *number);
+  hub_.host().on_request();
+}
+
 Result<> ApiSession::handle(const api::GetOverview& request) {
   return answer_overview(hub_.host().now(), hub_.node(), hub_.node().id(), request)
       .and_then([this](const api::Overview& overview) { return reply(overview); });
@@ -437,6 +460,7 @@ bool ApiSession::stalled() const { return output_.size() >= kStalledBytes; }
 
 void ApiSession::flush() {
   notice_frozen_player();
+  notice_frozen_speaker();
   release_frames();
   give_answers();
   give_invitations();

@@ -102,6 +102,7 @@ class ApiSession {
   void give_answers();
   void give_invitations();
   void notice_frozen_player();
+  void notice_frozen_speaker();
   void go_on_with_files();
   void pass_on(const PlayFrame& frame);
   void pass_on(const MissedFrames& missed);
@@ -119,7 +120,9 @@ class ApiSession {
   bool ended_ = false;
   std::optional<Watch> watch_;  // a client that has sent none is sent no frames, not even speech
   Rate thumbnail_;
-  Instant playback_due_ = kNever;                           // once the client has said how well it plays
+  Instant playback_due_ = kNever;   // once the client has said how well it plays
+  Instant heard_until_ = kLongAgo;  // later speech is neither here nor counted as missed
+  Instant flushed_at_ = kLongAgo;
   std::optional<sound::SpeechMeter> meter_{std::in_place};  // until the client gives a level itself
   std::optional<Browsing> browsing_;
   Outline outline_;

@@ -174,7 +174,15 @@ export class OwnMedia {
       if (this.announced.audible) this.node.setSpeechLevel(db);
     };
     const isOnFieldLine = (): boolean => this.node.isBridged;
-    this.speech = track && new SpeechSender(track, (frame) => this.publish(frame), sendLevel, isOnFieldLine);
+    this.speech =
+      track &&
+      new SpeechSender(
+        track,
+        (frame) => this.publish(frame),
+        sendLevel,
+        isOnFieldLine,
+        () => this.node.noteListening(),
+      );
     remember("microphone", wanted);
     remember("microphoneDevice", device);
     this.announce();

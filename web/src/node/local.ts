@@ -29,6 +29,7 @@ export class LocalConnection extends Connection {
   private firstMeeting: string | undefined;
   private abandoned = false;
   private socket!: WebSocket;
+  private polledAt = 0;
   private clock = new NodeClock();
   private clockAsked: Reading[] = [];
   /** Told what their actions gave, or null if they were not done, in the order asked. */
@@ -84,6 +85,11 @@ export class LocalConnection extends Connection {
     this.send(request.publish(frame, now - frame.capturedAt, this.clock.nodeNow(now)));
   }
 
+  /** A hidden page's timers may run only once a minute, and its node would take it for frozen. */
+  override noteListening(): void {
+    if (performance.now() - this.polledAt > 2 * POLL_MS) this.poll();
+  }
+
   protected send(message: Uint8Array<ArrayBuffer>): void {
     if (this.connected && this.socket.readyState === WebSocket.OPEN) this.socket.send(message);
   }
@@ -124,6 +130,7 @@ export class LocalConnection extends Connection {
   }
 
   private poll(): void {
+    this.polledAt = performance.now();
     if (this.socket.readyState !== WebSocket.OPEN || this.clockAsked.length >= MAX_UNANSWERED) return;
     this.clockAsked.push(readClocks());
     // In this order, so that the meeting is known before the clock lets anything be sent.
