@@ -10,11 +10,13 @@
 #include "media/rtp_writer.h"
 #include "platform/clock.h"
 #include "platform/process.h"
+#include "platform/stand_in.h"
 
 namespace tidemesh::media {
 namespace {
 
 constexpr Duration kReportInterval = 1s;
+constexpr Duration kPauseShowsAfter = 3s;
 
 Result<Sink::Outcome> write_out(const void* data, size_t size) {
   if (std::fwrite(data, 1, size, stdout) == size && std::fflush(stdout) == 0) return Sink::Outcome::taken;
@@ -61,7 +63,19 @@ class RtpSink final : public Sink {
     return outlet.send(frame, captured, *origin_, outlets_.contains(Track::video));
   }
 
+  // Call it once all tracks are added. A reader would give up while this program is paused.
+  void keep_reader_waiting() {
+    stand_in_ = StandIn::start(kPauseShowsAfter, [this] {
+      constexpr std::array<uint8_t, 8> kEmptyReport{0x80, 201, 0, 1};  // a receiver's, by RFC 3550
+      for (const auto& [track, outlet] : outlets_) {
+        if (Result<LoopbackSocket> reports = LoopbackSocket::sending_to(outlet.track.port + 1))
+          reports->send(kEmptyReport);
+      }
+    });
+  }
+
   void tend() override {
+    if (stand_in_) stand_in_->show_life();
     for (auto& [track, outlet] : outlets_) {
       if (!outlet.writer) continue;
       // A reader that has gone shows at the next frame.
@@ -113,6 +127,7 @@ class RtpSink final : public Sink {
 
   std::map<Track, Outlet> outlets_;
   std::optional<Instant> origin_;
+  std::unique_ptr<StandIn> stand_in_;
 };
 
 }  // namespace
@@ -129,6 +144,7 @@ Result<std::unique_ptr<Sink>> make_rtp_sink(std::optional<uint16_t> video_port,
     if (!port) continue;
     if (const Result<> added = sink->add(track, *port); !added) return tl::unexpected{added.error()};
   }
+  sink->keep_reader_waiting();
   return sink;
 }
 
