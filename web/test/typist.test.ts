@@ -69,3 +69,16 @@ void test("lines that a node has shown are offered again to the next, unless tha
     ["Two"],
   );
 });
+
+void test("a new line does not wait behind those that are only offered again", () => {
+  const typist = new Typist(0);
+  for (let line = 1; line <= 150; line++) {
+    typist.write(line * 1000, "old", "", true);
+    const shown = typist.due(line * 1000).map((each) => ({ ...each, order: "", time: 0 }));
+    typist.confirm(shown, true);
+  }
+  typist.doubt(151_000);
+  typist.write(155_000, "new", "", true);
+  assert.equal(typist.due(155_000)[0]!.text, "new");
+  assert.equal(typist.rest(155_000)[0]!.text, "new");
+});

@@ -77,7 +77,7 @@ export class Typist {
   }
 
   due(now: number): CaptionAction[] {
-    const lines = [...this.unconfirmed.values()].filter(
+    const lines = this.inTurn.filter(
       ({ begunAt, sentAt }) => begunAt <= now && now - sentAt >= REPEAT_AFTER_MS,
     );
     return lines.slice(0, AT_ONCE).map((each) => send(now, each));
@@ -85,8 +85,9 @@ export class Typist {
 
   /** For a captioner who is leaving: no line waits for its turn. */
   rest(now: number): CaptionAction[] {
-    const lines = [...this.unconfirmed.values()].slice(0, LONGEST_BURST);
-    return lines.map((each) => send(Math.max(now, lines.at(-1)!.begunAt, each.begunAt), each));
+    const lines = this.inTurn.slice(0, LONGEST_BURST);
+    const latest = Math.max(now, ...lines.map(({ begunAt }) => begunAt));
+    return lines.map((each) => send(latest, each));
   }
 
   /** While fewer than three other members have some of its lines, it keeps them all. */
@@ -123,6 +124,11 @@ export class Typist {
     return tooOld;
   }
 
+  /** Those that no node has ever shown come first. */
+  private get inTurn(): Unconfirmed[] {
+    return [...this.unconfirmed.values()].sort((a, b) => Number(!!a.wasShown) - Number(!!b.wasShown));
+  }
+
   private revise(now: number, typed: string, speaker: string, done: boolean): void {
     const text = asTyped(typed);
     if (!text && !this.open) return;
@@ -132,7 +138,12 @@ export class Typist {
       begunAt: (this.lastBegunAt = Math.max(now, this.lastBegunAt + APART_MS)),
     };
     // A line that has been saved is corrected only by another saved one.
-    const version = { ...this.open, text, done: done || this.open.line === this.lastEnded?.line, sentAt: -Infinity };
+    const version = {
+      ...this.open,
+      text,
+      done: done || this.open.line === this.lastEnded?.line,
+      sentAt: -Infinity,
+    };
     this.unconfirmed.set(version.line, version);
     this.openText = text;
     if (done) [this.open, this.lastEnded] = [null, version];
