@@ -1,8 +1,8 @@
 // Each disk operation of a start and of a short call fails in turn, on a new folder and on those that earlier
 // versions wrote. Afterwards the folder has all that it had, and all that was confirmed.
 
-#include <future>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "client/files.h"
 #include "daemon/old_call.h"
@@ -15,11 +15,13 @@ using Json = nlohmann::json;
 using testing::HasSubstr;
 
 constexpr int kDrillsAtOnce = 12;  // they mostly wait for a node to find that it is alone
+constexpr int kParts = 3;          // each test takes every third step
 const std::string kFile = "The ford is safe.";
 
 struct Fault {
   std::string version;  // empty for a new folder
   std::string kind;
+  int part;
 };
 
 class Drill {
@@ -37,7 +39,9 @@ class Drill {
     const auto has_ended = [&] {
       return read_file(fmt::format("/proc/{}/stat", node.pid())).find(") Z") != std::string::npos;
     };
-    EXPECT_TRUE(eventually([&] { return has_ended() || Client::connect(socket_in(state_)); }));
+    const auto has_no_socket = [&] { return node.err().find("there is no room for") != std::string::npos; };
+    EXPECT_TRUE(
+        eventually([&] { return has_ended() || has_no_socket() || Client::connect(socket_in(state_)); }));
     if (Result<Client> client = Client::connect(socket_in(state_))) hold_call(*client);
     node.signal(SIGKILL);
     const int exit_code = node.wait();
@@ -47,8 +51,8 @@ class Drill {
       refusals_.push_back(node.err());
     }
     for (const std::string& refusal : fault_.kind == "kill" ? std::vector<std::string>{} : refusals_)
-      EXPECT_THAT(refusal,
-                  testing::ContainsRegex(fault_.kind == "full" ? "No space|is full" : "Input/output error"));
+      EXPECT_THAT(refusal, testing::ContainsRegex(fault_.kind == "full" ? "No space|is (too )?full"
+                                                                        : "Input/output error"));
     expect_all_kept();
     return node.err().find("FAULT") != std::string::npos;
   }
@@ -63,7 +67,7 @@ class Drill {
       return done || done.error().message.find("in a moment") == std::string::npos;
     }));
     if (done || (fault_.kind == "error" && done.error().message.find("keeps trying") != std::string::npos))
-      due_.emplace(command, words);
+      due_[command].push_back(words);
     if (!done) refusals_.push_back(done.error().message);
     return done ? Json::parse(done->json) : Json::object();
   }
@@ -76,8 +80,8 @@ class Drill {
     const Json asked =
         act(client, {{"do", "ask"}, {"text", "By boat?"}, {"choices", {"Sail", "Walk"}}}, "vote", "By boat?");
     if (asked.contains("id")) {
-      due_.emplace("chair show --json", R"("organiser":true)");
-      due_.emplace("status --json", self);
+      due_["chair show --json"].emplace_back(R"("organiser":true)");
+      due_["status --json"].push_back(self);
       act(client, {{"do", "vote"}, {"question", asked["id"]}, {"choice", "Sail"}}, "vote",
           "Sail  (your vote");
     }
@@ -98,9 +102,10 @@ class Drill {
 
   void expect_all_kept() const {
     const RunningNode node{"tidemesh host" + kLocal, state_};
-    for (const auto& [command, words] : due_) {
-      output_of("chair", state_);  // which waits until the node is in
-      EXPECT_THAT(output_of(command, state_), HasSubstr(words));
+    if (!due_.empty()) output_of("chair", state_);  // which waits until the node is in
+    for (const auto& [command, all_words] : due_) {
+      const std::string output = output_of(command, state_);
+      for (const std::string& words : all_words) EXPECT_THAT(output, HasSubstr(words));
     }
     if (!fault_.version.empty()) expect_record_of(old_call(fault_.version), state_);
   }
@@ -109,33 +114,37 @@ class Drill {
   int step_;
   ScratchFolder scratch_;
   std::string state_ = scratch_ / "node";
-  std::multimap<std::string, std::string> due_;
+  std::map<std::string, std::vector<std::string>> due_;
   std::vector<std::string> refusals_;
 };
 
 using EachDiskOperation = testing::TestWithParam<Fault>;
 
 TEST_P(EachDiskOperation, CanFailWithNoLoss) {
-  int steps = 0;
-  for (bool has_more = true; has_more;) {
-    std::vector<std::future<bool>> drills(kDrillsAtOnce);
-    for (auto& drill : drills)
-      drill = std::async(std::launch::async, [step = ++steps] { return Drill{GetParam(), step}.play(); });
-    for (auto& drill : drills) has_more = drill.get();
+  std::atomic<int> begun = 0;
+  std::atomic<int> failed = 0;
+  std::vector<std::jthread> players(kDrillsAtOnce);
+  for (std::jthread& player : players) {
+    player = std::jthread{[&] {
+      while (Drill{GetParam(), GetParam().part + kParts * begun++}.play()) ++failed;
+    }};
   }
-  EXPECT_GT(steps, kDrillsAtOnce);
+  players.clear();
+  EXPECT_GT(failed * kParts, kDrillsAtOnce);
 }
 
 std::vector<Fault> all_faults() {
   std::vector<Fault> faults;
   for (const char* version : {"", "0.1.0", "0.2.0", "561f9996"}) {
-    for (const char* kind : {"error", "kill", "full"}) faults.push_back({version, kind});
+    for (const char* kind : {"error", "kill", "full"}) {
+      for (int part = 1; part <= kParts; ++part) faults.push_back({version, kind, part});
+    }
   }
   return faults;
 }
 
 void PrintTo(const Fault& fault, std::ostream* out) {  // NOLINT(readability-identifier-naming): GoogleTest's
-  *out << (fault.version.empty() ? "new" : fault.version) << '-' << fault.kind;
+  *out << (fault.version.empty() ? "new" : fault.version) << '-' << fault.kind << '-' << fault.part;
 }
 
 INSTANTIATE_TEST_SUITE_P(Folders, EachDiskOperation, testing::ValuesIn(all_faults()));

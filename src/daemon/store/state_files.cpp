@@ -52,4 +52,22 @@ Records read_records(const std::filesystem::path& path) {
   return read_part(file, 0, std::min<uintmax_t>(size, 8 * StateFolder::kLongestLogBytes));
 }
 
+Result<std::vector<std::filesystem::path>> files_in(const std::filesystem::path& folder) {
+  std::vector<std::filesystem::path> files;
+  const auto list = [&] {
+    files.clear();
+    std::error_code error;
+    for (std::filesystem::directory_iterator next{folder, error}; !error && next != end(next);
+         next.increment(error))
+      files.push_back(next->path());
+    const bool is_absent =
+        error == std::errc::no_such_file_or_directory || error == std::errc::not_a_directory;
+    return is_absent ? std::error_code{} : error;
+  };
+  const auto is_final = [](std::error_code error) { return !error || error == std::errc::permission_denied; };
+  if (const std::error_code error = patiently(list, is_final))
+    return fail("cannot read {} ({})", folder.string(), error.message());
+  return files;
+}
+
 }  // namespace tidemesh

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/random.h"
+#include "base/result.h"
 #include "base/time.h"
 #include "wire/invitation.h"
 
@@ -33,6 +34,9 @@ auto patiently(const Read& read, const auto& has_succeeded) {
     std::this_thread::sleep_for(100ms);
   }
 }
+
+// None if there is no such folder.
+Result<std::vector<std::filesystem::path>> files_in(const std::filesystem::path& folder);
 
 struct Records {
   Bytes bytes;  // zeros where they could not be read

@@ -6,6 +6,8 @@
 #include <regex>
 #include <vector>
 
+#include "daemon/store/state_files.h"
+
 namespace tidemesh {
 namespace {
 
@@ -24,9 +26,9 @@ bool is_stored(const std::string& name) {
 
 std::vector<std::string> files_to_move(const fs::path& state) {
   std::vector<std::string> names;
-  std::error_code ignored;
-  for (const fs::directory_entry& file : fs::directory_iterator{state, ignored}) {
-    if (const std::string name = file.path().filename().string(); is_stored(name)) names.push_back(name);
+  // check_one_store() tells of a folder that cannot be read.
+  for (const fs::path& file : files_in(state).value_or(std::vector<fs::path>{})) {
+    if (const std::string name = file.filename().string(); is_stored(name)) names.push_back(name);
   }
   // An old program that is started half-way must not be this member, with some of its orders gone.
   std::ranges::sort(names, {}, [](const std::string& name) {
@@ -41,10 +43,14 @@ bool is_there(const fs::path& path) {
 }
 
 // A start that fails leaves an empty one.
-bool has_store(const fs::path& state) {
-  std::error_code unreadable;
-  return is_there(state / kStore) && !fs::is_empty(state / kStore, unreadable);
+bool may_have_files(const fs::path& folder) {
+  std::error_code ignored;
+  if (!fs::is_directory(folder, ignored)) return is_there(folder);
+  const Result<std::vector<fs::path>> files = files_in(folder);
+  return !files || !files->empty();
 }
+
+bool has_store(const fs::path& state) { return may_have_files(state / kStore); }
 
 }  // namespace
 
@@ -72,6 +78,10 @@ Result<> move_into_store(const fs::path& state, Folder& top) {
 }
 
 Result<> check_one_store(const fs::path& state) {
+  for (const fs::path& folder : {state, state / kStore}) {
+    if (const Result<std::vector<fs::path>> files = files_in(folder); !files)
+      return tl::unexpected{files.error()};
+  }
   if (!has_store(state)) return {};
   const auto is_of_a_meeting = [](const std::string& name) { return name.starts_with("meeting"); };
   if (std::ranges::none_of(files_to_move(state), is_of_a_meeting) &&
@@ -88,7 +98,7 @@ fs::path store_of(const fs::path& state) {
   if (Folder top = Folder::look_at(state); is_there(state / kHalfMoved) && top.try_lock())
     std::ignore = move_into_store(state, top);
   if (has_store(state)) return state / kStore;
-  if (is_there(state / kHalfMoved) && !fs::is_empty(state / kHalfMoved)) return state / kHalfMoved;
+  if (may_have_files(state / kHalfMoved)) return state / kHalfMoved;
   return files_to_move(state).empty() ? state / kStore : state;
 }
 

@@ -13,7 +13,7 @@
 // For LD_PRELOAD. It counts the operations on the files in the folder FAIL_IN, from 1. FAIL_AS says what
 // happens at number FAIL_AT, which is then named on standard error:
 //   error  that one fails
-//   kill   the process dies
+//   kill   the process dies. Reading is not counted, since it leaves the folder as it was.
 //   full   it fails, and so does all that needs room after it. Nothing else is counted.
 // Each write in that folder begins WRITE_MS late.
 namespace {
@@ -42,6 +42,7 @@ bool fails(const std::string& operation, const std::string& path, bool needs_roo
   static std::atomic<int> count = 0;
   const std::string fault = setting("FAIL_AS");
   if (fault.empty() || !is_watched(path) || (fault == "full" && !needs_room)) return false;
+  if (fault == "kill" && !needs_room && operation != "sync") return false;
   const int number = ++count;
   const int chosen = std::stoi(setting("FAIL_AT"));
   if (number < chosen || (number > chosen && fault != "full")) return false;
