@@ -3,8 +3,8 @@ import type { Vote } from "../node/votes";
 import { isolated } from "../text";
 import { live, t } from "../words";
 import { confirm } from "./confirm";
-import { describeCopies } from "./copies";
 import { button, element, nameElement, setAttribute, setHidden, setText } from "./dom";
+import { describeOwn, isSending, type Press } from "./own_vote";
 
 function doubtsAbout({ late, outOfReach, disputed = [], unchecked, void: isVoid }: Vote): string[] {
   const names =
@@ -31,8 +31,7 @@ export class VoteCard {
   private readonly sum = element("p", "quiet");
   private readonly own = element("p");
   private readonly close: HTMLButtonElement;
-  /** The user's last press, until it is known to be counted. */
-  private pressed: { place: number; isAnswered: boolean; isTaken: boolean } | null = null;
+  private pressed: Press | null = null;
   private isClosing = false;
 
   constructor(
@@ -82,37 +81,15 @@ export class VoteCard {
       this.isClosing && !closed && t("Waiting for the votes that are on their way…"),
     ];
     setText(this.sum, sentences.filter(Boolean).join(" "));
-    setText(this.own, this.describeOwn(vote));
+    setText(this.own, describeOwn(vote, this.pressed, !!this.meeting.state.votesComplete));
     setHidden(this.close, (!!closed && !vote.void) || !this.meeting.state.chair);
-  }
-
-  /** The answer to a press can come before the state that shows it. */
-  private get isSending(): boolean {
-    return !!this.pressed && (!this.pressed.isAnswered || this.pressed.isTaken);
-  }
-
-  private describeOwn({ own, closed, lacksLatest }: Vote): string {
-    const isRepeated = lacksLatest && !own?.final && !(closed && this.meeting.state.votesComplete);
-    if (this.isSending || own?.state === "saving" || isRepeated) return t("Sending…");
-    if (own?.state === "late") return t("Your vote came too late. It is not counted.");
-    if (own?.state === "removed") return t("Your vote is not counted, because of a removal.");
-    if (own?.lateChoice !== undefined) return t("Your change came too late, so your earlier vote stands.");
-    if (lacksLatest || (this.pressed && this.pressed.place !== own?.choice))
-      return t(own ? "Your change was not taken, so your earlier vote stands." : "Your vote was not taken.");
-    if (!own) return "";
-    if (closed) return t("Your vote is counted.");
-    const change = t(
-      own.final ? "You have changed it as often as one can." : "You can change it until the close.",
-    );
-    const taken = t("Taken. Your vote is counted if it reaches the chair by the close.");
-    return [taken, change, describeCopies(own.copies)].filter(Boolean).join(" ");
   }
 
   private async vote(question: string, choice: string, place: number): Promise<void> {
     // Each voter has only so many ballots.
     const vote = this.meeting.state.votes?.find(({ id }) => id === question);
     const standing = vote?.lacksLatest || this.pressed ? undefined : vote?.own?.choice;
-    if (place === (this.isSending ? this.pressed!.place : standing)) return;
+    if (place === (isSending(this.pressed) ? this.pressed!.place : standing)) return;
     const press = (this.pressed = { place, isAnswered: false as boolean, isTaken: false as boolean });
     this.meeting.changed.raise();
     const isTaken = await this.meeting.node.insist(

@@ -46,6 +46,7 @@ export const votes = {
   "Waiting for the votes that are on their way…": "Esperando los votos que están en camino…",
   "Close it all the same?": "¿Cerrarla de todos modos?",
   "Votes that have not come will not count.": "Los votos que no hayan llegado no contarán.",
+  "It is not known here yet whether your vote is counted.": "Aquí aún no se sabe si su voto se ha contado.",
   "Your vote was not taken.": "Su voto no se aceptó.",
   "Your change was not taken, so your earlier vote stands.":
     "Su cambio no se aceptó, así que vale su voto anterior.",
