@@ -33,6 +33,8 @@ class Folder {
   std::optional<size_t> append(const std::string& name, std::string_view contents);
   // For a file that a process may have died in writing: what can be read of it is then on the disk too.
   void sync(const std::string& name) const;
+  // For a file that is never changed: a number that a copy of it would not have. Zero if it is unknown.
+  uint64_t mark_of(const std::string& name) const;
   bool rename(const std::string& name, const std::string& to);
   void remove(const std::string& name);
   const std::string& why_not() const { return why_not_; }

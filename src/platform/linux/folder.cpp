@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <chrono>
 #include <cstring>
 #include <vector>
 
@@ -148,6 +149,15 @@ void Folder::sync(const std::string& name) const {
     fdatasync(file.get());
     sync_folder(handle_->get());
   }
+}
+
+// No program can set the time of a change of status.
+uint64_t Folder::mark_of(const std::string& name) const {
+  struct stat about {};
+  if (fstatat(handle_->get(), name.c_str(), &about, 0) != 0) return 0;
+  const auto changed =
+      std::chrono::seconds{about.st_ctim.tv_sec} + std::chrono::nanoseconds{about.st_ctim.tv_nsec};
+  return static_cast<uint64_t>(changed.count());
 }
 
 bool Folder::rename(const std::string& name, const std::string& to) {

@@ -167,6 +167,13 @@ void Folder::sync(const std::string& name) const {
     FlushFileBuffers(file.get());
 }
 
+// A copy keeps the times of writing and of change, and is created anew.
+uint64_t Folder::mark_of(const std::string& name) const {
+  WIN32_FILE_ATTRIBUTE_DATA about{};
+  if (!GetFileAttributesExW((handle_->path / name).c_str(), GetFileExInfoStandard, &about)) return 0;
+  return uint64_t{about.ftCreationTime.dwHighDateTime} << 32 | about.ftCreationTime.dwLowDateTime;
+}
+
 bool Folder::rename(const std::string& name, const std::string& to) {
   return note(move_file(handle_->path / name, handle_->path / to));
 }
