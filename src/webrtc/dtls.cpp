@@ -1,5 +1,6 @@
 #include "webrtc/dtls.h"
 
+#include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
@@ -62,7 +63,8 @@ Key fingerprint_of(const X509* certificate) {
 
 }  // namespace
 
-Certificate::Certificate(const Seed& meeting_secret) : context_(SSL_CTX_new(DTLS_method()), SSL_CTX_free) {
+Certificate::Certificate(const Seed& meeting_secret, Name name)
+    : context_(SSL_CTX_new(DTLS_method()), SSL_CTX_free) {
   Key scalar = derive_key(meeting_secret, "tidemesh 1 dtls");
   scalar[0] &= 0x7f;  // below the order of P-256
   const Bytes secret = between(kBeforeScalar, scalar, kAfterScalar);
@@ -73,7 +75,13 @@ Certificate::Certificate(const Seed& meeting_secret) : context_(SSL_CTX_new(DTLS
   Bytes shown(static_cast<size_t>(i2d_PUBKEY(key.get(), nullptr)));
   uint8_t* to = shown.data();
   i2d_PUBKEY(key.get(), &to);
-  const Bytes der = between(kBeforeKey, shown, kAfterKey);
+  Bytes der = between(kBeforeKey, shown, kAfterKey);
+  if (name == Name::own) {
+    constexpr std::string_view kCommonName = "tidemesh";
+    const std::string own =
+        fmt::format("{:02x}", fmt::join(ByteView{shown}.last(kCommonName.size() / 2), ""));
+    while (const auto place = std::ranges::search(der, kCommonName)) std::ranges::copy(own, place.begin());
+  }
 
   SSL_CTX* context = context_.get();
   TM_CHECK(SSL_CTX_use_certificate_ASN1(context, static_cast<int>(der.size()), der.data()) == 1);

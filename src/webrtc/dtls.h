@@ -10,11 +10,14 @@ struct ssl_ctx_st;
 
 namespace tidemesh::webrtc {
 
-// A meeting's one certificate. It follows from the meeting's secret, so a page can work out its fingerprint
+// A meeting's certificate. It follows from the meeting's secret, so a page can work out its fingerprint
 // from an ordinary invitation, and that holds at whichever node a door leads to.
 class Certificate {
  public:
-  explicit Certificate(const Seed& meeting_secret);
+  // Firefox refuses a certificate while it holds another with the same issuer and number. So for that, it is
+  // named after its key.
+  enum class Name : bool { common, own };
+  explicit Certificate(const Seed& meeting_secret, Name name = Name::common);
   const Key& fingerprint() const { return fingerprint_; }
 
  private:

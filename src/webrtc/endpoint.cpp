@@ -40,6 +40,7 @@ bool looks_like_dtls(ByteView packet) {
 
 Endpoint::Endpoint(const Seed& meeting_secret, uint64_t seed, PassOn pass_on)
     : certificate_(meeting_secret),
+      named_certificate_(meeting_secret, Certificate::Name::own),
       password_(password_of(meeting_secret)),
       random_(seed),
       pass_on_(std::move(pass_on)) {}
@@ -94,7 +95,9 @@ void Endpoint::handle_check(Instant now, const Path& from, ByteView packet) {
   if (const auto target = target_of(*check);
       target && !from.tcp && pass_on_ && pass_on_(*target, from.address))
     return;
-  const size_t name = std::hash<std::string_view>{}(connection_of(*check));
+  // Its lowest bit says which certificate is wanted.
+  const size_t name = std::hash<std::string_view>{}(connection_of(*check)) << 1 |
+                      size_t{connection_of(*check).find('/') == 1};
   std::optional<Id> id = find(name);
   // A path stays with its connection, so a copy of somebody else's check cannot take it away.
   if (const auto taken = paths_.find(from); taken != paths_.end() && taken->second != id) return;
@@ -133,7 +136,7 @@ std::optional<Endpoint::Id> Endpoint::open(Instant now, const Path& from, size_t
                                            Openings::Sender sender, Dtls::Role role) {
   if (find(name) || !openings_.take(now, from.address, name, sender) || !make_room(now)) return std::nullopt;
   Connection fresh{name,
-                   Dtls{certificate_, role, role == Dtls::Role::client},
+                   Dtls{name % 2 == 1 ? named_certificate_ : certificate_, role, role == Dtls::Role::client},
                    Sctp{static_cast<uint32_t>(random_())},
                    from,
                    {},

@@ -112,6 +112,7 @@ class Endpoint {
   void forget(Id id);
 
   Certificate certificate_;
+  Certificate named_certificate_;
   std::string password_;
   Random random_;
   PassOn pass_on_;

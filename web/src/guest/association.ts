@@ -1,6 +1,7 @@
 // One WebRTC connection to a node, made with no signalling: see "Guests" in docs/protocol.md.
 
 import { fromHex, toHex } from "../node/bytes";
+import { needsOwnName } from "./certificate";
 import type { Attempt } from "./dialling";
 import type { Address, Invitation } from "./invitation";
 import { type Bytes, deriveKey } from "./keys";
@@ -18,7 +19,7 @@ const [UDP, TCP] = [2130706431, 1015021823];
 /** What it takes to reach any node of one meeting. */
 export interface Access {
   invitation: Invitation;
-  fingerprint: Uint8Array;
+  fingerprints: Uint8Array[];
   roaming: Roaming;
 }
 
@@ -66,7 +67,8 @@ export class Association implements Carrier {
   ) {
     const target = via.length > 0 ? run.toString(16).padStart(8, "0") : "";
     const name = toHex(crypto.getRandomValues(new Uint8Array(8)));
-    this.ufrag = (attempt.nodeBegins ? `+${name.slice(1)}` : name) + target;
+    const wishes = (attempt.nodeBegins ? "+" : name[0]!) + (needsOwnName() ? "/" : name[1]!);
+    this.ufrag = wishes + name.slice(2) + target;
     const beginsAt = performance.now() + (attempt.waitMs ?? 0);
     this.peer.oniceconnectionstatechange = () => {
       attempt.reached ||= ["connected", "completed"].includes(this.peer.iceConnectionState);
@@ -134,7 +136,7 @@ export class Association implements Carrier {
    * remembers the addresses that it has learnt.
    */
   private describeNode(via: Address[], mid: string): string {
-    const { invitation, fingerprint } = this.access;
+    const { invitation, fingerprints } = this.access;
     const { addresses, tcpOnly, nodeBegins } = this.attempt;
     // A browser checks them in this order, some 50 ms apart, so the NAT is open by the node's turn.
     const byUdp = [...via.slice(0, 1), ...addresses, ...via.slice(1)];
@@ -157,7 +159,7 @@ export class Association implements Carrier {
       `a=mid:${mid}`,
       `a=ice-ufrag:${this.ufrag}`,
       `a=ice-pwd:${toHex(deriveKey(invitation.secret, "tidemesh 1 ice"))}`,
-      `a=fingerprint:sha-256 ${toHex(fingerprint).toUpperCase().match(/../g)!.join(":")}`,
+      ...fingerprints.map((each) => `a=fingerprint:sha-256 ${toHex(each).toUpperCase().match(/../g)!.join(":")}`),
       `a=setup:${nodeBegins ? "active" : "passive"}`,
       "a=sctp-port:5000",
       `a=max-message-size:${MAX_MESSAGE_BYTES}`,

@@ -1,6 +1,6 @@
 // The meeting's DTLS certificate follows from its secret, as in src/webrtc/dtls.cpp. A page needs its fingerprint.
 
-import { fromHex, toHex } from "../node/bytes";
+import { fromHex, toHex, utf8 } from "../node/bytes";
 import { type Bytes, deriveKey, sha256 } from "./keys";
 
 const BEFORE_KEY =
@@ -32,7 +32,11 @@ function add([x1, y1]: Point, [x2, y2]: Point): Point {
   return [x, reduce(slope * (x1 - x) - y1)];
 }
 
-export function fingerprintOf(secret: Uint8Array): Promise<Bytes> {
+/** Firefox refuses a certificate while it holds another with the same issuer and number, as for another meeting. */
+export const needsOwnName = (): boolean => navigator.userAgent.includes("Firefox/");
+
+/** Of those that a node may show this browser. An older node has only the one with the common name. */
+export function fingerprintsOf(secret: Uint8Array): Promise<Bytes[]> {
   const scalar = deriveKey(secret, "tidemesh 1 dtls");
   scalar[0]! &= 0x7f;
   let point = BASE;
@@ -43,5 +47,7 @@ export function fingerprintOf(secret: Uint8Array): Promise<Bytes> {
     if (bit === "1") point = add(point, BASE);
   }
   const key = point.map((half) => half.toString(16).padStart(64, "0")).join("");
-  return sha256(fromHex(BEFORE_KEY + key + AFTER_KEY));
+  const named = BEFORE_KEY.replaceAll(toHex(utf8("tidemesh")), toHex(utf8(key.slice(-8))));
+  const starts = needsOwnName() ? [named, BEFORE_KEY] : [BEFORE_KEY];
+  return Promise.all(starts.map((start) => sha256(fromHex(start + key + AFTER_KEY))));
 }

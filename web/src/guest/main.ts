@@ -7,7 +7,7 @@ import { fromHex, toHex } from "../node/bytes";
 import { byId, setHidden } from "../ui/dom";
 import { offerLanguages } from "../ui/language_switch";
 import { showMeeting } from "../ui/page";
-import { fingerprintOf } from "./certificate";
+import { fingerprintsOf } from "./certificate";
 import { GuestConnection } from "./connection";
 import { type Invitation, parseInvitation } from "./invitation";
 import { Identity } from "./keys";
@@ -37,9 +37,9 @@ async function enter(invitation: Invitation): Promise<void> {
   const able = ["VideoDecoder", "AudioDecoder", "RTCPeerConnection"].every((name) => name in window);
   const identity = able && (await ownIdentity().catch(() => null));
   if (!identity) return setHidden(byId("unsupported"), false);
-  const fingerprint = await fingerprintOf(invitation.secret);
+  const fingerprints = await fingerprintsOf(invitation.secret);
   const roaming = await loadRoaming();
-  showMeeting(new Meeting(new GuestConnection({ invitation, fingerprint, roaming }, identity)));
+  showMeeting(new Meeting(new GuestConnection({ invitation, fingerprints, roaming }, identity)));
 }
 
 offerLanguages();

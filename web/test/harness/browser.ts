@@ -61,7 +61,8 @@ export async function openTab(browser: Browser, permissions = ["camera", "microp
   context.setDefaultTimeout(PATIENCE_MS);
   await context.addInitScript(installEar);
   return (await context.newPage()).on("pageerror", (error) => {
-    throw error;
+    // Firefox gives its notes on a node that does not answer as errors.
+    if (error.name !== "WebRTC") throw error;
   });
 }
 
