@@ -173,6 +173,17 @@ TEST_F(AVote, StaysAsItWasClosedAndListsWhatWasCastBeyondACut) {
   EXPECT_EQ(list_ballots(bo->log(), bo->history().ballots(), polls_in(bo->log()).at(0), {}).size(), 5U);
 }
 
+TEST_F(AVote, HasACloseByWhoseDateAnOlderBuildCountsTheSameBallots) {
+  ask();
+  ASSERT_TRUE(vote(cy, "no") && vote(bo, "yes"));
+  run_for(1s);
+  close();
+  const VoteClosed& order = *(*bo->log().all<VoteClosed>().begin()).as<VoteClosed>();
+  EXPECT_EQ(order.voters, 2U);
+  for (const auto& [voter, papers] : bo->history().ballots().voters_on(order.question))
+    EXPECT_LE(papers.front().taken, order.until);
+}
+
 TEST_F(AVote, WaitsAtTheCloseForBallotsThatAreOnTheirWay) {
   ask();
   di.side = 1;

@@ -100,7 +100,7 @@ struct VoteClosed {
   static constexpr Section kSection = Section::orders;
 
   EntryId question = 0;
-  // State folders hold closes with no outcome, which go by these two. Any other leaves them zero.
+  // State folders hold closes with no outcome, which go by these two. This version reads them in no other.
   Date until = 0;       // ballots that were taken by then count
   uint64_t voters = 0;  // whose ballots that chair had
   std::optional<Outcome> outcome{};

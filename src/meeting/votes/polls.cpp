@@ -9,6 +9,7 @@
 #include "base/algorithms.h"
 #include "base/text.h"
 #include "meeting/naming.h"
+#include "meeting/votes/ballot_box.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -197,7 +198,10 @@ Result<std::vector<Draft>> draft_close(const Situation& at, const Action& action
   return find_poll_to_close(at.log, action.question).map([&](const Poll& poll) {
     Outcome outcome = at.count(poll);
     outcome.out_of_reach = action.out_of_reach;
-    return std::vector{Draft{VoteClosed{.question = poll.id(), .outcome = std::move(outcome)}, Basis{}}};
+    // A build from before outcomes that opens this folder would otherwise count no ballot.
+    const VoteClosed close{poll.id(), at.ballots->last_taken(poll.id()),
+                           at.ballots->voters_on(poll.id()).size(), std::move(outcome)};
+    return std::vector{Draft{close, Basis{}}};
   });
 }
 
