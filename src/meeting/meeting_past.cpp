@@ -4,6 +4,26 @@
 #include "meeting/unadmitted.h"
 
 namespace tidemesh::meeting {
+namespace {
+
+// A node of 0.1.0 that was removed wrote no end to its visit until it stopped. Only a message can show that
+// somebody went on serving it.
+void end_at_old_removal(Attendee& row, const Ledger& orders, const Transcript& chat) {
+  for (const Entry* order : orders.counting({kTopic<Certificate>, row.id})) {
+    if (order->basis || order->as<Removal>() == nullptr) continue;
+    const Date removed = orders.date_of(*order);
+    const auto is_later = [&](EntryId message) {
+      const Date written = chat.date_of(message).date;
+      return removed + kRemovalTakes < written && written <= row.left;
+    };
+    if (removed < row.arrived || removed >= row.left ||
+        std::ranges::any_of(chat.messages_by(row.id), is_later))
+      continue;
+    std::tie(row.left, row.end, row.admitted) = std::tuple{removed, Attendee::End::last_heard, true};
+  }
+}
+
+}  // namespace
 
 bool Meeting::is_present(const PeerId& id, RunTag run) const {
   const Member* node = mesh_.participant(run);
@@ -18,6 +38,10 @@ std::vector<Attendee> Meeting::claimed_attendance() const {
   std::vector<Attendee> rows =
       history_.attendance().rows(std::bind_front(&Meeting::is_present, this), may_have_been_out);
   mark_unadmitted(rows, log_.orders(), history_.attendance());
+  for (Attendee& row : rows) {
+    if (!row.admitted && row.end == Attendee::End::left)
+      end_at_old_removal(row, log_.orders(), history_.transcript());
+  }
   return rows;
 }
 

@@ -15,7 +15,7 @@ constexpr Stamp kRejoinsWithinMs = 120'000;
 // A guest who pressed Leave with no host in reach has shown its goodbye only now. Both stamps are by its own
 // clock.
 std::optional<Duration> left_unnoted(const Log& log, const Attendance& attendance, const Pass& pass) {
-  const Entry* goodbye = log.badges().goodbye_of(fingerprint_of(pass.who));
+  const Entry* goodbye = log.badges().goodbye_of(veil_of(log.key(), pass.who));
   if (!goodbye || goodbye->as<Goodbye>()->was_stopped || goodbye->stamp >= pass.since) return std::nullopt;
   const Stamp ago = pass.since - goodbye->stamp;
   if (ago > kRejoinsWithinMs) return std::nullopt;

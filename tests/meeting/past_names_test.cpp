@@ -81,6 +81,19 @@ TEST_F(APastCall, InWhichTheAdmissionRunsOutIsVouchedForUntilThatPersonLeaves) {
   EXPECT_THAT(names(), ElementsAre("Grace!", "Grace!", "Bo", "Grace!", "Bo", "Grace!", "Bo"));
 }
 
+TEST_F(APastCall, OfTheFirstReleaseEndsAVisitAtARemovalThatItsNodeRanOnAfter) {
+  const Date came = today() - kDay;
+  stop(ada);
+  append_record(ada.disk, key, signed_by(di, came + 41'000, Visit{RunTag{7}, "Di", came, came + 41'000}));
+  append_record(ada.disk, key, signed_by(ada, came + 12'000, Removal{di.id, "Di"}));
+  gather(ada);
+  const std::vector<Attendee> rows = ada.run->meeting.attendance();
+  const auto row = std::ranges::find(rows, di.id, &Attendee::id);
+  ASSERT_NE(row, rows.end());
+  EXPECT_EQ(row->left, came + 12'000);
+  EXPECT_TRUE(row->admitted);
+}
+
 TEST_F(APastCall, KeepsThemAfterARemoval) {
   vouch("Grace");
   take_part();

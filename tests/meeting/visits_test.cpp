@@ -347,6 +347,45 @@ TEST_F(QuietGuestsTest, AreOnePersonWithOneVisitWhileTwoHostsHaveThem) {
   }
 }
 
+TEST_F(QuietGuestsTest, WhoPressedLeaveWithNoHostInReachPayAnotherVisit) {
+  Machine &ada = add_strong(), &first = add_strong(), &second = add_strong();
+  const Hosting earlier = seat(first, 0);
+  run_for(5s);
+  first->host(now, {earlier.pass, Hosting::Stage::gone}, End::unheard);
+  run_for(4s);
+  const Date left = today();
+  const Entry goodbye = Entry::sign(guest(0), ada->log().key(), left, Goodbye{left});
+  run_for(15s);
+  ASSERT_TRUE(second->submit(now, goodbye));
+  seat(second, 0);
+  run_for(2s);
+  EXPECT_THAT(rows_of(guest(0).id(), ada.run->meeting),
+              ElementsAre(testing::Field(&Attendee::left, left),
+                          testing::Field(&Attendee::end, Attendee::End::present)));
+}
+
+TEST_F(QuietGuestsTest, OfAClientDoNotAttendThroughTheirHostsSleep) {
+  Machine& host = add_strong();
+  const Hosting goes = seat(host, 0), stays = seat(host, 1);
+  const auto hear_for = [&](Duration time) {
+    for (const Instant end = now + time; now < end; run_for(500ms)) {
+      for (const Hosting* each : {&goes, &stays}) host->hear_guest(now, each->pass.run);
+    }
+  };
+  hear_for(10s);
+  const Date slept = today();
+  now += 24h;
+  hear_for(6s);
+  host->lose_guest(goes.pass.run, now - 1h);
+  host->host(now, {goes.pass, Hosting::Stage::gone}, End::unheard);
+  hear_for(2min);
+  const auto ends_at_the_sleep = testing::Field(&Attendee::left, testing::Le(slept));
+  EXPECT_THAT(rows_of(guest(0).id(), host.run->meeting), ElementsAre(ends_at_the_sleep));
+  EXPECT_THAT(
+      rows_of(guest(1).id(), host.run->meeting),
+      ElementsAre(ends_at_the_sleep, testing::Field(&Attendee::arrived, testing::Ge(slept + kDay - 1000))));
+}
+
 TEST_F(QuietGuestsTest, AreKeptInByALockThoughTheirHostDiesBeforeItHasBadgedThem) {
   for (int each = 0; each < 5; ++each) add_strong();
   for (uint64_t number = 1; number < 240; ++number) seat(machines[1 + number % 4], number);

@@ -12,6 +12,10 @@ constexpr Duration kGuestsGoWithin = 15s;
 // What a host reads this soon after it wakes may have waited in its socket.
 constexpr Duration kBacklogLasts = 2s;
 constexpr Duration kLongestLapse = 4s;
+// It ends a seat, as it does this node's own visit.
+constexpr Duration kLongSleep = 5min;
+// A client seems to keep its guests through any sleep, and takes so long to find that they have gone.
+constexpr Duration kClientsKnowWithin = 100s;
 // At 5,000 people a batch fills for 1 s, and all have it 2.1 s later. At 2.5 s it saved no bytes.
 constexpr Duration kFillingPerPerson = 200us;
 // The batches come out of this node's quota, and anybody with the link can come and go all day. So after a
@@ -54,13 +58,17 @@ void GuestBook::make_known(const PeerId& id) {
 void GuestBook::hear(Instant now, RunTag run) {
   const auto guest = guests_.find(run);
   if (guest == guests_.end() || now <= woke_at_ + kBacklogLasts || now > awake_at_ + kLongestLapse) return;
-  guest->second.unheard_since.reset();
+  std::optional<Instant>& unheard_since = guest->second.unheard_since;
+  if (unheard_since && woke_at_ > *unheard_since + kLongSleep) return;
+  unheard_since.reset();
   guest->second.heard_at = now;
 }
 
 void GuestBook::lose(RunTag run, Instant heard_at) {
-  if (const auto guest = guests_.find(run); guest != guests_.end())
-    guest->second.unheard_since = std::max(heard_at, guest->second.since);
+  const auto found = guests_.find(run);
+  if (found == guests_.end()) return;
+  Guest& guest = found->second;
+  guest.unheard_since = std::min(guest.unheard_since.value_or(kNever), std::max(heard_at, guest.since));
 }
 
 bool GuestBook::has_heard_across(Instant then) const {
@@ -111,6 +119,13 @@ void GuestBook::review(HistoryMoment at, const Door& door) {
   for (Guest& guest : guests_ | std::views::values) {
     if (at.now > awake_at_ + kGuestsGoWithin && !guest.unheard_since) guest.unheard_since = awake_at_;
     if (guest.hosting.stage != Hosting::Stage::here) continue;
+    if (guest.unheard_since && woke_at_ > *guest.unheard_since + kLongSleep &&
+        at.now > woke_at_ + kClientsKnowWithin) {
+      const bool was_seated = guest.seat.has_value();
+      unseat(at, guest, End::unheard);
+      guest.unheard_since.reset();
+      if (was_seated) guest.seat = came_.at(add_seat(at, guest.hosting.pass, woke_at_));
+    }
     if (!door.admits(guest.hosting.pass.who)) {
       unseat(at, guest, End::closed);
       if (!door.is_open || at.now >= guest.since + kShowsTicketWithin) make_known(guest);
