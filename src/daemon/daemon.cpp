@@ -415,7 +415,11 @@ Result<> run_node(const NodeOptions& options) {
   std::this_thread::sleep_for(folder->load_cap_debt().wait(api_now()));
   Result<UdpSocket> socket = UdpSocket::open(options.listen);
   if (!socket) return tl::unexpected{socket.error()};
-  return Daemon{options, std::move(*folder), std::move(*socket), std::move(*meeting)}.run();
+  try {
+    return Daemon{options, std::move(*folder), std::move(*socket), std::move(*meeting)}.run();
+  } catch (const boost::system::system_error& error) {
+    return fail("the system has refused what a node needs: {}", error.code().message());
+  }
 }
 
 }  // namespace tidemesh

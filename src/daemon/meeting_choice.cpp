@@ -96,7 +96,8 @@ Result<ChosenMeeting> find_or_found(const NodeOptions& options, StateFolder& fol
         if (!earlier || earlier->title.empty()) chosen.config.title = options.title;
         Invitation& old = chosen.invitation;
         // Whoever gets a name that has lapsed would be given the link by every browser.
-        if (!options.web_doors.empty()) old.web_doors.clear();
+        if (!options.web_doors.empty() || options.drops_earlier_doors) old.web_doors.clear();
+        if (options.drops_earlier_doors) old.names.clear();
         chosen.invitation = with_doors_of({.secret = old.secret,
                                            .deadline = old.deadline,
                                            .names = options.doors,

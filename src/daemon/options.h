@@ -31,8 +31,9 @@ struct NodeOptions {
   bool proves_deadline = false;
   // --door lets a link outlast its members' addresses; that gain has no figure. Off, because it needs DNS
   // names. Use it for a link that goes in a calendar. See journal/removal.md.
-  std::vector<DoorName> doors;           // for the link of the meeting that it hosts
-  std::vector<DoorName> web_doors;       // likewise
+  std::vector<DoorName> doors;      // for the link of the meeting that it hosts
+  std::vector<DoorName> web_doors;  // likewise
+  bool drops_earlier_doors = false;
   std::optional<Invitation> invitation;  // nothing: rejoin the stored meeting
 
   std::filesystem::path state;

@@ -109,6 +109,12 @@ TEST(CommandLine, ABusyPortFolderOrSocketIsLeftToItsOwner) {
   EXPECT_TRUE(owner.status().joined);
 }
 
+TEST(CommandLine, ANodeWithTooFewDescriptorsSaysSo) {
+  const Outcome outcome = run("ulimit -n 10; tidemesh host" + kLocal);
+  EXPECT_EQ(outcome.exit_code, 1);
+  EXPECT_THAT(outcome.err, HasSubstr("Too many open files"));
+}
+
 TEST(CommandLine, TheLineThatHostPrintsJoinsTheMeetingAndStaysOutOfLogsAndTheProcessList) {
   const ScratchFolder folder;
   const RunningNode host{kHost + kLocal, folder / "host"};

@@ -85,6 +85,16 @@ TEST_F(WebDoors, TheHostsFlagsReplaceThoseOfTheLink) {
   EXPECT_THAT(link.web_doors, testing::ElementsAre(DoorName{"two.example.org", 443}));
 }
 
+TEST_F(WebDoors, AMistypedNameCanBeTakenOutOfTheLink) {
+  const auto names_after = [&](const std::string& flags) {
+    return Invitation::parse(start(3, "host" + flags).invitation()).value().names.size();
+  };
+  EXPECT_EQ(names_after(" --door mistyped.example.org:7400"), 1U);
+  EXPECT_EQ(names_after(" --door one.example.org:7400"), 2U);
+  EXPECT_EQ(names_after(" --door none --door one.example.org:7400"), 1U);
+  EXPECT_EQ(names_after(""), 1U);
+}
+
 TEST_F(WebDoors, WarnOfACertificateThatLacksItsChain) {
   must(
       "openssl req -x509 -key door.pem -subj /CN=door -addext 'subjectAltName=DNS:*.example.org' -addext "

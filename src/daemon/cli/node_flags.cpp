@@ -111,6 +111,8 @@ void add_title_flag(CLI::App& command, NodeOptions& options, const char* help) {
 void add_meeting_flags(CLI::App& command, NodeOptions& options) {
   const auto take_doors = [&](const std::vector<std::string>& texts) {
     for (const std::string& text : texts) {
+      options.drops_earlier_doors |= text == "none";
+      if (text == "none") continue;
       const std::optional<DoorName> web =
           text.starts_with("https://") ? DoorName::parse_url(text) : std::nullopt;
       const std::optional<DoorName> name = web ? DoorName{web->host, kUsualPort} : DoorName::parse(text);
@@ -128,7 +130,7 @@ void add_meeting_flags(CLI::App& command, NodeOptions& options) {
       .add_option_function<std::vector<std::string>>(
           "--door", take_doors,
           "A DNS name of a member that can be reached, so that the link outlasts addresses; https://NAME if "
-          "it runs with --https; may be repeated")
+          "it runs with --https; may be repeated; `none` drops those that the link had")
       ->option_text("NAME:PORT")
       ->allow_extra_args(false);
   add_number(command, "--deadline-ms", {20, 2000},
