@@ -10,6 +10,6 @@
 
 **Cost.** A call that sends no sound is ended if its provider is down for 50 s.
 
-**Still open.** The node does not yet use the time in `lose_guest`, so the visit ends when the call is given up: up to 90 s after it was last heard.
+**What failed.** At first the node ignored the time in `lose_guest`, so the visit ended up to 90 s late. Its test looked only at the mark, and now looks at the time.
 
 **Found by** a tester of the connectors.

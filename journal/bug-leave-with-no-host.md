@@ -8,6 +8,8 @@
 
 **Fix.** That host writes a seat of no length which ends in a goodbye, dated by the difference of the guest's two stamps. The format is unchanged.
 
-**Test.** `page.guest_orders`.
+**What failed.** That host looked the goodbye up by the key's plain fingerprint, where the log has it veiled, and so never found one. The browser's test passed all the same. A tester of the clients showed it with 15 s between *Leave* and *Join*.
+
+**Test.** `QuietGuestsTest.WhoPressedLeave*`, and `page.guest_orders`.
 
 **Cost.** One look through all seats when a guest comes back within two minutes of *Leave*.

@@ -8,6 +8,6 @@
 
 **Fix.** One `Correction` dates again, by the stopwatch, a run's visits, seats, messages and captions. Every order that the record goes by is corrected too. A removal has no bearing on a visit that its chair knew to be over. Saved calls are numbered.
 
-**Cost.** One kind of entry. A run that meets nobody cannot be corrected, nor what came before a step forward: a virtual machine that is paused looks the same.
+**Cost.** One kind of entry. A run that meets nobody cannot be corrected, and a step forward needed [a rule of its own](bug-clock-set-forward.md).
 
 **Tests.** `ByTwoHours/AWrongClock.*`, `APastCall.IsNotChanged*`, `APastCall.NorBy*`, `SavedCalls.KeepTheirOrder*`.

@@ -12,4 +12,4 @@
 
 **Cost.** Vouching for somebody no longer names their earlier messages, or a visit that is over.
 
-**Tests.** `APastCall.*`.
+**Tests.** `APastCall.*`, and `DrawnPast`. That was ported to 561f9996, with the exports as that build made them. All of its 25 seeds failed there, and between them the attendance, the chat, the transcript, the results and the ballots all changed.

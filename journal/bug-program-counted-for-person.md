@@ -10,6 +10,8 @@
 
 **Test.** `page.counted`, and `page.record_button`.
 
-**What failed.** The first fix ended the node's stay with its visit. A tester showed that the next lock then put out a node whose tab was closed or never opened, and its callers with it. So a node from the command line now keeps its stay until *Leave*. And plain `tidemesh join` with a saved name counts from its start, as the manual had promised.
+**What failed.** The first fix ended the node's stay with its visit. A tester showed that the next lock then put out a node whose tab was closed or never opened, and its callers with it. So a node from the command line now keeps its stay until *Leave*. The second fix counted any plain `tidemesh join` with a saved name from its start, as the manual had promised, and so counted the program again for everybody who uses the page. Now the folder notes whether its user has come through the lobby since `--name` was last given.
 
-**Cost.** After `host` or `join LINK` with no `--name`, a node that is used with no page counts only from its first message, hand or track. After plain `join`, the program is still counted before its person presses *Join*.
+**Not chosen.** To move the arrival of a node with `--name` to its first *Join*. That would change rows that had been given out as whole.
+
+**Cost.** After `host` or `join LINK` with no `--name`, a node that is used with no page counts only from its first message, hand or track. A folder from an older build counts from the start once more, until its first *Join*.

@@ -8,6 +8,6 @@
 
 **Tests.** `AnEncryptedCall.IsHeardFromAnyNumberOfSources...`.
 
-**Cost.** A stray packet costs a derivation of keys. libre still steps a known source's rollover counter before it checks the tag, so a forger who sees the call's packets can silence it.
+**Cost.** A stray packet costs a derivation of keys. A [forged wrap](bug-forged-srtp-wrap.md) needed a mend of its own.
 
 **Found by** a tester of the connectors.

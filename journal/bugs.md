@@ -206,6 +206,14 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [gates-left-open](bug-gates-left-open.md): Ways past the door that are still open.
 - [guest-behind-still-upload](bug-guest-behind-still-upload.md): A still queue on a guest's uplink makes its frames late (open).
 - [recording-sign-lost](bug-recording-sign-lost.md): A latecomer on a lossy line could speak before it was shown the recording.
+- [older-build-miscounts](bug-older-build-miscounts.md): An older build miscounted a newer folder's votes.
+- [overtime-unvouched](bug-overtime-unvouched.md): Names were not vouched for while an admission outlasted its date.
+- [clock-set-forward](bug-clock-set-forward.md): What a lone node had dated stayed wrong when its clock was set forward.
+- [caller-through-sleep](bug-caller-through-sleep.md): A caller attended all through its node's sleep.
+- [old-removal-marks-visit](bug-old-removal-marks-visit.md): The upgrade from 0.1.0 lengthened a removed member's visit.
+- [lost-goodbyes](bug-lost-goodbyes.md): A guest who had left passed a later lock.
+- [last-caption-at-closing](bug-last-caption-at-closing.md): A typist's last line went with the tab.
+- [callers-lost-packets](bug-callers-lost-packets.md): A recording lacked a caller's speech, and exited 0.
 
 ## Security
 
@@ -454,6 +462,11 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [users-files-in-state](bug-users-files-in-state.md): A user's own files in the state folder.
 - [void-captions-stuck](bug-void-captions-stuck.md): Captions never spread if every order that named a captioner was void.
 - [whole-corners](bug-whole-corners.md): Three wrong "whole" answers, and a false alarm.
+- [firefox-second-meeting](bug-firefox-second-meeting.md): Firefox could not get into a meeting while it had another open.
+- [typing-after-reload](bug-typing-after-reload.md): Words typed after a reload turned the microphone and camera on.
+- [check-counts-a-branch-twice](bug-check-counts-a-branch-twice.md): The forecast said yes because a relay had crashed.
+- [rough-head-count](bug-rough-head-count.md): A head count that was a seventh too high looked exact.
+- [forged-srtp-wrap](bug-forged-srtp-wrap.md): One forged packet silenced an encrypted call.
 
 ## The tests
 
