@@ -5,7 +5,7 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn, type StdioOptions } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, openSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { existsSync, mkdirSync, openSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -284,6 +284,21 @@ test(`the program for ${process.argv[2]} among this machine's nodes`, async (t) 
     await eventually("the chat arrives", async () =>
       (await tidemesh(members[0]!.state, "chat")).includes(NAME),
     );
+  });
+
+  await t.test("it sends and saves a file whose name and folder are beyond ASCII", async () => {
+    const [from, to] = [join(scratchFolder(), NAME), join(scratchFolder(), "Карты")];
+    const name = "Ωμ 🌊 réunion.txt";
+    for (const folder of [from, to]) mkdirSync(folder);
+    writeFileSync(join(from, name), NAME);
+    await ask("file", "send", join(from, name));
+    assert.ok((await tidemesh(members[0]!.state, "file", "list")).includes(name));
+    await ask("file", "get", name, "--to", to);
+    assert.equal(readFileSync(join(to, name), "utf8"), NAME);
+  });
+
+  await t.test("a message that begins with a slash is no flag", async () => {
+    assert.equal((await ask("chat", "/json")).trim(), "sent");
   });
 
   for (const way of ["UDP", "TCP"]) {

@@ -65,6 +65,7 @@ class CommandLine {
         "To begin, one person runs `tidemesh host` and passes on the line that it prints.\n"
         "`tidemesh COMMAND --help` lists a command's flags.");
     app_.require_subcommand(0, 1);
+    app_.allow_windows_style_options(false);  // a message or a path may begin with a slash
     add_host();
     add_join();
     add_start();
