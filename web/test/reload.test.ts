@@ -1,6 +1,7 @@
 // What a user has sent is kept until it is confirmed, through a reload too. Run it with ./isolated.
 
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { enter, launch, openTab } from "./harness/browser";
@@ -51,6 +52,40 @@ void test("a guest who reloads hands its next host all that the last one died wi
   await cy.locator("#chat-list").getByText("only here").waitFor();
   await press(cy, "Votes");
   await cy.getByRole("button", { name: /south.*1 vote/ }).waitFor();
+});
+
+void test("a guest's file outlasts a reload and the only host that had it", async (t) => {
+  const chair = await startMember(t, "Ada", "host", "--deadline-ms", "2000", "--guests", "0");
+  const link = await invitationOf(chair);
+  const host = await startMember(t, "Ben", "join", link);
+  const page = await openTab(await launch(t));
+  page.on("dialog", (dialog) => void dialog.accept());
+  await enter(page, guestLink(link), "Gil");
+  await open(page, "Chat");
+  const pick = (name: string): Promise<void> =>
+    page.locator("#chat-picker").setInputFiles({ name, mimeType: "text/plain", buffer: Buffer.from(name) });
+  await pick("early.txt");
+  await page.locator("#chat-list").getByText("early.txt").waitFor();
+  await stop(host.child, "SIGKILL");
+  await pick("map.txt");
+  await page.waitForFunction(async () => {
+    const { held = [] } = await navigator.locks.query();
+    return held.filter(({ name }) => name?.includes("file")).length === 2;
+  });
+  await page.waitForTimeout(1000);
+  await page.reload();
+
+  await startMember(t, "Cy", "join", link);
+  await open(page, "Chat");
+  await page.locator("#chat-list").getByText("early.txt").waitFor();
+  await page.getByRole("button", { name: "Send: map.txt" }).click();
+  await page.locator("#chat-list").getByText("map.txt").waitFor();
+  await page.locator("#chat-uploads .file").first().waitFor({ state: "detached" });
+  for (const name of ["early.txt", "map.txt"]) {
+    await tidemesh(chair.state, "file", "get", name, "--to", `${chair.state}/${name}`).catch(() => "");
+    assert.equal(await readFile(`${chair.state}/${name}`, "utf8"), name);
+  }
+  assert.equal(await page.locator("#chat-list .message").count(), 2);
 });
 
 void test("a member's page", async (t) => {

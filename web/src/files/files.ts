@@ -1,7 +1,9 @@
 import type { Connection } from "../node/connection";
+import type { ChatMessage } from "../node/model";
 import { utf8, write } from "../node/bytes";
 import { asTyped } from "../text";
-import { MAX_FILE_BYTES, MAX_FILE_NAME_BYTES } from "./file_id";
+import { idOf, MAX_FILE_BYTES, MAX_FILE_NAME_BYTES } from "./file_id";
+import { Shelf, type Shelved } from "./shelf";
 import { Progress, Transfers } from "./transfers";
 
 // A bridge's 32 kbit/s, less headers. The way up has less, and speech leaves little of either.
@@ -11,10 +13,12 @@ const UNCONFIRMED = "its message was not confirmed; look in the chat before you 
 export class Task extends Progress {
   /** In a node's words. */
   failure = "";
-  /** It was pasted, or will take long, and its user has yet to say that it is to be sent. */
+  /** It was pasted, will take long or is from before a reload, and its user has yet to say that it is to be sent. */
   offered?: File;
   /** Its message has gone to the node, and cannot be taken back. */
   isPosted = false;
+  /** Until it is dismissed. */
+  shelved?: Shelved;
 
   constructor(
     readonly id: string,
@@ -45,8 +49,7 @@ async function bytesOf(file: File): Promise<Uint8Array<ArrayBuffer>> {
 }
 
 interface Unsent {
-  bytes: Uint8Array<ArrayBuffer>;
-  name: string;
+  shelved: Shelved;
   repeat?: Task;
   /** Its message still says "Sending…". */
   isAwaited?: boolean;
@@ -61,20 +64,29 @@ export class Files {
   private readonly transfers: Transfers;
   /** A guest has no disk, so its page hands these to each new host until three members have them. */
   private readonly unsent = new Map<string, Unsent>();
+  private readonly shelf: Shelf;
+  /** The user's messages that bring a file, by their ids. */
+  private readonly listed = new Map<string, ChatMessage>();
   private count = 0;
   /** Each waits for the message of the last, since a node takes only a few messages a second. */
   private lastSent = Promise.resolve();
 
   constructor(private readonly node: Connection) {
     this.transfers = new Transfers(node);
+    this.shelf = new Shelf(node.meetingId);
+    this.shelf.takeOver((shelved) => this.offerAgain(shelved)).catch(console.warn);
     node.opened.listen(() => this.repeatUnsent());
     node.chat.listen((messages) => {
-      for (const { file, state } of messages) {
-        const unsent = file && this.unsent.get(file);
-        if (!unsent || state === "received") continue;
+      for (const message of messages) {
+        const { id, file, state } = message;
+        if (!file || state === "received") continue;
+        this.listed.set(id, message);
+        const unsent = this.unsent.get(file);
+        if (!unsent || unsent.shelved.twins.includes(id)) continue;
         unsent.isAwaited = state === "sending";
         if (state === "sent") this.forgetUnsent(file);
       }
+      this.withdrawListedOffers();
     });
   }
 
@@ -100,7 +112,8 @@ export class Files {
     const task = new Task(String(this.count++), nameInChat(file.name));
     void this.follow(this.sending, task, async () => {
       const bytes = await bytesOf(file);
-      const turn = this.lastSent.then(() => this.post(bytes, task));
+      const shelving = this.shelve(bytes, task);
+      const turn = this.lastSent.then(async () => this.post(await shelving, task));
       this.lastSent = turn.catch(() => undefined);
       await turn;
     });
@@ -111,10 +124,10 @@ export class Files {
     this.send(task.offered!);
   }
 
-  /** One that will take minutes needs a word of its own. */
+  /** One that will take minutes, or may have been sent already, needs a word of its own. */
   acceptQuickOffers(): void {
     for (const task of [...this.sending.values()])
-      if (task.offered && this.minutesFor(task.offered.size) === 0) this.accept(task);
+      if (task.offered && !task.shelved && this.minutesFor(task.offered.size) === 0) this.accept(task);
   }
 
   fetch(id: string, take: (bytes: Uint8Array<ArrayBuffer>) => void): void {
@@ -130,6 +143,7 @@ export class Files {
 
   dismiss(task: Task): void {
     task.stopper.abort();
+    task.shelved?.drop();
     for (const tasks of [this.sending, this.fetching]) if (tasks.get(task.id) === task) tasks.delete(task.id);
   }
 
@@ -137,19 +151,59 @@ export class Files {
   leave(): void {
     for (const task of this.sending.values()) {
       task.failure ||= task.isPosted ? UNCONFIRMED : "you left the meeting";
+      if (!task.isPosted && !task.offered) task.shelved?.drop();
       task.stopper.abort();
     }
     this.fetching.forEach((task) => this.dismiss(task));
   }
 
-  private async post(bytes: Uint8Array<ArrayBuffer>, task: Task): Promise<void> {
-    const id = await this.transfers.put(bytes, task);
+  private async shelve(bytes: Uint8Array<ArrayBuffer>, task: Task): Promise<Shelved> {
+    const id = await idOf(bytes);
+    const twins = [...this.listed.values()].filter(({ file }) => file === id).map((message) => message.id);
+    task.shelved = this.shelf.keep({ name: task.name, id, bytes, twins });
+    if (task.stopper.signal.aborted) task.shelved.drop();
+    return task.shelved;
+  }
+
+  private async post(shelved: Shelved, task: Task): Promise<void> {
+    const id = await this.transfers.put(shelved.bytes, task);
     const { signal } = task.stopper;
     signal.throwIfAborted();
-    if (this.node.isGuest) this.unsent.set(id, { bytes, name: task.name });
+    if (this.node.isGuest) this.keepUnsent(task);
     task.isPosted = true;
     if (await this.node.insist({ do: "say", text: task.name, file: id }, () => !signal.aborted)) return;
     throw new Error(UNCONFIRMED);
+  }
+
+  /** Its message may have gone before the reload, so only the user can have it sent again. */
+  private offerAgain(shelved: Shelved): void {
+    const task = new Task(String(this.count++), shelved.name);
+    const offered = new File([shelved.bytes], shelved.name);
+    this.sending.set(task.id, Object.assign(task, { offered, shelved }));
+    this.withdrawListedOffers();
+  }
+
+  /** The node that took such a message may have died with the only copy of its file. */
+  private withdrawListedOffers(): void {
+    for (const task of [...this.sending.values()]) {
+      const shelved = task.offered && task.shelved;
+      if (!shelved) continue;
+      const message = [...this.listed.values()].find(
+        ({ id, file, text }) => file === shelved.id && text === shelved.name && !shelved.twins.includes(id),
+      );
+      if (!message) continue;
+      if (message.state !== "sent") this.repeat(this.keepUnsent(task));
+      this.dismiss(task);
+    }
+  }
+
+  /** From then on the file stays on the shelf, whatever becomes of its task. */
+  private keepUnsent(task: Task): Unsent {
+    const unsent = { shelved: task.shelved! };
+    delete task.shelved;
+    this.unsent.get(unsent.shelved.id)?.shelved.drop();
+    this.unsent.set(unsent.shelved.id, unsent);
+    return unsent;
   }
 
   private async follow(tasks: Map<string, Task>, task: Task, work: () => Promise<void>): Promise<void> {
@@ -163,18 +217,22 @@ export class Files {
   }
 
   private forgetUnsent(id: string): void {
-    const repeat = this.unsent.get(id)?.repeat;
+    const { repeat, shelved } = this.unsent.get(id)!;
     if (repeat) this.dismiss(repeat);
+    shelved.drop();
     this.unsent.delete(id);
   }
 
   private repeatUnsent(): void {
-    for (const each of this.unsent.values()) {
-      const earlier = each.repeat && this.sending.get(each.repeat.id);
-      if (earlier && !earlier.failure) continue;
-      if (earlier) this.dismiss(earlier);
-      const task = (each.repeat = new Task(String(this.count++), each.name));
-      void this.follow(this.sending, task, async () => void (await this.transfers.put(each.bytes, task)));
-    }
+    for (const each of this.unsent.values()) this.repeat(each);
+  }
+
+  private repeat(unsent: Unsent): void {
+    const earlier = unsent.repeat && this.sending.get(unsent.repeat.id);
+    if (earlier && !earlier.failure) return;
+    if (earlier) this.dismiss(earlier);
+    const { name, bytes } = unsent.shelved;
+    const task = (unsent.repeat = new Task(String(this.count++), name));
+    void this.follow(this.sending, task, async () => void (await this.transfers.put(bytes, task)));
   }
 }

@@ -80,7 +80,9 @@ function offerOf(
   const send = button("", () => files.accept(task), "small");
   card.root.append(send);
   const update = (): void => {
-    card.show(undefined, describeSize(files, file.size), t("Cancel#transfer"));
+    const size = describeSize(files, file.size);
+    const note = task.shelved ? t("{size}. It may not have been sent.", { size }) : size;
+    card.show(undefined, note, t("Cancel#transfer"));
     setText(send, t("Send"));
     setAttribute(send, "aria-label", `${t("Send")}: ${task.name}`);
   };

@@ -5,6 +5,7 @@ export const files = {
   "Dismiss#failure": "Descartar",
   "{size} kB": "{size} kB",
   "{size} MB": "{size} MB",
+  "{size}. It may not have been sent.": "{size}. Puede que no se haya enviado.",
   "Not sent: {why}.": "No se ha enviado: {why}.",
   "Not downloaded: {why}.": "No se ha descargado: {why}.",
 
