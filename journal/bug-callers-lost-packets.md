@@ -4,4 +4,4 @@ A tester of the connectors found it, by dropping the provider's RTP for 8 s. The
 
 Now four or more packets that are lost in a row count as missed speech, for no longer than the line was silent. The cost is that `record` fails more often on a lossy line. The test is `Calls.HaveWhatTheirLineLostCountedAsMissed`.
 
-The same tester paused a speaking member's browser for 8 s, with the same result. That is open: the local API cannot yet tell of a gap in a node's own microphone.
+The same tester paused a speaking member's browser for 8 s, with the same result. That has [a mend of its own](bug-frozen-page-unrecorded.md).
