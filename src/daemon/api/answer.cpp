@@ -69,9 +69,8 @@ std::optional<Result<>> ActionReply::Write::poll(Instant now, const meeting::Mee
       : entry ? meeting.history().archive().is_saved(*entry) || custody.copies(*entry).has_value()
               : saved && *saved;
   if (is_on_a_disk) return Result<>{};
-  if (saved && *saved)
-    saved =
-        fail("the disk is nearly full, or failing");  // that write was of orders alone, or saved no history
+  if (saved && *saved) saved = keeper->history_outcome();
+  if (saved && *saved) saved = fail("the disk is nearly full, or failing");  // that write was of orders alone
   if (!saved && now >= since + kDiskPatience) saved = fail("the disk does not answer");
   if (!saved || ((message || entry) && now < since + kReceiptPatience)) return std::nullopt;
   return fail("{}: {}; the node keeps trying while it runs", unsaved, saved->error().message);

@@ -40,6 +40,8 @@ class MeetingKeeper {
   void doubt_key_file() { doubts_key_file_ = true; }
   // Nothing until that write has ended. One that failed is made up for by any later one.
   std::optional<Result<>> outcome_of(uint64_t write) const;
+  // Of the last write of chat, ballots or captions, on which no order waits.
+  const Result<>& history_outcome() const { return history_outcome_; }
 
  private:
   struct Written {

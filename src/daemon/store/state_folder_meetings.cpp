@@ -45,9 +45,10 @@ std::vector<StateFolder::KnownMeeting> StateFolder::known_meetings(const std::fi
   const StateFolder folder = look_at(path);
   std::vector<std::pair<fs::file_time_type, std::string>> files{{fs::file_time_type::max(), "meeting"}};
   std::error_code ignored;
-  for (const fs::directory_entry& file : fs::directory_iterator{folder.path_, ignored}) {
-    if (file.path().extension() == ".link")
-      files.emplace_back(file.last_write_time(ignored), file.path().filename().string());
+  // check_one_store() tells of a folder that cannot be read.
+  for (const fs::path& file : files_in(folder.path_).value_or(std::vector<fs::path>{})) {
+    if (file.extension() == ".link")
+      files.emplace_back(fs::last_write_time(file, ignored), file.filename().string());
   }
   std::ranges::sort(files, std::greater{});
   // A copy may not keep the files' times, which decide only for those that the list lacks.
@@ -120,19 +121,20 @@ void StateFolder::save_link(const Invitation& meeting, Need need) {
 
 Result<> StateFolder::check_links_readable() const {
   const Result<Invitation> latest = load_meeting();
-  std::error_code ignored;
-  for (const auto& file : std::filesystem::directory_iterator{path_, ignored}) {
-    if (file.path().extension() != ".link") continue;
-    const Result<std::optional<std::string>> text = try_read(file.path().filename().string());
+  const Result<std::vector<std::filesystem::path>> files = files_in(path_);
+  if (!files) return tl::unexpected{files.error()};
+  for (const std::filesystem::path& file : *files) {
+    if (file.extension() != ".link") continue;
+    const Result<std::optional<std::string>> text = try_read(file.filename().string());
     if (!text)
-      return fail("cannot read {} ({}); try again, or add --new to start another meeting",
-                  file.path().string(), text.error().message);
-    const std::string stem = file.path().stem().string();
+      return fail("cannot read {} ({}); try again, or add --new to start another meeting", file.string(),
+                  text.error().message);
+    const std::string stem = file.stem().string();
     if (!Invitation::parse(text->value_or("")) && was_hosted(stem) && !(latest && stem_of(*latest) == stem))
       return fail(
           "{} is damaged; to go back to the meeting that was hosted here, ask any member for an invitation "
           "and run `tidemesh join INVITATION`, or add --new to start another",
-          file.path().string());
+          file.string());
   }
   return {};
 }

@@ -53,18 +53,20 @@ std::error_code make_folders(const std::filesystem::path& path) {
 
 // Holds the lock. It is closed while the disk has no room even for the folder.
 struct Folder::Handle : Fd {
-  std::filesystem::path unmade;
+  std::filesystem::path path;
+  bool is_unmade = false;
   bool names_unsynced =
       true;  // a file has been made, perhaps by an earlier process, whose name may yet be lost
 };
 
 Folder Folder::look_at(const std::filesystem::path& path) {
-  return Folder{std::make_shared<Handle>(Fd{open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)})};
+  return Folder{std::make_shared<Handle>(Fd{open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)}, path)};
 }
 
 Result<Folder> Folder::make(const std::filesystem::path& path) {
   const std::error_code error = make_folders(path);
-  if (error.value() == ENOSPC || error.value() == EDQUOT) return Folder{std::make_shared<Handle>(Fd{}, path)};
+  if (error.value() == ENOSPC || error.value() == EDQUOT)
+    return Folder{std::make_shared<Handle>(Fd{}, path, true)};
   if (error) return fail("{}", error.message());
 
   Folder folder = look_at(path);
@@ -82,7 +84,7 @@ Result<Folder> Folder::make(const std::filesystem::path& path) {
 
 bool Folder::make_if_missing() {
   if (*handle_) return true;
-  Result<Folder> made = make(handle_->unmade);
+  Result<Folder> made = make(handle_->is_unmade ? handle_->path : "");
   if (!made) {
     why_not_ = made.error().message;
   } else if (!*made->handle_) {
@@ -98,8 +100,11 @@ bool Folder::make_if_missing() {
 bool Folder::try_lock() { return flock(handle_->get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK; }
 
 Result<std::optional<std::string>> Folder::read(const std::string& name, size_t most) const {
-  const Fd file{openat(handle_->get(), name.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
-  if (!*handle_ || (!file && errno == ENOENT)) return std::nullopt;
+  // A folder that could not be opened may still be there.
+  const std::filesystem::path where = *handle_ ? std::filesystem::path{name} : handle_->path / name;
+  const Fd file{
+      openat(*handle_ ? handle_->get() : AT_FDCWD, where.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
+  if (!file && (errno == ENOENT || errno == ENOTDIR)) return std::nullopt;
   std::string text(most, '\0');
   const ssize_t count = file ? ::read(file.get(), text.data(), text.size()) : -1;
   if (count < 0 && errno != EISDIR) return fail("{}", errno_text());
