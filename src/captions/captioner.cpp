@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <iostream>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -45,7 +46,36 @@ void print_now(const std::string& news) {
   std::ignore = std::fflush(stdout);
 }
 
-Result<> transcribe(Client& client, Engine::Recognise recognise) {
+// A file that is renewed while an engine writes captions, and outlasts it only if it is cut short. The node
+// marks that too, unless it has died with it.
+class Trace {
+ public:
+  explicit Trace(std::filesystem::path api_socket) : path_(std::move(api_socket += ".captions")) {}
+
+  Duration age() const {
+    std::error_code absent;
+    const auto renewed = std::filesystem::last_write_time(path_, absent);
+    if (absent) return {};
+    return std::chrono::duration_cast<Duration>(decltype(renewed)::clock::now() - renewed);
+  }
+  void follow(Instant now, bool is_writing) {
+    if (is_writing && now < renewed_at_ + kRenewedEvery) return;
+    if (is_writing) std::ofstream{path_} << '\n';
+    if (std::error_code absent; !is_writing && renewed_at_ != kLongAgo)
+      std::filesystem::remove(path_, absent);
+    renewed_at_ = is_writing ? now : kLongAgo;
+  }
+
+ private:
+  static constexpr Duration kRenewedEvery = 1s;
+
+  std::filesystem::path path_;
+  Instant renewed_at_ = kLongAgo;
+};
+
+Result<> transcribe(Client& client, Engine::Recognise recognise, Trace trace) {
+  const nlohmann::json begin{{"do", "transcribe"}, {"missed_ms", trace.age() / 1ms}};
+  if (const Result<> sent = client.send(api::Act{begin.dump()}); !sent) return sent;
   Transcriber transcriber{
       api_now(),
       std::move(recognise),
@@ -57,6 +87,7 @@ Result<> transcribe(Client& client, Engine::Recognise recognise) {
     const Result<std::optional<api::Notice>> notice = client.wait(UtteranceCutter::kStep);
     if (!notice) return tl::unexpected{notice.error()};
     transcriber.take_turn(api_now(), *notice);
+    trace.follow(api_now(), transcriber.is_named());
     if (stop_requests > 0 && until == kNever) {
       until = api_now() + kEndsWithin;
       transcriber.stop_listening();
@@ -65,6 +96,8 @@ Result<> transcribe(Client& client, Engine::Recognise recognise) {
     if (stop_requests > 1) transcriber.hurry();
     if (api_now() > until) return fail("the node has not taken the last captions; see whether it is paused");
   }
+  trace.follow(api_now(), false);
+  std::ignore = client.ask<api::Done>(api::Act{R"({"do":"transcribe","on":false})"});
   return transcriber.is_whole() ? Result<>{} : fail("some speech was not captioned, for the reasons above");
 }
 
@@ -101,7 +134,7 @@ Result<> caption_with_engine(const std::filesystem::path& api_socket, const std:
   return client->send(api::Act{R"({"do":"present"})"})
       .and_then([&] { return client->send(api::Browse{R"({"messages":0})"}); })
       .and_then([&] { return client->send(api::FollowMeeting{}); })
-      .and_then([&] { return transcribe(*client, recognise); });
+      .and_then([&] { return transcribe(*client, recognise, Trace{api_socket}); });
 }
 
 }  // namespace tidemesh::captions

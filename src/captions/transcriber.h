@@ -32,6 +32,7 @@ class Transcriber {
   // It is marked as missing instead.
   void hurry() { engine_.give_up(); }
   bool is_done() const;
+  bool is_named() const { return is_named_ == true; }
   bool is_whole() const { return is_whole_; }
 
  private:

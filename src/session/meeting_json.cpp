@@ -221,6 +221,12 @@ Result<ActRequest> parse_act(std::string_view text) {
     return fields.finish(request);
   }
   if (word == "caption") return fields.finish(take_caption(fields));
+  if (word == "transcribe") {
+    TranscribeRequest request;
+    fields.take("on", request.on);
+    fields.take("missed_ms", request.missed_ms);
+    return fields.finish(request);
+  }
   if (word == "spread") return fields.finish(SpreadRequest{});
   return fail("there is no action '{:.32}'; see docs/api.md", printable(word));
 }

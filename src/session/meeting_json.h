@@ -30,8 +30,13 @@ struct VotesRequest {
 struct ConfirmRequest {
   meeting::Matter matter = meeting::Matter::chat;
 };
+// This client writes down all that is said, or has finished doing so.
+struct TranscribeRequest {
+  bool on = true;
+  int64_t missed_ms = 0;
+};
 using ActRequest = std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest, SpreadRequest, JoinRequest,
-                                VotesRequest, ConfirmRequest, meeting::CaptionRequest>;
+                                VotesRequest, ConfirmRequest, meeting::CaptionRequest, TranscribeRequest>;
 
 Result<ActRequest> parse_act(std::string_view json);
 

@@ -39,6 +39,7 @@ void Hub::deliver(const Event& event) {
 
 void Hub::flush() {
   presence_.tick(host_.now());
+  engines_.tick(host_.now());
   for (ApiSession* session : sessions_) session->flush();
 }
 
@@ -66,6 +67,7 @@ void Hub::remove(ApiSession& session) {
   if (publishes(session, Track::speech)) set_microphone(session, false);
   for (const auto& [kind, holders] : flags_) act(session, FlagRequest{{{kind, false}}});
   presence_.disconnect(host_.now(), session);
+  engines_.disconnect(host_.now(), session);
   std::erase(sessions_, &session);
   merge_watches();
   host_.on_request();
@@ -227,6 +229,12 @@ ActionReply Hub::act(ApiSession&, const meeting::CaptionRequest& request) {
   return ActionReply::once_entry_is_kept(
       host_.now(), *keeper_, json, row->id,
       "the message is on its way, so do not send it again, but nobody has saved it");
+}
+
+ActionReply Hub::act(ApiSession& session, TranscribeRequest request) {
+  const Duration missed = std::clamp<int64_t>(request.missed_ms, 0, 24h / 1ms) * 1ms;
+  request.on ? engines_.begin(host_.now(), session, missed) : engines_.end(session);
+  return ActionReply{done_json()};
 }
 
 ActionReply Hub::act(ApiSession&, SpreadRequest) {

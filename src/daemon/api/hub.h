@@ -7,6 +7,7 @@
 #include "client/messages.h"
 #include "daemon/api/answer.h"
 #include "daemon/api/api_clock.h"
+#include "daemon/api/engine_watch.h"
 #include "daemon/api/presence.h"
 #include "node/node.h"
 #include "session/meeting_json.h"
@@ -30,7 +31,8 @@ class Hub {
       : node_(node),
         host_(std::move(host)),
         deadline_(node.invitation(0).deadline),
-        presence_(node.meeting()) {}
+        presence_(node.meeting()),
+        engines_(node.meeting()) {}
 
   // For the loop.
   void deliver(const Event& event);  // a frame's times are on the API's clock by now
@@ -68,6 +70,7 @@ class Hub {
   ActionReply act(ApiSession& session, ConfirmRequest request);
   ActionReply act(ApiSession& session, const meeting::CaptionRequest& request);
   ActionReply act(ApiSession& session, JoinRequest request);
+  ActionReply act(ApiSession& session, TranscribeRequest request);
   void take_part(const ApiSession& session) { presence_.take_part(host_.now(), session); }
   // A frame that one client has published goes to the others that watch this node by its id, as a recorder
   // does.
@@ -98,6 +101,7 @@ class Hub {
   std::optional<WebDoors> web_doors_;
   Duration deadline_;
   Presence presence_;
+  EngineWatch engines_;
   ApiClock api_clock_;
   std::vector<ApiSession*> sessions_;
   std::array<ApiSession*, 2> publishers_{};  // of the camera, with its thumbnail, and of the microphone
