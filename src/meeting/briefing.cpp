@@ -16,9 +16,8 @@ constexpr size_t kMostRepeated = 4;
 constexpr Duration kShowBarrierEvery = 1s;  // it is twice as long as the summary
 // One lights the sign, but a newcomer may have yet to hear of its author.
 constexpr size_t kMostRecordersShown = 4;
-// They take half of the shortest queue. Any more are left to the comparisons and to the chair's amendment.
-constexpr size_t kMostLeaversShown = 24;
-constexpr Duration kShowLeaversEvery = 5s;
+constexpr size_t kGoodbyesAtOnce = 24;       // they take half of the shortest queue
+constexpr size_t kMostGoodbyesSeen = 16384;  // a log keeps fewer
 // Of those at the door who are on no roll, and so could pass only by a late badge.
 constexpr size_t kMostGoodbyesSought = 8;
 
@@ -36,6 +35,7 @@ void Briefing::note_barrier(Instant now, EntryId name) {
 
 void Briefing::note(Peer from, const Summary& theirs) {
   contact(from).is_behind = !theirs.caught_up && theirs.hashes[0] != log_.hash(Section::orders);
+  contact(from).is_catching_up = !theirs.caught_up;
   contact(from).is_blank = theirs.holdings[0].entries == 0;
 }
 
@@ -55,21 +55,40 @@ void Briefing::show_recorders(Instant now, Peer to) {
 }
 
 // Nor is anybody to be served meanwhile whom the door's roll has as in, and only their own goodbye keeps out.
-void Briefing::show_goodbyes(Instant now, Peer to) {
-  if (door_mode(log_) == DoorMode::open || now < contact(to).shown_goodbyes_at + kShowEvery) return;
-  contact(to).shown_goodbyes_at = now;
-  std::set<Fingerprint> names;
+std::vector<const Entry*> Briefing::deciding_goodbyes() {
+  if (door_mode(log_) == DoorMode::open) return {};
+  const std::pair hashes{log_.hash(Section::orders), log_.hash(Section::badges)};
+  if (std::exchange(leavers_as_of_, hashes) != hashes) {
+    leavers_.clear();
+    for (const Entry* closing : log_.orders().live(kDoor)) {
+      if (closing->as<Closing>() == nullptr) continue;
+      for (const RollRow* row : rows_of_leavers(log_, *closing)) leavers_.push_back(row->name);
+    }
+  }
+  std::set<Fingerprint> names{leavers_.begin(), leavers_.end()};
   for (const Peer outsider : mesh_.outsiders() | std::views::take(kMostGoodbyesSought))
     names.insert(veil_of(log_.key(), mesh_.member(outsider).id));
-  if (now >= contact(to).shown_leavers_at + kShowLeaversEvery && !outbox_.is_backed_up()) {
-    contact(to).shown_leavers_at = now;
-    for (const RollRow* row : rows_of_leavers(log_, *log_.find(kDoor)) | std::views::take(kMostLeaversShown))
-      names.insert(row->name);
-  }
+  std::vector<const Entry*> goodbyes;
   for (const Fingerprint& name : names) {
-    if (const Entry* goodbye = log_.badges().goodbye_of(name))
-      outbox_.send(to, Fetched{*goodbye}, Priority::order);
+    if (const Entry* goodbye = log_.badges().goodbye_of(name)) goodbyes.push_back(goodbye);
   }
+  return goodbyes;
+}
+
+// They take turns for as long as that member asks, so one that was lost comes again.
+void Briefing::show_goodbyes(Instant now, Peer to) {
+  Contact& other = contact(to);
+  if (now < other.shown_goodbyes_at + kShowEvery) return;
+  other.shown_goodbyes_at = now;
+  const std::vector<const Entry*> goodbyes = deciding_goodbyes();
+  for (size_t left = std::min(goodbyes.size(), kGoodbyesAtOnce); left > 0; --left, ++other.goodbyes_shown) {
+    if (!outbox_.send(to, Fetched{*goodbyes[other.goodbyes_shown % goodbyes.size()]}, Priority::order))
+      return;
+  }
+}
+
+void Briefing::note_goodbye(Peer from, const Entry& goodbye) {
+  if (contact(from).seen.size() < kMostGoodbyesSeen) contact(from).seen.insert(goodbye.author);
 }
 
 // It is serving, and may have missed the push. A comparison takes several letters, and at an overrun door

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "meeting/log.h"
 #include "meeting/outbox.h"
@@ -25,6 +26,15 @@ class Briefing {
   void repeat_barriers(Instant now, Peer to);
   // Call before each summary.
   void show_barrier(Instant now, Peer to);
+  // How many goodbyes that member has to be shown before it may go by a summary.
+  size_t goodbyes_for(Peer to) { return contact(to).is_catching_up ? deciding_goodbyes().size() : 0; }
+
+  // For this node, while it is catching up.
+  void note_goodbye(Peer from, const Entry& goodbye);
+  bool lacks_goodbyes(Peer from, const Summary& theirs) {
+    return contact(from).seen.size() < theirs.goodbyes;
+  }
+  void forget_goodbyes(Peer from) { contact(from).seen.clear(); }
 
  private:
   struct Contact {
@@ -32,19 +42,24 @@ class Briefing {
     Instant shown_barrier_at = kLongAgo;
     Instant shown_recorders_at = kLongAgo;
     Instant shown_goodbyes_at = kLongAgo;
-    Instant shown_leavers_at = kLongAgo;
     size_t barriers_shown = 0;
+    size_t goodbyes_shown = 0;
+    std::set<PeerId> seen;  // whose goodbyes it has shown this node
+    bool is_catching_up = true;
     bool is_blank = false;   // it could not check an order, and gives up no claim
     bool is_behind = false;  // by its last summary, it is catching up and has other orders
   };
 
   Contact& contact(Peer peer);
+  std::vector<const Entry*> deciding_goodbyes();
 
   const Log& log_;
   const Mesh& mesh_;
   Outbox& outbox_;
   std::vector<Contact> contacts_;                     // by peer
   std::deque<std::pair<EntryId, Instant>> barriers_;  // the latest, and when each came
+  std::vector<Fingerprint> leavers_;
+  std::pair<uint64_t, uint64_t> leavers_as_of_;  // the hashes of the orders and the badges
 };
 
 }  // namespace tidemesh::meeting

@@ -53,7 +53,7 @@ void Freshness::describe(Summary& own) const {
   own.holdings[place_of(Section::signals)].complete &= headcount_.has_signals();
 }
 
-void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs) {
+void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs, bool lacks_goodbyes) {
   const PeerId& id = mesh_.member(from).id;
   const bool is_recent = absences_ == 0 || theirs.answers == question();
   today_ = today;
@@ -94,6 +94,7 @@ void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs) 
       orders_.note(now, from, {.in_step = true});
       continue;
     }
+    if (is_orders && in_step && lacks_goodbyes) continue;
     catch_up(section).note(now, from,
                            {.in_step = in_step,
                             .caught_up = is_orders ? theirs.caught_up : holding.complete,

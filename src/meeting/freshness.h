@@ -17,7 +17,7 @@ class Freshness {
 
   // Fills in all that a summary says of this node's log.
   void describe(Summary& own) const;
-  void note(Instant now, Date today, Peer from, const Summary& theirs);
+  void note(Instant now, Date today, Peer from, const Summary& theirs, bool lacks_goodbyes);
   // Those who have claimed more orders, of which none come. It has long waited for them, or was let off that
   // by witnesses or its own chair.
   std::vector<PeerId> unmet_claims(Instant now) const;

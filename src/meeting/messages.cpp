@@ -33,12 +33,14 @@ requires(!Is<M, Range>) void fields(Coder& code, M& m) {
     code(m.clock, m.caught_up, m.with_badges, m.is_out, m.is_answer, date, m.question, m.answers);
     if constexpr (!std::is_const_v<M>)
       std::tie(m.date, m.is_chairs_date) = std::pair{date / 2, date % 2 == 1};
-    // Most calls are not recorded, and their summaries pay no byte for it.
-    uint64_t flags = 2 * m.recorder.size() + (m.gives_badge ? 1 : 0);
+    // Most summaries have neither a recorder nor goodbyes, and pay no byte for them.
+    uint64_t flags = 4 * m.goodbyes + 2 * m.recorder.size() + (m.gives_badge ? 1 : 0);
     code(m.stay, m.wants_badge, flags);
-    if constexpr (!std::is_const_v<M>) m.gives_badge = flags % 2 == 1;
-    if (flags >= 2) code(m.recorder);
-    code.require(m.recorder.size() <= 1 && m.recorder.size() == flags / 2);
+    if constexpr (!std::is_const_v<M>)
+      std::tie(m.goodbyes, m.gives_badge) = std::pair{flags / 4, flags % 2 == 1};
+    const size_t recorders = flags / 2 % 2;
+    if (recorders > 0) code(m.recorder);
+    code.require(m.recorder.size() == recorders);
   }
   if constexpr (Is<M, Aged>) code(Fixed{m.closing}, m.ms);
   if constexpr (Is<M, PassedOn>) code(m.from, m.to, m.is_answer, m.proof);

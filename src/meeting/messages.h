@@ -51,6 +51,9 @@ struct Summary {
 
   // One of those who record, if any do. So the word that lets a node take part cannot come without the sign.
   std::vector<PeerId> recorder{};
+  // For a receiver who is catching up: this is no word on the orders until it has been shown so many
+  // goodbyes.
+  uint64_t goodbyes = 0;
 };
 
 // The entries of a section whose ids start with the same `digits` hex digits.

@@ -69,8 +69,8 @@ TEST_F(TheTitle, ReachesThoseWhoWaitButNotTheRemoved) {
   EXPECT_EQ(mal.log().find<Title>(), nullptr);
 }
 
-// They are more than a newcomer is shown ahead of the badges, and no chair is left to amend the roll.
-TEST(ManyLeavers, DISABLED_WhoCrossedALockAreNotServedByANodeThatHasJustStarted) {
+// They are more than a newcomer is shown at once, and no chair is left to amend the roll.
+TEST(ManyLeavers, WhoCrossedALockAreNotServedByANodeThatHasJustStarted) {
   constexpr size_t kFirstLeaver = 4;
   Assembly all;
   all.gather(kFirstLeaver + 30);
