@@ -38,8 +38,17 @@ bool Barriers::follow_log() {
       const auto* dismissal = word->as<Dismissal>();
       if (dismissal != nullptr && dismissal->roll.page == 0) in_force_.emplace_back(word->stamp, word->id);
     }
+    // And without the page that voids an order of that chair's, it would admit whom that order let in.
+    for (const Entry* order : log_.orders().void_orders_of(chair)) {
+      const Subject subject = order->subject();
+      if (order->as<Removal>() || (!order->as<Certificate>() && subject != kDoor && subject != kLink))
+        continue;
+      for (const Entry* page : chairs.pages_for(*order)) {
+        if (page->as<Dismissal>() != nullptr) in_force_.emplace_back(page->stamp, page->id);
+      }
+    }
   }
-  std::ranges::sort(in_force_);
+  sort_unique(in_force_);
   names_ = {};
   size_t left = in_force_.size();
   for (const auto& [stamp, name] : in_force_) {

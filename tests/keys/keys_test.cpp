@@ -101,6 +101,34 @@ TEST_F(Removals, ThatOfADeputyIsNotEnoughWithoutItsDismissal) {
   EXPECT_TRUE(barriers_of(behind).covers(names));
 }
 
+TEST_F(Removals, NorIsADismissalWithoutThePageThatVoidsAnAdmission) {
+  Log behind = founded_log();
+  Log ahead = founded_log();
+  for (Log* log : {&behind, &ahead})
+    ASSERT_TRUE(offer(*log, entry_by(kOrganiser.id(), 1, Appointment{kBo.id()})));
+  const auto admission = [&](Stamp after) {
+    return order_by(ahead, kBo.id(), after, Certificate{stranger(0), "Mal", 2 * kToday});
+  };
+  Stamp after = 2;
+  while (RollPage::page_of(veil_of(ahead.key(), admission(after).fingerprint()), 2) == 0) ++after;
+  const auto page = [&](uint64_t number) {
+    return entry_by(
+        kOrganiser.id(), 100,
+        Dismissal{.who = kBo.id(), .number = 1, .roll = {.pages = 2, .page = number, .veiled = true}});
+  };
+  for (Log* log : {&behind, &ahead}) ASSERT_TRUE(offer(*log, admission(after)));
+  for (Log* log : {&behind, &ahead}) ASSERT_TRUE(offer(*log, page(0)));
+  ASSERT_TRUE(offer(ahead, page(1)));
+  ASSERT_NE(certificate_of(behind, stranger(0), kToday), nullptr);
+  ASSERT_EQ(certificate_of(ahead, stranger(0), kToday), nullptr);
+
+  const BarrierNames names = barriers_of(ahead).names();
+  EXPECT_FALSE(barriers_of(behind).covers(names));
+  EXPECT_THAT(barriers_of(behind).lacking(names), ElementsAre(page(1).id));
+  ASSERT_TRUE(offer(behind, page(1)));
+  EXPECT_TRUE(barriers_of(behind).covers(names));
+}
+
 TEST(KeySchedule, NoFloodOfOrdersKeepsAnyFromBeingObeyedWithinASecond) {
   KeySchedule schedule;
   EXPECT_FALSE(schedule.poll(kStart, {}, true));
