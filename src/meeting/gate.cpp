@@ -24,6 +24,8 @@ bool allows(const Footing& footing, Deed deed) {
       return is_in && is_current;
     case Deed::take_part:
       return is_in && !footing.user_is_out;
+    case Deed::watch:
+      return !footing.user_is_out;
     // Leaving waits only for the orders that there were when it began.
     case Deed::order:
       return !footing.is_leaving && is_in;

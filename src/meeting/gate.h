@@ -16,6 +16,7 @@ enum class Deed : uint8_t {
   share_history,
   sign,       // or take a guest's word, for the record or the floor
   take_part,  // the same for its own user
+  watch,      // by its own user
   order,
   end_wait,    // by an order against those who hold it up
   admit_host,  // by the order of a guest who chairs

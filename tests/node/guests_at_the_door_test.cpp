@@ -66,6 +66,51 @@ TEST_F(GuestsAtTheDoor, OneWhoseAdmissionRunsOutSoonLacksTheKey) {
   EXPECT_EQ(guests.back().key_given, known);
 }
 
+// The last node has a telephone bridge. Its user leaves, and then the door is locked.
+class ANodeWithCallers : public GuestsAtTheDoor {
+ protected:
+  void SetUp() override {
+    host().stay_for_callers(now);
+    add(3);
+    run_for(3s);
+    host().set_joined(now, false);
+    run_for(2s);
+    give({.verb = Verb::door, .door = DoorMode::locked});
+    run_for(15s);
+  }
+  meeting::Meeting& host() { return nodes[3]->meeting(); }
+  size_t heard_by_user() {
+    heard.clear();
+    count();
+    return heard[chair().id()];
+  }
+};
+
+TEST_F(ANodeWithCallers, KeepsThemInTheCall) {
+  count();
+  EXPECT_EQ(guests[0].frames[Track::speech], 25);
+  EXPECT_NE(chair().meeting().roster().find(guests[0].identity.id()), nullptr);
+}
+
+TEST_F(ANodeWithCallers, KeepsItsUserOutUntilAChairAdmitsThem) {
+  host().set_joined(now, true);
+  EXPECT_EQ(host().view(now).standing, Standing::locked_out);
+  EXPECT_FALSE(host().act(now, {.verb = Verb::say, .text = "I am back"}));
+  EXPECT_EQ(heard_by_user(), 0);
+
+  admit(nodes[3]->id());
+  run_for(2s);
+  EXPECT_TRUE(host().is_joined());
+  EXPECT_EQ(heard_by_user(), 25);
+}
+
+TEST_F(ANodeWithCallers, LetsItsUserBackOnceTheDoorIsOpen) {
+  give({.verb = Verb::door, .door = DoorMode::open});
+  host().set_joined(now, true);
+  EXPECT_TRUE(host().act(now, {.verb = Verb::say, .text = "I am back"}));
+  EXPECT_EQ(heard_by_user(), 25);
+}
+
 // The relay was admitted for a day, and comes a week later. Nobody else has a node.
 class ALapsedRelay : public GuestsAtTheDoor {
  protected:
