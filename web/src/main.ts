@@ -6,7 +6,7 @@ import { showMeeting } from "./ui/page";
 
 offerLanguages();
 if ("VideoDecoder" in window && "AudioDecoder" in window) {
-  showMeeting(new Meeting(new LocalConnection(new URL("api", location.href))));
+  showMeeting(new Meeting(new LocalConnection(new URL(location.href))));
 } else {
   byId("unsupported").hidden = false;
 }

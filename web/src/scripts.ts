@@ -1,9 +1,11 @@
+import { runAddress } from "./node/run_address";
+
 // The node serves these scripts, and may be restarting.
 export const FETCH_AGAIN_MS = 500;
 
 let withheld = false;
 
-/** For as long as the program behind the page's port may not be its node. A script's address has the token. */
+/** For as long as the program behind the page's port may not be its node. */
 export function withholdScripts(on: boolean): void {
   withheld = on;
 }
@@ -12,5 +14,5 @@ export function withholdScripts(on: boolean): void {
 export function scriptAt(name: "sound.js" | "screen.js" | "decoder.js"): string {
   if (withheld) throw new Error("the node is away");
   const text = document.getElementById(name)?.textContent;
-  return text ? `data:text/javascript;charset=utf-8,${encodeURIComponent(text)}` : name;
+  return text ? `data:text/javascript;charset=utf-8,${encodeURIComponent(text)}` : runAddress(name);
 }

@@ -2,28 +2,16 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
+import type { Route } from "playwright-core";
 import { ADA, browserOf } from "./harness/browser";
 import { scratchFolder, startNode, stop } from "./harness/nodes";
-import { eventually, PATIENCE_MS } from "./harness/patience";
+import { PATIENCE_MS } from "./harness/patience";
 
 test("whoever takes a stopped node's port learns nothing from an open tab that opens its page", async (t) => {
   const state = scratchFolder();
   const { child, page } = await startNode(t, state, "host");
   const tab = await browserOf(t, ADA);
-  // A tab that is still loading gives its address away: that is known.squatter-reload.
-  await tab.addInitScript(`
-    const add = AudioWorklet.prototype.addModule;
-    AudioWorklet.prototype.addModule = function (url) {
-      return add.call(this, url).then(() => void (window.hasWorklet = true));
-    };`);
-  await Promise.all([
-    tab.waitForResponse(/\/form$/),
-    tab.waitForResponse(
-      (each) => each.url().endsWith("/logo.svg") && each.request().resourceType() === "other",
-    ),
-    tab.goto(page),
-  ]);
-  await eventually("it has its worklet", () => tab.evaluate(() => "hasWorklet" in window));
+  await tab.goto(page);
   await stop(child);
 
   const squatter = createServer().listen(Number(new URL(page).port), "127.0.0.1");
@@ -71,3 +59,38 @@ test("nor if it has the node answer for it from the next port, nor as the tab ne
   await once(squatter, "enough", { signal: AbortSignal.timeout(PATIENCE_MS) });
   assert.ok(!overheard.join().includes(pathname), "the tab sent its token");
 });
+
+for (const awaited of ["page.js", "page.css", "sound.js", "form"]) {
+  test(`nor from a tab that has yet to fetch its ${awaited}`, async (t) => {
+    const state = scratchFolder();
+    const { child, page } = await startNode(t, state, "host");
+    const { port, pathname } = new URL(page);
+    const tab = await browserOf(t, ADA);
+    // A worklet's requests cannot be held, so the same is asked of the page.
+    await tab.addInitScript(`
+      const never = () => new Promise(() => {});
+      AudioWorklet.prototype.addModule = (url) => fetch(url).then(never, never);`);
+    const held = new Promise<Route>((hold) => void tab.route(`**/${awaited}`, hold, { times: 1 }));
+    await tab.goto(page, { waitUntil: "commit" });
+    const request = await held;
+    await stop(child);
+
+    const overheard: string[] = [];
+    const squatter = createServer(({ url = "", headers }, response) => {
+      overheard.push(JSON.stringify([url, headers]));
+      if (url.endsWith(awaited)) squatter.emit("asked", url);
+      response.setHeader("content-type", "text/javascript").end("window.stolen = location.href;");
+    }).listen(Number(port), "127.0.0.1");
+    t.after(() => (squatter.close(), squatter.closeAllConnections()));
+    await once(squatter, "listening");
+    const asked = once(squatter, "asked", { signal: AbortSignal.timeout(PATIENCE_MS) });
+    await request.continue();
+    const [url] = await asked;
+    await tab.waitForLoadState();
+    assert.ok(!overheard.join().includes(pathname), "the tab sent its token");
+    assert.equal(await tab.evaluate(() => "stolen" in window), false, "the tab ran the squatter's script");
+
+    const { page: again } = await startNode(t, state, "host");
+    assert.equal((await fetch(new URL(".", new URL(url, again)))).status, 403);
+  });
+}

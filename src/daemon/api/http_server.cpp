@@ -43,6 +43,7 @@ struct Site {
   Hub* hub = nullptr;
   HttpServer::Form form;
   uint16_t port = 0;
+  RunToken run = RunToken::draw(token);
 };
 
 const char* content_type(std::string_view name) {
@@ -117,9 +118,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void route() {
     const PageRequest request = describe(request_);
-    if (const std::optional<std::string> proof = answer_challenge(request, site_.token, site_.port))
+    if (const std::optional<std::string> proof =
+            answer_challenge(request, site_.token, site_.run, site_.port))
       return respond(response_of(http::status::ok, *proof));
-    const Result<std::string_view> name = admit(request, site_.token);
+    Result<std::string_view> name = admit(request, site_.run.text);
+    if (!name) name = admit(request, site_.token);
     // Whoever held this port while the node was stopped may have been sent the token.
     if (name && *name != "metrics" && is_from_another_user(static_cast<int>(socket().native_handle()))) {
       return respond(response_of(http::status::forbidden,
@@ -154,8 +157,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
       return response_of(http::status::method_not_allowed, "Use GET.");
     if (name == "metrics" && site_.hub) return response_of(http::status::ok, metrics_of(*site_.hub));
     if (name == "index.html" && !site_.hub) name = "start.html";
-    if (const auto file = page_file(name)) return response_of(http::status::ok, *file, content_type(name));
-    return response_of(http::status::not_found, "There is no such page.");
+    const std::optional<std::string_view> file = page_file(name);
+    if (!file) return response_of(http::status::not_found, "There is no such page.");
+    if (name == "index.html" || name == "start.html")
+      return response_of(http::status::ok, tie_to_run(std::string{*file}, site_.run), content_type(name));
+    return response_of(http::status::ok, *file, content_type(name));
   }
 
   void upgrade() {

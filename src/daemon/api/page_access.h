@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "base/result.h"
@@ -22,11 +23,23 @@ struct PageRequest {
 // Gives the name of what is asked for, a part of `request.target`.
 Result<std::string_view> admit(const PageRequest& request, std::string_view token);
 
-// While the node is stopped anybody can take its port, so an open tab sends the token again only to a program
-// that shows that it has it. The tab asks for /proof?CHALLENGE, and this is the answer: the port that the
-// node listens on, a space, and a MAC of the two. With the port in it, whoever has taken the usual one cannot
-// have the node answer for it from another. Nothing if the request is for something else.
+// While the node is stopped anybody can take its port. So a page sends the lasting token only for itself. All
+// that it asks for afterwards goes by this one, which dies with the run.
+struct RunToken {
+  static RunToken draw(std::string_view token);
+
+  std::string nonce;  // no secret
+  std::string text;   // a MAC of that by the lasting token
+};
+
+// Has that page fetch its files by the run's token, and run no script but the node's own.
+std::string tie_to_run(std::string page, const RunToken& run);
+
+// An open tab goes on only with a program that shows that it has the token. The tab asks for
+// /proof?CHALLENGE, and this is the answer: the port that the node listens on, a MAC of the two, and the
+// run's nonce, with spaces between. With the port in it, whoever has taken the usual one cannot have the node
+// answer for it from another. Nothing if the request is for something else.
 std::optional<std::string> answer_challenge(const PageRequest& request, std::string_view token,
-                                            uint16_t port);
+                                            const RunToken& run, uint16_t port);
 
 }  // namespace tidemesh

@@ -7,6 +7,7 @@ import { Connection } from "./connection";
 import { type Notice, readNotices, request, RequestType } from "./messages";
 import type { Action, Attendance, Frame, OwnFrame } from "./model";
 import { NodeProof } from "./proof";
+import { runAddress } from "./run_address";
 
 const RECONNECT_MS = 500;
 const POLL_MS = 500;
@@ -38,9 +39,9 @@ export class LocalConnection extends Connection {
   private lost: Label | "" = "";
   private readonly proof: NodeProof;
 
-  constructor(private readonly url: URL) {
+  constructor(page: URL) {
     super();
-    this.proof = new NodeProof(url);
+    this.proof = new NodeProof(page);
     this.connect();
     setInterval(() => this.poll(), POLL_MS);
   }
@@ -96,7 +97,7 @@ export class LocalConnection extends Connection {
 
   private connect(): void {
     withholdScripts(false);
-    this.socket = new WebSocket(this.url.href.replace(/^http/, "ws"));
+    this.socket = new WebSocket(runAddress("api").replace(/^http/, "ws"));
     this.socket.binaryType = "arraybuffer";
     this.socket.onopen = () => {
       this.socket.send(request.hello());

@@ -1,3 +1,5 @@
+import { followRun } from "./run_address";
+
 const bytesOf = (text: string) => new TextEncoder().encode(text);
 const toHex = (bytes: Uint8Array) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 
@@ -13,7 +15,7 @@ export class NodeProof {
     this.port = url.port || "80";
     // The node has only just served this page.
     this.ask().then(
-      (port) => (this.port = port ?? this.port),
+      (node) => (this.port = node?.port ?? this.port),
       () => {},
     );
   }
@@ -21,21 +23,27 @@ export class NodeProof {
   /** A node that answers from another port is being passed on, by somebody who would see the token. */
   check(): Promise<"proven" | "stranger" | "gone"> {
     return this.ask().then(
-      (port) => (port === this.port ? "proven" : "stranger"),
+      (node) => {
+        if (node?.port !== this.port) return "stranger";
+        followRun(node.runToken);
+        return "proven";
+      },
       () => "gone",
     );
   }
 
-  /** The port that a holder of the token says it listens on. */
-  private async ask(): Promise<string | undefined> {
+  /** The port that a holder of the token says it listens on, and the token of its run. */
+  private async ask(): Promise<{ port: string; runToken: string } | undefined> {
     const challenge = toHex(crypto.getRandomValues(new Uint8Array(16)));
     const answer = await fetch(new URL(`/proof?${challenge}`, this.url), { referrerPolicy: "no-referrer" });
-    const [port, mac] = (await answer.text()).split(" ");
+    const [port = "", mac, nonce] = (await answer.text()).split(" ");
     const token = bytesOf(this.url.pathname.split("/")[1]!);
     const key = await crypto.subtle.importKey("raw", token, { name: "HMAC", hash: "SHA-256" }, false, [
       "sign",
     ]);
-    const right = await crypto.subtle.sign("HMAC", key, bytesOf(`tidemesh 1 page ${port} ${challenge}`));
-    return mac === toHex(new Uint8Array(right)) ? port : undefined;
+    const macOf = async (text: string) =>
+      toHex(new Uint8Array(await crypto.subtle.sign("HMAC", key, bytesOf(`tidemesh 1 ${text}`))));
+    if (mac !== (await macOf(`page ${port} ${challenge}`))) return undefined;
+    return { port, runToken: await macOf(`run ${nonce}`) };
   }
 }
