@@ -87,6 +87,9 @@ Result<> LocalGuest::vote(Instant now, const api::GuestVote& vote) {
   if (!stay_ || !stay_->is_taken_in) return fail("guest {} is not in the meeting", vote.number);
   if (vote.choice == 0) return fail("choices are numbered from 1");
   meeting::Meeting& meeting = node_.meeting();
+  for (const meeting::BallotBox::Paper& earlier :
+       meeting.history().ballots().papers_of(vote.question, identity_.id()))
+    last_ballot_ = std::max(last_ballot_, earlier.revision);
   last_ballot_ = std::max(last_ballot_ + 1, meeting.members_date());
   const meeting::Ballot ballot{vote.question, last_ballot_, static_cast<uint8_t>(vote.choice - 1)};
   return meeting.submit(now, meeting::Entry::sign(identity_, meeting.log().key(), 0, ballot));
@@ -201,7 +204,16 @@ void LocalGuest::connect(Instant now) {
 }
 
 meeting::Stamp LocalGuest::next_stay() {
-  return last_stay_ = std::max(last_stay_ + 1, node_.meeting().certificate_date());
+  // This key may have been here before, by a clock that was fast.
+  const meeting::Meeting& meeting = node_.meeting();
+  if (const meeting::Entry* goodbye =
+          meeting.log().badges().goodbye_of(meeting::veil_of(meeting.log().key(), identity_.id())))
+    last_stay_ = std::max(last_stay_, goodbye->stamp);
+  if (const auto* seat = meeting.history().attendance().latest_seat_of(identity_.id()))
+    last_stay_ = std::max(last_stay_, seat->since);
+  if (const auto known = meeting.guests().latest.find(identity_.id()); known != meeting.guests().latest.end())
+    last_stay_ = std::max(last_stay_, known->second.pass.since);
+  return last_stay_ = std::max(last_stay_ + 1, meeting.certificate_date());
 }
 
 void LocalGuest::arrive(Instant now) {

@@ -109,6 +109,45 @@ TEST_F(PeopleOfAClient, HaveOneVoteEach) {
   EXPECT_EQ(told[1].choices, 0) << "a 2 could mean either";
 }
 
+// The caller votes and hangs up while its node is alone, with a clock that is two hours fast.
+class PeopleOfAClientWithAFastClock : public PeopleOfAClient {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(all[0].meeting().act(all.now, {.verb = Order::ask, .text = "Move the depot?"}));
+    run_for(1s);
+    all.machines[1].side = 1;
+    set_clock(2 * meeting::kHour);
+    run_for(10s);
+    bring(1);
+    run_for(2s);
+    ASSERT_TRUE(guests->vote(all.now, {1, told[1].question, 1}));
+    run_for(1s);
+    ASSERT_TRUE(guests->drop(all.now, {1}));
+    run_for(1s);
+    set_clock(0);
+    all.machines[1].side = 0;
+    run_for(10s);
+    bring(1);
+    run_for(5s);
+  }
+  void set_clock(meeting::Date ahead) {
+    all[1].meeting().set_date(all.now, static_cast<meeting::Date>(all.now.time_since_epoch() / 1ms) + ahead);
+  }
+};
+
+TEST_F(PeopleOfAClientWithAFastClock, AreListedAgainAndStayThroughALock) {
+  EXPECT_NE(all[0].meeting().roster().find(told[1].id), nullptr);
+  order({.verb = Order::door, .door = meeting::DoorMode::locked});
+  EXPECT_EQ(told[1].standing, Standing::admitted);
+  EXPECT_EQ(frames_heard(), 50);
+}
+
+TEST_F(PeopleOfAClientWithAFastClock, CanChangeTheirVotes) {
+  ASSERT_TRUE(guests->vote(all.now, {1, all[0].meeting().view(all.now).votes.at(0).id, 2}));
+  run_for(2s);
+  EXPECT_THAT(all[0].meeting().view(all.now).votes.at(0).counts, testing::ElementsAre(0, 1, 0));
+}
+
 TEST_F(PeopleOfAClient, ComeBackThroughALockedDoorAfterTheirNodeHasRestarted) {
   bring(1);
   run_for(5s);
