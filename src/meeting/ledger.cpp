@@ -42,8 +42,10 @@ uint64_t page_of(const Entry& order, const Fingerprint& name) {
   return order.witness ? RollPage::kMostPages : RollPage::page_of(name, RollPage::kMostPages);
 }
 
-std::pair<bool, EntryId> rank_if_lapsed(const Entry& order) {
-  return {order.as<Certificate>() != nullptr, order.name()};
+// Each comes after the order that it goes with. Or which are kept would depend on which came first.
+std::pair<int, EntryId> rank_if_lapsed(const Entry& order) {
+  if (order.as<Redating>()) return {3, order.name()};
+  return {order.as<Certificate>() ? 2 : is_annex(order), order.name()};
 }
 
 }  // namespace
@@ -203,7 +205,8 @@ Ledger::Change Ledger::add(const Entry& entry) {
   if (!order.counts && (chairs_.term_of(entry.author) || signer.lapsed.size() > kMostLapsed))
     review(entry.author, change);
   if (orders_.contains(entry.name())) trim(entry, change);
-  if (subject == kDoor || subject == kLink || entry.as<Roll>()) let_rolls_go(change);
+  if (subject == kDoor || subject == kLink || entry.as<Roll>() || force == Chairs::Force::lapsed)
+    let_rolls_go(change);
   return change;
 }
 
@@ -240,7 +243,7 @@ void Ledger::let_rolls_go(Change& change) {
   std::vector<EntryId> needless;
   std::erase_if(with_rolls_, [&](EntryId id) {
     const Entry* closing = find(id);
-    if (!closing || keeps_annex(*closing)) return false;
+    if (closing && keeps_annex(*closing)) return false;
     for (const size_t topic : {kTopic<Roll>, kTopic<Amendment>}) {
       for (const Order* each : matters_[{topic, {}, id}].all) needless.push_back(each->entry->name());
     }
@@ -336,8 +339,7 @@ void Ledger::review(const PeerId& chair, Change& change) {
     if (force == Chairs::Force::none) needless.push_back(name);
     if (force == Chairs::Force::lapsed) signer.lapsed.insert(rank_if_lapsed(*order.entry));
   }
-  for (const auto& [is_certificate, name] : signer.lapsed | std::views::drop(kMostLapsed))
-    needless.push_back(name);
+  for (const auto& [place, name] : signer.lapsed | std::views::drop(kMostLapsed)) needless.push_back(name);
   for (const Subject& subject : changed) settle(subject, change);
   for (const EntryId name : needless) drop(name, change);
 }
@@ -445,7 +447,7 @@ std::vector<const Entry*> Ledger::standing_orders_of(const PeerId& chair) const 
 std::vector<const Entry*> Ledger::void_orders_of(const PeerId& chair) const {
   std::vector<const Entry*> orders;
   if (!signers_.contains(chair)) return orders;
-  for (const auto& [is_certificate, name] : signers_.at(chair).lapsed) orders.push_back(find(name));
+  for (const auto& [place, name] : signers_.at(chair).lapsed) orders.push_back(find(name));
   return orders;
 }
 

@@ -91,7 +91,7 @@ class Ledger {
   };
   struct Signer {
     std::set<EntryId> orders;
-    std::set<std::pair<bool, EntryId>> lapsed;  // certificates last
+    std::set<std::pair<int, EntryId>> lapsed;  // in the order in which they are kept
     // By the page of the longest dismissal on which each falls. Those with witnesses come after the last.
     std::map<uint64_t, std::set<EntryId>> by_page;
     size_t certificates = 0;

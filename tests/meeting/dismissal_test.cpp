@@ -398,6 +398,20 @@ TEST_F(Dismissing, TwoCopiesOfTheKeyThatDismissAtOnceLoseNoRemovalAndEndAlike) {
   expect_same_orders(ada, bo, cy, di, eve);
 }
 
+TEST_F(Dismissing, LeavesAllWithTheSameOrdersThoughHundredsAreVoidAndSomeHaveRolls) {
+  bo.side = mal.side = 1;
+  step = 20ms;
+  for (int number = 0; number < 400; ++number) {
+    order(bo, number % 2 == 0 ? Action{.verb = Verb::title, .text = std::to_string(number)}
+                              : Action{.verb = Verb::door,
+                                       .door = number % 4 == 1 ? DoorMode::locked : DoorMode::waiting_room});
+  }
+  order(ada, Verb::dismiss, bo);
+  heal();
+  pass(90s);
+  expect_same_orders(ada, bo, cy, di, mal);
+}
+
 // The organiser's machine has lost all but the first page, before any other left it.
 class HalfADismissal : public Dismissing {
  protected:
