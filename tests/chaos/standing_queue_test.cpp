@@ -182,17 +182,16 @@ TEST(StandingQueues, NorIsALineThatNoProbeCouldTest) {
   expect_nothing_late(try_scenario(draw_scenario(520509, true)));
 }
 
-// One of the four who can put up a load makes every probe pass.
-TEST(StandingQueues, NorIsTheWordOfOnePeer) {
-  for (const auto& [buffer_ms, seed] : {std::pair{60, 3}, {200, 3}}) {
-    expect_nothing_late(try_scenario(fmt::format(R"(
+// So many of the four who can put up a load make every probe pass.
+Trial with_liars(int liars, int buffer_ms) {
+  return try_scenario(fmt::format(R"(
 seed = {}
 duration_s = 22
 warmup_s = 8
 network = {{ regions = ["a"], rtt_ms = [[10]], loss = 0.01, jitter_ms = 2 }}
 group = [
-  {{ name = "home", count = 3, up_kbps = 20000, down_kbps = 50000, access_ms = 2, nat = "none" }},
-  {{ name = "liar", count = 1, up_kbps = 100000, down_kbps = 100000, access_ms = 2, nat = "none", watch = 0 }},
+  {{ name = "home", count = {}, up_kbps = 20000, down_kbps = 50000, access_ms = 2, nat = "none" }},
+  {{ name = "liar", count = {}, up_kbps = 100000, down_kbps = 100000, access_ms = 2, nat = "none", watch = 0 }},
   {{ name = "viewer", count = 3, up_kbps = 2000, down_kbps = 100000, access_ms = 2, buffer_ms = {}, start_s = [3, 8], wall_error_ms = [-3600000, 3600000] }},
 ]
 camera = [{{ who = {{ group = "home", count = 1 }} }}]
@@ -201,8 +200,16 @@ event = [
   {{ at_s = 2, do = "cheat", how = "flatter", who = {{ group = "liar" }} }},
 ]
 )",
-                                                 seed, buffer_ms)));
-  }
+                                  3, 4 - liars, liars, buffer_ms));
+}
+
+TEST(StandingQueues, NorIsTheWordOfOnePeer) {
+  for (const int buffer_ms : {60, 200}) expect_nothing_late(with_liars(1, buffer_ms));
+}
+
+// It is open: see journal/bug-gates-left-open.md.
+TEST(StandingQueues, DISABLED_NorIsTheWordOfSeveralLiars) {
+  for (const int buffer_ms : {60, 200}) expect_nothing_late(with_liars(3, buffer_ms));
 }
 
 // Each has a floor of 70 to 80 ms, and so no time for half of its round trip. Its media leave no floor level,

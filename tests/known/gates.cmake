@@ -1,2 +1,8 @@
 known_cpp_bug(only-the-ignorant meeting OpenGates ANodeThatMeetsOnlyTheIgnorantServesNobodyWhoWasRemoved)
 known_cpp_bug(equally-slow-clocks meeting OpenGates AnIssuerAndAChairWithEquallySlowClocksPassNoStranger)
+known_cpp_bug(host-missed-a-removal node AHostThatMissedARemoval PassesOnNothingOfAGuestUnderTheOldKey)
+known_cpp_bug(removed-host node AHostThatMissedARemoval OfItselfTakesInNoGuest)
+known_cpp_bug(backdated-caption meeting OpenGates AFormerCaptionerAddsNoLineByDatingItBack)
+known_cpp_bug(lying-probe-peers chaos StandingQueues NorIsTheWordOfSeveralLiars)
+known_bug(drafted-admission always "signed an admission for centuries" web/run test/drafted_admission.test.ts)
+set_tests_properties(known.drafted-admission PROPERTIES FIXTURES_REQUIRED npm)

@@ -32,5 +32,21 @@ TEST_F(OpenGates, DISABLED_AnIssuerAndAChairWithEquallySlowClocksPassNoStranger)
   EXPECT_NE(standing(mal, ada), Standing::admitted);
 }
 
+TEST_F(OpenGates, DISABLED_AFormerCaptionerAddsNoLineByDatingItBack) {
+  gather(ada, bo, mal);
+  order(ada, Verb::captioner, mal);
+  const EntryId term = captioning(ada.log()).value().order;
+  const Date then = today();
+  pass(10s);
+  order(ada, Verb::captioner, bo);
+  pass(60s);
+  push(mal, signed_by(mal, then, Caption{{term, 1, then, "", "Nobody said this"}}));
+  pass(10s);
+  const CaptionBook& book = ada.run->meeting.history().captions();
+  const CaptionTerms terms = caption_terms(ada.log());
+  for (const CaptionBook::Row* row : book.latest(terms, CaptionBook::Part::all))
+    EXPECT_FALSE(terms.at(row->order).covers(book.written(*row))) << "it is shown with no mark";
+}
+
 }  // namespace
 }  // namespace tidemesh::meeting
