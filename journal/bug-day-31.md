@@ -13,4 +13,4 @@ A node that goes by a holder's own date now takes that date as it is, and not as
 
 **Cost.** A changed node can date a badge back, and so gain those 12 hours. Without that limit it could claim one stay for ever.
 
-**Left.** Whoever comes after the end still waits, as the chair ordered. If that is the only host of a chair in a browser, nobody is there to admit it. So admit a relay for longer, with `--days`.
+Whoever comes after the end still waits, as the chair ordered. [A relay that does](bug-lapsed-relay.md) can be admitted by its own guest.

@@ -6,10 +6,12 @@
 
 **Cause.** A node serves once it has the orders. It was shown goodbyes ahead of that only for the first eight who were knocking at its informant.
 
-**Fix.** It is also shown up to 24 that end a row of the roll and that no amendment repeats, wherever their authors are.
+**Fix.** It is also shown those that end a row of the roll and that no amendment repeats, wherever their authors are: 24 every half second, in turn. Each summary says how many there are, and is no word on the orders until that many have come from its sender.
 
-**Test.** `Crossed.GoodbyeAndLockKeepTheLeaverOutAtANodeThatHasJustCaughtUp`.
+**Tests.** `Crossed.GoodbyeAndLockKeepTheLeaverOutAtANodeThatHasJustCaughtUp`, `ManyLeavers.*`.
 
-**Cost.** Up to 3 kB for a newcomer, only while no chair has amended the roll.
+**Cost.** Nothing where no goodbye has crossed a closing, or a chair has amended the roll. Otherwise about 130 bytes for each, and half a second for every 24 or for a lost letter. The summary's format changed.
 
-**Left.** That moment remains with more than 24, or if the letter is lost or its sender's queue is full. To wait for all badges would take a newcomer to a large call many seconds, and anybody can make up more.
+**What failed.** At first 24 were shown, once in 5 s, and nothing waited for them. The moment remained with more, or if that letter was lost. To wait for all badges would take a newcomer to a large call many seconds, and anybody can make up more.
+
+**Considered.** The newcomer could compare a hash of those goodbyes with its own. But one that holds a later goodbye of the same key would then never agree, and it fetches no badges until it does.

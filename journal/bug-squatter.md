@@ -1,6 +1,6 @@
 # Another user of the computer could learn the page's token from an open tab while the node was stopped
 
-An open tab is mended: `page.squatter`. On Linux, so is the token's use by another user. Its use by the squatter's page, in the owner's browser, is open: `known.squatter-reload`.
+An open tab is mended, and so is one that is loading: `page.squatter`. On Linux, so is the token's use by another user. Its use by the squatter's page, in the owner's browser, is open: `known.squatter-reload`.
 
 **How it showed.** With the node stopped, a plain HTTP server took the page's port. A tab that was left open asked it for the page, token and all. When the node ran again, that token opened it.
 
@@ -10,7 +10,7 @@ An open tab is mended: `page.squatter`. On Linux, so is the token's use by anoth
 
 **Cost.** One path is answered without the token. A tab that comes through a forwarded port needs a reload if the node comes back on another port.
 
-**What remains.** A reload, a bookmark or a restored tab sends the whole address before any of the page's code runs, and then runs whatever the squatter serves, with the camera permission that the page had. So does a tab whose node stops in the moment between its proof and its connection.
+**What remains.** A reload, a bookmark or a restored tab sends the whole address before any of the page's code runs, and then runs whatever the squatter serves, with the camera permission that the page had.
 
 **Considered for that.**
 - A token in the fragment, a cookie or the tab's storage is open to the squatter's page, which has the same origin.
@@ -34,7 +34,10 @@ A program that adds `api` to the printed address would break, as would a port fo
 
 A token for each run on one origin costs less, and would pass `known.squatter-reload`. It was not built: the squatter's page could leave a service worker, which sees the next run's address.
 
-A tab that is still loading as its node stops has the same hole, since it has already asked for its scripts.
+**A tab that was still loading** as its node stopped had the same hole, since its scripts' addresses held the token. So had one whose node stopped between its proof and its connection. `page.squatter` had been eased to wait for the tab.
+Now the page's files, its forms and its socket go by a token that dies with the run. The proof's answer has a nonce, from which an open tab works out the next. The page names its script's hash, so the squatter cannot serve another. The test is as it first was, and also holds back each of four requests until the squatter has the port. It cost no address and no permission.
+
+**No token can close the reload on one origin.** The squatter's page can leave a service worker. The browser then hands that the next address that its user opens, before any node is asked. So only the origin for each run is left, at the price above.
 
 `page.squatter` was red although no token had leaked: it tries what it overheard as a token, and the node answered `/proof?` with anything after it. Now a challenge must be hexadecimal.
 

@@ -274,6 +274,12 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [fourth-closing](bug-fourth-closing.md): From the fourth closing on, those who were in were put out.
 - [hosts-report](bug-hosts-report.md): A member who was no chair got the chair's report.
 - [late-badge-outlasts-its-roll](bug-late-badge-outlasts-its-roll.md): A stranger passed a link once its roll was let go.
+- [signed-before-catching-up](bug-signed-before-catching-up.md): A node that had just woken signed messages and captions before it had caught up.
+- [lock-puts-out-callers](bug-lock-puts-out-callers.md): A lock put out the telephone callers of a node whose user had pressed Leave.
+- [lapsed-relay](bug-lapsed-relay.md): A relay whose admission had run out shut out the only chair.
+- [outsiders-keep-things](bug-outsiders-keep-things.md): Those who were out kept places, titles and media keys.
+- [callers-stay-below-its-goodbye](bug-callers-stay-below-its-goodbye.md): A caller who had hung up under a fast clock was unlisted, and a lock put it out.
+- [void-orders-differ](bug-void-orders-differ.md): Over 256 void orders left the nodes with different orders, and no answer whole.
 - [leaver-at-a-newcomer](bug-leaver-at-a-newcomer.md): Somebody who had left passed a lock at a node that had just started.
 - [long-trailer](bug-long-trailer.md): One HTTP request from a stranger aborted a node.
 - [mute-key-lost-in-break](bug-mute-key-lost-in-break.md): A caller's *6 was dropped while the node restarted.
