@@ -30,6 +30,20 @@ class Confirmed : public testing::Test {
       ASSERT_TRUE(eventually([&] { return run("tidemesh vote --state " + node.state()).exit_code == 0; }));
   }
   Outcome at_first(const std::string& command) const { return run(command + " --state " + folder / "0"); }
+  void expect_on_each_other_disk(const char* shown_by, const char* words) {
+    for (const RunningNode& node : nodes) node.signal(SIGKILL);
+    nodes.clear();
+    std::filesystem::remove_all(folder / "0");
+    // One at a time, so that none can fetch it from another.
+    for (const char* other : {"1", "2", "3"}) {
+      const RunningNode node{"tidemesh join" + kLocal, folder / other};
+      const std::string at = " --state " + node.state();
+      EXPECT_THAT(run(fmt::format("STATE={2}; tidemesh chair{0} >/dev/null; tidemesh {1}{0}; cat ~/got", at,
+                                  shown_by, node.state()))
+                      .out,
+                  HasSubstr(words));
+    }
+  }
 
   ScratchFolder folder;
   std::list<RunningNode> nodes;
@@ -59,18 +73,7 @@ TEST_P(AConfirmedItem, IsOnThreeOtherDisks) {
     ASSERT_EQ(outcome.err, "");
     ASSERT_THAT(outcome.out, testing::Not(HasSubstr("Saved here")));
   }
-  for (const RunningNode& node : nodes) node.signal(SIGKILL);
-  nodes.clear();
-  std::filesystem::remove_all(folder / "0");
-  // One at a time, so that none can fetch it from another.
-  for (const char* other : {"1", "2", "3"}) {
-    const RunningNode node{"tidemesh join" + kLocal, folder / other};
-    const std::string at = " --state " + node.state();
-    EXPECT_THAT(run(fmt::format("STATE={2}; tidemesh chair{0} >/dev/null; tidemesh {1}{0}; cat ~/got", at,
-                                item.shown_by, node.state()))
-                    .out,
-                HasSubstr(item.words));
-  }
+  expect_on_each_other_disk(item.shown_by, item.words);
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -90,6 +93,29 @@ INSTANTIATE_TEST_SUITE_P(
                     Item{"link-by-api", R"({"do":"new_link","now":true})", "invite 2>&1",
                          "a chair has replaced the link"},
                     Item{"close-by-api", R"({"do":"close_vote"})", "vote --json", "closed"}));
+
+TEST_F(Confirmed, SoIsTheBallotOfACaller) {
+  ASSERT_NO_FATAL_FAILURE(gather(4));
+  Client bridge = nodes.front().connect();
+  api::GuestState caller;
+  api::GuestPast past;
+  const auto comes_to = [&](const auto& condition) {
+    return eventually([&] {
+      while (const std::optional<api::Notice> notice = bridge.wait(10ms).value()) {
+        if (const auto* state = std::get_if<api::GuestState>(&*notice)) caller = *state;
+        if (const auto* news = std::get_if<api::GuestPast>(&*notice)) past = *news;
+      }
+      return condition();
+    });
+  };
+  bridge.send(api::SetGuest{1, Seed{1}, false, "Caller"});
+  ASSERT_TRUE(
+      comes_to([&] { return caller.standing == api::GuestStanding::admitted && caller.question != 0; }));
+  bridge.send(api::GuestVote{1, caller.question, 2});
+  ASSERT_TRUE(comes_to([&] { return caller.counted == 2; }));
+  ASSERT_EQ(past.few_copies, 0U);
+  expect_on_each_other_disk("vote --json", "[0,1]");
+}
 
 TEST_F(Confirmed, ByFewerThanThreeIsSaidToBeSo) {
   ASSERT_NO_FATAL_FAILURE(gather(3));

@@ -19,6 +19,18 @@ TEST_F(OrderReceipts, OneMembersWordIsNotEnoughWhileAnotherIsWithinReach) {
   EXPECT_TRUE(custody.check(wait));
 }
 
+TEST_F(OrderReceipts, DISABLED_OfThreeLiarsSaveNothing) {
+  gather(ada, bo, cy, mal);
+  order(ada, {.verb = Verb::title, .text = "Ours"});
+  OrderCustody& custody = ada.run->meeting.order_custody();
+  OrderCustody::Wait wait = custody.wait_for_own(now);
+  // Nobody's disk has it yet.
+  for (Laptop* liar : {&bo, &cy, &mal})
+    liar->run->mesh.post(*liar->run->mesh.find(ada.id), encode(Receipts{wait.orders}));
+  pass(1s);
+  EXPECT_NE(custody.copies(wait), Custody::kCopies);
+}
+
 class SavedOrders : public Room {
  protected:
   // Only these members' disks work.

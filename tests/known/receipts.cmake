@@ -1,0 +1,1 @@
+known_cpp_bug(false-receipts meeting OrderReceipts OfThreeLiarsSaveNothing)
