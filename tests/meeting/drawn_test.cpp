@@ -725,6 +725,8 @@ INSTANTIATE_TEST_SUITE_P(SlowGoodbye, Drawn, testing::Values(36320574), testing:
 INSTANTIATE_TEST_SUITE_P(OwnRollStandsIn, Drawn, testing::Values(36321428),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(AfterOnePage, Drawn, testing::Values(36500284), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(ClockSetWhileAlone, Drawn, testing::Values(51100066),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(FourthLink, Drawn, testing::Values(36600761), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnWithAFlood, testing::ValuesIn(seeds(3)),
                          testing::PrintToStringParamName());

@@ -30,6 +30,9 @@ void OwnVisit::look_around(HistoryMoment at, State state) {
   has_leapt_ |= ms_between(last.own, at.own) - (at.now - last.now) / 1ms > kLeastErrorMs;
   const bool may_have_slept = state.has_had_company || at.now > last.now + kLongestLapse;
   if (may_have_slept && at.own > last.own + kLongestAbsence) leap_ = {at.now, last.own, last.date};
+  // To have its clock set does not make it long alone.
+  if (!may_have_slept && alone_)
+    alone_->own = at.own - std::min(at.own, static_cast<Date>((at.now - alone_->now) / 1ms));
   if (leap_ && at.now > leap_->now + kSleepShowsWithin) leap_.reset();
   if (leap_ && disturbed_at_ + kLongestLapse >= leap_->now) {
     end(std::exchange(leap_, std::nullopt)->date, End::unheard);
