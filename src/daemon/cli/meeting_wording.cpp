@@ -107,10 +107,13 @@ std::string describe_meeting(const Json& state) {
                                      {"In line for a camera place", "line"},
                                      {"Waiting", "waiting"},
                                      {"Guests for whom no member has upload to spare", "no_room"},
-                                     {"Removed", "removed"},
-                                     {"Present", "people"}}) {
+                                     {"Removed", "removed"}}) {
     text += describe_list(heading, state[key], names);
   }
+  // The state's first is this node's own person, also from the lobby.
+  Json present = state["people"];
+  if (!state.value("joined", true) && !present.empty()) present.erase(0);
+  text += describe_list("Present", present, names);
   return text + describe_list("Nodes that only relay", state.value("relays", Json::array()), names);
 }
 
