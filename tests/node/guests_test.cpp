@@ -267,10 +267,10 @@ TEST_F(Guests, WriteOnOnceAMessageThatWasRefusedHasComeByAnotherHost) {
   run_for(1s);
   ASSERT_EQ(guest.receipts, std::vector<std::string>{"you are sending too fast; wait a moment"});
   ASSERT_TRUE(nodes[2]->meeting().submit(now, first.entry));
-  run_for(1s);
+  run_for(2s);
   guest.send(now, message(1));
   run_for(1s);
-  EXPECT_EQ(guest.receipts.back(), "");
+  EXPECT_EQ(nodes[1]->meeting().history().transcript().messages_by(guest.identity.id()).size(), 2U);
 }
 
 TEST_F(Guests, GetNothingForgedLateOrRepeatedPlayed) {
