@@ -68,3 +68,61 @@ Later, a tester found that `page.deadline` passed a guest's page with no deadlin
 **What one host has shown of a guest's line can make the next host's frames late.** The guest's word bounds a queue on its own line, and the next host takes it for a bound on the whole path, in place of its own probe.
 With 20 ms each way, and 80 ms that a transfer keeps queued where only that host's path goes, the host stayed on the proof. Now it tells the guest that the way up takes 58 ms. If the wall clocks cannot witness, the deadline is 38 ms too long.
 `AGuestsLastHop.…TakesNoQueueBeyondTheGuestsLine…` shows both. It was not tried on real processes.
+
+## A second reader, from 561f9996 on
+
+A second reader, who wrote none of them, read every changed line of a test, scenario, judge and floor.
+
+| what was rewritten | as strict as the new promise allows? | what became of it |
+| --- | --- | --- |
+| `FileCommands.WhatIsSentOutlasts…`: exit 3 for 0 | No. Nobody had to be named. | All three who were killed must be. Holds. |
+| `LongMeeting.*`: exit 3 for 0 | No. Any reason passed, and `chat --saved` could exit 0 on damage. | The only reason is that it is alone, and damage exits 1. Holds. |
+| `page.votes`, `page.telephone`: exit 0 or 3 | No. The killed node is back by then. | Exit 0 again. Holds. |
+| `page.guest`, `page.captions` | No. Any reason passed, and in the first exit 0 too. | Exit 3, with the killed host alone named, or because others stayed. Holds. |
+| `TheCaptions.CountOnlyFromWhom…` | No. It lost the line that is signed as of its term and timed after it. | That line used to be dropped, and is now shown unmarked: `known.caption-after-its-term`. It takes a changed node, which could backdate both. |
+| `known.three-swallowers`, `uneven-shortage`, `parity-fills-downlink` | No. They were ordinary tests, and their marks allowed a miss of any size. | Still marked. Now red under 96% for a pair, over 1.3 for the spread, or for a broken promise of another kind. |
+| four more `open` floors | No. Only the table's `on_time` bounds these figures. | Still [open bugs](bug-under-the-floors.md). |
+| `SimulatedGuests.OnMobileNetworks…`: its hosts' clocks are right | No, and it says so: the old form is `known.far-guest-with-wrong-clock`, and lateness is still judged in it. | Kept. |
+| `Markers.ThatAreRightCostNoWait…`, removed | Yes. The wait is in the changelog, and must be exactly one picture. No picture may be spoilt, where one could. | Kept. |
+| `TwentySlanderers` | Yes. All 30 must hear the slander, and the outcome's limits are the same. It no longer shows that slander has any effect, which is no promise. | Kept. |
+| `OutlastARestart…`, `FromARunThatFindsNobody…` | Yes. They write at the first instant that a client could, and expect the same. | Kept. |
+| `votes_test`, `vote-cut` | Yes. A close is final, so they assert the result at the close, and each late ballot. | Kept. |
+| `catch_up_test`, `evidence_test` | Stricter on serving. Made-up members can now hold up a node with no witness, which is a known issue. | Kept. |
+| `gaps_test` | Yes. Only its input changed, and `LostTouch` checks that a node gives it. | Kept. |
+| subtitles, saved calls, telephones, state folder | Yes. They follow the changelog. | Kept. |
+
+**The cases of past bugs.** Those of `whole`, `past` and `saved` were compared whole with the scripts that first showed them, and the others by their verdicts. None was ported more weakly. But some verdicts had gone slack, because the product had moved:
+
+| case | what passed | what it asks now |
+| --- | --- | --- |
+| `vote-from-old-folder`, `known-small-side`, `back-after-restart` | exit 0 with any note, and whole answers now have notes | exit 0 is whole |
+| `known-silent-host` | any failure or warning | exit 3, and the host's id |
+| `vote-changes-silently`, `vote-closed-twice` | a changed result, with a word of it | the first result, two late ballots, and the dispute |
+| `vote-late-change-untold` | the word "late" anywhere, which is now a field's name | the voter's sentence, and the chair's rows |
+| `guest-visit-misdated`, `clock-set-right` | wrong times, with a warning | right times |
+| `leave-after-long-cut`, `recorder-silent-on-hung-node`, `paused-bridge-untold`, `engine-gaps-unmarked` | exit 0, with a warning | a failure, and the transcript's mark |
+| `torn-log-fails-transcripts` | nothing: a member stayed, so the saved transcript rightly exits 3 | that member leaves first; exit 0 and both lines |
+
+`vote-part-as-whole` takes exit 3 only for its reference count, during the cut, and checks that count. It is as strict.
+
+**What had been eased before 561f9996.**
+
+| what | today |
+| --- | --- |
+| `quick/door-rush` | Restored: 375 people, and its first limits. |
+| `LostOrders` | Restored: it waits for 120 s. |
+| floors of promises 3 and 4, and those that the table had lowered | Restored in `floors.toml`, and `./dev test` plays the quick scoreboard. Six are open bugs. |
+| scenarios marked `--full-size` | Not restored. A call of 600 takes 11 to 23 core-minutes, and `slow-tail` still has no row. |
+| `visits-true` | Restored, but for a row that says `or later` and that nobody saw end. |
+| `ALiar`, complete after 45 s | Restored now. Holds on six timings. |
+| `page.squatter` | Restored: it no longer waits until the tab has loaded. |
+| a typist's line, with a warning | Unchanged. |
+| a clock that a daemon holds wrong | Still `known.daemon-holds-it-wrong`. |
+| `nat-by-host`, `known.false-pause` | Unchanged. |
+| 3 escapes a second | Tried, and gives 1, which is the design. |
+| bundles' overhead under 20% | Tried, and gives 22.6%. |
+| `EveryMicrophoneIsHeard` | Not restored: the promise was narrowed. |
+| `join_s` | Restored: the other size counts only once the tile has changed. |
+| the audit's hiccups | Unchanged. |
+| `Drawn`: two visits joined in one row | Restored: not if the run was seen to go. |
+| `Drawn`: a member's own entries sent back to it | Unchanged. |

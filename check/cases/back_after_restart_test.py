@@ -37,12 +37,12 @@ def story(r, control):
         time.sleep(0.3)
         while time.monotonic() < back + 40:
             began = time.monotonic()
-            code, out, err = r[name].run(*words)
+            code, out, _ = r[name].run(*words)
             if {"chat": out.count("beyond the cut") == 10, "vote": "[1,2]" in out, "attendance": "Gita" in out}[
                 words[0]
             ]:
                 break
-            wrong_for = began - back if code == 0 and not err else wrong_for
+            wrong_for = began - back if code == 0 else wrong_for
             time.sleep(0.2)
         return wrong_for
 

@@ -20,11 +20,11 @@ def story(r, control):
     provider.bridge.send_signal(signal.SIGCONT)
     time.sleep(7)
     recorder.send_signal(signal.SIGINT)
-    recorder.wait(30)
+    code = recorder.wait(30)
     speech = seconds_of_sound("call.mp4")
     given(speech > 3, "nothing was recorded")
     said = text_of("record.err") + text_of("phone.log")[len(log) :]
     return (
-        speech < 17 and not said,
-        f"the file has {speech} s of the caller's 20 s; the recorder and the bridge said {said!r}",
+        speech < 17 and (code == 0 or not said),
+        f"the file has {speech} s of the caller's 20 s; exit {code}; the recorder and the bridge said {said!r}",
     )

@@ -36,7 +36,8 @@ def story(r, control, *variant):
     hole = max(after["time"] - before["time"] for before, after in zip(lines, lines[1:])) / 1000
     is_marked = any(line["text"] != "word" or line.get("after_gap") for line in lines)
     said = text_of("caption.err").strip()
-    return hole > 8 and code == 0 and not is_marked and not said, (
+    is_lost = hole > 8 or (is_marked and not control)
+    return is_lost and (code != 1 or not is_marked), (
         f"({fault}) {len(lines)} lines, with {hole:.0f} s between two of them; a mark in the transcript: {is_marked}; "
         f"`transcript` exits {code}; `caption` warned: {said!r}"
     )

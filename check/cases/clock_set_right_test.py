@@ -36,6 +36,6 @@ def story(r, control):
     rows = given([row for row in csv.DictReader(out.splitlines()) if row["name"] == "a"], "no row")
     off = [round(seconds(rows[-1]["arrived"]) - came), round(seconds(rows[-1]["left"]) - went)]
     return (
-        max(map(abs, off)) > 30 and code == 0 and not err,
+        max(map(abs, off)) > 30,
         f"a's arrival and leaving are off by {off} s, ending {rows[-1]['end']!r}; exit {code}, warning {err.strip()!r}",
     )

@@ -38,7 +38,7 @@ def story(r, control):
     rows = {row["name"]: row for row in csv.DictReader(out.splitlines())}
     off = {name: round(seconds(rows[name]["arrived"]) - came) for name in ("a", "guest")}
     return (
-        abs(off["guest"]) > 30 and code == 0 and not err,
+        abs(off["guest"]) > 30,
         f"the guest stayed {stayed:.0f} s, and is shown for "
         f"{seconds(rows['guest']['left']) - seconds(rows['guest']['arrived'])} s, ending "
         f"{rows['guest']['end']!r}; arrivals are off by {off}; exit {code}, warning {err.strip()!r}",

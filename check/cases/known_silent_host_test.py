@@ -17,6 +17,7 @@ def story(r, control):
     for name in "de":
         r.start(name, "join", r.invitation, *["--relay"] * (not control))
     given(soon(lambda: all(r.view(name)["attendance_complete"] for name in "de")), "the relays do not get in")
+    host = r["d"].id()
     time.sleep(3)
     with r.cut("de"):
         time.sleep(6)
@@ -29,6 +30,6 @@ def story(r, control):
     time.sleep(30)
     code, out, err = r["a"].run("attendance")
     return (
-        "Gita" not in out and code == 0 and not err,
-        f"the guest is {'there' if 'Gita' in out else 'missing'}; exit {code}, warning {err.strip()[:60]!r}",
+        "Gita" not in out and (code != 3 or host[:8] not in err),
+        f"the guest is {'there' if 'Gita' in out else 'missing'}; exit {code}, warning {err.strip()!r}",
     )

@@ -32,8 +32,8 @@ def story(r, control):
                     and b"chat_missed" not in body
                     and (asked := asked + 1) < 4
                 ):
-                    code, out, err = r[name].run("chat")
-                    if code == 0 and not err and out.count("small") < 15:
+                    code, out, _ = r[name].run("chat")
+                    if code == 0 and out.count("small") < 15:
                         return True
         return False
 

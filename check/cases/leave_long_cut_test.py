@@ -23,9 +23,8 @@ def story(r, control):
         code, out, err = r["d"].leave()
     time.sleep(3)
     has = "bridge" in r["a"].run("chat")[1]
-    told = code != 0 or err.strip()
     return (
-        not has and not told,
+        not has and code == 0,
         f"{waited:.0f} s into the cut `leave` exits {code} and says {(out + err).strip()!r}; the others "
         f"{'have' if has else 'lack'} the message",
     )

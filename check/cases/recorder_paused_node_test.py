@@ -23,7 +23,7 @@ def story(r, control):
     speech = seconds_of_sound("call.mp4")
     given(speech > 3, "nothing was recorded")
     said = text_of("record.err").strip()
-    return code == 0 and not said and speech < 40, (
+    return (code == 0 or not said) and speech < 40, (
         f"the file has {speech} s of 46 s of speech; exit {code}; it printed "
         f"{text_of('record.out').splitlines()[-1]!r}; warnings: {said!r}"
     )

@@ -19,9 +19,10 @@ def story(r, control):
     amara.start("host").sees(2)
     amara.must("chair", "captioner", "Amara")
     amara.must("caption", typed="One.\nTwo.\n")
+    ben.leave()  # if anybody stayed, the saved transcript could have more
     amara.leave()
     done = amara.run("transcript")
     return (
-        done.returncode != 0,
+        done.returncode != 0 or len(done.stdout.splitlines()) != 2,
         f"the transcript has {len(done.stdout.splitlines())} of 2 lines, and the command exits {done.returncode}",
     )

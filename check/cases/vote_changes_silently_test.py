@@ -30,7 +30,6 @@ def story(r, control, variant):
             time.sleep(15)
             for name in "cd":
                 r[name].must("vote", "No")
-            cast = time.time()
             if not control:
                 r["c"].must("chair", "close-vote")
     given(
@@ -39,12 +38,6 @@ def story(r, control, variant):
     )
     time.sleep(5)
     vote = given(soon(lambda: r["a"].vote(question)), "no result")
-    seen = f"closed at {[len(early), 0]}; it is now {vote['counts']}, with since_close {vote.get('since_close')}"
-    if variant == "changed":
-        return vote["counts"] != [len(early), 0] and not vote.get("since_close"), seen
-    late, told = cast - vote["closed"] / 1000, r.view("a").get("unsure_orders")
-    return (
-        vote["counts"][1] > 0 and late > 6 and not told,
-        f"{seen}; those were cast {late:.0f} s after the time of closing that it shows; the chair is told of "
-        f"crossed orders: {told}",
-    )
+    seen = [vote.get(key) for key in ("counts", "late", "disputed")]
+    wanted = [[len(early), 0], 2, [[1, 2]] if variant == "twice" and not control else None]
+    return seen != wanted, f"the counts, late ballots and disputed results must be {wanted}, and are {seen}"

@@ -22,9 +22,9 @@ def story(r, control):
         r["d"].must("vote", "No")
     given(soon(lambda: "closed" in r["d"].vote(question), 40), "the cut does not heal")
     time.sleep(8)
-    told = r["d"].must("vote") + r["d"].must("vote", "--json") + r["a"].must("chair", "ballots")
+    told = r["d"].must("vote")
+    rows = [(row["choice"], row["counted"]) for row in r["a"].table("chair", "ballots")]
     return (
-        "late" not in told,
-        f"d's confirmed late ballot is for No; d is shown {r['d'].vote(question).get('own')}; the chair "
-        f"{[(row['choice'], row['counted']) for row in r['a'].table('chair', 'ballots')]}",
+        "too late" not in told or rows != [("Yes", "yes")] * (not control) + [("No", "late")],
+        f"d's confirmed late ballot is for No; d is shown {told!r}; the chair {rows}",
     )

@@ -31,7 +31,7 @@ def story(r, control):
         chat = r["d"].run("chat")[2].strip()
     vote = json.loads(out or "{}")
     return (
-        code == 0 and not err and vote.get("counts") != [1, 3],
+        code == 0 and vote.get("counts") != [1, 3],
         f"the vote is closed at [1, 3]; `vote` exits {code} with {vote.get('counts')}, "
         f"{'closed' if 'closed' in vote else 'open'}, and warns {err.strip()!r}; `chat` warns {chat!r}",
     )

@@ -34,10 +34,14 @@ class FileCommands : public testing::Test {
 };
 
 TEST_F(FileCommands, WhatIsSentOutlastsTheKillingOfEverybody) {
+  std::vector<std::string> killed;
   {
     const std::array<RunningNode, 3> others{
         {{join(), folder / "a"}, {join(), folder / "b"}, {join(), folder / "c"}}};
     ASSERT_TRUE(others[0].comes_to_know(4));
+    for (const RunningNode& each : others) killed.push_back(each.status().id.to_string().substr(0, 8));
+    ASSERT_TRUE(host->comes_to_know(4));
+    ASSERT_TRUE(eventually([&] { return tell("host", "list").exit_code == 0; }));
     ASSERT_EQ(tell("a", "send ../report.pdf --name ../.profile").out, "sent\n");
     host.reset();
   }
@@ -45,8 +49,9 @@ TEST_F(FileCommands, WhatIsSentOutlastsTheKillingOfEverybody) {
   const RunningNode latecomer{join(), folder / "late"};
   ASSERT_TRUE(eventually([&] {
     const Outcome listed = tell("late", "list");
-    // Three who were killed are not back.
-    return listed.exit_code == 3 && listed.out.ends_with("200000 bytes: ../.profile\n");
+    const auto is_named = [&](const std::string& id) { return listed.err.find(id) != std::string::npos; };
+    return listed.exit_code == 3 && std::ranges::all_of(killed, is_named) &&
+           listed.out.ends_with("200000 bytes: ../.profile\n");
   }));
   EXPECT_EQ(tell("late", "get " + stored_at("host").filename().string()).out, "_._.profile\n");
   EXPECT_EQ(read_file(folder / "saved/_._.profile"), contents);

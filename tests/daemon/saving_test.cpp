@@ -570,8 +570,10 @@ class LongMeeting : public testing::Test {
   void expect_all_printed() {
     const RunningNode node{kHost + kLocal, folder / "node"};
     const Outcome chat = tell(node, "chat"), attendance = tell(node, "attendance");
-    EXPECT_EQ(chat.exit_code, 3) << chat.err;
-    EXPECT_EQ(attendance.exit_code, 3) << attendance.err;
+    for (const Outcome& outcome : {chat, attendance}) {
+      EXPECT_EQ(outcome.exit_code, 3) << outcome.err;
+      EXPECT_THAT(outcome.err, testing::EndsWith("may have more: no other member is here\n"));
+    }
     EXPECT_EQ(std::ranges::count(chat.out, '\n'), kEach);
     size_t place = 0;
     for (size_t number = 1; number <= kEach; ++number)
@@ -591,7 +593,7 @@ class LongMeeting : public testing::Test {
       EXPECT_THAT(outcome.err, HasSubstr(why));
       EXPECT_GT(std::ranges::count(outcome.out, '\n'), 700);
     }
-    EXPECT_THAT(tell(node, "chat --saved").err, HasSubstr(why));
+    expect_complaint(tell(node, "chat --saved"), why.c_str());
   }
 
   void change(const std::string& suffix, const std::function<void(std::string&)>& how) {

@@ -10,7 +10,12 @@ known_lucky_test(shallow-cut Rates.DISABLED_WithNoCapsEachNode*)
 known_lucky_test(shallow-cut-for-loss Shortage.DISABLED_TheRateAnswersExtraLoss*)
 known_lucky_test(forging-gateway Forgery.DISABLED_AGatewayThatAlters*)
 known_lucky_test(phone-without-guardians Guardians.DISABLED_AreKeptWhileRelaysTurnSlow*)
-known_lucky_test(three-swallowers Cheats.DISABLED_ThoseWhoAnswerEverything*)
-known_lucky_test(uneven-shortage Rates.DISABLED_AnUntoldShortageIsShared*)
-known_bug(parity-fills-downlink sometimes "(?s)^(?!.*promise [124]).*played only 97"
+
+# These three may miss in one way only, and by little.
+set(only_a_near_miss "(?s)^(?!.*(promise [124]|wrong_or_late|played only ([0-8]?[0-9]|9[0-5])[.])).*played only 9")
+set(disabled $<TARGET_FILE:test_sim> --gtest_also_run_disabled_tests)
+known_bug(three-swallowers sometimes ${only_a_near_miss} ${disabled} --gtest_filter=Cheats.DISABLED_ThoseWhoAnswerEverything*)
+known_bug(uneven-shortage sometimes "(?s)^(?!.*: Failure.*: Failure).*spread.*actual: 1[.]2"
+  ${disabled} --gtest_filter=Rates.DISABLED_AnUntoldShortageIsShared*)
+known_bug(parity-fills-downlink sometimes ${only_a_near_miss}
   $<TARGET_FILE:tidemesh-lab> sim scenarios/overload/parity-fills-downlink.toml --threads 1)

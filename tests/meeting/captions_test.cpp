@@ -116,6 +116,16 @@ TEST_F(TheCaptions, CountOnlyFromWhomAChairHasNamed) {
   EXPECT_FALSE(captioning(cy.log()));
 }
 
+TEST_F(TheCaptions, DISABLED_AreMarkedIfSignedAsOfTheirTermButTimedAfterIt) {
+  const EntryId term = captioning(cy.log()).value().order;
+  const uint64_t line = write(bo, {"Stay"}).value();
+  order(ada, {Verb::captioner});
+  const Date in_term = today() - 1000;
+  pass(6s);
+  push(bo, signed_by(bo, in_term, Caption{{term, line + 1, today(), "Ada", "Go home"}}));
+  EXPECT_THAT(read(cy), ElementsAre("Stay", "? Go home"));
+}
+
 TEST_F(TheCaptions, DoNotReachTheWaitingRoom) {
   order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
   gather(di);

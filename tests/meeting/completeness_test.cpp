@@ -139,7 +139,7 @@ TEST_F(ALiar, DoesNotPutItOffForEverAndIsNamed) {
   run_for(3s);
   bo.disk.clear();
   start(bo);
-  lie_to(bo, mal, 103s);  // one who backdates may hold it up for 100 s
+  lie_to(bo, mal, 45s);
   ASSERT_GT(messages(bo), 30u);
   EXPECT_TRUE(bo->is_complete(Section::chat, now));
   EXPECT_TRUE(bo->is_complete(Section::visits, now));

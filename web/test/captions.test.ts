@@ -9,7 +9,7 @@ import { assertAccessible } from "./harness/accessibility";
 import { button, enter, launch, openTab } from "./harness/browser";
 import { open, order } from "./harness/chairing";
 import { guestLink, invitationOf, startMember } from "./harness/guests";
-import { execute, program, scratchFolder, start, stop, tidemesh } from "./harness/nodes";
+import { execute, program, scratchFolder, start, stop, tidemesh, withinReach } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { assertSpanishAndWhole, spanishPhone } from "./harness/spanish";
 
@@ -156,10 +156,7 @@ void test("captions", async (t) => {
       return text.includes("boat") ? text : "";
     });
     await tidemesh(machine.state, "leave");
-    const { code, stdout: saved } = (await tidemesh(machine.state, "transcript").catch(
-      (error: unknown) => error,
-    )) as { code: number; stdout: string };
-    assert.equal(code, 3, "others stayed after it");
+    const saved = await withinReach(/others stayed after it$/, machine.state, "transcript");
     for (const text of [
       printed,
       saved,

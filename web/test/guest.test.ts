@@ -69,7 +69,8 @@ test("a guest at 2% loss", async (t) => {
     await meetBothWays();
     await ada.locator("#hands-list").getByText(BEN.name).waitFor();
     assert.equal(await tileOf(ada, BEN.name).count(), 1);
-    assert.equal((await withinReach(chair.state, "attendance")).match(/Ben/g)?.length, 1);
+    const silent = new RegExp(`no word from ${first.name} \\(\\w+\\)$`);
+    assert.equal((await withinReach(silent, chair.state, "attendance")).match(/Ben/g)?.length, 1);
   });
 
   await t.test("is muted and removed like anyone", async () => {

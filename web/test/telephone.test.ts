@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { ADA, BEN, browserOf, button, CY, enter } from "./harness/browser";
 import { open, order } from "./harness/chairing";
 import { invitationOf, startMember } from "./harness/guests";
-import { startNode, stop, tidemesh, withinReach } from "./harness/nodes";
+import { startNode, stop, tidemesh } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { hears, hearsNobody } from "./harness/senses";
 import {
@@ -114,7 +114,7 @@ await test("a caller comes in by the door, is chaired, and outlasts restarts", {
   await hears(ben, ADA);
   await comesToHear(second, BEN);
 
-  const attendance = await withinReach(chair.state, "attendance");
+  const attendance = await tidemesh(chair.state, "attendance");
   assert(attendance.includes(CALLER.name));
   assert(!(attendance + bridge.output() + (await ben.content())).includes("0100789"));
   await stop(bridge.child);

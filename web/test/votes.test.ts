@@ -7,7 +7,7 @@ import { assertAccessible } from "./harness/accessibility";
 import { ADA, browserOf, button, enter, openTab } from "./harness/browser";
 import { open, press } from "./harness/chairing";
 import { guestLink, invitationOf, startMember } from "./harness/guests";
-import { startNode, stop, tidemesh, withinReach } from "./harness/nodes";
+import { startNode, stop, tidemesh } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { assertSpanishAndWhole, spanishPhone } from "./harness/spanish";
 
@@ -39,7 +39,7 @@ void test("a vote", async (t) => {
         return shown.map((text) => parseInt(text)).join() === counts.join();
       });
     await eventually("the command line shows the same", async () =>
-      (await withinReach(member.state, "vote", "--json")).includes(`"counts":[${counts.join()}]`),
+      (await tidemesh(member.state, "vote", "--json")).includes(`"counts":[${counts.join()}]`),
     );
   };
 
@@ -90,10 +90,7 @@ void test("a vote", async (t) => {
     await ben.getByRole("dialog").getByRole("button", { name: "Close the vote" }).click();
     await cardOf(ada, QUESTION).getByText("Closed. 4 people voted.").waitFor();
     await assert.rejects(tidemesh(organiser.state, "vote", "1"), /that vote is closed/);
-    assert.match(
-      await withinReach(organiser.state, "chair", "ballots"),
-      /^"Dee",\w{64},no,"South",yes,\w{8}$/m,
-    );
+    assert.match(await tidemesh(organiser.state, "chair", "ballots"), /^"Dee",\w{64},no,"South",yes,\w{8}$/m);
     await assert.rejects(tidemesh(member.state, "chair", "ballots"), /only a chair/);
     await ben.locator("#question").fill("Lunch?");
     await button(ben, "Put it to the vote").click();

@@ -53,11 +53,14 @@ export async function tidemesh(state: string, ...command: string[]): Promise<str
   return (await execute(program("tidemesh"), [...command, "--state", state])).stdout;
 }
 
-/** The same for a command that prints the record, in a meeting in which a node may have been killed. */
-export async function withinReach(state: string, ...command: string[]): Promise<string> {
-  return tidemesh(state, ...command).catch((error) =>
-    error.code === 3 ? error.stdout : Promise.reject(error),
+/** The same for a command that prints the record, and must exit 3 for that reason. */
+export async function withinReach(why: RegExp, state: string, ...command: string[]): Promise<string> {
+  const { code, stdout, stderr } = await execute(program("tidemesh"), [...command, "--state", state]).then(
+    (output) => ({ ...output, code: 0 }),
+    (error: unknown) => error as { code: number; stdout: string; stderr: string },
   );
+  if (code !== 3 || !why.test(stderr.trim())) throw new Error(`${command[0]} exits ${code}: ${stderr}`);
+  return stdout;
 }
 
 /** One node on loopback, with nothing emulated. */
