@@ -9,4 +9,6 @@ There were two causes.
 
 Now each meeting has its own, and a page that is in stores a spare one every second. The next page that joins gives the spare. So a browser that crashes is treated like a tab that was closed: it passes a lock that it was in under, and waits at one that came just afterwards.
 
+At first that put out a guest who was in under a lock, if Chromium crashed within a minute of it. A tester who checked the mend found that. Chromium saves `localStorage` about once a minute, so the spare on its disk was from before the lock. Now the first spare under each closing also goes to IndexedDB, which is written at once.
+
 The tests are in `web/test/visits.test.ts`.

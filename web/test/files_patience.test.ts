@@ -46,7 +46,8 @@ void test("files", async (t) => {
     await member.getByLabel("Write to everybody").evaluate((box) => {
       const clipboardData = new DataTransfer();
       clipboardData.items.add(new File(["picture"], "pasted.png"));
-      box.dispatchEvent(new ClipboardEvent("paste", { clipboardData, bubbles: true }));
+      // Firefox makes a ClipboardEvent with no data.
+      box.dispatchEvent(Object.assign(new Event("paste", { bubbles: true }), { clipboardData }));
     });
     await button(member, "Send").click();
     await listed.getByText("pasted.png").waitFor();

@@ -192,6 +192,21 @@ test("a guest whose tab is closed", async (t) => {
     await waits(page);
   });
 
+  await t.test("by a crash passes a lock that it was in under, though the browser had yet to save that", async () => {
+    await door("open");
+    const page = await openTab(browser);
+    await page.addInitScript(() => addEventListener("pagehide", (event) => event.stopImmediatePropagation()));
+    await join(page, link, "Bo");
+    await isIn(page);
+    await eventually("it has a spare", () => page.evaluate("localStorage.guestSpareGoodbyes?.includes('stay')"));
+    await page.evaluate("void (Storage.prototype.setItem = () => {})");
+    await door("locked");
+    await page.locator("header").getByText("Locked").waitFor();
+    await pause(500);
+    await join(page, link, "Bo");
+    await isIn(page);
+  });
+
   await t.test("passes no lock after a visit to another meeting", async () => {
     await door("open");
     const other = await startMember(t, "Eve", "host", "--title", "Logistics");

@@ -1,6 +1,7 @@
+import { Database } from "../database";
+
 // As long as a guest's other belongings.
 const KEPT_MS = 12 * 3_600_000;
-const STORE = "files";
 
 export interface Parcel {
   name: string;
@@ -15,18 +16,6 @@ export interface Shelved extends Parcel {
   drop: () => void;
 }
 
-const outcomeOf = <Value>(request: IDBRequest<Value>): Promise<Value> =>
-  new Promise((succeed, fail) => {
-    request.onsuccess = (): void => succeed(request.result);
-    request.onerror = (): void => fail(new Error(request.error?.message));
-  });
-
-function openDatabase(): Promise<IDBDatabase> {
-  const opening = indexedDB.open("tidemesh files");
-  opening.onupgradeneeded = (): void => void opening.result.createObjectStore(STORE);
-  return outcomeOf(opening);
-}
-
 /** The meeting, when it was kept, and what tells it from all others. */
 type Key = [string, number, string];
 
@@ -35,7 +24,7 @@ type Key = [string, number, string];
  * each of its own. Where the store is blocked or full, a file lasts only as long as its page.
  */
 export class Shelf {
-  private database: Promise<IDBDatabase> | undefined;
+  private readonly database = new Database("files");
 
   constructor(private readonly meeting: Promise<string>) {}
 
@@ -44,7 +33,7 @@ export class Shelf {
     this.meeting
       .then((meeting) => {
         const key: Key = [meeting, Date.now(), crypto.randomUUID()];
-        return this.hold(key, () => this.ask((store) => store.put(parcel, key)).then(() => dropped));
+        return this.hold(key, () => this.database.ask((store) => store.put(parcel, key)).then(() => dropped));
       })
       .catch(console.warn);
     return shelved;
@@ -53,13 +42,13 @@ export class Shelf {
   /** Gives each that another page has left, once that page has gone. */
   async takeOver(take: (shelved: Shelved) => void): Promise<void> {
     const meeting = await this.meeting;
-    for (const key of (await this.ask((store) => store.getAllKeys())) as Key[]) {
+    for (const key of (await this.database.ask((store) => store.getAllKeys())) as Key[]) {
       const isStale = Math.abs(Date.now() - key[1]) > KEPT_MS;
       if (!isStale && key[0] !== meeting) continue;
       this.hold(key, async () => {
         const parcel = isStale
           ? undefined
-          : ((await this.ask((store) => store.get(key))) as Parcel | undefined);
+          : ((await this.database.ask((store) => store.get(key))) as Parcel | undefined);
         if (!parcel) return;
         const { shelved, dropped } = withDrop(parcel);
         take(shelved);
@@ -71,13 +60,8 @@ export class Shelf {
   private async hold(key: Key, work: () => Promise<void>): Promise<void> {
     await navigator.locks.request(`tidemesh file ${key[2]}`, async () => {
       await work();
-      await this.ask((store) => store.delete(key));
+      await this.database.ask((store) => store.delete(key));
     });
-  }
-
-  private async ask<Value>(request: (store: IDBObjectStore) => IDBRequest<Value>): Promise<Value> {
-    const database = await (this.database ??= openDatabase());
-    return outcomeOf(request(database.transaction(STORE, "readwrite").objectStore(STORE)));
   }
 }
 

@@ -9,6 +9,7 @@ import { offerLanguages } from "../ui/language_switch";
 import { showMeeting } from "../ui/page";
 import { fingerprintsOf } from "./certificate";
 import { GuestConnection } from "./connection";
+import { recoverGoodbyes } from "./goodbyes";
 import { type Invitation, parseInvitation } from "./invitation";
 import { Identity } from "./keys";
 import { loadRoaming } from "./roaming";
@@ -38,7 +39,7 @@ async function enter(invitation: Invitation): Promise<void> {
   const identity = able && (await ownIdentity().catch(() => null));
   if (!identity) return setHidden(byId("unsupported"), false);
   const fingerprints = await fingerprintsOf(invitation.secret);
-  const roaming = await loadRoaming();
+  const [roaming] = await Promise.all([loadRoaming(), recoverGoodbyes()]);
   showMeeting(new Meeting(new GuestConnection({ invitation, fingerprints, roaming }, identity)));
 }
 
