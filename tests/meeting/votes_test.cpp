@@ -306,6 +306,25 @@ TEST_F(AVote, KeepsItsResultThoughANamedBallotIsMissing) {
   EXPECT_TRUE(seen_at(bo).is_unchecked);
 }
 
+TEST_F(AVote, CallsNoBallotLateThatAMissingBatchMayRepeat) {
+  ask();
+  ASSERT_TRUE(vote(bo, "yes"));
+  const TallyPage page{0, {{7, {{TallyPage::kCounted}}}}};
+  push(ada, VoteClosed{question, 0, 0, Outcome{.counts = {{1}, {0}, {0}}, .first = page}},
+       Basis{ada->log().orders().chairs().term_of(ada.id())->id});
+  EXPECT_EQ(seen_at(bo).late, 0U);
+}
+
+TEST_F(AVote, IsNotOverturnedByALaterCloseByADate) {
+  ask();
+  ASSERT_TRUE(vote(bo, "yes"));
+  close();
+  const Entry late = ballot(2, 1, cy->log().key());
+  push_batch(cy, late, 1);
+  push(ada, VoteClosed{question, today(), 2}, Basis{ada->log().orders().chairs().term_of(ada.id())->id});
+  expect_everywhere({1, 0, 0});
+}
+
 TEST_F(AVote, NamesItsBallotsOnAsManyPagesAsItTakes) {
   for (Machine& each : machines) each.run->mesh.set_strength(now, Rate::from_kbps(25'000));
   ask();

@@ -8,7 +8,7 @@ void BallotBox::add(const Entry& entry) {
   if (const auto* page = entry.as<TallyPage>()) pages_.emplace(entry.id, *page);
   const auto* batch = entry.as<Ballots>();
   if (batch == nullptr) return;
-  ++batches_;
+  batches_.insert(entry.id);
   last_taken_[batch->question] = std::max(last_taken(batch->question), batch->taken);
   const PeerId* node = &*nodes_.insert(entry.author).first;
   const auto rank = [](const Paper& each) { return std::tuple{~each.revision, each.taken, each.batch}; };

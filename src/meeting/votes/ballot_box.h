@@ -28,7 +28,8 @@ class BallotBox {
   const Voters& voters_on(EntryId question) const;
   std::span<const Paper> papers_of(EntryId question, const PeerId& voter) const;
   const std::set<PeerId>& nodes() const { return nodes_; }  // that took any
-  uint64_t batches() const { return batches_; }
+  uint64_t batches() const { return batches_.size(); }
+  bool has_batch(EntryId id) const { return batches_.contains(id); }
   Date last_taken(EntryId question) const {
     return last_taken_.contains(question) ? last_taken_.at(question) : 0;
   }
@@ -42,7 +43,7 @@ class BallotBox {
   std::set<PeerId> nodes_;
   std::set<std::string> names_;
   std::map<EntryId, TallyPage> pages_;
-  uint64_t batches_ = 0;
+  std::set<EntryId> batches_;
 };
 
 }  // namespace tidemesh::meeting

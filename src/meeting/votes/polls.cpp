@@ -55,8 +55,12 @@ Poll poll_of(const Log& log, const Entry& question) {
   Poll poll{&question, std::min(orders.date_of(question), kLatestDate)};
   poll.is_void = !orders.counts(question);
   poll.dated = dated_closes_of(orders, question);
+  const std::vector<const Entry*> closes = closes_of(orders, question);
+  if (poll.dated && !closes.empty() && orders.counts(*closes[0]) &&
+      orders.date_of(*closes[0]) < poll.dated->stamp)
+    poll.dated.reset();
   if (poll.dated) poll.closed = poll.dated->stamp;
-  for (const Entry* close : closes_of(orders, question)) {
+  for (const Entry* close : closes) {
     const Outcome* outcome = outcome_in(*close);
     if (!poll.closed) {
       poll.closed = std::min(orders.date_of(*close), kLatestDate);

@@ -22,6 +22,10 @@ TallyReader::TallyReader(const BallotBox& box, const Outcome& outcome) {
   for (const TallyPage* page = &outcome.first; page != nullptr && pages_.size() <= box.pages();
        page = box.page(page->next))
     pages_.push_back(page);
+  has_all_batches_ = has_all_pages() && std::ranges::all_of(pages_, [&](const TallyPage* page) {
+                       return std::ranges::all_of(
+                           page->rows, [&](const TallyPage::Row& row) { return box.has_batch(row.batch); });
+                     });
 }
 
 std::optional<uint64_t> TallyReader::mark_of(const BallotBox::Paper& paper) const {
@@ -29,10 +33,12 @@ std::optional<uint64_t> TallyReader::mark_of(const BallotBox::Paper& paper) cons
     if (page->rows.empty() || page->rows.back().batch < paper.batch) continue;
     const TallyPage::Row& row =
         *std::ranges::lower_bound(page->rows, paper.batch, {}, &TallyPage::Row::batch);
-    return row.batch == paper.batch && paper.place < row.marks.size() ? row.marks[paper.place].value
-                                                                      : TallyPage::kUnnamed;
+    if (row.batch != paper.batch || paper.place >= row.marks.size() ||
+        row.marks[paper.place].value == TallyPage::kUnnamed)
+      break;
+    return row.marks[paper.place].value;
   }
-  return has_all_pages() ? std::optional{TallyPage::kUnnamed} : std::nullopt;
+  return has_all_batches_ ? std::optional{TallyPage::kUnnamed} : std::nullopt;
 }
 
 std::optional<size_t> TallyReader::ballots_named() const {

@@ -11,7 +11,8 @@ class TallyReader {
  public:
   TallyReader(const BallotBox& box, const Outcome& outcome);
 
-  // One of TallyPage's. Nothing if a page is missing that may name that ballot.
+  // One of TallyPage's. Nothing if a page is missing that may name that ballot, or a batch that may repeat
+  // it.
   std::optional<uint64_t> mark_of(const BallotBox::Paper& paper) const;
   // Nothing while a page is missing.
   std::optional<size_t> ballots_named() const;
@@ -20,6 +21,7 @@ class TallyReader {
   bool has_all_pages() const { return pages_.back()->next == 0; }
 
   std::vector<const TallyPage*> pages_;
+  bool has_all_batches_ = false;
 };
 
 // The first page. `write` puts any other in the history, and returns its id.
