@@ -176,7 +176,8 @@ class Story : public Assembly {
       std::fill_n(file.begin() + static_cast<ptrdiff_t>(draw(file.size() - 512)), 512, 0);
     if (fate == 2) seat.folder = {};
     if (fate == 3 && copies_.contains(seat.number)) {
-      // No node can know that its folder is a copy. One that was made during a run seals that run as of then.
+      // No node can know of a snapshot of its whole disk. One that was made during a run seals that run as of
+      // then.
       const auto& [folder, made_at] = copies_.at(seat.number);
       seat.folder = folder;
       std::set<RunTag> in_the_copy;
@@ -204,23 +205,29 @@ uint64_t setting(const char* name, uint64_t usual) {
   return given != nullptr ? std::stoull(given) : usual;
 }
 
+// How many verdicts there were of each kind.
+std::array<size_t, 3> tell_story(uint64_t seed) {
+  SCOPED_TRACE(fmt::format("seed {}", seed));
+  Story story{seed};
+  story.step = 20ms;
+  story.spoils_folders = seed % 2 == 0;
+  story.begin(4 + story.draw(3));
+  story.loss = story.draw(2) == 0 ? 0 : 0.03;
+  for (int harms = 0; harms < 20; ++harms) {
+    story.do_harm();
+    story.play(static_cast<int64_t>(1 + story.draw(story.draw(5) == 0 ? 400 : 40)) * 100ms);
+  }
+  story.expect_whole_once_all_are_back();
+  return story.verdicts;
+}
+
+TEST(DrawnAnswers, AreWholeAfterARunThatBeganOutOfTouchHasCrashed) { tell_story(50185); }
+
 TEST(DrawnAnswers, AreWholeWheneverTheyAreCalledSo) {
   const uint64_t first = setting("TIDEMESH_FIRST_SEED", 1);
   std::array<size_t, 3> verdicts{};
-  for (uint64_t seed = first; seed < first + setting("TIDEMESH_SEEDS", 6) && !HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("seed {}", seed));
-    Story story{seed};
-    story.step = 20ms;
-    story.spoils_folders = seed % 2 == 0;
-    story.begin(4 + story.draw(3));
-    story.loss = story.draw(2) == 0 ? 0 : 0.03;
-    for (int harms = 0; harms < 20; ++harms) {
-      story.do_harm();
-      story.play(static_cast<int64_t>(1 + story.draw(story.draw(5) == 0 ? 400 : 40)) * 100ms);
-    }
-    story.expect_whole_once_all_are_back();
-    std::ranges::transform(verdicts, story.verdicts, verdicts.begin(), std::plus{});
-  }
+  for (uint64_t seed = first; seed < first + setting("TIDEMESH_SEEDS", 6) && !HasFailure(); ++seed)
+    std::ranges::transform(verdicts, tell_story(seed), verdicts.begin(), std::plus{});
   fmt::print("whole, but for silent, partial: {}\n", fmt::join(verdicts, ", "));
   EXPECT_THAT(verdicts, testing::Each(testing::Gt(0U)));
 }

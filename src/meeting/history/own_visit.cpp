@@ -118,6 +118,7 @@ bool OwnVisit::correct_dates(const Correction& correction, bool is_date_disputed
 void OwnVisit::begin(HistoryMoment at) {
   visit_ = Attended{mesh_.self().run, visit_ ? visit_->visit + 1 : 0, 0, mesh_.self().name, at.date};
   timed_.push_back({*visit_, at.now});
+  heard_until_ = at.date;
   has_leapt_ = false;
   leap_.reset();
   ended_by_order_ = false;
