@@ -18,9 +18,11 @@ constexpr Duration kWaveLasts = 15s;
 // One that is stuck behind a thin line may get round it the next time.
 constexpr Duration kStuckAfter = 4s;
 constexpr size_t kFewLinks = 8;
+// A node that hundreds gossip with passes a wave to the rest later. Most have had it from others by then.
+constexpr size_t kMostAskedAtOnce = 40;
 constexpr size_t kMostWaves = 4096;  // every node of the largest meeting asks at once, and again
 constexpr double kShareOfPace = 0.5;
-constexpr size_t kMostBytesAtOnce = 4000;
+constexpr size_t kMostBytesAtOnce = 2000;  // of each kind
 constexpr size_t kLetterBytes = 56;
 constexpr size_t kWaveBytes = 12;
 
@@ -60,7 +62,8 @@ void Canvass::join(Instant now, uint64_t id, Share share) {
   if (passes_on) peers = mesh_.partners(now);
   if (share.is_wide) peers.assign(mesh_.linked().begin(), mesh_.linked().end());
   for (const Peer peer : peers) {
-    if (peer != share.parent) share.branches.emplace(peer, Branch{});
+    const Instant ask_at = share.branches.size() < kMostAskedAtOnce ? kLongAgo : now + kAskAgainAfter;
+    if (peer != share.parent) share.branches.emplace(peer, Branch{.ask_at = ask_at});
   }
   shares_.insert_or_assign(id, std::move(share));
   by_age_.push_back(id);
@@ -82,7 +85,7 @@ void Canvass::handle(Instant now, Peer from, const Wave& wave) {
   }
   // Two that pass it to each other have both had it from elsewhere, and need say no more.
   const auto branch = share.branches.find(from);
-  const bool has_crossed = branch != share.branches.end() && branch->second.ask_at != kLongAgo;
+  const bool has_crossed = branch != share.branches.end() && branch->second.unanswered > 0;
   if (branch != share.branches.end()) branch->second.has_ended = true;
   if (!has_crossed && to_decline_.size() < kMostWaves) to_decline_.emplace(from, wave.id);
 }
@@ -112,8 +115,19 @@ void Canvass::forget(Peer peer) {
   }
 }
 
+// Without those that some keep and others refuse, while a page of a dismissal is missing.
+uint64_t Canvass::orders_hash() const {
+  auto& [of_all, of_common] = orders_hash_;
+  if (std::exchange(of_all, log_.hash(Section::orders)) == log_.hash(Section::orders)) return of_common;
+  of_common = of_all;
+  for (const auto& [id, order] : log_.by_id(Section::orders)) {
+    if (log_.orders().chairs().lets_in_unchecked(*order)) of_common -= id;
+  }
+  return of_common;
+}
+
 Echo::Hashes Canvass::hashes(Section section) const {
-  return {log_.hash(Section::orders), archive_.hash(Section::visits), archive_.hash(section)};
+  return {orders_hash(), archive_.hash(Section::visits), archive_.hash(section)};
 }
 
 bool Canvass::is_proven(Instant now, Section section, Peer peer, Branch& branch) {
@@ -176,46 +190,64 @@ void Canvass::pump(Instant now) {
   if ((!busy_.empty() || !to_decline_.empty()) && sending_.has(now)) send(now);
 }
 
-// All that is due for one member goes in one letter, so many waves cost little more than one.
+// All that is due for one member goes in one letter, so many waves cost little more than one. Echoes go
+// first, and never wait long: a parent that hears none gives this node up. See journal/bug-starved-echoes.md.
 void Canvass::send(Instant now) {
   std::map<Peer, std::vector<Message>> letters;
   size_t bytes = 0;
-  for (; !to_decline_.empty() && bytes < kMostBytesAtOnce / 2; bytes += kWaveBytes) {
-    const auto [peer, id] = to_decline_.extract(to_decline_.begin()).value();
-    letters[peer].emplace_back(Echo{.id = id, .is_last = true});
-  }
-  std::set<Peer> to_compare;
+  const auto add = [&](Peer peer, Message message, size_t size) {
+    bytes += size + (letters.contains(peer) ? 0 : kLetterBytes);
+    letters[peer].push_back(std::move(message));
+  };
+  const auto after = [&](uint64_t id) {
+    const auto next = busy_.upper_bound(id);
+    return next == busy_.end() ? *busy_.begin() : *next;
+  };
+  const auto time_for = [&](size_t size) {
+    return outbox_.pace().time_for(static_cast<double>(size) / kShareOfPace);
+  };
+
+  uint64_t id = served_;
   for (size_t left = busy_.size(); left > 0 && bytes < kMostBytesAtOnce; --left) {
-    const auto next = busy_.upper_bound(served_);
-    served_ = next == busy_.end() ? *busy_.begin() : *next;
-    Share& share = shares_.at(served_);
-    for (auto& [peer, branch] : share.branches) {
-      if (now < branch.ask_at) continue;
-      ++branch.unanswered;
-      branch.ask_at = now + kAskAgainAfter;
-      if (!hooks_.trusts(peer) || (!branch.unproven.empty() && !branch.has_same_orders))
-        to_compare.insert(peer);
-      letters[peer].emplace_back(Wave{served_, share.section, share.is_wide, branch.echoed});
-      bytes += kWaveBytes;
-    }
+    id = after(id);
+    Share& share = shares_.at(id);
     if (!std::exchange(share.owes_echo, false) || !share.parent) continue;
     const auto rest = std::span{share.runs}.subspan(std::min<uint64_t>(share.parent_has, share.runs.size()));
     const auto page = rest.first(std::min(rest.size(), Echo::kMostRuns));
-    letters[*share.parent].emplace_back(Echo{served_,
-                                             share.parent_has,
-                                             {page.begin(), page.end()},
-                                             share.has_ended() && page.size() == rest.size(),
-                                             hashes(share.section)});
+    const bool is_last = share.has_ended() && page.size() == rest.size();
+    add(*share.parent, Echo{id, share.parent_has, {page.begin(), page.end()}, is_last, hashes(share.section)},
+        kWaveBytes + sizeof(Echo::Hashes) + page.size_bytes());
     share.parent_has += page.size();
-    bytes += kWaveBytes + sizeof(Echo::Hashes) + page.size_bytes();
   }
+
+  for (const size_t most = bytes + kMostBytesAtOnce; !to_decline_.empty() && bytes < most;) {
+    const auto [peer, wave] = to_decline_.extract(to_decline_.begin()).value();
+    add(peer, Echo{.id = wave, .is_last = true}, kWaveBytes);
+  }
+
+  std::set<Peer> to_compare;
+  const size_t most = bytes + kMostBytesAtOnce;
+  for (size_t left = busy_.size(); left > 0 && bytes < most; --left) {
+    served_ = after(served_);
+    Share& share = shares_.at(served_);
+    const Duration round =
+        std::max(kAskAgainAfter, time_for(share.branches.size() * (kLetterBytes + kWaveBytes)));
+    for (auto& [peer, branch] : share.branches) {
+      if (now < branch.ask_at || bytes >= most) continue;
+      ++branch.unanswered;
+      branch.ask_at = now + round;
+      if (!hooks_.trusts(peer) || (!branch.unproven.empty() && !branch.has_same_orders))
+        to_compare.insert(peer);
+      add(peer, Wave{served_, share.section, share.is_wide, branch.echoed}, kWaveBytes);
+    }
+  }
+
   for (const Peer peer : to_compare) hooks_.compare_orders_with(now, peer);
   for (const auto& [peer, messages] : letters) {
     if (!hooks_.trusts(peer)) continue;
     for (const Message& message : messages) outbox_.send(peer, message, Outbox::Priority::order);
   }
-  bytes += kLetterBytes * letters.size();
-  sending_.spend(now, outbox_.pace().time_for(static_cast<double>(bytes) / kShareOfPace));
+  sending_.spend(now, time_for(bytes));
 }
 
 }  // namespace tidemesh::meeting

@@ -34,8 +34,7 @@ class Canvass {
     }
   };
 
-  Canvass(const Archive& archive, const Log& log, const Mesh& mesh, Outbox& outbox, Exchange& exchange,
-          Hooks hooks)
+  Canvass(const Archive& archive, const Log& log, Mesh& mesh, Outbox& outbox, Exchange& exchange, Hooks hooks)
       : archive_(archive),
         log_(log),
         mesh_(mesh),
@@ -94,12 +93,13 @@ class Canvass {
   void join(Instant now, uint64_t id, Share share);
   bool is_proven(Instant now, Section section, Peer peer, Branch& branch);
   void review(Instant now, Share& share);
+  uint64_t orders_hash() const;
   Echo::Hashes hashes(Section section) const;
   void send(Instant now);
 
   const Archive& archive_;
   const Log& log_;
-  const Mesh& mesh_;
+  Mesh& mesh_;
   Outbox& outbox_;
   Exchange& exchange_;
   Hooks hooks_;
@@ -108,6 +108,7 @@ class Canvass {
   std::deque<uint64_t> by_age_;
   std::set<uint64_t> busy_;
   std::set<std::pair<Peer, uint64_t>> to_decline_;  // they passed on a wave that this node had from another
+  mutable std::pair<uint64_t, uint64_t> orders_hash_;  // the log's, and what that made
   uint32_t waves_ = 0;
   uint64_t losses_ = 0;
   uint64_t served_ = 0;  // the wave for which it last sent
