@@ -22,6 +22,8 @@ struct Config {
   // A host that gives none, such as the simulator, is handed the history with the log's records.
   std::function<Bytes(uint64_t offset, size_t length)> read_history{};
   bool is_history_short = false;  // that file lacks some of what was written to it
+  // It stays the same for the folder that holds those files, and differs for any copy. Zero if it is unknown.
+  uint64_t home = 0;
 };
 
 }  // namespace tidemesh::meeting

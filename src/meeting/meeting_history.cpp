@@ -54,6 +54,7 @@ void Meeting::review_hidden() {
 }
 
 void Meeting::tend_history(Instant now) {
+  history_.continuity().tick(members_date(), replicator_.freshness().is_in_touch());
   // Until it has the orders it can trust nobody, and that time must not count as a wait for the history.
   if (may(now, Deed::share_history)) history_.tick(history_moment(now), replicator_.freshness().question());
   // Somebody who finds nobody has not attended, unless it chairs or takes part all the same.
@@ -66,6 +67,7 @@ void Meeting::tend_history(Instant now) {
   if (may(now, Deed::sign)) history_.open_run(at);
   tell_of_own_guests(now);
   teller_.tick(at);
+  if (!is_admitted() && standing(now) != Standing::catching_up) history_.rest_run(at);
   counts_.tick(now, !history_.fetcher(Section::visits).has_caught_up());
   std::array claimants{history_.fetcher(Section::chat).claimants(),
                        history_.fetcher(Section::visits).claimants()};

@@ -14,6 +14,8 @@ constexpr Duration kNewcomersCountFor = 1s;
 // From a goodbye to the seal, over a thin line.
 constexpr Date kSealComesWithin = 5000;
 constexpr Duration kGapFillsWithin = 3s;
+// A node compares with some link every 3 s, and so hears that it is up to date.
+constexpr Duration kWordComesWithin = 4s;
 constexpr size_t kMostNamed = 5;
 
 Section section_of(Matter matter) {
@@ -31,11 +33,17 @@ std::string names_of(std::span<const Silent> nodes) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-std::vector<RunBook::Key> open_runs(const History& history, const Log& log,
+std::vector<RunBook::Key> open_runs(const History& history, const Log& log, const Mesh& mesh,
                                     const std::function<bool(RunTag)>& is_accounted) {
   std::vector<RunBook::Key> runs = history.runs().unsealed();
   // Those of releases that wrote no seals, and those that an old copy of their folder has sealed.
-  for (const auto& [id, run] : history.attendance().may_have_more()) runs.emplace_back(run, id);
+  for (const auto& [id, run] : history.attendance().may_have_more()) {
+    if (!history.runs().is_resting({run, id})) runs.emplace_back(run, id);
+  }
+  for (const Peer peer : mesh.members()) {
+    const RunBook::Key key{mesh.member(peer).run, mesh.member(peer).id};
+    if (history.runs().is_resting(key)) runs.push_back(key);
+  }
   std::erase_if(
       runs, [&](const RunBook::Key& key) { return is_accounted(key.first) || log.is_removed(key.second); });
   sort_unique(runs);
@@ -61,11 +69,6 @@ std::vector<Date> calls_asked_about(Matter matter, const History& history, const
   return dates;
 }
 
-bool is_call_over(const Archive& archive, Date today) {
-  const auto visits = archive.between(Section::visits, {}, kBeyondAll);
-  return !visits.empty() && visits.back().position.first + RunBook::kCallIsOverAfter < today;
-}
-
 }  // namespace
 
 bool Meeting::is_in_touch(RunTag run) const {
@@ -77,7 +80,7 @@ bool Meeting::is_in_touch(RunTag run) const {
 // an earlier call: members saw it go and most are here again, or a whole later call has been held without it.
 std::vector<RunBook::Key> Meeting::unaccounted_runs(const std::function<bool(RunTag)>& is_accounted) const {
   const RunBook& book = history_.runs();
-  std::vector<RunBook::Key> runs = open_runs(history_, log_, is_accounted);
+  std::vector<RunBook::Key> runs = open_runs(history_, log_, mesh_, is_accounted);
   const Date today = members_date();
   const Date missed_a_call = book.missed_a_call_before(today);
   std::erase_if(runs, [&](const RunBook::Key& key) {
@@ -169,11 +172,14 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) co
   const auto has_answered = [&](RunTag run) { return found.holds(run, asked_at); };
   std::vector<RunBook::Key> runs = unaccounted_runs(has_answered);
   std::vector<RunBook::Key> of_earlier_calls;
-  std::ranges::set_difference(open_runs(history_, log_, has_answered), runs,
+  std::ranges::set_difference(open_runs(history_, log_, mesh_, has_answered), runs,
                               std::back_inserter(of_earlier_calls));
   const std::vector<Date> calls = calls_asked_about(matter, history_, log_);
   std::ranges::copy_if(of_earlier_calls, std::back_inserter(runs), [&](const RunBook::Key& key) {
     const Date last_sign = history_.runs().find(key)->last_sign;
+    // Its node has been back since, and had no more of it.
+    const auto node = history_.runs().nodes().find(key.second);
+    if (node != history_.runs().nodes().end() && node->second > last_sign) return false;
     return std::ranges::any_of(calls, [&](Date call) {
       return std::max(call, last_sign) < std::min(call, last_sign) + RunBook::kCallIsOverAfter;
     });
@@ -196,12 +202,9 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) co
   if (std::ranges::any_of(runs, is_heard) || std::ranges::any_of(runs, may_be_sending)) return fetching;
   if (std::optional<Finding> gap = find_gap(matter)) return std::move(*gap);
 
-  // Others may have met meanwhile, unless it has seen them all go in this call and has listened ever since.
-  const bool is_alone =
-      mesh_.linked().empty() &&
-      (!replicator_.freshness().is_in_touch() || is_call_over(history_.archive(), members_date())) &&
-      (history_.runs().knows_others_than(mesh_.self().id) || !log_.is_chair(mesh_.self().id));
-  if (runs.empty() && !is_alone) {
+  const bool is_up_to_date =
+      history_.continuity().is_up_to_date(members_date(), replicator_.freshness().is_in_touch());
+  if (runs.empty() && is_up_to_date) {
     Verdict whole{Kind::whole, "", nodes_of(of_earlier_calls)};
     if (!whole.silent.empty())
       whole.why =
@@ -214,9 +217,20 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) co
   });
   Verdict verdict{Kind::but_for_silent, mesh_.linked().empty() ? "no other member is here" : "",
                   nodes_of(runs)};
+  verdict.has_most = is_up_to_date && verdict.silent.size() <= mesh_.members().size() + 1;
+  if (runs.empty() && !mesh_.linked().empty()) {
+    verdict.why = "others may have met without those who are here, and none of them has come yet";
+    return {std::move(verdict), kWordComesWithin};
+  }
   if (!runs.empty())
     verdict.why += fmt::format("{}there is no word from {}", verdict.why.empty() ? "" : ", and ",
                                names_of(verdict.silent));
+  const auto is_back = [&](const RunBook::Key& key) {
+    const Member* member = mesh_.participant(key.second);
+    return member != nullptr && member->run != key.first;
+  };
+  if (std::ranges::any_of(runs, is_back))
+    verdict.why += "; a node that crashed is back with a copy of its folder, or without all of it";
   return {std::move(verdict), may_answer && !mesh_.linked().empty() ? Verdict::kLongestWait : Duration{}};
 }
 

@@ -31,6 +31,8 @@ struct Verdict {
   Kind kind = Kind::partial;
   std::string why{};             // for a person, unless it is whole
   std::vector<Silent> silent{};  // the latest first
+  // Though some are silent, at least as many are here, and they cannot all have missed a call.
+  bool has_most = false;
 
   bool is_whole() const { return kind == Kind::whole; }
 };

@@ -23,6 +23,7 @@ class Assembly {
   struct Folder {
     Bytes log;
     Bytes history;
+    uint64_t home = 1;
   };
   struct Seat {
     uint32_t number = 0;
@@ -62,6 +63,7 @@ class Assembly {
     }
     Config config{today(), seat.folder.log};
     if (seat.number == 0) config.organiser_key = kOrganiserKey;
+    config.home = seat.folder.home;
     config.joined = !seat.is_relay;
     config.is_relay = seat.is_relay;
     config.read_history = [&seat](uint64_t offset, size_t length) { return read(seat, offset, length); };

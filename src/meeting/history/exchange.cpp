@@ -31,17 +31,18 @@ constexpr Duration kRefutesWithin = 5s;
 
 }  // namespace
 
-Exchange::Exchange(const Archive& archive, const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
-                   bool founder, Hooks hooks)
+Exchange::Exchange(const Archive& archive, const Log& log, Soundness& soundness, Mesh& mesh, Outbox& outbox,
+                   Counters& counters, bool founder, Hooks hooks)
     : archive_(archive),
       log_(log),
+      soundness_(soundness),
       mesh_(mesh),
       outbox_(outbox),
       counters_(counters),
       hooks_(std::move(hooks)),
-      fetchers_{Fetcher{Section::chat, archive, log, mesh, outbox, founder},
-                Fetcher{Section::visits, archive, log, mesh, outbox, founder},
-                Fetcher{Section::captions, archive, log, mesh, outbox, founder}} {}
+      fetchers_{Fetcher{Section::chat, archive, log, soundness, mesh, outbox, founder},
+                Fetcher{Section::visits, archive, log, soundness, mesh, outbox, founder},
+                Fetcher{Section::captions, archive, log, soundness, mesh, outbox, founder}} {}
 
 std::span<const Section> Exchange::sections() const {
   return std::span{kHistorySections}.first(history_place(Section::captions) +
@@ -148,7 +149,8 @@ void Exchange::handle(Instant now, Peer from, const AskPart& ask) {
 void Exchange::send_answer(Peer to, const AskPart& ask, Priority priority) {
   PartHolds holds = answer(archive_, ask);
   holds.progress = fetcher(ask.part.section).progress(ask.back);
-  holds.progress.is_sound = hooks_.is_sound();
+  holds.progress.is_sound = soundness_.is_sound();
+  holds.progress.is_up_to_date = soundness_.is_up_to_date();
   outbox_.send(to, holds, priority);
 }
 

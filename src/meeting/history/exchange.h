@@ -15,10 +15,9 @@ class Exchange {
     std::function<bool(Peer)> trusts;
     // Adds an authentic entry to the archive, unless it must be refused.
     std::function<bool(const Entry&)> take;
-    std::function<bool()> is_sound;
   };
-  Exchange(const Archive& archive, const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
-           bool founder, Hooks hooks);
+  Exchange(const Archive& archive, const Log& log, Soundness& soundness, Mesh& mesh, Outbox& outbox,
+           Counters& counters, bool founder, Hooks hooks);
 
   // Whether its date is so recent that it may just have been written.
   bool is_news(const Entry& entry) const;
@@ -66,6 +65,7 @@ class Exchange {
 
   const Archive& archive_;
   const Log& log_;
+  const Soundness& soundness_;
   Mesh& mesh_;
   Outbox& outbox_;
   Counters& counters_;

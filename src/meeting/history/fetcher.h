@@ -1,6 +1,7 @@
 #pragma once
 
 #include "meeting/history/reunion.h"
+#include "meeting/history/soundness.h"
 #include "meeting/history/walk.h"
 #include "meeting/outbox.h"
 
@@ -15,8 +16,8 @@ namespace tidemesh::meeting {
 class Fetcher {
  public:
   // A founder has nothing to catch up with.
-  Fetcher(Section section, const Archive& archive, const Log& log, const Mesh& mesh, Outbox& outbox,
-          bool founder);
+  Fetcher(Section section, const Archive& archive, const Log& log, Soundness& soundness, const Mesh& mesh,
+          Outbox& outbox, bool founder);
 
   // This node has been out of touch.
   void resume();
@@ -92,6 +93,7 @@ class Fetcher {
   Section section_;
   const Archive& archive_;
   const Log& log_;
+  Soundness& soundness_;
   const Mesh& mesh_;
   Outbox& outbox_;
   Random random_;

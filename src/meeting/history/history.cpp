@@ -20,6 +20,8 @@ constexpr Duration kSkipCountsOnceIn = 1min;
 constexpr Duration kOvertakenFor = 4s;
 constexpr Duration kGapsAreAwaitedFor = 1min;
 constexpr Duration kGapsCountOnceIn = 10min;
+constexpr Duration kLongestGapInOffers = 30s;
+constexpr Date kSignLasts = RunBook::kCallIsOverAfter / 3;
 
 const Entry* entry_in(const Message& message) {
   if (const auto* pushed = std::get_if<Pushed>(&message)) return &pushed->entry;
@@ -52,19 +54,19 @@ History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
                  bool founder, Hooks hooks, Instant now)
     : log_(log),
       mesh_(mesh),
+      outbox_(outbox),
       hooks_(std::move(hooks)),
       archive_(log.key()),
       quotas_(hooks_.account_of),
-      exchange_(archive_, log, mesh, outbox, counters, founder,
-                {hooks_.trusts, [this](const Entry& entry) { return take(entry); },
-                 [this] { return soundness_.is_sound(); }}),
+      exchange_(archive_, log, soundness_, mesh, outbox, counters, founder,
+                {hooks_.trusts, [this](const Entry& entry) { return take(entry); }}),
       canvass_(
           archive_, log, mesh, outbox, exchange_,
           {hooks_.trusts, hooks_.compare_orders_with, hooks_.has_unwritten, [this] { return has_loss(); }}),
       custody_(log, archive_, transcript_, mesh, outbox, [this](EntryId id) { return is_safe_here(id); }),
       handover_(archive_, mesh, outbox, exchange_),
       notes_(mesh.self().id, mesh.self().run),
-      sealer_(runs_, mesh.self().id, mesh.self().run),
+      sealer_(runs_, mesh.self().id, mesh.self().run, config.home),
       has_own_file_(config.read_history),
       now_(now) {
   const auto restore = [this](const Entry& entry, size_t bytes) {
@@ -84,7 +86,7 @@ History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
       restore(*entry, archive_.add(*entry));
   });
   sealer_.restore(earlier_runs, archive_.damaged_bytes(), config.is_history_short);
-  soundness_.restore(config.saved, log.key(), config.is_history_short, founder);
+  soundness_.restore(config.saved, log.key(), config.is_history_short, founder, config.home, config.date);
   if (has_own_file_) return;
   std::ignore = archive_.take_unsaved(false);
   archive_.confirm_saved_with_log();
@@ -209,6 +211,14 @@ EntryId History::write(HistoryMoment at, Body body) {
 void History::open_run(HistoryMoment at) {
   if (handover_.has_begun()) return;
   if (!sealer_.has_opened()) write(at, Opened{mesh_.self().run, mesh_.self().name});
+  if (const std::optional<uint64_t> stint = sealer_.begin_stint()) {
+    stints_seal_.clear();
+    write(at, Opened{mesh_.self().run, mesh_.self().name, stint});
+  }
+  // A relay, or a member who stays for days, writes nothing else that would show that it is in this call.
+  const RunBook::Run* own = runs_.find({mesh_.self().run, mesh_.self().id});
+  if (own != nullptr && own->last_sign + kSignLasts < at.date && !mesh_.linked().empty())
+    write(at, Opened{mesh_.self().run, mesh_.self().name, own->stint});
   if (has_loss()) return;
   for (Seal& page : sealer_.seal_earlier_runs()) write(at, std::move(page));
 }
@@ -217,6 +227,20 @@ void History::open_run(HistoryMoment at) {
 void History::seal_run(HistoryMoment at) {
   if (has_loss()) return;
   for (Seal& page : sealer_.seal_own_run()) write(at, std::move(page));
+}
+
+// Nobody answers, so it goes to one link after another, ever more seldom.
+void History::rest_run(HistoryMoment at) {
+  if (has_loss() || hooks_.has_unwritten()) return;
+  for (Seal& page : sealer_.seal_stint()) {
+    stints_seal_.push_back(Entry::sign(mesh_.identity(), log_.key(), at.date, std::move(page)));
+    publish(at.now, stints_seal_.back());
+    offer_at_ = rests_since_ = at.now;
+  }
+  if (at.now < offer_at_ || mesh_.linked().empty()) return;
+  offer_at_ = at.now + std::min((at.now - rests_since_) / 2, kLongestGapInOffers);
+  const Peer peer = mesh_.linked()[offers_++ % mesh_.linked().size()];
+  for (const Entry& page : stints_seal_) outbox_.send(peer, Pushed{page}, Outbox::Priority::own);
 }
 
 bool History::correct_dates(const Correction& correction) {
@@ -241,7 +265,12 @@ bool History::handle(Instant now, Peer from, Message& message) {
   if (entry ? !is_history(entry->section())
             : !is_one_of<AskPart, PartHolds, Have, Want, TakeOver, TookOver, Wave, Echo>(message))
     return false;
-  if (mesh_.is_outsider(from)) return true;
+  if (mesh_.is_outsider(from)) {
+    const Seal* seal = entry != nullptr ? entry->as<Seal>() : nullptr;
+    if (seal != nullptr && entry->author == mesh_.member(from).id && runs_.awaits(entry->author, *seal))
+      exchange_.receive(now, from, *entry, true);
+    return true;
+  }
   if (!hooks_.trusts(from)) {
     hooks_.compare_orders_with(now, from);
     return true;

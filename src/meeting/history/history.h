@@ -4,6 +4,7 @@
 #include "meeting/history/attendance.h"
 #include "meeting/history/canvass.h"
 #include "meeting/history/caption_book.h"
+#include "meeting/history/continuity.h"
 #include "meeting/history/custody.h"
 #include "meeting/history/handover.h"
 #include "meeting/history/moment.h"
@@ -59,6 +60,8 @@ class History {
   bool has_opened() const { return sealer_.has_opened(); }
   // It takes nothing more.
   void seal_run(HistoryMoment at);
+  // Call while this node is shut out. It seals what it took until then, and offers that seal at the door.
+  void rest_run(HistoryMoment at);
 
   bool has_spoken() const { return has_spoken_; }  // in this run, in the chat or the captions
   // For this node's messages and captions. True if any was wrong.
@@ -75,6 +78,8 @@ class History {
   const Fetcher& fetcher(Section section) const { return exchange_.fetcher(section); }
   const RunBook& runs() const { return runs_; }
   const Canvass& canvass() const { return canvass_; }
+  const Continuity& continuity() const { return continuity_; }
+  Continuity& continuity() { return continuity_; }
   bool has_loss() const { return soundness_.has_loss(); }
   // No more is known to be on its way. Nothing is, from the moment that `absences` has changed.
   bool is_complete(Section section, uint64_t absences) const;
@@ -108,6 +113,7 @@ class History {
 
   const Log& log_;
   Mesh& mesh_;
+  Outbox& outbox_;
   Hooks hooks_;
   Archive archive_;
   Transcript transcript_;
@@ -116,6 +122,7 @@ class History {
   CaptionBook captions_;
   RunBook runs_{archive_};
   Soundness soundness_{archive_};
+  Continuity continuity_{archive_, log_, mesh_, runs_, soundness_};
   Quotas quotas_;
   Exchange exchange_;
   Canvass canvass_;
@@ -125,6 +132,10 @@ class History {
   Sealer sealer_;
 
   bool has_own_file_;
+  std::vector<Entry> stints_seal_;
+  Instant rests_since_ = kLongAgo;
+  Instant offer_at_ = kLongAgo;
+  size_t offers_ = 0;
   Instant now_;
   std::optional<uint64_t> absences_;
   Instant skipped_at_ = kLongAgo;

@@ -49,8 +49,9 @@ struct Progress {
   // Unless it is zero, it will soon have more: it is fetching a backlog, or is so many links from one who is.
   uint8_t backlog_hops = 0;
   uint64_t entries = 0;
-  uint64_t vouches = 0;   // a bit for each of the question's `back` whose entries it has
-  bool is_sound = false;  // its folder can make good another's loss
+  uint64_t vouches = 0;        // a bit for each of the question's `back` whose entries it has
+  bool is_sound = false;       // its folder can make good another's loss
+  bool is_up_to_date = false;  // it has reason to think that it has missed no call
 };
 
 // Gives the ids if they are few, and otherwise slices of the same size. It gives neither if the hash was its
@@ -72,12 +73,14 @@ struct PartHolds {
 
   template <typename M>
   static void fields(auto& code, M& m) {
-    uint64_t both = 4 * m.progress.vouches + 2 * m.progress.is_sound + m.progress.is_complete;
+    uint64_t both = 8 * m.progress.vouches + 4 * m.progress.is_up_to_date + 2 * m.progress.is_sound +
+                    m.progress.is_complete;
     code(m.walk, m.snapshot, m.part, both, m.progress.backlog_hops, m.progress.entries, m.ids, m.slices);
     if constexpr (!std::is_const_v<M>) {
       m.progress.is_complete = both % 2 == 1;
       m.progress.is_sound = both / 2 % 2 == 1;
-      m.progress.vouches = both / 4;
+      m.progress.is_up_to_date = both / 4 % 2 == 1;
+      m.progress.vouches = both / 8;
     }
     code.require(m.ids.size() <= kMostIdsOfAPart && m.slices.size() <= kSlices);
   }

@@ -1,23 +1,31 @@
 #include "meeting/history/run_book.h"
 
 #include <ranges>
+#include <utility>
 
 namespace tidemesh::meeting {
 namespace {
 
 constexpr size_t kMostOnlyListed = 4096;  // anybody can make up members
+constexpr uint64_t kMostPagesFromOutside = 256;
 
 }  // namespace
 
 RunBook::Run& RunBook::note_sign(Instant now, const Key& key, Date date) {
   Run& run = runs_.try_emplace(key, Run{now}).first->second;
   run.last_sign = std::max(run.last_sign, date);
+  if (date != 0) nodes_[key.second] = std::max(nodes_[key.second], date);
   return run;
 }
 
-void RunBook::open(Instant now, const Key& key, Date date) {
+void RunBook::open(Instant now, const Key& key, Date date, uint64_t stint) {
   Run& run = note_sign(now, key, date);
   run.has_opened = true;
+  if (stint > run.stint) {
+    run.stint = stint;
+    run.is_sealed = false;
+    sealing_.erase(key);
+  }
   if (!run.is_sealed) open_.insert(key);
 }
 
@@ -25,7 +33,7 @@ void RunBook::add(Instant now, const Entry& entry) {
   if (entry.section() != Section::visits) return;
   if (const auto* opened = entry.as<Opened>()) {
     const Key key{opened->run, entry.author};
-    open(now, key, entry.stamp);
+    open(now, key, entry.stamp, opened->stint.value_or(0));
     if (open_.contains(key)) names_[key] = opened->name;
   }
   if (const auto* visit = entry.as<Attended>()) {
@@ -37,6 +45,7 @@ void RunBook::add(Instant now, const Entry& entry) {
   if (const auto* batch = entry.as<GuestVisits>()) {
     note_sign(now, {batch->host, entry.author}, entry.stamp);
     note_activity(entry);
+    if (!batch->came.empty()) note_company(entry.stamp);
   }
   if (const auto* seal = entry.as<Seal>()) {
     note_sign(now, {seal->run, entry.author}, 0);
@@ -52,13 +61,16 @@ void RunBook::add(Instant now, const Entry& entry) {
 }
 
 void RunBook::add(const Key& key, const Seal& seal) {
+  Run& run = runs_.at(key);
+  const uint64_t stint = seal.stint.value_or(kEnded);
+  if (stint < run.stint) return;
+  if (std::exchange(run.stint, stint) < stint) sealing_.erase(key);
   Pages& pages = sealing_[key];
   if (seal.pages > pages.count) pages.held.clear();
   pages.count = std::max(pages.count, seal.pages);
   if (seal.pages == pages.count) pages.held.insert(seal.page);
   std::ranges::copy_if(seal.ids, std::back_inserter(pages.lacking),
                        [&](EntryId id) { return !archive_.contains(id); });
-  Run& run = runs_.at(key);
   run.has_opened = true;
   run.is_sealed = is_sealed(key);
   if (run.is_sealed) {
@@ -73,7 +85,10 @@ void RunBook::add(const Key& key, const Seal& seal) {
 void RunBook::note_activity(const Entry& entry) {
   std::optional<PeerId>& writer = writers_.try_emplace(entry.stamp / kHour, entry.author).first->second;
   if (writer != entry.author) writer.reset();
+  if (!writer) note_company(entry.stamp);
 }
+
+void RunBook::note_company(Date date) { company_[date / kHour] = std::max(company_[date / kHour], date); }
 
 void RunBook::note_listed(Instant now, const Member& member) {
   const Key key{member.run, member.id};
@@ -124,8 +139,18 @@ std::vector<RunBook::Key> RunBook::unsealed() const {
   return keys;
 }
 
-bool RunBook::knows_others_than(const PeerId& self) const {
-  return std::ranges::any_of(runs_ | std::views::keys, [&](const Key& key) { return key.second != self; });
+bool RunBook::awaits(const PeerId& author, const Seal& seal) const {
+  const Key key{seal.run, author};
+  if (!open_.contains(key) || !runs_.at(key).has_opened || seal.stint != runs_.at(key).stint) return false;
+  const auto found = sealing_.find(key);
+  if (found == sealing_.end()) return seal.pages <= kMostPagesFromOutside;
+  return seal.pages == found->second.count && !found->second.held.contains(seal.page);
+}
+
+bool RunBook::has_had_a_call(Date since, Date today) const {
+  auto first = company_.lower_bound(since / kHour);
+  if (first != company_.end() && first->second < since) ++first;
+  return first != company_.end() && first->second + kHour + kCallIsOverAfter <= today;
 }
 
 Date RunBook::missed_a_call_before(Date today) const {

@@ -18,8 +18,10 @@ class RunBook {
     Date last_sign = 0;
     Date seen_to_go = 0;
     bool has_opened = false;
+    uint64_t stint = 0;  // the latest that it has opened or sealed
     bool is_sealed = false;
   };
+  static constexpr uint64_t kEnded = UINT64_MAX;  // for a stint
   // Longer than any pause within a call, and shorter than a night.
   static constexpr Date kCallIsOverAfter = 6 * kHour;
 
@@ -38,10 +40,18 @@ class RunBook {
   std::optional<Key> key_of(RunTag run) const;
   // All of its seal is here, with all that it names.
   bool is_sealed(const Key& key) const;
+  bool has_ended(const Key& key) const { return is_sealed(key) && runs_.at(key).stint == kEnded; }
+  // It has sealed only its stint, and may be let in again.
+  bool is_resting(const Key& key) const { return is_sealed(key) && !has_ended(key); }
+  // That page is lacking from the seal of a stint that is known.
+  bool awaits(const PeerId& author, const Seal& seal) const;
   std::vector<Key> unsealed() const;
-  bool knows_others_than(const PeerId& self) const;
+  // The last sign of each node that has opened a run.
+  const std::map<PeerId, Date>& nodes() const { return nodes_; }
   // A run with no sign since then has stayed away from a whole later call.
   Date missed_a_call_before(Date today) const;
+  // Between those dates two nodes, or a node and a guest, have met in a call that is over.
+  bool has_had_a_call(Date since, Date today) const;
 
  private:
   // What has come of a seal. A run that was sealed and whose folder then went back in time has two.
@@ -52,18 +62,21 @@ class RunBook {
   };
 
   Run& note_sign(Instant now, const Key& key, Date date);
-  void open(Instant now, const Key& key, Date date);
+  void open(Instant now, const Key& key, Date date, uint64_t stint = 0);
   void add(const Key& key, const Seal& seal);
   void note_activity(const Entry& entry);
+  void note_company(Date date);
 
   const Archive& archive_;
   std::map<Key, Run> runs_;
+  std::map<PeerId, Date> nodes_;
   std::set<Key> open_;
   std::map<Key, Pages> sealing_;
   std::map<Key, std::string> names_;
   std::map<PeerId, RunTag> only_listed_;  // those that fell silent before any entry of theirs had come
   // By the hour: the one node that wrote in it, or nothing if several did.
   std::map<Date, std::optional<PeerId>> writers_;
+  std::map<Date, Date> company_;  // by the hour: the latest sign that somebody was not alone
 };
 
 }  // namespace tidemesh::meeting

@@ -13,11 +13,19 @@ std::optional<RunTag> opened_by(const Entry& entry) {
   return visit != nullptr && visit->will_seal.value_or(false) ? std::optional{visit->run} : std::nullopt;
 }
 
-void add_pages(std::vector<Seal>& seals, RunTag run, std::span<const EntryId> ids) {
+bool is_observation(const Entry& entry) {
+  const auto* visit = entry.as<Attended>();
+  const auto* batch = entry.as<GuestVisits>();
+  return entry.as<LastHeard>() != nullptr || entry.as<Unadmitted>() != nullptr ||
+         (visit != nullptr && visit->end == End::unheard) || (batch != nullptr && batch->came.empty());
+}
+
+void add_pages(std::vector<Seal>& seals, RunTag run, std::span<const EntryId> ids,
+               std::optional<uint64_t> stint = {}) {
   const uint64_t pages = std::max<uint64_t>(divide_up(ids.size(), Seal::kMostIds), 1);
   for (uint64_t page = 0; page < pages; ++page) {
     const auto some = ids.first(std::min(ids.size(), Seal::kMostIds));
-    seals.push_back({run, page, pages, {some.begin(), some.end()}});
+    seals.push_back({run, page, pages, {some.begin(), some.end()}, stint});
     ids = ids.subspan(some.size());
   }
 }
@@ -34,7 +42,7 @@ void Sealer::restore(const Entry& entry) {
     for (const GuestVisits::Came& each : batch->came) earlier_guests_.insert(each.pass.who);
   }
   if (entry.as<Seal>() == nullptr) return taken_earlier_.push_back(entry.id);
-  std::erase_if(open_on_disk_, [&](RunTag run) { return runs_.is_sealed({run, self_}); });
+  std::erase_if(open_on_disk_, [&](RunTag run) { return runs_.has_ended({run, self_}); });
   if (!open_on_disk_.empty()) return;
   earlier_guests_.clear();
   taken_earlier_.clear();
@@ -44,14 +52,15 @@ void Sealer::restore(std::span<const RanHere> notes, uint64_t damaged_bytes, boo
   damaged_bytes_ = damaged_bytes;
   may_seal_crashed_ = !is_short;
   for (const RanHere& note : notes) {
-    if (note.run != run_ && note.damaged_bytes == damaged_bytes && !runs_.is_sealed({note.run, self_}))
+    if (note.run != run_ && note.damaged_bytes == damaged_bytes && !note.was_elsewhere(home_) &&
+        !runs_.has_ended({note.run, self_}))
       crashed_.insert(note.run);
   }
 }
 
 void Sealer::note_taken(const Entry& entry) {
   has_opened_ |= entry.author == self_ && opened_by(entry) == run_;
-  if (entry.as<Seal>() == nullptr) taken_.push_back(entry.id);
+  if (entry.as<Seal>() == nullptr) (is_observation(entry) ? observed_ : taken_).push_back(entry.id);
 }
 
 std::vector<Seal> Sealer::seal_earlier_runs() {
@@ -64,15 +73,29 @@ std::vector<Seal> Sealer::seal_earlier_runs() {
 
 std::vector<Seal> Sealer::seal_own_run() {
   std::vector<Seal> seals;
-  if (has_opened_ && !std::exchange(is_sealed_, true)) add_pages(seals, run_, taken_);
+  if (!has_opened_ || std::exchange(is_sealed_, true)) return seals;
+  std::ranges::copy(observed_, std::back_inserter(taken_));
+  add_pages(seals, run_, taken_);
   return seals;
+}
+
+std::vector<Seal> Sealer::seal_stint() {
+  std::vector<Seal> seals;
+  if (has_opened_ && !is_sealed_ && !std::exchange(is_resting_, true)) add_pages(seals, run_, taken_, stint_);
+  return seals;
+}
+
+std::optional<uint64_t> Sealer::begin_stint() {
+  return std::exchange(is_resting_, false) ? std::optional{++stint_} : std::nullopt;
 }
 
 // Their seals go to another file, so those that crashed are noted until a start finds the seals there.
 std::vector<RanHere> Sealer::take_unsaved(bool everything) {
   std::vector<RanHere> notes;
-  for (const RunTag run : everything ? crashed_ : std::set<RunTag>{}) notes.push_back({run, damaged_bytes_});
-  if (has_opened_ && (!std::exchange(is_noted_, true) || everything)) notes.push_back({run_, damaged_bytes_});
+  for (const RunTag run : everything ? crashed_ : std::set<RunTag>{})
+    notes.push_back({run, damaged_bytes_, home_});
+  if (has_opened_ && (!std::exchange(is_noted_, true) || everything))
+    notes.push_back({run_, damaged_bytes_, home_});
   return notes;
 }
 

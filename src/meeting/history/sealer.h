@@ -7,11 +7,13 @@ namespace tidemesh::meeting {
 // Drafts this run's seal, and those of the earlier runs in its folder that crashed.
 class Sealer {
  public:
-  Sealer(const RunBook& runs, const PeerId& self, RunTag run) : runs_(runs), self_(self), run_(run) {}
+  Sealer(const RunBook& runs, const PeerId& self, RunTag run, uint64_t home)
+      : runs_(runs), self_(self), run_(run), home_(home) {}
 
   // From the disk: first the entries, each once the book has it, and then the notes.
   void restore(const Entry& entry);
-  // A run is left open if the history has been damaged since it began, for it may have taken more.
+  // A run is left open if the history has been damaged since it began, or if this folder is a copy of its
+  // own, for it may have taken more.
   void restore(std::span<const RanHere> notes, uint64_t damaged_bytes, bool is_short);
   // This run has taken it from its user or a guest, or has written it.
   void note_taken(const Entry& entry);
@@ -20,6 +22,10 @@ class Sealer {
   // Each is given once.
   std::vector<Seal> seal_earlier_runs();
   std::vector<Seal> seal_own_run();
+  // This run is shut out. What it writes from then on only ends visits, and could reach nobody.
+  std::vector<Seal> seal_stint();
+  // The number of the next, if the last has been sealed.
+  std::optional<uint64_t> begin_stint();
 
   bool has_unsaved() const { return has_opened_ && !is_noted_; }
   std::vector<RanHere> take_unsaved(bool everything);
@@ -28,10 +34,14 @@ class Sealer {
   const RunBook& runs_;
   PeerId self_;
   RunTag run_;
+  uint64_t home_;
   bool has_opened_ = false;
   bool is_noted_ = false;
   bool is_sealed_ = false;
   std::vector<EntryId> taken_;
+  std::vector<EntryId> observed_;  // its words on who has gone
+  uint64_t stint_ = 0;
+  bool is_resting_ = false;
 
   std::set<RunTag> crashed_;
   uint64_t damaged_bytes_ = 0;

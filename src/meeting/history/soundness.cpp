@@ -6,18 +6,32 @@
 
 namespace tidemesh::meeting {
 
-void Soundness::restore(ByteView log, const Key& meeting, bool is_short, bool founder) {
+void Soundness::restore(ByteView log, const Key& meeting, bool is_short, bool founder, uint64_t home,
+                        Date today) {
+  bool is_copy = false;
+  bool has_run = false;
   size_t whole_bytes = 0;
   for_each_record(log, meeting, [&](const Record& record, size_t, size_t length) {
     whole_bytes += length;
     if (const auto* noted = std::get_if<Condition>(&record)) saved_ = *noted;
+    if (const auto* run = std::get_if<RanHere>(&record)) {
+      has_run = true;
+      is_copy = run->was_elsewhere(home);
+    }
   });
   const bool is_log_damaged = whole_bytes < log.size() && has_lost_records(log, meeting);
   damage_ = {is_log_damaged ? log.size() - whole_bytes : 0, archive_.damaged_bytes()};
 
   const auto is_new = [](uint64_t found, uint64_t made_good) { return found != 0 && found != made_good; };
   condition_ = saved_;
-  if (log.empty() && !founder) condition_.state = Condition::State::empty;
+  is_up_to_date_ = founder;
+  // A crash can come between the first writes to the two files, so a log with no history need be no loss.
+  const bool has_no_history =
+      log.empty() ? !founder : has_run && !is_short && archive_.size(Section::visits) == 0;
+  if (has_no_history && condition_.state != Condition::State::damaged)
+    condition_.state = Condition::State::empty;
+  if (is_copy && condition_.state == Condition::State::sound) condition_.state = Condition::State::copied;
+  if (condition_.state != Condition::State::sound && (is_copy || !condition_.since)) condition_.since = today;
   // A node saves its log before its first visit.
   if ((log.empty() && archive_.size(Section::visits) > 0) || is_new(damage_.of_log, saved_.made_good.of_log))
     condition_.state = Condition::State::damaged;
@@ -29,7 +43,22 @@ void Soundness::restore(ByteView log, const Key& meeting, bool is_short, bool fo
     condition_.state = Condition::State::damaged;
 }
 
+// A newcomer who has had only what one stale folder held must not pass for a second witness.
 void Soundness::note_refilled() {
+  if (condition_.state == Condition::State::damaged || is_up_to_date()) become_sound();
+}
+
+void Soundness::note_visits_of(const Progress& member) {
+  is_up_to_date_ |= member.is_up_to_date;
+  has_met_sound_ |= member.is_sound;
+}
+
+// One that has had the history only from a damaged folder must not come to make that loss good.
+void Soundness::note_settled(bool is_chair) {
+  if (!has_loss() && (is_sound() || has_met_sound_ || is_chair)) become_sound();
+}
+
+void Soundness::become_sound() {
   if (condition_.state == Condition::State::sound) return;
   condition_ = {Condition::State::sound, damage_};
   refilled_by_ = archive_.arrivals();

@@ -10,22 +10,25 @@ Result<CloseWait> CloseWait::begin(Instant now, const Meeting& meeting, const Pe
   return find_poll_to_close(meeting.log(), close.question).map([&](const Poll& poll) {
     // Another may be asked meanwhile.
     close.question = fmt::format("{:016x}", poll.id());
-    return CloseWait{now, std::move(close), meeting.log().was_loaded(*poll.order)};
+    return CloseWait{now, std::move(close)};
   });
 }
 
 std::optional<Result<Action>> CloseWait::poll(Instant now, const Meeting& meeting) const {
   const std::optional<Verdict> verdict = meeting.verdict(Matter::votes, asked_at_, now);
   if (!verdict) return std::nullopt;
+  const Result<Poll> poll = find_poll(meeting.log(), close_.question);
   // The vote may have gone on for long without this node.
-  const bool has_met_anybody = meeting.history().fetcher(Section::visits).has_caught_up();
   const bool was_away =
-      verdict->kind != Verdict::Kind::whole && (has_met_anybody ? verdict->silent.empty() : is_from_disk_);
+      !verdict->is_whole() && !verdict->has_most && poll &&
+      (meeting.log().was_loaded(*poll->order) || poll->asked < meeting.history().continuity().woke_on());
   if (!close_.at_once && (verdict->kind == Verdict::Kind::partial || was_away))
     return fail(
         "this node may lack ballots, so the vote is still open; try again later, or use `tidemesh chair "
         "close-vote --now`");
   Action close = close_;
+  // Those whom a whole answer names fell silent in earlier calls.
+  if (verdict->is_whole()) return close;
   close.out_of_reach.nodes = verdict->silent.size();
   for (const Silent& each : verdict->silent | std::views::take(OutOfReach::kMostNamed))
     close.out_of_reach.names.push_back(each.name.empty() ? each.id.to_string().substr(0, 8) : each.name);

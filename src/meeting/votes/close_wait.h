@@ -14,12 +14,10 @@ class CloseWait {
   std::optional<Result<Action>> poll(Instant now, const Meeting& meeting) const;
 
  private:
-  CloseWait(Instant now, Action close, bool is_from_disk)
-      : asked_at_(now), close_(std::move(close)), is_from_disk_(is_from_disk) {}
+  CloseWait(Instant now, Action close) : asked_at_(now), close_(std::move(close)) {}
 
   Instant asked_at_;
   Action close_;
-  bool is_from_disk_;  // the question is older than this run
 };
 
 // As in "Ada, Bo and 3 more".

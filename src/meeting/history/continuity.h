@@ -1,0 +1,37 @@
+#pragma once
+
+#include "meeting/history/run_book.h"
+#include "meeting/history/soundness.h"
+#include "meeting/log.h"
+#include "mesh/mesh.h"
+
+namespace tidemesh::meeting {
+
+// Whether the others may have met without this node. Every run that it knows of would then be sealed, and yet
+// it would lack a whole call. See journal/bug-missed-call.md.
+class Continuity {
+ public:
+  Continuity(const Archive& archive, const Log& log, const Mesh& mesh, const RunBook& runs,
+             Soundness& soundness)
+      : archive_(archive), log_(log), mesh_(mesh), runs_(runs), soundness_(soundness) {}
+
+  // Both take the members' date, and what Freshness says. Call the first about ten times a second.
+  void tick(Date today, bool is_in_touch);
+  bool is_up_to_date(Date today, bool is_in_touch) const;
+  // When this run last woke from a sleep, or zero.
+  Date woke_on() const { return woke_on_; }
+
+ private:
+  bool has_lost_touch(Date today, bool is_in_touch) const;
+  bool are_all_here(Date today) const;
+
+  const Archive& archive_;
+  const Log& log_;
+  const Mesh& mesh_;
+  const RunBook& runs_;
+  Soundness& soundness_;
+  std::optional<Date> ticked_on_;
+  Date woke_on_ = 0;
+};
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,335 @@
+#include <fmt/format.h>
+
+#include "meeting/assembly.h"
+#include "meeting/history_rig.h"
+#include "meeting/votes/close_wait.h"
+
+// Answers at a node that may have missed a call, and about one that has been shut out.
+namespace tidemesh::meeting {
+namespace {
+
+using enum Verdict::Kind;
+using Verb = Action::Verb;
+
+struct Calls : testing::Test, Assembly {
+  void expect(const Seat& seat, Verdict::Kind kind) {
+    for (const Matter matter : {Matter::chat, Matter::attendance, Matter::votes}) {
+      const Verdict verdict = ask(seat, matter);
+      EXPECT_EQ(verdict.kind, kind) << seat.number << ": " << verdict.why;
+    }
+  }
+  // The organiser leaves last, and so has every seal.
+  void end_call() {
+    for (Seat& seat : seats | std::views::reverse) {
+      if (seat.run) leave(seat);
+    }
+  }
+  void begin_call(std::initializer_list<size_t> numbers, Duration after = 24h) {
+    now += after;
+    for (const size_t number : numbers) start(seats[number]);
+    pass(6s);
+  }
+  void order(const Action& action) {
+    ASSERT_TRUE(seats[0]->act(now, action));
+    pass(3s);
+  }
+  void vote(std::initializer_list<size_t> numbers, const std::string& choice) {
+    for (const size_t number : numbers)
+      ASSERT_TRUE(seats[number]->act(now, {.verb = Verb::vote, .text = choice}));
+    pass(3s);
+  }
+  bool can_close() { return close().has_value(); }
+  Result<Action> close() {
+    const Meeting& meeting = seats[0].run->meeting;
+    const CloseWait wait = CloseWait::begin(now, meeting, seats[0].id(), {.verb = Verb::close_vote}).value();
+    while (!wait.poll(now, meeting)) pass(step);
+    return wait.poll(now, meeting).value();
+  }
+};
+
+struct AMissedCall : Calls {
+  void begin_vote() {
+    gather(4);
+    order({.verb = Verb::ask, .text = "Move the depot?"});
+    vote({0}, "Yes");
+  }
+};
+
+TEST_F(AMissedCall, IsNotMadeGoodByANewcomer) {
+  begin_vote();
+  end_call();
+  begin_call({1, 2, 3}, 1min);
+  vote({1, 2, 3}, "No");
+  end_call();
+  begin_call({0}, 1min);
+  add();
+  for (int round = 0; round < 2; ++round, end_call(), begin_call({0, 4}, 1min)) {
+    pass(6s);
+    expect(seats[0], but_for_silent);
+    expect(seats[4], but_for_silent);
+    EXPECT_FALSE(can_close());
+  }
+  begin_call({1}, 0s);
+  expect(seats[0], whole);
+  expect(seats[4], whole);
+  EXPECT_TRUE(can_close());
+  EXPECT_THAT(seats[0]->view(now).votes.at(0).counts, testing::ElementsAre(1, 3, 0));
+}
+
+TEST_F(AMissedCall, KeepsAChairWhoWakesAloneFromClosingAVote) {
+  begin_vote();
+  add();
+  pass(6s);
+  seats[4].run.reset();
+  pass(1min);
+  seats[0].is_paused = true;
+  vote({1, 2, 3}, "No");
+  for (const size_t number : {3, 2, 1}) leave(seats[number]);
+  pass(5min);
+  seats[0].is_paused = false;
+  pass(30s);
+  EXPECT_FALSE(can_close());
+  add();
+  pass(10s);
+  EXPECT_FALSE(can_close());
+}
+
+TEST_F(AMissedCall, DoesNotKeepAChairFromClosingWhatItHasAskedSince) {
+  gather(3);
+  end_call();
+  begin_call({0});
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  EXPECT_TRUE(can_close());
+}
+
+TEST_F(AMissedCall, IsNoLongerFearedOnceACallHasBeenHeldWithoutTheRest) {
+  gather(3);
+  end_call();
+  begin_call({0});
+  add();
+  add();
+  pass(6s);
+  end_call();
+  begin_call({0, 3});
+  expect(seats[3], whole);
+}
+
+TEST_F(AMissedCall, NorByTheLastToStayWhenANewcomerComes) {
+  gather(3);
+  for (const size_t number : {2, 1}) leave(seats[number]);
+  pass(1min);
+  add();
+  pass(3s);
+  expect(seats[3], whole);
+}
+
+TEST_F(AMissedCall, IsFearedByAnOrganiserWithAnEmptyFolder) {
+  gather(3);
+  leave(seats[0]);
+  end_call();
+  seats[0].folder = {};
+  begin_call({0});
+  expect(seats[0], but_for_silent);
+  add();
+  pass(40s);
+  expect(seats[0], but_for_silent);
+  begin_call({1, 2}, 0s);
+  expect(seats[0], whole);
+}
+
+TEST_F(AMissedCall, OrWithACopyFromBeforeAnybodyCame) {
+  gather(1);
+  leave(seats[0]);
+  Folder copy = seats[0].folder;
+  ++copy.home;
+  begin_call({0});
+  expect(seats[0], whole);
+  gather(3);
+  leave(seats[0]);
+  end_call();
+  seats[0].folder = copy;
+  for (int round = 0; round < 2; ++round, end_call()) {
+    begin_call({0});
+    expect(seats[0], but_for_silent);
+  }
+  begin_call({0, 1});
+  expect(seats[0], whole);
+}
+
+TEST_F(AMissedCall, UntilItHasHeldACallFromThatCopy) {
+  gather(1);
+  leave(seats[0]);
+  ++seats[0].folder.home;
+  begin_call({0});
+  seat_guest(seats[0]);
+  pass(5s);
+  end_call();
+  begin_call({0});
+  expect(seats[0], whole);
+}
+
+TEST_F(AMissedCall, IsFearedByAChairWhoseHistoryWasLeftOutOfABackup) {
+  begin_vote();
+  end_call();
+  seats[0].folder.history.clear();
+  for (int round = 0; round < 2; ++round, end_call()) {
+    begin_call({0});
+    expect(seats[0], but_for_silent);
+    EXPECT_FALSE(can_close());
+  }
+}
+
+using AnEarlierCall = Calls;
+
+TEST_F(AnEarlierCall, IsNotThatOfARelayWhichHasRunEverSince) {
+  gather(3);
+  Seat& relay = add(true);
+  const auto next_day = [&] {
+    pass(6s);
+    for (const size_t number : {2, 1, 0}) leave(seats[number]);
+    begin_call({0, 1, 2});
+  };
+  next_day();
+  pass(30s);
+  relay.side = 1;
+  next_day();
+  seat_guest(relay);
+  expect(seats[1], but_for_silent);
+}
+
+TEST_F(AnEarlierCall, LeavesNobodyOutOfReachAtTodaysClose) {
+  gather(4);
+  seats[3].run.reset();
+  pass(2min);
+  end_call();
+  begin_call({0, 1, 2});
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  EXPECT_EQ(close().value().out_of_reach.nodes, 0U);
+}
+
+using ACopiedFolder = Calls;
+
+TEST_F(ACopiedFolder, DoesNotSealTheRunInWhichItWasMade) {
+  gather(4);
+  Folder copy = seats[3].folder;
+  ++copy.home;
+  seats[3].side = 1;
+  const EntryId last_words = say(seats[3]).value();
+  pass(1s);
+  seats[3].run.reset();
+  seats[3].side = 0;
+  const Folder original = std::exchange(seats[3].folder, copy);
+  begin_call({3}, 0s);
+  expect(seats[0], but_for_silent);
+  leave(seats[3]);
+  seats[3].folder = original;
+  begin_call({3}, 0s);
+  expect(seats[0], whole);
+  EXPECT_TRUE(holds(seats[0].run->meeting, last_words));
+}
+
+TEST_F(ACopiedFolder, RaisesNoDoubtIfThatRunHasLeftAsItShould) {
+  gather(4);
+  seat_guest(seats[3]);
+  pass(12s);
+  Folder copy = seats[3].folder;
+  ++copy.home;
+  pass(1min);
+  seat_guest(seats[3]);
+  ASSERT_TRUE(say(seats[3]));
+  pass(1s);
+  leave(seats[3]);
+  seats[3].folder = copy;
+  begin_call({3}, 0s);
+  expect(seats[0], whole);
+  expect(seats[3], whole);
+}
+
+TEST_F(ACopiedFolder, DoesNotLeaveAVoteInDoubtForEver) {
+  gather(3);
+  end_call();
+  Folder copy = seats[0].folder;
+  ++copy.home;
+  begin_call({0, 1, 2});
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  end_call();
+  seats[0].folder = copy;
+  for (const Verdict::Kind kind : {but_for_silent, whole}) {
+    begin_call({0, 1, 2});
+    expect(seats[1], kind);
+    end_call();
+  }
+}
+
+struct ALeaver : Calls {
+  void SetUp() override {
+    gather(4);
+    pass(15s);
+    ASSERT_TRUE(say(seats[3]));
+  }
+  void lock() { order({.verb = Verb::door, .door = DoorMode::locked}); }
+  void leave_before_lock() {
+    seats[3]->set_joined(now, false);
+    pass(3s);
+    lock();
+    ASSERT_EQ(seats[3]->standing(now), Standing::locked_out);
+  }
+};
+
+TEST_F(ALeaver, IsNotAwaitedOnceALockHasPutItsNodeOut) {
+  leave_before_lock();
+  expect(seats[1], whole);
+  leave(seats[3]);
+  pass(1min);
+  expect(seats[1], whole);
+}
+
+TEST_F(ALeaver, NorIfThatNodeHadGuests) {
+  seat_guest(seats[3]);
+  leave_before_lock();
+  expect(seats[1], whole);
+}
+
+TEST_F(ALeaver, NorIfTheLockCameFirst) {
+  lock();
+  seats[3]->set_joined(now, false);
+  pass(3s);
+  expect(seats[1], whole);
+}
+
+TEST_F(ALeaver, IsAwaitedAgainOnceItIsLetIn) {
+  leave_before_lock();
+  order({.verb = Verb::door, .door = DoorMode::open});
+  pass(10s);
+  seats[3].side = 1;
+  seats[3]->set_joined(now, true);
+  ASSERT_TRUE(say(seats[3]));
+  pass(2min);
+  expect(seats[1], but_for_silent);
+}
+
+using ALostPage = Calls;
+
+TEST_F(ALostPage, OfADismissalLeavesAnswersWholeThoughANewcomerRefusesSomeOrders) {
+  gather(3);
+  order({Verb::appoint, seats[1].id().to_string()});
+  const Key key = seats[0]->log().key();
+  Draft draft = draft_of(seats[1]->log(), Certificate{stranger(1), "Guest", today() + kDay});
+  draft.basis->term = seats[1]->log().orders().chairs().term_of(seats[1].id())->id;
+  const Entry admission = Entry::sign(Identity{seats[1].seed()}, key, today(), draft.body, draft.basis);
+  const RollPage other_page{2, 1 - RollPage::page_of(admission.fingerprint(), 2), {}, true};
+  const Dismissal half{.who = seats[1].id(), .number = 1, .roll = other_page, .latest_named = kToday + kDay};
+  for (const Entry& entry : {admission, Entry::sign(kOrganiser, key, kToday + kDay, half)}) {
+    seats[2]->take_orders(now, {entry}, [] { return true; });
+    pass(3s);
+  }
+  leave(seats[0]);
+  Seat& newcomer = add();
+  pass(20s);
+  ASSERT_NE(newcomer->log().hash(Section::orders), seats[2]->log().hash(Section::orders));
+  expect(seats[2], whole);
+  expect(newcomer, whole);
+}
+
+}  // namespace
+}  // namespace tidemesh::meeting
