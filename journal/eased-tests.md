@@ -76,7 +76,7 @@ A second reader, who wrote none of them, read every changed line of a test, scen
 | what was rewritten | as strict as the new promise allows? | what became of it |
 | --- | --- | --- |
 | `FileCommands.WhatIsSentOutlasts…`: exit 3 for 0 | No. Nobody had to be named. | All three who were killed must be. Holds. |
-| `LongMeeting.*`: exit 3 for 0 | No. Any reason passed, and `chat --saved` could exit 0 on damage. | The only reason is that it is alone, and damage exits 1. Holds. |
+| `LongMeeting.*`: exit 3 for 0 | No. Any reason passed, and `chat --saved` could exit 0 on damage. | It must say that it is alone, and damage exits 1. Holds. Asking for that reason alone failed once in three runs: just after a start, a node named its own crashed run as silent. |
 | `page.votes`, `page.telephone`: exit 0 or 3 | No. The killed node is back by then. | Exit 0 again. Holds. |
 | `page.guest`, `page.captions` | No. Any reason passed, and in the first exit 0 too. | Exit 3, with the killed host alone named, or because others stayed. Holds. |
 | `TheCaptions.CountOnlyFromWhom…` | No. It lost the line that is signed as of its term and timed after it. | That line used to be dropped, and is now shown unmarked: `known.caption-after-its-term`. It takes a changed node, which could backdate both. |
@@ -88,6 +88,7 @@ A second reader, who wrote none of them, read every changed line of a test, scen
 | `OutlastARestart…`, `FromARunThatFindsNobody…` | Yes. They write at the first instant that a client could, and expect the same. | Kept. |
 | `votes_test`, `vote-cut` | Yes. A close is final, so they assert the result at the close, and each late ballot. | Kept. |
 | `catch_up_test`, `evidence_test` | Stricter on serving. Made-up members can now hold up a node with no witness, which is a known issue. | Kept. |
+| `Guests.WriteOnOnceAMessage…` | No. It waited a second longer, and no longer looked at the receipts. | Its first timing, and no second refusal. Holds on six timings. |
 | `gaps_test` | Yes. Only its input changed, and `LostTouch` checks that a node gives it. | Kept. |
 | subtitles, saved calls, telephones, state folder | Yes. They follow the changelog. | Kept. |
 

@@ -123,6 +123,7 @@ TEST_F(TheCaptions, DISABLED_AreMarkedIfSignedAsOfTheirTermButTimedAfterIt) {
   const Date in_term = today() - 1000;
   pass(6s);
   push(bo, signed_by(bo, in_term, Caption{{term, line + 1, today(), "Ada", "Go home"}}));
+  pass(10s);
   EXPECT_THAT(read(cy), ElementsAre("Stay", "? Go home"));
 }
 

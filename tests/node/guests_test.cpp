@@ -267,9 +267,10 @@ TEST_F(Guests, WriteOnOnceAMessageThatWasRefusedHasComeByAnotherHost) {
   run_for(1s);
   ASSERT_EQ(guest.receipts, std::vector<std::string>{"you are sending too fast; wait a moment"});
   ASSERT_TRUE(nodes[2]->meeting().submit(now, first.entry));
-  run_for(2s);
+  run_for(1s);
   guest.send(now, message(1));
   run_for(1s);
+  EXPECT_TRUE(std::ranges::all_of(guest.receipts | std::views::drop(1), &std::string::empty));
   EXPECT_EQ(nodes[1]->meeting().history().transcript().messages_by(guest.identity.id()).size(), 2U);
 }
 
