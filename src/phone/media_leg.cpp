@@ -154,6 +154,7 @@ void MediaLeg::receive(const sa* from, const rtp_header* header, mbuf* payload) 
   const int step = follows && !is_overtaken ? static_cast<uint16_t>(header->seq - latest_->seq) : 0;
   // An exchange may also jump to other numbers, with no time between them.
   if (step > kPacketsOfAKey) out_.note_loss(std::min<Duration>((step - 1) * kPacketTime, heard_at_ - before));
+  if (step > 1 && step <= kPacketsOfAKey) out_.note_short_loss(static_cast<size_t>(step - 1));
   if (!is_overtaken) latest_ = *header;
   const sdp_format* format = sdp_media_lformat(media_, header->pt);
   if (format == nullptr) return;

@@ -13,7 +13,8 @@ class MediaLeg {
     std::function<void(ByteView)> take_sound;
     std::function<void(char)> press;
     std::function<void(bool)> set_on_hold;
-    std::function<void(Duration)> note_loss;  // of enough packets in a row to hide a key
+    std::function<void(Duration)> note_loss;      // of enough packets in a row to hide a key
+    std::function<void(size_t)> note_short_loss;  // of so many, which are fewer
   };
 
   explicit MediaLeg(Outputs outputs) : out_(std::move(outputs)), keypad_(out_.press) {}

@@ -14,6 +14,9 @@ constexpr size_t kMostPackets = 15;
 // In dB below full scale. Speech on a telephone is near 26, and an idle line below 60.
 constexpr double kTalksAbove = 52;
 constexpr int kPacketsToFallSilent = 25;
+// An exchange that sends nothing in pauses first sends some of the quiet.
+constexpr int kPacketsOfLeastHangover = 5;
+constexpr size_t kPacketsOfADeadLine = 100;
 constexpr double kFadeInAPacket = 0.5;  // in dB, so that a level outlasts the gaps between words
 constexpr int kSpeechComplexity = 3;
 
@@ -34,12 +37,20 @@ Mouthpiece::Mouthpiece(LineCodec codec)
 
 void Mouthpiece::add(ByteView packet) {
   const std::vector<float> samples = decoder_.decode(packet);
+  overdue_packets_ = 0;
+  dead_time_ = {};
   if (waiting_.size() < kMostPackets * packet_samples_) {
     waiting_.insert(waiting_.end(), samples.begin(), samples.end());
   } else if (level_of(samples) <= kTalksAbove) {
     dropped_samples_ += samples.size();
   }
 }
+
+void Mouthpiece::note_lost(size_t packets) {
+  if (quiet_packets_ < kPacketsToFallSilent) dropped_samples_ += packets * packet_samples_;
+}
+
+void Mouthpiece::end_sentence() { quiet_packets_ = kPacketsToFallSilent; }
 
 uint32_t Mouthpiece::take_lost() {
   return static_cast<uint32_t>(std::exchange(dropped_samples_, dropped_samples_ % packet_samples_) /
@@ -48,6 +59,10 @@ uint32_t Mouthpiece::take_lost() {
 
 std::optional<Mouthpiece::Speech> Mouthpiece::take(bool level_only) {
   is_filling_ = waiting_.size() < (is_filling_ ? kLeastPackets : 1) * packet_samples_;
+  if (is_filling_ && quiet_packets_ < kPacketsOfLeastHangover && ++overdue_packets_ == kPacketsOfADeadLine) {
+    note_lost(std::exchange(overdue_packets_, 0));
+    dead_time_ += static_cast<int64_t>(kPacketsOfADeadLine) * kPacketTime;
+  }
   if (is_filling_) return std::nullopt;
   std::vector<float> samples = take_packets_worth();
   if (waiting_.size() > kLeastPackets * packet_samples_ && level_of(samples) > kTalksAbove)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 
 #include "base/frame.h"
 #include "phone/line_codec.h"
@@ -20,6 +21,12 @@ class Mouthpiece {
   void add(ByteView packet);
   // Call it once in each kPacketTime. Nothing in a pause. With `level_only` nothing is encoded.
   std::optional<Speech> take(bool level_only);
+  // So many packets have failed to come, too few to be told of in a pause.
+  void note_lost(size_t packets);
+  // The line may rightly send nothing from now on.
+  void end_sentence();
+  // For how long the line has been taken to have died in mid-word, since the last call.
+  Duration take_dead_time() { return std::exchange(dead_time_, {}); }
   // How many frames of their speech have been left out since the last call.
   uint32_t take_lost();
 
@@ -34,6 +41,8 @@ class Mouthpiece {
   double level_ = kSilentLevel;
   int quiet_packets_;
   size_t dropped_samples_ = 0;
+  size_t overdue_packets_ = 0;
+  Duration dead_time_{};
 };
 
 }  // namespace tidemesh::phone

@@ -62,11 +62,17 @@ void Switchboard::press(Instant now, CallId id, char key) {
   if (was_keying && dialogue.stage() == Dialogue::Stage::checking) pins_.add(id, dialogue.digits());
 }
 
+void Switchboard::set_on_hold(CallId id, bool on_hold) {
+  calls_.at(id).dialogue.set_on_hold(on_hold);
+  if (on_hold) calls_.at(id).mouthpiece.end_sentence();
+}
+
 // A socket overflows while this program is held up, and a caller who hears nothing may well have pressed *6.
 void Switchboard::note_loss(Instant now, CallId id, Duration length) {
   follow_breaks(now);
   Dialogue& dialogue = calls_.at(id).dialogue;
   if (now < woke_at_ + kBacklogLasts) dialogue.mute();
+  length -= calls_.at(id).mouthpiece.take_dead_time();  // which has been told of
   if (dialogue.is_on_air() && length > kLongestPacket)
     out_.tell_node(api::GuestGap{id, static_cast<uint32_t>(length / kPacketTime)});
 }
@@ -275,7 +281,7 @@ void Switchboard::tell_node_of(Call& call) {
 void Switchboard::send_speech(Instant now, CallId id, Call& call) {
   const std::optional<Mouthpiece::Speech> speech = call.mouthpiece.take(call.dialogue.state().held);
   const uint32_t lost = call.mouthpiece.take_lost();
-  if (!call.dialogue.is_on_air()) return;
+  if (!call.dialogue.is_on_air()) return call.mouthpiece.end_sentence();
   // What waited while this program was held up has been told of.
   if (lost > 0 && now >= woke_at_ + kBacklogLasts) out_.tell_node(api::GuestGap{id, lost});
   if (speech) out_.tell_node(api::GuestSpeech{id, speech->level, now, speech->packet});

@@ -41,7 +41,8 @@ class Switchboard {
   void change_codec(CallId id, LineCodec codec);
   void add_sound(CallId id, ByteView packet);
   void press(Instant now, CallId id, char key);
-  void set_on_hold(CallId id, bool on_hold) { calls_.at(id).dialogue.set_on_hold(on_hold); }
+  void set_on_hold(CallId id, bool on_hold);
+  void note_short_loss(CallId id, size_t packets) { calls_.at(id).mouthpiece.note_lost(packets); }
   // Enough packets in a row have failed to come to hide a key.
   void note_loss(Instant now, CallId id, Duration length);
   // It is about to end with no goodbye.

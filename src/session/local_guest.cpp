@@ -3,6 +3,7 @@
 #include "base/overloaded.h"
 #include "base/text.h"
 #include "client/codec.h"
+#include "media/opus.h"
 #include "meeting/stops.h"
 #include "meeting/votes/polls.h"
 #include "wire/local_guest_key.h"
@@ -54,12 +55,13 @@ bool LocalGuest::may_speak() const {
          told_->standing == api::GuestStanding::admitted && !is_muted(node_.meeting().log(), identity_.id());
 }
 
-// A gap in the numbers shows only once a frame follows it.
+// A gap in the numbers shows only once a frame follows it. To a latecomer one must go before it too.
 void LocalGuest::skip_speech(Instant now, uint32_t frames) {
-  constexpr std::array<uint8_t, 3> kSilence{0xf8, 0xff, 0xfe};  // 20 ms of Opus
   if (!may_speak() || stay_->is_held) return;
+  constexpr uint32_t kMostInMidSpeech = 3;
+  if (frames > kMostInMidSpeech) publish(now, now, media::kOpusSilence);
   stay_->speech.skip(frames);
-  publish(now, now, kSilence);
+  publish(now, now, media::kOpusSilence);
 }
 
 void LocalGuest::speak(Instant now, Instant handed_at, const api::GuestSpeech& speech) {

@@ -44,7 +44,8 @@ struct End {
                 .take_sound = [this](ByteView) { has_heard = true; },
                 .press = [](char) {},
                 .set_on_hold = [](bool) {},
-                .note_loss = [](Duration) {}}};
+                .note_loss = [](Duration) {},
+                .note_short_loss = [](size_t) {}}};
 };
 
 void call(End& from, End& to) {

@@ -378,6 +378,28 @@ TEST_F(Calls, AndTheMeetingAreToldWhatAPausedBridgeHasLost) {
   EXPECT_FALSE(guests.at(1).microphone) << "a *6 may have been among what its socket had no room for";
 }
 
+TEST_F(Calls, WhoseLineDiesInMidWordHaveThatCountedOnceButNotAPauseOrAHold) {
+  call(1, pin());
+  set(GuestStanding::admitted);
+  talk(0.2F);
+  talk(0);
+  board.note_short_loss(1, 3);
+  run_for(5s);
+  talk(0.2F);
+  run_for(200ms);
+  board.set_on_hold(1, true);
+  run_for(5s);
+  EXPECT_EQ(frames_lost, 0);
+  board.set_on_hold(1, false);
+  run_for(10s);
+  talk(0.2F);
+  board.note_short_loss(1, 3);
+  run_for(5s);
+  EXPECT_EQ(frames_lost, 3 + 200);
+  board.note_loss(now, 1, 5s);
+  EXPECT_EQ(frames_lost, 3 + 250);
+}
+
 TEST_F(Calls, HaveWhatTheirLineLostCountedAsMissed) {
   call(1, pin());
   board.note_loss(now, 1, 8s);

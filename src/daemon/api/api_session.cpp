@@ -336,12 +336,15 @@ void ApiSession::notice_frozen_speaker() {
       now < heard_until_ + kSpeakerFreezesAfter)
     return;
   const auto frames = static_cast<uint32_t>((now - std::exchange(heard_until_, now)) / kSpeechFrame);
-  if (!hub_.check_caught_up() || !hub_.node().skip_speech(frames)) return;
+  if (!hub_.check_caught_up()) return;
   const api::Publish silence{
       .track = Track::speech, .info = {.key = true, .codec = Codec::opus}, .data = media::kOpusSilence};
-  if (const Result<FrameNumber> number =
-          hub_.node().publish(now, now, silence.track, silence.info, silence.data))
-    hub_.echo(*this, silence, now, *number);
+  // A latecomer sees a gap only between two frames.
+  for (const uint32_t skipped : {0U, frames}) {
+    if (!hub_.node().skip_speech(skipped)) break;
+    if (const auto number = hub_.node().publish(now, now, silence.track, silence.info, silence.data))
+      hub_.echo(*this, silence, now, *number);
+  }
   hub_.host().on_request();
 }
 
