@@ -6,10 +6,12 @@
 
 **Cause.** A member who falls silent may be talking on beyond a cut, and the recorder had one exit code for that doubt and for a loss.
 
-**Fix.** It has the codes of the other parts of the record: 1 for a loss, and 3 for all that was within reach. The status names who is silent, and a camera that stops with its owner is part of that doubt. One who alone fell silent, with no guests and nothing on, and is back, leaves none: the node reports what it said meanwhile as missed. A speaker's stream that stops is still a loss.
+**Fix.** It has the codes of the other parts of the record: 1 for a loss, and 3 for all that was within reach. The status names who is silent, and a camera that stops with its owner is part of that doubt. A speaker's stream that stops is still a loss.
+
+**What failed.** At first it exited 0 if one muted member alone had been silent and was back, since the node reports what that one has said meanwhile. A tester of this fix had a newcomer come to that member in the cut, talk and leave, and had the member talk and restart. Both gave exit 0 with speech missing, so every silence now gives 3.
 
 **Not taken.** Exit 0 for a muted member who never comes back. Nothing tells that from one who was cut off, unmuted and spoke.
 
-**Tests.** `ARecorderAmongThree.NamesAListener...`, `WhoFallsSilent.*`, `TheReportOfLosses.KeepsADoubt...`.
+**Tests.** `ARecorderAmongThree.NamesAListener...` and `.IsNotSureEither...`, `WhoFallsSilent.*`, `TheReportOfLosses.KeepsADoubt...`.
 
-**Cost.** One more key in the status, and an exit code that most large calls will have. Somebody who is cut off alone, unmutes, speaks to nobody, crashes and restarts is not told of.
+**Cost.** One more key in the status, and an exit code that most large calls will have.

@@ -55,7 +55,6 @@ class LossReport {
 
   // That source has fallen silent, so pictures that stopped only then were no loss of this node's.
   void excuse_camera(const PeerId& source, Duration from, Duration to);
-  void clear_doubt() { entries_.erase({PeerId{}, Loss::out_of_touch}); }
 
   // One for each source and kind.
   std::vector<std::string> lines() const;

@@ -155,7 +155,6 @@ class Listener {
 
 LossReport settle_losses(const Recording& recording, const Silences& silences) {
   LossReport losses = recording.losses();
-  if (!silences.leave_doubt()) losses.clear_doubt();
   if (losses.doubts().empty()) return losses;
   for (const Silences::Silence& each : silences.all())
     losses.excuse_camera(each.member.id, recording.length(each.from), recording.length(each.to));

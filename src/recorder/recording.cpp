@@ -59,6 +59,7 @@ void Recording::add(PlayFrame frame) {
   if (track_of(frame.stream) == Track::video) {
     if (const auto feed = feeds_.find(frame.source); feed != feeds_.end()) feed->second.add(std::move(frame));
   } else if (frame.info.codec == Codec::opus) {
+    if (captured_at(frame) < start_) return;  // it would push all that follows back
     cut_gap_before(captured_at(frame));
     if (!sound_.add(frame.source, sound_.samples_in(captured_at(frame) - start_), frame.data,
                     frame.sent_at - start_))

@@ -7,7 +7,7 @@
 namespace tidemesh::recorder {
 
 // Follows the members who fall silent with no goodbye. A crash looks like a cut, beyond which they may talk
-// on. So each leaves a doubt, unless what came later shows that nobody can have been heard there.
+// on, even with somebody of whom this side never hears.
 class Silences {
  public:
   struct Silence {
@@ -21,9 +21,6 @@ class Silences {
   void note_status(Instant now, const Status& status, const std::map<PeerId, std::string>& present);
 
   const std::vector<Silence>& all() const { return all_; }
-  // Not if each was silent alone, had no guests and sent nothing, and is back. The node then reports whatever
-  // it has said meanwhile as missed.
-  bool leave_doubt() const;
   // Of those who are not back, in words. Empty if there are none.
   std::string names_of_the_absent() const;
 
@@ -31,8 +28,6 @@ class Silences {
   static bool is_back(const Silence& silence);
 
   std::vector<Silence> all_;
-  std::optional<uint64_t> links_lost_;  // by the last status
-  bool may_hide_talk_ = false;
 };
 
 }  // namespace tidemesh::recorder

@@ -102,6 +102,17 @@ TEST_F(ARecorderAmongThree, NamesAListenerWhoHasCrashedAndCallsThatNoLoss) {
   EXPECT_THAT(recorder->err(), testing::EndsWith("not back by the end: Bo\n"));
 }
 
+// Somebody may have come to it meanwhile, spoken and gone.
+TEST_F(ARecorderAmongThree, IsNotSureEitherIfThatOneComesBack) {
+  bo.signal(SIGSTOP);
+  EXPECT_TRUE(comes_to_say("lost touch"));
+  std::this_thread::sleep_for(2s);
+  bo.signal(SIGCONT);
+  ASSERT_TRUE(eventually([&] { return host.status().out_of_touch == 0; }));
+  std::this_thread::sleep_for(2s);
+  EXPECT_EQ(stop_recording(), 3) << recorder->err();
+}
+
 TEST_F(ARecorderAmongThree, FailsIfAPageFreezesWithItsMicrophoneOn) {
   Client page = bo.connect();
   page.send(api::SetMicrophone{true});

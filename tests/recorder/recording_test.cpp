@@ -234,6 +234,16 @@ TEST_F(RecordingTest, ARecorderThatIsHeldUpLosesNoSoundAndKeepsItsTime) {
   EXPECT_NEAR(movie.grey_at(4100ms, 320, 180), 200, 4);
 }
 
+TEST_F(RecordingTest, SpeechThatWasOnItsWayAtTheStartIsNoBurst) {
+  Tone tone{500, 0.3f};
+  now -= 120ms;
+  for (int packet = 0; packet < 6; ++packet, now += 20ms)
+    send(kAda, Track::speech, {.codec = Codec::opus}, tone.next_packet());
+  run_for(3s, {{kAda, &tone}});
+  EXPECT_EQ(recording.losses().times(), "");
+  EXPECT_NEAR(finish().level_at(100ms, 500), 0.3, 0.05);
+}
+
 TEST_F(RecordingTest, TimeAsleepIsLeftOutWhetherSpeechOrTheClockShowsItFirst) {
   Tone low{500, 0.3f}, high{1200, 0.3f};
   run_for(1s, {{kAda, &low}});
