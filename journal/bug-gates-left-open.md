@@ -5,6 +5,7 @@
 | how it shows | what was tried, or why nothing can tell | test |
 | --- | --- | --- |
 | A removal is lost at its chair's dismissal, if the organiser knew nobody who holds it. | **Tried:** a void removal that nothing has answered sends its subject to the waiting room. Four tests then failed, such as `Dismissing.ADismissedChairCanAddNoRemoval...`. A dismissed chair could put anybody out of a running call, with an unchanged node and an old folder. That is worse. | `known.unknown-witness` |
+| Where such a removal had counted, its subject is let back in after 2 s if no witness is within reach. | **Tried:** no timer, so that it stays out until a witness signs or a chair admits it. `Dismissing.ADismissedChairCanAddNoRemoval...` then failed: a dismissed chair's late removal counts for a moment wherever it outruns the dismissal, and nobody will ever witness it. The two look the same there. | `known.unknown-witness` |
 | A node that meets only others as ignorant serves somebody who was removed. | It receives the same bytes as if no order had been given. It could only refuse every call that has no chair at a node. | `known.only-the-ignorant` |
 | An issuer and a chair with equally slow clocks, who both missed a lock, pass a stranger. | The badge has the same bytes as one from before the lock. To doubt all late badges of ended runs was [tried](badges.md#an-issuer-whose-clock-was-slow), and put out people who had been in. Not tried again. | `known.equally-slow-clocks` |
 | With no chair in hearing, a wrong date honours an expired certificate or ends a good one. | [The date cannot be known](bug-certificates-by-wrong-date.md). To wait for a chair's date would shut out every holder in a call that is chaired from a browser, its hosts too. Not built. | `known.slow-clock-and-liar`, `known.outvoted-date` |

@@ -1,3 +1,5 @@
+#include <random>
+
 #include "meeting/room.h"
 
 namespace tidemesh::meeting {
@@ -398,18 +400,33 @@ TEST_F(Dismissing, TwoCopiesOfTheKeyThatDismissAtOnceLoseNoRemovalAndEndAlike) {
   expect_same_orders(ada, bo, cy, di, eve);
 }
 
-TEST_F(Dismissing, LeavesAllWithTheSameOrdersThoughHundredsAreVoidAndSomeHaveRolls) {
+TEST_F(Dismissing, LeavesTheSameOrdersWhicheverOfHundredsOfVoidOnesComeFirst) {
   bo.side = mal.side = 1;
   step = 20ms;
-  for (int number = 0; number < 400; ++number) {
+  std::map<EntryId, Entry> signed_so_far;  // Bo lets old rolls go
+  const auto note_orders_of = [&](const Laptop& own) {
+    for (const auto& [id, entry] : own.log().by_id(Section::orders)) signed_so_far.try_emplace(id, *entry);
+  };
+  for (int number = 0; number < 400; ++number, note_orders_of(bo)) {
     order(bo, number % 2 == 0 ? Action{.verb = Verb::title, .text = std::to_string(number)}
                               : Action{.verb = Verb::door,
                                        .door = number % 4 == 1 ? DoorMode::locked : DoorMode::waiting_room});
   }
   order(ada, Verb::dismiss, bo);
-  heal();
-  pass(90s);
-  expect_same_orders(ada, bo, cy, di, mal);
+  note_orders_of(ada);
+  std::vector<const Entry*> all;
+  for (const auto& [id, entry] : signed_so_far) all.push_back(&entry);
+
+  std::set<uint64_t> hashes;
+  for (uint32_t seed = 1; seed <= 6; ++seed) {
+    std::ranges::shuffle(all, std::mt19937{seed});
+    Log log{kSecret};
+    for (int round = 0; round < 6; ++round) {
+      for (const Entry* entry : all) offer(log, *entry);
+    }
+    hashes.insert(log.hash(Section::orders));
+  }
+  EXPECT_EQ(hashes.size(), 1);
 }
 
 // The organiser's machine has lost all but the first page, before any other left it.
