@@ -23,6 +23,13 @@ None was late at 150 to 500 Mbit/s, where the queue is too long to be trusted, n
 The last was an ordinary test, and fails on all of six timings. It is `known.far-guest-with-wrong-clock` now, with its limits as they were, and an ordinary test plays it with right clocks. A late frame is the worse bug.
 A load that the page sends would win those pairs back, but would not show a queue on a line as fast as these.
 
+**Part of that cost was needless.** A standby took the proof for its whole round trip, though the queue that is in doubt stands on the guest's uplink, and so is no longer than the round trip to its nearest host.
+The guest already tells each node that bound. With no witness, only that now comes off the round trip, as it does for a member whose line has not been shown idle. The two mobile cameras serve 90% of their pairs, for 83%.
+The test is `AGuestsLastHop.WithoutAWitnessLosesOnlyWhatANearerNodeLeavesInDoubt`. The rest is the mobile last mile itself, 20 ms each way, so `known.far-guest-with-wrong-clock` stays.
+
+Two ways to win that back were thought through, and not built. A load from the page shows a line idle only by overrunning it, which breaks promise 4.
+A key frame is such a load for free, since an idle line drains it at once and a standing queue does not. But a browser's congestion windows spread a key frame just as a thin line does, so a fast line with a queue would pass.
+
 **What is left.** Clocks that are wrong by less than the round trip pass for witnesses. That is [the lopsided path](bug-late-on-lopsided-paths.md).
 
 **Found by** reading.

@@ -14,8 +14,8 @@ namespace tidemesh::guest {
 // As between members, the two ways are taken to be alike only once the line has been seen idle, and only as
 // far as the two wall clocks do not say otherwise. See "What the deadline rests on" in docs/promises.md.
 // What a guest plays rests on its downlink, which is probed. What it sends rests on its uplink, which a host
-// cannot load, so there the round trip must have been short and level, and the wall clocks must be witnesses:
-// nothing else shows a queue that keeps still.
+// cannot load, so there the round trip must have been short and level. Only the wall clocks show a queue that
+// keeps still, so if they are no witnesses, all that the uplink could hold comes off the round trip.
 //
 // Each node sees that for itself, since its way to the guest may pass a queue that another's does not. The
 // guest's word covers only its own uplink: if that is clear, a long round trip counts as much as a short one.

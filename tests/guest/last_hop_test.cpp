@@ -73,6 +73,12 @@ TEST_F(AGuestsLastHop, ButNeverForSendingWithoutAWitness) {
   EXPECT_EQ(ways(), of(19ms, 0ms));
 }
 
+TEST_F(AGuestsLastHop, WithoutAWitnessLosesOnlyWhatANearerNodeLeavesInDoubt) {
+  most_queue_ = 24ms;
+  time_for(30s, 30ms, 30ms);
+  EXPECT_EQ(ways(), of(29ms, 17ms));
+}
+
 TEST_F(AGuestsLastHop, DoesNotTakeALaterQueueForDistanceAndBeginsAfreshOnAShorterPath) {
   wall_error_ = 0ms;
   time_for(17s, 20ms, 20ms);
