@@ -53,7 +53,8 @@ Ways Guests::least_ways_of(const Guest& guest) const {
   const HiddenQueue& hidden = context_.mesh.hidden_queue();
   Duration queue{};
   for (const auto direction : {DelaySample::Direction::in, DelaySample::Direction::out})
-    queue = std::max(queue, hidden.at_most(direction) + hidden.untested(direction));
+    queue = std::max({queue, hidden.at_most(direction) + hidden.untested(direction),
+                      hidden.behind_longer_paths(direction)});
   return guest.last_hop.least(queue / 2 + kAnswerTime);
 }
 

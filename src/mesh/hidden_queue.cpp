@@ -60,6 +60,7 @@ void HiddenQueue::update(Instant now, const Survey& survey) {
   recent_[0] = std::max(recent_[0], survey.present_rtt);
   for (const auto direction : {DelaySample::Direction::out, DelaySample::Direction::in}) {
     const auto i = static_cast<size_t>(direction);
+    lengthening_[i] = survey.polls[i].least_lengthening.value_or(lengthening_[i]);
     if (looks_idle(direction)) set_watched(direction, true);
     once_idle_[i] |= watched_[i] && !probes_[i].undone;
     const Instant shown_at = probes_[i].conclusive ? probes_[i].passed_at : kLongAgo;
@@ -118,6 +119,7 @@ bool HiddenQueue::is_probed(size_t i) const {
 bool HiddenQueue::needs_load_probe(Instant now, DelaySample::Direction direction) const {
   const auto i = static_cast<size_t>(direction);
   if (now - FloorHistory::kPeriod < first_opened_ || !eldest_are_near_floor(i)) return false;
+  if (lengthening_[i] > Duration{} && survey_.polls[i].has_newcomer) return true;
   const Probe& probe = probes_[i];
   const Duration holds = probe.telling ? kProbeHolds : kCostlyProbeHolds;
   return !is_probed(i) || (!watched_[i] && probe.conclusive && now >= probe.passed_at + holds);
@@ -125,6 +127,7 @@ bool HiddenQueue::needs_load_probe(Instant now, DelaySample::Direction direction
 
 void HiddenQueue::set_probe(DelaySample::Direction direction, const Probe& probe) {
   probes_[static_cast<size_t>(direction)] = probe;
+  if (probe.passed_at != kLongAgo) lengthening_[static_cast<size_t>(direction)] = {};
   nearest_since_probe_[static_cast<size_t>(direction)] =
       probe.passed_at == kLongAgo ? 0ms : survey_.present_rtt;
   // Any queue drained before the probes began, which is long enough for far links to have seen it.

@@ -32,6 +32,9 @@ class HiddenQueue {
     size_t at_floor = 0;
     // Those that have, less those that have not, among all links that are older than the latest probe.
     int still_idle = 0;
+    // The least by which each way has lengthened, of the links that have known the line empty.
+    std::optional<Duration> least_lengthening;
+    bool has_newcomer = false;  // a link that has not
 
     void add(const FloorHistory::Vote& vote);
   };
@@ -92,6 +95,11 @@ class HiddenQueue {
   Duration at_most(DelaySample::Direction direction) const;
   // What may stand there beyond that, because the probe was too light or too noisy to tell.
   Duration untested(DelaySample::Direction direction) const;
+  // What may have come to stand there since the latest probe. With a like queue at each peer it passes for
+  // longer paths. That leaves those links' clocks right, but not the clock of a link that opens afterwards.
+  Duration behind_longer_paths(DelaySample::Direction direction) const {
+    return lengthening_[static_cast<size_t>(direction)];
+  }
   // A conclusive probe has shown it idle, and it has been so ever since. Floors loosen, and so in time take
   // in any queue. So once one has stood, only another probe can show that it has gone.
   bool is_clear(Instant now, DelaySample::Direction direction) const;
@@ -105,6 +113,7 @@ class HiddenQueue {
 
   std::array<Probe, 2> probes_;
   std::array<Duration, 2> nearest_since_probe_{};  // the least present round trip
+  std::array<Duration, 2> lengthening_{};          // it outlasts the links that showed it
   // The highest present round trip in this period and the last: a far link sees a queue drain a little later.
   std::array<Duration, 2> recent_{};
   Instant period_began_ = kLongAgo;

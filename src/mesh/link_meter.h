@@ -65,6 +65,11 @@ class LinkMeter {
                    LastMile& last_mile, LinkView& view);
   // The queue that a timing shows on the last mile, or that the floors have taken in. Not above zero if none.
   Duration beyond_noise(Duration queued, std::optional<Duration> idle_rtt) const;
+  // Of each way, since this link knew the last mile empty. Nothing if it never has.
+  std::optional<Duration> lengthening(const HiddenQueue& hidden, DelaySample::Direction direction) const;
+  void note_if_empty(Instant now, const LastMile& last_mile, DelaySample::Direction direction);
+  // What this link's floor may hold of a queue on the last mile.
+  Duration hidden_in_floor(const HiddenQueue& hidden, DelaySample::Direction direction) const;
   void check_verdict(HiddenQueue& hidden);
   bool is_excused(Instant now) const;
   void vote(Instant now, const LastMile& last_mile, const LinkView& view);
@@ -88,6 +93,12 @@ class LinkMeter {
   // By direction.
   std::array<FloorHistory::Vote, 2> votes_;
   std::array<std::optional<Duration>, 2> idle_rtt_;  // its base, when that was last shown to hold no queue
+  // The same, but never by the word of links that have all lengthened.
+  struct Empty {
+    Instant at;
+    Duration rtt;
+  };
+  std::array<std::optional<Empty>, 2> known_empty_;
   std::array<bool, 2> verdict_holds_{};
   std::array<Instant, 2> met_floor_at_{kLongAgo, kLongAgo};
   std::array<Instant, 2> verdict_at_{kLongAgo, kLongAgo};
