@@ -205,6 +205,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [false-missed-speech](bug-false-missed-speech.md): A latecomer was told that it had missed speech from before it came.
 - [gates-left-open](bug-gates-left-open.md): Ways past the door that are still open.
 - [guest-behind-still-upload](bug-guest-behind-still-upload.md): A still queue on a guest's uplink makes its frames late (open).
+- [phones-screen](bug-phones-screen.md): A phone's shared screen was marked as unreadable, and could not be shown to be.
 - [recording-sign-lost](bug-recording-sign-lost.md): A latecomer on a lossy line could speak before it was shown the recording.
 - [older-build-miscounts](bug-older-build-miscounts.md): An older build miscounted a newer folder's votes.
 - [overtime-unvouched](bug-overtime-unvouched.md): Names were not vouched for while an admission outlasted its date.
