@@ -19,6 +19,9 @@ constexpr double kSpeechAndControl = 250;
 constexpr size_t kTilesOfAGuest = 16;
 // Of the upload. With 0.7, three of fifteen simulated days that were given a yes went less than well.
 constexpr double kUsable = 0.6;
+// For a yes, of what members need beyond what guests do. Two days with no guests and 1 and 12% to spare
+// served 88% of pairs.
+constexpr double kMembersSlack = 0.25;
 // A member who has yet to come is taken to bring a modest home line.
 constexpr double kUsualUpload = 10'000;
 // Behind symmetric NATs, as on most mobile networks.
@@ -145,7 +148,10 @@ class Reckoning {
            kSmallTile * static_cast<double>(tiles - large);
   }
   double need(double large_tile) const {
-    return (people() - guests()) * seat(SIZE_MAX, large_tile) + guests() * seat(kTilesOfAGuest, large_tile);
+    const double of_members = (people() - guests()) * seat(SIZE_MAX, large_tile);
+    const double of_guests = guests() * seat(kTilesOfAGuest, large_tile);
+    const double slack = large_tile < kLargeTile ? 0 : kMembersSlack * std::max(of_members - of_guests, 0.0);
+    return of_members + of_guests + slack;
   }
   // What guests could have grows ever more slowly with the seat, so a straight line never overstates it.
   double places(const Supply& supply, double large_tile) const {

@@ -59,6 +59,18 @@ TEST(Forecasts, CountNoMorePlacesThanTheNodesWouldGive) {
   }
 }
 
+// As on the 141st of bench/overview/days.py, which served 88% of pairs.
+TEST(Forecasts, SayTightToMembersAloneWithAnEighthToSpare) {
+  const auto verdict_with = [](double kbps) {
+    const auto upload = static_cast<uint32_t>(Rate::from_kbps(kbps) / kUploadUnit);
+    const Totals totals{
+        .people = 83, .nodes = 83, .open_nodes = 12, .upload = upload, .open_upload = upload / 3};
+    return forecast({{"Miami", "", totals}}, {.people = 83, .guests = 0, .cameras = 6}).verdict;
+  };
+  EXPECT_EQ(verdict_with(273'500), tight);
+  EXPECT_EQ(verdict_with(320'000), yes);
+}
+
 TEST(Forecasts, SayNeitherYesNorNoWhileItIsUnknownWhoCanBeReached) {
   Totals untested = relays(5);
   untested.untested_upload = untested.upload;
