@@ -331,5 +331,48 @@ TEST_F(ALostPage, OfADismissalLeavesAnswersWholeThoughANewcomerRefusesSomeOrders
   expect(newcomer, whole);
 }
 
+// Each is a known issue.
+using OpenVerdicts = Calls;
+
+TEST_F(OpenVerdicts, DISABLED_TwoWhoHaveMissedACallAreNotWhole) {
+  gather(4);
+  end_call();
+  begin_call({2, 3});
+  ASSERT_TRUE(say(seats[2]));
+  end_call();
+  begin_call({0, 1});
+  expect(seats[0], but_for_silent);
+}
+
+TEST_F(OpenVerdicts, DISABLED_TheLastToLeaveIsNotAwaitedOnTheNextDay) {
+  gather(4);
+  for (Seat& seat : seats) leave(seat);
+  begin_call({0, 1, 2});
+  expect(seats[0], whole);
+}
+
+TEST_F(OpenVerdicts, DISABLED_NoChatIsWholeWithoutWhatASilentNodeTook) {
+  gather(4);
+  seats[3].side = 1;
+  const EntryId last_words = say(seats[3]).value();
+  pass(2min);
+  end_call();
+  begin_call({0, 1, 2});
+  EXPECT_TRUE(!ask(seats[0], Matter::chat).is_whole() || holds(seats[0].run->meeting, last_words));
+}
+
+TEST_F(OpenVerdicts, DISABLED_ASnapshotOfADiskSealsNoRun) {
+  gather(4);
+  const Folder snapshot = seats[3].folder;
+  seats[3].side = 1;
+  ASSERT_TRUE(say(seats[3]));
+  pass(1s);
+  seats[3].run.reset();
+  seats[3].side = 0;
+  seats[3].folder = snapshot;
+  begin_call({3}, 0s);
+  expect(seats[0], but_for_silent);
+}
+
 }  // namespace
 }  // namespace tidemesh::meeting
