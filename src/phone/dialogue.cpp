@@ -89,14 +89,21 @@ void Dialogue::choose(Instant now, int choice) {
   if (choosing_on_ != state_.question || choice < 1 || choice > state_.choices)
     return say_instead(Prompt::no_such_choice);
   say_instead(std::nullopt);  // they are told once the meeting has it
-  uncounted_ = vote_to_send_ =
-      api::GuestVote{.question = choosing_on_, .choice = static_cast<uint8_t>(choice)};
+  cast(now, {.question = choosing_on_, .choice = static_cast<uint8_t>(choice)});
+}
+
+void Dialogue::cast(Instant now, api::GuestVote vote) {
+  taken_.reset();
+  uncounted_ = vote_to_send_ = vote;
   counted_by_ = now + kCountedWithin;
 }
 
 void Dialogue::follow_vote(Instant now) {
+  if (taken_ && is_in() && state_.question == taken_->question && state_.counted != taken_->choice)
+    cast(now, *taken_);
   if (!uncounted_) return;
   if (state_.question == uncounted_->question && state_.counted == uncounted_->choice) {
+    taken_ = uncounted_;
     say(Prompt::voted);
     say(digit_prompt(state_.counted));
     if (past_ && past_->few_copies == state_.question) say(Prompt::vote_has_few_copies);

@@ -67,6 +67,7 @@ class Dialogue {
   void key_in(Instant now, char key);
   void command(Instant now, char key);
   void choose(Instant now, int choice);
+  void cast(Instant now, api::GuestVote vote);
   void follow_vote(Instant now);
   void change_standing(Instant now);
   void enter();
@@ -93,6 +94,7 @@ class Dialogue {
   Instant choosing_until_ = kLongAgo;
   std::optional<api::GuestVote> vote_to_send_;
   std::optional<api::GuestVote> uncounted_;
+  std::optional<api::GuestVote> taken_;  // by a node that may lose it with its disk
   Instant counted_by_ = kNever;
 
   std::deque<Prompt> unsaid_;

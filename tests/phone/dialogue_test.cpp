@@ -137,6 +137,26 @@ TEST_F(ACaller, CanMuteDuringABreakAndIsAnsweredForAnyOtherKey) {
   EXPECT_THAT(hears_within(1min), ElementsAre(Prompt::back, Prompt::microphone_off));
 }
 
+TEST_F(ACaller, HasTheirVoteCastAgainAtANodeThatHasLostIt) {
+  comes_in();
+  inside.question = 9;
+  inside.choices = 3;
+  dialogue.follow(now, inside);
+  presses("*73");
+  for (int node = 0; node < 2; ++node) {
+    hears_within(1s);
+    const std::optional<api::GuestVote> vote = dialogue.take_vote();
+    ASSERT_TRUE(vote);
+    inside.counted = vote->choice;
+    dialogue.follow(now, inside);
+    EXPECT_THAT(hears_within(20s), ElementsAre(Prompt::voted, digit_prompt(3)));
+    EXPECT_FALSE(dialogue.take_vote());
+    inside.counted = 0;
+    dialogue.follow(now, inside);
+  }
+  EXPECT_THAT(hears_within(1min), ElementsAre(Prompt::vote_failed));
+}
+
 TEST_F(ACaller, IsToldOfAVoteThatCameTooLate) {
   comes_in();
   dialogue.follow(api::GuestPast{.mutes = 5, .lowering = 6, .uncounted = 8});
