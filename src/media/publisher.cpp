@@ -8,6 +8,8 @@ namespace tidemesh::media {
 namespace {
 
 constexpr Duration kWarningInterval = 5s;
+// A client that has sent `playback`, and then nothing for 2 s, has its speech counted as missed.
+constexpr Duration kSignsOfLifeGap = 400ms;
 constexpr Duration kLongestUsualAnswer = 10ms;
 constexpr Duration kKeyFramePatience = 4s;  // twice the interval that docs/ffmpeg.md asks for
 
@@ -15,7 +17,8 @@ constexpr Duration kKeyFramePatience = 4s;  // twice the interval that docs/ffmp
 
 Result<> Publisher::turn_on(Track track, Codec codec, Rate rate) {
   labellers_.emplace(track, codec);
-  if (track == Track::speech) return client_.send(api::SetMicrophone{true});
+  if (track == Track::speech)
+    return client_.send(Playback{}).and_then([&] { return client_.send(api::SetMicrophone{true}); });
   if (track == Track::thumbnail) return client_.send(api::SetThumbnail{kUsualThumbnailRate});
   rate_ = rate;
   return client_.send(api::SetCamera{RateRange{rate, rate}});
@@ -68,7 +71,11 @@ Result<> Publisher::wait(std::span<const int> inputs, Instant until) {
   watched.push_back({.fd = client_.fd()});
   while (true) {
     if (const Result<> read = read_notices(); !read) return read;
-    const Duration left = std::min<Duration>(until - host_now(), 1s);
+    if (labellers_.contains(Track::speech) && host_now() >= showed_life_at_ + kSignsOfLifeGap) {
+      showed_life_at_ = host_now();
+      client_.send(api::GetClock{});  // a failure shows at the next read
+    }
+    const Duration left = std::min<Duration>(until - host_now(), kSignsOfLifeGap);
     if (left <= 0us) return {};
     wait_for(watched, backed_up_since_ ? 0us : left);
     if (std::any_of(watched.begin(), watched.end() - 1, [](const Awaited& input) { return input.ready; }))

@@ -31,6 +31,7 @@ class Publisher {
   // The node kept a frame waiting from then on, and the feed has not run dry since. So a frame that is read
   // now may have come that long ago.
   std::optional<Instant> backed_up_since_;
+  Instant showed_life_at_ = kLongAgo;
   Instant warned_at_ = kLongAgo;
   std::optional<Instant> stuck_since_;  // video has been left out since then
   Duration key_frame_time_{};           // of the camera's latest, by the feed's clock

@@ -1,6 +1,8 @@
+#include <random>
 #include <thread>
 
 #include "daemon/process.h"
+#include "media/loopback.h"
 #include "sound/opus_codec.h"
 #include "sound/tones.h"
 
@@ -117,6 +119,19 @@ TEST_F(ARecorderAmongThree, FailsIfAPageFreezesWithItsMicrophoneOn) {
   Client page = bo.connect();
   page.send(api::SetMicrophone{true});
   page.send(Playback{});
+  EXPECT_TRUE(comes_to_say("some of what Bo sends is not being recorded: their speech")) << recorder->err();
+  EXPECT_EQ(stop_recording(), 1);
+}
+
+TEST_F(ARecorderAmongThree, OrIfAFeedsProgramIsPausedButNotIfItsFeedIsQuiet) {
+  uint16_t port = 0;
+  do port = static_cast<uint16_t>(20'000 + std::random_device{}() % 10'000);
+  while (!media::LoopbackSocket::listening_on(port));
+  const Process feed{fmt::format("exec tidemesh publish --opus {} --state {}", port, bo.state())};
+  ASSERT_TRUE(eventually([&] { return bo.status().others_microphone; })) << feed.err();
+  std::this_thread::sleep_for(4s);
+  EXPECT_EQ(recorder->err(), "");
+  feed.signal(SIGSTOP);
   EXPECT_TRUE(comes_to_say("some of what Bo sends is not being recorded: their speech")) << recorder->err();
   EXPECT_EQ(stop_recording(), 1);
 }
