@@ -60,12 +60,14 @@ void Meeting::stay_until_leave(Instant now) {
 }
 
 void Meeting::stay_for_callers(Instant now) {
-  if (!std::exchange(stays_for_callers_, true)) doorkeeper_.stay_without_user(door_moment(now));
+  if (std::exchange(stays_for_callers_, true)) return;
+  doorkeeper_.stay_without_user(door_moment(now));
+  announce_role(now);
 }
 
 // The chairs see only people at the door, so a relay passes for one until it is let in.
 void Meeting::announce_role(Instant now) {
-  mesh_.set_relays_only(now, !is_joined_ && (!is_relay_ || is_admitted()));
+  mesh_.set_relays_only(now, !is_joined_ && (!(is_relay_ || stays_for_callers_) || is_admitted()));
 }
 
 bool Meeting::is_counting_heads() const {

@@ -109,9 +109,7 @@ void Node::Parts::follow_members(Instant now) {
   follow_speakers(now);
   if (guests->refresh(now)) rates->set_wanted_by_guests(now, guests->wanted());
   if (const auto dropped = watch_list.refresh()) {
-    const std::span<const StreamId> wanted{watch_list.streams()};
-    rates->set_wanted(now, meeting.may(meeting::Deed::watch) ? wanted : wanted.first(0),
-                      watch_list.takes_thumbnails());
+    rates->set_wanted(now, watch_list.streams(), watch_list.takes_thumbnails());
     for (const StreamId stream : *dropped) {
       if (!rates->takes(stream)) playout.stop(stream);
       key_frame_allowance.forget(stream);

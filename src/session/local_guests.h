@@ -22,6 +22,8 @@ class LocalGuests {
   Result<> drop(Instant now, const api::DropGuest& request);
   Result<> lose(Instant now, Instant heard_at, uint32_t number);
   void disconnect(Instant now);
+  // The client listens for other people, and not for this node's user.
+  bool is_a_bridge() const { return follows_removals_ || !guests_.empty(); }
 
   // Appends the notices for the client to `out`. True if the node needs another turn.
   bool tend(Instant now, Bytes& out);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "daemon/api/hub.h"
+#include "node/gathering.h"
 
 namespace tidemesh {
 namespace {
@@ -84,6 +85,29 @@ TEST_F(SessionTest, EachClientGetsOnlyItsOwnCamerasAndAllSpeech) {
   EXPECT_THAT(page.read_frame_numbers(), ElementsAre(1, 2, 3));
   EXPECT_THAT(recorder.read_frame_numbers(), ElementsAre(2, 3));
   EXPECT_THAT(monitor.read_frame_numbers(), IsEmpty());
+}
+
+TEST(ABridge, KeepsNoUserInTheMeetingAndStillHearsOnceThatOneIsLockedOut) {
+  test::Gathering all{2};
+  Hub hub{all[1], {.now = [&] { return all.now; }, .on_request = [] {}, .leave = [] {}}};
+  Application page{hub}, bridge{hub};
+  page.send(api::Act{R"({"do":"join"})"});
+  bridge.send(api::FollowRemovals{});
+  bridge.send(Watch{{all[1].id()}});
+  page.send(api::Act{R"({"do":"leave"})"});
+  all.run_for(2s);
+  EXPECT_FALSE(all[1].meeting().is_joined());
+
+  ASSERT_TRUE(all[0].meeting().act(all.now,
+                                   {.verb = meeting::Action::Verb::door, .door = meeting::DoorMode::locked}));
+  all.run_for(3s);
+  EXPECT_TRUE(all[1].meeting().serves_guests());
+  page.send(api::Act{R"({"do":"join"})"});
+  page.send(Watch{.all_others = true});
+  hub.deliver(frame_of(kAda, Track::video, 1));
+  hub.deliver(frame_of(kAda, Track::speech, 2));
+  EXPECT_THAT(page.read_frame_numbers(), IsEmpty());
+  EXPECT_THAT(bridge.read_frame_numbers(), ElementsAre(2));
 }
 
 TEST_F(SessionTest, OnlyAClientThatCanShowThumbnailsGetsThem) {

@@ -6,3 +6,4 @@ known_cpp_bug(backdated-caption meeting OpenGates AFormerCaptionerAddsNoLineByDa
 known_cpp_bug(lying-probe-peers chaos StandingQueues NorIsTheWordOfSeveralLiars)
 known_bug(drafted-admission always "signed an admission for centuries" web/run test/drafted_admission.test.ts)
 set_tests_properties(known.drafted-admission PROPERTIES FIXTURES_REQUIRED npm)
+known_cpp_bug(user-of-a-bridge node ANodeWithCallers ShowsItsUserInTheWaitingRoom)

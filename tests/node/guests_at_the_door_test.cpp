@@ -79,11 +79,6 @@ class ANodeWithCallers : public GuestsAtTheDoor {
     run_for(15s);
   }
   meeting::Meeting& host() { return nodes[3]->meeting(); }
-  size_t heard_by_user() {
-    heard.clear();
-    count();
-    return heard[chair().id()];
-  }
 };
 
 TEST_F(ANodeWithCallers, KeepsThemInTheCall) {
@@ -96,19 +91,25 @@ TEST_F(ANodeWithCallers, KeepsItsUserOutUntilAChairAdmitsThem) {
   host().set_joined(now, true);
   EXPECT_EQ(host().view(now).standing, Standing::locked_out);
   EXPECT_FALSE(host().act(now, {.verb = Verb::say, .text = "I am back"}));
-  EXPECT_EQ(heard_by_user(), 0);
 
   admit(nodes[3]->id());
   run_for(2s);
   EXPECT_TRUE(host().is_joined());
-  EXPECT_EQ(heard_by_user(), 25);
 }
 
 TEST_F(ANodeWithCallers, LetsItsUserBackOnceTheDoorIsOpen) {
   give({.verb = Verb::door, .door = DoorMode::open});
   host().set_joined(now, true);
   EXPECT_TRUE(host().act(now, {.verb = Verb::say, .text = "I am back"}));
-  EXPECT_EQ(heard_by_user(), 25);
+}
+
+// It is open: see journal/bug-lock-puts-out-callers.md.
+TEST_F(ANodeWithCallers, DISABLED_ShowsItsUserInTheWaitingRoom) {
+  give({.verb = Verb::door, .door = DoorMode::open});
+  give({.verb = Verb::door, .door = DoorMode::waiting_room});
+  host().set_joined(now, true);
+  run_for(2s);
+  EXPECT_EQ(chair().meeting().view(now).waiting.size(), 1);
 }
 
 // The relay was admitted for a day, and comes a week later. Nobody else has a node.

@@ -170,7 +170,10 @@ Result<> ApiSession::publish(const api::Publish& request, Instant arrived) {
 
 Result<> ApiSession::handle(const Watch& request) {
   watch_ = request;
-  if (request.all_others || !request.cameras.empty()) hub_.take_part(*this);
+  // A bridge names its own node only so that its callers hear that one's user.
+  const bool is_for_callers = guests_->is_a_bridge() && request.cameras == std::vector{hub_.node().id()};
+  if (is_for_callers) hub_.node().meeting().stay_for_callers(hub_.host().now());
+  if (request.all_others || (!request.cameras.empty() && !is_for_callers)) hub_.take_part(*this);
   hub_.merge_watches();
   return {};
 }
@@ -451,6 +454,8 @@ void ApiSession::deliver(const Event& event) {
 
 bool ApiSession::wants(const PeerId& source, StreamId stream) const {
   if (!watch_ || (track_of(stream) == Track::thumbnail && !watch_->takes_thumbnails)) return false;
+  if (!hub_.node().meeting().may(meeting::Deed::watch))
+    return track_of(stream) == Track::speech && guests_->is_a_bridge();
   return track_of(stream) == Track::speech || watch_->all_others ||
          std::ranges::find(watch_->cameras, source) != watch_->cameras.end();
 }
