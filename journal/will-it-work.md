@@ -14,3 +14,11 @@ The one constant that was tuned is the share of upload that counts as usable. Th
 At 0.7, the three wrong yeses had only 2 to 15% to spare, and one served 21% of pairs. At 0.6 the two that fell short served 93.5 and 94.5% at full rate. The price is five needless warnings, which cost less than a failed call.
 
 At full size there is one point: `browser-call` is given a yes, with 3,500 Mbit/s for a need of 2,208. The advice on where to put relays is checked only against the same arithmetic, and not by playing a day again with them.
+
+## More to spare where most are members
+
+Seeds 101 to 148 were played again with the later nodes. Of 19 yeses, 17 served 99% of pairs or more. Days 141 and 144 served 88 and 87%. Both had no guests, and 12 and 1% to spare. Five days with guests and 12 to 15% to spare, here and below, served all.
+
+To count only half of all upload would refuse those five too, and the relays that the rollout page advises. So for a yes, what members need beyond what guests do counts a quarter more. That makes both days `tight`.
+
+Twenty fresh days from seed 201 on, with 10 to 60% to spare, all went well: the worst served 97%. None of those with no guests had under a third to spare, so the quarter is a guess between 12 and 33%.

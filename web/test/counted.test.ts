@@ -51,6 +51,7 @@ void test("a node that is given no name", async (t) => {
     const again = await startNode(t, folder, "join");
     await eventually("it relays", async () => (await names("relays")) !== "");
     assert.equal(await names("people"), "Ada");
+    assert.doesNotMatch(await tidemesh(folder, "chair", "show"), /Ben/);
     assert.equal((await tidemesh(chair, "attendance")).match(/^"Ben"/gm)?.length, 1);
     const tab = await page.context().newPage();
     await enter(tab, again.page, "Ben");

@@ -6,6 +6,7 @@ import { describeOwn } from "../src/ui/own_vote";
 const closed: Vote = {
   id: "1",
   question: "Where?",
+  asked: 0,
   choices: ["north", "south"],
   counts: [0, 1],
   closed: 2,

@@ -130,7 +130,7 @@ std::string describe_message(const Json& message) {
   std::string text =
       fmt::format("{:%F %R}  {:.8}  {}{}{}: ", fmt::localtime(time), message["from"].get<std::string>(),
                   message["name"].get<std::string>(), message.contains("removed") ? " (removed)" : "",
-                  state == "sending" ? " (not sent yet)" : "");
+                  state == "sending" ? " (not confirmed)" : "");
   if (message.contains("file")) {
     const FileId file = FileId::parse(message["file"].get<std::string>()).value_or(FileId{});
     text.replace(text.size() - 2, 2,

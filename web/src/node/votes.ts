@@ -7,6 +7,7 @@ export interface Vote {
   question: string;
   choices: string[];
   /** When, in milliseconds since 1970. */
+  asked: number;
   closed?: number;
   counts: number[];
   /** Voters whom a removal leaves out. */

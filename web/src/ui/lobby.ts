@@ -32,7 +32,7 @@ const OUTSIDE = {
   ],
   refused: [
     "A chair did not let you in",
-    "Nobody has seen or heard you. This page goes on by itself if they change their mind.",
+    "Nobody has seen or heard you while you waited. This page goes on by itself if they change their mind.",
   ],
   shut_out: ["A chair has removed you, or did not let you in", "Only a chair can let you in now."],
 } as const;

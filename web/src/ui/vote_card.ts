@@ -1,7 +1,7 @@
 import type { Meeting } from "../meeting";
 import type { Vote } from "../node/votes";
 import { isolated } from "../text";
-import { live, t } from "../words";
+import { dateTime, live, t } from "../words";
 import { confirm } from "./confirm";
 import { button, element, nameElement, setAttribute, setHidden, setText } from "./dom";
 import { describeOwn, isSending, type Press } from "./own_vote";
@@ -28,6 +28,7 @@ function doubtsAbout({ late, outOfReach, disputed = [], unchecked, void: isVoid 
 export class VoteCard {
   readonly root = element("section", "vote");
   private readonly choices: { choice: HTMLButtonElement; count: HTMLElement }[];
+  private readonly asked = element("time", "quiet");
   private readonly sum = element("p", "quiet");
   private readonly own = element("p");
   private readonly close: HTMLButtonElement;
@@ -49,12 +50,13 @@ export class VoteCard {
     this.root.role = "group";
     this.root.ariaLabel = question;
     const buttons = this.choices.map(({ choice }) => choice);
-    this.root.append(nameElement("b", question), ...buttons, this.sum, this.own, this.close);
+    this.root.append(nameElement("b", question), this.asked, ...buttons, this.sum, this.own, this.close);
   }
 
   update(vote: Vote): void {
     const { counts, own, closed, struck, sinceClose } = vote;
     if (this.pressed?.isAnswered && this.pressed.place === own?.choice) this.pressed = null;
+    setText(this.asked, dateTime(vote.asked));
     const total = counts.reduce((sum, count) => sum + count, 0);
     for (const [place, { choice, count }] of this.choices.entries()) {
       const n = counts[place] ?? 0;

@@ -72,8 +72,8 @@ export const lobby = {
   "You can no longer see, hear or speak in this meeting. Only a chair can let you back in.":
     "Ya no puede ver, oír ni hablar en esta reunión. Solo un moderador puede permitirle volver.",
   "A chair did not let you in": "Un moderador no le permitió entrar",
-  "Nobody has seen or heard you. This page goes on by itself if they change their mind.":
-    "Nadie recibió su imagen ni su voz. Esta página continuará sola si el moderador cambia de opinión.",
+  "Nobody has seen or heard you while you waited. This page goes on by itself if they change their mind.":
+    "Nadie recibió su imagen ni su voz mientras esperaba. Esta página continuará sola si el moderador cambia de opinión.",
   "A chair has removed you, or did not let you in":
     "Un moderador le retiró el acceso o no le permitió entrar",
   "Only a chair can let you in now.": "Ahora solo un moderador puede permitirle entrar.",

@@ -1,0 +1,82 @@
+# The testers' leads, one by one
+
+Testers of 561f9996 left leads that they had no time to show. *Read* means that only the code was looked at.
+
+## The clients
+
+| lead | outcome | shown by |
+| --- | --- | --- |
+| A late notice misdates a guest's captions. | Mended: the quickest of the last 16 readings counts. It was never seen in a browser. | `page.guest_units` |
+| A refused message that comes by another host blocks the later ones. | Mended: the host looks whether it has it. | `Guests.WriteOnOnce*` |
+| A guest's file is not tried again at a new host. | [Mended](bug-passing-refusals.md). | `page.files_patience` |
+| *Cancel* does not take back a file that waits for its receipt. | It cannot, and the page now says that the file may be in the chat. | read |
+| Old captions are dropped at a reload with no word. | [Mended](bug-typist-not-told.md). | `page.typist` |
+| Firefox sends no sound after a reload. | The sound's context is resumed at the next click or key. | read |
+
+## The connectors
+
+| lead | outcome | shown by |
+| --- | --- | --- |
+| A long key counts twice. | [Mended](bug-keys-doubled.md). | `Keys.CountOnceIfHeld*` |
+| `application/dtmf`, and tones under Opus or beside events, are dropped. | The same. | `KeyInInfo.*`, `Keys.*` |
+| A multipart INVITE is refused. | Its SDP is read. | read |
+| Stray packets silence an encrypted call. | Mended for [new sources](bug-srtp-ninth-source.md) and for [wraps](bug-forged-srtp-wrap.md). | `AnEncryptedCall.*` |
+| A paused bridge loses a `*6`. | [Mended](bug-paused-bridge-untold.md). | `Calls.AndTheMeetingAreTold*` |
+| libre prints the bridge's secret name for UPDATE and NOTIFY. | The bridge answers those itself. UPDATE gets 501, since it is optional. | read |
+| A bridge that restarts after a new link takes no PIN. | It asks its node for that node's own link. | read |
+| `caption --engine` drops or cuts lines in silence. | [Mended](bug-engine-gaps-unmarked.md). | `ATranscriber.*` |
+| Corrected and struck lines stay in the subtitles. | [Mended](bug-subtitles-misplaced.md). | `TheSubtitles.*` |
+| `record` tells of each kind of loss only once. | It lists each, with its time. | `TheReportOfLosses.*` |
+| `publish --ivf` exits 0 with nothing published. | Mended. | `Publisher.FailsIfEveryFrame*` |
+
+## The operator's tools
+
+| lead | outcome | shown by |
+| --- | --- | --- |
+| `import-key` in an empty folder gives an empty record, with exit 0. | Mended: `chat`, `vote` and `attendance` exit 3. | by hand |
+| A failed move into `store` does not name its cause. | It does. | read |
+| Answers go on failing after a gap has been refilled. | Mended. | `TheRecord.IsPartialFromADamagedFolder*` |
+| An older node is not named as such. | Mended. | `CommandLine.ANodeOfAnOlderVersion*` |
+| `chair report` gives another meeting's call, or a cut file. | [Mended](bug-report-of-another-call.md). | `SavedCalls.*` |
+| No `--door` name can be taken out. | `--door none` drops them. To let the flags replace the names would break the manual, by which they add up. | `WebDoors.AMistypedName*` |
+| A chain in the wrong order, or none, is not named. | Both are. A certificate needs a chain if it says where to fetch its issuer. | `WebDoors.SayThatAChain*`, `.WarnOfACertificate*` |
+| Too few descriptors abort the node. `--config FOLDER` passes. | Both fail in words. With only eight, one try hung until it was stopped, which was not traced. | `CommandLine.ANodeWithTooFew*`, `Operating.*` |
+| A removal under 0.1.0 marks the whole visit. | [Mended](bug-old-removal-marks-visit.md). | `APastCall.OfTheFirstRelease*` |
+| An old meeting's visits pass the strangers' quota. | A folder is loaded with no quota, and a key that a member has noted has one of its own. | read |
+
+## A coordinator's use
+
+| lead | outcome | shown by |
+| --- | --- | --- |
+| Tones are ignored once key events are agreed. | [Mended](bug-keys-doubled.md). | `Keys.CountThoughTheirFormChanges` |
+| Yesterday's subtitles stay beside a new film. | `record` refuses that name. | `ARecorder.DoesNotLeaveOld*` |
+| Captions in Latin-1 lose their accents. | Mended. | `ATypedLine.MayBeIn*` |
+| `admit --all` renames old records. | [Mended](bug-names-of-today.md). | `APastCall.*` |
+| A vote from the lobby has no name. | It does not happen: a vote by command begins a visit, and the ballot has that name. | by hand |
+| A lone node's download lacks the warning. | Its name and text say that it is not whole. | `page.incomplete` |
+| After *Leave*, `tidemesh chair` lists its user as present. | Mended. | `page.counted` |
+| A message that was delivered is printed as "not sent yet" the next day. | Receipts of fewer than three are not kept, so it now says "not confirmed". | read |
+
+## The record
+
+| lead | outcome | shown by |
+| --- | --- | --- |
+| No chair is told of a removal that crossed an appointment. | They are. | `Crossed.RemovalAndAppointment*` |
+| Votes are called complete beside a thin, busy host. | [Mended](whole-by-evidence.md). | `AnAnswer.*` |
+| A message that is lost for good fails `chat` for ever. | Its gap goes once its run is left out of the verdicts. | read |
+| A fast clock spoils the order of hands. | [Mended](bug-hands-after-a-fast-clock.md). | `Crossed.LoweringSpares*` |
+| A keeper vouches for a file that was deleted. | [Mended](bug-files-by-an-old-listing.md). | `Files.ACopyThatItsKeeper*` |
+| One run seemed to have two rows. | Not traced. Its finder suspected the checker. | |
+
+Drawn seeds 155, 1160 and 3711 hold, and so does 7700361 of `DrawnVisits`, but nodes have changed, so they may play other stories. Fresh seeds held in 1,002 of 1,002 `DrawnPast`, 120 of 120 `DrawnVisits`, 60 of 60 `DrawnClosings` and 119 of 120 `Drawn`.
+In the last, 51100066, [a new rule](bug-clock-set-forward.md) had split a lone node's visit for nothing. That is mended, and the seed is kept.
+
+## The pages
+
+Checking the pages' 26 faults showed three that were not gone: [typing after a reload](bug-typing-after-reload.md), [*Leave* with no host](bug-leave-with-no-host.md), and results with no date. "Nobody has seen or heard you" was also still said to a guest who had been in before. All four are mended. `page.small_faults` plays the corners that had no test.
+
+`BROWSER=firefox` plays a page's test there. `keyboard`, `chairs_page`, `counted`, `reload`, `guest_orders`, `one_browser`, `record_button`, `files_patience`, `visits` and `small_faults` were, which found [one more bug](bug-firefox-second-meeting.md).
+
+Not mended: the report is in English only, and a page's header leaves out a node with `--name` and no page, which *Reception* counts. The field line's two notices have no test. No integration test has *Reception* name a distance, or uses the browser's own picker of screens.
+
+One stale mix in 65,536 still [counts as a corrupt frame](bug-reused-seats.md), which is not played. To end that would add a byte to every mix, for a counter's sake.
