@@ -49,8 +49,10 @@ One seed, with no fault. A node at first echoed only when all of its branches ha
 | 600 | when asked | 0 | 1 | 8.85 s | 9.8 s | 12 of 20 |
 | 300 | as they come | 0 | 1 | 1.25 s | 4.1 s | none of 20 |
 | 300 | as they come | 1% | 1 | 1.6 s | 9.95 s | at least 1 of 20 |
+| 300 | first, in bounded turns | 0 | 1 | 1.0 s | 2.35 s | none of 20 |
+| 300 | and to spare parents | 0 | 1 | 0.6 s | 0.95 s | none of 20 |
 
-The times are of whole answers. The 600 have not been played again. A trace among 300 shows that most dropped branches are links that are no longer up, and the rest trusted links that never answer. Neither cause is traced.
+The times are of whole answers. [Both causes](bug-starved-echoes.md) lay in one node with hundreds of links.
 
 ## What failed
 

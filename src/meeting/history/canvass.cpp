@@ -1,5 +1,7 @@
 #include "meeting/history/canvass.h"
 
+#include "base/algorithms.h"
+
 namespace tidemesh::meeting {
 namespace {
 
@@ -20,6 +22,8 @@ constexpr Duration kStuckAfter = 4s;
 constexpr size_t kFewLinks = 8;
 // A node that hundreds gossip with passes a wave to the rest later. Most have had it from others by then.
 constexpr size_t kMostAskedAtOnce = 40;
+constexpr size_t kCrowdedAbove = 200;
+constexpr size_t kSpareParents = 3;
 constexpr size_t kMostWaves = 4096;  // every node of the largest meeting asks at once, and again
 constexpr double kShareOfPace = 0.5;
 constexpr size_t kMostBytesAtOnce = 2000;  // of each kind
@@ -220,9 +224,18 @@ void Canvass::send(Instant now) {
     share.parent_has += page.size();
   }
 
+  // A node with hundreds of links sheds some all the time, and its parent's too. So a few others get its run.
+  const bool is_crowded = mesh_.linked().size() > kCrowdedAbove;
+  const size_t told = letters.size() + kSpareParents;
+  const RunTag own = mesh_.self().run;
   for (const size_t most = bytes + kMostBytesAtOnce; !to_decline_.empty() && bytes < most;) {
     const auto [peer, wave] = to_decline_.extract(to_decline_.begin()).value();
-    add(peer, Echo{.id = wave, .is_last = true}, kWaveBytes);
+    const auto share = shares_.find(wave);
+    if (is_crowded && letters.size() < told && share != shares_.end() && contains(share->second.runs, own)) {
+      add(peer, Echo{wave, 0, {own}, true, hashes(share->second.section)}, kWaveBytes + sizeof(Echo::Hashes));
+    } else {
+      add(peer, Echo{.id = wave, .is_last = true}, kWaveBytes);
+    }
   }
 
   std::set<Peer> to_compare;
