@@ -30,14 +30,15 @@ class Gathering {
     guest::OwnOrders own_orders;        // the latest that it has given one
   };
 
-  explicit Gathering(size_t count) : machines(count) {
-    for (size_t i = 0; i < count; ++i) start(i);
+  // Unless it founds the meeting, the organiser joins by a link with an empty folder, and no answer is whole.
+  explicit Gathering(size_t count, bool founds = false) : machines(count) {
+    for (size_t i = 0; i < count; ++i) start(i, founds && i == 0);
     run_for(4s);
   }
 
-  void start(size_t index) {
+  void start(size_t index, bool founds = false) {
     Invitation invitation{kSecret, 150ms};
-    for (size_t i = 0; i < machines.size(); ++i) invitation.doors.push_back(address_of(i));
+    for (size_t i = 0; i < machines.size() && !founds; ++i) invitation.doors.push_back(address_of(i));
     machines[index].node.emplace(
         NodeConfig{.identity = {static_cast<uint8_t>(index), machines[index].identity},
                    .entropy = Seed{++runs_, 2},
