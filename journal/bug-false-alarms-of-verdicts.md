@@ -10,4 +10,6 @@
 
 **Cost.** A field in *opened* and in a seal, and a letter now and then from a node that waits at the door.
 
+**What failed.** At first a stint's seal counted until the next opening came. A tester had a node let in and cut off at once, and its ballot was lacking with exit 0. The seal now counts only while the orders keep that node out. So if the door opens again after that laptop was shut, it is named as silent; one that is stopped offers its last seal at the door.
+
 **Not built.** To seal at *Leave* would also cover a laptop that is then shut. But that node still seats guests, and beyond a cut their ballots would be lacking with exit 0.

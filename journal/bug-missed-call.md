@@ -19,8 +19,10 @@
 | Find the breaks between calls by the visits' dates | The testers' missed call was a minute long, and clocks can be hours off. |
 | **Two sound folders, or all who are known** | Two who have both missed a call, and are first in, still take their part for whole. |
 
-**Tests.** `AMissedCall.*`. Four of the first eight failed without the fix, and the others guard against false alarms.
+**Tests.** `AMissedCall.*`. Six failed without their fix, and four guard against false alarms.
 
 **Cost.** A bit in the answer of a walk, and a few bytes in the log. A call of one old member and newcomers exits 3, after 4 s, until another old member comes or that call is over. `chmod -R` or `chown -R` makes a folder pass for a copy.
 
-**What failed.** At first any newcomer became sound once it had been through a call. One that had the history from a damaged folder then made that folder's loss good on the next day, which an older test caught.
+**What failed.** At first any newcomer became sound once it had been through a call. One that had the history from a damaged folder then made that folder's loss good on the next day, which an older test caught. A tester of the fix then closed a vote from an empty folder beside one stale member: only a question from the disk counted as older than the run. It now goes by its date too.
+
+**Left.** The same tester restored with `rsync`, which skips the unchanged `identity`, so no copy is seen. A mark on a file that each start rewrites would narrow that, and was not built.

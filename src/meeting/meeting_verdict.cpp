@@ -33,19 +33,16 @@ std::string names_of(std::span<const Silent> nodes) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-std::vector<RunBook::Key> open_runs(const History& history, const Log& log, const Mesh& mesh,
-                                    const std::function<bool(RunTag)>& is_accounted) {
-  std::vector<RunBook::Key> runs = history.runs().unsealed();
+std::vector<RunBook::Key> open_runs(const Meeting& meeting, const std::function<bool(RunTag)>& is_accounted) {
+  const RunBook& book = meeting.history().runs();
+  std::vector<RunBook::Key> runs = book.unsealed();
   // Those of releases that wrote no seals, and those that an old copy of their folder has sealed.
-  for (const auto& [id, run] : history.attendance().may_have_more()) {
-    if (!history.runs().is_resting({run, id})) runs.emplace_back(run, id);
-  }
-  for (const Peer peer : mesh.members()) {
-    const RunBook::Key key{mesh.member(peer).run, mesh.member(peer).id};
-    if (history.runs().is_resting(key)) runs.push_back(key);
-  }
-  std::erase_if(
-      runs, [&](const RunBook::Key& key) { return is_accounted(key.first) || log.is_removed(key.second); });
+  for (const auto& [id, run] : meeting.history().attendance().may_have_more()) runs.emplace_back(run, id);
+  std::erase_if(runs, [&](const RunBook::Key& key) {
+    // Once it is let in, it can take more before anybody has heard so.
+    return is_accounted(key.first) || meeting.log().is_removed(key.second) ||
+           (book.is_resting(key) && meeting.standing(key.second) != Standing::admitted);
+  });
   sort_unique(runs);
   return runs;
 }
@@ -80,7 +77,7 @@ bool Meeting::is_in_touch(RunTag run) const {
 // an earlier call: members saw it go and most are here again, or a whole later call has been held without it.
 std::vector<RunBook::Key> Meeting::unaccounted_runs(const std::function<bool(RunTag)>& is_accounted) const {
   const RunBook& book = history_.runs();
-  std::vector<RunBook::Key> runs = open_runs(history_, log_, mesh_, is_accounted);
+  std::vector<RunBook::Key> runs = open_runs(*this, is_accounted);
   const Date today = members_date();
   const Date missed_a_call = book.missed_a_call_before(today);
   std::erase_if(runs, [&](const RunBook::Key& key) {
@@ -172,8 +169,7 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) co
   const auto has_answered = [&](RunTag run) { return found.holds(run, asked_at); };
   std::vector<RunBook::Key> runs = unaccounted_runs(has_answered);
   std::vector<RunBook::Key> of_earlier_calls;
-  std::ranges::set_difference(open_runs(history_, log_, mesh_, has_answered), runs,
-                              std::back_inserter(of_earlier_calls));
+  std::ranges::set_difference(open_runs(*this, has_answered), runs, std::back_inserter(of_earlier_calls));
   const std::vector<Date> calls = calls_asked_about(matter, history_, log_);
   std::ranges::copy_if(of_earlier_calls, std::back_inserter(runs), [&](const RunBook::Key& key) {
     const Date last_sign = history_.runs().find(key)->last_sign;

@@ -137,6 +137,15 @@ TEST_F(AMissedCall, IsFearedByAnOrganiserWithAnEmptyFolder) {
   expect(seats[0], whole);
 }
 
+TEST_F(AMissedCall, WhoClosesNoVoteThatItHasFromOneStaleMember) {
+  begin_vote();
+  leave(seats[0]);
+  end_call();
+  seats[0].folder = {};
+  begin_call({0, 1}, 1min);
+  EXPECT_FALSE(can_close());
+}
+
 TEST_F(AMissedCall, OrWithACopyFromBeforeAnybodyCame) {
   gather(1);
   leave(seats[0]);
@@ -306,6 +315,22 @@ TEST_F(ALeaver, IsAwaitedAgainOnceItIsLetIn) {
   ASSERT_TRUE(say(seats[3]));
   pass(2min);
   expect(seats[1], but_for_silent);
+}
+
+TEST_F(ALeaver, EvenIfNobodyHasHeardFromItSince) {
+  leave_before_lock();
+  seats[3].side = 1;
+  order({.verb = Verb::door, .door = DoorMode::open});
+  pass(2min);
+  expect(seats[1], but_for_silent);
+}
+
+TEST_F(ALeaver, ButNotIfItsNodeHasStoppedMeanwhile) {
+  leave_before_lock();
+  leave(seats[3]);
+  pass(1min);
+  order({.verb = Verb::door, .door = DoorMode::open});
+  expect(seats[1], whole);
 }
 
 using ALostPage = Calls;

@@ -32,7 +32,7 @@ bool Continuity::is_up_to_date(Date today, bool is_in_touch) const {
 }
 
 void Continuity::tick(Date today, bool is_in_touch) {
-  if (std::exchange(ticked_on_, today).value_or(today) + kShortestSleep < today) woke_on_ = today;
+  if (std::exchange(ticked_on_, today).value_or(0) + kShortestSleep < today) woke_on_ = today;
   if (has_lost_touch(today, is_in_touch)) soundness_.note_absence();
   const std::optional<Date> since = soundness_.new_since();
   if (since && runs_.has_had_a_call(*since, today)) soundness_.note_settled(log_.is_chair(mesh_.self().id));

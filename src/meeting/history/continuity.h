@@ -18,7 +18,7 @@ class Continuity {
   // Both take the members' date, and what Freshness says. Call the first about ten times a second.
   void tick(Date today, bool is_in_touch);
   bool is_up_to_date(Date today, bool is_in_touch) const;
-  // When this run last woke from a sleep, or zero.
+  // When this run began, or last woke from a sleep.
   Date woke_on() const { return woke_on_; }
 
  private:

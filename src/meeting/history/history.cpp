@@ -226,7 +226,17 @@ void History::open_run(HistoryMoment at) {
 // One that has lost something stays open, so that those who had the history from it know that it had more.
 void History::seal_run(HistoryMoment at) {
   if (has_loss()) return;
-  for (Seal& page : sealer_.seal_own_run()) write(at, std::move(page));
+  // One that is shut out has no handover. The others would doubt a seal if they had not seen its visits end.
+  const Attendance::Run* own = attendance_.find(mesh_.self().id, mesh_.self().run);
+  const Attended* visit = own != nullptr ? own->last_visit() : nullptr;
+  const bool offers =
+      !stints_seal_.empty() && visit != nullptr && visit->end == End::goodbye && own->seats.empty();
+  for (Seal& page : sealer_.seal_own_run()) {
+    const Entry seal = Entry::sign(mesh_.identity(), log_.key(), at.date, std::move(page));
+    publish(at.now, seal);
+    for (const Peer peer : mesh_.linked() | std::views::take(offers ? kComparedAtOnce : 0))
+      outbox_.send(peer, Pushed{seal}, Outbox::Priority::own);
+  }
 }
 
 // Nobody answers, so it goes to one link after another, ever more seldom.

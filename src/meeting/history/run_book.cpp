@@ -73,9 +73,9 @@ void RunBook::add(const Key& key, const Seal& seal) {
                        [&](EntryId id) { return !archive_.contains(id); });
   run.has_opened = true;
   run.is_sealed = is_sealed(key);
-  if (run.is_sealed) {
+  if (run.is_sealed) sealing_.erase(key);
+  if (has_ended(key)) {
     open_.erase(key);
-    sealing_.erase(key);
     names_.erase(key);
   } else {
     open_.insert(key);
@@ -134,14 +134,17 @@ bool RunBook::is_sealed(const Key& key) const {
 
 std::vector<RunBook::Key> RunBook::unsealed() const {
   std::vector<Key> keys;
-  std::ranges::copy_if(open_, std::back_inserter(keys),
-                       [&](const Key& key) { return !sealing_.contains(key) || !is_sealed(key); });
+  std::ranges::copy_if(open_, std::back_inserter(keys), [&](const Key& key) { return !has_ended(key); });
   return keys;
 }
 
 bool RunBook::awaits(const PeerId& author, const Seal& seal) const {
   const Key key{seal.run, author};
-  if (!open_.contains(key) || !runs_.at(key).has_opened || seal.stint != runs_.at(key).stint) return false;
+  if (!open_.contains(key) || !runs_.at(key).has_opened) return false;
+  if (is_resting(key))
+    return !seal.stint && seal.pages == 1 &&
+           std::ranges::all_of(seal.ids, [&](EntryId id) { return archive_.contains(id); });
+  if (seal.stint != runs_.at(key).stint) return false;
   const auto found = sealing_.find(key);
   if (found == sealing_.end()) return seal.pages <= kMostPagesFromOutside;
   return seal.pages == found->second.count && !found->second.held.contains(seal.page);

@@ -43,7 +43,7 @@ class RunBook {
   bool has_ended(const Key& key) const { return is_sealed(key) && runs_.at(key).stint == kEnded; }
   // It has sealed only its stint, and may be let in again.
   bool is_resting(const Key& key) const { return is_sealed(key) && !has_ended(key); }
-  // That page is lacking from the seal of a stint that is known.
+  // That page is lacking from the seal of a stint that is known, or ends a run that rests.
   bool awaits(const PeerId& author, const Seal& seal) const;
   std::vector<Key> unsealed() const;
   // The last sign of each node that has opened a run.

@@ -74,7 +74,7 @@ std::vector<Seal> Sealer::seal_earlier_runs() {
 std::vector<Seal> Sealer::seal_own_run() {
   std::vector<Seal> seals;
   if (!has_opened_ || std::exchange(is_sealed_, true)) return seals;
-  std::ranges::copy(observed_, std::back_inserter(taken_));
+  if (!is_resting_) std::ranges::copy(observed_, std::back_inserter(taken_));
   add_pages(seals, run_, taken_);
   return seals;
 }

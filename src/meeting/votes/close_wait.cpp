@@ -19,9 +19,11 @@ std::optional<Result<Action>> CloseWait::poll(Instant now, const Meeting& meetin
   if (!verdict) return std::nullopt;
   const Result<Poll> poll = find_poll(meeting.log(), close_.question);
   // The vote may have gone on for long without this node.
-  const bool was_away =
-      !verdict->is_whole() && !verdict->has_most && poll &&
-      (meeting.log().was_loaded(*poll->order) || poll->asked < meeting.history().continuity().woke_on());
+  const auto is_older = [&] {
+    return meeting.log().was_loaded(*poll->order) || poll->asked < meeting.history().continuity().woke_on() ||
+           poll->asked + RunBook::kCallIsOverAfter < meeting.members_date();
+  };
+  const bool was_away = !verdict->is_whole() && !verdict->has_most && poll && is_older();
   if (!close_.at_once && (verdict->kind == Verdict::Kind::partial || was_away))
     return fail(
         "this node may lack ballots, so the vote is still open; try again later, or use `tidemesh chair "
