@@ -23,4 +23,4 @@ Drawn seeds 155, 1160 and 3711 had each failed once. They hold now, but the node
 
 ## The drawn closings
 
-`DrawnClosings` fails on all of its first 12 seeds at 561f9996. As the mends came, 9 of 40 seeds failed, then 1 of 80, then 8 of 241, and then 1 of the 1,000 from 42000001. Each had a cause in the nodes, and is mended. No further thousand was played after the last mend.
+`DrawnClosings` fails on all of its first 12 seeds at 561f9996. As the mends came, 9 of 40 seeds failed, then 1 of 80, then 8 of 241, and then 1 of the 1,000 from 42000001. Each had a cause in the nodes, and is mended. After the last mend, and with the one gate, the 1,000 from 48200001 all held.

@@ -8,6 +8,6 @@
 
 **Fix.** Whatever goes with an order ranks after it, and a roll goes with its closing.
 
-**Test.** `Dismissing.LeavesTheSameOrders...`. Its first form played the cut among five nodes, and passed without the fix, since the deputy had let most of its rolls go. It now shuffles all that was signed.
+**Test.** `Dismissing.LeavesTheSameOrders...`. Its first form played the cut among five nodes, and passed without the fix, since the deputy had let most of its rolls go. It now also shuffles all that was signed, which fails without it. The tester's case is whole 3 s after the heal.
 
 **Cost.** None in format. Of a flood of void orders, the rolls are now let go before the rest.

@@ -427,6 +427,10 @@ TEST_F(Dismissing, LeavesTheSameOrdersWhicheverOfHundredsOfVoidOnesComeFirst) {
     hashes.insert(log.hash(Section::orders));
   }
   EXPECT_EQ(hashes.size(), 1);
+
+  heal();
+  pass(90s);
+  expect_same_orders(ada, bo, cy, di, mal);
 }
 
 // The organiser's machine has lost all but the first page, before any other left it.
