@@ -98,6 +98,9 @@ The mends of [runaway clocks](bug-runaway-clock.md) and [lucky probes](bug-lucky
 
 `TwentySlanderers` failed on 3 of 4 timings because no victim lost half of its work, which was its proof that the slander had arrived. It now checks that every honest member heard it.
 
+`quick/door-rush` serves 97.3 to 98.4% of its pairs, for 98%, by its timing. Mobile guests who have just come, and are scored over a second or two, lose a frame. Their mixes may take only a third as many bytes as their frames, which two small cameras outrun.
+With no such limit it served 99.1, 98.1 and 98.5%, for 98.4, 97.6 and 98.1. Assuming loss before any is seen, or mixing behind a queue, gained nothing. The limit stays, since its cost on thin lines was not measured.
+
 **Cause.** Not traced one by one. These calls have no slack: they are at the limits of promises 3 and 4.
 
 **Tests.** tests/known/luck.cmake. A call that misses as it stands is marked, with its limits and seed untouched, and is still red if it misses by much. One that passes stays an ordinary test, and
