@@ -16,6 +16,9 @@ void ChairedCall::act(Duration time, PeerIndex peer, meeting::Action action, std
     if (about) action.who = peers[*about].id.to_string();
     const meeting::Log& log = node.meeting().log();
     const Result<meeting::EntryId> message = node.meeting().act(reading, action);
+    // Its writer is told to try again in a moment, and does.
+    if (!message && action.verb == meeting::Action::Verb::say && !node.meeting().check_caught_up(reading))
+      return act(time + 100ms, peer, action);
     if (!message) ++peers[peer].refused;
     if (message && *message != 0) peers[peer].written.push_back(*message);
     for (const Section section : {Section::orders, Section::signals}) {
