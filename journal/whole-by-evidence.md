@@ -51,8 +51,16 @@ One seed, with no fault. A node at first echoed only when all of its branches ha
 | 300 | as they come | 1% | 1 | 1.6 s | 9.95 s | at least 1 of 20 |
 | 300 | first, in bounded turns | 0 | 1 | 1.0 s | 2.35 s | none of 20 |
 | 300 | and to spare parents | 0 | 1 | 0.6 s | 0.95 s | none of 20 |
+| 300 | and to spare parents | 1% | 1 | 0.9 s | 1.6 s | none of 20 |
+| 300 | and to spare parents | 1% | 60 | 1.95 s | 4.55 s | none of 60 |
 
 The times are of whole answers. [Both causes](bug-starved-echoes.md) lay in one node with hundreds of links.
+The 600 take over 20 minutes of a core to gather, and have not been played with both mends. With the first alone, 26 of 38 waves there still missed one to three runs.
+
+### Under faults
+
+200 fresh seeds of `DrawnAnswers`, from 610001, held. Three seeds of real nodes under load were judged by a checker from before a close named its ballots, and it passed none.
+Seed 90417 kept a title whose chair had been told that it might not stand. In 71203 and 71811 it took a late change's second row for a second vote. Without those rows it still wanted five ballots counted that were not; the two that were traced came from beyond a cut that the close named.
 
 ## What failed
 
