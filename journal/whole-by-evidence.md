@@ -55,7 +55,7 @@ One seed, with no fault. A node at first echoed only when all of its branches ha
 | 300 | and to spare parents | 1% | 60 | 1.95 s | 4.55 s | none of 60 |
 
 The times are of whole answers. [Both causes](bug-starved-echoes.md) lay in one node with hundreds of links.
-The 600 take over 20 minutes of a core to gather, and have not been played with both mends. With the first alone, 26 of 38 waves there still missed one to three runs.
+The 600 take over 20 minutes of a core to gather, and have not been played with both mends. With the first alone, 30 of 49 waves there still missed a run or a few.
 
 ### Under faults
 
