@@ -136,6 +136,21 @@ TEST_F(ARecorderAmongThree, OrIfAFeedsProgramIsPausedButNotIfItsFeedIsQuiet) {
   EXPECT_EQ(stop_recording(), 1);
 }
 
+TEST_F(ARecorderAmongThree, DISABLED_FailsIfAPageFreezesForASecondInMidSpeech) {
+  Client page = bo.connect();
+  page.send(Playback{});
+  page.send(api::SetMicrophone{true});
+  std::this_thread::sleep_for(1s);  // the recorder's node subscribes meanwhile
+  sound::Tone tone{500, 0.3f, sound::kFullRate};
+  sound::Encoder encoder{sound::Encoder::Settings{}};
+  for (int packet = 0; packet < 100; ++packet, std::this_thread::sleep_for(packet == 50 ? 1s : 20ms)) {
+    const Bytes speech = encoder.encode(tone.next(960));
+    page.send(api::Publish{Track::speech, {.key = true, .codec = Codec::opus}, page.now(), speech});
+  }
+  page.send(api::SetMicrophone{false});
+  EXPECT_EQ(stop_recording(), 1) << recorder->err();
+}
+
 TEST_F(ARecorderAmongThree, ButNotIfItsUserOrAFeedOnlySaysNothing) {
   Client page = bo.connect();
   page.send(api::SetMicrophone{true});

@@ -157,6 +157,20 @@ TEST_F(ACaller, HasTheirVoteCastAgainAtANodeThatHasLostIt) {
   EXPECT_THAT(hears_within(1min), ElementsAre(Prompt::vote_failed));
 }
 
+TEST_F(ACaller, DISABLED_IsToldOfAVoteThatWasClosedWhileItsNodeLostIt) {
+  comes_in();
+  dialogue.follow(now, {.standing = api::GuestStanding::admitted, .question = 9, .choices = 3});
+  presses("*73");
+  dialogue.follow(api::GuestPast{.mutes = 5, .lowering = 6, .latest_question = 9, .few_copies = 9});
+  dialogue.follow(now, {.standing = api::GuestStanding::admitted, .question = 9, .choices = 3, .counted = 3});
+  ASSERT_THAT(hears_within(1s), testing::Contains(Prompt::vote_has_few_copies));
+  dialogue.follow(now, {.standing = api::GuestStanding::catching_up});
+  dialogue.follow(api::GuestPast{.mutes = 5, .lowering = 6, .latest_question = 9});
+  dialogue.follow(now, inside);
+  EXPECT_THAT(hears_within(1min),
+              testing::Contains(testing::AnyOf(Prompt::vote_uncounted, Prompt::vote_failed)));
+}
+
 TEST_F(ACaller, IsToldOfAVoteThatCameTooLate) {
   comes_in();
   dialogue.follow(api::GuestPast{.mutes = 5, .lowering = 6, .uncounted = 8});

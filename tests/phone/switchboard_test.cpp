@@ -400,6 +400,18 @@ TEST_F(Calls, WhoseLineDiesInMidWordHaveThatCountedOnceButNotAPauseOrAHold) {
   EXPECT_EQ(frames_lost, 3 + 250);
 }
 
+TEST_F(Calls, DISABLED_WhoseLineDiesInAPauseHaveThatCountedToo) {
+  call(1, pin());
+  set(GuestStanding::admitted);
+  talk(0.2F);
+  talk(0);
+  const Instant heard_at = now;
+  run_for(10s);
+  board.lose_call(1, heard_at);
+  board.end_call(1);
+  EXPECT_GT(frames_lost, 0);
+}
+
 TEST_F(Calls, HaveWhatTheirLineLostCountedAsMissed) {
   call(1, pin());
   board.note_loss(now, 1, 8s);
