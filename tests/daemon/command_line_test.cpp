@@ -110,6 +110,9 @@ TEST(CommandLine, ABusyPortFolderOrSocketIsLeftToItsOwner) {
 }
 
 TEST(CommandLine, ANodeWithTooFewDescriptorsSaysSo) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "UBSan reads an object's type through a pipe, and calls it invalid if it can open none";
+#endif
   const Outcome outcome = run("ulimit -n 10; tidemesh host" + kLocal);
   EXPECT_EQ(outcome.exit_code, 1);
   EXPECT_THAT(outcome.err, HasSubstr("Too many open files"));
