@@ -34,7 +34,8 @@ void test("the keyboard", async (t) => {
     async () => {
       const box = ada.getByLabel("Write to everybody");
       await tidemesh(state, "chair", "ask", "Where to?", "north", "south");
-      for (const clicked of [button(ada, "Dismiss"), ada.locator("#title"), button(ada, "Raise hand")]) {
+      const dismiss = ada.locator(".notice", { hasText: "A chair asks" }).getByLabel("Dismiss");
+      for (const clicked of [dismiss, ada.locator("#title"), button(ada, "Raise hand")]) {
         await box.fill("We");
         await clicked.click();
         await ada.keyboard.type(" move");
