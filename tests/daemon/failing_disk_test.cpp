@@ -134,6 +134,11 @@ TEST_P(EachDiskOperation, CanFailWithNoLoss) {
 }
 
 std::vector<Fault> all_faults() {
+#ifdef __SANITIZE_ADDRESS__
+  // Starting thousands of sanitized nodes fills 32 cores for over ten minutes. The plain build plays them
+  // all.
+  return {{"", "error", 1}};
+#endif
   std::vector<Fault> faults;
   for (const char* version : {"", "0.1.0", "0.2.0", "561f9996"}) {
     for (const char* kind : {"error", "kill", "full"}) {
