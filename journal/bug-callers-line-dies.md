@@ -11,3 +11,5 @@
 **Test.** `Calls.WhoseLineDiesInMidWord...`.
 
 **Cost.** An exchange that suppresses silence with under 100 ms of hangover brings needless warnings. A line that dies in a pause still looks like one that suppresses silence.
+
+**Open.** A tester of this fix showed a wider false alarm, 3 times of 3. With noise at -48 dBFS and a hangover of 200 ms, each of a caller's pauses is listed as a loss, and `record` exits 1. `Mouthpiece::take` calls all above -52 dBFS speech; it should go by the line's own noise, and believe comfort noise. The fix stays, since a silent loss is worse. This has no test yet.
