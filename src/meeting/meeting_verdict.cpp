@@ -66,6 +66,22 @@ std::vector<Date> calls_asked_about(Matter matter, const History& history, const
   return dates;
 }
 
+// A ballot counts whenever it is cast, so those who are away may have met and voted while a vote stood open.
+std::vector<Silent> may_have_voted_unseen(const History& history, const Log& log, Date today) {
+  std::vector<PeerId> ids;
+  for (const Poll& poll : polls_in(log)) {
+    if (poll.closed) continue;
+    std::ranges::copy_if(
+        history.continuity().may_have_met_since(poll.asked, today), std::back_inserter(ids),
+        [&](const PeerId& id) { return history.ballots().papers_of(poll.id(), id).empty(); });
+  }
+  sort_unique(ids);
+  std::vector<Silent> nodes;
+  for (const PeerId& id : ids)
+    nodes.push_back({id, history.runs().nodes().at(id).name, history.runs().nodes().at(id).last_sign});
+  return nodes;
+}
+
 }  // namespace
 
 bool Meeting::is_in_touch(RunTag run) const {
@@ -175,7 +191,7 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) co
     const Date last_sign = history_.runs().find(key)->last_sign;
     // Its node has been back since, and had no more of it.
     const auto node = history_.runs().nodes().find(key.second);
-    if (node != history_.runs().nodes().end() && node->second > last_sign) return false;
+    if (node != history_.runs().nodes().end() && node->second.last_sign > last_sign) return false;
     return std::ranges::any_of(calls, [&](Date call) {
       return std::max(call, last_sign) < std::min(call, last_sign) + RunBook::kCallIsOverAfter;
     });
@@ -200,6 +216,13 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) co
 
   const bool is_up_to_date =
       history_.continuity().is_up_to_date(members_date(), replicator_.freshness().is_in_touch());
+  std::vector<Silent> voters;
+  if (matter == Matter::votes) voters = may_have_voted_unseen(history_, log_, members_date());
+  if (runs.empty() && is_up_to_date && !voters.empty()) {
+    const std::string why =
+        "a vote has stood open with nobody here, and these may have met and voted meanwhile: ";
+    return {{Kind::but_for_silent, why + names_of(voters), voters}, {}};
+  }
   if (runs.empty() && is_up_to_date) {
     Verdict whole{Kind::whole, "", nodes_of(of_earlier_calls)};
     if (!whole.silent.empty())
@@ -213,7 +236,7 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) co
   });
   Verdict verdict{Kind::but_for_silent, mesh_.linked().empty() ? "no other member is here" : "",
                   nodes_of(runs)};
-  verdict.has_most = is_up_to_date && verdict.silent.size() <= mesh_.members().size() + 1;
+  verdict.has_most = is_up_to_date && voters.empty() && verdict.silent.size() <= mesh_.members().size() + 1;
   if (runs.empty() && !mesh_.linked().empty()) {
     verdict.why = "others may have met without those who are here, and none of them has come yet";
     return {std::move(verdict), kWordComesWithin};

@@ -188,6 +188,86 @@ TEST_F(AMissedCall, IsFearedByAChairWhoseHistoryWasLeftOutOfABackup) {
   }
 }
 
+TEST_F(AMissedCall, IsFearedByTwoWhoHaveBothBeenAwayForADay) {
+  gather(4);
+  end_call();
+  begin_call({2, 3});
+  const EntryId words = say(seats[2]).value();
+  end_call();
+  begin_call({0, 1});
+  add();
+  for (int round = 0; round < 2; ++round, end_call(), begin_call({0, 1, 4}, 1min)) {
+    pass(6s);
+    for (const size_t number : {0, 1, 4}) expect(seats[number], but_for_silent);
+  }
+  begin_call({2}, 0s);
+  expect(seats[0], whole);
+  EXPECT_TRUE(holds(seats[0].run->meeting, words));
+}
+
+TEST_F(AMissedCall, ButNotAfterAWeekendOnceMostHaveBeenBack) {
+  gather(5);
+  end_call();
+  begin_call({0, 1, 2}, 72h);
+  expect(seats[1], whole);
+  leave(seats[2]);
+  leave(seats[1]);
+  add();
+  pass(6s);
+  expect(seats[5], whole);
+}
+
+TEST_F(AMissedCall, NorBesideARelayThatHasRunEverSince) {
+  gather(5);
+  add(true);
+  pass(6s);
+  for (const size_t number : {4, 3, 2, 1, 0}) leave(seats[number]);
+  step = 2s;
+  pass(31h);
+  step = 10ms;
+  begin_call({0}, 0s);
+  expect(seats[0], whole);
+}
+
+TEST_F(AMissedCall, HoweverShortKeepsTwoFromClosingAVoteInWhichOthersMayHaveVoted) {
+  begin_vote();
+  end_call();
+  begin_call({2, 3}, 1min);
+  vote({2, 3}, "No");
+  end_call();
+  begin_call({0, 1}, 1min);
+  const Verdict verdict = ask(seats[1], Matter::votes);
+  EXPECT_EQ(verdict.kind, but_for_silent);
+  EXPECT_THAT(verdict.why, testing::AllOf(testing::HasSubstr("N2"), testing::HasSubstr("N3")));
+  EXPECT_FALSE(can_close());
+  begin_call({2}, 0s);
+  EXPECT_TRUE(can_close());
+  EXPECT_THAT(seats[0]->view(now).votes.at(0).counts, testing::ElementsAre(1, 2, 0));
+}
+
+TEST_F(AMissedCall, IsNotFearedForAVoteThatSomebodyHasAlwaysWatched) {
+  begin_vote();
+  for (const size_t number : {3, 2}) leave(seats[number]);
+  pass(1min);
+  add();
+  pass(6s);
+  for (const size_t number : {1, 0}) leave(seats[number]);
+  pass(5s);
+  begin_call({0}, 0s);
+  expect(seats[4], whole);
+  EXPECT_TRUE(can_close());
+}
+
+TEST_F(AMissedCall, NorForOneThatFewHaveBeenAskedToday) {
+  gather(5);
+  end_call();
+  begin_call({0, 1});
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  add();
+  pass(6s);
+  expect(seats[5], whole);
+}
+
 using AnEarlierCall = Calls;
 
 TEST_F(AnEarlierCall, IsNotThatOfARelayWhichHasRunEverSince) {
@@ -359,10 +439,10 @@ TEST_F(ALostPage, OfADismissalLeavesAnswersWholeThoughANewcomerRefusesSomeOrders
 // Each is a known issue.
 using OpenVerdicts = Calls;
 
-TEST_F(OpenVerdicts, DISABLED_TwoWhoHaveMissedACallAreNotWhole) {
+TEST_F(OpenVerdicts, DISABLED_TwoWhoHaveMissedASecondCallOfTheDayAreNotWhole) {
   gather(4);
   end_call();
-  begin_call({2, 3});
+  begin_call({2, 3}, 1min);
   ASSERT_TRUE(say(seats[2]));
   end_call();
   begin_call({0, 1});

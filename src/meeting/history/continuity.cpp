@@ -6,6 +6,8 @@ namespace tidemesh::meeting {
 namespace {
 
 constexpr Date kShortestSleep = 3000;  // the links outlast a shorter one
+// A longer break has room for a daily call.
+constexpr Date kLongestNight = 24 * kHour + RunBook::kCallIsOverAfter;
 
 }  // namespace
 
@@ -21,13 +23,59 @@ bool Continuity::has_lost_touch(Date today, bool is_in_touch) const {
 bool Continuity::are_all_here(Date today) const {
   const Date missed_a_call = runs_.missed_a_call_before(today);
   return std::ranges::all_of(runs_.nodes(), [&](const auto& each) {
-    const auto& [id, last_sign] = each;
-    return last_sign < missed_a_call || mesh_.participant(id) != nullptr || log_.is_removed(id);
+    const auto& [id, node] = each;
+    return node.last_sign < missed_a_call || mesh_.participant(id) != nullptr || log_.is_removed(id);
   });
 }
 
+// Since then somebody has always been in, each overlapping with the next, down to those who are here.
+Date Continuity::gathered_on() const {
+  Date since = kLatestDate;
+  std::vector<std::pair<Date, Date>> stays;  // the end of each, and its beginning
+  for (const auto& [id, node] : runs_.nodes()) {
+    if (id == mesh_.self().id) {
+      since = std::max(woke_on_, node.came);
+    } else if (node.came != 0) {
+      stays.emplace_back(mesh_.participant(id) != nullptr ? kLatestDate : node.last_sign, node.came);
+    }
+  }
+  std::ranges::sort(stays, std::greater{});
+  for (const auto& [end, came] : stays) {
+    if (end >= since) since = std::min(since, came);
+  }
+  return since;
+}
+
+// If more are back than away, a call that all of them have missed was one of fewer than half.
+std::vector<PeerId> Continuity::may_have_met_since(Date date, Date today) const {
+  const Date gathered = gathered_on();
+  if (gathered <= date) return {};
+  const Date missed_a_call = runs_.missed_a_call_before(today);
+  std::vector<Date> back;  // the first sign of each
+  std::vector<PeerId> away;
+  Date all_gone = 0;
+  for (const auto& [id, node] : runs_.nodes()) {
+    if (node.first_sign >= gathered || log_.is_removed(id)) continue;
+    if (node.last_sign >= gathered || mesh_.participant(id) != nullptr) {
+      back.push_back(node.first_sign);
+    } else if (node.last_sign >= missed_a_call) {
+      away.push_back(id);
+      all_gone = std::max(all_gone, node.last_sign);
+    }
+  }
+  // One who first came after that knows no more of them than it has been told.
+  std::erase_if(back, [&](Date first_sign) { return first_sign > all_gone; });
+  return back.size() > away.size() ? std::vector<PeerId>{} : away;
+}
+
+// Two folders will do from one day's call to the next. After a longer break both may have missed one.
+bool Continuity::has_witnesses(Date today) const {
+  return soundness_.is_seconded() && (runs_.last_break(today) <= kLongestNight ||
+                                      may_have_met_since(today - kLongestNight, today).empty());
+}
+
 bool Continuity::is_up_to_date(Date today, bool is_in_touch) const {
-  return (soundness_.is_up_to_date() && !has_lost_touch(today, is_in_touch)) ||
+  return ((soundness_.is_up_to_date() || has_witnesses(today)) && !has_lost_touch(today, is_in_touch)) ||
          (soundness_.is_original() && are_all_here(today));
 }
 
@@ -36,7 +84,7 @@ void Continuity::tick(Date today, bool is_in_touch) {
   if (has_lost_touch(today, is_in_touch)) soundness_.note_absence();
   const std::optional<Date> since = soundness_.new_since();
   if (since && runs_.has_had_a_call(*since, today)) soundness_.note_settled(log_.is_chair(mesh_.self().id));
-  if (!soundness_.is_up_to_date() && are_all_here(today)) soundness_.note_all_here();
+  if (!soundness_.is_up_to_date() && is_up_to_date(today, is_in_touch)) soundness_.note_up_to_date();
 }
 
 }  // namespace tidemesh::meeting

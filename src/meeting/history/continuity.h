@@ -20,8 +20,12 @@ class Continuity {
   bool is_up_to_date(Date today, bool is_in_touch) const;
   // When this run began, or last woke from a sleep.
   Date woke_on() const { return woke_on_; }
+  // Those who may have met since then, unknown to all who are here. Nobody, once most have been back.
+  std::vector<PeerId> may_have_met_since(Date date, Date today) const;
 
  private:
+  Date gathered_on() const;
+  bool has_witnesses(Date today) const;
   bool has_lost_touch(Date today, bool is_in_touch) const;
   bool are_all_here(Date today) const;
 

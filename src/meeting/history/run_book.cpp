@@ -14,8 +14,18 @@ constexpr uint64_t kMostPagesFromOutside = 256;
 RunBook::Run& RunBook::note_sign(Instant now, const Key& key, Date date) {
   Run& run = runs_.try_emplace(key, Run{now}).first->second;
   run.last_sign = std::max(run.last_sign, date);
-  if (date != 0) nodes_[key.second] = std::max(nodes_[key.second], date);
+  if (date == 0) return run;
+  Node& node = nodes_.try_emplace(key.second, Node{date}).first->second;
+  node.first_sign = std::min(node.first_sign, date);
+  node.last_sign = std::max(node.last_sign, date);
   return run;
+}
+
+void RunBook::note_coming(const PeerId& id, Date date, const std::string& name) {
+  const auto node = nodes_.find(id);
+  if (node == nodes_.end() || date < node->second.came) return;
+  node->second.came = date;
+  node->second.name = name;
 }
 
 void RunBook::open(Instant now, const Key& key, Date date, uint64_t stint) {
@@ -35,10 +45,12 @@ void RunBook::add(Instant now, const Entry& entry) {
     const Key key{opened->run, entry.author};
     open(now, key, entry.stamp, opened->stint.value_or(0));
     if (open_.contains(key)) names_[key] = opened->name;
+    if (!opened->stint) note_coming(entry.author, entry.stamp, opened->name);
   }
   if (const auto* visit = entry.as<Attended>()) {
     note_sign(now, {visit->run, entry.author}, entry.stamp);
     if (visit->will_seal.value_or(false)) open(now, {visit->run, entry.author}, entry.stamp);
+    note_coming(entry.author, visit->arrived, visit->name);
     note_activity(entry);
   }
   if (const auto* old = entry.as<Visit>()) note_sign(now, {old->run, entry.author}, old->arrived);
@@ -154,6 +166,15 @@ bool RunBook::has_had_a_call(Date since, Date today) const {
   auto first = company_.lower_bound(since / kHour);
   if (first != company_.end() && first->second < since) ++first;
   return first != company_.end() && first->second + kHour + kCallIsOverAfter <= today;
+}
+
+Date RunBook::last_break(Date today) const {
+  Date call_began = today;
+  for (const Date met : company_ | std::views::values | std::views::reverse) {
+    if (met + kCallIsOverAfter < call_began) return call_began - met;
+    call_began = std::min(call_began, met);
+  }
+  return 0;
 }
 
 Date RunBook::missed_a_call_before(Date today) const {

@@ -21,6 +21,12 @@ class RunBook {
     uint64_t stint = 0;  // the latest that it has opened or sealed
     bool is_sealed = false;
   };
+  struct Node {
+    Date first_sign = 0;
+    Date came = 0;  // when its latest run or visit began
+    Date last_sign = 0;
+    std::string name{};  // as it then came
+  };
   static constexpr uint64_t kEnded = UINT64_MAX;  // for a stint
   // Longer than any pause within a call, and shorter than a night.
   static constexpr Date kCallIsOverAfter = 6 * kHour;
@@ -46,12 +52,14 @@ class RunBook {
   // That page is lacking from the seal of a stint that is known, or ends a run that rests.
   bool awaits(const PeerId& author, const Seal& seal) const;
   std::vector<Key> unsealed() const;
-  // The last sign of each node that has opened a run.
-  const std::map<PeerId, Date>& nodes() const { return nodes_; }
+  // Each that has opened a run.
+  const std::map<PeerId, Node>& nodes() const { return nodes_; }
   // A run with no sign since then has stayed away from a whole later call.
   Date missed_a_call_before(Date today) const;
   // Between those dates two nodes, or a node and a guest, have met in a call that is over.
   bool has_had_a_call(Date since, Date today) const;
+  // How long nobody is known to have met before the present call. Zero if that is the first.
+  Date last_break(Date today) const;
 
  private:
   // What has come of a seal. A run that was sealed and whose folder then went back in time has two.
@@ -64,12 +72,13 @@ class RunBook {
   Run& note_sign(Instant now, const Key& key, Date date);
   void open(Instant now, const Key& key, Date date, uint64_t stint = 0);
   void add(const Key& key, const Seal& seal);
+  void note_coming(const PeerId& id, Date date, const std::string& name);
   void note_activity(const Entry& entry);
   void note_company(Date date);
 
   const Archive& archive_;
   std::map<Key, Run> runs_;
-  std::map<PeerId, Date> nodes_;
+  std::map<PeerId, Node> nodes_;
   std::set<Key> open_;
   std::map<Key, Pages> sealing_;
   std::map<Key, std::string> names_;

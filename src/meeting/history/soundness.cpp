@@ -18,6 +18,7 @@ void Soundness::restore(ByteView log, const Key& meeting, bool is_short, bool fo
       has_run = true;
       is_copy = run->was_elsewhere(home);
     }
+    has_run |= std::holds_alternative<StillIn>(record);
   });
   const bool is_log_damaged = whole_bytes < log.size() && has_lost_records(log, meeting);
   damage_ = {is_log_damaged ? log.size() - whole_bytes : 0, archive_.damaged_bytes()};
@@ -26,8 +27,8 @@ void Soundness::restore(ByteView log, const Key& meeting, bool is_short, bool fo
   condition_ = saved_;
   is_up_to_date_ = founder;
   // A crash can come between the first writes to the two files, so a log with no history need be no loss.
-  const bool has_no_history =
-      log.empty() ? !founder : has_run && !is_short && archive_.size(Section::visits) == 0;
+  had_only_a_log_ = has_run && archive_.size(Section::visits) == 0;
+  const bool has_no_history = log.empty() ? !founder : had_only_a_log_ && !is_short;
   if (has_no_history && condition_.state != Condition::State::damaged)
     condition_.state = Condition::State::empty;
   if (is_copy && condition_.state == Condition::State::sound) condition_.state = Condition::State::copied;
