@@ -215,6 +215,7 @@ class Meeting {
     Duration stands_after = Verdict::kLongestWait;
   };
   Finding weigh(Matter matter, Instant asked_at, Instant now) const;
+  Finding weigh_people(Instant now) const;
   std::optional<Finding> find_gap(Matter matter) const;
   bool is_in_touch(RunTag run) const;
   std::vector<RunBook::Key> unaccounted_runs(const std::function<bool(RunTag)>& is_accounted) const;

@@ -16,7 +16,9 @@ constexpr Date kSealComesWithin = 5000;
 constexpr Duration kGapFillsWithin = 3s;
 // A node compares with some link every 3 s, and so hears that it is up to date.
 constexpr Duration kWordComesWithin = 4s;
+constexpr Duration kHitchEndsWithin = 2s;
 constexpr size_t kMostNamed = 5;
+constexpr const char* kKeptOut = "this node is not in the meeting, and has only what it had before";
 
 Section section_of(Matter matter) {
   if (matter == Matter::chat) return Section::chat;
@@ -163,7 +165,35 @@ std::optional<Meeting::Finding> Meeting::find_gap(Matter matter) const {
                                   ids.size(), ids.front().to_string())}};
 }
 
+// The list is of now, and the mesh has its own evidence of who is here. So it needs no wave and no disk.
+Meeting::Finding Meeting::weigh_people(Instant now) const {
+  if (standing(now) == Standing::catching_up || is_list_partial())
+    return {{Kind::partial, fmt::format("{}; try again in a moment", kStillCounting)}};
+  if (standing(now) != Standing::admitted) return {{Kind::but_for_silent, kKeptOut}, {}};
+  // A cut shows on the links long before anybody is suspected.
+  std::vector<RunBook::Key> runs = unaccounted_runs([&](RunTag run) {
+    const std::optional<Peer> peer = mesh_.find(run);
+    return is_in_touch(run) && !(peer && mesh_.is_link_lost(now, *peer));
+  });
+  const auto silent_for = [&](const RunBook::Key& key) {
+    const Date today = members_date();
+    return mesh_.participant(key.first) ? 0 : today - std::min(today, history_.runs().find(key)->last_sign);
+  };
+  std::erase_if(runs, [&](const RunBook::Key& key) {
+    const Member* member = mesh_.participant(key.second);
+    const bool is_back = key.second == mesh_.self().id || (member != nullptr && member->run != key.first);
+    return is_back || silent_for(key) > RunBook::kCallIsOverAfter;
+  });
+  if (runs.empty()) return {{Kind::whole}, {}};
+  const bool may_answer =
+      std::ranges::any_of(runs, [&](const RunBook::Key& key) { return silent_for(key) < kSealComesWithin; });
+  const std::vector<Silent> silent = nodes_of(runs);
+  return {{Kind::but_for_silent, "there is no word from " + names_of(silent), silent},
+          may_answer ? kHitchEndsWithin : Duration{}};
+}
+
 Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) const {
+  if (matter == Matter::people) return weigh_people(now);
   const Standing own = standing(now);
   const bool is_kept_out = own != Standing::admitted && own != Standing::catching_up;
   if (history_.has_loss()) {
@@ -173,8 +203,7 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) co
              "been here since; see this node's log, or ask a member who was there throughout"},
             may_refill ? Verdict::kLongestWait : Duration{}};
   }
-  if (is_kept_out)
-    return {{Kind::but_for_silent, "this node is not in the meeting, and has only what it had before"}, {}};
+  if (is_kept_out) return {{Kind::but_for_silent, kKeptOut}, {}};
 
   const Canvass::Findings& found = history_.canvass().findings(section_of(matter));
   const Finding fetching{
@@ -256,7 +285,7 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) co
 std::optional<Verdict> Meeting::verdict(Matter matter, Instant asked_at, Instant now) const {
   Finding finding = weigh(matter, asked_at, now);
   if (now >= asked_at + finding.stands_after) return std::move(finding.verdict);
-  history_.canvass().want(section_of(matter), asked_at, now);
+  if (matter != Matter::people) history_.canvass().want(section_of(matter), asked_at, now);
   return std::nullopt;
 }
 

@@ -8,7 +8,7 @@
 namespace tidemesh::meeting {
 
 // What a user can ask for.
-enum class Matter : uint8_t { chat, attendance, votes, transcript };
+enum class Matter : uint8_t { chat, attendance, votes, transcript, people };
 
 // A node that may have taken what nobody within reach has.
 struct Silent {

@@ -165,10 +165,12 @@ void Overseer::record(Instant now) {
   has_lost_everybody_ =
       mesh.linked().empty() && (has_lost_everybody_ || std::ranges::any_of(mesh.members(), is_lost));
   const Picture& seen = picture(now);
+  const int64_t at = (now.time_since_epoch() + wall_lead_) / 1s;
+  timeline.add_silent(at, meeting_.verdict(meeting::Matter::people, kLongAgo, now).value().silent);
   // The others' last word is stale. But its own guests may carry on a call.
   if (has_lost_everybody_ && (seen.totals.nodes > 1 || seen.totals.guests == 0 || seen.totals.receiving == 0))
     return timeline.add_blind_second();
-  timeline.add((now.time_since_epoch() + wall_lead_) / 1s, seen);
+  timeline.add(at, seen);
   const auto* title = meeting_.log().find<meeting::Title>();
   if (title && seen.totals.receiving > 0) timeline.title = title->text;
 }

@@ -108,7 +108,7 @@ std::string headline_figures(const Timeline& call) {
   const auto well = [&](uint64_t badly) {
     return describe_well(badly + call.unknown, all.people + call.unknown);
   };
-  const std::string doubt = call.unknown > 0 ? ", as far as is known" : "";
+  const std::string doubt = call.verdict().is_whole() ? "" : ", as far as is known";
   const auto tile = [](const std::string& figure, std::string_view words) {
     return fmt::format("<section><b>{}</b><p>{}</p></section>", figure, words);
   };
@@ -164,12 +164,28 @@ std::string episode_table(const Timeline& call) {
   return R"(<div class="scroll" tabindex="0"><table>)" + rows + "</table></div>" + rest;
 }
 
+std::string silence_card(const Timeline& call) {
+  std::string rows;
+  for (const Timeline::Silence& each : call.silences_that_count()) {
+    rows += fmt::format(R"(<tr><td class="words">{}<td>{:%H:%M:%S}<td>{})",
+                        as_text(each.name.empty() ? each.id.substr(0, 8) : each.name), local(each.from),
+                        describe_span(static_cast<uint64_t>(each.to - each.from)));
+  }
+  if (rows.empty()) return "";
+  return card(
+      "Who was out of reach",
+      "These computers fell silent with no goodbye. They and their guests may have gone on among themselves.",
+      R"(<div class="scroll" tabindex="0"><table><tr><th class="words">Who<th>From<th>For)" + rows +
+          "</table></div>");
+}
+
 }  // namespace
 
 Result<std::string> render_report(const Timeline& call) {
   if (call.samples.empty()) return fail("there is no report yet: nobody has had anything to hear or see");
   const int64_t began = call.samples.front().at;
   const std::string title = call.title.empty() ? "Call report" : call.title;
+  const meeting::Verdict verdict = call.verdict();
   const std::string charts =
       card("Attendance", "How many were connected.",
            chart(call, "people",
@@ -188,19 +204,21 @@ Result<std::string> render_report(const Timeline& call) {
 <meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
 <title>{}</title><style>{}{}</style>
 <header><h1>{}</h1><p>{:%A %d %B %Y, %H:%M} to {:%H:%M %Z} · {}</p>
-<p>This covers only the time in which there was sound or video, and a chair was at this computer. The meeting may have been longer.</p></header>
+<p>This covers only the time in which there was sound or video, and a chair was at this computer. The meeting may have been longer.</p>{}</header>
 <main><div class="tiles">{}</div><div class="charts">{}</div>
-<div class="charts">{}</div>{}</main></html>
+<div class="charts">{}</div>{}{}</main></html>
 )",
       escape_markup(printable(title)), kStyleSheet, kOwnStyle, as_text(title), local(began),
       local(call.last_at), describe_span(static_cast<uint64_t>(call.last_at + 1 - began)),
+      verdict.is_whole() ? "" : fmt::format("<p><b>It is not whole:</b> {}.</p>", verdict.why),
       headline_figures(call), charts,
       card("By region", "The most people that each had, and the share of their time that was good.",
            region_table(call)),
       card("Who was in trouble",
            fmt::format("By their own computers' word. At any moment only the {} worst off are named.",
                        kMostCases),
-           episode_table(call)));
+           episode_table(call)),
+      silence_card(call));
 }
 
 }  // namespace tidemesh::overview

@@ -11,6 +11,8 @@ using Episode = Timeline::Episode;
 // Trouble that is back within so many seconds is the same trouble.
 constexpr int64_t kRelapseWithin = 20;
 constexpr size_t kMostRegionNames = 64;
+// Longer than from a goodbye to its seal, and than from a speaker's last frame to the news of its silence.
+constexpr int64_t kLeastSilence = 8;
 
 void keep_most(Sample& sample, const Sample& other) {
   for (const auto field : {&Sample::people, &Sample::guests, &Sample::hear_badly, &Sample::see_badly,
@@ -97,6 +99,42 @@ void Timeline::add(int64_t at, const Picture& picture) {
   add_sample(*this, sample);
   for (size_t i = 0; i < kTroubles; ++i) causes[i] += picture.causes[i];
   for (const Picture::Person& person : picture.troubled) add_episode(*this, at, person);
+}
+
+void Timeline::add_silent(int64_t at, std::span<const meeting::Silent> nodes) {
+  if (samples.empty() || std::abs(at - last_at) > kLongestBreak) return;
+  at = std::max(at, last_at);
+  const auto has_ended = [&](const Silence& each) { return each.to + 1 < at; };
+  std::erase_if(silences,
+                [&](const Silence& each) { return has_ended(each) && each.to < each.from + kLeastSilence; });
+  std::map<std::string, size_t> open;
+  for (size_t place = 0; place < silences.size(); ++place) {
+    if (!has_ended(silences[place])) open.emplace(silences[place].id, place);
+  }
+  for (const meeting::Silent& node : nodes) {
+    const std::string id = node.id.to_string();
+    if (const auto known = open.find(id); known != open.end()) {
+      silences[known->second].to = at + 1;
+    } else if (silences.size() < kMostEpisodes) {
+      silences.push_back({id, node.name, at, at + 1});
+    }
+  }
+}
+
+std::vector<Timeline::Silence> Timeline::silences_that_count() const {
+  std::vector<Silence> counted;
+  std::ranges::copy_if(silences, std::back_inserter(counted), [&](const Silence& each) {
+    return each.to >= each.from + kLeastSilence && each.from <= last_at + kLeastSilence;
+  });
+  return counted;
+}
+
+meeting::Verdict Timeline::verdict() const {
+  using Kind = meeting::Verdict::Kind;
+  if (unknown > 0) return {Kind::but_for_silent, "this computer was cut off from everybody for some of it"};
+  if (!silences_that_count().empty())
+    return {Kind::but_for_silent, "for some of it there was no word from the nodes that the report names"};
+  return {Kind::whole};
 }
 
 }  // namespace tidemesh::overview

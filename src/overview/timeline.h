@@ -32,6 +32,13 @@ struct Timeline {
     uint8_t video_lost = 0;
     uint32_t viewers = 0;
   };
+  // A node fell silent with no goodbye. Its people may have gone on beyond a cut.
+  struct Silence {
+    std::string id;
+    std::string name;
+    int64_t from = 0;
+    int64_t to = 0;
+  };
   // Each but the first is summed over the seconds.
   struct Sums {
     uint32_t most_people = 0;
@@ -55,6 +62,8 @@ struct Timeline {
   std::array<uint64_t, kTroubles> causes{};  // people, summed over the seconds
   uint64_t unknown = 0;                      // likewise, while this node was cut off from all of them
 
+  std::vector<Silence> silences{};  // the first kMostEpisodes
+
   // Since the last sample. They count only if the call goes on, and are not saved.
   uint64_t blind_seconds = 0;
 
@@ -66,6 +75,12 @@ struct Timeline {
   void add(int64_t at, const Picture& picture);
   // In place of that, while this node is cut off.
   void add_blind_second() { ++blind_seconds; }
+  // Once a second too, since those who speak may be among them.
+  void add_silent(int64_t at, std::span<const meeting::Silent> nodes);
+
+  // Those that began during the call, and were no mere hitch.
+  std::vector<Silence> silences_that_count() const;
+  meeting::Verdict verdict() const;
 };
 
 }  // namespace tidemesh::overview

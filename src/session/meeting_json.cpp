@@ -29,7 +29,7 @@ constexpr std::array kDoubts{"",          "roll_missing", "dated_after",   "said
                              "unvouched", "heard_late",   "was_restarting"};
 constexpr std::array kStandings{"catching_up", "admitted", "waiting", "locked_out", "removed"};
 constexpr std::array kChatStates{"received", "sending", "delivered", "sent"};
-constexpr std::array kMatters{"chat", "attendance", "votes", "transcript"};
+constexpr std::array kMatters{"chat", "attendance", "votes", "transcript", "people"};
 constexpr std::array kEnds{"unknown", "", "left", "last heard", "admitted"};
 constexpr std::array kWitnesses{"last heard", "roughly", "or later"};
 

@@ -6,6 +6,7 @@
 #include "overview/overseer.h"
 #include "overview/report.h"
 #include "session/request_json.h"
+#include "session/verdict_json.h"
 
 namespace tidemesh {
 namespace {
@@ -108,7 +109,10 @@ Result<api::Overview> answer_overview(Instant now, Node& node, const PeerId& ask
   if (asked.contains("report")) {
     const overview::Timeline& call = node.overseer().timeline_to_report();
     json["report"] = overview::render_report(call).value_or("");
-    if (!call.samples.empty()) json["report_began"] = 1000 * call.samples.front().at;
+    if (!call.samples.empty()) {
+      json["report_began"] = 1000 * call.samples.front().at;
+      json["report_verdict"] = verdict_to_json(call.verdict());
+    }
   }
   return api::Overview{json.dump(-1, ' ', false, Json::error_handler_t::replace)};
 }

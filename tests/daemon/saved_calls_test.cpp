@@ -29,27 +29,39 @@ TEST_F(SavedCalls, GoOnThroughARestartButNotIntoAnotherDayOrMeeting) {
   attend(2, kMorning + 120, 3);
   attend(1, kMorning + 86'400, 9);
   std::vector<uint64_t> people;
-  for (const overview::Timeline& call : read_saved_calls(state, Seed{1}, "", 10))
+  for (const overview::Timeline& call : read_saved_calls(state, Seed{1}, "", 10).calls)
     people.push_back(call.all.people);
   EXPECT_EQ(people, (std::vector<uint64_t>{9, 5 + 7}));
-  EXPECT_EQ(read_saved_calls(state, Seed{2}, "", 1).at(0).all.people, 3);
-  EXPECT_TRUE(read_saved_calls(state, Seed{3}, "", 1).empty());
+  EXPECT_EQ(read_saved_calls(state, Seed{2}, "", 1).calls.at(0).all.people, 3);
+  EXPECT_TRUE(read_saved_calls(state, Seed{3}, "", 1).calls.empty());
 }
 
 TEST_F(SavedCalls, KeepTheirOrderThoughAClockWasAhead) {
   attend(1, kMorning + 2'600'000, 5);
   attend(1, kMorning, 7);
   attend(1, kMorning + 60, 1);
-  EXPECT_EQ(read_saved_calls(state, Seed{1}, "", 1).at(0).all.people, 7 + 1);
+  EXPECT_EQ(read_saved_calls(state, Seed{1}, "", 1).calls.at(0).all.people, 7 + 1);
 }
 
-TEST_F(SavedCalls, ThatAreDamagedArePassedOverAndLeftAlone) {
+TEST_F(SavedCalls, ThatAreDamagedAreNamedAndLeftAlone) {
   attend(1, kMorning, 5);
   const std::filesystem::path file = *std::filesystem::directory_iterator{state / "calls"};
   std::filesystem::resize_file(file, 40);
   attend(1, kMorning + 60, 7);
-  ASSERT_EQ(read_saved_calls(state, Seed{1}, "", 10).size(), 1);
+  ASSERT_EQ(read_saved_calls(state, Seed{1}, "", 10).calls.size(), 1);
+  EXPECT_EQ(read_saved_calls(state, Seed{1}, "", 10).unreadable, std::vector{file});
   EXPECT_EQ(std::filesystem::file_size(file), 40);
+}
+
+TEST_F(SavedCalls, KeepWhoWasSilentAtTheirEnd) {
+  attend(1, kMorning, 5);
+  {
+    overview::Timeline timeline;
+    const CallKeeper keeper{state, Seed{1}, timeline};
+    for (int64_t second = 1; second < 20; ++second)
+      timeline.add_silent(kMorning + second, std::array{meeting::Silent{PeerId{{7}}, "Ben"}});
+  }
+  EXPECT_EQ(read_saved_calls(state, Seed{1}, "", 1).calls.at(0).silences_that_count().at(0).name, "Ben");
 }
 
 }  // namespace

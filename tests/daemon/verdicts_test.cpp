@@ -79,6 +79,27 @@ TEST_F(TheRecord, NamesWhoStayedAtOneWhoLeftEarlyAndIsBackAlone) {
   EXPECT_THAT(tell("amara", "vote").out, HasSubstr("Move the depot?"));
 }
 
+TEST_F(TheRecord, OfPeopleNamesOneWhoFellSilentUntilTheyAreBack) {
+  ben->signal(SIGSTOP);
+  Outcome outcome{};
+  EXPECT_TRUE(eventually([&] { return (outcome = tell("amara", "chair show")).exit_code == 3; }));
+  EXPECT_THAT(outcome.err, HasSubstr("no word from Ben"));
+  EXPECT_THAT(outcome.out, HasSubstr("Amara"));
+  ben->signal(SIGCONT);
+  EXPECT_TRUE(eventually([&] { return (outcome = tell("amara", "chair show")).exit_code == 0; }));
+  EXPECT_THAT(outcome.out, HasSubstr("Ben"));
+}
+
+TEST_F(TheRecord, OfPeopleIsWholeAtOnceAfterAGoodbyeAndAloneTheNextDay) {
+  leave(ben);
+  EXPECT_EQ(tell("amara", "chair show").exit_code, 0);
+  leave(amara);
+  start_amara();
+  const Outcome outcome = tell("amara", "chair show");
+  EXPECT_EQ(outcome.exit_code, 0);
+  EXPECT_EQ(outcome.err, "");
+}
+
 TEST_F(TheRecord, OfCaptionsIsNotWholeAtOneWhoLeftWhileNobodyWasCaptioner) {
   ASSERT_EQ(tell("amara", "chair captioner").exit_code, 0);
   leave(amara);
@@ -93,7 +114,8 @@ TEST_F(TheRecord, IsPartialFromADamagedFolderUntilItIsRefilled) {
   spoil_sector();
   EXPECT_EQ(tell("amara", "chat --saved").exit_code, 1);
   start_amara();
-  ASSERT_TRUE(eventually([&] { return tell("amara", "chair show").exit_code == 0; }));
+  ASSERT_TRUE(
+      eventually([&] { return tell("amara", "chair show").out.find("admitted") != std::string::npos; }));
   expect_all("amara", 1, "damaged");
 
   link = amara->invitation();

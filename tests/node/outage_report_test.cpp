@@ -1,8 +1,9 @@
 // What a chair is told of an outage.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "node/gathering.h"
 #include "overview/overseer.h"
+#include "overview/report.h"
 
 namespace tidemesh::test {
 namespace {
@@ -39,6 +40,36 @@ TEST_F(OutageReports, CountTheTimeThatTheChairWasCutOff) {
   call.machines[0].side = 0;
   speak_for(10s);
   EXPECT_NEAR(static_cast<double>(timeline().unknown), 6 * 20, 6 * 3);
+}
+
+TEST_F(OutageReports, AreNotWholeIfSomeWentOnBeyondACut) {
+  for (const size_t node : {3, 4, 5}) call.machines[node].side = 1;
+  speak_for(20s);
+  for (const size_t node : {3, 4, 5}) call.machines[node].side = 0;
+  speak_for(20s);
+  EXPECT_FALSE(timeline().verdict().is_whole());
+  ASSERT_EQ(timeline().silences_that_count().size(), 3);
+  for (const overview::Timeline::Silence& each : timeline().silences_that_count())
+    EXPECT_NEAR(static_cast<double>(each.to - each.from), 22, 6);
+  EXPECT_THAT(overview::render_report(timeline()).value(), testing::HasSubstr("It is not whole"));
+}
+
+TEST_F(OutageReports, NorIfTheSpeakerWentOnThereToTheEnd) {
+  for (const size_t node : {1, 2}) call.machines[node].side = 1;
+  speak_for(30s);
+  EXPECT_EQ(timeline().silences_that_count().size(), 2);
+}
+
+TEST_F(OutageReports, AreWholeAfterAHitchAndIfLaptopsAreShutAfterTheCall) {
+  call.machines[4].side = 1;
+  speak_for(3s);
+  call.machines[4].side = 0;
+  speak_for(15s);
+  call[1].set_microphone(call.now, false);
+  call.run_for(20s);
+  call.machines[5].side = 1;
+  call.run_for(30s);
+  EXPECT_TRUE(timeline().verdict().is_whole()) << timeline().verdict().why;
 }
 
 TEST_F(OutageReports, KeepTheTitleThatTheCallHad) {

@@ -8,7 +8,7 @@ import { assertAccessible } from "./harness/accessibility";
 import { ADA, BEN, browserOf, button, enter, openTab } from "./harness/browser";
 import { open, order, press } from "./harness/chairing";
 import { guestLink, invitationOf, startMember } from "./harness/guests";
-import { startNode, stop, tidemesh } from "./harness/nodes";
+import { meetingAt, startNode, stop, tidemesh } from "./harness/nodes";
 import { eventually, PATIENCE_MS } from "./harness/patience";
 
 interface Shown {
@@ -41,7 +41,7 @@ void test("a guest on a phone", async (t) => {
 
   const reaches = (what: string, holds: (shown: Shown) => unknown): Promise<unknown> =>
     eventually(what, async () =>
-      holds(JSON.parse(await tidemesh(member.state, "chair", "show", "--json")) as Shown),
+      holds(JSON.parse(await meetingAt(member.state, "--json")) as Shown),
     );
   const knock = async (address: string, name: string): Promise<Page> => {
     const page = await openTab(browser);

@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { button, enter, launch, openTab } from "./harness/browser";
 import { open, press } from "./harness/chairing";
 import { guestLink, invitationOf, spoilNetwork, startMember } from "./harness/guests";
-import { stop, tidemesh } from "./harness/nodes";
+import { meetingAt, stop, tidemesh } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 
 void test("a guest's page", async (t) => {
@@ -75,7 +75,7 @@ void test("a guest's page", async (t) => {
       await page.getByText("That may not have been done").waitFor();
       await startMember(t, "Cy", "join", link);
       await eventually("the organiser has it", async () =>
-        (await tidemesh(organiser.state, "chair", "show", "--json").catch(() => "")).includes("Given once"),
+        (await meetingAt(organiser.state, "--json").catch(() => "")).includes("Given once"),
       );
     },
   );

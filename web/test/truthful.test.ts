@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ADA, BEN, browserOf, button, enter, launch, openTab, tileOf } from "./harness/browser";
 import { open, order } from "./harness/chairing";
-import { scratchFolder, startNode, startPair, stop, tidemesh } from "./harness/nodes";
+import { meetingAt, scratchFolder, startNode, startPair, stop, tidemesh } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { sees } from "./harness/senses";
 import { jsonMessage, Tap } from "./harness/tap";
@@ -15,7 +15,7 @@ test("a chair's clicks, and what others are told of them", async (t) => {
   const [ada, ben, stranger] = [await openTab(browser), await openTab(browser), await openTab(browser)];
   await Promise.all([enter(ada, host.page, ADA.name), enter(ben, guest.page, BEN.name)]);
   await tileOf(ada, BEN.name).waitFor();
-  const shown = async () => JSON.parse(await tidemesh(hostState, "chair", "show", "--json"));
+  const shown = async () => JSON.parse(await meetingAt(hostState, "--json"));
   const notices = ben.locator("#notices");
 
   await t.test("Let speak tells somebody who was not muted", async () => {
@@ -218,7 +218,7 @@ test("the header and Health", async (t) => {
     await health.getByText("Linked to").waitFor();
     // Until it has caught up, a node that wakes refuses a hand, and says so.
     await eventually("it has caught up", async () => {
-      return JSON.parse(await tidemesh(guestState, "chair", "show", "--json")).standing === "admitted";
+      return JSON.parse(await meetingAt(guestState, "--json")).standing === "admitted";
     });
   });
 

@@ -344,20 +344,30 @@ class ActionCommand {
   CLI::App& command_;
 };
 
+// A node that is kept out lists nobody else, and its answer is that it is kept out.
+Result<> show_meeting(const Path& socket, bool as_json) {
+  const Result<Json> verdict = ask_node(socket, confirm("people"));
+  if (!verdict) return tl::unexpected{verdict.error()};
+  Result<Following> following = follow_meeting(socket, has_people, (*verdict)["verdict"] != "partial");
+  if (!following) return tl::unexpected{following.error()};
+  Json& state = following->state;
+  // Only a chair is given it.
+  const Result<api::Overview> overview = following->client.ask<api::Overview>(api::GetOverview{});
+  if (overview) state["overview"] = Json::parse(overview->json);
+  fmt::print("{}", as_json ? state.dump() + "\n" : describe_meeting(state));
+  if (overview && !as_json) fmt::print("{}", describe_overview(state["overview"]));
+  if (is_kept_out(state)) return {};
+  if (!has_people(state))
+    return fail("{}, so that may be only a part; try again in a moment", meeting::Meeting::kStillCounting);
+  Json of_list = *verdict;
+  of_list.erase("alone");  // the list shows that
+  return conclude_by(of_list, "meeting");
+}
+
 void add_chair(const AddCommand& add, NodePaths paths) {
   const Path& socket = paths.socket;
   const auto as_json = std::make_shared<bool>();
-  const auto show = [as_json, &socket] {
-    return follow_meeting(socket, has_people).and_then([&](Following following) -> Result<> {
-      // Only a chair is given it.
-      const Result<api::Overview> overview = following.client.ask<api::Overview>(api::GetOverview{});
-      if (overview) following.state["overview"] = Json::parse(overview->json);
-      fmt::print("{}", *as_json ? following.state.dump() + "\n" : describe_meeting(following.state));
-      if (overview && !*as_json) fmt::print("{}", describe_overview(following.state["overview"]));
-      if (has_people(following.state)) return {};
-      return fail("{}, so that may be only a part; try again in a moment", meeting::Meeting::kStillCounting);
-    });
-  };
+  const auto show = [as_json, &socket] { return show_meeting(socket, *as_json); };
   CLI::App& chair = add(nullptr, "chair", "Show the meeting, or give a chair's order", show);
   add(&chair, "show", "Who is in, who waits, hands and the line for cameras", show)
       .add_flag("--json", *as_json, "As JSON");

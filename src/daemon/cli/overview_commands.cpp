@@ -7,10 +7,12 @@
 
 #include "client/client.h"
 #include "daemon/cli/overview_wording.h"
+#include "daemon/cli/verdicts.h"
 #include "daemon/cli/whole_number.h"
 #include "daemon/store/saved_calls.h"
 #include "daemon/store/state_folder.h"
 #include "overview/report.h"
+#include "session/verdict_json.h"
 
 namespace tidemesh {
 namespace {
@@ -40,30 +42,45 @@ Result<> check_capacity(const Path& socket, const Json& expected) {
   }
 }
 
+struct Report {
+  std::string html;
+  Json verdict;
+};
+
 // A running node has the seconds that it has yet to save.
-Result<std::string> report_of(NodePaths paths, const std::string& day) {
+Result<Report> report_of(NodePaths paths, const std::string& day) {
   const Result<Json> live = day.empty() ? ask_overview(paths.socket, {{"report", true}}) : Json::object();
-  if (live && !live->value("report", "").empty()) return (*live)["report"].get<std::string>();
+  if (live && !live->value("report", "").empty())
+    return Report{(*live)["report"], live->value("report_verdict", Json::object())};
   const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(paths.state);
   const Seed meeting = known.empty() ? Seed{} : known.front().invitation.secret;
-  const std::vector<overview::Timeline> calls =
-      read_saved_calls(paths.state, meeting, day, day.empty() ? 1 : SIZE_MAX);
+  const auto [calls, unreadable] = read_saved_calls(paths.state, meeting, day, day.empty() ? 1 : SIZE_MAX);
+  const std::string lost =
+      unreadable.empty()
+          ? ""
+          : fmt::format("{} cannot be read, and may be the call that you want", unreadable.front().string());
+  if (calls.empty() && !lost.empty()) return fail("{}", lost);
   if (calls.empty()) {
     return fail(
         "{} holds no call{} in its latest meeting; a node keeps only those in which its user was a chair",
         paths.state.string(), day.empty() ? "" : " of that day (write it as 2026-09-30)");
   }
-  return overview::render_report(
-      std::ranges::max(calls, {}, [](const overview::Timeline& call) { return call.all.people; }));
+  const overview::Timeline call =
+      std::ranges::max(calls, {}, [](const overview::Timeline& each) { return each.all.people; });
+  const meeting::Verdict verdict =
+      lost.empty() ? call.verdict() : meeting::Verdict{meeting::Verdict::Kind::partial, lost};
+  return overview::render_report(call).map([&](std::string html) {
+    return Report{std::move(html), verdict_to_json(verdict)};
+  });
 }
 
 Result<> write_report(NodePaths paths, const std::string& day, const Path& file) {
   std::error_code ignored;
   if (std::filesystem::is_regular_file(file, ignored))
     return fail("{} is there already; choose another name", file.string());
-  return report_of(paths, day).and_then([&](const std::string& html) -> Result<> {
+  return report_of(paths, day).and_then([&](const Report& report) -> Result<> {
     std::ofstream out{file, std::ios::binary};
-    if ((out << html).flush()) return {};
+    if ((out << report.html).flush()) return conclude_by(report.verdict, "call");
     out.close();
     if (std::filesystem::is_regular_file(file, ignored)) std::filesystem::remove(file, ignored);
     return fail("{} cannot be written", file.string());

@@ -17,6 +17,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timeline::Sample, at, people, guests, hear_ba
                                    slowest_region_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timeline::Episode, id, name, cause, from, to, speech_lost, video_lost,
                                    viewers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timeline::Silence, id, name, from, to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timeline::Sums, most_people, people, hear_badly, see_badly, playing,
                                    delay_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timeline, title, last_at, step, samples, episodes, episodes_left_out, all,
@@ -61,9 +62,12 @@ bool is_sound(const Timeline& call) {
   const auto is_episode = [&](const Timeline::Episode& each) {
     return static_cast<size_t>(each.cause) < overview::kTroubles && is_date(each.from) && is_date(each.to);
   };
+  const auto is_silence = [&](const Timeline::Silence& each) {
+    return each.from > 0 && each.from < each.to && each.to < kLastDate;
+  };
   return call.last_at < kLastDate && is_date(call.step) && !call.samples.empty() &&
          std::ranges::all_of(call.samples, is_date, &Timeline::Sample::at) &&
-         std::ranges::all_of(call.episodes, is_episode);
+         std::ranges::all_of(call.episodes, is_episode) && std::ranges::all_of(call.silences, is_silence);
 }
 
 std::optional<Timeline> read_call(const Path& file) {
@@ -71,11 +75,11 @@ std::optional<Timeline> read_call(const Path& file) {
     const nlohmann::json saved = nlohmann::json::parse(std::ifstream{file});
     Timeline call = saved;
     call.unknown = saved.value("unknown", uint64_t{0});
+    call.silences = saved.value("silences", call.silences);
     if (is_sound(call)) return call;
   } catch (const nlohmann::json::exception& error) {
     spdlog::debug("{}", error.what());
   }
-  spdlog::warn("{} cannot be read, so that call has no report", file.string());
   return std::nullopt;
 }
 
@@ -86,7 +90,14 @@ std::string name_for(const Path& folder, const std::string& ending) {
   return fmt::format("{:06}-{}", all.empty() ? 1 : number_of(all.front()) + 1, ending);
 }
 
-// Returns the time up to which the call is now on the disk, or zero.
+// It grows with each second that is noted.
+int64_t progress_of(const Timeline& call) {
+  int64_t progress = call.last_at;
+  for (const Timeline::Silence& each : call.silences_that_count()) progress += each.to - each.from;
+  return progress;
+}
+
+// Returns the progress that is now on the disk, or zero.
 int64_t write_call(const Path& path, const std::string& suffix, const Timeline& call) {
   Result<Folder> folder = Folder::make(path);
   const std::string name =
@@ -94,42 +105,45 @@ int64_t write_call(const Path& path, const std::string& suffix, const Timeline& 
                                  fmt::gmtime(static_cast<std::time_t>(call.samples.front().at)), suffix));
   nlohmann::json saved = call;
   if (call.unknown > 0) saved["unknown"] = call.unknown;
+  if (!call.silences.empty()) saved["silences"] = call.silences;
   const std::string text = saved.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  if (folder && folder->replace(name, text, "")) return call.last_at;
+  if (folder && folder->replace(name, text, "")) return progress_of(call);
   spdlog::warn("the call's report is not saved: {}", folder ? folder->why_not() : folder.error().message);
   return 0;
 }
 
 }  // namespace
 
-std::vector<Timeline> read_saved_calls(const Path& state, const Seed& meeting, const std::string& day,
-                                       size_t most) {
-  std::vector<Timeline> calls;
+CallsOnDisk read_saved_calls(const Path& state, const Seed& meeting, const std::string& day, size_t most) {
+  CallsOnDisk found;
   for (const Path& file : newest_first(state / kCallsFolder, suffix_of(meeting))) {
-    if (calls.size() == most) break;
+    if (found.calls.size() == most) break;
     std::optional<Timeline> call = read_call(file);
-    if (!call) continue;
+    if (!call) {
+      found.unreadable.push_back(file);
+      continue;
+    }
     const std::tm began = fmt::localtime(static_cast<std::time_t>(call->samples.front().at));
-    if (day.empty() || day == fmt::format("{:%Y-%m-%d}", began)) calls.push_back(std::move(*call));
+    if (day.empty() || day == fmt::format("{:%Y-%m-%d}", began)) found.calls.push_back(std::move(*call));
   }
-  return calls;
+  return found;
 }
 
 CallKeeper::CallKeeper(const Path& state, const Seed& meeting, Timeline& timeline)
     : folder_(state / kCallsFolder), suffix_(suffix_of(meeting)), timeline_(timeline) {
   if (const std::vector<Path> files = newest_first(folder_, suffix_); !files.empty())
     timeline = read_call(files.front()).value_or(Timeline{});
-  saved_until_ = timeline.last_at;
+  saved_until_ = progress_of(timeline);
 }
 
 CallKeeper::~CallKeeper() {
   if (saving_.valid()) saved_until_ = saving_.get();
-  if (saved_until_ != timeline_.last_at) write_call(folder_, suffix_, timeline_);
+  if (saved_until_ != progress_of(timeline_)) write_call(folder_, suffix_, timeline_);
 }
 
 void CallKeeper::tend(Instant now) {
   if (saving_.valid() && saving_.wait_for(0s) == std::future_status::ready) saved_until_ = saving_.get();
-  if (saving_.valid() || now < save_at_ || saved_until_ == timeline_.last_at) return;
+  if (saving_.valid() || now < save_at_ || saved_until_ == progress_of(timeline_)) return;
   save_at_ = now + kSaveEvery;
   saving_ = std::async(std::launch::async, write_call, folder_, suffix_, timeline_);
 }

@@ -8,10 +8,14 @@
 // What a chair's node has seen of each call, in `calls` in its state folder: one small file for each.
 namespace tidemesh {
 
-// The latest first. Needs no lock. A file that cannot be read is passed over, with a warning.
-// `day`, as 2026-09-30, takes only those that began then.
-std::vector<overview::Timeline> read_saved_calls(const std::filesystem::path& state, const Seed& meeting,
-                                                 const std::string& day, size_t most);
+struct CallsOnDisk {
+  std::vector<overview::Timeline> calls;          // the latest first
+  std::vector<std::filesystem::path> unreadable;  // each may be one that was asked for
+};
+
+// Needs no lock. `day`, as 2026-09-30, takes only those that began then.
+CallsOnDisk read_saved_calls(const std::filesystem::path& state, const Seed& meeting, const std::string& day,
+                             size_t most);
 
 // Saves the running node's timeline now and then, on another thread, and once more as it is destroyed.
 class CallKeeper {

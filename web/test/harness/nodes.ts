@@ -53,7 +53,16 @@ export async function tidemesh(state: string, ...command: string[]): Promise<str
   return (await execute(program("tidemesh"), [...command, "--state", state])).stdout;
 }
 
-/** The same for a command that prints the record, and must exit 3 for that reason. */
+/** What `chair show` prints, whether or not some node is silent. */
+export function meetingAt(state: string, ...flags: string[]): Promise<string> {
+  return tidemesh(state, "chair", "show", ...flags).catch((error: unknown) => {
+    const { code, stdout } = error as { code: number; stdout: string };
+    if (code !== 3) throw error;
+    return stdout;
+  });
+}
+
+/** Runs a command that prints the record, and must exit 3 for that reason. */
 export async function withinReach(why: RegExp, state: string, ...command: string[]): Promise<string> {
   const { code, stdout, stderr } = await execute(program("tidemesh"), [...command, "--state", state]).then(
     (output) => ({ ...output, code: 0 }),
