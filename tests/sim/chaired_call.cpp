@@ -11,14 +11,16 @@ void ChairedCall::at(Duration time, PeerIndex peer, Deed deed) {
   peers[peer].deeds.emplace(time, std::move(deed));
 }
 
-void ChairedCall::act(Duration time, PeerIndex peer, meeting::Action action, std::optional<PeerIndex> about) {
+void ChairedCall::act(Duration time, PeerIndex peer, meeting::Action action, std::optional<PeerIndex> about,
+                      Duration patience) {
   at(time, peer, [=, this](Node& node, Instant reading) mutable {
     if (about) action.who = peers[*about].id.to_string();
     const meeting::Log& log = node.meeting().log();
     const Result<meeting::EntryId> message = node.meeting().act(reading, action);
     // Its writer is told to try again in a moment, and does.
-    if (!message && action.verb == meeting::Action::Verb::say && !node.meeting().check_caught_up(reading))
-      return act(time + 100ms, peer, action);
+    if (!message && action.verb == meeting::Action::Verb::say && patience > 0s &&
+        !node.meeting().check_caught_up(reading))
+      return act(time + 100ms, peer, action, std::nullopt, patience - 100ms);
     if (!message) ++peers[peer].refused;
     if (message && *message != 0) peers[peer].written.push_back(*message);
     for (const Section section : {Section::orders, Section::signals}) {

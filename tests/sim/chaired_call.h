@@ -15,9 +15,10 @@ class ChairedCall {
   using Deed = std::function<void(Node& node, Instant reading)>;
   // Done in the peer's first turn from then on.
   void at(Duration time, PeerIndex peer, Deed deed);
-  // `about` is looked up when the time comes. An action that is refused is counted.
+  // `about` is looked up when the time comes. An action that is refused is counted. A message is tried again
+  // for `patience` while its node is catching up.
   void act(Duration time, PeerIndex peer, meeting::Action action,
-           std::optional<PeerIndex> about = std::nullopt);
+           std::optional<PeerIndex> about = std::nullopt, Duration patience = 3s);
   // From then on it goes on as if no new order had been given, as a node that was tampered with would.
   void deafen(Duration time, PeerIndex peer);
   void run();
