@@ -1,0 +1,17 @@
+# The list of people and the report passed a part for the whole
+
+**Found by** a review of which answers have a verdict.
+
+**How it showed.** During a cut `chair show` listed its own side with exit 0. The report of a call of which half went on beyond a cut gave its figures with no reservation, and one whose speaker stayed beyond it simply ended there. If the latest call's file was damaged, `chair report` wrote the call before, and exited 0.
+
+**Cause.** Neither went by `Meeting::verdict`. The report knew only of a cut from everybody.
+
+**Fix.** `Matter::people` is one more thing to ask that function. It is whole if the head count is sure and no run of this call is out of touch. A chair's node asks it every second, and the report keeps who was silent and when. A silence counts if it lasted 8 s and began during the call. The file says at its top that it is not whole, and the command exits 3, or 1 if a file that it needed cannot be read.
+
+**Tests.** `TheRecord.OfPeople*`, `OutageReports.AreNotWhole*`, `.NorIf*` and `.AreWhole*`, and `SavedCalls.*`.
+
+**What failed.** Going by suspicion alone missed the first 11 s of a cut among six nodes, and one of three nodes altogether. A lost link now counts too.
+
+**Cost and limits.** After a crash `chair show` exits 3 for the rest of that call, as `chat` does, and it waits 2 s while a silence is new. It sends no wave, since programs poll it. So in the fraction of a second before a cut shows on a link, it can lack somebody who has just come beyond it. A node that is kept out exits 0: its answer is that it is kept out.
+
+`file get NAME` still exits 0 if nodes are only silent, and names them. A file that was confirmed must be had after its sender's crash, and [exit 3 read as a lost file](whole-by-evidence.md).
