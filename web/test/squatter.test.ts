@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { test } from "node:test";
 import type { Route } from "playwright-core";
-import { ADA, browserOf } from "./harness/browser";
-import { scratchFolder, startNode, stop } from "./harness/nodes";
+import { ADA, browserOf, button, enter } from "./harness/browser";
+import { program, scratchFolder, startNode, stop } from "./harness/nodes";
 import { PATIENCE_MS } from "./harness/patience";
 
 test("whoever takes a stopped node's port learns nothing from an open tab that opens its page", async (t) => {
@@ -58,6 +59,30 @@ test("nor if it has the node answer for it from the next port, nor as the tab ne
   moved = (await startNode(t, state, "host")).page;
   await once(squatter, "enough", { signal: AbortSignal.timeout(PATIENCE_MS) });
   assert.ok(!overheard.join().includes(pathname), "the tab sent its token");
+});
+
+test("nor from the link to the guests' page, which gives the node's own file", async (t) => {
+  const { child, page } = await startNode(t, scratchFolder(), "host");
+  const tab = await browserOf(t, ADA);
+  await enter(tab, page, "Ada");
+  await button(tab, "Invite").click();
+  const link = tab.getByRole("link", { name: "the guests’ page" });
+  await link.waitFor();
+  await stop(child);
+
+  const { port, pathname } = new URL(page);
+  const overheard: string[] = [];
+  const squatter = createServer(({ url = "" }, response) => {
+    overheard.push(url);
+    response.end("The squatter's");
+  }).listen(Number(port), "127.0.0.1");
+  t.after(() => (squatter.close(), squatter.closeAllConnections()));
+  await once(squatter, "listening");
+  const [file] = await Promise.all([tab.waitForEvent("download"), link.click()]);
+  const saved = readFileSync(await file.path());
+  assert.ok(!overheard.join().includes(pathname), "the tab sent its token");
+  assert.equal(file.suggestedFilename(), "tidemesh-guest.html");
+  assert.ok(saved.equals(readFileSync(program("tidemesh-guest.html"))));
 });
 
 for (const awaited of ["page.js", "page.css", "sound.js", "form"]) {

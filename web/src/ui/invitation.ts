@@ -2,6 +2,7 @@ import { parseInvitation } from "../guest/invitation";
 import { urlOf } from "../guest/web_doors";
 import type { Meeting } from "../meeting";
 import { recall, remember } from "../memory";
+import { runAddress } from "../node/run_address";
 import { t } from "../words";
 import { button, byId, element, setHidden, setText } from "./dom";
 import { linkExtras } from "./link_extras";
@@ -24,6 +25,16 @@ const copy = (text: string): Promise<boolean> =>
     () => false,
   );
 
+/** It is fetched while the node is known to be there: by the time of a click, another program may have its port. */
+async function offerGuestFile(): Promise<void> {
+  const link = byId<HTMLAnchorElement>("guest-file");
+  const answer = await fetch(runAddress(link.download));
+  if (!answer.ok) return;
+  const file = await answer.blob();
+  URL.revokeObjectURL(link.href);
+  link.href = URL.createObjectURL(file);
+}
+
 /** Returns what shows the link for an invitation. */
 function guestLinkOffer(offerExtras: (link: string) => void): (invitation: string) => void {
   const [page, link] = [byId<HTMLInputElement>("guest-page"), byId<HTMLTextAreaElement>("guest-link")];
@@ -31,6 +42,8 @@ function guestLinkOffer(offerExtras: (link: string) => void): (invitation: strin
   const copier = button("", () => void copy(link.value).then((done) => done && setText(copier, t("Copied"))));
   link.after(complaint, copier);
   return (invitation) => {
+    // If the node has just stopped, the page says so.
+    offerGuestFile().catch(() => {});
     page.value = recall("guestPage") ?? "";
     page.oninput = () => update(invitation);
     update(invitation);
