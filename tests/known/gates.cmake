@@ -4,6 +4,3 @@ known_cpp_bug(host-missed-a-removal node AHostThatMissedARemoval PassesOnNothing
 known_cpp_bug(removed-host node AHostThatMissedARemoval OfItselfTakesInNoGuest)
 known_cpp_bug(backdated-caption meeting OpenGates AFormerCaptionerAddsNoLineByDatingItBack)
 known_cpp_bug(lying-probe-peers chaos StandingQueues NorIsTheWordOfSeveralLiars)
-known_bug(drafted-admission always "signed an admission for centuries" web/run test/drafted_admission.test.ts)
-set_tests_properties(known.drafted-admission PROPERTIES FIXTURES_REQUIRED npm)
-known_cpp_bug(user-of-a-bridge node ANodeWithCallers ShowsItsUserInTheWaitingRoom)

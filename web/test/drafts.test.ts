@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { reviewDrafts } from "../src/guest/drafts";
-import { fromHex } from "../src/node/bytes";
+import { fromHex, toHex, write } from "../src/node/bytes";
 import type { Action } from "../src/node/model";
 
 const [NOBODY, CHAIR, ADA, BEN, TICKET] = ["0", "1", "a", "b", "c"].map((digit) => digit.repeat(64)) as [
@@ -49,6 +49,15 @@ void test("another order is not, nor one about somebody else, nor a further one"
     [{ do: "close_vote", question: "0000000000000001" }, "2300000a02000000000000000100"],
   ];
   for (const [action, ...bodies] of cases) assert.throws(() => review(action, ...bodies), /another order/);
+});
+
+void test("an admission lasts no longer than asked, but for a clock that is up to a year slow", () => {
+  const endingIn = (days: number): string =>
+    `03${ADA}0141${toHex(write.varint(Date.now() + days * 24 * 3600_000))}`;
+  for (const action of [{ do: "admit", who: ADA }, { do: "admit", all: true }] satisfies Action[]) {
+    for (const days of [30, 395]) assert.deepEqual(review(action, endingIn(days)), [true]);
+    for (const days of [397, 500 * 365]) assert.throws(() => review(action, endingIn(days)), /too long/);
+  }
 });
 
 void test("Admit all is for those who were shown, under those names, and as many as were only counted", () => {

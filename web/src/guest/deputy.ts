@@ -5,7 +5,7 @@ import { concat, fromHex, toHex, utf8, write } from "../node/bytes";
 import type { Action } from "../node/model";
 import { type Label } from "../words";
 import { Refusal, Silence } from "./chair_channel";
-import { type AtTheDoor, reviewDrafts } from "./drafts";
+import { type AtTheDoor, reviewDrafts, TooLong } from "./drafts";
 import { type Invitation, withTicket } from "./invitation";
 import { type Bytes, deriveKey, Identity } from "./keys";
 import type { Line } from "./line";
@@ -22,6 +22,8 @@ const UNSIGNED = new Uint8Array(64);
 const REASONS = {
   silence: "the computer that brings you the meeting did not answer; look whether it was done, and try again",
   otherOrder: "the computer that brings you the meeting drew up another order than yours, so none was given",
+  tooLong:
+    "the computer that brings you the meeting drew up an admission for over a year, so none was given; look at your computer’s date",
 } satisfies Record<string, Label>;
 
 /** In words for the user. */
@@ -30,7 +32,9 @@ export const reasonOf = (failure: unknown): string =>
     ? failure.message
     : failure instanceof Silence
       ? REASONS.silence
-      : REASONS.otherOrder;
+      : failure instanceof TooLong
+        ? REASONS.tooLong
+        : REASONS.otherOrder;
 
 /** In hex, and as many together as a host takes. */
 function bundled(entries: Bytes[]): string[] {

@@ -13,6 +13,10 @@ const CAPTIONER = 60;
 const DOORS = ["open", "waiting_room", "locked"];
 const CAMERA_PLACES = ["line", "presenter", "barred"];
 const EVERYBODY = "0".repeat(64);
+// An admission lasts 30 days. Like a node, the page allows for its own clock being up to a year slow.
+const LONGEST_ADMISSION_MS = (30 + 366) * 24 * 3600_000;
+
+export class TooLong extends Error {}
 
 /** Those who wait, as the page showed them. Of a crowd it lists only some, and counts the rest. */
 export type AtTheDoor = Pick<MeetingState, "waiting" | "counts">;
@@ -39,7 +43,7 @@ export function reviewDrafts(drafts: Uint8Array[], wish: Wish): boolean[] {
     const { action } = wish;
     // More may have come to the door since its user looked.
     if (action.do === "admit" && !("who" in action) && kind === CERTIFICATE) {
-      const [who, given] = [from.id(), from.text(from.varint())];
+      const { who, given } = readCertificate(from);
       if (!waiting.some(({ id }) => id === who)) return unlisted-- > 0;
       return waiting.some(
         ({ id, name, doubt }) => id === who && name === given && ("all" in action || !!doubt),
@@ -48,6 +52,12 @@ export function reviewDrafts(drafts: Uint8Array[], wish: Wish): boolean[] {
     if (place === 0 ? leads(kind, from, wish) : follows(kind, from, action)) return true;
     throw new Error("that is another order");
   });
+}
+
+function readCertificate(from: Reader): { who: PeerId; given: string } {
+  const [who, given, until] = [from.id(), from.text(from.varint()), from.varint()];
+  if (!(until <= Date.now() + LONGEST_ADMISSION_MS)) throw new TooLong("that admission is too long");
+  return { who, given };
 }
 
 function leads(kind: number, from: Reader, { action, ticket }: Wish): boolean {
@@ -78,8 +88,11 @@ function leads(kind: number, from: Reader, { action, ticket }: Wish): boolean {
       return isAbout(CAMERA) && CAMERA_PLACES[from.u8()] === action.place;
     case "places":
       return kind === PLACES && from.varint() === action.count;
-    case "admit":
-      return isAbout(CERTIFICATE) && (!("name" in action && action.name) || says(action.name));
+    case "admit": {
+      if (kind !== CERTIFICATE || !("who" in action)) return false;
+      const { who, given } = readCertificate(from);
+      return who === action.who && (!("name" in action && action.name) || given === action.name);
+    }
     case "remove":
       return isAbout(REMOVAL);
     case "door":

@@ -118,6 +118,8 @@ export const refusals = {
     "el equipo que le trae la reunión no respondió; compruebe si se hizo y vuelva a intentarlo",
   "the computer that brings you the meeting drew up another order than yours, so none was given":
     "el equipo que le trae la reunión redactó una orden distinta de la suya, así que no se dio ninguna",
+  "the computer that brings you the meeting drew up an admission for over a year, so none was given; look at your computer’s date":
+    "el equipo que le trae la reunión redactó una admisión de más de un año, así que no se dio ninguna; revise la fecha de su equipo",
   "{what}: {why}; the node keeps trying while it runs":
     "{what}: {why}; el nodo seguirá intentándolo mientras esté en marcha",
   "the disk is nearly full, or failing": "el disco está casi lleno o está fallando",
