@@ -90,11 +90,10 @@ std::multimap<PeerId, Date> Meeting::records_since(Date date) const {
   }
   // Anybody can sign a caption, and so could widen the spans.
   for (const CaptionBook::Row* row : history_.captions().arrivals()) {
-    const Entry* order = std::max(row->stamp, history_.captions().written(*row).date) >= date
-                             ? log_.orders().find(row->order)
-                             : nullptr;
+    const When when = history_.captions().written(*row);
+    const Entry* order = std::max(when.written, when.date) >= date ? log_.orders().find(row->order) : nullptr;
     const auto* named = order != nullptr ? order->as<Captioner>() : nullptr;
-    if (named != nullptr && named->who == row->author) records.emplace(kEverybody, row->stamp);
+    if (named != nullptr && named->who == row->author) records.emplace(kEverybody, when.written);
   }
   return records;
 }

@@ -1,7 +1,6 @@
 # What a node cannot tell from the bytes that it receives.
 known_cpp_bug(slow-clock-and-liar meeting ExpiredCertificate NorIfItsHolderLiesAndNobodyElseIsThere)
 known_cpp_bug(outvoted-date meeting GoodCertificate NorByMostOfTheRegulars)
-known_cpp_bug(caption-after-its-term meeting TheCaptions AreMarkedIfSignedAsOfTheirTermButTimedAfterIt)
 
 # Visits that are longer than they were.
 known_bug(named-attends-early always "he attends before Join" web/run test/named_attends.test.ts)

@@ -116,7 +116,7 @@ TEST_F(TheCaptions, CountOnlyFromWhomAChairHasNamed) {
   EXPECT_FALSE(captioning(cy.log()));
 }
 
-TEST_F(TheCaptions, DISABLED_AreMarkedIfSignedAsOfTheirTermButTimedAfterIt) {
+TEST_F(TheCaptions, AreMarkedIfSignedAsOfTheirTermButTimedAfterIt) {
   const EntryId term = captioning(cy.log()).value().order;
   const uint64_t line = write(bo, {"Stay"}).value();
   order(ada, {Verb::captioner});

@@ -117,6 +117,12 @@ const CaptionBook::Row* CaptionBook::repeated_by(const CaptionTerms& terms, cons
   return is_same ? earlier : nullptr;
 }
 
+When CaptionBook::written(const Row& row) const {
+  const When signed_at = dates_.of(row.id, row.author, row.stamp);
+  const Date lead = row.time - std::min(row.time, row.stamp);
+  return {signed_at.written + lead, signed_at.date + lead};
+}
+
 Date CaptionBook::time_of(const Row& row) const {
   const Row& first = first_version(row);
   const auto [stamp, date] = written(first);

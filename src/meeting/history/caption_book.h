@@ -41,7 +41,8 @@ class CaptionBook {
   bool follows_gap(const CaptionTerms& terms, const Row& row) const {
     return row.after != 0 && find(terms, row.order, row.after) == nullptr;
   }
-  When written(const Row& row) const { return dates_.of(row.id, row.author, row.stamp); }
+  // Never before it began to be said.
+  When written(const Row& row) const;
   // When it began to be said. No later version changes that.
   Date time_of(const Row& row) const;
   // The last of that author's lines under that order with a lower number, or null.
