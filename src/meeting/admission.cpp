@@ -76,6 +76,17 @@ Admission admission_of(const Log& log, const PeerId& id, Date today) {
   return judge(log, id, today, nullptr);
 }
 
+Admission admission_at_door(const Log& log, const Member& member, Date today) {
+  const Admission own = admission_of(log, member.id, today);
+  const bool is_users_matter = member.relays_only && own.standing == Standing::admitted &&
+                               door_mode(log) != DoorMode::open && !is_exempt(log, member.id, today);
+  return is_users_matter ? Admission{standing_at_door(log)} : own;
+}
+
+Standing standing_at_door(const Log& log) {
+  return door_mode(log) == DoorMode::locked ? Standing::locked_out : Standing::waiting;
+}
+
 bool is_exempt(const Log& log, const PeerId& id, Date today) {
   return log.is_chair(id) || certificate_of(log, id, today) || proof_of_overtime(log, id, today);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "meeting/clearance.h"
+#include "mesh/peer.h"
 
 // Who is in the meeting, as a function of the log.
 namespace tidemesh::meeting {
@@ -15,6 +16,10 @@ struct Admission {
   std::optional<PeerId> let_in_by{};  // if it is in by a late badge
 };
 Admission admission_of(const Log& log, const PeerId& id, Date today);
+// Of one of Roster::outside(). The key of a node that stays for its callers is in, where its user is not.
+Admission admission_at_door(const Log& log, const Member& member, Date today);
+// Of somebody whom a closed door keeps out.
+Standing standing_at_door(const Log& log);
 inline Standing standing_of(const Log& log, const PeerId& id, Date today) {
   return admission_of(log, id, today).standing;
 }

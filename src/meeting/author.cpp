@@ -73,11 +73,14 @@ void Author::restate(Moment at, bool admitted) {
     std::ignore = write_hand(at, true);
   for (size_t place = 0; place < Signal::kKinds; ++place) {
     const auto kind = static_cast<Signal::Kind>(place);
-    const bool on = signals_[place];
-    if (kind != Signal::Kind::hand && on != (signal_of(log_, self, kind) != nullptr) &&
-        own_news_.take(at.now))
-      write(at, Signal{kind, self.run, on});
+    if (kind != Signal::Kind::hand) restate(at, kind);
   }
+}
+
+void Author::restate(Moment at, Signal::Kind kind) {
+  const bool on = signals_[static_cast<size_t>(kind)];
+  if (on != (signal_of(log_, mesh_.self(), kind) != nullptr) && own_news_.take(at.now))
+    write(at, Signal{kind, mesh_.self().run, on});
 }
 
 void Author::host(Moment at, const Hosting& guest) {

@@ -35,6 +35,8 @@ class Author {
   void set_signal(Signal::Kind kind, bool on) { signals_[static_cast<size_t>(kind)] = on; }
   // Writes whatever the log does not yet say of this run. Its signals wait until it is `admitted`.
   void restate(Moment at, bool admitted);
+  // The same for one signal alone.
+  void restate(Moment at, Signal::Kind kind);
   void host(Moment at, const Hosting& guest);
 
   void take_ticket(const Seed& ticket);

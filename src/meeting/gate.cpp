@@ -23,9 +23,9 @@ bool allows(const Footing& footing, Deed deed) {
     case Deed::share_history:
       return is_in && is_current;
     case Deed::take_part:
-      return is_in && !footing.user_is_out;
+      return is_in && footing.user == Standing::admitted;
     case Deed::watch:
-      return !footing.user_is_out;
+      return footing.user == Standing::admitted;
     // Leaving waits only for the orders that there were when it began.
     case Deed::order:
       return !footing.is_leaving && is_in;
@@ -44,7 +44,8 @@ Result<> check(const Footing& footing, Deed deed) {
   if (footing.is_leaving && deed >= Deed::order && deed <= Deed::admit_host)
     return fail("this node is leaving the meeting; join again to give that order");
   if (footing.shown() != Standing::admitted) return check_standing(footing.shown());
-  return check_standing(deed == Deed::take_part ? Standing::locked_out : Standing::catching_up);
+  const bool is_users = deed == Deed::take_part || deed == Deed::watch;
+  return check_standing(is_users ? footing.user : Standing::catching_up);
 }
 
 Result<> check_standing(Standing standing) {

@@ -16,7 +16,7 @@ enum class Deed : uint8_t {
   share_history,
   sign,       // or take a guest's word, for the record or the floor
   take_part,  // the same for its own user
-  watch,      // by its own user
+  watch,      // the call or its record, by its own user
   order,
   end_wait,    // by an order against those who hold it up
   admit_host,  // by the order of a guest who chairs
@@ -38,8 +38,10 @@ struct Footing {
   bool is_cut_off = false;
   bool is_held_up = false;  // for long, by members who claim more
   bool is_leaving = false;
-  bool has_lapsed = false;   // it is a relay whose admission has run out
-  bool user_is_out = false;  // the door has closed since they left, and the node stayed for its callers
+  bool has_lapsed = false;  // it is a relay whose admission has run out
+  // Its user is out by themselves if the door has closed since they left, and the node stayed for its
+  // callers.
+  Standing user = Standing::admitted;
 
   // As its user and its guests are told.
   Standing shown() const;

@@ -18,7 +18,7 @@ Footing Meeting::footing(Instant now) const {
                   .is_cut_off = freshness.is_cut_off(),
                   .is_held_up = catch_up_.is_held_up(now) || catch_up_.is_stuck(now),
                   .is_leaving = replicator_.parting().has_begun(),
-                  .user_is_out = user_is_out_};
+                  .user = user_is_out_ ? standing_at_door(log_) : Standing::admitted};
   if (is_admitted()) return footing;
   const PeerId& self = mesh_.self().id;
   footing.may_be_in =
@@ -41,7 +41,7 @@ bool Meeting::has_door_closed_on_user() const {
 Standing Meeting::shown_to(Instant now, const Member* guest) const {
   const Footing own = footing(now);
   if (own.shown() == Standing::catching_up) return Standing::catching_up;
-  if (guest == nullptr) return own.user_is_out ? Standing::locked_out : own.standing;
+  if (guest == nullptr) return std::max(own.user, own.standing);
   // They wait with their host, but for one who can admit it.
   const bool must_wait = own.has_lapsed && !log_.is_chair(guest->id);
   return std::max(standing(guest->id), must_wait ? Standing::waiting : Standing::admitted);

@@ -132,6 +132,10 @@ Present Roster::outside() const {
     if (!mesh_.member(peer).relays_only) people.push_back(&mesh_.member(peer));
   }
   for (const Member& guest : known_.outside) people.push_back(&guest);
+  for (const Entry* knock : log_.raised(Signal::Kind::knocking) | std::views::values) {
+    const Member* node = mesh_.participant(knock->as<Signal>()->run);
+    if (node && node->id == knock->author && node->relays_only) people.push_back(node);
+  }
   return people;
 }
 

@@ -55,7 +55,7 @@ class Roster {
   Present on_the_mesh() const;
   Present everybody() const;
   Present relays() const;
-  // Those who have joined and are not admitted.
+  // Those who ask to join and are not admitted.
   Present outside() const;
 
  private:

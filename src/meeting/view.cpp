@@ -39,7 +39,7 @@ Crowd crowd_of(const Log& log, const Roster& roster, const Present& present, Dat
 std::vector<Person> those_who_wait(const Log& log, const Present& outside, Date today) {
   std::vector<Person> waiting;
   for (const Member* member : outside) {
-    if (const Admission admission = admission_of(log, member->id, today);
+    if (const Admission admission = admission_at_door(log, *member, today);
         admission.standing == Standing::waiting)
       waiting.push_back({.id = member->id, .name = member->name, .doubt = admission.doubt});
   }

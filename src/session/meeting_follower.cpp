@@ -95,7 +95,7 @@ std::vector<api::Notice> MeetingFollower::poll(Instant now, const meeting::Meeti
   again_at_ = now + kSpacing;
   version_ = meeting.version();
   const bool is_inside = meeting.is_inside(now, guest);
-  const bool gets_chat = !guest || is_inside;
+  const bool gets_chat = guest ? is_inside : meeting.may(meeting::Deed::watch);
   if (gets_chat) chat_.follow(meeting, (guest ? *guest : meeting.self()).id);
 
   std::vector<api::Notice> notices;
@@ -104,7 +104,7 @@ std::vector<api::Notice> MeetingFollower::poll(Instant now, const meeting::Meeti
     const bool is_outlined = outline_ && is_inside;
     Outline::Own own = is_outlined ? own_part(now, meeting, guest) : Outline::Own{meeting.view(now, guest)};
     if (!is_outlined) sought_ = {.at = now, .is_stale = false};
-    own.view.chat_complete &= !guest || !chat_.has_more();
+    own.view.chat_complete &= guest ? !chat_.has_more() : gets_chat;
     own.view.chat_trimmed = chat_.is_trimmed();
     state_at_ = now + std::max(kSpacing, std::ssize(own.view.people) * kRestPerPerson);
     const bool has_new_outline = outline_ && std::exchange(edition_, outline_->state_edition()) != edition_;

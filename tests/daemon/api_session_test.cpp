@@ -110,6 +110,48 @@ TEST(ABridge, KeepsNoUserInTheMeetingAndStillHearsOnceThatOneIsLockedOut) {
   EXPECT_THAT(bridge.read_frame_numbers(), ElementsAre(2));
 }
 
+TEST(ABridge, GivesAUserWhoIsLockedOutNoneOfTheRecordUntilTheyAreLetIn) {
+  using Verb = meeting::Action::Verb;
+  test::Gathering all{2};
+  Hub hub{all[1], {.now = [&] { return all.now; }, .on_request = [] {}, .leave = [] {}}};
+  Application page{hub}, bridge{hub};
+  page.send(api::Act{R"({"do":"join"})"});
+  bridge.send(api::FollowRemovals{});
+  bridge.send(Watch{{all[1].id()}});
+  page.send(api::Act{R"({"do":"leave"})"});
+  const auto act = [&](const meeting::Action& action) {
+    ASSERT_TRUE(all[0].meeting().act(all.now, action));
+    all.run_for(3s);
+  };
+  all.run_for(2s);
+  act({.verb = Verb::door, .door = meeting::DoorMode::locked});
+  act({.verb = Verb::say, .text = "In confidence"});
+
+  page.read();
+  for (const api::Request& request : std::initializer_list<api::Request>{
+           api::GetAttendance{}, api::GetAttendancePart{}, api::Act{R"({"do":"votes"})"},
+           api::Act{R"({"do":"confirm","what":"chat"})"}}) {
+    page.send(request);
+    EXPECT_THAT(page.read_only<api::Refused>(), ElementsAre(RefusedFor("locked"))) << request.index();
+  }
+  page.send(api::GetMembers{});
+  EXPECT_THAT(page.read_only<api::Members>().at(0).all, testing::SizeIs(1));
+  page.send(api::GetFile{.file = FileId{.size = 10}.to_string()});
+  page.session.flush();
+  EXPECT_THAT(page.read_only<api::Transfer>().at(0).text, HasSubstr("locked"));
+
+  page.send(api::FollowMeeting{});
+  const auto chat = [&] {
+    std::string told;
+    for (int turn = 0; turn < 3; ++turn, all.run_for(200ms)) page.session.flush();
+    for (const api::Chat& each : page.read_only<api::Chat>()) told += each.json;
+    return told;
+  };
+  EXPECT_EQ(chat(), "");
+  act({.verb = Verb::admit, .who = all[1].id().to_string(), .text = "Ben"});
+  EXPECT_THAT(chat(), HasSubstr("In confidence"));
+}
+
 TEST_F(SessionTest, OnlyAClientThatCanShowThumbnailsGetsThem) {
   Application page{hub}, recorder{hub};
   page.send(Watch{.cameras = {kAda}, .takes_thumbnails = true, .small = {kAda}});

@@ -103,13 +103,32 @@ TEST_F(ANodeWithCallers, LetsItsUserBackOnceTheDoorIsOpen) {
   EXPECT_TRUE(host().act(now, {.verb = Verb::say, .text = "I am back"}));
 }
 
-// It is open: see journal/bug-lock-puts-out-callers.md.
-TEST_F(ANodeWithCallers, DISABLED_ShowsItsUserInTheWaitingRoom) {
+TEST_F(ANodeWithCallers, ShowsItsUserInTheWaitingRoom) {
   give({.verb = Verb::door, .door = DoorMode::open});
   give({.verb = Verb::door, .door = DoorMode::waiting_room});
   host().set_joined(now, true);
   run_for(2s);
   EXPECT_EQ(chair().meeting().view(now).waiting.size(), 1);
+  EXPECT_EQ(host().view(now).standing, Standing::waiting);
+  count();
+  EXPECT_EQ(guests[0].frames[Track::speech], 25);
+
+  give({.verb = Verb::admit, .all = true});
+  EXPECT_TRUE(chair().meeting().view(now).waiting.empty());
+  EXPECT_NE(chair().meeting().roster().find(nodes[3]->id()), nullptr);
+  EXPECT_TRUE(host().act(now, {.verb = Verb::say, .text = "I am back"}));
+}
+
+TEST_F(ANodeWithCallers, ShowsItsUserThereOnlyWhileTheyAskToJoin) {
+  const auto waiting_after = [&](bool joined) {
+    host().set_joined(now, joined);
+    run_for(2s);
+    return chair().meeting().view(now).waiting.size();
+  };
+  EXPECT_EQ(waiting_after(true), 0) << "the door is locked";
+  give({.verb = Verb::door, .door = DoorMode::waiting_room});
+  EXPECT_EQ(waiting_after(true), 1);
+  EXPECT_EQ(waiting_after(false), 0);
 }
 
 // The relay was admitted for a day, and comes a week later. Nobody else has a node.

@@ -213,6 +213,7 @@ Result<> ApiSession::handle(const api::SetName& request) {
 
 Result<> ApiSession::handle(api::GetMembers) {
   const meeting::Roster& roster = hub_.node().meeting().roster();
+  if (!hub_.check_may_read()) return reply(api::Members{hub_.node().members({})});
   return reply(api::Members{
       hub_.node().members(browsing_ && roster.is_large() ? roster.senders() : roster.everybody())});
 }
@@ -296,6 +297,7 @@ Result<> ApiSession::handle(const api::Browse& request) {
 }
 
 Result<> ApiSession::handle(api::GetAttendance) {
+  if (const Result<> allowed = hub_.check_may_read(); !allowed) return allowed;
   std::string csv = attendance_to_csv(hub_.node().meeting().attendance());
   if (csv.size() >= api::kMaxNoticeBytes)
     return fail(
@@ -304,6 +306,7 @@ Result<> ApiSession::handle(api::GetAttendance) {
 }
 
 Result<> ApiSession::handle(api::GetAttendancePart) {
+  if (const Result<> allowed = hub_.check_may_read(); !allowed) return allowed;
   const bool begins = !attendance_;
   if (begins)
     std::tie(attendance_, attendees_given_) = std::pair{hub_.node().meeting().attendance(), size_t{0}};
@@ -418,6 +421,7 @@ Result<> ApiSession::handle(const api::EndTransfer& request) {
 }
 
 void ApiSession::go_on_with_files() {
+  if (const Result<> allowed = hub_.check_may_read(); !allowed) files_.fail_all(allowed.error());
   for (const api::Transfer& news : files_.poll_news(hub_.host().now())) reply(news);
   if (files_.can_grant() && !files_.awaits_data()) reply(files_.grant(kFileBytesAtOnce));
   if (!files_.has_data() || output_.size() >= kFileBytesAtOnce) return;

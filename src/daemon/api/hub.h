@@ -61,6 +61,9 @@ class Hub {
   bool has_published(Track track) const { return next_echo_[static_cast<size_t>(track)] > 0; }
   void set_cap(std::optional<Rate> cap);
   Result<> check_caught_up();
+  // The call and its record are not for a user whom the door keeps out, though the node has them for its
+  // callers.
+  Result<> check_may_read() const;
   void merge_watches();
   ActionReply act(ApiSession& session, const meeting::Action& action);
   ActionReply act(ApiSession& session, const FlagRequest& request);

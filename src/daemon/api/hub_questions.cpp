@@ -38,10 +38,13 @@ Outcome votes_with(const Verdict& verdict, const meeting::Meeting& meeting, cons
 
 }  // namespace
 
+Result<> Hub::check_may_read() const { return node_.meeting().check(host_.now(), meeting::Deed::watch); }
+
 ActionReply Hub::act(ApiSession& /*session*/, const VotesRequest& request) {
   host_.read_date();
   return ActionReply::once_known(
       [this, request, asked_at = host_.now()](Instant now) -> std::optional<Outcome> {
+        if (const Result<> allowed = check_may_read(); !allowed) return tl::unexpected{allowed.error()};
         const std::optional<Verdict> verdict = node_.meeting().verdict(Matter::votes, asked_at, now);
         if (!verdict) return std::nullopt;
         Outcome json = votes_with(*verdict, node_.meeting(), request);
@@ -55,6 +58,7 @@ ActionReply Hub::act(ApiSession& session, ConfirmRequest request) {
   host_.read_date();
   const Instant asked_at = host_.now();
   return ActionReply::once_known([this, &session, request, asked_at](Instant now) -> std::optional<Outcome> {
+    if (const Result<> allowed = check_may_read(); !allowed) return tl::unexpected{allowed.error()};
     const meeting::Meeting& meeting = node_.meeting();
     std::optional<Verdict> verdict = meeting.verdict(request.matter, asked_at, now);
     // Only reading it shows whether the disk still has it.
