@@ -4,7 +4,6 @@
 
 #include "base/algorithms.h"
 #include "daemon/store/meeting_keeper.h"
-#include "daemon/store/store.h"
 #include "meeting/entry.h"
 #include "platform/udp_socket.h"
 
@@ -113,10 +112,7 @@ Result<ChosenMeeting> find_or_found(const NodeOptions& options, StateFolder& fol
 
 Result<ChosenMeeting> choose_meeting(const NodeOptions& options, StateFolder& folder) {
   Result<ChosenMeeting> chosen = find_or_found(options, folder);
-  if (chosen) {
-    folder.identity();  // which makes its file
-    chosen->config.home = Folder::look_at(store_of(folder.path())).mark_of("identity");
-  }
+  if (chosen) chosen->config.home = folder.find_home(chosen->invitation, chosen->config.saved);
   if (chosen && options.https) {
     // After those of the link: a browser keeps its guest's key for each site, so the first should stay first.
     Invitation own{.secret = chosen->invitation.secret, .web_doors = {*options.https}};

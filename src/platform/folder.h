@@ -35,6 +35,8 @@ class Folder {
   void sync(const std::string& name) const;
   // For a file that is never changed: a number that a copy of it would not have. Zero if it is unknown.
   uint64_t mark_of(const std::string& name) const;
+  // For a file that is only appended to: another has been put in its place, with the time of writing kept.
+  bool was_put_back(const std::string& name) const;
   bool rename(const std::string& name, const std::string& to);
   void remove(const std::string& name);
   const std::string& why_not() const { return why_not_; }

@@ -2,6 +2,3 @@ known_cpp_bug(both-missed-a-call meeting OpenVerdicts TwoWhoHaveMissedASecondCal
 known_cpp_bug(last-to-leave meeting OpenVerdicts TheLastToLeaveIsNotAwaitedOnTheNextDay)
 known_cpp_bug(written-off meeting OpenVerdicts NoChatIsWholeWithoutWhatASilentNodeTook)
 known_cpp_bug(disk-snapshot meeting OpenVerdicts ASnapshotOfADiskSealsNoRun)
-foreach(story without-history restored-in-place)
-  known_bug(backup-${story} always "lacks a message, and exits 0" python3 -B tests/known/backups.py ${story})
-endforeach()

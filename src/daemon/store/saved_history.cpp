@@ -40,6 +40,9 @@ Result<> check_for_loss(const std::filesystem::path& folder, const Invitation& m
     meeting::Soundness soundness{archive};
     soundness.restore(StateFolder::read_log(folder, meeting), meeting::Log{meeting.secret}.key(), false,
                       false);
+    if (soundness.had_only_a_log())
+      return fail("{} is missing or empty, though the node has been in that meeting",
+                  StateFolder::history_path(folder, meeting).string());
     if (!soundness.has_loss()) return {};
     return fail("some of {} is damaged; start the node beside a member who was there throughout",
                 folder.string());

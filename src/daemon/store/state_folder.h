@@ -97,6 +97,8 @@ class StateFolder {
   // Fails if the history's file is short, or an old log has lost some that is yet to be moved there. Damage
   // within that file is found as it is loaded. Needs no lock.
   static Result<> check_history(const std::filesystem::path& path, const Invitation& meeting);
+  // For meeting::Config, given what load_log() gave. Call it before anything is added to the history.
+  uint64_t find_home(const Invitation& meeting, ByteView log);
   // Appends, and waits for the disk. Returns the log's size.
   Result<size_t> save_log(const Invitation& meeting, ByteView records, bool afresh);
 

@@ -24,6 +24,15 @@ Result<> check_records(const std::filesystem::path& path, ByteView log, const In
               path.string());
 }
 
+bool notes_a_home(ByteView log, const Invitation& meeting) {
+  bool does = false;
+  meeting::for_each_record(log, meeting::Log{meeting.secret}.key(),
+                           [&](const meeting::Record& record, size_t, size_t) {
+                             does |= std::holds_alternative<meeting::RanHere>(record);
+                           });
+  return does;
+}
+
 }  // namespace
 
 Bytes StateFolder::load_log(const Invitation& meeting) const {
@@ -74,6 +83,17 @@ Result<> StateFolder::check_file(const Invitation& meeting, const std::string& s
       return fail("some of {} is damaged", name.string());
   }
   return {};
+}
+
+// A restore that writes all of the files, or all of this meeting's, changes one of the two marks. One that
+// skips those that are the same shows in the history's times, and that is made to last by a new mark.
+uint64_t StateFolder::find_home(const Invitation& meeting, ByteView log) {
+  identity();  // which makes its file
+  const std::string mark = stem_of(meeting) + ".mark";
+  const bool is_put_back = folder_.was_put_back(stem_of(meeting) + kHistorySuffix);
+  const bool is_due = is_put_back || (folder_.mark_of(mark) == 0 && !notes_a_home(log, meeting));
+  const bool is_marked = is_due && folder_.replace(mark, "", "");
+  return folder_.mark_of("identity") + folder_.mark_of(mark) + (is_put_back && !is_marked ? 1 : 0);
 }
 
 Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records, bool afresh) {

@@ -49,6 +49,10 @@ std::error_code make_folders(const std::filesystem::path& path) {
   return error;
 }
 
+std::chrono::nanoseconds since_1970(const timespec& time) {
+  return std::chrono::seconds{time.tv_sec} + std::chrono::nanoseconds{time.tv_nsec};
+}
+
 }  // namespace
 
 // Holds the lock. It is closed while the disk has no room even for the folder.
@@ -160,9 +164,15 @@ void Folder::sync(const std::string& name) const {
 uint64_t Folder::mark_of(const std::string& name) const {
   struct stat about {};
   if (fstatat(handle_->get(), name.c_str(), &about, 0) != 0) return 0;
-  const auto changed =
-      std::chrono::seconds{about.st_ctim.tv_sec} + std::chrono::nanoseconds{about.st_ctim.tv_nsec};
-  return static_cast<uint64_t>(changed.count());
+  return static_cast<uint64_t>(since_1970(about.st_ctim).count());
+}
+
+// A write sets both times, though a file server may set them one after the other.
+bool Folder::was_put_back(const std::string& name) const {
+  constexpr std::chrono::milliseconds kSlack{250};
+  struct stat about {};
+  return fstatat(handle_->get(), name.c_str(), &about, 0) == 0 &&
+         since_1970(about.st_ctim) > since_1970(about.st_mtim) + kSlack;
 }
 
 bool Folder::rename(const std::string& name, const std::string& to) {

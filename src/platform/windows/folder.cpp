@@ -174,6 +174,9 @@ uint64_t Folder::mark_of(const std::string& name) const {
   return uint64_t{about.ftCreationTime.dwHighDateTime} << 32 | about.ftCreationTime.dwLowDateTime;
 }
 
+// A program that restores a file here sets all of its times.
+bool Folder::was_put_back(const std::string& /*name*/) const { return false; }
+
 bool Folder::rename(const std::string& name, const std::string& to) {
   return note(move_file(handle_->path / name, handle_->path / to));
 }
