@@ -22,6 +22,7 @@ export interface TranscriptPart {
   complete: boolean;
   /** With the last. */
   verdict?: Verdict;
+  silent?: { lastSign: number }[];
   lines: CaptionLine[];
 }
 

@@ -180,8 +180,8 @@ export class GuestConnection extends Connection {
   override requestAttendance = (): void =>
     void this.askHost(async ({ chair }) => {
       const pieces = await chair.ask("attendance");
-      const verdict = new TextDecoder().decode(pieces.pop()) as Verdict;
-      this.attendance.raise({ csv: new TextDecoder().decode(concat(pieces)), verdict });
+      const [verdict, silent] = new TextDecoder().decode(pieces.pop()).split(" ") as [Verdict, string?];
+      this.attendance.raise({ csv: new TextDecoder().decode(concat(pieces)), verdict, hasSilent: !!silent });
     });
 
   async act(action: Action): Promise<boolean> {

@@ -59,7 +59,8 @@ export class LocalConnection extends Connection {
     if (this.attendanceSoFar) return;
     this.attendanceSoFar = { csv: "", verdict: "partial" };
     const answer = await this.answerTo({ do: "confirm", what: "attendance" });
-    this.attendanceSoFar = answer ? { csv: "", verdict: (JSON.parse(answer) as Attendance).verdict } : null;
+    const told = answer ? (JSON.parse(answer) as { verdict: Attendance["verdict"]; silent?: unknown }) : null;
+    this.attendanceSoFar = told && { csv: "", verdict: told.verdict, hasSilent: !!told.silent };
     if (answer) this.send(request.getAttendancePart());
   };
 

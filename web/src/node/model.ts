@@ -186,6 +186,8 @@ export type Verdict = "whole" | "but_for_silent" | "partial";
 export interface Attendance {
   csv: string;
   verdict: Verdict;
+  /** Some nodes are silent. If it is whole, they fell so in earlier calls. */
+  hasSilent?: boolean;
 }
 
 export type Action =

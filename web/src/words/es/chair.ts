@@ -31,6 +31,9 @@ export const chair = {
     "Un miembro no responde, así que pueden faltar votos.",
   "attendance-{day}.csv": "asistencia-{day}.csv",
   "attendance-{day}-incomplete.csv": "asistencia-{day}-incompleta.csv",
+  "attendance-{day}-earlier-calls-incomplete.csv": "asistencia-{day}-llamadas-anteriores-incompletas.csv",
+  "Earlier calls may lack some visits: a member fell silent then.":
+    "Puede que falten visitas de llamadas anteriores: un miembro dejó de responder entonces.",
   "That attendance is incomplete. Try again in a moment.":
     "Esa lista de asistencia está incompleta. Inténtelo de nuevo en un momento.",
   "That attendance may be incomplete: some members cannot be reached.":
