@@ -53,6 +53,8 @@ test("the page does not give a part of the chat or the attendance as the whole",
   await page.getByText("A member fell silent and has not been back").waitFor();
   await open(page, "Chat");
   await page.getByText("The chat is longer than this page holds").waitFor();
+  await open(page, "People");
+  await page.getByText("so this list may be short").waitFor();
 });
 
 test("an attendance that is not whole says so in its name", async (t) => {

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { assertAccessible } from "./harness/accessibility";
-import { scratchFolder, stop, tidemesh } from "./harness/nodes";
+import { scratchFolder, stop, tidemesh, withinReach } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { rowOf, setCap, startCall } from "./harness/troubles";
 
@@ -42,6 +42,9 @@ test("a chair sees the whole call", async (t) => {
     await tools.send("Debugger.resume");
   });
 
+  // Dev's computer has been switched off with its node running.
+  const shown = (state: string) => withinReach(/no word from Dev \(\w+\)$/, state, "chair", "show");
+
   await t.test(
     "and a guest whose host is full, on the page, in the terminal and in the metrics",
     async () => {
@@ -49,7 +52,7 @@ test("a chair sees the whole call", async (t) => {
       await rowOf(chair, guest.name, "No host has room").waitFor();
       await assertAccessible(chair);
       await eventually("the terminal names her", async () =>
-        /No host has room for them.*<i>Carmen/.test(await tidemesh(chairsNode.state, "chair", "show")),
+        /No host has room for them.*<i>Carmen/.test(await shown(chairsNode.state)),
       );
       await eventually("the metrics count her", async () =>
         (await tidemesh(chairsNode.state, "status", "--prometheus")).includes('troubled{cause="no_host"} 1'),
@@ -70,12 +73,12 @@ test("a chair sees the whole call", async (t) => {
   });
 
   await t.test("but nobody else does", async () => {
-    assert.doesNotMatch(await tidemesh(relay.state, "chair", "show"), /Reception/);
+    assert.doesNotMatch(await shown(relay.state), /Reception/);
     assert.doesNotMatch(await tidemesh(relay.state, "status", "--prometheus"), /tidemesh_call/);
   });
 
   await t.test("and has a report, from the page, and after the node has stopped", async () => {
-    const named = /Morning call.*<svg.*&#60;i&#62;Carmen.*No host has room/s;
+    const named = /Morning call.*<svg.*&#60;i&#62;Carmen.*No host has room.*Who was out of reach.*Dev/s;
     await chair.getByRole("tab", { name: "Reception" }).click();
     const [saved] = await Promise.all([
       chair.waitForEvent("download"),
@@ -84,7 +87,7 @@ test("a chair sees the whole call", async (t) => {
     assert.match(readFileSync(await saved.path(), "utf8"), named);
     await stop(chairsNode.child);
     const file = `${scratchFolder()}/report.html`;
-    await tidemesh(chairsNode.state, "chair", "report", file);
+    await withinReach(/the nodes that the report names/, chairsNode.state, "chair", "report", file);
     assert.match(readFileSync(file, "utf8"), named);
     await assert.rejects(tidemesh(chairsNode.state, "chair", "report", file), /is there already/);
   });

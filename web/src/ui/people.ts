@@ -167,6 +167,7 @@ export class People {
 
     const { rows, found } = state.listedUpTo ? this.fetchPage() : this.pickPage(people.filter(matches));
     this.lists.people.show(rows, held.people);
+    setHidden(byId("people-may-lack"), !state.attendanceMayLack);
     const present = this.meeting.headCount;
     const all = state.listedUpTo ? present + (state.counts?.relays ?? 0) : people.length;
     const relays = present < all ? ` · ${t("{count} only relaying", { count: all - present })}` : "";

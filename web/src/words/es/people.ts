@@ -49,4 +49,6 @@ export const people = {
   "Dismiss as chair": "Quitarle la moderación",
   "Make a chair": "Nombrar moderador",
   "Somebody who is in has the same name": "Alguien que ya está dentro se llama igual",
+  "A member cannot be reached, so this list may be short.":
+    "Un miembro no responde, así que pueden faltar personas en esta lista.",
 } as const;
