@@ -91,25 +91,10 @@ bool Meeting::is_in_touch(RunTag run) const {
   return peer ? !mesh_.is_suspected(*peer) : run == mesh_.self().run;
 }
 
-// A crash looks like a cut, so nothing proves that such a run has no more. It is left out once it belongs to
-// an earlier call: members saw it go and most are here again, or a whole later call has been held without it.
 std::vector<RunBook::Key> Meeting::unaccounted_runs(const std::function<bool(RunTag)>& is_accounted) const {
-  const RunBook& book = history_.runs();
-  std::vector<RunBook::Key> runs = open_runs(*this, is_accounted);
-  const Date today = members_date();
-  const Date missed_a_call = book.missed_a_call_before(today);
-  std::erase_if(runs, [&](const RunBook::Key& key) {
-    return !mesh_.participant(key.first) && book.find(key)->last_sign != 0 &&
-           book.find(key)->last_sign < missed_a_call;
-  });
-  if (runs.size() > mesh_.members().size()) return runs;
-  std::erase_if(runs, [&](const RunBook::Key& key) {
-    const RunBook::Run& run = *book.find(key);
-    return !mesh_.participant(key.first) && run.seen_to_go != 0 &&
-           run.seen_to_go + kLongestAbsence >= run.last_sign &&
-           run.last_sign + RunBook::kCallIsOverAfter < today;
-  });
-  return runs;
+  return history_.runs().without_earlier_calls(open_runs(*this, is_accounted), members_date(),
+                                               mesh_.members().size(),
+                                               [&](RunTag run) { return mesh_.participant(run) != nullptr; });
 }
 
 std::vector<Silent> Meeting::nodes_of(std::span<const RunBook::Key> runs) const {

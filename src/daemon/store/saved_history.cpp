@@ -20,14 +20,19 @@ std::optional<meeting::Entry> read_entry(meeting::Archive& archive, const StateF
 }
 
 // Nobody can be asked, so it is whole only if all others had gone: any of them may have been named since.
+// Runs of calls before its first line are left out as they were then.
 meeting::Verdict verdict_on_saved_captions(const meeting::Log& log, const meeting::RunBook& runs,
-                                           ByteView saved) {
+                                           ByteView saved, meeting::Date began) {
   std::vector<meeting::RunBook::Key> open = runs.unsealed();
   meeting::for_each_record(saved, log.key(), [&](const meeting::Record& record, size_t, size_t) {
     const auto* own = std::get_if<meeting::RanHere>(&record);
     const auto key = own != nullptr ? runs.key_of(own->run) : std::nullopt;
     if (key) std::erase(open, *key);
   });
+  const auto were_in = static_cast<size_t>(
+      std::ranges::count_if(runs.nodes(), [&](const auto& each) { return each.second.last_sign >= began; }));
+  open = runs.without_earlier_calls(std::move(open), began, std::max<size_t>(were_in, 1) - 1,
+                                    [](RunTag) { return false; });
   if (open.empty()) return {meeting::Verdict::Kind::whole};
   return {meeting::Verdict::Kind::but_for_silent,
           "this node is not in the meeting, and others stayed after it"};
@@ -101,9 +106,10 @@ captions::Transcript read_saved_captions(const std::filesystem::path& folder, co
       transcript.lines.push_back(caption_line(book, terms, *row, *entry));
   }
   whole = whole.and_then([&] { return check_for_loss(folder, meeting, archive); });
-  transcript.verdict =
-      verdict_to_json(whole ? verdict_on_saved_captions(log, runs, StateFolder::read_log(folder, meeting))
-                            : meeting::Verdict{meeting::Verdict::Kind::partial, whole.error().message});
+  const auto began = transcript.lines.empty() ? 0 : static_cast<meeting::Date>(transcript.lines.front().time);
+  transcript.verdict = verdict_to_json(
+      whole ? verdict_on_saved_captions(log, runs, StateFolder::read_log(folder, meeting), began)
+            : meeting::Verdict{meeting::Verdict::Kind::partial, whole.error().message});
   return transcript;
 }
 

@@ -3,6 +3,8 @@
 #include <ranges>
 #include <utility>
 
+#include "meeting/history/attendance.h"
+
 namespace tidemesh::meeting {
 namespace {
 
@@ -160,6 +162,24 @@ bool RunBook::awaits(const PeerId& author, const Seal& seal) const {
   const auto found = sealing_.find(key);
   if (found == sealing_.end()) return seal.pages <= kMostPagesFromOutside;
   return seal.pages == found->second.count && !found->second.held.contains(seal.page);
+}
+
+// A crash looks like a cut, so nothing proves that such a run has no more. It is left out once it belongs to
+// an earlier call: members saw it go and most are here again, or a whole later call has been held without it.
+std::vector<RunBook::Key> RunBook::without_earlier_calls(std::vector<Key> runs, Date today, size_t others,
+                                                         const std::function<bool(RunTag)>& is_listed) const {
+  const Date missed_a_call = missed_a_call_before(today);
+  std::erase_if(runs, [&](const Key& key) {
+    const Date last_sign = runs_.at(key).last_sign;
+    return !is_listed(key.first) && last_sign != 0 && last_sign < missed_a_call;
+  });
+  if (runs.size() > others) return runs;
+  std::erase_if(runs, [&](const Key& key) {
+    const Run& run = runs_.at(key);
+    return !is_listed(key.first) && run.seen_to_go != 0 &&
+           run.seen_to_go + kLongestAbsence >= run.last_sign && run.last_sign + kCallIsOverAfter < today;
+  });
+  return runs;
 }
 
 bool RunBook::has_had_a_call(Date since, Date today) const {

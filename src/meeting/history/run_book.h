@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -56,6 +57,9 @@ class RunBook {
   const std::map<PeerId, Node>& nodes() const { return nodes_; }
   // A run with no sign since then has stayed away from a whole later call.
   Date missed_a_call_before(Date today) const;
+  // Those of these runs that are still awaited, where so many others are here.
+  std::vector<Key> without_earlier_calls(std::vector<Key> runs, Date today, size_t others,
+                                         const std::function<bool(RunTag)>& is_listed) const;
   // Between those dates two nodes, or a node and a guest, have met in a call that is over.
   bool has_had_a_call(Date since, Date today) const;
   // How long nobody is known to have met before the present call. Zero if that is the first.
