@@ -381,8 +381,23 @@ void Doorkeeper::begin_stay(const Moment& at) {
 }
 
 void Doorkeeper::see_user_off(const Moment& at, bool was_stopped) {
-  if (!users_goodbye_)
-    users_goodbye_ = Goodbye{at.date, closings_cleared(log_, mesh_.self().id, at.date), was_stopped};
+  if (users_goodbye_) return;
+  users_goodbye_ = Goodbye{
+      at.date, absence() ? absence()->knew : closings_cleared(log_, mesh_.self().id, at.date), was_stopped};
+}
+
+const Absence* Doorkeeper::absence() const {
+  const auto* latest = log_.find<Absence>(mesh_.self().id, Absence::slot());
+  return latest && !latest->is_over ? latest : nullptr;
+}
+
+void Doorkeeper::begin_absence(const Moment& at) {
+  if (users_goodbye_ && !absence())
+    write(at.now, log_.next_stamp(at.own_date), Absence{.knew = users_goodbye_->knew});
+}
+
+void Doorkeeper::end_absence(const Moment& at) {
+  if (absence()) write(at.now, log_.next_stamp(at.own_date), Absence{.is_over = true});
 }
 
 void Doorkeeper::stay_without_user(const Moment& at) {
@@ -411,6 +426,7 @@ void Doorkeeper::end_stay(const Moment& at, bool was_stopped) {
   }
   see_user_off(at, was_stopped);
   write(at.now, own_stay_, users_goodbye_.value());
+  end_absence(at);
 }
 
 void Doorkeeper::write(Instant now, Stamp earliest, Body body) {

@@ -48,7 +48,11 @@ class Doorkeeper {
   void see_user_off(const Moment& at, bool was_stopped);
   // Begins a stay, unless it has one, that is not its user's.
   void stay_without_user(const Moment& at);
-  const std::optional<Goodbye>& users_goodbye() const { return users_goodbye_; }
+  // If its user has been seen off, that is put in the log, though the stay goes on.
+  void begin_absence(const Moment& at);
+  void end_absence(const Moment& at);
+  // Null if there is none, or it is over.
+  const Absence* absence() const;
   // With a goodbye. The node may go on relaying.
   void end_stay(const Moment& at, bool was_stopped);
   // The node stops.

@@ -13,30 +13,30 @@
 namespace tidemesh::meeting {
 
 // A frozen kind's number is its place in this list. Those that follow Unknown are Framed.
-using Body =
-    std::variant<Founding, Appointment, Title, Certificate, Removal, Door, OldLink, Mute, LowerHand,
-                 Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure, OldHosting,
-                 OldDismissal, Acquaintance, Sighting, Tally, Dating, LostRemoval,
-                 Unknown
-                 // Who is in.
-                 ,
-                 Reappointment, Dismissal, Closing, Roll, Amendment, Redating, Badges, Register, Withdrawal,
-                 Goodbye
-                 // Who was there.
-                 ,
-                 Post, Redated, Attended, LastHeard, GuestVisits, Hosting, Unadmitted,
-                 Miscounted
-                 // Votes.
-                 ,
-                 Question, VoteClosed, TallyPage, Ballot,
-                 Ballots
-                 // What was said.
-                 ,
-                 Captioner, CaptionDraft,
-                 Caption
-                 // Which runs there were.
-                 ,
-                 Opened, Seal>;
+using Body = std::variant<Founding, Appointment, Title, Certificate, Removal, Door, OldLink, Mute, LowerHand,
+                          Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure, OldHosting,
+                          OldDismissal, Acquaintance, Sighting, Tally, Dating, LostRemoval,
+                          Unknown
+                          // Who is in.
+                          ,
+                          Reappointment, Dismissal, Closing, Roll, Amendment, Redating, Badges, Register,
+                          Withdrawal, Goodbye,
+                          Absence
+                          // Who was there.
+                          ,
+                          Post, Redated, Attended, LastHeard, GuestVisits, Hosting, Unadmitted,
+                          Miscounted
+                          // Votes.
+                          ,
+                          Question, VoteClosed, TallyPage, Ballot,
+                          Ballots
+                          // What was said.
+                          ,
+                          Captioner, CaptionDraft,
+                          Caption
+                          // Which runs there were.
+                          ,
+                          Opened, Seal>;
 
 // Null if it has none.
 RollPage* roll_of(Body& body);

@@ -29,12 +29,11 @@ Footing Meeting::footing(Instant now) const {
 }
 
 bool Meeting::has_door_closed_on_user() const {
-  const std::optional<Goodbye>& goodbye = doorkeeper_.users_goodbye();
+  const Absence* absence = doorkeeper_.absence();
   const auto is_later = [&](const Entry* order) {
-    return order->as<Closing>() != nullptr && !contains(goodbye->knew, order->name());
+    return order->as<Closing>() != nullptr && !contains(absence->knew, order->name());
   };
-  return stays_for_callers_ && goodbye && is_admitted() &&
-         std::ranges::any_of(log_.orders().live(kDoor), is_later) &&
+  return absence && is_admitted() && std::ranges::any_of(log_.orders().live(kDoor), is_later) &&
          !is_exempt(log_, mesh_.self().id, certificate_date());
 }
 

@@ -43,7 +43,8 @@ void Meeting::set_joined(Instant now, bool joined) {
   if (!is_relay_ && joined) doorkeeper_.begin_stay(door_moment(now));
   if (!is_relay_ && !joined && !(was_stopped_ && stays_until_leave_)) {
     doorkeeper_.see_user_off(door_moment(now), was_stopped_);
-    if (!stays_for_callers_) doorkeeper_.end_stay(door_moment(now), was_stopped_);
+    stays_for_callers_ ? doorkeeper_.begin_absence(door_moment(now))
+                       : doorkeeper_.end_stay(door_moment(now), was_stopped_);
   }
   is_joined_ = joined;
   was_stopped_ = false;
@@ -62,6 +63,7 @@ void Meeting::stay_until_leave(Instant now) {
 void Meeting::stay_for_callers(Instant now) {
   if (std::exchange(stays_for_callers_, true)) return;
   doorkeeper_.stay_without_user(door_moment(now));
+  doorkeeper_.begin_absence(door_moment(now));
   announce_role(now);
 }
 

@@ -302,6 +302,19 @@ struct Goodbye {
   static void fields(auto& code, auto& m) { code(m.date, m.knew, m.was_stopped); }
 };
 
+// The goodbye of a user whose node stays for its callers. Only that node goes by it, in later runs too.
+struct Absence {
+  static constexpr uint8_t kKind = 47;
+  static constexpr Section kSection = Section::signals;
+
+  bool is_over = false;
+  std::vector<EntryId> knew{};  // as in a Goodbye
+
+  static uint64_t slot() { return 1; }
+  bool in_range() const { return knew.size() <= Badges::kMostUnder; }
+  static void fields(auto& code, auto& m) { code(m.is_over, m.knew); }
+};
+
 // Only in old logs.
 
 struct OldDismissal {
