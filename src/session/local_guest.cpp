@@ -126,7 +126,7 @@ bool LocalGuest::tend(Instant now) {
   while (const std::optional<guest::Notice> notice =
              stay_ ? node_.guests().poll_local_notice(stay_->id) : std::nullopt) {
     take(now, *notice);
-    has_sent |= !std::holds_alternative<guest::Pong>(*notice);
+    has_sent |= found_no_room_ || !std::holds_alternative<guest::Pong>(*notice);
   }
   if (now < ping_at_) return has_sent;
   ping_at_ = now + kLocalPingGap;
@@ -236,7 +236,10 @@ void LocalGuest::take(Instant now, const guest::Notice& notice) {
     stay_->is_held = speech.held;
     review_at_ = now;
   };
-  std::visit(Overloaded{greet, hold, [&](guest::Answer answer) { take_answer(now, answer); },
+  const auto ask_again = [&](const guest::Pong& pong) {
+    if (found_no_room_ && pong.price) arrive(now);
+  };
+  std::visit(Overloaded{greet, hold, ask_again, [&](guest::Answer answer) { take_answer(now, answer); },
                         [&](const guest::DrawKey& draw) { draw_key(now, draw); }, [](const auto&) {}},
              notice);
 }
@@ -246,6 +249,8 @@ void LocalGuest::take_answer(Instant now, guest::Answer answer) {
   // One who was in is only sent away to come back under another run.
   found_no_room_ = !is_taken_in && !stay_->is_taken_in;
   stay_->is_taken_in = is_taken_in;
+  // The chairs are shown it for as long as it stays and waits.
+  if (found_no_room_) return;
   if (!is_taken_in) return disconnect(now);
   node_.guests().set_microphone(now, stay_->id, wishes_.microphone);
 }

@@ -255,9 +255,12 @@ TEST_F(PeopleOfAClient, WaitForASeatWhenTheirNodeIsFull) {
   run_for(2s);
   EXPECT_EQ(told[64].standing, Standing::admitted);
   EXPECT_EQ(told[65].standing, Standing::no_room);
+  for (int look = 0; look < 5; ++look, run_for(300ms))
+    EXPECT_EQ(all[0].meeting().guests_without_room().size(), 1) << "the chair is told";
   ASSERT_TRUE(guests->drop(all.now, {1}));
   run_for(2s);
   EXPECT_EQ(told[65].standing, Standing::admitted);
+  EXPECT_TRUE(all[0].meeting().guests_without_room().empty());
 }
 
 TEST_F(PeopleOfAClient, NeedANameAndKeepTheirKey) {
