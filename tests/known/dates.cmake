@@ -2,7 +2,6 @@
 known_cpp_bug(slow-clock-and-liar meeting ExpiredCertificate NorIfItsHolderLiesAndNobodyElseIsThere)
 known_cpp_bug(outvoted-date meeting GoodCertificate NorByMostOfTheRegulars)
 
-# Visits that are longer than they were.
+# A visit that is longer than it was.
 known_bug(named-attends-early always "he attends before Join" web/run test/named_attends.test.ts)
-known_bug(short-removal always "the removal has left no gap" web/run test/short_removal.test.ts)
-set_tests_properties(known.named-attends-early known.short-removal PROPERTIES FIXTURES_REQUIRED npm PROCESSORS 2)
+set_tests_properties(known.named-attends-early PROPERTIES FIXTURES_REQUIRED npm PROCESSORS 2)
