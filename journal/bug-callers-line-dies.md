@@ -12,4 +12,14 @@
 
 **Cost.** An exchange that suppresses silence with under 100 ms of hangover brings needless warnings. A line that dies in a pause still looks like one that suppresses silence.
 
-**Open.** A tester of this fix showed a wider false alarm, 3 times of 3. With noise at -48 dBFS and a hangover of 200 ms, each of a caller's pauses is listed as a loss, and `record` exits 1. `Mouthpiece::take` calls all above -52 dBFS speech; it should go by the line's own noise, and believe comfort noise. The fix stays, since a silent loss is worse. This has no test yet.
+## The false alarm that this fix brought
+
+**Found by** a tester of this fix, 3 times of 3. With noise at -48 dBFS and a hangover of 200 ms, each of a caller's pauses was listed as a loss, and `record` exited 1.
+
+**Cause.** All above -52 dBFS counted as speech, so the hangover did too.
+
+**Fix.** A line stops in mid-word only if one of its last five packets was above -32 dBFS, or both within 12 dB of that caller's voice and 10 dB above their room. Each bound alone fails: the room is unknown if it comes only after words, and the voice before the first one.
+
+**Test.** `AMouthpiece.*`.
+
+**Cost.** More of the gaps between words look like pauses. A line that dies in one is told of when it comes back or its call is given up.

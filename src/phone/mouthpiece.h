@@ -23,7 +23,9 @@ class Mouthpiece {
   std::optional<Speech> take(bool level_only);
   // So many packets have failed to come, too few to be told of in a pause.
   void note_lost(size_t packets);
-  // The line may rightly send nothing from now on.
+  // The line may rightly send nothing until its next sound.
+  void note_pause() { is_paused_ = true; }
+  // The same, and the caller no longer counts as talking.
   void end_sentence();
   // For how long the line has been taken to have died in mid-word, since the last call.
   Duration take_dead_time() { return std::exchange(dead_time_, {}); }
@@ -31,6 +33,8 @@ class Mouthpiece {
   uint32_t take_lost();
 
  private:
+  // It learns from each packet that it is asked about.
+  bool is_word(double level);
   std::vector<float> take_packets_worth();
 
   size_t packet_samples_;
@@ -40,6 +44,10 @@ class Mouthpiece {
   bool is_filling_ = true;
   double level_ = kSilentLevel;
   int quiet_packets_;
+  int packets_since_word_;
+  double voice_;  // the level of its loudest, lately
+  double noise_;  // and of its quietest
+  bool is_paused_ = false;
   size_t dropped_samples_ = 0;
   size_t overdue_packets_ = 0;
   Duration dead_time_{};

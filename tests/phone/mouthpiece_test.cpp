@@ -1,0 +1,59 @@
+#include "phone/mouthpiece.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <random>
+
+namespace tidemesh::phone {
+namespace {
+
+class AMouthpiece : public testing::Test {
+ protected:
+  // `level` is in dB below full scale.
+  void hear(double level, Duration time) {
+    std::normal_distribution<float> noise{0, static_cast<float>(std::pow(10, -level / 20))};
+    std::vector<float> samples(packet_samples(LineCodec::pcmu));
+    for (; time > 0s; time -= kPacketTime) {
+      std::ranges::generate(samples, [&] { return noise(random); });
+      mouthpiece.add(encoder.encode(samples));
+      mouthpiece.take(true);
+    }
+  }
+  uint32_t lost_when_nothing_comes() {
+    for (Duration time{}; time < 5s; time += kPacketTime) mouthpiece.take(true);
+    return mouthpiece.take_lost();
+  }
+
+  std::mt19937 random{1};
+  LineEncoder encoder{LineCodec::pcmu};
+  Mouthpiece mouthpiece{LineCodec::pcmu};
+};
+
+TEST_F(AMouthpiece, TakesNoPauseInANoisyRoomForADeadLine) {
+  for (const auto& [voice, noise] : {std::pair{20, 48}, {26, 48}, {26, 42}, {18, 36}, {34, 50}, {42, 60}}) {
+    mouthpiece = Mouthpiece{LineCodec::pcmu};
+    hear(noise, 1s);
+    EXPECT_EQ(lost_when_nothing_comes(), 0) << "before the first word, with noise at " << noise;
+    for (int sentence = 0; sentence < 3; ++sentence) {
+      hear(voice, 2s);
+      hear(noise, 200ms);
+      EXPECT_EQ(lost_when_nothing_comes(), 0) << voice << " over " << noise;
+    }
+    hear(noise, 30s);
+    EXPECT_EQ(lost_when_nothing_comes(), 0) << "after long noise at " << noise;
+    hear(voice, 2s);
+    EXPECT_EQ(lost_when_nothing_comes(), 200) << "in mid-word, at " << voice << " over " << noise;
+  }
+}
+
+TEST_F(AMouthpiece, NorNoiseThatComesOnlyAfterWords) {
+  hear(100, 5s);
+  hear(26, 2s);
+  hear(42, 200ms);
+  EXPECT_EQ(lost_when_nothing_comes(), 0);
+}
+
+}  // namespace
+}  // namespace tidemesh::phone
