@@ -50,6 +50,20 @@ TEST(LostTouch, SoDoesAPauseOfTheNodeItself) {
   }
 }
 
+TEST(LostTouch, SoDoesASpeakerWhoCrashesAndIsBackAtOnce) {
+  for (const auto& [speaks, crashes] : {std::pair{true, true}, {true, false}, {false, true}}) {
+    Gathering call{4};
+    call[1].set_microphone(call.now, speaks);
+    call.run_for(2s);
+    if (!crashes) call[1].leave(call.now);
+    while (!crashes && !call[1].has_left()) call.run_for(10ms);
+    call.start(1);
+    call.run_for(5s);
+    for (const size_t other : {0, 2, 3})
+      EXPECT_EQ(status_of(call, other).links_lost > 0, speaks && crashes) << speaks << crashes << other;
+  }
+}
+
 // There are more of them than a node keeps links to, so some links are closed.
 TEST(LostTouch, NothingShowsWhenPeopleComeSpeakAndGoOrAreRemoved) {
   Gathering call{32};
