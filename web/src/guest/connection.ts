@@ -41,6 +41,9 @@ const GOODBYE_MS = 500;
 const SPARE_GOODBYE_MS = 1000;
 const CAPTION_DATE_READINGS = 16;
 const COMPLAIN_AFTER_MS = 8000;
+// As a member's node reckons with its own page: see api_session.cpp.
+const [FROZEN_AFTER_MS, LONGEST_FREEZE_MS, SILENCE_MS] = [2000, 3_600_000, 20];
+const OPUS_SILENCE = [0xf8, 0xff, 0xfe];
 
 const PROBLEMS = {
   lost: "The computer that brought you the meeting has gone. This page is looking for another.",
@@ -76,6 +79,8 @@ export class GuestConnection extends Connection {
   /** It has closed its lines itself. */
   private isRedialling = false;
   private isSpeechHeld = false;
+  /** When its microphone last gave sound. Infinity until the first, and null while that is off. */
+  private listenedAt: number | null = null;
   private closings: string[] | undefined;
   private atTheDoor: AtTheDoor = { waiting: [] };
   private ticketInForce: string | undefined;
@@ -154,7 +159,26 @@ export class GuestConnection extends Connection {
 
   override setMicrophone(on: boolean): void {
     if (!on) this.hosts.host?.field.noteMuted();
+    this.listenedAt = on ? (this.listenedAt ?? Infinity) : null;
     super.setMicrophone(on);
+  }
+
+  /** A frozen page captures nothing, which would pass for silence. So it leaves a gap in its frames' numbers. */
+  noteListening(): void {
+    if (this.listenedAt === null) return;
+    const now = performance.now();
+    const frozenMs = Math.min(now - this.listenedAt, LONGEST_FREEZE_MS);
+    this.listenedAt = now;
+    if (frozenMs < FROZEN_AFTER_MS || this.isSpeechHeld) return;
+    const info = { track: "speech", codec: "opus", key: true, layer: 0, refersBack: 0 } as const;
+    const silence = { ...info, capturedAt: now, data: new Uint8Array(OPUS_SILENCE) };
+    const lost = Math.round(frozenMs / SILENCE_MS);
+    // A latecomer sees a gap only between two frames.
+    this.publish(silence);
+    const own = this.tracks.get("speech");
+    if (own) own.number += lost;
+    if (this.unconfirmedSpeech !== null) this.unconfirmedSpeech += lost;
+    this.publish(silence);
   }
 
   override watch(cameras: Watched[]): void {
