@@ -9,6 +9,7 @@
 
 #include "captions/lines.h"
 #include "captions/transcriber.h"
+#include "captions/transcript.h"
 #include "client/client.h"
 #include "client/copies.h"
 #include "platform/filter.h"
@@ -98,7 +99,8 @@ Result<> transcribe(Client& client, Engine::Recognise recognise, Trace trace) {
   }
   trace.follow(api_now(), false);
   std::ignore = client.ask<api::Done>(api::Act{R"({"do":"transcribe","on":false})"});
-  return transcriber.is_whole() ? Result<>{} : fail("some speech was not captioned, for the reasons above");
+  if (!transcriber.is_whole()) return fail("some speech was not captioned, for the reasons above");
+  return transcriber.is_in_doubt() ? fail_for_doubts() : Result<>{};
 }
 
 }  // namespace

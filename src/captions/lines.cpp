@@ -12,6 +12,7 @@ namespace tidemesh::captions {
 namespace {
 
 constexpr std::string_view kMarkBegins = "[…";
+constexpr std::string_view kDoubtBegins = "[…?";
 
 // What is not UTF-8 is taken for Windows-1252, which has the letters of Latin-1 too.
 std::string as_utf8(const std::string& bytes) {
@@ -32,17 +33,22 @@ std::string as_utf8(const std::string& bytes) {
   return utf_to_utf<char>(letters);
 }
 
+std::string mark(std::string_view begins, Duration length) {
+  if (length == 0s) return fmt::format("{}]", begins);
+  return fmt::format("{} {} s]", begins, std::chrono::ceil<std::chrono::seconds>(length).count());
+}
+
+bool is_mark(std::string_view begins, std::string_view caption) {
+  return caption.starts_with(begins) && caption.ends_with(']') &&
+         caption.find_first_not_of(" 0123456789s", begins.size()) == caption.size() - 1;
+}
+
 }  // namespace
 
-std::string gap_mark(Duration length) {
-  if (length == 0s) return fmt::format("{}]", kMarkBegins);
-  return fmt::format("{} {} s]", kMarkBegins, std::chrono::ceil<std::chrono::seconds>(length).count());
-}
-
-bool is_gap_mark(std::string_view caption) {
-  return caption.starts_with(kMarkBegins) && caption.ends_with(']') &&
-         caption.find_first_not_of(" 0123456789s", kMarkBegins.size()) == caption.size() - 1;
-}
+std::string gap_mark(Duration length) { return mark(kMarkBegins, length); }
+bool is_gap_mark(std::string_view caption) { return is_mark(kMarkBegins, caption); }
+std::string doubt_mark(Duration length) { return mark(kDoubtBegins, length); }
+bool is_doubt_mark(std::string_view caption) { return is_mark(kDoubtBegins, caption); }
 
 std::vector<std::string> cut_into_lines(const std::string& printed) {
   constexpr size_t kLineBytes = 120;  // three rows on a phone

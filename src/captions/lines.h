@@ -13,6 +13,9 @@ std::vector<std::string> cut_into_lines(const std::string& printed);
 // The caption that stands for speech which was not written down: "[…]", or "[… 12 s]".
 std::string gap_mark(Duration length = {});
 bool is_gap_mark(std::string_view caption);
+// For a time in which members were silent, and may have talked on beyond a cut: "[…? 12 s]".
+std::string doubt_mark(Duration length = {});
+bool is_doubt_mark(std::string_view caption);
 
 struct TypedLine {
   std::string speaker;

@@ -16,6 +16,7 @@ constexpr Duration kLongestAgo = 10min;  // that a node takes
 // A loss that lasts is noted about once a second.
 constexpr Duration kGapEndsAfter = 2s;
 constexpr Duration kLongestUnmarked = 30s;
+constexpr Duration kLongestDoubt = 5min;  // for one mark
 
 }  // namespace
 
@@ -31,9 +32,9 @@ bool will_pass(std::string_view refusal) { return refusal.ends_with("a moment");
 
 void Transcriber::take_turn(Instant now, const std::optional<api::Notice>& notice) {
   now_ = now;
-  if (breaks_.take_turn(now)) out_.tell_node(api::GetStatus{});
+  if (speech_.take_turn(now)) out_.tell_node(api::GetStatus{});
   // Time goes on only as far as has been read, or the speech that waits after a pause would lose its place.
-  if (!notice && !breaks_.has_backlog()) cut_speech(now);
+  if (!notice && !speech_.breaks().has_backlog()) cut_speech(now);
   if (notice) std::visit([this](const auto& which) { handle(which); }, *notice);
   follow_losses();
   while (const std::optional<Engine::Heard> heard = engine_.poll(now)) take(*heard);
@@ -42,7 +43,7 @@ void Transcriber::take_turn(Instant now, const std::optional<api::Notice>& notic
 
 bool Transcriber::is_done() const {
   return now_ - lag_ >= stopped_at_ && mixer_.taken() == mixer_.end() && cutter_.is_idle() &&
-         engine_.is_idle() && gaps_.empty() && unsent_.empty() && unanswered_.empty();
+         engine_.is_idle() && gaps_.empty() && !doubt_ && unsent_.empty() && unanswered_.empty();
 }
 
 void Transcriber::handle(const api::Welcome& welcome) {
@@ -54,19 +55,16 @@ void Transcriber::handle(const api::Welcome& welcome) {
 
 void Transcriber::handle(const api::Frame& frame) {
   if (!is_listening() || frame.info.codec != Codec::opus || track_of(frame.stream) != Track::speech) return;
-  missed_.note_played(frame);
+  speech_.note_played(frame);
   const Instant sent_at = std::min(frame.sent_at, frame.read_at);
   heard_at_ = sent_at;
   cut_speech(sent_at);
   const Duration sent = sent_at - start_;
   if (!mixer_.add(frame.source, mixer_.samples_in(sent - frame.info.capture_lead), frame.data, sent))
-    missed_.note_missed({frame.source, frame.stream, frame.number, frame.number});
+    speech_.note_missed({frame.source, frame.stream, frame.number, frame.number});
 }
 
-void Transcriber::handle(const Status& status) {
-  breaks_.note_status(now_, status);
-  missed_.note_status(status);
-}
+void Transcriber::handle(const Status& status) { speech_.note_status(now_, status); }
 
 void Transcriber::handle(const api::MeetingState& notice) {
   const auto state = nlohmann::json::parse(notice.json);
@@ -109,26 +107,41 @@ void Transcriber::cut_speech(Instant until) {
 }
 
 void Transcriber::follow_losses() {
-  for (const Break::Kind kind : {Break::Kind::node_silent, Break::Kind::cut_off}) {
-    if (kind == Break::Kind::cut_off && breaks_.awaits_others()) continue;
-    if (const std::optional<Instant> since = breaks_.since(kind)) note_gap({}, *since, cause_of(kind));
+  for (const auto& [kind, source, from] : speech_.take(now_)) {
+    using enum SpeechGaps::Gap::Kind;
+    switch (kind) {
+      case missed:
+        note_gap(source, from, fmt::format("what {} said has not come in time", names_[source]));
+        break;
+      case node_silent:
+        note_gap({}, from, cause_of(Break::Kind::node_silent));
+        break;
+      case cut_off:
+        note_gap({}, from, cause_of(Break::Kind::cut_off));
+        break;
+      case many_voices:
+        note_gap({}, from, "six people sound at once among many microphones, and a quieter one is not heard");
+        break;
+      case out_of_touch:
+        note_doubt(from);
+        break;
+      case awaits_others:
+        break;
+    }
   }
-  // The node keeps the speech while this program is held up, and says what it missed of members who come
-  // back.
-  while (const std::optional<Break> news = breaks_.poll()) {
-    if (news->kind == Break::Kind::out_of_touch && !news->is_over() && is_listening())
-      out_.warn(cause_of(news->kind));
+  if (doubt_ &&
+      (!is_listening() || now_ >= std::min(doubt_->to + kGapEndsAfter, doubt_->from + kLongestDoubt))) {
+    unsent_.push_back({{}, doubt_->from, doubt_mark(doubt_->to - doubt_->from)});
+    doubted_until_ = std::exchange(doubt_, std::nullopt)->to;
   }
-  for (const auto& [source, length] : missed_.take())
-    note_gap(source, now_ - length, fmt::format("what {} said has not come in time", names_[source]));
   std::erase_if(gaps_, [this](const auto& each) {
     const auto& [speaker, gap] = each;
     // A mark for the node's own break could not go anywhere before that is over.
     const bool is_long = speaker != PeerId{} && gap.to - gap.from >= kLongestUnmarked;
     if (is_listening() && now_ < gap.to + kGapEndsAfter && !is_long) return false;
     // If the talk has gone on here and the others never came back, it is they who have missed it.
-    const bool went_on_here =
-        speaker == PeerId{} && breaks_.is_on(Break::Kind::cut_off) && heard_at_ > gap.from + kLongestSilence;
+    const bool went_on_here = speaker == PeerId{} && speech_.breaks().is_on(Break::Kind::cut_off) &&
+                              heard_at_ > gap.from + kLongestSilence;
     if (!went_on_here) unsent_.push_back({speaker, gap.from, gap_mark(gap.to - gap.from)});
     return true;
   });
@@ -140,6 +153,14 @@ void Transcriber::note_gap(const PeerId& speaker, Instant from, const std::strin
   const auto [gap, is_new] = gaps_.try_emplace(speaker, Gap{from, now_});
   gap->second = {std::min(gap->second.from, from), now_};
   if (is_new) out_.warn("some speech is not captioned: " + why);
+}
+
+// The node says what it missed of those who come back, but not of one who has gone or restarted by then.
+void Transcriber::note_doubt(Instant from) {
+  if (!is_listening()) return;
+  is_in_doubt_ = true;
+  if (!doubt_) out_.warn(cause_of(Break::Kind::out_of_touch));
+  doubt_ = Gap{doubt_ ? doubt_->from : std::max(from, doubted_until_), now_};
 }
 
 void Transcriber::take(const Engine::Heard& heard) {
@@ -162,7 +183,8 @@ void Transcriber::take(const Engine::Heard& heard) {
 
 // A paused node would date a line from when it reads it.
 void Transcriber::send_line() {
-  if (unsent_.empty() || now_ < sent_at_ + kLineSpacing || breaks_.is_on(Break::Kind::node_silent)) return;
+  if (unsent_.empty() || now_ < sent_at_ + kLineSpacing || speech_.breaks().is_on(Break::Kind::node_silent))
+    return;
   const Line& line = unanswered_.emplace_back(std::move(unsent_.front()));
   unsent_.pop_front();
   out_.tell_node(caption_act(names_[line.speaker], line.text, now_ - line.began));

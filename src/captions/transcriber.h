@@ -1,9 +1,8 @@
 #pragma once
 
 #include "captions/engine.h"
-#include "client/breaks.h"
 #include "client/messages.h"
-#include "client/missed_speech.h"
+#include "media/speech_gaps.h"
 
 namespace tidemesh::captions {
 
@@ -23,7 +22,7 @@ class Transcriber {
   };
 
   Transcriber(Instant now, Engine::Recognise recognise, Outputs outputs)
-      : out_(std::move(outputs)), engine_(std::move(recognise)), breaks_(now), now_(now), start_(now) {}
+      : out_(std::move(outputs)), engine_(std::move(recognise)), speech_(now), now_(now), start_(now) {}
 
   // With no notice, the socket is empty.
   void take_turn(Instant now, const std::optional<api::Notice>& notice);
@@ -34,6 +33,8 @@ class Transcriber {
   bool is_done() const;
   bool is_named() const { return is_named_ == true; }
   bool is_whole() const { return is_whole_; }
+  // Members fell silent, and may have talked on.
+  bool is_in_doubt() const { return is_in_doubt_; }
 
  private:
   struct Line {
@@ -48,7 +49,7 @@ class Transcriber {
 
   void handle(const api::Welcome& welcome);
   void handle(const api::Frame& frame);
-  void handle(const MissedFrames& missed) { missed_.note_missed(missed); }
+  void handle(const MissedFrames& missed) { speech_.note_missed(missed); }
   void handle(const Status& status);
   void handle(const api::MeetingState& notice);
   void handle(const api::Done& done);
@@ -58,6 +59,7 @@ class Transcriber {
   void cut_speech(Instant until);
   void follow_losses();
   void note_gap(const PeerId& speaker, Instant from, const std::string& why);
+  void note_doubt(Instant from);
   void take(const Engine::Heard& heard);
   void send_line();
 
@@ -65,8 +67,7 @@ class Transcriber {
   Engine engine_;
   sound::Mixer mixer_{kSampleRate, media::SpeechLag::Burst::batch};
   UtteranceCutter cutter_;
-  Breaks breaks_;
-  MissedSpeech missed_;
+  SpeechGaps speech_;
   Instant now_;
   Instant start_;  // of the mixer's time
   Instant heard_at_ = kLongAgo;
@@ -76,11 +77,14 @@ class Transcriber {
   std::optional<bool> is_named_;
   std::map<PeerId, std::string> names_;
   std::map<PeerId, Gap> gaps_;  // that have no mark yet
+  std::optional<Gap> doubt_;    // the same
   std::deque<Line> unsent_;
   std::deque<Line> unanswered_;
   Instant sent_at_ = kLongAgo;
   size_t copies_ = SIZE_MAX;  // of the last line, if they were too few
   bool is_whole_ = true;
+  bool is_in_doubt_ = false;
+  Instant doubted_until_ = kLongAgo;  // by the marks so far
 };
 
 }  // namespace tidemesh::captions

@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "captions/lines.h"
+#include "client/within_reach.h"
 
 namespace tidemesh::captions {
 namespace {
@@ -42,6 +43,17 @@ Result<> check_for_gaps(std::span<const api::CaptionLine> lines) {
     return fail("the transcript lacks speech that was never captioned, where it has a mark like {}",
                 gap_mark());
   return {};
+}
+
+Result<> check_for_doubts(std::span<const api::CaptionLine> lines) {
+  return std::ranges::any_of(lines, is_doubt_mark, &api::CaptionLine::text) ? fail_for_doubts() : Result<>{};
+}
+
+Result<> fail_for_doubts() {
+  return fail(
+      "{}, but members fell silent where the transcript has a mark like {}, and may have talked on "
+      "beyond a cut",
+      kWithinReach, doubt_mark());
 }
 
 std::string transcript_to_text(std::span<const api::CaptionLine> lines) {

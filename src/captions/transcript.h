@@ -18,6 +18,9 @@ Result<Transcript> ask_for_transcript(Client& client, bool of_all_calls);
 
 // Fails if lines are missing, or a captioner has marked speech as lost.
 Result<> check_for_gaps(std::span<const api::CaptionLine> lines);
+// Gives fail_for_doubts() if one has marked a time in which members were silent.
+Result<> check_for_doubts(std::span<const api::CaptionLine> lines);
+Result<> fail_for_doubts();
 
 // With local times, and a row for each gap.
 std::string transcript_to_text(std::span<const api::CaptionLine> lines);

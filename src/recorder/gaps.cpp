@@ -12,11 +12,29 @@ constexpr int kStatusesForNextFrame = 4;
 // A stream takes a while to connect, and a feed is turned on before its encoder is started.
 constexpr int kStatusesForFirstFrame = 11;
 
+Loss loss_of(SpeechGaps::Gap::Kind kind) {
+  using enum SpeechGaps::Gap::Kind;
+  switch (kind) {
+    case missed:
+      return Loss::missed_speech;
+    case node_silent:
+      return Loss::node_silent;
+    case many_voices:
+      return Loss::many_voices;
+    case out_of_touch:
+      return Loss::out_of_touch;
+    case cut_off:
+    case awaits_others:
+      break;
+  }
+  return Loss::out_of_meeting;
+}
+
 }  // namespace
 
 bool Gaps::take_turn(Instant now) {
   now_ = now;
-  const bool asks = breaks_.take_turn(now);
+  const bool asks = speech_.take_turn(now);
   collect();
   return asks;
 }
@@ -26,17 +44,10 @@ void Gaps::note(const PeerId& source, Loss loss, Duration length) {
 }
 
 void Gaps::collect() {
-  for (const auto& [source, length] : speech_.take()) note(source, Loss::missed_speech, length);
-  // The node keeps the speech while this program is held up, so that kind is no loss.
-  for (const auto& [kind, loss] : {std::pair{Break::Kind::node_silent, Loss::node_silent},
-                                   {Break::Kind::cut_off, Loss::out_of_meeting},
-                                   {Break::Kind::out_of_touch, Loss::out_of_touch}}) {
-    const std::optional<Instant> since = breaks_.since(kind);
+  for (const auto& [kind, source, from] : speech_.take(now_)) {
     // To be the first to come is worth a warning. It is a loss only if nobody has come by the end.
-    const bool is_early = kind == Break::Kind::cut_off && breaks_.awaits_others();
-    if (since) add_to(found_, {{}, loss, is_early ? kLongAgo : *since, is_early ? kLongAgo : now_});
-  }
-  while (breaks_.poll()) {
+    const bool is_early = kind == SpeechGaps::Gap::Kind::awaits_others;
+    add_to(found_, {source, loss_of(kind), is_early ? kLongAgo : from, is_early ? kLongAgo : now_});
   }
 }
 
@@ -54,14 +65,11 @@ void Gaps::note_missed(const MissedFrames& missed) {
 // A stream that has stopped tells of no missed frames until it is back. Only what two in a row say counts, as
 // a stream passes through such states when it begins and ends.
 void Gaps::note_status(const Status& status, const std::vector<PeerId>& cameras) {
-  breaks_.note_status(now_, status);
-  speech_.note_status(status);
+  speech_.note_status(now_, status);
   collect();
-  if (std::exchange(voices_capped_, status.voices_capped).value_or(UINT64_MAX) < status.voices_capped)
-    note({}, Loss::many_voices, 1s);
   Losses losses;
   // The first to come catches up with the second, as if it had just started.
-  const bool is_early = breaks_.is_on(Break::Kind::cut_off) && breaks_.awaits_others();
+  const bool is_early = breaks().is_on(Break::Kind::cut_off) && breaks().awaits_others();
   has_been_in_ &= !is_early;
   if (is_out_ && !is_early) losses.insert({PeerId{}, Loss::out_of_meeting});
   for (const StreamStatus& stream : status.streams) {
@@ -71,7 +79,7 @@ void Gaps::note_status(const Status& status, const std::vector<PeerId>& cameras)
   // A source that holds its frames back leaves no gap in their numbers, and its stream counts as playing.
   for (auto& [source, left] : patience_) {
     const bool explained =
-        is_out_ || breaks_.is_on(Break::Kind::cut_off) || losses.contains({source, Loss::missed_video});
+        is_out_ || breaks().is_on(Break::Kind::cut_off) || losses.contains({source, Loss::missed_video});
     if (!explained && --left <= 0) note(source, Loss::no_pictures, kStatusesForNextFrame * 1s);
   }
   for (const Lack& lack : losses) {

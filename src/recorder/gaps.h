@@ -3,9 +3,8 @@
 #include <map>
 #include <optional>
 
-#include "client/breaks.h"
 #include "client/messages.h"
-#include "client/missed_speech.h"
+#include "media/speech_gaps.h"
 #include "recorder/losses.h"
 #include "recorder/scene.h"
 
@@ -14,7 +13,7 @@ namespace tidemesh::recorder {
 // Finds out what never reaches the recorder.
 class Gaps {
  public:
-  explicit Gaps(Instant now = {}) : now_(now), breaks_(now) {}
+  explicit Gaps(Instant now = {}) : now_(now), speech_(now) {}
 
   // Before each notice, and several times a second. True if the node is to be asked for its status.
   bool take_turn(Instant now);
@@ -25,7 +24,7 @@ class Gaps {
   void note_standing(bool is_in);
   void note_scene(const Scene& scene);
 
-  const Breaks& breaks() const { return breaks_; }
+  const Breaks& breaks() const { return speech_.breaks(); }
   Losses take() { return std::exchange(found_, {}); }
 
  private:
@@ -33,10 +32,8 @@ class Gaps {
   void collect();
 
   Instant now_;
-  Breaks breaks_;
-  MissedSpeech speech_;
-  std::optional<uint64_t> voices_capped_;  // by the last status
-  std::map<PeerId, int> patience_;         // for each camera that is shown: statuses until a frame is overdue
+  SpeechGaps speech_;
+  std::map<PeerId, int> patience_;  // for each camera that is shown: statuses until a frame is overdue
   bool has_been_in_ = false;
   bool is_out_ = false;
   Losses in_last_status_;

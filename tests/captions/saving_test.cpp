@@ -4,6 +4,7 @@
 
 #include "captions/subtitles.h"
 #include "captions/transcript.h"
+#include "client/within_reach.h"
 
 namespace tidemesh::captions {
 namespace {
@@ -67,6 +68,15 @@ TEST(TheSubtitles, LeaveOutACaptionerWhomAChairHasStruck) {
 TEST(TheTranscript, FailsForSpeechThatWasMarkedAsLost) {
   EXPECT_TRUE(check_for_gaps(std::array{line_at(0, 1, "[… and so on]")}));
   EXPECT_FALSE(check_for_gaps(std::array{line_at(0, 1, "[… 12 s]")}));
+}
+
+TEST(TheTranscript, IsOnlyAllThatWasWithinReachIfMembersFellSilent) {
+  const std::array lines{line_at(0, 1, "[…? 12 s]")};
+  EXPECT_TRUE(check_for_gaps(lines));
+  const Result<> checked = check_for_doubts(lines);
+  ASSERT_FALSE(checked);
+  EXPECT_EQ(exit_code_of(checked.error()), 3);
+  EXPECT_TRUE(check_for_doubts(std::array{line_at(0, 1, "[…? what]")}));
 }
 
 TEST(TheTranscript, SaysWhereLinesAreMissing) {

@@ -102,6 +102,25 @@ TEST_F(ATranscriber, MarksACutAndSpeechThatWasMissed) {
   EXPECT_THAT(finish(), testing::AllOf(Contains("[… 5 s]"), Contains(testing::Truly(is_gap_mark)).Times(2)));
 }
 
+TEST_F(ATranscriber, MarksTheTimeInWhichSomeMembersWereBeyondACut) {
+  say_words(1);
+  status = {.joined = true, .links = 1, .out_of_touch = 2, .links_lost = 1};
+  say_words(5, false);
+  status.out_of_touch = 0;
+  say_words(2, false);
+  EXPECT_THAT(finish(), testing::UnorderedElementsAre("word", "[…? 13 s]"));
+  EXPECT_TRUE(transcriber.is_in_doubt());
+  EXPECT_TRUE(transcriber.is_whole());
+}
+
+TEST_F(ATranscriber, MarksVoicesThatMayBeHeldBack) {
+  say_words(1, false);
+  ++status.voices_capped;
+  say_words(1, false);
+  EXPECT_THAT(finish(), ElementsAre("[… 1 s]"));
+  EXPECT_FALSE(transcriber.is_whole());
+}
+
 TEST_F(ATranscriber, MarksNothingForBeingTheFirstToCome) {
   status = {};
   say_words(5, false);

@@ -27,6 +27,28 @@ TEST(Gaps, SpeechThatIsMissedAtOnceOrOftenIsToldOfButNotTheOddPacket) {
   EXPECT_EQ(after_missing_one_in(50), Losses{});
 }
 
+TEST(Gaps, MissedSpeechIsWeighedByTheLengthOfItsPackets) {
+  const PlayFrame of_120_ms{
+      .source = kAda, .stream = kSpeech, .info = {.codec = Codec::opus}, .data = {0x19}};
+  for (const bool is_first : {false, true}) {
+    Gaps gaps;
+    if (!is_first) gaps.note_played(of_120_ms);
+    gaps.note_missed({kAda, kSpeech, 1, 10});
+    if (is_first) gaps.note_played(of_120_ms);
+    gaps.take_turn({});
+    const Losses losses = gaps.take();
+    ASSERT_EQ(losses, kAdasSpeech);
+    EXPECT_EQ(losses.begin()->to - losses.begin()->from, 1200ms);
+  }
+  Gaps gaps;
+  gaps.note_played(of_120_ms);
+  gaps.note_missed({kAda, kSpeech, 1, 2});
+  EXPECT_EQ(gaps.take(), Losses{});
+  const StreamStatus stream{.source = kAda, .track = Track::speech, .frames_overdue = 5};
+  gaps.note_status({.joined = true, .links = 1, .streams = {stream}}, {});
+  EXPECT_EQ(gaps.take(), kAdasSpeech);
+}
+
 TEST(Gaps, SoIsAStreamThatHasStoppedIfTheRecorderWantsIt) {
   Gaps gaps;
   const Status status{.joined = true,

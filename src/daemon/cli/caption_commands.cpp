@@ -44,8 +44,9 @@ Result<> print_transcript(const NodePaths& paths, const CaptionFlags& flags) {
   if (lines.empty() && verdict.value("verdict", "partial") != "partial")
     return fail("this node has seen no captions in its meeting; see docs/captions.md");
   fmt::print("{}", flags.json ? nlohmann::json(lines).dump() + "\n" : captions::transcript_to_text(lines));
-  return captions::check_for_gaps(lines).and_then(
-      [&] { return conclude_by(transcript->verdict, "transcript"); });
+  return captions::check_for_gaps(lines)
+      .and_then([&] { return conclude_by(transcript->verdict, "transcript"); })
+      .and_then([&] { return captions::check_for_doubts(transcript->lines); });
 }
 
 }  // namespace

@@ -24,11 +24,14 @@ class MissedSpeech {
   std::map<PeerId, Duration> take() { return std::exchange(found_, {}); }
 
  private:
+  Duration length_of(const PeerId& source, uint64_t frames) const;
+  void weigh_debt(const PeerId& source);
   void note(const PeerId& source, Duration length);
 
   std::map<PeerId, uint64_t> debts_;  // which what is played pays off
   std::set<PeerId> failing_;          // by the last status
   std::map<PeerId, uint64_t> overdue_;
+  std::map<PeerId, Duration> unusual_frames_;  // how long the latest was, as on a field line
   std::map<PeerId, Duration> found_;
 };
 
