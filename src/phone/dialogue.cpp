@@ -15,6 +15,8 @@ constexpr Duration kReminderGap = 20s;
 constexpr Duration kLongestInterruption = 3min;
 constexpr Duration kStarLasts = 5s;
 constexpr Duration kTimeToChoose = 20s;
+// A key is on its way for a moment, and the bridge does not notice a stall that is shorter than this.
+constexpr Duration kKeyMayBeLateBy = 2s;
 constexpr Duration kCountedWithin = 10s;
 
 Prompt news_of_vote(const api::GuestState& state) {
@@ -28,7 +30,7 @@ Dialogue::Dialogue(Instant now) : give_up_at_(now + kTimeForATry) {
   wait(now, Prompt::ask_pin, kLineSettles);
 }
 
-void Dialogue::press(Instant now, char key) {
+void Dialogue::press(Instant now, char key, Duration waited) {
   if (std::string_view{"0123456789*#"}.find(key) == std::string_view::npos) return;
   if (stage_ == Stage::keying) return key_in(now, key);
   const bool follows_star = now < std::exchange(star_at_, key == '*' ? now : kLongAgo) + kStarLasts;
@@ -37,7 +39,7 @@ void Dialogue::press(Instant now, char key) {
   // Muting needs no node.
   if (!is_in() && (follows_star ? key != '6' : is_choosing && key != '*'))
     return say_first({Prompt::not_now});
-  if (follows_star) command(now, key);
+  if (follows_star) command(now, key, waited);
   if (is_choosing && key != '*') choose(now, key - '0');
 }
 
@@ -67,7 +69,7 @@ void Dialogue::judge(Instant now, bool is_right) {
   give_up_at_ = now + kTimeForATry;
 }
 
-void Dialogue::command(Instant now, char key) {
+void Dialogue::command(Instant now, char key, Duration waited) {
   if (key == '6') {
     if (!inside_ || !inside_->muted) microphone_ = !microphone_;
     // Whoever waits is told how it stands when they come in.
@@ -77,6 +79,12 @@ void Dialogue::command(Instant now, char key) {
     say_instead(std::nullopt);  // they are told once the meeting has it
   } else if (key == '7') {
     say_instead(state_.choices != 0 ? Prompt::vote_choose : news_of_vote(state_));
+    const bool may_mean_another =
+        now - waited < std::max(question_changed_at_, question_ended_at_ + kKeyMayBeLateBy);
+    if (may_mean_another && state_.choices != 0) {
+      is_question_untold_ = true;
+      say(Prompt::vote_changed);
+    }
     choosing_on_ = is_question_untold_ ? 0 : state_.question;
     if (state_.choices != 0) choosing_until_ = now + kTimeToChoose;
   } else {
@@ -118,7 +126,7 @@ void Dialogue::follow_vote(Instant now) {
 void Dialogue::follow(Instant now, const api::GuestState& state) {
   if (stage_ != Stage::joined) return;
   if (std::exchange(state_, state).standing != state.standing) change_standing(now);
-  if (is_in()) follow_orders();
+  if (is_in()) follow_orders(now);
 }
 
 // No chair can turn a caller's microphone on, and none of this depends on having seen the order in force.
@@ -165,7 +173,7 @@ void Dialogue::change_standing(Instant now) {
   switch (state_.standing) {
     case api::GuestStanding::admitted:
       wait(now, is_cut_off_ ? std::optional{Prompt::cut_off} : std::nullopt, {});
-      return enter();
+      return enter(now);
     case api::GuestStanding::waiting:
       return wait(now, Prompt::waiting, kLineSettles);
     case api::GuestStanding::locked_out:
@@ -180,7 +188,7 @@ void Dialogue::change_standing(Instant now) {
   }
 }
 
-void Dialogue::enter() {
+void Dialogue::enter(Instant now) {
   const bool is_first = !inside_;
   if (is_first) inside_.emplace();
   if (state_.recorded && !std::exchange(inside_->recorded, true)) {
@@ -192,11 +200,11 @@ void Dialogue::enter() {
   // A hand does not outlast its node, and nor does a wish that was on its way there.
   inside_->hand = false;
   if (!is_first && is_hand_wanted_ != state_.hand) hand_to_send_ = is_hand_wanted_;
-  follow_orders();
+  follow_orders(now);
   if (is_first && !state_.muted) say(Prompt::keys);
 }
 
-void Dialogue::follow_orders() {
+void Dialogue::follow_orders(Instant now) {
   const api::GuestState before = *std::exchange(inside_, state_);
   if (state_.recorded && !before.recorded) {
     awaits_notice_ |= is_on_hold_;
@@ -205,6 +213,8 @@ void Dialogue::follow_orders() {
   }
   awaits_notice_ &= state_.recorded;
   if (state_.question != before.question) {
+    question_changed_at_ = now;
+    if (before.question != 0) question_ended_at_ = now;
     is_question_untold_ =
         before.question != 0 && state_.question != 0 && past_ && state_.question != past_->latest_question;
     if (is_question_untold_) say(Prompt::vote_changed);
@@ -283,7 +293,9 @@ bool Dialogue::is_true(Prompt prompt) const {
 
 void Dialogue::note_said(Prompt prompt) {
   awaits_notice_ &= prompt != Prompt::recorded;
-  is_question_untold_ &= prompt != Prompt::vote_changed;
+  if (prompt != Prompt::vote_changed) return;
+  is_question_untold_ = false;
+  question_changed_at_ = question_ended_at_ = kLongAgo;
 }
 
 void Dialogue::put_back(Prompt prompt) {

@@ -19,7 +19,8 @@ class Dialogue {
 
   explicit Dialogue(Instant now);
 
-  void press(Instant now, char key);
+  // `waited` is how long the key may have lain unread.
+  void press(Instant now, char key, Duration waited = {});
   void judge(Instant now, bool is_right);
   // The node's latest word on this caller. With none, the node is gone.
   void follow(Instant now, const api::GuestState& state);
@@ -65,13 +66,13 @@ class Dialogue {
   Prompt news_of_microphone() const;
   void wait(Instant now, std::optional<Prompt> reminder, Duration first_after);
   void key_in(Instant now, char key);
-  void command(Instant now, char key);
+  void command(Instant now, char key, Duration waited);
   void choose(Instant now, int choice);
   void cast(Instant now, api::GuestVote vote);
   void follow_vote(Instant now);
   void change_standing(Instant now);
-  void enter();
-  void follow_orders();
+  void enter(Instant now);
+  void follow_orders(Instant now);
 
   Stage stage_ = Stage::keying;
   std::string digits_;
@@ -91,6 +92,8 @@ class Dialogue {
 
   bool is_question_untold_ = false;  // a close has brought an older one back
   uint64_t choosing_on_ = 0;         // the question that was open at their *7
+  Instant question_changed_at_ = kLongAgo;
+  Instant question_ended_at_ = kLongAgo;
   Instant choosing_until_ = kLongAgo;
   std::optional<api::GuestVote> vote_to_send_;
   std::optional<api::GuestVote> uncounted_;

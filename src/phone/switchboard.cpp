@@ -56,9 +56,10 @@ void Switchboard::add_sound(CallId id, ByteView packet) {
 }
 
 void Switchboard::press(Instant now, CallId id, char key) {
+  follow_breaks(now);
   Dialogue& dialogue = calls_.at(id).dialogue;
   const bool was_keying = dialogue.stage() == Dialogue::Stage::keying;
-  dialogue.press(now, key);
+  dialogue.press(now, key, now < woke_at_ + kBacklogLasts ? now - held_up_at_ : Duration{});
   if (was_keying && dialogue.stage() == Dialogue::Stage::checking) pins_.add(id, dialogue.digits());
 }
 
@@ -155,7 +156,7 @@ void Switchboard::follow_breaks(Instant now) {
     out_.report(news->is_over() ? fmt::format("callers were out of the meeting for {:.0f} s ({})",
                                               to_seconds(length), cause_of(news->kind))
                                 : fmt::format("{}, and callers are told so", cause_of(news->kind)));
-    if (was_held_up) woke_at_ = now;
+    if (was_held_up) std::tie(held_up_at_, woke_at_) = std::pair{news->from, now};
     for (auto& [id, call] : calls_) {
       if (news->kind == Break::Kind::node_silent && call.state)
         call.dialogue.follow(now, news->is_over() ? *call.state : api::GuestState{});

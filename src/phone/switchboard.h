@@ -99,6 +99,7 @@ class Switchboard {
   CallerBook book_;
   std::set<PeerId> removed_;
   Breaks breaks_;
+  Instant held_up_at_ = kLongAgo;
   Instant woke_at_ = kLongAgo;
   std::string meeting_;
   bool has_node_ = false;

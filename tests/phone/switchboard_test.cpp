@@ -39,6 +39,7 @@ class Calls : public testing::TestWithParam<LineCodec> {
             [&](api::FollowRemovals) { answers.emplace_back(removals); },
             [&](api::GetOwnLink) { answers.emplace_back(api::InvitationText{link.to_string()}); },
             [&](const api::SetGuestLink& given) { guests_link = Invitation::parse(given.text).value(); },
+            [&](const api::GuestVote& vote) { voted_on = vote.question; },
             [&](api::GuestGap gap) { frames_lost += gap.frames; },
             [&](api::GetInvitation) {
               answers.push_back(gives_link ? api::Notice{api::InvitationText{link.to_string()}}
@@ -126,6 +127,7 @@ class Calls : public testing::TestWithParam<LineCodec> {
 
   Instant now{10s};
   LineCodec codec = LineCodec::pcmu;
+  uint64_t voted_on = 0;
   Invitation link{.secret = {7}, .doors = {Address::v4(0xc6120001, 1)}};
   Status status{.joined = true, .meeting = "first"};
   std::vector<api::Notice> answers;
@@ -376,6 +378,28 @@ TEST_F(Calls, AndTheMeetingAreToldWhatAPausedBridgeHasLost) {
   board.note_loss(now, 1, kPacketTime);
   run_for(1s);
   EXPECT_FALSE(guests.at(1).microphone) << "a *6 may have been among what its socket had no room for";
+}
+
+TEST_F(Calls, DoNotVoteOnAQuestionThatWasAskedWhileTheirKeysWaited) {
+  call(1, pin());
+  api::GuestState state{1, PeerId{{1}}, GuestStanding::admitted};
+  state.choices = 3;
+  for (const Duration pause : {8000ms, 1000ms}) {
+    ++state.question;
+    board.handle(now, state);
+    run_for(5s);
+    now += pause;
+    ++state.question;
+    board.handle(now, state);
+    press(1, "*72");
+    EXPECT_EQ(voted_on, 0U);
+    run_for(5s);
+    press(1, "*72");
+    EXPECT_EQ(std::exchange(voted_on, 0), state.question);
+  }
+  now += 8s;
+  press(1, "*72");
+  EXPECT_EQ(voted_on, state.question) << "it was open all along";
 }
 
 TEST_F(Calls, WhoseLineDiesInMidWordHaveThatCountedOnceButNotAPauseOrAHold) {
