@@ -1,11 +1,13 @@
-# A chair with a new folder and a slow clock closes a vote without its ballots
-
-**Open.**
+# A chair with a new folder and a slow clock closed a vote without its ballots
 
 **Found by** a tester of the mended closes, on real processes, 3 times of 3.
 
-**How it shows.** Three members vote Yes and leave. The chair imports her key into a new folder, with a clock that is slow by more than the question's age (120 s and an hour were tried), and meets one member who has the question but no ballots. `vote` exits 3, but a plain `close-vote` exits 0 and closes at 0 to 0. With a right or a fast clock it is refused.
+**How it showed.** Three members voted Yes and left. The chair imported her key into a new folder, with a clock that was slow by more than the question's age (120 s and an hour were tried), and met one member who had the question but no ballots. `vote` exited 3, but a plain `close-vote` exited 0 and closed at 0 to 0.
 
-**Cause,** by reading. `CloseWait::poll` takes a question for older than this run by its date, and a chair who is alone with one member goes by her own clock.
+**Cause.** `CloseWait::poll` took a question for new by its date, and a chair who is alone with one member goes by her own clock.
 
-**Fix to try.** Use no date: a question is older unless this run asked it, or got it while up to date. It has no test yet.
+**Fix.** A question is new only if this run asked it, or was up to date when it came. A date can still make it old, as after a sleep, but never new.
+
+**Test.** `AVote.NorFromANewFolderWithASlowClockBesideOneWhoMissedTheBallots`.
+
+**Cost.** A chair who has never been up to date in this run needs `--now` to close another chair's question.

@@ -225,6 +225,43 @@ TEST_F(AVote, NorByAChairWhoLeftLastAndIsFirstInUnlessNobodyElseKnowsOfIt) {
   close();
 }
 
+TEST_F(AVote, NorFromANewFolderWithASlowClockBesideOneWhoMissedTheBallots) {
+  ask();
+  const auto leave = [&](Machine& machine) {
+    machine->leave(now);
+    run_for(3s);
+    machine.run.reset();
+  };
+  leave(di);
+  ASSERT_TRUE(vote(bo, "yes") && vote(cy, "yes"));
+  for (Machine* each : {&ada, &bo, &cy}) leave(*each);
+  ada.disk.clear();
+  ada.clock_ahead = -static_cast<int64_t>(kHour);
+  start(di);
+  start(ada);
+  run_for(10s);
+  EXPECT_THAT(refusal(close_at(ada)), HasSubstr("may lack ballots"));
+  EXPECT_TRUE(close_at(ada, true));
+
+  ask("Shall we begin?");
+  ASSERT_TRUE(vote(di, "no"));
+  close();
+}
+
+TEST_F(AVote, CountsAChangeOfMindFromAnOldFolderWithASlowClock) {
+  ask();
+  const Bytes backup = bo.disk;
+  ASSERT_TRUE(vote(bo, "yes"));
+  bo.disk = backup;
+  bo.clock_ahead = -static_cast<int64_t>(kHour);
+  bo.side = 1;
+  start(bo);
+  run_for(15s);
+  ASSERT_EQ(refusal(vote(bo, "no")), "");
+  heal();
+  expect_everywhere({0, 1, 0});
+}
+
 TEST_F(AVote, TakesNoBallotThatIsDatedBack) {
   ask();
   ASSERT_TRUE(vote(di, "yes"));

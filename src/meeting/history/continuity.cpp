@@ -85,6 +85,16 @@ void Continuity::tick(Date today, bool is_in_touch) {
   const std::optional<Date> since = soundness_.new_since();
   if (since && runs_.has_had_a_call(*since, today)) soundness_.note_settled(log_.is_chair(mesh_.self().id));
   if (!soundness_.is_up_to_date() && is_up_to_date(today, is_in_touch)) soundness_.note_up_to_date();
+  const bool has_stayed_up_to_date =
+      std::exchange(was_up_to_date_, soundness_.is_up_to_date()) && woke_on_ != today;
+  if (std::exchange(orders_seen_, log_.hash(Section::orders)) == log_.hash(Section::orders)) return;
+  for (const Entry& question : log_.all<Question>())
+    seen_asked_.try_emplace(question.id, has_stayed_up_to_date);
+}
+
+bool Continuity::has_seen_asked(EntryId question) const {
+  const auto found = seen_asked_.find(question);
+  return found == seen_asked_.end() ? was_up_to_date_ : found->second;
 }
 
 }  // namespace tidemesh::meeting

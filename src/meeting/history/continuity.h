@@ -20,6 +20,8 @@ class Continuity {
   bool is_up_to_date(Date today, bool is_in_touch) const;
   // When this run began, or last woke from a sleep.
   Date woke_on() const { return woke_on_; }
+  // This node was up to date when that question came, so no date is needed to tell that it is new.
+  bool has_seen_asked(EntryId question) const;
   // Those who may have met since then, unknown to all who are here. Nobody, once most have been back.
   std::vector<PeerId> may_have_met_since(Date date, Date today) const;
 
@@ -36,6 +38,9 @@ class Continuity {
   Soundness& soundness_;
   std::optional<Date> ticked_on_;
   Date woke_on_ = 0;
+  bool was_up_to_date_ = false;         // at the last tick
+  std::map<EntryId, bool> seen_asked_;  // each question
+  uint64_t orders_seen_ = 0;            // their hash
 };
 
 }  // namespace tidemesh::meeting

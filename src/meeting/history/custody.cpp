@@ -26,6 +26,7 @@ void Custody::add(Instant now, EntryId id, Kind kind, const PeerId& author) {
     awaited_.insert(id);
     is_pressing_ |= kind != Kind::ballot;  // those take longer to spread
   }
+  if (kind == Kind::order && author != PeerId{}) given_in_this_run_.insert(id);
   const bool is_written_here = kind == Kind::message || (kind != Kind::order && author != PeerId{});
   if (is_written_here && items_.contains(id) && items_.at(id).holders.empty()) only_here_.insert(id);
 }

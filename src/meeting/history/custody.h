@@ -58,6 +58,7 @@ class Custody {
   bool keeps_orders(Peer peer) const;
   // Those that are not sent yet, and were added with an author.
   std::vector<EntryId> own_orders() const;
+  bool was_given_in_this_run(EntryId order) const { return given_in_this_run_.contains(order); }
   Instant last_receipt_at() const { return last_receipt_at_; }
   uint64_t changes() const { return changes_; }
 
@@ -107,6 +108,7 @@ class Custody {
   std::set<EntryId> only_here_;          // written in this run, and with no receipt
   std::set<EntryId> sent_;
   std::set<EntryId> sent_in_this_run_;
+  std::set<EntryId> given_in_this_run_;
   std::vector<EntryId> newly_sent_;
   std::map<std::pair<PeerId, Kind>, size_t> fewest_;
   std::set<PeerId> authors_;          // this node and its guests, at the last review

@@ -20,7 +20,10 @@ std::optional<Result<Action>> CloseWait::poll(Instant now, const Meeting& meetin
   const Result<Poll> poll = find_poll(meeting.log(), close_.question);
   // The vote may have gone on for long without this node.
   const auto is_older = [&] {
-    return meeting.log().was_loaded(*poll->order) || poll->asked < meeting.history().continuity().woke_on() ||
+    const History& history = meeting.history();
+    const bool has_seen_it_asked = history.custody().was_given_in_this_run(poll->order->id) ||
+                                   history.continuity().has_seen_asked(poll->order->id);
+    return !has_seen_it_asked || poll->asked < history.continuity().woke_on() ||
            poll->asked + RunBook::kCallIsOverAfter < meeting.members_date();
   };
   const bool was_away = !verdict->is_whole() && !verdict->has_most && poll && is_older();

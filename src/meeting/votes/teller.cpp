@@ -27,14 +27,32 @@ Result<EntryId> Teller::cast(HistoryMoment at, const Action& action) {
   const Result<uint8_t> choice =
       poll.and_then([&](const Poll& found) { return find_choice(found.question(), action); });
   if (!choice) return tl::unexpected{choice.error()};
-  const auto own = [&] { return history_.ballots().papers_of(poll->id(), mesh_.self().id); };
+  return cast(at, poll->id(), *choice);
+}
+
+Result<EntryId> Teller::cast(HistoryMoment at, EntryId question, uint8_t choice) {
+  const auto own = [&] { return history_.ballots().papers_of(question, mesh_.self().id); };
   // The date outdoes a ballot that was lost with this node's disk, and has yet to come back.
-  Ballot ballot{poll->id(), at.date, *choice};
+  Ballot ballot{question, at.date, choice};
   if (!own().empty()) ballot.revision = std::clamp(own().front().revision + 1, at.date, kLatestStamp);
   return take(at, Entry::sign(mesh_.identity(), log_.key(), 0, ballot), mesh_.self().name).map([&] {
     flush(at);
+    last_cast_.insert_or_assign(question, ballot);
     return own().front().batch;
   });
+}
+
+// A slow clock's date does not outdo it. Once is enough, and two copies of a folder would never agree.
+void Teller::cast_again_if_outdone(HistoryMoment at) {
+  std::vector<Ballot> outdone;
+  for (const Ballot& ballot : last_cast_ | std::views::values) {
+    const auto papers = history_.ballots().papers_of(ballot.question, mesh_.self().id);
+    if (!papers.empty() && papers.front().choice != ballot.choice) outdone.push_back(ballot);
+  }
+  for (const Ballot& ballot : outdone) {
+    std::ignore = cast(at, ballot.question, ballot.choice);
+    last_cast_.erase(ballot.question);
+  }
 }
 
 Result<> Teller::take(HistoryMoment at, const Entry& ballot, const std::string& name) {
@@ -89,6 +107,7 @@ void Teller::tick(HistoryMoment at) {
   // A guest must not be shown a close without the ballot that was taken before it.
   if ((at.now >= flush_at_ || has_new_order) && writing_.has(at.now)) flush(at);
   changes_ += std::erase_if(unsaved_, [&](EntryId batch) { return history_.archive().is_saved(batch); });
+  cast_again_if_outdone(at);
   if (shown_.empty() && log_.all<Question>().empty()) return;
   const uint64_t grounds = history_.ballots().batches() + history_.ballots().pages() +
                            log_.hash(Section::orders) +
