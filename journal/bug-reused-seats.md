@@ -13,6 +13,6 @@ the new terms, still meant its last holder. The ward solved them as frames of th
 | terms are numbered, and a mix names the number | not built | a byte in each mix and each request, and a history of seats at the ward |
 | **a mix bears a hash of the streams that it means** | **0, 0** | two bytes in a mix of about 1,100, and no state |
 
-With the hash, frames on time were 99.905% and 99.691%, against 99.885% and 99.679% before: no change. One stale mix in 65,536 passes the hash, and its frame then fails its signature as before.
+With the hash, frames on time were 99.905% and 99.691%, against 99.885% and 99.679% before: no change. One stale mix in 65,536 passes the hash. So the ward also remembers the last eight seatings under which it took mixes, and drops a mix whose hash fits other streams under one of them. That costs no byte, and at most one good mix in 9,000 of those that name a seat which has changed hands. A mix that is older than all eight can still pass, and its frame then fails its signature.
 
-**Test.** `Mixes.OneThatNamesASeatsLastHolderYieldsNothing`.
+**Test.** `Mixes.OneThatNamesASeatsLastHolderYieldsNothing`, `.NorDoesOneWhoseHashFitsBothHolders`.

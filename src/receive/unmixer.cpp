@@ -10,6 +10,7 @@ namespace tidemesh {
 namespace {
 
 constexpr size_t kMaxHeldMixes = 32;
+constexpr size_t kSeatingsKept = 8;
 constexpr size_t kRowBytes = kLabelBytes + kMaxSymbolBytes;
 
 }  // namespace
@@ -90,10 +91,25 @@ void Unmixer::retire_if(const auto& spent) {
   });
 }
 
+// One in 65,536 that was made for an earlier seating has the hash of the present one too.
+bool Unmixer::may_mean_others(const Mix& mix, std::span<const StreamId> seats) {
+  if (seatings_.empty() || !std::ranges::equal(seatings_.back(), seats)) {
+    if (seatings_.size() == kSeatingsKept) seatings_.erase(seatings_.begin());
+    seatings_.emplace_back(seats.begin(), seats.end());
+  }
+  return std::ranges::any_of(seatings_, [&](const std::vector<StreamId>& earlier) {
+    const auto has_changed_hands = [&](const Mix::Part& part) {
+      return part.seat < std::min(earlier.size(), seats.size()) && earlier[part.seat] != StreamId{} &&
+             earlier[part.seat] != seats[part.seat];
+    };
+    return std::ranges::any_of(mix.parts, has_changed_hands) && has_same_streams(mix, earlier);
+  });
+}
+
 void Unmixer::add(Instant now, Peer from, const Mix& mix, std::span<const StreamId> seats) {
   if (mixes_.size() == kMaxHeldMixes) drop_older_than(mixes_.front().since + 1us);
   Held& held = mixes_.emplace_back(Held{from, now, {}, {mix.sum.begin(), mix.sum.end()}});
-  const bool readable = has_same_streams(mix, seats);
+  const bool readable = !may_mean_others(mix, seats) && has_same_streams(mix, seats);
   for (const auto& [seat, symbols, low_byte] : mix.parts) {
     const StreamFrames* frames = readable ? streams_.find(seats[seat]) : nullptr;
     if (!frames || !frames->landmark) {

@@ -47,6 +47,7 @@ class Unmixer {
   };
   class System;
 
+  bool may_mean_others(const Mix& mix, std::span<const StreamId> seats);
   void take_out_known_parts(Held& mix) const;
   void take_out(const Name& name, const Found& found);
   void retire_if(const auto& spent);
@@ -54,6 +55,7 @@ class Unmixer {
   Counters& counters_;
   const FlatMap<StreamId, StreamFrames>& streams_;
   std::vector<Held> mixes_;
+  std::vector<std::vector<StreamId>> seatings_;  // the last few, the latest last
   bool news_ = false;
   size_t ranks_raised_ = 0;  // by mixes that have yet to be counted
 };

@@ -150,6 +150,19 @@ TEST_F(Mixes, OneThatNamesASeatsLastHolderYieldsNothing) {
   EXPECT_EQ(done_frame(streams_, newcomer, kNumber), nullptr);
 }
 
+TEST_F(Mixes, NorDoesOneWhoseHashFitsBothHolders) {
+  push_frames({{1, 0}});
+  push_mix({0});
+  Mix mix{.seed = 1};
+  Bytes sum;
+  for (const uint8_t seat : {0, 1, 2}) add_part(mix, sum, seat, sent_[seat]);
+  mix.sum = sum;
+  for (uint32_t id = 100; id == 100 || !has_same_streams(mix, seats_); id += 2) seats_[1] = StreamId{id};
+  streams_.obtain(seats_[1], Seed{}, PeerId{}, seats_[1]).landmark = Landmark{kNumber - 3};
+  unmixer_.add(Instant{}, kGuardian, mix, seats_);
+  EXPECT_TRUE(unmixer_.solve().empty());
+}
+
 TEST_F(Mixes, TheFullestFitsInADatagram) {
   Mix mix;
   Bytes sum, record;
