@@ -8,8 +8,8 @@
 
 **Cost.** Two bytes in the announcement of a camera whose ceiling is not the usual 400 kbit/s, and an announcement when its ceiling changes.
 
-**What is left.** A guest's ceiling is not announced, so its camera still waits for the downlink's estimate to lapse.
+**Guests.** Their ceilings were at first left out. A host now adds one to its *hosting* entry, for two bytes, once that guest's has been above the usual.
 
-**Test.** `Shedder.ACameraThatWasShedComesBackOnceItsCeilingFits`.
+**Test.** `Shedder.ACameraThatWasShedComesBackOnceItsCeilingFits`, `Guests.HaveTheirCeilingsToldOnceAScreenHasRaisedThem`.
 
 **Found by** a tester of the media path.

@@ -10,6 +10,7 @@ using meeting::Hosting;
 // Its copies are sent from its host's uplink. The page asks for 800 kbit/s at most, and an encoder may
 // overshoot by a fifth.
 constexpr Rate kMostForCamera = Rate::from_kbps(800);
+constexpr Rate kUsualCeiling = Rate::from_kbps(400);
 constexpr Rate kPolicedCamera = Rate::from_kbps(1000 / Policer::kTolerance);
 
 }  // namespace
@@ -57,8 +58,12 @@ void Guests::follow_tracks(Instant now, GuestId id, Guest& guest) {
   }
   offer_lanes(id, guest);
   Hosting& told = *guest.hosting;
-  const std::tuple sent{camera, microphone, may_send(guest, Track::thumbnail)};
-  auto announced = std::tie(told.camera, told.microphone, told.thumbnail);
+  // A viewer who has shed a screen learns from this that the camera fits again.
+  std::optional<uint64_t> ceiling = told.ceiling_kbps;
+  if (camera && (ceiling || intake.camera->max > kUsualCeiling))
+    ceiling = static_cast<uint64_t>(std::ceil(intake.camera->max.kbps()));
+  const std::tuple sent{camera, microphone, may_send(guest, Track::thumbnail), ceiling};
+  auto announced = std::tie(told.camera, told.microphone, told.thumbnail, told.ceiling_kbps);
   if (announced == sent || !guest.afford(now)) return;
   if (told.microphone != microphone) told.speech_frames = intake.next_number(Track::speech);
   announced = sent;

@@ -70,7 +70,8 @@ GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting*
                         .camera = hosting.camera,
                         .microphone = hosting.microphone,
                         .thumbnail = hosting.thumbnail,
-                        .speech_frames = static_cast<uint32_t>(hosting.speech_frames)};
+                        .speech_frames = static_cast<uint32_t>(hosting.speech_frames),
+                        .ceiling = Rate::from_kbps(static_cast<uint32_t>(hosting.ceiling_kbps.value_or(0)))};
     (admits(id) ? list.admitted : list.outside).push_back({member, pass.host});
   }
   return list;
@@ -83,7 +84,8 @@ bool may_depend_on(const GuestList& list, const Log& log, const Member& member) 
 
 bool is_same_guest(const GuestMember& a, const GuestMember& b) {
   const auto fields = [](const GuestMember& m) {
-    return std::tie(m.id, m.run, m.host, m.name, m.camera, m.microphone, m.thumbnail, m.speech_frames);
+    return std::tie(m.id, m.run, m.host, m.name, m.camera, m.microphone, m.thumbnail, m.speech_frames,
+                    m.ceiling);
   };
   return fields(a) == fields(b);
 }

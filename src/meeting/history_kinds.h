@@ -281,12 +281,13 @@ struct Hosting {
   bool camera = false;
   bool microphone = false;  // of one who is gone: it fell silent with it on, and may still be speaking
   bool thumbnail = false;
-  uint64_t speech_frames = 0;  // the number of its next, when its microphone last went on or off
+  uint64_t speech_frames = 0;              // the number of its next, when its microphone last went on or off
+  std::optional<uint64_t> ceiling_kbps{};  // of its camera, once that has been above the usual
 
   uint64_t slot() const { return static_cast<uint32_t>(pass.run); }
-  bool in_range() const { return pass.in_range() && stage <= Stage::gone; }
+  bool in_range() const { return pass.in_range() && stage <= Stage::gone && ceiling_kbps <= UINT32_MAX; }
   static void fields(auto& code, auto& m) {
-    code(m.pass, m.stage, m.camera, m.microphone, m.thumbnail, m.speech_frames);
+    code(m.pass, m.stage, m.camera, m.microphone, m.thumbnail, m.speech_frames, m.ceiling_kbps);
   }
 };
 

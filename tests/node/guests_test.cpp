@@ -397,6 +397,16 @@ TEST_F(Guests, FallBackToThumbnailsWhenTheirHostsCapIsLowered) {
   }
 }
 
+TEST_F(Guests, HaveTheirCeilingsToldOnceAScreenHasRaisedThem) {
+  const Guest& guest = add(1);
+  for (const uint32_t kbps : {800U, 400U}) {
+    nodes[1]->guests().set_camera(now, guest.id, RateRange{Rate::from_kbps(100), Rate::from_kbps(kbps)});
+    run_for(3s);
+    ASSERT_EQ(chair().mesh().guests().size(), 1U);
+    EXPECT_EQ(chair().mesh().guests()[0].ceiling, Rate::from_kbps(kbps));
+  }
+}
+
 TEST_F(Guests, AreHeldToAMegabitHoweverOftenTheyTurnTheirCamerasOffAndOn) {
   constexpr RateRange kLargest{Rate::from_kbps(100), Rate::from_kbps(1000)};
   Guest& guest = add(1);
