@@ -231,10 +231,6 @@ void Log::confirm_saved(uint64_t version, bool orders_only) {
   if (!orders_only) saved_through_ = std::max(saved_through_, version);
 }
 
-bool Log::was_loaded(const Entry& entry) const {
-  return shelf(entry.section()).held.at(entry.id).version <= loaded_through_;
-}
-
 bool Log::is_saved(Section section, EntryId id) const {
   const uint64_t through = section == Section::orders ? orders_saved_through_ : saved_through_;
   const auto found = shelf(section).held.find(id);

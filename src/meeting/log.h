@@ -111,9 +111,6 @@ class Log {
   std::vector<const Entry*> unsaved_orders() const;
   void confirm_saved(uint64_t version, bool orders_only = false);
   bool is_saved(Section section, EntryId id) const;
-  // All that it has now comes from this node's disk.
-  void note_loaded() { loaded_through_ = version_; }
-  bool was_loaded(const Entry& entry) const;
 
  private:
   struct Held : Entry {
@@ -156,7 +153,6 @@ class Log {
   Date own_date_ = 0;
   Stamp follows_up_to_ = 2 * kLatestDate;
   uint64_t version_ = 0;
-  uint64_t loaded_through_ = 0;
   uint64_t urgent_orders_ = 0;
   uint64_t saved_through_ = 0;
   uint64_t orders_saved_through_ = 0;

@@ -80,8 +80,16 @@ bool Meeting::is_counting_heads() const {
 }
 
 bool Meeting::is_list_partial() const {
+  // No comparison covers one who has been listed since before a long sleep.
+  const auto may_have_left = [&](Peer peer) {
+    if (!mesh_.is_stale(peer)) return false;
+    return !mesh_.is_suspected(peer) ||
+           history_.runs().has_ended({mesh_.member(peer).run, mesh_.member(peer).id});
+  };
   return is_counting_heads() ||
-         (is_admitted() && catch_up_.done() && !replicator_.freshness().headcount().is_sure());
+         (is_admitted() && catch_up_.done() &&
+          (!replicator_.freshness().headcount().is_sure() ||
+           (!mesh_.linked().empty() && std::ranges::any_of(mesh_.members(), may_have_left))));
 }
 
 void Meeting::host(Instant now, const Hosting& guest, End end) {

@@ -172,7 +172,6 @@ void load_records(ByteView file, Log& log) {
   }
   log.take_unsaved();
   log.confirm_saved(log.version());
-  log.note_loaded();
 }
 
 std::set<PeerId> older_visitors(ByteView file, const Key& meeting) {

@@ -366,6 +366,24 @@ TEST_F(AnAbsence, OfDaysInASleepEndsAVisit) {
   EXPECT_THAT(rows(machines[0]).back().left, soon_after(crashed));
 }
 
+TEST_F(AnAbsence, LeavesNobodyOfYesterdayOnAListThatIsCalledSure) {
+  Machine &sleeper = machines[1], &leaver = machines[2];
+  sleep();
+  leaver->leave(now);
+  run_for(1s);
+  for (const size_t each : {0, 2}) crash(machines[each]);
+  now += 24h;
+  start(machines[0]);
+  run_for(10s);
+  sleeper.asleep = false;
+  for (const Instant end = now + 40s; now < end;) {
+    run_for(500ms);
+    const View view = sleeper->view(now);
+    ASSERT_TRUE(view.standing != Standing::admitted || view.people_partial || view.people.size() == 2);
+  }
+  EXPECT_FALSE(sleeper->view(now).people_partial);
+}
+
 TEST_F(AnAbsence, ThatNobodySawEndsAVisitToo) {
   const Date went = today();
   machines[1].asleep = true;

@@ -112,6 +112,25 @@ TEST_P(AWrongClock, IsNotTakenForTheCauseWhenAHostOfGuestsHasStoodStill) {
   EXPECT_THAT(polls_in(cy.log()).at(0).asked, about(came));
 }
 
+class ASlowClock : public AWrongClock {
+  void SetUp() override {
+    ada.ahead_ms = -2 * static_cast<int64_t>(kHour);
+    gather(ada);
+  }
+};
+
+// The node sees just what it sees in the test above.
+TEST_F(ASlowClock, DISABLED_ThatIsSetRightAfterTheOnlyGuestHasGoneMisdatesNoVisit) {
+  const Date came = today();
+  const Hosting goes = guest(1);
+  pass(9s);
+  ada.run->meeting.host(now, {goes.pass, Hosting::Stage::gone}, End::goodbye);
+  pass(1s);
+  ada.run->meeting.set_date(now, today());
+  leave_once_others_have_come();
+  expect_visit(goes.pass.who, came, came + 9000);
+}
+
 TEST_P(AWrongClock, CannotBeAnExcuseToRedateAnothersMessage) {
   gather(bo, cy, mal);
   const Date written = today();
