@@ -15,6 +15,7 @@ void test("the keyboard", async (t) => {
   const node = await startNode(t, state, "host");
   const ada = await browserOf(t, ADA);
   await enter(ada, node.page, ADA.name);
+  assert.equal(await ada.getByText("holding back the sound").count(), 0, "Join was a touch");
 
   await t.test("writes a message, whatever was pressed last in the chat", async () => {
     await open(ada, "Chat");

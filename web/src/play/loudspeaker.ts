@@ -13,6 +13,7 @@ const REVIEW_MS = 4000;
 // Firefox waits for the sound server when asked for the output's time, and with PulseAudio that froze the page.
 const MAY_ASK_DEVICE = !navigator.userAgent.includes("Firefox");
 const USUAL_OUTPUT_MS = 40;
+const OPENS_WITHIN_MS = 5000;
 
 /** The one output that all speech is mixed into. It speaks in the page's clock. */
 export class Loudspeaker {
@@ -22,6 +23,7 @@ export class Loudspeaker {
   private readonly mixerClock = new CaptureClock();
   /** Carries the mix to a chosen device, in a browser whose contexts cannot be sent to one. */
   private readonly detour = new Audio();
+  private touchedAt = -Infinity;
 
   constructor() {
     const canTell = "playbackStats" in AudioContext.prototype;
@@ -34,8 +36,15 @@ export class Loudspeaker {
     return this.context.state !== "running";
   }
 
+  /** Firefox takes a second or so to open the device, which is not for want of a touch. */
+  get wantsTouch(): boolean {
+    return this.blocked && performance.now() > this.touchedAt + OPENS_WITHIN_MS;
+  }
+
   unblock(): void {
-    if (this.blocked) this.context.resume().catch(() => {}); // it was closed meanwhile
+    if (!this.blocked) return;
+    if ("userActivation" in navigator && navigator.userActivation.isActive) this.touchedAt = performance.now();
+    this.context.resume().catch(() => {}); // it was closed meanwhile
   }
 
   choose(device: string): void {

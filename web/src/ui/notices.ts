@@ -83,7 +83,7 @@ function aboutTheUser(meeting: Meeting): Notice[] {
     warning(ownVideoTrouble(meeting)),
     warning(own.lapsed && t(LAPSES[own.lapsed])),
     warning(
-      players.loudspeaker.blocked &&
+      players.loudspeaker.wantsTouch &&
         t("The browser is holding back the sound. Tap, click or press a key to hear the meeting."),
     ),
     warning(self?.muted && t("A chair has muted you. Raise your hand to ask to speak.")),

@@ -120,7 +120,7 @@ function judgeConnection({ status, node, people, players }: Meeting): Verdict | 
       t("Cut off from part of the meeting"),
       t("This page is looking for a way to the rest."),
     );
-  if (players.loudspeaker.blocked)
+  if (players.loudspeaker.wantsTouch)
     return verdict(
       "warn",
       t("Sound is held back"),
