@@ -456,7 +456,11 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [srtp-ninth-source](bug-srtp-ninth-source.md): An encrypted call was unheard from its ninth source on.
 - [struck-captions-stay](bug-struck-captions-stay.md): Struck captions stayed under the tiles.
 - [subtitles-misplaced](bug-subtitles-misplaced.md): Subtitles piled up, flashed by, or kept words that were never saved.
-- [close-by-slow-clock](bug-close-by-slow-clock.md): A chair with a new folder and a slow clock closes a vote without its ballots. Open.
+- [close-by-slow-clock](bug-close-by-slow-clock.md): A chair with a new folder and a slow clock closed a vote without its ballots.
+- [change-of-mind-lost](bug-change-of-mind-lost.md): A later ballot lost to the earlier one.
+- [keys-for-the-next-question](bug-keys-for-the-next-question.md): A caller's keys for one question were counted on the next.
+- [woken-list-called-sure](bug-woken-list-called-sure.md): A node that woke after a night listed a leaver, and called its list sure.
+- [touch-asked-for-after-join](bug-touch-asked-for-after-join.md): Firefox asked for a touch just after Join.
 - [close-first-in](bug-close-first-in.md): A chair who left last and was first in closed a vote without the others' ballots.
 - [guests-way-shortens](bug-guests-way-shortens.md): A guest's frame could be late just as its last mile grew shorter.
 - [knocks-while-arriving](bug-knocks-while-arriving.md): A node knocked under its login name for its first second.

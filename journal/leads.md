@@ -9,9 +9,9 @@ Testers of 561f9996 left leads that they had no time to show. *Read* means that 
 | A late notice misdates a guest's captions. | Mended: the quickest of the last 16 readings counts. It was never seen in a browser. | `page.guest_units` |
 | A refused message that comes by another host blocks the later ones. | Mended: the host looks whether it has it. | `Guests.WriteOnOnce*` |
 | A guest's file is not tried again at a new host. | [Mended](bug-passing-refusals.md). | `page.files_patience` |
-| *Cancel* does not take back a file that waits for its receipt. | It cannot, and the page now says that the file may be in the chat. | read |
+| *Cancel* does not take back a file that waits for its receipt. | It cannot, and the page now says that the file may be in the chat. | `page.files_patience` |
 | Old captions are dropped at a reload with no word. | [Mended](bug-typist-not-told.md). | `page.typist` |
-| Firefox sends no sound after a reload. | The sound's context is resumed at the next click or key. | read |
+| Firefox sends no sound after a reload. | The sound's context is resumed at the next click or key. | `page.firefox` |
 
 ## The connectors
 
@@ -19,11 +19,11 @@ Testers of 561f9996 left leads that they had no time to show. *Read* means that 
 | --- | --- | --- |
 | A long key counts twice. | [Mended](bug-keys-doubled.md). | `Keys.CountOnceIfHeld*` |
 | `application/dtmf`, and tones under Opus or beside events, are dropped. | The same. | `KeyInInfo.*`, `Keys.*` |
-| A multipart INVITE is refused. | Its SDP is read. | read |
+| A multipart INVITE is refused. | Its SDP is read. | `tests/feeds/bridge_test.py` |
 | Stray packets silence an encrypted call. | Mended for [new sources](bug-srtp-ninth-source.md) and for [wraps](bug-forged-srtp-wrap.md). | `AnEncryptedCall.*` |
 | A paused bridge loses a `*6`. | [Mended](bug-paused-bridge-untold.md). | `Calls.AndTheMeetingAreTold*` |
-| libre prints the bridge's secret name for UPDATE and NOTIFY. | The bridge answers those itself. UPDATE gets 501, since it is optional. | read |
-| A bridge that restarts after a new link takes no PIN. | It asks its node for that node's own link. | read |
+| libre prints the bridge's secret name for UPDATE and NOTIFY. | The bridge answers those itself. UPDATE gets 501, since it is optional. | `tests/feeds/bridge_test.py`; by hand with NOTIFY, MESSAGE, REFER and SUBSCRIBE too |
+| A bridge that restarts after a new link takes no PIN. | It asks its node for that node's own link. | by hand: the old PIN led to the waiting room |
 | `caption --engine` drops or cuts lines in silence. | [Mended](bug-engine-gaps-unmarked.md). | `ATranscriber.*` |
 | Corrected and struck lines stay in the subtitles. | [Mended](bug-subtitles-misplaced.md). | `TheSubtitles.*` |
 | `record` tells of each kind of loss only once. | It lists each, with its time. | `TheReportOfLosses.*` |
@@ -34,7 +34,7 @@ Testers of 561f9996 left leads that they had no time to show. *Read* means that 
 | lead | outcome | shown by |
 | --- | --- | --- |
 | `import-key` in an empty folder gives an empty record, with exit 0. | Mended: `chat`, `vote` and `attendance` exit 3. | by hand |
-| A failed move into `store` does not name its cause. | It does. | read |
+| A failed move into `store` does not name its cause. | It does. | by hand: the second rename was made to fail, and it said "No space left on device" |
 | Answers go on failing after a gap has been refilled. | Mended. | `TheRecord.IsPartialFromADamagedFolder*` |
 | An older node is not named as such. | Mended. | `CommandLine.ANodeOfAnOlderVersion*` |
 | `chair report` gives another meeting's call, or a cut file. | [Mended](bug-report-of-another-call.md). | `SavedCalls.*` |
@@ -55,7 +55,7 @@ Testers of 561f9996 left leads that they had no time to show. *Read* means that 
 | A vote from the lobby has no name. | It does not happen: a vote by command begins a visit, and the ballot has that name. | by hand |
 | A lone node's download lacks the warning. | Its name and text say that it is not whole. | `page.incomplete` |
 | After *Leave*, `tidemesh chair` lists its user as present. | Mended. | `page.counted` |
-| A message that was delivered is printed as "not sent yet" the next day. | Receipts of fewer than three are not kept, so it now says "not confirmed". | read |
+| A message that was delivered is printed as "not sent yet" the next day. | Receipts of fewer than three are not kept, so it now says "not confirmed". | by hand |
 
 ## The record
 
@@ -63,7 +63,7 @@ Testers of 561f9996 left leads that they had no time to show. *Read* means that 
 | --- | --- | --- |
 | No chair is told of a removal that crossed an appointment. | They are. | `Crossed.RemovalAndAppointment*` |
 | Votes are called complete beside a thin, busy host. | [Mended](whole-by-evidence.md). | `AnAnswer.*` |
-| A message that is lost for good fails `chat` for ever. | Its gap goes once its run is left out of the verdicts. | read |
+| A message that is lost for good fails `chat` for ever. | Its gap goes once its run is left out of the verdicts. | by hand, for its author's last message: exit 3 on the next day, then exit 0 with a note. A gap in the middle is only read. |
 | A fast clock spoils the order of hands. | [Mended](bug-hands-after-a-fast-clock.md). | `Crossed.LoweringSpares*` |
 | A keeper vouches for a file that was deleted. | [Mended](bug-files-by-an-old-listing.md). | `Files.ACopyThatItsKeeper*` |
 | One run seemed to have two rows. | Not traced. Its finder suspected the checker. | |
@@ -77,6 +77,16 @@ Checking the pages' 26 faults showed three that were not gone: [typing after a r
 
 `BROWSER=firefox` plays a page's test there. `keyboard`, `chairs_page`, `counted`, `reload`, `guest_orders`, `one_browser`, `record_button`, `files_patience`, `visits` and `small_faults` were, which found [one more bug](bug-firefox-second-meeting.md).
 
-Not mended: the report is in English only, and a page's header leaves out a node with `--name` and no page, which *Reception* counts. The field line's two notices have no test. No integration test has *Reception* name a distance, or uses the browser's own picker of screens.
+`page.field_line_switch` plays the field line's two notices on a line of 600 ms, and passed with a guest in Firefox too. A member's page that was frozen in Firefox was named by *Reception* after 7.5 s.
 
-One stale mix in 65,536 still [counts as a corrupt frame](bug-reused-seats.md), which is not played. To end that would add a byte to every mix, for a counter's sake.
+Not mended: the report is in English only, and a page's header leaves out a node with `--name` and no page, which *Reception* counts (`known.header-count`). No integration test has *Reception* name a distance, or uses the browser's own picker of screens.
+
+The stale mix that passed its hash [is dropped](bug-reused-seats.md).
+
+## Votes that 561f9996 stored
+
+Five real nodes of that build held six votes, with changes of mind, leavers, crashes, and a removal before or after a close. The last vote stayed open. Today's build then opened their folders. In six drawn runs all 36 results and their dates were the same at every node that was still in, and so were the 138 rows of `chair ballots`. `AFolderWithVotesFilesAndCaptions.*` keeps one such folder.
+
+## Two cases that meet exit 3
+
+`month-wipes-vouched-names` asks a chair who is alone, since the only other member waits at the door. Nothing shows her that nobody met meanwhile, so 3 is right. Its port takes 0 or 3 for that one reading, and compares the same rows. The control of `vote-closed-twice` can ask in the instant that a cut heals. Its port asks again until both late ballots have come, and also checks the late and disputed counts.

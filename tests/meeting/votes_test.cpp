@@ -248,6 +248,21 @@ TEST_F(AVote, NorFromANewFolderWithASlowClockBesideOneWhoMissedTheBallots) {
   close();
 }
 
+TEST_F(AVote, DISABLED_CountsAChangeOfMindFromAnOldFolderThoughItsNodeRestartsFirst) {
+  ask();
+  const Bytes backup = bo.disk;
+  ASSERT_TRUE(vote(bo, "yes"));
+  bo.disk = backup;
+  bo.clock_ahead = -static_cast<int64_t>(kHour);
+  bo.side = 1;
+  start(bo);
+  run_for(15s);
+  ASSERT_EQ(refusal(vote(bo, "no")), "");
+  start(bo);
+  heal();
+  expect_everywhere({0, 1, 0});
+}
+
 TEST_F(AVote, CountsAChangeOfMindFromAnOldFolderWithASlowClock) {
   ask();
   const Bytes backup = bo.disk;

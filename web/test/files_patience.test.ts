@@ -42,6 +42,21 @@ void test("files", async (t) => {
     for (const name of ["member.txt", "guest.txt"]) await listed.getByText(name).waitFor();
   });
 
+  await t.test("that are cancelled after their message has gone are not said to be taken back", async () => {
+    await member.evaluate(() => {
+      WebSocket.prototype.send = new Proxy(WebSocket.prototype.send, {
+        apply(send, socket, [message]: [Uint8Array]): void {
+          send.call(socket, message);
+          if (/"say".*late\.txt/.test(new TextDecoder().decode(message)))
+            queueMicrotask(() => document.querySelector<HTMLElement>('[aria-label="Cancel: late.txt"]')!.click());
+        },
+      });
+    });
+    await pick(member, ["late.txt"]);
+    await member.getByText("look in the chat before you send it again").waitFor();
+    await listed.getByText("late.txt").waitFor();
+  });
+
   await t.test("that were pasted go with the chat's own Send", async () => {
     await member.getByLabel("Write to everybody").evaluate((box) => {
       const clipboardData = new DataTransfer();

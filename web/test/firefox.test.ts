@@ -42,6 +42,11 @@ test("Firefox sees and hears, is seen and heard, and shares its screen", async (
   await eventually("and more", () => video().length > before + 60);
   await assertExactAfterLoss(ada, video());
 
+  await fox.reload();
+  await fox.waitForSelector('.tile[data-picture="live"] canvas');
+  await fox.click("#title");
+  await hears(ada, { ...ADA, name: "Fox", hertz: 1000 });
+
   await fox.evaluate(installSlides);
   await fox.keyboard.press("s");
   await ada.locator('#large [data-picture="sharp"]').waitFor();
