@@ -205,6 +205,21 @@ TEST_F(AMissedCall, IsFearedByTwoWhoHaveBothBeenAwayForADay) {
   EXPECT_TRUE(holds(seats[0].run->meeting, words));
 }
 
+TEST_F(AMissedCall, AndByTwoCopiesUntilAllAreHere) {
+  gather(3);
+  end_call();
+  std::array copies{seats[0].folder, seats[1].folder, seats[2].folder};
+  for (Folder& copy : copies) ++copy.home;
+  begin_call({0, 1, 2}, 1min);
+  ASSERT_TRUE(say(seats[2]));
+  end_call();
+  for (const size_t number : {0, 1, 2}) seats[number].folder = copies[number];
+  begin_call({0, 1});
+  expect(seats[0], but_for_silent);
+  begin_call({2}, 0s);
+  expect(seats[0], whole);
+}
+
 TEST_F(AMissedCall, ButNotAfterAWeekendOnceMostHaveBeenBack) {
   gather(5);
   end_call();
@@ -217,16 +232,19 @@ TEST_F(AMissedCall, ButNotAfterAWeekendOnceMostHaveBeenBack) {
   expect(seats[5], whole);
 }
 
-TEST_F(AMissedCall, NorBesideARelayThatHasRunEverSince) {
-  gather(5);
-  add(true);
+TEST_F(AMissedCall, IsNotRuledOutByARelayThatHasRunEverSince) {
+  begin_vote();
+  Seat& relay = add(true);
   pass(6s);
-  for (const size_t number : {4, 3, 2, 1, 0}) leave(seats[number]);
-  step = 2s;
-  pass(31h);
-  step = 10ms;
+  for (const size_t number : {3, 2, 1, 0}) leave(seats[number]);
+  relay.side = 1;
+  begin_call({1, 2, 3}, 0s);
+  vote({1, 2, 3}, "No");
+  for (const size_t number : {3, 2, 1}) leave(seats[number]);
+  relay.side = 0;
   begin_call({0}, 0s);
-  expect(seats[0], whole);
+  EXPECT_EQ(ask(seats[0], Matter::votes).kind, but_for_silent);
+  EXPECT_FALSE(can_close());
 }
 
 TEST_F(AMissedCall, HoweverShortKeepsTwoFromClosingAVoteInWhichOthersMayHaveVoted) {

@@ -28,13 +28,14 @@ bool Continuity::are_all_here(Date today) const {
   });
 }
 
-// Since then somebody has always been in, each overlapping with the next, down to those who are here.
+// Since then somebody has always been in, each overlapping with the next, down to those who are here. Only
+// visits show that: a long time alone ends one, whereas a relay runs on through any cut.
 Date Continuity::gathered_on() const {
   Date since = kLatestDate;
   std::vector<std::pair<Date, Date>> stays;  // the end of each, and its beginning
   for (const auto& [id, node] : runs_.nodes()) {
     if (id == mesh_.self().id) {
-      since = std::max(woke_on_, node.came);
+      if (node.came != 0) since = std::max(woke_on_, node.came);
     } else if (node.came != 0) {
       stays.emplace_back(mesh_.participant(id) != nullptr ? kLatestDate : node.last_sign, node.came);
     }
@@ -70,8 +71,10 @@ std::vector<PeerId> Continuity::may_have_met_since(Date date, Date today) const 
 
 // Two folders will do from one day's call to the next. After a longer break both may have missed one.
 bool Continuity::has_witnesses(Date today) const {
-  return soundness_.is_seconded() && (runs_.last_break(today) <= kLongestNight ||
-                                      may_have_met_since(today - kLongestNight, today).empty());
+  if (!soundness_.is_seconded()) return false;
+  // The original of a copy may have been in that call itself.
+  if (!soundness_.is_original()) return are_all_here(today);
+  return runs_.last_break(today) <= kLongestNight || may_have_met_since(today - kLongestNight, today).empty();
 }
 
 bool Continuity::is_up_to_date(Date today, bool is_in_touch) const {

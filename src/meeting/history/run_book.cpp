@@ -47,7 +47,7 @@ void RunBook::add(Instant now, const Entry& entry) {
     const Key key{opened->run, entry.author};
     open(now, key, entry.stamp, opened->stint.value_or(0));
     if (open_.contains(key)) names_[key] = opened->name;
-    if (!opened->stint) note_coming(entry.author, entry.stamp, opened->name);
+    if (!opened->stint) note_coming(entry.author, 0, opened->name);
   }
   if (const auto* visit = entry.as<Attended>()) {
     note_sign(now, {visit->run, entry.author}, entry.stamp);

@@ -24,7 +24,7 @@ class RunBook {
   };
   struct Node {
     Date first_sign = 0;
-    Date came = 0;  // when its latest run or visit began
+    Date came = 0;  // when its latest visit began
     Date last_sign = 0;
     std::string name{};  // as it then came
   };
