@@ -35,6 +35,9 @@ class Folder {
   void sync(const std::string& name) const;
   // For a file that is never changed: a number that a copy of it would not have. Zero if it is unknown.
   uint64_t mark_of(const std::string& name) const;
+  // The same, but a change of its owner, mode or links leaves this one as it is. So does an overwriting that
+  // keeps the time of writing.
+  uint64_t birthmark_of(const std::string& name) const;
   // For a file that is only appended to: another has been put in its place, with the time of writing kept.
   bool was_put_back(const std::string& name) const;
   bool rename(const std::string& name, const std::string& to);

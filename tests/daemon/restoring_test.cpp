@@ -64,6 +64,14 @@ TEST_F(ABackup, RaisesNoDoubtByBeingMade) {
   }
 }
 
+TEST_F(ABackup, NorByLinksThatAreMadeWhileItsNodeRuns) {
+  in_store("cp -al . ../../links; true");  // a draft may go meanwhile
+  vote();
+  stop(SIGKILL);
+  start();
+  EXPECT_EQ(tell("vote").exit_code, 0);
+}
+
 TEST_F(ABackup, IsKnownThoughOnlyTheFilesThatDifferArePutBack) {
   stop(SIGINT);
   back_up();

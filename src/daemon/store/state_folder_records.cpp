@@ -85,15 +85,17 @@ Result<> StateFolder::check_file(const Invitation& meeting, const std::string& s
   return {};
 }
 
-// A restore that writes all of the files, or all of this meeting's, changes one of the two marks. One that
-// skips those that are the same shows in the history's times, and that is made to last by a new mark.
+// A restore that writes all of the files, or all of this meeting's, changes the mark. One that skips those
+// that are the same shows in the history's times, and that is made to last by a new mark. A meeting that
+// began with no mark goes by the identity's file.
 uint64_t StateFolder::find_home(const Invitation& meeting, ByteView log) {
   identity();  // which makes its file
   const std::string mark = stem_of(meeting) + ".mark";
   const bool is_put_back = folder_.was_put_back(stem_of(meeting) + kHistorySuffix);
   const bool is_due = is_put_back || (folder_.mark_of(mark) == 0 && !notes_a_home(log, meeting));
   const bool is_marked = is_due && folder_.replace(mark, "", "");
-  return folder_.mark_of("identity") + folder_.mark_of(mark) + (is_put_back && !is_marked ? 1 : 0);
+  const uint64_t home = folder_.birthmark_of(mark);
+  return (home != 0 ? home : folder_.mark_of("identity")) + (is_put_back && !is_marked ? 1 : 0);
 }
 
 Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records, bool afresh) {

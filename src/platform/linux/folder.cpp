@@ -167,6 +167,15 @@ uint64_t Folder::mark_of(const std::string& name) const {
   return static_cast<uint64_t>(since_1970(about.st_ctim).count());
 }
 
+uint64_t Folder::birthmark_of(const std::string& name) const {
+  constexpr unsigned kTimes = STATX_BTIME | STATX_MTIME;
+  struct statx about {};
+  if (statx(handle_->get(), name.c_str(), 0, kTimes, &about) != 0 || (about.stx_mask & kTimes) != kTimes)
+    return mark_of(name);
+  const auto count = [](statx_timestamp time) { return since_1970({time.tv_sec, time.tv_nsec}).count(); };
+  return static_cast<uint64_t>(count(about.stx_btime)) + static_cast<uint64_t>(count(about.stx_mtime));
+}
+
 // A write sets both times, though a file server may set them one after the other.
 bool Folder::was_put_back(const std::string& name) const {
   constexpr std::chrono::milliseconds kSlack{250};

@@ -174,6 +174,8 @@ uint64_t Folder::mark_of(const std::string& name) const {
   return uint64_t{about.ftCreationTime.dwHighDateTime} << 32 | about.ftCreationTime.dwLowDateTime;
 }
 
+uint64_t Folder::birthmark_of(const std::string& name) const { return mark_of(name); }
+
 // A program that restores a file here sets all of its times.
 bool Folder::was_put_back(const std::string& /*name*/) const { return false; }
 
