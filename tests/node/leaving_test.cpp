@@ -46,6 +46,25 @@ TEST_F(ALeaver, AndAfterARestartInTheSameCut) {
   }
 }
 
+TEST_F(ALeaver, FailsIfTheOnlyOneWhoStaysCannotSaveWhatItHolds) {
+  ASSERT_TRUE(leave(2));
+  call.machines[0].disk_works = false;
+  say(1);
+  call.run_for(10s);
+  EXPECT_FALSE(leave(1));
+}
+
+TEST_F(ALeaver, WaitsUntilItsSealIsOnTheDiskOfOneWhoStays) {
+  ASSERT_TRUE(leave(2));
+  call.run_for(5s);
+  call.machines[0].disk_works = false;
+  call[1].leave(call.now);
+  call.run_for(2s);
+  EXPECT_FALSE(call[1].has_left());
+  call.machines[0].disk_works = true;
+  EXPECT_TRUE(leave(1));
+}
+
 TEST_F(ALeaver, SucceedsAloneOnALaterDayIfItSawAllTheOthersGo) {
   for (const size_t each : {2, 1, 0}) ASSERT_TRUE(leave(each));
   call.start(0);

@@ -35,7 +35,6 @@ void Handover::begin(Instant now) { begun_at_ = std::min(begun_at_, now); }
 void Handover::note(const Entry& entry) {
   if (only_ends_a_visit(entry)) return;
   holders_[entry.section()].clear();
-  arrivals_ = archive_.arrivals();
 }
 
 size_t Handover::takers() const {
@@ -54,9 +53,11 @@ uint64_t Handover::entries_fetched() const {
 }
 
 bool Handover::is_last_holder() const {
-  const auto all_go = [&](const std::set<Peer>& holders) {
-    return std::ranges::none_of(holders, std::bind_front(&Handover::may_stay, this));
+  // Equal sums show only what is in memory. One who says that it is not done may have no room on its disk.
+  const auto keeps = [&](Peer peer) {
+    return may_stay(peer) && !(asked_.contains(peer) && asked_.at(peer).progress_at != kLongAgo);
   };
+  const auto all_go = [&](const std::set<Peer>& holders) { return std::ranges::none_of(holders, keeps); };
   return takers() == 0 && (had_backlog_ || std::ranges::any_of(holders_ | std::views::values, all_go));
 }
 
@@ -130,7 +131,7 @@ void Handover::pump(Instant now, const std::function<bool(Peer)>& trusts) {
   for (auto& [peer, leaver] : leavers_) {
     const auto has_all = [&](Section section) { return exchange_.fetcher(section).has_all_of(peer); };
     if (!leaver.arrivals && !has_begun() && std::ranges::all_of(exchange_.sections(), has_all))
-      leaver.arrivals = arrivals_;
+      leaver.arrivals = archive_.arrivals();
     if (leaver.is_told || !((leaver.arrivals && archive_.has_saved(*leaver.arrivals)) || has_begun()))
       continue;
     const TookOver answer{leaver.arrivals ? TookOver::Stage::done : TookOver::Stage::leaving};

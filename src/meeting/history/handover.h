@@ -66,12 +66,10 @@ class Handover {
   Instant taken_at_ = kNever;
   bool had_backlog_ = false;  // since it began
   std::map<Peer, Asked> asked_;
-  // Since each section's latest entry that matters, and the archive's arrivals with the latest of all.
-  std::map<Section, std::set<Peer>> holders_;
-  uint64_t arrivals_ = 0;
+  std::map<Section, std::set<Peer>> holders_;  // since each section's latest entry that matters
 
   struct Leaver {
-    std::optional<uint64_t> arrivals{};  // that mattered, once all of that member's were among them
+    std::optional<uint64_t> arrivals{};  // the archive's, once all of that member's were among them
     bool is_told = false;
   };
   std::map<Peer, Leaver> leavers_;
