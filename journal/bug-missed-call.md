@@ -25,4 +25,4 @@
 
 **What failed.** At first any newcomer became sound once it had been through a call. One that had the history from a damaged folder then made that folder's loss good on the next day, which an older test caught. A tester of the fix then closed a vote from an empty folder beside one stale member: only a question from the disk counted as older than the run. It now goes by its date too.
 
-**Left.** The same tester restored with `rsync`, which skips the unchanged `identity`, so no copy is seen. A mark on a file that each start rewrites would narrow that, and was not built.
+**Left.** The same tester restored with `rsync`, which skips the unchanged `identity`, so no copy is seen. [That](bug-backup-put-back.md) and [the two who both missed a call](bug-both-missed-a-call.md) were narrowed later.

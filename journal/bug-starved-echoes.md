@@ -8,6 +8,6 @@
 
 That left a second cause, which showed at 600. A node with 285 links sheds some all the time, and often its parent's before it has echoed. It now gives its run to three more of those who pass it the wave.
 
-**Test.** `DrawnAnswers.DISABLED_TakeSoLong` fails on any answer that is not whole. It takes minutes, so it is run by hand. [The times](whole-by-evidence.md#among-hundreds).
+**Tests.** Each of `ACrowdedNode.*` fails without one of the two mends. `DrawnAnswers.DISABLED_TakeSoLong` fails on any answer that is not whole. It takes minutes, so it is run by hand. [The times](whole-by-evidence.md#among-hundreds).
 
 **What failed.** To echo runs as they come halved the usual time, and left the failures. Dropped links were first dismissed, since one of 970 in a trace had echoed anything. The one that mattered had not had the time to.

@@ -53,13 +53,17 @@ One seed, with no fault. A node at first echoed only when all of its branches ha
 | 300 | and to spare parents | 0 | 1 | 0.6 s | 0.95 s | none of 20 |
 | 300 | and to spare parents | 1% | 1 | 0.9 s | 1.6 s | none of 20 |
 | 300 | and to spare parents | 1% | 60 | 1.95 s | 4.55 s | none of 60 |
+| 600 | and to spare parents | 0 | 1 | 7.95 s | 9.9 s | 4 of 20 |
+| 600 | and a full anchor is left | 0 | 1 | 0.3 s | 0.35 s | none of 20 |
+| 600 | and a full anchor is left | 1% | 1 | 0.65 s | 1.1 s | none of 20 |
+| 600 | and a full anchor is left | 1% | 20 | 1.05 s | 1.55 s | none of 20 |
 
 The times are of whole answers. [Both causes](bug-starved-echoes.md) lay in one node with hundreds of links.
-The 600 take over 20 minutes of a core to gather, and have not been played with both mends. With the first alone, 30 of 49 waves there still missed a run or a few.
+[The root of both](bug-full-anchor.md) was that everybody kept that node as an anchor. The last three rows are of a meeting that had gathered before that was mended.
 
 ### Under faults
 
-200 fresh seeds of `DrawnAnswers`, from 610001, held. Three seeds of real nodes under load were judged by a checker from before a close named its ballots, and it passed none.
+200 fresh seeds of `DrawnAnswers`, from 610001, held, and so did 1,000 from 7320001. Three seeds of real nodes under load were judged by a checker from before a close named its ballots, and it passed none.
 Seed 90417 kept a title whose chair had been told that it might not stand. In 71203 and 71811 it took a late change's second row for a second vote. Without those rows it still wanted five ballots counted that were not; the two that were traced came from beyond a cut that the close named.
 
 ## What failed
@@ -72,6 +76,6 @@ Seed 90417 kept a title whose chair had been told that it might not stand. In 71
 
 ## Left
 
-- The flags `chat_complete` and `attendance_complete` still rest on the waits for members who are back. No verdict uses them. To drive them by waves, every open page would start one whenever anybody came back, which among thousands is always.
+- The flags `chat_complete` and `attendance_complete` still rest on the waits for members who are back. No verdict uses them. To drive them by waves, every open page would start one whenever anybody came back, which among thousands is always. To delete those waits with nothing in their place would make both flags true on a part after each healed cut, and programs that were written for 561f9996 go by them.
 - Echoes are not signed.
 - The list of people and the report of a call have no verdict.

@@ -2,3 +2,4 @@ known_cpp_bug(both-missed-a-call meeting OpenVerdicts TwoWhoHaveMissedASecondCal
 known_cpp_bug(last-to-leave meeting OpenVerdicts TheLastToLeaveIsNotAwaitedOnTheNextDay)
 known_cpp_bug(written-off meeting OpenVerdicts NoChatIsWholeWithoutWhatASilentNodeTook)
 known_cpp_bug(disk-snapshot meeting OpenVerdicts ASnapshotOfADiskSealsNoRun)
+known_bug(backup-restored-in-place always "lacks a message, and exits 0" python3 -B tests/known/backups.py)
