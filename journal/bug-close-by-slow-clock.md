@@ -6,8 +6,10 @@
 
 **Cause.** `CloseWait::poll` took a question for new by its date, and a chair who is alone with one member goes by her own clock.
 
-**Fix.** A question is new only if this run asked it, or was up to date when it came. A date can still make it old, as after a sleep, but never new.
+**Fix.** A question is new only if this run asked it, was up to date when it came, or got it within 5 s of its date while its asker was here. A date can still make it old, as after a sleep.
 
-**Test.** `AVote.NorFromANewFolderWithASlowClockBesideOneWhoMissedTheBallots`.
+The first try lacked the third case. A tester then showed a deputy who was refused on a Monday when few were back, though she had seen the question asked.
 
-**Cost.** A chair who has never been up to date in this run needs `--now` to close another chair's question.
+**Test.** `AVote.NorFromANewFolderWithASlowClockBesideOneWhoMissedTheBallots`, `.IsClosedByADeputyWhoSawItAsked*`.
+
+**Cost and limits.** A chair who is not up to date needs `--now` for a question from before she came. An old question still passes for new if her clock is slow by its age to within 5 s, and its asker is there.

@@ -248,6 +248,22 @@ TEST_F(AVote, NorFromANewFolderWithASlowClockBesideOneWhoMissedTheBallots) {
   close();
 }
 
+TEST_F(AVote, IsClosedByADeputyWhoSawItAskedThoughFewAreBackAfterALongBreak) {
+  ASSERT_TRUE(act(ada, {Verb::appoint, bo.id().to_string()}));
+  for (Machine& each : machines | std::views::reverse) {
+    each->leave(now);
+    run_for(3s);
+    each.run.reset();
+  }
+  now += 72h;
+  start(ada);
+  start(bo);
+  run_for(10s);
+  ask();
+  ASSERT_TRUE(vote(ada, "yes"));
+  EXPECT_EQ(refusal(close_at(bo)), "");
+}
+
 TEST_F(AVote, DISABLED_CountsAChangeOfMindFromAnOldFolderThoughItsNodeRestartsFirst) {
   ask();
   const Bytes backup = bo.disk;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "meeting/past.h"
+
 namespace tidemesh::meeting {
 namespace {
 
@@ -91,8 +93,13 @@ void Continuity::tick(Date today, bool is_in_touch) {
   const bool has_stayed_up_to_date =
       std::exchange(was_up_to_date_, soundness_.is_up_to_date()) && woke_on_ != today;
   if (std::exchange(orders_seen_, log_.hash(Section::orders)) == log_.hash(Section::orders)) return;
-  for (const Entry& question : log_.all<Question>())
-    seen_asked_.try_emplace(question.id, has_stayed_up_to_date);
+  for (const Entry& question : log_.all<Question>()) {
+    // A wrong clock makes an old question look so only if it is slow by just that question's age.
+    const bool is_just_asked =
+        mesh_.participant(question.author) != nullptr &&
+        std::max(question.stamp, today) <= std::min(question.stamp, today) + kDatesDifferBy;
+    seen_asked_.try_emplace(question.id, has_stayed_up_to_date || is_just_asked);
+  }
 }
 
 bool Continuity::has_seen_asked(EntryId question) const {

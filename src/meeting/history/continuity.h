@@ -20,7 +20,7 @@ class Continuity {
   bool is_up_to_date(Date today, bool is_in_touch) const;
   // When this run began, or last woke from a sleep.
   Date woke_on() const { return woke_on_; }
-  // This node was up to date when that question came, so no date is needed to tell that it is new.
+  // That question came while this node was up to date, or fresh from an asker who was here.
   bool has_seen_asked(EntryId question) const;
   // Those who may have met since then, unknown to all who are here. Nobody, once most have been back.
   std::vector<PeerId> may_have_met_since(Date date, Date today) const;
