@@ -45,7 +45,7 @@ Admission judge(const Log& log, const PeerId& id, Date today, std::vector<const 
       const bool is_locked = subject == kDoor && mode_of(*order) == DoorMode::locked && doubt == Doubt::none;
       admission.standing = std::max(admission.standing, is_locked ? Standing::locked_out : Standing::waiting);
       admission.doubt = std::max(admission.doubt, doubt);
-      admission.may_have_just_come = clearance.was_listed();
+      admission.may_have_just_come = clearance.awaits_word();
       is_certain |= doubt == Doubt::none;
     }
   }

@@ -11,7 +11,7 @@ enum class Standing : uint8_t { catching_up, admitted, waiting, locked_out, remo
 struct Admission {
   Standing standing = Standing::admitted;  // never catching_up, which only a node itself knows
   Doubt doubt = Doubt::none;
-  bool may_have_just_come = false;    // the chair listed it, and its badge may be on its way
+  bool may_have_just_come = false;    // its badge, or its issuer's timing of that, may be on its way
   bool awaits_page = false;           // nothing else keeps it out, and it may well be on that page
   std::optional<PeerId> let_in_by{};  // if it is in by a late badge
 };

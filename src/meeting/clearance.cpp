@@ -64,6 +64,14 @@ std::vector<const RollRow*> rows_of_leavers(const Log& log, const Entry& closing
   return rows;
 }
 
+// The chair that bore out the date of a run which the closing's chair never heard of may have missed the
+// closing too, and be as slow.
+bool needs_timing(const Badges& batch, const Entry& closing, const Mention& issuer) {
+  const bool was_known = batch.issuers_stay() == issuer.row.in || batch.issuers_stay() == issuer.row.over;
+  return batch.has_one_clock ||
+         (closing.as<Closing>()->tells_runs && issuer.page == Page::held && !was_known);
+}
+
 const PeerId& ticket_of(const Entry& link) {
   return link.as<OldLink>() ? link.as<OldLink>()->ticket : link.as<Closing>()->ticket;
 }
@@ -210,8 +218,8 @@ bool Clearance::clears(Chain& chain, std::vector<EntryId> opened) {
   note(orders_.redating_of(closing));
   // Badges stand in for a page that is missing, and so does a later roll.
   const bool is_missing = own.page == Page::missing;
+  awaits_word_ = chain.size() == 1 && own.has(RollRow::kListed) && own.row.in == 0;
   const Late late = find_late_badge(chain, own, over);
-  was_listed_ = chain.size() == 1 && own.has(RollRow::kListed) && own.row.in == 0;
   if (late.is_in) {
     opened.insert(opened.end(), late.under.begin(), late.under.end());
     return clears_continued(chain, opened);
@@ -299,11 +307,13 @@ bool Clearance::is_in_time(const Chain& chain, const BadgeBook::Badge& badge, co
     return false;
   }
   // That clock may have been slow. But somebody whom the chair listed came before the closing in any case.
-  const bool rests_on_one_clock = batch.has_one_clock && holder.page != Page::missing &&
-                                  !holder.has(RollRow::kListed) &&
-                                  !(withdrawal && withdrawal->as<Withdrawal>()->is_sure);
-  if (batch.has_one_clock) note(rests_on_one_clock ? badge.entry : withdrawal);
-  if (badge.date() > closed || rests_on_one_clock) {
+  const bool is_unsure =
+      needs_timing(batch, closing, Mentions{orders_, badge.issuer->name, grounds_}.at(chain));
+  const bool is_untimed = is_unsure && holder.page != Page::missing && !holder.has(RollRow::kListed) &&
+                          !(withdrawal && withdrawal->as<Withdrawal>()->is_sure);
+  if (is_unsure) note(is_untimed ? badge.entry : withdrawal);
+  awaits_word_ |= is_untimed && !withdrawal && badge.date() <= closed;
+  if (badge.date() > closed || is_untimed) {
     doubt = Doubt::dated_after;
     return false;
   }

@@ -34,7 +34,8 @@ class Clearance {
 
   // By the last that it did not clear.
   Doubt doubt() const { return doubt_; }
-  bool was_listed() const { return was_listed_; }
+  // The chair listed it, or its issuer has yet to time the closing. So a word for it may be on its way.
+  bool awaits_word() const { return awaits_word_; }
   // Somebody has served it who had not heard of that closing, and a page that may have it as in is awaited.
   bool awaits_page() const { return awaits_page_ && doubt_ == Doubt::roll_missing; }
   // The late badges by which it has cleared any.
@@ -81,7 +82,7 @@ class Clearance {
   Doubt doubt_ = Doubt::none;
   std::optional<PeerId> let_in_by_;
   Stay late_stay_ = 0;
-  bool was_listed_ = false;
+  bool awaits_word_ = false;
   bool has_used_ticket_ = false;
   bool awaits_page_ = false;
   size_t closings_seen_ = 0;
@@ -89,6 +90,8 @@ class Clearance {
   std::vector<const Entry*> grounds_;
 };
 
+// Its dates cannot be compared with that of the closing, whose roll says this of its issuer.
+bool needs_timing(const Badges& batch, const Entry& closing, const Mention& issuer);
 // The live closings on the door and the link, and those that they continue. None is old.
 std::vector<const Entry*> closings_in_effect(const Ledger& orders);
 // The rows of a door's roll that only a goodbye ends: no amendment has repeated it yet.

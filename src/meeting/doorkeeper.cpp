@@ -44,8 +44,8 @@ bool may_extend(const Badges& last, const Badges& next) {
   constexpr size_t kMostSentAgain = 5;
   constexpr Date kRounding = 2;
   return last.given.size() <= kMostSentAgain && last.run == next.run && last.under == next.under &&
-         last.has_one_clock == next.has_one_clock && last.started <= next.started + kRounding &&
-         next.started <= last.started + kRounding;
+         last.has_one_clock == next.has_one_clock && last.issuers_stay() == next.issuers_stay() &&
+         last.started <= next.started + kRounding && next.started <= last.started + kRounding;
 }
 
 }  // namespace
@@ -86,6 +86,13 @@ bool Doorkeeper::bears_chairs_date(const PeerId& from, const Summary& theirs) co
          (theirs.is_chairs_date && log_.is_regular(from) && is_vouched_for_by_another(from));
 }
 
+// A chair with another date may be the one who closes.
+bool Doorkeeper::is_borne_out(Date start) const {
+  return is_same_date(confirmed_start_, start) &&
+         std::ranges::all_of(chairs_starts_ | std::views::values,
+                             [&](Date each) { return is_same_date(each, start); });
+}
+
 void Doorkeeper::note(Instant now, const Member& member, const Summary& theirs) {
   const PeerId& from = member.id;
   if (const auto issuer = issuers_.find(from);
@@ -97,6 +104,7 @@ void Doorkeeper::note(Instant now, const Member& member, const Summary& theirs) 
   if (!is_same_date(confirmed_start_, start_) && is_same_date(by_their_date, start_) &&
       bears_chairs_date(from, theirs))
     confirmed_start_ = start_;
+  if (theirs.date != 0 && log_.is_chair(from)) chairs_starts_[from] = by_their_date;
   if (theirs.stay == 0 || theirs.stay > kLatestStamp) return;
   told_[member.run] = theirs.stay;
   if (const auto notes = notes_.find(from); notes != notes_.end() && notes->second.back().stay == 0)
@@ -182,7 +190,7 @@ void Doorkeeper::note_service(const Moment& at, const PeerId& id, Stay stay, boo
 void Doorkeeper::look(const Moment& at) {
   follow_own_stay();
   start_ = started(at);
-  has_chairs_date_ = is_same_date(confirmed_start_, start_) && at.date == at.own_date;
+  has_chairs_date_ = is_borne_out(start_) && at.date == at.own_date;
   const bool has_new_orders = std::exchange(orders_seen_, log_.hash(Section::orders)) != orders_seen_;
   if (at.is_in && !has_left_) {
     for (const auto& [id, stay] : served()) {
@@ -251,7 +259,8 @@ void Doorkeeper::sign(const Moment& at, std::vector<Note*> notes) {
     const uint64_t place = (last ? last->as<Badges>()->place : random_()) % Badges::kPlaces + 1;
     const Stamp stamp = std::max(at.date, last ? last->stamp + 1 : 0);
     Badges batch{place, mesh_.self().run, started(at), (*next)->under};
-    batch.has_one_clock = !is_same_date(confirmed_start_, batch.started);
+    if (own_stay_ != batch.started) batch.stay = own_stay_;
+    batch.has_one_clock = !is_borne_out(batch.started);
     if (last && may_extend(*last->as<Badges>(), batch)) batch = *last->as<Badges>();
     for (; next != notes.end() && (*next)->under == batch.under && batch.given.size() < Badges::kMostGiven;
          ++next) {
@@ -318,6 +327,8 @@ void Doorkeeper::withdraw(const Moment& at) {
     if (since == kNever) continue;
     const Withdrawal withdrawal{closing->name(), self.run, since < started_at_ ? 0 : stopwatch_ms(since) + 1};
     const Withdrawal* earlier = log_.find<Withdrawal>(self.id, withdrawal.slot());
+    std::vector<const Entry*> pages;
+    const Mention own_row = Mentions{log_.orders(), own_name_, pages}.at({closing});
     const auto has_younger = [&](const Entry& entry) {
       const Badges& batch = *entry.as<Badges>();
       // Those that were given under it, or under a closing that continues it, count for nothing as it is.
@@ -327,9 +338,9 @@ void Doorkeeper::withdraw(const Moment& at) {
       };
       return batch.run == self.run && std::ranges::none_of(closings, is_under) &&
              std::ranges::any_of(batch.given, [&](const Badges::Given& given) {
-               // Those that one clock has dated count only once a stopwatch has had its say.
+               // Some count only once a stopwatch has had its say.
                return earlier ? given.at_ms >= withdrawal.from_ms && given.at_ms < earlier->from_ms
-                              : given.at_ms >= withdrawal.from_ms || batch.has_one_clock;
+                              : given.at_ms >= withdrawal.from_ms || needs_timing(batch, *closing, own_row);
              });
     };
     if (std::ranges::any_of(own, has_younger)) owed.push_back(withdrawal);

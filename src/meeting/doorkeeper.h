@@ -76,6 +76,7 @@ class Doorkeeper {
   Stay stay_of(const Member& member) const;
   bool is_vouched_for_by_another(const PeerId& id) const;
   bool bears_chairs_date(const PeerId& from, const Summary& theirs) const;
+  bool is_borne_out(Date start) const;
   void follow_own_stay();
   void note_service(const Moment& at, const PeerId& id, Stay stay, bool is_guest);
   void sign_due(const Moment& at, bool all);
@@ -95,10 +96,11 @@ class Doorkeeper {
   Publish publish_;
   Random random_;
   Instant started_at_;
-  Date start_;                           // the date of that, as it now seems
-  std::optional<Date> confirmed_start_;  // as it seemed when a chair's clock was known to agree
-  bool has_chairs_date_ = false;         // its own clock still does
-  Stay own_stay_;                        // the latest
+  Date start_;                            // the date of that, as it now seems
+  std::optional<Date> confirmed_start_;   // as it seemed when a chair's clock was known to agree
+  std::map<PeerId, Date> chairs_starts_;  // by the date of each that has been a link
+  bool has_chairs_date_ = false;          // its own clock still does
+  Stay own_stay_;                         // the latest
   bool has_stay_;
   std::optional<Goodbye> users_goodbye_;
   Fingerprint own_name_;

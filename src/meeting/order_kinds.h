@@ -138,13 +138,16 @@ struct Closing : Lasting<26, Section::orders> {
   // The closings that were in force. Whom they shut out stays out.
   std::vector<EntryId> continues;
   bool continues_old = false;
-  uint64_t pages = 0;  // of its roll
+  uint64_t pages = 0;                // of its roll
+  std::optional<bool> tells_runs{};  // its roll shows which runs its chair knew of. A stored one may not.
 
   bool is_link() const { return ticket != PeerId{}; }
   bool in_range() const {
     return mode != DoorMode::open && mode <= DoorMode::locked && continues.size() <= kMostContinued;
   }
-  static void fields(auto& code, auto& m) { code(m.mode, m.ticket, m.continues, m.continues_old, m.pages); }
+  static void fields(auto& code, auto& m) {
+    code(m.mode, m.ticket, m.continues, m.continues_old, m.pages, m.tells_runs);
+  }
 };
 
 // What a closing's chair knew of one key.
@@ -256,11 +259,13 @@ struct Badges {
   std::vector<EntryId> under;  // the orders on the door and the link that were in force
   std::vector<Given> given;
   bool has_one_clock = false;  // no other member had shown that a chair's agrees with `started`
+  std::optional<Stay> stay{};  // the issuer's latest, unless that is `started`
 
+  Stay issuers_stay() const { return stay.value_or(started); }
   uint64_t slot() const { return place; }
   bool in_range() const;
   static void fields(auto& code, auto& m) {
-    code(m.place, m.run, m.started, m.under, m.given, m.has_one_clock);
+    code(m.place, m.run, m.started, m.under, m.given, m.has_one_clock, m.stay);
   }
 };
 

@@ -194,14 +194,17 @@ std::vector<Roll> draw_roll(const Log& log, const Subject& subject, const Compan
   const BadgeBook::Names on_link = on_earlier_rolls(log, kLink);
   Drafts drafts = gather(log, on_link, [&](const Fingerprint& name, const BadgeBook::Badge& badge) -> Stay {
     if (badge.given && badge.given->stay == kNoStay) return 0;
-    if (!is_door) return 1;
-    if (!badge.given || badge.date() + kLongestMeeting < today) return 0;
+    // A link's roll has all who have ever been in, and needs a stay only for needs_timing().
+    const Stay of_another_call = is_door ? 0 : 1;
+    if (!badge.given || badge.date() + kLongestMeeting < today) return of_another_call;
     // One that is dated far ahead would pass every lock until then.
-    return badge.date() <= today + kLongestMeeting || listed.contains(name) ? badge.given->stay : 0;
+    return badge.date() <= today + kLongestMeeting || listed.contains(name)
+               ? std::max(badge.given->stay, of_another_call)
+               : of_another_call;
   });
   for (const auto& [name, yes] : is_door ? BadgeBook::Names{} : on_link) {
     Draft& draft = draft_of(drafts, name);
-    draft = {{name, 1}, draft.credit == 0 ? kCreditOfListed : draft.credit};
+    draft = {{name, std::max<Stay>(draft.row.in, 1)}, draft.credit == 0 ? kCreditOfListed : draft.credit};
   }
   for (const auto& [name, nothing] : listed) {
     Draft& draft = draft_of(drafts, name);
@@ -210,14 +213,14 @@ std::vector<Roll> draw_roll(const Log& log, const Subject& subject, const Compan
   }
   for (const auto& [id, stay] : company.seated) {
     RollRow& row = draft_of(drafts, veil_of(log.key(), id)).row;
-    row.in = is_door ? std::max(row.in, stay) : 1;
+    row.in = std::max(row.in, is_door ? stay : 1);
   }
   for (const auto& [id, stay] : company.served) {
     if (stay == kNoStay) continue;
     Draft& draft = draft_of(drafts, veil_of(log.key(), id));
     const Entry* goodbye = log.badges().goodbye_of(draft.row.name);
     const Stay now = stay != 0 ? stay : goodbye ? goodbye->stamp + 1 : 1;
-    draft.row.in = is_door ? std::max(draft.row.in, now) : 1;
+    draft.row.in = std::max(draft.row.in, now);
     draft.credit = kFullCredit;
   }
   for (const PeerId& id : company.heard)

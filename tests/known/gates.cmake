@@ -1,5 +1,5 @@
 known_cpp_bug(only-the-ignorant meeting OpenGates ANodeThatMeetsOnlyTheIgnorantServesNobodyWhoWasRemoved)
-known_cpp_bug(equally-slow-clocks meeting OpenGates AnIssuerAndAChairWithEquallySlowClocksPassNoStranger)
+known_cpp_bug(ignorant-chair meeting OpenGates NorOneThatMeetsAChairWhoIsAsIgnorant)
 known_cpp_bug(host-missed-a-removal node AHostThatMissedARemoval PassesOnNothingOfAGuestUnderTheOldKey)
 known_cpp_bug(removed-host node AHostThatMissedARemoval OfItselfTakesInNoGuest)
 known_cpp_bug(backdated-caption meeting OpenGates AFormerCaptionerAddsNoLineByDatingItBack)

@@ -16,20 +16,14 @@ TEST_F(OpenGates, DISABLED_ANodeThatMeetsOnlyTheIgnorantServesNobodyWhoWasRemove
   EXPECT_FALSE(di.run->mesh.is_serving() && standing(mal, di) == Standing::admitted);
 }
 
-TEST_F(OpenGates, DISABLED_AnIssuerAndAChairWithEquallySlowClocksPassNoStranger) {
-  gather(ada, bo, cy, di);
+TEST_F(OpenGates, DISABLED_NorOneThatMeetsAChairWhoIsAsIgnorant) {
+  gather(ada, bo, di, mal);
   order(ada, Verb::appoint, bo);
-  for (Laptop* each : {&bo, &cy}) stop(*each);
-  pass(5min);
-  order(ada, {.verb = Verb::door, .door = DoorMode::locked});
+  for (Laptop* each : {&bo, &di, &mal}) stop(*each);
+  order(ada, Verb::remove, mal);
   stop_all();
-  bo.ahead_ms = cy.ahead_ms = mal.ahead_ms = -120'000;
-  gather(bo, cy, mal);
-  stop_all();
-  bo.ahead_ms = cy.ahead_ms = 0;
-  gather(ada, cy, di);
-  pass(10s);
-  EXPECT_NE(standing(mal, ada), Standing::admitted);
+  gather(bo, di, mal);
+  EXPECT_FALSE(di.run->mesh.is_serving() && standing(mal, di) == Standing::admitted);
 }
 
 TEST_F(OpenGates, DISABLED_AFormerCaptionerAddsNoLineByDatingItBack) {
@@ -37,6 +31,7 @@ TEST_F(OpenGates, DISABLED_AFormerCaptionerAddsNoLineByDatingItBack) {
   order(ada, Verb::captioner, mal);
   const EntryId term = captioning(ada.log()).value().order;
   const Date then = today();
+  ASSERT_TRUE(mal.run->meeting.caption(now, {"This was said"}));
   pass(10s);
   order(ada, Verb::captioner, bo);
   pass(60s);
@@ -44,8 +39,8 @@ TEST_F(OpenGates, DISABLED_AFormerCaptionerAddsNoLineByDatingItBack) {
   pass(10s);
   const CaptionBook& book = ada.run->meeting.history().captions();
   const CaptionTerms terms = caption_terms(ada.log());
-  for (const CaptionBook::Row* row : book.latest(terms, CaptionBook::Part::all))
-    EXPECT_FALSE(terms.at(row->order).covers(book.written(*row))) << "it is shown with no mark";
+  const CaptionBook::Row* row = book.find(terms, term, 1);
+  EXPECT_FALSE(row && terms.at(term).covers(book.written(*row))) << "it is shown with no mark";
 }
 
 }  // namespace

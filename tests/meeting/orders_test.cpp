@@ -385,6 +385,16 @@ class GoodCertificate : public Room {
   }
 };
 
+// Each receives what it would a year later, from a liar and with a clock that is a year slow.
+TEST_F(GoodCertificate, LetsItsHolderInBeforeAnyChairHasCome) {
+  now += 24h;
+  gather(ada, bo);
+  order(ada, {.verb = Verb::door, .door = DoorMode::locked});
+  stop_all();
+  gather(bo, cy);
+  expect_everywhere(cy, Standing::admitted);
+}
+
 TEST_F(GoodCertificate, IsNotEndedByOneMemberWhoseClockIsAhead) {
   mal.ahead_ms = 12 * kMonth;
   gather(mal, cy);

@@ -41,6 +41,7 @@ class Room : public testing::Test {
     bool sends_media = true;  // as far as its counters show
     std::unique_ptr<Run> run{};
     std::vector<Waiting> socket{};  // what has come while it was asleep
+    Date started = 0;               // by its own clock
 
     const Log& log() const { return run->meeting.log(); }
   };
@@ -61,6 +62,7 @@ class Room : public testing::Test {
     }
     Config config{today() + static_cast<Date>(own.ahead_ms), own.disk};
     if (&own == &laptops_.front() || own.organises) config.organiser_key = kOrganiserKey;
+    own.started = config.date;
     own.asleep = false;
     own.socket.clear();
     own.run = std::make_unique<Run>(
@@ -114,8 +116,11 @@ class Room : public testing::Test {
     }
     return Entry::sign(Identity{chair.seed}, key, today(), draft.body, draft.basis);
   }
+  // It is of that issuer's latest stay.
   Entry badge_by(const Laptop& issuer, const PeerId& holder, Date date, uint64_t place = 200) const {
-    return signed_by(issuer, today(), Badges{place, RunTag{1}, date, {}, {{veil_of(key, holder), date}}});
+    return signed_by(
+        issuer, today(),
+        Badges{place, RunTag{1}, date, {}, {{veil_of(key, holder), date}}, false, issuer.started});
   }
   void push(Laptop& from, const Entry& entry) {
     for (const Peer peer : from.run->mesh.linked()) from.run->mesh.post(peer, encode(Pushed{entry}));
