@@ -36,7 +36,7 @@ that the agreed scenarios never showed. Those three entries also say what still 
 [tracing pairs that starved with nothing wrong](starved-pairs.md).
 
 **Then we looked only for bugs,** and found lost orders, open doors and late frames. [Each has an entry, in an index of their own](bugs.md).
-[The testers' leads](leads.md) are answered one by one.
+[The testers' leads](leads.md) are answered one by one, as are [those about gates](leads-of-the-gates.md).
 
 All the other entries follow, by subject.
 

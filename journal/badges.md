@@ -69,7 +69,7 @@ A stranger then needed two members whose clocks were equally slow, or keys of it
 Most members of a large call have no link to a chair, and each would have to sign a withdrawal at every closing. So a member whom a chair has served can pass that agreement on, in a spare bit of its summary. `SlowIssuer.*` plays both cases.
 
 The price is that somebody waits whom a member served that had heard of no chair since it started, if that run ends before it hears of the closing.
-A chair who has missed the lock too, and whose clock is as slow, still bears the date out. Only to doubt every late badge of an ended run would stop that, which is the first option above. Such a chair could admit the stranger anyway.
+A chair who has missed the lock too, and whose clock is as slow, still bears the date out. Only to doubt every late badge of an ended run would stop that, which is the first option above. Such a chair could admit the stranger anyway. [A narrower rule](bug-equally-slow-clocks.md) has since stopped it.
 
 ## Not done
 

@@ -11,6 +11,6 @@
 **What failed.** The first form refused that user's messages and frames, but still played the call to them, while the chairs saw nobody there. Watching is now a deed of [the gate](bug-signed-before-catching-up.md) too.
 That first emptied the node's whole watch list, and a tester of the fix found that it made the callers deaf: the bridge hears by the same list. Each client is now asked for by itself. The same tester found that the bridge's watch counted as a person, so that *Leave* did nothing while it ran. It no longer does, and such a node knocks at a closed door as a relay does.
 
-**Cost.** Such a node is a relay in all but name, so its folder goes on getting the record. If it crashes, no goodbye is signed, and its user counts as one who never left.
+**Cost.** Such a node is a relay in all but name, so its folder goes on getting the record.
 
-**Left.** The commands at such a node give its user the record, as at a relay. At a waiting room that user is told that the door is locked, and is not among those who wait, so a chair must admit the node by its name: `known.user-of-a-bridge`. The others go by the node's key, which is in. To show one key both inside and at the door needs a new signal. That was not tried.
+**Left** were the commands, the waiting list and a crash. [Those are mended too](bug-user-of-a-bridge.md).

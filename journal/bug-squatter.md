@@ -45,4 +45,7 @@ Now the page's files, its forms and its socket go by a token that dies with the 
 It costs a port that is forwarded under another account. Where the kernel has no `sock_diag`, and on Windows, the token still decides alone: nobody could try there that no browser or virus scanner is shut out.
 An origin for each run would close the rest, but has become dearer. The page now keeps unconfirmed messages in its origin's storage, so a reload after a crash would lose them.
 
+**That was then tried.** `web/bench/squatters_worker.ts` lets a stand-in have the port for one load in Chromium, and closes its tab. The next server on that port has a new token, and sends `Clear-Site-Data`. It is never asked: the squatter's worker answers, and has the new address. At `next-run.localhost` the node's own page loads. So no token and no header can mend this on a lasting origin.
+An origin for each run only where the computer has other accounts was thought through too. It misses services, and the page would lose unconfirmed messages by a condition that its user cannot see.
+
 **Found by** earlier work on the project. The review of b8965d0 listed it as known.

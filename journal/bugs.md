@@ -277,6 +277,12 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [late-badge-outlasts-its-roll](bug-late-badge-outlasts-its-roll.md): A stranger passed a link once its roll was let go.
 - [signed-before-catching-up](bug-signed-before-catching-up.md): A node that had just woken signed messages and captions before it had caught up.
 - [lock-puts-out-callers](bug-lock-puts-out-callers.md): A lock put out the telephone callers of a node whose user had pressed Leave.
+- [user-of-a-bridge](bug-user-of-a-bridge.md): The user of a bridge's node read the record through a lock, and came back in by a crash.
+- [guest-file-link](bug-guest-file-link.md): The link to the guests' page sent the lasting token to whoever had the port.
+- [equally-slow-clocks](bug-equally-slow-clocks.md): Two equally slow clocks passed a stranger through a lock.
+- [drafted-admission](bug-drafted-admission.md): A changed host had a guest who chairs sign an admission for centuries.
+- [caption-after-its-term](bug-caption-after-its-term.md): A caption that was timed after its captioner's term had no mark.
+- [callers-without-room-unshown](bug-callers-without-room-unshown.md): The chairs were not shown callers who found no room.
 - [lapsed-relay](bug-lapsed-relay.md): A relay whose admission had run out shut out the only chair.
 - [outsiders-keep-things](bug-outsiders-keep-things.md): Those who were out kept places, titles and media keys.
 - [callers-stay-below-its-goodbye](bug-callers-stay-below-its-goodbye.md): A caller who had hung up under a fast clock was unlisted, and a lock put it out.

@@ -79,7 +79,7 @@ A second reader, who wrote none of them, read every changed line of a test, scen
 | `LongMeeting.*`: exit 3 for 0 | No. Any reason passed, and `chat --saved` could exit 0 on damage. | It must say that it is alone, and damage exits 1. Holds. Asking for that reason alone failed once in three runs: just after a start, a node named its own crashed run as silent. |
 | `page.votes`, `page.telephone`: exit 0 or 3 | No. The killed node is back by then. | Exit 0 again. Holds. |
 | `page.guest`, `page.captions` | No. Any reason passed, and in the first exit 0 too. | Exit 3, with the killed host alone named, or because others stayed. Holds. |
-| `TheCaptions.CountOnlyFromWhom…` | No. It lost the line that is signed as of its term and timed after it. | That line used to be dropped, and is now shown unmarked: `known.caption-after-its-term`. It takes a changed node, which could backdate both. |
+| `TheCaptions.CountOnlyFromWhom…` | No. It lost the line that is signed as of its term and timed after it. | That line used to be dropped, and was then shown unmarked. [It is marked now](bug-caption-after-its-term.md). |
 | `known.three-swallowers`, `uneven-shortage`, `parity-fills-downlink` | No. They were ordinary tests, and their marks allowed a miss of any size. | Still marked. Now red under 96% for a pair, over 1.3 for the spread, or for a broken promise of another kind. |
 | four more `open` floors | No. Only the table's `on_time` bounds these figures. | Still [open bugs](bug-under-the-floors.md). |
 | `SimulatedGuests.OnMobileNetworks…`: its hosts' clocks are right | No, and it says so: the old form is `known.far-guest-with-wrong-clock`, and lateness is still judged in it. | Kept. |
