@@ -13,6 +13,8 @@ Ids now take turns in the questions, so a backlog of 600 messages got a receipt 
 Among fewer than four nodes a typist's page keeps every line, and after a reload its new lines waited 32 s behind the repeats. A tester of the clients found that. Lines that no node has shown now go first.
 
 **Tests.** `AConfirmedItem.*` kills every node straight after each success, destroys the confirming disk and looks in each other one alone. Also `Confirmed.*`, and `page.typist`.
+`page.confirmed` does the same for a guest's ballot, file and caption, and for a guest chair's title, lock, removal, question and close. With receipts given before the write, all but the file's case fail.
+A page shows a caption or an order before it is saved. So two more cases destroy a host that is cut off, and find the item at the others; both fail if the page does not offer it again. At first they cut the host off before the next one had joined through it, and so failed now and then.
 
 **Cost.** A round trip and a write at others before each answer, and up to 10 s, or 50 s for an order, where members have just died.
 
