@@ -18,7 +18,7 @@
 
 **Cause.** All above -52 dBFS counted as speech, so the hangover did too.
 
-**Fix.** A line stops in mid-word only if one of its last five packets was above -32 dBFS, or both within 12 dB of that caller's voice and 10 dB above their room. Each bound alone fails: the room is unknown if it comes only after words, and the voice before the first one.
+**Fix.** A line stops in mid-word only if one of its last five packets was above -32 dBFS, or both within 12 dB of that caller's voice and 10 dB above their room. Each bound alone fails: the room is unknown if it comes only after words, and the voice before the first one. Comfort noise or a key shows that the line lives, whatever the level.
 
 **Test.** `AMouthpiece.*`.
 

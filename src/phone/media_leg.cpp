@@ -157,6 +157,8 @@ void MediaLeg::receive(const sa* from, const rtp_header* header, mbuf* payload) 
   if (step > 1 && step <= kPacketsOfAKey) out_.note_short_loss(static_cast<size_t>(step - 1));
   if (!is_overtaken) latest_ = *header;
   const sdp_format* format = sdp_media_lformat(media_, header->pt);
+  // Comfort noise, or a key.
+  if (!is_overtaken && (format == nullptr || !codec_of(*format))) out_.note_pause();
   if (format == nullptr) return;
   if (str_casecmp(format->name, telev_rtpfmt) == 0)
     return keypad_.take_event(heard_at_, header->ts, rest_of(payload));

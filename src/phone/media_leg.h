@@ -15,6 +15,7 @@ class MediaLeg {
     std::function<void(bool)> set_on_hold;
     std::function<void(Duration)> note_loss;      // of enough packets in a row to hide a key
     std::function<void(size_t)> note_short_loss;  // of so many, which are fewer
+    std::function<void()> note_pause;             // the line lives, and sends something other than sound
   };
 
   explicit MediaLeg(Outputs outputs) : out_(std::move(outputs)), keypad_(out_.press) {}

@@ -25,7 +25,8 @@ SipCall::SipCall(CallId id, sip* stack, Switchboard& board, std::function<void()
               .press = [this](char key) { board_.press(api_now(), id_, key); },
               .set_on_hold = [this](bool on_hold) { board_.set_on_hold(id_, on_hold); },
               .note_loss = [this](Duration length) { board_.note_loss(api_now(), id_, length); },
-              .note_short_loss = [this](size_t packets) { board_.note_short_loss(id_, packets); }}),
+              .note_short_loss = [this](size_t packets) { board_.note_short_loss(id_, packets); },
+              .note_pause = [this] { board_.note_pause(id_); }}),
       lifeline_(api_now()) {}
 
 Result<> SipCall::answer(sipsess_sock* socket, const sip_msg& invite, std::string_view offer,

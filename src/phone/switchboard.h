@@ -42,6 +42,7 @@ class Switchboard {
   void add_sound(CallId id, ByteView packet);
   void press(Instant now, CallId id, char key);
   void set_on_hold(CallId id, bool on_hold);
+  void note_pause(CallId id) { calls_.at(id).mouthpiece.note_pause(); }
   void note_short_loss(CallId id, size_t packets) { calls_.at(id).mouthpiece.note_lost(packets); }
   // Enough packets in a row have failed to come to hide a key.
   void note_loss(Instant now, CallId id, Duration length);

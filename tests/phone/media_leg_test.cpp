@@ -45,7 +45,8 @@ struct End {
                 .press = [](char) {},
                 .set_on_hold = [](bool) {},
                 .note_loss = [](Duration) {},
-                .note_short_loss = [](size_t) {}}};
+                .note_short_loss = [](size_t) {},
+                .note_pause = [] {}}};
 };
 
 void call(End& from, End& to) {

@@ -55,5 +55,13 @@ TEST_F(AMouthpiece, NorNoiseThatComesOnlyAfterWords) {
   EXPECT_EQ(lost_when_nothing_comes(), 0);
 }
 
+TEST_F(AMouthpiece, BelievesComfortNoiseUntilTheNextSound) {
+  hear(20, 1s);
+  mouthpiece.note_pause();
+  EXPECT_EQ(lost_when_nothing_comes(), 0);
+  hear(20, 1s);
+  EXPECT_EQ(lost_when_nothing_comes(), 200);
+}
+
 }  // namespace
 }  // namespace tidemesh::phone
