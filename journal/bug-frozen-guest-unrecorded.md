@@ -8,6 +8,8 @@
 
 **Fix.** A guest whose microphone has given no sound for 2 s, not even silence, skips that many numbers, between two frames of silence. The host could not do it, since the guest signs its frames.
 
-**Test.** The second in `web/test/guest_recorded.test.ts`.
+It does the same for a hole of 0.5 s in mid-speech.
+
+**Tests.** The last two in `web/test/guest_recorded.test.ts`.
 
 **Cost.** As for a member, a freeze with the microphone on fails a recording though its user may have said nothing.

@@ -1,12 +1,14 @@
 #include "phone/mouthpiece.h"
 
 #include <algorithm>
-#include <cmath>
-#include <numeric>
 #include <utility>
+
+#include "sound/speech_meter.h"
 
 namespace tidemesh::phone {
 namespace {
+
+using sound::level_of;
 
 // The buffer starts at the first, grows with each late packet up to the second, and shrinks in pauses.
 constexpr size_t kLeastPackets = 2;
@@ -25,12 +27,6 @@ constexpr double kNoiseRisesInAPacket = 0.06;
 constexpr size_t kPacketsOfADeadLine = 100;
 constexpr double kFadeInAPacket = 0.5;  // in dB, so that a level outlasts the gaps between words
 constexpr int kSpeechComplexity = 3;
-
-double level_of(std::span<const float> samples) {
-  const double power = std::inner_product(samples.begin(), samples.end(), samples.begin(), 0.0) /
-                       static_cast<double>(samples.size());
-  return power > 0 ? std::clamp<double>(-10 * std::log10(power), 0, kSilentLevel) : kSilentLevel;
-}
 
 }  // namespace
 

@@ -4,6 +4,9 @@
 
 namespace tidemesh::sound {
 
+// In dB below full scale, up to 127. There must be some samples.
+double level_of(std::span<const float> samples);
+
 // Finds how loud a stream of Opus is, for publishers that do not say.
 class SpeechMeter {
  public:

@@ -136,7 +136,7 @@ TEST_F(ARecorderAmongThree, OrIfAFeedsProgramIsPausedButNotIfItsFeedIsQuiet) {
   EXPECT_EQ(stop_recording(), 1);
 }
 
-TEST_F(ARecorderAmongThree, DISABLED_FailsIfAPageFreezesForASecondInMidSpeech) {
+TEST_F(ARecorderAmongThree, FailsIfAPageFreezesForASecondInMidSpeech) {
   Client page = bo.connect();
   page.send(Playback{});
   page.send(api::SetMicrophone{true});
@@ -149,6 +149,32 @@ TEST_F(ARecorderAmongThree, DISABLED_FailsIfAPageFreezesForASecondInMidSpeech) {
   }
   page.send(api::SetMicrophone{false});
   EXPECT_EQ(stop_recording(), 1) << recorder->err();
+}
+
+TEST_F(ARecorderAmongThree, ButNotIfItIsMutedInMidWordOrPausesAfterSomeQuiet) {
+  Client page = bo.connect();
+  page.send(Playback{});
+  page.send(api::SetMicrophone{true});
+  std::this_thread::sleep_for(1s);
+  sound::Encoder encoder{sound::Encoder::Settings{}};
+  const auto say = [&](float amplitude) {
+    sound::Tone tone{500, amplitude, sound::kFullRate};
+    for (int packet = 0; packet < 20; ++packet, std::this_thread::sleep_for(20ms)) {
+      const Bytes speech = encoder.encode(tone.next(960));
+      page.send(api::Publish{Track::speech, {.key = true, .codec = Codec::opus}, page.now(), speech});
+    }
+  };
+  say(0.3f);
+  say(0);
+  std::this_thread::sleep_for(700ms);
+  say(0.3f);
+  page.send(api::SetMicrophone{false});
+  std::this_thread::sleep_for(700ms);
+  page.send(api::SetMicrophone{true});
+  std::this_thread::sleep_for(1s);
+  say(0.3f);
+  page.send(api::SetMicrophone{false});
+  EXPECT_EQ(stop_recording(), 0) << recorder->err();
 }
 
 TEST_F(ARecorderAmongThree, ButNotIfItsUserOrAFeedOnlySaysNothing) {

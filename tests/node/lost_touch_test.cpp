@@ -64,6 +64,17 @@ TEST(LostTouch, SoDoesASpeakerWhoCrashesAndIsBackAtOnce) {
   }
 }
 
+// A recording may end before its node has noticed.
+TEST(LostTouch, DISABLED_ASpeakerWhoCrashesShowsWithinASecond) {
+  Gathering call{4};
+  call[0].set_microphone(call.now, true);
+  speak(call, 3s);
+  call.machines[0].node.reset();
+  call.run_for(1s);
+  const Status status = status_of(call, 3);
+  EXPECT_GT(status.links_lost + status.out_of_touch, 0u);
+}
+
 // There are more of them than a node keeps links to, so some links are closed.
 TEST(LostTouch, NothingShowsWhenPeopleComeSpeakAndGoOrAreRemoved) {
   Gathering call{32};

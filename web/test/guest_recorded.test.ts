@@ -44,14 +44,15 @@ await test("a recorder warns when a speaking guest's line has dropped", async (t
   await eventually("the recorder names it", () => warnings().includes("their speech did not reach"));
 });
 
-await test("and when a guest's page has frozen for a little with its microphone on", async (t) => {
-  const chair = await startMember(t, "Ada", "host", "--deadline-ms", "2000");
-  const warnings = record(t, chair.state);
-  const ben = await browserOf(t, BEN);
-  await joinAs(ben, guestLink(await invitationOf(chair)), BEN.name);
-  await eventually("the guest is heard", async () => (await speechAt(chair.state))?.frames_played);
-  await ben.evaluate(() => {
-    for (const until = performance.now() + 2500; performance.now() < until; );
+for (const frozenMs of [2500, 1000])
+  await test(`and when a speaking guest's page has frozen for ${frozenMs} ms`, async (t) => {
+    const chair = await startMember(t, "Ada", "host", "--deadline-ms", "2000");
+    const warnings = record(t, chair.state);
+    const ben = await browserOf(t, BEN);
+    await joinAs(ben, guestLink(await invitationOf(chair)), BEN.name);
+    await eventually("the guest is heard", async () => (await speechAt(chair.state))?.frames_played);
+    await ben.evaluate((ms) => {
+      for (const until = performance.now() + ms; performance.now() < until; );
+    }, frozenMs);
+    await eventually("the recorder names it", () => warnings().includes("their speech did not reach"));
   });
-  await eventually("the recorder names it", () => warnings().includes("their speech did not reach"));
-});

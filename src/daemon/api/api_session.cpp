@@ -6,7 +6,6 @@
 
 #include "base/text.h"
 #include "daemon/api/hub.h"
-#include "media/opus.h"
 #include "overview/overseer.h"
 #include "session/local_guests.h"
 #include "session/overview_json.h"
@@ -28,13 +27,6 @@ constexpr size_t kFileBytesAtOnce = 128 << 10;
 constexpr size_t kMaxOwedStreams = 16384;
 // Further ahead than this, a client's time is no estimate of the node's clock, but some other clock.
 constexpr Duration kMaxClockLead = 10s;
-// A page that is well speaks every 2 s.
-constexpr Duration kPlayerSpeaksWithin = 5s;
-constexpr Duration kFrozenPlayerIsNotedEvery = 500ms;
-// It asks for the clock twice a second, or at least once while it is hidden and its microphone is on.
-constexpr Duration kSpeakerFreezesAfter = 2s;
-constexpr Duration kSpeechFrame = 20ms;
-constexpr uint16_t kAllFramesOfAReading = 1000;
 
 size_t room_for(StreamId stream) { return is_picture(stream) ? kStalledBytes : kStalledForSpeechBytes; }
 
@@ -116,7 +108,10 @@ Result<> ApiSession::handle(const api::SetCamera& request) {
 }
 
 Result<> ApiSession::handle(const api::SetMicrophone& request) {
-  if (request.on != hub_.publishes(*this, Track::speech)) release_all_frames();
+  if (request.on != hub_.publishes(*this, Track::speech)) {
+    release_all_frames();
+    broken_speech_.end_sentence();
+  }
   return hub_.set_microphone(*this, request.on);
 }
 
@@ -160,6 +155,7 @@ Result<> ApiSession::publish(const api::Publish& request, Instant arrived) {
   const Instant handed_at = std::clamp(claimed, arrived - 1h, arrived);
   if (request.track == Track::speech && meter_)
     hub_.node().set_speech_level(now, meter_->measure(request.data));
+  notice_broken_speech(request, handed_at);
   return hub_.node()
       .publish(now, handed_at, request.track, request.info, request.data)
       .and_then([&](FrameNumber number) {
@@ -316,42 +312,6 @@ Result<> ApiSession::handle(api::GetAttendancePart) {
   api::Attendance part{attendance_to_csv(rows, begins)};
   if (part.csv.empty()) attendance_.reset();
   return reply(std::move(part));
-}
-
-Result<> ApiSession::handle(const Playback& request) {
-  hub_.node().overseer().note_playback(request);
-  playback_due_ = hub_.host().now() + kPlayerSpeaksWithin;
-  return {};
-}
-
-// The node gets every frame in time for a page that is frozen, but its user has none of them.
-void ApiSession::notice_frozen_player() {
-  const Instant now = hub_.host().now();
-  if (now < playback_due_) return;
-  playback_due_ = now + kFrozenPlayerIsNotedEvery;
-  if (hub_.holds_flag(*this, meeting::Signal::Kind::present))
-    hub_.node().overseer().note_playback({.dropped = kAllFramesOfAReading, .lag_ms = 1000});
-}
-
-// Silence sends nothing, so nobody else could tell a page that is frozen from a user who says nothing.
-void ApiSession::notice_frozen_speaker() {
-  const Instant now = hub_.host().now();
-  // If it is this node that has not run, what the page has sent is yet to be read.
-  if (now > std::exchange(flushed_at_, now) + kSpeakerFreezesAfter) heard_until_ = now;
-  if (playback_due_ == kNever || !hub_.publishes(*this, Track::speech) ||
-      now < heard_until_ + kSpeakerFreezesAfter)
-    return;
-  const auto frames = static_cast<uint32_t>((now - std::exchange(heard_until_, now)) / kSpeechFrame);
-  if (!hub_.check_caught_up()) return;
-  const api::Publish silence{
-      .track = Track::speech, .info = {.key = true, .codec = Codec::opus}, .data = media::kOpusSilence};
-  // A latecomer sees a gap only between two frames.
-  for (const uint32_t skipped : {0U, frames}) {
-    if (!hub_.node().skip_speech(skipped)) break;
-    if (const auto number = hub_.node().publish(now, now, silence.track, silence.info, silence.data))
-      hub_.echo(*this, silence, now, *number);
-  }
-  hub_.host().on_request();
 }
 
 Result<> ApiSession::handle(const api::GetOverview& request) {

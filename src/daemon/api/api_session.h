@@ -10,6 +10,7 @@
 #include "daemon/api/held_frames.h"
 #include "session/file_session.h"
 #include "session/meeting_follower.h"
+#include "sound/broken_speech.h"
 #include "sound/speech_meter.h"
 
 namespace tidemesh {
@@ -103,6 +104,7 @@ class ApiSession {
   void give_invitations();
   void notice_frozen_player();
   void notice_frozen_speaker();
+  void notice_broken_speech(const api::Publish& frame, Instant handed_at);
   void go_on_with_files();
   void pass_on(const PlayFrame& frame);
   void pass_on(const MissedFrames& missed);
@@ -124,6 +126,7 @@ class ApiSession {
   Instant heard_until_ = kLongAgo;  // later speech is neither here nor counted as missed
   Instant flushed_at_ = kLongAgo;
   std::optional<sound::SpeechMeter> meter_{std::in_place};  // until the client gives a level itself
+  sound::BrokenSpeech broken_speech_;
   std::optional<Browsing> browsing_;
   Outline outline_;
   std::optional<MeetingFollower> follower_;

@@ -181,7 +181,7 @@ export class OwnMedia {
         (frame) => this.publish(frame),
         sendLevel,
         isOnFieldLine,
-        () => this.node.noteListening(),
+        (at, wasSpeaking) => this.node.noteListening(at, wasSpeaking),
       );
     remember("microphone", wanted);
     remember("microphoneDevice", device);

@@ -46,7 +46,7 @@ export class SpeechSender {
     private readonly send: (frame: OwnFrame) => void,
     private readonly sendLevel: (db: number) => void,
     private readonly isOnFieldLine: () => boolean,
-    private readonly noteListening: () => void,
+    private readonly noteListening: (capturedAt: number, wasSpeaking: boolean) => void,
   ) {
     void readSound(track, this.stopped.signal, (sound, at) => this.encode(sound, at));
   }
@@ -66,7 +66,7 @@ export class SpeechSender {
 
   /** `endAt` is when the last sample was captured: sound cannot arrive before it is complete. */
   private encode(sound: AudioData, endAt: number): void {
-    this.noteListening();
+    this.noteListening(endAt, this.gate.isOpen(this.newestAt));
     const samples = mixDown(sound);
     this.level = levelOf(samples);
     this.gate.hear(this.level, endAt);

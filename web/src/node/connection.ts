@@ -111,7 +111,7 @@ export abstract class Connection {
     this.changeSelf(request.setMicrophone(on));
   }
   /** The microphone has just given sound, whether or not anybody speaks. */
-  abstract noteListening(): void;
+  abstract noteListening(capturedAt: number, wasSpeaking: boolean): void;
   /** In dB of full scale. Among many open microphones, only the loudest are heard. */
   setSpeechLevel = (db: number): void => {
     if (this.field?.on) this.field.levelDb = db;
