@@ -8,7 +8,9 @@ was witnessed a second time. If it ran on and was admitted, it denied its depart
 **Fix.** Being shut out for over 5 s ends a visit, as [a long sleep](bug-sleeper-attends-all-days.md) does, and no goodbye follows. A run that has been seen to go is seen to go again only if it has answered since it was listed.
 A guest's host writes its departure when it is shut out, and the page begins a new visit if it is admitted again.
 
-Any removal of over 5 s gives a second row. For a time a node that was admitted again within 5 minutes kept its row, to suit `visits-true` in the check of the promises. But then a later order took an end out of the record, and a member had one visit where a guest had two. That judge now allows a run one more row for each time that it was shut out, and no other.
+At first any removal gave a second row. That broke `visits-true` in the check of the promises, for which a run that goes on is one visit. A node that is admitted again within 5 minutes now keeps its row, as after a short sleep.
+
+A later try gave a second row after any removal, so that an admission would not take an end out of the record. It was undone. The manual has promised the 5 minutes since 561f9996, and the row of somebody who had slipped past a lock no longer ended with `admitted`, as it also promises.
 
 **Tests.** `AnAbsence.ByARemoval*`, `AnAbsence.ByALongRemovalEndsAVisit`, `AGuestsVisit.EndsWhenItIsRemoved`. The page's new visit has no test.
 

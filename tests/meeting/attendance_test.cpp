@@ -481,10 +481,14 @@ TEST_F(AnAbsence, ThatOnlyTheDateShowsIsNotUndoneByAGoodbye) {
   EXPECT_EQ(rows(machines[0]).front().end, Attendee::End::left);
 }
 
-TEST_F(AnAbsence, ByARemovalThatIsSoonTakenBackEndsAVisitAllTheSame) {
-  const Date went = remove();
+TEST_F(AnAbsence, ByARemovalThatIsSoonTakenBackIsPartOfOneVisit) {
+  remove();
   order(Action::Verb::admit);
-  expect_two_visits(went);
+  run_for(40s);
+  for (Machine& each : machines) {
+    ASSERT_EQ(rows(each).size(), 1u);
+    EXPECT_EQ(rows(each)[0].left, 0u);
+  }
 }
 
 TEST_F(AnAbsence, ByARemovalThatIsSoonTakenBackLeavesNoMarkOnceThatVisitEnds) {
@@ -493,11 +497,9 @@ TEST_F(AnAbsence, ByARemovalThatIsSoonTakenBackLeavesNoMarkOnceThatVisitEnds) {
   run_for(40s);
   machines[1]->leave(now);
   run_for(2s);
-  ASSERT_EQ(rows(machines[0]).size(), 2u);
-  for (const Attendee& row : rows(machines[0])) {
-    EXPECT_NE(row.left, 0u);
-    EXPECT_TRUE(row.admitted);
-  }
+  ASSERT_EQ(rows(machines[0]).size(), 1u);
+  EXPECT_NE(rows(machines[0])[0].left, 0u);
+  EXPECT_TRUE(rows(machines[0])[0].admitted);
 }
 
 TEST_F(AnAbsence, ByALongRemovalEndsAVisit) {

@@ -62,9 +62,17 @@ void OwnVisit::follow_company(HistoryMoment at, HistoryMoment last) {
 }
 
 void OwnVisit::follow_standing(HistoryMoment at, bool is_shut_out) {
-  if (!is_shut_out) return shut_out_.reset();
-  if (!shut_out_) shut_out_ = at;
-  if (at.now >= shut_out_->now + kShutOutAfter) end(shut_out_->date, End::unheard);
+  if (is_shut_out && !shut_out_) shut_out_ = at;
+  if (is_shut_out && is_open() && at.now >= shut_out_->now + kShutOutAfter) {
+    end(shut_out_->date, End::unheard);
+    ended_by_order_ = true;
+  }
+  if (is_shut_out || !shut_out_) return;
+  const bool is_soon = at.own < std::exchange(shut_out_, std::nullopt)->own + kLongestAbsence;
+  if (!std::exchange(ended_by_order_, false) || !is_soon || mesh_.self().relays_only) return;
+  visit_->outlasts = at.date;
+  visit_->alone_since = 0;
+  write(at.date, End::open);
 }
 
 void OwnVisit::restate(HistoryMoment at, bool is_date_disputed) {
@@ -113,6 +121,7 @@ void OwnVisit::begin(HistoryMoment at) {
   heard_until_ = at.date;
   has_leapt_ = false;
   leap_.reset();
+  ended_by_order_ = false;
   write(at.date, End::open);
 }
 
@@ -134,6 +143,7 @@ void OwnVisit::write(Date until, End how) {
 
 void OwnVisit::say_goodbye(HistoryMoment at) {
   look_around(at, {.is_shut_out = shut_out_.has_value()});
+  ended_by_order_ = false;
   if (shut_out_) end(shut_out_->date, End::unheard);
   // Nothing more will show whether it has slept.
   const Date until = leap_ && links_confirmed_at() < leap_->now ? leap_->date : at.date;

@@ -60,6 +60,7 @@ class OwnVisit {
   std::optional<HistoryMoment> leap_;  // when its date leapt, and from what
   Instant disturbed_at_ = kLongAgo;    // when it last stood still, or had no link
   std::optional<HistoryMoment> shut_out_;
+  bool ended_by_order_ = false;
   std::optional<HistoryMoment> alone_;
   Date company_until_ = 0;
   bool lost_touch_ = false;  // it is alone, and not because the others said goodbye
