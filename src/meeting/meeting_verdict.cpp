@@ -167,7 +167,12 @@ Meeting::Finding Meeting::weigh_people(Instant now) const {
   std::erase_if(runs, [&](const RunBook::Key& key) {
     const Member* member = mesh_.participant(key.second);
     const bool is_back = key.second == mesh_.self().id || (member != nullptr && member->run != key.first);
-    return is_back || silent_for(key) > RunBook::kCallIsOverAfter;
+    // Nobody was in at it: its user had pressed Leave or was shut out, and it had no guests.
+    const Attendance::Run* visits = history_.attendance().find(key.second, key.first);
+    const bool was_empty =
+        visits == nullptr ? !history_.runs().name_of(key).empty() : visits->open_since() == 0;
+    return is_back || was_empty || history_.runs().is_resting(key) ||
+           silent_for(key) > RunBook::kCallIsOverAfter;
   });
   if (runs.empty()) return {{Kind::whole}, {}};
   const bool may_answer =

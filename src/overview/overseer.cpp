@@ -166,7 +166,16 @@ void Overseer::record(Instant now) {
       mesh.linked().empty() && (has_lost_everybody_ || std::ranges::any_of(mesh.members(), is_lost));
   const Picture& seen = picture(now);
   const int64_t at = (now.time_since_epoch() + wall_lead_) / 1s;
-  timeline.add_silent(at, meeting_.verdict(meeting::Matter::people, kLongAgo, now).value().silent);
+  std::vector<meeting::Silent> silent =
+      meeting_.verdict(meeting::Matter::people, kLongAgo, now).value().silent;
+  const int64_t call_ms = timeline.samples.empty() ? 0 : 1000 * (at - timeline.samples.front().at);
+  std::erase_if(silent, [&](const meeting::Silent& node) {
+    // Only its link to this node is lost, or it had gone before the call.
+    return mesh.find(node.id)
+               ? seen.totals.nodes > mesh.members().size() && !has_lost_everybody_
+               : static_cast<int64_t>(meeting_.members_date() - node.last_sign) > call_ms + kWordLasts / 1ms;
+  });
+  timeline.add_silent(at, silent);
   // The others' last word is stale. But its own guests may carry on a call.
   if (has_lost_everybody_ && (seen.totals.nodes > 1 || seen.totals.guests == 0 || seen.totals.receiving == 0))
     return timeline.add_blind_second();

@@ -72,6 +72,25 @@ TEST_F(OutageReports, AreWholeAfterAHitchAndIfLaptopsAreShutAfterTheCall) {
   EXPECT_TRUE(timeline().verdict().is_whole()) << timeline().verdict().why;
 }
 
+TEST_F(OutageReports, AndIfOneIsShutAfterLeave) {
+  call[4].meeting().set_joined(call.now, false);
+  speak_for(3s);
+  call.machines[4].side = 1;
+  speak_for(40s);
+  EXPECT_TRUE(timeline().verdict().is_whole());
+  EXPECT_TRUE(call[0].meeting().verdict(meeting::Matter::people, kLongAgo, call.now).value().is_whole());
+}
+
+TEST_F(OutageReports, AndIfOneFellSilentBeforeTheCall) {
+  call[1].set_microphone(call.now, false);
+  call.run_for(20s);
+  call.machines[4].side = 1;
+  call.run_for(16min);
+  call[1].set_microphone(call.now, true);
+  speak_for(20s);
+  EXPECT_TRUE(timeline().verdict().is_whole());
+}
+
 TEST_F(OutageReports, KeepTheTitleThatTheCallHad) {
   ASSERT_TRUE(call[0].meeting().act(call.now, {.verb = meeting::Action::Verb::title, .text = "Monday"}));
   speak_for(3s);
