@@ -13,3 +13,4 @@
 **Cost.** A new kind of signal and a new kind of entry, and so wire version 5. To remove that user from the waiting room removes the node, and its callers have no other host.
 
 **Limit.** The node has the media keys and saves the record, as any relay does. Its owner can read its folder, or change the program. A chair who distrusts that person must remove the node.
+A tester of this fix showed that `chat --saved` and `transcript` do read that folder: `known.user-of-a-bridge`. They could refuse while the absence in it lacks a closing. That was not tried, for lack of time.
