@@ -25,4 +25,4 @@ Besides, a copy of a folder is seconded only once all who are known are here.
 
 **What failed.** A relay that had run ever since first counted as a witness, which spared that organiser. A tester cut the relay off during the missed call. Now only visits show that somebody was in.
 
-**Left.** A second call within 30 hours, changed votes of those who had voted, a call of fewer than half, and one of people who had stayed away from the call before. Two who meet again a day later take their own call for the last. `known.both-missed-a-call`
+**Left.** A member who runs on through the missed call, in a cut of under 5 minutes, still passes for a witness. Unseen too are a second call within 30 hours, changed votes of those who had voted, a call of fewer than half, and one of people who had stayed away from the call before. Two who meet again a day later take their own call for the last. `known.both-missed-a-call`

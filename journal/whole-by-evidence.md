@@ -63,7 +63,7 @@ The times are of whole answers. [Both causes](bug-starved-echoes.md) lay in one 
 
 ### Under faults
 
-200 fresh seeds of `DrawnAnswers`, from 610001, held, and so did 1,000 from 7320001. Three seeds of real nodes under load were judged by a checker from before a close named its ballots, and it passed none.
+200 fresh seeds of `DrawnAnswers`, from 610001, held, and so did 1,000 from 7320001. With 10 of 600 cut off and three nodes asking all the time, 314 answers were whole, and none of them lacked anything. With ten asking, that trial was too slow to finish. Three seeds of real nodes under load were judged by a checker from before a close named its ballots, and it passed none.
 Seed 90417 kept a title whose chair had been told that it might not stand. In 71203 and 71811 it took a late change's second row for a second vote. Without those rows it still wanted five ballots counted that were not; the two that were traced came from beyond a cut that the close named.
 
 ## What failed

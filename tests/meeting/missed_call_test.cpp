@@ -467,6 +467,18 @@ TEST_F(OpenVerdicts, DISABLED_TwoWhoHaveMissedASecondCallOfTheDayAreNotWhole) {
   expect(seats[0], but_for_silent);
 }
 
+TEST_F(OpenVerdicts, DISABLED_NoCloseLacksVotesThatWereChangedInAMissedCall) {
+  gather(4);
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  vote({0, 2, 3}, "Yes");
+  end_call();
+  begin_call({2, 3}, 1min);
+  vote({2, 3}, "No");
+  end_call();
+  begin_call({0, 1}, 1min);
+  EXPECT_FALSE(can_close());
+}
+
 TEST_F(OpenVerdicts, DISABLED_TheLastToLeaveIsNotAwaitedOnTheNextDay) {
   gather(4);
   for (Seat& seat : seats) leave(seat);
