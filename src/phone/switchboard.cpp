@@ -282,7 +282,9 @@ void Switchboard::tell_node_of(Call& call) {
 void Switchboard::send_speech(Instant now, CallId id, Call& call) {
   const std::optional<Mouthpiece::Speech> speech = call.mouthpiece.take(call.dialogue.state().held);
   const uint32_t lost = call.mouthpiece.take_lost();
+  call.unsent_frames = call.dialogue.microphone() ? call.unsent_frames + call.dialogue.is_interrupted() : 0;
   if (!call.dialogue.is_on_air()) return call.mouthpiece.end_sentence();
+  if (call.unsent_frames > 0) out_.tell_node(api::GuestGap{id, std::exchange(call.unsent_frames, 0)});
   // What waited while this program was held up has been told of.
   if (lost > 0 && now >= woke_at_ + kBacklogLasts) out_.tell_node(api::GuestGap{id, lost});
   if (speech) out_.tell_node(api::GuestSpeech{id, speech->level, now, speech->packet});

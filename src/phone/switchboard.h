@@ -74,6 +74,7 @@ class Switchboard {
     std::optional<api::GuestState>
         state{};  // the node's latest, which does not hold while the node is silent
     std::optional<Instant> last_heard_at{};
+    uint32_t unsent_frames = 0;  // for which the microphone was on and the node was away
   };
 
   void follow_meeting(const Status& status);

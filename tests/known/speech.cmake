@@ -1,5 +1,6 @@
 if(TARGET test_phone)
   known_cpp_bug(line-dies-in-a-pause phone Calls WhoseLineDiesInAPauseHaveThatCountedToo)
+  known_cpp_bug(caller-mutes-while-away phone Calls AlsoIfTheyMuteBeforeTheirNodeIsBack)
   known_cpp_bug(callers-vote-lost-at-a-close phone ACaller IsToldOfAVoteThatWasClosedWhileItsNodeLostIt)
 endif()
 known_cpp_bug(quiet-freeze sound Speech ThatIsQuietAndBreaksOffIsLostToo)

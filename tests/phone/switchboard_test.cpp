@@ -436,6 +436,32 @@ TEST_F(Calls, DISABLED_WhoseLineDiesInAPauseHaveThatCountedToo) {
   EXPECT_GT(frames_lost, 0);
 }
 
+TEST_F(Calls, HaveTheTimeInWhichTheirNodeRestartedCountedAsMissedUnlessTheyAreMuted) {
+  call(1, pin());
+  set(GuestStanding::admitted);
+  run_for(10s);
+  for (const char* keys : {"", "*6"}) {
+    press(1, keys);
+    board.note_disconnected(now);
+    run_for(1s);
+    board.note_connected();
+    set(GuestStanding::admitted);
+    run_for(10s);
+    EXPECT_EQ(frames_lost, 50) << keys;
+  }
+}
+
+TEST_F(Calls, DISABLED_AlsoIfTheyMuteBeforeTheirNodeIsBack) {
+  call(1, pin());
+  set(GuestStanding::admitted);
+  board.note_disconnected(now);
+  talk(0.2F);
+  press(1, "*6");
+  board.note_connected();
+  set(GuestStanding::admitted);
+  EXPECT_GT(frames_lost, 0);
+}
+
 TEST_F(Calls, HaveWhatTheirLineLostCountedAsMissed) {
   call(1, pin());
   board.note_loss(now, 1, 8s);
