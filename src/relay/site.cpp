@@ -33,6 +33,10 @@ bool is_slow(const Handicap& its, const Handicap& least) {
          std::max(its.on_lan - least.on_lan, its.outside - least.outside) > kBearableHandicap;
 }
 
+Duration handicap_of(const LinkView& link) {
+  return link.rtt + from_ms(kHandicapOfLossMs * std::max(link.loss_in, link.loss_out));
+}
+
 double weight_of(const Member& member) { return member.camera + kWeightOfSpeech * member.microphone; }
 
 }  // namespace
@@ -92,9 +96,18 @@ Handicap Site::own_handicap() const {
   for (const Peer peer : mesh_.linked()) {
     const LinkView& link = mesh_.link(peer);
     Duration& least = link.on_site ? handicap.on_lan : handicap.outside;
-    if (!link.dozes())
-      least = std::min(least, link.rtt + from_ms(kHandicapOfLossMs * std::max(link.loss_in, link.loss_out)));
+    if (!link.dozes()) least = std::min(least, handicap_of(link));
   }
+  // A quick link to a colleague who is behind the same slow hop is no alibi. Those who are clearly nearer to
+  // the outside are in front of it, so only they count, if there are any.
+  std::optional<Duration> to_those_in_front;
+  for (const auto& [peer, other] : others_) {
+    if (!other.report.fit || !other.is_heard(reported_at_) ||
+        handicap.outside - other.report.handicap.outside <= kBearableHandicap)
+      continue;
+    to_those_in_front = std::min(to_those_in_front.value_or(Handicap::kMost), handicap_of(mesh_.link(peer)));
+  }
+  handicap.on_lan = to_those_in_front.value_or(handicap.on_lan);
   return handicap;
 }
 

@@ -29,6 +29,11 @@ class Detours {
   const Gateways& gateways_;
 };
 
+// A source names its other gateways to each. If they are few and the way to `gateway` is slow, this adds
+// peers that could fetch the stream for it. See journal/bug-lone-viewer-on-a-slow-path.md.
+void add_go_betweens(Instant now, const RouteContext& context, const StreamRoute& stream, Peer gateway,
+                     std::vector<Sibling>& siblings);
+
 // The source is behind a symmetric NAT, but this node can reach it, and it has upload for more than its
 // anchor.
 bool may_bypass_anchors(const Mesh& mesh, const StreamRoute& stream);

@@ -41,6 +41,24 @@ camera = [{ who = { group = "source" }, talking = 1 }]
   EXPECT_EQ(trial.figures["served_pairs"], 1);
 }
 
+// The source's nearest neighbours have as slow a path to the viewer as it has.
+TEST(Blackouts, AlsoByItsOnlyViewer) {
+  const Trial trial = try_scenario(R"(
+duration_s = 25
+warmup_s = 12
+network = { regions = ["a", "b", "c"], rtt_ms = [[4, 340, 26], [340, 4, 26], [26, 26, 26]], loss = 0.005 }
+group = [
+  { name = "source", count = 1, regions = { a = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
+  { name = "beside", count = 2, regions = { a = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1, watch = 0 },
+  { name = "viewer", count = 1, regions = { b = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
+  { name = "other", count = 3, regions = { c = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1, watch = 0 },
+]
+camera = [{ who = { group = "source" } }]
+)");
+  EXPECT_THAT(trial.broken_promises, IsEmpty());
+  EXPECT_EQ(trial.figures["served_pairs"], 1);
+}
+
 TEST(Blackouts, AWalledCameraLeavesAnAnchorThatHasLoweredItsCap) {
   const Trial trial = try_scenario(R"(
 duration_s = 45

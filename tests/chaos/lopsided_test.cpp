@@ -133,6 +133,23 @@ TEST(FalseWitnesses, DoNotClearARemoteSource) {
   expect_nothing_late(meeting_of_two(210, 10, "wall_error_ms = 100"));
 }
 
+// The way there takes 170 ms and the way back 30. The camera has neighbours, and its viewer has none.
+TEST(FalseWitnesses, DoNotClearARemoteViewer) {
+  for (const std::string_view clock : {std::string_view{"wall_error_ms = -70"}, kNoWitness}) {
+    expect_nothing_late(fmt::format(R"(
+duration_s = 20
+warmup_s = 10
+network = {{ regions = ["west", "east"], rtt_ms = [[4, 60], [60, 4]], slower_ms = [[0, 140], [0, 0]], jitter_ms = 1 }}
+group = [
+  {{ name = "west", count = 3, regions = {{ west = 1 }}, up_kbps = 20000, down_kbps = 100000, access_ms = 1 }},
+  {{ name = "east", count = 1, regions = {{ east = 1 }}, up_kbps = 20000, down_kbps = 100000, access_ms = 1, {} }},
+]
+camera = [{{ who = {{ group = "west", count = 1 }} }}]
+)",
+                                    clock));
+  }
+}
+
 TEST(FalseWitnesses, DoNotClearAShortRoute) {
   expect_nothing_late(meeting_of_two(22, 2, "wall_error_ms = 10"));
 }
@@ -190,21 +207,31 @@ TEST(Lopsided, NorDoTwoWhoTellTheSameLikelyTale) {
   }
 }
 
+std::string among_three_set_over_the_path(std::string_view viewers_clock) {
+  return fmt::format(R"(
+duration_s = 24
+warmup_s = 12
+network = {{ regions = ["west", "east"], rtt_ms = [[4, 20], [20, 4]], slower_ms = [[0, 140], [0, 0]], jitter_ms = 1 }}
+group = [
+  {{ name = "west", count = 3, regions = {{ west = 1 }}, up_kbps = 20000, down_kbps = 100000, access_ms = 1 }},
+  {{ name = "east", count = 3, regions = {{ east = 1 }}, up_kbps = 20000, down_kbps = 100000, access_ms = 1, wall_error_ms = -70, watch = 0 }},
+  {{ name = "right", count = 1, regions = {{ east = 1 }}, up_kbps = 20000, down_kbps = 100000, access_ms = 1, {} }},
+]
+camera = [{{ who = {{ group = "west", count = 1 }} }}]
+)",
+                     viewers_clock);
+}
+
 // Its way takes 150 ms there and 10 back. But every reading is as in
 // WallClocksThatTheirNeighboursRefuteCostNothing, where the viewer's is the wrong clock and its frames are
 // due. The one difference is that a time daemon holds this viewer's.
 TEST(Lopsided, NorDoThreeWhoseClocksWereSetOverTheSamePath) {
-  expect_nothing_late(R"(
-duration_s = 24
-warmup_s = 12
-network = { regions = ["west", "east"], rtt_ms = [[4, 20], [20, 4]], slower_ms = [[0, 140], [0, 0]], jitter_ms = 1 }
-group = [
-  { name = "west", count = 3, regions = { west = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
-  { name = "east", count = 3, regions = { east = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1, wall_error_ms = -70, watch = 0 },
-  { name = "right", count = 1, regions = { east = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
-]
-camera = [{ who = { group = "west", count = 1 } }]
-)");
+  expect_nothing_late(among_three_set_over_the_path(kRight));
+}
+
+// With no time daemon at the viewer, nothing at all tells the two apart.
+TEST(Lopsided, DISABLED_NorDoTheyIfNoTimeDaemonHoldsTheRightClock) {
+  expect_nothing_late(among_three_set_over_the_path("clock_offset_ms = 1"));
 }
 
 std::string step(std::string_view group, int at_s, int by_ms) {

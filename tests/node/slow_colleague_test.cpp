@@ -17,7 +17,8 @@ class OfficeWithWifi {
   struct Machine {
     Node node;
     Address address;
-    Duration wifi{};  // each way
+    Duration wifi{};      // each way
+    Duration repeater{};  // each way, to all but those who are behind it too
     double loss = 0;
     size_t played = 0;
 
@@ -78,7 +79,8 @@ class OfficeWithWifi {
     if (now_ >= from.node.next_wake()) from.node.handle_timeout(now_);
     for (Datagram out; from.node.poll_transmit(now_, out);) {
       const Machine& to = at(out.to);
-      const Duration between = from.address.ip[5] == to.address.ip[5] ? Duration{500us} : 15ms;
+      const Duration between = (from.address.ip[5] == to.address.ip[5] ? Duration{500us} : 15ms) +
+                               std::chrono::abs(from.repeater - to.repeater);
       if (!random_.chance(from.loss + to.loss))
         flying_.emplace(now_ + from.wifi + between + to.wifi, std::pair{from.address, out});
     }
@@ -124,6 +126,18 @@ TEST_P(AnOfficeOf, KeepsItsGatewayWhenAnotherColleaguesWifiTurnsSlow) {
   other.wifi = 70ms;
   expect_all_served_but(other);
   EXPECT_EQ(&office.gateway(), &first_gateway);
+}
+
+TEST(AnOffice, LeavesAGatewayThatSharesASlowRepeaterWithAColleague) {
+  OfficeWithWifi office{4};
+  OfficeWithWifi::Machine& gateway = office.gateway();
+  OfficeWithWifi::Machine& last = office.machines.back();
+  (&last == &gateway ? office.machines[OfficeWithWifi::kOutside] : last).repeater = gateway.repeater = 70ms;
+  office.run_for(5s);
+  ASSERT_EQ(office.run_for(5s), 200);
+  for (const OfficeWithWifi::Machine& each : office.machines)
+    EXPECT_TRUE(each.repeater > 0ms || &each == &office.machines.front() || each.played >= 196)
+        << each.played;
 }
 
 INSTANTIATE_TEST_SUITE_P(Colleagues, AnOfficeOf, testing::Values(2, 4));
