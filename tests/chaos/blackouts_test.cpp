@@ -59,6 +59,23 @@ camera = [{ who = { group = "source" } }]
   EXPECT_EQ(trial.figures["served_pairs"], 1);
 }
 
+// Its own camera and speech fill the thin line, and the bucket hides short probes.
+TEST(Blackouts, DISABLED_ACameraThatADipHadStarvedIsSoonWholeAgain) {
+  const Trial trial = try_scenario(R"(
+duration_s = 47
+warmup_s = 37
+network = { regions = ["a"], rtt_ms = [[26]] }
+group = [
+  { name = "viewer", count = 7, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
+  { name = "source", count = 1, up_kbps = 20000, down_kbps = 100000, access_ms = 1, nat = "cone", buffer_ms = 100, burst_kb = 4 },
+]
+camera = [{ who = { group = "source" }, talking = 1 }]
+event = [{ at_s = 15, do = "set", who = { group = "source" }, up_kbps = 200, for_s = 12, told = false }]
+)");
+  EXPECT_THAT(trial.broken_promises, IsEmpty());
+  EXPECT_GT(trial.figures["rate_kbps"], 380);
+}
+
 TEST(Blackouts, AWalledCameraLeavesAnAnchorThatHasLoweredItsCap) {
   const Trial trial = try_scenario(R"(
 duration_s = 45

@@ -3,3 +3,4 @@ known_cpp_bug(outvoted-clock chaos Lopsided NorDoTheyIfNoTimeDaemonHoldsTheRight
 known_cpp_bug(clock-set-right chaos SteppedClocks GiveAPictureBackThatTheyHadCost)
 known_cpp_bug(daemon-holds-it-wrong chaos Lopsided NorDoThoseThatATimeDaemonHoldsWrong)
 known_cpp_bug(far-guest-with-wrong-clock sim SimulatedGuests OnMobileNetworksAreSeenThroughFarStandbysWhateverTheClocks)
+known_cpp_bug(starved-after-a-dip chaos Blackouts ACameraThatADipHadStarvedIsSoonWholeAgain)
