@@ -170,12 +170,12 @@ void Overseer::record(Instant now) {
       meeting_.verdict(meeting::Matter::people, kLongAgo, now).value().silent;
   const int64_t call_ms = timeline.samples.empty() ? 0 : 1000 * (at - timeline.samples.front().at);
   std::erase_if(silent, [&](const meeting::Silent& node) {
-    // Only its link to this node is lost, or it had gone before the call.
-    return mesh.find(node.id)
-               ? seen.totals.nodes > mesh.members().size() && !has_lost_everybody_
-               : static_cast<int64_t>(meeting_.members_date() - node.last_sign) > call_ms + kWordLasts / 1ms;
+    const auto silent_ms = static_cast<int64_t>(meeting_.members_date() - node.last_sign);
+    return !mesh.find(node.id) && silent_ms > call_ms + kWordLasts / 1ms;  // it had gone before the call
   });
-  timeline.add_silent(at, silent);
+  timeline.add_silent(at, silent, [&](const PeerId& id) {
+    return mesh.find(id) && seen.totals.nodes > mesh.members().size() && !has_lost_everybody_;
+  });
   // The others' last word is stale. But its own guests may carry on a call.
   if (has_lost_everybody_ && (seen.totals.nodes > 1 || seen.totals.guests == 0 || seen.totals.receiving == 0))
     return timeline.add_blind_second();

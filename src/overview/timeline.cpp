@@ -101,7 +101,8 @@ void Timeline::add(int64_t at, const Picture& picture) {
   for (const Picture::Person& person : picture.troubled) add_episode(*this, at, person);
 }
 
-void Timeline::add_silent(int64_t at, std::span<const meeting::Silent> nodes) {
+void Timeline::add_silent(int64_t at, std::span<const meeting::Silent> nodes,
+                          const std::function<bool(const PeerId&)>& is_in_digest) {
   if (samples.empty() || std::abs(at - last_at) > kLongestBreak) return;
   at = std::max(at, last_at);
   const auto has_ended = [&](const Silence& each) { return each.to + 1 < at; };
@@ -114,7 +115,11 @@ void Timeline::add_silent(int64_t at, std::span<const meeting::Silent> nodes) {
   for (const meeting::Silent& node : nodes) {
     const std::string id = node.id.to_string();
     if (const auto known = open.find(id); known != open.end()) {
-      silences[known->second].to = at + 1;
+      Silence& silence = silences[known->second];
+      const bool counted = silence.to >= silence.from + kLeastSilence;
+      silence.to = at + 1;
+      if (!counted && silence.to >= silence.from + kLeastSilence && is_in_digest && is_in_digest(node.id))
+        silence.from = at;
     } else if (silences.size() < kMostEpisodes) {
       silences.push_back({id, node.name, at, at + 1});
     }

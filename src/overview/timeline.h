@@ -76,7 +76,9 @@ struct Timeline {
   // In place of that, while this node is cut off.
   void add_blind_second() { ++blind_seconds; }
   // Once a second too, since those who speak may be among them.
-  void add_silent(int64_t at, std::span<const meeting::Silent> nodes);
+  // `is_in_digest` may stay true for some seconds of a cut. If it outlasts those, only a link was lost.
+  void add_silent(int64_t at, std::span<const meeting::Silent> nodes,
+                  const std::function<bool(const PeerId&)>& is_in_digest = nullptr);
 
   // Those that began during the call, and were no mere hitch.
   std::vector<Silence> silences_that_count() const;

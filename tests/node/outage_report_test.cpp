@@ -101,5 +101,14 @@ TEST_F(OutageReports, KeepTheTitleThatTheCallHad) {
   EXPECT_EQ(timeline().title, "Monday");
 }
 
+TEST(Reports, TakeALostLinkForNoSilenceWhileThatNodeIsInTheDigest) {
+  overview::Timeline timeline;
+  for (int64_t at = 1000; at < 1030; ++at) {
+    timeline.add(at, {.totals = {.people = 3, .receiving = 3}});
+    timeline.add_silent(at, std::array{meeting::Silent{PeerId{{7}}}}, [](const PeerId&) { return true; });
+  }
+  EXPECT_TRUE(timeline.verdict().is_whole());
+}
+
 }  // namespace
 }  // namespace tidemesh::test
