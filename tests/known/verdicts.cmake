@@ -4,3 +4,4 @@ known_cpp_bug(last-to-leave meeting OpenVerdicts TheLastToLeaveIsNotAwaitedOnThe
 known_cpp_bug(written-off meeting OpenVerdicts NoChatIsWholeWithoutWhatASilentNodeTook)
 known_cpp_bug(disk-snapshot meeting OpenVerdicts ASnapshotOfADiskSealsNoRun)
 known_bug(backup-restored-in-place always "lacks a message, and exits 0" python3 -B tests/known/backups.py)
+known_cpp_bug(report-without-the-chair node OutageReports AreNotWholeIfTheChairsNodeWasDeadForAWhile)

@@ -91,6 +91,19 @@ TEST_F(OutageReports, AndIfOneFellSilentBeforeTheCall) {
   EXPECT_TRUE(timeline().verdict().is_whole());
 }
 
+// An open bug: see docs/known-issues.md.
+TEST_F(OutageReports, DISABLED_AreNotWholeIfTheChairsNodeWasDeadForAWhile) {
+  const overview::Timeline saved = timeline();
+  call.machines[0].side = 1;
+  speak_for(30s);
+  call.machines[0].side = 0;
+  call.start(0);
+  call[0].overseer().timeline() = saved;
+  call[0].watch(call.now, {.all_others = true});
+  speak_for(15s);
+  EXPECT_FALSE(timeline().verdict().is_whole());
+}
+
 TEST_F(OutageReports, KeepTheTitleThatTheCallHad) {
   ASSERT_TRUE(call[0].meeting().act(call.now, {.verb = meeting::Action::Verb::title, .text = "Monday"}));
   speak_for(3s);
