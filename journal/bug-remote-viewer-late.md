@@ -13,6 +13,8 @@
 **Cost.** Such a viewer plays nothing until the deadline is longer than its round trip, as `tidemesh status` tells it. On an even path of 94 to 140 ms it used to play frames that it was not promised.
 If it is the way back that is slow, it loses frames that it was promised (`chaos --clocks --lopsided --wrong-wall-clocks --seed 77100064`).
 
+A test had asked that a lone viewer on an even path of 108 ms be served. That cannot be told from the late case, so it now asks that this viewer alone is not (`StandingQueues.OneOfMoreThanTheDeadlineThereAndBackTakesTheProof`).
+
 **What it does not mend** is [the general case](bug-late-on-lopsided-paths.md). Of the 100 such meetings from seed 77100001, 29 were or could have been late before, and 29 after. Their ends have near neighbours.
 To show that a pair is not covered, a node needs a lower bound on its floor, and these were weighed:
 
