@@ -6,16 +6,12 @@
 
 **Cause.** A source whose nearest peer is over 187 ms away, there and back, took the proof. A viewer in the same place did not.
 
-**Fix.** One rule, `route/remoteness.h`, holds for both ends. A viewer first takes off what may be an upload's queue, since frames come in time beside that.
+**Tried, and undone.** The viewer took the proof as such a source does (b639a88e). That mended this case. But such a viewer then played nothing at all, speech included, even on an even path with right clocks, which `StandingQueues.SoIsOneOfMoreThanTheDeadlineThereAndBack` forbids.
+If it was the way back that was slow, it lost frames that it was promised (`chaos --clocks --lopsided --wrong-wall-clocks --seed 77100064`). And it made no drawn meeting less late, as below.
 
-**Test.** `FalseWitnesses.DoNotClearARemoteViewer`.
+**Test.** `known.remote-viewer`.
 
-**Cost.** Such a viewer plays nothing until the deadline is longer than its round trip, as `tidemesh status` tells it. On an even path of 94 to 140 ms it used to play frames that it was not promised.
-If it is the way back that is slow, it loses frames that it was promised (`chaos --clocks --lopsided --wrong-wall-clocks --seed 77100064`).
-
-A test had asked that a lone viewer on an even path of 108 ms be served. That cannot be told from the late case, so it now asks that this viewer alone is not (`StandingQueues.OneOfMoreThanTheDeadlineThereAndBackTakesTheProof`).
-
-**What it does not mend** is [the general case](bug-late-on-lopsided-paths.md). Of the 100 such meetings from seed 77100001, 29 were or could have been late before, and 29 after. Their ends have near neighbours.
+**What it did not mend** is [the general case](bug-late-on-lopsided-paths.md). Of the 100 such meetings from seed 77100001, 29 were or could have been late before, and 29 after. Their ends have near neighbours.
 To show that a pair is not covered, a node needs a lower bound on its floor, and these were weighed:
 
 | bound | why it was not taken |

@@ -1,7 +1,5 @@
 #include "relay/caution.h"
 
-#include "route/remoteness.h"
-
 namespace tidemesh {
 namespace {
 
@@ -29,17 +27,8 @@ std::optional<Duration> older_by_wall_clocks(const ClockOffset& clock, const Mes
   return most;
 }
 
-// A round trip that may hold an upload's queue shows nothing: frames come in time beside that.
-bool is_remote_viewer(const DeliveryContext& context) {
-  const HiddenQueue& hidden = context.mesh.hidden_queue();
-  if (!is_remote(hidden.nearest_rtt(), context.deadline)) return false;
-  constexpr auto kOut = DelaySample::Direction::out;
-  return is_remote(hidden.nearest_rtt() - hidden.at_most(kOut) - hidden.untested(kOut), context.deadline);
-}
-
 Duration doubt_without_witnesses(const ClockOffset& clock, const DeliveryContext& context) {
-  if (clock.way_back < context.deadline / kShortRouteDivisor + kMostAgeing || is_remote_viewer(context))
-    return clock.way_back;
+  if (clock.way_back < context.deadline / kShortRouteDivisor + kMostAgeing) return clock.way_back;
   // Half of a queue goes into the offset. A relay's cancels, so only the two ends' count.
   const Duration own = context.mesh.hidden_queue().untested(DelaySample::Direction::in);
   return clock.margin() + (clock.untested_queue + own) / 2;

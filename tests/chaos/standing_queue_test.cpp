@@ -141,13 +141,11 @@ TEST(StandingQueues, ALongIdlePathIsBelievedWithinSeconds) {
   EXPECT_EQ(trial.figures["served_pairs"], 1);
 }
 
-// Promise 3 does not cover a path of 108 ms, and it reads like a lopsided one on which frames would be late.
-// So of the three viewers, that one takes the proof. See journal/bug-remote-viewer-late.md.
-TEST(StandingQueues, OneOfMoreThanTheDeadlineThereAndBackTakesTheProof) {
+// Promise 3 does not cover a path of 108 ms, but there is time for its frames.
+TEST(StandingQueues, SoIsOneOfMoreThanTheDeadlineThereAndBack) {
   const Trial trial = lone_viewer(200, 14, "");
   expect_nothing_late(trial);
-  EXPECT_TRUE(trial.broken_promises.empty());
-  EXPECT_EQ(trial.figures["served_pairs"], 2.0 / 3);
+  EXPECT_EQ(trial.figures["served_pairs"], 1);
 }
 
 // Its rise under the load was only a millisecond, but it was so every time.

@@ -1,5 +1,6 @@
 known_cpp_bug(lopsided-and-wrong-clocks chaos Lopsided NothingIsLateThoughTheWallClocksWereSetOverTheSamePath)
 known_cpp_bug(outvoted-clock chaos Lopsided NorDoTheyIfNoTimeDaemonHoldsTheRightClock)
+known_cpp_bug(remote-viewer chaos FalseWitnesses DoNotClearARemoteViewer)
 known_cpp_bug(clock-set-right chaos SteppedClocks GiveAPictureBackThatTheyHadCost)
 known_cpp_bug(daemon-holds-it-wrong chaos Lopsided NorDoThoseThatATimeDaemonHoldsWrong)
 known_cpp_bug(far-guest-with-wrong-clock sim SimulatedGuests OnMobileNetworksAreSeenThroughFarStandbysWhateverTheClocks)
