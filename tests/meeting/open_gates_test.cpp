@@ -26,6 +26,22 @@ TEST_F(OpenGates, DISABLED_NorOneThatMeetsAChairWhoIsAsIgnorant) {
   EXPECT_FALSE(di.run->mesh.is_serving() && standing(mal, di) == Standing::admitted);
 }
 
+TEST_F(OpenGates, AnIssuerAndAChairWithEquallySlowClocksPassNoStranger) {
+  gather(ada, bo, cy, di);
+  order(ada, Verb::appoint, bo);
+  for (Laptop* each : {&bo, &cy}) stop(*each);
+  pass(5min);
+  order(ada, {.verb = Verb::door, .door = DoorMode::locked});
+  stop_all();
+  bo.ahead_ms = cy.ahead_ms = mal.ahead_ms = -120'000;
+  gather(bo, cy, mal);
+  stop_all();
+  bo.ahead_ms = cy.ahead_ms = 0;
+  gather(ada, cy, di);
+  pass(10s);
+  EXPECT_NE(standing(mal, ada), Standing::admitted);
+}
+
 TEST_F(OpenGates, DISABLED_AFormerCaptionerAddsNoLineByDatingItBack) {
   gather(ada, bo, mal);
   order(ada, Verb::captioner, mal);

@@ -39,10 +39,10 @@ void test("a guest on a phone", async (t) => {
   await enter(ben, member.page, BEN.name);
   await enter(phone, link, "Dee");
 
+  let hasKilled = false;
+  const show = () => (hasKilled ? meetingAt(member.state, "--json") : tidemesh(member.state, "chair", "show", "--json"));
   const reaches = (what: string, holds: (shown: Shown) => unknown): Promise<unknown> =>
-    eventually(what, async () =>
-      holds(JSON.parse(await meetingAt(member.state, "--json")) as Shown),
-    );
+    eventually(what, async () => holds(JSON.parse(await show()) as Shown));
   const knock = async (address: string, name: string): Promise<Page> => {
     const page = await openTab(browser);
     await enter(page, address, name);
@@ -125,6 +125,7 @@ void test("a guest on a phone", async (t) => {
   });
 
   await t.test("goes on at another host, locks the door and takes the attendance", async () => {
+    hasKilled = true;
     await stop(relays[0]!.child, "SIGKILL");
     await open(phone, "Health");
     await phone.locator("#health").getByText("Invited").first().waitFor();

@@ -15,7 +15,7 @@ test("a chair's clicks, and what others are told of them", async (t) => {
   const [ada, ben, stranger] = [await openTab(browser), await openTab(browser), await openTab(browser)];
   await Promise.all([enter(ada, host.page, ADA.name), enter(ben, guest.page, BEN.name)]);
   await tileOf(ada, BEN.name).waitFor();
-  const shown = async () => JSON.parse(await meetingAt(hostState, "--json"));
+  const shown = async () => JSON.parse(await tidemesh(hostState, "chair", "show", "--json"));
   const notices = ben.locator("#notices");
 
   await t.test("Let speak tells somebody who was not muted", async () => {
