@@ -215,6 +215,18 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [lost-goodbyes](bug-lost-goodbyes.md): A guest who had left passed a later lock.
 - [last-caption-at-closing](bug-last-caption-at-closing.md): A typist's last line went with the tab.
 - [callers-lost-packets](bug-callers-lost-packets.md): A recording lacked a caller's speech, and exited 0.
+- [backup-put-back](bug-backup-put-back.md): A backup that was put back over the original passed for it.
+- [both-missed-a-call](bug-both-missed-a-call.md): Two who had both missed a call passed their part for whole.
+- [bridges-node-restarts](bug-bridges-node-restarts.md): The bridge's node restarted while a caller talked, and `record` exited 0.
+- [frozen-guest-unrecorded](bug-frozen-guest-unrecorded.md): A guest's page froze in mid-speech, and `record` exited 0.
+- [leave-to-a-full-disk](bug-leave-to-a-full-disk.md): `leave` exited 0 before the one who stays had saved everything.
+- [missed-long-packets](bug-missed-long-packets.md): A recording lacked 1.6 s of a field line's speech, and exited 0.
+- [people-and-report-without-verdict](bug-people-and-report-without-verdict.md): The list of people and the report passed a part for the whole.
+- [short-freeze](bug-short-freeze.md): A page froze for a second in mid-speech, and `record` exited 0.
+- [speaker-restarts-at-once](bug-speaker-restarts-at-once.md): A speaker's node crashed and was back at once, and `record` exited 0.
+- [transcript-beyond-a-cut](bug-transcript-beyond-a-cut.md): Speech beyond a cut was neither captioned nor marked.
+- [written-off](bug-written-off.md): What a silent node took could be lacking, and downloads did not say so.
+- [full-anchor](bug-full-anchor.md): Among 600, one node was dialled by all, and answers took 8 s.
 
 ## Security
 
@@ -345,6 +357,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [several-pps](bug-several-pps.md): An H.264 key frame was given only the last of several parameter sets.
 - [feed-changes-its-marks](bug-feed-changes-its-marks.md): `publish` sent one broken picture when a sender changed how it marks.
 - [guest-path-turns-lopsided](bug-guest-path-turns-lopsided.md): A guest played frames late when its path turned lopsided.
+- [remote-viewer-late](bug-remote-viewer-late.md): A viewer far from everybody played frames late on a lopsided path.
 
 ## Blackouts
 
@@ -391,6 +404,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [shed-at-an-old-rate](bug-shed-at-an-old-rate.md): A camera that was shed during a screen share stayed shed.
 - [slow-direct-path](bug-slow-direct-path.md): A slow direct path was never gone round in a small meeting.
 - [thin-anchor](bug-thin-anchor.md): One member's low cap held a walled camera at its floor.
+- [gateway-behind-a-repeater](bug-gateway-behind-a-repeater.md): An office kept a slow gateway that shared its slow hop with a colleague.
+- [lone-viewer-on-a-slow-path](bug-lone-viewer-on-a-slow-path.md): A stream's only viewer stayed dark when its direct path was slow.
 
 ## Caps, steady rates and the 98%
 
@@ -433,6 +448,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [slow-recovery-one-way](bug-slow-recovery-one-way.md): After the busiest relays are cut one way, some viewers recover late (open).
 - [cut-as-a-cut-heals](bug-cut-as-a-cut-heals.md): A camera is cut when relays that were cut off come back (open).
 - [phone-without-guardians](bug-phone-without-guardians.md): A phone can lose its guardians after a relay has been slow (open).
+- [a-fifth-of-the-nodes-slow](bug-a-fifth-of-the-nodes-slow.md): Do a few slow nodes drag the healthy ones down?.
+- [starved-after-a-dip](bug-starved-after-a-dip.md): A camera goes on losing frames for half a minute after its uplink is back.
 
 ## Pages, telephones and tools
 
