@@ -227,6 +227,22 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [transcript-beyond-a-cut](bug-transcript-beyond-a-cut.md): Speech beyond a cut was neither captioned nor marked.
 - [written-off](bug-written-off.md): What a silent node took could be lacking, and downloads did not say so.
 - [full-anchor](bug-full-anchor.md): Among 600, one node was dialled by all, and answers took 8 s.
+- [callers-line-dies](bug-callers-line-dies.md): A recording lacked the words of a caller whose line died, and exited 0.
+- [callers-vote-lost-with-a-disk](bug-callers-vote-lost-with-a-disk.md): A caller's vote was lost with the node's folder, and they were not told.
+- [copy-seals-short](bug-copy-seals-short.md): A copied folder ended a run too early, or never.
+- [counted-vote-not-taken](bug-counted-vote-not-taken.md): A guest read that its vote was not taken, though it counted.
+- [false-alarms-of-verdicts](bug-false-alarms-of-verdicts.md): False alarms after a lock, half a dismissal and a crash.
+- [file-lost-at-reload](bug-file-lost-at-reload.md): A file that was being handed in was lost at a reload.
+- [frozen-page-unrecorded](bug-frozen-page-unrecorded.md): A recording lacked a frozen page's speech, and exited 0.
+- [killed-engine-unmarked](bug-killed-engine-unmarked.md): A transcript had no mark for the time in which its engine was dead.
+- [missed-call](bug-missed-call.md): A missed call passed for none.
+- [one-disk](bug-one-disk.md): A ballot, a caption or an order was confirmed by one disk.
+- [recorder-cries-wolf](bug-recorder-cries-wolf.md): `record` failed whenever any member crashed.
+- [recorder-fails-at-its-start](bug-recorder-fails-at-its-start.md): `record` failed if somebody far away was speaking as it began.
+- [relay-of-an-earlier-call](bug-relay-of-an-earlier-call.md): A relay that ran for days was taken for one of an earlier call.
+- [starved-echoes](bug-starved-echoes.md): Among hundreds, answers were not whole in time.
+- [three-wrong-words-on-a-close](bug-three-wrong-words-on-a-close.md): Three wrong words on a close.
+- [unread-folder-founds-another](bug-unread-folder-founds-another.md): One failed read of the state folder founded another meeting.
 
 ## Security
 
@@ -502,6 +518,10 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [check-counts-a-branch-twice](bug-check-counts-a-branch-twice.md): The forecast said yes because a relay had crashed.
 - [rough-head-count](bug-rough-head-count.md): A head count that was a seventh too high looked exact.
 - [forged-srtp-wrap](bug-forged-srtp-wrap.md): One forged packet silenced an encrypted call.
+- [paused-watch-ends-reader](bug-paused-watch-ends-reader.md): `watch` that was paused for 10 s ended the ffmpeg behind it.
+- [windows-paths](bug-windows-paths.md): On Windows, paths beyond ASCII were garbled.
+- [windows-slash](bug-windows-slash.md): On Windows, a message that began with a slash was taken for a flag.
+- [zeros-read-slowly](bug-zeros-read-slowly.md): An order's answer waited for megabytes of zeros.
 
 ## The tests
 
