@@ -9,7 +9,7 @@
 **Fix.** `Continuity::may_have_met_since` counts who of the last call is back, and who is away. More must be back than away in the two cases that cost most:
 
 - after a break of over 30 hours, which has room for a daily call;
-- for a vote that stood open while nobody was in, however briefly, if one who is away has no ballot in it. A close is refused meanwhile.
+- for a vote that stood open while nobody was in, however briefly. A close is refused meanwhile.
 
 Besides, a copy of a folder is seconded only once all who are known are here.
 
@@ -19,10 +19,10 @@ Besides, a copy of a folder is seconded only once all who are known are here.
 | Most, after any break | The first to come each day would exit 3, and so would a small call after a large one. A minority can still meet unseen. |
 | **Most, after a long break or for an open vote** | The daily call is as before. |
 
-**Tests.** `AMissedCall.IsFearedByTwo*`, `.HoweverShort*`, `.AndByTwoCopies*` and `.IsNotRuledOutByARelay*` failed without their fix. Three more guard against false alarms. On real nodes: `./dev bugs both-missed-a-day both-missed-a-vote`.
+**Tests.** `AMissedCall.IsFearedByTwo*`, `.HoweverShort*`, `.OrInWhichOthers*`, `.AndByTwoCopies*` and `.IsNotRuledOutByARelay*` failed without their fix. Three more guard against false alarms. On real nodes: `./dev bugs both-missed-a-day both-missed-a-vote`.
 
 **Cost.** After a weekend answers exit 3 until most of the last call have been back, and all day if only half come. That holds for an organiser beside a relay too. Nothing changes on the wire.
 
-**What failed.** A relay that had run ever since first counted as a witness, which spared that organiser. A tester cut the relay off during the missed call. Now only visits show that somebody was in.
+**What failed.** A relay that had run ever since first counted as a witness, which spared that organiser. A tester cut the relay off during the missed call. Now only visits show that somebody was in. Those who had voted were at first not awaited, and the same tester had two of them change their votes unseen.
 
-**Left.** A member who runs on through the missed call, in a cut of under 5 minutes, still passes for a witness. Unseen too are a second call within 30 hours, changed votes of those who had voted, a call of fewer than half, and one of people who had stayed away from the call before. Two who meet again a day later take their own call for the last. `known.both-missed-a-call`
+**Left.** A member who runs on through the missed call, in a cut of under 5 minutes, still passes for a witness. Unseen too are a second call within 30 hours, a call of fewer than half, and one of people who had stayed away from the call before. Two who meet again a day later take their own call for the last. `known.both-missed-a-call`

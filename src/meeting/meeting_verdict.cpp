@@ -69,13 +69,12 @@ std::vector<Date> calls_asked_about(Matter matter, const History& history, const
 }
 
 // A ballot counts whenever it is cast, so those who are away may have met and voted while a vote stood open.
+// One who has voted may have changed that vote, or have had guests.
 std::vector<Silent> may_have_voted_unseen(const History& history, const Log& log, Date today) {
   std::vector<PeerId> ids;
   for (const Poll& poll : polls_in(log)) {
     if (poll.closed) continue;
-    std::ranges::copy_if(
-        history.continuity().may_have_met_since(poll.asked, today), std::back_inserter(ids),
-        [&](const PeerId& id) { return history.ballots().papers_of(poll.id(), id).empty(); });
+    std::ranges::copy(history.continuity().may_have_met_since(poll.asked, today), std::back_inserter(ids));
   }
   sort_unique(ids);
   std::vector<Silent> nodes;

@@ -1,5 +1,4 @@
 known_cpp_bug(both-missed-a-call meeting OpenVerdicts TwoWhoHaveMissedASecondCallOfTheDayAreNotWhole)
-known_cpp_bug(changed-in-a-missed-call meeting OpenVerdicts NoCloseLacksVotesThatWereChangedInAMissedCall)
 known_cpp_bug(last-to-leave meeting OpenVerdicts TheLastToLeaveIsNotAwaitedOnTheNextDay)
 known_cpp_bug(written-off meeting OpenVerdicts NoChatIsWholeWithoutWhatASilentNodeTook)
 known_cpp_bug(disk-snapshot meeting OpenVerdicts ASnapshotOfADiskSealsNoRun)

@@ -70,6 +70,13 @@ TEST_F(AMissedCall, IsNotMadeGoodByANewcomer) {
     EXPECT_FALSE(can_close());
   }
   begin_call({1}, 0s);
+  for (const size_t number : {0, 4}) {
+    EXPECT_EQ(ask(seats[number], Matter::chat).kind, whole);
+    EXPECT_EQ(ask(seats[number], Matter::attendance).kind, whole);
+  }
+  EXPECT_THAT(seats[0]->view(now).votes.at(0).counts, testing::ElementsAre(1, 3, 0));
+  EXPECT_FALSE(can_close()) << "the other two may have met again";
+  begin_call({2}, 0s);
   expect(seats[0], whole);
   expect(seats[4], whole);
   EXPECT_TRUE(can_close());
@@ -257,6 +264,21 @@ TEST_F(AMissedCall, HoweverShortKeepsTwoFromClosingAVoteInWhichOthersMayHaveVote
   const Verdict verdict = ask(seats[1], Matter::votes);
   EXPECT_EQ(verdict.kind, but_for_silent);
   EXPECT_THAT(verdict.why, testing::AllOf(testing::HasSubstr("N2"), testing::HasSubstr("N3")));
+  EXPECT_FALSE(can_close());
+  begin_call({2}, 0s);
+  EXPECT_TRUE(can_close());
+  EXPECT_THAT(seats[0]->view(now).votes.at(0).counts, testing::ElementsAre(1, 2, 0));
+}
+
+TEST_F(AMissedCall, OrInWhichOthersMayHaveChangedTheirVotes) {
+  gather(4);
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  vote({0, 2, 3}, "Yes");
+  end_call();
+  begin_call({2, 3}, 1min);
+  vote({2, 3}, "No");
+  end_call();
+  begin_call({0, 1}, 1min);
   EXPECT_FALSE(can_close());
   begin_call({2}, 0s);
   EXPECT_TRUE(can_close());
@@ -465,18 +487,6 @@ TEST_F(OpenVerdicts, DISABLED_TwoWhoHaveMissedASecondCallOfTheDayAreNotWhole) {
   end_call();
   begin_call({0, 1});
   expect(seats[0], but_for_silent);
-}
-
-TEST_F(OpenVerdicts, DISABLED_NoCloseLacksVotesThatWereChangedInAMissedCall) {
-  gather(4);
-  order({.verb = Verb::ask, .text = "Move the depot?"});
-  vote({0, 2, 3}, "Yes");
-  end_call();
-  begin_call({2, 3}, 1min);
-  vote({2, 3}, "No");
-  end_call();
-  begin_call({0, 1}, 1min);
-  EXPECT_FALSE(can_close());
 }
 
 TEST_F(OpenVerdicts, DISABLED_TheLastToLeaveIsNotAwaitedOnTheNextDay) {
