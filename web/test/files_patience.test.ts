@@ -46,9 +46,15 @@ void test("files", async (t) => {
     await member.evaluate(() => {
       WebSocket.prototype.send = new Proxy(WebSocket.prototype.send, {
         apply(send, socket, [message]: [Uint8Array]): void {
-          send.call(socket, message);
-          if (/"say".*late\.txt/.test(new TextDecoder().decode(message)))
-            queueMicrotask(() => document.querySelector<HTMLElement>('[aria-label="Cancel: late.txt"]')!.click());
+          if (!/"say".*late\.txt/.test(new TextDecoder().decode(message))) return void send.call(socket, message);
+          // The button may not be drawn yet, and no answer must come before the click.
+          const timer = setInterval(() => {
+            const cancel = document.querySelector<HTMLElement>('[aria-label="Cancel: late.txt"]');
+            if (!cancel) return;
+            clearInterval(timer);
+            send.call(socket, message);
+            cancel.click();
+          }, 10);
         },
       });
     });
