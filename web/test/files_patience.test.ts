@@ -26,7 +26,7 @@ void test("files", async (t) => {
   await t.test("all come, though they are more than a host takes at once", async () => {
     await pick(guest, [...Array(50).keys()].map((n) => `note ${n}.txt`));
     await listed.nth(49).waitFor();
-    await guest.locator("#chat-uploads .file").waitFor({ state: "detached" });
+    await guest.locator("#chat-uploads .file").first().waitFor({ state: "detached" });
     assert.equal(await listed.count(), 50);
   });
 
