@@ -12,3 +12,5 @@ The viewer chooses among them as among gateways. Letting the viewer try anybody 
 **Test.** `Blackouts.AlsoByItsOnlyViewer`. The tester's script now plays 600 of 600.
 
 **Cost.** Up to eight more entries in each feed to a gateway that is over 60% of the deadline away. No format changed.
+
+**What failed.** Go-betweens were at first named beside up to seven real siblings. Behind full buffers that cost frames: in `nasty/lopsided` a pair played 97.9%, and the longest freeze was 2.0 s. They are now named only if there is no sibling, and those figures are 98.2% and 1.4 s.
