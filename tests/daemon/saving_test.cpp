@@ -501,7 +501,9 @@ TEST(Saving, ChatPrintsTheMessagesThatAreOnlyOnTheDiskIfItIsAskedTo) {
 // Many times what a node keeps in memory.
 TEST(Saving, ALatecomerIsGivenAFloodedChatWholeFromAnothersDisk) {
   const ScratchFolder folder;
-  std::ignore = RunningNode{kHost + kLocal, folder / "host"}.invitation();
+  // A kill so soon could leave a log with no history, and such a folder vouches for nothing.
+  RunningNode first{kHost + kLocal, folder / "host"};
+  ASSERT_EQ(stop(first, SIGTERM), 0);
   {
     StateFolder own = StateFolder::open(folder / "host").value();
     const Invitation link = own.load_meeting().value();
