@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
+import { chromium } from "playwright-core";
 import { RequestType } from "../src/node/messages";
 import { isScreen, readScreenFrame } from "../src/screen/format";
-import { ADA, BEN, browserOf, button, enter, tileOf } from "./harness/browser";
+import { ADA, BEN, browserOf, button, enter, onPath, openTab, tileOf } from "./harness/browser";
 import { wallAnywhereIn } from "./harness/movie";
 import { scratchFolder, start, startPair } from "./harness/nodes";
 import { eventually } from "./harness/patience";
@@ -105,6 +106,30 @@ test("a shared screen", async (t) => {
     await tileOf(ben, "Ada’s screen").waitFor({ state: "detached" });
     await sees(ben, ADA);
   });
+});
+
+test("a tab that is chosen in the browser's own picker is seen until the browser ends that", async (t) => {
+  const { host, guest } = await startPair(t);
+  const picking = await chromium.launch({
+    executablePath: onPath("chromium"),
+    args: ["--auto-select-tab-capture-source-by-title=Supplies"],
+  });
+  t.after(() => picking.close());
+  const [ada, ben] = await Promise.all([openTab(picking), browserOf(t, BEN)]);
+  const slide = await ada.context().newPage();
+  await slide.setContent('<title>Supplies</title><body style="background: rgb(40, 150, 70)">');
+  await Promise.all([enter(ada, host.page, ADA.name), enter(ben, guest.page, BEN.name)]);
+  await ada.bringToFront();
+  await button(ada, "Share screen").click();
+  await eventually("Ben sees that tab's green", () =>
+    ben.locator("#large .screen canvas:first-child").evaluate((canvas: HTMLCanvasElement) => {
+      const { data } = canvas.getContext("2d")!.getImageData(canvas.width / 2, canvas.height / 2, 1, 1);
+      return [40, 150, 70].every((shade, index) => Math.abs(data[index]! - shade) < 25);
+    }),
+  );
+  await slide.close();
+  await button(ada, "Share screen").waitFor();
+  await tileOf(ben, "Ada’s screen").waitFor({ state: "detached" });
 });
 
 test("a recording shows the cameras once a shared screen has stopped coming", async (t) => {
