@@ -17,10 +17,13 @@ export interface Choices {
   /** What is in the chat's box, and the messages that no node has confirmed. */
   draft: { meeting: string; text: string; held?: { id: string; typed: string }; letters?: Letter[] };
   /** The captions that were typed and may not be saved, each with when it was begun by the wall clock. */
-  unsentCaptions: {
+  captionSheets: {
+    id: string;
     meeting: string;
+    order: string;
+    keptAt: number;
     lines: { line: number; speaker: string; text: string; begunAt: number; wasShown?: boolean }[];
-  } | null;
+  }[];
   /** How far in the user has been, before any removal. */
   reached: { meeting: string; standing: "waiting" | "admitted" };
   /** The meeting in which this tab has known of a captioner. */
@@ -73,7 +76,6 @@ const OF_THIS_TAB: (keyof Choices)[] = [
   "name",
   "handUpAt",
   "draft",
-  "unsentCaptions",
   "captioned",
   "writingIn",
 ];

@@ -1,9 +1,9 @@
 import type { Meeting } from "../meeting";
-import { recall, remember } from "../memory";
 import { isolated } from "../text";
 import { describeCopies } from "../ui/copies";
 import { byId, element, List, setHidden, setText } from "../ui/dom";
 import { type Label, t } from "../words";
+import { Drawer } from "./drawer";
 import { type Begun, Typist } from "./typist";
 
 // About three words. Twice as often is more than thin lines pass on: see journal/captions.md.
@@ -29,12 +29,17 @@ export class Desk {
   /** Their names by their ids, the latest last. */
   private readonly heard = new Map<string, string>();
   private typist: Typist | null = null;
-  private meetingId = "";
+  private readonly drawer: Drawer;
+  /** The one that names the captioner. */
+  private order = "";
   private timer = 0;
   private typedAt = Infinity;
   private endedByItself = false;
+  /** Another tab speaks for this guest. */
+  private isDisplaced = false;
 
   constructor(private readonly meeting: Meeting) {
+    this.drawer = new Drawer(meeting.node.meetingId);
     this.box.addEventListener("input", (event) => {
       if ((event as InputEvent).isComposing) this.typedAt = Infinity;
       else this.write(false);
@@ -49,30 +54,42 @@ export class Desk {
     this.box.addEventListener("keydown", ({ key }) => {
       if (key === "Backspace" && this.endedByItself) this.box.value ||= this.typist?.reopen() ?? "";
     });
-    this.choice.addEventListener("change", () => this.typist?.rename(this.speaker));
-    meeting.node.captions.listen(({ lines }) => this.typist?.confirm(lines, meeting.state.captionCopies !== undefined));
-    meeting.node.opened.listen(() => this.typist?.doubt(performance.now()));
-    meeting.leaving.listen(() => {
-      this.write(true);
-      const rest = this.typist?.rest(performance.now()) ?? [];
-      for (const action of rest) void meeting.node.act(action);
-      setHidden(byId("lobby-captions"), rest.length === 0);
+    this.choice.addEventListener("change", () => {
+      this.typist?.rename(this.speaker);
+      this.keep();
     });
-    void meeting.node.meetingId.then((id) => (this.meetingId = id));
-    addEventListener("pagehide", () => {
+    meeting.node.captions.listen(({ order, lines }) => {
+      this.order = order;
+      this.takeOver();
+      this.typist?.confirm(lines, meeting.state.captionCopies !== undefined);
+      this.keep();
+    });
+    meeting.node.opened.listen(() => {
+      this.isDisplaced = false;
       this.typist?.doubt(performance.now());
-      this.keepUnsent();
     });
+    meeting.node.displaced.listen(() => {
+      this.isDisplaced = true;
+      if (this.typist) this.standUp();
+    });
+    meeting.leaving.listen(() => setHidden(byId("lobby-captions"), !this.sendRest()));
+    addEventListener("beforeunload", (event) => {
+      const unsaved = meeting.node.inTouch ? [] : (this.typist?.unsaved(performance.now()) ?? []);
+      if (unsaved.some(({ text, wasShown }) => text && !wasShown)) event.preventDefault();
+    });
+    addEventListener("pagehide", () => this.sendRest());
   }
 
   update(now: number, isCaptioner: boolean): void {
-    setHidden(this.box.form!, !isCaptioner);
+    setHidden(this.box.form!, !isCaptioner || this.isDisplaced);
+    if (this.isDisplaced) return;
     const { joined, status, state } = this.meeting;
     setText(byId("caption-copies"), describeCopies(state.captionCopies));
     setHidden(byId("caption-copies"), state.captionCopies === undefined);
     if (joined) setHidden(byId("lobby-captions"), true);
     if (isCaptioner && !this.typist) this.sitDown();
     if (!isCaptioner && this.typist) this.standUp();
+    this.takeOver();
     if (isCaptioner) this.followSpeakers(now);
     else if (joined && status && state.standing === "admitted") this.tellOfReplacement();
   }
@@ -80,19 +97,22 @@ export class Desk {
   private sitDown(): void {
     this.typist = new Typist(Date.now());
     this.meeting.news.withdraw("captioner");
-    this.showUnsaved(this.typist.resume(performance.now(), this.takeUnsent() ?? []));
+    this.drawer.begin();
     this.timer = window.setInterval(() => this.send(), SEND_EVERY_MS);
   }
 
   private standUp(): void {
-    this.keepUnsent();
+    this.drawer.keep(this.order, this.typist!.close(performance.now(), this.box.value));
+    this.drawer.end();
+    this.meeting.node.keepSpareCaption?.(null);
+    this.box.value = "";
     this.typist = null;
     clearInterval(this.timer);
   }
 
   /** A node takes no line from a captioner whom a chair has replaced. The page may learn of that long after. */
   private tellOfReplacement(): void {
-    const lines = this.takeUnsent();
+    const lines = this.drawer.take(this.order);
     if (!lines) return;
     const notice = "You are no longer writing the captions.";
     if (!this.showUnsaved(lines, notice)) this.meeting.news.tell("captioner", "warn", notice);
@@ -100,7 +120,11 @@ export class Desk {
 
   /** Returns whether there are any. */
   private showUnsaved(lines: Begun[], lead?: Label): boolean {
-    const typed = lines.flatMap(({ text, wasShown }) => (wasShown || !text ? [] : [text])).join(" ");
+    const isShown = ({ line, text }: Begun): boolean =>
+      this.meeting.captions.lines.some((each) => each.done && each.line === line && each.text === text);
+    const typed = lines
+      .flatMap((each) => (each.wasShown || !each.text || isShown(each) ? [] : [each.text]))
+      .join(" ");
     const notice = (): string =>
       (lead ? `${t(lead)} ` : "") +
       t("These words may not be in the transcript: {words}", { words: isolated(typed) });
@@ -108,24 +132,27 @@ export class Desk {
     return typed !== "";
   }
 
-  private keepUnsent(): void {
-    if (!this.typist) return;
-    const ahead = Date.now() - performance.now();
-    const lines = this.typist.close(performance.now(), this.box.value);
-    this.box.value = "";
-    remember("unsentCaptions", {
-      meeting: this.meetingId,
-      lines: lines.map((each) => ({ ...each, begunAt: each.begunAt + ahead })),
-    });
+  /** Sends what a closed tab has left, or this one before a reload or a Leave. */
+  private takeOver(): void {
+    const lines = this.typist && this.order ? this.drawer.take(this.order) : null;
+    if (!lines) return;
+    this.showUnsaved(this.typist!.resume(performance.now(), lines));
+    this.keep();
   }
 
-  /** Null unless the user has stood up from the desk since the last call. */
-  private takeUnsent(): Begun[] | null {
-    const kept = recall("unsentCaptions");
-    if (kept?.meeting !== this.meetingId) return null;
-    remember("unsentCaptions", null);
-    const ahead = Date.now() - performance.now();
-    return kept.lines.map((each) => ({ ...each, begunAt: each.begunAt - ahead }));
+  /** A browser may end a page without a word. */
+  private keep(): void {
+    if (!this.typist) return;
+    this.drawer.keep(this.order, this.typist.unsaved(performance.now()));
+    this.meeting.node.keepSpareCaption?.(this.typist.ending(performance.now()));
+  }
+
+  /** Ends the open line, and lets no line wait for its turn. Returns whether there were any. */
+  private sendRest(): boolean {
+    this.write(true);
+    const rest = this.typist?.rest(performance.now()) ?? [];
+    for (const action of rest) void this.meeting.node.act(action);
+    return rest.length > 0;
   }
 
   private followSpeakers(now: number): void {
@@ -159,6 +186,7 @@ export class Desk {
     const rest = this.typist?.write(now, this.box.value, this.speaker, ends) ?? this.box.value;
     if (rest !== this.box.value) this.box.value = rest;
     this.typedAt = ends ? Infinity : now;
+    this.keep();
   }
 
   private send(): void {

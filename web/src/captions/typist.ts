@@ -116,7 +116,29 @@ export class Typist {
     return [...this.unconfirmed.values()];
   }
 
-  /** Takes on what `close` gave before a reload. Returns those that are too old for a node to take. */
+  /** All that would be lost if the page and its node were to die now. */
+  unsaved(now: number): Begun[] {
+    const shown = this.confirmed
+      .filter(({ begunAt }) => now - begunAt < LONGEST_AGO_MS)
+      .map((each) => ({ ...each, wasShown: true }));
+    const open = this.open ? [{ ...this.open, text: this.openText }] : [];
+    return [
+      ...new Map([...shown, ...this.unconfirmed.values(), ...open].map((each) => [each.line, each])).values(),
+    ];
+  }
+
+  /** What would end the open line as it is now. */
+  ending(now: number): CaptionAction | null {
+    if (!this.open) return null;
+    return send(Math.max(now, this.open.begunAt), {
+      ...this.open,
+      text: this.openText,
+      done: true,
+      sentAt: now,
+    });
+  }
+
+  /** Takes on what `close` or `unsaved` gave in another page. Returns those that are too old for a node to take. */
   resume(now: number, lines: Begun[]): Begun[] {
     const tooOld = lines.filter(({ begunAt }) => now - begunAt >= LONGEST_AGO_MS);
     for (const each of lines.filter((line) => !tooOld.includes(line)))

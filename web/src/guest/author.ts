@@ -11,7 +11,7 @@ import { type Bytes, deriveKey, Identity } from "./keys";
 import type { Line } from "./line";
 import { ask } from "./messages";
 import type { Invitation } from "./invitation";
-import { Satchel } from "./satchel";
+import { type Belongings, Satchel } from "./satchel";
 import { ToldDate } from "./told_date";
 
 /** Nodes follow no stamp beyond this plus today's date: see meeting/log.cpp. */
@@ -30,6 +30,16 @@ const { u8, u32, id, varint } = write;
 const counted = (bytes: Uint8Array) => concat([varint(bytes.length), bytes]);
 const label = (name: string) => counted(write.text(asTyped(name), MAX_NAME_BYTES));
 
+export type DatedCaption = CaptionAction & Pick<CaptionLine, "order" | "time">;
+
+const fieldsOf = ({ order, line, time, speaker, text }: DatedCaption): Uint8Array[] => [
+  fromHex(order).reverse(),
+  varint(line),
+  varint(time),
+  label(speaker),
+  counted(utf8(text)),
+];
+
 const drawRun = () => crypto.getRandomValues(new Uint32Array(1))[0]!;
 
 /** Signs this guest's passes and entries, and hands them to its host in the order of their making. */
@@ -45,6 +55,7 @@ export class Author {
   /** Its messages are numbered within this, so that every gap shows. */
   private series = { run: drawRun(), next: 0 };
   private saidAt = 0;
+  private spareCaption: Bytes | null = null;
   private dateLeadMs = 0;
   private readonly membersDate = new ToldDate(() => Date.now(), DATE_READINGS);
   private queue: Promise<unknown> = Promise.resolve();
@@ -205,44 +216,44 @@ export class Author {
     this.submit(0, u8(BALLOT), u8(VISITS_SECTION), varint(0), counted(fields));
   }
 
-  caption({
-    order,
-    line,
-    time,
-    done,
-    speaker,
-    text,
-    ago_ms,
-  }: CaptionAction & Pick<CaptionLine, "order" | "time">): void {
-    const fields = [
-      fromHex(order).reverse(),
-      varint(line),
-      varint(time),
-      label(speaker),
-      counted(utf8(text)),
-    ];
-    if (!done)
-      return this.submit(
-        this.nextStamp(),
-        u8(CAPTION_DRAFT),
-        u8(SIGNALS_SECTION),
-        varint(1),
-        counted(concat(fields)),
-      );
-    fields.push(varint(this.lineBefore(order, line)));
-    this.submit(time + ago_ms, u8(CAPTION), u8(CAPTIONS_SECTION), varint(0), counted(concat(fields)));
+  caption(caption: DatedCaption): void {
+    if (!caption.done) {
+      const fields = counted(concat(fieldsOf(caption)));
+      return this.submit(this.nextStamp(), u8(CAPTION_DRAFT), u8(SIGNALS_SECTION), varint(1), fields);
+    }
+    const captions = this.chainWith(caption);
+    this.satchel.keep({ captions });
+    this.handIn(this.signCaption(caption, captions));
+  }
+
+  /** A page that is closing has no time to sign, so it keeps the end of its open line ready. */
+  keepSpareCaption(caption: DatedCaption | null): void {
+    const signed = caption && this.signCaption(caption, this.chainWith(caption));
+    this.inTurn(async () => (this.spareCaption = await signed));
+  }
+
+  sendSpareCaption(): void {
+    if (this.spareCaption) this.line?.send(this.spareCaption);
+  }
+
+  private signCaption(caption: DatedCaption, { after }: Belongings["captions"]): Promise<Bytes> {
+    const fields = concat([...fieldsOf(caption), varint(new Map(after).get(caption.line)!)]);
+    return this.sign(
+      caption.time + caption.ago_ms,
+      u8(CAPTION),
+      u8(CAPTIONS_SECTION),
+      varint(0),
+      counted(fields),
+    );
   }
 
   /** Each line names the one before it, in whichever page that was typed, so that every gap shows. */
-  private lineBefore(order: string, line: number): number {
+  private chainWith({ order, line }: DatedCaption): Belongings["captions"] {
     const kept = this.satchel.belongings.captions;
     const { after, last } = kept?.order === order ? kept : { after: [], last: 0 };
-    const links = new Map(after);
+    const links = new Map(after.slice(-LINKS_KEPT));
     if (!links.has(line)) links.set(line, last);
-    this.satchel.keep({
-      captions: { order, after: [...links].slice(-LINKS_KEPT), last: Math.max(last, line) },
-    });
-    return links.get(line)!;
+    return { order, after: [...links], last: Math.max(last, line) };
   }
 
   private showOrders(line: Line): void {

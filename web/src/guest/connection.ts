@@ -1,3 +1,4 @@
+import type { CaptionAction } from "../captions/model";
 import { FieldLine } from "../field/field_line";
 import { recall, remember } from "../memory";
 import { concat, fromHex, toHex, utf8 } from "../node/bytes";
@@ -16,7 +17,7 @@ import type {
 } from "../node/model";
 import { type Label, t } from "../words";
 import { type Access, Association } from "./association";
-import { Author } from "./author";
+import { Author, type DatedCaption } from "./author";
 import { OwnBallots } from "./ballots";
 import { Deputy, reasonOf } from "./deputy";
 import { Dialling } from "./dialling";
@@ -131,6 +132,7 @@ export class GuestConnection extends Connection {
     setInterval(() => this.keepSpareGoodbye(), SPARE_GOODBYE_MS);
     addEventListener("pagehide", () => {
       this.endStay(true);
+      this.author.sendSpareCaption();
       this.hosts.host?.field.post.flush();
       this.hosts.host?.send(ask.depart());
     });
@@ -226,14 +228,17 @@ export class GuestConnection extends Connection {
     }
     if (action.do === "vote") return this.ballots.vote(performance.now(), action.question, action.choice);
     if (action.do === "caption") {
-      const order = this.captioning;
-      if (order) this.author.caption({ ...action, order, time: this.hostsDate.now() - action.ago_ms });
-      return order !== "";
+      if (this.captioning) this.author.caption(this.dated(action));
+      return this.captioning !== "";
     }
     if (action.do === "screen") this.author.setSignal("screen_only", action.on && action.only);
     if (!("on" in action)) return this.askHost((host) => this.order(host, action));
     this.author.setSignal(action.do, action.on);
     return true;
+  }
+
+  override keepSpareCaption(action: CaptionAction | null): void {
+    this.author.keepSpareCaption(action && this.captioning ? this.dated(action) : null);
   }
 
   publish({ track, capturedAt, ...content }: OwnFrame): void {
@@ -290,6 +295,10 @@ export class GuestConnection extends Connection {
     }
     // These would be frames that nobody here has checked, or an order to reload.
     if (notice.type !== "frame" && notice.type !== "refused") super.handle(notice);
+  }
+
+  private dated(action: CaptionAction): DatedCaption {
+    return { ...action, order: this.captioning, time: this.hostsDate.now() - action.ago_ms };
   }
 
   private tick(now: number): void {

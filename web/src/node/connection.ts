@@ -1,4 +1,4 @@
-import type { CaptionNews } from "../captions/model";
+import type { CaptionAction, CaptionNews } from "../captions/model";
 import type { FieldLine } from "../field/field_line";
 import type { Overview } from "../overview/model";
 import { Signal } from "../signal";
@@ -156,6 +156,8 @@ export abstract class Connection {
 
   /** Says whether it was done. If not, `refusal` or `problem` has the reason. */
   abstract act(action: Action): Promise<boolean>;
+  /** What is to end the captioner's open line if the page closes, for a page that could not `act` by then. */
+  keepSpareCaption?(action: CaptionAction | null): void;
   abstract requestAttendance: () => void;
   abstract publish(frame: OwnFrame): void;
   protected abstract send(message: Uint8Array<ArrayBuffer>): void;

@@ -1,0 +1,151 @@
+// What a user has typed or signed outlasts the tab. Run it with ./isolated.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import type { Page } from "playwright-core";
+import { enter, launch, openTab } from "./harness/browser";
+import { open } from "./harness/chairing";
+import { guestLink, invitationOf, type MemberNode, spoilNetwork, startMember } from "./harness/guests";
+import { startNode, stop, tidemesh } from "./harness/nodes";
+import { eventually } from "./harness/patience";
+
+interface Call {
+  chair: MemberNode;
+  /** The node that Gil's page goes to. */
+  node: MemberNode;
+  link: string;
+  address: string;
+  page: Page;
+}
+
+const printed = ({ state }: MemberNode, ...command: string[]): Promise<string> =>
+  tidemesh(state, ...command).catch(({ stdout }: { stdout: string }) => stdout);
+
+async function gather(t: TestContext, kind: string, role: string): Promise<Call> {
+  const chair = await startMember(t, "Ada", "host", "--deadline-ms", "2000", "--guests", "0");
+  const link = await invitationOf(chair);
+  const node = await startMember(t, "Ben", "join", link);
+  const address = kind === "guest" ? guestLink(link) : node.page;
+  const page = await openTab(await launch(t));
+  await enter(page, address, "Gil");
+  await eventually("the chair knows Gil", async () =>
+    (await printed(chair, "chair", "show", "--json")).includes("Gil"),
+  );
+  await tidemesh(chair.state, "chair", role, "Gil");
+  return { chair, node, link, address, page };
+}
+
+async function comeAgain({ page, address }: Call): Promise<Page> {
+  const next = await page.context().newPage();
+  await enter(next, address, "Gil");
+  return next;
+}
+
+async function comesToRead({ chair }: Call, lines: string[]): Promise<void> {
+  let transcript = "";
+  const texts = (): string[] =>
+    (JSON.parse(transcript || "[]") as { text: string }[]).map(({ text }) => text);
+  await eventually("the transcript has the last line", async () => {
+    transcript = await printed(chair, "transcript", "--json");
+    return texts().includes(lines.at(-1)!);
+  });
+  assert.deepEqual(texts(), lines);
+  assert.doesNotMatch(await printed(chair, "transcript"), /missing/);
+}
+
+async function type(page: Page, words: string): Promise<void> {
+  await page.locator("#caption-text").waitFor();
+  await page.locator("#caption-text").pressSequentially(words);
+}
+
+const shows = (page: Page, hasText: string): Promise<void> =>
+  page.locator("#caption-lines .caption", { hasText }).waitFor();
+
+for (const kind of ["member", "guest"]) {
+  void test(`a ${kind}'s open line is saved as its tab is closed`, async (t) => {
+    const call = await gather(t, kind, "captioner");
+    await type(call.page, "One.\nThe bridge");
+    await shows(call.page, "The bridge");
+    await type(call.page, " is down");
+    await call.page.close();
+    await comesToRead(call, ["One.", "The bridge is down"]);
+    await type(await comeAgain(call), "Three.\n");
+    await comesToRead(call, ["One.", "The bridge is down", "Three."]);
+  });
+
+  void test(`what a ${kind} has typed during a break is sent by the next tab`, async (t) => {
+    const call = await gather(t, kind, "captioner");
+    const { page, node } = call;
+    await type(page, "One.\n");
+    await comesToRead(call, ["One."]);
+    await stop(node.child, "SIGKILL");
+    await page.locator("#summary", { hasText: "Not connected" }).waitFor();
+    await type(page, "Two.\nStill open");
+    const asked = page.waitForEvent("dialog");
+    await page.close({ runBeforeUnload: true });
+    await Promise.all([page.waitForEvent("close"), (await asked).accept()]);
+    const { page: address } = await startNode(t, node.state, "join", "--listen", `${node.address}:7400`);
+    const port = (each: string): string => new URL(each).port;
+    if (kind === "member") assert.equal(port(address), port(call.address));
+    await comeAgain(call);
+    await comesToRead(call, ["One.", "Two.", "Still open"]);
+  });
+}
+
+void test("a second tab ends no line of the first, until that has crashed", async (t) => {
+  const call = await gather(t, "member", "captioner");
+  const { page, node } = call;
+  await type(page, "We need 15");
+  const second = await comeAgain(call);
+  await shows(second, "We need 15");
+  await type(page, "00 litres");
+  await shows(second, "We need 1500 litres");
+  assert.equal(await printed(call.chair, "transcript"), "");
+  node.child.kill("SIGSTOP");
+  await type(page, " a day");
+  await page.goto("chrome://crash").catch(() => "");
+  node.child.kill("SIGCONT");
+  await comesToRead(call, ["We need 1500 litres a day"]);
+});
+
+void test("a guest's second tab sends what the first has typed during a break", async (t) => {
+  const call = await gather(t, "guest", "captioner");
+  await call.page.locator("#caption-text").waitFor();
+  await stop(call.node.child, "SIGKILL");
+  await type(call.page, "One.\nStill open");
+  // This tab finds no host again.
+  await call.page.evaluate(
+    () => (RTCPeerConnection.prototype.setRemoteDescription = (): Promise<void> => new Promise(() => 0)),
+  );
+  await startMember(t, "Cy", "join", call.link);
+  await comeAgain(call);
+  await comesToRead(call, ["One.", "Still open"]);
+});
+
+void test("one who is replaced meanwhile is shown the words of the closed tab", async (t) => {
+  const call = await gather(t, "guest", "captioner");
+  await call.page.locator("#caption-text").waitFor();
+  await stop(call.node.child, "SIGKILL");
+  await type(call.page, "Never saved");
+  await call.page.close();
+  await tidemesh(call.chair.state, "chair", "captioner");
+  await startMember(t, "Cy", "join", call.link);
+  await (await comeAgain(call)).getByText(/may not be in the transcript: .?Never saved/).waitFor();
+});
+
+void test("a guest chair's order outlasts its tab and the only host that had it", async (t) => {
+  const call = await gather(t, "guest", "appoint");
+  const { page, node, chair } = call;
+  await open(page, "Chair");
+  await spoilNetwork(t, `ip saddr ${node.address} ip daddr 203.0.113.0/24 drop`);
+  await page.locator("#meeting-title").fill("Flooded");
+  await page.keyboard.press("Enter");
+  await page.getByText("Flooded").filter({ visible: true }).first().waitFor();
+  await stop(node.child, "SIGKILL");
+  await page.close();
+  const hasIt = async (): Promise<boolean> => (await printed(chair, "chair", "show")).includes("Flooded");
+  assert.ok(!(await hasIt()));
+  await startMember(t, "Cy", "join", call.link);
+  await comeAgain(call);
+  await eventually("the chair's node has it", hasIt);
+});
