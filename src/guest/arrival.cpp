@@ -106,9 +106,11 @@ bool Guests::needs_another_run(Instant now, Guest& guest) const {
 
 void Guests::see_off(Instant now, Guest& guest, meeting::End end) {
   if (!guest.hosting || guest.hosting->stage == Hosting::Stage::gone) return;
+  // A caller is not the one who closes, and goes on speaking.
+  const bool may_speak_on = guest.is_local ? end != meeting::End::goodbye : end == meeting::End::unheard;
   guest.hosting = Hosting{.pass = guest.hosting->pass,
                           .stage = Hosting::Stage::gone,
-                          .microphone = guest.hosting->microphone && end == meeting::End::unheard,
+                          .microphone = guest.hosting->microphone && may_speak_on,
                           .speech_frames = guest.intake.next_number(Track::speech)};
   guest.intake.camera.reset();
   guest.intake.rate.reset();
@@ -121,7 +123,7 @@ void Guests::see_off(Instant now, Guest& guest, meeting::End end) {
 
 void Guests::dismiss(Instant now, GuestId id, Guest& guest, Answer::Verdict why) {
   if (!guest.is_here()) return;
-  guest.hosting->microphone = false;  // it is told, and goes on elsewhere at once
+  guest.hosting->microphone &= guest.is_local;  // a page is told, and goes on elsewhere at once
   see_off(now, guest, meeting::End::unheard);
   tell(id, Answer{why});
 }

@@ -17,6 +17,10 @@ class LoopbackSocket {
   int fd() const { return fd_.get(); }
   // Inside `buffer`; nothing if none is waiting.
   std::optional<ByteView> receive(MutableBytes buffer);
+  // The port that the last of those came from.
+  uint16_t sender() const { return sender_; }
+  // False once the program that sent it has ended.
+  bool is_sender_there() const { return !listening_on(sender_); }
   // False if nobody listens, which on loopback is known at once.
   bool send(ByteView datagram);
 
@@ -24,6 +28,7 @@ class LoopbackSocket {
   LoopbackSocket();
 
   Fd fd_;
+  uint16_t sender_ = 0;
 };
 
 }  // namespace tidemesh::media

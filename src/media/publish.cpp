@@ -4,8 +4,10 @@
 
 #include "media/ivf.h"
 #include "media/loopback.h"
+#include "media/opus.h"
 #include "media/publisher.h"
 #include "media/rtp_reader.h"
+#include "media/stalled_feed.h"
 #include "platform/sockets.h"
 
 namespace tidemesh::media {
@@ -61,17 +63,39 @@ struct RtpFeed {
   Track track;
   uint16_t port;
   LoopbackSocket socket;
+  const LevelOfSpeech& level_of;
   RtpReader reader{format};
   Instant pause_at = kNever;
+  StalledFeed speech{};
+
+  Instant next_wake() const { return std::min(pause_at, speech.overdue_at()); }
 
   Result<> publish_next(Publisher& publisher, MutableBytes buffer) {
+    const uint16_t sender = socket.sender();
     const std::optional<ByteView> datagram = socket.receive(buffer);
+    if (socket.sender() != sender) speech = {};
+    if (!datagram && host_now() >= speech.overdue_at()) tell_of_stall(publisher);
     if (!datagram && host_now() < pause_at) return {};
     pause_at = datagram ? host_now() + RtpReader::kPause : kNever;
     const Result<RtpReader::Frames> frames = datagram ? reader.read(*datagram) : reader.flush();
     if (!frames) return fail("cannot publish what comes to port {}: {}", port, frames.error().message);
-    for (const FeedFrame& frame : *frames) publisher.publish(track, frame);
+    for (const FeedFrame& frame : *frames) {
+      if (track == Track::speech) tell_of_hole(publisher, frame);
+      publisher.publish(track, frame);
+    }
     return {};
+  }
+
+  // A program that has ended owes no more.
+  void tell_of_stall(Publisher& publisher) {
+    if (socket.is_sender_there()) return publisher.lose_speech(speech.take_overdue(host_now()));
+    speech = {};
+  }
+
+  void tell_of_hole(Publisher& publisher, const FeedFrame& frame) {
+    const Duration length = opus_duration(frame.data).value_or(Duration{});
+    if (const Duration lost = speech.hear(host_now(), frame.time, level_of(frame.data), length); lost > 0s)
+      publisher.lose_speech(lost);
   }
 };
 
@@ -84,8 +108,8 @@ Result<> run_rtp(Publisher& publisher, std::span<RtpFeed> feeds) {
   }
   Bytes buffer(kReadBytes);
   while (true) {
-    const Instant pause_at = std::ranges::min_element(feeds, {}, &RtpFeed::pause_at)->pause_at;
-    if (const Result<> waited = publisher.wait(sockets, pause_at); !waited) return waited;
+    const Instant wake_at = std::ranges::min_element(feeds, {}, &RtpFeed::next_wake)->next_wake();
+    if (const Result<> waited = publisher.wait(sockets, wake_at); !waited) return waited;
     for (RtpFeed& feed : feeds) {
       if (const Result<> published = feed.publish_next(publisher, buffer); !published) return published;
     }
@@ -94,7 +118,8 @@ Result<> run_rtp(Publisher& publisher, std::span<RtpFeed> feeds) {
 
 }  // namespace
 
-Result<> run_publish(const std::filesystem::path& api_socket, const PublishOptions& options) {
+Result<> run_publish(const std::filesystem::path& api_socket, const PublishOptions& options,
+                     const LevelOfSpeech& level_of) {
   Result<Client> client = Client::connect(api_socket);
   if (!client) return tl::unexpected{client.error()};
   Publisher publisher{*client};
@@ -116,7 +141,7 @@ Result<> run_publish(const std::filesystem::path& api_socket, const PublishOptio
     Result<LoopbackSocket> socket = LoopbackSocket::listening_on(*port);
     if (!socket) return tl::unexpected{socket.error()};
     if (const Result<> on = publisher.turn_on(track, format->codec, rate); !on) return on;
-    feeds.push_back({*format, track, *port, std::move(*socket)});
+    feeds.push_back({*format, track, *port, std::move(*socket), level_of});
   }
   if (feeds.empty()) return fail("say what to publish: --ivf, or --vp8, --h264 or --opus with a port");
   return run_rtp(publisher, feeds);

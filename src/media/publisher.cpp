@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kWarningInterval = 5s;
 // A client that has sent `playback`, and then nothing for 2 s, has its speech counted as missed.
 constexpr Duration kSignsOfLifeGap = 400ms;
+constexpr Duration kFrameOfAGap = 20ms;
 constexpr Duration kLongestUsualAnswer = 10ms;
 constexpr Duration kKeyFramePatience = 4s;  // twice the interval that docs/ffmpeg.md asks for
 
@@ -58,6 +59,12 @@ void Publisher::publish(Track track, const FeedFrame& frame) {
   if (track == Track::speech) return warn(fmt::format("speech was left out: {}", published.error().message));
   warn(fmt::format("a frame was left out: {}. The feed must keep to --kbps {:.0f}, in real time (-re)",
                    published.error().message, rate_.kbps()));
+}
+
+void Publisher::lose_speech(Duration length) {
+  const auto frames = static_cast<uint32_t>(std::min<Duration>(length, 1h) / kFrameOfAGap);
+  client_.send(api::GuestGap{.frames = frames});  // a failure shows at the next read
+  warn("the feed's program has sent nothing for a while, and recorders count its speech as missed");
 }
 
 Result<> Publisher::outcome() const {

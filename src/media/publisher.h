@@ -16,6 +16,8 @@ class Publisher {
   // A feed cannot be told to change its rate, so it asks the meeting for exactly `rate` of video.
   Result<> turn_on(Track track, Codec codec, Rate rate);
   void publish(Track track, const FeedFrame& frame);
+  // The feed has failed to give so much speech, which listeners are to count as missed.
+  void lose_speech(Duration length);
   // Attends to the node until one of `inputs` can be read, or `until`. Fails once the node is gone.
   Result<> wait(std::span<const int> inputs, Instant until = kNever);
   // For a feed that has ended. Fails if the node has refused all of its frames.

@@ -181,7 +181,7 @@ void Directory::remove(Instant now, Peer peer) {
 }
 
 void Directory::replace(Instant now, Peer peer) {
-  speakers_replaced_ += member(peer).microphone;
+  speakers_replaced_ += member(peer).microphone || member(peer).has_guests;  // they may have spoken
   remove(now, peer);
 }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/frame.h"
+#include "media/cadence.h"
 #include "phone/line_codec.h"
 
 namespace tidemesh::phone {
@@ -27,14 +28,12 @@ class Mouthpiece {
   void note_pause() { is_paused_ = true; }
   // The same, and the caller no longer counts as talking.
   void end_sentence();
-  // For how long the line has been taken to have died in mid-word, since the last call.
-  Duration take_dead_time() { return std::exchange(dead_time_, {}); }
+  // Its silence was a loss. For how much of it that has been counted already.
+  Duration take_dead_time();
   // How many frames of their speech have been left out since the last call.
   uint32_t take_lost();
 
  private:
-  // It learns from each packet that it is asked about.
-  bool is_word(double level);
   std::vector<float> take_packets_worth();
 
   size_t packet_samples_;
@@ -44,9 +43,8 @@ class Mouthpiece {
   bool is_filling_ = true;
   double level_ = kSilentLevel;
   int quiet_packets_;
-  int packets_since_word_;
-  double voice_;  // the level of its loudest, lately
-  double noise_;  // and of its quietest
+  media::Cadence cadence_;
+  Duration idle_for_{};  // since the last packet
   bool is_paused_ = false;
   size_t dropped_samples_ = 0;
   size_t overdue_packets_ = 0;

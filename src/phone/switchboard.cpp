@@ -71,10 +71,20 @@ void Switchboard::set_on_hold(CallId id, bool on_hold) {
 // A socket overflows while this program is held up, and a caller who hears nothing may well have pressed *6.
 void Switchboard::note_loss(Instant now, CallId id, Duration length) {
   follow_breaks(now);
-  Dialogue& dialogue = calls_.at(id).dialogue;
-  if (now < woke_at_ + kBacklogLasts) dialogue.mute();
-  length -= calls_.at(id).mouthpiece.take_dead_time();  // which has been told of
-  if (dialogue.is_on_air() && length > kLongestPacket)
+  if (now < woke_at_ + kBacklogLasts) calls_.at(id).dialogue.mute();
+  tell_of_loss(id, length);
+}
+
+void Switchboard::lose_call(CallId id, Instant heard_at) {
+  Call& call = calls_.at(id);
+  call.last_heard_at = heard_at;
+  if (!call.dialogue.is_on_hold()) tell_of_loss(id, std::min<Duration>(packet_at_ - heard_at, 1h));
+}
+
+void Switchboard::tell_of_loss(CallId id, Duration length) {
+  Call& call = calls_.at(id);
+  length -= call.mouthpiece.take_dead_time();  // which has been told of
+  if (call.dialogue.is_on_air() && length > kLongestPacket)
     out_.tell_node(api::GuestGap{id, static_cast<uint32_t>(length / kPacketTime)});
 }
 

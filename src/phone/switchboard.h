@@ -47,7 +47,7 @@ class Switchboard {
   // Enough packets in a row have failed to come to hide a key.
   void note_loss(Instant now, CallId id, Duration length);
   // It is about to end with no goodbye.
-  void lose_call(CallId id, Instant heard_at) { calls_.at(id).last_heard_at = heard_at; }
+  void lose_call(CallId id, Instant heard_at);
   void end_call(CallId id);
 
   // For the connection to the node.
@@ -87,6 +87,7 @@ class Switchboard {
   void judge_pins(Instant now);
   void make_guest(CallId id, Call& call);
   void tell_node_of(Call& call);
+  void tell_of_loss(CallId id, Duration length);
   void send_speech(Instant now, CallId id, Call& call);
   void send_sound();
 

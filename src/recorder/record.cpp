@@ -3,8 +3,10 @@
 #include <future>
 #include <thread>
 
+#include "base/overloaded.h"
 #include "client/client.h"
 #include "client/within_reach.h"
+#include "recorder/aftermath.h"
 #include "recorder/gaps.h"
 #include "recorder/handover.h"
 #include "recorder/silences.h"
@@ -18,8 +20,6 @@ constexpr Duration kLongestWait = 100ms;
 // Leaves over half of a picture's time for drawing and encoding it.
 constexpr Duration kPatienceWithDecoders = 15ms;
 constexpr Duration kKeyRequestInterval = 1s;
-// A node takes this long to find out that it is cut off.
-constexpr Duration kCutShowsWithin = 2s;
 
 Result<> write_until(const std::atomic<bool>& ended, Recording& recording, Handover& handover,
                      SubtitleFile& subtitles) {
@@ -41,8 +41,12 @@ Result<> write_until(const std::atomic<bool>& ended, Recording& recording, Hando
 // Follows the meeting, and fetches what the scene shows.
 class Listener {
  public:
-  Listener(Client& client, Handover& handover, SubtitleFile& subtitles, bool grid)
-      : client_(client), handover_(handover), subtitles_(subtitles), grid_(grid) {}
+  Listener(Client& client, Handover& handover, SubtitleFile& subtitles, bool grid, Status status)
+      : client_(client),
+        handover_(handover),
+        subtitles_(subtitles),
+        grid_(grid),
+        status_(std::move(status)) {}
 
   // Fails when the node stops.
   Result<> take_turn() {
@@ -70,20 +74,23 @@ class Listener {
     }
   }
 
-  // A break in the last moments shows only afterwards.
-  Losses find_last_breaks(Instant end) {
-    Losses breaks;
-    while (status_at_ < end + (has_links_ ? kCutShowsWithin : 0s) &&
-           !gaps_.breaks().is_on(Break::Kind::node_silent)) {
+  Losses find_last_losses(Instant end) {
+    Aftermath aftermath{end, status_};
+    while (!aftermath.is_over() && !gaps_.breaks().is_on(Break::Kind::node_silent)) {
       if (gaps_.take_turn(api_now())) client_.send(api::GetStatus{});
       const Result<std::optional<api::Notice>> notice = client_.wait(kLongestWait);
       if (!notice) break;
-      if (const Status* status = *notice ? std::get_if<Status>(&**notice) : nullptr) handle(*status);
+      if (!*notice) continue;
+      std::visit(Overloaded{[&](const api::Frame& frame) { gaps_.note_played(frame); },
+                            [&](const MissedFrames& missed) { handle(missed); },
+                            [&](const Status& status) {
+                              handle(status);
+                              aftermath.note_status(api_now(), status);
+                            },
+                            [](const auto&) {}},
+                 **notice);
     }
-    for (const Lack& lack : gaps_.take()) {
-      if (lack.source == PeerId{} && lack.from < end) breaks.insert({lack.source, lack.loss, lack.from, end});
-    }
-    return breaks;
+    return aftermath.before_the_end(gaps_.take());
   }
 
   const Silences& silences() const { return silences_; }
@@ -99,10 +106,9 @@ class Listener {
   }
   void handle(MissedFrames missed) { gaps_.note_missed(missed); }
   void handle(Status status) {
-    status_at_ = api_now();
-    has_links_ = status.links > 0;
     gaps_.note_status(status, watch_.cameras);
-    silences_.note_status(status_at_, status, present_);
+    silences_.note_status(api_now(), status, present_);
+    status_ = std::move(status);
   }
   void handle(api::MeetingState state) {
     meeting_ = std::move(state.json);
@@ -146,8 +152,7 @@ class Listener {
   Silences silences_;
   std::map<PeerId, std::string> present_;
   Instant read_until_ = api_now();  // whatever is read next was sent after that
-  Instant status_at_ = kLongAgo;
-  bool has_links_ = false;
+  Status status_;
   bool widened_ = false;
   bool has_read_all_ = false;
   Instant asked_at_ = kLongAgo;
@@ -191,14 +196,14 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
   std::atomic<bool> ended = false;
   std::future<Result<>> writing =
       std::async(std::launch::async, [&] { return write_until(ended, recording, handover, subtitles); });
-  Listener listener{*client, handover, subtitles, options.grid};
+  Listener listener{*client, handover, subtitles, options.grid, *status};
   Result<> listening;
   while (listening && !stop && writing.wait_for(0s) != std::future_status::ready)
     listening = listener.take_turn();
   listener.catch_up();
   const Instant end = api_now();
   ended = true;
-  const Losses last = listening ? listener.find_last_breaks(end) : Losses{};
+  const Losses last = listening ? listener.find_last_losses(end) : Losses{};
   const Result<> written = writing.get();
   const Result<> subtitled = subtitles.finish(recording);
   for (const Lack& lack : last) recording.note_loss(lack);

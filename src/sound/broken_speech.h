@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/time.h"
+#include "media/cadence.h"
 #include "sound/opus_codec.h"
 
 namespace tidemesh::sound {
@@ -12,15 +13,15 @@ class BrokenSpeech {
   // How many packets are missing before this one.
   uint32_t count_lost(Instant captured_at, ByteView packet);
   // The stream may rightly stop here.
-  void end_sentence() { quiet_for_ = kLeastHangover; }
+  void end_sentence() { cadence_.end_sentence(); }
+  // Its sender judges for itself what is speech, and only loud sound is sure to pass for that.
+  void allow_for_a_gate();
 
  private:
   static constexpr int kSampleRate = 16'000;
-  // Opus itself sends 200 ms of the quiet, and the page 400.
-  static constexpr Duration kLeastHangover = 160ms;
 
   Decoder decoder_{kSampleRate};
-  Duration quiet_for_ = kLeastHangover;
+  media::Cadence cadence_{media::kOpusSender};
   Instant due_at_{};   // the next packet
   Duration length_{};  // of the last
 };

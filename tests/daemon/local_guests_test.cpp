@@ -238,6 +238,57 @@ TEST_F(PeopleOfAClient, HaveSpeechThatItLostCountedAsMissed) {
   EXPECT_EQ(frames_heard(), 50);
 }
 
+// They may mute or hang up before it is back, so nothing else need ever tell a recorder of their words.
+class PeopleOfAClientWhoSpeak : public PeopleOfAClient {
+ protected:
+  void SetUp() override {
+    bring(1);
+    run_for(2s);
+    ASSERT_EQ(frames_heard(), 50);
+  }
+  void stop_their_node() {
+    all[1].leave(all.now);
+    while (!all[1].has_left()) all.run_for(1ms);
+  }
+  bool is_in_doubt() {
+    all.run_for(5s);
+    return all[0].status(all.now).links_lost > 0;
+  }
+};
+
+TEST_F(PeopleOfAClientWhoSpeak, LeaveADoubtIfTheirNodeCrashesAndIsBackAtOnce) {
+  guests.reset();
+  all.start(1);
+  EXPECT_TRUE(is_in_doubt());
+}
+
+TEST_F(PeopleOfAClientWhoSpeak, AlsoIfTheyAreMutedThenSinceTheyCanUnmuteWithoutIt) {
+  ASSERT_TRUE(guests->set(all.now, {1, Seed{1}, false, "Caller 1"}));
+  run_for(10s);
+  guests.reset();
+  all.start(1);
+  EXPECT_TRUE(is_in_doubt());
+}
+
+TEST_F(PeopleOfAClientWhoSpeak, OrIfItIsStopped) {
+  stop_their_node();
+  EXPECT_TRUE(is_in_doubt());
+}
+
+TEST_F(PeopleOfAClientWhoSpeak, OrIfTheirClientGoes) {
+  guests->disconnect(all.now);
+  EXPECT_TRUE(is_in_doubt());
+}
+
+TEST_F(PeopleOfAClientWhoSpeak, ButNotIfTheyHaveHungUpOrMutedBefore) {
+  bring(2);
+  run_for(2s);
+  ASSERT_TRUE(guests->set(all.now, {2, Seed{2}, false, "Caller 2"}));
+  ASSERT_TRUE(guests->drop(all.now, {1}));
+  stop_their_node();
+  EXPECT_FALSE(is_in_doubt());
+}
+
 TEST_F(PeopleOfAClient, WhoSayNoGoodbyeAreListedAsLastHeard) {
   bring(1);
   run_for(30s);

@@ -123,10 +123,60 @@ TEST_F(ARecorderAmongThree, FailsIfAPageFreezesWithItsMicrophoneOn) {
   EXPECT_EQ(stop_recording(), 1);
 }
 
-TEST_F(ARecorderAmongThree, OrIfAFeedsProgramIsPausedButNotIfItsFeedIsQuiet) {
+TEST_F(ARecorderAmongThree, AlsoIfThatShowsOnlyAfterTheEnd) {
+  Client page = bo.connect();
+  page.send(api::SetMicrophone{true});
+  page.send(Playback{});
+  std::this_thread::sleep_for(1200ms);
+  EXPECT_EQ(stop_recording(), 1) << recorder->err();
+}
+
+uint16_t free_port() {
   uint16_t port = 0;
   do port = static_cast<uint16_t>(20'000 + std::random_device{}() % 10'000);
   while (!media::LoopbackSocket::listening_on(port));
+  return port;
+}
+
+class ARecorderOfAFeed : public ARecorderAmongThree {
+ protected:
+  void SetUp() override {
+    ARecorderAmongThree::SetUp();
+    const uint16_t port = free_port();
+    feed.emplace(fmt::format("exec tidemesh publish --opus {} --state {}", port, bo.state()));
+    ASSERT_TRUE(eventually([&] { return !host.status().streams.empty(); })) << feed->err();
+    std::this_thread::sleep_for(1s);  // the recorder's node subscribes meanwhile
+    sender.emplace(fmt::format(
+        "exec ffmpeg -nostdin -re -f lavfi -i sine=500:48000 -c:a libopus -f rtp rtp://127.0.0.1:{}", port));
+    ASSERT_TRUE(eventually([&] { return host.status().streams.at(0).frames_played > 50; })) << sender->err();
+  }
+
+  std::optional<Process> feed;
+  std::optional<Process> sender;
+};
+
+TEST_F(ARecorderOfAFeed, FailsIfTheProgramBehindItHangsForGood) {
+  sender->signal(SIGSTOP);
+  EXPECT_TRUE(comes_to_say("some of what Bo sends is not being recorded: their speech")) << recorder->err();
+  EXPECT_EQ(stop_recording(), 1);
+}
+
+TEST_F(ARecorderOfAFeed, ButNotIfThatEnds) {
+  sender->signal(SIGINT);
+  sender->wait();
+  std::this_thread::sleep_for(3s);
+  EXPECT_THAT(feed->err(), testing::Not(testing::HasSubstr("has sent nothing")));
+  EXPECT_LT(host.status().streams.at(0).frames_missed, 100);
+}
+
+TEST_F(ARecorderOfAFeed, DISABLED_FailsIfItCrashes) {
+  sender->signal(SIGKILL);
+  std::this_thread::sleep_for(3s);
+  EXPECT_THAT(feed->err(), testing::HasSubstr("has sent nothing"));
+}
+
+TEST_F(ARecorderAmongThree, OrIfAFeedsProgramIsPausedButNotIfItsFeedIsQuiet) {
+  const uint16_t port = free_port();
   const Process feed{fmt::format("exec tidemesh publish --opus {} --state {}", port, bo.state())};
   ASSERT_TRUE(eventually([&] { return bo.status().others_microphone; })) << feed.err();
   std::this_thread::sleep_for(4s);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/algorithms.h"
 #include "node/gathering.h"
 
 // What a recorder goes by, to tell that it may have missed speech.
@@ -13,10 +14,10 @@ Status status_of(Gathering& call, size_t index) { return call[index].status(call
 void cut(Gathering& call, bool is_cut) { call.machines[2].side = call.machines[3].side = is_cut; }
 
 // Returns how many of its frames were taken.
-size_t speak(Gathering& call, Duration time) {
+size_t speak(Gathering& call, Duration time, size_t who = 0) {
   size_t taken = 0;
   for (const Instant end = call.now + time; call.now < end; call.run_for(20ms))
-    taken += call[0].publish(call.now, call.now, Track::speech, {}, Bytes(40)).has_value();
+    taken += call[who].publish(call.now, call.now, Track::speech, {}, Bytes(40)).has_value();
   return taken;
 }
 
@@ -64,16 +65,26 @@ TEST(LostTouch, SoDoesASpeakerWhoCrashesAndIsBackAtOnce) {
   }
 }
 
-// A recording may end before its node has noticed.
-TEST(LostTouch, DISABLED_ASpeakerWhoCrashesShowsWithinASecond) {
-  Gathering call{4};
-  call[0].set_microphone(call.now, true);
-  speak(call, 3s);
-  call.machines[0].node.reset();
-  call.run_for(1s);
-  const Status status = status_of(call, 3);
-  EXPECT_GT(status.links_lost + status.out_of_touch, 0u);
+// A recorder listens on for 2 s after its end, and no member is suspected so soon.
+void expect_a_sign_everywhere(bool microphone) {
+  constexpr size_t kSpeaker = 1;  // the first is everybody's door
+  Gathering call{40};
+  call[kSpeaker].set_microphone(call.now, microphone);
+  call.run_for(20s);
+  if (microphone) speak(call, 1s, kSpeaker);
+  call.machines[kSpeaker].side = 1;
+  call[kSpeaker].set_microphone(call.now, true);
+  speak(call, 2s, kSpeaker);
+  for (size_t i = kSpeaker + 1; i < call.machines.size(); ++i) {
+    const Status status = status_of(call, i);
+    const bool fails = contains(status.streams, StreamState::unreachable, &StreamStatus::state);
+    EXPECT_TRUE(fails || status.links_lost > 0) << i;
+  }
 }
+
+TEST(LostTouch, ASpeakerWhoFallsSilentShowsWithinTwoSecondsAlsoWithNoLink) { expect_a_sign_everywhere(true); }
+
+TEST(LostTouch, DISABLED_SoDoesOneWhoUnmutesBeyondACut) { expect_a_sign_everywhere(false); }
 
 // There are more of them than a node keeps links to, so some links are closed.
 TEST(LostTouch, NothingShowsWhenPeopleComeSpeakAndGoOrAreRemoved) {

@@ -55,6 +55,18 @@ TEST_F(AMouthpiece, NorNoiseThatComesOnlyAfterWords) {
   EXPECT_EQ(lost_when_nothing_comes(), 0);
 }
 
+TEST_F(AMouthpiece, FindsALineDeadInAPauseIfItHasAlwaysSentItsPauses) {
+  hear(60, 12s);
+  hear(26, 2s);
+  hear(60, 1s);
+  EXPECT_EQ(lost_when_nothing_comes(), 200);
+  mouthpiece.take_dead_time();
+  hear(60, 1s);
+  EXPECT_EQ(lost_when_nothing_comes(), 200) << "a loss does not make it one that leaves them out";
+  hear(60, 1s);
+  EXPECT_EQ(lost_when_nothing_comes(), 0) << "but a silence in which no packet was lost does";
+}
+
 TEST_F(AMouthpiece, BelievesComfortNoiseUntilTheNextSound) {
   hear(20, 1s);
   mouthpiece.note_pause();

@@ -424,7 +424,7 @@ TEST_F(Calls, WhoseLineDiesInMidWordHaveThatCountedOnceButNotAPauseOrAHold) {
   EXPECT_EQ(frames_lost, 3 + 250);
 }
 
-TEST_F(Calls, DISABLED_WhoseLineDiesInAPauseHaveThatCountedToo) {
+TEST_F(Calls, WhoseLineDiesInAPauseHaveThatCountedToo) {
   call(1, pin());
   set(GuestStanding::admitted);
   talk(0.2F);
@@ -449,17 +449,6 @@ TEST_F(Calls, HaveTheTimeInWhichTheirNodeRestartedCountedAsMissedUnlessTheyAreMu
     run_for(10s);
     EXPECT_EQ(frames_lost, 50) << keys;
   }
-}
-
-TEST_F(Calls, DISABLED_AlsoIfTheyMuteBeforeTheirNodeIsBack) {
-  call(1, pin());
-  set(GuestStanding::admitted);
-  board.note_disconnected(now);
-  talk(0.2F);
-  press(1, "*6");
-  board.note_connected();
-  set(GuestStanding::admitted);
-  EXPECT_GT(frames_lost, 0);
 }
 
 TEST_F(Calls, HaveWhatTheirLineLostCountedAsMissed) {

@@ -29,7 +29,7 @@ TEST_F(Speech, ThatBreaksOffInMidWordIsLostOnce) {
   EXPECT_EQ(lost_in(0.3F, 1s), 0);
 }
 
-TEST_F(Speech, DISABLED_ThatIsQuietAndBreaksOffIsLostToo) {
+TEST_F(Speech, ThatIsQuietAndBreaksOffIsLostToo) {
   EXPECT_EQ(lost_in(0, 1s) + lost_in(0.02F, 1s), 0);
   now += 1s;
   EXPECT_EQ(lost_in(0.02F, 1s), 50);

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Holes } from "../src/capture/holes";
 import { Layers } from "../src/capture/layers";
 import { CaptureClock } from "../src/capture/read_track";
 import { Overspend, Thinner } from "../src/capture/video_plan";
@@ -130,6 +131,19 @@ test("a humming room sends nothing, and a voice in it is carried through the gap
   });
   assert.ok(!open.slice(500, 1000).includes(true) && !open.slice(1250).includes(true));
   assert.ok(!open.slice(1000, 1200).includes(false));
+});
+
+test("a hole in a microphone's sound is lost speech if words are next to it, and only then", () => {
+  const lostWith = (holeMs: number, isSpeech: (piece: number) => boolean): number => {
+    const holes = new Holes();
+    const lost = range(200).map((i) => holes.hear(9000 + i * 10 + (i < 100 ? 0 : holeMs - 10), isSpeech(i)));
+    return lost.reduce((sum, each) => sum + each);
+  };
+  const all = [(i: number) => i < 100, (i: number) => i > 130, () => true, (i: number) => i < 90 || i > 150];
+  assert.deepEqual(
+    all.flatMap((isSpeech) => [lostWith(1000, isSpeech), lostWith(400, isSpeech)]),
+    [1000, 0, 1000, 0, 1000, 0, 0, 0],
+  );
 });
 
 test("capture times stay evenly spaced when the page is busy", () => {

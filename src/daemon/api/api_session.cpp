@@ -185,6 +185,7 @@ Result<> ApiSession::handle(const api::SetThumbnail& request) {
 
 Result<> ApiSession::handle(const api::SetSpeechLevel& request) {
   if (!hub_.publishes(*this, Track::speech)) return fail("turn the microphone on before giving its level");
+  if (meter_) broken_speech_.allow_for_a_gate();
   meter_.reset();
   hub_.node().set_speech_level(hub_.host().now(), request.level);
   return {};
@@ -351,7 +352,10 @@ Result<> ApiSession::handle(api::FollowRemovals) {
 }
 
 Result<> ApiSession::handle(const api::GuestGap& request) {
-  return guests_->skip_speech(hub_.host().now(), request);
+  if (guests_->is_a_bridge() || !hub_.publishes(*this, Track::speech))
+    return guests_->skip_speech(hub_.host().now(), request);
+  skip_own_speech(request.frames);
+  return {};
 }
 
 Result<> ApiSession::handle(const api::LoseGuest& request) {

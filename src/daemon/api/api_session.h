@@ -104,6 +104,7 @@ class ApiSession {
   void give_invitations();
   void notice_frozen_player();
   void notice_frozen_speaker();
+  void skip_own_speech(uint32_t frames);
   void notice_broken_speech(const api::Publish& frame, Instant handed_at);
   void go_on_with_files();
   void pass_on(const PlayFrame& frame);

@@ -13,6 +13,7 @@ constexpr Duration kFrozenPlayerIsNotedEvery = 500ms;
 // It asks for the clock twice a second, or at least once while it is hidden and its microphone is on.
 constexpr Duration kSpeakerFreezesAfter = 2s;
 constexpr Duration kSpeechFrame = 20ms;
+constexpr uint32_t kMostFramesSkipped = 1h / kSpeechFrame;
 constexpr uint16_t kAllFramesOfAReading = 1000;
 
 }  // namespace
@@ -40,13 +41,17 @@ void ApiSession::notice_frozen_speaker() {
   if (playback_due_ == kNever || !hub_.publishes(*this, Track::speech) ||
       now < heard_until_ + kSpeakerFreezesAfter)
     return;
-  const auto frames = static_cast<uint32_t>((now - std::exchange(heard_until_, now)) / kSpeechFrame);
+  skip_own_speech(static_cast<uint32_t>((now - std::exchange(heard_until_, now)) / kSpeechFrame));
+}
+
+void ApiSession::skip_own_speech(uint32_t frames) {
+  const Instant now = hub_.host().now();
   broken_speech_.end_sentence();
   if (!hub_.check_caught_up()) return;
   const api::Publish silence{
       .track = Track::speech, .info = {.key = true, .codec = Codec::opus}, .data = media::kOpusSilence};
   // A latecomer sees a gap only between two frames.
-  for (const uint32_t skipped : {0U, frames}) {
+  for (const uint32_t skipped : {0U, std::min(frames, kMostFramesSkipped)}) {
     if (!hub_.node().skip_speech(skipped)) break;
     if (const auto number = hub_.node().publish(now, now, silence.track, silence.info, silence.data))
       hub_.echo(*this, silence, now, *number);

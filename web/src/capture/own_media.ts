@@ -181,7 +181,7 @@ export class OwnMedia {
         (frame) => this.publish(frame),
         sendLevel,
         isOnFieldLine,
-        (at, wasSpeaking) => this.node.noteListening(at, wasSpeaking),
+        (lostMs) => this.node.noteListening(lostMs),
       );
     remember("microphone", wanted);
     remember("microphoneDevice", device);

@@ -1,6 +1,7 @@
 import { LongPackets } from "../field/long_packets";
 import { FRAME_MS, VOICE_BITRATE } from "../field/terms";
 import type { OwnFrame } from "../node/model";
+import { Holes } from "./holes";
 import { LevelReports } from "./level_reports";
 import { bytesOf, monoSound, readSound } from "./read_track";
 import { levelOf, VoiceGate } from "./voice_gate";
@@ -32,6 +33,7 @@ export class SpeechSender {
 
   private readonly stopped = new AbortController();
   private readonly gate = new VoiceGate();
+  private readonly holes = new Holes();
   private readonly reports = new LevelReports();
   private encoder: AudioEncoder | null = null;
   private sampleRate = 0;
@@ -46,7 +48,7 @@ export class SpeechSender {
     private readonly send: (frame: OwnFrame) => void,
     private readonly sendLevel: (db: number) => void,
     private readonly isOnFieldLine: () => boolean,
-    private readonly noteListening: (capturedAt: number, wasSpeaking: boolean) => void,
+    private readonly noteListening: (lostMs: number) => void,
   ) {
     void readSound(track, this.stopped.signal, (sound, at) => this.encode(sound, at));
   }
@@ -66,10 +68,10 @@ export class SpeechSender {
 
   /** `endAt` is when the last sample was captured: sound cannot arrive before it is complete. */
   private encode(sound: AudioData, endAt: number): void {
-    this.noteListening(endAt, this.gate.isOpen(this.newestAt));
     const samples = mixDown(sound);
     this.level = levelOf(samples);
     this.gate.hear(this.level, endAt);
+    this.noteListening(this.holes.hear(endAt, this.gate.isOpen(endAt)));
     const report = this.gate.isOpen(endAt) ? this.reports.hear(this.level, endAt) : null;
     if (report !== null) this.sendLevel(report);
 

@@ -110,8 +110,8 @@ export abstract class Connection {
   setMicrophone(on: boolean): void {
     this.changeSelf(request.setMicrophone(on));
   }
-  /** The microphone has just given sound, whether or not anybody speaks. */
-  abstract noteListening(capturedAt: number, wasSpeaking: boolean): void;
+  /** The microphone has just given sound, whether or not anybody speaks. So much speech was lost before it. */
+  abstract noteListening(lostMs: number): void;
   /** In dB of full scale. Among many open microphones, only the loudest are heard. */
   setSpeechLevel = (db: number): void => {
     if (this.field?.on) this.field.levelDb = db;
@@ -220,7 +220,7 @@ export abstract class Connection {
 
   protected noteRefusal(type: number, reason: string): void {
     // Viewers see a refused frame as a lost one, and ask for a key frame if they need it.
-    if (type === RequestType.publish || type === RequestType.setSpeechLevel) return;
+    if ([RequestType.publish, RequestType.setSpeechLevel, RequestType.gap].includes(type)) return;
     this.refused = { reason, at: performance.now() };
     if (type === RequestType.setCamera || type === RequestType.setMicrophone) this.trackRefused.raise();
     // Tidemesh was upgraded under this page, and has a newer one to serve.

@@ -88,7 +88,8 @@ export class LocalConnection extends Connection {
   }
 
   /** A hidden page's timers may run only once a minute, and its node would take it for frozen. */
-  override noteListening(): void {
+  override noteListening(lostMs: number): void {
+    if (lostMs > 0) this.send(request.speechGap(lostMs));
     if (performance.now() - this.polledAt > 2 * POLL_MS) this.poll();
   }
 

@@ -39,6 +39,7 @@ export const RequestType = {
   publish: 4,
   act: 14,
   setSpeechLevel: 19,
+  gap: 36,
 };
 
 function message(type: number, ...fields: Uint8Array[]): Uint8Array<ArrayBuffer> {
@@ -67,6 +68,7 @@ export const request = {
   setThumbnail: (kbps: number) => message(18, u32(kbps)),
   setSpeechLevel: (db: number) =>
     message(RequestType.setSpeechLevel, u8(Math.round(Math.max(0, Math.min(-db, SILENT_LEVEL))))),
+  speechGap: (ms: number) => message(RequestType.gap, u32(0), u32(Math.round(ms / 20))),
   watch: (cameras: Watched[]) =>
     message(17, u8(false), ...cameras.flatMap(({ source, small }) => [id(source), u8(small)])),
   requestKeyFrame: (source: PeerId) => message(6, id(source)),
