@@ -12,4 +12,4 @@
 
 **Cost.** It counts though the caller may have said nothing.
 
-**Open.** Nothing is told of a caller who mutes or hangs up before the node is back.
+**Open.** Nothing is told of a caller who mutes or hangs up before the node is back. [A later fix](bug-speech-lost-untold.md) deals with that.

@@ -11,4 +11,4 @@ A shorter patience for requests would have failed every hidden page.
 
 **Cost.** A node decodes its own page's speech. A feed that is stopped in mid-word on purpose, and started again into the same `publish`, fails a recording.
 
-**Open.** A feed that stops for good looks like one that has ended. A short freeze between words, or of a very quiet voice, looks like a pause.
+**Open.** A feed that stops for good looks like one that has ended. A short freeze between words, or of a very quiet voice, looks like a pause. [A later fix](bug-speech-lost-untold.md) deals with that.

@@ -223,6 +223,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [missed-long-packets](bug-missed-long-packets.md): A recording lacked 1.6 s of a field line's speech, and exited 0.
 - [people-and-report-without-verdict](bug-people-and-report-without-verdict.md): The list of people and the report passed a part for the whole.
 - [short-freeze](bug-short-freeze.md): A page froze for a second in mid-speech, and `record` exited 0.
+- [speech-lost-untold](bug-speech-lost-untold.md): `record` exited 0 without the speech of its last seconds, of a dead line or of a feed that hung.
 - [speaker-restarts-at-once](bug-speaker-restarts-at-once.md): A speaker's node crashed and was back at once, and `record` exited 0.
 - [transcript-beyond-a-cut](bug-transcript-beyond-a-cut.md): Speech beyond a cut was neither captioned nor marked.
 - [written-off](bug-written-off.md): What a silent node took could be lacking, and downloads did not say so.
