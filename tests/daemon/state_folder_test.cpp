@@ -120,6 +120,30 @@ TEST(StateFolder, MarksAMeetingThatAnOlderBuildHadStoredOnceItGoesBackToIt) {
   EXPECT_EQ(folder.load_meeting()->to_string(), link);
 }
 
+// Or that build would pass over the marked one, and go back to another.
+TEST(StateFolder, MarksAllItsOtherMeetingsTooAndKeepsTheirOrder) {
+  const ScratchFolder scratch;
+  StateFolder folder = StateFolder::open(scratch / "state").value();
+  std::map<std::string, Invitation> links;
+  for (const uint8_t days_ago : {2, 3, 1, 4}) {
+    const Invitation link{.secret = {days_ago}, .doors = meeting_with(1).doors};
+    const std::string file = scratch / ("state/store/" + stem_of(link) + ".link");
+    write_file(file, link.to_string() + "\n");
+    fs::last_write_time(file, fs::file_time_type::clock::now() - days_ago * 24h);
+    if (days_ago == 1) write_file(scratch / "state/store/meeting", link.to_string() + "\n");
+    links[file] = link;
+  }
+  const std::vector<StateFolder::KnownMeeting> before = StateFolder::known_meetings(scratch / "state");
+  folder.save_meeting(folder.load_meeting().value());
+  for (const auto& [file, link] : links) EXPECT_EQ(read_file(file), link.to_string() + "\f\n");
+  const std::vector<StateFolder::KnownMeeting> after = StateFolder::known_meetings(scratch / "state");
+  ASSERT_EQ(after.size(), 4);
+  for (size_t place = 1; place < after.size(); ++place) {
+    EXPECT_EQ(after[place].invitation.secret[0], place + 1);
+    EXPECT_TRUE(after[place].used == before[place].used);
+  }
+}
+
 TEST(StateFolder, KeepsEveryMessageOfAnOldLogOnceHoweverOftenTheLogStartsAgain) {
   const ScratchFolder scratch;
   StateFolder folder = StateFolder::open(scratch / "state").value();

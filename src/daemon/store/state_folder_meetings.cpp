@@ -21,7 +21,9 @@ constexpr size_t kMostTitles = 128;  // the first ones and the latest
 
 // Builds up to 561f9996 would misread this version's closes. They take a form feed for damage, and so do not
 // go back to that meeting. To all else it is white space.
-std::string stored_line(const Invitation& meeting) { return meeting.to_string() + '\f'; }
+constexpr char kMark = '\f';
+std::string stored_line(const Invitation& meeting) { return meeting.to_string() + kMark; }
+bool is_unmarked(const std::optional<std::string>& line) { return line && !line->ends_with(kMark); }
 
 std::vector<std::string> lines_of(const std::optional<std::string>& text) {
   std::vector<std::string> lines;
@@ -89,10 +91,22 @@ void StateFolder::save_meeting(const Invitation& meeting) {
       read("meeting") == line && read(stem_of(meeting) + ".link") == line)
     return;
   const Result<Invitation> stored = load_meeting();
-  if (stored && stored->secret != meeting.secret) {
-    write(kOrderFile, order_after(meeting, known_meetings(path())), Need::handy);
-    put_aside("meeting", ".previous");
+  const bool is_another = stored && stored->secret != meeting.secret;
+  if (is_another || is_unmarked(read("meeting"))) {
+    const std::vector<KnownMeeting> known = known_meetings(path());
+    if (is_another || known.size() > 1) write(kOrderFile, order_after(meeting, known), Need::handy);
+    // Or an older build would pass over this meeting, and go back to one of those.
+    for (const KnownMeeting& each : known) {
+      const std::string name = stem_of(each.invitation) + ".link";
+      const std::optional<std::string> line =
+          each.invitation.secret == meeting.secret ? std::nullopt : read(name);
+      if (!is_unmarked(line) || !Invitation::parse(*line)) continue;
+      write(name, *line + kMark, Need::handy);
+      std::error_code ignored;
+      std::filesystem::last_write_time(path_ / name, each.used, ignored);
+    }
   }
+  if (is_another) put_aside("meeting", ".previous");
   if (!stored && try_read("meeting").value_or(std::nullopt)) {
     spdlog::warn("{} is damaged; it is kept as meeting.damaged, and the call goes on",
                  (path_ / "meeting").string());
