@@ -21,8 +21,8 @@ Besides, a copy of a folder is seconded only once all who are known are here.
 
 **Tests.** `AMissedCall.IsFearedByTwo*`, `.HoweverShort*`, `.OrInWhichOthers*`, `.AndByTwoCopies*` and `.IsNotRuledOutByARelay*` failed without their fix. Three more guard against false alarms. On real nodes: `./dev bugs both-missed-a-day both-missed-a-vote`.
 
-**Cost.** After a weekend answers exit 3 until most of the last call have been back, and all day if only half come. That holds for an organiser beside a relay too. Nothing changes on the wire.
+**Cost.** After a weekend answers exit 3 until most of the last call have been back, and all day if only half come. That held for an organiser beside a relay too, [until later](bug-every-monday.md). Nothing changes on the wire.
 
 **What failed.** A relay that had run ever since first counted as a witness, which spared that organiser. A tester cut the relay off during the missed call. Now only visits show that somebody was in. Those who had voted were at first not awaited, and the same tester had two of them change their votes unseen.
 
-**Left.** A member who runs on through the missed call, in a cut of under 5 minutes, still passes for a witness. Unseen too are a second call within 30 hours, a call of fewer than half, and one of people who had stayed away from the call before. Two who meet again a day later take their own call for the last. `known.both-missed-a-call`
+**Left.** [A member who ran on alone](bug-lone-witness.md) passed for a witness, which was mended later. Unseen are a second call within 30 hours, a call of fewer than half, and one of people who had stayed away from the call before. Two who meet again a day later take their own call for the last. `known.both-missed-a-call`

@@ -14,7 +14,7 @@
 
 ## What cannot be mended
 
-**A node that never returns.** One that crashed and one that was cut off, took a message and then crashed look the same to all others for ever. The chat and the attendance cover every call. So either they exit 0 without that message, or one dead laptop fails them for good. They exit 0 and name it. A vote that is open, and the latest question and transcript, are about one call, and go on awaiting the nodes of that call. `known.written-off`
+**A node that never returns.** One that crashed and one that was cut off, took a message and then crashed look the same to all others for ever. The chat and the attendance cover every call. So either they exit 0 without that message, or one dead laptop fails them for good. They exit 0 and name it. The latest question and transcript are about one call, and go on awaiting the nodes of that call. An open vote awaits [all since it was asked](bug-one-vote-doubts-another.md). `known.written-off`
 
 **The last to leave.** Its seal reaches nobody. If it is absent on the next day, the others cannot tell it from one who stayed on with guests for an hour. To leave it out a day sooner would turn that true alarm into exit 0 on a part, so it was not done. `known.last-to-leave`
 

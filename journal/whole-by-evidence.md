@@ -76,6 +76,6 @@ Seed 90417 kept a title whose chair had been told that it might not stand. In 71
 
 ## Left
 
-- The flags `chat_complete` and `attendance_complete` still rest on the waits for members who are back. No verdict uses them. To drive them by waves, every open page would start one whenever anybody came back, which among thousands is always. To delete those waits with nothing in their place would make both flags true on a part after each healed cut, and programs that were written for 561f9996 go by them.
+- The flags `chat_complete` and `attendance_complete` still rest on the waits for members who are back. No verdict uses them. To drive them by waves, every open page would start one whenever anybody came back, which among thousands is always. To delete those waits with nothing in their place would make both flags true on a part after each healed cut, and programs that were written for 561f9996 go by them. A later search for dead ones found none: each wait still feeds those flags, and `new-link` and `dismiss` wait for one of them.
 - Echoes are not signed.
 - The list of people and the report of a call have no verdict.

@@ -2,9 +2,11 @@
 
 missed   Two of four miss a day's call, and are first in on the next day. Control: a third comes.
 vote     Two vote in a minute's call, and the other two then close that vote. Control: a third comes.
+ran-on   The same, but the second of those has run on alone, and was cut off meanwhile. Control: a third comes.
 crashed  Somebody crashes and never returns. The next day's saved transcript is whole. Control: they leave.
 """
 
+import contextlib
 import json
 import time
 
@@ -13,6 +15,8 @@ DAY = 86400
 
 def meet_again(r, names, day):
     for name in names:
+        if name in r.nodes:
+            continue
         r.set_clock(name, day * DAY)
         r.start(name, *(("host",) if name == "a" else ("join",)))
     r.meet(names)
@@ -41,13 +45,15 @@ def story(r, control, variant):
         code, lines, why = r["a"].transcript()
         return code != 0 or len(lines) != 1, f"`transcript` gives {lines}, exits {code}, and says {why!r}"
 
-    part(r, "abcd")
+    stays = "b" if variant == "ran-on" else ""
+    part(r, "abcd".replace(stays, ""))
     days = 1 if variant == "missed" else 0
-    meet_again(r, "cd", days)
-    r["c"].must("chat", "Flooded")
-    for name in "cd":
-        r[name].must("vote", "No")
-    part(r, "cd")
+    with r.cut(stays) if stays else contextlib.nullcontext():
+        meet_again(r, "cd", days)
+        r["c"].must("chat", "Flooded")
+        for name in "cd":
+            r[name].must("vote", "No")
+        part(r, "cd")
     meet_again(r, "abc" if control else "ab", 2 * days)
     if variant == "missed":
         code, out, _ = r["a"].run("chat")

@@ -125,7 +125,8 @@ class Meeting {
   Standing standing(Instant now) const { return footing(now).shown(); }
   // On the rows as they are now, for a question that was asked then. Nothing while this node finds out, which
   // it does for as long as this is repeated: about ten times a second, for up to Verdict::kLongestWait.
-  std::optional<Verdict> verdict(Matter matter, Instant asked_at, Instant now) const;
+  // With `vote`, the rows are of that one alone.
+  std::optional<Verdict> verdict(Matter matter, Instant asked_at, Instant now, EntryId vote = 0) const;
   // No more of that section is known to be on its way. That is for a display that stays open, and is no
   // verdict.
   bool is_complete(Section section, Instant now) const;
@@ -214,7 +215,7 @@ class Meeting {
     Verdict verdict;
     Duration stands_after = Verdict::kLongestWait;
   };
-  Finding weigh(Matter matter, Instant asked_at, Instant now) const;
+  Finding weigh(Matter matter, Instant asked_at, Instant now, EntryId vote) const;
   Finding weigh_people(Instant now) const;
   std::optional<Finding> find_gap(Matter matter) const;
   bool is_in_touch(RunTag run) const;

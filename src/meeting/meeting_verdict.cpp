@@ -49,38 +49,41 @@ std::vector<RunBook::Key> open_runs(const Meeting& meeting, const std::function<
   return runs;
 }
 
-// Until there is a later question or caption, such an answer is about the call that had the last. It is about
-// that of each open vote too, whose ballots count whenever they come.
-std::vector<Date> calls_asked_about(Matter matter, const History& history, const Log& log) {
-  std::vector<Date> dates;
+// Until there is a later question or caption, such an answer is about the call that had the last.
+Date call_asked_about(Matter matter, const History& history, const Log& log) {
   Date latest = 0;
   if (matter == Matter::votes) {
     for (const Entry& question : log.all<Question>()) latest = std::max(latest, question.stamp);
-    for (const Poll& poll : polls_in(log)) {
-      if (!poll.closed) dates.push_back(poll.asked);
-    }
   }
   if (matter == Matter::transcript) {
     const auto lines = history.archive().between(Section::captions, {}, kBeyondAll);
     if (!lines.empty()) latest = lines.back().position.first;
   }
-  dates.push_back(latest);
-  return dates;
+  return latest;
 }
 
-// A ballot counts whenever it is cast, so those who are away may have met and voted while a vote stood open.
-// One who has voted may have changed that vote, or have had guests.
-std::vector<Silent> may_have_voted_unseen(const History& history, const Log& log, Date today) {
-  std::vector<PeerId> ids;
-  for (const Poll& poll : polls_in(log)) {
-    if (poll.closed) continue;
-    std::ranges::copy(history.continuity().may_have_met_since(poll.asked, today), std::back_inserter(ids));
+// Their ballots count whenever they come. The first that was asked comes first.
+std::vector<Poll> open_polls_asked_about(Matter matter, EntryId vote, const Log& log) {
+  std::vector<Poll> polls = matter == Matter::votes ? polls_in(log) : std::vector<Poll>{};
+  std::erase_if(polls, [&](const Poll& poll) { return poll.closed || (vote != 0 && poll.id() != vote); });
+  return polls;
+}
+
+// Those who are away may have met and voted while a vote stood open. One who has voted may have changed that
+// vote, or have had guests.
+std::optional<Verdict> doubt_unseen_voters(std::span<const Poll> polls, const History& history, Date today) {
+  for (const Poll& poll : polls) {
+    std::vector<Silent> away;
+    for (const PeerId& id : history.continuity().may_have_voted_since(poll.asked, today))
+      away.push_back({id, history.runs().nodes().at(id).name, history.runs().nodes().at(id).last_sign});
+    if (away.empty()) continue;
+    return Verdict{Kind::but_for_silent,
+                   fmt::format("the vote '{}' has stood open with one node here or none, and these may have "
+                               "met and voted meanwhile: {}",
+                               poll.question().text, names_of(away)),
+                   away};
   }
-  sort_unique(ids);
-  std::vector<Silent> nodes;
-  for (const PeerId& id : ids)
-    nodes.push_back({id, history.runs().nodes().at(id).name, history.runs().nodes().at(id).last_sign});
-  return nodes;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -173,6 +176,9 @@ Meeting::Finding Meeting::weigh_people(Instant now) const {
     return is_back || was_empty || history_.runs().is_resting(key) ||
            silent_for(key) > RunBook::kCallIsOverAfter;
   });
+  if (runs.empty() && mesh_.linked().empty() &&
+      !history_.continuity().is_up_to_date(members_date(), replicator_.freshness().is_in_touch()))
+    return {{Kind::but_for_silent, "no other member is here, and some may be meeting out of its reach"}, {}};
   if (runs.empty()) return {{Kind::whole}, {}};
   const bool may_answer =
       std::ranges::any_of(runs, [&](const RunBook::Key& key) { return silent_for(key) < kSealComesWithin; });
@@ -181,7 +187,7 @@ Meeting::Finding Meeting::weigh_people(Instant now) const {
           may_answer ? kHitchEndsWithin : Duration{}};
 }
 
-Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) const {
+Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now, EntryId vote) const {
   if (matter == Matter::people) return weigh_people(now);
   const Standing own = standing(now);
   const bool is_kept_out = own != Standing::admitted && own != Standing::catching_up;
@@ -204,15 +210,15 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) co
   std::vector<RunBook::Key> runs = unaccounted_runs(has_answered);
   std::vector<RunBook::Key> of_earlier_calls;
   std::ranges::set_difference(open_runs(*this, has_answered), runs, std::back_inserter(of_earlier_calls));
-  const std::vector<Date> calls = calls_asked_about(matter, history_, log_);
+  const Date call = call_asked_about(matter, history_, log_);
+  const std::vector<Poll> polls = open_polls_asked_about(matter, vote, log_);
   std::ranges::copy_if(of_earlier_calls, std::back_inserter(runs), [&](const RunBook::Key& key) {
     const Date last_sign = history_.runs().find(key)->last_sign;
     // Its node has been back since, and had no more of it.
     const auto node = history_.runs().nodes().find(key.second);
     if (node != history_.runs().nodes().end() && node->second.last_sign > last_sign) return false;
-    return std::ranges::any_of(calls, [&](Date call) {
-      return std::max(call, last_sign) < std::min(call, last_sign) + RunBook::kCallIsOverAfter;
-    });
+    if (!polls.empty() && polls.front().asked < last_sign + RunBook::kCallIsOverAfter) return true;
+    return std::max(call, last_sign) < std::min(call, last_sign) + RunBook::kCallIsOverAfter;
   });
   if (found.ended_wide >= asked_at + kNewcomersCountFor && !is_list_partial()) {
     std::erase_if(runs, [&](const RunBook::Key& key) {
@@ -234,13 +240,8 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) co
 
   const bool is_up_to_date =
       history_.continuity().is_up_to_date(members_date(), replicator_.freshness().is_in_touch());
-  std::vector<Silent> voters;
-  if (matter == Matter::votes) voters = may_have_voted_unseen(history_, log_, members_date());
-  if (runs.empty() && is_up_to_date && !voters.empty()) {
-    const std::string why =
-        "a vote has stood open with nobody here, and these may have met and voted meanwhile: ";
-    return {{Kind::but_for_silent, why + names_of(voters), voters}, {}};
-  }
+  const std::optional<Verdict> doubt = doubt_unseen_voters(polls, history_, members_date());
+  if (runs.empty() && is_up_to_date && doubt) return {*doubt, {}};
   if (runs.empty() && is_up_to_date) {
     Verdict whole{Kind::whole, "", nodes_of(of_earlier_calls)};
     if (!whole.silent.empty())
@@ -254,7 +255,7 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) co
   });
   Verdict verdict{Kind::but_for_silent, mesh_.linked().empty() ? "no other member is here" : "",
                   nodes_of(runs)};
-  verdict.has_most = is_up_to_date && voters.empty() && verdict.silent.size() <= mesh_.members().size() + 1;
+  verdict.has_most = is_up_to_date && !doubt && verdict.silent.size() <= mesh_.members().size() + 1;
   if (runs.empty() && !mesh_.linked().empty()) {
     verdict.why = "others may have met without those who are here, and none of them has come yet";
     return {std::move(verdict), kWordComesWithin};
@@ -271,8 +272,8 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now) co
   return {std::move(verdict), may_answer && !mesh_.linked().empty() ? Verdict::kLongestWait : Duration{}};
 }
 
-std::optional<Verdict> Meeting::verdict(Matter matter, Instant asked_at, Instant now) const {
-  Finding finding = weigh(matter, asked_at, now);
+std::optional<Verdict> Meeting::verdict(Matter matter, Instant asked_at, Instant now, EntryId vote) const {
+  Finding finding = weigh(matter, asked_at, now, vote);
   if (now >= asked_at + finding.stands_after) return std::move(finding.verdict);
   if (matter != Matter::people) history_.canvass().want(section_of(matter), asked_at, now);
   return std::nullopt;

@@ -211,8 +211,8 @@ Result<ActRequest> parse_act(std::string_view text) {
   }
   if (word == "join" || word == "leave") return fields.finish(JoinRequest{word == "join"});
   if (word == "votes" || word == "ballots") {
-    VotesRequest request;
-    if (word == "ballots") fields.take("question", request.ballots_of.emplace());
+    VotesRequest request{"", word == "ballots"};
+    fields.take("question", request.question);
     return fields.finish(request);
   }
   if (word == "confirm") {

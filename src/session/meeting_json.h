@@ -22,9 +22,10 @@ struct SpreadRequest {};
 struct JoinRequest {
   bool joins = true;
 };
-// Asks for every vote, or for who has voted how in one.
+// Asks for the votes whose ids begin so, or for who has voted how in one.
 struct VotesRequest {
-  std::optional<std::string> ballots_of;
+  std::string question;
+  bool wants_ballots = false;
 };
 // Asks whether this node has all of that.
 struct ConfirmRequest {

@@ -46,9 +46,13 @@ nlohmann::ordered_json votes_to_json(std::span<const meeting::Vote> votes) {
   return all;
 }
 
-std::string all_votes_to_json(const meeting::Meeting& meeting, const meeting::Verdict& verdict) {
+std::string all_votes_to_json(const meeting::Meeting& meeting, const meeting::Verdict& verdict,
+                              const std::string& start_of_id) {
   nlohmann::ordered_json json = verdict_to_json(verdict);
-  json["votes"] = votes_to_json(meeting.teller().all_for(meeting.self().id));
+  std::vector<meeting::Vote> votes = meeting.teller().all_for(meeting.self().id);
+  std::erase_if(votes,
+                [&](const meeting::Vote& vote) { return !message_id(vote.id).starts_with(start_of_id); });
+  json["votes"] = votes_to_json(votes);
   json["votes_complete"] = verdict.is_whole();
   return json.dump();
 }

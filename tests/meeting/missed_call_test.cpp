@@ -39,9 +39,11 @@ struct Calls : testing::Test, Assembly {
     pass(3s);
   }
   bool can_close() { return close().has_value(); }
-  Result<Action> close() {
+  Result<Action> close(const std::string& question = "") {
     const Meeting& meeting = seats[0].run->meeting;
-    const CloseWait wait = CloseWait::begin(now, meeting, seats[0].id(), {.verb = Verb::close_vote}).value();
+    Action action{.verb = Verb::close_vote};
+    if (!question.empty()) action.question = fmt::format("{:016x}", open_question(meeting.log(), question));
+    const CloseWait wait = CloseWait::begin(now, meeting, seats[0].id(), action).value();
     while (!wait.poll(now, meeting)) pass(step);
     return wait.poll(now, meeting).value();
   }
@@ -52,6 +54,14 @@ struct AMissedCall : Calls {
     gather(4);
     order({.verb = Verb::ask, .text = "Move the depot?"});
     vote({0}, "Yes");
+  }
+  // Those who run on are cut off meanwhile, each by itself.
+  void vote_unseen(std::initializer_list<size_t> numbers) {
+    for (Seat& seat : seats) seat.side = seat.run ? 1 + static_cast<int>(seat.number) : 0;
+    begin_call(numbers, 0s);
+    vote(numbers, "No");
+    for (const size_t number : numbers) leave(seats[number]);
+    for (Seat& seat : seats) seat.side = 0;
   }
 };
 
@@ -254,6 +264,37 @@ TEST_F(AMissedCall, IsNotRuledOutByARelayThatHasRunEverSince) {
   EXPECT_FALSE(can_close());
 }
 
+TEST_F(AMissedCall, NorByAMemberWhoHasRunOnAlone) {
+  begin_vote();
+  for (const size_t number : {3, 2, 0}) leave(seats[number]);
+  vote_unseen({2, 3});
+  begin_call({0}, 0s);
+  for (const size_t number : {0, 1}) EXPECT_EQ(ask(seats[number], Matter::votes).kind, but_for_silent);
+  EXPECT_FALSE(can_close());
+  begin_call({2}, 0s);
+  EXPECT_TRUE(can_close());
+  EXPECT_THAT(seats[0]->view(now).votes.at(0).counts, testing::ElementsAre(1, 2, 0));
+}
+
+TEST_F(AMissedCall, NorByAChairWhoHas) {
+  begin_vote();
+  for (const size_t number : {3, 2, 1}) leave(seats[number]);
+  vote_unseen({2, 3});
+  begin_call({1}, 0s);
+  EXPECT_EQ(ask(seats[0], Matter::votes).kind, but_for_silent);
+  leave(seats[1]);
+  pass(6s);
+  EXPECT_EQ(ask(seats[0], Matter::votes).kind, but_for_silent);
+}
+
+TEST_F(AMissedCall, NorByTwoWhoWereCutOffFromEachOtherToo) {
+  begin_vote();
+  for (const size_t number : {3, 2}) leave(seats[number]);
+  vote_unseen({2, 3});
+  pass(30s);
+  for (const size_t number : {0, 1}) EXPECT_EQ(ask(seats[number], Matter::votes).kind, but_for_silent);
+}
+
 TEST_F(AMissedCall, HoweverShortKeepsTwoFromClosingAVoteInWhichOthersMayHaveVoted) {
   begin_vote();
   end_call();
@@ -285,17 +326,36 @@ TEST_F(AMissedCall, OrInWhichOthersMayHaveChangedTheirVotes) {
   EXPECT_THAT(seats[0]->view(now).votes.at(0).counts, testing::ElementsAre(1, 2, 0));
 }
 
-TEST_F(AMissedCall, IsNotFearedForAVoteThatSomebodyHasAlwaysWatched) {
-  begin_vote();
-  for (const size_t number : {3, 2}) leave(seats[number]);
+TEST_F(AMissedCall, IsNotFearedForAVoteThatTwoHaveAlwaysWatched) {
+  gather(6);
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  for (const size_t number : {5, 4, 3, 2}) leave(seats[number]);
   pass(1min);
+  add();
   add();
   pass(6s);
   for (const size_t number : {1, 0}) leave(seats[number]);
   pass(5s);
   begin_call({0}, 0s);
-  expect(seats[4], whole);
-  EXPECT_TRUE(can_close());
+  for (const size_t number : {0, 6}) expect(seats[number], whole);
+  EXPECT_EQ(close().value().out_of_reach.nodes, 0U);
+}
+
+TEST_F(AMissedCall, NorByAChairWhoClosesOnceAllHaveGone) {
+  begin_vote();
+  for (const size_t number : {3, 2, 1}) leave(seats[number]);
+  pass(1min);
+  expect(seats[0], whole);
+  EXPECT_EQ(close().value().out_of_reach.nodes, 0U);
+}
+
+TEST_F(AMissedCall, NorForOneThatWasAskedBeforeAnybodyCame) {
+  gather(5);
+  end_call();
+  begin_call({0});
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  begin_call({1}, 0s);
+  for (const size_t number : {0, 1}) expect(seats[number], whole);
 }
 
 TEST_F(AMissedCall, NorForOneThatFewHaveBeenAskedToday) {
@@ -308,7 +368,104 @@ TEST_F(AMissedCall, NorForOneThatFewHaveBeenAskedToday) {
   expect(seats[5], whole);
 }
 
+TEST_F(AMissedCall, NorForTodaysVoteBecauseAnEarlierOneWasLeftOpen) {
+  begin_vote();
+  end_call();
+  begin_call({0, 1});
+  order({.verb = Verb::ask, .text = "Lunch at noon?"});
+  EXPECT_EQ(close("Lunch at noon?").value().out_of_reach.nodes, 0U);
+  leave(seats[0]);
+  begin_call({0}, 0s);
+  EXPECT_TRUE(close("Lunch at noon?"));
+  EXPECT_FALSE(close("Move the depot?"));
+  EXPECT_THAT(ask(seats[0], Matter::votes).why, testing::HasSubstr("'Move the depot?'"));
+}
+
+// Five meet on each working day. Their relay has been started on this Friday.
+struct AWeekend : Calls {
+  void SetUp() override {
+    gather(5);
+    for (const int days : {3, 1, 1, 1, 1}) {
+      end_call();
+      begin_call({0, 1, 2, 3, 4}, days * 24h);
+    }
+    add(true);
+    pass(6s);
+  }
+  void part() {
+    for (const size_t number : {4, 3, 2, 1, 0}) leave(seats[number]);
+  }
+  void run_on(Duration time) {
+    const Duration usual = std::exchange(step, 1s);
+    pass(time);
+    step = usual;
+  }
+  Seat& relay() { return seats[5]; }
+};
+
+TEST_F(AWeekend, RaisesNoDoubtBesideARelayThatHasRunThroughIt) {
+  part();
+  run_on(72h);
+  begin_call({0}, 0s);
+  expect(seats[0], whole);
+}
+
+TEST_F(AWeekend, ButDoesIfTheRelayHasSlept) {
+  part();
+  begin_call({0}, 72h);
+  expect(seats[0], but_for_silent);
+}
+
+TEST_F(AWeekend, OrWasCutOffBeforeItBegan) {
+  relay().side = 1;
+  pass(1min);
+  part();
+  run_on(72h);
+  relay().side = 0;
+  begin_call({0}, 0s);
+  pass(30s);
+  expect(seats[0], but_for_silent);
+}
+
+TEST_F(AWeekend, OrIfItHasRoomForTheUsualCallOfAMonday) {
+  part();
+  relay().side = 1;
+  run_on(96h);
+  relay().side = 0;
+  begin_call({0}, 0s);
+  expect(seats[0], but_for_silent);
+}
+
 using AnEarlierCall = Calls;
+
+TEST_F(AnEarlierCall, MayHoldBallotsOfAVoteThatHasStoodOpenSinceBeforeIt) {
+  gather(4);
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  end_call();
+  begin_call({0, 1, 2, 3});
+  seats[3].side = 1;
+  vote({3}, "No");
+  pass(2min);
+  end_call();
+  begin_call({0, 1, 2});
+  EXPECT_EQ(ask(seats[0], Matter::votes).kind, but_for_silent);
+  const Action action = close().value();
+  EXPECT_THAT(action.out_of_reach.names, testing::ElementsAre("N3"));
+  order(action);
+  expect(seats[0], whole);
+}
+
+TEST_F(AnEarlierCall, IsNotAwaitedAtTodaysCloseThoughItsOwnVoteIsOpen) {
+  gather(4);
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  seats[3].run.reset();
+  pass(2min);
+  end_call();
+  begin_call({0, 1, 2});
+  order({.verb = Verb::ask, .text = "Lunch at noon?"});
+  EXPECT_EQ(close("Lunch at noon?").value().out_of_reach.nodes, 0U);
+  EXPECT_EQ(close("Move the depot?").value().out_of_reach.nodes, 1U);
+}
 
 TEST_F(AnEarlierCall, IsNotThatOfARelayWhichHasRunEverSince) {
   gather(3);
@@ -334,6 +491,29 @@ TEST_F(AnEarlierCall, LeavesNobodyOutOfReachAtTodaysClose) {
   begin_call({0, 1, 2});
   order({.verb = Verb::ask, .text = "Move the depot?"});
   EXPECT_EQ(close().value().out_of_reach.nodes, 0U);
+}
+
+using TheListOfPeople = Calls;
+
+TEST_F(TheListOfPeople, IsNotWholeAtOneWhoStartsBeyondACut) {
+  gather(4);
+  end_call();
+  seats[0].side = 1;
+  begin_call({0, 1, 2});
+  EXPECT_EQ(ask(seats[0], Matter::people).kind, but_for_silent);
+  EXPECT_EQ(ask(seats[1], Matter::people).kind, whole);
+  seats[0].side = 0;
+  pass(1min);
+  EXPECT_EQ(ask(seats[0], Matter::people).kind, whole);
+}
+
+TEST_F(TheListOfPeople, IsWholeAtTheLastToStayAndAtTwoAfterAWeekend) {
+  gather(5);
+  for (const size_t number : {4, 3, 2, 1}) leave(seats[number]);
+  EXPECT_EQ(ask(seats[0], Matter::people).kind, whole);
+  end_call();
+  begin_call({0, 1}, 72h);
+  EXPECT_EQ(ask(seats[0], Matter::people).kind, whole);
 }
 
 using ACopiedFolder = Calls;
@@ -487,6 +667,23 @@ TEST_F(OpenVerdicts, DISABLED_TwoWhoHaveMissedASecondCallOfTheDayAreNotWhole) {
   end_call();
   begin_call({0, 1});
   expect(seats[0], but_for_silent);
+}
+
+TEST_F(OpenVerdicts, DISABLED_TheLastToStayIsNotWholeAfterOthersHaveVotedBeyondACut) {
+  gather(4);
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  for (const size_t number : {3, 2, 1}) leave(seats[number]);
+  seats[0].side = 1;
+  begin_call({2, 3}, 0s);
+  vote({2, 3}, "No");
+  EXPECT_EQ(ask(seats[0], Matter::votes).kind, but_for_silent);
+}
+
+TEST_F(OpenVerdicts, DISABLED_TwoOfFiveAreWholeAfterAWeekendInWhichNobodyMet) {
+  gather(5);
+  end_call();
+  begin_call({0, 1}, 72h);
+  expect(seats[0], whole);
 }
 
 TEST_F(OpenVerdicts, DISABLED_TheLastToLeaveIsNotAwaitedOnTheNextDay) {

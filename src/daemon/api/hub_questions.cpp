@@ -23,11 +23,17 @@ bool lacks_named_ballots(const meeting::Meeting& meeting, const std::string& que
   return poll && meeting::Count{meeting.log(), meeting.history().ballots(), *poll}.result().is_unchecked;
 }
 
+// Zero unless the answer is of one vote.
+meeting::EntryId vote_asked_for(const meeting::Meeting& meeting, const VotesRequest& request) {
+  if (request.question.empty() && !request.wants_ballots) return 0;
+  return find_poll(meeting.log(), request.question).map(&meeting::Poll::id).value_or(0);
+}
+
 Outcome votes_with(const Verdict& verdict, const meeting::Meeting& meeting, const VotesRequest& request) {
-  if (!request.ballots_of) return all_votes_to_json(meeting, verdict);
-  return ballots_to_csv(meeting, *request.ballots_of).map([&](const std::string& csv) {
+  if (!request.wants_ballots) return all_votes_to_json(meeting, verdict, request.question);
+  return ballots_to_csv(meeting, request.question).map([&](const std::string& csv) {
     nlohmann::ordered_json json = verdict_to_json(
-        lacks_named_ballots(meeting, *request.ballots_of)
+        lacks_named_ballots(meeting, request.question)
             ? Verdict{Verdict::Kind::partial,
                       "some that the close names are not here; ask the chair who closed the vote"}
             : verdict);
@@ -45,7 +51,8 @@ ActionReply Hub::act(ApiSession& /*session*/, const VotesRequest& request) {
   return ActionReply::once_known(
       [this, request, asked_at = host_.now()](Instant now) -> std::optional<Outcome> {
         if (const Result<> allowed = check_may_read(); !allowed) return tl::unexpected{allowed.error()};
-        const std::optional<Verdict> verdict = node_.meeting().verdict(Matter::votes, asked_at, now);
+        const std::optional<Verdict> verdict =
+            node_.meeting().verdict(Matter::votes, asked_at, now, vote_asked_for(node_.meeting(), request));
         if (!verdict) return std::nullopt;
         Outcome json = votes_with(*verdict, node_.meeting(), request);
         if (json && json->size() >= api::kMaxNoticeBytes)

@@ -64,10 +64,11 @@ std::string describe_vote(const Json& vote) {
 }
 
 Result<> print_votes(const Path& socket, const std::string& question, bool as_json) {
-  return ask_node(socket, {{"do", "votes"}}).and_then([&](const Json& answer) -> Result<> {
+  Json action{{"do", "votes"}};
+  if (!question.empty()) action["question"] = question;
+  return ask_node(socket, action).and_then([&](const Json& answer) -> Result<> {
     size_t printed = 0;
     for (const Json& vote : answer["votes"]) {
-      if (!vote["id"].get<std::string>().starts_with(question)) continue;
       if (printed++ > 0 && !as_json) fmt::print("\n");
       fmt::print("{}", as_json ? vote.dump() + "\n" : describe_vote(vote));
     }

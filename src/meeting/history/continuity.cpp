@@ -1,5 +1,6 @@
 #include "meeting/history/continuity.h"
 
+#include <queue>
 #include <utility>
 
 #include "meeting/past.h"
@@ -30,29 +31,49 @@ bool Continuity::are_all_here(Date today) const {
   });
 }
 
-// Since then somebody has always been in, each overlapping with the next, down to those who are here. Only
-// visits show that: a long time alone ends one, whereas a relay runs on through any cut.
-Date Continuity::gathered_on() const {
-  Date since = kLatestDate;
+// From then until `since`, so many nodes have always been in. Only visits show that: a long time alone ends
+// one, whereas a relay runs on through any cut.
+Date Continuity::covered_from(Date since, size_t witnesses) const {
   std::vector<std::pair<Date, Date>> stays;  // the end of each, and its beginning
   for (const auto& [id, node] : runs_.nodes()) {
-    if (id == mesh_.self().id) {
-      if (node.came != 0) since = std::max(woke_on_, node.came);
-    } else if (node.came != 0) {
+    if (id != mesh_.self().id && node.came != 0)
       stays.emplace_back(mesh_.participant(id) != nullptr ? kLatestDate : node.last_sign, node.came);
+    for (const auto& [came, end] : node.stays) {
+      if (came < node.came) stays.emplace_back(std::min(end, node.came), came);
     }
   }
   std::ranges::sort(stays, std::greater{});
+  std::priority_queue<Date> earliest;
   for (const auto& [end, came] : stays) {
-    if (end >= since) since = std::min(since, came);
+    if (end < since) break;
+    earliest.push(came);
+    if (earliest.size() > witnesses) earliest.pop();
+    if (earliest.size() == witnesses) since = std::min(since, earliest.top());
   }
   return since;
 }
 
+// Since then somebody has always been in, each overlapping with the next, down to those who are here.
+Date Continuity::gathered_on() const {
+  const auto own = runs_.nodes().find(mesh_.self().id);
+  const bool has_come = own != runs_.nodes().end() && own->second.came != 0;
+  return covered_from(has_come ? std::max(woke_on_, own->second.came) : kLatestDate, 1);
+}
+
+// Nobody notices a cut while alone, so it takes two to have watched over a vote. That matters once somebody
+// has gone who may know the question.
+std::vector<PeerId> Continuity::may_have_voted_since(Date asked, Date today) const {
+  const Date paired = covered_from(linked_on_, 2);
+  const bool has_one_gone = std::ranges::any_of(runs_.nodes(), [&](const auto& each) {
+    const auto& [id, node] = each;
+    return node.last_sign >= asked && node.last_sign < paired && mesh_.participant(id) == nullptr;
+  });
+  const Date gathered = std::max(gathered_on(), has_one_gone ? paired : 0);
+  return gathered > asked ? may_have_met_before(gathered, today) : std::vector<PeerId>{};
+}
+
 // If more are back than away, a call that all of them have missed was one of fewer than half.
-std::vector<PeerId> Continuity::may_have_met_since(Date date, Date today) const {
-  const Date gathered = gathered_on();
-  if (gathered <= date) return {};
+std::vector<PeerId> Continuity::may_have_met_before(Date gathered, Date today) const {
   const Date missed_a_call = runs_.missed_a_call_before(today);
   std::vector<Date> back;  // the first sign of each
   std::vector<PeerId> away;
@@ -71,12 +92,17 @@ std::vector<PeerId> Continuity::may_have_met_since(Date date, Date today) const 
   return back.size() > away.size() ? std::vector<PeerId>{} : away;
 }
 
-// Two folders will do from one day's call to the next. After a longer break both may have missed one.
+// Two folders will do from one day's call to the next. After a longer break both may have missed one,
+// unless the meeting makes that break every week, and this node has listened through it.
 bool Continuity::has_witnesses(Date today) const {
   if (!soundness_.is_seconded()) return false;
   // The original of a copy may have been in that call itself.
   if (!soundness_.is_original()) return are_all_here(today);
-  return runs_.last_break(today) <= kLongestNight || may_have_met_since(today - kLongestNight, today).empty();
+  const RunBook::Break pause = runs_.last_break(today);
+  if (pause.until <= pause.from + kLongestNight) return true;
+  if (listens_since_ <= pause.from && runs_.is_weekly(pause)) return true;
+  const Date gathered = gathered_on();
+  return gathered + kLongestNight <= today || may_have_met_before(gathered, today).empty();
 }
 
 bool Continuity::is_up_to_date(Date today, bool is_in_touch) const {
@@ -86,6 +112,9 @@ bool Continuity::is_up_to_date(Date today, bool is_in_touch) const {
 
 void Continuity::tick(Date today, bool is_in_touch) {
   if (std::exchange(ticked_on_, today).value_or(0) + kShortestSleep < today) woke_on_ = today;
+  const bool is_alone = mesh_.linked().empty();
+  if (woke_on_ == today || (is_alone && !is_in_touch)) listens_since_ = today;
+  if ((std::exchange(was_alone_, is_alone) && !is_alone) || woke_on_ == today) linked_on_ = today;
   if (has_lost_touch(today, is_in_touch)) soundness_.note_absence();
   const std::optional<Date> since = soundness_.new_since();
   if (since && runs_.has_had_a_call(*since, today)) soundness_.note_settled(log_.is_chair(mesh_.self().id));

@@ -22,11 +22,14 @@ class Continuity {
   Date woke_on() const { return woke_on_; }
   // That question came while this node was up to date, or fresh from an asker who was here.
   bool has_seen_asked(EntryId question) const;
-  // Those who may have met since then, unknown to all who are here. Nobody, once most have been back.
-  std::vector<PeerId> may_have_met_since(Date date, Date today) const;
+  // Those who may have met and voted on a question of that date, unknown to all who are here. Nobody, once
+  // most have been back.
+  std::vector<PeerId> may_have_voted_since(Date asked, Date today) const;
 
  private:
+  Date covered_from(Date since, size_t witnesses) const;
   Date gathered_on() const;
+  std::vector<PeerId> may_have_met_before(Date gathered, Date today) const;
   bool has_witnesses(Date today) const;
   bool has_lost_touch(Date today, bool is_in_touch) const;
   bool are_all_here(Date today) const;
@@ -38,7 +41,10 @@ class Continuity {
   Soundness& soundness_;
   std::optional<Date> ticked_on_;
   Date woke_on_ = 0;
-  bool was_up_to_date_ = false;         // at the last tick
+  Date listens_since_ = 0;              // it has not slept since, and knows of no cut
+  Date linked_on_ = 0;                  // when it last came out of a sleep or of being alone
+  bool was_alone_ = true;               // at the last tick
+  bool was_up_to_date_ = false;         // the same
   std::map<EntryId, bool> seen_asked_;  // each question
   uint64_t orders_seen_ = 0;            // their hash
 };

@@ -9,6 +9,7 @@ namespace tidemesh::meeting {
 namespace {
 
 constexpr size_t kMostOnlyListed = 4096;  // anybody can make up members
+constexpr size_t kMostStays = 4;          // of one node. With fewer, more restarts look like a break.
 constexpr uint64_t kMostPagesFromOutside = 256;
 
 }  // namespace
@@ -28,6 +29,14 @@ void RunBook::note_coming(const PeerId& id, Date date, const std::string& name) 
   if (node == nodes_.end() || date < node->second.came) return;
   node->second.came = date;
   node->second.name = name;
+}
+
+void RunBook::note_stay(const PeerId& id, const Attended& visit) {
+  const auto node = nodes_.find(id);
+  if (node == nodes_.end() || visit.end == End::open) return;
+  std::map<Date, Date>& stays = node->second.stays;
+  stays[visit.arrived] = visit.alone_since != 0 ? visit.alone_since : visit.until;
+  if (stays.size() > kMostStays) stays.erase(stays.begin());
 }
 
 void RunBook::open(Instant now, const Key& key, Date date, uint64_t stint) {
@@ -53,6 +62,7 @@ void RunBook::add(Instant now, const Entry& entry) {
     note_sign(now, {visit->run, entry.author}, entry.stamp);
     if (visit->will_seal.value_or(false)) open(now, {visit->run, entry.author}, entry.stamp);
     note_coming(entry.author, visit->arrived, visit->name);
+    note_stay(entry.author, *visit);
     note_activity(entry);
   }
   if (const auto* old = entry.as<Visit>()) note_sign(now, {old->run, entry.author}, old->arrived);
@@ -188,13 +198,24 @@ bool RunBook::has_had_a_call(Date since, Date today) const {
   return first != company_.end() && first->second + kHour + kCallIsOverAfter <= today;
 }
 
-Date RunBook::last_break(Date today) const {
+RunBook::Break RunBook::last_break(Date today) const {
   Date call_began = today;
   for (const Date met : company_ | std::views::values | std::views::reverse) {
-    if (met + kCallIsOverAfter < call_began) return call_began - met;
+    if (met + kCallIsOverAfter < call_began) return {met, call_began};
     call_began = std::min(call_began, met);
   }
-  return 0;
+  return {};
+}
+
+bool RunBook::is_weekly(Break pause) const {
+  constexpr Date kWeek = 7 * 24 * kHour;
+  bool had_begun = false;
+  for (const Date met : company_ | std::views::values) {
+    if (met + kWeek > pause.from + kCallIsOverAfter)
+      return had_begun && met + kWeek + kCallIsOverAfter >= pause.until;
+    had_begun = true;
+  }
+  return false;
 }
 
 Date RunBook::missed_a_call_before(Date today) const {

@@ -27,6 +27,13 @@ class RunBook {
     Date came = 0;  // when its latest visit began
     Date last_sign = 0;
     std::string name{};  // as it then came
+    // Its last few visits that have ended: from when until when, but for a long time alone.
+    std::map<Date, Date> stays{};
+  };
+  // A time in which nobody is known to have met.
+  struct Break {
+    Date from = 0;
+    Date until = 0;
   };
   static constexpr uint64_t kEnded = UINT64_MAX;  // for a stint
   // Longer than any pause within a call, and shorter than a night.
@@ -62,8 +69,10 @@ class RunBook {
                                          const std::function<bool(RunTag)>& is_listed) const;
   // Between those dates two nodes, or a node and a guest, have met in a call that is over.
   bool has_had_a_call(Date since, Date today) const;
-  // How long nobody is known to have met before the present call. Zero if that is the first.
-  Date last_break(Date today) const;
+  // The one before the present call. Empty if that is the first.
+  Break last_break(Date today) const;
+  // The meeting had the same break a week earlier, so it has no room for a usual call.
+  bool is_weekly(Break pause) const;
 
  private:
   // What has come of a seal. A run that was sealed and whose folder then went back in time has two.
@@ -77,6 +86,7 @@ class RunBook {
   void open(Instant now, const Key& key, Date date, uint64_t stint = 0);
   void add(const Key& key, const Seal& seal);
   void note_coming(const PeerId& id, Date date, const std::string& name);
+  void note_stay(const PeerId& id, const Attended& visit);
   void note_activity(const Entry& entry);
   void note_company(Date date);
 

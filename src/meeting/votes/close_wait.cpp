@@ -15,9 +15,10 @@ Result<CloseWait> CloseWait::begin(Instant now, const Meeting& meeting, const Pe
 }
 
 std::optional<Result<Action>> CloseWait::poll(Instant now, const Meeting& meeting) const {
-  const std::optional<Verdict> verdict = meeting.verdict(Matter::votes, asked_at_, now);
-  if (!verdict) return std::nullopt;
   const Result<Poll> poll = find_poll(meeting.log(), close_.question);
+  const std::optional<Verdict> verdict =
+      meeting.verdict(Matter::votes, asked_at_, now, poll ? poll->id() : 0);
+  if (!verdict) return std::nullopt;
   // The vote may have gone on for long without this node.
   const auto is_older = [&] {
     const History& history = meeting.history();
