@@ -33,8 +33,9 @@ def fetches(r: Room, name: str, file: str) -> bool:
     with tempfile.TemporaryDirectory(dir=".") as folder, contextlib.suppress(subprocess.TimeoutExpired):
         code = r.run(name, "file", "get", file, "--to", folder)[0]
         saved = [path.read_bytes() for path in Path(folder).iterdir()]
-        need(saved == [Path(file).read_bytes()] * (code == 0), f"{name} saved {file} wrongly, with exit {code}")
-        return code == 0
+        is_saved = code in (0, 3)  # with 3, some node is silent
+        need(saved == [Path(file).read_bytes()] * is_saved, f"{name} saved {file} wrongly, with exit {code}")
+        return is_saved
     return False
 
 

@@ -90,14 +90,56 @@ TEST_F(TheRecord, OfPeopleNamesOneWhoFellSilentUntilTheyAreBack) {
   EXPECT_THAT(outcome.out, HasSubstr("Ben"));
 }
 
-TEST_F(TheRecord, OfPeopleIsWholeAtOnceAfterAGoodbyeAndAloneTheNextDay) {
+TEST_F(TheRecord, OfPeopleIsWholeAtOnceAfterAGoodbyeButNotAtOneWhoStartsAlone) {
   leave(ben);
   EXPECT_EQ(tell("amara", "chair show").exit_code, 0);
   leave(amara);
   start_amara();
   const Outcome outcome = tell("amara", "chair show");
-  EXPECT_EQ(outcome.exit_code, 0);
-  EXPECT_EQ(outcome.err, "");
+  EXPECT_EQ(outcome.exit_code, 3);
+  EXPECT_THAT(outcome.err, HasSubstr("no other member is here"));
+  EXPECT_THAT(outcome.out, HasSubstr("Amara"));
+}
+
+TEST_F(TheRecord, GivesAFileByNameWithItsVerdictAndByIdWithNone) {
+  ASSERT_EQ(run(fmt::format("echo North >{}", folder / "map")).exit_code, 0);
+  ASSERT_EQ(tell("amara", "file send " + folder / "map").exit_code, 0);
+  EXPECT_EQ(tell("amara", "file get map --to " + folder / "whole").exit_code, 0);
+  leave(amara);
+  ben->signal(SIGKILL);
+  start_amara();
+  const Outcome outcome = tell("amara", "file get map --to " + folder / "by-name");
+  EXPECT_EQ(outcome.exit_code, 3);
+  EXPECT_THAT(outcome.err, testing::AllOf(HasSubstr("no word from Ben"), HasSubstr("is saved")));
+  EXPECT_EQ(read_file(folder / "by-name"), "North\n");
+  const std::string id = outcome.err.substr(outcome.err.find(" is saved") - 8, 8);
+  EXPECT_EQ(tell("amara", fmt::format("file get {} --to {}", id, folder / "by-id")).exit_code, 0);
+}
+
+TEST_F(TheRecord, OfOneVoteIsWholeThoughAnotherHasStoodOpenWithNobodyIn) {
+  std::optional<RunningNode> cy{std::in_place, "tidemesh join " + link + kLocal + " --name Cy",
+                                folder / "cy"};
+  std::optional<RunningNode> di{std::in_place, "tidemesh join " + link + kLocal + " --name Di",
+                                folder / "di"};
+  for (const char* name : {"cy", "di"})
+    ASSERT_TRUE(eventually([&] { return tell(name, "vote yes").exit_code == 0; }));
+  for (std::optional<RunningNode>* node : {&di, &cy, &ben, &amara}) leave(*node);
+  start_amara();
+  link = amara->invitation();
+  start_ben();
+  ASSERT_TRUE(eventually([&] { return tell("ben", "chat").exit_code == 0; }));
+  const Outcome asked = tell("amara", "chair ask 'Lunch at noon?'");
+  ASSERT_EQ(asked.exit_code, 0);
+  const std::string id = asked.out.substr(0, 8);
+  Outcome outcome{};
+  EXPECT_TRUE(eventually([&] { return (outcome = tell("amara", "vote --question " + id)).exit_code == 0; }));
+  EXPECT_THAT(outcome.out, testing::AllOf(HasSubstr("Lunch"), testing::Not(HasSubstr("depot"))));
+  EXPECT_EQ(tell("amara", "chair ballots " + id).exit_code, 0);
+  EXPECT_EQ(tell("amara", "chair close-vote " + id).exit_code, 0);
+  outcome = tell("amara", "vote");
+  EXPECT_EQ(outcome.exit_code, 3);
+  EXPECT_THAT(outcome.err, HasSubstr("'Move the depot?' has stood open"));
+  EXPECT_THAT(outcome.out, testing::Not(HasSubstr("Out of reach")));
 }
 
 TEST_F(TheRecord, OfCaptionsIsNotWholeAtOneWhoLeftWhileNobodyWasCaptioner) {

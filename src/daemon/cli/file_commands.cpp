@@ -52,7 +52,8 @@ std::string composed(const std::string& name) {
   return text ? reinterpret_cast<const char*>(text.get()) : name;
 }
 
-// A silent node is no reason to fail: a file that was sent must outlast its sender.
+// A file that was sent must outlast its sender, so it is taken though some nodes are silent. But only an id
+// is then sure to mean that one.
 Result<> with_file(NodePaths paths, const std::string& which,
                    const std::function<Result<>(const Json&)>& take) {
   std::map<std::string, Json> fitting;  // by id
@@ -70,8 +71,14 @@ Result<> with_file(NodePaths paths, const std::string& which,
     return fail("another file may have that name, so get this one by its id, {:.{}}: {}", only, kListedOfAnId,
                 complete.error().message);
   }
-  if (!complete) fmt::print(stderr, "Another file may have that name: {}.\n", complete.error().message);
-  if (fitting.size() == 1) return take(fitting.begin()->second);
+  if (fitting.size() == 1) {
+    return take(fitting.begin()->second).and_then([&] {
+      return complete.map_error([&](const Error& error) {
+        return Error{fmt::format("{}. The file {:.{}} is saved, but another may have that name",
+                                 error.message, only, kListedOfAnId)};
+      });
+    });
+  }
   if (fitting.empty()) return fail("the chat has no such file; `tidemesh file list` shows those that it has");
   return fail("{} files fit that; name one by its id, which `tidemesh file list` shows", fitting.size());
 }
