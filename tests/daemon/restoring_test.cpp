@@ -13,6 +13,9 @@ class ABackup : public testing::Test {
   // As `rsync -a` does.
   static constexpr const char* kPutBackWhatDiffers =
       "cd ../../backup && for f in *; do cmp -s $f ../amara/store/$f || cp -p $f ../amara/store; done";
+  // As `rsync -rc` does.
+  static constexpr const char* kRewriteWhatDiffers =
+      "cd ../../backup && for f in *; do cmp -s $f ../amara/store/$f || cp $f ../amara/store; done";
 
   void SetUp() override {
     start();
@@ -72,6 +75,19 @@ TEST_F(ABackup, NorByLinksThatAreMadeWhileItsNodeRuns) {
   EXPECT_EQ(tell("vote").exit_code, 0);
 }
 
+TEST_F(ABackup, NorByLinksModesOrTimesThatAreSetOnceItHasStopped) {
+  for (const char* command :
+       {"cp -al . ../../links", "chmod -R go-rwx .", "tar --atime-preserve -cf ../../backup.tar meeting-*"}) {
+    SCOPED_TRACE(command);
+    vote();
+    stop(SIGINT);
+    std::this_thread::sleep_for(300ms);  // or it would pass for part of the last write
+    in_store(command);
+    start();
+    EXPECT_EQ(tell("vote").exit_code, 0);
+  }
+}
+
 TEST_F(ABackup, IsKnownThoughOnlyTheFilesThatDifferArePutBack) {
   stop(SIGINT);
   back_up();
@@ -96,6 +112,53 @@ TEST_F(ABackup, OrIfOnlyThatMeetingsFilesArePutBackWithNewTimes) {
   stop(SIGINT);
   in_store("cp ../../backup/meeting-* .");
   expect_doubt_at_each_start();
+}
+
+TEST_F(ABackup, OrOnlyThoseThatDifferWithNewTimes) {
+  stop(SIGINT);
+  back_up();
+  start();
+  vote();
+  stop(SIGKILL);
+  in_store(kRewriteWhatDiffers);
+  expect_doubt_at_each_start();
+}
+
+TEST_F(ABackup, AlsoIfItIsOfTheRunThatThenLeft) {
+  back_up();
+  vote();
+  stop(SIGINT);
+  in_store(kRewriteWhatDiffers);
+  expect_doubt_at_each_start();
+}
+
+TEST_F(ABackup, OrIfAllIsOverwrittenInPlaceWithItsOldTimes) {
+  stop(SIGINT);
+  back_up();
+  start();
+  vote();
+  stop(SIGINT);
+  in_store("cp -p ../../backup/* .");
+  expect_doubt_at_each_start();
+}
+
+TEST_F(ABackup, HasNoWholeTranscriptWhereverItIsPutBack) {
+  ASSERT_EQ(tell("chair captioner Amara").exit_code, 0);
+  const auto caption = [&](const char* line) {
+    return run(fmt::format("echo {} | tidemesh caption --state {}", line, folder / "amara")).exit_code;
+  };
+  ASSERT_EQ(caption("Open"), 0);
+  back_up();
+  ASSERT_EQ(caption("Closed"), 0);
+  stop(SIGKILL);
+  EXPECT_EQ(tell("transcript").exit_code, 0);
+  for (const char* restore : {kPutBackWhatDiffers, "rm -r * && cp -p ../../backup/* ."}) {
+    in_store(restore);
+    const Outcome outcome = tell("transcript");
+    EXPECT_EQ(outcome.exit_code, 3) << restore;
+    EXPECT_THAT(outcome.err, HasSubstr("a copy"));
+    EXPECT_THAT(outcome.out, HasSubstr("Open"));
+  }
 }
 
 TEST_F(ABackup, ThatLeftOutTheHistoryHasNoSavedChat) {

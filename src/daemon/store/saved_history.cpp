@@ -22,11 +22,11 @@ std::optional<meeting::Entry> read_entry(meeting::Archive& archive, const StateF
 // Nobody can be asked, so it is whole only if all others had gone: any of them may have been named since.
 // Runs of calls before its first line are left out as they were then.
 meeting::Verdict verdict_on_saved_captions(const meeting::Log& log, const meeting::RunBook& runs,
-                                           ByteView saved, meeting::Date began) {
+                                           ByteView saved, uint64_t home, meeting::Date began) {
   std::vector<meeting::RunBook::Key> open = runs.unsealed();
   meeting::for_each_record(saved, log.key(), [&](const meeting::Record& record, size_t, size_t) {
     const auto* own = std::get_if<meeting::RanHere>(&record);
-    const auto key = own != nullptr ? runs.key_of(own->run) : std::nullopt;
+    const auto key = own != nullptr && !own->was_elsewhere(home) ? runs.key_of(own->run) : std::nullopt;
     if (key) std::erase(open, *key);
   });
   const auto were_in = static_cast<size_t>(
@@ -39,12 +39,17 @@ meeting::Verdict verdict_on_saved_captions(const meeting::Log& log, const meetin
 }
 
 // As a node would find that started in that folder.
+meeting::Soundness soundness_of(const std::filesystem::path& folder, const Invitation& meeting,
+                                const meeting::Archive& archive) {
+  meeting::Soundness soundness{archive};
+  soundness.restore(StateFolder::read_log(folder, meeting), meeting::Log{meeting.secret}.key(), false, false,
+                    StateFolder::read_home(folder, meeting));
+  return soundness;
+}
+
 Result<> check_for_loss(const std::filesystem::path& folder, const Invitation& meeting,
-                        const meeting::Archive& archive) {
+                        const meeting::Soundness& soundness) {
   return StateFolder::check_history(folder, meeting).and_then([&]() -> Result<> {
-    meeting::Soundness soundness{archive};
-    soundness.restore(StateFolder::read_log(folder, meeting), meeting::Log{meeting.secret}.key(), false,
-                      false);
     if (soundness.had_only_a_log())
       return fail("{} is missing or empty, though the node has been in that meeting",
                   StateFolder::history_path(folder, meeting).string());
@@ -80,7 +85,7 @@ Result<> read_saved_chat(const std::filesystem::path& folder, const Invitation& 
       take(saved_message_to_json(*message, transcript, log, visits));
   }
   return (outcome ? old : outcome)
-      .and_then([&] { return check_for_loss(folder, meeting, archive); })
+      .and_then([&] { return check_for_loss(folder, meeting, soundness_of(folder, meeting, archive)); })
       .map_error(
           [](const Error& error) { return Error{"this may be only a part of the chat: " + error.message}; });
 }
@@ -105,11 +110,16 @@ captions::Transcript read_saved_captions(const std::filesystem::path& folder, co
     if (const auto entry = read_entry(archive, read, row->id))
       transcript.lines.push_back(caption_line(book, terms, *row, *entry));
   }
-  whole = whole.and_then([&] { return check_for_loss(folder, meeting, archive); });
+  const meeting::Soundness soundness = soundness_of(folder, meeting, archive);
+  whole = whole.and_then([&] { return check_for_loss(folder, meeting, soundness); });
   const auto began = transcript.lines.empty() ? 0 : static_cast<meeting::Date>(transcript.lines.front().time);
-  transcript.verdict = verdict_to_json(
-      whole ? verdict_on_saved_captions(log, runs, StateFolder::read_log(folder, meeting), began)
-            : meeting::Verdict{meeting::Verdict::Kind::partial, whole.error().message});
+  meeting::Verdict verdict = verdict_on_saved_captions(log, runs, StateFolder::read_log(folder, meeting),
+                                                       StateFolder::read_home(folder, meeting), began);
+  if (soundness.is_sound() && !soundness.is_original())
+    verdict = {meeting::Verdict::Kind::but_for_silent,
+               "this folder is a copy, and its original may have gone on"};
+  if (!whole) verdict = {meeting::Verdict::Kind::partial, whole.error().message};
+  transcript.verdict = verdict_to_json(verdict);
   return transcript;
 }
 

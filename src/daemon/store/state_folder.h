@@ -99,6 +99,8 @@ class StateFolder {
   static Result<> check_history(const std::filesystem::path& path, const Invitation& meeting);
   // For meeting::Config, given what load_log() gave. Call it before anything is added to the history.
   uint64_t find_home(const Invitation& meeting, ByteView log);
+  // The same for a command beside the node. Needs no lock.
+  static uint64_t read_home(const std::filesystem::path& path, const Invitation& meeting);
   // Appends, and waits for the disk. Returns the log's size.
   Result<size_t> save_log(const Invitation& meeting, ByteView records, bool afresh);
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <sstream>
 #include <utility>
 
 #include "daemon/store/state_files.h"
@@ -14,6 +15,7 @@ namespace tidemesh {
 namespace {
 
 constexpr const char* kHistorySuffix = ".history";
+constexpr const char* kMarkSuffix = ".mark";
 // Its length is noted whenever it has grown by so much, so that most writes wait for one file only.
 constexpr size_t kHistoryNotedEvery = 64 << 10;
 
@@ -32,6 +34,57 @@ bool notes_a_home(ByteView log, const Invitation& meeting) {
                            });
   return does;
 }
+
+uint64_t home_of(const Folder& folder, const Invitation& meeting, bool is_mark_outdated) {
+  const uint64_t home = folder.birthmark_of(stem_of(meeting) + kMarkSuffix);
+  return (home != 0 ? home : folder.mark_of("identity")) + (is_mark_outdated ? 1 : 0);
+}
+
+// Each start and each orderly stop makes an empty file anew, and notes its birthmark in another. A restore
+// puts an older note back, and no program can give a file an older birth.
+class Stamp {
+ public:
+  Stamp(Folder& folder, const std::filesystem::path& store, const Invitation& meeting)
+      : folder_(folder),
+        file_(stem_of(meeting) + ".stamp"),
+        note_(stem_of(meeting) + ".stamped"),
+        history_(store / (stem_of(meeting) + kHistorySuffix)) {}
+
+  // Only the history's times can tell of the backup of a run that then crashed, and a link changes those too.
+  bool shows_a_restore() const {
+    std::istringstream note{folder_.read(note_, kMaxFileBytes).value_or("").value_or("")};
+    uint64_t birthmark = 0;
+    uintmax_t bytes = 0;
+    bool has_stopped = false;
+    if (note >> birthmark >> bytes >> has_stopped) {
+      if (birthmark != folder_.birthmark_of(file_) || history_bytes() < bytes) return true;
+      if (has_stopped && history_bytes() == bytes) return false;
+    }
+    return folder_.was_put_back(history_.filename().string());
+  }
+
+  // Wherever this fails or is cut short, it leaves no note, and no file that an older note would fit.
+  void renew(bool has_stopped) {
+    folder_.remove(note_);
+    folder_.remove(file_);
+    folder_.sync(history_.filename().string());
+    if (!folder_.replace(file_, "", "")) return;
+    folder_.replace(
+        note_, fmt::format("{} {} {:d}\n", folder_.birthmark_of(file_), history_bytes(), has_stopped), "");
+  }
+
+ private:
+  uintmax_t history_bytes() const {
+    std::error_code error;
+    const uintmax_t size = std::filesystem::file_size(history_, error);
+    return error ? 0 : size;
+  }
+
+  Folder& folder_;
+  std::string file_;
+  std::string note_;
+  std::filesystem::path history_;
+};
 
 }  // namespace
 
@@ -86,16 +139,22 @@ Result<> StateFolder::check_file(const Invitation& meeting, const std::string& s
 }
 
 // A restore that writes all of the files, or all of this meeting's, changes the mark. One that skips those
-// that are the same shows in the history's times, and that is made to last by a new mark. A meeting that
+// that are the same shows in the stamp, and that is made to last by a new mark. A meeting that
 // began with no mark goes by the identity's file.
 uint64_t StateFolder::find_home(const Invitation& meeting, ByteView log) {
   identity();  // which makes its file
-  const std::string mark = stem_of(meeting) + ".mark";
-  const bool is_put_back = folder_.was_put_back(stem_of(meeting) + kHistorySuffix);
+  const std::string mark = stem_of(meeting) + kMarkSuffix;
+  Stamp stamp{folder_, path_, meeting};
+  const bool is_put_back = stamp.shows_a_restore();
   const bool is_due = is_put_back || (folder_.mark_of(mark) == 0 && !notes_a_home(log, meeting));
   const bool is_marked = is_due && folder_.replace(mark, "", "");
-  const uint64_t home = folder_.birthmark_of(mark);
-  return (home != 0 ? home : folder_.mark_of("identity")) + (is_put_back && !is_marked ? 1 : 0);
+  stamp.renew(false);
+  return home_of(folder_, meeting, is_put_back && !is_marked);
+}
+
+uint64_t StateFolder::read_home(const std::filesystem::path& path, const Invitation& meeting) {
+  StateFolder seen = look_at(path);
+  return home_of(seen.folder_, meeting, Stamp{seen.folder_, seen.path_, meeting}.shows_a_restore());
 }
 
 Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records, bool afresh) {
@@ -170,6 +229,7 @@ void StateFolder::close_history(const Invitation& meeting) {
   const uintmax_t size = std::filesystem::file_size(history_path(top_path_, meeting), error);
   if (!error && size > due_bytes(meeting, kHistorySuffix))
     write(stem_of(meeting) + ".history-length", std::to_string(size), Need::handy);
+  Stamp{folder_, path_, meeting}.renew(true);
 }
 
 uintmax_t StateFolder::due_bytes(const Invitation& meeting, std::string_view suffix) const {
