@@ -221,6 +221,10 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [frozen-guest-unrecorded](bug-frozen-guest-unrecorded.md): A guest's page froze in mid-speech, and `record` exited 0.
 - [leave-to-a-full-disk](bug-leave-to-a-full-disk.md): `leave` exited 0 before the one who stays had saved everything.
 - [missed-long-packets](bug-missed-long-packets.md): A recording lacked 1.6 s of a field line's speech, and exited 0.
+- [lone-witness](bug-lone-witness.md): A member who ran on alone passed for a witness of a vote (partly open).
+- [one-vote-doubts-another](bug-one-vote-doubts-another.md): A vote that was left open put every other in doubt.
+- [every-monday](bug-every-monday.md): Answers exited 3 every Monday, even beside a relay (partly open).
+- [transcript-of-a-copy](bug-transcript-of-a-copy.md): The transcript of a restored backup passed for whole.
 - [people-and-report-without-verdict](bug-people-and-report-without-verdict.md): The list of people and the report passed a part for the whole.
 - [short-freeze](bug-short-freeze.md): A page froze for a second in mid-speech, and `record` exited 0.
 - [speech-lost-untold](bug-speech-lost-untold.md): `record` exited 0 without the speech of its last seconds, of a dead line or of a feed that hung.
