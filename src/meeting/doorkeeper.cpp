@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/algorithms.h"
+#include "meeting/absence.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -437,7 +438,8 @@ void Doorkeeper::end_stay(const Moment& at, bool was_stopped) {
   }
   see_user_off(at, was_stopped);
   write(at.now, own_stay_, users_goodbye_.value());
-  end_absence(at);
+  // The goodbye would not show that the folder has what was said after the door closed.
+  if (!user_is_out_since(log_, mesh_.self().id, at.date)) end_absence(at);
 }
 
 void Doorkeeper::write(Instant now, Stamp earliest, Body body) {

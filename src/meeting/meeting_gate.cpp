@@ -1,6 +1,6 @@
 // The part of Meeting that finds this node's footing, for the rule in gate.h.
 
-#include "base/algorithms.h"
+#include "meeting/absence.h"
 #include "meeting/meeting.h"
 
 namespace tidemesh::meeting {
@@ -29,12 +29,7 @@ Footing Meeting::footing(Instant now) const {
 }
 
 bool Meeting::has_door_closed_on_user() const {
-  const Absence* absence = doorkeeper_.absence();
-  const auto is_later = [&](const Entry* order) {
-    return order->as<Closing>() != nullptr && !contains(absence->knew, order->name());
-  };
-  return absence && is_admitted() && std::ranges::any_of(log_.orders().live(kDoor), is_later) &&
-         !is_exempt(log_, mesh_.self().id, certificate_date());
+  return is_admitted() && user_is_out_since(log_, mesh_.self().id, certificate_date());
 }
 
 Standing Meeting::shown_to(Instant now, const Member* guest) const {

@@ -4,4 +4,3 @@ known_cpp_bug(host-missed-a-removal node AHostThatMissedARemoval PassesOnNothing
 known_cpp_bug(removed-host node AHostThatMissedARemoval OfItselfTakesInNoGuest)
 known_cpp_bug(backdated-caption meeting OpenGates AFormerCaptionerAddsNoLineByDatingItBack)
 known_cpp_bug(lying-probe-peers chaos StandingQueues NorIsTheWordOfSeveralLiars)
-known_bug(user-of-a-bridge always "he reads what was said after the lock" python3 -B tests/known/bridge_user.py)

@@ -6,6 +6,8 @@
 #include "daemon/cli/verdicts.h"
 #include "daemon/store/saved_history.h"
 #include "daemon/store/state_folder.h"
+#include "daemon/store/user_shut_out.h"
+#include "session/verdict_json.h"
 
 namespace tidemesh {
 namespace {
@@ -33,7 +35,13 @@ Result<captions::Transcript> get_transcript(const NodePaths& paths, bool of_all_
   fmt::print(stderr,
              "This node is not in the meeting now, so this is the transcript as far as it had got it.\n");
   using enum meeting::CaptionBook::Part;
-  return read_saved_captions(paths.state, known.front().invitation, of_all_calls ? all : latest_call);
+  const Invitation& meeting = known.front().invitation;
+  captions::Transcript transcript =
+      read_saved_captions(paths.state, meeting, of_all_calls ? all : latest_call);
+  const int64_t shut_out_from = user_is_shut_out_from(paths.state, meeting);
+  if (std::erase_if(transcript.lines, [&](const auto& line) { return line.time >= shut_out_from; }) > 0)
+    transcript.verdict = verdict_to_json({meeting::Verdict::Kind::partial, kUserIsShutOut});
+  return transcript;
 }
 
 Result<> print_transcript(const NodePaths& paths, const CaptionFlags& flags) {

@@ -19,6 +19,7 @@
 #include "daemon/store/saved_history.h"
 #include "daemon/store/state_folder.h"
 #include "daemon/store/store.h"
+#include "daemon/store/user_shut_out.h"
 #include "platform/output.h"
 #include "session/chat_feed.h"
 #include "session/meeting_json.h"
@@ -252,8 +253,14 @@ Result<> print_saved_chat(const Path& state, bool as_json) {
   const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(state);
   if (known.empty()) return fail("{} holds no meeting", state.string());
   const Invitation& meeting = known.front().invitation;
-  return read_saved_chat(state, meeting,
-                         [&](const std::string& message) { print_message(Json::parse(message), as_json); });
+  const int64_t shut_out_from = user_is_shut_out_from(state, meeting);
+  bool is_cut = false;
+  const Result<> read = read_saved_chat(state, meeting, [&](const std::string& text) {
+    const Json message = Json::parse(text);
+    is_cut |= shut_out_from != INT64_MAX && message["time"] >= shut_out_from;
+    if (!is_cut) print_message(message, as_json);
+  });
+  return is_cut ? fail("this is only a part of the chat: {}", kUserIsShutOut) : read;
 }
 
 Result<> print_attendance_parts(Client& client) {
@@ -347,8 +354,10 @@ class ActionCommand {
 // A node that is kept out lists nobody else, and its answer is that it is kept out.
 Result<> show_meeting(const Path& socket, bool as_json) {
   const Result<Json> verdict = ask_node(socket, confirm("people"));
-  if (!verdict) return tl::unexpected{verdict.error()};
-  Result<Following> following = follow_meeting(socket, has_people, (*verdict)["verdict"] != "partial");
+  Result<Following> following =
+      follow_meeting(socket, has_people, verdict && (*verdict)["verdict"] != "partial");
+  // A node that stays for its callers gives no verdict to a user who is kept out.
+  if (!verdict && !(following && is_kept_out(following->state))) return tl::unexpected{verdict.error()};
   if (!following) return tl::unexpected{following.error()};
   Json& state = following->state;
   // Only a chair is given it.
