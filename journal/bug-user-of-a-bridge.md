@@ -13,4 +13,15 @@
 **Cost.** A new kind of signal and a new kind of entry, and so wire version 5. To remove that user from the waiting room removes the node, and its callers have no other host.
 
 **Limit.** The node has the media keys and saves the record, as any relay does. Its owner can read its folder, or change the program. A chair who distrusts that person must remove the node.
-A tester of this fix showed that `chat --saved` and `transcript` do read that folder: `known.user-of-a-bridge`. They could refuse while the absence in it lacks a closing. That was not tried, for lack of time.
+
+## The commands that read the folder
+
+**Found by** a tester of this fix. `chat --saved` and `transcript` need no node, and so never asked the gate. And `chair show` printed only an error, since it first asks for a verdict on the list of people, which the gate refuses.
+
+**Fix.** `user_is_out_since` is the one rule, for the gate and for those who read the folder. The two commands stop at the earlier of the user's leaving and the closing, and exit 1 if there is more. A stop used to end the absence, which would have opened the folder again, so an absence on which the door has closed now outlasts it. `chair show` shows the user's standing with no verdict.
+
+**Not taken.** To refuse all of it. A door often stays locked for good, and the user would lose what they had a right to.
+
+**Tests.** `TheUserOfABridge.*`, on real nodes.
+
+**Limit.** The cut goes by the authors' dates. One whose clock is slow by more than the time since the user left can have a line fall before it.
