@@ -13,6 +13,7 @@ constexpr Duration kKeeperPatience = 10s;
 constexpr Duration kPassedOverFor = 30s;
 constexpr Duration kFilePatience = 15s;
 constexpr Duration kSpreadingWithin = 3s;
+constexpr Duration kAsksAgainWithin = 5s;
 constexpr Duration kProofEvery = 20ms;  // each takes a key exchange
 
 }  // namespace
@@ -54,24 +55,32 @@ ChatState Copies::state_of(const meeting::PostedFile& post) const {
   return has_left_its_author && all_have_it ? ChatState::delivered : ChatState::sending;
 }
 
+std::vector<size_t> Copies::posts_to_tend(const std::set<PeerId>& authors) const {
+  std::vector<size_t> places;
+  for (const PeerId& author : authors) std::ranges::copy(catalogue_.posts_by(author), back_inserter(places));
+  for (const FileId& file : taken_over_) std::ranges::copy(catalogue_.posts_of(file), back_inserter(places));
+  sort_unique(places);
+  return places;
+}
+
 size_t Copies::count_only_copies() const {
   size_t count = 0;
-  for (const PeerId& author : owed_) {
-    for (const size_t place : catalogue_.posts_by(author)) {
-      const meeting::PostedFile& post = catalogue_.posts()[place];
-      const auto stays_with_it = [&](Peer peer) {
-        return has_it(post, peer) && meeting_.history().handover().may_stay(peer);
-      };
-      // One who is out is told of few members.
-      if (!meeting_.is_admitted() && holders_.contains(post.message)) continue;
-      count += !is_sent(post) && catalogue_.author_of(post.file) && store_.has(post.file) &&
-               std::ranges::none_of(mesh_.members(), stays_with_it);
-    }
+  for (const size_t place : posts_to_tend(owed_)) {
+    const meeting::PostedFile& post = catalogue_.posts()[place];
+    const auto stays_with_it = [&](Peer peer) {
+      return has_it(post, peer) && meeting_.history().handover().may_stay(peer);
+    };
+    // One who is out is told of few members.
+    if (!meeting_.is_admitted() && (holders_.contains(post.message) || !owed_.contains(post.author)))
+      continue;
+    count += !is_sent(post) && catalogue_.author_of(post.file) && store_.has(post.file) &&
+             std::ranges::none_of(mesh_.members(), stays_with_it);
   }
   return count;
 }
 
 void Copies::review(Instant now) {
+  reviewed_at_ = now;
   std::set<PeerId> authors = std::exchange(owed_, {});
   authors.insert(mesh_.self().id);
   for (const GuestMember& guest : mesh_.guests()) {
@@ -79,16 +88,15 @@ void Copies::review(Instant now) {
   }
   std::vector<FileId> unsent;
   std::map<FileId, std::vector<meeting::EntryId>> messages;
-  for (const PeerId& author : authors) {
-    for (const size_t place : catalogue_.posts_by(author)) {
-      const meeting::PostedFile& post = catalogue_.posts()[place];
-      const ChatState state = state_of(post);
-      meeting_.set_file_state(post.message, state);
-      if (state == ChatState::sent || !catalogue_.author_of(post.file)) continue;
-      messages[post.file].push_back(post.message);
-      if (store_.has(post.file)) owed_.insert(author);
-      if (state == ChatState::sending && !mesh_.linked().empty()) unsent.push_back(post.file);
-    }
+  for (const size_t place : posts_to_tend(authors)) {
+    const meeting::PostedFile& post = catalogue_.posts()[place];
+    const ChatState state = state_of(post);
+    const bool is_from_here = authors.contains(post.author);
+    if (is_from_here) meeting_.set_file_state(post.message, state);
+    if (state == ChatState::sent || !catalogue_.author_of(post.file)) continue;
+    messages[post.file].push_back(post.message);
+    if (is_from_here && store_.has(post.file)) owed_.insert(post.author);
+    if (state == ChatState::sending && !mesh_.linked().empty()) unsent.push_back(post.file);
   }
   choose_files(now, unsent);
   for (auto& [file, tended] : tended_) {
@@ -148,6 +156,7 @@ void Copies::ask_keepers(Instant now, const FileId& file, Tended& tended) {
 }
 
 void Copies::handle(Instant now, Peer from, const Have& have) {
+  if (have.asks == Have::Asks::to_keep) note_asked(now, from, have.file);
   const auto found = tended_.find(have.file);
   if (found == tended_.end()) return;
   Tended& tended = found->second;
@@ -190,6 +199,7 @@ bool Copies::handle(Instant now, Peer from, const Receipt& receipt) {
       handle(now, *other_end, Have{.file = receipt.file, .disk = Have::Disk::saved});
     return false;
   }
+  note_asked(now, *other_end, receipt.file);
   if (store_.open(now, receipt.file) && store_.is_safe(receipt.file)) {
     Receipt answer{receipt.file, own, receipt.from, true};
     answer.proof = proof_of(answer, *other_end);
@@ -198,7 +208,20 @@ bool Copies::handle(Instant now, Peer from, const Receipt& receipt) {
   return true;
 }
 
+void Copies::note_asked(Instant now, Peer by, const FileId& file) {
+  askers_[by].files.insert(file);
+  askers_[by].asked_at = now;
+}
+
+void Copies::take_over_from(Peer peer) {
+  const auto asker = askers_.find(peer);
+  if (asker == askers_.end() || asker->second.asked_at + kAsksAgainWithin < reviewed_at_) return;
+  std::ranges::copy_if(asker->second.files, std::inserter(taken_over_, taken_over_.end()),
+                       [&](const FileId& file) { return store_.has(file); });
+}
+
 void Copies::forget(Peer peer) {
+  askers_.erase(peer);
   for (Tended& tended : tended_ | std::views::values) tended.keepers.erase(peer);
 }
 

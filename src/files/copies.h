@@ -6,7 +6,7 @@
 namespace tidemesh::files {
 
 // Sees to it that the files of this node's user, and of its guests, get onto three other members' disks, and
-// tells the chat how far that has come.
+// tells the chat how far that has come. It takes that over from a member who leaves before it is done.
 class Copies {
  public:
   // `offer` asks a linked member to keep a file.
@@ -24,6 +24,8 @@ class Copies {
   void handle(Instant now, Peer from, const Have& have);
   // Passes it on, counts it or answers it. True if it asks this node to keep the file.
   bool handle(Instant now, Peer from, const Receipt& receipt);
+  // That member is going. If it was still asking for copies, it counts on this node's.
+  void take_over_from(Peer peer);
   void forget(Peer peer);
 
  private:
@@ -38,7 +40,14 @@ class Copies {
     std::vector<meeting::EntryId> messages;  // that name it, and for which they were asked
     Instant progress_at;
   };
+  struct Asker {
+    std::set<FileId> files;
+    Instant asked_at;
+  };
 
+  // The places of those authors' posts, and of all that name a file which was taken over.
+  std::vector<size_t> posts_to_tend(const std::set<PeerId>& authors) const;
+  void note_asked(Instant now, Peer by, const FileId& file);
   bool is_sent(const meeting::PostedFile& post) const;
   bool has_it(const meeting::PostedFile& post, Peer peer) const;
   void choose_files(Instant now, const std::vector<FileId>& unsent);
@@ -53,6 +62,9 @@ class Copies {
   Outbox& outbox_;
   Offer offer_;
   std::set<PeerId> owed_;  // those with a file here that is not sent. A guest may have gone since.
+  std::map<Peer, Asker> askers_;
+  std::set<FileId> taken_over_;
+  Instant reviewed_at_ = kLongAgo;
   std::map<FileId, Tended> tended_;
   // The runs that have saved each message's file, until they are enough.
   std::map<meeting::EntryId, std::set<RunTag>> holders_;

@@ -158,6 +158,7 @@ void Files::forget(Peer peer) {
   seeder_.forget(peer);
   lan_seeder_.forget(peer);
   fetcher_.forget(peer);
+  if (leave_by_ == kNever) copies_.take_over_from(peer);
   copies_.forget(peer);
   outbox_.forget(peer);
   questions_.erase(peer);

@@ -171,6 +171,33 @@ TEST(Files, LeavingWithTheOnlyCopyFailsWhileAnybodyStays) {
   }
 }
 
+TEST(Files, SoItDoesForTheMemberOnWhoseCopyItsSenderHasLeft) {
+  for (const bool is_taken : {false, true}) {
+    FileCall call{3};
+    call.machines[2].file_disk_works = is_taken;
+    call.send(0, call.file);
+    call.run_for(10s);
+    for (const size_t each : {0, 1}) {
+      call[each].leave(call.now);
+      call.run_for(40s);
+      ASSERT_TRUE(call[each].has_left());
+      EXPECT_EQ(call[each].check_handed_over().has_value(), is_taken || each == 0);
+    }
+  }
+}
+
+TEST(Files, ButNotOnceTheyAreSent) {
+  FileCall call{4};
+  ASSERT_TRUE(call.reaches(0, call.send(0, call.file), ChatState::sent));
+  call.machines[call.add_member()].file_disk_works = false;
+  for (const size_t each : {0, 1, 2, 3}) {
+    call.run_for(10s);
+    call[each].leave(call.now);
+    call.run_for(3s);
+    EXPECT_TRUE(call[each].has_left() && call[each].check_handed_over()) << each;
+  }
+}
+
 TEST(Files, SoItDoesForOneWhoHasBeenRemoved) {
   for (const bool is_taken : {false, true}) {
     FileCall call{2};
