@@ -59,11 +59,17 @@ Result<> Node::check_handed_over() const {
   if (is_out && history.custody().has_news_that_nobody_holds())
     return fail("no other member had confirmed the latest messages when this node was shut out");
   // An earlier run may have ended in the same cut.
-  if (!is_out && p.counters.links_opened == 0 && !p.meeting.silent_hosts().empty())
+  std::vector<PeerId> silent = p.meeting.silent_hosts();
+  if (!is_out && p.counters.links_opened == 0 && !silent.empty())
     return fail("members who had not said goodbye are out of reach, and may lack the latest chat and visits");
-  if (files > 0 && (is_out || history.handover().may_any_stay()))
-    return fail("no member who stays has {} of the files that were sent from here", files);
-  return is_out ? Result<>{} : history.handover().check();
+  std::erase_if(silent, [&](const PeerId& id) {
+    const auto node = history.runs().nodes().find(id);
+    return node == history.runs().nodes().end() ||
+           node->second.last_sign + meeting::RunBook::kCallIsOverAfter < p.meeting.members_date();
+  });
+  if (files > 0 && (is_out || history.handover().may_any_stay(silent)))
+    return fail("no member who stays has {} of the files that were sent from here or left here", files);
+  return is_out ? Result<>{} : history.handover().check(silent);
 }
 
 bool Node::has_left() const { return parts_->left; }

@@ -25,7 +25,7 @@ class ALongHandover : public testing::Test {
   Result<> outcome_within(Duration longest) {
     for (const Instant end = call.now + longest; call.now < end && !leaver.has_left();) call.run_for(100ms);
     EXPECT_TRUE(leaver.has_left());
-    return leaver.meeting().history().handover().check();
+    return leaver.meeting().history().handover().check({});
   }
   size_t most_held() { return std::max(messages_at(call[0].meeting()), messages_at(call[1].meeting())); }
 
@@ -41,7 +41,7 @@ TEST_F(ALongHandover, GoesOnOffTheAirUntilSomebodyHasItAll) {
   call.run_for(10s);
   EXPECT_FALSE(leaver.has_left());
   EXPECT_GT(leaver.meeting().history().handover().entries_fetched(), 0u);
-  EXPECT_FALSE(leaver.meeting().history().handover().check());
+  EXPECT_FALSE(leaver.meeting().history().handover().check({}));
   EXPECT_TRUE(outcome_within(40s));
   EXPECT_EQ(most_held(), kBacklog);
 }
@@ -106,7 +106,7 @@ TEST(AHandover, OfARushOfVisitsGoesOnWhileTheyComeAsNews) {
   leaver.leave(call.now);
   for (int second = 0; second < 120 && !leaver.has_left(); ++second) call.run_for(1s);
   EXPECT_TRUE(leaver.has_left());
-  EXPECT_TRUE(history.handover().check());
+  EXPECT_TRUE(history.handover().check({}));
   EXPECT_EQ(call[0].meeting().history().attendance().hosts_of_batches().size(), 500u);
 }
 

@@ -46,6 +46,23 @@ TEST_F(ALeaver, AndAfterARestartInTheSameCut) {
   }
 }
 
+TEST_F(ALeaver, AndAfterTheOnlyOtherOnItsSideHasRestartedAndLeft) {
+  for (const size_t each : {1, 2}) cut_off(each, 1s);
+  for (const size_t each : {1, 2}) call.start(each);
+  call.run_for(1min);
+  say(2);
+  call.run_for(1s);
+  EXPECT_TRUE(leave(1));
+  EXPECT_FALSE(leave(2));
+}
+
+TEST_F(ALeaver, SucceedsWhenAllGoAtOnce) {
+  say(2);
+  call.run_for(1s);
+  for (const size_t each : {0, 1, 2}) call[each].leave(call.now);
+  for (const size_t each : {0, 1, 2}) EXPECT_TRUE(leave(each)) << each;
+}
+
 TEST_F(ALeaver, FailsIfTheOnlyOneWhoStaysCannotSaveWhatItHolds) {
   ASSERT_TRUE(leave(2));
   call.machines[0].disk_works = false;

@@ -76,13 +76,16 @@ bool Handover::is_over(Instant now) const {
   return mesh_.linked().empty() || now >= begun_at_ + kPatienceWithSilence;
 }
 
-bool Handover::may_any_stay() const {
+bool Handover::may_any_stay(std::span<const PeerId> silent) const {
+  const auto is_unseen = [&](const PeerId& id) {
+    return id != mesh_.self().id && !seen_to_go_.contains(id) && !mesh_.participant(id);
+  };
   return std::ranges::any_of(mesh_.members(), std::bind_front(&Handover::may_stay, this)) ||
-         mesh_.has_given_any_up();
+         mesh_.has_given_any_up() || std::ranges::any_of(silent, is_unseen);
 }
 
-Result<> Handover::check() const {
-  if (!is_last_holder() || !(may_any_stay() || had_backlog_)) return {};
+Result<> Handover::check(std::span<const PeerId> silent) const {
+  if (!is_last_holder() || !(may_any_stay(silent) || had_backlog_)) return {};
   return fail("no member who stays has confirmed all the chat and visits");
 }
 
@@ -121,6 +124,7 @@ void Handover::handle(Instant now, Peer from, TookOver answer) {
 }
 
 void Handover::forget(Peer peer) {
+  seen_to_go_.insert(mesh_.member(peer).id);
   leavers_.erase(peer);
   for (std::set<Peer>& holders : holders_ | std::views::values) holders.erase(peer);
   // One that has taken it all hands it on before it goes.

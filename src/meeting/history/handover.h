@@ -25,10 +25,11 @@ class Handover {
   // No member who stays is known to have all that this node holds.
   bool is_last_holder() const;
   bool may_stay(Peer peer) const;
-  // False only if all the others have said goodbye, or are going too.
-  bool may_any_stay() const;
+  // False only if all the others have said goodbye, or are going too. The `silent` have fallen so in this
+  // call, which an earlier run of this node may have seen.
+  bool may_any_stay(std::span<const PeerId> silent) const;
   // Fails if it is the last holder, unless none may stay, and had no backlog to fetch.
-  Result<> check() const;
+  Result<> check(std::span<const PeerId> silent) const;
   // By the member who has got furthest.
   uint64_t entries_fetched() const;
   // Only this node's disk keeps a leaver waiting.
@@ -73,6 +74,7 @@ class Handover {
     bool is_told = false;
   };
   std::map<Peer, Leaver> leavers_;
+  std::set<PeerId> seen_to_go_;  // the mesh knows whether these said goodbye
 };
 
 }  // namespace tidemesh::meeting
