@@ -14,11 +14,14 @@ constexpr Date kStayLasts = kDay / 2;
 // An order that knew of a visit which ended at `over` has no bearing on it.
 Date replaced_at(const Ledger& orders, const Entry& order, Date over = kLatestDate) {
   Date first = kLatestDate;
+  size_t old = 0;
   for (const Entry* later : orders.counting(order.subject())) {
-    if (replaces(*later, order) && later->basis && order.basis && !OrderTime{orders, *later}.knew(over))
-      first = std::min(first, orders.date_of(*later));
+    if (!replaces(*later, order) || OrderTime{orders, *later}.knew(over)) continue;
+    first = std::min(first, orders.date_of(*later));
+    old += !later->basis;
   }
-  return first;
+  // Of old admissions only the latest two are kept, so another may have come at once.
+  return old > 1 ? orders.date_of(order) : first;
 }
 
 bool was_exempt(const Ledger& orders, const PeerId& id, Date date) {
@@ -86,8 +89,8 @@ template <typename Kind>
 Date first_after(const Ledger& orders, const Subject& subject, Date date, Date over = kLatestDate) {
   Date first = kLatestDate;
   for (const Entry* order : orders.counting(subject)) {
-    if (order->as<Kind>() != nullptr && order->basis && orders.date_of(*order) >= date &&
-        !OrderTime{orders, *order}.knew(over))
+    if (order->as<Kind>() != nullptr && (order->basis || order->as<Certificate>()) &&
+        orders.date_of(*order) >= date && !OrderTime{orders, *order}.knew(over))
       first = std::min(first, orders.date_of(*order));
   }
   return first;

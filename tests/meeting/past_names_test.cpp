@@ -94,6 +94,36 @@ TEST_F(APastCall, OfTheFirstReleaseEndsAVisitAtARemovalThatItsNodeRanOnAfter) {
   EXPECT_TRUE(row->admitted);
 }
 
+TEST_F(APastCall, AfterAnOldRemovalWasUndoneIsNotMarked) {
+  adjourn(1);
+  append_record(ada.disk, key, signed_by(ada, today() - kHour, Removal{bo.id, "Bo"}));
+  append_record(ada.disk, key,
+                signed_by(ada, today() - kHour / 2, Certificate{bo.id, "Grace", today() + kDay}));
+  gather(ada, bo, cy);
+  EXPECT_THAT(names(), ElementsAre("Bo", "Grace!"));
+}
+
+TEST_F(APastCall, NorIfThisReleaseUndidIt) {
+  adjourn(1);
+  append_record(ada.disk, key, signed_by(ada, today() - kHour, Removal{bo.id, "Bo"}));
+  gather(ada, cy);
+  vouch("Grace");
+  pass(1min);
+  gather(bo);
+  EXPECT_THAT(names(), ElementsAre("Bo", "Grace!"));
+}
+
+TEST_F(APastCall, DISABLED_KeepsTheNamesThatADismissedChairVouchedFor) {
+  order(ada, Verb::appoint, cy);
+  ada.side = 1;
+  order(cy, {.verb = Verb::admit, .who = bo.id.to_string(), .text = "Grace"});
+  order(bo, {.verb = Verb::say, .text = "Here"});
+  order(ada, {.verb = Verb::dismiss, .who = cy.id.to_string(), .at_once = true});
+  ada.side = 0;
+  pass(20s);
+  EXPECT_THAT(names(), ElementsAre("Grace!", "Grace!"));
+}
+
 TEST_F(APastCall, KeepsThemAfterARemoval) {
   vouch("Grace");
   take_part();
