@@ -219,6 +219,9 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [both-missed-a-call](bug-both-missed-a-call.md): Two who had both missed a call passed their part for whole.
 - [bridges-node-restarts](bug-bridges-node-restarts.md): The bridge's node restarted while a caller talked, and `record` exited 0.
 - [frozen-guest-unrecorded](bug-frozen-guest-unrecorded.md): A guest's page froze in mid-speech, and `record` exited 0.
+- [leave-after-a-restart](bug-leave-after-a-restart.md): `leave` succeeded with the only copy, after a restart or with a file that was left behind.
+- [void-close-opens-vote](bug-void-close-opens-vote.md): A dismissal opened a closed vote again, or took it out of the record.
+- [old-removal-never-ends](bug-old-removal-never-ends.md): Somebody who was removed under an old release was never again shown as admitted.
 - [leave-to-a-full-disk](bug-leave-to-a-full-disk.md): `leave` exited 0 before the one who stays had saved everything.
 - [missed-long-packets](bug-missed-long-packets.md): A recording lacked 1.6 s of a field line's speech, and exited 0.
 - [lone-witness](bug-lone-witness.md): A member who ran on alone passed for a witness of a vote (partly open).

@@ -269,6 +269,35 @@ std::vector<uint64_t> Chairs::to_follow(const PeerId& id, size_t most) const {
   return numbers;
 }
 
+std::vector<uint64_t> Chairs::latest_dismissals() const {
+  std::set<std::pair<Stamp, uint64_t>, std::greater<>> all;
+  for (const Person& person : people_ | std::views::values) {
+    for (const auto& [number, dismissal] : person.dismissals) all.emplace(dismissal.stamp, number);
+  }
+  std::vector<uint64_t> numbers;
+  std::ranges::copy(all | std::views::values | std::views::take(kMostNamed), std::back_inserter(numbers));
+  return numbers;
+}
+
+bool Chairs::had_ended(const Entry& order, const std::vector<uint64_t>& named) const {
+  if (!has_chaired(order.author)) return false;
+  // A full list stands for all before its last too.
+  Stamp unnamed_until = 0;
+  for (const Person& person : people_ | std::views::values) {
+    if (named.size() == kMostNamed && person.dismissals.contains(named.back()))
+      unnamed_until = person.dismissals.at(named.back()).stamp;
+  }
+  const Person& author = people_.at(order.author);
+  const Endings endings = author.endings_over(order);
+  const auto is_known = [&](const auto& each) {
+    return contains(endings, &each.second) &&
+           (contains(named, each.first) || each.second.stamp <= unnamed_until);
+  };
+  const auto ends_it = [&](const Dismissed& each) { return contains(endings, &each); };
+  return std::ranges::any_of(author.dismissals, is_known) ||
+         std::ranges::any_of(author.old | std::views::values, ends_it);
+}
+
 Stamp Chairs::after_old(const PeerId& id) const {
   return has_chaired(id) && !people_.at(id).old.empty() ? people_.at(id).old.rbegin()->second.stamp + 1 : 0;
 }

@@ -12,6 +12,8 @@ namespace tidemesh::meeting {
 // entries of old logs. It points into the log.
 class Chairs {
  public:
+  static constexpr size_t kMostNamed = 24;  // as many dismissals as fit beside the longest question
+
   explicit Chairs(const Key& meeting) : key_(meeting) {}
 
   // Whether that is the founding, an appointment or a page of a dismissal, and whom it is about.
@@ -56,6 +58,11 @@ class Chairs {
   // For the next appointment or dismissal of that member: the dismissals to name, the latest first.
   std::vector<uint64_t> to_follow(const PeerId& id, size_t most) const;
   Stamp after_old(const PeerId& id) const;
+
+  // For an order to show which terms had ended before it: the numbers of the latest dismissals.
+  std::vector<uint64_t> latest_dismissals() const;
+  // Whoever gave such a list knew that this order's term had ended.
+  bool had_ended(const Entry& order, const std::vector<uint64_t>& named) const;
 
  private:
   enum class Listed : uint8_t { no, yes, page_missing };

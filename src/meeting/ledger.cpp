@@ -43,7 +43,9 @@ uint64_t page_of(const Entry& order, const Fingerprint& name) {
 }
 
 // Each comes after the order that it goes with. Or which are kept would depend on which came first.
+// The record rests on votes and captioners even when they are void, so no other order may take their room.
 std::pair<int, EntryId> rank_if_lapsed(const Entry& order) {
+  if (order.as<Question>() || order.as<VoteClosed>() || order.as<Captioner>()) return {-1, order.name()};
   if (order.as<Redating>()) return {3, order.name()};
   return {order.as<Certificate>() ? 2 : is_annex(order), order.name()};
 }

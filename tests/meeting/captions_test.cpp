@@ -230,6 +230,22 @@ TEST_F(TheCaptions, OfAnOrderThatADismissalUndoesAreMarked) {
     EXPECT_THAT(read(*each), ElementsAre("Before", "? Beyond", "After")) << each->name;
 }
 
+TEST_F(TheCaptions, AreKeptHoweverManyOtherOrdersItUndoes) {
+  order(ada, Verb::appoint, mal);
+  mal.side = cy.side = 1;
+  std::vector<std::string> expected;
+  for (int each = 0; each < 8; ++each) {
+    for (int turn = 0; turn < 80; ++turn) order(mal, turn % 2 == 0 ? Verb::mute : Verb::unmute, cy);
+    order(mal, Verb::captioner, cy);
+    ASSERT_TRUE(write(cy, {std::to_string(each)}));
+    expected.push_back("? " + std::to_string(each));
+  }
+  order(ada, Verb::dismiss, mal);
+  mal.side = cy.side = 0;
+  pass(30s);
+  for (const Laptop* each : {&ada, &cy}) EXPECT_EQ(read(*each), expected) << each->name;
+}
+
 class TheFirstCaptions : public TheCaptions {
   void SetUp() override { gather(ada, bo, cy, mal); }
 };

@@ -330,10 +330,60 @@ TEST_F(AVote, IsNotOpenedAgainByADismissal) {
   ASSERT_EQ(all.size(), 2U);
   for (const Vote& each : all) EXPECT_TRUE(each.closed && each.is_void) << each.question;
   EXPECT_EQ(all.back().counts, (Counts{1, 0, 0}));
+  EXPECT_EQ(find_poll(bo->log(), "")->question().text, "Beyond?");
 
   close();
   expect_everywhere({1, 1, 0});
   EXPECT_EQ(seen_at(di).disputed, (std::vector<Counts>{{0, 1, 0}}));
+}
+
+TEST_F(AVote, NorIfThatChairWasAppointedAfterTheQuestion) {
+  for (const char* text : {"For the first time?", "Again?"}) {
+    ask(text);
+    ASSERT_TRUE(act(ada, {Verb::appoint, cy.id().to_string()}));
+    cy.side = di.side = 1;
+    ASSERT_TRUE(vote(di, "no") && close_at(cy));
+    ASSERT_TRUE(act(ada, {Verb::dismiss, cy.id().to_string()}));
+    heal();
+    const Vote seen = bo->teller().all_for(bo.id()).back();
+    EXPECT_TRUE(seen.closed && seen.is_void) << text;
+    EXPECT_EQ(seen.counts, (Counts{0, 1, 0})) << text;
+  }
+}
+
+TEST_F(AVote, OutlastsTheOtherVoidOrdersOfABusyChair) {
+  ASSERT_TRUE(act(ada, {Verb::appoint, cy.id().to_string()}));
+  cy.side = di.side = 1;
+  for (int each = 0; each < 8; ++each) {
+    for (int turn = 0; turn < 50; ++turn)
+      ASSERT_TRUE(act(cy, {turn % 2 == 0 ? Verb::mute : Verb::unmute, di.id().to_string()}));
+    ASSERT_TRUE(act(cy, {.verb = Verb::ask, .text = fmt::format("Point {}?", each)}));
+    ASSERT_TRUE(vote(di, "no") && close_at(cy, true));
+  }
+  ASSERT_TRUE(act(ada, {Verb::dismiss, cy.id().to_string()}));
+  heal();
+  run_for(2min);  // so many orders come slowly on these lines
+  for (Machine& at : machines) {
+    const std::vector<Vote> all = at->teller().all_for(at.id());
+    ASSERT_EQ(all.size(), 8U);
+    for (const Vote& each : all) EXPECT_EQ(each.counts, (Counts{0, 1, 0})) << each.question;
+  }
+}
+
+TEST_F(AVote, CannotBeClosedByTheFirstOfMoreFormerChairsThanItCanName) {
+  ASSERT_TRUE(act(ada, {Verb::appoint, cy.id().to_string()}));
+  const Basis term{cy->log().orders().chairs().term_of(cy.id())->id};
+  ASSERT_TRUE(act(ada, {Verb::dismiss, cy.id().to_string()}));
+  for (size_t each = 0; each < Chairs::kMostNamed; ++each) {
+    Machine& other = add();
+    run_for(5s);
+    ASSERT_TRUE(act(ada, {Verb::appoint, other.id().to_string()}));
+    ASSERT_TRUE(act(ada, {Verb::dismiss, other.id().to_string()}));
+  }
+  ask();
+  push(cy, VoteClosed{question, 0, 0, Outcome{{{0}, {9}, {0}}}}, term);
+  EXPECT_EQ(bo->log().orders().void_orders_of(cy.id()).size(), 1U);
+  EXPECT_FALSE(seen_at(bo).closed);
 }
 
 TEST_F(AVote, CannotBeClosedByAChairWhoWasDismissedBeforeIt) {

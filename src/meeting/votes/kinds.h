@@ -16,7 +16,6 @@ struct Question {
   // With the longest choices, it then fits one letter.
   static constexpr size_t kMostBytes = 300;
   static constexpr size_t kMostChoices = 8;
-  static constexpr size_t kMostTerms = 24;
 
   std::string text;
   std::vector<std::string> choices;

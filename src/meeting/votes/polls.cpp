@@ -22,13 +22,13 @@ const Outcome* outcome_in(const Entry& close) {
 }
 
 // Those that name their ballots: the ones that stand before the void ones, and then the earliest first. A
-// dismissed chair can go on signing, so it has no say in a question that was asked without it.
+// dismissed chair can go on signing, so it has no say in a question that knew of its dismissal.
 std::vector<const Entry*> closes_of(const Ledger& orders, const Entry& question) {
   std::vector<const Entry*> closes = orders.all_on({kTopic<VoteClosed>, {}, question.id});
   std::erase_if(closes, [&](const Entry* close) {
     const Outcome* outcome = outcome_in(*close);
-    const bool has_a_say = orders.counts(*close) || (question.basis && close->basis &&
-                                                     contains(question.basis->names, close->basis->term));
+    const bool has_a_say =
+        orders.counts(*close) || !orders.chairs().had_ended(*close, question.basis.value_or(Basis{}).names);
     return !has_a_say || outcome == nullptr ||
            outcome->counts.size() != question.as<Question>()->choices.size();
   });
@@ -117,6 +117,19 @@ Result<> check_question(const Question& question) {
   return outcome;
 }
 
+Result<Poll> find_among(const std::vector<Poll>& all, const std::string& id) {
+  if (all.empty()) return fail("no chair has asked a question");
+  std::vector<Poll> polls = all;
+  std::erase_if(polls, [&](const Poll& poll) {
+    return id.empty() ? poll.closed.has_value() : !fmt::format("{:016x}", poll.id()).starts_with(id);
+  });
+  if (polls.empty() && id.empty()) return all.back();
+  if (polls.empty()) return fail("there is no question {:.32}; `tidemesh vote` lists them", printable(id));
+  if (polls.size() > 1)
+    return fail("{} questions fit; give the id of one, which `tidemesh vote` shows", polls.size());
+  return polls.front();
+}
+
 }  // namespace
 
 std::vector<Poll> polls_in(const Log& log) {
@@ -144,18 +157,7 @@ EntryId open_question(const Log& log, const std::string& text) {
   return 0;
 }
 
-Result<Poll> find_poll(const Log& log, const std::string& id) {
-  std::vector<Poll> all = polls_in(log);
-  std::erase_if(all, [&](const Poll& poll) { return id.empty() && !log.orders().counts(*poll.order); });
-  if (all.empty()) return fail("no chair has asked a question");
-  std::vector<Poll> polls = id.empty() ? open_polls(log) : all;
-  std::erase_if(polls, [&](const Poll& poll) { return !fmt::format("{:016x}", poll.id()).starts_with(id); });
-  if (polls.empty() && id.empty()) return all.back();
-  if (polls.empty()) return fail("there is no question {:.32}; `tidemesh vote` lists them", printable(id));
-  if (polls.size() > 1)
-    return fail("{} questions fit; give the id of one, which `tidemesh vote` shows", polls.size());
-  return polls.front();
-}
+Result<Poll> find_poll(const Log& log, const std::string& id) { return find_among(polls_in(log), id); }
 
 bool are_numbered(const std::vector<std::string>& choices) {
   return std::ranges::none_of(choices, begins_with_number);
@@ -182,17 +184,14 @@ Result<std::vector<Draft>> draft_question(const Situation& at, const Action& act
   if (open_question(at.log, question.text) != 0) return fail("that question is open already");
   if (const size_t open = open_polls(at.log).size(); open >= Poll::kMostOpen)
     return fail("{} votes are open; close one first", open);
-  Basis basis;
-  const Chairs& chairs = at.log.orders().chairs();
-  for (const PeerId& id : chairs.all()) {
-    if (const Entry* term = chairs.term_of(id); term != nullptr && basis.names.size() < Question::kMostTerms)
-      basis.names.push_back(term->id);
-  }
-  return std::vector{Draft{std::move(question), std::move(basis)}};
+  return std::vector{
+      Draft{std::move(question), Basis{.names = at.log.orders().chairs().latest_dismissals()}}};
 }
 
 Result<Poll> find_poll_to_close(const Log& log, const std::string& id) {
-  Result<Poll> poll = find_poll(log, id);
+  std::vector<Poll> all = polls_in(log);
+  std::erase_if(all, [&](const Poll& poll) { return id.empty() && !log.orders().counts(*poll.order); });
+  Result<Poll> poll = find_among(all, id);
   if (poll && poll->closed && !(poll->is_void && log.orders().counts(*poll->order)))
     return fail("that vote is closed");
   return poll;
