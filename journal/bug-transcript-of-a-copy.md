@@ -11,3 +11,10 @@
 **Test.** `ABackup.HasNoWholeTranscriptWhereverItIsPutBack`, on a real node, failed without the fix.
 
 **Cost.** `transcript` exits 3 on a copy that is kept as an archive. It prints the lines all the same.
+
+## Two more in the same place
+
+The same tester found both, each with exit 0.
+
+- **At a node that is kept out** the command fell back on the folder, and forgot that a call was going on. It now exits 3 whenever a node runs that is not in, or does not answer. `TheRecord.OfCaptionsIsNotWholeAtOneWhoStayedLast*`
+- **In a folder of 561f9996**, whose runs wrote no seals, nobody seemed to have stayed later. Open visits now count too, as they do for a running node, and removed members do not. `AFolderWithVotesFilesAndCaptions.HasNoWholeTranscript*`

@@ -173,6 +173,25 @@ TEST_P(OldFolder, IsNotPassedOverIfItIsPutBackBesideALaterOne) {
 
 INSTANTIATE_TEST_SUITE_P(Versions, OldFolder, testing::Values("0.1.0", "0.2.0"));
 
+TEST(AFolderWithVotesFilesAndCaptions, HasNoWholeTranscriptIfSomebodyStayedAfterIt) {
+  using namespace meeting;
+  const ScratchFolder scratch;
+  fs::copy(old_call("561f9996") / "state", scratch / "node", fs::copy_options::recursive);
+  const std::string transcript = "tidemesh transcript --state " + scratch / "node";
+  StateFolder folder = StateFolder::open(scratch / "node").value();
+  const tidemesh::Outcome at_the_last = run(transcript + " --json");
+  EXPECT_EQ(at_the_last.exit_code, 0) << at_the_last.err;
+
+  const Date date = Json::parse(at_the_last.out).at(0).at("time");
+  const Invitation invitation = folder.load_meeting().value();
+  const Key key = Log{invitation.secret}.key();
+  Bytes records;
+  append_record(records, key,
+                Entry::sign(Identity{Seed{1}}, key, date, Attended{RunTag{7}, 0, 1, "Eve", date}));
+  ASSERT_TRUE(folder.save_history(invitation, records));
+  EXPECT_EQ(run(transcript).exit_code, 3);
+}
+
 TEST(AFolderWithVotesFilesAndCaptions, OpensWholeAlsoAfterGoingBackAndAfterACrash) {
   for (const char* version : {"561f9996", "561f9996-again"}) {
     const ScratchFolder scratch;

@@ -150,6 +150,23 @@ TEST_F(TheRecord, OfCaptionsIsNotWholeAtOneWhoLeftWhileNobodyWasCaptioner) {
   EXPECT_THAT(outcome.out, HasSubstr("The bridge is open."));
 }
 
+TEST_F(TheRecord, OfCaptionsIsNotWholeAtOneWhoStayedLastAndIsNowKeptOut) {
+  const std::string id = ben->status().id.to_string();
+  leave(amara);
+  leave(ben);
+  EXPECT_EQ(tell("ben", "transcript").exit_code, 0);
+  start_amara();
+  link = amara->invitation();
+  ASSERT_EQ(tell("amara", "chair remove " + id).exit_code, 0);
+  start_ben();
+  ASSERT_TRUE(eventually([&] {
+    return tell("ben", "chair show --json").out.find(R"("standing":"removed")") != std::string::npos;
+  }));
+  const Outcome outcome = tell("ben", "transcript");
+  EXPECT_EQ(outcome.exit_code, 3) << outcome.err;
+  EXPECT_THAT(outcome.out, HasSubstr("The bridge is open."));
+}
+
 TEST_F(TheRecord, IsPartialFromADamagedFolderUntilItIsRefilled) {
   leave(ben);
   leave(amara);

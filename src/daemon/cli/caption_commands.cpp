@@ -28,8 +28,8 @@ bool is_in_meeting(Client& client) {
 }
 
 Result<captions::Transcript> get_transcript(const NodePaths& paths, bool of_all_calls) {
-  if (Result<Client> client = Client::connect(paths.socket); client && is_in_meeting(*client))
-    return captions::ask_for_transcript(*client, of_all_calls);
+  Result<Client> client = Client::connect(paths.socket);
+  if (client && is_in_meeting(*client)) return captions::ask_for_transcript(*client, of_all_calls);
   const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(paths.state);
   if (known.empty()) return fail("{} holds no meeting", paths.state.string());
   fmt::print(stderr,
@@ -38,6 +38,10 @@ Result<captions::Transcript> get_transcript(const NodePaths& paths, bool of_all_
   const Invitation& meeting = known.front().invitation;
   captions::Transcript transcript =
       read_saved_captions(paths.state, meeting, of_all_calls ? all : latest_call);
+  // A call may be going on, of which it is told nothing.
+  if (client && transcript.verdict["verdict"] == "whole")
+    transcript.verdict = verdict_to_json(
+        {meeting::Verdict::Kind::but_for_silent, "this node is kept out of the meeting, or does not answer"});
   const int64_t shut_out_from = user_is_shut_out_from(paths.state, meeting);
   if (std::erase_if(transcript.lines, [&](const auto& line) { return line.time >= shut_out_from; }) > 0)
     transcript.verdict = verdict_to_json({meeting::Verdict::Kind::partial, kUserIsShutOut});

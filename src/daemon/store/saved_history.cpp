@@ -1,5 +1,6 @@
 #include "daemon/store/saved_history.h"
 
+#include "base/algorithms.h"
 #include "daemon/store/state_folder.h"
 #include "meeting/history/run_book.h"
 #include "meeting/history/soundness.h"
@@ -22,8 +23,12 @@ std::optional<meeting::Entry> read_entry(meeting::Archive& archive, const StateF
 // Nobody can be asked, so it is whole only if all others had gone: any of them may have been named since.
 // Runs of calls before its first line are left out as they were then.
 meeting::Verdict verdict_on_saved_captions(const meeting::Log& log, const meeting::RunBook& runs,
-                                           ByteView saved, uint64_t home, meeting::Date began) {
+                                           const meeting::Attendance& visits, ByteView saved, uint64_t home,
+                                           meeting::Date began) {
   std::vector<meeting::RunBook::Key> open = runs.unsealed();
+  for (const auto& [id, run] : visits.may_have_more()) open.emplace_back(run, id);
+  sort_unique(open);
+  std::erase_if(open, [&](const meeting::RunBook::Key& key) { return log.is_removed(key.second); });
   meeting::for_each_record(saved, log.key(), [&](const meeting::Record& record, size_t, size_t) {
     const auto* own = std::get_if<meeting::RanHere>(&record);
     const auto key = own != nullptr && !own->was_elsewhere(home) ? runs.key_of(own->run) : std::nullopt;
@@ -98,6 +103,7 @@ captions::Transcript read_saved_captions(const std::filesystem::path& folder, co
   meeting::Archive archive{log.key()};
   meeting::CaptionBook book;
   meeting::RunBook runs{archive};
+  meeting::Attendance visits;
   captions::Transcript transcript;
   Result<> whole;
   const StateFolder::ReadPart read = StateFolder::history_reader(folder, meeting, &whole);
@@ -105,6 +111,7 @@ captions::Transcript read_saved_captions(const std::filesystem::path& folder, co
                [&](const meeting::Entry& entry, size_t) {
                  book.add(entry);
                  runs.add({}, entry);
+                 visits.add(entry);
                });
   for (const meeting::CaptionBook::Row* row : book.latest(terms, part)) {
     if (const auto entry = read_entry(archive, read, row->id))
@@ -113,8 +120,9 @@ captions::Transcript read_saved_captions(const std::filesystem::path& folder, co
   const meeting::Soundness soundness = soundness_of(folder, meeting, archive);
   whole = whole.and_then([&] { return check_for_loss(folder, meeting, soundness); });
   const auto began = transcript.lines.empty() ? 0 : static_cast<meeting::Date>(transcript.lines.front().time);
-  meeting::Verdict verdict = verdict_on_saved_captions(log, runs, StateFolder::read_log(folder, meeting),
-                                                       StateFolder::read_home(folder, meeting), began);
+  meeting::Verdict verdict =
+      verdict_on_saved_captions(log, runs, visits, StateFolder::read_log(folder, meeting),
+                                StateFolder::read_home(folder, meeting), began);
   if (soundness.is_sound() && !soundness.is_original())
     verdict = {meeting::Verdict::Kind::but_for_silent,
                "this folder is a copy, and its original may have gone on"};
