@@ -175,7 +175,7 @@ def overview(r: Room) -> None:
     need(not r.chair("a", "check", "--people", "600", "--guests", "595", "--cameras", "40"), "five nodes carry 600")
     time.sleep(17)
     r.stop("a")
-    need(r.chair("a", "report", "report.html"), "there is no report after a crash")
+    need(r.run("a", "chair", "report", "report.html")[0] == 3, "a report that a crash has cut short does not exit 3")
     report = Path("report.html").read_text()
     need(">e<" in report, "the report does not name the one who was cut off")
     need(not re.search(r"<script|<link|\bsrc=|@import|url\((?!#)", report), "the report runs or fetches something")

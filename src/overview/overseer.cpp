@@ -153,7 +153,21 @@ void Overseer::handle_timeout(Instant now) {
     collector_.set_own(std::move(digest));
   }
   collector_.handle_timeout(now);
-  if (recording_.due(now)) record(now);
+  if (!recording_.due(now)) return;
+  note_absence(now);
+  record(now);
+  // A chair who has left may shut the lid.
+  has_been_joined_ |= meeting_.is_joined();
+  if (!chairs() || (has_been_joined_ && !meeting_.is_joined())) timeline_.is_under_way = false;
+}
+
+// Within a run it goes by the stopwatch, so a clock that is set makes none.
+void Overseer::note_absence(Instant now) {
+  const int64_t at = second_of(now);
+  const std::optional<Instant> before = std::exchange(recorded_at_, now);
+  if (!before) return timeline_.add_absence(at, std::abs(at - timeline_.last_at));
+  timeline_.add_absence(at, (now - *before) / 1s);
+  if (asked_at_ + kWordLasts >= *before) guests_timeline_.add_absence(at, (now - *before) / 1s);
 }
 
 // The page of a guest who chairs keeps asking.
@@ -165,7 +179,7 @@ void Overseer::record(Instant now) {
   has_lost_everybody_ =
       mesh.linked().empty() && (has_lost_everybody_ || std::ranges::any_of(mesh.members(), is_lost));
   const Picture& seen = picture(now);
-  const int64_t at = (now.time_since_epoch() + wall_lead_) / 1s;
+  const int64_t at = second_of(now);
   std::vector<meeting::Silent> silent =
       meeting_.verdict(meeting::Matter::people, kLongAgo, now).value().silent;
   const int64_t call_ms = timeline.samples.empty() ? 0 : 1000 * (at - timeline.samples.front().at);

@@ -45,7 +45,9 @@ class Overseer {
   void add_guests(Instant now, Digest& digest);
   Totals own_supply() const;
   const Picture& picture(Instant now);
+  void note_absence(Instant now);
   void record(Instant now);
+  int64_t second_of(Instant now) const { return (now.time_since_epoch() + wall_lead_) / 1s; }
   bool chairs() const { return meeting_.log().is_chair(context_.mesh.self().id); }
 
   const DeliveryContext context_;
@@ -69,6 +71,8 @@ class Overseer {
   Instant pictured_at_ = kLongAgo;
   Instant asked_at_ = kLongAgo;
   Periodic recording_;
+  std::optional<Instant> recorded_at_;
+  bool has_been_joined_ = false;
   bool has_lost_everybody_ = false;
   Duration wall_lead_{};
   Timeline timeline_;

@@ -132,8 +132,8 @@ std::string cause_bars(const Timeline& call) {
   if (!bars.empty()) bars = R"(<div class="bars">)" + bars + "</div>";
   if (call.unknown == 0) return bars.empty() ? "Nobody was in trouble." : bars;
   return bars + fmt::format(
-                    "<p>Nothing is known of another {}, while this computer was cut off from everybody. The "
-                    "figures at the top do not count that time as good.</p>",
+                    "<p>Nothing is known of another {}, while this computer was off, or cut off from "
+                    "everybody. The figures at the top do not count that time as good.</p>",
                     describe_span(call.unknown));
 }
 

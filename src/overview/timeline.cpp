@@ -13,6 +13,9 @@ constexpr int64_t kRelapseWithin = 20;
 constexpr size_t kMostRegionNames = 64;
 // Longer than from a goodbye to its seal, and than from a speaker's last frame to the news of its silence.
 constexpr int64_t kLeastSilence = 8;
+// Longer than a node takes to find the others, and to hear how they fare.
+constexpr int64_t kSeesCallWithin = 20;
+constexpr int64_t kLongestCall = 6 * 3600;
 
 void keep_most(Sample& sample, const Sample& other) {
   for (const auto field : {&Sample::people, &Sample::guests, &Sample::hear_badly, &Sample::see_badly,
@@ -79,8 +82,15 @@ void Timeline::Sums::add(const Totals& totals) {
 
 void Timeline::add(int64_t at, const Picture& picture) {
   const Totals& totals = picture.totals;
-  if (totals.receiving == 0) return;
-  if (std::abs(at - last_at) > kLongestBreak) *this = {.title = title};
+  is_under_way = totals.receiving > 0;
+  if (!is_under_way) return;
+  const bool is_just_back = back_at != 0 && at <= back_at + kSeesCallWithin;
+  if (std::abs(at - last_at) > kLongestBreak) {
+    const bool may_be_the_same = lacks_end && is_just_back && at > last_at && at < last_at + kLongestCall;
+    *this = {.title = title, .lacks_start = may_be_the_same, .is_under_way = true};
+  }
+  if (std::exchange(lacks_end, false) || is_just_back) blind_seconds += absent_seconds;
+  absent_seconds = 0;
   last_at = at = std::max(at, last_at);  // the clock may have been set back
   unknown += std::exchange(blind_seconds, 0) * (samples.empty() ? 0 : samples.back().people);
 
@@ -99,6 +109,13 @@ void Timeline::add(int64_t at, const Picture& picture) {
   add_sample(*this, sample);
   for (size_t i = 0; i < kTroubles; ++i) causes[i] += picture.causes[i];
   for (const Picture::Person& person : picture.troubled) add_episode(*this, at, person);
+}
+
+void Timeline::add_absence(int64_t at, int64_t seconds) {
+  if (samples.empty() || seconds < kLeastSilence) return;
+  lacks_end |= std::exchange(is_under_way, false);
+  absent_seconds += static_cast<uint64_t>(std::min(seconds, kLongestBreak));
+  back_at = at;
 }
 
 void Timeline::add_silent(int64_t at, std::span<const meeting::Silent> nodes,
@@ -136,7 +153,12 @@ std::vector<Timeline::Silence> Timeline::silences_that_count() const {
 
 meeting::Verdict Timeline::verdict() const {
   using Kind = meeting::Verdict::Kind;
-  if (unknown > 0) return {Kind::but_for_silent, "this computer was cut off from everybody for some of it"};
+  if (lacks_end) return {Kind::but_for_silent, "this computer stopped while the call was going on"};
+  if (lacks_start)
+    return {Kind::but_for_silent,
+            "this computer was off for some of it, and another report may have its start"};
+  if (unknown > 0)
+    return {Kind::but_for_silent, "this computer was off, or cut off from everybody, for some of it"};
   if (!silences_that_count().empty())
     return {Kind::but_for_silent, "for some of it there was no word from the nodes that the report names"};
   return {Kind::whole};

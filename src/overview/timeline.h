@@ -60,12 +60,20 @@ struct Timeline {
   Sums all{};
   std::map<std::string, Sums> regions{};
   std::array<uint64_t, kTroubles> causes{};  // people, summed over the seconds
-  uint64_t unknown = 0;                      // likewise, while this node was cut off from all of them
+  uint64_t unknown = 0;                      // likewise, while this node was off, or cut off from all
 
   std::vector<Silence> silences{};  // the first kMostEpisodes
 
-  // Since the last sample. They count only if the call goes on, and are not saved.
-  uint64_t blind_seconds = 0;
+  // This node stopped unawares while the call went on, and has seen nothing of it since.
+  bool lacks_end = false;
+  // It came back from such a stop into a call that was under way, too late to carry on with the same report.
+  bool lacks_start = false;
+
+  // These are not saved. If the call is under way, what is saved of it lacks its end.
+  bool is_under_way = false;
+  uint64_t blind_seconds = 0;   // since the last sample. They count only if the call goes on.
+  uint64_t absent_seconds = 0;  // likewise, but only if this node has come back into the midst of it
+  int64_t back_at = 0;
 
   // A region that has no name goes by a member's, which changes. These say which row each such name adds to.
   // They are not saved.
@@ -75,6 +83,8 @@ struct Timeline {
   void add(int64_t at, const Picture& picture);
   // In place of that, while this node is cut off.
   void add_blind_second() { ++blind_seconds; }
+  // Before the first second that is added after this node was stopped, dead or asleep for so long.
+  void add_absence(int64_t at, int64_t seconds);
   // Once a second too, since those who speak may be among them.
   // `is_in_digest` may stay true for some seconds of a cut. If it outlasts those, only a link was lost.
   void add_silent(int64_t at, std::span<const meeting::Silent> nodes,

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "daemon/store/state_folder.h"
 
 namespace tidemesh {
@@ -51,6 +53,27 @@ TEST_F(SavedCalls, ThatAreDamagedAreNamedAndLeftAlone) {
   ASSERT_EQ(read_saved_calls(state, Seed{1}, "", 10).calls.size(), 1);
   EXPECT_EQ(read_saved_calls(state, Seed{1}, "", 10).unreadable, std::vector{file});
   EXPECT_EQ(std::filesystem::file_size(file), 40);
+}
+
+// What is on the disk meanwhile is what a crash would leave.
+TEST_F(SavedCalls, LackTheirEndOnlyWhileTheyAreUnderWayAndTheirNodeHasNotBeenStopped) {
+  const auto is_saved_as = [&](bool whole) {
+    const std::vector<overview::Timeline> calls = read_saved_calls(state, Seed{1}, "", 1).calls;
+    return !calls.empty() && calls[0].verdict().is_whole() == whole;
+  };
+  {
+    overview::Timeline timeline;
+    CallKeeper keeper{state, Seed{1}, timeline};
+    for (const uint32_t receiving : {5, 0, 5}) {
+      timeline.add(kMorning, {.totals = {.people = 5, .receiving = receiving}});
+      for (int tries = 0; !is_saved_as(receiving == 0); ++tries) {
+        ASSERT_LT(tries, 3000) << receiving;
+        keeper.tend(Instant{});
+        std::this_thread::sleep_for(10ms);
+      }
+    }
+  }
+  EXPECT_TRUE(is_saved_as(true));
 }
 
 TEST_F(SavedCalls, KeepWhoWasSilentAtTheirEnd) {

@@ -91,8 +91,7 @@ TEST_F(OutageReports, AndIfOneFellSilentBeforeTheCall) {
   EXPECT_TRUE(timeline().verdict().is_whole());
 }
 
-// An open bug: see docs/known-issues.md.
-TEST_F(OutageReports, DISABLED_AreNotWholeIfTheChairsNodeWasDeadForAWhile) {
+TEST_F(OutageReports, AreNotWholeIfTheChairsNodeWasDeadForAWhile) {
   const overview::Timeline saved = timeline();
   call.machines[0].side = 1;
   speak_for(30s);
@@ -102,6 +101,25 @@ TEST_F(OutageReports, DISABLED_AreNotWholeIfTheChairsNodeWasDeadForAWhile) {
   call[0].watch(call.now, {.all_others = true});
   speak_for(15s);
   EXPECT_FALSE(timeline().verdict().is_whole());
+  EXPECT_NEAR(static_cast<double>(timeline().unknown), 6 * 30, 6 * 3);
+}
+
+TEST_F(OutageReports, ButAreAfterAQuickRestartOrAClockThatIsSet) {
+  const overview::Timeline saved = timeline();
+  call.start(0);
+  call[0].overseer().timeline() = saved;
+  call[0].watch(call.now, {.all_others = true});
+  speak_for(15s);
+  call[0].overseer().set_wall_lead(2min);
+  speak_for(15s);
+  EXPECT_TRUE(timeline().verdict().is_whole()) << timeline().verdict().why;
+}
+
+TEST_F(OutageReports, LackNoEndOnceTheChairHasLeft) {
+  ASSERT_TRUE(timeline().is_under_way);
+  call[0].meeting().set_joined(call.now, false);
+  speak_for(2s);
+  EXPECT_FALSE(timeline().is_under_way);
 }
 
 TEST_F(OutageReports, KeepTheTitleThatTheCallHad) {
@@ -112,6 +130,54 @@ TEST_F(OutageReports, KeepTheTitleThatTheCallHad) {
   ASSERT_TRUE(call[0].meeting().act(call.now, {.verb = meeting::Action::Verb::title, .text = "Tuesday"}));
   call.run_for(3s);
   EXPECT_EQ(timeline().title, "Monday");
+}
+
+// Ten seconds of a call, and then the chair's node stands still.
+struct AnAbsentChair : testing::Test {
+  void pass(int64_t seconds, uint32_t receiving) {
+    for (const int64_t end = at + seconds; at < end; ++at)
+      timeline.add(at, {.totals = {.people = 3, .receiving = receiving}});
+  }
+  void stay_away(int64_t seconds) { timeline.add_absence(at += seconds, seconds); }
+  void SetUp() override { pass(10, 3); }
+
+  overview::Timeline timeline;
+  int64_t at = 100'000;
+};
+
+TEST_F(AnAbsentChair, LacksTheEndOfACallThatIsOverWhenItIsBack) {
+  stay_away(60);
+  pass(60, 0);
+  EXPECT_FALSE(timeline.verdict().is_whole());
+}
+
+TEST_F(AnAbsentChair, LacksTheStartOfWhatFollowsALongBreak) {
+  stay_away(1200);
+  pass(60, 3);
+  EXPECT_EQ(timeline.all.people, 3 * 60);
+  EXPECT_FALSE(timeline.verdict().is_whole());
+}
+
+TEST_F(AnAbsentChair, LacksNothingOfTheNextDaysCall) {
+  stay_away(86'400);
+  pass(60, 3);
+  EXPECT_TRUE(timeline.verdict().is_whole());
+}
+
+TEST_F(AnAbsentChair, NorOfAPauseThatItSawBeginAndEnd) {
+  pass(10, 0);
+  stay_away(120);
+  pass(60, 0);
+  pass(60, 3);
+  EXPECT_TRUE(timeline.verdict().is_whole());
+}
+
+TEST_F(AnAbsentChair, ButLacksOneThatEndedWithoutIt) {
+  pass(10, 0);
+  stay_away(120);
+  pass(3, 0);
+  pass(60, 3);
+  EXPECT_EQ(timeline.unknown, 3 * 120);
 }
 
 TEST(Reports, TakeALostLinkForNoSilenceWhileThatNodeIsInTheDigest) {

@@ -49,9 +49,9 @@ struct Report {
 
 // A running node has the seconds that it has yet to save.
 Result<Report> report_of(NodePaths paths, const std::string& day) {
-  const Result<Json> live = day.empty() ? ask_overview(paths.socket, {{"report", true}}) : Json::object();
-  if (live && !live->value("report", "").empty())
-    return Report{(*live)["report"], live->value("report_verdict", Json::object())};
+  const Json live = ask_overview(paths.socket, {{"report", true}}).value_or(Json::object());
+  const Report running{live.value("report", ""), live.value("report_verdict", Json::object())};
+  if (day.empty() && !running.html.empty()) return running;
   const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(paths.state);
   const Seed meeting = known.empty() ? Seed{} : known.front().invitation.secret;
   const auto [calls, unreadable] = read_saved_calls(paths.state, meeting, day, day.empty() ? 1 : SIZE_MAX);
@@ -62,11 +62,14 @@ Result<Report> report_of(NodePaths paths, const std::string& day) {
   if (calls.empty() && !lost.empty()) return fail("{}", lost);
   if (calls.empty()) {
     return fail(
-        "{} holds no call{} in its latest meeting; a node keeps only those in which its user was a chair",
+        "{} holds no call{} in its latest meeting; a node keeps only those that had sound or video while its "
+        "user was a chair",
         paths.state.string(), day.empty() ? "" : " of that day (write it as 2026-09-30)");
   }
   const overview::Timeline call =
       std::ranges::max(calls, {}, [](const overview::Timeline& each) { return each.all.people; });
+  if (lost.empty() && live.value("report_began", int64_t{0}) == 1000 * call.samples.front().at)
+    return running;
   const meeting::Verdict verdict =
       lost.empty() ? call.verdict() : meeting::Verdict{meeting::Verdict::Kind::partial, lost};
   return overview::render_report(call).map([&](std::string html) {

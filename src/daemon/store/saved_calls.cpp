@@ -76,6 +76,8 @@ std::optional<Timeline> read_call(const Path& file) {
     Timeline call = saved;
     call.unknown = saved.value("unknown", uint64_t{0});
     call.silences = saved.value("silences", call.silences);
+    call.lacks_start = saved.value("lacks_start", false);
+    call.lacks_end = saved.value("lacks_end", false);
     if (is_sound(call)) return call;
   } catch (const nlohmann::json::exception& error) {
     spdlog::debug("{}", error.what());
@@ -90,15 +92,14 @@ std::string name_for(const Path& folder, const std::string& ending) {
   return fmt::format("{:06}-{}", all.empty() ? 1 : number_of(all.front()) + 1, ending);
 }
 
-// It grows with each second that is noted.
-int64_t progress_of(const Timeline& call) {
-  int64_t progress = call.last_at;
-  for (const Timeline::Silence& each : call.silences_that_count()) progress += each.to - each.from;
+SavedProgress progress_of(const Timeline& call) {
+  SavedProgress progress{call.last_at, call.lacks_end || call.is_under_way};
+  for (const Timeline::Silence& each : call.silences_that_count()) progress.seconds += each.to - each.from;
   return progress;
 }
 
-// Returns the progress that is now on the disk, or zero.
-int64_t write_call(const Path& path, const std::string& suffix, const Timeline& call) {
+// Returns the progress that is now on the disk, or none.
+SavedProgress write_call(const Path& path, const std::string& suffix, const Timeline& call) {
   Result<Folder> folder = Folder::make(path);
   const std::string name =
       name_for(path, fmt::format("{:%Y%m%dT%H%M%SZ}{}",
@@ -106,10 +107,12 @@ int64_t write_call(const Path& path, const std::string& suffix, const Timeline& 
   nlohmann::json saved = call;
   if (call.unknown > 0) saved["unknown"] = call.unknown;
   if (!call.silences.empty()) saved["silences"] = call.silences;
+  if (call.lacks_start) saved["lacks_start"] = true;
+  if (progress_of(call).lacks_end) saved["lacks_end"] = true;
   const std::string text = saved.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   if (folder && folder->replace(name, text, "")) return progress_of(call);
   spdlog::warn("the call's report is not saved: {}", folder ? folder->why_not() : folder.error().message);
-  return 0;
+  return {.lacks_end = progress_of(call).lacks_end};  // so the next try is in no hurry
 }
 
 }  // namespace
@@ -133,17 +136,21 @@ CallKeeper::CallKeeper(const Path& state, const Seed& meeting, Timeline& timelin
     : folder_(state / kCallsFolder), suffix_(suffix_of(meeting)), timeline_(timeline) {
   if (const std::vector<Path> files = newest_first(folder_, suffix_); !files.empty())
     timeline = read_call(files.front()).value_or(Timeline{});
-  saved_until_ = progress_of(timeline);
+  saved_ = progress_of(timeline);
 }
 
 CallKeeper::~CallKeeper() {
-  if (saving_.valid()) saved_until_ = saving_.get();
-  if (saved_until_ != progress_of(timeline_)) write_call(folder_, suffix_, timeline_);
+  if (saving_.valid()) saved_ = saving_.get();
+  Timeline call = timeline_;
+  call.is_under_way = false;
+  if (saved_ != progress_of(call)) write_call(folder_, suffix_, call);
 }
 
 void CallKeeper::tend(Instant now) {
-  if (saving_.valid() && saving_.wait_for(0s) == std::future_status::ready) saved_until_ = saving_.get();
-  if (saving_.valid() || now < save_at_ || saved_until_ == progress_of(timeline_)) return;
+  if (saving_.valid() && saving_.wait_for(0s) == std::future_status::ready) saved_ = saving_.get();
+  const SavedProgress progress = progress_of(timeline_);
+  if (saving_.valid() || progress == saved_ || (now < save_at_ && progress.lacks_end == saved_.lacks_end))
+    return;
   save_at_ = now + kSaveEvery;
   saving_ = std::async(std::launch::async, write_call, folder_, suffix_, timeline_);
 }

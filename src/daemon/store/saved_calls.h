@@ -17,7 +17,16 @@ struct CallsOnDisk {
 CallsOnDisk read_saved_calls(const std::filesystem::path& state, const Seed& meeting, const std::string& day,
                              size_t most);
 
-// Saves the running node's timeline now and then, on another thread, and once more as it is destroyed.
+// What is on the disk of a call.
+struct SavedProgress {
+  int64_t seconds = 0;  // it grows with each that is noted
+  bool lacks_end = false;
+
+  bool operator==(const SavedProgress&) const = default;
+};
+
+// Saves the running node's timeline now and then, on another thread, and once more as it is destroyed. Only
+// that last says of a call which is under way that it lacks nothing, so a crash leaves it marked.
 class CallKeeper {
  public:
   // A call of that meeting which a restart has interrupted goes on in `timeline`.
@@ -31,9 +40,9 @@ class CallKeeper {
   std::filesystem::path folder_;
   std::string suffix_;
   const overview::Timeline& timeline_;
-  int64_t saved_until_ = 0;
+  SavedProgress saved_;
   Instant save_at_ = kLongAgo;
-  std::future<int64_t> saving_;
+  std::future<SavedProgress> saving_;
 };
 
 }  // namespace tidemesh
