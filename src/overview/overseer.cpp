@@ -192,7 +192,7 @@ void Overseer::record(Instant now) {
   });
   // The others' last word is stale. But its own guests may carry on a call.
   if (has_lost_everybody_ && (seen.totals.nodes > 1 || seen.totals.guests == 0 || seen.totals.receiving == 0))
-    return timeline.add_blind_second();
+    return timeline.add_blind_second(at);
   timeline.add(at, seen);
   const auto* title = meeting_.log().find<meeting::Title>();
   if (title && seen.totals.receiving > 0) timeline.title = title->text;

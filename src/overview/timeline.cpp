@@ -83,11 +83,15 @@ void Timeline::Sums::add(const Totals& totals) {
 void Timeline::add(int64_t at, const Picture& picture) {
   const Totals& totals = picture.totals;
   is_under_way = totals.receiving > 0;
-  if (!is_under_way) return;
   const bool is_just_back = back_at != 0 && at <= back_at + kSeesCallWithin;
-  if (std::abs(at - last_at) > kLongestBreak) {
-    const bool may_be_the_same = lacks_end && is_just_back && at > last_at && at < last_at + kLongestCall;
-    *this = {.title = title, .lacks_start = may_be_the_same, .is_under_way = true};
+  const bool is_new = samples.empty() || std::abs(at - last_at) > kLongestBreak;
+  if (is_new && !is_just_back) blind_seconds = 0;
+  if (!is_under_way) return;
+  if (is_new) {
+    // One that has been blind all night has only outlasted somebody who shut the lid.
+    const bool was_cut_off = blind_seconds >= kLeastSilence && blind_seconds < kLongestCall;
+    const bool was_off = lacks_end && is_just_back && at > last_at && at < last_at + kLongestCall;
+    *this = {.title = title, .lacks_start = was_cut_off || was_off, .is_under_way = true};
   }
   if (std::exchange(lacks_end, false) || is_just_back) blind_seconds += absent_seconds;
   absent_seconds = 0;
@@ -109,6 +113,11 @@ void Timeline::add(int64_t at, const Picture& picture) {
   add_sample(*this, sample);
   for (size_t i = 0; i < kTroubles; ++i) causes[i] += picture.causes[i];
   for (const Picture::Person& person : picture.troubled) add_episode(*this, at, person);
+}
+
+void Timeline::add_blind_second(int64_t at) {
+  ++blind_seconds;
+  back_at = at;
 }
 
 void Timeline::add_absence(int64_t at, int64_t seconds) {
@@ -156,7 +165,7 @@ meeting::Verdict Timeline::verdict() const {
   if (lacks_end) return {Kind::but_for_silent, "this computer stopped while the call was going on"};
   if (lacks_start)
     return {Kind::but_for_silent,
-            "this computer was off for some of it, and another report may have its start"};
+            "it was under way when this computer came back from being off, or cut off from everybody"};
   if (unknown > 0)
     return {Kind::but_for_silent, "this computer was off, or cut off from everybody, for some of it"};
   if (!silences_that_count().empty())

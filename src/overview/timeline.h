@@ -66,14 +66,14 @@ struct Timeline {
 
   // This node stopped unawares while the call went on, and has seen nothing of it since.
   bool lacks_end = false;
-  // It came back from such a stop into a call that was under way, too late to carry on with the same report.
+  // It came back from such a stop, or from a cut, into a call that was under way and is new to it.
   bool lacks_start = false;
 
   // These are not saved. If the call is under way, what is saved of it lacks its end.
   bool is_under_way = false;
   uint64_t blind_seconds = 0;   // since the last sample. They count only if the call goes on.
   uint64_t absent_seconds = 0;  // likewise, but only if this node has come back into the midst of it
-  int64_t back_at = 0;
+  int64_t back_at = 0;          // from an absence or a cut
 
   // A region that has no name goes by a member's, which changes. These say which row each such name adds to.
   // They are not saved.
@@ -82,7 +82,7 @@ struct Timeline {
   // Once a second. After a long break it begins anew.
   void add(int64_t at, const Picture& picture);
   // In place of that, while this node is cut off.
-  void add_blind_second() { ++blind_seconds; }
+  void add_blind_second(int64_t at);
   // Before the first second that is added after this node was stopped, dead or asleep for so long.
   void add_absence(int64_t at, int64_t seconds);
   // Once a second too, since those who speak may be among them.

@@ -139,6 +139,9 @@ struct AnAbsentChair : testing::Test {
       timeline.add(at, {.totals = {.people = 3, .receiving = receiving}});
   }
   void stay_away(int64_t seconds) { timeline.add_absence(at += seconds, seconds); }
+  void stay_cut_off(int64_t seconds) {
+    for (const int64_t end = at + seconds; at < end; ++at) timeline.add_blind_second(at);
+  }
   void SetUp() override { pass(10, 3); }
 
   overview::Timeline timeline;
@@ -156,6 +159,31 @@ TEST_F(AnAbsentChair, LacksTheStartOfWhatFollowsALongBreak) {
   pass(60, 3);
   EXPECT_EQ(timeline.all.people, 3 * 60);
   EXPECT_FALSE(timeline.verdict().is_whole());
+}
+
+TEST_F(AnAbsentChair, AndOfWhatFollowsALongCut) {
+  stay_cut_off(960);
+  pass(3, 0);
+  pass(60, 3);
+  EXPECT_FALSE(timeline.verdict().is_whole());
+}
+
+TEST_F(AnAbsentChair, AndOfACallThatBeganBeyondACut) {
+  timeline = {};
+  stay_cut_off(120);
+  pass(60, 3);
+  EXPECT_FALSE(timeline.verdict().is_whole());
+}
+
+TEST_F(AnAbsentChair, ButNotOfOneThatBeginsWellAfterACutOrAfterANightAlone) {
+  timeline = {};
+  stay_cut_off(120);
+  pass(30, 0);
+  pass(60, 3);
+  EXPECT_TRUE(timeline.verdict().is_whole());
+  stay_cut_off(12 * 3600);
+  pass(60, 3);
+  EXPECT_TRUE(timeline.verdict().is_whole());
 }
 
 TEST_F(AnAbsentChair, LacksNothingOfTheNextDaysCall) {

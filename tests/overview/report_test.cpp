@@ -35,8 +35,9 @@ TEST(Reports, TellWhoWasInTroubleAndForHowLong) {
 TEST(Reports, DoNotTakeTheTimeThatTheChairWasCutOffForGood) {
   Timeline call;
   for (int second = 0; second < 100; ++second)
-    second >= 40 && second < 60 ? call.add_blind_second() : call.add(kMorning + second, picture_of(10));
-  call.add_blind_second();  // the call may simply be over
+    second >= 40 && second < 60 ? call.add_blind_second(kMorning + second)
+                                : call.add(kMorning + second, picture_of(10));
+  call.add_blind_second(kMorning + 100);  // the call may simply be over
   const std::string html = render_report(call).value();
   EXPECT_THAT(html, HasSubstr("<b>80%</b><p>of the time they heard well, as far as is known"));
   EXPECT_THAT(html, Not(HasSubstr("Nobody was in trouble")));
