@@ -82,12 +82,6 @@ View Meeting::lobby() const {
   if (view.people_partial) return view;
   view.recording = roster_.recorders();
   view.head_count = head_count();
-  if (roster_.is_large()) return view;
-  // As the page counts them.
-  for (const Member* each : roster_.on_the_mesh()) {
-    view.head_count -= !each->camera && !each->microphone && !mesh_.guest(each->run) &&
-                       !signal_of(log_, *each, Signal::Kind::present);
-  }
   return view;
 }
 

@@ -142,7 +142,7 @@ test("where there is no room, guest and chair are told, until there is", async (
   await startMember(t, "Geneva", "join", await invitationOf(chair));
   await ben.getByText("no room for another guest").waitFor({ state: "detached" });
   await ada.getByText("1 guest cannot get in").waitFor({ state: "detached" });
-  await ben.getByText("2 people").first().waitFor();
+  await ben.getByText("3 people").first().waitFor();
 });
 
 test("on a phone, from an HTTPS host, with a link that has been replaced", async (t) => {

@@ -242,7 +242,7 @@ test("a site that sends a guest's tab to the guests' page puts nobody on the air
     await button(ada, "Stop camera").waitFor();
     await ada.goto("https://stranger.example/news");
     await ada.evaluate((trap) => void (location.href = trap), trap);
-    await ada.getByText("Nobody else is here yet").waitFor();
+    await ada.getByText("1 other person is here").waitFor();
     assert.ok(await ada.getByText("Your camera is off").first().isVisible());
   }
 });

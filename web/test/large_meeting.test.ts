@@ -58,7 +58,8 @@ test("in a meeting of 600", async (t) => {
       return jsonMessage(MEETING, {
         ...notice.state,
         ...QUEUES,
-        people: [...notice.state.people, ...STANDINGS],
+        people: [...notice.state.people, ...STANDINGS.filter(({ present }) => present)],
+        relays: STANDINGS.filter(({ present }) => !present),
       });
     return message;
   };

@@ -82,7 +82,7 @@ test("a meeting is held, loses its chair, ends, and is held again the next day",
     await button(ada, "Done").click();
     for (const name of ["North", "South"]) await startOn(1, name, "join", link, "--name", name);
     await open(ada, "People");
-    await ada.getByText("1 person · 2 only relaying").waitFor();
+    await ada.locator("#people-count", { hasText: /^3 people$/ }).waitFor();
   });
 
   await step(
@@ -112,7 +112,7 @@ test("a meeting is held, loses its chair, ends, and is held again the next day",
         await Promise.all([sees(page, ADA), hears(page, ADA)]);
         await tileOf(ada, name).getByLabel("vouched for").waitFor();
       }
-      await ada.getByText("3 people · 1 camera").waitFor();
+      await ada.getByText("5 people · 1 camera").waitFor();
       await button(ada, "Mute").click();
       for (const page of [ben, cy]) await button(page, "Start camera").click();
       await Promise.all([sees(ada, BEN), sees(ada, CY)]);

@@ -36,7 +36,7 @@ void test("a guest's browser", async (t) => {
     await open(ada, "People");
     await enter(older, guestLink(first), "Gil");
     await ada.locator("#people-list").getByLabel("Options for Gil").waitFor();
-    await ada.locator("#headcount", { hasText: "2 people" }).waitFor();
+    await ada.locator("#headcount", { hasText: "3 people" }).waitFor();
   });
 
   await t.test("has the meeting in the tab that joined last, though that came by another link", async () => {

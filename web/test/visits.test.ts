@@ -38,7 +38,7 @@ test("a visit runs from Join to Leave", async (t) => {
     await page.getByRole("heading", { name: "Flood response" }).first().waitFor();
 
   await t.test("those in the lobby are not listed, and not in the attendance", async () => {
-    await guest.getByText("Nobody else is here yet").waitFor();
+    await guest.getByText("1 other person is here").waitFor();
     await pause(3000);
     assert.deepEqual(await names("people"), ["Ada"]);
     assert.deepEqual(await rows(), []);

@@ -76,7 +76,7 @@ export interface Standing {
   bridged?: boolean;
 }
 
-export type Person = Member & Standing;
+export type Person = Member & Standing & { joined?: boolean };
 export type Door = "open" | "waiting_room" | "locked";
 
 export interface MeetingState {
@@ -138,6 +138,8 @@ export interface MeetingState {
   /** How many other members have the worst kept of the user's, if those are fewer than three. */
   orderCopies?: number;
   captionCopies?: number;
+  /** Whether the user is in the meeting, and not only their node. */
+  joined?: boolean;
   /** Nodes at which nobody has joined. */
   relays?: Standing[];
   /** The list of people may be old or short. */

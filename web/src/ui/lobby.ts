@@ -1,5 +1,5 @@
 import { canCapture } from "../capture/read_track";
-import { type Meeting, takesPart } from "../meeting";
+import { attends, type Meeting } from "../meeting";
 import { recall } from "../memory";
 import { asTyped, MAX_NAME_BYTES } from "../text";
 import { t } from "../words";
@@ -116,7 +116,7 @@ export class Lobby {
     const others = node.isGuest
       ? state.headCount!
       : this.meeting.headCount -
-        Number(people.some((person) => takesPart(person) && person.id === status.id));
+        Number(people.some((person) => attends(person) && person.id === status.id));
     return others > 0
       ? t("{n} other person is here.|{n} other people are here.", { n: others })
       : t("Nobody else is here yet.");

@@ -1,4 +1,4 @@
-import { type Meeting, takesPart } from "../meeting";
+import { attends, type Meeting, takesPart } from "../meeting";
 import type { PeerId, Person, Standing } from "../node/model";
 import { isolated } from "../text";
 import { type Label, live, t } from "../words";
@@ -39,7 +39,7 @@ function describe(person: Partial<Person>): string {
     person.screen && t("Sharing"),
     person.muted && t("Muted by a chair"),
     person.cameraBarred && t("Camera stopped"),
-    person.camera !== undefined && !takesPart(person as Person) && t("Only relaying"),
+    person.camera !== undefined && !attends(person as Person) && t("Only relaying"),
     !person.vouched && t("Name not checked"),
   ];
   return words.filter(Boolean).join(" · ");
