@@ -14,3 +14,9 @@ Members can make checksums, and could hide a record inside an entry, where the s
 **Tried against the fix.** [Drawn meetings](drawn-meetings.md) tear writes at any byte and append after them. Only [a countersignature](bug-countersignature-not-saved.md) was found to suffer, by another test.
 
 **Found by** the review of b8965d0, in its part on the record.
+
+## Left: the order that was in the damaged record
+
+A node that is alone serves by the orders that are left, so it takes in a guest whose removal it has lost: `known.damaged-and-alone`. One member who has the order ends that (`ADamagedRemoval.HoldsOnceAMemberHasCome`).
+
+The lost record may be the removal of any key, so only serving nobody is safe. But a loss ends only when a sound member comes, and a host whose only company is guests has none. Its meeting would be shut for good by one bad sector. To let a chair end that wait needs a new order, which was not built.

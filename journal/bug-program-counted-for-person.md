@@ -15,3 +15,13 @@
 **Not chosen.** To move the arrival of a node with `--name` to its first *Join*. That would change rows that had been given out as whole.
 
 **Cost.** After `host` or `join LINK` with no `--name`, a node that is used with no page counts only from its first message, hand or track. A folder from an older build counts from the start once more, until its first *Join*.
+
+## A node with `--name`, whose person comes through the lobby
+
+It still attended from its start. Until a page opens, that run is just like one that is used with no page, which must count. So either a row is taken back, or a person is recorded who had not come. The second stays in the record for good, so the choice above was reversed.
+
+A page in its lobby now says `present: false`. If nothing has shown that somebody uses the node, it withdraws its visits of the last six hours, and goes on like one that was given no name. A message, a ballot, an order, a caption, a track, a watch, or a client that stays for 30 s each keep the visit.
+
+**Tests.** `page.named_attends` and `AnAbsence.FromTheStart*`.
+
+**Cost.** An attendance that was printed before the page opened has a row that later ones lack. The wire is the same: a withdrawn visit is a revision with a goodbye and no `until`. A build from before this shows it with no time of leaving.

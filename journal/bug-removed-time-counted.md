@@ -12,7 +12,9 @@ At first any removal gave a second row. That broke `visits-true` in the check of
 
 A later try gave a second row after any removal, so that an admission would not take an end out of the record. It was undone. The manual has promised the 5 minutes since 561f9996, and the row of somebody who had slipped past a lock no longer ended with `admitted`, as it also promises.
 
-**Tests.** `AnAbsence.ByARemoval*`, `AnAbsence.ByALongRemovalEndsAVisit`, `AGuestsVisit.EndsWhenItIsRemoved`. The page's new visit has no test.
+The third try tells the two apart by the node's own standing. A removal of over 5 s ends the visit for good, as it does a guest's, so no admission takes an end out of the record. A wait at the door of under 5 minutes is still part of one visit, and `SlippedPastALock.*` hold its `admitted` row. `visits-true` allows a run one more row for each removal, and no other.
+
+**Tests.** `AnAbsence.ByARemoval*`, `AnAbsence.ByALongRemovalEndsAVisit`, `AGuestsVisit.EndsWhenItIsRemoved`, `page.short_removal`. The page's new visit has no test.
 
 **Cost.** None beyond that of the long sleep.
 

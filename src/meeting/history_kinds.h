@@ -135,6 +135,8 @@ struct Attended {
       false;  // the clocks were evenly split, and it has gone by a chair's against its own
   std::optional<bool> will_seal{};  // as in Opened
 
+  // Its node had taken a person to be there who was not.
+  bool is_withdrawn() const { return end == End::goodbye && until == 0; }
   uint64_t slot() const { return 0; }
   bool in_range() const {
     return is_label(name) && end <= End::goodbye &&

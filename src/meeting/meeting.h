@@ -103,6 +103,8 @@ class Meeting {
   // Whether a person takes part at this node. Otherwise it only relays, and hosts guests.
   void set_joined(Instant now, bool joined);
   bool is_joined() const { return is_joined_; }
+  // It was joined from its start, but its person has yet to come. It keeps its stay, and has paid no visit.
+  void withdraw_visit(Instant now);
   // No lock puts it out, or its guests, because nobody has joined yet or the last page has been closed.
   void stay_until_leave(Instant now);
   // Nor because its user has left: callers have no other host. That user is still kept out.

@@ -63,7 +63,10 @@ void Meeting::tend_history(Instant now) {
   const bool is_in =
       may(now, Deed::sign) && (catch_up_.done() || log_.is_chair(mesh_.self().id) || takes_part);
   const HistoryMoment at = history_moment(now);
-  visits_.tick(at, {is_in, !is_admitted(), at.date != at.own && at.date != members_date()});
+  visits_.tick(at, {.is_in = is_in,
+                    .is_shut_out = !is_admitted(),
+                    .is_date_disputed = at.date != at.own && at.date != members_date(),
+                    .is_removed = own_standing_ == Standing::removed});
   if (may(now, Deed::sign)) history_.open_run(at);
   tell_of_own_guests(now);
   teller_.tick(at);

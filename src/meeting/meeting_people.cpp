@@ -55,6 +55,13 @@ void Meeting::set_joined(Instant now, bool joined) {
   follow_log(now);
 }
 
+void Meeting::withdraw_visit(Instant now) {
+  was_stopped_ = is_joined_;
+  set_joined(now, false);
+  visits_.withdraw(history_moment(now));
+  follow_log(now);
+}
+
 void Meeting::stay_until_leave(Instant now) {
   stays_until_leave_ = true;
   if (!is_joined_) doorkeeper_.begin_stay(door_moment(now));

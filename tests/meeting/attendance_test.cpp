@@ -384,6 +384,19 @@ TEST_F(AnAbsence, LeavesNobodyOfYesterdayOnAListThatIsCalledSure) {
   EXPECT_FALSE(sleeper->view(now).people_partial);
 }
 
+TEST_F(AnAbsence, DISABLED_LeavesNobodyOfYesterdayListedOnceTheirSealHasCome) {
+  sleep();
+  machines[2]->leave(now);
+  run_for(1s);
+  for (const size_t each : {0, 2}) crash(machines[each]);
+  now += 24h;
+  start(machines[0]);
+  run_for(10s);
+  machines[1].asleep = false;
+  run_for(10s);
+  EXPECT_EQ(machines[1]->view(now).people.size(), 2u);
+}
+
 TEST_F(AnAbsence, ThatNobodySawEndsAVisitToo) {
   const Date went = today();
   machines[1].asleep = true;
@@ -481,14 +494,10 @@ TEST_F(AnAbsence, ThatOnlyTheDateShowsIsNotUndoneByAGoodbye) {
   EXPECT_EQ(rows(machines[0]).front().end, Attendee::End::left);
 }
 
-TEST_F(AnAbsence, ByARemovalThatIsSoonTakenBackIsPartOfOneVisit) {
-  remove();
+TEST_F(AnAbsence, ByARemovalThatIsSoonTakenBackEndsAVisitAllTheSame) {
+  const Date went = remove();
   order(Action::Verb::admit);
-  run_for(40s);
-  for (Machine& each : machines) {
-    ASSERT_EQ(rows(each).size(), 1u);
-    EXPECT_EQ(rows(each)[0].left, 0u);
-  }
+  expect_two_visits(went);
 }
 
 TEST_F(AnAbsence, ByARemovalThatIsSoonTakenBackLeavesNoMarkOnceThatVisitEnds) {
@@ -497,9 +506,26 @@ TEST_F(AnAbsence, ByARemovalThatIsSoonTakenBackLeavesNoMarkOnceThatVisitEnds) {
   run_for(40s);
   machines[1]->leave(now);
   run_for(2s);
-  ASSERT_EQ(rows(machines[0]).size(), 1u);
-  EXPECT_NE(rows(machines[0])[0].left, 0u);
-  EXPECT_TRUE(rows(machines[0])[0].admitted);
+  ASSERT_EQ(rows(machines[0]).size(), 2u);
+  for (const Attendee& row : rows(machines[0])) {
+    EXPECT_NE(row.left, 0u);
+    EXPECT_TRUE(row.admitted);
+  }
+}
+
+TEST_F(AnAbsence, FromTheStartLeavesNoRowThoughTheClockIsThenSetBack) {
+  machines[1]->stay_until_leave(now);
+  machines[1]->withdraw_visit(now);
+  run_for(20s);
+  for (Machine& each : machines) EXPECT_THAT(rows(each), testing::IsEmpty());
+  for (Machine& each : machines) each->set_date(now, today() - kDay / 24);
+  run_for(20s);
+  machines[1]->set_joined(now, true);
+  run_for(5s);
+  for (Machine& each : machines) {
+    ASSERT_EQ(rows(each).size(), 1u);
+    EXPECT_NEAR(static_cast<double>(today() - kDay / 24 - rows(each)[0].arrived), 5000, 1000);
+  }
 }
 
 TEST_F(AnAbsence, ByALongRemovalEndsAVisit) {

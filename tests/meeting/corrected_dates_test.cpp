@@ -14,9 +14,10 @@ class AWrongClock : public Room, public testing::WithParamInterface<int64_t> {
   }
 
   static auto about(Date date) { return testing::AllOf(testing::Ge(date - 1000), testing::Le(date + 1000)); }
-  Hosting guest(uint8_t number) {
+  // `date` is by the guest's own clock.
+  Hosting guest(uint8_t number, std::optional<Date> date = {}) {
     const Identity identity{Seed{number, 7}};
-    Pass pass{identity.id(), RunTag{number}, ada.run->mesh.self().run, today(), "Guest"};
+    Pass pass{identity.id(), RunTag{number}, ada.run->mesh.self().run, date.value_or(today()), "Guest"};
     pass.signature = identity.sign(pass.signed_part(key, ada.id));
     ada.run->meeting.host(now, {pass});
     return {pass};
@@ -101,7 +102,7 @@ TEST_P(AWrongClock, IsNotTakenForTheCauseWhenAHostOfGuestsHasStoodStill) {
   ada.run->meeting.set_date(now, today() - 2 * kHour);
   pass(3s);
   const Date came = today() - 2 * kHour;
-  const Hosting goes = guest(1);
+  const Hosting goes = guest(1, came);
   ASSERT_TRUE(act(ada, {.verb = Verb::ask, .text = "Go?"}));
   pass(9s);
   ada.run->meeting.host(now, {goes.pass, Hosting::Stage::gone}, End::goodbye);
@@ -119,16 +120,40 @@ class ASlowClock : public AWrongClock {
   }
 };
 
-// The node sees just what it sees in the test above.
-TEST_F(ASlowClock, DISABLED_ThatIsSetRightAfterTheOnlyGuestHasGoneMisdatesNoVisit) {
+// Only the guest's clock tells this from the test above.
+TEST_F(ASlowClock, ThatIsSetRightAfterTheOnlyGuestHasGoneMisdatesNoVisit) {
   const Date came = today();
   const Hosting goes = guest(1);
+  ASSERT_TRUE(act(ada, {.verb = Verb::ask, .text = "Go?"}));
+  pass(9s);
+  ada.run->meeting.host(now, {goes.pass, Hosting::Stage::gone}, End::goodbye);
+  pass(1s);
+  ada.run->meeting.set_date(now, today());
+  expect_visit(ada.id, began, leave_once_others_have_come());
+  expect_visit(goes.pass.who, came, came + 9000);
+  EXPECT_THAT(polls_in(cy.log()).at(0).asked, about(came));
+}
+
+TEST_F(ASlowClock, OfAGuestMovesNoCallOfAHostThatHasStoodStill) {
+  const Date came = today() - 2 * kHour;
+  const Hosting goes = guest(1, came - kHour);
   pass(9s);
   ada.run->meeting.host(now, {goes.pass, Hosting::Stage::gone}, End::goodbye);
   pass(1s);
   ada.run->meeting.set_date(now, today());
   leave_once_others_have_come();
   expect_visit(goes.pass.who, came, came + 9000);
+}
+
+// An open bug: see docs/known-issues.md.
+TEST_F(ASlowClock, DISABLED_OfARunThatMetNobodyMisdatesNoMessage) {
+  const Date written = today();
+  const EntryId message = act(ada, {.verb = Verb::say, .text = "Anybody?"}).value();
+  pass(1s);
+  stop(ada);
+  gather(ada);
+  leave_once_others_have_come();
+  EXPECT_THAT(cy.run->meeting.history().transcript().date_of(message).date, about(written));
 }
 
 TEST_P(AWrongClock, CannotBeAnExcuseToRedateAnothersMessage) {

@@ -1,5 +1,3 @@
-// An open bug: see docs/known-issues.md.
-
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { startPair, tidemesh } from "./harness/nodes";

@@ -62,6 +62,11 @@ Result<> Hub::check_caught_up() {
   return node_.meeting().check_caught_up(now);
 }
 
+void Hub::add(ApiSession& session) {
+  sessions_.push_back(&session);
+  presence_.connect(host_.now(), session);
+}
+
 void Hub::remove(ApiSession& session) {
   if (publishes(session, Track::video)) set_camera(session, std::nullopt);
   if (publishes(session, Track::speech)) set_microphone(session, false);
@@ -171,6 +176,7 @@ ActionReply Hub::once_orders_are_kept(ActionReply::Outcome outcome, const char* 
 ActionReply Hub::act(ApiSession& session, const meeting::Action& action) {
   using Verb = meeting::Action::Verb;
   host_.read_date();
+  presence_.note_use();
   // Its user may have been removed, and would be told that a message is on its way which nobody will get.
   if (const Result<> caught_up = node_.meeting().check_caught_up(host_.now()); !caught_up)
     return ActionReply{tl::unexpected{caught_up.error()}};
@@ -216,6 +222,7 @@ ActionReply Hub::act(ApiSession& session, const meeting::Action& action) {
 
 ActionReply Hub::act(ApiSession&, const meeting::CaptionRequest& request) {
   host_.read_date();
+  presence_.note_use();
   if (const Result<> ready = node_.meeting().check_caught_up(host_.now()); !ready)
     return ActionReply{tl::unexpected{ready.error()}};
   meeting::Meeting& meeting = node_.meeting();
@@ -251,6 +258,7 @@ ActionReply Hub::act(ApiSession& session, const FlagRequest& request) {
   for (const auto& [kind, on] : request.flags) {
     std::set<const ApiSession*>& holders = flags_[kind];
     if (on) take_part(session);
+    if (!on && kind == meeting::Signal::Kind::present) presence_.note_nobody(host_.now());
     if (on) holders.insert(&session);
     if (!on) holders.erase(&session);
     signal_flag(kind);

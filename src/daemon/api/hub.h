@@ -50,7 +50,7 @@ class Hub {
   bool was_asked_to_leave() const;
 
   // For sessions.
-  void add(ApiSession& session) { sessions_.push_back(&session); }
+  void add(ApiSession& session);
   void remove(ApiSession& session);
   Result<> set_camera(ApiSession& session, std::optional<RateRange> range);
   Result<> set_microphone(ApiSession& session, bool on);

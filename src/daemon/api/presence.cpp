@@ -6,8 +6,21 @@ namespace tidemesh {
 namespace {
 
 constexpr Duration kReloadsWithin = 10s;
+// A command that only asks is done by then. One that follows the chat is not.
+constexpr Duration kAsksWithin = 30s;
 
 }  // namespace
+
+void Presence::note_nobody(Instant now) {
+  note_lasting_clients(now);
+  if (std::exchange(is_presumed_, false)) meeting_.withdraw_visit(now);
+}
+
+void Presence::note_lasting_clients(Instant now) {
+  is_presumed_ = is_presumed_ && std::ranges::all_of(connected_at_, [&](const auto& each) {
+                   return now < each.second + kAsksWithin;
+                 });
+}
 
 void Presence::join(Instant now, const ApiSession& client) {
   words_[&client] = Word::joined;
@@ -28,6 +41,8 @@ void Presence::take_part(Instant now, const ApiSession& client) {
 }
 
 void Presence::disconnect(Instant now, const ApiSession& client) {
+  note_lasting_clients(now);
+  connected_at_.erase(&client);
   const auto gone = words_.extract(&client);
   if (!gone || gone.mapped() == Word::left) return;
   has_left_ &= gone.mapped() != Word::joined;
@@ -48,6 +63,7 @@ bool Presence::is_anybody_in() const {
 }
 
 void Presence::set_joined(Instant now, bool joined) {
+  note_use();
   ends_at_ = kNever;
   meeting_.set_joined(now, joined);
   meeting_.set_unattended_since(kNever);

@@ -52,6 +52,10 @@ void add_visits(std::vector<Attendee>& rows, const PeerId& id, const Attendance:
   bool goes_on = false;
   for (auto each = run.visits.begin(); each != run.visits.end();) {
     const Attended& visit = (each++)->second.first;
+    if (visit.is_withdrawn()) {
+      goes_on = false;
+      continue;
+    }
     const Attended* next = each == run.visits.end() ? nullptr : &each->second.first;
     const auto [left, end] =
         is_present && !next && visit.end == End::open

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "meeting/past.h"
+
 namespace tidemesh::meeting {
 namespace {
 
@@ -26,11 +28,16 @@ constexpr Duration kSeatsSpacing = 2s;
 constexpr int kSeatsBurst = 15'000;
 // To tell of them all again takes half of a burst.
 constexpr size_t kMostCorrected = 1000;
+constexpr size_t kMostOtherDates = 16;
+
+bool agree(Date a, Date b) { return std::max(a, b) - std::min(a, b) <= kDatesDifferBy; }
 
 }  // namespace
 
 void GuestBook::note(HistoryMoment at, const Hosting& hosting, End end) {
-  const auto found = guests_.try_emplace(hosting.pass.run, Guest{hosting, at.now}).first;
+  const auto [found, is_new] = guests_.try_emplace(hosting.pass.run, Guest{hosting, at.now});
+  if (is_new && !agree(hosting.pass.since, at.date)) other_dates_.emplace(at.now, hosting.pass.since);
+  if (other_dates_.size() > kMostOtherDates) other_dates_.erase(other_dates_.begin());
   Guest& guest = found->second;
   const bool has_new_pass = std::exchange(guest.hosting, hosting).pass.signature != hosting.pass.signature;
   if (guest.is_known) hostings_.push_back(hosting);
@@ -75,6 +82,11 @@ bool GuestBook::has_heard_across(Instant then) const {
   return std::ranges::any_of(guests_ | std::views::values, [&](const Guest& guest) {
     return guest.since < then && guest.heard_at > then + kBacklogLasts;
   });
+}
+
+bool GuestBook::has_clock_that_agrees(HistoryMoment at, Instant then) const {
+  return std::any_of(other_dates_.begin(), other_dates_.lower_bound(then),
+                     [&](const auto& each) { return agree(each.second, at.date_of(each.first)); });
 }
 
 void GuestBook::unseat(HistoryMoment at, Guest& guest, End end) {

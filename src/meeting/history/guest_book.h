@@ -26,6 +26,9 @@ class GuestBook {
   void lose(RunTag guest, Instant heard_at);
   // A guest who was here before then has been heard well after, so this machine did not stand still then.
   bool has_heard_across(Instant then) const;
+  // A guest who came before then had, by its own clock, the date that the stopwatch gives now, and not the
+  // one that it was given. So this machine did not stand still then: its clock was set right.
+  bool has_clock_that_agrees(HistoryMoment at, Instant then) const;
   struct Door {
     std::function<bool(const PeerId&)> admits;
     bool is_sure = false;  // this node has caught up
@@ -88,6 +91,8 @@ class GuestBook {
   std::map<uint64_t, GuestVisits::Came> came_;  // by seat, since the last batch
   std::map<uint64_t, GuestVisits::Went> went_;
   std::map<uint64_t, Seat> latest_seats_;
+  // What the latest guests' passes said of the date, where that was not this node's.
+  std::map<Instant, Date> other_dates_;
   std::optional<Date> outlasts_;
   uint64_t seats_ = 0;
   uint64_t batches_ = 0;

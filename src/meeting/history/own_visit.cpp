@@ -28,7 +28,7 @@ void OwnVisit::look_around(HistoryMoment at, State state) {
   const HistoryMoment last = std::exchange(looked_, at).value_or(at);
   if (mesh_.linked().empty() || at.now > last.now + kLongestLapse) disturbed_at_ = at.now;
   has_leapt_ |= ms_between(last.own, at.own) - (at.now - last.now) / 1ms > kLeastErrorMs;
-  const bool may_have_slept = state.has_had_company || at.now > last.now + kLongestLapse;
+  const bool may_have_slept = state.may_have_stood_still || at.now > last.now + kLongestLapse;
   if (may_have_slept && at.own > last.own + kLongestAbsence) leap_ = {at.now, last.own, last.date};
   // To have its clock set does not make it long alone.
   if (!may_have_slept && alone_)
@@ -39,7 +39,7 @@ void OwnVisit::look_around(HistoryMoment at, State state) {
     if (alone_) alone_ = at;
   }
   follow_company(at, last);
-  follow_standing(at, state.is_shut_out);
+  follow_standing(at, state);
   if (state.is_in && (!lost_touch_ || state.has_guests) && !leap_) heard_until_ = at.date;
   if (state.is_in && !is_open() && !mesh_.self().relays_only) begin(at);
   if (state.is_in && is_open() && !leap_ && at.now >= written_at_ + kRestateSpacing)
@@ -61,7 +61,10 @@ void OwnVisit::follow_company(HistoryMoment at, HistoryMoment last) {
   lost_touch_ = is_alone && (lost_touch_ || !mesh_.members().empty());
 }
 
-void OwnVisit::follow_standing(HistoryMoment at, bool is_shut_out) {
+// A short wait at the door is part of a visit. A removal ends it, however soon it is taken back.
+void OwnVisit::follow_standing(HistoryMoment at, State state) {
+  const bool is_shut_out = state.is_shut_out;
+  was_removed_ = state.is_removed || (was_removed_ && shut_out_);
   if (is_shut_out && !shut_out_) shut_out_ = at;
   if (is_shut_out && is_open() && at.now >= shut_out_->now + kShutOutAfter) {
     end(shut_out_->date, End::unheard);
@@ -69,7 +72,7 @@ void OwnVisit::follow_standing(HistoryMoment at, bool is_shut_out) {
   }
   if (is_shut_out || !shut_out_) return;
   const bool is_soon = at.own < std::exchange(shut_out_, std::nullopt)->own + kLongestAbsence;
-  if (!std::exchange(ended_by_order_, false) || !is_soon || mesh_.self().relays_only) return;
+  if (!std::exchange(ended_by_order_, false) || !is_soon || was_removed_ || mesh_.self().relays_only) return;
   visit_->outlasts = at.date;
   visit_->alone_since = 0;
   write(at.date, End::open);
@@ -98,7 +101,7 @@ void OwnVisit::restate(HistoryMoment at, bool is_date_disputed) {
 bool OwnVisit::correct_dates(const Correction& correction, bool is_date_disputed) {
   const size_t before = words_.size();
   for (auto& [visit, arrived_at, until_at] : timed_) {
-    if (!correction.mend(visit.arrived, arrived_at)) continue;
+    if (visit.is_withdrawn() || !correction.mend(visit.arrived, arrived_at)) continue;
     const Date alone_for = visit.until - std::min(visit.until, visit.alone_since);
     visit.until = correction.at.date_of(std::clamp(until_at, arrived_at, correction.at.now));
     if (visit.alone_since != 0)
@@ -148,6 +151,15 @@ void OwnVisit::say_goodbye(HistoryMoment at) {
   // Nothing more will show whether it has slept.
   const Date until = leap_ && links_confirmed_at() < leap_->now ? leap_->date : at.date;
   end(std::min(until, at.date_of(std::min(at.now, unattended_since_))), End::goodbye);
+}
+
+void OwnVisit::withdraw(HistoryMoment at) {
+  for (auto& [visit, arrived_at, until_at] : timed_) {
+    if (visit.is_withdrawn() || at.now > arrived_at + Correction::kReachesBack) continue;
+    visit = {visit.run, visit.visit, visit.revision + 1, visit.name, visit.arrived, 0, End::goodbye};
+    words_.push_back(visit);
+  }
+  if (!timed_.empty()) visit_ = timed_.back().visit;
 }
 
 }  // namespace tidemesh::meeting

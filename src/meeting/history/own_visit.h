@@ -17,12 +17,15 @@ class OwnVisit {
     bool is_shut_out = false;
     bool is_date_disputed = false;
     bool has_guests = false;  // so the meeting goes on here, whoever else is lost
-    bool has_had_company = true;
+    bool may_have_stood_still = true;  // if its date has just leapt
+    bool is_removed = false;
   };
   // Call several times a second.
   void look_around(HistoryMoment at, State state);
   void set_unattended_since(Instant since) { unattended_since_ = since; }
   void say_goodbye(HistoryMoment at);
+  // After a goodbye. The visits of the last hours were only the program's.
+  void withdraw(HistoryMoment at);
   // True if any was wrong.
   bool correct_dates(const Correction& correction, bool is_date_disputed);
   // What is to be written.
@@ -33,7 +36,7 @@ class OwnVisit {
 
  private:
   void follow_company(HistoryMoment at, HistoryMoment last);
-  void follow_standing(HistoryMoment at, bool is_shut_out);
+  void follow_standing(HistoryMoment at, State state);
   void restate(HistoryMoment at, bool is_date_disputed);
   void begin(HistoryMoment at);
   void end(Date date, End how);
@@ -61,6 +64,7 @@ class OwnVisit {
   Instant disturbed_at_ = kLongAgo;    // when it last stood still, or had no link
   std::optional<HistoryMoment> shut_out_;
   bool ended_by_order_ = false;
+  bool was_removed_ = false;  // since it was shut out
   std::optional<HistoryMoment> alone_;
   Date company_until_ = 0;
   bool lost_touch_ = false;  // it is alone, and not because the others said goodbye

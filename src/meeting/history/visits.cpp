@@ -6,8 +6,9 @@ void Visits::tick(HistoryMoment at, OwnVisit::State state) {
   state.is_in &= !is_closed_;
   state.has_guests = guests_.seated() > 0;
   has_been_in_ |= state.is_in;
-  state.has_had_company = has_had_company_ |= state.has_guests || !mesh_.linked().empty();
+  has_had_company_ |= state.has_guests || !mesh_.linked().empty();
   correct_dates(at, state);
+  state.may_have_stood_still = dates_.reach(at) == at.now;
   own_.look_around(at, state);
   if (state.is_in && state.has_guests && !own_.is_open() && !mesh_.linked().empty()) {
     const Attendance::Run* run = history_.attendance().find(mesh_.self().id, mesh_.self().run);
@@ -19,8 +20,10 @@ void Visits::tick(HistoryMoment at, OwnVisit::State state) {
 }
 
 void Visits::correct_dates(HistoryMoment at, OwnVisit::State state) {
-  const std::optional<Correction> due = dates_.look(
-      at, {state.is_in, state.has_had_company, std::bind_front(&GuestBook::has_heard_across, &guests_)});
+  const auto was_awake_at = [&](Instant then) {
+    return guests_.has_heard_across(then) || guests_.has_clock_that_agrees(at, then);
+  };
+  const std::optional<Correction> due = dates_.look(at, {state.is_in, has_had_company_, was_awake_at});
   if (!due) return;
   const std::array changed{own_.correct_dates(*due, state.is_date_disputed), guests_.correct_dates(*due),
                            history_.correct_dates(*due)};
@@ -35,6 +38,11 @@ void Visits::see_go(HistoryMoment at, const MeshEvent& gone, bool is_admitted) {
 
 void Visits::say_goodbye(HistoryMoment at) {
   own_.say_goodbye(at);
+  write(at);
+}
+
+void Visits::withdraw(HistoryMoment at) {
+  own_.withdraw(at);
   write(at);
 }
 

@@ -24,6 +24,8 @@ class Visits {
   void set_unattended_since(Instant since) { own_.set_unattended_since(since); }
   // The person leaves. The node may go on relaying, and hosting guests.
   void say_goodbye(HistoryMoment at);
+  // After that, if no person had been there at all.
+  void withdraw(HistoryMoment at);
   // The node stops.
   void close(HistoryMoment at);
 
