@@ -12,7 +12,7 @@
 
 **What failed.** Going by suspicion alone missed the first 11 s of a cut among six nodes, and one of three nodes altogether. A lost link now counts too.
 
-A tester of the fix then found false alarms: somebody who had pressed *Leave* and shut the lid, the last leaver of an earlier sitting, and a node of which only the link to the chair was lost. Now a run counts only while somebody was in at it, and the report leaves out one that had gone before the call, or whose figures still come through others. One part still passes for whole (`known.report-without-the-chair`).
+A tester of the fix then found false alarms: somebody who had pressed *Leave* and shut the lid, the last leaver of an earlier sitting, and a node of which only the link to the chair was lost. Now a run counts only while somebody was in at it, and the report leaves out one that had gone before the call, or whose figures still come through others. The time in which the chair's own node was dead was [mended later](bug-report-without-the-chair.md).
 
 **Cost and limits.** After a crash `chair show` exits 3 for the rest of that call, as `chat` does, and it waits 2 s while a silence is new. It sends no wave, since programs poll it. So in the fraction of a second before a cut shows on a link, it can lack somebody who has just come beyond it. A node that is kept out exits 0: its answer is that it is kept out.
 

@@ -498,6 +498,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [recording-missing-letters](bug-recording-missing-letters.md): A recording showed names as boxes.
 - [refused-offer-breaks-call](bug-refused-offer-breaks-call.md): An offer that the bridge refused left the call without sound.
 - [report-hides-outage](bug-report-hides-outage.md): The report hid an outage.
+- [header-count](bug-header-count.md): The page left out those who attend with no page.
+- [report-without-the-chair](bug-report-without-the-chair.md): The report passed for whole without the time in which the chair's node was dead.
 - [report-of-another-call](bug-report-of-another-call.md): The report was that of another call.
 - [srtp-move-deafens](bug-srtp-move-deafens.md): A call that moved to another media server had no sound there.
 - [srtp-ninth-source](bug-srtp-ninth-source.md): An encrypted call was unheard from its ninth source on.

@@ -79,7 +79,7 @@ Checking the pages' 26 faults showed three that were not gone: [typing after a r
 
 `page.field_line_switch` plays the field line's two notices on a line of 600 ms, and passed with a guest in Firefox too. A member's page that was frozen in Firefox was named by *Reception* after 7.5 s.
 
-Not mended: the report is in English only, and a page's header leaves out a node with `--name` and no page, which *Reception* counts (`known.header-count`).
+Not mended: the report is in English only.
 
 `page.distance` has *Reception* name a member whose line is too long, and stop when it is short again. `page.screen` shares a tab through Chromium's own picker, and closes that tab. Neither showed a fault.
 
