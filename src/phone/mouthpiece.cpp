@@ -18,6 +18,7 @@ constexpr double kTalksAbove = 52;
 constexpr int kPacketsToFallSilent = 25;
 constexpr media::Cadence::Sender kExchange{
     .least_hangover = 100ms, .surely_a_word = 32, .words_above_noise = 10, .voice_at_first = 20};
+constexpr size_t kPacketsOfABreak = 25;
 constexpr size_t kPacketsOfADeadLine = 100;
 constexpr double kFadeInAPacket = 0.5;  // in dB, so that a level outlasts the gaps between words
 constexpr int kSpeechComplexity = 3;
@@ -34,6 +35,11 @@ Mouthpiece::Mouthpiece(LineCodec codec)
 
 void Mouthpiece::add(ByteView packet) {
   const std::vector<float> samples = decoder_.decode(packet);
+  // The packets' numbers show nothing if they are of another source now.
+  if (!is_paused_ && cadence_.is_in_mid_word() && dead_time_ == 0s && overdue_packets_ >= kPacketsOfABreak) {
+    dropped_samples_ += overdue_packets_ * packet_samples_;
+    idle_for_ = {};
+  }
   if (!is_paused_) cadence_.note_pause(idle_for_);
   idle_for_ = {};
   overdue_packets_ = 0;
@@ -52,6 +58,7 @@ void Mouthpiece::note_lost(size_t packets) {
 
 Duration Mouthpiece::take_dead_time() {
   idle_for_ = {};
+  overdue_packets_ = 0;
   return std::exchange(dead_time_, {});
 }
 

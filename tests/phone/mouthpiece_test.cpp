@@ -67,6 +67,22 @@ TEST_F(AMouthpiece, FindsALineDeadInAPauseIfItHasAlwaysSentItsPauses) {
   EXPECT_EQ(lost_when_nothing_comes(), 0) << "but a silence in which no packet was lost does";
 }
 
+// As when the provider goes on from another source, whose numbers show no gap.
+TEST_F(AMouthpiece, CountsAShorterBreakInMidWordOnceButNoJitter) {
+  const auto lost_in_a_break = [&](Duration length, bool is_told_of = false) {
+    for (; length > 0s; length -= kPacketTime) mouthpiece.take(true);
+    if (is_told_of) mouthpiece.take_dead_time();
+    hear(20, 1s);
+    return mouthpiece.take_lost();
+  };
+  hear(20, 1s);
+  EXPECT_NEAR(lost_in_a_break(1700ms), 85, 2);
+  EXPECT_EQ(lost_in_a_break(1700ms, true), 0);
+  EXPECT_EQ(lost_in_a_break(400ms), 0);
+  hear(60, 200ms);
+  EXPECT_EQ(lost_in_a_break(1700ms), 0);
+}
+
 TEST_F(AMouthpiece, BelievesComfortNoiseUntilTheNextSound) {
   hear(20, 1s);
   mouthpiece.note_pause();
