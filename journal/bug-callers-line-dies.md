@@ -23,3 +23,13 @@
 **Test.** `AMouthpiece.*`.
 
 **Cost.** More of the gaps between words look like pauses. A line that dies in one is told of when it comes back or its call is given up.
+
+## A short break, and then another source
+
+**Found by** a tester of the connectors, 3 times of 3. A provider's media relay failed over in 1.7 s, and `record` exited 0 with that hole.
+
+**Cause.** A new source has new numbers, so no packet seemed lost, and a line counted as dead only after 2 s.
+
+**Fix.** Any break of 0.5 s in mid-word counts when the sound is back, whatever the numbers say. The test is `AMouthpiece.CountsAShorterBreak...`.
+
+**Cost.** So does a stall of that length, which leaves the same hole.
