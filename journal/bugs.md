@@ -492,6 +492,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [host-opens-abandoned-meeting](bug-host-opens-abandoned-meeting.md): `host` opened a meeting that had been abandoned.
 - [inputs-as-people-give-them](bug-inputs-as-people-give-them.md): Settings, backups and names as people give them were misread.
 - [keys-doubled](bug-keys-doubled.md): A caller's key counted twice, or not at all.
+- [echo-votes](bug-echo-votes.md): One caller's keys cast another caller's vote, by that one's echo.
 - [page-small-faults](bug-page-small-faults.md): Smaller faults of the pages.
 - [passing-refusals](bug-passing-refusals.md): Files hung or failed on a refusal that would have passed.
 - [recorder-notices](bug-recorder-notices.md): The page's word on a recording was out of date.
