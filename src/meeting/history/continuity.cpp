@@ -82,7 +82,7 @@ std::vector<PeerId> Continuity::may_have_met_before(Date gathered, Date today) c
     if (node.first_sign >= gathered || log_.is_removed(id)) continue;
     if (node.last_sign >= gathered || mesh_.participant(id) != nullptr) {
       back.push_back(node.first_sign);
-    } else if (node.last_sign >= missed_a_call) {
+    } else if (node.last_sign >= missed_a_call && !runs_.may_be_old_guest(id)) {
       away.push_back(id);
       all_gone = std::max(all_gone, node.last_sign);
     }

@@ -63,12 +63,12 @@ void RunBook::add(Instant now, const Entry& entry) {
     if (visit->will_seal.value_or(false)) open(now, {visit->run, entry.author}, entry.stamp);
     note_coming(entry.author, visit->arrived, visit->name);
     note_stay(entry.author, *visit);
-    note_activity(entry);
+    note_activity(entry.author, entry.stamp);
   }
-  if (const auto* old = entry.as<Visit>()) note_sign(now, {old->run, entry.author}, old->arrived);
+  if (entry.as<Visit>() || entry.as<Departure>()) add_old(now, entry);
   if (const auto* batch = entry.as<GuestVisits>()) {
     note_sign(now, {batch->host, entry.author}, entry.stamp);
-    note_activity(entry);
+    note_activity(entry.author, entry.stamp);
     if (!batch->came.empty()) note_company(entry.stamp);
   }
   if (const auto* seal = entry.as<Seal>()) {
@@ -106,10 +106,11 @@ void RunBook::add(const Key& key, const Seal& seal) {
   }
 }
 
-void RunBook::note_activity(const Entry& entry) {
-  std::optional<PeerId>& writer = writers_.try_emplace(entry.stamp / kHour, entry.author).first->second;
-  if (writer != entry.author) writer.reset();
-  if (!writer) note_company(entry.stamp);
+bool RunBook::note_activity(const PeerId& author, Date date) {
+  std::optional<PeerId>& writer = writers_.try_emplace(date / kHour, author).first->second;
+  if (writer != author) writer.reset();
+  if (!writer) note_company(date);
+  return !writer;
 }
 
 void RunBook::note_company(Date date) { company_[date / kHour] = std::max(company_[date / kHour], date); }
@@ -141,6 +142,11 @@ void RunBook::note_gone(const Member& member, Date last_sign, bool is_silent) {
 const RunBook::Run* RunBook::find(const Key& key) const {
   const auto found = runs_.find(key);
   return found == runs_.end() ? nullptr : &found->second;
+}
+
+std::string RunBook::name_of(const Key& key) const {
+  if (old_runs_.contains(key)) return old_runs_.at(key).name;
+  return names_.contains(key) ? names_.at(key) : "";
 }
 
 std::optional<RunBook::Key> RunBook::key_of(RunTag run) const {

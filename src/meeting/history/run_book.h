@@ -48,8 +48,8 @@ class RunBook {
   void note_gone(const Member& member, Date last_sign, bool is_silent);
 
   const Run* find(const Key& key) const;
-  // Of one that opened with nobody at it, and is not sealed. Otherwise empty.
-  std::string name_of(const Key& key) const { return names_.contains(key) ? names_.at(key) : ""; }
+  // Of one that opened with nobody at it and is not sealed, or is of an old release. Otherwise empty.
+  std::string name_of(const Key& key) const;
   // Whoever has it.
   std::optional<Key> key_of(RunTag run) const;
   // All of its seal is here, with all that it names.
@@ -60,6 +60,11 @@ class RunBook {
   // That page is lacking from the seal of a stint that is known, or ends a run that rests.
   bool awaits(const PeerId& author, const Seal& seal) const;
   std::vector<Key> unsealed() const;
+  // Those of the last call on 0.1.0 or 0.2.0 that nobody is known to have seen go, and who have not been
+  // back.
+  std::vector<Key> left_open_by_old_releases() const;
+  // It is known only by visits of those releases, and none shows that it is a node.
+  bool may_be_old_guest(const PeerId& id) const;
   // Each that has opened a run.
   const std::map<PeerId, Node>& nodes() const { return nodes_; }
   // A run with no sign since then has stayed away from a whole later call.
@@ -82,12 +87,23 @@ class RunBook {
     std::vector<EntryId> lacking;
   };
 
+  struct OldRun {
+    Stamp stamp = 0;   // of its latest visit
+    Stamp missed = 0;  // of the latest word that it has gone
+    bool has_left = false;
+    std::string name{};
+  };
+
+  void add_old(Instant now, const Entry& entry);
+  bool has_been_back_since(const Key& key) const;
+  bool has_outlasted_its_host(const Key& key) const;
   Run& note_sign(Instant now, const Key& key, Date date);
   void open(Instant now, const Key& key, Date date, uint64_t stint = 0);
   void add(const Key& key, const Seal& seal);
   void note_coming(const PeerId& id, Date date, const std::string& name);
   void note_stay(const PeerId& id, const Attended& visit);
-  void note_activity(const Entry& entry);
+  // True if another has written in that hour too.
+  bool note_activity(const PeerId& author, Date date);
   void note_company(Date date);
 
   const Archive& archive_;
@@ -100,6 +116,10 @@ class RunBook {
   // By the hour: the one node that wrote in it, or nothing if several did.
   std::map<Date, std::optional<PeerId>> writers_;
   std::map<Date, Date> company_;  // by the hour: the latest sign that somebody was not alone
+  std::map<Key, OldRun> old_runs_;
+  std::set<Key> old_open_;
+  std::map<PeerId, bool> is_old_member_;
+  Date last_old_call_ = 0;
 };
 
 }  // namespace tidemesh::meeting
