@@ -40,6 +40,7 @@ std::vector<RunBook::Key> open_runs(const Meeting& meeting, const std::function<
   std::vector<RunBook::Key> runs = book.unsealed();
   // Those of releases that wrote no seals, and those that an old copy of their folder has sealed.
   for (const auto& [id, run] : meeting.history().attendance().may_have_more()) runs.emplace_back(run, id);
+  std::ranges::copy(book.left_open_by_old_releases(), std::back_inserter(runs));
   std::erase_if(runs, [&](const RunBook::Key& key) {
     // Once it is let in, it can take more before anybody has heard so.
     return is_accounted(key.first) || meeting.log().is_removed(key.second) ||
@@ -206,6 +207,8 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now, En
        "it is incomplete until this node has got it all from the others; try again in a moment"}};
   if (own == Standing::catching_up || !log_.organiser() || !found.holds(mesh_.self().run, asked_at))
     return fetching;
+  // It tells of the runs that crashed in its folder as it opens its own.
+  if (!history_.has_opened() && !history_.handover().has_begun()) return fetching;
   const auto has_answered = [&](RunTag run) { return found.holds(run, asked_at); };
   std::vector<RunBook::Key> runs = unaccounted_runs(has_answered);
   std::vector<RunBook::Key> of_earlier_calls;

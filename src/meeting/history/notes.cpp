@@ -24,8 +24,8 @@ void append(std::deque<StillIn>& notes, StillIn note) {
 
 void Notes::restore(const StillIn& note) {
   append(restored_, note);
-  last_run_.reset();
-  if (note.run != RunTag{} && note.run != run_) last_run_ = {self_, note.run, note.date};
+  last_run_ = note.run;
+  if (note.run != RunTag{} && note.run != run_) untold_[note.run] = note.date;
 }
 
 bool Notes::is_due(RunTag run, Date date) const {
@@ -57,9 +57,14 @@ void Notes::check(const Entry& entry, const Attendance& attendance) {
 }
 
 std::optional<LastHeard> Notes::poll(const Attendance& attendance) {
-  if (const std::optional<LastHeard::Run> last = std::exchange(last_run_, std::nullopt)) {
-    const Attendance::Run* run = attendance.find(self_, last->run);
-    return LastHeard{{*last}, Witness::note, run ? run->batch : 0};
+  while (!untold_.empty()) {
+    const auto note = untold_.extract(untold_.begin());
+    const Attendance::Run* run = attendance.find(self_, note.key());
+    // The run after it may have died when its log was written, and its history not yet.
+    const bool was_never_told =
+        run && run->may_have_more() && std::ranges::none_of(run->heard, &Attendance::Heard::by_itself);
+    if (note.key() == last_run_ || was_never_told)
+      return LastHeard{{{self_, note.key(), note.mapped()}}, Witness::note, run ? run->batch : 0};
   }
   if (corrections_.empty()) return std::nullopt;
   LastHeard word{.witness = Witness::note};

@@ -30,7 +30,8 @@ class Notes {
   RunTag run_;
   std::deque<StillIn> restored_;
   std::deque<StillIn> own_;
-  std::optional<LastHeard::Run> last_run_;
+  RunTag last_run_{};              // if it left somebody in
+  std::map<RunTag, Date> untold_;  // the last note of each earlier run
   std::vector<LastHeard::Run> corrections_;
   bool has_unsaved_ = false;
 };
