@@ -106,6 +106,12 @@ void Dialogue::cast(Instant now, api::GuestVote vote) {
   counted_by_ = now + kCountedWithin;
 }
 
+bool Dialogue::looks_after_vote_on(uint64_t question) const {
+  const std::optional<api::GuestVote>& last = uncounted_ ? uncounted_ : taken_;
+  return stage_ == Stage::joined && last && last->question == question &&
+         (!is_in() || state_.question == question);
+}
+
 void Dialogue::follow_vote(Instant now) {
   if (taken_ && is_in() && state_.question == taken_->question && state_.counted != taken_->choice)
     cast(now, *taken_);

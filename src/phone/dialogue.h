@@ -32,6 +32,8 @@ class Dialogue {
   void note_interruption();
   // Until they themselves unmute, as they are told.
   void mute();
+  // A vote has been closed, and the node lacks their last choice.
+  void note_lost_vote() { say(Prompt::vote_failed); }
   // The caller hears nothing meanwhile.
   void set_on_hold(bool on_hold) { is_on_hold_ = on_hold; }
   void handle_timeout(Instant now);
@@ -50,6 +52,8 @@ class Dialogue {
   std::optional<bool> take_hand() { return std::exchange(hand_to_send_, std::nullopt); }
   // It has no guest's number yet.
   std::optional<api::GuestVote> take_vote() { return std::exchange(vote_to_send_, std::nullopt); }
+  // If the node has lost their vote on that question, this casts it again, and they hear the outcome.
+  bool looks_after_vote_on(uint64_t question) const;
 
   std::optional<Prompt> take_prompt();
   // Of the one that was taken last: it was heard to its end, or else is to be said again.

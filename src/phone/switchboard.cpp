@@ -106,6 +106,7 @@ void Switchboard::note_connected() {
 void Switchboard::note_disconnected(Instant now) {
   has_node_ = false;
   pins_.forget_question();
+  votes_.note_disconnected();
   for (auto& [id, call] : calls_) {
     call.is_known_to_node = false;
     call.state.reset();
@@ -130,7 +131,8 @@ void Switchboard::handle(Instant now, const api::Notice& notice) {
   std::visit(Overloaded{hear, follow_past, follow_status,
                         [&](const api::GuestState& state) { follow_guest(now, state); },
                         [&](const api::Removed& removed) { follow_removals(removed); },
-                        [&](const api::Refused& refused) { take_refusal(refused); },
+                        [&](const api::Refused& refused) { take_refusal(now, refused); },
+                        [&](const api::Done& done) { take_answer(done); },
                         [&](const api::InvitationText& link) { take_link(link.text); }, [](const auto&) {}},
              notice);
 }
@@ -185,19 +187,30 @@ void Switchboard::follow_meeting(const Status& status) {
   out_.tell_node(Watch{{status.id}});
   if (std::exchange(meeting_, status.meeting) == status.meeting) return;
   pins_.forget_pin();
+  votes_.clear();
   for (auto& [id, call] : calls_) {
     if (call.guest) call.dialogue.end(Prompt::unavailable);
   }
 }
 
 // A link that the node will not give out still leads to the waiting room.
-void Switchboard::take_refusal(const api::Refused& refused) {
+void Switchboard::take_refusal(Instant now, const api::Refused& refused) {
+  if (refused.request == api::type_of(api::Act{})) return votes_.take_refusal(now);
   if (refused.request == api::type_of(api::GetOwnLink{})) pins_.answer(std::nullopt);
   if (refused.request != api::type_of(api::GetInvitation{}))
     return out_.report("the node says: " + refused.reason);
   if (std::exchange(link_news_, refused.reason) != refused.reason)
     out_.report("only the last PIN is taken: " + refused.reason);
   out_.tell_node(api::GetOwnLink{});
+}
+
+void Switchboard::take_answer(const api::Done& done) {
+  const std::optional<KeptVotes::Lost> lost = votes_.take_answer(done);
+  if (!lost) return;
+  out_.report(fmt::format("a vote has been closed without the last choice of {}", lost->name));
+  const auto found = calls_.find(lost->call);
+  if (found != calls_.end() && found->second.dialogue.stage() == Dialogue::Stage::joined)
+    found->second.dialogue.note_lost_vote();
 }
 
 void Switchboard::take_link(const std::string& text) {
@@ -218,6 +231,7 @@ void Switchboard::take_link(const std::string& text) {
 void Switchboard::handle_timeout(Instant now) {
   follow_breaks(now);
   judge_pins(now);
+  if (has_node_) hand_in_votes(now);
   for (packet_at_ = std::max(packet_at_, now - kMostCatchingUp); packet_at_ <= now;
        packet_at_ += kPacketTime) {
     for (auto& [id, call] : calls_) {
@@ -285,8 +299,18 @@ void Switchboard::tell_node_of(Call& call) {
   if (std::exchange(call.guest->microphone, microphone) != microphone || !was_known)
     out_.tell_node(*call.guest);
   if (const std::optional<bool> up = call.dialogue.take_hand()) out_.tell_node(api::GuestHand{number, *up});
-  if (const std::optional<api::GuestVote> vote = call.dialogue.take_vote())
+  if (const std::optional<api::GuestVote> vote = call.dialogue.take_vote()) {
+    votes_.keep(packet_at_, *call.guest, *vote);
     out_.tell_node(api::GuestVote{number, vote->question, vote->choice});
+  }
+}
+
+void Switchboard::hand_in_votes(Instant now) {
+  const auto is_left_to_caller = [this](CallId id, uint64_t question) {
+    const auto found = calls_.find(id);
+    return found != calls_.end() && found->second.dialogue.looks_after_vote_on(question);
+  };
+  while (const std::optional<api::Act> vote = votes_.poll(now, is_left_to_caller)) out_.tell_node(*vote);
 }
 
 void Switchboard::send_speech(Instant now, CallId id, Call& call) {

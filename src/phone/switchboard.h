@@ -5,6 +5,7 @@
 #include "client/breaks.h"
 #include "phone/caller_book.h"
 #include "phone/earpiece.h"
+#include "phone/kept_votes.h"
 #include "phone/mouthpiece.h"
 #include "phone/pin_check.h"
 #include "wire/invitation.h"
@@ -81,12 +82,14 @@ class Switchboard {
   void follow_guest(Instant now, const api::GuestState& state);
   void follow_removals(const api::Removed& removed);
   void follow_breaks(Instant now);
-  void take_refusal(const api::Refused& refused);
+  void take_refusal(Instant now, const api::Refused& refused);
+  void take_answer(const api::Done& done);
   void take_link(const std::string& text);
   bool is_barred(const Call& call) const;
   void judge_pins(Instant now);
   void make_guest(CallId id, Call& call);
   void tell_node_of(Call& call);
+  void hand_in_votes(Instant now);
   void tell_of_loss(CallId id, Duration length);
   void send_speech(Instant now, CallId id, Call& call);
   void send_sound();
@@ -97,6 +100,7 @@ class Switchboard {
   std::map<CallId, Call> calls_;
   std::map<LineCodec, MeetingSound> sounds_;
   PinCheck pins_;
+  KeptVotes votes_;
   Invitation link_;  // that of the PIN
   std::string link_news_;
   CallerBook book_;

@@ -6,6 +6,7 @@
 #include "media/opus.h"
 #include "meeting/stops.h"
 #include "meeting/votes/polls.h"
+#include "session/kept_vote.h"
 #include "wire/local_guest_key.h"
 
 namespace tidemesh {
@@ -87,14 +88,7 @@ void LocalGuest::set_hand(Instant now, bool up) {
 
 Result<> LocalGuest::vote(Instant now, const api::GuestVote& vote) {
   if (!stay_ || !stay_->is_taken_in) return fail("guest {} is not in the meeting", vote.number);
-  if (vote.choice == 0) return fail("choices are numbered from 1");
-  meeting::Meeting& meeting = node_.meeting();
-  for (const meeting::BallotBox::Paper& earlier :
-       meeting.history().ballots().papers_of(vote.question, identity_.id()))
-    last_ballot_ = std::max(last_ballot_, earlier.revision);
-  last_ballot_ = std::max(last_ballot_ + 1, meeting.members_date());
-  const meeting::Ballot ballot{vote.question, last_ballot_, static_cast<uint8_t>(vote.choice - 1)};
-  return meeting.submit(now, meeting::Entry::sign(identity_, meeting.log().key(), 0, ballot));
+  return cast_for_guest(now, node_.meeting(), identity_, vote.question, vote.choice, last_ballot_);
 }
 
 void LocalGuest::leave(Instant now) {

@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <sodium.h>
 
 #include <nlohmann/json.hpp>
 
@@ -66,6 +67,15 @@ class Fields {
     take(key, text);
     file = FileId::parse(text);
     if (!file) complain(fmt::format("'{}' must be the id of a file", key));
+  }
+  void take(const char* key, std::span<uint8_t> bytes) {
+    std::string text;
+    take(key, text);
+    size_t length = 0;
+    if (sodium_hex2bin(bytes.data(), bytes.size(), text.data(), text.size(), nullptr, &length, nullptr) !=
+            0 ||
+        length != bytes.size())
+      complain(fmt::format("'{}' must be {} hex digits", key, 2 * bytes.size()));
   }
   template <typename Enum>
   void choose(const char* key, Enum& value, const auto& words) {
@@ -139,6 +149,18 @@ CaptionRequest take_caption(Fields& fields) {
   fields.take("done", caption.done);
   for (std::string* text : {&caption.text, &caption.speaker}) *text = as_typed(*text);
   return caption;
+}
+
+KeptVoteRequest take_kept_vote(Fields& fields) {
+  KeptVoteRequest vote;
+  std::array<uint8_t, sizeof(EntryId)> question{};
+  int64_t choice = 0;
+  fields.take("key", vote.key);
+  fields.take("question", question);
+  fields.take("choice", choice);
+  for (const uint8_t byte : question) vote.question = vote.question << 8 | byte;
+  vote.choice = static_cast<uint8_t>(std::clamp<int64_t>(choice, 0, UINT8_MAX));
+  return vote;
 }
 
 FlagRequest take_flag(Kind kind, Fields& fields) {
@@ -221,6 +243,7 @@ Result<ActRequest> parse_act(std::string_view text) {
     return fields.finish(request);
   }
   if (word == "caption") return fields.finish(take_caption(fields));
+  if (word == "kept_vote") return fields.finish(take_kept_vote(fields));
   if (word == "transcribe") {
     TranscribeRequest request;
     fields.take("on", request.on);

@@ -2,6 +2,7 @@
 
 #include "base/result.h"
 #include "meeting/meeting.h"
+#include "session/kept_vote.h"
 
 // The meeting's shared state as the local API gives it. docs/api.md has the keys.
 namespace tidemesh {
@@ -36,8 +37,9 @@ struct TranscribeRequest {
   bool on = true;
   int64_t missed_ms = 0;
 };
-using ActRequest = std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest, SpreadRequest, JoinRequest,
-                                VotesRequest, ConfirmRequest, meeting::CaptionRequest, TranscribeRequest>;
+using ActRequest =
+    std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest, SpreadRequest, JoinRequest, VotesRequest,
+                 ConfirmRequest, meeting::CaptionRequest, TranscribeRequest, KeptVoteRequest>;
 
 Result<ActRequest> parse_act(std::string_view json);
 

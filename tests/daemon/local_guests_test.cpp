@@ -4,6 +4,7 @@
 
 #include "client/codec.h"
 #include "node/gathering.h"
+#include "session/kept_vote.h"
 
 namespace tidemesh {
 namespace {
@@ -90,6 +91,32 @@ TEST_F(PeopleOfAClient, RaiseAHandAndLeaveAVisit) {
   run_for(10s);
   EXPECT_EQ(all[0].meeting().view(all.now).people.size(), 2);
   EXPECT_EQ(std::ranges::count(all[0].meeting().attendance(), "Caller 1", &meeting::Attendee::name), 1);
+}
+
+TEST_F(PeopleOfAClient, HaveAKeptVoteTakenOnceAndWithNoVisit) {
+  bring(1);
+  run_for(2s);
+  const meeting::EntryId question =
+      all[0].meeting().act(all.now, {.verb = Order::ask, .text = "Move the depot?"}).value();
+  ASSERT_TRUE(guests->drop(all.now, {1}));
+  run_for(10s);
+  const auto hand_in = [&](uint8_t key, uint8_t choice) {
+    const Result<bool> is_here = take_kept_vote(all.now, all[1].meeting(), {Seed{key}, question, choice});
+    run_for(2s);
+    return is_here;
+  };
+  for (const uint8_t choice : {0, 4}) EXPECT_FALSE(hand_in(1, choice).has_value());
+  for (int times = 0; times < 2; ++times) EXPECT_TRUE(hand_in(1, 2).value());
+  EXPECT_EQ(all[0].meeting().history().ballots().papers_of(question, told[1].id).size(), 1);
+  EXPECT_EQ(all[0].meeting().attendance().size(), 3);
+
+  order({.verb = Order::door, .door = meeting::DoorMode::locked});
+  EXPECT_FALSE(hand_in(2, 1).has_value()) << "a stranger";
+  ASSERT_TRUE(all[0].meeting().act(all.now, {.verb = Order::close_vote}));
+  run_for(2s);
+  EXPECT_TRUE(hand_in(1, 2).value());
+  EXPECT_FALSE(hand_in(1, 3).value());
+  EXPECT_THAT(all[0].meeting().view(all.now).votes.at(0).counts, testing::ElementsAre(0, 1, 0));
 }
 
 TEST_F(PeopleOfAClient, HaveOneVoteEach) {

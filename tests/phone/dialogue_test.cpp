@@ -157,7 +157,7 @@ TEST_F(ACaller, HasTheirVoteCastAgainAtANodeThatHasLostIt) {
   EXPECT_THAT(hears_within(1min), ElementsAre(Prompt::vote_failed));
 }
 
-TEST_F(ACaller, DISABLED_IsToldOfAVoteThatWasClosedWhileItsNodeLostIt) {
+TEST_F(ACaller, IsToldOfAVoteThatWasClosedWhileItsNodeLostIt) {
   comes_in();
   dialogue.follow(now, {.standing = api::GuestStanding::admitted, .question = 9, .choices = 3});
   presses("*73");
@@ -165,8 +165,12 @@ TEST_F(ACaller, DISABLED_IsToldOfAVoteThatWasClosedWhileItsNodeLostIt) {
   dialogue.follow(now, {.standing = api::GuestStanding::admitted, .question = 9, .choices = 3, .counted = 3});
   ASSERT_THAT(hears_within(1s), testing::Contains(Prompt::vote_has_few_copies));
   dialogue.follow(now, {.standing = api::GuestStanding::catching_up});
+  EXPECT_TRUE(dialogue.looks_after_vote_on(9));
   dialogue.follow(api::GuestPast{.mutes = 5, .lowering = 6, .latest_question = 9});
   dialogue.follow(now, inside);
+  // So the switchboard asks the node.
+  ASSERT_FALSE(dialogue.looks_after_vote_on(9));
+  dialogue.note_lost_vote();
   EXPECT_THAT(hears_within(1min),
               testing::Contains(testing::AnyOf(Prompt::vote_uncounted, Prompt::vote_failed)));
 }

@@ -1,5 +1,6 @@
 #include "phone/switchboard.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <set>
@@ -40,6 +41,7 @@ class Calls : public testing::TestWithParam<LineCodec> {
             [&](api::GetOwnLink) { answers.emplace_back(api::InvitationText{link.to_string()}); },
             [&](const api::SetGuestLink& given) { guests_link = Invitation::parse(given.text).value(); },
             [&](const api::GuestVote& vote) { voted_on = vote.question; },
+            [&](const api::Act& act) { acts.push_back(act.json); },
             [&](api::GuestGap gap) { frames_lost += gap.frames; },
             [&](api::GetInvitation) {
               answers.push_back(gives_link ? api::Notice{api::InvitationText{link.to_string()}}
@@ -128,6 +130,7 @@ class Calls : public testing::TestWithParam<LineCodec> {
   Instant now{10s};
   LineCodec codec = LineCodec::pcmu;
   uint64_t voted_on = 0;
+  std::vector<std::string> acts;
   Invitation link{.secret = {7}, .doors = {Address::v4(0xc6120001, 1)}};
   Status status{.joined = true, .meeting = "first"};
   std::vector<api::Notice> answers;
@@ -191,6 +194,77 @@ TEST_P(Calls, AreHeardWholeThoughTheirPacketsComeInBursts) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Codecs, Calls, testing::Values(LineCodec::pcmu, LineCodec::pcma, LineCodec::opus));
+
+class CallersVotes : public Calls {
+ protected:
+  CallersVotes() {
+    call(1, pin());
+    key = guests.at(1).key;
+    show(9);
+    run_for(5s);
+    press(1, "*73");
+    show(9, 3);
+  }
+  void show(uint64_t question, uint8_t counted = 0) {
+    board.handle(now, api::GuestState{.number = 1,
+                                      .standing = GuestStanding::admitted,
+                                      .question = question,
+                                      .choices = 3,
+                                      .counted = counted});
+    run_for(2s);
+  }
+  void restart_node() {
+    board.note_disconnected(now);
+    board.note_connected();
+    run_for(1s);
+  }
+  // Since the last call.
+  void expect_handed_in(size_t times) {
+    const std::string vote =
+        fmt::format(R"({{"choice":3,"do":"kept_vote","key":"{:02x}","question":"0000000000000009"}})",
+                    fmt::join(key, ""));
+    EXPECT_EQ(std::exchange(acts, {}), std::vector(times, vote));
+  }
+
+  Seed key;
+};
+
+TEST_F(CallersVotes, GoToEachNodeThatComesBackThoughTheyHaveHungUp) {
+  board.end_call(1);
+  run_for(1s);
+  expect_handed_in(0);
+  for (int node = 0; node < 2; ++node) {
+    restart_node();
+    expect_handed_in(1);
+    board.handle(now, api::Refused{api::type_of(api::Act{}), "catching up"});
+    run_for(1s);
+    expect_handed_in(1);
+    board.handle(now, api::Done{"{}"});
+    run_for(5s);
+    expect_handed_in(0);
+  }
+  status.meeting = "another";
+  restart_node();
+  expect_handed_in(0);
+}
+
+TEST_F(CallersVotes, AlsoIfAnotherQuestionHasBeenAskedSince) {
+  restart_node();
+  show(9, 3);
+  expect_handed_in(0);
+  show(10);
+  expect_handed_in(1);
+}
+
+TEST_F(CallersVotes, AreSaidToBeInDoubtOnlyIfTheyWereClosedAtANodeThatLacksThem) {
+  for (const bool is_lost : {false, true}) {
+    restart_node();
+    show(0);
+    expect_handed_in(1);
+    board.handle(now, api::Done{is_lost ? R"({"lost":true})" : "{}"});
+    EXPECT_EQ(prompted_within(2s) > 0, is_lost);
+  }
+}
 
 TEST_F(Calls, StaySilentAfterAMuteUntilTheyThemselvesUnmute) {
   call(1, pin());

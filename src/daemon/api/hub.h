@@ -70,6 +70,7 @@ class Hub {
   ActionReply act(ApiSession& session, const OrganiserKeyRequest& request);
   ActionReply act(ApiSession& session, SpreadRequest);
   ActionReply act(ApiSession& session, const VotesRequest& request);
+  ActionReply act(ApiSession& session, const KeptVoteRequest& request);
   ActionReply act(ApiSession& session, ConfirmRequest request);
   ActionReply act(ApiSession& session, const meeting::CaptionRequest& request);
   ActionReply act(ApiSession& session, JoinRequest request);
@@ -82,6 +83,7 @@ class Hub {
 
   Node& node() { return node_; }
   Presence& presence() { return presence_; }
+  EngineWatch& engines() { return engines_; }
   const Host& host() const { return host_; }
   const ApiClock& api_clock() {
     api_clock_.read(host_.now(), host_.api_lead());

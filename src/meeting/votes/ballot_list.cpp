@@ -42,7 +42,7 @@ ListedBallot with_name(const Ledger& orders, const Poll& poll, const VisitsByKey
                    voter.mark > TallyPage::kStruck
                        ? certificate_marked(orders, voter)
                        : certificate_during(orders, voter.id, cast, until, stayed_since)};
-  if (voter.paper.name != nullptr) row.name = *voter.paper.name;
+  if (voter.paper.name != nullptr && !voter.paper.name->empty()) row.name = *voter.paper.name;
   if (row.certificate != nullptr) row.name = row.certificate->as<Certificate>()->name;
   return row;
 }
