@@ -11,3 +11,15 @@
 **Cost.** Ctrl-C takes as long as the engine is behind. A member who falls silent gives only a warning, unless some of their speech is known to be missed: in a large call a mark for each would fill the captions.
 
 **Found by** testers of the connectors and of the clients.
+
+## The engine's node crashed or was restarted
+
+**Found by** a tester of the clients, 3 times of 3. The node was back after 3 s, the engine was not, and a typist took over 40 s later. The transcript had no mark, and exited 0.
+
+**Cause.** Only a new engine read the file that a dead one leaves.
+
+**Fix.** A node reads it too as it starts, and writes the mark once it sees that the call has gone on: somebody else is in, or stayed for over a minute. Without that condition, a captioner who left at the end of a call, and started the node to print the transcript, would have spoilt it.
+
+**Tests.** `AnEngine.OrByItsNodeIfThatIsBackInTheCall`, `ThatEndsWithTheCallLeavesNoMark`.
+
+**Left.** Only the captioner can sign a line. So there is no mark if a chair names another before that node is back, or if it is back only after an hour: `known.engine-replaced-while-down`.

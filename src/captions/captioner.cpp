@@ -48,7 +48,7 @@ void print_now(const std::string& news) {
 }
 
 // A file that is renewed while an engine writes captions, and outlasts it only if it is cut short. The node
-// marks that too, unless it has died with it.
+// marks that too, and goes by this file if it has died with it.
 class Trace {
  public:
   explicit Trace(std::filesystem::path api_socket) : path_(std::move(api_socket += ".captions")) {}
@@ -123,6 +123,8 @@ Result<> caption_from_input(const std::filesystem::path& api_socket) {
   }
   return {};
 }
+
+Duration engine_dead_for(const std::filesystem::path& api_socket) { return Trace{api_socket}.age(); }
 
 Result<> caption_with_engine(const std::filesystem::path& api_socket, const std::string& command) {
   const auto recognise = [&](ByteView wav) {

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "captions/captioner.h"
 #include "client/messages.h"
 #include "daemon/api/api_server.h"
 #include "daemon/api/http_server.h"
@@ -75,6 +76,7 @@ class Daemon {
     keeper_.emplace(folder_, loop_.node(), invitation_,
                     [this] { asio::post(io_, [this] { loop_.turn_soon(); }); });
     loop_.hub().save_with(*keeper_);
+    loop_.hub().engines().inherit(host_now(), captions::engine_dead_for(options_.socket));
     if (!options_.waits_for_join && !options_.is_relay) {
       loop_.hub().presence().expect_commands();
       loop_.hub().host().read_date();

@@ -46,6 +46,44 @@ TEST_F(AnEngine, ThatDiesWithItsNodeIsMarkedByTheNext) {
   EXPECT_TRUE(transcript_comes_to_have(" s]"));
 }
 
+TEST_F(AnEngine, OrByItsNodeIfThatIsBackInTheCall) {
+  const RunningNode other{"tidemesh join " + node->invitation() + kLocal, folder / "other"};
+  ASSERT_TRUE(eventually([&] { return node->status().links == 1; }));
+  node->signal(SIGTERM);
+  node->wait();
+  engine->wait();
+  node.emplace("tidemesh join " + other.invitation() + kLocal, folder / "node");
+  EXPECT_TRUE(transcript_comes_to_have("[…]"));
+  EXPECT_EQ(at_node("transcript").exit_code, 1);
+}
+
+TEST_F(AnEngine, DISABLED_AlsoIfAnotherCaptionerIsNamedMeanwhile) {
+  const RunningNode other{"tidemesh join " + node->invitation() + kLocal, folder / "other"};
+  const std::string id = other.status().id.to_string(), at_other = " --state " + other.state();
+  ASSERT_TRUE(eventually([&] { return at_node("chair appoint " + id).exit_code == 0; }));
+  node->signal(SIGKILL);
+  engine->wait();
+  ASSERT_EQ(run("tidemesh chair captioner " + id + at_other).exit_code, 0);
+  ASSERT_EQ(run("echo Later | tidemesh caption" + at_other).exit_code, 0);
+  node.emplace("tidemesh join " + other.invitation() + kLocal, folder / "node");
+  ASSERT_TRUE(transcript_comes_to_have("Later"));
+  EXPECT_NE(at_node("transcript").exit_code, 0);
+}
+
+TEST_F(AnEngine, ThatEndsWithTheCallLeavesNoMark) {
+  {
+    RunningNode other{"tidemesh join " + node->invitation() + kLocal, folder / "other"};
+    ASSERT_TRUE(eventually([&] { return node->status().links == 1; }));
+    ASSERT_EQ(at_node("leave").exit_code, 0);
+    node->wait();
+    engine->wait();
+  }
+  node.emplace(kHost + kLocal, folder / "node");
+  for (const char* words : {"Good", "bye"})
+    ASSERT_EQ(run(fmt::format("echo {} | tidemesh caption --state {}", words, node->state())).exit_code, 0);
+  EXPECT_THAT(at_node("transcript").out, ContainsRegex("^[^\n]*Good\n[^\n]*bye\n$"));
+}
+
 TEST_F(AnEngine, ThatIsAskedToStopLeavesNone) {
   for (int count = 0; count < 2; ++count) {
     if (count > 0) start_engine();

@@ -8,8 +8,26 @@ namespace {
 constexpr Duration kCallsAreApart = 1h;  // as in a transcript
 constexpr Duration kLongestAgo = 10min;  // that a caption takes
 constexpr Duration kRetryGap = 250ms;
+// People take their leave for about as long.
+constexpr Duration kCallEndsWithin = 1min;
 
 }  // namespace
+
+void EngineWatch::inherit(Instant now, Duration missed) {
+  if (missed <= 0s) return;
+  gap_ = Gap{.from = now - missed, .may_be_the_end = true};
+  mark_at_ = now;
+}
+
+bool EngineWatch::has_call_gone_on(Instant now) const {
+  if (meeting_.view(now).people.size() > 1) return true;
+  const auto over_by = static_cast<meeting::Date>(static_cast<int64_t>(meeting_.members_date()) +
+                                                  (gap_->from + kCallEndsWithin - now) / 1ms);
+  auto ends =
+      meeting_.history().attendance().ends_since(over_by, [](const PeerId&, RunTag) { return false; });
+  ends.erase(meeting_.self().id);
+  return !ends.empty();
+}
 
 void EngineWatch::begin(Instant now, const ApiSession& engine, Duration missed) {
   if (!engines_.insert(&engine).second || engines_.size() > 1) return;
@@ -17,6 +35,7 @@ void EngineWatch::begin(Instant now, const ApiSession& engine, Duration missed) 
   if (!gap_ && missed > 0s) gap_ = Gap{now - missed};
   if (!gap_ || now >= gap_->from + kCallsAreApart) return gap_.reset();
   gap_->length = now - gap_->from;
+  gap_->may_be_the_end = false;
   mark_at_ = now;
 }
 
@@ -32,6 +51,8 @@ void EngineWatch::tick(Instant now) {
   if (!meeting_.check_caught_up(now)) return;
   const Result<meeting::Captioning> named = check_captioner(meeting_.log(), meeting_.self().id);
   if (!named || (gap_->line != 0 && named->order != gap_->order)) return gap_.reset();
+  if (gap_->may_be_the_end && now >= gap_->from + kCallsAreApart) return gap_.reset();
+  if (gap_->may_be_the_end && !has_call_gone_on(now)) return;
   const Result<uint64_t> line =
       meeting_.caption(now, {.text = captions::gap_mark(gap_->length),
                              .line = static_cast<int64_t>(gap_->line),
