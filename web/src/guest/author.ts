@@ -40,7 +40,10 @@ const fieldsOf = ({ order, line, time, speaker, text }: DatedCaption): Uint8Arra
   counted(utf8(text)),
 ];
 
-const drawRun = () => crypto.getRandomValues(new Uint32Array(1))[0]!;
+const newSeries = (): {run: number; next: number} => ({
+  run: crypto.getRandomValues(new Uint32Array(1))[0]!,
+  next: 0,
+});
 
 /** Signs this guest's passes and entries, and hands them to its host in the order of their making. */
 export class Author {
@@ -53,7 +56,7 @@ export class Author {
   private stamp = 0;
   private stay = 0;
   /** Its messages are numbered within this, so that every gap shows. */
-  private series = { run: drawRun(), next: 0 };
+  private series = newSeries();
   private saidAt = 0;
   private spareCaption: Bytes | null = null;
   private dateLeadMs = 0;
@@ -175,9 +178,7 @@ export class Author {
   }
 
   /** The next message begins another series, since that number will never be in the chat. */
-  noteRefusal(): void {
-    this.series = { run: drawRun(), next: 0 };
-  }
+  noteRefusal(): void { this.series = newSeries(); }
 
   /** Signs a chat message that follows those with the ids `seen`, of which the last in the chat comes first.
    * Its stamp is its time. */
@@ -190,16 +191,17 @@ export class Author {
     // The longest message has room for two.
     const [after = "", ...also] = seen.slice(0, 2 + Math.floor((MAX_MESSAGE_BYTES - words.length) / 8));
     const stamp = (this.saidAt = Math.max(this.saidAt + 1, Date.now() + this.dateLeadMs));
+    // A file's message is not kept for the next page, so no other may count on its number.
+    const series = file ? newSeries() : this.series;
     const fields = concat([
-      u32(this.series.run),
-      varint(this.series.next++),
-      fromHex(after.padStart(16, "0")).reverse(),
+      u32(series.run),
+      varint(series.next++),
+      fromHex(after.padStart(16, '0')).reverse(),
       label(this.name),
       counted(words),
-      ...(file ? [utf8("f"), fromHex(file.slice(0, 64)), u32(sizeOf(file))] : []),
-      ...(also.length > 0
-        ? [utf8("a"), varint(also.length), ...also.map((each) => fromHex(each).reverse())]
-        : []),
+      ...(file ? [utf8('f'), fromHex(file.slice(0, 64)), u32(sizeOf(file))] : []),
+      ...(also.length > 0 ? [utf8('a'), varint(also.length), ...also.map((each) => fromHex(each).reverse())] :
+                            []),
     ]);
     const signed = this.sign(stamp, u8(POST), u8(CHAT_SECTION), varint(0), counted(fields));
     return { stamp, signed, send: () => this.handIn(signed) };
