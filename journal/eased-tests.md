@@ -76,7 +76,7 @@ A second reader, who wrote none of them, read every changed line of a test, scen
 | what was rewritten | as strict as the new promise allows? | what became of it |
 | --- | --- | --- |
 | `FileCommands.WhatIsSentOutlasts…`: exit 3 for 0 | No. Nobody had to be named. | All three who were killed must be. Holds. |
-| `LongMeeting.*`: exit 3 for 0 | No. Any reason passed, and `chat --saved` could exit 0 on damage. | It must say that it is alone, and damage exits 1. Holds. Asking for that reason alone failed once in three runs: just after a start, a node named its own crashed run as silent. |
+| `LongMeeting.*`: exit 3 for 0 | No. Any reason passed, and `chat --saved` could exit 0 on damage. | It must say that it is alone, and damage exits 1. Holds. Asking for that reason alone failed once in three runs: just after a start, a node named its own crashed run as silent. That is [mended](bug-own-crash-named-as-silent.md), and the test asks for it again. |
 | `page.votes`, `page.telephone`: exit 0 or 3 | No. The killed node is back by then. | Exit 0 again. Holds. |
 | `page.guest`, `page.captions` | No. Any reason passed, and in the first exit 0 too. | Exit 3, with the killed host alone named, or because others stayed. Holds. |
 | `TheCaptions.CountOnlyFromWhom…` | No. It lost the line that is signed as of its term and timed after it. | That line used to be dropped, and was then shown unmarked. [It is marked now](bug-caption-after-its-term.md). |
