@@ -6,7 +6,7 @@ import type { Page } from "playwright-core";
 import { enter, launch, openTab } from "./harness/browser";
 import { open } from "./harness/chairing";
 import { guestLink, invitationOf, type MemberNode, spoilNetwork, startMember } from "./harness/guests";
-import {startNode, stop, tidemesh, withinReach} from './harness/nodes';
+import { startNode, stop, tidemesh, withinReach } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 
 interface Call {
@@ -150,26 +150,26 @@ void test("a guest chair's order outlasts its tab and the only host that had it"
   await eventually("the chair's node has it", hasIt);
 });
 
-void test('a guest\'s file that went with its host leaves no gap in the chat', async (t) => {
-  const call = await gather(t, 'guest', 'appoint');
-  const {page, node, chair} = call;
-  await open(page, 'Chat');
+void test("a guest's file that went with its host leaves no gap in the chat", async (t) => {
+  const call = await gather(t, "guest", "appoint");
+  const { page, node, chair } = call;
+  await open(page, "Chat");
   await spoilNetwork(t, `ip saddr ${node.address} ip daddr 203.0.113.0/24 drop`);
-  const file = {name: 'map.txt', mimeType: 'text/plain', buffer: Buffer.from('Flooded')};
-  await page.locator('#chat-picker').setInputFiles(file);
-  await page.locator('#chat-list').getByText('map.txt').waitFor();
-  await page.locator('#chat-text').fill('Here is the map');
-  await page.keyboard.press('Enter');
-  await page.locator('#chat-list').getByText('Here is the map').waitFor();
-  await stop(node.child, 'SIGKILL');
+  const file = { name: "map.txt", mimeType: "text/plain", buffer: Buffer.from("Flooded") };
+  await page.locator("#chat-picker").setInputFiles(file);
+  await page.locator("#chat-list").getByText("map.txt").waitFor();
+  await page.locator("#chat-text").fill("Here is the map");
+  await page.keyboard.press("Enter");
+  await page.locator("#chat-list").getByText("Here is the map").waitFor();
+  await stop(node.child, "SIGKILL");
   await page.close();
-  await startMember(t, 'Cy', 'join', call.link);
+  await startMember(t, "Cy", "join", call.link);
   const next = await comeAgain(call);
-  await open(next, 'Chat');
-  await next.getByRole('button', {name: 'Send: map.txt'}).click();
-  await eventually('the chat has both', async () => {
-    const chat = await printed(chair, 'chat', '--saved');
-    return chat.includes('Here is the map') && chat.includes('map.txt');
+  await open(next, "Chat");
+  await next.getByRole("button", { name: "Send: map.txt" }).click();
+  await eventually("the chat has both", async () => {
+    const chat = await printed(chair, "chat", "--saved");
+    return chat.includes("Here is the map") && chat.includes("map.txt");
   });
-  await withinReach(/no word from (Ben )?\(?\w+\)?$/, chair.state, 'chat');
+  await withinReach(/no word from (Ben )?\(?\w+\)?$/, chair.state, "chat");
 });

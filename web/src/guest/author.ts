@@ -40,7 +40,7 @@ const fieldsOf = ({ order, line, time, speaker, text }: DatedCaption): Uint8Arra
   counted(utf8(text)),
 ];
 
-const newSeries = (): {run: number; next: number} => ({
+const newSeries = (): { run: number; next: number } => ({
   run: crypto.getRandomValues(new Uint32Array(1))[0]!,
   next: 0,
 });
@@ -178,7 +178,9 @@ export class Author {
   }
 
   /** The next message begins another series, since that number will never be in the chat. */
-  noteRefusal(): void { this.series = newSeries(); }
+  noteRefusal(): void {
+    this.series = newSeries();
+  }
 
   /** Signs a chat message that follows those with the ids `seen`, of which the last in the chat comes first.
    * Its stamp is its time. */
@@ -196,12 +198,13 @@ export class Author {
     const fields = concat([
       u32(series.run),
       varint(series.next++),
-      fromHex(after.padStart(16, '0')).reverse(),
+      fromHex(after.padStart(16, "0")).reverse(),
       label(this.name),
       counted(words),
-      ...(file ? [utf8('f'), fromHex(file.slice(0, 64)), u32(sizeOf(file))] : []),
-      ...(also.length > 0 ? [utf8('a'), varint(also.length), ...also.map((each) => fromHex(each).reverse())] :
-                            []),
+      ...(file ? [utf8("f"), fromHex(file.slice(0, 64)), u32(sizeOf(file))] : []),
+      ...(also.length > 0
+        ? [utf8("a"), varint(also.length), ...also.map((each) => fromHex(each).reverse())]
+        : []),
     ]);
     const signed = this.sign(stamp, u8(POST), u8(CHAT_SECTION), varint(0), counted(fields));
     return { stamp, signed, send: () => this.handIn(signed) };
