@@ -18,4 +18,4 @@ That left a run which the closing's chair did know, and whose slow date the slow
 
 **What failed.** With the stay in every badge, `AnAnswer.AndWhilePeopleKeepComing` went from 4 s to over its 10, where ten nodes join each second. So it did with a field of one byte. Why so little matters there was not traced. The stay is now left out where it is the run's start, which it is unless the user joined later.
 
-**Limit.** A run that has never had a link to the closing's chair, and most of whose links are as slow as it and a deputy, still passes. No test plays that. A changed node can still date a badge back, until a chair has heard it out.
+**Limit.** A run that has never had a link to the closing's chair, and most of whose links are as slow as it and a deputy, still passes. `known.slow-clocks-pass-a-lock` plays that, and [here is why it stays](bug-gates-left-open.md#proofs). A changed node can still date a badge back, until a chair has heard it out.

@@ -106,6 +106,14 @@ TEST_F(AGuestWhoComesToALongChat, IsToldOfEachChangeWithinASecondMeanwhile) {
   }
 }
 
+// Without that its host can put any words into any member's mouth.
+TEST_F(AGuestWhoComesToALongChat, DISABLED_IsGivenTheSignatureOfEachMessage) {
+  listen(5s);
+  const Bytes& latest = told.at(api::Notice{api::Chat{}}.index() + 1);
+  for (const nlohmann::json& message : nlohmann::json::parse(latest))
+    ASSERT_TRUE(message.contains("signature"));
+}
+
 TEST_F(AGuestWhoComesToALongChat, IsToldThatItIsCompleteOnlyOnceItHasItAll) {
   ask_for(kMessages);
   for (const Instant end = now + 40s; now < end && state["chat_complete"] != true;) listen(20ms);

@@ -4,3 +4,5 @@ known_cpp_bug(host-missed-a-removal node AHostThatMissedARemoval PassesOnNothing
 known_cpp_bug(removed-host node AHostThatMissedARemoval OfItselfTakesInNoGuest)
 known_cpp_bug(backdated-caption meeting OpenGates AFormerCaptionerAddsNoLineByDatingItBack)
 known_cpp_bug(lying-probe-peers chaos StandingQueues NorIsTheWordOfSeveralLiars)
+known_cpp_bug(slow-clocks-pass-a-lock meeting KnownRuns NorByADateThatTheClosingsChairNeverSaw)
+known_cpp_bug(false-chat daemon AGuestWhoComesToALongChat IsGivenTheSignatureOfEachMessage)

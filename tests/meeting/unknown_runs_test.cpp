@@ -75,6 +75,29 @@ TEST_F(KnownRuns, PassNoStrangerByADateThatOneChairBoreOutAndAnotherDidNot) {
   EXPECT_NE(standing(mal, ada), Standing::admitted);
 }
 
+// Neither Cy's run nor the deputy's ever has a link to Ada, who hears of them from Di.
+TEST_F(KnownRuns, DISABLED_NorByADateThatTheClosingsChairNeverSaw) {
+  gather(ada, bo, di);
+  order(ada, Verb::appoint, bo);
+  stop(bo);
+  pass(20s);
+  bo.ahead_ms = cy.ahead_ms = mal.ahead_ms = -120'000;
+  bo.side = cy.side = mal.side = 1;
+  gather(bo, cy);
+  for (const int side : {1, 0}) {
+    di.side = side;
+    pass(10s);
+  }
+  order(ada, {.verb = Verb::door, .door = DoorMode::locked});
+  pass(10s);
+  gather(mal);
+  for (Laptop* each : {&bo, &cy, &mal}) stop(*each);
+  bo.ahead_ms = cy.ahead_ms = bo.side = cy.side = 0;
+  gather(bo, cy);
+  pass(10s);
+  EXPECT_NE(standing(mal, ada), Standing::admitted);
+}
+
 INSTANTIATE_TEST_SUITE_P(AtTheDoor, UnknownRuns, testing::Values(Action::Verb::door));
 INSTANTIATE_TEST_SUITE_P(OnTheLink, UnknownRuns, testing::Values(Action::Verb::new_link));
 
