@@ -80,6 +80,7 @@ void SipCall::take_info(sip* stack, const sip_msg* message) {
 
 // The library gives that error for a goodbye.
 void SipCall::take_end(int error, const sip_msg* /*message*/) {
+  if (error == ECONNRESET) board_.note_goodbye(api_now(), id_);
   if (error != ECONNRESET) board_.lose_call(id_, std::max(lifeline_.heard_at(), media_.heard_at()));
   std::exchange(on_end_, nullptr)();
 }

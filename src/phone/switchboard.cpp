@@ -77,8 +77,18 @@ void Switchboard::note_loss(Instant now, CallId id, Duration length) {
 
 void Switchboard::lose_call(CallId id, Instant heard_at) {
   Call& call = calls_.at(id);
-  call.last_heard_at = heard_at;
+  call.last_heard_at = may_have_waited(heard_at) ? held_up_at_ : heard_at;
   if (!call.dialogue.is_on_hold()) tell_of_loss(id, std::min<Duration>(packet_at_ - heard_at, 1h));
+}
+
+void Switchboard::note_goodbye(Instant now, CallId id) {
+  follow_breaks(now);
+  if (may_have_waited(now)) calls_.at(id).last_heard_at = held_up_at_;
+}
+
+// In a socket, for as long as this program was held up.
+bool Switchboard::may_have_waited(Instant read_at) const {
+  return read_at > held_up_at_ && read_at < woke_at_ + kBacklogLasts;
 }
 
 void Switchboard::tell_of_loss(CallId id, Duration length) {
@@ -234,10 +244,13 @@ void Switchboard::handle_timeout(Instant now) {
   if (has_node_) hand_in_votes(now);
   for (packet_at_ = std::max(packet_at_, now - kMostCatchingUp); packet_at_ <= now;
        packet_at_ += kPacketTime) {
+    // A node that is back gives its seats to whoever comes first.
+    const bool are_seats_owed =
+        std::ranges::any_of(calls_, [](const auto& each) { return each.second.dialogue.is_interrupted(); });
     for (auto& [id, call] : calls_) {
       call.dialogue.set_cut_off(now, breaks_.is_on(Break::Kind::cut_off));
       call.dialogue.handle_timeout(now);
-      tell_node_of(call);
+      if (!are_seats_owed || call.is_known_to_node || call.dialogue.is_interrupted()) tell_node_of(call);
       send_speech(now, id, call);
     }
     send_sound();

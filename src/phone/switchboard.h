@@ -49,6 +49,8 @@ class Switchboard {
   void note_loss(Instant now, CallId id, Duration length);
   // It is about to end with no goodbye.
   void lose_call(CallId id, Instant heard_at);
+  // It is about to end with one.
+  void note_goodbye(Instant now, CallId id);
   void end_call(CallId id);
 
   // For the connection to the node.
@@ -90,6 +92,7 @@ class Switchboard {
   void make_guest(CallId id, Call& call);
   void tell_node_of(Call& call);
   void hand_in_votes(Instant now);
+  bool may_have_waited(Instant read_at) const;
   void tell_of_loss(CallId id, Duration length);
   void send_speech(Instant now, CallId id, Call& call);
   void send_sound();

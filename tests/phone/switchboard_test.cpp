@@ -49,6 +49,7 @@ class Calls : public testing::TestWithParam<LineCodec> {
             },
             [&](const api::SetGuest& guest) { guests[guest.number] = guest; },
             [&](api::DropGuest guest) { guests.erase(guest.number); },
+            [&](api::LoseGuest guest) { last_heard[guest.number] = guest.heard_at; },
             [&](const api::GuestSpeech& speech) {
               std::ranges::copy(speech_decoder.decode(speech.data), std::back_inserter(spoken));
             },
@@ -135,6 +136,7 @@ class Calls : public testing::TestWithParam<LineCodec> {
   Status status{.joined = true, .meeting = "first"};
   std::vector<api::Notice> answers;
   std::map<CallId, api::SetGuest> guests;
+  std::map<CallId, Instant> last_heard;
   sound::Decoder speech_decoder;
   std::vector<float> spoken;
   std::vector<Bytes> heard;
@@ -523,6 +525,37 @@ TEST_F(Calls, HaveTheTimeInWhichTheirNodeRestartedCountedAsMissedUnlessTheyAreMu
     run_for(10s);
     EXPECT_EQ(frames_lost, 50) << keys;
   }
+}
+
+TEST_F(Calls, WhoWereInAreBroughtBackBeforeThoseWhoWereHolding) {
+  call(1, pin());
+  call(2, pin(), "+15550100222");
+  const api::GuestState seated{2, PeerId{{2}}, GuestStanding::admitted};
+  board.handle(now, seated);
+  set(GuestStanding::no_room);
+  board.note_disconnected(now);
+  guests.clear();
+  board.note_connected();
+  run_for(3s);
+  EXPECT_THAT(guests, testing::ElementsAre(testing::Key(2)));
+  board.handle(now, seated);
+  run_for(kPacketTime);
+  EXPECT_THAT(guests, testing::SizeIs(2));
+}
+
+TEST_F(Calls, ThatEndWhileTheBridgeIsHeldUpWereLastHeardBeforeThat) {
+  for (const CallId id : {1, 2, 3}) call(id, pin(), fmt::format("+1555010011{}", id));
+  const Instant paused_at = now - kPacketTime;
+  const Instant woke_at = now += 45s;
+  board.note_goodbye(now, 1);
+  board.end_call(1);
+  run_for(5s);
+  board.lose_call(2, woke_at);
+  board.end_call(2);
+  board.note_goodbye(now, 3);
+  board.end_call(3);
+  EXPECT_THAT(last_heard, testing::ElementsAre(testing::Pair(1, paused_at), testing::Pair(2, paused_at)));
+  EXPECT_FALSE(guests.contains(3));
 }
 
 TEST_F(Calls, HaveWhatTheirLineLostCountedAsMissed) {
