@@ -11,7 +11,9 @@ With no fault: a member sent a file to the only other, and left on the strength 
 
 **Tests.** `ALeaver.AndAfterTheOnlyOtherOnItsSideHasRestartedAndLeft` and `Files.SoItDoesForTheMemberOnWhoseCopyItsSenderHasLeft` failed before. `ALeaver.SucceedsWhenAllGoAtOnce` and `Files.ButNotOnceTheyAreSent` hold the other side. The tester's two scripts pass.
 
-**Cost.** The last to leave now also exits 1 if somebody crashed in that call before it came. In a small meeting a file that was taken over is sent on to newcomers.
+A member who had been shut out, and had restarted, also left with exit 0 and the only copy of a message. Its own unconfirmed messages now count from the moment that they are loaded: `ALeaver.OneWhoIsShutOutFailsAfterARestartToo` failed before.
+
+**Cost.** Receipts of fewer than three are not kept, so in a meeting of three such a member fails for a message that was delivered. The last to leave now also exits 1 if somebody crashed in that call before it came. In a small meeting a file that was taken over is sent on to newcomers.
 
 **Rejected.** To count every silent run would fail the last leaver whenever all go at once, since their seals reach nobody, and whenever yesterday's last leaver stays away.
 

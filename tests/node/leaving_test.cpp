@@ -114,6 +114,19 @@ TEST_F(ALeaver, SucceedsForAllOnceOneWhoCrashedIsBack) {
   for (const size_t each : {2, 1, 0}) EXPECT_TRUE(leave(each)) << each;
 }
 
+TEST_F(ALeaver, OneWhoIsShutOutFailsAfterARestartToo) {
+  call.machines[2].side = 1;
+  say(2);
+  ASSERT_TRUE(call[0].meeting().act(
+      call.now, {.verb = meeting::Action::Verb::remove, .who = call[2].id().to_string()}));
+  call.run_for(1s);
+  call.start(2);
+  call.machines[2].side = 0;
+  call.run_for(20s);
+  ASSERT_FALSE(call[2].meeting().is_admitted());
+  EXPECT_FALSE(leave(2));
+}
+
 TEST_F(ALeaver, OneWhoIsShutOutFailsOnlyForWordsThatNobodyHas) {
   call.machines[2].side = 1;
   say(2);

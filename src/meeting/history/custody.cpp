@@ -140,7 +140,10 @@ void Custody::review(Instant now) {
   }
   for (const PeerId& author : authors) {
     if (authors_.contains(author)) continue;
-    for (const EntryId message : transcript_.messages_by(author)) take_on(now, message, Kind::message);
+    for (const EntryId message : transcript_.messages_by(author)) {
+      // An earlier run's receipts are not kept unless they were enough.
+      if (take_on(now, message, Kind::message) && author == mesh_.self().id) only_here_.insert(message);
+    }
   }
   authors_ = std::move(authors);
   for (const auto& [id, item] : items_) {
@@ -159,6 +162,7 @@ void Custody::tick(Instant now) {
 void Custody::pump(Instant now) {
   if (now < pump_at_ && !is_pressing_) return;
   pump_at_ = now + kPumpEvery;
+  if (authors_.empty()) review(now);  // a node that starts shut out never ticks
   give_owed_receipts();
   // A chair can give some orders while its node is catching up, and so does not tick.
   const bool is_due = !awaited_.empty() && now >= ask_at_;
