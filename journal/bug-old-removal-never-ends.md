@@ -6,8 +6,14 @@
 
 **Cause.** `replaced_at` looked only at orders that name what they replace, so an old removal lasted for ever.
 
-**Fix.** It goes by `replaces`, which knows both forms. Only the latest two of a chair's old admissions are kept. So where two follow the removal, another may have come at once, and no visit is marked.
+**Fix.** It goes by `replaces`, which knows both forms. Earlier builds kept only the latest two of a chair's old admissions. So where two follow the removal, another may have come at once, and no visit is marked.
 
 **Tests.** `APastCall.AfterAnOldRemovalWasUndoneIsNotMarked` and `.NorIfThisReleaseUndidIt` failed before.
 
 **Cost.** None in time or format.
+
+## Old admissions that were renewed
+
+The same tester found that the upgrade took the vouched name from all but the last two months of a regular. The ledger let go of an old order once two later ones stood, which suits who is in now, and not who was vouched for then.
+It now keeps 64 admissions of one person by one chair: `APastCall.KeepsTheNameOfAnOldAdmissionThatWasOftenRenewed` failed before. What a folder has already let go of cannot come back.
+Open: an old dismissal listed only the orders in force, so a deputy's admission that had been renewed by another is void, and [its names go](bug-void-close-opens-vote.md#three-more-from-a-dismissal).

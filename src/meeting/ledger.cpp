@@ -9,6 +9,8 @@ namespace {
 
 // Of one author, kind and page: the latest may turn out to be void while the one before it stands.
 constexpr size_t kKeptByStamp = 2;
+// The past also rests on earlier admissions and removals. This is five years of monthly renewals.
+constexpr size_t kAdmissionsKeptByStamp = 64;
 // A dismissed chair can go on signing. This has room for a lock on 5,000 people.
 constexpr size_t kMostLapsed = 256;
 // Beside those that nothing has replaced, so that a node which lacks one link of the chain still follows it.
@@ -18,6 +20,10 @@ constexpr size_t kRecentNamed = 8;
 constexpr size_t kEarlierRollsKept = 2;
 
 bool goes_by_stamp(const Entry& order) { return !order.basis || order.as<LowerHand>(); }
+
+size_t kept_by_stamp(const Entry& order) {
+  return order.subject().topic == kTopic<Certificate> ? kAdmissionsKeptByStamp : kKeptByStamp;
+}
 
 bool is_annex(const Entry& order) {
   return order.as<Roll>() || order.as<Amendment>() || order.as<Redating>();
@@ -97,7 +103,7 @@ bool Ledger::is_spent(const Entry& order) const {
     const auto& lapsed = signers_.at(order.author).lapsed;
     return lapsed.size() >= kMostLapsed && rank_if_lapsed(order) > *lapsed.rbegin();
   }
-  return force == Chairs::Force::none || outranking(order).size() >= kKeptByStamp;
+  return force == Chairs::Force::none || outranking(order).size() >= kept_by_stamp(order);
 }
 
 std::vector<const Ledger::Order*> Ledger::outranking(const Entry& order) const {
@@ -218,7 +224,7 @@ void Ledger::trim(const Entry& order, Change& change) {
   if (goes_by_stamp(order)) {
     for (const Order* each : matters_.at(order.subject()).by_stamp) {
       if (each->counts && each->entry->author == order.author && is_same_page(*each->entry, order) &&
-          outranking(*each->entry).size() >= kKeptByStamp)
+          outranking(*each->entry).size() >= kept_by_stamp(order))
         needless.push_back(each->entry->name());
     }
   }

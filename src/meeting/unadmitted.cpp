@@ -20,7 +20,7 @@ Date replaced_at(const Ledger& orders, const Entry& order, Date over = kLatestDa
     first = std::min(first, orders.date_of(*later));
     old += !later->basis;
   }
-  // Of old admissions only the latest two are kept, so another may have come at once.
+  // A folder may have kept only the latest two old admissions, so another may have come at once.
   return old > 1 ? orders.date_of(order) : first;
 }
 

@@ -113,6 +113,15 @@ TEST_F(APastCall, NorIfThisReleaseUndidIt) {
   EXPECT_THAT(names(), ElementsAre("Bo", "Grace!"));
 }
 
+TEST_F(APastCall, KeepsTheNameOfAnOldAdmissionThatWasOftenRenewed) {
+  const Date first = today() - 1000;
+  adjourn(1);
+  for (const Date date : {first, first + 3 * kHour, first + 6 * kHour, first + 9 * kHour})
+    append_record(ada.disk, key, signed_by(ada, date, Certificate{bo.id, "Grace", date + 3 * kHour}));
+  gather(ada, cy);
+  EXPECT_THAT(names(), ElementsAre("Grace!"));
+}
+
 TEST_F(APastCall, DISABLED_KeepsTheNamesThatADismissedChairVouchedFor) {
   order(ada, Verb::appoint, cy);
   ada.side = 1;
