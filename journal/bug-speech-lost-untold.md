@@ -39,7 +39,7 @@ Only a wait of 13 s at every end would tell, and a supervisor that allows 10 s f
 
 **Cost.** A telephone that sends its pauses, but nothing while its own mute button is down, is taken for dead the first time.
 
-**Limit.** A line that leaves pauses out sends the same nothing when it dies in one. That shows when it comes back, or within 90 s.
+**Limit.** A line that leaves pauses out sends the same nothing when it dies in one. That shows when it comes back, or within 90 s. On real nodes a line that died 1.5 s before the end was told of, and one that died 0.5 s before it was not.
 
 ## A short freeze, between words or of a quiet voice
 
