@@ -18,6 +18,6 @@
 
 That was left as a case that nothing could tell from a frozen machine. But a browser dates its pass by its own clock. If a pass from before the step differed from the node's date, and is within 5 s of what the stopwatch now gives, the clock was wrong, and all is corrected. The host's own visit is then no longer split at the step.
 
-**Tests.** `ASlowClock.*`. `AWrongClock.IsNotTakenForTheCause*` had given its guest a clock two hours ahead of the true time of its story, and now gives it the true one.
+**Tests.** `ASlowClock.*`, and with a browser the case `clock-set-after-guests`. `AWrongClock.IsNotTakenForTheCause*` had given its guest a clock two hours ahead of the true time of its story, and now gives it the true one.
 
 **Left.** A caller's pass has the node's own date, and a guest's clock can be wrong too. And a run that meets no other node, and whose clock is not set, takes its stopwatch with it when it stops. The next run has nothing to tell whether the clock was already wrong then: `known.run-that-met-nobody`.

@@ -13,3 +13,5 @@ The first try failed in all 40 seeds: the two heard of each other only about eve
 **Test.** `Twins.*`, which passed 40 seeds and keeps four, and `Operating.OfTwoNodesFromOneFolderTheRelayStopsAndSaysWhy`.
 
 **Cost and limits.** Both are disturbed for the seconds that it takes. Two that never meet are not noticed.
+
+It was thought that `chat` could lack a message meanwhile. In ten runs on real processes, with both writing and everybody reading, none of some 3,100 answers that exited 0 lacked a confirmed message. The case `twins-chat` plays that.

@@ -57,7 +57,7 @@ With the [witness that a guest needs for sending](bug-guest-behind-still-upload.
 
 ## Not traced
 
-Drawn seeds 155, 1160 and 3711 had each failed once. They hold now, but the nodes have changed, so they may no longer play the same stories. They were not replayed at their own commits.
+Drawn seeds 155, 1160 and 3711 had each failed once. They have since been [traced at their own commits](leads.md#the-record).
 
 ## The drawn closings
 

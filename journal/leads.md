@@ -66,9 +66,19 @@ Testers of 561f9996 left leads that they had no time to show. *Read* means that 
 | A message that is lost for good fails `chat` for ever. | Its gap goes once its run is left out of the verdicts. | by hand, for its author's last message: exit 3 on the next day, then exit 0 with a note. A gap in the middle is only read. |
 | A fast clock spoils the order of hands. | [Mended](bug-hands-after-a-fast-clock.md). | `Crossed.LoweringSpares*` |
 | A keeper vouches for a file that was deleted. | [Mended](bug-files-by-an-old-listing.md). | `Files.ACopyThatItsKeeper*` |
-| One run seemed to have two rows. | Not traced. Its finder suspected the checker. | |
+| One run seemed to have two rows. | With wrong clocks its checker gave a run all rows that began up to 4 s before it, and the extra row was of 2 s and just before. That fits the run before. The record of that trial is gone, so it is not proved. | read |
 
-Drawn seeds 155, 1160 and 3711 hold, and so does 7700361 of `DrawnVisits`, but nodes have changed, so they may play other stories. Fresh seeds held in 1,002 of 1,002 `DrawnPast`, 120 of 120 `DrawnVisits`, 60 of 60 `DrawnClosings` and 119 of 120 `Drawn`.
+Three drawn seeds had each failed once. They were replayed on the code of their time:
+
+| seed | fails at | holds with | so |
+| --- | --- | --- | --- |
+| 1160 | 5ac06b0d | only the judge's change of 803183fa | The judge was wrong. A repeated appointment was the same entry, which the others had saved already. |
+| 155 | 5ac06b0d without e89c37d0 | e89c37d0 | That commit, which merged crossed appointments, mended it. |
+| 3711 | f5e8c4c4 | only `freshness.cpp` of b9221095 | A gone member's claim to have more orders was kept, as in 3464. |
+
+The real newcomer that once did not list four members, on a machine with four times its load, is still not traced.
+
+Seed 7700361 of `DrawnVisits` holds, but nodes have changed, so it may play another story. Fresh seeds held in 2,002 of 2,002 `DrawnPast`, 120 of 120 `DrawnVisits`, 60 of 60 `DrawnClosings` and 119 of 120 `Drawn`.
 In the last, 51100066, [a new rule](bug-clock-set-forward.md) had split a lone node's visit for nothing. That is mended, and the seed is kept.
 
 ## The pages
