@@ -381,6 +381,47 @@ TEST_F(AMissedCall, NorForTodaysVoteBecauseAnEarlierOneWasLeftOpen) {
   EXPECT_THAT(ask(seats[0], Matter::votes).why, testing::HasSubstr("'Move the depot?'"));
 }
 
+// The organiser and a deputy each start a node one evening, and find nobody.
+struct TwoLoneStarts : Calls {
+  void SetUp() override {
+    gather(6);
+    order({Verb::appoint, seats[1].id().to_string()});
+  }
+  void start_alone(bool crashes = false) {
+    now += 8h - static_cast<int64_t>(today() % kHour) * 1ms;
+    for (const size_t number : {0, 1}) {
+      begin_call({number}, 20min);
+      crashes ? seats[number].run.reset() : leave(seats[number]);
+    }
+  }
+};
+
+TEST_F(TwoLoneStarts, AreNoCallThatShortensABreak) {
+  end_call();
+  begin_call({2, 3, 4, 5});
+  end_call();
+  start_alone();
+  begin_call({0, 1}, 15h);
+  expect(seats[0], but_for_silent);
+}
+
+TEST_F(TwoLoneStarts, NorOneThatLeavesOutThoseWhoHadStayed) {
+  for (const size_t number : {0, 1}) leave(seats[number]);
+  end_call();
+  start_alone(true);
+  begin_call({0, 1}, 15h);
+  expect(seats[0], but_for_silent);
+}
+
+TEST_F(TwoLoneStarts, ButTwoWhoHaveMetAreOneThoughBothThenCrashed) {
+  for (const size_t number : {0, 1}) leave(seats[number]);
+  end_call();
+  begin_call({0, 1});
+  for (const size_t number : {0, 1}) seats[number].run.reset();
+  begin_call({0, 1});
+  expect(seats[0], whole);
+}
+
 // Five meet on each working day. Their relay has been started on this Friday.
 struct AWeekend : Calls {
   void SetUp() override {

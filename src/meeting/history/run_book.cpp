@@ -52,6 +52,7 @@ void RunBook::open(Instant now, const Key& key, Date date, uint64_t stint) {
 
 void RunBook::add(Instant now, const Entry& entry) {
   if (entry.section() != Section::visits) return;
+  overlaps_.add(entry);
   if (const auto* opened = entry.as<Opened>()) {
     const Key key{opened->run, entry.author};
     open(now, key, entry.stamp, opened->stint.value_or(0));
@@ -198,15 +199,22 @@ std::vector<RunBook::Key> RunBook::without_earlier_calls(std::vector<Key> runs, 
   return runs;
 }
 
+bool RunBook::were_apart(Date hour) const {
+  return overlaps_.were_apart(hour, [&](RunTag run, const PeerId& id) {
+    return has_ended({run, id}) ? runs_.at({run, id}).last_sign + StillIn::kEvery : kLatestDate;
+  });
+}
+
 bool RunBook::has_had_a_call(Date since, Date today) const {
   auto first = company_.lower_bound(since / kHour);
-  if (first != company_.end() && first->second < since) ++first;
+  while (first != company_.end() && (first->second < since || were_apart(first->first))) ++first;
   return first != company_.end() && first->second + kHour + kCallIsOverAfter <= today;
 }
 
 RunBook::Break RunBook::last_break(Date today) const {
   Date call_began = today;
-  for (const Date met : company_ | std::views::values | std::views::reverse) {
+  for (const auto& [hour, met] : company_ | std::views::reverse) {
+    if (were_apart(hour)) continue;
     if (met + kCallIsOverAfter < call_began) return {met, call_began};
     call_began = std::min(call_began, met);
   }
@@ -216,7 +224,8 @@ RunBook::Break RunBook::last_break(Date today) const {
 bool RunBook::is_weekly(Break pause) const {
   constexpr Date kWeek = 7 * 24 * kHour;
   bool had_begun = false;
-  for (const Date met : company_ | std::views::values) {
+  for (const auto& [hour, met] : company_) {
+    if (were_apart(hour)) continue;
     if (met + kWeek > pause.from + kCallIsOverAfter)
       return had_begun && met + kWeek + kCallIsOverAfter >= pause.until;
     had_begun = true;
@@ -227,7 +236,7 @@ bool RunBook::is_weekly(Break pause) const {
 Date RunBook::missed_a_call_before(Date today) const {
   for (const auto& [hour, only_writer] : writers_ | std::views::reverse) {
     const Date held = hour * kHour;
-    if (!only_writer && held + kHour + kCallIsOverAfter <= today)
+    if (!only_writer && held + kHour + kCallIsOverAfter <= today && !were_apart(hour))
       return held - std::min(held, kCallIsOverAfter);
   }
   return 0;

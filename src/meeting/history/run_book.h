@@ -5,6 +5,7 @@
 #include <set>
 
 #include "meeting/history/archive.h"
+#include "meeting/history/overlaps.h"
 #include "mesh/peer.h"
 
 namespace tidemesh::meeting {
@@ -105,6 +106,8 @@ class RunBook {
   // True if another has written in that hour too.
   bool note_activity(const PeerId& author, Date date);
   void note_company(Date date);
+  // Though several have written in that hour, they have not met.
+  bool were_apart(Date hour) const;
 
   const Archive& archive_;
   std::map<Key, Run> runs_;
@@ -116,6 +119,7 @@ class RunBook {
   // By the hour: the one node that wrote in it, or nothing if several did.
   std::map<Date, std::optional<PeerId>> writers_;
   std::map<Date, Date> company_;  // by the hour: the latest sign that somebody was not alone
+  Overlaps overlaps_;
   std::map<Key, OldRun> old_runs_;
   std::set<Key> old_open_;
   std::map<PeerId, bool> is_old_member_;
