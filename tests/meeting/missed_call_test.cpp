@@ -295,6 +295,46 @@ TEST_F(AMissedCall, NorByTwoWhoWereCutOffFromEachOtherToo) {
   for (const size_t number : {0, 1}) EXPECT_EQ(ask(seats[number], Matter::votes).kind, but_for_silent);
 }
 
+TEST_F(AMissedCall, NorByTwoWhoHaveSlept) {
+  gather(7);
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  for (const size_t number : {6, 5, 4, 3, 0}) leave(seats[number]);
+  for (const size_t number : {1, 2}) seats[number].is_paused = true;
+  vote_unseen({3, 4, 5, 6});
+  for (const size_t number : {1, 2}) seats[number].is_paused = false;
+  pass(10s);
+  begin_call({0}, 0s);
+  EXPECT_EQ(ask(seats[0], Matter::votes).kind, but_for_silent);
+  EXPECT_FALSE(can_close());
+}
+
+TEST_F(AMissedCall, NorByOneWhoIsStillInTheLobby) {
+  gather(6);
+  for (const bool has_crashed : {false, true}) {
+    SCOPED_TRACE(has_crashed);
+    if (has_crashed) seats[1].run.reset();
+    end_call();
+    begin_call({2, 3, 4, 5});
+    end_call();
+    seats[1].is_relay = true;
+    begin_call({0, 1});
+    expect(seats[0], but_for_silent);
+    seats[1]->set_joined(now, true);
+    begin_call({2, 3, 4, 5}, 0s);
+  }
+}
+
+TEST_F(AMissedCall, NorByOneWhoPressedLeaveAndHasRunOnAlone) {
+  gather(6);
+  for (const size_t number : {5, 4, 3, 2, 0}) leave(seats[number]);
+  seats[1]->set_joined(now, false);
+  const Duration usual = std::exchange(step, 1s);
+  pass(32h);
+  step = usual;
+  begin_call({0}, 0s);
+  expect(seats[0], but_for_silent);
+}
+
 TEST_F(AMissedCall, HoweverShortKeepsTwoFromClosingAVoteInWhichOthersMayHaveVoted) {
   begin_vote();
   end_call();
@@ -332,13 +372,29 @@ TEST_F(AMissedCall, IsNotFearedForAVoteThatTwoHaveAlwaysWatched) {
   for (const size_t number : {5, 4, 3, 2}) leave(seats[number]);
   pass(1min);
   add();
-  add();
   pass(6s);
-  for (const size_t number : {1, 0}) leave(seats[number]);
-  pass(5s);
-  begin_call({0}, 0s);
-  for (const size_t number : {0, 6}) expect(seats[number], whole);
+  leave(seats[1]);
+  expect(seats[0], whole);
   EXPECT_EQ(close().value().out_of_reach.nodes, 0U);
+}
+
+TEST_F(AMissedCall, NorByAChairWhoRestartsInASmallCallThatOneHasLeft) {
+  gather(8);
+  end_call();
+  begin_call({0, 1, 2});
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  for (const size_t number : {2, 0}) leave(seats[number]);
+  begin_call({0}, 0s);
+  for (const size_t number : {0, 1}) expect(seats[number], whole);
+  EXPECT_EQ(close().value().out_of_reach.nodes, 0U);
+}
+
+TEST_F(AMissedCall, NorByOneWhoHasPressedLeaveAfterAllTheOthers) {
+  begin_vote();
+  for (const size_t number : {3, 2, 1}) leave(seats[number]);
+  seats[0]->set_joined(now, false);
+  pass(1min);
+  expect(seats[0], whole);
 }
 
 TEST_F(AMissedCall, NorByAChairWhoClosesOnceAllHaveGone) {

@@ -1,6 +1,5 @@
 #include "meeting/history/continuity.h"
 
-#include <queue>
 #include <utility>
 
 #include "meeting/past.h"
@@ -31,50 +30,48 @@ bool Continuity::are_all_here(Date today) const {
   });
 }
 
-// From then until `since`, so many nodes have always been in. Only visits show that: a long time alone ends
-// one, whereas a relay runs on through any cut.
-Date Continuity::covered_from(Date since, size_t witnesses) const {
+// Since then somebody has always been in, each overlapping with the next, down to those who are here. Only
+// visits show that: a long time alone ends one, whereas a relay or a node in its lobby runs on through any
+// cut.
+Date Continuity::gathered_on() const {
+  Date since = kLatestDate;
   std::vector<std::pair<Date, Date>> stays;  // the end of each, and its beginning
   for (const auto& [id, node] : runs_.nodes()) {
-    if (id != mesh_.self().id && node.came != 0)
-      stays.emplace_back(mesh_.participant(id) != nullptr ? kLatestDate : node.last_sign, node.came);
-    for (const auto& [came, end] : node.stays) {
-      if (came < node.came) stays.emplace_back(std::min(end, node.came), came);
+    if (node.came == 0) continue;
+    for (const auto& [came, end] : node.stays) stays.emplace_back(end, came);
+    const auto ended = node.stays.lower_bound(node.came);
+    const Member* member = mesh_.participant(id);
+    if (id == mesh_.self().id) {
+      since = std::max(woke_on_, ended == node.stays.end() ? node.came : linked_on_);
+    } else if (ended != node.stays.end()) {
+      stays.emplace_back(ended->second, node.came);
+    } else {
+      // By then a new run has told of the crash of its last.
+      const RunBook::Run* run = member != nullptr ? runs_.find({member->run, id}) : nullptr;
+      stays.emplace_back(run != nullptr && run->has_opened ? kLatestDate : node.last_sign, node.came);
     }
   }
   std::ranges::sort(stays, std::greater{});
-  std::priority_queue<Date> earliest;
   for (const auto& [end, came] : stays) {
-    if (end < since) break;
-    earliest.push(came);
-    if (earliest.size() > witnesses) earliest.pop();
-    if (earliest.size() == witnesses) since = std::min(since, earliest.top());
+    if (end >= since) since = std::min(since, came);
   }
   return since;
 }
 
-// Since then somebody has always been in, each overlapping with the next, down to those who are here.
-Date Continuity::gathered_on() const {
-  const auto own = runs_.nodes().find(mesh_.self().id);
-  const bool has_come = own != runs_.nodes().end() && own->second.came != 0;
-  return covered_from(has_come ? std::max(woke_on_, own->second.came) : kLatestDate, 1);
-}
-
-// Nobody notices a cut while alone, so it takes two to have watched over a vote. That matters once somebody
-// has gone who may know the question.
+// Nobody notices a cut while alone, and visits do not show a short sleep. So only its own links tell a node
+// that a vote has been watched. Where they do not, most of those who may know the question must be here.
 std::vector<PeerId> Continuity::may_have_voted_since(Date asked, Date today) const {
-  const Date paired = covered_from(linked_on_, 2);
-  const bool has_one_gone = std::ranges::any_of(runs_.nodes(), [&](const auto& each) {
-    const auto& [id, node] = each;
-    return node.last_sign >= asked && node.last_sign < paired && mesh_.participant(id) == nullptr;
-  });
-  const Date gathered = std::max(gathered_on(), has_one_gone ? paired : 0);
-  return gathered > asked ? may_have_met_before(gathered, today) : std::vector<PeerId>{};
+  const Date missed_a_call = runs_.missed_a_call_before(today);
+  std::vector<PeerId> away;
+  if (const Date gathered = gathered_on(); gathered > asked)
+    away = may_have_met_before(gathered, missed_a_call);
+  if (away.empty() && linked_on_ > asked)
+    away = may_have_met_before(linked_on_, std::max(asked, missed_a_call));
+  return away;
 }
 
 // If more are back than away, a call that all of them have missed was one of fewer than half.
-std::vector<PeerId> Continuity::may_have_met_before(Date gathered, Date today) const {
-  const Date missed_a_call = runs_.missed_a_call_before(today);
+std::vector<PeerId> Continuity::may_have_met_before(Date gathered, Date earliest_sign) const {
   std::vector<Date> back;  // the first sign of each
   std::vector<PeerId> away;
   Date all_gone = 0;
@@ -82,7 +79,7 @@ std::vector<PeerId> Continuity::may_have_met_before(Date gathered, Date today) c
     if (node.first_sign >= gathered || log_.is_removed(id)) continue;
     if (node.last_sign >= gathered || mesh_.participant(id) != nullptr) {
       back.push_back(node.first_sign);
-    } else if (node.last_sign >= missed_a_call && !runs_.may_be_old_guest(id)) {
+    } else if (node.last_sign >= earliest_sign && !runs_.may_be_old_guest(id)) {
       away.push_back(id);
       all_gone = std::max(all_gone, node.last_sign);
     }
@@ -102,7 +99,8 @@ bool Continuity::has_witnesses(Date today) const {
   if (pause.until <= pause.from + kLongestNight) return true;
   if (listens_since_ <= pause.from && runs_.is_weekly(pause)) return true;
   const Date gathered = gathered_on();
-  return gathered + kLongestNight <= today || may_have_met_before(gathered, today).empty();
+  return gathered + kLongestNight <= today ||
+         may_have_met_before(gathered, runs_.missed_a_call_before(today)).empty();
 }
 
 bool Continuity::is_up_to_date(Date today, bool is_in_touch) const {

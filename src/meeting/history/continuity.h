@@ -27,9 +27,8 @@ class Continuity {
   std::vector<PeerId> may_have_voted_since(Date asked, Date today) const;
 
  private:
-  Date covered_from(Date since, size_t witnesses) const;
   Date gathered_on() const;
-  std::vector<PeerId> may_have_met_before(Date gathered, Date today) const;
+  std::vector<PeerId> may_have_met_before(Date gathered, Date earliest_sign) const;
   bool has_witnesses(Date today) const;
   bool has_lost_touch(Date today, bool is_in_touch) const;
   bool are_all_here(Date today) const;

@@ -81,6 +81,9 @@ void RunBook::add(Instant now, const Entry& entry) {
       Run& run = note_sign(now, {each.run, each.who}, each.until);
       if (each.who != entry.author && heard->witness != Witness::note)
         run.seen_to_go = std::max(run.seen_to_go, each.until);
+      // It tells of its own crash. When that visit began may not be known yet.
+      if (each.who == entry.author)
+        note_stay(each.who, {.name = "", .arrived = each.until, .until = each.until, .end = End::unheard});
     }
   }
 }

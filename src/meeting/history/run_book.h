@@ -29,6 +29,7 @@ class RunBook {
     Date last_sign = 0;
     std::string name{};  // as it then came
     // Its last few visits that have ended: from when until when, but for a long time alone.
+    // A crash has an entry of no length.
     std::map<Date, Date> stays{};
   };
   // A time in which nobody is known to have met.
