@@ -225,6 +225,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [leave-to-a-full-disk](bug-leave-to-a-full-disk.md): `leave` exited 0 before the one who stays had saved everything.
 - [missed-long-packets](bug-missed-long-packets.md): A recording lacked 1.6 s of a field line's speech, and exited 0.
 - [lone-witness](bug-lone-witness.md): A member who ran on alone passed for a witness of a vote (partly open).
+- [lone-starts-pass-for-a-call](bug-lone-starts-pass-for-a-call.md): Two who each started alone passed for a call.
 - [one-vote-doubts-another](bug-one-vote-doubts-another.md): A vote that was left open put every other in doubt.
 - [every-monday](bug-every-monday.md): Answers exited 3 every Monday, even beside a relay (partly open).
 - [transcript-of-a-copy](bug-transcript-of-a-copy.md): The transcript of a restored backup passed for whole.
