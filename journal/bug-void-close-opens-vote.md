@@ -23,4 +23,4 @@ Questions and closes are kept before any other void order.
 
 - **Saved captions went the same way,** with the void order that had named their captioner. Those orders are now kept first too: `TheCaptions.AreKeptHoweverManyOtherOrdersItUndoes` failed before.
 - **`chair ballots` printed the vote before a void one,** found by a tester of the operator's tools. Only a close now passes over void questions: `AVote.IsNotOpenedAgainByADismissal`.
-- **Open: names that only a void admission vouched for** lose that in past visits and messages. A ballot keeps it, because its close names the admission. A void admission cannot count for the past: its date is the dismissed chair's own word, who could so give any past visit any name. Nothing that a third member signed ties the admission to its day, as a countersignature does for a removal, and that would be a new kind of entry. `known.names-of-a-dismissed-chair`
+- **Open: names that only a void admission vouched for** lose that in past visits and messages. A ballot keeps it, because its close names the admission, as long as that is among the 256 that are kept. A tester of the fixes showed that mutings pushed it out, and those now go first: `APastCall.KeepsTheNamesOnBallots*` failed before. A void admission cannot count for the past: its date is the dismissed chair's own word, who could so give any past visit any name. Nothing that a third member signed ties the admission to its day, as a countersignature does for a removal, and that would be a new kind of entry. `known.names-of-a-dismissed-chair`

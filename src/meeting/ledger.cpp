@@ -52,7 +52,10 @@ uint64_t page_of(const Entry& order, const Fingerprint& name) {
 // The record rests on votes and captioners even when they are void, so no other order may take their room.
 std::pair<int, EntryId> rank_if_lapsed(const Entry& order) {
   if (order.as<Question>() || order.as<VoteClosed>() || order.as<Captioner>()) return {-1, order.name()};
-  if (order.as<Redating>()) return {3, order.name()};
+  if (order.as<Redating>()) return {4, order.name()};
+  // These are many, and matter for a moment. A closed vote names the admissions of its voters.
+  if (order.as<Mute>() || order.as<LowerHand>() || order.as<CameraOrder>() || order.as<Spotlight>())
+    return {3, order.name()};
   return {order.as<Certificate>() ? 2 : is_annex(order), order.name()};
 }
 

@@ -122,6 +122,21 @@ TEST_F(APastCall, KeepsTheNameOfAnOldAdmissionThatWasOftenRenewed) {
   EXPECT_THAT(names(), ElementsAre("Grace!"));
 }
 
+TEST_F(APastCall, KeepsTheNamesOnBallotsThatABusyChairHadCountedBeforeItsDismissal) {
+  order(ada, Verb::appoint, cy);
+  ada.side = 1;
+  order(cy, {.verb = Verb::admit, .who = bo.id.to_string(), .text = "Grace"});
+  for (int turn = 0; turn < 300; ++turn) order(cy, turn % 2 == 0 ? Verb::mute : Verb::unmute, bo);
+  order(cy, {.verb = Verb::ask, .text = "Go?"});
+  order(bo, {.verb = Verb::vote, .text = "yes"});
+  pass(1s);
+  order(cy, {.verb = Verb::close_vote, .at_once = true});
+  order(ada, {.verb = Verb::dismiss, .who = cy.id.to_string(), .at_once = true});
+  ada.side = 0;
+  pass(1min);
+  EXPECT_EQ(names().back(), "Grace!");
+}
+
 TEST_F(APastCall, DISABLED_KeepsTheNamesThatADismissedChairVouchedFor) {
   order(ada, Verb::appoint, cy);
   ada.side = 1;
