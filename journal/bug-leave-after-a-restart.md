@@ -15,6 +15,9 @@ A member who had been shut out, and had restarted, also left with exit 0 and the
 
 **Cost.** Receipts of fewer than three are not kept, so in a meeting of three such a member fails for a message that was delivered. The last to leave now also exits 1 if somebody crashed in that call before it came. In a small meeting a file that was taken over is sent on to newcomers.
 
+**A tester of the fix** found that an office which begins the day cut off from its relay still left with exit 0. A node that was left on with nobody at it, and that nobody saw go, now counts too: `ALeaver.AndOnADayThatBeginsCutOffFromARelay` failed before.
+The same tester found the price. If the last to leave stays away from a second call within 6 hours, that call's last `leave` exits 1 (`known.last-to-leave-twice`). The disks then look just as if that node ran on beyond a cut, so the failure stays: the other mistake loses data.
+
 **Rejected.** To count every silent run would fail the last leaver whenever all go at once, since their seals reach nobody, and whenever yesterday's last leaver stays away.
 
 **Limit.** That a file was taken over is not saved, so a restart forgets it. The file stays on both disks.

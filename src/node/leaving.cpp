@@ -6,6 +6,19 @@ namespace {
 constexpr Duration kLongestHandover = 600ms;
 constexpr Duration kFarewell = 100ms;
 
+// It fell silent in this call, or it was left on as a relay after an earlier one.
+bool may_be_running(const meeting::Meeting& meeting, const PeerId& id) {
+  const meeting::RunBook& runs = meeting.history().runs();
+  const auto node = runs.nodes().find(id);
+  if (node == runs.nodes().end()) return false;
+  if (node->second.last_sign + meeting::RunBook::kCallIsOverAfter >= meeting.members_date()) return true;
+  return std::ranges::any_of(runs.unsealed(), [&](const meeting::RunBook::Key& key) {
+    if (key.second != id || runs.find(key)->seen_to_go != 0) return false;
+    const meeting::Attendance::Run* visits = meeting.history().attendance().find(id, key.first);
+    return visits == nullptr || visits->open_since() == 0;
+  });
+}
+
 }  // namespace
 
 void Node::Parts::begin_handover(Instant now) {
@@ -62,11 +75,7 @@ Result<> Node::check_handed_over() const {
   std::vector<PeerId> silent = p.meeting.silent_hosts();
   if (!is_out && p.counters.links_opened == 0 && !silent.empty())
     return fail("members who had not said goodbye are out of reach, and may lack the latest chat and visits");
-  std::erase_if(silent, [&](const PeerId& id) {
-    const auto node = history.runs().nodes().find(id);
-    return node == history.runs().nodes().end() ||
-           node->second.last_sign + meeting::RunBook::kCallIsOverAfter < p.meeting.members_date();
-  });
+  std::erase_if(silent, [&](const PeerId& id) { return !may_be_running(p.meeting, id); });
   if (files > 0 && (is_out || history.handover().may_any_stay(silent)))
     return fail("no member who stays has {} of the files that were sent from here or left here", files);
   return is_out ? Result<>{} : history.handover().check(silent);

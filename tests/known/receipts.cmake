@@ -1,1 +1,3 @@
 known_cpp_bug(false-receipts meeting OrderReceipts OfThreeLiarsSaveNothing)
+known_cpp_bug(last-to-leave-twice node ALeaver SucceedsInASecondCallThatTheLastLeaverStaysAwayFrom)
+known_cpp_bug(file-not-handed-on node Files AlsoIfThatMemberHasRestarted)

@@ -186,6 +186,20 @@ TEST(Files, SoItDoesForTheMemberOnWhoseCopyItsSenderHasLeft) {
   }
 }
 
+TEST(Files, DISABLED_AlsoIfThatMemberHasRestarted) {
+  FileCall call{3};
+  call.machines[2].file_disk_works = false;
+  call.send(0, call.file);
+  call.run_for(10s);
+  call[0].leave(call.now);
+  call.run_for(40s);
+  call.start(1);
+  call.run_for(10s);
+  call[1].leave(call.now);
+  call.run_for(40s);
+  EXPECT_FALSE(call[1].check_handed_over());
+}
+
 TEST(Files, ButNotOnceTheyAreSent) {
   FileCall call{4};
   ASSERT_TRUE(call.reaches(0, call.send(0, call.file), ChatState::sent));

@@ -56,6 +56,30 @@ TEST_F(ALeaver, AndAfterTheOnlyOtherOnItsSideHasRestartedAndLeft) {
   EXPECT_FALSE(leave(2));
 }
 
+TEST_F(ALeaver, AndOnADayThatBeginsCutOffFromARelay) {
+  for (const bool relays : {false, true}) {
+    call = Gathering{3};
+    call[2].meeting().set_joined(call.now, !relays);
+    call.run_for(3s);
+    for (const size_t each : {0, 1}) ASSERT_TRUE(leave(each));
+    for (Gathering::Machine& each : call.machines) each.node.reset();
+    call.now += 20h;
+    for (const size_t each : {0, 1}) call.start(each);
+    call.run_for(1min);
+    say(1);
+    EXPECT_TRUE(leave(0));
+    EXPECT_EQ(leave(1).has_value(), !relays);
+  }
+}
+
+TEST_F(ALeaver, DISABLED_SucceedsInASecondCallThatTheLastLeaverStaysAwayFrom) {
+  for (const size_t each : {0, 1, 2}) ASSERT_TRUE(leave(each));
+  call.machines[2].node.reset();
+  for (const size_t each : {0, 1}) call.start(each);
+  call.run_for(1min);
+  for (const size_t each : {0, 1}) EXPECT_TRUE(leave(each)) << each;
+}
+
 TEST_F(ALeaver, SucceedsWhenAllGoAtOnce) {
   say(2);
   call.run_for(1s);
