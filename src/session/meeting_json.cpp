@@ -77,6 +77,14 @@ class Fields {
         length != bytes.size())
       complain(fmt::format("'{}' must be {} hex digits", key, 2 * bytes.size()));
   }
+  // As a list gives it: with spaces round it, or a line's end.
+  void take_name(const char* key, std::string& name) {
+    take(key, name);
+    if (name.empty()) return;
+    name = as_typed(name);
+    name.erase(name.find_last_not_of(' ') + 1).erase(0, name.find_first_not_of(' '));
+    if (name.empty()) complain(fmt::format("'{}' is blank", key));
+  }
   template <typename Enum>
   void choose(const char* key, Enum& value, const auto& words) {
     std::string word;
@@ -134,7 +142,7 @@ Action take_action(Action::Verb verb, Fields& fields) {
   if (verb == camera) fields.choose("place", action.place, kPlaces);
   if (verb == places) fields.take("count", action.count);
   if (verb == door) fields.choose("door", action.door, kDoors);
-  if (verb == admit) fields.take("name", action.text);
+  if (verb == admit) fields.take_name("name", action.text);
   if (verb == admit) fields.take("days", action.days);
   action.text = as_typed(action.text, verb == say && !action.file);
   return action;

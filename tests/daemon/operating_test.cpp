@@ -51,6 +51,30 @@ TEST_F(Operating, ATildeInTheSettingsIsTheHomeFolder) {
   EXPECT_THAT(tidemesh("status --config " + state).err, HasSubstr("is a folder"));
 }
 
+TEST_F(Operating, TheSettingsNameOneStateFolderWhateverTheWorkingFolder) {
+  const RunningNode host{kHost + kLocal, state};
+  const auto status_in = [&](const std::string& folder) {
+    return run(fmt::format("cd {} && tidemesh status --config {}", folder, scratch / "config.toml"));
+  };
+  write_file(scratch / "config.toml", "state = 'node'\n");
+  EXPECT_EQ(status_in(scratch / "").exit_code, 0);
+  EXPECT_THAT(status_in(state).err, HasSubstr("write the path of state in full"));
+  for (const char* path : {"$HOME/node", "${HOME}/node", "%USERPROFILE%/node"}) {
+    write_file(scratch / "config.toml", fmt::format("state = '{}'\n", path));
+    EXPECT_THAT(status_in(scratch / "").err, HasSubstr("write the path of state in full")) << path;
+  }
+}
+
+TEST_F(Operating, ANameFromAListIsVouchedForWithoutItsLineEnd) {
+  const RunningNode host{kHost + kLocal, state};
+  const RunningNode ben{"tidemesh join --name Ben " + host.invitation() + kLocal, scratch / "ben"};
+  ASSERT_TRUE(host.comes_to_know(2));
+  for (const char* blank : {" ", "\r"})
+    EXPECT_THAT(tidemesh(fmt::format("chair admit Ben --name '{}'", blank)).err, HasSubstr("is blank"));
+  ASSERT_EQ(tidemesh("chair admit Ben --name ' Ben Okri \r'").exit_code, 0);
+  EXPECT_THAT(tidemesh("chair show --json").out, HasSubstr("\"Ben Okri\""));
+}
+
 TEST_F(Operating, TheKeysBackupIsTakenAsWindowsSavesIt) {
   const RunningNode host{kHost + kLocal, state};
   write_file(scratch / "key", "\xef\xbb\xbf\r\n" + tidemesh("chair export-key").out);

@@ -27,6 +27,14 @@ Result<std::string> with_home(const std::string& flag, const std::string& value)
   return home + value.substr(1);
 }
 
+// A node founds a meeting in whatever folder it is given, so the file must always name the same.
+bool names_one_folder(const std::string& state, const std::filesystem::path& file) {
+  if (state.starts_with('$') || state.starts_with('%')) return false;
+  std::error_code ignored;
+  return std::filesystem::path{state}.has_root_directory() ||
+         std::filesystem::equivalent(".", std::filesystem::absolute(file, ignored).parent_path(), ignored);
+}
+
 }  // namespace
 
 Result<Settings> read_config_file(const std::filesystem::path& path) {
@@ -49,6 +57,10 @@ Result<Settings> read_config_file(const std::filesystem::path& path) {
       if (!typed) return fail("{}: give {} a string, a number, or true or false", path.string(), key.str());
       const Result<std::string> meant = with_home(flag, *typed);
       if (!meant) return fail("{}: {}", path.string(), meant.error().message);
+      if (flag == "state" && !names_one_folder(*meant, path))
+        return fail(
+            "{}: write the path of state in full, or from ~/, as this one changes with the working folder",
+            path.string());
       settings[flag].push_back(*meant);
     }
   }
