@@ -27,6 +27,13 @@ Result<CaptionText> check_caption(const Log& log, const PeerId& author, Date tod
   });
 }
 
+// CaptionBook takes a line whose number is its stamp, or just above, for one that is numbered by its end, and
+// moves it. A typist's numbers can lie there by chance, so the stamp steps past them.
+Stamp first_stamp(const CaptionText& text, Date date) {
+  constexpr uint64_t kNumberedLateWithin = 20;
+  return text.time < date && text.line - date < kNumberedLateWithin ? text.line + 1 : date;
+}
+
 }  // namespace
 
 std::optional<Captioning> captioning(const Log& log) {
@@ -70,7 +77,7 @@ Result<uint64_t> Meeting::caption(Instant now, CaptionRequest request) {
   const CaptionBook::Row* version = history_.captions().last_before(text->order, self, text->line + 1);
   const bool is_finished = version != nullptr && version->line == text->line;
   if (request.done) {
-    const Stamp stamp = is_finished ? std::max(date, version->stamp + 1) : date;
+    const Stamp stamp = is_finished ? std::max(date, version->stamp + 1) : first_stamp(*text, date);
     const Caption line{*text, is_finished ? version->after : line_numbers_.finish(text->order, text->line)};
     const Result<> taken =
         history_.submit_caption(now, Entry::sign(mesh_.identity(), log_.key(), stamp, line));

@@ -300,6 +300,15 @@ TEST_F(TheCaptions, AlsoIfTheyWereStoredWithTheNumbersOfTheirEnds) {
   EXPECT_THAT(read(cy), ElementsAre("Long", "Short"));
 }
 
+// A page numbers its lines from its own date. If that is ahead, the members' date comes to pass them.
+TEST_F(TheCaptions, OfAFastClockKeepTheirOrderAsTheDatePassesTheirNumbers) {
+  const auto first = static_cast<int64_t>(bo.run->meeting.caption_date()) + 260;
+  ASSERT_TRUE(write(bo, {.text = "One", .line = first, .ago_ms = 1000}));
+  ASSERT_TRUE(write(bo, {.text = "Two", .line = first + 1, .ago_ms = 100}));
+  pass(1s);
+  EXPECT_THAT(read(cy), ElementsAre("One", "Two"));
+}
+
 TEST_F(TheCaptions, AreThereOnceIfSentAgainInALaterTerm) {
   ASSERT_TRUE(write(bo, {.text = "One", .line = 1}) && write(bo, {.text = "Two", .line = 2}));
   order(ada, Verb::captioner, cy);

@@ -90,6 +90,43 @@ test("a date that has waited on its way misdates nothing, and one that is set ba
   assert.equal(date.now(), 51_000);
 });
 
+void test("a guest's messages have the members' date while its clock is set, and after a sleep", async (t) => {
+  const HOUR_MS = 3_600_000;
+  let [date, stopwatch, error] = [1_800_000_000_000, 0, -HOUR_MS];
+  t.mock.method(Date, "now", () => date + error);
+  t.mock.method(performance, "now", () => stopwatch);
+  const secret = createHash("sha256").digest();
+  const invitation = { text: "", secret, deadlineMs: DEADLINE_MS, doors: [], ticket: null };
+  const author = new Author(await Identity.of(secret), invitation, "Ben");
+  function check(when: string, isTold: boolean): void {
+    [date, stopwatch] = [date + 500, stopwatch + 500];
+    if (isTold) author.followDate(date);
+    assert.equal(author.say("Hello").stamp, date, when);
+  }
+  check("with a slow clock", true);
+  date += 2 * HOUR_MS;
+  check("after a sleep, which stops the page's own clock", false);
+  check("once the date is told again", true);
+  error = 0;
+  check("as the clock is set right", false);
+  check("afterwards", true);
+  date += HOUR_MS;
+  check("after a sleep with a right clock", false);
+});
+
+void test("a guest signs no caption that would pass for one that is numbered by its end", async () => {
+  const secret = createHash("sha256").digest();
+  const invitation = { text: "", secret, deadlineMs: DEADLINE_MS, doors: [], ticket: null };
+  const author = new Author(await Identity.of(secret), invitation, "Ben");
+  const sent: Uint8Array[] = [];
+  author["line"] = { send: (message: Uint8Array) => sent.push(message) } as unknown as Line;
+  const caption = { do: "caption", order: "00".repeat(8), speaker: "", text: "One", done: true } as const;
+  for (const line of [8999, 9000, 9019, 9020]) author.caption({ ...caption, line, time: 5000, ago_ms: 4000 });
+  await author["queue"];
+  const stamps = sent.map((message) => new Reader(message.subarray(1 + 32)).varint());
+  assert.deepEqual(stamps, [9000, 9001, 9020, 9000]);
+});
+
 test("a guest takes the cheapest node by price and delay, and the next within a second of its death", () => {
   const nodes = SOME();
   const { world, hostAfter } = search(nodes);

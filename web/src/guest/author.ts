@@ -20,6 +20,7 @@ const [DATE_READINGS, DATES_DIFFER_BY_MS] = [120, 4000];
 const [MOST_ORDER_BYTES, MEETINGS_KEPT] = [32 << 10, 8];
 // More than a captioner ever sends again.
 const LINKS_KEPT = 512;
+const NUMBERED_LATE_WITHIN = 20;
 const [SIGNAL, TICKET, GOODBYE, POST, BALLOT] = [12, 13, 33, 48, 55];
 const [CHAT_SECTION, VISITS_SECTION, BADGES_SECTION] = [2, 3, 4];
 const [CAPTION_DRAFT, CAPTION, SIGNALS_SECTION, CAPTIONS_SECTION] = [61, 62, 1, 5];
@@ -45,6 +46,12 @@ const newSeries = (): { run: number; next: number } => ({
   next: 0,
 });
 
+/** As in src/meeting/captions.cpp: the line must not pass for one that is numbered by its end. */
+function stampOf({ line, time, ago_ms }: DatedCaption): number {
+  const date = time + ago_ms;
+  return ago_ms > 0 && line >= date && line - date < NUMBERED_LATE_WITHIN ? line + 1 : date;
+}
+
 /** Signs this guest's passes and entries, and hands them to its host in the order of their making. */
 export class Author {
   readonly satchel: Satchel;
@@ -60,7 +67,7 @@ export class Author {
   private saidAt = 0;
   private spareCaption: Bytes | null = null;
   private dateLeadMs = 0;
-  private readonly membersDate = new ToldDate(() => Date.now(), DATE_READINGS);
+  private readonly membersDate = new ToldDate(() => performance.now(), DATE_READINGS);
   private queue: Promise<unknown> = Promise.resolve();
   private readonly signals = new Map<SignalKind, { on: boolean; stamp: number }>();
   /** What the meeting has shown of its hand, since that was last signed. */
@@ -173,8 +180,18 @@ export class Author {
   /** Its host has told the members' date. */
   followDate(date: number): void {
     this.membersDate.read(date);
-    const lead = this.membersDate.leadMs;
-    this.dateLeadMs = Math.abs(lead) > DATES_DIFFER_BY_MS ? lead : 0;
+    this.dateLeadMs = this.measureLead();
+  }
+
+  private measureLead(): number {
+    const lead = this.membersDate.now() - Date.now();
+    return Math.abs(lead) > DATES_DIFFER_BY_MS ? lead : 0;
+  }
+
+  /** Since the last reading the device may have slept, which stops the page's own clock, or been set right. */
+  private get date(): number {
+    const isStillWrong = this.dateLeadMs !== 0 && this.measureLead() !== 0;
+    return Date.now() + (isStillWrong ? this.dateLeadMs : 0);
   }
 
   /** The next message begins another series, since that number will never be in the chat. */
@@ -192,7 +209,7 @@ export class Author {
     const words = write.text(asTyped(text, true), MAX_MESSAGE_BYTES);
     // The longest message has room for two.
     const [after = "", ...also] = seen.slice(0, 2 + Math.floor((MAX_MESSAGE_BYTES - words.length) / 8));
-    const stamp = (this.saidAt = Math.max(this.saidAt + 1, Date.now() + this.dateLeadMs));
+    const stamp = (this.saidAt = Math.max(this.saidAt + 1, this.date));
     // A file's message is not kept for the next page, so no other may count on its number.
     const series = file ? newSeries() : this.series;
     const fields = concat([
@@ -243,13 +260,7 @@ export class Author {
 
   private signCaption(caption: DatedCaption, { after }: Belongings["captions"]): Promise<Bytes> {
     const fields = concat([...fieldsOf(caption), varint(new Map(after).get(caption.line)!)]);
-    return this.sign(
-      caption.time + caption.ago_ms,
-      u8(CAPTION),
-      u8(CAPTIONS_SECTION),
-      varint(0),
-      counted(fields),
-    );
+    return this.sign(stampOf(caption), u8(CAPTION), u8(CAPTIONS_SECTION), varint(0), counted(fields));
   }
 
   /** Each line names the one before it, in whichever page that was typed, so that every gap shows. */

@@ -8,7 +8,7 @@ export class ToldDate {
   ) {}
 
   /** Ahead of that clock. It needs a reading. */
-  get leadMs(): number {
+  private get leadMs(): number {
     return Math.max(...this.leads);
   }
 
