@@ -9,12 +9,12 @@ type Words = Label | (() => string);
 
 /** What has just happened to the user. Unlike a state it cannot stop being true, so it is shown for a while. */
 export class News {
-  private readonly bySubject = new Map<string, { tone: Tone; text: Words; at: number }>();
+  private readonly bySubject = new Map<string, { tone: Tone; text: Words; at: number; stays?: boolean }>();
 
-  get recent(): { tone: Tone; text: string }[] {
+  get recent(): { tone: Tone; text: string; toldAt: number }[] {
     return [...this.bySubject.values()]
-      .filter(({ at }) => performance.now() - at < SHOWN_MS)
-      .map(({ tone, text }) => ({ tone, text: typeof text === "string" ? t(text) : text() }));
+      .filter(({ at, stays }) => stays || performance.now() - at < SHOWN_MS)
+      .map(({ tone, text, at }) => ({ tone, text: typeof text === "string" ? t(text) : text(), toldAt: at }));
   }
 
   /** It replaces the last on that subject. */
@@ -24,7 +24,7 @@ export class News {
 
   /** For what the user must act on. It stays until they dismiss it. */
   insist(subject: string, tone: Tone, text: Words): void {
-    this.bySubject.set(subject, { tone, text, at: Infinity });
+    this.bySubject.set(subject, { tone, text, at: performance.now(), stays: true });
   }
 
   withdraw(subject: string): void {

@@ -1,10 +1,12 @@
 // What a user has typed or signed outlasts the tab. Run it with ./isolated.
 
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
-import { enter, launch, openTab } from "./harness/browser";
-import { open } from "./harness/chairing";
+import type { Vote } from "../src/node/votes";
+import { button, enter, launch, openTab } from "./harness/browser";
+import { open, press } from "./harness/chairing";
 import { guestLink, invitationOf, type MemberNode, spoilNetwork, startMember } from "./harness/guests";
 import { startNode, stop, tidemesh, withinReach } from "./harness/nodes";
 import { eventually } from "./harness/patience";
@@ -92,6 +94,29 @@ for (const kind of ["member", "guest"]) {
   });
 }
 
+void test("a lobby says that captions are unsent, and a new tab has the way to the transcript", async (t) => {
+  const call = await gather(t, "member", "captioner");
+  const { page, node, chair } = call;
+  await page.locator("#caption-text").waitFor();
+  await stop(node.child, "SIGKILL");
+  await type(page, "One.\nTwo.\n");
+  await page.close();
+  await startNode(t, node.state, "join", "--listen", `${node.address}:7400`);
+  const next = await page.context().newPage();
+  await next.goto(call.address);
+  await next.getByText("Your last captions may not have arrived.").waitFor();
+  await enter(next, call.address, "Gil");
+  await comesToRead(call, ["One.", "Two."]);
+
+  await tidemesh(chair.state, "chair", "captioner");
+  const latecomer = await openTab(await launch(t));
+  await enter(latecomer, chair.page, "Ada");
+  await press(latecomer, "Show captions");
+  const saved = latecomer.waitForEvent("download");
+  await latecomer.locator("#caption-save").click();
+  assert.match(await readFile(await (await saved).path(), "utf8"), /One\..*Two\./s);
+});
+
 void test("a second tab ends no line of the first, until that has crashed", async (t) => {
   const call = await gather(t, "member", "captioner");
   const { page, node } = call;
@@ -173,3 +198,37 @@ void test("a guest's file that went with its host leaves no gap in the chat", as
   });
   await withinReach(/no word from (Ben )?\(?\w+\)?$/, chair.state, "chat");
 });
+
+for (const isClosedAgain of [false, true]) {
+  const fate = isClosedAgain ? "overturns no other close" : "closes a vote that is still open";
+  void test(`a guest chair's close that died with its host ${fate}`, async (t) => {
+    const call = await gather(t, "guest", "appoint");
+    const { page, node, chair } = call;
+    await tidemesh(chair.state, "chair", "ask", "Where to?", "north", "south");
+    const result = async (): Promise<Vote> => JSON.parse(await printed(chair, "vote", "--json")) as Vote;
+    const { id } = await result();
+    await press(page, "Votes");
+    await button(page, "Close the vote").click();
+    await spoilNetwork(t, `ip saddr ${node.address} ip daddr 203.0.113.0/24 drop`);
+    await page.locator("#confirm").getByRole("button", { name: "Close the vote" }).click();
+    await page.locator(".vote").getByRole("button", { name: "Close the vote" }).waitFor({ state: "hidden" });
+    // Once the chair's node has this, it has been shown whatever else the page had kept.
+    await open(page, "Chair");
+    await page.locator("#meeting-title").fill("Flooded");
+    await page.keyboard.press("Enter");
+    await page.getByText("Flooded").filter({ visible: true }).first().waitFor();
+    await stop(node.child, "SIGKILL");
+    await page.close();
+    assert.ok(!(await result()).closed);
+    if (isClosedAgain) {
+      await printed(chair, "vote", "north");
+      await tidemesh(chair.state, "chair", "close-vote", id, "--now");
+    }
+    await startMember(t, "Cy", "join", call.link);
+    await comeAgain(call);
+    await eventually("the title has come", async () => (await printed(chair, "chair", "show")).includes("Flooded"));
+    await eventually("it is closed", async () => !!(await result()).closed);
+    const { counts, disputed } = await result();
+    assert.deepEqual([counts, disputed], [[Number(isClosedAgain), 0], undefined]);
+  });
+}

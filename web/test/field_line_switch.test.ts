@@ -31,7 +31,7 @@ await test("a field line that is turned on and off raises no false alarm", async
   await says(/Long delay|Clear sound/);
   for (const [words, alarm] of [
     [/Field line|breaking up/, /Sound is breaking up/],
-    [/Long delay|Clear sound/, /has gone/],
+    [/Long delay|Clear sound/, /has gone|Nobody in the meeting answers/],
   ] as const) {
     said = "";
     await ben.evaluate(() => document.querySelector<HTMLElement>("#field-line")!.click());

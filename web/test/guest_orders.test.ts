@@ -72,7 +72,11 @@ void test("a guest's page", async (t) => {
       await stop(host.child, "SIGKILL");
       await page.locator("#summary", { hasText: "Not connected" }).waitFor();
       await page.getByRole("radio", { name: "Locked" }).click();
-      await page.getByText("That may not have been done").waitFor();
+      const answer = page.locator(".notice", { hasText: "That may not have been done" });
+      await answer.getByRole("button", { name: "Dismiss" }).click();
+      await answer.waitFor({ state: "hidden" });
+      await page.locator("#mute-all").click();
+      await answer.waitFor();
       await startMember(t, "Cy", "join", link);
       await eventually("the organiser has it", async () =>
         (await meetingAt(organiser.state, "--json").catch(() => "")).includes("Given once"),

@@ -45,6 +45,7 @@ export class Captions {
         .sort((a, b) => this.terms.indexOf(a.order) - this.terms.indexOf(b.order) || a.line - b.line)
         .slice(-MOST_KEPT);
       this.leaveOut(this.hidden);
+      this.haveBegun ||= this.lines.length > 0;
       changed();
     });
   }

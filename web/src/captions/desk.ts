@@ -86,7 +86,7 @@ export class Desk {
     const { joined, status, state } = this.meeting;
     setText(byId("caption-copies"), describeCopies(state.captionCopies));
     setHidden(byId("caption-copies"), state.captionCopies === undefined);
-    if (joined) setHidden(byId("lobby-captions"), true);
+    if (joined || this.drawer.hasUnsent) setHidden(byId("lobby-captions"), joined);
     if (isCaptioner && !this.typist) this.sitDown();
     if (!isCaptioner && this.typist) this.standUp();
     this.takeOver();

@@ -51,6 +51,13 @@ export class Drawer {
     this.isFree.set(this.own.id, true);
   }
 
+  /** Some free sheet has words that no node has shown. */
+  get hasUnsent(): boolean {
+    return sheets().some(
+      ({ id, lines }) => this.isFree.get(id) && lines.some(({ text, wasShown }) => text && !wasShown),
+    );
+  }
+
   /** Null if no sheet is free. Lines that were shown under another order than that one are left out. */
   take(order: string): Begun[] | null {
     const free = [...this.isFree].flatMap(([id, isFree]) => (isFree ? [id] : []));

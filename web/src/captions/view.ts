@@ -45,7 +45,9 @@ export class CaptionsView {
     const { captions, node, state, joined } = meeting;
     const isCaptioner = joined && !!state.captioner && meeting.isSelf(state.captioner);
     const isShown = joined && (captions.on || isCaptioner) && captions.haveBegun;
-    node.browse({ captions: isShown || undefined });
+    // Only their lines tell of captions that ended before this page came. A field line has no room for them.
+    const mayHaveEnded = joined && !captions.haveBegun && !node.isBridged;
+    node.browse({ captions: isShown || mayHaveEnded || undefined });
     this.desk.update(now, isCaptioner);
 
     setHidden(byId("captions"), !isShown);

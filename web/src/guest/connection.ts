@@ -65,7 +65,8 @@ export class GuestConnection extends Connection {
   private readonly deputy: Deputy;
   private readonly inbox: Inbox;
   private readonly seat: Seat;
-  private readonly startedAt = performance.now();
+  /** Since it began, or last had a host. */
+  private seekingSince = performance.now();
   private trouble: Label | "" = "";
   /** The order that names the captioner. */
   private captioning = "";
@@ -146,7 +147,7 @@ export class GuestConnection extends Connection {
     if (this.connected || this.hosts.host?.closed === false) return "";
     const now = performance.now();
     if (this.trouble && this.trouble !== PROBLEMS.lost) return t(this.trouble);
-    const guess = now - this.startedAt > COMPLAIN_AFTER_MS ? this.dialling.guess(this.hosts.isThin) : "";
+    const guess = now - this.seekingSince > COMPLAIN_AFTER_MS ? this.dialling.guess(this.hosts.isThin) : "";
     return this.dialling.fault(now) || (this.trouble && t(this.trouble)) || guess;
   }
 
@@ -400,6 +401,7 @@ export class GuestConnection extends Connection {
   }
 
   private moveTo(line: Line | null): void {
+    this.seekingSince = performance.now();
     this.unsent.loseHost();
     this.tracks.clear();
     this.ownKeys.clear();
@@ -474,7 +476,7 @@ export class GuestConnection extends Connection {
     this.opened.raise();
   }
 
-  private followState({ standing, hands, ticket, waiting, counts, closings = [] }: MeetingState): void {
+  private followState({ standing, hands, ticket, waiting, counts, closings = [], votes }: MeetingState): void {
     this.atTheDoor = { waiting, counts };
     const isIn = this.joined && this.connected && standing === "admitted";
     if (isIn && String(closings) !== String(this.closings)) {
@@ -489,6 +491,7 @@ export class GuestConnection extends Connection {
       this.deputy.showUnconfirmed(this.hosts.host!);
       this.unsent.repeatAll();
     }
+    if (admitted) this.deputy.followVotes(this.hosts.host!, votes ?? []);
     this.admitted = admitted;
   }
 

@@ -3,6 +3,7 @@
 import { recall, remember } from "../memory";
 import { concat, fromHex, toHex, utf8, write } from "../node/bytes";
 import type { Action } from "../node/model";
+import type { Vote } from "../node/votes";
 import { type Label } from "../words";
 import { Refusal, Silence } from "./chair_channel";
 import { type AtTheDoor, reviewDrafts, TooLong } from "./drafts";
@@ -46,8 +47,16 @@ function bundled(entries: Bytes[]): string[] {
   return bundles;
 }
 
+const isRecent = ({ signedAt }: { signedAt: number }): boolean => Date.now() - signedAt < SHOWN_FOR_MS;
+
+function show(line: Line, orders: Belongings["orders"]): void {
+  for (const { entries } of orders) line.send(ask.ownOrders(fromHex(entries)));
+}
+
 export class Deputy {
   private queue: Promise<unknown> = Promise.resolve();
+  /** Those that the present host has yet to be shown. */
+  private closes: Belongings["orders"] = [];
 
   constructor(
     private readonly identity: Identity,
@@ -78,7 +87,15 @@ export class Deputy {
 
   /** To each new host. Otherwise an order that the last one died with would seem not given, and come back with it. */
   showUnconfirmed(host: Line): void {
-    for (const { entries } of this.unconfirmed) host.send(ask.ownOrders(fromHex(entries)));
+    this.closes = this.unconfirmed.filter(({ closes }) => closes);
+    this.showAllButCloses(host);
+  }
+
+  /** A close waits until the host lists its vote as open. Otherwise it would overturn one that was given since. */
+  followVotes(host: Line, votes: Vote[]): void {
+    const due = this.closes.filter(({ closes }) => votes.some(({ id, closed }) => id === closes && !closed));
+    this.closes = this.closes.filter((each) => !due.includes(each));
+    show(host, due.filter(isRecent));
   }
 
   /** The invitation that carries the key with that public half, if this page came by it or has made it. */
@@ -91,9 +108,12 @@ export class Deputy {
   }
 
   private get unconfirmed(): Belongings["orders"] {
-    return (this.satchel.belongings.orders ?? []).filter(
-      ({ signedAt }) => Date.now() - signedAt < SHOWN_FOR_MS,
-    );
+    return (this.satchel.belongings.orders ?? []).filter(isRecent);
+  }
+
+  private showAllButCloses(line: Line): void {
+    const orders = this.unconfirmed.filter(({ closes }) => !closes);
+    show(line, orders);
   }
 
   private forget(entries: string[]): void {
@@ -118,12 +138,13 @@ export class Deputy {
     const entries = bundled(
       drafts.flatMap((draft, place) => (wanted[place] ? [concat([draft, signatures[place]!])] : [])),
     );
-    const given = entries.map((each) => ({ entries: each, signedAt: Date.now() }));
+    const closes = action.do === "close_vote" ? action.question : undefined;
+    const given = entries.map((each) => ({ entries: each, signedAt: Date.now(), closes }));
     this.satchel.keep({ orders: [...this.unconfirmed, ...given] });
     const held = host.chair.ask("signatures", signatures);
     // The host may be the one who is removed, or a friend of theirs.
     for (const line of action.do === "remove" ? this.lines() : [])
-      if (line !== host) this.showUnconfirmed(line);
+      if (line !== host) this.showAllButCloses(line);
     return { held, ticket, entries };
   }
 }

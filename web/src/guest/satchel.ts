@@ -8,8 +8,8 @@ export interface Belongings {
   /** Those that three members do not yet have, as they were signed, in hex. */
   messages: { stamp: number; signed: string }[];
   ballots: Ballot[];
-  /** A chair's, that only a host may have: in hex, each with when it was signed. */
-  orders: { entries: string; signedAt: number }[];
+  /** A chair's, that only a host may have: in hex, each with when it was signed, and the vote that it closes. */
+  orders: { entries: string; signedAt: number; closes?: string }[];
   /** The latest lines that were signed under that order, each with the one before it. */
   captions: { order: string; after: [number, number][]; last: number };
 }

@@ -30,8 +30,11 @@ interface Notice {
   offer?: [string, () => void];
   /** It cannot be dismissed. */
   stays?: boolean;
+  /** Of news. What is told anew is shown anew, though the same words have been dismissed. */
+  toldAt?: number;
 }
 
+const keyOf = ({ text, toldAt = 0 }: Notice): string => `${toldAt} ${text}`;
 const warning = (text: string | false | null | undefined): Notice => ({ tone: "warn", text: text || "" });
 const offering = (text: string, label: string, run: () => void): Notice => ({
   tone: "good",
@@ -254,7 +257,7 @@ export class Notices {
     if (meeting.joined && panels.open !== "votes")
       all.push(...ofVotes.map(([text, label]) => offering(text, label, () => panels.toggle("votes"))));
     const notices = all.filter(({ text }) => text);
-    this.shown = new Map(notices.map((notice) => [notice.text, this.shown.get(notice.text) ?? make(notice)]));
+    this.shown = new Map(notices.map((each) => [keyOf(each), this.shown.get(keyOf(each)) ?? make(each)]));
     setChildren(byId("notices"), [...this.shown.values()]);
   }
 }
