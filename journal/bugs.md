@@ -252,6 +252,9 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [starved-echoes](bug-starved-echoes.md): Among hundreds, answers were not whole in time.
 - [three-wrong-words-on-a-close](bug-three-wrong-words-on-a-close.md): Three wrong words on a close.
 - [unread-folder-founds-another](bug-unread-folder-founds-another.md): One failed read of the state folder founded another meeting.
+- [guest-clock-set-right](bug-guest-clock-set-right.md): A guest whose slow clock was set right wrote messages from the future.
+- [old-close-overturns](bug-old-close-overturns.md): A guest chair's old close overturned the result.
+- [fast-typist-misplaced](bug-fast-typist-misplaced.md): A line of a typist with a fast clock could jump to the front of the transcript.
 
 ## Security
 
@@ -539,6 +542,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [windows-paths](bug-windows-paths.md): On Windows, paths beyond ASCII were garbled.
 - [windows-slash](bug-windows-slash.md): On Windows, a message that began with a slash was taken for a flag.
 - [zeros-read-slowly](bug-zeros-read-slowly.md): An order's answer waited for megabytes of zeros.
+- [page-says-too-little](bug-page-says-too-little.md): Four things that the page said wrongly, or not at all.
+- [relative-state-in-settings](bug-relative-state-in-settings.md): The settings named another state folder in each working folder.
 
 ## The tests
 
