@@ -19,7 +19,7 @@ void MeetingSound::add(const PlayFrame& speech, Instant next_packet_at) {
 }
 
 void MeetingSound::advance(const std::vector<PeerId>& listeners) {
-  mix_ = mixer_.take(packet_samples(codec_));
+  mix_ = tones_.filter(mixer_.take(packet_samples(codec_)));
   encoders_.encode(mix_, [&](const PeerId& id) { return std::ranges::count(listeners, id) > 0; });
 }
 

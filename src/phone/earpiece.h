@@ -2,6 +2,7 @@
 
 #include "phone/dialogue.h"
 #include "phone/line_codec.h"
+#include "phone/tone_filter.h"
 #include "sound/mix_minus.h"
 
 namespace tidemesh::phone {
@@ -20,6 +21,7 @@ class MeetingSound {
  private:
   LineCodec codec_;
   sound::Mixer mixer_;
+  ToneFilter tones_{sample_rate_of(codec_)};
   sound::MixMinus<LineEncoder> encoders_;
   sound::Mix mix_;
 };

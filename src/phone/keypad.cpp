@@ -77,7 +77,7 @@ void Keypad::take_samples(Instant now, std::span<const int16_t> samples) {
   const std::optional<char> key = std::exchange(found_tone_, std::nullopt);
   if (!key || std::exchange(sounding_, key) == key) return;
   tone_power_ = power;
-  if (!echo_.explains(*key, power / INT16_MAX / INT16_MAX)) report(now, Way::tone, *key);
+  report(now, Way::tone, *key);
 }
 
 }  // namespace tidemesh::phone

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "phone/echo.h"
 #include "phone/key_presses.h"
 #include "phone/libre.h"
 #include "phone/line_codec.h"
@@ -17,7 +16,6 @@ class Keypad {
   void take_event(Instant now, uint32_t timestamp, ByteView payload);
   void take_info(Instant now, char key) { report(now, KeyPresses::Way::info, key); }
   void take_sound(Instant now, LineCodec codec, ByteView packet);
-  void note_sent(LineCodec codec, ByteView packet) { echo_.note_sent(codec, packet); }
   // The call may have moved to an exchange that sends no events.
   void note_new_offer() { has_had_events_ = false; }
 
@@ -35,7 +33,6 @@ class Keypad {
 
   std::function<void(char)> press_;
   KeyPresses presses_;
-  Echo echo_;
   std::vector<Event> events_;  // the last few
   bool has_had_events_ = false;
   Owned<dtmf_dec> tones_;

@@ -138,7 +138,6 @@ void MediaLeg::send(ByteView packet) {
   timestamp_ += static_cast<uint32_t>(format_of(codec_).clock_rate * kPacketTime / 1s);
   const sa* to = sdp_media_raddr(media_);
   if (is_on_hold()) return;
-  keypad_.note_sent(codec_, packet);
   const Owned<mbuf> buffer{mbuf_alloc(RTP_HEADER_SIZE + packet.size() + kRoomForSrtp)};
   if (mbuf_fill(buffer.get(), 0, RTP_HEADER_SIZE) != 0) return;
   mbuf_write_mem(buffer.get(), packet.data(), packet.size());

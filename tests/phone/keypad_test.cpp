@@ -14,8 +14,7 @@ constexpr int kTone = 4;
 class Keys : public testing::Test {
  protected:
   void send_sound(const std::vector<float>& samples) {
-    if (is_sent) keypad->note_sent(codec, encoder.encode(samples));
-    if (!is_sent) keypad->take_sound(now, codec, encoder.encode(samples));
+    keypad->take_sound(now, codec, encoder.encode(samples));
     now += kPacketTime;
   }
   void send_event(char key, uint32_t timestamp, int duration, bool ends = false) {
@@ -24,10 +23,10 @@ class Keys : public testing::Test {
                        Bytes{code, static_cast<uint8_t>(ends ? 0x8a : 0x0a),
                              static_cast<uint8_t>(duration >> 8), static_cast<uint8_t>(duration)});
   }
-  void press(char key, int ways, int packets, float amplitude = 0.2F) {
+  void press(char key, int ways, int packets) {
     const size_t place = std::string_view{"123456789*0#"}.find(key);
-    sound::Tone row(std::array{697, 770, 852, 941}[place / 3], amplitude, sample_rate_of(codec));
-    sound::Tone column(std::array{1209, 1336, 1477}[place % 3], amplitude, sample_rate_of(codec));
+    sound::Tone row(std::array{697, 770, 852, 941}[place / 3], 0.2F, sample_rate_of(codec));
+    sound::Tone column(std::array{1209, 1336, 1477}[place % 3], 0.2F, sample_rate_of(codec));
     const auto timestamp = static_cast<uint32_t>(now.time_since_epoch() / 125us);
     const std::vector<float> silence(packet_samples(codec));
     for (int packet = 1; packet <= packets; ++packet) {
@@ -38,12 +37,6 @@ class Keys : public testing::Test {
     }
     if ((ways & kInfo) != 0) keypad->take_info(now, key);
     for (int packet = 0; packet < 3; ++packet) send_sound(silence);
-  }
-  void play(char key, int packets_since) {
-    is_sent = true;
-    press(key, kTone, 5);
-    for (; packets_since > 0; --packets_since) send_sound(std::vector<float>(packet_samples(codec)));
-    is_sent = false;
   }
   void begin() {
     pressed.clear();
@@ -56,7 +49,6 @@ class Keys : public testing::Test {
   LineCodec codec = LineCodec::pcmu;
   LineEncoder encoder{codec};
   int lost_packet = 0;
-  bool is_sent = false;  // to the line
   std::string pressed;
   std::unique_ptr<Keypad> keypad;
 };
@@ -104,29 +96,6 @@ TEST_F(Keys, CountOnceIfHeldForLongerThanAnEventLasts) {
   EXPECT_EQ(pressed, "6");
   send_event('6', 9000 + 0xffff, 960);
   EXPECT_EQ(pressed, "66");
-}
-
-TEST_F(Keys, AreNotTheEchoOfWhatTheLineWasSent) {
-  for (const LineCodec each : {LineCodec::pcmu, LineCodec::pcma, LineCodec::opus}) {
-    codec = each;
-    for (const float echo : {0.1F, 0.05F, 0.02F}) {
-      begin();
-      for (const char key : std::string_view{"123456789*0#"}) {
-        play(key, 40);
-        press(key, kTone, 5, echo);
-      }
-      EXPECT_EQ(pressed, "") << static_cast<int>(codec) << " " << echo;
-    }
-  }
-}
-
-TEST_F(Keys, CountIfTheyAreAsLoudOrLaterOrOthers) {
-  play('5', 0);
-  press('5', kTone, 5);
-  for (const char key : std::string_view{"2468"}) press(key, kTone, 5, 0.05F);
-  play('1', 100);
-  press('1', kTone, 5, 0.05F);
-  EXPECT_EQ(pressed, "524681");
 }
 
 TEST(KeyInInfo, IsReadAsExchangesWriteIt) {
