@@ -62,3 +62,19 @@ For a client that gives no level, the node takes sound for a word by that voice 
 
 **Open.** A program that is killed looks like one that has ended: `known.feed-crashes`. Either stops between two packets and frees its port, and ffmpeg sends no RTCP goodbye unless it is asked to.
 To count both would fail every recording in which a clip ends on a sound.
+
+## That fix failed a clip whose sound ends before its picture
+
+**Found by** a tester of the fix. With 30 s of picture and 12 s of silent sound, `record` exited 1 though nothing was lost.
+
+**Cause.** ffmpeg keeps the port of a track that has ended, so it passed for a program that hangs.
+
+**Fix.** Sound is overdue only while no picture comes either. If the sound comes back, its hole counts as before.
+
+**Tests.** `ARecorderOfAClip.*`, `AFeed.WhosePictureGoesOn*`.
+
+**Open.** In each of these the packets and the ports are the same as in a case that needs the opposite answer.
+
+- A second program that sends only the sound, and hangs for good in a pause, looks like a track that has ended: `known.feeds-sound-hangs-alone`.
+- A forwarder that outlives ffmpeg looks like a program that hangs, until it is stopped: `known.feed-behind-a-forwarder`. To stop counting after a while would let a later recording of a hung feed exit 0.
+- A track that ends on a loud sound looks like one that broke off in mid-word, and the node counts 2 s of it as missed, as it did before.

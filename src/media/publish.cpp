@@ -70,10 +70,12 @@ struct RtpFeed {
 
   Instant next_wake() const { return std::min(pause_at, speech.overdue_at()); }
 
-  Result<> publish_next(Publisher& publisher, MutableBytes buffer) {
+  Result<> publish_next(Publisher& publisher, MutableBytes buffer, Instant& picture_at) {
     const uint16_t sender = socket.sender();
     const std::optional<ByteView> datagram = socket.receive(buffer);
     if (socket.sender() != sender) speech = {};
+    if (datagram && track != Track::speech) picture_at = host_now();
+    speech.note_picture(picture_at);
     if (!datagram && host_now() >= speech.overdue_at()) tell_of_stall(publisher);
     if (!datagram && host_now() < pause_at) return {};
     pause_at = datagram ? host_now() + RtpReader::kPause : kNever;
@@ -107,11 +109,13 @@ Result<> run_rtp(Publisher& publisher, std::span<RtpFeed> feeds) {
                feed.track == Track::thumbnail ? "thumbnail" : feed.format.name, feed.port);
   }
   Bytes buffer(kReadBytes);
+  Instant picture_at = kLongAgo;
   while (true) {
     const Instant wake_at = std::ranges::min_element(feeds, {}, &RtpFeed::next_wake)->next_wake();
     if (const Result<> waited = publisher.wait(sockets, wake_at); !waited) return waited;
     for (RtpFeed& feed : feeds) {
-      if (const Result<> published = feed.publish_next(publisher, buffer); !published) return published;
+      if (const Result<> published = feed.publish_next(publisher, buffer, picture_at); !published)
+        return published;
     }
   }
 }

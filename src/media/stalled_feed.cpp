@@ -24,10 +24,12 @@ Duration StalledFeed::hear(Instant now, Duration time, double level, Duration le
   return is_pause || untold < kShortestHole ? Duration{} : untold;
 }
 
-Instant StalledFeed::overdue_at() const { return may_pause() ? kNever : counted_until_ + kStalledAfter; }
+Instant StalledFeed::overdue_at() const {
+  return may_pause() ? kNever : std::max(counted_until_, picture_at_) + kStalledAfter;
+}
 
 Duration StalledFeed::take_overdue(Instant now) {
-  const Duration overdue = now - std::exchange(counted_until_, now);
+  const Duration overdue = now - std::max(std::exchange(counted_until_, now), picture_at_);
   counted_ += overdue;
   return overdue;
 }

@@ -10,6 +10,8 @@ class StalledFeed {
  public:
   // `time` is by the feed's own clock. Gives how much that shows to be missing before this packet.
   Duration hear(Instant now, Duration time, double level, Duration length);
+  // The program does not hang, so its sound may have ended. If that comes back, the hole still counts.
+  void note_picture(Instant now) { picture_at_ = now; }
   // kNever if the feed may rightly say no more.
   Instant overdue_at() const;
   // For how long it has sent nothing, since the last call.
@@ -20,6 +22,7 @@ class StalledFeed {
 
   Cadence cadence_{kOpusSender};
   Instant counted_until_ = kLongAgo;
+  Instant picture_at_ = kLongAgo;
   Duration next_time_{};
   Duration counted_{};  // since the last packet
 };

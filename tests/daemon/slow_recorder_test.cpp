@@ -175,6 +175,61 @@ TEST_F(ARecorderOfAFeed, DISABLED_FailsIfItCrashes) {
   EXPECT_THAT(feed->err(), testing::HasSubstr("has sent nothing"));
 }
 
+// A feed shows by 10 s of silence that it sends its pauses.
+class ARecorderOfAClip : public ARecorderAmongThree {
+ protected:
+  void SetUp() override {
+    ARecorderAmongThree::SetUp();
+    while (std::abs(sound - picture) < 2) sound = free_port();
+    feed.emplace(
+        fmt::format("exec tidemesh publish --vp8 {} --opus {} --state {}", picture, sound, bo.state()));
+    ASSERT_TRUE(eventually([&] { return feed->err().find("the Opus") != std::string::npos; }));
+  }
+  std::string picture_output() const {
+    return fmt::format("-an -c:v libvpx -deadline realtime -lag-in-frames 0 -g 15 -f rtp rtp://127.0.0.1:{} ",
+                       picture);
+  }
+  static std::string sound_output(uint16_t port) {
+    return fmt::format("-vn -c:a libopus -f rtp rtp://127.0.0.1:{} ", port);
+  }
+  bool tells_of_a_stall() { return feed->err().find("has sent nothing") != std::string::npos; }
+
+  const std::string ffmpeg = "exec ffmpeg -nostdin -re -f lavfi -i ";
+  const uint16_t picture = free_port();
+  uint16_t sound = free_port();
+  std::optional<Process> feed;
+};
+
+TEST_F(ARecorderOfAClip, MissesNoSpeechWhileThePictureOutlastsTheSound) {
+  Process sender{ffmpeg + "testsrc=s=160x90:r=15 -re -f lavfi -i anullsrc=d=12 " + picture_output() +
+                 sound_output(sound)};
+  std::this_thread::sleep_for(17s);
+  EXPECT_FALSE(tells_of_a_stall());
+  sender.signal(SIGSTOP);
+  EXPECT_TRUE(eventually([&] { return tells_of_a_stall(); })) << sender.err();
+}
+
+TEST_F(ARecorderOfAClip, DISABLED_NorOnceItHasEndedBehindAForwarder) {
+  const uint16_t port = free_port();
+  media::LoopbackSocket in = media::LoopbackSocket::listening_on(port).value();
+  media::LoopbackSocket out = media::LoopbackSocket::sending_to(sound).value();
+  const Process sender{ffmpeg + "sine=500:48000:d=2 " + sound_output(port)};
+  Bytes buffer(2000);
+  for (int step = 0; step < 1400; ++step, std::this_thread::sleep_for(5ms)) {
+    if (const std::optional<ByteView> packet = in.receive(buffer)) out.send(*packet);
+  }
+  EXPECT_FALSE(tells_of_a_stall());
+}
+
+TEST_F(ARecorderOfAClip, DISABLED_ButDoesIfAProgramThatSendsOnlyItsSoundHangs) {
+  const Process camera{ffmpeg + "testsrc=s=160x90:r=15 " + picture_output()};
+  Process microphone{ffmpeg + "anullsrc " + sound_output(sound)};
+  std::this_thread::sleep_for(13s);
+  microphone.signal(SIGSTOP);
+  std::this_thread::sleep_for(4s);
+  EXPECT_TRUE(tells_of_a_stall());
+}
+
 TEST_F(ARecorderAmongThree, OrIfAFeedsProgramIsPausedButNotIfItsFeedIsQuiet) {
   const uint16_t port = free_port();
   const Process feed{fmt::format("exec tidemesh publish --opus {} --state {}", port, bo.state())};

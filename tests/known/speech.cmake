@@ -1,3 +1,5 @@
 known_cpp_bug(feed-crashes daemon ARecorderOfAFeed FailsIfItCrashes)
+known_cpp_bug(feed-behind-a-forwarder daemon ARecorderOfAClip NorOnceItHasEndedBehindAForwarder)
+known_cpp_bug(feeds-sound-hangs-alone daemon ARecorderOfAClip ButDoesIfAProgramThatSendsOnlyItsSoundHangs)
 known_cpp_bug(unmutes-beyond-a-cut node LostTouch SoDoesOneWhoUnmutesBeyondACut)
 known_cpp_bug(engine-replaced-while-down daemon AnEngine AlsoIfAnotherCaptionerIsNamedMeanwhile)

@@ -41,6 +41,22 @@ TEST_F(AFeed, ThatSendsItsPausesMayNotStopBetweenWordsEither) {
   EXPECT_EQ(lost_in(70, 1s), 1s);
 }
 
+TEST_F(AFeed, WhosePictureGoesOnIsOverdueOnlyOnceThatStops) {
+  EXPECT_EQ(lost_in(70, 11s), 0s);
+  pass(1min);
+  feed.note_picture(now);
+  EXPECT_EQ(feed.overdue_at(), now + 2s);
+  pass(2s);
+  EXPECT_EQ(feed.take_overdue(now), 2s);
+}
+
+TEST_F(AFeed, WhosePictureGoesOnStillShowsAHoleInItsSound) {
+  EXPECT_EQ(lost_in(20, 1s), 0s);
+  pass(5s);
+  feed.note_picture(now);
+  EXPECT_EQ(lost_in(20, 1s), 5s);
+}
+
 TEST_F(AFeed, ThatLeavesThemOutMay) {
   for (const Duration quiet : {200ms, 11'000ms}) {
     EXPECT_EQ(lost_in(20, 1s), 0s);
