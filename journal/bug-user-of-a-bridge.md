@@ -25,3 +25,13 @@
 **Tests.** `TheUserOfABridge.*`, on real nodes.
 
 **Limit.** The cut goes by the authors' dates. One whose clock is slow by more than the time since the user left can have a line fall before it.
+
+## A stop and a start
+
+**Found by** a tester of that fix, 3 times of 3. After `leave` and `join`, the locked-out user got the chat, votes and files from after the lock.
+
+**Cause.** After its goodbye the node itself is kept out. The gate asked about the user only while the node was admitted, and a node that is kept out shows what it has.
+
+**Fix.** The user's absence counts whatever the node's own standing. The test is `TheUserOfABridge.GetsNoMoreByStarting...`.
+
+**Cost.** The running node shows that user nothing until they are let in, also if it has been removed. `chat --saved` and `transcript` still give what came before they left.

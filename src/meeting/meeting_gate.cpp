@@ -28,8 +28,9 @@ Footing Meeting::footing(Instant now) const {
   return footing;
 }
 
+// Also once the node itself is out, since it has what was said while it stayed for its callers.
 bool Meeting::has_door_closed_on_user() const {
-  return is_admitted() && user_is_out_since(log_, mesh_.self().id, certificate_date());
+  return user_is_out_since(log_, mesh_.self().id, certificate_date()).has_value();
 }
 
 Standing Meeting::shown_to(Instant now, const Member* guest) const {

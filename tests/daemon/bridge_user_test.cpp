@@ -58,6 +58,21 @@ TEST_F(TheUserOfABridge, ReadsOnlyWhatCameBeforeHeLeftAlsoOnceTheNodeIsStopped) 
   expect_only_the_beginning();
 }
 
+TEST_F(TheUserOfABridge, GetsNoMoreByStartingTheNodeAgainUntilHeIsAdmitted) {
+  ben.signal(SIGINT);
+  ben.wait();
+  const RunningNode again{"tidemesh join" + kLocal, ben.state()};
+  ASSERT_TRUE(comes_to_show(again, "chair show", "locked"));
+  for (const char* words : {"chat", "vote", "file list"}) {
+    const Outcome outcome = tell(again, words);
+    EXPECT_THAT(outcome.out, Not(HasSubstr("In confidence"))) << words;
+    EXPECT_EQ(outcome.exit_code, 1) << words;
+  }
+  expect_only_the_beginning();
+  ASSERT_EQ(tell(ada, "chair admit " + again.status().id.to_string()).exit_code, 0);
+  EXPECT_TRUE(comes_to_show(again, "chat", "In confidence"));
+}
+
 TEST_F(TheUserOfABridge, ReadsAllOnceHeIsAdmitted) {
   ASSERT_EQ(tell(ada, "chair admit " + ben.status().id.to_string()).exit_code, 0);
   for (const char* words : {"chat --saved", "transcript"})
