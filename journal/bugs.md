@@ -496,7 +496,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [host-opens-abandoned-meeting](bug-host-opens-abandoned-meeting.md): `host` opened a meeting that had been abandoned.
 - [inputs-as-people-give-them](bug-inputs-as-people-give-them.md): Settings, backups and names as people give them were misread.
 - [keys-doubled](bug-keys-doubled.md): A caller's key counted twice, or not at all.
-- [echo-votes](bug-echo-votes.md): One caller's keys cast another caller's vote, by that one's echo.
+- [echo-votes](bug-echo-votes.md): One caller's keys cast another caller's vote, by that one's echo, and the first fix dropped real keys.
 - [callers-lose-seats](bug-callers-lose-seats.md): A restart of a full bridge's node gave callers' seats to those who were holding.
 - [hang-up-dated-late](bug-hang-up-dated-late.md): A caller who hung up at a paused bridge was `left`, late by the whole pause.
 - [page-small-faults](bug-page-small-faults.md): Smaller faults of the pages.
