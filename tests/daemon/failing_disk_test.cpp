@@ -1,5 +1,6 @@
 // Each disk operation of a start and of a short call fails in turn, on a new folder and on those that earlier
-// versions wrote. Afterwards the folder has all that it had, and all that was confirmed.
+// versions wrote, also after going back to them. Afterwards the folder has all that it had, and all that was
+// confirmed.
 
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -100,7 +101,13 @@ class Drill {
     }));
   }
 
+  // A first run that has written only its log leaves the same folder as one whose history has been deleted.
+  bool may_lack_a_history() const {
+    return run(fmt::format("test -s {}/store/*.history", state_)).exit_code != 0;
+  }
+
   void expect_all_kept() const {
+    const bool must_be_whole = fault_.version.empty() && !may_lack_a_history();
     const RunningNode node{"tidemesh host" + kLocal, state_};
     if (!due_.empty()) output_of("chair", state_);  // which waits until the node is in
     for (const auto& [command, all_words] : due_) {
@@ -108,6 +115,12 @@ class Drill {
       for (const std::string& words : all_words) EXPECT_THAT(output, HasSubstr(words));
     }
     if (!fault_.version.empty()) expect_record_of(old_call(fault_.version), state_);
+    // The fault has left no doubt either. Only the old folders' other members could have more.
+    const Outcome chat = run("tidemesh chat --state " + state_);
+    if (fault_.version.empty() && chat.exit_code == 0) return;
+    EXPECT_FALSE(must_be_whole);
+    EXPECT_EQ(chat.exit_code, 3);
+    EXPECT_THAT(chat.err, testing::EndsWith("may have more: no other member is here\n"));
   }
 
   Fault fault_;
@@ -144,6 +157,9 @@ std::vector<Fault> all_faults() {
     for (const char* kind : {"error", "kill", "full"}) {
       for (int part = 1; part <= kParts; ++part) faults.push_back({version, kind, part});
     }
+  }
+  for (const char* kind : {"kill", "full"}) {
+    for (int part = 1; part <= kParts; ++part) faults.push_back({"561f9996-again", kind, part});
   }
   return faults;
 }

@@ -35,11 +35,12 @@ Result<> StateFolder::move_old_history(const Invitation& meeting, bool replaces_
   if (std::ranges::all_of(kOldHistorySuffixes, is_moved)) return {};
   const Key key = meeting::Log{meeting.secret}.key();
   std::string done;
+  std::vector<std::string> suspects;
   for (const std::string suffix : kOldHistorySuffixes) {
     if (!has_moved(meeting, suffix)) {
       // A file that its user has taken away may yet be put back.
       if (is_short(meeting, suffix) && (!replaces_logs || suffix == ".log.chat")) continue;
-      has_lost_history_ |= !check_file(meeting, suffix);
+      if (!check_file(meeting, suffix)) suspects.push_back(suffix);
     }
     done += suffix + ";";
   }
@@ -58,6 +59,8 @@ Result<> StateFolder::move_old_history(const Invitation& meeting, bool replaces_
     if (moved.insert(entry.id).second) meeting::append_record(records, key, entry);
     if (records.size() > kLongestLogBytes) save();
   });
+  // A loss is noted for good, and a read may have failed only for a moment.
+  for (const std::string& suffix : suspects) has_lost_history_ |= !check_file(meeting, suffix);
   save();
   if (!saved) return tl::unexpected{saved.error()};
   if (!all_read) {
