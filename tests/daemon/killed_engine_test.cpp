@@ -49,6 +49,13 @@ TEST_F(AnEngine, ThatDiesWithItsNodeIsMarkedByTheNext) {
 TEST_F(AnEngine, OrByItsNodeIfThatIsBackInTheCall) {
   const RunningNode other{"tidemesh join " + node->invitation() + kLocal, folder / "other"};
   ASSERT_TRUE(eventually([&] { return node->status().links == 1; }));
+  Client speaker = other.connect();
+  ASSERT_TRUE(speaker.send(api::SetMicrophone{true}));
+  // The engine has been alive since that visit began.
+  ASSERT_TRUE(eventually([&] { return std::ranges::count(at_node("attendance").out, '\n') == 3; }));
+  for (int renewal = 0; renewal < 2; ++renewal)
+    ASSERT_TRUE(eventually([&] { return run("rm " + folder / "node/*.captions").exit_code == 0; }));
+  ASSERT_TRUE(eventually([&] { return run("ls " + folder / "node/*.captions").exit_code == 0; }));
   node->signal(SIGTERM);
   node->wait();
   engine->wait();
@@ -79,6 +86,22 @@ TEST_F(AnEngine, ThatEndsWithTheCallLeavesNoMark) {
     engine->wait();
   }
   node.emplace(kHost + kLocal, folder / "node");
+  for (const char* words : {"Good", "bye"})
+    ASSERT_EQ(run(fmt::format("echo {} | tidemesh caption --state {}", words, node->state())).exit_code, 0);
+  EXPECT_THAT(at_node("transcript").out, ContainsRegex("^[^\n]*Good\n[^\n]*bye\n$"));
+}
+
+TEST_F(AnEngine, NorIfOthersAreThereAfterTheCall) {
+  const RunningNode idle{"tidemesh join " + node->invitation() + kLocal, folder / "idle"};
+  ASSERT_TRUE(eventually([&] { return node->status().links == 1; }));
+  ASSERT_EQ(at_node("leave").exit_code, 0);
+  node->wait();
+  engine->wait();
+  const RunningNode later{"tidemesh join " + idle.invitation() + kLocal, folder / "later"};
+  Client speaker = later.connect();
+  ASSERT_TRUE(speaker.send(api::SetMicrophone{true}));
+  node.emplace("tidemesh join " + idle.invitation() + kLocal, folder / "node");
+  ASSERT_TRUE(eventually([&] { return at_node("attendance").exit_code == 0; }));
   for (const char* words : {"Good", "bye"})
     ASSERT_EQ(run(fmt::format("echo {} | tidemesh caption --state {}", words, node->state())).exit_code, 0);
   EXPECT_THAT(at_node("transcript").out, ContainsRegex("^[^\n]*Good\n[^\n]*bye\n$"));

@@ -8,8 +8,6 @@ namespace {
 constexpr Duration kCallsAreApart = 1h;  // as in a transcript
 constexpr Duration kLongestAgo = 10min;  // that a caption takes
 constexpr Duration kRetryGap = 250ms;
-// People take their leave for about as long.
-constexpr Duration kCallEndsWithin = 1min;
 
 }  // namespace
 
@@ -19,14 +17,16 @@ void EngineWatch::inherit(Instant now, Duration missed) {
   mark_at_ = now;
 }
 
+// Somebody who was in it then is still in, with a microphone on. Nodes idle on after a call, and come back
+// for its record.
 bool EngineWatch::has_call_gone_on(Instant now) const {
-  if (meeting_.view(now).people.size() > 1) return true;
-  const auto over_by = static_cast<meeting::Date>(static_cast<int64_t>(meeting_.members_date()) +
-                                                  (gap_->from + kCallEndsWithin - now) / 1ms);
-  auto ends =
-      meeting_.history().attendance().ends_since(over_by, [](const PeerId&, RunTag) { return false; });
-  ends.erase(meeting_.self().id);
-  return !ends.empty();
+  const meeting::Date today = meeting_.members_date();
+  const meeting::Date then = today - std::min(today, static_cast<meeting::Date>((now - gap_->from) / 1ms));
+  return std::ranges::any_of(meeting_.roster().on_the_mesh(), [&](const Member* person) {
+    if (!person->microphone) return false;
+    const std::vector<meeting::Attendee> visits = meeting_.history().attendance().rows_of(person->id, 0);
+    return !visits.empty() && visits.back().arrived <= then && visits.back().left == 0;
+  });
 }
 
 void EngineWatch::begin(Instant now, const ApiSession& engine, Duration missed) {
