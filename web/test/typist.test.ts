@@ -30,6 +30,18 @@ void test("the open line can be given its right speaker", () => {
   );
 });
 
+void test("two tabs that have seen the same lines give their next ones other numbers", () => {
+  let date = 1000;
+  const tabs = [new Typist(date, () => date), new Typist(date, () => date)];
+  const numbers = tabs.map((typist) => {
+    typist.confirm([{ ...shown, line: 1500, speaker: "", text: "Seen", done: true }]);
+    date += 2000;
+    typist.write(date, "Next", "", true);
+    return typist.due(date)[0]!.line;
+  });
+  assert.ok(numbers[0]! < numbers[1]!);
+});
+
 void test("a line that is too old to be sent after a reload is given back", () => {
   const line = { line: 1, speaker: "", text: "Old", begunAt: 0 };
   assert.deepEqual(new Typist(5).resume(700_000, [line]), [line]);

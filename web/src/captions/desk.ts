@@ -95,7 +95,7 @@ export class Desk {
   }
 
   private sitDown(): void {
-    this.typist = new Typist(Date.now());
+    this.typist = new Typist(Date.now(), () => Date.now());
     this.meeting.news.withdraw("captioner");
     this.drawer.begin();
     this.timer = window.setInterval(() => this.send(), SEND_EVERY_MS);

@@ -45,8 +45,11 @@ export class Typist {
   private lastEnded: Unconfirmed | null = null;
   private lastBegunAt = -Infinity;
 
-  /** `lastLine` must be above all that an earlier page has used, as the date is. */
-  constructor(private lastLine: number) {}
+  /** `lastLine` must be above all that an earlier page has used, as the date is. `date` keeps two tabs' numbers apart. */
+  constructor(
+    private lastLine: number,
+    private readonly date = (): number => 0,
+  ) {}
 
   /** The box now holds `typed`. Returns what is to stay in it. A line keeps the speaker that it began with. */
   write(now: number, typed: string, speaker: string, ends: boolean): string {
@@ -155,7 +158,7 @@ export class Typist {
     const text = asTyped(typed);
     if (!text && !this.open) return;
     this.open ??= {
-      line: ++this.lastLine,
+      line: (this.lastLine = Math.max(this.lastLine + 1, this.date())),
       speaker,
       begunAt: (this.lastBegunAt = Math.max(now, this.lastBegunAt + APART_MS)),
     };
