@@ -18,8 +18,10 @@
 
 **Cause.** Only a new engine read the file that a dead one leaves.
 
-**Fix.** A node reads it too as it starts, and writes the mark once it sees that the call has gone on: somebody else is in, or stayed for over a minute. Without that condition, a captioner who left at the end of a call, and started the node to print the transcript, would have spoilt it.
+**Fix.** A node reads it too as it starts, and writes the mark once it sees that the call has gone on: somebody who was in it is still in, with a microphone on.
 
-**Tests.** `AnEngine.OrByItsNodeIfThatIsBackInTheCall`, `ThatEndsWithTheCallLeavesNoMark`.
+**What failed.** At first anybody's presence was enough, or a visit that had lasted a minute longer. A tester of the fix showed that a chair and a captioner who came back for the record then spoilt a whole transcript for good.
 
-**Left.** Only the captioner can sign a line. So there is no mark if a chair names another before that node is back, or if it is back only after an hour: `known.engine-replaced-while-down`.
+**Tests.** `AnEngine.OrByItsNodeIfThatIsBackInTheCall`, `ThatEndsWithTheCallLeavesNoMark`, `NorIfOthersAreThereAfterTheCall`.
+
+**Left.** Only the captioner can sign a line. So there is no mark if a chair names another before that node is back, or if it is back only after the call or an hour: `known.engine-replaced-while-down`.

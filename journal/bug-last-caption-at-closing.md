@@ -16,3 +16,11 @@ Without the lock, the second would end a line that the first is still typing. A 
 **Cost.** One write to the store for each keystroke, and for a guest one signature. The browser holds a typist's last ten minutes for up to 12 hours.
 
 **What cannot be mended.** Words typed with no node in reach are only in that browser, so they are lost if it never joins again. Closing the tab then asks first. A node takes no line that is over ten minutes old, so a later page can only show the words.
+
+## Two tabs gave two lines one number
+
+**Found by** a tester of that fix, though it was older. A member typed in two tabs during a break, and one line replaced the other, with exit 0.
+
+**Cause.** Each tab counted on from the last line that it had been shown.
+
+**Fix.** A line's number is at least the date in milliseconds, as a node's are. `page.typist` shows it.

@@ -514,6 +514,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [subtitles-misplaced](bug-subtitles-misplaced.md): Subtitles piled up, flashed by, or kept words that were never saved.
 - [close-by-slow-clock](bug-close-by-slow-clock.md): A chair with a new folder and a slow clock closed a vote without its ballots.
 - [old-call-passes-for-whole](bug-old-call-passes-for-whole.md): After an upgrade, a part of the last call passed for the whole.
+- [failed-read-at-upgrade](bug-failed-read-at-upgrade.md): One failed read during an upgrade passed for a loss.
 - [own-crash-named-as-silent](bug-own-crash-named-as-silent.md): A node named its own crashed run as silent.
 - [file-leaves-a-gap](bug-file-leaves-a-gap.md): A guest's interrupted file made the chat partial for good.
 - [change-of-mind-lost](bug-change-of-mind-lost.md): A later ballot lost to the earlier one.
