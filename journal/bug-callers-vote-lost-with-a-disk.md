@@ -24,3 +24,15 @@ A close is final. So if the node has fetched the ballots and lacks that one, the
 **Tests.** `CallersVotes.*`, `PeopleOfAClient.HaveAKeptVoteTakenOnceAndWithNoVisit`, and `bugs.callers-vote-after-hanging-up` on real processes.
 
 **Cost.** A ballot that is handed in again takes its name from the attendance. It needs the caller's standing, so it waits behind a door that has been closed since they left. If the bridge dies together with the only disk, nobody has the vote; the caller has heard that few had saved it.
+
+## That fix cast a vote which it had said had failed
+
+**Found by** a tester of the fix, 2 times of 2. A node hung as a caller voted, and was killed. The caller heard that the vote may not have been counted, called again and voted, and both ballots counted.
+
+**Cause.** A vote was kept from when it was sent, and went to the next node though the dialogue had given it up.
+
+**Fix.** The bridge forgets a vote that it gives up, unless that caller has been told of a taken one on the same question. Then they have a ballot anyway, and their last choice is the one to keep.
+
+**Tests.** `CallersVotes.ButNotOneThatWasSaidToHaveFailed`, `.UnlessItChanges...`.
+
+**Limit.** A ballot that the node had passed on before it hung stays, which is why the voice says "may". So does that of a caller who hangs up before any word.

@@ -118,11 +118,16 @@ void Dialogue::follow_vote(Instant now) {
   if (!uncounted_) return;
   if (state_.question == uncounted_->question && state_.counted == uncounted_->choice) {
     taken_ = uncounted_;
+    voted_on_.insert(taken_->question);
     say(Prompt::voted);
     say(digit_prompt(state_.counted));
     if (past_ && past_->few_copies == state_.question) say(Prompt::vote_has_few_copies);
   } else if (now >= counted_by_) {
     say(Prompt::vote_failed);
+    if (!voted_on_.contains(uncounted_->question)) {
+      failed_on_ = uncounted_->question;
+      vote_to_send_.reset();
+    }
   } else {
     return;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "client/messages.h"
 #include "phone/prompts.h"
@@ -52,6 +53,8 @@ class Dialogue {
   std::optional<bool> take_hand() { return std::exchange(hand_to_send_, std::nullopt); }
   // It has no guest's number yet.
   std::optional<api::GuestVote> take_vote() { return std::exchange(vote_to_send_, std::nullopt); }
+  // The question on which they have been told of a failure, and never of a vote that was taken.
+  std::optional<uint64_t> take_failed_question() { return std::exchange(failed_on_, std::nullopt); }
   // If the node has lost their vote on that question, this casts it again, and they hear the outcome.
   bool looks_after_vote_on(uint64_t question) const;
 
@@ -103,6 +106,8 @@ class Dialogue {
   std::optional<api::GuestVote> uncounted_;
   std::optional<api::GuestVote> taken_;  // by a node that may lose it with its disk
   Instant counted_by_ = kNever;
+  std::set<uint64_t> voted_on_;
+  std::optional<uint64_t> failed_on_;
 
   std::deque<Prompt> unsaid_;
   bool interrupts_ = false;

@@ -19,6 +19,7 @@ class KeptVotes {
   };
 
   void keep(Instant now, const api::SetGuest& caller, const api::GuestVote& vote);
+  void forget(CallId call, uint64_t question) { votes_.erase({call, question}); }
   void note_disconnected();
   // The node is in another meeting.
   void clear() { votes_.clear(); }

@@ -250,6 +250,9 @@ void Switchboard::handle_timeout(Instant now) {
     for (auto& [id, call] : calls_) {
       call.dialogue.set_cut_off(now, breaks_.is_on(Break::Kind::cut_off));
       call.dialogue.handle_timeout(now);
+      // They may call again to vote, and are then another voter.
+      if (const std::optional<uint64_t> failed = call.dialogue.take_failed_question())
+        votes_.forget(id, *failed);
       if (!are_seats_owed || call.is_known_to_node || call.dialogue.is_interrupted()) tell_node_of(call);
       send_speech(now, id, call);
     }

@@ -250,6 +250,28 @@ TEST_F(CallersVotes, GoToEachNodeThatComesBackThoughTheyHaveHungUp) {
   expect_handed_in(0);
 }
 
+// Its caller may well call again, and is then another voter.
+TEST_F(CallersVotes, ButNotOneThatWasSaidToHaveFailed) {
+  show(10);
+  run_for(5s);
+  press(1, "*71");
+  ASSERT_EQ(voted_on, 10U);
+  board.note_disconnected(now);
+  run_for(11s);
+  board.end_call(1);
+  restart_node();
+  expect_handed_in(1);  // that on the earlier question
+}
+
+TEST_F(CallersVotes, UnlessItChangesOneThatWasTaken) {
+  press(1, "*71");
+  board.note_disconnected(now);
+  run_for(11s);
+  board.end_call(1);
+  restart_node();
+  EXPECT_THAT(acts, testing::ElementsAre(testing::HasSubstr(R"("choice":1)")));
+}
+
 TEST_F(CallersVotes, AlsoIfAnotherQuestionHasBeenAskedSince) {
   restart_node();
   show(9, 3);
