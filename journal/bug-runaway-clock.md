@@ -53,6 +53,35 @@ A path takes the most of its links, not their sum, since one clock is allowed fo
 
 The draft allowed three mean changes for jitter, and let the floors' round trip exceed any that was timed. With 3.5 and without that, the test's 50 seeds stay under 0.6 ms.
 
-**What is left.** A clock that begins to run over 0.5% off, or two on one path at once, until that shows.
-
 **Found by** somebody during the round's mending. Who it was is not recorded.
+
+## Clocks that are further off
+
+All figures are simulated. It was found by reading, and then played.
+
+**How it showed.** Members joined with clocks 5 or 10% off. In 8 runs of 8, up to six frames were played as much as 26 ms late in their first 4 s. A clock that began to gain 5% in mid-call kept a link 20 ms too generous for 1.8 s.
+And one that gained only 0.5%, behind an upload of its own, made a link 67 ms too generous.
+
+**Causes.** A link in doubt allowed for 1%, and learnt of more only from four periods' floors. And once the offset has fallen by the length of a queue on the way in, that queue seems to have gone, so the bound leapt back up.
+
+**Fix.** An earlier way out and a later way in add up to a round trip, less what the offset has fallen between them. If that is twice in 2 s shorter than the shortest round trip, by over 1% of the time and the jitter,
+the link allows for twice the fall that it saw (`mesh/quick_fall`). And the way in may lift the bound by over 10 ms only when it has kept level for 2 s.
+
+| one link, the worst of 40 seeds: too generous by, in ms | 2 ms of jitter: before | after | 20 ms: before | after |
+| --- | --- | --- | --- | --- |
+| gains 2% from the 15th second | none | none | 12 | 12 |
+| 5% | 20 | none | 33 | 21 |
+| 10% | 21 | 2.5 | 49 | 24 |
+| 30% | 25 | 25 | 47 | 24 |
+| 0.5%, behind an upload | 67 | none | 86 | 86 |
+| 5%, behind an upload | 79 | 79 | 101 | 101 |
+
+**Tests.** `RunawayClocks.MakeNothingLateThoughTheyJoinTenPerCentOff`, `LinkClock.KeepsUpWithAClockThatSuddenlyGainsFivePerCent` and `AllowsForAClockThatSuddenlyRunsAwayBehindAnUpload`.
+`DoesNotTakeOneShorterPathBehindAQueueForAFastClock` is the other side.
+
+**Cost.** Jitter alone can set it off, and that link is then vague for some 3 s: of 20,000 new links, none at 2 ms and under 50 at 20 ms. After queues both ways, a link's clock is sure again a second later.
+
+**Tried.** Taking each way's own jitter for the noise left new links late, since a runaway adds to that jitter. Allowing eight times the round trip's jitter on a new link did too.
+
+**What is left** is `known.fast-runaway`: the table's other cells. No rule can end all of it. A clock can gain any amount between two timings, and the frames of that gap look like prompt ones if a queue on the way in grows by as much.
+Behind a queue on the way in, a clock that gains looks just like a queue that builds on the way out. Following the way out at once would be safe, but would take all of the queue off the deadline between any two members who upload.

@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "mesh/corridor.h"
+#include "mesh/quick_fall.h"
 
 namespace tidemesh {
 
@@ -55,9 +56,12 @@ class CausalBounds {
   Duration as_of(const Timed& bound, Instant now) const;
   std::optional<double> drift() const;
   void review_doubt(Duration jitter);
+  void watch_for_quick_fall(Way way, Instant at, Duration apparent, Duration jitter);
   void end_period(Duration jitter);
 
   BothWays bounds_;
+  std::optional<QuickFall::Timing> latest_in_;
+  QuickFall quick_fall_{kUntriedDrift};
   double most_drift_ = OffsetRange::kMostDrift;
   double doubted_drift_ = kUntriedDrift;
   int stale_periods_ = 0;  // that must end before all of `floors_` are from after doubt_afresh()

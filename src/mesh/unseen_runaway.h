@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "mesh/corridor.h"
 #include "mesh/peer.h"
@@ -24,11 +25,19 @@ class UnseenRunaway {
     const double least = most - kJitterRange * peak_jitter_;
     if (least > believed) {
       queued_since_ = std::min(queued_since_, at);
-      if (at > queued_since_ + kQueueStandsMs) counts_from_ = at + kQueueStandsMs;
+      if (at <= queued_since_ + kQueueStandsMs) return;
+      counts_from_ = at + kQueueStandsMs;
+      level_since_ = at;
       return;
     }
     queued_since_ = OffsetRange::kUnbounded;
-    if (at >= counts_from_) add_out(at, least);
+    if (std::abs(most - level_) > kLevelMs + kJitterRange * peak_jitter_) {
+      level_ = most;
+      level_since_ = at;
+    }
+    // Once the offset has fallen by a queue's length, that queue looks as if it had gone. But it still moves.
+    const bool is_leap = std::isfinite(low_) && least > low(at) + kLeapMs;
+    if (at >= counts_from_ && (!is_leap || at > level_since_ + kLevelForMs)) add_out(at, least);
   }
 
   double low(double now) const { return low_ - kFall * now; }
@@ -38,7 +47,12 @@ class UnseenRunaway {
   static constexpr double kQueueStandsMs = 1000;  // longer than a burst or a stall
   static constexpr double kJitterRange = 3.5;     // times its mean change: 3 fell short on 3 seeds of 300
   static constexpr double kPeakKept = 0.99;       // for each timing: that mean has lulls
+  static constexpr double kLeapMs = 10;           // the way out has not put the bound back for 2 s
+  static constexpr double kLevelMs = 1;           // beyond the jitter
+  static constexpr double kLevelForMs = 2000;
 
+  double level_ = 0;
+  double level_since_ = 0;
   double peak_jitter_ = 0;
   double low_ = -OffsetRange::kUnbounded;  // as of time zero
   double queued_since_ = OffsetRange::kUnbounded;

@@ -489,5 +489,24 @@ TEST(RunawayClocks, MakeNothingLateEvenBeforeTheyAreNoticed) {
   }
 }
 
+TEST(RunawayClocks, MakeNothingLateThoughTheyJoinTenPerCentOff) {
+  for (const auto& [seed, ppm] : {std::pair{2, 50'000}, {3, 50'000}, {1, 100'000}, {3, 100'000}}) {
+    const Trial trial = try_scenario(fmt::format(R"(
+seed = {0}
+duration_s = 22
+warmup_s = 10
+network = {{ regions = ["a", "b"], rtt_ms = [[4, 70], [70, 4]], loss = 0.02, jitter_ms = 2 }}
+group = [
+  {{ name = "home", count = 8, up_kbps = 20000, down_kbps = 100000, access_ms = [2, 6], stall_ms = 150, stall_every_s = 1 }},
+  {{ name = "fast", count = 2, up_kbps = 20000, down_kbps = 100000, access_ms = 4, clock_drift_ppm = {1}, start_s = 10 }},
+  {{ name = "slow", count = 2, up_kbps = 20000, down_kbps = 100000, access_ms = 4, clock_drift_ppm = -{1}, stall_ms = 150, stall_every_s = 1, start_s = 10 }},
+]
+camera = [{{ who = {{ group = "fast" }} }}, {{ who = {{ group = "home", count = 1 }} }}]
+)",
+                                                 seed, ppm));
+    EXPECT_FALSE(trial.wrong_or_late) << testing::PrintToString(trial.broken_promises);
+  }
+}
+
 }  // namespace
 }  // namespace tidemesh::lab

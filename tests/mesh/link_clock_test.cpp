@@ -66,7 +66,8 @@ TEST(LinkClock, AllowsForAClockThatSuddenlyRunsAway) {
 }
 
 // As worst_excess(), when the other clock gains that share from then on.
-double worst_excess_ms(double gain, Duration from, double jitter_ms, uint64_t seed) {
+// The other end may upload from the tenth second, with a queue that swings up to `upload_ms`.
+double worst_excess_ms(double gain, Duration from, double jitter_ms, uint64_t seed, double upload_ms = 0) {
   Random random{seed};
   const auto offset_at = [&](Instant at) {
     return from_ms(-gain * to_ms(std::max(at - Instant{from}, Duration{})));
@@ -75,8 +76,10 @@ double worst_excess_ms(double gain, Duration from, double jitter_ms, uint64_t se
   LinkClock clock;
   Duration worst = Duration::min();
   for (Instant now{1s}; now < Instant{30s}; now += 200ms) {
-    clock.add(now, Way::in, now, delay() + offset_at(now), 0ms);
-    clock.add(now, Way::out, now - 100ms, delay() - offset_at(now - 100ms), 0ms);
+    const double swing = to_seconds(now.time_since_epoch() % 3s) / 3;
+    const Duration queue = from_ms(now > Instant{10s} ? upload_ms * (0.6 + 0.4 * swing) : 0);
+    clock.add(now, Way::in, now, delay() + queue + offset_at(now), queue);
+    clock.add(now, Way::out, now - 100ms, delay() - offset_at(now - 100ms), queue);
     const ClockOffset claim = clock.offset(now);
     worst = std::max(worst, claim.offset - claim.margin() - offset_at(now));
   }
@@ -99,6 +102,37 @@ TEST(LinkClock, NoticesASuddenRunawayOnceItExceedsTheJitter) {
 
 TEST(LinkClock, AllowsForAClockThatSuddenlyRunsAwayUnderJitter) {
   for (uint64_t seed = 1; seed <= 50; ++seed) ASSERT_LT(worst_excess_ms(0.005, 15s, 20, seed), 0.6) << seed;
+}
+
+TEST(LinkClock, AllowsForAClockThatSuddenlyRunsAwayBehindAnUpload) {
+  for (uint64_t seed = 1; seed <= 50; ++seed)
+    ASSERT_LT(worst_excess_ms(0.005, 15s, 2, seed, 100), 0.6) << seed;
+}
+
+TEST(LinkClock, KeepsUpWithAClockThatSuddenlyGainsFivePerCent) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    for (const double gain : {0.02, 0.05}) ASSERT_LT(worst_excess_ms(gain, 15s, 2, seed), 0.6) << seed;
+  }
+}
+
+TEST(LinkClock, DISABLED_EvenUnderHeavyJitterOrBehindAnUpload) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    ASSERT_LT(worst_excess_ms(0.05, 15s, 20, seed), 0.6) << seed;
+    ASSERT_LT(worst_excess_ms(0.05, 15s, 2, seed, 100), 0.6) << seed;
+    ASSERT_LT(worst_excess_ms(0.005, 15s, 20, seed, 100), 0.6) << seed;
+  }
+}
+
+// The way in falls and the way out rises, as if the other clock had leapt ahead.
+TEST(LinkClock, DoesNotTakeOneShorterPathBehindAQueueForAFastClock) {
+  LinkClock clock;
+  for (Instant now{1s}; now < Instant{25s}; now += 200ms) {
+    const Duration path = now < Instant{15s} ? 50ms : 30ms;
+    const Duration queue = now < Instant{15s} ? 0ms : 60ms;
+    clock.add(now, Way::in, now, path, queue);
+    clock.add(now, Way::out, now - 100ms, path + queue, queue);
+    ASSERT_LE(clock.bounds().most_drift(), 0.01) << to_seconds(now - Instant{});
+  }
 }
 
 }  // namespace
