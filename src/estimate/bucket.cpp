@@ -36,9 +36,7 @@ void Bucket::on_knee(Mark mark, double passed, Rate line) {
   depth_ = std::exchange(seemed_shallower_, shallower) && shallower ? passed : std::max(depth_, passed);
 }
 
-bool Bucket::rules_out(double bytes) const {
-  return bytes > depth_ * kMargin + std::min(depth_, kMarginBytes);
-}
+double Bucket::most_depth() const { return depth_ * kMargin + std::min(depth_, kMarginBytes); }
 
 std::optional<Rate> Bucket::refill_rate(Mark mark, double passed) const {
   if (!empty_ || mark.at <= empty_->at || mark.at > empty_->at + kLongestRefill) return std::nullopt;

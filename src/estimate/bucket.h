@@ -30,8 +30,10 @@ class Bucket {
   // Another's transfer keeps a bucket empty, and may have done so unnoticed for a while.
   void on_shared() { sounded_ = false; }
   void holds_at_least(double bytes) { depth_ = std::max(depth_, bytes); }
-  // Whether so many bytes are plainly more than it is known to hold.
-  bool rules_out(double bytes) const;
+  void holds_at_most(double bytes) { depth_ = std::min(depth_, bytes); }
+  // Any more bytes are plainly more than it is known to hold.
+  double most_depth() const;
+  bool rules_out(double bytes) const { return bytes > most_depth(); }
   // The rate at which it has filled, if a probe emptied it again before it was full.
   std::optional<Rate> refill_rate(Mark mark, double passed) const;
 

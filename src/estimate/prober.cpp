@@ -64,6 +64,17 @@ constexpr Duration kLookBeginsWithin = 1500ms;
 // Until a line has been measured, only so short a probe is sure to do no harm.
 constexpr double kHarmlessBytes = 10'000;
 
+// Lulls: see journal/bug-starved-after-a-dip.md. Those in the first group are shares of a second of the line.
+constexpr double kPaceAndProbe = 0.88;
+constexpr Duration kUsedAfterLull = 930ms;
+constexpr Duration kLongestAfterLull = 450ms;
+constexpr Duration kTellingLull = 300ms;
+
+constexpr double kPlainlyLess = 0.65;  // than a lull has saved up
+constexpr Duration kLongestLull = 1500ms;
+// Each lull costs frames, so they grow rarer as the estimate ages.
+constexpr Duration kLeastBetweenLulls = 5s;
+
 // Padding to use up the burst allowance, and then enough datagrams to draw a line through.
 std::vector<size_t> sizes_of(double burst_bytes, double bytes) {
   std::vector<size_t> sizes(static_cast<size_t>(burst_bytes / kLargestBytes), kLargestBytes);
@@ -110,6 +121,8 @@ std::vector<size_t> Prober::poll_probe(Instant now, LineEstimator& line, std::op
   if (line.queue() > kUsualSpread) bucket_.on_empty(mark_of(now, line));
   if (!round_) round_ = begin_round(now, line, cap);
   if (!round_ || round_->under_way) return {};
+  if (round_->probes == 0 && round_->lull_bytes == 0) begin_lull(now, line);
+  if (round_->probes == 0 && round_->lull_bytes > 0) return probe_after_lull(now, line, cap);
 
   // Too high an estimate reckons with tokens that are not there, which leaves no room to refute it.
   const bool unpadded = round_->probes == 0 && is_vague(line) && now > round_->ready_at + 1s;
@@ -128,6 +141,54 @@ std::vector<size_t> Prober::poll_probe(Instant now, LineEstimator& line, std::op
   round_->held_back = round_->held_back || held_back;
   if (round_->flat_from == kNever) round_->flat_bytes = line.passed().total() + tokens;
   const double padding = held_back ? bytes - round_->bytes : tokens;
+  return launch(now, line, cap, padding);
+}
+
+// A line has fallen under what the node's own camera needs, and no second has room to get through its bucket.
+bool Prober::is_starved(Instant now, const LineEstimator& line) const {
+  return line.is_measured() && !is_vague(line) && line.rate() < reserved_ && has_been_better(line) &&
+         !line.is_shared(now) &&
+         load(now, line).bytes_in(1s) + bucket_.most_depth() > line.rate().bytes_in(kUsedOfASecond);
+}
+
+// The first lull after a fall shows what the bucket really holds: a stall may have passed for one. If that is
+// little, later lulls make room for a probe that only a better line would let through.
+void Prober::begin_lull(Instant now, const LineEstimator& line) {
+  if (bucket_.depth() < kMaxDatagramBytes || !is_starved(now, line)) return;
+  const double through = bucket_.most_depth() + kFewestDatagrams * kSmallestBytes;
+  const bool is_shallow = through < line.rate().bytes_in(kLongestAfterLull);
+  // The leeway's last look must not be held up.
+  const bool is_first =
+      lull_at_ == kLongAgo && leeway_.is_open(now) == leeway_.is_open(now + 2 * kLongestLull);
+  const Duration pause = std::clamp((now - line.changed_at()) / 3, kLeastBetweenLulls, kLongestPause);
+  const bool is_due =
+      is_shallow && was_emptied_after_lull_ && !leeway_.is_open(now) && now > lull_at_ + pause;
+  if (!is_first && !is_due) return;
+  if (is_shallow) round_->bytes = through;
+  round_->lull_bytes = std::max(round_->bytes, is_first ? line.rate().bytes_in(kTellingLull) : 0);
+  lull_at_ = now;
+}
+
+std::vector<size_t> Prober::probe_after_lull(Instant now, LineEstimator& line, std::optional<Rate> cap) {
+  if (line.passed().between(now - 1s, now) + round_->lull_bytes < line.rate().bytes_in(kUsedAfterLull) &&
+      (!cap || fits_cap(now, line, round_->bytes, *cap))) {
+    round_->flat_bytes = line.passed().total();
+    return launch(now, line, cap, 0);
+  }
+  if (now > lull_at_ + kLongestLull) end_round(now, line, cap);
+  return {};
+}
+
+std::optional<Rate> Prober::pace_in_lull(Instant now, Rate line) const {
+  // The node may have no leave to probe, and is then not polled.
+  if (!round_ || round_->lull_bytes == 0 || round_->probes > 0 || now > lull_at_ + kLongestLull)
+    return std::nullopt;
+  return line * kPaceAndProbe - Rate::of(round_->lull_bytes, 1s);
+}
+
+std::vector<size_t> Prober::launch(Instant now, LineEstimator& line, std::optional<Rate> cap,
+                                   double padding) {
+  const double bytes = padding + round_->bytes;
   round_->under_way = true;
   round_->most = cap;
   round_->left = mark_of(now, line);
@@ -152,6 +213,10 @@ void Prober::follow_estimate(Instant now, const LineEstimator& line) {
   if (sure_ && line.rate() * kDeepFall < *sure_) before_fall_ = std::exchange(sure_, std::nullopt);
   if (before_fall_ && line.rate() * kDeepFall >= *before_fall_) before_fall_.reset();
   if (line.is_measured() && !is_vague(line)) sure_ = line.rate();
+  if (!has_been_better(line) || line.rate() >= reserved_) {
+    lull_at_ = kLongAgo;
+    was_emptied_after_lull_ = false;
+  }
   if (!line.is_measured()) sure_ = before_fall_ = std::nullopt;
   // While a line is still being found, a lower figure is no change, and buys no more time.
   if (!leeway_.is_open(now) && !line.is_measured()) settled_ = line.rate();
@@ -291,6 +356,8 @@ bool Prober::weigh(Instant now, std::span<const ProbeDatagram> probe, LineEstima
       round_->aim == Aim::find_bucket && shows_queue(*seen) && seen->rate() < line.rate() * kOff;
   if (spread_out || at_the_cap) {
     note_queue(seen->burst_bytes, seen->bytes, sent_bytes, seen->rate(), line);
+  } else if (round_->lull_bytes > 0 && !was_emptied_after_lull_) {
+    return false;  // the bucket may be as deep as it seemed, or deeper
   } else {
     round_->flat_from = std::min(round_->flat_from, round_->left.at);
     if (round_->aim == Aim::find_bucket) return !seen->overflowed && lengthen(*seen, sent_bytes, line);
@@ -330,6 +397,9 @@ void Prober::note_queue(double passed, double queued, double sent_bytes, std::op
   // Another's transfer keeps a bucket empty, and so does the node's own traffic on a line that has shrunk.
   const bool undisturbed = !line.is_shared(left.at) && rate && (!has_looked_ || *rate * kOff > line.rate());
   if (undisturbed && !round_->knee) bucket_.on_knee(left, passed, *rate);
+  if (undisturbed && round_->probes == 1 && passed < round_->lull_bytes * kPlainlyLess &&
+      !std::exchange(was_emptied_after_lull_, true))
+    bucket_.holds_at_most(passed);
   bucket_.holds_at_least(passed);
   if (!round_->knee) round_->knee = {left.at, passed};
   if (rate) round_->hint = rate;

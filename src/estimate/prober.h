@@ -58,6 +58,8 @@ class Prober {
   std::optional<Rate> caution() const { return round_ ? round_->caution : std::nullopt; }
   // The same, while that look has yet to begin.
   std::optional<Rate> caution_before_look(Instant now) const;
+  // What to keep to, so that a probe fits beside a load that fills the line.
+  std::optional<Rate> pace_in_lull(Instant now, Rate line) const;
 
  private:
   enum class Aim : uint8_t { find_bucket, check_shrink, check_growth, measure };
@@ -77,6 +79,7 @@ class Prober {
     std::optional<Rate> hint{};  // the rate of the latest queue, however vague
     Rate shown{};                // by its latest good probe, which the estimate may still want borne out
     std::optional<Rate> caution{};
+    double lull_bytes = 0;       // that a second of sending less leaves free before its first probe
     std::optional<Rate> most{};  // that a second may hold
     bool held_back = false;      // by what the line was before it fell
     double flat_bytes = 0;       // all that had been sent by flat_from, and the tokens then
@@ -85,6 +88,10 @@ class Prober {
   };
 
   std::optional<Round> begin_round(Instant now, const LineEstimator& line, std::optional<Rate> cap);
+  bool is_starved(Instant now, const LineEstimator& line) const;
+  void begin_lull(Instant now, const LineEstimator& line);
+  std::vector<size_t> probe_after_lull(Instant now, LineEstimator& line, std::optional<Rate> cap);
+  std::vector<size_t> launch(Instant now, LineEstimator& line, std::optional<Rate> cap, double padding);
   void weigh_cut(Instant at, const LineEstimator& line);
   void follow_estimate(Instant now, const LineEstimator& line);
   bool outran_fall(const LineEstimator& line, double sent_bytes) const;
@@ -114,6 +121,8 @@ class Prober {
   Instant started_at_ = kLongAgo;
   Instant shrink_check_at_ = kLongAgo;
   Instant growth_check_at_ = kLongAgo;
+  Instant lull_at_ = kLongAgo;           // when the latest began, since the line fell
+  bool was_emptied_after_lull_ = false;  // so the bucket holds no more than it is taken to
   Bucket bucket_;
   Leeway leeway_;
   ByteLog probed_;

@@ -93,11 +93,14 @@ Rate UplinkCapacity::pace() const {
   const Rate full = usable(line_.rate());
   if (const std::optional<Rate> caution = prober_.caution() ? prober_.caution() : before_look_)
     return std::min(full, std::max(*caution, kLeastPace));
+  if (const std::optional<Rate> lull = prober_.pace_in_lull(update_at_, line_.rate()))
+    return std::min(full, std::max(*lull, kLeastPace));
   return line_.is_draining() ? std::min(full, std::max(full * 0.5, kLeastPace)) : full;
 }
 
 Rate UplinkCapacity::peak() const {
-  const bool spare = !cap_ && line_.is_measured() && !in_doubt_ && !shared_;
+  const bool spare = !cap_ && line_.is_measured() && !in_doubt_ && !shared_ &&
+                     !prober_.pace_in_lull(update_at_, line_.rate());
   return spare ? line_.rate() : pace();
 }
 

@@ -337,6 +337,48 @@ TEST(UplinkCapacity, DISABLED_EvenIfThatBufferNeverLetItBeMeasured) {
   expect_dip_is_followed(std::nullopt, 3ms, mbps(0.3), 2ms);
 }
 
+// Its own camera and speech want more than the line has carried for 12 s.
+UplinkModel starved(double bucket_before, double bucket_since, uint64_t seed) {
+  UplinkModel model{std::nullopt, 7, seed};
+  model.link = Rate::from_kbps(20'000);
+  model.buffer = 100ms;
+  model.loss = 0;
+  model.burst_bytes = bucket_before;
+  model.demand = Rate::from_kbps(1500);
+  model.uplink().reserve(Rate::from_kbps(500));
+  model.run(15s);
+  model.link = Rate::from_kbps(300);
+  model.burst_bytes = bucket_since;
+  model.run(12s);
+  return model;
+}
+
+// A stall of the host can pass for a bucket.
+TEST(UplinkCapacity, ABucketThatIsNotThereDoesNotKeepAStarvedLineLow) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    UplinkModel model = starved(40'000, 0, seed);
+    model.link = Rate::from_kbps(20'000);
+    model.run(3s);
+    EXPECT_GT(model.uplink().capacity(), model.demand) << seed;
+  }
+}
+
+TEST(UplinkCapacity, LookingForABetterLineDoesNotOverrunOneThatStaysStarved) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    for (const double bucket : {0, 4000, 16'000, 40'000}) {
+      UplinkModel model = starved(bucket == 0 ? 40'000 : bucket, bucket, seed);
+      EXPECT_LE(model.run(24s).busiest_second, model.link) << bucket << " bytes, seed " << seed;
+    }
+  }
+}
+
+TEST(UplinkCapacity, DISABLED_NorDoesADeepBucketKeepItLow) {
+  UplinkModel model = starved(16'000, 16'000, 1);
+  model.link = Rate::from_kbps(20'000);
+  model.run(10s);
+  EXPECT_GT(model.uplink().capacity(), model.demand);
+}
+
 TEST(UplinkCapacity, AnotherCapIsNotBelievedAboveWhatTheLineWasFoundToCarry) {
   for (const double cap : {5, 20}) {
     UplinkModel model(mbps(10), 20);
