@@ -30,6 +30,20 @@ The test is `AGuestsLastHop.WithoutAWitnessLosesOnlyWhatANearerNodeLeavesInDoubt
 Two ways to win that back were thought through, and not built. A load from the page shows a line idle only by overrunning it, which breaks promise 4.
 A key frame is such a load for free, since an idle line drains it at once and a standing queue does not. But a browser's congestion windows spread a key frame just as a thin line does, so a fast line with a queue would pass.
 
+**An attempt to win the pairs back.** In `browser-call`, seed 48503, three quarters of the unserved pairs watch one camera, whose uplink carries 2 Mbit/s. Its key frames need 60 ms there, and the proof takes 25 more.
+The still queues that the lab can make stand on fast lines. So a host was made to trust a level round trip with no witness if the uplink is thin: if five frames of over 3 kB had all come 4 ms older than the youngest small one.
+
+| with no witness | the two mobile cameras: pairs served, seeds 1 to 3 | late frames behind the still queue, 3 seeds | and with 6 ms of jitter, 6 seeds | and by TCP, 6 seeds |
+| --- | --- | --- | --- | --- |
+| the proof | 90.5, 84.1, 97.4% | 0 | 0 | 0 |
+| 6 ms less than the proof | 93.1, 86.2, 98.9% | 0 | 0 | 0 |
+| 11 ms less | 93.7, 86.8, 99.5% | 0 | 0 | 0 |
+| an even hop if the uplink is thin | 98.4, 93.1, 100% | 0 | **66** | **19** |
+| an even hop always | 98.4, 92.6, 100% | 228 | 281 | 444 |
+
+The thin rule wins all of the pairs back, but a fast line can pass for a thin one under jitter or by TCP, and frames are then late. A thin line can hold a still queue too, which the lab cannot make.
+A fixed credit wins only a third, and nothing shows that it is ever due. Neither was kept.
+
 **What is left.** Clocks that are wrong by less than the round trip pass for witnesses. That is [the lopsided path](bug-late-on-lopsided-paths.md).
 
 **Found by** reading.

@@ -100,3 +100,15 @@ In 48 meetings with downloads behind buffers of 10 to 30 ms, the first two took 
 With the three rules and the first five remedies, 24 of 500 fresh meetings froze a pair (`--seed 930000`, and `--lines` 930250). No control was played on those. The present code freezes 33 of the 500 from 700000.
 
 **700289 is a site that starves itself.** Behind an upload, with 10% loss, its members' shares of the line fall to 25 kbit/s or less. They lose their links, and are still cut off 10 s after the upload has ended.
+
+## Counted again, with guests
+
+These fresh seeds were played at 0.3.0's code before the mends of [fast clocks](bug-runaway-clock.md#clocks-that-are-further-off), [dips](bug-starved-after-a-dip.md) and [slow paths](bug-lone-viewer-on-a-slow-path.md). There was no time for 500 of each.
+
+| | meetings | late, or could have been | over a cap that was given | over a line's rate | froze a pair for over 3 s | broke promise 3 or 4 | left a guest dark |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `--lines`, from 61100001 | 243 | 0 | 0 | 8 | 8 (3%) | 42 (17%) | |
+| `--guests`, from 61200001 | 181 | 0 | 0 | 8 | 39 (22%) | 95 (52%) | 7 |
+
+The commonest cause with guests is TCP: in 14 of the 39, an end of the worst pair has UDP blocked. In the seven of those that were read, the path loses 1 to 4%, which presumably leaves TCP too little for the pictures. No mend was tried.
+In 61200040 a guest whose host is 76 ms away stays dark, on a network with no loss. `known.dark-guest` plays that.
