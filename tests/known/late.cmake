@@ -4,4 +4,7 @@ known_cpp_bug(remote-viewer chaos FalseWitnesses DoNotClearARemoteViewer)
 known_cpp_bug(clock-set-right chaos SteppedClocks GiveAPictureBackThatTheyHadCost)
 known_cpp_bug(daemon-holds-it-wrong chaos Lopsided NorDoThoseThatATimeDaemonHoldsWrong)
 known_cpp_bug(far-guest-with-wrong-clock sim SimulatedGuests OnMobileNetworksAreSeenThroughFarStandbysWhateverTheClocks)
-known_cpp_bug(starved-after-a-dip chaos Blackouts ACameraThatADipHadStarvedIsSoonWholeAgain)
+known_cpp_bug(fast-runaway mesh LinkClock EvenUnderHeavyJitterOrBehindAnUpload)
+known_cpp_bug(starved-after-a-dip estimate UplinkCapacity NorDoesADeepBucketKeepItLow)
+known_bug(dark-guest sometimes "was dark|BROKEN"
+  $<TARGET_FILE:tidemesh-lab> chaos --guests --seed 61200040 --count 1 --out ${CMAKE_CURRENT_BINARY_DIR}/chaos)
