@@ -16,7 +16,7 @@ class OwnVisit {
     bool is_in = false;  // it is admitted, and knows that
     bool is_shut_out = false;
     bool is_date_disputed = false;
-    bool has_guests = false;  // so the meeting goes on here, whoever else is lost
+    bool has_guests = false;           // so the meeting goes on here, whoever else is lost
     bool may_have_stood_still = true;  // if its date has just leapt
     bool is_removed = false;
   };
