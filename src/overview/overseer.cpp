@@ -165,7 +165,8 @@ void Overseer::handle_timeout(Instant now) {
 void Overseer::note_absence(Instant now) {
   const int64_t at = second_of(now);
   const std::optional<Instant> before = std::exchange(recorded_at_, now);
-  if (!before) return timeline_.add_absence(at, std::abs(at - timeline_.last_at));
+  if (!before)
+    return timeline_.add_absence(at, std::abs(at - std::max(timeline_.last_at, timeline_.ran_until)));
   timeline_.add_absence(at, (now - *before) / 1s);
   if (asked_at_ + kWordLasts >= *before) guests_timeline_.add_absence(at, (now - *before) / 1s);
 }

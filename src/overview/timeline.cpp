@@ -86,6 +86,7 @@ void Timeline::add(int64_t at, const Picture& picture) {
   const bool is_just_back = back_at != 0 && at <= back_at + kSeesCallWithin;
   const bool is_new = samples.empty() || std::abs(at - last_at) > kLongestBreak;
   if (is_new && !is_just_back) blind_seconds = 0;
+  if (!is_new) ran_until = at;
   if (!is_under_way) return;
   if (is_new) {
     // One that has been blind all night has only outlasted somebody who shut the lid.
@@ -93,8 +94,8 @@ void Timeline::add(int64_t at, const Picture& picture) {
     const bool was_off = lacks_end && is_just_back && at > last_at && at < last_at + kLongestCall;
     *this = {.title = title, .lacks_start = was_cut_off || was_off, .is_under_way = true};
   }
-  if (std::exchange(lacks_end, false) || is_just_back) blind_seconds += absent_seconds;
-  absent_seconds = 0;
+  lacks_end = false;
+  blind_seconds += std::exchange(absent_seconds, 0);
   last_at = at = std::max(at, last_at);  // the clock may have been set back
   unknown += std::exchange(blind_seconds, 0) * (samples.empty() ? 0 : samples.back().people);
 

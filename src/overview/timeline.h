@@ -68,11 +68,12 @@ struct Timeline {
   bool lacks_end = false;
   // It came back from such a stop, or from a cut, into a call that was under way and is new to it.
   bool lacks_start = false;
+  int64_t ran_until = 0;  // the last second of the call that this node saw, even in a pause
 
   // These are not saved. If the call is under way, what is saved of it lacks its end.
   bool is_under_way = false;
   uint64_t blind_seconds = 0;   // since the last sample. They count only if the call goes on.
-  uint64_t absent_seconds = 0;  // likewise, but only if this node has come back into the midst of it
+  uint64_t absent_seconds = 0;  // likewise
   int64_t back_at = 0;          // from an absence or a cut
 
   // A region that has no name goes by a member's, which changes. These say which row each such name adds to.

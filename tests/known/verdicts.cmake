@@ -6,3 +6,5 @@ known_cpp_bug(written-off meeting OpenVerdicts NoChatIsWholeWithoutWhatASilentNo
 known_cpp_bug(disk-snapshot meeting OpenVerdicts ASnapshotOfADiskSealsNoRun)
 known_bug(backup-restored-in-place always "lacks a message, and exits 0" python3 -B tests/known/backups.py restored)
 known_bug(links-after-a-crash always "passes for a copy" python3 -B tests/known/backups.py linked)
+known_cpp_bug(report-after-a-lone-crash node OutageReports AreWholeIfTheOnlyOtherHadCrashedBeforeTheCall)
+known_cpp_bug(report-beyond-a-cut node OutageReports AreNotWholeIfTheCallBeganBeyondACutThatLeftTheChairCompany)

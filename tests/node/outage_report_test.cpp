@@ -115,6 +115,20 @@ TEST_F(OutageReports, ButAreAfterAQuickRestartOrAClockThatIsSet) {
   EXPECT_TRUE(timeline().verdict().is_whole()) << timeline().verdict().why;
 }
 
+TEST_F(OutageReports, AndAfterOneLateInAPause) {
+  call[1].set_microphone(call.now, false);
+  call.run_for(45s);
+  const overview::Timeline saved = timeline();
+  call.start(0);
+  call[0].overseer().timeline() = saved;
+  call[0].watch(call.now, {.all_others = true});
+  call.run_for(5s);
+  call[1].set_microphone(call.now, true);
+  speak_for(15s);
+  EXPECT_GT(timeline().last_at, saved.last_at);
+  EXPECT_TRUE(timeline().verdict().is_whole()) << timeline().verdict().why;
+}
+
 TEST_F(OutageReports, LackNoEndOnceTheChairHasLeft) {
   ASSERT_TRUE(timeline().is_under_way);
   call[0].meeting().set_joined(call.now, false);
@@ -186,21 +200,47 @@ TEST_F(AnAbsentChair, ButNotOfOneThatBeginsWellAfterACutOrAfterANightAlone) {
   EXPECT_TRUE(timeline.verdict().is_whole());
 }
 
+TEST_F(OutageReports, DISABLED_AreWholeIfTheOnlyOtherHadCrashedBeforeTheCall) {
+  call = Gathering{2};
+  call.machines[1].node.reset();
+  call.run_for(25s);
+  call.start(1);
+  call[0].watch(call.now, {.all_others = true});
+  call[1].set_microphone(call.now, true);
+  speak_for(20s);
+  ASSERT_FALSE(timeline().samples.empty());
+  EXPECT_TRUE(timeline().verdict().is_whole()) << timeline().verdict().why;
+}
+
+TEST_F(OutageReports, DISABLED_AreNotWholeIfTheCallBeganBeyondACutThatLeftTheChairCompany) {
+  call = Gathering{4};
+  for (size_t node = 0; node < 4; ++node) call[node].watch(call.now, {.all_others = true});
+  for (const size_t node : {2, 3}) call.machines[node].side = 1;
+  call[2].set_microphone(call.now, true);
+  for (const int side : {1, 0}) {
+    for (const size_t node : {2, 3}) call.machines[node].side = side;
+    for (const Instant end = call.now + 40s; call.now < end; call.run_for(20ms))
+      std::ignore = call[2].publish(call.now, call.now, Track::speech, {}, Bytes(80));
+  }
+  ASSERT_FALSE(call[0].overseer().timeline().samples.empty());
+  EXPECT_FALSE(call[0].overseer().timeline().verdict().is_whole());
+}
+
 TEST_F(AnAbsentChair, LacksNothingOfTheNextDaysCall) {
   stay_away(86'400);
   pass(60, 3);
   EXPECT_TRUE(timeline.verdict().is_whole());
 }
 
-TEST_F(AnAbsentChair, NorOfAPauseThatItSawBeginAndEnd) {
+TEST_F(AnAbsentChair, ButLacksWhatMayHaveBeenSaidBetweenTwoPauses) {
   pass(10, 0);
   stay_away(120);
   pass(60, 0);
   pass(60, 3);
-  EXPECT_TRUE(timeline.verdict().is_whole());
+  EXPECT_EQ(timeline.unknown, 3 * 120);
 }
 
-TEST_F(AnAbsentChair, ButLacksOneThatEndedWithoutIt) {
+TEST_F(AnAbsentChair, AndAPauseThatEndedWithoutIt) {
   pass(10, 0);
   stay_away(120);
   pass(3, 0);

@@ -65,7 +65,7 @@ bool is_sound(const Timeline& call) {
   const auto is_silence = [&](const Timeline::Silence& each) {
     return each.from > 0 && each.from < each.to && each.to < kLastDate;
   };
-  return call.last_at < kLastDate && is_date(call.step) && !call.samples.empty() &&
+  return std::max(call.last_at, call.ran_until) < kLastDate && is_date(call.step) && !call.samples.empty() &&
          std::ranges::all_of(call.samples, is_date, &Timeline::Sample::at) &&
          std::ranges::all_of(call.episodes, is_episode) && std::ranges::all_of(call.silences, is_silence);
 }
@@ -77,6 +77,7 @@ std::optional<Timeline> read_call(const Path& file) {
     call.unknown = saved.value("unknown", uint64_t{0});
     call.silences = saved.value("silences", call.silences);
     call.lacks_start = saved.value("lacks_start", false);
+    call.ran_until = saved.value("ran_until", int64_t{0});
     call.lacks_end = saved.value("lacks_end", false);
     if (is_sound(call)) return call;
   } catch (const nlohmann::json::exception& error) {
@@ -93,7 +94,7 @@ std::string name_for(const Path& folder, const std::string& ending) {
 }
 
 SavedProgress progress_of(const Timeline& call) {
-  SavedProgress progress{call.last_at, call.lacks_end || call.is_under_way};
+  SavedProgress progress{std::max(call.last_at, call.ran_until), call.lacks_end || call.is_under_way};
   for (const Timeline::Silence& each : call.silences_that_count()) progress.seconds += each.to - each.from;
   return progress;
 }
@@ -107,6 +108,7 @@ SavedProgress write_call(const Path& path, const std::string& suffix, const Time
   nlohmann::json saved = call;
   if (call.unknown > 0) saved["unknown"] = call.unknown;
   if (!call.silences.empty()) saved["silences"] = call.silences;
+  if (call.ran_until > call.last_at) saved["ran_until"] = call.ran_until;
   if (call.lacks_start) saved["lacks_start"] = true;
   if (progress_of(call).lacks_end) saved["lacks_end"] = true;
   const std::string text = saved.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
