@@ -10,15 +10,6 @@
 
 **Test.** `AVote.CountsAChangeOfMindFromAnOldFolderWithASlowClock`.
 
+**Left.** If that run stops, or the vote is closed, before the node has met anybody, the earlier ballot stands. The voter has then been told that only this node has the later one.
+
 **Cost.** One of the voter's ten ballots.
-
-## If the node restarts first
-
-**Fix.** A later run does the same for a ballot that was written in this very folder, with nothing from anybody after it. That folder would hold any later ballot, unless its whole disk had been put back.
-So that such a snapshot does not revive an old choice, there must also be a sign of a slow clock: the ballot is dated before its question, or the clock is still slow by enough to explain the order.
-
-**Not chosen.** Numbering a lone ballot far ahead would make it beat a later one from another backup, with right clocks.
-
-**Tests.** `AVote.CountsAChangeOfMindFromAnOldFolderThoughItsNodeRestartsFirst`, `AlsoIfThatIsDatedAfterTheQuestion`, and `RevivesNoChoiceFromABackup*` for the other side.
-
-**What cannot be mended.** If the clock is set right before the restart, and was slow by less than the question's age, every disk is just as if that ballot had been cast first. A vote that is closed before the node has met anybody is final. The voter has been told that only this node has the ballot.

@@ -7,4 +7,4 @@ known_cpp_bug(damaged-and-alone meeting ADamagedRemoval HoldsWhileItsNodeIsAlone
 
 # What a wrong clock has dated, with nobody there to show it.
 known_cpp_bug(run-that-met-nobody meeting ASlowClock OfARunThatMetNobodyMisdatesNoMessage)
-known_cpp_bug(change-of-mind-lost meeting AVote AlsoIfItsClockIsSetRightBeforeTheRestart)
+known_cpp_bug(change-of-mind-lost meeting AVote CountsAChangeOfMindFromAnOldFolderThoughItsNodeRestartsFirst)

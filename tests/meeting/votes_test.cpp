@@ -264,7 +264,7 @@ TEST_F(AVote, IsClosedByADeputyWhoSawItAskedThoughFewAreBackAfterALongBreak) {
   EXPECT_EQ(refusal(close_at(bo)), "");
 }
 
-TEST_F(AVote, CountsAChangeOfMindFromAnOldFolderThoughItsNodeRestartsFirst) {
+TEST_F(AVote, DISABLED_CountsAChangeOfMindFromAnOldFolderThoughItsNodeRestartsFirst) {
   ask();
   const Bytes backup = bo.disk;
   ASSERT_TRUE(vote(bo, "yes"));
@@ -277,66 +277,6 @@ TEST_F(AVote, CountsAChangeOfMindFromAnOldFolderThoughItsNodeRestartsFirst) {
   start(bo);
   heal();
   expect_everywhere({0, 1, 0});
-}
-
-TEST_F(AVote, AlsoIfThatIsDatedAfterTheQuestion) {
-  ask();
-  const Bytes backup = bo.disk;
-  run_for(100s);
-  ASSERT_TRUE(vote(bo, "yes"));
-  bo.disk = backup;
-  bo.clock_ahead = -60'000;
-  bo.side = 1;
-  start(bo);
-  run_for(15s);
-  ASSERT_EQ(refusal(vote(bo, "no")), "");
-  start(bo);
-  heal();
-  expect_everywhere({0, 1, 0});
-  ASSERT_TRUE(vote(bo, "abstain"));
-  run_for(5s);
-  expect_everywhere({0, 0, 1});
-}
-
-TEST_F(AVote, DISABLED_AlsoIfItsClockIsSetRightBeforeTheRestart) {
-  ask();
-  const Bytes backup = bo.disk;
-  run_for(100s);
-  ASSERT_TRUE(vote(bo, "yes"));
-  bo.disk = backup;
-  bo.clock_ahead = -60'000;
-  bo.side = 1;
-  start(bo);
-  run_for(15s);
-  ASSERT_EQ(refusal(vote(bo, "no")), "");
-  bo.clock_ahead = 0;
-  start(bo);
-  heal();
-  expect_everywhere({0, 1, 0});
-}
-
-TEST_F(AVote, RevivesNoChoiceFromABackupWithARightClock) {
-  ask();
-  bo.side = 1;
-  ASSERT_TRUE(vote(bo, "no"));
-  const Bytes backup = bo.disk;
-  heal();
-  ASSERT_TRUE(vote(bo, "yes"));
-  bo.disk = backup;
-  start(bo);
-  heal();
-  expect_everywhere({1, 0, 0});
-}
-
-TEST_F(AVote, RevivesNoChoiceFromABackupThatIsKnownForACopy) {
-  const auto entry = [&](Body body) { return Entry::sign(voter(1), ada->log().key(), 1, std::move(body)); };
-  const Entry batch = entry(Ballots{1});
-  for (const uint64_t home : {1U, 2U}) {
-    Sealer sealer{ada->history().runs(), voter(1).id(), RunTag{2}, home};
-    for (const Entry& each : {entry(Opened{RunTag{1}}), batch}) sealer.restore(each);
-    sealer.restore(std::array{RanHere{RunTag{1}, 0, 1}}, 0, false);
-    EXPECT_EQ(sealer.took_alone(batch.id), home == 1);
-  }
 }
 
 TEST_F(AVote, CountsAChangeOfMindFromAnOldFolderWithASlowClock) {

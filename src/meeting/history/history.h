@@ -58,7 +58,6 @@ class History {
   // folder.
   void open_run(HistoryMoment at);
   bool has_opened() const { return sealer_.has_opened(); }
-  bool took_alone(EntryId ballots) const { return sealer_.took_alone(ballots); }
   // It takes nothing more.
   void seal_run(HistoryMoment at);
   // Call while this node is shut out. It seals what it took until then, and offers that seal at the door.

@@ -35,11 +35,9 @@ void add_pages(std::vector<Seal>& seals, RunTag run, std::span<const EntryId> id
 void Sealer::restore(const Entry& entry) {
   if (entry.author != self_) {
     if (earlier_guests_.contains(entry.author)) taken_earlier_.push_back(entry.id);
-    if (!earlier_guests_.contains(entry.author)) lone_ballots_.clear();
     return;
   }
-  if (const std::optional<RunTag> run = opened_by(entry)) open_on_disk_.insert(last_opened_ = *run);
-  if (entry.as<Ballots>() != nullptr) lone_ballots_[entry.id] = last_opened_;
+  if (const std::optional<RunTag> run = opened_by(entry)) open_on_disk_.insert(*run);
   if (const auto* batch = entry.as<GuestVisits>()) {
     for (const GuestVisits::Came& each : batch->came) earlier_guests_.insert(each.pass.who);
   }
@@ -58,10 +56,6 @@ void Sealer::restore(std::span<const RanHere> notes, uint64_t damaged_bytes, boo
         !runs_.has_ended({note.run, self_}))
       crashed_.insert(note.run);
   }
-  std::erase_if(lone_ballots_, [&](const auto& each) {
-    const auto note = std::ranges::find(notes, each.second, &RanHere::run);
-    return note == notes.end() || note->was_elsewhere(home_);
-  });
 }
 
 void Sealer::note_taken(const Entry& entry) {

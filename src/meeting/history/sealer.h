@@ -19,8 +19,6 @@ class Sealer {
   void note_taken(const Entry& entry);
 
   bool has_opened() const { return has_opened_; }
-  // An earlier run has written those ballots in this very folder, which has had nothing from anybody since.
-  bool took_alone(EntryId batch) const { return lone_ballots_.contains(batch); }
   // Each is given once.
   std::vector<Seal> seal_earlier_runs();
   std::vector<Seal> seal_own_run();
@@ -52,8 +50,6 @@ class Sealer {
   std::set<RunTag> open_on_disk_;
   std::set<PeerId> earlier_guests_;
   std::vector<EntryId> taken_earlier_;
-  RunTag last_opened_{};
-  std::map<EntryId, RunTag> lone_ballots_;
 };
 
 }  // namespace tidemesh::meeting

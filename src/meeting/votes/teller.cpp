@@ -38,7 +38,6 @@ Result<EntryId> Teller::cast(HistoryMoment at, EntryId question, uint8_t choice)
   return take(at, Entry::sign(mesh_.identity(), log_.key(), 0, ballot), mesh_.self().name).map([&] {
     flush(at);
     last_cast_.insert_or_assign(question, ballot);
-    has_cast_on_.insert(question);
     return own().front().batch;
   });
 }
@@ -53,21 +52,6 @@ void Teller::cast_again_if_outdone(HistoryMoment at) {
   for (const Ballot& ballot : outdone) {
     std::ignore = cast(at, ballot.question, ballot.choice);
     last_cast_.erase(ballot.question);
-  }
-}
-
-// The same for one that an earlier run cast with nobody in reach. This folder would hold any later one,
-// unless its whole disk has been put back. So there must also be a sign that the clock was slow.
-void Teller::cast_lone_ballots_again(HistoryMoment at) {
-  for (const Vote& vote : shown_) {
-    if (vote.closed || has_cast_on_.contains(vote.id)) continue;
-    const auto papers = history_.ballots().papers_of(vote.id, mesh_.self().id);
-    const auto lone =
-        std::ranges::find_if(papers, [&](const auto& each) { return history_.took_alone(each.batch); });
-    if (lone == papers.end() || lone->choice == papers.front().choice) continue;
-    const Date slow_by = at.date - std::min(at.date, at.own);
-    if (lone->taken < vote.asked || lone->revision + slow_by > papers.front().revision)
-      std::ignore = cast(at, vote.id, lone->choice);
   }
 }
 
@@ -130,7 +114,6 @@ void Teller::tick(HistoryMoment at) {
                            (log_.hides_anybody() ? log_.hash(Section::badges) : 0);
   if ((has_new_order || at.now >= recount_at_) && std::exchange(counted_, grounds) != grounds)
     recount(at.now);
-  cast_lone_ballots_again(at);
   look_after_earlier_ballots(at.now);
 }
 

@@ -43,7 +43,6 @@ class Teller {
   Vote with_own(Vote vote, const Poll& poll, const PeerId& viewer) const;
   Result<EntryId> cast(HistoryMoment at, EntryId question, uint8_t choice);
   void cast_again_if_outdone(HistoryMoment at);
-  void cast_lone_ballots_again(HistoryMoment at);
   void recount(Instant now);
   void look_after_earlier_ballots(Instant now);
 
@@ -52,7 +51,6 @@ class Teller {
   History& history_;
   std::map<std::pair<EntryId, PeerId>, Waiting> waiting_;  // by question and voter
   std::map<EntryId, Ballot> last_cast_;                    // by the user in this run, by question
-  std::set<EntryId> has_cast_on_;                          // the same, for good
   Instant flush_at_ = kNever;
   Allowance writing_;
   std::vector<EntryId> unsaved_;
