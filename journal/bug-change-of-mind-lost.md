@@ -13,3 +13,11 @@
 **Left.** If that run stops, or the vote is closed, before the node has met anybody, the earlier ballot stands. The voter has then been told that only this node has the later one.
 
 **Cost.** One of the voter's ten ballots.
+
+## A mend that was undone
+
+A later run cast again a ballot that had been written in that very folder, with nothing from anybody after it, if it was dated before its question or the clock was still slow by enough. That passed `known.change-of-mind-lost`.
+A tester of the fix then voted Yes with a slow clock, voted No from a copy of the folder, and started the first folder again. The node revived Yes, 2 times of 2.
+
+Asking also that nobody had a copy would have mended that run, but not the story. A lone Yes followed by a No from another folder leaves the same ballots on the same disks as a No followed by a lone Yes. Only the clock's error at the time tells them apart, and a run that meets nobody never learns it.
+So any such rule sometimes casts a choice that its voter has given up, which is worse than losing one that they were told only their node had.

@@ -14,3 +14,5 @@ In 0.2.0 a guest's run begins as its host's does, so it ends with that host's. T
 **Tests.** `AnOldCall.*`.
 
 **Cost.** Nothing ties a guest of 0.1.0 to its host. If one outlasted every node in the last old call, answers exit 3 and name it through the first new call, unless a chair removes it.
+
+**Left.** A tester of the fix showed that a visit is taken for an earlier call's if it began over 6 hours before two last met, since its arrival is its only sign: `known.long-old-call`. Without that bound, every visit that an old release ever left open would be named. Dating an open visit by the end of the call was not tried.

@@ -75,6 +75,13 @@ TEST_F(AnOldCall, IsNotWholeAtThoseWhoLeftEarly) {
   expect(0, whole);
 }
 
+TEST_F(AnOldCall, DISABLED_NorIfItLastedSevenHours) {
+  for (const Seat& seat : seats)
+    write(Identity{seat.seed()}, Visit{run_of(seat), "Old", began, began + 420 * kMinute}, seat.number);
+  come({0, 1}, 24h);
+  expect(0, but_for_silent, 4);
+}
+
 TEST_F(AnOldCall, IsWholeThoughGuestsHaveOutlastedTheLastNode) {
   add_guests(seats[5], false);
   leave_in_turn();
