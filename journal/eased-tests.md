@@ -127,3 +127,7 @@ A second reader, who wrote none of them, read every changed line of a test, scen
 | the audit's hiccups | Unchanged. |
 | `Drawn`: two visits joined in one row | Restored: not if the run was seen to go. |
 | `Drawn`: a member's own entries sent back to it | Unchanged. |
+
+## A notice that rightly goes
+
+`page.files_patience` cancelled a file just after its message had gone, and waited for the notice that it may be in the chat. The node's answer rightly takes that notice away, so on two busy cores the test missed it in 3 of 6 runs. It now keeps the message on the line until it has seen the notice, and asserts the same two things. It then passed 6 of 6 there.

@@ -43,23 +43,23 @@ void test("files", async (t) => {
   });
 
   await t.test("that are cancelled after their message has gone are not said to be taken back", async () => {
-    await member.evaluate(() => {
-      WebSocket.prototype.send = new Proxy(WebSocket.prototype.send, {
-        apply(send, socket, [message]: [Uint8Array]): void {
-          if (!/"say".*late\.txt/.test(new TextDecoder().decode(message))) return void send.call(socket, message);
-          // The button may not be drawn yet, and no answer must come before the click.
-          const timer = setInterval(() => {
-            const cancel = document.querySelector<HTMLElement>('[aria-label="Cancel: late.txt"]');
-            if (!cancel) return;
-            clearInterval(timer);
-            send.call(socket, message);
-            cancel.click();
-          }, 10);
-        },
-      });
-    });
+    // The message is kept on the line, since the node's answer rightly ends the doubt.
+    const line = await member.evaluateHandle(() => ({
+      held: new Promise<() => void>((hold) => {
+        WebSocket.prototype.send = new Proxy(WebSocket.prototype.send, {
+          apply(send, socket, [message]: [Uint8Array]): void {
+            const deliver = (): void => void send.call(socket, message);
+            if (/"say".*late\.txt/.test(new TextDecoder().decode(message))) hold(deliver);
+            else deliver();
+          },
+        });
+      }),
+    }));
     await pick(member, ["late.txt"]);
+    await line.evaluate(async ({ held }) => void (await held));
+    await button(member, "Cancel: late.txt").click();
     await member.getByText("look in the chat before you send it again").waitFor();
+    await line.evaluate(async ({ held }) => (await held)());
     await listed.getByText("late.txt").waitFor();
   });
 
