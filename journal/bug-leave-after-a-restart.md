@@ -18,6 +18,9 @@ A member who had been shut out, and had restarted, also left with exit 0 and the
 **A tester of the fix** found that an office which begins the day cut off from its relay still left with exit 0. A node that was left on with nobody at it, and that nobody saw go, now counts too: `ALeaver.AndOnADayThatBeginsCutOffFromARelay` failed before.
 The same tester found the price. If the last to leave stays away from a second call within 6 hours, that call's last `leave` exits 1 (`known.last-to-leave-twice`). The disks then look just as if that node ran on beyond a cut, so the failure stays: the other mistake loses data.
 
+Two more testers followed. One outage of a relay made it count as gone for the rest of its run; a later sign now takes that back (`ALeaver.AlsoIfThatRelay*` failed before), though not one within 5 minutes of the outage.
+And a member who finds the door locked fails for a message that its last run handed over with fewer than three receipts (`known.leave-at-a-locked-door`). That a handover succeeded is not stored, so that node cannot tell it from one that failed.
+
 **Rejected.** To count every silent run would fail the last leaver whenever all go at once, since their seals reach nobody, and whenever yesterday's last leaver stays away.
 
 **Limit.** That a file was taken over is not saved, so a restart forgets it. The file stays on both disks.

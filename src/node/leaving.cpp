@@ -13,7 +13,10 @@ bool may_be_running(const meeting::Meeting& meeting, const PeerId& id) {
   if (node == runs.nodes().end()) return false;
   if (node->second.last_sign + meeting::RunBook::kCallIsOverAfter >= meeting.members_date()) return true;
   return std::ranges::any_of(runs.unsealed(), [&](const meeting::RunBook::Key& key) {
-    if (key.second != id || runs.find(key)->seen_to_go != 0) return false;
+    const meeting::RunBook::Run& run = *runs.find(key);
+    if (key.second != id ||
+        (run.seen_to_go != 0 && run.seen_to_go + meeting::kLongestAbsence >= run.last_sign))
+      return false;
     const meeting::Attendance::Run* visits = meeting.history().attendance().find(id, key.first);
     return visits == nullptr || visits->open_since() == 0;
   });

@@ -72,6 +72,36 @@ TEST_F(ALeaver, AndOnADayThatBeginsCutOffFromARelay) {
   }
 }
 
+TEST_F(ALeaver, AlsoIfThatRelayWasOnceGivenUpAndCameBack) {
+  call[2].meeting().set_joined(call.now, false);
+  cut_off(2, 1min);
+  call.machines[2].side = 0;
+  call.run_for(6min);
+  call[2].meeting().set_joined(call.now, true);
+  call.run_for(3s);
+  call[2].meeting().set_joined(call.now, false);
+  call.run_for(3s);
+  for (const size_t each : {0, 1}) ASSERT_TRUE(leave(each));
+  for (Gathering::Machine& each : call.machines) each.node.reset();
+  call.now += 20h;
+  for (const size_t each : {0, 1}) call.start(each);
+  call.run_for(1min);
+  say(1);
+  EXPECT_TRUE(leave(0));
+  EXPECT_FALSE(leave(1));
+}
+
+TEST_F(ALeaver, DISABLED_SucceedsWhenShutOutIfItsLastRunHandedAllOver) {
+  say(2);
+  call.run_for(1s);
+  ASSERT_TRUE(leave(2));
+  ASSERT_TRUE(call[0].meeting().act(
+      call.now, {.verb = meeting::Action::Verb::remove, .who = call[2].id().to_string()}));
+  call.start(2);
+  call.run_for(20s);
+  EXPECT_TRUE(leave(2));
+}
+
 TEST_F(ALeaver, DISABLED_SucceedsInASecondCallThatTheLastLeaverStaysAwayFrom) {
   for (const size_t each : {0, 1, 2}) ASSERT_TRUE(leave(each));
   call.machines[2].node.reset();
