@@ -18,10 +18,12 @@ Result<> cast_for_guest(Instant now, meeting::Meeting& meeting, const Identity& 
 Result<bool> take_kept_vote(Instant now, meeting::Meeting& meeting, const KeptVoteRequest& request) {
   const Identity voter = local_guest_identity(request.key);
   const auto papers = meeting.history().ballots().papers_of(request.question, voter.id());
-  if (!papers.empty() && papers.front().choice + 1 == request.choice) return true;
+  const bool is_here = !papers.empty() && papers.front().choice + 1 == request.choice;
+  // Until then the folder may be a backup, and others may hold a later ballot.
+  if (is_here && meeting.history().fetcher(meeting::Section::visits).has_caught_up()) return true;
   if (const std::optional<meeting::Poll> poll = poll_on(meeting.log(), request.question);
       poll && poll->closed) {
-    if (meeting.is_complete(meeting::Section::visits, now)) return false;
+    if (is_here || meeting.is_complete(meeting::Section::visits, now)) return is_here;
     return fail("this node is still fetching the ballots; try again in a moment");
   }
   uint64_t revision = 0;

@@ -119,6 +119,27 @@ TEST_F(PeopleOfAClient, HaveAKeptVoteTakenOnceAndWithNoVisit) {
   EXPECT_THAT(all[0].meeting().view(all.now).votes.at(0).counts, testing::ElementsAre(0, 1, 0));
 }
 
+TEST_F(PeopleOfAClient, HaveAKeptVoteCountedThoughABackupHoldsTheSameChoice) {
+  const meeting::EntryId question =
+      all[0].meeting().act(all.now, {.verb = Order::ask, .text = "Move the depot?"}).value();
+  const auto hand_in = [&](uint8_t choice) {
+    all.run_for(15s);
+    ASSERT_TRUE(take_kept_vote(all.now, all[1].meeting(), {Seed{1}, question, choice}).value());
+    all.run_for(3s);
+  };
+  hand_in(1);
+  const Bytes backup = all.machines[1].disk;
+  hand_in(2);
+  guests.reset();
+  all.machines[1].disk = backup;
+  all.machines[1].side = 1;
+  all.start(1);
+  hand_in(1);
+  all.machines[1].side = 0;
+  all.run_for(30s);
+  EXPECT_THAT(all[0].meeting().view(all.now).votes.at(0).counts, testing::ElementsAre(1, 0, 0));
+}
+
 TEST_F(PeopleOfAClient, HaveOneVoteEach) {
   bring(1);
   run_for(2s);

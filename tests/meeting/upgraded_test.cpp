@@ -75,10 +75,19 @@ TEST_F(AnOldCall, IsNotWholeAtThoseWhoLeftEarly) {
   expect(0, whole);
 }
 
-TEST_F(AnOldCall, DISABLED_NorIfItLastedSevenHours) {
+TEST_F(AnOldCall, NorIfItLastedSevenHours) {
   for (const Seat& seat : seats)
     write(Identity{seat.seed()}, Visit{run_of(seat), "Old", began, began + 420 * kMinute}, seat.number);
   come({0, 1}, 24h);
+  expect(0, but_for_silent, 4);
+}
+
+TEST_F(AnOldCall, NorIfTheyHaveMetOnceMoreOnTheOldRelease) {
+  leave_in_turn();
+  for (const Seat& seat : seats | std::views::take(2))
+    write(Identity{seat.seed()},
+          Visit{RunTag{(seat.number + 9) << 20}, "Old", began + kDay, began + kDay + 1}, 0);
+  come({0, 1}, 24h + 1min);
   expect(0, but_for_silent, 4);
 }
 

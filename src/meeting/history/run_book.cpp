@@ -191,7 +191,9 @@ std::vector<RunBook::Key> RunBook::without_earlier_calls(std::vector<Key> runs, 
   const Date missed_a_call = missed_a_call_before(today);
   std::erase_if(runs, [&](const Key& key) {
     const Date last_sign = runs_.at(key).last_sign;
-    return !is_listed(key.first) && last_sign != 0 && last_sign < missed_a_call;
+    // An old visit's only sign is its arrival, and it may have lasted as long as any call.
+    const Date may_have_lasted = old_open_.contains(key) ? kDay / 2 : 0;
+    return !is_listed(key.first) && last_sign != 0 && last_sign + may_have_lasted < missed_a_call;
   });
   if (runs.size() > others) return runs;
   std::erase_if(runs, [&](const Key& key) {

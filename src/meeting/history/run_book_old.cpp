@@ -52,7 +52,9 @@ bool RunBook::has_outlasted_its_host(const Key& key) const {
 std::vector<RunBook::Key> RunBook::left_open_by_old_releases() const {
   std::vector<Key> keys;
   std::ranges::copy_if(old_open_, std::back_inserter(keys), [&](const Key& key) {
-    return runs_.at(key).last_sign + kCallIsOverAfter >= last_old_call_ && !has_been_back_since(key) &&
+    // A member's may have run for weeks. Those of 0.1.0's guests would be named for good.
+    const bool is_recent = runs_.at(key).last_sign + kDay + kCallIsOverAfter >= last_old_call_;
+    return (is_recent || !may_be_old_guest(key.second)) && !has_been_back_since(key) &&
            !has_outlasted_its_host(key);
   });
   return keys;
