@@ -36,3 +36,5 @@ A close is final. So if the node has fetched the ballots and lacks that one, the
 **Tests.** `CallersVotes.ButNotOneThatWasSaidToHaveFailed`, `.UnlessItChanges...`.
 
 **Limit.** A ballot that the node had passed on before it hung stays, which is why the voice says "may". So does that of a caller who hangs up before any word.
+
+**Later.** A tester of the fix restored a backup that held the same choice, while others held a later one. A node now casts the vote afresh unless it has fetched the others' ballots, which can use one of the caller's changes. `PeopleOfAClient.HaveAKeptVoteCountedThoughABackup*`

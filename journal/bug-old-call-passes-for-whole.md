@@ -15,4 +15,4 @@ In 0.2.0 a guest's run begins as its host's does, so it ends with that host's. T
 
 **Cost.** Nothing ties a guest of 0.1.0 to its host. If one outlasted every node in the last old call, answers exit 3 and name it through the first new call, unless a chair removes it.
 
-**Left.** A tester of the fix showed that a visit is taken for an earlier call's if it began over 6 hours before two last met, since its arrival is its only sign: `known.long-old-call`. Without that bound, every visit that an old release ever left open would be named. Dating an open visit by the end of the call was not tried.
+**Later.** A tester of the fix showed the same after a call of 7 hours, and where the two had met once more on the old release: an open visit's only sign is its arrival. It is now taken to have lasted up to 12 hours, and counts if it began within 30 hours of the last old call, or is a known member's. An older one is written off as any silent run is. `AnOldCall.NorIf*`
