@@ -16,4 +16,5 @@ A tester of the operator's tools then showed the same of a cut: one that began b
 
 **Two more, found by a tester of that fix.** It measured a gap from the last sample, so a restart of 0.4 s late in a pause made the whole pause unknown: exit 3, and 52% good. And it counted a gap only if the call was under way at one end of it, so 25 s of video between two pauses went unmarked.
 A saved call now has `ran_until`, which is also saved during a pause, and every gap of 8 s within a call counts. `OutageReports.AndAfterOneLateInAPause` and `AnAbsentChair.ButLacksWhatMay*` failed before. The second replaces a test that had asked for the wrong answer.
+A tester of that found two more. A second restart in the pause forgot the first gap, so `ran_until` now stays before a gap until it has counted. And a crash of 0.1 s could look like 15, so a call is now saved every 4 s, at four times the writes. `AnAbsentChair.LeavesThatGap*` and `SavedCalls.ShowACrash*` failed before.
 Still open: a report is marked for nothing if the chair's only company crashed before the call, and speaks within 20 s of coming back.

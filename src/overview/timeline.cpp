@@ -86,7 +86,8 @@ void Timeline::add(int64_t at, const Picture& picture) {
   const bool is_just_back = back_at != 0 && at <= back_at + kSeesCallWithin;
   const bool is_new = samples.empty() || std::abs(at - last_at) > kLongestBreak;
   if (is_new && !is_just_back) blind_seconds = 0;
-  if (!is_new) ran_until = at;
+  // An absence that has yet to count is not saved, so a later run must find it again.
+  if (!is_new && absent_seconds == 0) ran_until = at;
   if (!is_under_way) return;
   if (is_new) {
     // One that has been blind all night has only outlasted somebody who shut the lid.

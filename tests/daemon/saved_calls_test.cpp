@@ -76,6 +76,24 @@ TEST_F(SavedCalls, LackTheirEndOnlyWhileTheyAreUnderWayAndTheirNodeHasNotBeenSto
   EXPECT_TRUE(is_saved_as(true));
 }
 
+TEST_F(SavedCalls, ShowACrashInAPauseAsNoMoreThanAHitch) {
+  overview::Timeline timeline;
+  CallKeeper keeper{state, Seed{1}, timeline};
+  const auto ran_until = [&] {
+    const std::vector<overview::Timeline> calls = read_saved_calls(state, Seed{1}, "", 1).calls;
+    return calls.empty() ? 0 : calls[0].ran_until;
+  };
+  timeline.add(kMorning, {.totals = {.people = 5, .receiving = 5}});
+  for (const int second : {1, 7}) {
+    timeline.add(kMorning + second, {.totals = {.people = 5}});
+    for (int tries = 0; ran_until() != kMorning + second; ++tries) {
+      ASSERT_LT(tries, 3000) << second;
+      keeper.tend(Instant{} + second * 1s);
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+}
+
 TEST_F(SavedCalls, KeepWhoWasSilentAtTheirEnd) {
   attend(1, kMorning, 5);
   {

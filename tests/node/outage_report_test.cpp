@@ -248,6 +248,13 @@ TEST_F(AnAbsentChair, AndAPauseThatEndedWithoutIt) {
   EXPECT_EQ(timeline.unknown, 3 * 120);
 }
 
+TEST_F(AnAbsentChair, LeavesThatGapForItsNextRunToCount) {
+  const int64_t before = at;
+  stay_away(60);
+  pass(30, 0);
+  EXPECT_LT(timeline.ran_until, before);
+}
+
 TEST(Reports, TakeALostLinkForNoSilenceWhileThatNodeIsInTheDigest) {
   overview::Timeline timeline;
   for (int64_t at = 1000; at < 1030; ++at) {

@@ -31,7 +31,7 @@ using overview::Timeline;
 using Path = std::filesystem::path;
 
 constexpr const char* kCallsFolder = "calls";
-constexpr Duration kSaveEvery = 15s;
+constexpr Duration kSaveEvery = 4s;  // so a crash with a quick restart is still no more than a hitch
 
 std::string suffix_of(const Seed& meeting) {
   return fmt::format("-{:.8}.json", PeerId{derive_key(meeting, "tidemesh 1 saved calls")}.to_string());
