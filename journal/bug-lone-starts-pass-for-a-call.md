@@ -12,4 +12,6 @@
 
 **Cost.** About 200 bytes of memory for each visit.
 
+**Two who wake.** A tester of the fix had two shut their lids in a call, and open them in turn that evening. Each then wrote the end of the morning's visit, so two visits that overlapped were filed under the evening, and `chat` exited 0 as before. A visit that ended over an hour before an hour began now shows no company in it. `TwoLoneStarts.NorAreTwoWhoEachWakeAlone` failed before.
+
 **Left.** Two chairs who are in at the same time, and cut off from each other, still count as a call. So do two of 0.1.0 or 0.2.0 in one hour. `known.both-missed-a-call` has the general case.

@@ -469,6 +469,20 @@ TEST_F(TwoLoneStarts, NorOneThatLeavesOutThoseWhoHadStayed) {
   expect(seats[0], but_for_silent);
 }
 
+TEST_F(TwoLoneStarts, NorAreTwoWhoEachWakeAlone) {
+  for (const size_t number : {0, 1}) seats[number].is_paused = true;
+  pass(1min);
+  for (const size_t number : {5, 4, 3, 2}) leave(seats[number]);
+  now += 9h - static_cast<int64_t>(today() % kHour) * 1ms;
+  for (const size_t number : {0, 1}) {
+    seats[number].is_paused = false;
+    pass(12s);
+    leave(seats[number]);
+  }
+  begin_call({0, 1}, 15h);
+  expect(seats[0], but_for_silent);
+}
+
 TEST_F(TwoLoneStarts, ButTwoWhoHaveMetAreOneThoughBothThenCrashed) {
   for (const size_t number : {0, 1}) leave(seats[number]);
   end_call();

@@ -17,12 +17,16 @@ bool Overlaps::were_apart(Date hour, const LatestEnd& latest_end) const {
   std::map<PeerId, Date> in_until;
   for (const Visit& visit : found->second.visits) {
     const auto& [arrived, run, id] = visit;
+    const auto told = ends_.find(visit);
+    const Date end = told != ends_.end() ? told->second : latest_end(run, id);
+    in_until.try_emplace(id, 0);
+    // A node that wakes tells of the visit in which it fell asleep.
+    if (end + kHour < hour * kHour) continue;
     const auto is_still_in = [&visit](const auto& each) {
       return each.first != std::get<PeerId>(visit) && each.second >= std::get<Date>(visit);
     };
     if (std::ranges::any_of(in_until, is_still_in)) return false;
-    const auto end = ends_.find(visit);
-    in_until[id] = std::max(in_until[id], end != ends_.end() ? end->second : latest_end(run, id));
+    in_until[id] = std::max(in_until[id], end);
   }
   return in_until.size() > 1;
 }
