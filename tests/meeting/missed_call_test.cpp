@@ -308,6 +308,30 @@ TEST_F(AMissedCall, NorByTwoWhoHaveSlept) {
   EXPECT_FALSE(can_close());
 }
 
+TEST_F(AMissedCall, NorByARegularWhoNeverSawTheQuestion) {
+  gather(6);
+  end_call();
+  begin_call({0, 2});
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  vote({0}, "Yes");
+  leave(seats[2]);
+  vote_unseen({2, 3, 4, 5});
+  for (const bool is_relay : {true, false}) {
+    SCOPED_TRACE(is_relay);
+    if (seats[1].run) leave(seats[1]);
+    seats[1].is_relay = is_relay;
+    begin_call({1}, 0s);
+    for (const size_t number : {0, 1}) EXPECT_EQ(ask(seats[number], Matter::votes).kind, but_for_silent);
+  }
+  EXPECT_EQ(close().value().out_of_reach.nodes, 4U);
+  leave(seats[0]);
+  begin_call({0}, 0s);
+  EXPECT_FALSE(can_close());
+  begin_call({4, 5}, 0s);
+  EXPECT_EQ(close().value().out_of_reach.nodes, 0U);
+  EXPECT_THAT(seats[0]->view(now).votes.at(0).counts, testing::ElementsAre(1, 4, 0));
+}
+
 TEST_F(AMissedCall, NorByOneWhoIsStillInTheLobby) {
   gather(6);
   for (const bool has_crashed : {false, true}) {
@@ -435,6 +459,85 @@ TEST_F(AMissedCall, NorForTodaysVoteBecauseAnEarlierOneWasLeftOpen) {
   EXPECT_TRUE(close("Lunch at noon?"));
   EXPECT_FALSE(close("Move the depot?"));
   EXPECT_THAT(ask(seats[0], Matter::votes).why, testing::HasSubstr("'Move the depot?'"));
+}
+
+// Nobody is cut off, and nobody meets elsewhere.
+struct AnEarlyLeaver : Calls {
+  void ask_and_leave(std::initializer_list<size_t> numbers) {
+    order({.verb = Verb::ask, .text = "Move the depot?"});
+    vote(numbers, "Yes");
+    for (const size_t number : numbers) leave(seats[number]);
+    pass(10s);
+  }
+  void add_first_timers(int count) {
+    for (int each = 0; each < count; ++each) add();
+    pass(6s);
+  }
+  void expect_no_doubt() {
+    for (const Seat& seat : seats) {
+      if (seat.run) expect(seat, whole);
+    }
+    const Result<Action> action = close();
+    ASSERT_TRUE(action);
+    EXPECT_EQ(action->out_of_reach.nodes, 0U);
+  }
+};
+
+TEST_F(AnEarlyLeaver, RaisesNoDoubtInAFirstCall) {
+  gather(2);
+  ask_and_leave({1});
+  add_first_timers(1);
+  expect_no_doubt();
+  add_first_timers(4);
+  expect_no_doubt();
+}
+
+TEST_F(AnEarlyLeaver, NorDoThreeWhoseSeatsFirstTimersTake) {
+  gather(5);
+  ask_and_leave({2, 3, 4});
+  add_first_timers(4);
+  expect_no_doubt();
+  leave(seats[0]);
+  begin_call({0}, 0s);
+  expect_no_doubt();
+}
+
+TEST_F(AnEarlyLeaver, NorAtOneWhoHasStayedAndHasAFastClock) {
+  gather(1);
+  add()->set_date(now, today() + kHour);
+  pass(1min);
+  gather(5);
+  ask_and_leave({2, 3, 4});
+  expect_no_doubt();
+}
+
+TEST_F(AnEarlyLeaver, NorOnALaterDayOnceMostHaveCome) {
+  gather(5);
+  end_call();
+  begin_call({0, 1});
+  ask_and_leave({1});
+  begin_call({2, 3}, 0s);
+  expect_no_doubt();
+}
+
+TEST_F(AnEarlyLeaver, NorInASmallCallInWhichTwoHaveStayed) {
+  gather(9);
+  end_call();
+  begin_call({0, 1, 2});
+  ask_and_leave({1});
+  begin_call({3}, 0s);
+  expect_no_doubt();
+}
+
+TEST_F(AnEarlyLeaver, OrTheChairAndARelay) {
+  gather(9);
+  end_call();
+  begin_call({0, 1});
+  add(true);
+  pass(6s);
+  ask_and_leave({1});
+  begin_call({2}, 0s);
+  expect_no_doubt();
 }
 
 // The organiser and a deputy each start a node one evening, and find nobody.
@@ -790,10 +893,46 @@ TEST_F(OpenVerdicts, DISABLED_TheLastToStayIsNotWholeAfterOthersHaveVotedBeyondA
   EXPECT_EQ(ask(seats[0], Matter::votes).kind, but_for_silent);
 }
 
+TEST_F(OpenVerdicts, DISABLED_TwoWhoSleptAreNotWholeAfterOneWhoLeftHasVotedWithTheAbsent) {
+  gather(6);
+  end_call();
+  begin_call({0, 1, 2});
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  leave(seats[2]);
+  for (const size_t number : {0, 1}) seats[number].is_paused = true;
+  begin_call({2, 3, 4, 5}, 0s);
+  vote({2, 3, 4, 5}, "No");
+  for (const size_t number : {2, 3, 4, 5}) leave(seats[number]);
+  for (const size_t number : {0, 1}) seats[number].is_paused = false;
+  pass(30s);
+  EXPECT_EQ(ask(seats[0], Matter::votes).kind, but_for_silent);
+}
+
 TEST_F(OpenVerdicts, DISABLED_TwoOfFiveAreWholeAfterAWeekendInWhichNobodyMet) {
   gather(5);
   end_call();
   begin_call({0, 1}, 72h);
+  expect(seats[0], whole);
+}
+
+TEST_F(OpenVerdicts, DISABLED_AVoteIsWholeInASmallCallThoughItsChairWasLeftAlone) {
+  gather(6);
+  end_call();
+  begin_call({0, 1});
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  leave(seats[1]);
+  pass(10s);
+  begin_call({2}, 0s);
+  expect(seats[0], whole);
+}
+
+TEST_F(OpenVerdicts, DISABLED_AVoteIsWholeAmongFirstTimersThoughItsChairWasLongAlone) {
+  gather(2);
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  leave(seats[1]);
+  pass(10min);
+  for (int each = 0; each < 5; ++each) add();
+  pass(6s);
   expect(seats[0], whole);
 }
 

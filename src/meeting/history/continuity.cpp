@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "meeting/past.h"
+#include "meeting/votes/polls.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -10,6 +11,15 @@ namespace {
 constexpr Date kShortestSleep = 3000;  // the links outlast a shorter one
 // A longer break has room for a daily call.
 constexpr Date kLongestNight = 24 * kHour + RunBook::kCallIsOverAfter;
+
+// `run` is its listed one, if any. Of a relay only that shows when it started.
+bool was_in_between(const RunBook::Node& node, const RunBook::Run* run, Date from, Date until) {
+  if (run != nullptr && run->has_opened && run->last_sign <= until) return true;
+  const bool has_stayed = node.came != 0 && node.stays.lower_bound(node.came) == node.stays.end();
+  return (has_stayed && node.came <= until) || std::ranges::any_of(node.stays, [&](const auto& stay) {
+           return stay.first <= until && stay.second >= from;
+         });
+}
 
 }  // namespace
 
@@ -59,15 +69,36 @@ Date Continuity::gathered_on() const {
 }
 
 // Nobody notices a cut while alone, and visits do not show a short sleep. So only its own links tell a node
-// that a vote has been watched. Where they do not, most of those who may know the question must be here.
+// that a vote has been watched. Where they do not, most must be here: of those who were in with the question,
+// or else of all members. One who has only come since counts in the second, and so do the absent.
 std::vector<PeerId> Continuity::may_have_voted_since(Date asked, Date today) const {
   const Date missed_a_call = runs_.missed_a_call_before(today);
   std::vector<PeerId> away;
   if (const Date gathered = gathered_on(); gathered > asked)
     away = may_have_met_before(gathered, missed_a_call);
-  if (away.empty() && linked_on_ > asked)
-    away = may_have_met_before(linked_on_, std::max(asked, missed_a_call));
-  return away;
+  if (!away.empty() || linked_on_ <= asked) return away;
+
+  std::vector<PeerId> here;
+  std::ptrdiff_t gone_since_asked = 0;
+  Date all_gone = 0;
+  for (const auto& [id, node] : runs_.nodes()) {
+    if (log_.is_removed(id)) continue;
+    if (node.last_sign >= linked_on_ || mesh_.participant(id) != nullptr) {
+      here.push_back(id);
+    } else if (node.last_sign >= missed_a_call && !runs_.may_be_old_guest(id)) {
+      away.push_back(id);
+      gone_since_asked += node.last_sign >= asked ? 1 : 0;
+      all_gone = std::max(all_gone, node.last_sign);
+    }
+  }
+  const auto was_in_with_question = [&](const PeerId& id) {
+    const Member* member = mesh_.participant(id);
+    const RunBook::Run* run = member != nullptr ? runs_.find({member->run, id}) : nullptr;
+    return was_in_between(runs_.nodes().at(id), run, asked, all_gone);
+  };
+  const bool are_most_here = gone_since_asked == 0 || here.size() > away.size() ||
+                             std::ranges::count_if(here, was_in_with_question) > gone_since_asked;
+  return are_most_here ? std::vector<PeerId>{} : away;
 }
 
 // If more are back than away, a call that all of them have missed was one of fewer than half.
@@ -109,7 +140,12 @@ bool Continuity::is_up_to_date(Date today, bool is_in_touch) const {
 }
 
 void Continuity::tick(Date today, bool is_in_touch) {
-  if (std::exchange(ticked_on_, today).value_or(0) + kShortestSleep < today) woke_on_ = today;
+  const Date ticked_on = std::exchange(ticked_on_, today).value_or(0);
+  if (ticked_on + kShortestSleep < today) woke_on_ = today;
+  // A fast clock has given way to the members' date. With a vote open, that could lift a true doubt.
+  if (today + kDatesDifferBy < ticked_on &&
+      std::ranges::none_of(polls_in(log_), [](const Poll& poll) { return !poll.closed; }))
+    linked_on_ = std::min(linked_on_, today);
   const bool is_alone = mesh_.linked().empty();
   if (woke_on_ == today || (is_alone && !is_in_touch)) listens_since_ = today;
   if ((std::exchange(was_alone_, is_alone) && !is_alone) || woke_on_ == today) linked_on_ = today;
