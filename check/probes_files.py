@@ -31,9 +31,9 @@ def is_sent(r: Room, name: str, file: str) -> bool:
 def fetches(r: Room, name: str, file: str) -> bool:
     """It may fail, but may leave nothing other than the sender's bytes."""
     with tempfile.TemporaryDirectory(dir=".") as folder, contextlib.suppress(subprocess.TimeoutExpired):
-        code = r.run(name, "file", "get", file, "--to", folder)[0]
+        code, _, errors = r[name].run("file", "get", file, "--to", folder, patience=30)
         saved = [path.read_bytes() for path in Path(folder).iterdir()]
-        is_saved = code in (0, 3)  # with 3, some node is silent
+        is_saved = code == 0 or (code == 3 and "is saved, but" in errors)  # with 3, some node is silent
         need(saved == [Path(file).read_bytes()] * is_saved, f"{name} saved {file} wrongly, with exit {code}")
         return is_saved
     return False

@@ -279,6 +279,19 @@ TEST_F(AVote, DISABLED_CountsAChangeOfMindFromAnOldFolderThoughItsNodeRestartsFi
   expect_everywhere({0, 1, 0});
 }
 
+TEST_F(AVote, RevivesNoChoiceFromABackupWithARightClock) {
+  ask();
+  bo.side = 1;
+  ASSERT_TRUE(vote(bo, "no"));
+  const Bytes backup = bo.disk;
+  heal();
+  ASSERT_TRUE(vote(bo, "yes"));
+  bo.disk = backup;
+  start(bo);
+  heal();
+  expect_everywhere({1, 0, 0});
+}
+
 TEST_F(AVote, CountsAChangeOfMindFromAnOldFolderWithASlowClock) {
   ask();
   const Bytes backup = bo.disk;
@@ -368,6 +381,18 @@ TEST_F(AVote, OutlastsTheOtherVoidOrdersOfABusyChair) {
     ASSERT_EQ(all.size(), 8U);
     for (const Vote& each : all) EXPECT_EQ(each.counts, (Counts{0, 1, 0})) << each.question;
   }
+}
+
+TEST_F(AVote, DISABLED_OutlastsAnyNumberOfItsOtherVoidVotes) {
+  ASSERT_TRUE(act(ada, {Verb::appoint, cy.id().to_string()}));
+  cy.side = di.side = 1;
+  for (int each = 0; each < 150; ++each) {
+    ASSERT_TRUE(act(cy, {.verb = Verb::ask, .text = fmt::format("Point {}?", each)}));
+    ASSERT_TRUE(close_at(cy, true));
+  }
+  ASSERT_TRUE(act(ada, {Verb::dismiss, cy.id().to_string()}));
+  heal();
+  EXPECT_EQ(polls_in(cy->log()).size(), 150U);
 }
 
 TEST_F(AVote, CannotBeClosedByTheFirstOfMoreFormerChairsThanItCanName) {

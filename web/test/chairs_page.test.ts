@@ -98,6 +98,7 @@ void test("a chair's page", async (t) => {
       assert.equal(await ben.getByText("You are now a chair.").count(), 0);
       await ben.locator('[data-action="leave"]').click();
       await ada.getByText("Chair · Only relaying").waitFor();
+      await ada.locator("#people-count", { hasText: /· 1 only relaying$/ }).waitFor();
       await order(ada, { name: "Ben" }, "Dismiss as chair");
       await ada.getByText("Chair · Only relaying").waitFor({ state: "hidden" });
     },
