@@ -57,7 +57,7 @@ The draft allowed three mean changes for jitter, and let the floors' round trip 
 
 ## Clocks that are further off
 
-All figures are simulated. It was found by reading, and then played.
+All figures are simulated. A developer found it by reading, and then played it.
 
 **How it showed.** Members joined with clocks 5 or 10% off. In 8 runs of 8, up to six frames were played as much as 26 ms late in their first 4 s. A clock that began to gain 5% in mid-call kept a link 20 ms too generous for 1.8 s.
 And one that gained only 0.5%, behind an upload of its own, made a link 67 ms too generous.

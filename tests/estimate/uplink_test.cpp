@@ -338,7 +338,7 @@ TEST(UplinkCapacity, DISABLED_EvenIfThatBufferNeverLetItBeMeasured) {
 }
 
 // Its own camera and speech want more than the line has carried for 12 s.
-UplinkModel starved(double bucket_before, double bucket_since, uint64_t seed) {
+UplinkModel starved(double bucket_before, double bucket_since, uint64_t seed, int kbps = 300) {
   UplinkModel model{std::nullopt, 7, seed};
   model.link = Rate::from_kbps(20'000);
   model.buffer = 100ms;
@@ -347,7 +347,7 @@ UplinkModel starved(double bucket_before, double bucket_since, uint64_t seed) {
   model.demand = Rate::from_kbps(1500);
   model.uplink().reserve(Rate::from_kbps(500));
   model.run(15s);
-  model.link = Rate::from_kbps(300);
+  model.link = Rate::from_kbps(kbps);
   model.burst_bytes = bucket_since;
   model.run(12s);
   return model;
@@ -368,6 +368,15 @@ TEST(UplinkCapacity, LookingForABetterLineDoesNotOverrunOneThatStaysStarved) {
     for (const double bucket : {0, 4000, 16'000, 40'000}) {
       UplinkModel model = starved(bucket == 0 ? 40'000 : bucket, bucket, seed);
       EXPECT_LE(model.run(24s).busiest_second, model.link) << bucket << " bytes, seed " << seed;
+    }
+  }
+}
+
+TEST(UplinkCapacity, DISABLED_NorAThinnerOne) {
+  for (uint64_t seed = 1; seed <= 96; ++seed) {
+    for (const double bucket : {0, 4000, 16'000, 60'000}) {
+      UplinkModel model = starved(bucket == 0 ? 40'000 : bucket, bucket, seed, 200);
+      ASSERT_LE(model.run(24s).busiest_second, model.link) << bucket << " bytes, seed " << seed;
     }
   }
 }

@@ -8,3 +8,4 @@ known_cpp_bug(fast-runaway mesh LinkClock EvenUnderHeavyJitterOrBehindAnUpload)
 known_cpp_bug(starved-after-a-dip estimate UplinkCapacity NorDoesADeepBucketKeepItLow)
 known_bug(dark-guest sometimes "was dark|BROKEN"
   $<TARGET_FILE:tidemesh-lab> chaos --guests --seed 61200040 --count 1 --out ${CMAKE_CURRENT_BINARY_DIR}/chaos)
+known_cpp_bug(overrun-after-a-dip estimate UplinkCapacity NorAThinnerOne)

@@ -11,3 +11,4 @@ known_bug(backup-restored-in-place always "lacks a message, and exits 0" python3
 known_bug(links-after-a-crash always "passes for a copy" python3 -B tests/known/backups.py linked)
 known_cpp_bug(report-after-a-lone-crash node OutageReports AreWholeIfTheOnlyOtherHadCrashedBeforeTheCall)
 known_cpp_bug(report-beyond-a-cut node OutageReports AreNotWholeIfTheCallBeganBeyondACutThatLeftTheChairCompany)
+known_cpp_bug(latecomer-to-a-vote meeting AMissedCall NorByALatecomerToThatVote)

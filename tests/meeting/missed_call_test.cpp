@@ -402,6 +402,16 @@ TEST_F(AMissedCall, IsNotFearedForAVoteThatTwoHaveAlwaysWatched) {
   EXPECT_EQ(close().value().out_of_reach.nodes, 0U);
 }
 
+TEST_F(AMissedCall, DISABLED_NorByALatecomerToThatVote) {
+  gather(6);
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  for (const size_t number : {5, 4, 3, 2}) leave(seats[number]);
+  pass(1min);
+  add();
+  pass(6s);
+  expect(seats[6], whole);
+}
+
 TEST_F(AMissedCall, NorByAChairWhoRestartsInASmallCallThatOneHasLeft) {
   gather(8);
   end_call();

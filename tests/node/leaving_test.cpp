@@ -91,6 +91,21 @@ TEST_F(ALeaver, AlsoIfThatRelayWasOnceGivenUpAndCameBack) {
   EXPECT_FALSE(leave(1));
 }
 
+TEST_F(ALeaver, DISABLED_AlsoIfThatWasJustBeforeTheCallEnded) {
+  call[2].meeting().set_joined(call.now, false);
+  cut_off(2, 1min);
+  call.machines[2].side = 0;
+  call.run_for(1min);
+  for (const size_t each : {0, 1}) ASSERT_TRUE(leave(each));
+  for (Gathering::Machine& each : call.machines) each.node.reset();
+  call.now += 20h;
+  for (const size_t each : {0, 1}) call.start(each);
+  call.run_for(1min);
+  say(1);
+  EXPECT_TRUE(leave(0));
+  EXPECT_FALSE(leave(1));
+}
+
 TEST_F(ALeaver, DISABLED_SucceedsWhenShutOutIfItsLastRunHandedAllOver) {
   say(2);
   call.run_for(1s);
