@@ -18,6 +18,16 @@ class ALeaver : public testing::Test {
     call.run_for(length);
   }
   void say(size_t who) { ASSERT_TRUE(call[who].meeting().act(call.now, {.text = "The bridge is down."})); }
+  // Only the second is left, with a message that nobody else has.
+  void meet_next_day_without_the_third() {
+    for (const size_t each : {0, 1}) ASSERT_TRUE(leave(each));
+    for (Gathering::Machine& each : call.machines) each.node.reset();
+    call.now += 20h;
+    for (const size_t each : {0, 1}) call.start(each);
+    call.run_for(1min);
+    say(1);
+    EXPECT_TRUE(leave(0));
+  }
 
   Gathering call{3};
 };
@@ -61,13 +71,7 @@ TEST_F(ALeaver, AndOnADayThatBeginsCutOffFromARelay) {
     call = Gathering{3};
     call[2].meeting().set_joined(call.now, !relays);
     call.run_for(3s);
-    for (const size_t each : {0, 1}) ASSERT_TRUE(leave(each));
-    for (Gathering::Machine& each : call.machines) each.node.reset();
-    call.now += 20h;
-    for (const size_t each : {0, 1}) call.start(each);
-    call.run_for(1min);
-    say(1);
-    EXPECT_TRUE(leave(0));
+    meet_next_day_without_the_third();
     EXPECT_EQ(leave(1).has_value(), !relays);
   }
 }
@@ -81,13 +85,7 @@ TEST_F(ALeaver, AlsoIfThatRelayWasOnceGivenUpAndCameBack) {
   call.run_for(3s);
   call[2].meeting().set_joined(call.now, false);
   call.run_for(3s);
-  for (const size_t each : {0, 1}) ASSERT_TRUE(leave(each));
-  for (Gathering::Machine& each : call.machines) each.node.reset();
-  call.now += 20h;
-  for (const size_t each : {0, 1}) call.start(each);
-  call.run_for(1min);
-  say(1);
-  EXPECT_TRUE(leave(0));
+  meet_next_day_without_the_third();
   EXPECT_FALSE(leave(1));
 }
 
@@ -96,13 +94,7 @@ TEST_F(ALeaver, DISABLED_AlsoIfThatWasJustBeforeTheCallEnded) {
   cut_off(2, 1min);
   call.machines[2].side = 0;
   call.run_for(1min);
-  for (const size_t each : {0, 1}) ASSERT_TRUE(leave(each));
-  for (Gathering::Machine& each : call.machines) each.node.reset();
-  call.now += 20h;
-  for (const size_t each : {0, 1}) call.start(each);
-  call.run_for(1min);
-  say(1);
-  EXPECT_TRUE(leave(0));
+  meet_next_day_without_the_third();
   EXPECT_FALSE(leave(1));
 }
 
