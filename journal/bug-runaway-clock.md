@@ -81,6 +81,9 @@ the link allows for twice the fall that it saw (`mesh/quick_fall`). And the way 
 
 **Cost.** Jitter alone can set it off, and that link is then vague for some 3 s: of 20,000 new links, none at 2 ms and under 50 at 20 ms. After queues both ways, a link's clock is sure again a second later.
 
+**A doubt.** A tester of this fix played three real nodes, 70 ms apart and with 8 ms of jitter, on a busy machine. A voice was poorly heard after its first 10 s in 34 runs of 97, in 18 of 97 with the build from before, and in 18 of 72 with only this fix taken out. That is not traced.
+In the simulator such pairs are too far apart for promise 3, and 400 seeds at round trips of 120 and 140 ms gave the same figures before and after. The fix stays, since a late frame is worse.
+
 **Tried.** Taking each way's own jitter for the noise left new links late, since a runaway adds to that jitter. Allowing eight times the round trip's jitter on a new link did too.
 
 **What is left** is `known.fast-runaway`: the table's other cells. No rule can end all of it. A clock can gain any amount between two timings, and the frames of that gap look like prompt ones if a queue on the way in grows by as much.
