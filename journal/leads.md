@@ -99,6 +99,10 @@ The stale mix that passed its hash [is dropped](bug-reused-seats.md).
 
 Five real nodes of that build held six votes, with changes of mind, leavers, crashes, and a removal before or after a close. The last vote stayed open. Today's build then opened their folders. In six drawn runs all 36 results and their dates were the same at every node that was still in, and so were the 138 rows of `chair ballots`. `AFolderWithVotesFilesAndCaptions.*` keeps one such folder.
 
+## The shared scripts
+
+At 2d547eff, 109 of the 113 scripts of the groups `gates`, `saved`, `whole`, `past` and `clients` passed with their controls. The other four meet a right exit 3 or the field `copies`, and have ports: `queued-answers`, `vote-part-as-whole`, `torn-log-fails-transcripts` and `month-wipes-vouched-names`. Since then `file get NAME` exits 3 while a node is silent, so `file-sent-again` holds only in its port too.
+
 ## Two cases that meet exit 3
 
 `month-wipes-vouched-names` asks a chair who is alone, since the only other member waits at the door. Nothing shows her that nobody met meanwhile, so 3 is right. Its port takes 0 or 3 for that one reading, and compares the same rows. The control of `vote-closed-twice` can ask in the instant that a cut heals. Its port asks again until both late ballots have come, and also checks the late and disputed counts.

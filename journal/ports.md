@@ -111,3 +111,5 @@ served 14 of 32 pairs with compilers on its cores, and passed every step without
 ## The whole of `./dev ports`
 
 At 39f86714, all 1,578 tests passed under Wine, and both packaged programs held their meetings. One test of 1,577 failed on arm64: its matcher took a struct for an empty optional, though the values were right. It passes with `Optional` around the same values. The whole was not run again.
+
+At 2d547eff the Windows program passed every step of its meeting under Wine, and served 32 of 32 pairs. Of the C++ tests, the 2,019 that are no simulated calls passed, but for one that passed and was then timed out, since Wine's restarted services held its output open. At 1786633e the program was built again, and not run. Nothing was run on arm64.

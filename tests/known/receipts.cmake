@@ -3,3 +3,4 @@ known_cpp_bug(last-to-leave-twice node ALeaver SucceedsInASecondCallThatTheLastL
 known_cpp_bug(file-not-handed-on node Files AlsoIfThatMemberHasRestarted)
 known_cpp_bug(leave-at-a-locked-door node ALeaver SucceedsWhenShutOutIfItsLastRunHandedAllOver)
 known_cpp_bug(relay-taken-for-gone node ALeaver AlsoIfThatWasJustBeforeTheCallEnded)
+known_cpp_bug(seal-left-behind node ALeaver AlsoThroughAShortBreak)

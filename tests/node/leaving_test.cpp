@@ -143,6 +143,20 @@ TEST_F(ALeaver, WaitsUntilItsSealIsOnTheDiskOfOneWhoStays) {
   EXPECT_TRUE(leave(1));
 }
 
+TEST_F(ALeaver, DISABLED_AlsoThroughAShortBreak) {
+  for (const int side : {0, 1}) {
+    call = Gathering{2, true};
+    call.run_for(10s);
+    call.machines[1].side = side;
+    call[1].leave(call.now);
+    call.run_for(1500ms);
+    call.machines[1].side = 0;
+    const bool has_succeeded = leave(1).has_value();
+    call.run_for(1min);
+    EXPECT_TRUE(!has_succeeded || call[0].meeting().silent_hosts().empty()) << "cut off: " << side;
+  }
+}
+
 TEST_F(ALeaver, SucceedsAloneOnALaterDayIfItSawAllTheOthersGo) {
   for (const size_t each : {2, 1, 0}) ASSERT_TRUE(leave(each));
   call.start(0);
