@@ -1,4 +1,77 @@
-# The promises, checked at 70ccca85
+# The promises, checked at 5067ada6
+
+Every node was its own process, and what the clients sent and got was held against [the list](../check/LIST.md), by somebody who wrote none of the product. This check was partial. [The last full one](#the-check-at-70ccca85) follows it.
+
+    102 held, 59 with no evidence, 7 broken: P3 P13 P52 P67 P109 P110 P151
+
+No run lost a confirmed message, order, ballot, file, visit or caption, called a part whole, or played a frame that was wrong or out of order. Two probes that held before now break, because answers do not become whole. P13 and P52 look like faults of their judges, but are counted.
+
+**Timing did not count in any story.** Other work ran on the machine, whose 32 cores had a load of 35 to 141, and all of these runs shared eight. The probes that wait for an answer felt that too.
+The program is the same at b534833d and 5067ada6. It differs from f99852c4 in two mends of the verdicts.
+
+## The runs at 5067ada6 and just before
+
+The *load* is an outside tester's, and is not in the project. Its 14 nodes chat, vote, send files, write captions and give orders, among kills, power cuts, pauses, cuts, and old and empty folders. A quarter of their clocks are 10 minutes or 2 hours off.
+
+| run | seed | program | outcome |
+| --- | --- | --- | --- |
+| 102 probes | 97101 | f99852c4 | 98 held. `lopsided-blind`, `long-history` and `small-side` broke. So did `recording`, since the recorder had not been built. |
+| `recording`, and nine probes of power cuts and full disks, after the mend below | 97102 | b534833d | all held |
+| the six probes of files, with a stricter judge | 97103 | 5067ada6 | all held |
+| `long-history`, five times more | 97102 to 97106 | b534833d | Three broke, with a shorter wait: up to 60 s. Two gave no evidence, through an error in a line that was added to print the exit codes. |
+| five variants of `long-history`, and two of `small-side` | 97111 to 97115; 97120 | b534833d; 5067ada6 | see below |
+| `long-history` and `small-side`, to compare | 97106; 97121 | 561f9996 | Both held. A build from between 8cda954f and f99852c4 broke the first. |
+| a story | 97101 | f99852c4 | `old-disk-accepts` 3 of 379. Not counted: 94.6% on time, with a lag of 34 ms. |
+| the same, with power cuts | 97101 | f99852c4 | Nothing that counts broke. Not counted: 96.2%, 15 ms. |
+| a story with power cuts | 97102 | 5067ada6 | Nothing that counts broke. Not counted: 99.5%, 20 ms; `mass-join` 161 of 345. |
+| the load, 240 s | 971001 | f99852c4 | 1,432 messages were sent and kept. All 60 last answers exited 3, through the harness's fault below. |
+| the load, 240 s | 971002 | f99852c4 | 1,511 were kept. One hand was out of order. |
+| the load, 240 s | 971003 | b534833d | 1,642 were kept. One hand was out of order. |
+| the load, 200 s | 971004 | 5067ada6 | 1,435 were kept. One that had been refused was shown. |
+
+The first two stories were judged again with the stricter rule for visits of f9d89d21, with the same outcome.
+Most of the load's reads exit 1 or 3, since it soon throws folders away. So it says more of those answers than of exit 0.
+
+**Not run:** both audits, the cases of `./dev bugs`, the kernel networks and the self-test.
+
+## What broke at 5067ada6
+
+- **`long-history` (P109, P110).** Nine hosts of 8,640 visits leave with exit 0, with no fault. A newcomer gets every row, but `attendance` exits 3, and names four to seven of them as silent. [Their seals stayed behind](bug-seal-left-behind.md). It also broke after 20 s of rest, where each `leave` took 0.7 s. It held with 540 to 2,160 visits in four runs.
+  Two nodes show the same if the line breaks for 0.5 s as one leaves, or the other stands still for 1.5 s. Six runs with no break, at up to 10% loss, were whole. Two with 400 messages from each leaver did not finish.
+- **`small-side` (P110, P151).** In a call of 26 on lines of 1 Mbit/s, ten commands that ask again and again still exited 1 after 12 minutes. The three nodes that were looked at had every row after 8. With no cut at all, those ten had 145 of 240 visits after 132 s. One command alone had a whole chat 130 s after the cut, where that took under 20 s at 70ccca85. The cause was not traced; the waves and the history share one small part of the uplink.
+- **Hands (P67).** Twice a hand was listed ahead of one that had been raised 8 or 9 s earlier, on the other side of a cut of about 56 s. By reading, the signals' clock runs at half pace on one side. There was no run with right clocks to compare.
+- **`old-disk-accepts` (P13)** is most likely a false alarm. Three frames of a muted speaker were handed in 16 to 55 ms before a chair began to unmute them. The starved node answered `published` 425 ms after that, and had refused all before. The judge goes by when a frame was handed in, and was left so.
+- **A refused message was shown (P52).** Its node was paused for 35 s just after `say`. On waking it refused, with *the message is on its way, so do not send it again, but nobody has saved it*. All then had it once. The load's checker takes every refusal for a message that was not sent. A program that does so too would send it twice.
+- **`lopsided-blind` (P3)** is built to break: up to 68 ms late.
+
+## Power cuts made a folder pass for a copy
+
+That was the harness. [disk.py](../check/disk.py) wrote every file anew at a power cut, so `.stamp` had a new birth. And it linked the history before each start, which changes a file's times as a restore does.
+A node then sealed none of its crashed runs, so the checks with power cuts did not try that code, and answers stayed at exit 3.
+
+Now a file that loses nothing keeps its inode and times, and the history is never linked. What a cut loses is the same, and no judge was changed. Whether a node made a new `.mark` shows what it took its folder for:
+
+| taken for a copy | before | after |
+| --- | --- | --- |
+| after kill -9, with no harness | 0 of 2 | 0 of 2 |
+| after kill -9, on the harness's disk | 2 of 2 | 0 of 2 |
+| after a power cut | 5 of 5 | 0 of 5 |
+| with an old folder, as it should be | 1 of 1 | 1 of 1 |
+
+The probes that began in the first 100 s and the load of seed 971001 ran before that mend. No real power was cut.
+
+## The rows at 5067ada6
+
+*Held* speaks only of the runs above. Rows of timing have no evidence, unless a probe speaks for them.
+
+| outcome | rows |
+| --- | --- |
+| BROKEN | P3 P13 P52 P67 P109 P110 P151 |
+| held | P1 P2 P4 P12 P14 P16 P22 P28 P31 P32 P33 P34 P35 P37 P38 P39 P40 P41 P42 P43 P44 P45 P46 P47 P48 P49 P50 P51 P53 P54 P55 P56 P57 P58 P59 P60 P61 P62 P63 P64 P65 P66 P68 P69 P71 P72 P73 P74 P75 P76 P77 P78 P82 P83 P84 P85 P88 P92 P93 P95 P96 P97 P98 P99 P101 P102 P103 P104 P106 P107 P108 P111 P114 P115 P116 P117 P118 P120 P121 P123 P124 P125 P126 P127 P129 P130 P131 P132 P133 P135 P136 P137 P138 P139 P141 P143 P144 P149 P150 |
+| held, by the load alone | P154 P158 P160 |
+| no evidence | P5 P6 P7 P8 P9 P10 P11 P15 P17 P18 P19 P20 P21 P23 P24 P25 P26 P27 P29 P30 P36 P70 P79 P80 P81 P86 P87 P89 P90 P91 P94 P100 P105 P112 P113 P119 P122 P128 P134 P140 P142 P145 P146 P147 P148 P152 P153 P155 P156 P157 P159 P161 P162 P163 P164 P165 P166 P167 P168 |
+
+# The check at 70ccca85
 
 Every node was its own process, and what the clients sent and got was held against [the list](../check/LIST.md), by somebody who wrote none of the product. Every run is below.
 
