@@ -101,7 +101,7 @@ Five real nodes of that build held six votes, with changes of mind, leavers, cra
 
 ## The shared scripts
 
-At 2d547eff, 109 of the 113 scripts of the groups `gates`, `saved`, `whole`, `past` and `clients` passed with their controls. The other four meet a right exit 3 or the field `copies`, and have ports: `queued-answers`, `vote-part-as-whole`, `torn-log-fails-transcripts` and `month-wipes-vouched-names`. Since then `file get NAME` exits 3 while a node is silent, so `file-sent-again` holds only in its port too.
+At 2d547eff, 110 of the 114 scripts of the groups `gates`, `saved`, `whole`, `past` and `clients` passed with their controls. The other four meet a right exit 3 or the field `copies`, and have ports: `queued-answers`, `vote-part-as-whole`, `torn-log-fails-transcripts` and `month-wipes-vouched-names`. Since then `file get NAME` exits 3 while a node is silent, so `file-sent-again` holds only in its port too.
 
 ## Two cases that meet exit 3
 
