@@ -131,3 +131,9 @@ A second reader, who wrote none of them, read every changed line of a test, scen
 ## A notice that rightly goes
 
 `page.files_patience` cancelled a file just after its message had gone, and waited for the notice that it may be in the chat. The node's answer rightly takes that notice away, so on two busy cores the test missed it in 3 of 6 runs. It now keeps the message on the line until it has seen the notice, and asserts the same two things. It then passed 6 of 6 there.
+
+## Two that failed now and then
+
+`ARecorderAmongThree.AlsoIfThatShowsOnlyAfterTheEnd` failed in 6 of 16 sanitized runs on a busy machine, however long it waited before or after the freeze. Its page had never sent a frame. Once the page sends some first, it passed 20 of 20, and it now also checks the wording. The likely cause is that a viewer sees a gap only between two frames, and misses a stream's first. That is a fault of the product, and is not mended: the old test stays unchanged as `known.freeze-before-any-frame`.
+
+`page.chairs_page_in_firefox` failed once on Firefox's own note that a WebSocket was interrupted while a page was loading, as its node was restarted. The page had thrown nothing, so the harness passes over that note, as it does those on WebRTC.

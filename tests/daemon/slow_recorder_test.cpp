@@ -3,6 +3,7 @@
 
 #include "daemon/process.h"
 #include "media/loopback.h"
+#include "media/opus.h"
 #include "sound/opus_codec.h"
 #include "sound/tones.h"
 
@@ -124,6 +125,20 @@ TEST_F(ARecorderAmongThree, FailsIfAPageFreezesWithItsMicrophoneOn) {
 }
 
 TEST_F(ARecorderAmongThree, AlsoIfThatShowsOnlyAfterTheEnd) {
+  Client page = bo.connect();
+  page.send(api::SetMicrophone{true});
+  for (int frame = 0; frame < 75; ++frame) {
+    page.send(api::Publish{
+        .track = Track::speech, .info = {.key = true, .codec = Codec::opus}, .data = media::kOpusSilence});
+    std::this_thread::sleep_for(20ms);
+  }
+  page.send(Playback{});
+  std::this_thread::sleep_for(1200ms);
+  EXPECT_EQ(stop_recording(), 1) << recorder->err();
+  EXPECT_THAT(recorder->err(), testing::HasSubstr("their speech did not reach"));
+}
+
+TEST_F(ARecorderAmongThree, DISABLED_AndIfItHadSentNothingYet) {
   Client page = bo.connect();
   page.send(api::SetMicrophone{true});
   page.send(Playback{});

@@ -62,7 +62,8 @@ export async function openTab(browser: Browser, permissions = ["camera", "microp
   await context.addInitScript(installEar);
   return (await context.newPage()).on("pageerror", (error) => {
     // Firefox gives its notes on a node that does not answer as errors.
-    if (error.name !== "WebRTC") throw error;
+    const isNote = /^The connection to ws:\S+ was interrupted while the page was loading/.test(error.message);
+    if (error.name !== "WebRTC" && !isNote) throw error;
   });
 }
 
