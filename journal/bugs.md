@@ -223,6 +223,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [void-close-opens-vote](bug-void-close-opens-vote.md): A dismissal opened a closed vote again, or took it out of the record.
 - [old-removal-never-ends](bug-old-removal-never-ends.md): Somebody who was removed under an old release was never again shown as admitted.
 - [seal-left-behind](bug-seal-left-behind.md): A leaver's seal can reach nobody, so that answers exit 3.
+- [last-finds](bug-last-finds.md): Four open faults in the verdicts and in a speech engine's marks.
 - [leave-to-a-full-disk](bug-leave-to-a-full-disk.md): `leave` exited 0 before the one who stays had saved everything.
 - [missed-long-packets](bug-missed-long-packets.md): A recording lacked 1.6 s of a field line's speech, and exited 0.
 - [lone-witness](bug-lone-witness.md): A member who ran on alone passed for a witness of a vote (partly open).
