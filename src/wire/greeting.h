@@ -14,7 +14,7 @@ using Cookie = std::array<uint8_t, 16>;
 
 // Nodes link only to those of the same version, since another could not obey the chairs' orders. Knocks and
 // answers keep their layout in all versions, so that each end can tell its user. Up to 0.2.0 it was 0.
-inline constexpr uint8_t kWireVersion = 5;
+inline constexpr uint8_t kWireVersion = 6;
 
 // Stands for whoever lives at a door.
 inline constexpr RunTag kAnyRun{};
