@@ -92,6 +92,7 @@ Figures make_figures(const Evidence& evidence, Span window, const WindowScore& s
       {"unexcused_freeze_ms", in_units(score.unexcused_freeze, to_ms)},
       {"file_s", in_units(file_wait(record, 100), to_seconds)},
       {"file_median_s", in_units(file_wait(record, 50), to_seconds)},
+      {"large_served_pairs", score.large_served.share()},
   }};
 }
 

@@ -91,8 +91,7 @@ Tally Pair::promised(Span window) const {
   return worst;
 }
 
-bool Pair::served(Span window) const {
-  const auto frames = during(frames_, window);
+bool Pair::are_served(std::span<const ScoredFrame> frames, Span window) const {
   Tally count;
   Tally bytes;
   for (const ScoredFrame& frame : frames) {
@@ -162,6 +161,10 @@ void Pair::add_to(WindowScore& score, Span window) const {
     score.excess.add(frame.delay ? std::optional{*frame.delay - frame.standing->shortest} : std::nullopt);
   }
   if (!frames.empty()) score.served.add(served(window));
+  std::vector<ScoredFrame> large;
+  std::ranges::copy_if(frames, std::back_inserter(large),
+                       [&](const ScoredFrame& frame) { return frame.feed == feeds_[0]; });
+  if (!large.empty()) score.large_served.add(are_served(large, window));
   if (const Tally tally = promised(window); tally.all >= rules::kLeastFrames) {
     keep_lowest(score.worst_pair, tally.share());
   }

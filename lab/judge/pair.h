@@ -26,13 +26,14 @@ class Pair {
   // Eligible frames outside grace: those that promise 3 is about. All of them, or those of one size if they
   // are enough to be judged and fared worse.
   Tally promised(Span window) const;
-  bool served(Span window) const;
+  bool served(Span window) const { return are_served(during(frames_, window), window); }
   void add_to(WindowScore& score, Span window) const;
   const SentFrame& sent(const ScoredFrame& frame) const { return feed(frame.feed).frames[frame.place]; }
 
  private:
   const Feed& feed(uint32_t index) const { return evidence_.feeds.all()[index]; }
   const Feed& source() const { return feed(feeds_.front()); }
+  bool are_served(std::span<const ScoredFrame> frames, Span window) const;
   Spans thumbnail_due() const;
   void add_frames(uint32_t index, const Spans& scored);
   uint64_t played_bytes(Span window) const;

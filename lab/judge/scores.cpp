@@ -12,6 +12,7 @@ void add(Slice::Part& sum, const Slice::Part& part) {
 
 WindowScore& WindowScore::operator+=(const WindowScore& other) {
   served += other.served;
+  large_served += other.large_served;
   scored += other.scored;
   eligible += other.eligible;
   speech += other.speech;

@@ -10,7 +10,8 @@ namespace tidemesh::lab {
 
 // All pairs over one window of capture time. Video, unless it says speech.
 struct WindowScore {
-  Tally served;  // of pairs
+  Tally served;        // of pairs
+  Tally large_served;  // of those that watched the full size, by those frames alone
   Tally scored;
   Tally eligible;
   Tally speech;

@@ -74,6 +74,22 @@ TEST_F(TwoSizes, TheirFramesAreCountedTogether) {
   EXPECT_THAT(judge(record, 1).broken_promises, ElementsAre(HasSubstr("starved pair")));
 }
 
+TEST_F(TwoSizes, AGoodThumbnailDoesNotHideABadLargeTile) {
+  watch(12s, Track::thumbnail);
+  miss(kViewer, kSource, {11s, 11200ms});
+  const Verdict verdict = judge(record, 1);
+  EXPECT_EQ(verdict.figures["served_pairs"], 1);
+  EXPECT_LT(verdict.figures["large_served_pairs"], 1);
+}
+
+TEST_F(TwoSizes, ABadThumbnailDoesNotCountAgainstALargeTile) {
+  watch(20s, Track::thumbnail);
+  miss(kViewer, kSource, {25s}, Track::thumbnail);
+  const Verdict verdict = judge(record, 1);
+  EXPECT_LT(verdict.figures["served_pairs"], 1);
+  EXPECT_EQ(verdict.figures["large_served_pairs"], 1);
+}
+
 TEST_F(TwoSizes, AThumbnailIsNotServedWhileItsCameraIsCut) {
   watch(6s, Track::thumbnail);
   record.peers[kSource].targets.front().rate = Rate::from_kbps(200);

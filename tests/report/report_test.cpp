@@ -38,13 +38,13 @@ class Report : public testing::Test, public FlawlessCall {
 
 TEST_F(Report, TheJsonHasTheAgreedShape) {
   const auto json = nlohmann::json::parse(json_of(record));
-  EXPECT_EQ(json.at("figures").size(), 35);
+  EXPECT_EQ(json.at("figures").size(), 36);
   EXPECT_EQ(json.at("figures").at("rate_kbps"), 400);
   EXPECT_TRUE(json.at("figures").at("join_s").is_null());
   EXPECT_THAT(json.at("broken_promises").at(0).get<std::string>(), HasSubstr("promise 3"));
   EXPECT_THAT(json.at("missed_expectations").at(0).get<std::string>(), HasSubstr("freeze_ms"));
   EXPECT_EQ(json.at("windows").at(0).at("from_s"), 20);
-  EXPECT_EQ(json.at("windows").at(0).at("figures").size(), 35);
+  EXPECT_EQ(json.at("windows").at(0).at("figures").size(), 36);
   EXPECT_EQ(json.at("valid"), true);
 }
 
