@@ -144,6 +144,7 @@ Record read_all(const fs::path& folder) {
   Record record{meeting.at("scenario"), meeting.at("cast")};
   record.design = meeting.at("design");
   record.real_processes = meeting.at("real_processes");
+  record.on_laggards = meeting.value("on_laggards", record.on_laggards);
 
   for (const fs::path& file : std::set<fs::path>(fs::directory_iterator{folder}, {})) {
     if (!file.filename().string().starts_with("host-")) continue;
@@ -166,6 +167,7 @@ Result<> write_record(const Record& record, const fs::path& folder, unsigned hos
   const json meeting{{"format", kFormat},
                      {"design", record.design},
                      {"real_processes", record.real_processes},
+                     {"on_laggards", record.on_laggards},
                      {"scenario", record.scenario},
                      {"cast", record.cast}};
   write_bytes(folder / "meeting.json", meeting.dump());

@@ -41,6 +41,8 @@ TEST(Scenario, AMistakeNamesTheFileAndTheKey) {
   const std::pair<std::string, std::string> mistakes[] = {
       {kCall + "speed = 1", "group[1].speed: unknown key"},
       {kCall + "[hosts]\npps = 1000", "hosts.count: is missing"},
+      {kCall + "[hosts]\ncount = 2\nlaggards = { count = 1, stall_ms = 40 }",
+       "hosts.laggards.stalled: is missing"},
       {kCall + "[hosts]\ncount = 11", "hosts: there are more hosts than peers"},
       {event + "do = 'slow'\nspeed = 0.5", "event[1].do: \"slow\" needs [hosts]"},
       {kCall + "loss = 1.5", "group[1].loss: 1.5 is out of range"},

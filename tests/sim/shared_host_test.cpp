@@ -71,6 +71,56 @@ TEST(SharedHost, AShockHitsOnlyItsHostsAndOnlyWhileItLasts) {
   EXPECT_LT(judge(record, 1).figures["on_time"], 0.95);
 }
 
+TEST(SharedHost, LaggardsStallForTheirShareOfTheTimeAndNoLongerThanTold) {
+  Scenario scenario = call_with(
+      "hosts = { count = 6, laggards = { count = 2, stall_ms = 40, stalled = [0.1, 0.5], from_s = 20 } }");
+  scenario.duration = 220s;
+  std::vector<double> shares;
+  for (const auto& [host, laggard] : draw_laggards(scenario)) {
+    EXPECT_GE(laggard.stalls.front().from, 20s);
+    Duration stalled{};
+    for (const Span& stall : laggard.stalls) {
+      EXPECT_LE(stall.to - stall.from, 40ms);
+      stalled += stall.to - stall.from;
+    }
+    shares.push_back(to_seconds(stalled) / 200);
+  }
+  std::ranges::sort(shares);
+  ASSERT_EQ(shares.size(), 2);
+  EXPECT_NEAR(shares[0], 0.1, 0.01);
+  EXPECT_NEAR(shares[1], 0.5, 0.02);
+}
+
+TEST(SharedHost, AStallHoldsTurnsOrDatagramsAsTheScenarioSays) {
+  for (const std::string_view holds : {"both", "processor", "network"}) {
+    const Scenario scenario =
+        call_with(fmt::format("hosts = {{ count = 1, laggards = {{ count = 1, holds = '{}' }} }}", holds));
+    SharedHost host{scenario};
+    host.make_laggard({.stalls = {{1s, 1030ms}}});
+    EXPECT_EQ(host.turn_at(1010ms), holds == "network" ? 1010ms : 1030ms) << holds;
+    EXPECT_EQ(host.forward(1010ms), holds == "processor" ? 1010ms : 1030ms) << holds;
+    EXPECT_EQ(host.turn_at(1040ms), 1040ms) << holds;
+    EXPECT_EQ(host.forward(1040ms), 1040ms) << holds;
+  }
+}
+
+TEST(SharedHost, ARecordNamesThePeersOnLaggards) {
+  const Record record =
+      play("hosts = { count = 12, laggards = { count = 2, stall_ms = 400, stalled = 0.5, from_s = 6 } }");
+  ASSERT_FALSE(record.on_laggards.empty());
+  std::vector<size_t> on_sound_hosts;
+  size_t most_on_laggard = 0;
+  for (PeerIndex peer = 0; peer < record.peers.size(); ++peer) {
+    const size_t played = record.peers[peer].played.size();
+    if (std::ranges::binary_search(record.on_laggards, peer)) {
+      most_on_laggard = std::max(most_on_laggard, played);
+    } else {
+      on_sound_hosts.push_back(played);
+    }
+  }
+  EXPECT_LT(most_on_laggard, std::ranges::max(on_sound_hosts) * 9 / 10);
+}
+
 TEST(SharedHost, ARunIsTheSameOnAnyNumberOfThreads) {
   constexpr std::string_view kTight = R"(hosts = { count = 3, pps = 4000, cores = 0.1 }
     event = [{ at_s = 9, do = "slow", speed = 0.5, for_s = 1 }])";
