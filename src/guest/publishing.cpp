@@ -7,11 +7,11 @@ namespace {
 
 using meeting::Hosting;
 
-// Its copies are sent from its host's uplink. The page asks for 800 kbit/s at most, and an encoder may
-// overshoot by a fifth.
-constexpr Rate kMostForCamera = Rate::from_kbps(800);
+// Its copies are sent from its host's uplink. Members' cameras are served no better above this rate, and
+// an encoder may overshoot it by a fifth.
+constexpr Rate kMostForCamera = Rate::from_kbps(2500);
 constexpr Rate kUsualCeiling = Rate::from_kbps(400);
-constexpr Rate kPolicedCamera = Rate::from_kbps(1000 / Policer::kTolerance);
+constexpr Rate kPolicedCamera = Rate::from_kbps(3000 / Policer::kTolerance);
 
 }  // namespace
 

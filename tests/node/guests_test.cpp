@@ -407,8 +407,8 @@ TEST_F(Guests, HaveTheirCeilingsToldOnceAScreenHasRaisedThem) {
   }
 }
 
-TEST_F(Guests, AreHeldToAMegabitHoweverOftenTheyTurnTheirCamerasOffAndOn) {
-  constexpr RateRange kLargest{Rate::from_kbps(100), Rate::from_kbps(1000)};
+TEST_F(Guests, AreHeldToThreeMegabitsHoweverOftenTheyTurnTheirCamerasOffAndOn) {
+  constexpr RateRange kLargest{Rate::from_kbps(100), Rate::from_kbps(3000)};
   Guest& guest = add(1);
   nodes[1]->guests().set_camera(now, guest.id, kLargest);
   run_for(2s);
@@ -419,14 +419,14 @@ TEST_F(Guests, AreHeldToAMegabitHoweverOftenTheyTurnTheirCamerasOffAndOn) {
       for (int i = 0; i < 45; ++i) guest.send(now, guest::hello_for(kSecret, guest.connection));
       nodes[1]->guests().set_camera(now, guest.id, std::nullopt);
       nodes[1]->guests().set_camera(now, guest.id, kLargest);
-      guest.send(now, guest.frame(now, Track::video, guest.number++, Bytes(15'000, 1)));
+      guest.send(now, guest.frame(now, Track::video, guest.number++, Bytes(45'000, 1)));
     }
     return Rate::of(static_cast<double>(played_bytes[guest.identity.id()]), time).kbps();
   };
   send_for(3s);
   const double kbps = send_for(5s);
-  EXPECT_GT(kbps, 800);
-  EXPECT_LT(kbps, 1030);
+  EXPECT_GT(kbps, 2400);
+  EXPECT_LT(kbps, 3090);
 }
 
 TEST_F(Guests, AreToldWhereTheMembersAreOnlyIfTheyMayComeIn) {
