@@ -1,11 +1,14 @@
 #include "network/port.h"
 
+#include <cmath>
+
 namespace tidemesh::lab {
 namespace {
 
 constexpr uint64_t kPortDraws = 0x706f7274;
 constexpr uint64_t kStallDraws = 0x77696669;
 constexpr uint64_t kBeatDraws = 0x62656174;
+constexpr double kLongestOverMeanJitter = 100;
 
 }  // namespace
 
@@ -17,6 +20,7 @@ Port::Port(const Scenario& scenario, const Cast& cast, PeerIndex peer, AddressPl
       site_(cast.peers[peer].site),
       plan_(plan),
       link_(cast.peers[peer].link),
+      jitter_us_(static_cast<int32_t>(cast.peers[peer].jitter.count())),
       random_(scramble(scenario.seed ^ kPortDraws) + peer),
       nat_(cast, peer, plan),
       line_(first_on_line ? first_on_line->line_ : std::make_shared<AccessLine>()),
@@ -28,6 +32,7 @@ Port::Port(const Scenario& scenario, const Cast& cast, PeerIndex peer, AddressPl
   for (const PeerSpec& other : cast.peers) {
     const Duration one_way = network_.one_way(self.region, other.region);
     paths_.push_back({.one_way_us = static_cast<int32_t>(one_way.count()),
+                      .jitter_us = static_cast<int32_t>(other.jitter.count()),
                       .nats_allow = nats_allow(self.nat, other.nat),
                       .to_site = other.site.has_value()});
   }
@@ -70,7 +75,8 @@ Copies Port::send(Duration now, const Address& to, size_t size, bool from_fresh_
 
   const Duration due = *sent + link_.access + link_.asymmetry + Duration{path.one_way_us};
   copies.count = happens(network_.duplicate) ? 2 : 1;
-  for (size_t i = 0; i < copies.count; ++i) copies.envelopes[i] = {due + draw_jitter(), *receiver, from, to};
+  for (size_t i = 0; i < copies.count; ++i)
+    copies.envelopes[i] = {due + draw_jitter(path), *receiver, from, to};
   return copies;
 }
 
@@ -101,8 +107,13 @@ void Port::cut_off(std::span<const PeerIndex> peers) {
   for (const PeerIndex peer : peers) paths_[peer].cut = true;
 }
 
-Duration Port::draw_jitter() {
-  return Duration{static_cast<int64_t>(random_.unit() * static_cast<double>(network_.jitter.count()))};
+// The network's is uniform. That of each last mile is Lomax with a shape of 2, whose mean is its scale.
+Duration Port::draw_jitter(const Path& path) {
+  double us = random_.unit() * static_cast<double>(network_.jitter.count());
+  for (const int32_t mean_us : {jitter_us_, path.jitter_us}) {
+    if (mean_us > 0) us += mean_us * std::min(1 / std::sqrt(random_.unit()) - 1, kLongestOverMeanJitter);
+  }
+  return Duration{static_cast<int64_t>(us)};
 }
 
 }  // namespace tidemesh::lab

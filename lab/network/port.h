@@ -86,6 +86,7 @@ class Port {
   struct Path {
     PathLoss loss;
     int32_t one_way_us = 0;  // between the regions' cores
+    int32_t jitter_us = 0;   // of the receiver's last mile
     bool nats_allow = true;
     bool cut = false;
     bool to_site = false;
@@ -93,7 +94,7 @@ class Port {
 
   std::optional<PeerIndex> colleague_at(const Address& address) const;
   bool happens(double probability) { return probability > 0 && random_.chance(probability); }
-  Duration draw_jitter();
+  Duration draw_jitter(const Path& path);
 
   const NetworkSpec& network_;
   const Cast& cast_;
@@ -101,6 +102,7 @@ class Port {
   std::optional<SiteIndex> site_;
   AddressPlan plan_;
   LinkSpec link_;
+  int32_t jitter_us_;
   Random random_;
   NatBox nat_;
   std::shared_ptr<AccessLine> line_;

@@ -17,6 +17,7 @@ constexpr Range kUsualStartSeconds{0.25, 5};
 constexpr uint64_t kRealLineDraws = 0x6c696e65;
 constexpr uint64_t kWallClockDraws = 0x77616c6c;  // and so do wall clocks
 constexpr uint64_t kClumpDraws = 0x636c756d;      // and clumps
+constexpr uint64_t kJitterDraws = 0x6a697474;     // and jitter
 
 // The numbers 0 to count - 1 in a random order. std::shuffle's order differs between standard libraries.
 std::vector<uint32_t> permutation(size_t count, Random& random) {
@@ -147,6 +148,12 @@ void add_clumps(const Scenario& scenario, Cast& cast) {
   for (PeerSpec& peer : cast.peers) peer.clump = from_ms(draw(scenario.groups[peer.group].clump_ms, random));
 }
 
+void add_jitter(const Scenario& scenario, Cast& cast) {
+  Random random{scenario.seed ^ kJitterDraws};
+  for (PeerSpec& peer : cast.peers)
+    peer.jitter = from_ms(draw(scenario.groups[peer.group].jitter_ms, random));
+}
+
 Camera draw_camera(const CameraSpec& spec, PeerIndex peer, Random& random) {
   const Rate max = Rate::from_kbps(draw(spec.max_kbps, random));
   Camera camera{.peer = peer,
@@ -203,6 +210,7 @@ Result<Cast> draw_cast(const Scenario& scenario) {
   add_peers(scenario, cast, random);
   add_wall_clocks(scenario, cast);
   add_clumps(scenario, cast);
+  add_jitter(scenario, cast);
   Random real_lines{scenario.seed ^ kRealLineDraws};
   add_real_lines(scenario, cast, real_lines);
   for (size_t i = 0; i < scenario.cameras.size(); ++i) {

@@ -112,6 +112,34 @@ TEST_F(NetworkTest, JitterIsUniformAndLetsDatagramsPassEachOther) {
   EXPECT_NEAR(overtaken, 10'000 / 8, 120);
 }
 
+TEST(GroupJitter, HasAHeavyTailBothWaysAndSparesOtherPairs) {
+  const Scenario scenario = parse_scenario(R"(
+duration_s = 20
+network = { regions = ["a"], rtt_ms = [[0]] }
+group = [
+  { name = "wifi", count = 1, up_kbps = 1e6, down_kbps = 1e6, access_ms = 0, jitter_ms = 2 },
+  { name = "wired", count = 2, up_kbps = 1e6, down_kbps = 1e6, access_ms = 0 },
+]
+)")
+                                .value();
+  const Cast cast = draw_cast(scenario).value();
+  const auto sorted_delays_ms = [&](PeerIndex from, PeerIndex to) {
+    Port sender{scenario, cast, from};
+    const Port receiver{scenario, cast, to};
+    std::vector<double> delays;
+    for (Duration now{}; now < 20s; now += 200us)
+      delays.push_back(to_ms(sender.send(now, receiver.outside(), 1).envelopes[0].due - now));
+    std::ranges::sort(delays);
+    return delays;
+  };
+  for (const std::vector<double>& delays : {sorted_delays_ms(0, 1), sorted_delays_ms(1, 0)}) {
+    EXPECT_NEAR(delays[50'000], 0.83, 0.05);
+    EXPECT_NEAR(delays[99'000], 18, 1.5);
+    EXPECT_LT(delays.back(), 200.1);
+  }
+  EXPECT_LT(sorted_delays_ms(1, 2).back(), 0.1);
+}
+
 TEST_F(NetworkTest, IndependentLossesOfThePathAndBothLinksMultiply) {
   scenario.network.loss = 0.02;
   connect({Nat::none, Nat::none});
