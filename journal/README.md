@@ -104,6 +104,7 @@ All the other entries follow, by subject.
 - [versions](versions.md): refusing a program that could not obey the orders.
 - [sealing](sealing.md): handshakes and ciphers that need no clock and no disk.
 - [signed-frames](signed-frames.md): signing every frame at a quarter of the usual cost, and blaming only those who lie.
+- [link-keys](link-keys.md): renewing a link's keys by its counter, with no message.
 - [media-keys](media-keys.md): frames that a removed member cannot read, under keys that relays do not need.
 - [time](time.md): never late, with no common clock.
 - [standing queues](standing-queues.md): never late, behind a queue that is older than the node, even one that keeps still.

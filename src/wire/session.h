@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/datagram.h"
-#include "wire/aead.h"
 #include "wire/noise.h"
+#include "wire/renewed_aead.h"
 #include "wire/replay_window.h"
 
 namespace tidemesh {
@@ -46,8 +46,8 @@ class Session {
   const ReplayWindow& received() const { return received_; }
 
  private:
-  Aead sending_;
-  Aead receiving_;
+  RenewedAead sending_;
+  RenewedAead receiving_;
   Slot remote_slot_;
   uint64_t next_counter_ = 0;
   ReplayWindow received_;
