@@ -10,6 +10,7 @@ endif()
 # No -march: the binaries run on any x86-64, and the libraries pick their vector code at run time.
 # Line tables stay in so that a profile or a crash names its source.
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+add_compile_options(-fmacro-prefix-map=${CMAKE_SOURCE_DIR}/=)  # so that checkouts share ccache's results
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
 
 if(TIDEMESH_SANITIZE)

@@ -30,7 +30,7 @@ def cpp_commands(files: list[Path]) -> list[Command]:
     portable = [file for file in files if not {"windows", "isa-l"} & set(file.parts)]
     units = [file for file in portable if file.suffix == ".cpp" or file.with_suffix(".cpp") not in portable]
     if units:
-        configure = ["cmake", "-S", ".", "-B", str(BUILD), "-G", "Ninja", "-DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON"]
+        configure = ["cmake", "-S", ".", "-B", str(BUILD), "-G", "Ninja", "-DTIDEMESH_UNITY=OFF"]
         subprocess.run([*configure, "--log-level=WARNING"], stdout=subprocess.DEVNULL, check=True)
     commands = command("clang-format --dry-run --Werror", files)
     for unit in units:
