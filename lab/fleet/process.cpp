@@ -9,6 +9,8 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
+#include <iterator>
+#include <sstream>
 
 #include "platform/clock.h"
 #include "platform/descriptor.h"
@@ -64,7 +66,17 @@ std::optional<ProcessUsage> usage_of(pid_t pid) {
   clockid_t cpu_clock;
   timespec cpu;
   if (clock_getcpuclockid(pid, &cpu_clock) != 0 || clock_gettime(cpu_clock, &cpu) != 0) return std::nullopt;
-  return ProcessUsage{to_duration(cpu), read_kilobytes(fmt::format("/proc/{}/status", pid), "VmHWM:")};
+  // The fields of proc(5) after the program's name, which may have spaces, begin with the third.
+  std::string line;
+  std::getline(std::ifstream{fmt::format("/proc/{}/stat", pid)}, line);
+  std::istringstream rest{line.substr(line.rfind(')') + 1)};
+  const std::vector<std::string> fields{std::istream_iterator<std::string>{rest}, {}};
+  if (fields.size() < 42 - 2) return std::nullopt;
+  const auto ticks = [&](size_t field) {
+    return Duration{1s} * std::stoll(fields[field - 3]) / sysconf(_SC_CLK_TCK);
+  };
+  return ProcessUsage{to_duration(cpu), read_kilobytes(fmt::format("/proc/{}/status", pid), "VmHWM:"),
+                      ticks(15), ticks(42)};
 }
 
 }  // namespace
@@ -95,7 +107,11 @@ std::optional<std::string> Process::poll_end() {
   return WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : fmt::format("exit code {}", WEXITSTATUS(status));
 }
 
-std::optional<ProcessUsage> Process::usage() const { return pid_ ? usage_of(pid_) : std::nullopt; }
+std::optional<ProcessUsage> Process::usage() const {
+  std::optional<ProcessUsage> used = pid_ ? usage_of(pid_) : std::nullopt;
+  if (used) used->core_wait = waits_taken_.waited;
+  return used;
+}
 
 CoreWaits Process::take_waits() {
   std::ifstream counts{fmt::format("/proc/{}/schedstat", pid_)};

@@ -22,6 +22,9 @@ struct Invocation {
 struct ProcessUsage {
   Duration cpu{};
   uint64_t peak_rss_bytes = 0;
+  Duration kernel{};     // the part of `cpu` that is the system's
+  Duration disk_wait{};  // none where the kernel does not count it
+  Duration core_wait{};  // up to the last take_waits()
 };
 
 // The turns that a process's main thread has had on a core, and how long it stood in line for them.

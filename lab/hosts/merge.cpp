@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 namespace tidemesh::lab {
 namespace {
@@ -121,12 +122,20 @@ HostLinks links_of(HostIndex host, std::span<const HostAccount> accounts) {
   return links;
 }
 
+// A host lags if it was late in 8 of the daily call's 45 scored seconds, or as often in another call.
+bool lags(const HostAccount& account, const Scenario& scenario) {
+  const auto scored = std::views::drop(account.seconds, scenario.warmup / 1s);
+  const auto late = std::ranges::count_if(scored, &HostSecond::is_late);
+  return late > 0 && late * 45 >= std::ranges::ssize(scored) * 8;
+}
+
 }  // namespace
 
 void merge_accounts(const HostList& hosts, const std::vector<HostIndex>& layout,
                     std::span<const HostAccount> accounts, Record& record) {
   record.lag = {};
   record.deaths.clear();
+  record.on_laggards.clear();
   record.faults = scripted_faults(layout, accounts);
   for (const Fault& cut : cuts_between_hosts(layout, accounts, record.scenario.duration)) {
     record.faults.push_back(cut);
@@ -140,6 +149,7 @@ void merge_accounts(const HostList& hosts, const std::vector<HostIndex>& layout,
   for (HostIndex host = 0; host < accounts.size(); ++host) {
     const HostAccount& account = accounts[host];
     record.hosts.push_back({hosts.all[host].name, account.usage, links_of(host, accounts), account.seconds});
+    if (lags(account, record.scenario)) add_all(record.on_laggards, peers_on(host, layout));
     record.lag.merge(account.lag);
     record.deaths.insert(record.deaths.end(), account.deaths.begin(), account.deaths.end());
     if (account.final) continue;

@@ -42,6 +42,18 @@ double rise(const std::vector<Sample>& samples, const Spans& runs, Span window, 
   return std::max(sum, 0.0);
 }
 
+// Only as far as the samples go, so that a missing one cannot make a node look cheap.
+double seconds_sampled(const PeerLog& log, Span window) {
+  return rise(log.process, log.runs, window, [&](const ProcessSample& sample) {
+    return to_seconds(sample.at -
+                      std::prev(std::ranges::upper_bound(log.runs, sample.at, {}, &Span::from))->from);
+  });
+}
+
+double seconds_spent(const PeerLog& log, Span window, Duration ProcessSample::*total) {
+  return rise(log.process, log.runs, window, [&](const auto& sample) { return to_seconds(sample.*total); });
+}
+
 }  // namespace
 
 uint64_t offered_bytes(const Record& record, Span window) {
@@ -140,14 +152,9 @@ ProcessCosts process_costs(const Record& record, Span window) {
   double all_cpu = 0;
   double all_time = 0;
   for (const PeerLog& log : record.peers) {
-    // Only as far as the samples go, so that a missing one cannot make a node look cheap.
-    const double time = rise(log.process, log.runs, window, [&](const ProcessSample& sample) {
-      return to_seconds(sample.at -
-                        std::prev(std::ranges::upper_bound(log.runs, sample.at, {}, &Span::from))->from);
-    });
+    const double time = seconds_sampled(log, window);
     if (time == 0) continue;
-    const double cpu =
-        rise(log.process, log.runs, window, [](const auto& sample) { return to_seconds(sample.cpu); });
+    const double cpu = seconds_spent(log, window, &ProcessSample::cpu);
     all_cpu += cpu;
     all_time += time;
     keep_highest(costs.max_cores, {cpu / time});
@@ -157,6 +164,24 @@ ProcessCosts process_costs(const Record& record, Span window) {
   }
   if (all_time > 0) costs.cores_per_peer = all_cpu / all_time;
   return costs;
+}
+
+std::vector<TimeShares> time_shares(const Record& record, Span window) {
+  std::vector<TimeShares> nodes;
+  for (const PeerLog& log : record.peers) {
+    const double time = seconds_sampled(log, window);
+    if (time == 0) continue;
+    const auto share = [&](Duration ProcessSample::*total) {
+      return seconds_spent(log, window, total) / time;
+    };
+    const double cpu = share(&ProcessSample::cpu);
+    const double kernel = share(&ProcessSample::kernel);
+    const double core_wait = share(&ProcessSample::core_wait);
+    const double disk_wait = share(&ProcessSample::disk_wait);
+    nodes.push_back(
+        {cpu - kernel, kernel, core_wait, disk_wait, std::max(1 - cpu - core_wait - disk_wait, 0.0)});
+  }
+  return nodes;
 }
 
 }  // namespace tidemesh::lab

@@ -23,6 +23,16 @@ struct ProcessCosts {
 };
 ProcessCosts process_costs(const Record& record, Span window);
 
+// How a real process spent its time. The waits are its main thread's.
+struct TimeShares {
+  double user = 0;
+  double kernel = 0;
+  double core_wait = 0;
+  double disk_wait = 0;
+  double asleep = 0;
+};
+std::vector<TimeShares> time_shares(const Record& record, Span window);
+
 // All that was offered to each peer's downlink while it ran.
 struct Downloads {
   std::optional<double> mean_kbps;

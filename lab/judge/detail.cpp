@@ -75,7 +75,9 @@ Detail make_detail(const Evidence& evidence, Scorer::Totals totals) {
       .seconds = std::vector<Detail::Second>(std::chrono::ceil<std::chrono::seconds>(run.to).count()),
       .counters = counted(record, run),
       .offered_bytes = offered_bytes(record, run),
-      .useful_bytes = totals.windows.front().played_bytes};
+      .useful_bytes = totals.windows.front().played_bytes,
+      .phases = std::move(totals.phases).finish(evidence),
+      .time_shares = time_shares(record, run)};
   std::ranges::sort(detail.pairs, {}, [](const PairScore& pair) {
     return std::tuple{*pair.frames.share(), -pair.p50_ms, pair.receiver, pair.source};
   });

@@ -38,6 +38,8 @@ struct Detail {
   uint64_t offered_bytes = 0;
   uint64_t useful_bytes = 0;
   Duration running_time{};  // of all peers together
+  Phases phases;
+  std::vector<TimeShares> time_shares;  // for each real process
 };
 
 // `totals.windows` begins with the whole scored run.

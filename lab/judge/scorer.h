@@ -1,6 +1,7 @@
 #pragma once
 
 #include "judge/pair.h"
+#include "judge/phases.h"
 #include "judge/recovery.h"
 
 namespace tidemesh::lab {
@@ -16,6 +17,7 @@ class Scorer {
     std::vector<PairScore> pairs;
     std::vector<std::vector<FrameFate>> fates;  // for each feed, for each frame
     Delays shortest;                            // of the path of each eligible video frame
+    PhaseMeter phases;
   };
 
   Scorer(const Evidence& evidence, const std::vector<Span>& windows);

@@ -18,8 +18,9 @@ std::optional<double> Delays::quantile_ms(double share) const {
 }
 
 Duration percentile(std::vector<Duration> times, uint64_t percent) {
-  std::ranges::sort(times);
-  return times[(times.size() * percent + 99) / 100 - 1];
+  const auto found = times.begin() + static_cast<ptrdiff_t>(rank_of(percent, times.size()));
+  std::ranges::nth_element(times, found);
+  return *found;
 }
 
 std::optional<size_t> quantile_bin(const std::vector<uint64_t>& bins, uint64_t count, double share) {

@@ -57,6 +57,8 @@ class Delays {
   uint64_t count_ = 0;
 };
 
+// The place, among `count` values in order, of the least that at least `percent` of them keep to.
+constexpr size_t rank_of(uint64_t percent, size_t count) { return ((count * percent + 99) / 100) - 1; }
 // The least of some times that at least `percent` of them keep to. There must be one.
 Duration percentile(std::vector<Duration> times, uint64_t percent);
 

@@ -39,7 +39,7 @@ struct HostSecond {
   double busy_cores = 0;
   Duration core_wait{};  // about the longest that a node waited for a core
 
-  bool is_late() const { return late * 100 > datagrams; }
+  bool is_late() const { return (late + dropped) * 100 > datagrams; }
 };
 
 struct HostLog {

@@ -100,6 +100,9 @@ struct ProcessSample {
   Duration at{};
   Duration cpu{};  // user and system, since this run began
   uint64_t peak_rss_bytes = 0;
+  Duration kernel{};     // the part of `cpu` that is the system's
+  Duration core_wait{};  // of its main thread, as is the next
+  Duration disk_wait{};
 
   bool operator==(const ProcessSample&) const = default;
 };

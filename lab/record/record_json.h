@@ -105,7 +105,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TargetChange, at, rate)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WatchChange, at, all, cameras, small)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkChange, at, link, told_cap)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CounterSample, at, counters)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessSample, at, cpu, peak_rss_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProcessSample, at, cpu, peak_rss_bytes, kernel, core_wait,
+                                                disk_wait)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OfferedBytes, slots)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostUsage, peers, cores, busy_cores, lab_cores, memory_bytes, delivered,
                                    dropped, lag)

@@ -22,8 +22,8 @@ Result<> write_file(const std::filesystem::path& file, const std::string& text) 
 Result<int> judge_and_report(const Record& record, const ReportOptions& options, unsigned threads) {
   const Verdict verdict = judge(record, threads);
   std::vector<Table> breakdowns = make_breakdowns(record, verdict.detail);
-  if (options.detail) {
-    for (const Table& table : breakdowns) fmt::print("{}\n", to_text(table));
+  for (const Table& table : breakdowns) {
+    if (options.detail || table.key == "by_machine") fmt::print("{}\n", to_text(table));
   }
   if (!record.hosts.empty()) fmt::print("{}\n", to_text(breakdowns.emplace_back(hosts_table(record))));
   fmt::print("{}", summary_text(record, verdict));

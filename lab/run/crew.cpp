@@ -161,7 +161,8 @@ void Crew::collect() {
 void Crew::sample(PeerIndex peer) {
   const std::optional<ProcessUsage> usage = fleet_.usage(peer);
   if (!usage) return;
-  record_.peers[peer].process.push_back({clock_.now(), usage->cpu, usage->peak_rss_bytes});
+  record_.peers[peer].process.push_back(
+      {clock_.now(), usage->cpu, usage->peak_rss_bytes, usage->kernel, usage->core_wait, usage->disk_wait});
   if (awake_.contains(peer)) users_.with(peer, [](User& user) { user.ask_for_counters(); });
 }
 

@@ -99,6 +99,15 @@ struct Merging : testing::Test {
   std::vector<HostAccount> accounts{3, {.final = true, .trunk = {.sent = {9, 9, 9}, .received = {9, 9, 9}}}};
 };
 
+TEST_F(Merging, AHostLagsIfItWasOftenLateAfterTheWarmUp) {
+  record.scenario.warmup = 15s;
+  for (HostAccount& account : accounts) account.seconds.assign(60, {.datagrams = 1000, .late = 10});
+  std::fill_n(accounts[0].seconds.begin(), 22, HostSecond{.datagrams = 1000, .late = 500});
+  std::fill_n(accounts[1].seconds.begin() + 30, 8, HostSecond{.datagrams = 1000, .late = 6, .dropped = 5});
+  merge();
+  EXPECT_THAT(record.on_laggards, ElementsAre(1, 4));
+}
+
 TEST_F(Merging, HostsThatChoseDifferentlyAreBelievedAboutTheirOwnPeers) {
   accounts[0].faults = accounts[1].faults = {{FaultKind::pause, {20s, 25s}, {0, 1, 2}}};
   accounts[2].faults = {{FaultKind::pause, {20s, 25s}, {3, 4, 5}}};
