@@ -1,0 +1,22 @@
+# Build time
+
+**The problem.** `./dev build` took 204 processor-minutes, and a change to one header in `mesh/` rebuilt most of the tree.
+
+**Where it went.** The program and the lab took 61 processor-minutes, and the tests 52 more: 5 s a file, on an AMD EPYC. In a typical file of `guest/`, `route/` or `daemon/`, GCC spent
+nine tenths of its time before generating any code. Clang's trace showed no single culprit: about a hundred `std::map`s, ninety `std::vector`s, sixty `std::optional`s and two large
+variants, all members of classes that every file of the module includes.
+
+| tried, on `src/guest` | s for one file | what it costs |
+| --- | --- | --- |
+| as it was | 11.1 | |
+| a larger heap before GCC collects garbage | 9.7 | memory |
+| the module's main header precompiled | 4.5 | 400 MB a module, in each build folder and in ccache. Member functions are still instantiated in each file. |
+| **14 files compiled as one** | **1.6** | An edit rebuilds its whole unit, in 23 s. File-local names can clash. |
+
+**Chosen: units** (`cmake/unity.cmake`). Everything, with the tests, went from 113 processor-minutes to 51, measured on a machine that was busy with other builds. The tests gain least, since most of their time is code generation.
+
+**What failed first.** Keeping apart only the files whose anonymous namespaces share a name left seven units broken. A local name also clashes with one in a header that only a neighbour includes; `using namespace` leaks;
+`linux/tcp.h` and the IPsec library's macros clash with other system headers; and `heap.cpp` in a shared object file made every test link the allocator. Renaming would have mended those, but each new file regroups the
+units and would bring out new clashes in code that nobody had touched. So the script compiles such files alone.
+
+The linters read each file alone (`-DTIDEMESH_UNITY=OFF`), so a new file that lacks an include still fails. Windows builds use no units.
