@@ -6,7 +6,7 @@ import { sum } from "./script";
 const TICKS_PER_SECOND = 100;
 
 /** Empty if the process has ended. */
-function read(path: string): string {
+export function read(path: string): string {
   try {
     return readFileSync(`/proc/${path}`, "utf8");
   } catch {
@@ -22,12 +22,17 @@ function isOurs(pid: string): boolean {
   return parent !== undefined && (Number(parent) === process.pid || isOurs(parent));
 }
 
+export const browserProcesses = (): string[] =>
+  readdirSync("/proc").filter(
+    (name) => /^\d+$/.test(name) && isOurs(name) && /chromium|firefox/.test(read(`${name}/cmdline`)),
+  );
+
 /** Of all their processes, and of the thread on which the busiest page runs. */
 export function browserSeconds(): { all: number; page: number } {
-  const ours = readdirSync("/proc").filter((name) => /^\d+$/.test(name) && isOurs(name));
-  const like = (command: RegExp): string[] => ours.filter((pid) => command.test(read(`${pid}/cmdline`)));
+  const all = browserProcesses();
+  const pages = all.filter((pid) => /--type=renderer|-contentproc/.test(read(`${pid}/cmdline`)));
   return {
-    all: sum(like(/chromium|firefox/).map(secondsOf)),
-    page: Math.max(...like(/--type=renderer|-contentproc/).map((pid) => secondsOf(`${pid}/task/${pid}`))),
+    all: sum(all.map(secondsOf)),
+    page: Math.max(...pages.map((pid) => secondsOf(`${pid}/task/${pid}`))),
   };
 }
