@@ -1,8 +1,10 @@
 // A page on a small computer, in a meeting of 40 cameras and one voice at 2% loss, with its own camera and microphone on:
 // web/isolated bench/laptop.ts CASE...     A case is BROWSER:ROLE:CORES:VIEW, such as chromium:guest:1:gallery.
+// ROLE is guest or member. VIEW is speaker, gallery, or all: the gallery with no shedding.
 // The browser, and a member's node, get the last cores that this script may use, and the meeting gets all but two.
 // $CAMERA and $MICROPHONE name a .y4m and a .wav for Chromium's devices. $SCREENSHOTS names a folder.
 
+import { spawn } from "node:child_process";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -11,11 +13,17 @@ import { launch, onPath } from "../test/harness/browser";
 import { shoot } from "../test/harness/cameras";
 import { openFirefox } from "../test/harness/firefox";
 import { startGallery } from "../test/harness/gallery";
-import { invitationOf, LOSE_2_PERCENT, spoilNetwork, startMember } from "../test/harness/guests";
-import { execute, scratchFolder } from "../test/harness/nodes";
+import {
+  invitationOf,
+  LOSE_2_PERCENT,
+  type MemberNode,
+  spoilNetwork,
+  startMember,
+} from "../test/harness/guests";
+import { execute, program, scratchFolder, stop } from "../test/harness/nodes";
 import type { Owner } from "../test/harness/patience";
 import { installEar } from "../test/harness/senses";
-import { addVoice, installNoteMeter, recordNote } from "../test/harness/voices";
+import { installNoteMeter } from "../test/harness/voices";
 import { browserSeconds, read } from "./processor";
 import { owning, quantile, report } from "./script";
 import { busiestThreads, threadSeconds } from "./threads";
@@ -41,7 +49,10 @@ function countPaintings(): void {
     for (const canvas of painted) Reflect.set(canvas, "shown", (Reflect.get(canvas, "shown") ?? 0) + 1);
     painted.clear();
   };
-  CanvasRenderingContext2D.prototype.drawImage = function (this: CanvasRenderingContext2D, ...given: unknown[]) {
+  CanvasRenderingContext2D.prototype.drawImage = function (
+    this: CanvasRenderingContext2D,
+    ...given: unknown[]
+  ) {
     if (painted.size === 0) requestAnimationFrame(count);
     painted.add(this.canvas);
     Reflect.apply(draw, this, given);
@@ -50,20 +61,27 @@ function countPaintings(): void {
 
 /** Runs in the page. What each other person's tile has put on the screen, and what was heard. */
 function readPage() {
-  const pictures = document.querySelectorAll(".tile :is(video:not(.mirrored), canvas)");
+  const pictures = document.querySelectorAll(".tile :is(video, canvas):not(.mirrored)");
   const shown = [...pictures].map((each) => {
     const quality = each instanceof HTMLVideoElement ? each.getVideoPlaybackQuality() : null;
-    const count = quality ? quality.totalVideoFrames - quality.droppedVideoFrames : Reflect.get(each, "shown");
+    const count = quality
+      ? quality.totalVideoFrames - quality.droppedVideoFrames
+      : Reflect.get(each, "shown");
     return [each.closest(".tile")!.querySelector(".name")!.textContent!, Number(count ?? 0)] as const;
   });
   const says = ["#summary", "#notices"].map((each) => document.querySelector<HTMLElement>(each)!.innerText);
-  return { at: performance.now(), shown, heardMs: window.noteHeardMs, says: says.join(" ").replace(/\s+/g, " ") };
+  return {
+    at: performance.now(),
+    shown,
+    heardMs: window.noteHeardMs,
+    says: says.join(" ").replace(/\s+/g, " "),
+  };
 }
 
 async function openBrowser(owner: Owner, name: string, cores: number[]): Promise<Page> {
   const executablePath = join(scratchFolder(), "browser");
-  const program = onPath(name === "firefox" ? "firefox-esr" : name);
-  writeFileSync(executablePath, `#!/bin/sh\nexec taskset -c ${cores} ${program} "$@"\n`, { mode: 0o755 });
+  const path = onPath(name === "firefox" ? "firefox-esr" : name);
+  writeFileSync(executablePath, `#!/bin/sh\nexec taskset -c ${cores} ${path} "$@"\n`, { mode: 0o755 });
   const scripts = [installNoteMeter, countPaintings];
   if (name === "firefox") {
     const fox = await openFirefox(owner, { executablePath, defaultViewport: VIEWPORT });
@@ -76,9 +94,24 @@ async function openBrowser(owner: Owner, name: string, cores: number[]): Promise
     ...(MICROPHONE ? [`--use-file-for-fake-audio-capture=${MICROPHONE}`] : []),
   ];
   const browser = await launch(owner, devices, executablePath);
-  const page = await browser.newPage({ bypassCSP: true, permissions: ["camera", "microphone"], viewport: VIEWPORT });
+  const page = await browser.newPage({
+    bypassCSP: true,
+    permissions: ["camera", "microphone"],
+    viewport: VIEWPORT,
+  });
   for (const script of [installEar, ...scripts]) await page.addInitScript(script);
   return page;
+}
+
+/** A steady note, from programs of its own: this script's pauses to collect garbage would break it. */
+function talk(owner: Owner, { state }: MemberNode): void {
+  const note =
+    "-v error -re -f lavfi -i aevalsrc=0.3*sin(2*PI*500*t):s=48000:n=960 -c:a libopus -b:a 32k -f rtp";
+  for (const child of [
+    spawn(program("tidemesh"), ["publish", "--opus", "5004", "--state", state], { stdio: "ignore" }),
+    spawn("ffmpeg", [...note.split(" "), "rtp://127.0.0.1:5004"], { stdio: "ignore" }),
+  ])
+    owner.after(() => stop(child));
 }
 
 async function measure(label: string, page: Page): Promise<void> {
@@ -107,18 +140,23 @@ await owning(async (owner) => {
   await spoilNetwork(owner, LOSE_2_PERCENT);
   const reels = { video: await shoot("640x360", 30, 400), thumbnail: await shoot("320x180", 15, 60) };
   const { link, offices, sources } = await startGallery(owner, reels, 150);
-  (await addVoice(owner, sources[0]!, await recordNote(500))).talks = true;
+  talk(owner, sources[0]!);
   for (const label of process.argv.slice(2))
     await owning(async (owner) => {
       const [browser, role, count, view] = label.split(":") as [string, string, string, string];
       const cores = CORES.slice(-Number(count));
       const invitation = await invitationOf(offices[0]!);
-      const node = role === "member" ? await startMember(owner, "Laptop", "join", invitation, "--guests", "0") : null;
+      const node =
+        role === "member" ? await startMember(owner, "Laptop", "join", invitation, "--guests", "0") : null;
       if (node) await confine(node.child.pid!, cores);
       const page = await openBrowser(owner, browser, cores);
       await page.goto(node?.page ?? link);
+      await page.evaluate((view) => {
+        localStorage.setItem("view", JSON.stringify(view === "speaker" ? view : "gallery"));
+        localStorage.setItem("fitsComputer", String(view !== "all"));
+      }, view);
+      await page.reload();
       await page.waitForSelector("#lobby:not([hidden]) #name");
-      await page.evaluate((view) => localStorage.setItem("view", JSON.stringify(view)), view);
       await sleep(3000);
       await page.type("#name", "Laptop");
       await page.keyboard.press("Enter");

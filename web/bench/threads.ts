@@ -7,7 +7,9 @@ import { browserProcesses, read } from "./processor";
 export function threadSeconds(): Map<string, number> {
   const seconds = new Map<string, number>();
   for (const pid of browserProcesses()) {
-    const kind = read(`${pid}/cmdline`).match(/--(?:utility-sub-)?type=(renderer|gpu|network|audio|video)/)?.[1];
+    const kind = read(`${pid}/cmdline`).match(
+      /--(?:utility-sub-)?type=(renderer|gpu|network|audio|video)/,
+    )?.[1];
     for (const thread of read(`${pid}/stat`) ? readdirSync(`/proc/${pid}/task`) : []) {
       const name = thread === pid ? "main" : read(`${pid}/task/${thread}/comm`).replace(/[\s\d#:]/g, "");
       const ranNs = Number(read(`${pid}/task/${thread}/schedstat`).split(" ")[0]);

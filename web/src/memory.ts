@@ -3,6 +3,7 @@ import type { Goodbye } from "./guest/goodbyes";
 import type { Address } from "./guest/invitation";
 import type { Belongings } from "./guest/satchel";
 import type { Letter } from "./outbox";
+import type { View } from "./view_choice";
 
 export interface Choices {
   joined: boolean;
@@ -36,6 +37,10 @@ export interface Choices {
   microphoneDevice: string;
   speakerDevice: string;
   audioOnly: boolean;
+  /** Only once the user has chosen. */
+  view: View;
+  /** Whether the page shows less when its computer is busy. */
+  fitsComputer: boolean;
   captions: boolean;
   fieldLine: boolean;
   /** Only once the user has used the switch. */

@@ -139,4 +139,45 @@ test("devices", async (t) => {
     await set({ encodes: true, frame: { rotation: 90 } });
     await shows("red above 0.6");
   });
+
+  await t.test("a browser with no codec in software sends and plays by its others", async () => {
+    await ben.addInitScript(installOddDevices);
+    await ben.addInitScript(() => window.odd.lacks.push("software"));
+    await ben.reload();
+    await ben.locator("#title").click(); // or the browser holds the sound back
+    await turnBoth(false);
+    await set({ lacks: ["software"], frame: { flip: true } });
+    await turnBoth(true);
+    await shows("blue left 1.8");
+  });
+
+  await t.test("a browser with no encoder at all says so", async () => {
+    await turnBoth(false);
+    await set({ lacks: ["video", "audio"] });
+    await turnBoth(true);
+    await ada
+      .getByText("Your camera is not getting through: this browser cannot encode it.")
+      .first()
+      .waitFor();
+    await ada.getByText("Nobody can hear you: this browser cannot encode your microphone.").waitFor();
+    await set({ lacks: [] });
+    await hears(ben, { ...ADA, hertz: 900 });
+    await ada.getByText("Nobody can hear you").waitFor({ state: "detached" });
+  });
+
+  await t.test("a microphone that the system has muted is told of, for as long as that lasts", async () => {
+    await turnBoth(false);
+    await set({ drawn: false });
+    await turnBoth(true);
+    const setMuted = (value: boolean) =>
+      ada.evaluate((value) => {
+        const microphone = window.odd.opened.filter(({ kind }) => kind === "audio").at(-1)!;
+        Object.defineProperty(microphone, "muted", { value, configurable: true });
+      }, value);
+    const notice = ada.getByText("Your microphone is switched off outside this page");
+    await setMuted(true);
+    await notice.waitFor();
+    await setMuted(false);
+    await notice.waitFor({ state: "detached" });
+  });
 });

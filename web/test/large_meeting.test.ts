@@ -74,9 +74,9 @@ test("in a meeting of 600", async (t) => {
     await button(page, "Check camera and microphone").click();
     await page.waitForFunction(() => document.querySelector<HTMLVideoElement>("#preview")!.videoWidth > 0);
     await page.getByLabel("Microphone", { exact: true }).selectOption({ index: 1 });
-    await page.getByLabel("Speaker").selectOption({ index: 1 });
+    await page.getByLabel("Speaker", { exact: true }).selectOption({ index: 1 });
     await button(page, "Play a sound").click();
-    const chosen = await page.getByLabel("Speaker").inputValue();
+    const chosen = await page.getByLabel("Speaker", { exact: true }).inputValue();
     await page.waitForFunction(
       (device) => window.ear && Reflect.get(window.ear.context, "sinkId") === device,
       chosen,

@@ -75,6 +75,7 @@ test("a browser that is set to Spanish", async (t) => {
 
   await t.test("has every panel and dialog in it, and what people write as they wrote it", async () => {
     for (const action of ["camera", "microphone", "hand", "chat"]) await press(ben, action);
+    await ada.keyboard.press("Escape"); // nothing is fetched behind a panel
     await Promise.all([sees(ada, BEN), hears(ada, BEN)]);
     await ben.getByLabel("Escriba a todos").fill("Send");
     await button(ben, "Enviar").click();
@@ -140,6 +141,7 @@ test("a browser that is set to Spanish", async (t) => {
     assert.doesNotMatch(await ben.locator("#meeting").innerText(), /[áéíóú]|AI model/);
     await ben.locator("#language").selectOption("Español");
     await shows(ben, "Probar sonido");
+    await ada.keyboard.press("Escape");
     await Promise.all([sees(ada, BEN), hears(ada, BEN)]);
     assert.equal(await camera.evaluate(({ readyState }) => readyState), "live");
     await ben.locator("#language").selectOption("English");

@@ -1,23 +1,30 @@
 import { Signal } from "../signal";
 import { SCREEN_FPS } from "../screen/format";
 import { t } from "../words";
-import { FPS } from "./video_plan";
+import { CAPTURE } from "./video_plan";
 
 export type InputKind = "camera" | "microphone" | "screen";
+
+const SCREEN = {
+  video: { frameRate: { max: SCREEN_FPS } },
+  audio: { echoCancellation: false, noiseSuppression: false, autoGainControl: false },
+  // Only another tab's sound is offered, since the whole computer's would have the meeting's own in it.
+  systemAudio: "exclude",
+  windowAudio: "exclude",
+  selfBrowserSurface: "exclude",
+};
 
 function ask(kind: InputKind, deviceId?: ConstrainDOMString): Promise<MediaStream> {
   switch (kind) {
     case "camera":
-      return navigator.mediaDevices.getUserMedia({
-        video: { deviceId, width: 640, height: 360, frameRate: FPS },
-      });
+      return navigator.mediaDevices.getUserMedia({ video: { deviceId, ...CAPTURE.usual } });
     case "microphone": {
       // Left to itself, Firefox keeps both channels, and its processing then all but loses a voice that is on one.
       const processed = { echoCancellation: true, noiseSuppression: true, autoGainControl: true };
       return navigator.mediaDevices.getUserMedia({ audio: { deviceId, channelCount: 1, ...processed } });
     }
     case "screen":
-      return navigator.mediaDevices.getDisplayMedia({ video: { frameRate: { max: SCREEN_FPS } } });
+      return navigator.mediaDevices.getDisplayMedia(SCREEN);
   }
 }
 
@@ -53,6 +60,8 @@ function explain(kind: InputKind, name: string): string {
 export class Input {
   readonly changed = new Signal();
   track: MediaStreamTrack | null = null;
+  /** Of a shared screen, if the user shares that too. */
+  sound: MediaStreamTrack | null = null;
   /** The name of the error with which it last failed to start. */
   private failure: string | null = null;
   /**
@@ -82,6 +91,11 @@ export class Input {
     return this.failure === null ? "" : explain(this.kind, this.failure);
   }
 
+  /** The system, or a switch on the device, gives the page nothing from it. A screen is so whenever it stands still. */
+  get isMutedOutside(): boolean {
+    return this.kind !== "screen" && !!this.track?.muted;
+  }
+
   /** A camera that looks at the user is shown to them as a mirror would. One on a phone's back is not. */
   get facesUser(): boolean {
     return this.kind === "camera" && this.track?.getSettings().facingMode !== "environment";
@@ -93,10 +107,14 @@ export class Input {
     this.settle(null);
     if (!on) return;
     try {
-      const track = (await open(this.kind, this.device)).getTracks()[0]!;
-      if (attempt !== this.attempts) return track.stop();
+      const stream = await open(this.kind, this.device);
+      if (attempt !== this.attempts) return stream.getTracks().forEach((each) => each.stop());
+      const [track, sound] = [...stream.getVideoTracks(), ...stream.getAudioTracks()] as [
+        MediaStreamTrack,
+        MediaStreamTrack?,
+      ];
       track.addEventListener("ended", () => void this.turn(this.kind !== "screen"));
-      this.settle(track);
+      this.settle(track, null, sound);
     } catch (error) {
       if (attempt !== this.attempts) return;
       // Only a click can ask for a screen again.
@@ -127,9 +145,13 @@ export class Input {
     if (isBack && this.track && this.track.getSettings().deviceId !== this.device) await this.turn(true);
   }
 
-  private settle(track: MediaStreamTrack | null, failure: string | null = null): void {
-    this.track?.stop();
-    this.track = track;
+  private settle(
+    track: MediaStreamTrack | null,
+    failure: string | null = null,
+    sound: MediaStreamTrack | null = null,
+  ): void {
+    for (const old of [this.track, this.sound]) old?.stop();
+    [this.track, this.sound] = [track, sound];
     this.failure = failure;
     this.changed.raise();
   }

@@ -1,17 +1,20 @@
 import { recall, remember } from "../memory";
 import type { Connection } from "../node/connection";
 import type { OwnFrame, Status } from "../node/model";
+import { UNLIMITED } from "../play/shedder";
 import { isScreen } from "../screen/format";
 import { ScreenSender } from "../screen/sender";
 import { Signal } from "../signal";
 import { Sitting } from "../sitting";
+import { CameraSender } from "./camera_sender";
 import { Company } from "./company";
 import { Input } from "./input";
 import { Layers } from "./layers";
 import { RateMeter } from "./rate_meter";
+import { SoundMix } from "./sound_mix";
 import { SpeechSender } from "./speech_sender";
-import { divide, rangeFor, THUMBNAIL } from "./video_plan";
-import { VideoSender } from "./video_sender";
+import { divide, FPS, PIXELS, rangeFor, THUMBNAIL } from "./video_plan";
+import type { VideoTerms } from "./video_sender";
 
 const RETRY_MS = 1000;
 const CHECK_MS = 1000;
@@ -21,6 +24,8 @@ const SETTLES_MS = 3000;
 /** What this user sends. The camera and a shared screen take turns in the member's one video stream. */
 export class OwnMedia {
   readonly changed = new Signal();
+  /** Lends each of the camera's pictures. */
+  readonly pictureTaken = new Signal<VideoFrame>();
   readonly camera = new Input("camera", recall("cameraDevice"));
   readonly microphone = new Input("microphone", recall("microphoneDevice"));
   readonly screen = new Input("screen");
@@ -33,10 +38,20 @@ export class OwnMedia {
   sharing: ScreenSender | null = null;
   /** For the camera and the screen together. Null until the node has set one. */
   targetKbps: number | null = null;
+  /** What the computer has room for. */
+  allowance = UNLIMITED;
+  /** Most of the others are likely to have this user in their large tile. */
+  isWatchedLarge = false;
 
   /** When the target last began or ceased to be zero, or the camera was changed. */
   private changedAt = 0;
-  private video: VideoSender | null = null;
+  private video: CameraSender | null = null;
+  private mix: SoundMix | null = null;
+  /** The shared screen's sound, while it is part of what `speech` sends. */
+  private sharedSound: MediaStreamTrack | null = null;
+  private isMutedByChair = false;
+  private frameBytes = 0;
+  private thumbnailOnly = false;
   /** As the node last set it. It lapses with the target. */
   private frameRateLimit = 0;
   /** It is sending, or has been and is changing device: to tell the node of that gap would cost the place. */
@@ -57,16 +72,15 @@ export class OwnMedia {
     node.field?.turned.listen(() => [this.camera, this.screen].forEach((input) => void input.turn(false)));
     node.displaced.listen(() => this.turnAllOff());
     node.target.listen((kbps) => this.setTarget(kbps));
-    node.frameRateLimit.listen((perSecond) => {
-      this.frameRateLimit = perSecond;
-      this.video?.limitFrameRate(perSecond);
-    });
+    node.frameRateLimit.listen((perSecond) => (this.frameRateLimit = perSecond));
     node.keyFrameWanted.listen((size) => {
-      this.video?.requestKeyFrame(size);
+      this.video?.video.requestKeyFrame(size);
       if (size === "video") this.sharing?.repeat();
     });
     node.meeting.listen((state) => {
       this.company.follow(state);
+      this.isMutedByChair = !!state.people[0]?.muted;
+      this.followSharedSound();
       this.noticeReturn();
     });
     node.members.listen((members) => this.company.noteSenders(members));
@@ -114,7 +128,26 @@ export class OwnMedia {
   }
 
   get shares(): { camera: number; screen: number } {
-    return divide(this.targetKbps ?? 0, this.hasCamera, this.sharing !== null);
+    return divide(this.targetKbps ?? 0, this.sendsCamera, this.sharing !== null);
+  }
+
+  /** Its sound goes out with the microphone's, or alone. */
+  get isSharingSound(): boolean {
+    return this.sharedSound !== null;
+  }
+
+  get cameraFailed(): boolean {
+    return this.video?.video.failed ?? false;
+  }
+
+  /** It would send 720 lines, but for the computer's limits. */
+  get wantsSharp(): boolean {
+    return this.sharing ? this.sharing.isClip : this.isWatchedLarge && this.camera.track !== null;
+  }
+
+  /** A clip takes the camera's place. */
+  private get sendsCamera(): boolean {
+    return this.hasCamera && !this.sharing?.isClip;
   }
 
   private get showing(): boolean {
@@ -146,7 +179,10 @@ export class OwnMedia {
     if (!this.onAir || this.lapsed) return;
     this.node.publish(frame);
     if (frame.track === "video" && this.node.connected)
-      this.sent[isScreen(frame) ? "screen" : "camera"].add(frame.data.length, performance.now());
+      this.sent[isScreen(frame) || this.sharing?.isClip ? "screen" : "camera"].add(
+        frame.data.length,
+        performance.now(),
+      );
   }
 
   private followCamera(): void {
@@ -154,22 +190,55 @@ export class OwnMedia {
     this.hasCamera = track !== null || (this.hasCamera && wanted && !problem);
     this.video?.stop();
     this.changedAt = performance.now();
-    this.video = track && new VideoSender(track, this.layers, (frame) => this.publish(frame));
+    this.video =
+      track &&
+      new CameraSender(
+        track,
+        this.layers,
+        (frame) => this.sendsCamera && this.publish(frame),
+        () => this.termsFor("camera"),
+        (picture) => this.pictureTaken.raise(picture),
+      );
     remember("camera", wanted);
     remember("cameraDevice", device);
     this.announce();
   }
 
   private followScreen(): void {
-    const { track } = this.screen;
+    const { track, sound } = this.screen;
     this.sharing?.stop();
-    this.sharing = track && new ScreenSender(track, this.layers.video, (frame) => this.publish(frame));
+    const send = (frame: OwnFrame) => this.publish(frame);
+    this.sharing = track && new ScreenSender(track, sound, this.layers, send, () => this.termsFor("screen"));
+    this.sharing?.turned.listen(() => this.announce());
+    this.followSharedSound();
     this.announce();
   }
 
+  private followSharedSound(): void {
+    const sound = this.isMutedByChair ? null : this.screen.sound;
+    if (sound === this.sharedSound) return;
+    this.sharedSound = sound;
+    this.followMicrophone();
+  }
+
+  private termsFor(what: "camera" | "screen"): VideoTerms {
+    const { sharp, fullOwn } = this.allowance;
+    const size = !fullOwn ? "reduced" : sharp && this.wantsSharp ? "sharp" : "full";
+    return {
+      kbps: this.shares[what],
+      pixels: this.thumbnailOnly && what === "camera" ? 0 : PIXELS[size],
+      fps: Math.min(this.frameRateLimit || FPS, fullOwn ? FPS : THUMBNAIL.fps),
+      frameBytes: this.frameBytes,
+      hasThumbnail: what === "camera",
+    };
+  }
+
   private followMicrophone(): void {
-    const { track, wanted, device } = this.microphone;
+    const { wanted, device } = this.microphone;
     this.speech?.stop();
+    this.mix?.stop();
+    this.mix = this.sharedSound && new SoundMix(this.microphone.track, this.sharedSound);
+    const track = this.mix?.track ?? this.microphone.track;
     const sendLevel = (db: number): void => {
       if (this.announced.audible) this.node.setSpeechLevel(db);
     };
@@ -194,8 +263,8 @@ export class OwnMedia {
     this.setTarget(this.targetKbps);
     const [audible, sharing] = [this.onAir && this.speech !== null, showing && this.sharing !== null];
     // A page that has turned nothing on says nothing, since the tracks may be another tab's.
-    if (sharing || announced.sharing) void node.act({ do: "screen", on: sharing, only: !this.hasCamera });
-    if (showing) node.setThumbnail(this.hasCamera ? THUMBNAIL.kbps : 0);
+    if (sharing || announced.sharing) void node.act({ do: "screen", on: sharing, only: !this.sendsCamera });
+    if (showing) node.setThumbnail(this.sendsCamera ? THUMBNAIL.kbps : 0);
     if (showing || announced.showing) node.setCamera(showing ? rangeFor(sharing) : null);
     if (audible || announced.audible) node.setMicrophone(audible);
     this.announced = { showing, audible, sharing };
@@ -207,8 +276,6 @@ export class OwnMedia {
     if (Math.sign(target ?? -1) !== Math.sign(this.targetKbps ?? -1)) this.changedAt = performance.now();
     this.targetKbps = target;
     if (target === null) this.frameRateLimit = 0;
-    this.video?.setTarget(this.shares.camera);
-    this.video?.limitFrameRate(this.frameRateLimit);
     this.sharing?.setTarget(this.shares.screen);
   }
 }

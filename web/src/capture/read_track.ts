@@ -80,6 +80,15 @@ export async function readPictures(
   stop.addEventListener("abort", () => clearInterval(timer));
 }
 
+/** Until `stop`, which closes it. */
+export function keepRunning(context: AudioContext, stop: AbortSignal): void {
+  stop.addEventListener("abort", () => void context.close());
+  // A browser may hold a context back until the user has touched the page, as after a reload.
+  const resume = (): void => void context.resume().catch(() => {});
+  resume();
+  for (const touch of ["click", "keydown"]) addEventListener(touch, resume, { signal: stop });
+}
+
 export async function readSound(
   track: MediaStreamTrack,
   stop: AbortSignal,
@@ -97,16 +106,22 @@ export async function readSound(
     return stop.aborted ? undefined : readSound(track, stop, take);
   }
   if (stop.aborted) return context.close();
-  stop.addEventListener("abort", () => void context.close());
-  // A browser may hold a context back until the user has touched the page, as after a reload.
-  const resume = (): void => void context.resume().catch(() => {});
-  resume();
-  for (const touch of ["click", "keydown"]) addEventListener(touch, resume, { signal: stop });
+  keepRunning(context, stop);
   const mono = { numberOfOutputs: 0, channelCount: 1, channelCountMode: "explicit" } as const;
   const ear = new AudioWorkletNode(context, "listening", mono);
   context.createMediaStreamSource(new MediaStream([track])).connect(ear);
   ear.port.onmessage = ({ data: { samples, timestamp } }) =>
     lend(() => monoSound(samples, context.sampleRate, timestamp));
+}
+
+/** A voice may be on any one channel, if the browser has kept several. */
+export function mixDown(sound: AudioData): Float32Array<ArrayBuffer> {
+  const [mix, channel] = [new Float32Array(sound.numberOfFrames), new Float32Array(sound.numberOfFrames)];
+  for (let planeIndex = 0; planeIndex < sound.numberOfChannels; planeIndex++) {
+    sound.copyTo(channel, { planeIndex, format: "f32-planar" });
+    channel.forEach((sample, i) => (mix[i]! += sample / sound.numberOfChannels));
+  }
+  return mix;
 }
 
 export const monoSound = (

@@ -3,7 +3,7 @@ import { FRAME_MS, VOICE_BITRATE } from "../field/terms";
 import type { OwnFrame } from "../node/model";
 import { Holes } from "./holes";
 import { LevelReports } from "./level_reports";
-import { bytesOf, monoSound, readSound } from "./read_track";
+import { bytesOf, mixDown, monoSound, readSound } from "./read_track";
 import { levelOf, VoiceGate } from "./voice_gate";
 
 const BITRATE = 32_000; // 80 bytes in each 20 ms packet
@@ -15,16 +15,7 @@ const FOR_A_FIELD_LINE = {
 } as const;
 // Opus gives out sound this much later than it takes it in.
 const LOOKAHEAD_MS = 6.5;
-
-/** A voice may be on any one channel, if the browser has kept several. */
-function mixDown(sound: AudioData): Float32Array<ArrayBuffer> {
-  const [mix, channel] = [new Float32Array(sound.numberOfFrames), new Float32Array(sound.numberOfFrames)];
-  for (let planeIndex = 0; planeIndex < sound.numberOfChannels; planeIndex++) {
-    sound.copyTo(channel, { planeIndex, format: "f32-planar" });
-    channel.forEach((sample, i) => (mix[i]! += sample / sound.numberOfChannels));
-  }
-  return mix;
-}
+const REOPENS_MS = 1000;
 
 /** Encodes a microphone as Opus, and hands on the packets that hold speech. */
 export class SpeechSender {
@@ -37,6 +28,9 @@ export class SpeechSender {
   private readonly reports = new LevelReports();
   private encoder: AudioEncoder | null = null;
   private sampleRate = 0;
+  /** When the encoder first failed, if none has given anything since. */
+  private failingSince = Infinity;
+  private reopensAt = -Infinity;
   /** On a field line. */
   private longPackets: LongPackets | null = null;
   // The encoder invents its own timestamps, so a packet's capture time is counted back from the newest sound.
@@ -55,6 +49,11 @@ export class SpeechSender {
 
   get speaking(): boolean {
     return this.gate.isOpen(performance.now());
+  }
+
+  /** Nothing that it hears is sent. */
+  get failed(): boolean {
+    return performance.now() - this.failingSince > REOPENS_MS;
   }
 
   stop(): void {
@@ -78,7 +77,10 @@ export class SpeechSender {
     const { sampleRate, numberOfFrames, timestamp } = sound;
     // A wireless headset changes its rate with its mode.
     if (sampleRate !== this.sampleRate || this.isOnFieldLine() !== !!this.longPackets) this.closeEncoder();
-    if (this.encoder?.state !== "configured") this.encoder = this.openEncoder(sampleRate);
+    if (this.encoder?.state !== "configured") {
+      if (performance.now() < this.reopensAt) return;
+      this.encoder = this.openEncoder(sampleRate);
+    }
     const mono = monoSound(samples, sampleRate, timestamp);
     this.newestAt = endAt;
     this.insideEncoderMs += (1000 * numberOfFrames) / sampleRate;
@@ -87,7 +89,10 @@ export class SpeechSender {
   }
 
   private openEncoder(sampleRate: number): AudioEncoder {
-    const encoder = new AudioEncoder({ output: (chunk) => this.emit(chunk), error: console.warn });
+    const encoder = new AudioEncoder({
+      output: (chunk) => this.emit(chunk),
+      error: (error) => this.fail(error),
+    });
     this.longPackets = this.isOnFieldLine() ? new LongPackets() : null;
     const quality = this.longPackets ? FOR_A_FIELD_LINE : { bitrate: BITRATE };
     encoder.configure({ codec: "opus", sampleRate, numberOfChannels: 1, ...quality });
@@ -95,7 +100,16 @@ export class SpeechSender {
     return encoder;
   }
 
+  /** The first failure may be a passing one. After a second, it is tried only now and then. */
+  private fail(error: DOMException): void {
+    console.warn(error);
+    const now = performance.now();
+    if (this.failingSince < Infinity) this.reopensAt = now + REOPENS_MS;
+    this.failingSince = Math.min(this.failingSince, now);
+  }
+
   private emit(chunk: EncodedAudioChunk): void {
+    this.failingSince = Infinity;
     const capturedAt = this.newestAt - this.insideEncoderMs - LOOKAHEAD_MS;
     this.insideEncoderMs -= (chunk.duration ?? 0) / 1000;
     const made = { capturedAt, data: bytesOf(chunk) };

@@ -1,9 +1,14 @@
 import type { RateRange } from "../node/model";
 
 export const FPS = 30;
-/** The most pixels of a camera worth encoding: normally, and when the target is near its floor. */
-export const PIXELS = { full: 640 * 360, reduced: 384 * 216 };
+/** The most pixels worth encoding: for a tile that fills a screen, normally, and when the target is near its floor. */
+export const PIXELS = { sharp: 1280 * 720, full: 640 * 360, reduced: 384 * 216 };
 export const THUMBNAIL = { pixels: 320 * 180, fps: 15, kbps: 60 };
+
+export const CAPTURE = {
+  usual: { width: 640, height: 360, frameRate: FPS },
+  sharp: { width: 1280, height: 720, frameRate: FPS },
+};
 
 const CAMERA: RateRange = { minKbps: 100, maxKbps: 400 };
 const SCREEN: RateRange = { minKbps: 100, maxKbps: 800 };
@@ -16,11 +21,6 @@ export const rangeFor = (screen: boolean): RateRange => (screen ? SCREEN : CAMER
 export function divide(kbps: number, camera: boolean, screen: boolean): { camera: number; screen: number } {
   const forCamera = camera ? Math.min(CAMERA.maxKbps, kbps * (screen ? CAMERA_SHARE : 1)) : 0;
   return { camera: forCamera, screen: screen ? kbps - forCamera : 0 };
-}
-
-/** A change of size costs a key frame, so the way down and the way up lie well apart. */
-export function wantsReduced(isReduced: boolean, targetKbps: number): boolean {
-  return targetKbps < (isReduced ? 240 : 160);
 }
 
 /** The same shape, with even sides and about `pixels` pixels at most. */
@@ -39,6 +39,26 @@ export class Thinner {
     if (capturedAt < this.due - 500 / FPS) return false;
     this.due = Math.max(this.due, capturedAt - gapMs / 2) + gapMs;
     return true;
+  }
+}
+
+// A camera in dim light gives as few as this.
+const LEAST_FPS = 5;
+const CADENCE_WEIGHT = 0.1;
+
+/** How far apart pictures really come. */
+export class Cadence {
+  private lastAt = NaN;
+  private meanMs = 0;
+
+  /** Takes each picture's time. They are never taken to come faster than `mostFps`. */
+  intervalMs(capturedAt: number, mostFps: number): number {
+    const sinceMs = Math.min(capturedAt - this.lastAt, 1000 / LEAST_FPS);
+    this.lastAt = capturedAt;
+    this.meanMs = Number.isNaN(sinceMs)
+      ? 1000 / mostFps
+      : this.meanMs + CADENCE_WEIGHT * (sinceMs - this.meanMs);
+    return Math.max(this.meanMs, 1000 / mostFps);
   }
 }
 

@@ -5,6 +5,9 @@ import { type Arrival, Decoder, type Tally, type Terms } from "./decoder";
 import type { Bytes } from "./keys";
 
 const TALLY_MS = 100;
+// Each message wakes the page's thread, and that a decoder's. So thumbnails go together, unless one is short of time.
+const GATHERS_MS = 20;
+const HURRIES_WITHIN_MS = 3 * GATHERS_MS;
 
 export type ToDecoder =
   | { type: "start"; at: number; terms: Terms }
@@ -13,7 +16,7 @@ export type ToDecoder =
   | { type: "expect"; tracks: Set<string> };
 
 export type FromDecoder =
-  | { type: "frame"; frame: Frame }
+  | { type: "frames"; frames: Frame[] }
   | { type: "tallies"; tallies: Map<string, Tally>; forged: number };
 
 const tell = (message: FromDecoder): void => postMessage(message);
@@ -22,8 +25,24 @@ const tell = (message: FromDecoder): void => postMessage(message);
 let pageAheadMs = -Infinity;
 const pageNow = (): number => performance.now() + pageAheadMs;
 
+const gathered: Frame[] = [];
+let gathering: ReturnType<typeof setTimeout> | undefined;
+
+function passGathered(): void {
+  clearTimeout(gathering);
+  tell({ type: "frames", frames: gathered.splice(0) });
+}
+
+function pass(frame: Frame): void {
+  // Speech goes ahead of what waits.
+  if (frame.track === "speech") return tell({ type: "frames", frames: [frame] });
+  gathered.push(frame);
+  if (frame.track === "video" || frame.playBy - pageNow() < HURRIES_WITHIN_MS) passGathered();
+  else if (gathered.length === 1) gathering = setTimeout(passGathered, GATHERS_MS);
+}
+
 async function start(terms: Terms): Promise<Decoder> {
-  const decoder = await Decoder.start(terms, pageNow, (frame) => tell({ type: "frame", frame }));
+  const decoder = await Decoder.start(terms, pageNow, pass);
   setInterval(
     () => tell({ type: "tallies", tallies: decoder.takeTallies(), forged: decoder.forged }),
     TALLY_MS,

@@ -32,8 +32,8 @@ export class Inbox {
     this.tell({ type: "start", at: performance.now(), terms: { secret, deadlineMs } });
     this.worker.onmessage = ({ data }: MessageEvent<FromDecoder>) => {
       this.read();
-      if (data.type === "frame" && data.frame.playBy > this.staleUntil) play(data.frame);
-      if (data.type !== "tallies") return;
+      if (data.type === "frames")
+        return data.frames.forEach((each) => each.playBy > this.staleUntil && play(each));
       this.forged = data.forged;
       for (const [track, tally] of data.tallies) this.tallies.set(track, tally);
     };

@@ -1,10 +1,10 @@
 import type { Connection } from "../node/connection";
 import type { Playback, StreamStatus } from "../node/model";
+import type { Lag } from "../play/lag";
 
 const WHILE_WELL_MS = 1900;
 // It goes on speaking often for this long after a flaw, so that the end of it is soon known too.
 const WATCHFUL_MS = 4000;
-const LAG_PROBE_MS = 100;
 const MOST_STREAMS = 96;
 
 const keyOf = ({ source, track }: StreamStatus): string => `${source} ${track}`;
@@ -13,28 +13,19 @@ const keyOf = ({ source, track }: StreamStatus): string => `${source} ${track}`;
 export class PlaybackReporter {
   private totals = new Map<string, StreamStatus>();
   private dropped = 0;
-  private lags: number[] = [];
   private toldAt = -Infinity;
   private flawedAt = -Infinity;
 
-  constructor(private readonly node: Connection) {
+  constructor(
+    private readonly node: Connection,
+    private readonly lag: Lag,
+  ) {
     node.status.listen(({ streams }) => this.review(node.isGuest ? streams : [], performance.now()));
-    this.probeLag();
   }
 
   /** A frame came in time, and this computer was too slow for it. */
   noteDrop(): void {
     this.dropped++;
-  }
-
-  // A browser slows the timers of a hidden page on purpose.
-  private probeLag(): void {
-    const [due, wasHidden] = [performance.now() + LAG_PROBE_MS, document.hidden];
-    setTimeout(() => {
-      const lag = wasHidden || document.hidden ? 0 : performance.now() - due;
-      this.lags = [...this.lags.slice(-4), Math.max(0, lag)];
-      this.probeLag();
-    }, LAG_PROBE_MS);
   }
 
   /** A member's node counts its own frames, so it is told of no streams. */
@@ -57,7 +48,7 @@ export class PlaybackReporter {
     const playback: Playback = {
       delayMs: sum((each) => each.delayMs * each.played) / (played || 1),
       dropped: this.dropped,
-      lagMs: this.lags.reduce((all, lag) => all + lag / this.lags.length, 0),
+      lagMs: this.lag.meanMs,
       streams,
     };
     this.node.tellPlayback(playback);

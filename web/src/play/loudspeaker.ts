@@ -1,39 +1,34 @@
-import { FETCH_AGAIN_MS, scriptAt } from "../scripts";
-import { CaptureClock } from "../capture/read_track";
 import { recall, remember } from "../memory";
-import type { Sound } from "../sound/mixer";
 import { SAMPLE_RATE } from "../sound/pitch";
+import { Output } from "./output";
 
-// For a sound to get from the page's thread to the mixer's.
-const HANDOVER_MS = 3;
-// The smallest output buffer saves 27 ms. A computer that lets it run dry for this share of the time gets the
-// usual one instead.
+// The smallest output buffer saves 27 ms, and takes a twentieth of a core. A computer that lets it run dry for this
+// share of the time gets the usual one instead.
 const MAX_DRY_SHARE = 0.005;
-const REVIEW_MS = 4000;
-// Firefox waits for the sound server when asked for the output's time, and with PulseAudio that froze the page.
-const MAY_ASK_DEVICE = !navigator.userAgent.includes("Firefox");
-const USUAL_OUTPUT_MS = 40;
+const REVIEW_MS = 2000;
+const TAKES_OVER_MS = 100;
+// No speech is handed over further ahead than this.
+const PLAYS_OUT_MS = 1000;
 const OPENS_WITHIN_MS = 5000;
 
 /** The one output that all speech is mixed into. It speaks in the page's clock. */
 export class Loudspeaker {
+  /** The user's choice, which holds while the default device stands in for it. */
   device = recall("speakerDevice") ?? "";
-  private context!: AudioContext;
-  private mixer: AudioWorkletNode | null = null;
-  private readonly mixerClock = new CaptureClock();
-  /** Carries the mix to a chosen device, in a browser whose contexts cannot be sent to one. */
-  private readonly detour = new Audio();
+  private hasSmallBuffer = "playbackStats" in AudioContext.prototype;
+  private output = new Output(this.hasSmallBuffer ? 0 : "interactive");
+  private inUse = "";
   private touchedAt = -Infinity;
 
   constructor() {
-    const canTell = "playbackStats" in AudioContext.prototype;
-    void this.open(canTell ? 0 : "interactive");
-    if (canTell) this.watchForDryBuffer();
+    this.sendTo(this.device);
+    navigator.mediaDevices.addEventListener("devicechange", () => void this.followDevices());
+    if (this.hasSmallBuffer) this.watchForDryBuffer();
   }
 
   /** Browsers keep a page silent until its user has touched it. */
   get blocked(): boolean {
-    return this.context.state !== "running";
+    return this.output.context.state !== "running";
   }
 
   /** Firefox takes a second or so to open the device, which is not for want of a touch. */
@@ -44,39 +39,32 @@ export class Loudspeaker {
   unblock(): void {
     if (!this.blocked) return;
     if ("userActivation" in navigator && navigator.userActivation.isActive) this.touchedAt = performance.now();
-    this.context.resume().catch(() => {}); // it was closed meanwhile
+    this.output.context.resume().catch(() => {}); // it was closed meanwhile
   }
 
   choose(device: string): void {
     remember("speakerDevice", (this.device = device));
-    void this.route();
+    this.sendTo(device);
   }
 
   /** The page's time at which the mixer's time zero is heard; null until the device has begun to play. */
   origin(): number | null {
-    if (this.blocked) return null;
-    if (!MAY_ASK_DEVICE) {
-      const mixerMs = this.context.currentTime * 1000;
-      return this.mixerClock.capturedAt(mixerMs, performance.now()) - mixerMs + USUAL_OUTPUT_MS;
-    }
-    const { contextTime = 0, performanceTime = 0 } = this.context.getOutputTimestamp();
-    return contextTime > 0 ? performanceTime - contextTime * 1000 : null;
+    return this.output.origin();
   }
 
   /** The soonest that a new sound can be heard, in the mixer's milliseconds. */
   earliest(): number {
-    return (this.context.currentTime + this.context.baseLatency) * 1000 + HANDOVER_MS;
+    return this.output.earliest();
   }
 
   /** Starts on a whole sample, so that sounds which follow each other join without a click. */
   play(source: string, samples: Float32Array<ArrayBuffer>, mixerMs: number): void {
-    const sound: Sound = { source, samples, start: Math.round((mixerMs * SAMPLE_RATE) / 1000) };
-    this.mixer?.port.postMessage(sound, [samples.buffer]);
+    this.output.play({ source, samples, start: Math.round((mixerMs * SAMPLE_RATE) / 1000) });
   }
 
   /** Two notes, for trying the device. */
   async chime(): Promise<void> {
-    await this.context.resume();
+    await this.output.context.resume();
     const length = 0.4 * SAMPLE_RATE;
     [660, 880].forEach((hertz, place) => {
       const wave = (i: number) => 0.3 * (1 - i / length) * Math.sin((2 * Math.PI * hertz * i) / SAMPLE_RATE);
@@ -85,51 +73,42 @@ export class Loudspeaker {
     });
   }
 
-  private async open(latencyHint: AudioContextOptions["latencyHint"]): Promise<void> {
-    this.mixer = null;
-    this.context = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint });
-    try {
-      await this.context.audioWorklet.addModule(scriptAt("sound.js"));
-    } catch {
-      // A context never fetches a script twice.
-      await new Promise((resolve) => setTimeout(resolve, FETCH_AGAIN_MS));
-      void this.context.close();
-      return this.open(latencyHint);
-    }
-    this.mixer = new AudioWorkletNode(this.context, "playing", { numberOfInputs: 0 });
-    await this.route();
-  }
-
-  private async route(): Promise<void> {
-    const { context, mixer, detour, device } = this;
-    if (!mixer) return;
-    mixer.disconnect();
-    try {
-      if (context.setSinkId) {
-        await context.setSinkId(device === "default" ? "" : device);
-      } else if (device) {
-        const outlet = new MediaStreamAudioDestinationNode(context);
-        detour.srcObject = outlet.stream;
-        await detour.setSinkId(device);
-        await detour.play();
-        return void mixer.connect(outlet);
-      }
-    } catch {
-      this.device = ""; // it was unplugged, and the default one stands in
-    }
-    mixer.connect(context.destination);
-  }
-
-  private watchForDryBuffer(): void {
-    let before = 0;
+  /** For good. The small one plays on until the new one does, so that no word is lost. */
+  takeUsualBuffer(): void {
+    if (!this.hasSmallBuffer || this.blocked) return;
+    this.hasSmallBuffer = false;
+    const next = new Output("interactive");
+    next.sendTo(this.inUse);
     const timer = setInterval(() => {
-      const dryMs = (this.context.playbackStats?.underrunDuration ?? 0) * 1000;
-      const tooDry = dryMs - before > MAX_DRY_SHARE * REVIEW_MS;
-      before = dryMs;
-      if (!tooDry || !this.mixer) return;
+      if (next.origin() === null) return void next.context.resume().catch(() => {});
       clearInterval(timer);
-      void this.context.close();
-      void this.open("interactive");
+      const last = this.output;
+      setTimeout(() => last.close(), PLAYS_OUT_MS);
+      this.output = next;
+    }, TAKES_OVER_MS);
+  }
+
+  private sendTo(device: string): void {
+    this.output.sendTo((this.inUse = device));
+  }
+
+  private async followDevices(): Promise<void> {
+    const all = await navigator.mediaDevices.enumerateDevices();
+    const wanted = all.some(({ deviceId }) => deviceId === this.device) ? this.device : "";
+    // Also to the same one, which may have been missing when it was asked for.
+    if (wanted || this.inUse) this.sendTo(wanted);
+  }
+
+  /** A device that was not served in time may say so, or only fall behind the page's clock. */
+  private watchForDryBuffer(): void {
+    let before: { dryMs: number; origin: number | null } = { dryMs: 0, origin: null };
+    const timer = setInterval(() => {
+      if (!this.hasSmallBuffer) return clearInterval(timer);
+      const dryMs = (this.output.context.playbackStats?.underrunDuration ?? 0) * 1000;
+      const origin = this.origin();
+      const slippedMs = origin !== null && before.origin !== null ? origin - before.origin : 0;
+      if (Math.max(dryMs - before.dryMs, slippedMs / 2) > MAX_DRY_SHARE * REVIEW_MS) this.takeUsualBuffer();
+      before = { dryMs, origin };
     }, REVIEW_MS);
   }
 }

@@ -43,6 +43,8 @@ function claimOf({ codec, data }: Pick<Frame, "codec" | "data">): Claim {
   return most;
 }
 
+export const pixelsNamedBy = (frame: Pick<Frame, "codec" | "data">): number => claimOf(frame).pixels;
+
 /** Keeps the page's decoders within its memory. One member can make up many cameras. */
 export class PictureRoom {
   private readonly large = new Set<object>();

@@ -5,13 +5,17 @@ import { PlaybackReporter } from "../overview/playback";
 import { isScreen } from "../screen/format";
 import { ScreenPlayer } from "../screen/player";
 import { Signal } from "../signal";
+import { Lag } from "./lag";
 import { Loudspeaker } from "./loudspeaker";
+import type { Manner } from "./picture_queue";
 import { Reception } from "./reception";
 import { SpeechPlayer } from "./speech_player";
 import { Timeline } from "./timeline";
 import { VideoPlayer } from "./video_player";
 
 const SPEAKING_FOR_MS = 700;
+// With more cameras than this, some picture would change at nearly every refresh of the screen.
+const UNCROWDED = 4;
 
 export interface SourcePlayer {
   readonly timeline: Timeline;
@@ -26,6 +30,8 @@ export interface SourcePlayer {
 /** Plays all speech, and the video of the cameras that are watched. */
 export class Players {
   readonly loudspeaker = new Loudspeaker();
+  readonly lag = new Lag();
+  readonly manner: Manner = { crowded: false, smooth: true };
   readonly reception = new Reception();
   /** Of a field line's mix. */
   readonly bridgedTimeline = new Timeline(RESERVE_MS);
@@ -38,7 +44,7 @@ export class Players {
   private listening = false;
 
   constructor(private readonly node: Connection) {
-    this.reporter = new PlaybackReporter(node);
+    this.reporter = new PlaybackReporter(node, this.lag);
     node.frame.listen((frame) => this.take(frame));
     node.status.listen(({ streams }) => this.reception.note(streams, performance.now()));
     node.opened.listen(() => node.watch(this.watched));
@@ -76,6 +82,7 @@ export class Players {
   watch(cameras: Watched[]): void {
     if (JSON.stringify(cameras) === JSON.stringify(this.watched)) return;
     this.watched = cameras;
+    this.manner.crowded = cameras.length > UNCROWDED;
     this.node.watch(cameras);
     for (const [id, source] of this.sources) {
       if (this.isWatched(id)) continue;
@@ -124,6 +131,7 @@ export class Players {
   private openVideo(source: PeerId, timeline: Timeline): VideoPlayer {
     return new VideoPlayer(
       timeline,
+      this.manner,
       (picture) => this.pictureDue.raise({ source, picture }),
       () => this.node.requestKeyFrame(source),
     );

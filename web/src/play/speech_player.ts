@@ -2,6 +2,7 @@ import { levelOf } from "../capture/voice_gate";
 import type { Frame } from "../node/model";
 import { SAMPLE_RATE, shorten } from "../sound/pitch";
 import type { Loudspeaker } from "./loudspeaker";
+import { opusMs, SHORTEST_OPUS_MS } from "./opus";
 import type { Timeline } from "./timeline";
 
 const MAX_DECODE_QUEUE = 25;
@@ -9,13 +10,14 @@ const DECODE_MS = 20;
 const AUDIBLE_DB = -45;
 // The loudspeaker's reading of its own clock wobbles. Following every wobble would put seams in the speech.
 const ORIGIN_TOLERANCE_MS = 15;
+const LONGEST_SLIP_MS = 60;
 
 /** Decodes one source's speech and plays it where its timeline says. */
 export class SpeechPlayer {
   lastSpokeAt = -Infinity;
   private decoder: AudioDecoder | null = null;
   // The decoder closes up the gaps in timestamps, so each packet's own waits here.
-  private decoding: Frame[] = [];
+  private decoding: { frame: Frame; playedMs: number }[] = [];
   private origin = -Infinity;
 
   constructor(
@@ -25,7 +27,7 @@ export class SpeechPlayer {
 
   /** Returns false if the frame had to be dropped. */
   take(frame: Frame): boolean {
-    if (frame.codec !== "opus") return true;
+    if (frame.codec !== "opus" || opusMs(frame.data) === 0) return true;
     if (this.decoder?.state !== "configured") this.decoder = this.openDecoder();
     const chunk = new EncodedAudioChunk({
       type: "key",
@@ -34,12 +36,20 @@ export class SpeechPlayer {
     });
     if (this.decoding.length >= MAX_DECODE_QUEUE || performance.now() > frame.playBy) return false;
     this.decoder.decode(chunk);
-    this.decoding.push(frame);
+    this.decoding.push({ frame, playedMs: 0 });
     return true;
   }
 
   close(): void {
     if (this.decoder?.state === "configured") this.decoder.close();
+  }
+
+  /** After a short slip the next packet still joins the last. After a longer one, what the mixer holds is stale. */
+  private follow(origin: number): void {
+    const movedMs = origin - this.origin;
+    if (Math.abs(movedMs) <= ORIGIN_TOLERANCE_MS) return;
+    if (Math.abs(movedMs) < LONGEST_SLIP_MS) this.timeline.slip(movedMs);
+    this.origin = origin;
   }
 
   private openDecoder(): AudioDecoder {
@@ -49,22 +59,40 @@ export class SpeechPlayer {
     return decoder;
   }
 
+  /** What the decoder's next output is of. It may give a packet in several parts. */
+  private nextPart(lengthMs: number): Frame | undefined {
+    const first = this.decoding[0];
+    if (!first) return undefined;
+    const part = { ...first.frame, capturedAt: first.frame.capturedAt + first.playedMs };
+    // Or several packets in one.
+    for (let head = first; lengthMs > SHORTEST_OPUS_MS / 2; head = this.decoding[0]!) {
+      const takenMs = Math.min(lengthMs, opusMs(head.frame.data) - head.playedMs);
+      [head.playedMs, lengthMs] = [head.playedMs + takenMs, lengthMs - takenMs];
+      if (opusMs(head.frame.data) - head.playedMs < SHORTEST_OPUS_MS / 2) this.decoding.shift();
+      if (this.decoding.length === 0) break;
+    }
+    return part;
+  }
+
   private play(sound: AudioData): void {
     let samples = new Float32Array(sound.numberOfFrames);
     sound.copyTo(samples, { planeIndex: 0, format: "f32-planar" });
     sound.close();
-    const frame = this.decoding.shift();
+    const part = this.nextPart((1000 * samples.length) / SAMPLE_RATE);
     const now = performance.now();
     if (levelOf(samples) > AUDIBLE_DB) this.lastSpokeAt = now;
     const origin = this.loudspeaker.origin();
     // What a stalled decoder held up must not set the delay of all that follows.
-    if (!frame || origin === null || now > frame.playBy + DECODE_MS) return;
+    if (!part || origin === null || now > part.playBy + DECODE_MS) return;
 
-    if (Math.abs(origin - this.origin) > ORIGIN_TOLERANCE_MS) this.origin = origin;
+    this.follow(origin);
     if (this.timeline.wantsShorter(now)) samples = shorten(samples);
     const durationMs = (1000 * samples.length) / SAMPLE_RATE;
-    const packet = { number: frame.number, capturedAt: frame.capturedAt, durationMs };
-    const start = this.timeline.placeSpeech(packet, this.origin + this.loudspeaker.earliest(), now);
-    if (start !== null) this.loudspeaker.play(frame.source, samples, start - this.origin);
+    const start = this.timeline.placeSpeech(
+      { ...part, durationMs },
+      this.origin + this.loudspeaker.earliest(),
+      now,
+    );
+    if (start !== null) this.loudspeaker.play(part.source, samples, start - this.origin);
   }
 }

@@ -57,16 +57,22 @@ export class Timeline {
     return true;
   }
 
+  /** The loudspeaker has lost this much time, so all that it holds is heard that much later. */
+  slip(ms: number): void {
+    this.speech = { ...this.speech, delay: this.speech.delay + ms, end: this.speech.end + ms };
+  }
+
   /** When the packet is to be heard, no sooner than `earliest`; null if it is left out to catch up. */
   placeSpeech({ number, capturedAt, durationMs }: Packet, earliest: number, now: number): number | null {
     this.packets.note(earliest - capturedAt, now);
     const needed = this.needed(now);
     const last = this.speech;
     const unbroken = Math.abs(capturedAt + last.delay - last.end) < SAME_BREATH_MS;
-    const seamless = unbroken && number === last.number + 1;
+    const seamless = unbroken && (number === last.number + 1 || number === last.number);
 
     let start = seamless ? last.end : capturedAt + needed;
-    if (start < capturedAt + needed - GROW_BEYOND_MS) start = capturedAt + needed;
+    // Late pictures are no reason for a gap in a word.
+    if (start < capturedAt + this.neededBySpeech(now) - GROW_BEYOND_MS) start = capturedAt + needed;
     if (start < earliest) start = earliest + HEADROOM_MS;
     start = Math.max(start, last.end);
     if (start === last.end && start > capturedAt + needed + SKIP_BEYOND_MS) {
@@ -77,8 +83,12 @@ export class Timeline {
     return start;
   }
 
+  private neededBySpeech(now: number): number {
+    return Math.max(this.packets.covering(now), this.leastDelayMs);
+  }
+
   private needed(now: number): number {
-    const own = Math.max(this.packets.covering(now), this.leastDelayMs);
+    const own = this.neededBySpeech(now);
     return Math.max(own, Math.min(this.pictures.covering(now), own + WAIT_FOR_PICTURE_MS));
   }
 }

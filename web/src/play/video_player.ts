@@ -1,17 +1,19 @@
-import { THUMBNAIL } from "../capture/video_plan";
 import type { Frame } from "../node/model";
+import { Backlog } from "./backlog";
+import { BEAT_MS } from "./beat";
 import { codecName } from "./codec_name";
-import { PictureRoom } from "./picture_size";
+import { type Manner, PictureQueue } from "./picture_queue";
+import { PictureRoom, pixelsNamedBy } from "./picture_size";
 import { References } from "./references";
 import type { Timeline } from "./timeline";
 
 // A computer that falls behind leaves out the upper layers, which is exact. Only then does it break the chain.
-const MAX_DECODE_QUEUE = { upper: 4, base: 12 };
-const MAX_WAITING = 30;
-// From here to the glass. With 25, bench/delay.ts found the sound 15 ms ahead on average.
-const DISPLAY_MS = 38;
-// Thumbnails all change on one beat, so that the browser draws the grid 15 times a second, and not at every refresh.
-const BEAT_MS = 1000 / THUMBNAIL.fps;
+const MAX_BACKLOG = { upper: 4, base: 12 };
+const TOP_LAYER = 2;
+// Hardware has few decoders to give, and a grid needs forty. They are kept for pictures larger than this.
+const SOFTWARE_PIXELS = 640 * 480;
+// A decoder that has given nothing for this long has hung, as hardware does when it has no picture left to lend.
+const HUNG_AFTER_MS = 2000;
 const ASK_AGAIN_MS = 500;
 const STALLED_AFTER_MS = 3000;
 
@@ -25,21 +27,25 @@ export type PictureState = "waiting" | "live" | "held" | "stalled" | "unplayable
  */
 export class VideoPlayer {
   private readonly references = new References();
+  private readonly pictures: PictureQueue;
   private decoder: VideoDecoder | null = null;
-  private codec: string | null = null;
+  private backlog = new Backlog();
+  private config: { codec: string; hardwareAcceleration: HardwareAcceleration } | null = null;
+  /** The ways of decoding a codec that have been refused, or have let it down. */
+  private readonly failed = new Set<string>();
   private unplayable = false;
-  private waiting: VideoFrame[] = [];
-  private timer = 0;
-  private small = false;
   private lastDecodedAt: number | null = null;
-  private admittedAt = -Infinity;
+  private admitted = { at: -Infinity, capturedAt: -Infinity };
   private lastAskedAt = -Infinity;
 
   constructor(
-    private readonly timeline: Timeline,
-    private readonly show: (picture: VideoFrame) => void,
+    timeline: Timeline,
+    private readonly manner: Manner,
+    show: (picture: VideoFrame) => void,
     private readonly askForKeyFrame: () => void,
-  ) {}
+  ) {
+    this.pictures = new PictureQueue(timeline, manner, show);
+  }
 
   state(now: number): PictureState {
     if (this.unplayable) return "unplayable";
@@ -50,25 +56,23 @@ export class VideoPlayer {
 
   /** Returns false if this computer was too slow for the frame. */
   take(frame: Frame): boolean {
-    if (frame.key) this.prepareDecoder(codecName(frame));
-    else if (this.isOtherSize(frame)) return true;
+    if (frame.key) this.prepareDecoder(frame);
+    else if (this.isOtherSize(frame) || this.isSpared(frame)) return true;
     // By the decoder's codec, whichever the frame says that it has.
-    if (
-      this.codec &&
-      !pictureRoom.admits(this, { codec: this.codec === "vp8" ? "vp8" : "h264", data: frame.data })
-    )
-      this.prepareDecoder(null);
+    const codec = this.config?.codec === "vp8" ? "vp8" : "h264";
+    if (this.config && !pictureRoom.admits(this, { codec, data: frame.data })) this.refuse();
     if (this.unplayable) return true;
     const type = frame.key ? "key" : "delta";
     const chunk = new EncodedVideoChunk({ type, timestamp: frame.capturedAt * 1000, data: frame.data });
-    const room = MAX_DECODE_QUEUE[frame.layer > 0 ? "upper" : "base"] - (this.decoder?.decodeQueueSize ?? 0);
+    if (this.backlog.heldMs(MAX_BACKLOG.base, performance.now()) > HUNG_AFTER_MS) this.fail();
+    const behind = Math.max(this.backlog.size, this.decoder?.decodeQueueSize ?? 0);
     const now = performance.now();
-    if (room <= 0 || now > frame.playBy) return false;
+    if (behind >= MAX_BACKLOG[frame.layer > 0 ? "upper" : "base"] || now > frame.playBy) return false;
 
-    if (this.references.admit(frame)) {
-      this.admittedAt = now;
-      this.small = frame.track === "thumbnail";
-      this.decode(chunk);
+    if (this.decoder && this.references.admit(frame)) {
+      this.admitted = { at: now, capturedAt: frame.capturedAt };
+      this.pictures.small = frame.track === "thumbnail";
+      this.decode(this.decoder, chunk, now);
     } else if (this.references.broken && now - this.lastAskedAt > ASK_AGAIN_MS) {
       this.lastAskedAt = now;
       this.askForKeyFrame();
@@ -78,87 +82,79 @@ export class VideoPlayer {
 
   close(): void {
     this.closeDecoder();
-    clearTimeout(this.timer);
-    for (const picture of this.waiting.splice(0)) picture.close();
+    this.pictures.close();
   }
 
   /** While a tile changes size both come, and the old one is shown for as long as it moves. */
   private isOtherSize({ stream }: Frame): boolean {
-    const { references, admittedAt } = this;
+    const { references, admitted } = this;
     return (
-      stream !== references.stream && !references.broken && performance.now() - admittedAt < ASK_AGAIN_MS
+      stream !== references.stream && !references.broken && performance.now() - admitted.at < ASK_AGAIN_MS
     );
   }
 
-  private decode(chunk: EncodedVideoChunk): void {
+  /** Nothing refers to it, and it would fall between two beats. */
+  private isSpared({ layer, capturedAt }: Frame): boolean {
+    return (
+      !this.manner.smooth &&
+      layer === TOP_LAYER &&
+      capturedAt - this.admitted.capturedAt < 0.75 * BEAT_MS.slow
+    );
+  }
+
+  private decode(decoder: VideoDecoder, chunk: EncodedVideoChunk, now: number): void {
+    this.backlog.put(chunk.timestamp, now);
     try {
-      this.decoder?.decode(chunk);
-    } catch (error) {
-      this.fail(error as DOMException); // it is marked as a key frame, and is none
+      decoder.decode(chunk);
+    } catch {
+      this.closeDecoder(); // it is marked as a key frame, and is none
     }
   }
 
-  /** Null: nothing can be shown until another key frame. */
-  private prepareDecoder(codec: string | null): void {
-    if (codec === null) this.unplayable = true;
-    if (codec === this.codec) return;
+  /** VP8 and H.264 decode to the same pixels everywhere, so the choice of a decoder is only one of cost. */
+  private prepareDecoder(key: Frame): void {
+    const codec = codecName(key);
+    const ways: HardwareAcceleration[] = ["prefer-software", "no-preference"];
+    if (pixelsNamedBy(key) > SOFTWARE_PIXELS) ways.reverse();
+    const hardwareAcceleration = ways.find((way) => !this.failed.has(`${codec} ${way}`));
+    if (codec === null || !hardwareAcceleration) return this.refuse();
+    if (codec === this.config?.codec && hardwareAcceleration === this.config.hardwareAcceleration) return;
     this.closeDecoder();
-    this.codec = codec;
-    if (codec === null) return;
     this.unplayable = false;
+    this.config = { codec, hardwareAcceleration };
     this.decoder = new VideoDecoder({
       output: (picture) => this.keep(picture),
       error: (error) => this.fail(error),
     });
-    // Hardware has few decoders to give, and a grid needs forty.
-    this.decoder.configure({ codec, optimizeForLatency: true, hardwareAcceleration: "prefer-software" });
+    this.decoder.configure({ ...this.config, optimizeForLatency: true });
   }
 
   private keep(picture: VideoFrame): void {
     this.lastDecodedAt = performance.now();
-    this.timeline.notePicture(picture.timestamp / 1000, this.lastDecodedAt + DISPLAY_MS);
-    if (this.waiting.push(picture) > MAX_WAITING) this.waiting.shift()?.close();
-    if (!this.onBeat(this.lastDecodedAt)) this.showWhatIsDue();
-    else if (this.waiting.length === 1) this.awaitBeat(this.lastDecodedAt);
+    this.backlog.got(picture.timestamp);
+    this.pictures.add(picture, this.lastDecodedAt);
   }
 
-  /** Lips cannot wait for the beat. */
-  private onBeat(now: number): boolean {
-    return this.small && this.timeline.speechDelay(now) === null;
-  }
-
-  private awaitBeat(after: number): void {
-    clearTimeout(this.timer);
-    const beat = Math.ceil(after / BEAT_MS) * BEAT_MS;
-    this.timer = window.setTimeout(() => this.showOnBeat(beat), beat - performance.now());
-  }
-
-  /** One picture a beat evens out their arrivals by itself. More than one in hand would only be delay. */
-  private showOnBeat(beat: number): void {
-    while (this.waiting.length > 2) this.waiting.shift()!.close();
-    this.show(this.waiting.shift()!);
-    if (this.waiting[0]) this.awaitBeat(Math.max(beat + 1, performance.now()));
-  }
-
-  private showWhatIsDue(): void {
-    clearTimeout(this.timer);
-    const now = performance.now();
-    const waitFor = ({ timestamp }: VideoFrame) =>
-      timestamp / 1000 + this.timeline.pictureDelay(now) - DISPLAY_MS - now;
-    while (this.waiting[1] && waitFor(this.waiting[1]) < 1) this.waiting.shift()?.close();
-    if (this.waiting[0] && waitFor(this.waiting[0]) < 1) this.show(this.waiting.shift()!);
-    if (this.waiting[0]) this.timer = window.setTimeout(() => this.showWhatIsDue(), waitFor(this.waiting[0]));
-  }
-
-  private fail(error: DOMException): void {
+  /** Nothing can be shown until another key frame. */
+  private refuse(): void {
     this.closeDecoder();
-    this.unplayable = error.name === "NotSupportedError";
-    if (!this.unplayable) this.codec = null;
+    this.unplayable = true;
+  }
+
+  /** A bad frame fails in any decoder, so software is always given another chance unless it lacks the codec. */
+  private fail(error?: DOMException): void {
+    const { codec, hardwareAcceleration } = this.config!;
+    const hasStandIn =
+      hardwareAcceleration === "no-preference" && !this.failed.has(`${codec} prefer-software`);
+    if (hasStandIn || error?.name === "NotSupportedError")
+      this.failed.add(`${codec} ${hardwareAcceleration}`);
+    this.closeDecoder();
   }
 
   private closeDecoder(): void {
     if (this.decoder?.state === "configured") this.decoder.close();
-    this.decoder = null;
+    this.decoder = this.config = null;
+    this.backlog = new Backlog();
     pictureRoom.release(this);
     this.references.reset();
   }

@@ -65,6 +65,16 @@ export function pixelsOf({ width, height }: Size, area: Area): [number, number, 
 export const isScreen = ({ codec, data }: Pick<Frame, "codec" | "data">): boolean =>
   codec === "opaque" && SIGNATURE.every((byte, i) => data[i] === byte);
 
+/** A screen of one pixel says that its pictures are those of the sharer's video, as a clip's are. */
+export const CLIP_MARK: ScreenFrame = {
+  share: 0,
+  width: 1,
+  height: 1,
+  versions: new Uint8Array(1),
+  patches: [],
+};
+export const isClipMark = ({ width, height }: Size): boolean => width * height === 1;
+
 export function writeScreenFrame({ share, width, height, versions, patches }: ScreenFrame): Uint8Array {
   const { u8, u16 } = write;
   const each = patches.flatMap(({ sharp, column, row, columns, rows, file }) => [

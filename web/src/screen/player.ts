@@ -1,6 +1,6 @@
 import { STALLED } from "../field/terms";
 import type { Frame } from "../node/model";
-import { areaOf, blocksOf, pixelsOf, readScreenFrame, type ScreenFrame } from "./format";
+import { areaOf, blocksOf, isClipMark, pixelsOf, readScreenFrame, type ScreenFrame } from "./format";
 import { Holdings } from "./holdings";
 import { typeOf } from "./picture_file";
 
@@ -17,6 +17,8 @@ export type ScreenState = "waiting" | "partial" | "blurred" | "sharp" | "stalled
 export class ScreenPlayer {
   /** Tells what is painted from any other sharing. */
   sharing = "";
+  /** Its pictures come as video, and none is painted here. */
+  isClip = false;
   private readonly canvas = document.createElement("canvas");
   private readonly pen = this.canvas.getContext("2d", { alpha: false })!;
   private readonly reduced = document.createElement("canvas");
@@ -92,6 +94,7 @@ export class ScreenPlayer {
 
   private paint(frame: ScreenFrame, pictures: (ImageBitmap | null)[]): void {
     const now = performance.now();
+    this.isClip = isClipMark(frame) && !this.isStill;
     const sharing = [frame.share, frame.width, frame.height].join();
     const isOld = !this.isStill && now - this.paintedAt > FORGET_AFTER_MS;
     if (!this.holdings || sharing !== this.sharing || isOld) {
@@ -121,7 +124,7 @@ export class ScreenPlayer {
       picture?.close();
     });
     for (const block of holdings.dropStale(frame)) pen.fill(outline([block]));
-    if (this.isStill || holdings.missing === 0 || now - this.askedAt < ASK_AGAIN_MS) return;
+    if (this.isStill || this.isClip || holdings.missing === 0 || now - this.askedAt < ASK_AGAIN_MS) return;
     this.askedAt = now;
     this.askForAll();
   }

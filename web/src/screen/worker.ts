@@ -3,10 +3,16 @@
 
 import { fit } from "../capture/video_plan";
 import { ScreenEncoder } from "./encoder";
-import { MAX_SIDE_PX, SCREEN_FPS } from "./format";
+import { blocksOf, MAX_SIDE_PX, SCREEN_FPS } from "./format";
 
-export type ToWorker = { picture: VideoFrame } | { kbps: number } | { asked: true };
+export type ToWorker = { picture: VideoFrame } | { kbps: number } | { asked: true } | { afresh: true };
 
+export type FromWorker = Uint8Array | "moving";
+
+const tell = (message: FromWorker): void => postMessage(message);
+
+// A pointer or a clock changes fewer of the blocks.
+const MOVING_SHARE = 0.08;
 const MAX_PIXELS = 1920 * 1200;
 // A frame holds this much of the rate, so that any line which carries the rate carries each frame in time.
 const FRAME_MS = 50;
@@ -17,10 +23,13 @@ const IDLE_SHARE = 0.25;
 let newest: VideoFrame | null = null;
 let encoder: ScreenEncoder | null = null;
 let kbps = 0;
+// What movement has taken, and is now owed to the blocks that stand still. So each gets half of the rate.
+let owedBytes = 0;
 
 onmessage = ({ data }: MessageEvent<ToWorker>) => {
   if ("kbps" in data) kbps = data.kbps;
   if ("asked" in data) encoder?.schedule.askForAll();
+  if ("afresh" in data) [encoder, owedBytes] = [null, 0];
   if ("picture" in data) {
     newest?.close();
     newest = data.picture;
@@ -34,13 +43,12 @@ function look(picture: VideoFrame): void {
   if (encoder?.size.width !== size.width || encoder.size.height !== size.height)
     encoder = new ScreenEncoder(size);
   encoder.look(picture);
+  if (encoder.schedule.changed.length > MOVING_SHARE * blocksOf(size)) tell("moving");
   picture.close();
 }
 
 async function run(): Promise<void> {
   let [lookAt, idleAt] = [0, 0];
-  // What movement has taken, and is now owed to the blocks that stand still. So each gets half of the rate.
-  let owedBytes = 0;
   for (let at = 0; ; await new Promise((resume) => setTimeout(resume, at - performance.now()))) {
     const now = performance.now();
     at = now + FRAME_MS;
@@ -57,11 +65,11 @@ async function run(): Promise<void> {
     const rate = kbps;
     const frame = await encoder.next(Math.max(MIN_FRAME_BYTES, (rate * FRAME_MS) / 8));
     if (!frame) continue;
-    postMessage(frame);
+    tell(frame);
     const takesMs = (8 * frame.length) / rate;
     at = now + takesMs;
     if (idle) idleAt = now + takesMs / IDLE_SHARE;
-    else owedBytes = Math.max(0, owedBytes + (moving ? frame.length : -frame.length));
+    else if (encoder) owedBytes = Math.max(0, owedBytes + (moving ? frame.length : -frame.length));
   }
 }
 

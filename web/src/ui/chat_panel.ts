@@ -1,12 +1,13 @@
 import { MOST_KEPT } from "../chat";
 import type { Files } from "../files/files";
 import { FileCard, FileTray } from "../files/view";
-import type { Meeting } from "../meeting";
+import { attends, type Meeting } from "../meeting";
 import type { ChatMessage, PeerId } from "../node/model";
 import { splitLinks, splitNumbers } from "../text";
 import { dateTime, live, t, timeOfDay } from "../words";
 import { Composer } from "./composer";
 import { byId, element, List, nameElement, setAttribute, setHidden, setText, vouchedMark } from "./dom";
+import { plain } from "./search";
 
 const STATES = {
   sending: ["Sending…", "Tidemesh keeps trying, even after a restart."],
@@ -34,8 +35,19 @@ function words(text: string): (HTMLElement | string)[] {
   );
 }
 
+/** The names that two people go by, leaving aside case and accents. */
+function namesakesAmong(people: { id: PeerId; name: string }[]): Set<string> {
+  const idsOf = new Map<string, Set<PeerId>>();
+  const plainOf = new Map([...new Set(people.map(({ name }) => name))].map((name) => [name, plain(name)]));
+  for (const { id, name } of people)
+    idsOf.set(plainOf.get(name)!, (idsOf.get(plainOf.get(name)!) ?? new Set()).add(id));
+  return new Set([...plainOf].flatMap(([name, key]) => (idsOf.get(key)!.size > 1 ? name : [])));
+}
+
 class Entry {
   private readonly vouched = vouchedMark();
+  /** The start of the writer's id, as `tidemesh chat` prints it. */
+  private readonly mark = element("span", "mark");
   private readonly state = element("span", "state");
   private readonly removed = element("span", "removed");
   private readonly file: FileCard | null;
@@ -45,12 +57,14 @@ class Entry {
     { name, time, text, file }: ChatMessage,
     files: Files,
     private readonly isRemoved: (id: PeerId) => boolean,
+    private readonly isShared: (name: string) => boolean,
   ) {
     const head = element(
       "p",
       "named",
       nameElement("b", name),
       this.vouched,
+      this.mark,
       this.removed,
       element(
         "time",
@@ -68,7 +82,9 @@ class Entry {
     this.root = element("li", "message", head, this.file?.root ?? body);
   }
 
-  update({ from, vouched, state }: ChatMessage): void {
+  update({ from, name, vouched, state }: ChatMessage): void {
+    setText(this.mark, this.isShared(name) ? from.slice(0, 8) : "");
+    setAttribute(this.mark, "title", this.isShared(name) ? t("Somebody else has the same name") : "");
     setText(this.removed, this.isRemoved(from) ? t("Removed by a chair") : "");
     this.file?.update();
     setHidden(this.vouched, !vouched);
@@ -83,11 +99,18 @@ export class ChatPanel {
   private readonly list: List<ChatMessage>;
   private readonly tray: FileTray;
   private removed = new Set<PeerId>();
+  private sharedNames = new Set<string>();
 
   constructor(private readonly meeting: Meeting) {
     this.list = new List(
       byId("chat-list"),
-      (message) => new Entry(message, meeting.files, (id) => this.removed.has(id)),
+      (message) =>
+        new Entry(
+          message,
+          meeting.files,
+          (id) => this.removed.has(id),
+          (name) => this.sharedNames.has(name),
+        ),
     );
     this.tray = new FileTray(meeting.files);
     byId("chat-earlier").addEventListener("click", () => meeting.chat.fetchEarlier());
@@ -99,6 +122,8 @@ export class ChatPanel {
     this.composer.update();
     this.tray.update();
     this.removed = new Set(state.removed.map(({ id }) => id));
+    const writers = chat.messages.map(({ from, name }) => ({ id: from, name }));
+    this.sharedNames = namesakesAmong([...writers, ...this.meeting.people.filter(attends)]);
     if (!document.hidden) chat.unread = [];
     // The log is laid out from its end, so it stays at the newest message unless the user has scrolled.
     this.list.show(chat.messages.slice(-chat.wanted));

@@ -1,9 +1,10 @@
 import type { Input } from "../capture/input";
 import { canCapture } from "../capture/read_track";
-import type { Meeting } from "../meeting";
+import { type Meeting, takesPart } from "../meeting";
 import { type Label, t } from "../words";
 import { confirm } from "./confirm";
 import { byId, element, icon, setAttribute, setHidden, setIcon, setText } from "./dom";
+import type { Grid } from "./grid";
 import type { PanelName, Panels } from "./panels";
 import { Typing } from "./typing";
 
@@ -129,6 +130,18 @@ function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] 
       }),
       run: () => meeting.captions.toggle(),
     },
+    {
+      action: "view",
+      key: "g",
+      face: () => ({
+        ...(meeting.viewChoice.view === "speaker"
+          ? { icon: "gallery", label: "Gallery" }
+          : { icon: "speaker", label: "Speaker view", short: "Speaker view#short" }),
+        // Between two, either view shows the other.
+        hidden: meeting.people.filter(takesPart).length <= 2,
+      }),
+      run: () => meeting.toggleView(),
+    },
     panel("devices", "Devices", "d"),
     panel("health", "Health", "h"),
     {
@@ -222,8 +235,16 @@ export class Controls {
   constructor(
     private readonly meeting: Meeting,
     private readonly panels: Panels,
+    grid: Grid,
   ) {
-    this.controls = [...deviceControls(meeting), ...otherControls(meeting, panels, this.more)];
+    // Its buttons are on the tiles.
+    const fullScreen: Control = {
+      action: "full-screen",
+      key: "f",
+      face: () => ({ icon: "expand", label: "Full screen" }),
+      run: () => grid.toggleFullScreen(),
+    };
+    this.controls = [...deviceControls(meeting), ...otherControls(meeting, panels, this.more), fullScreen];
     this.redraws = this.controls.flatMap((control) => {
       const buttons = document.querySelectorAll<HTMLButtonElement>(`[data-action="${control.action}"]`);
       return Array.from(buttons, (button) => bind(button, control));

@@ -26,6 +26,7 @@ export class Devices {
   private readonly form = byId("device-choices");
   private readonly audioOnly = byId<HTMLInputElement>("audio-only");
   private readonly fieldLine = byId<HTMLInputElement>("field-line");
+  private readonly fitsComputer = byId<HTMLInputElement>("fits-computer");
 
   constructor(private readonly meeting: Meeting) {
     const { camera, microphone } = meeting.own;
@@ -56,6 +57,7 @@ export class Devices {
     void list();
     byId("chime").addEventListener("click", () => void loudspeaker.chime());
     this.audioOnly.addEventListener("change", () => meeting.setAudioOnly(this.audioOnly.checked));
+    this.fitsComputer.addEventListener("change", () => meeting.setFitsComputer(this.fitsComputer.checked));
     this.fieldLine.addEventListener("change", () => meeting.node.field?.turn(this.fieldLine.checked));
   }
 
@@ -64,6 +66,7 @@ export class Devices {
     const home = byId(joined ? "devices-in-meeting" : "devices-in-lobby");
     if (this.form.parentElement !== home) home.prepend(this.form);
     this.audioOnly.checked = audioOnly;
+    this.fitsComputer.checked = this.meeting.fitsComputer;
     this.fieldLine.checked = this.meeting.node.isBridged;
     const share = Math.max(0, 1 + (own.speech?.level ?? -Infinity) / METER_RANGE_DB);
     byId("level").style.setProperty("--share", String(share));

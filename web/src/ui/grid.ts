@@ -1,14 +1,20 @@
 import { type Meeting, takesPart } from "../meeting";
 import type { Person } from "../node/model";
+import { UNLIMITED } from "../play/shedder";
+import { SpeakerChoice } from "../speaker_choice";
 import { byId, setChildren, setHidden, Views } from "./dom";
 import {
   arrange,
   arrangeUpright,
+  type Arrangement,
   capacity,
   compose,
+  outgrowsThumbnail,
   type Scene,
   screenKey,
+  showsFace,
   type Subject,
+  subjectOf,
   watched,
   WIDE,
 } from "./layout";
@@ -27,6 +33,10 @@ export class Grid {
   private readonly sideways = matchMedia(SIDEWAYS);
   /** Those whose shared screen has no tile just now. */
   unseenSharers: Person[] = [];
+  /** What the user does without, because the computer is busy. */
+  spared: "cameras" | "quality" | null = null;
+  private sparedUnder = UNLIMITED;
+  private readonly speakerChoice = new SpeakerChoice();
   private box = { width: 0, height: 0 };
   private columns = 1;
   /** It decides the size even if the tile is cropped: on a phone, a softer picture beats seven times the bytes. */
@@ -42,20 +52,33 @@ export class Grid {
     }).observe(this.grid);
     this.grid.addEventListener("keydown", (event) => this.moveFocus(event));
     meeting.players.pictureDue.listen(({ source, picture }) => {
-      const tile = this.tiles.all.get(source);
+      const tile = this.tiles.all.get(
+        meeting.players.of(source)?.screen?.isClip ? screenKey(source) : source,
+      );
       if (tile) tile.show(picture);
       else picture.close();
     });
+    meeting.own.pictureTaken.listen((lent) => this.tiles.all.get(meeting.status?.id ?? "")?.showOwn(lent));
+    document.addEventListener("fullscreenchange", () => meeting.changed.raise());
+  }
+
+  /** Gives the whole display to the tile that has the keyboard's focus, or else to the first; or takes it back. */
+  toggleFullScreen(): void {
+    const tiles = [...this.tiles.all.values()];
+    (tiles.find(({ root }) => root.contains(document.activeElement)) ?? tiles[0])?.toggleFullScreen();
   }
 
   update(now: number): void {
-    const { status, state, pinned, players, joined, keptOut, audioOnly } = this.meeting;
+    const { meeting } = this;
+    const { status, state, pinned, players, joined, keptOut, shedder } = meeting;
     const lastSpokeAt = (id: string) => players.lastSpokeAt(id);
-    const wishes = { self: status?.id, pinned, spotlight: state.spotlight, lastSpokeAt };
     const people = joined && status && !keptOut ? this.candidates() : [];
-    const scene = compose(people, wishes, capacity(this.box.width, this.box.height), this.pager.page);
-    // Every pixel of a phone is needed to read a map.
-    if (this.sideways.matches && scene.large?.screen) Object.assign(scene, { small: [], pages: 1 });
+    const speaker = this.chooseSpeaker(now, people);
+    const wishes = { self: status?.id, pinned, spotlight: state.spotlight, speaker, lastSpokeAt };
+    const room = capacity(this.box.width, this.box.height);
+    const { allowance } = shedder;
+    const { tiles, fullGrid, fullLarge } = allowance;
+    const scene = this.narrow(compose(people, wishes, Math.min(room, tiles), this.pager.page));
     this.pager.update(scene.pages);
 
     const before = this.tiles.all;
@@ -66,7 +89,63 @@ export class Grid {
     this.unseenSharers = people.filter(
       ({ id, screen }) => screen && id !== status?.id && !this.tiles.all.has(screenKey(id)),
     );
-    players.watch(document.hidden || audioOnly ? [] : watched(scene, wishes, this.tileWidth));
+    const isWide = outgrowsThumbnail(this.tileWidth) || document.fullscreenElement !== null;
+    players.watch(watched(this.inSight(scene), wishes, { large: fullLarge, grid: fullGrid && isWide }));
+
+    const wanted = this.inSight(tiles < room ? this.narrow(compose(people, wishes, room, 0)) : scene);
+    const isCamera = (subject?: Subject) =>
+      !!subject && !subject.screen && showsFace(subject.person) && subject.id !== status?.id;
+    const cameras = wanted.small.filter(isCamera).length;
+    const isWantedWide = outgrowsThumbnail(this.arrangement(wanted).tileWidth);
+    meeting.fit(now, { cameras, fullInGrid: isWantedWide ? cameras : 0, large: isCamera(wanted.large) });
+    const isSofter =
+      (!fullGrid && isWantedWide && cameras > 0) || (!players.manner.smooth && isCamera(wanted.large));
+    // The notice of it takes room from the tiles, and must not come and go by that alone.
+    if (this.sparedUnder !== allowance) this.spared = null;
+    this.sparedUnder = allowance;
+    this.spared = wanted.small.length > tiles ? "cameras" : (this.spared ?? (isSofter ? "quality" : null));
+  }
+
+  private chooseSpeaker(now: number, people: Person[]): string | null {
+    const { viewChoice, players } = this.meeting;
+    viewChoice.noteCameras(people.filter(showsFace).length);
+    const rank = (person: Person) => 2 * Number(showsFace(person)) + Number(!!person.chair);
+    const others = people.filter(({ id }) => !this.meeting.isSelf(id)).sort((a, b) => rank(b) - rank(a));
+    const ids = others.map(({ id }) => id);
+    const speaker = this.speakerChoice.choose(now, ids, (id) => players.lastSpokeAt(id));
+    return viewChoice.view === "speaker" ? speaker : null;
+  }
+
+  /** Leaves out the tiles that have no room beside one that needs every pixel. */
+  private narrow(scene: Scene): Scene {
+    const [id, tile] = [...this.tiles.all].find(([, { root }]) => root === document.fullscreenElement) ?? [];
+    const alone = id && subjectOf(this.candidates(), id);
+    // It stays where it is in the page, since to move it would end the full screen.
+    if (alone)
+      return {
+        ...scene,
+        ...(this.large.contains(tile!.root)
+          ? { large: alone, small: [] }
+          : { large: undefined, small: [alone] }),
+      };
+    // Every pixel of a phone is needed to read a map.
+    return this.sideways.matches && scene.large?.screen ? { ...scene, small: [], pages: 1 } : scene;
+  }
+
+  /** A screen that a panel covers is kept, since it costs little while it stands still and takes long to fetch. */
+  private inSight(scene: Scene): Scene {
+    const isOff = document.hidden || this.meeting.audioOnly;
+    const seenIn = (place: HTMLElement) => {
+      const isVisible = place.checkVisibility({ visibilityProperty: true });
+      return (subject: Subject) => !isOff && (isVisible || subject.screen);
+    };
+    const large = scene.large && seenIn(this.large)(scene.large) ? scene.large : undefined;
+    return { ...scene, large, small: scene.small.filter(seenIn(this.grid)) };
+  }
+
+  private arrangement({ large, small }: Scene): Arrangement {
+    const { width, height } = this.box;
+    return (!large && height > width ? arrangeUpright : arrange)(small.length, width, height);
   }
 
   /** As this user is to see them: their own camera shows even while it waits for a place. */
@@ -87,7 +166,8 @@ export class Grid {
     });
   }
 
-  private place({ large, small }: Scene): void {
+  private place(scene: Scene): void {
+    const { large, small } = scene;
     const tileOf = ({ id }: Subject) => this.tiles.all.get(id)!;
     const [main, others] = [large ? [tileOf(large)] : [], small.map(tileOf)];
     const focused = [...main, ...others].find(({ button }) => button === document.activeElement);
@@ -101,20 +181,13 @@ export class Grid {
     );
     setHidden(byId("strip"), large !== undefined && others.length === 0);
 
-    const { width, height } = this.box;
-    const isUpright = !large && height > width;
-    const { columns, tileWidth, shape } = (isUpright ? arrangeUpright : arrange)(
-      others.length,
-      width,
-      height,
-    );
+    const { columns, tileWidth, shape } = this.arrangement(scene);
     [this.columns, this.tileWidth] = [columns, tileWidth];
     this.grid.style.setProperty("--tile-shape", String(shape));
     this.grid.classList.toggle("cropped", shape !== WIDE);
     this.grid.style.setProperty("--tile-width", `${tileWidth}px`);
     this.current = others.find((tile) => tile === (focused ?? this.current)) ?? others[0];
-    for (const tile of [...main, ...others])
-      tile.button.tabIndex = tile === this.current || tile === main[0] ? 0 : -1;
+    for (const tile of [...main, ...others]) tile.setPlace(tile === main[0], tile === this.current);
     focused?.button.focus({ preventScroll: true });
   }
 

@@ -69,10 +69,18 @@ export const screenKey = (id: PeerId): string => `${id}/screen`;
 const screenOf = (person: Person): Subject => ({ id: screenKey(person.id), person, screen: true });
 export const showsFace = ({ camera, screenOnly }: Person): boolean => camera && !screenOnly;
 
+/** What the tile with that id shows, if it still can. */
+export const subjectOf = (people: Person[], id: string): Subject | undefined =>
+  [...people.map(faceOf), ...people.filter(({ screen }) => screen).map(screenOf)].find(
+    (each) => each.id === id,
+  );
+
 export interface Wishes {
   self: PeerId | undefined;
   pinned: string | null;
   spotlight: PeerId | null;
+  /** Only in speaker view. */
+  speaker?: PeerId | null;
   lastSpokeAt(id: PeerId): number;
 }
 
@@ -90,7 +98,7 @@ export function byLastSpoken(subjects: Subject[], { lastSpokeAt }: Wishes): Subj
 }
 
 /**
- * Who is shown where. The large place goes to the user's pin, or else to somebody's screen, or else to the spotlight.
+ * Who is shown where. The large place goes to the user's pin, or else to somebody's screen, the spotlight, or the speaker.
  * The rest keep the order of `people`, so nobody jumps by speaking; but the last to speak always has a tile.
  */
 export function compose(people: Person[], wishes: Wishes, room: number, wantedPage: number): Scene {
@@ -102,7 +110,8 @@ export function compose(people: Person[], wishes: Wishes, room: number, wantedPa
     [...screens, ...faces].find(({ id }) => id === pinned) ??
     others.find(({ person }) => person.id === spotlight) ??
     others[0] ??
-    faces.find(({ id }) => id === spotlight);
+    faces.find(({ id }) => id === spotlight) ??
+    faces.find(({ id }) => id === wishes.speaker);
 
   const leads = ({ person }: Subject) => person.screen || person.id === spotlight;
   const shown = ({ person }: Subject) => showsFace(person) || people.length <= ROOMY_GRID;
@@ -130,14 +139,22 @@ export function compose(people: Person[], wishes: Wishes, room: number, wantedPa
   return { large, small, page, pages };
 }
 
+/** Where a camera is taken in full, and not as its thumbnail. */
+export interface FullSizes {
+  large: boolean;
+  grid: boolean;
+}
+
+export const outgrowsThumbnail = (tileWidth: number): boolean => tileWidth > MAX_THUMBNAIL_PX;
+
 /** Most important first, which is the order in which a short line keeps them. */
-export function watched({ large, small }: Scene, wishes: Wishes, tileWidth: number): Watched[] {
+export function watched({ large, small }: Scene, wishes: Wishes, inFullAt: FullSizes): Watched[] {
   const pictured = [...(large ? [large] : []), ...byLastSpoken(small, wishes)].filter(
     ({ person, screen }) => person.id !== wishes.self && (screen || showsFace(person)),
   );
   // A screen travels only in the video.
   const inFull = pictured.filter(
-    (subject) => subject === large || subject.screen || tileWidth > MAX_THUMBNAIL_PX,
+    (subject) => subject.screen || inFullAt[subject === large ? "large" : "grid"],
   );
   return [...new Set(pictured.map(({ person }) => person.id))].map((source) => ({
     source,

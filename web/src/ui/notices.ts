@@ -71,6 +71,18 @@ function aboutThisPage(meeting: Meeting): Notice[] {
     ...[own.camera, own.microphone].map(
       (input): Notice => ({ ...warning(input.problem), offer: [t("Try again"), () => input.retry()] }),
     ),
+    ...[own.camera, own.microphone].map(({ isMutedOutside, kind }) =>
+      warning(
+        isMutedOutside &&
+          t("Your {device} is switched off outside this page, by the system or on the device itself.", {
+            device: t(kind),
+          }),
+      ),
+    ),
+    warning(
+      own.speech?.failed &&
+        t("Nobody can hear you: this browser cannot encode your microphone. Choose another under Devices."),
+    ),
     warning(own.screen.problem),
     warning(
       !canCapture() && t("In this browser you can watch and listen. To be seen and heard, use a newer one."),
@@ -106,8 +118,30 @@ function aboutTheUser(meeting: Meeting): Notice[] {
       t("Limit it"),
       () => spareUpload(meeting),
     ),
+    ...aboutSharing(meeting),
     aboutCaptions(meeting),
     ...news.recent,
+  ];
+}
+
+function aboutSharing({ own: { sharing, isSharingSound, camera } }: Meeting): Notice[] {
+  if (!sharing) return [];
+  const { sense, isClip } = sharing;
+  const mayBeClip = !isClip && sense.chosen === null && sense.motion.isOn(performance.now());
+  const asClip = camera.track
+    ? t("Your screen is sent as a clip, in place of your camera: smooth, but less sharp.")
+    : t("Your screen is sent as a clip: smooth, but less sharp.");
+  return [
+    {
+      tone: "good",
+      text: isSharingSound ? t("Everybody hears the tab that you share, even while you are muted.") : "",
+    },
+    offering(
+      mayBeClip ? t("Your screen keeps moving. Is it a clip?") : "",
+      t("Send it smoothly"),
+      () => (sense.chosen = true),
+    ),
+    offering(isClip ? asClip : "", t("Send it sharply"), () => (sense.chosen = false)),
   ];
 }
 
@@ -133,6 +167,24 @@ function aboutScreens(meeting: Meeting, grid: Grid): Notice[] {
         meeting.togglePin(screenKey(id)),
       ),
     );
+}
+
+function aboutTheComputer({ shedder, own }: Meeting, grid: Grid): Notice {
+  if (!shedder.allowance.fullOwn && own.camera.track)
+    return warning(
+      t(
+        "This computer is very busy, so the page shows little video and sends your camera small. Close other programs.",
+      ),
+    );
+  if (grid.spared === "cameras")
+    return warning(
+      t(
+        "This computer is busy, so the page shows fewer cameras at a time. They come back when there is room.",
+      ),
+    );
+  return warning(
+    grid.spared && t("This computer is busy, so pictures are less smooth or less sharp until there is room."),
+  );
 }
 
 function forChairs(meeting: Meeting, panels: Panels): Notice[] {
@@ -252,7 +304,12 @@ export class Notices {
     const { meeting, panels, grid } = this;
     const all = aboutThisPage(meeting);
     if (meeting.joined && !meeting.keptOut)
-      all.push(...aboutTheUser(meeting), ...aboutScreens(meeting, grid), ...forChairs(meeting, panels));
+      all.push(
+        ...aboutTheUser(meeting),
+        aboutTheComputer(meeting, grid),
+        ...aboutScreens(meeting, grid),
+        ...forChairs(meeting, panels),
+      );
     const ofVotes = this.voteNews.of(performance.now(), meeting.state.votes ?? []);
     if (meeting.joined && panels.open !== "votes")
       all.push(...ofVotes.map(([text, label]) => offering(text, label, () => panels.toggle("votes"))));

@@ -38,7 +38,7 @@ export function showMeeting(meeting: Meeting): void {
     new Lobby(meeting),
     new Devices(meeting),
     panels,
-    new Controls(meeting, panels),
+    new Controls(meeting, panels, grid),
     grid,
     new CaptionsView(meeting),
     new Announcer(meeting),

@@ -149,6 +149,7 @@ export function ownVideoTrouble({ own, state, status, node }: Meeting): string {
   if (own.sharing?.failed) return t("Your screen is not getting through: this browser cannot encode it.");
   if (!hasReachedMeeting(status, state.people))
     return t("Your {what} is not getting through: Tidemesh has not reached the meeting.", { what });
+  if (own.cameraFailed) return t("Your camera is not getting through: this browser cannot encode it.");
   if (!own.isSettled) return "";
   if (own.camera.track && own.shares.camera > 0 && own.sent.camera.kbps(performance.now()) === 0)
     return t("Your camera is on, but gives no picture. Choose another under Devices.");

@@ -1,6 +1,7 @@
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { type Browser, chromium, type Page } from "playwright-core";
+import { chooseWholeGallery } from "./choices";
 import { launchFirefox } from "./firefox";
 import { execute, scratchFolder } from "./nodes";
 import { type Owner, PATIENCE_MS } from "./patience";
@@ -59,7 +60,7 @@ export async function launch(
 export async function openTab(browser: Browser, permissions = ["camera", "microphone"]): Promise<Page> {
   const context = await browser.newContext({ permissions: IN_FIREFOX ? [] : permissions, viewport: { width: 1280, height: 720 } });
   context.setDefaultTimeout(PATIENCE_MS);
-  await context.addInitScript(installEar);
+  for (const script of [installEar, chooseWholeGallery]) await context.addInitScript(script);
   return (await context.newPage()).on("pageerror", (error) => {
     // Firefox gives its notes on a node that does not answer as errors.
     const isNote = /^The connection to ws:\S+ was interrupted while the page was loading/.test(error.message);

@@ -102,7 +102,12 @@ export class Cameras {
     for (const [track, { fps, frames }] of Object.entries(this.footage) as [Size, Footage][]) {
       const sent: Sent[] = [];
       const camera = (track === this.judged ? this.sent.push(sent) : 0) - 1;
-      const timer = setInterval(() => {
+      const startedAt = performance.now();
+      let timer: NodeJS.Timeout;
+      // A timer that only repeats would fall behind on a busy machine.
+      const awaitNext = () =>
+        (timer = setTimeout(send, startedAt + (1000 * (sent.length + 1)) / fps - performance.now()));
+      const send = () => {
         const label = Buffer.alloc(8);
         label.writeInt32BE(camera, 0);
         label.writeUInt32BE(sent.length, 4);
@@ -112,8 +117,10 @@ export class Cameras {
         sent.push({ at: Date.now(), data });
         const info = { key: place === 0, layer: 0, codec: "vp8", refersBack: Number(place > 0) } as const;
         publish({ ...info, track, capturedAt: now, data }, now);
-      }, 1000 / fps);
-      owner.after(() => clearInterval(timer));
+        awaitNext();
+      };
+      awaitNext();
+      owner.after(() => clearTimeout(timer));
     }
   }
 

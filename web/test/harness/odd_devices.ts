@@ -11,6 +11,8 @@ declare global {
       sampleRate: number;
       hertz: number;
       encodes: boolean;
+      /** The kinds of codec that the browser lacks: "software", "video" or "audio". */
+      lacks: string[];
       asked: number;
       opened: MediaStreamTrack[];
     };
@@ -23,6 +25,7 @@ export function installOddDevices(): void {
   const flags = { busy: false, unplugged: false, drawn: false, encodes: true };
   const odd = (window.odd = {
     ...flags,
+    lacks: [] as string[],
     frame: {},
     sampleRate: 48_000,
     hertz: 500,
@@ -79,6 +82,20 @@ export function installOddDevices(): void {
     odd.opened.push(...stream.getTracks());
     return stream;
   };
+
+  for (const { prototype } of [VideoEncoder, VideoDecoder, AudioEncoder]) {
+    const configure = prototype.configure as (config: object) => void;
+    prototype.configure = function (config: { codec: string; hardwareAcceleration?: string }) {
+      const kinds = [
+        config.codec === "opus" ? "audio" : "video",
+        config.hardwareAcceleration?.replace("prefer-", ""),
+      ];
+      configure.call(
+        this,
+        odd.lacks.some((kind) => kinds.includes(kind)) ? { ...config, codec: "none" } : config,
+      );
+    };
+  }
 
   const { encode } = VideoEncoder.prototype;
   VideoEncoder.prototype.encode = function (...given) {

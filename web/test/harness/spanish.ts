@@ -1,18 +1,19 @@
 import assert from "node:assert/strict";
 import type { Browser, Page } from "playwright-core";
 import { spanish } from "../../src/words/es";
+import { chooseWholeGallery } from "./choices";
 import { PATIENCE_MS } from "./patience";
 import { installEar } from "./senses";
 
 /** A blank tab of a phone that is set to Spanish. */
-export async function spanishPhone(browser: Browser): Promise<Page> {
+export async function spanishPhone(browser: Browser, scripts = [chooseWholeGallery]): Promise<Page> {
   const context = await browser.newContext({
     locale: "es-CO",
     permissions: ["camera", "microphone"],
     viewport: { width: 360, height: 660 },
   });
   context.setDefaultTimeout(PATIENCE_MS);
-  await context.addInitScript(installEar);
+  for (const script of [installEar, ...scripts]) await context.addInitScript(script);
   return (await context.newPage()).on("pageerror", (error) => {
     throw error;
   });

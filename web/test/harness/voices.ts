@@ -25,7 +25,9 @@ export async function recordNote(hertz: number): Promise<Buffer[]> {
   const note = `aevalsrc=0.3*sin(2*PI*${hertz}*t):s=48000`;
   await execute("ffmpeg", ["-v", "error", "-f", "lavfi", "-i", note, ...coding.split(" "), file]);
   const [bytes, count] = [readFileSync(file), 1000 / PACKET_MS];
-  return Array.from({ length: count }, (_, i) => bytes.subarray((count + i) * PACKET_BYTES).subarray(0, PACKET_BYTES));
+  return Array.from({ length: count }, (_, i) =>
+    bytes.subarray((count + i) * PACKET_BYTES).subarray(0, PACKET_BYTES),
+  );
 }
 
 /** An open microphone at that node, which sends the note while `talks` is true. */
@@ -36,7 +38,8 @@ export async function addVoice(owner: Owner, node: MemberNode, note: Buffer[]): 
   let next = Math.ceil(performance.now() / PACKET_MS);
   const timer = setInterval(() => {
     for (const now = performance.now(); next * PACKET_MS <= now; next++)
-      if (voice.talks) publish({ ...info, capturedAt: (next - 1) * PACKET_MS, data: note[next % note.length]! }, now);
+      if (voice.talks)
+        publish({ ...info, capturedAt: (next - 1) * PACKET_MS, data: note[next % note.length]! }, now);
   }, 4);
   owner.after(() => clearInterval(timer));
   return voice;

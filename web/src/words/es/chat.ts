@@ -21,4 +21,5 @@ export const chat = {
   "Removed by a chair": "Persona expulsada por un moderador",
   "Your message was not sent": "Su mensaje no se envió",
   "Your message may not have been sent": "Puede que su mensaje no se haya enviado",
+  "Somebody else has the same name": "Otra persona tiene el mismo nombre",
 } as const;

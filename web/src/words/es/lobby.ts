@@ -90,4 +90,7 @@ export const lobby = {
   "Nobody else is here yet.": "Todavía no hay nadie más.",
   "A chair has vouched for you as {name}, so the others see that name.":
     "Un moderador verificó que usted es {name}, así que los demás ven ese nombre.",
+  "Spare this computer": "No sobrecargar este equipo",
+  "Show less video while it is busy, so that no speech is lost.":
+    "Muestra menos video mientras está ocupado, para no perder la voz.",
 } as const;

@@ -78,4 +78,10 @@ export const notices = {
     "No tiene nada de los miembros mientras estuvieron sin contacto.",
   "The recording: {why}.": "La grabación: {why}.",
   "Tidemesh cannot record: {why}.": "Tidemesh no puede grabar: {why}.",
+  "This computer is very busy, so the page shows little video and sends your camera small. Close other programs.":
+    "Este equipo está muy ocupado: la página muestra poco video y envía su cámara en pequeño. Cierre otros programas.",
+  "This computer is busy, so the page shows fewer cameras at a time. They come back when there is room.":
+    "Este equipo está ocupado: la página muestra menos cámaras a la vez. Volverán cuando haya margen.",
+  "This computer is busy, so pictures are less smooth or less sharp until there is room.":
+    "Este equipo está ocupado: las imágenes serán menos fluidas o menos nítidas hasta que haya margen.",
 } as const;

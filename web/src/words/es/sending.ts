@@ -63,4 +63,19 @@ export const sending = {
     "Otra pestaña u otro programa de este equipo está enviando su {what} a la reunión. Ciérrelo para detener el envío.",
   "Your video is starting.": "Su video se está iniciando.",
   "Your {what} goes out at {rate}.": "Su {what} se envía a {rate}.",
+  "Your camera is not getting through: this browser cannot encode it.":
+    "Su cámara no llega: este navegador no puede codificarla.",
+  "Your {device} is switched off outside this page, by the system or on the device itself.":
+    "El sistema, o un interruptor del dispositivo, ha desactivado su {device} fuera de esta página.",
+  "Nobody can hear you: this browser cannot encode your microphone. Choose another under Devices.":
+    "Nadie puede oírle: este navegador no puede codificar su micrófono. Elija otro en Dispositivos.",
+  "Your screen is sent as a clip, in place of your camera: smooth, but less sharp.":
+    "Su pantalla se envía como video, en lugar de su cámara: fluida, pero menos nítida.",
+  "Your screen is sent as a clip: smooth, but less sharp.":
+    "Su pantalla se envía como video: fluida, pero menos nítida.",
+  "Everybody hears the tab that you share, even while you are muted.":
+    "Todos oyen la pestaña que comparte, aunque su micrófono esté apagado.",
+  "Your screen keeps moving. Is it a clip?": "Su pantalla no deja de moverse. ¿Es un video?",
+  "Send it smoothly": "Enviar con fluidez",
+  "Send it sharply": "Enviar con nitidez",
 } as const;

@@ -65,4 +65,7 @@ export const stage = {
   "{name} is sharing a screen.": "{name} está compartiendo su pantalla.",
   "{name} has raised a hand.": "{name} alzó la mano.",
   "{name} wrote: {text}": "{name} escribió: {text}",
+  Gallery: "Galería",
+  "Speaker view": "Ver a quien habla",
+  "Speaker view#short": "Orador",
 } as const;

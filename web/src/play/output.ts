@@ -1,0 +1,95 @@
+import { FETCH_AGAIN_MS, scriptAt } from "../scripts";
+import type { Sound } from "../sound/mixer";
+import { SAMPLE_RATE } from "../sound/pitch";
+import { OutputClock } from "./output_clock";
+
+// For a sound to get from the page's thread to the mixer's.
+const HANDOVER_MS = 3;
+// Firefox waits for the sound server when asked for the output's time, and with PulseAudio that froze the page.
+const MAY_ASK_DEVICE = !navigator.userAgent.includes("Firefox");
+const USUAL_OUTPUT_MS = 40;
+
+/** An audio context with a buffer of one size, and the mixer in it. */
+export class Output {
+  private current: AudioContext;
+  private mixer: AudioWorkletNode | null = null;
+  private readonly clock = new OutputClock();
+  /** Carries the mix to a chosen device, in a browser whose contexts cannot be sent to one. */
+  private readonly detour = new Audio();
+  private device = "";
+  private routing = Promise.resolve();
+
+  constructor(private readonly latencyHint: AudioContextOptions["latencyHint"]) {
+    this.current = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint });
+    void this.load();
+  }
+
+  get context(): AudioContext {
+    return this.current;
+  }
+
+  /** The page's time at which the mixer's time zero is heard; null until the device has begun to play. */
+  origin(): number | null {
+    const { context } = this;
+    if (context.state !== "running" || !this.mixer) return null;
+    if (!MAY_ASK_DEVICE)
+      return this.clock.origin(context.currentTime * 1000, performance.now()) + USUAL_OUTPUT_MS;
+    const { contextTime = 0, performanceTime = 0 } = context.getOutputTimestamp();
+    return contextTime > 0 && performanceTime > 0 ? performanceTime - contextTime * 1000 : null;
+  }
+
+  /** The soonest that a new sound can be heard, in the mixer's milliseconds. */
+  earliest(): number {
+    return (this.context.currentTime + this.context.baseLatency) * 1000 + HANDOVER_MS;
+  }
+
+  play(sound: Sound): void {
+    this.mixer?.port.postMessage(sound, [sound.samples.buffer]);
+  }
+
+  /** Empty for the default device, which also stands in for one that cannot be had. */
+  sendTo(device: string): void {
+    this.device = device;
+    this.routing = this.routing.then(() => this.route());
+  }
+
+  close(): void {
+    this.detour.srcObject = null;
+    void this.context.close();
+  }
+
+  private async load(): Promise<void> {
+    try {
+      await this.context.audioWorklet.addModule(scriptAt("sound.js"));
+    } catch {
+      // A context never fetches a script twice.
+      await new Promise((resolve) => setTimeout(resolve, FETCH_AGAIN_MS));
+      void this.context.close();
+      this.current = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint: this.latencyHint });
+      return this.load();
+    }
+    this.mixer = new AudioWorkletNode(this.context, "playing", { numberOfInputs: 0 });
+    this.sendTo(this.device);
+  }
+
+  private async route(): Promise<void> {
+    const { context, mixer, detour, device } = this;
+    if (!mixer) return;
+    mixer.disconnect();
+    detour.srcObject = null;
+    try {
+      if (context.setSinkId) {
+        await context.setSinkId(device === "default" ? "" : device);
+      } else if (device) {
+        const outlet = new MediaStreamAudioDestinationNode(context);
+        detour.srcObject = outlet.stream;
+        await detour.setSinkId(device);
+        await detour.play();
+        return void mixer.connect(outlet);
+      }
+    } catch {
+      await context.setSinkId?.("").catch(console.warn);
+    }
+    mixer.connect(context.destination);
+  }
+}

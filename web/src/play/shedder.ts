@@ -1,0 +1,133 @@
+// What the page does without when its computer cannot keep up. As at a node whose line is short, speech is always
+// kept, and frames a second go first, then sizes, then cameras. journal/page-fit.md has the measurements.
+
+/** What the page may spend its computer on. */
+export interface Allowance {
+  /** The user's camera may be sent with 720 lines. */
+  sharp: boolean;
+  /** Otherwise no picture is played faster than a thumbnail. */
+  smooth: boolean;
+  /** Otherwise tiles in the grid take thumbnails, however wide they are. */
+  fullGrid: boolean;
+  /** In the grid, on each page. */
+  tiles: number;
+  /** Otherwise the large tile takes a thumbnail too. A shared screen is never reduced. */
+  fullLarge: boolean;
+  /** Otherwise the user's camera is sent small, at a thumbnail's frame rate. */
+  fullOwn: boolean;
+}
+
+/** What the page would do on a computer with no limit. */
+export interface Demand {
+  /** How many other people's cameras are in the grid, and how many of those in full. */
+  cameras: number;
+  fullInGrid: number;
+  /** One is in the large tile. */
+  large: boolean;
+  ownCamera: boolean;
+  ownSharp: boolean;
+}
+
+export const UNLIMITED: Allowance = {
+  sharp: true,
+  smooth: true,
+  fullGrid: true,
+  tiles: Infinity,
+  fullLarge: true,
+  fullOwn: true,
+};
+
+interface Step {
+  cut: Partial<Allowance>;
+  /** Whether it makes any difference. */
+  spares(demand: Demand): boolean;
+  /** It may be taken along with the one before. */
+  isSlight?: boolean;
+}
+
+const atMost = (tiles: number): Step => ({ cut: { tiles }, spares: ({ cameras }) => cameras > tiles });
+
+const STEPS: Step[] = [
+  { cut: { sharp: false }, spares: ({ ownSharp }) => ownSharp },
+  { cut: { smooth: false }, spares: ({ fullInGrid, large }) => fullInGrid > 0 || large },
+  { cut: { fullGrid: false }, spares: ({ fullInGrid }) => fullInGrid > 0, isSlight: true },
+  ...[30, 20, 16, 12, 10].map((tiles) => ({ ...atMost(tiles), isSlight: true })),
+  atMost(6),
+  atMost(4),
+  { cut: { fullLarge: false }, spares: ({ large }) => large },
+  atMost(2),
+  { cut: { fullOwn: false }, spares: ({ ownCamera }) => ownCamera },
+];
+
+const REVIEW_MS = 500;
+// A page with a core to spare lags by 1 to 3 ms, and one on a core that is nearly full by about 10.
+const LAG_MS = { calm: 5, strained: 9 };
+// One long task, such as opening a panel, is no strain. Two reviews out of three are.
+const [STRAINED_REVIEWS, OF_REVIEWS] = [2, 3];
+// Lag gives no warning before a core is full, so only a try can tell whether there is room, and one that fails costs
+// about 0.3 s of speech. The first comes this long after the strain, and each failure makes the wait longer.
+const WAIT_MS = { first: 30_000, longest: 600_000 };
+const LONGER_AFTER_FAILURE = 3;
+const CALM_BETWEEN_TRIES_MS = 4000;
+const FAILS_WITHIN_MS = 15_000;
+
+/** Chooses the allowance by how long the page's work waits for a processor. */
+export class Shedder {
+  allowance = UNLIMITED;
+  /** How many of the steps have been taken. */
+  private taken = 0;
+  private reviewAt = -Infinity;
+  /** Of the latest reviews under this allowance, whether each found strain. */
+  private strains: boolean[] = [];
+  private calmMs = 0;
+  private waitMs = WAIT_MS.first;
+  private shedAt = -Infinity;
+  private triedAt = -Infinity;
+
+  get isShedding(): boolean {
+    return this.taken > 0;
+  }
+
+  /** Call it several times a second. */
+  review(now: number, lagMs: number, demand: Demand): void {
+    if (now < this.reviewAt) return;
+    this.reviewAt = now + REVIEW_MS;
+    this.strains = [...this.strains, lagMs > LAG_MS.strained].slice(-OF_REVIEWS);
+    const calmMs = this.calmMs + (lagMs < LAG_MS.calm ? REVIEW_MS : -2 * REVIEW_MS);
+    this.calmMs = Math.max(0, Math.min(calmMs, CALM_BETWEEN_TRIES_MS));
+    const sparing = STEPS.flatMap(({ spares }, step) => (spares(demand) ? step : []));
+    if (this.strains.filter(Boolean).length >= STRAINED_REVIEWS) this.shed(now, sparing);
+    else if (this.calmMs === CALM_BETWEEN_TRIES_MS && now - this.shedAt > this.waitMs)
+      this.takeBack(now, sparing);
+  }
+
+  /** As if it had just begun. */
+  reset(): void {
+    this.take(0);
+    this.waitMs = WAIT_MS.first;
+  }
+
+  private shed(now: number, sparing: number[]): void {
+    if (now - this.triedAt < FAILS_WITHIN_MS)
+      this.waitMs = Math.min(LONGER_AFTER_FAILURE * this.waitMs, WAIT_MS.longest);
+    else if (this.taken === 0) this.waitMs = WAIT_MS.first;
+    [this.shedAt, this.triedAt] = [now, -Infinity];
+    const [first, second] = sparing.filter((step) => step >= this.taken);
+    // Two at once leave some room to spare, since speech suffers before the lag shows.
+    const last = second !== undefined && STEPS[second]!.isSlight ? second : first;
+    this.take(last === undefined ? this.taken : last + 1);
+  }
+
+  private takeBack(now: number, sparing: number[]): void {
+    const inForce = sparing.filter((step) => step < this.taken);
+    if (inForce.length > 0) this.triedAt = now;
+    this.take((inForce.at(-2) ?? -1) + 1);
+  }
+
+  private take(steps: number): void {
+    [this.strains, this.calmMs] = [[], 0];
+    if (steps === this.taken) return;
+    this.taken = steps;
+    this.allowance = Object.assign({ ...UNLIMITED }, ...STEPS.slice(0, steps).map(({ cut }) => cut));
+  }
+}

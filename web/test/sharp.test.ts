@@ -1,0 +1,113 @@
+// Whoever is watched large sends 720 lines, and a shared clip is sent as video, with its sound.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import type { Frame } from "../src/node/model";
+import { pixelsNamedBy } from "../src/play/picture_size";
+import { isScreen } from "../src/screen/format";
+import { ADA, BEN, button, enter, launch, openTab, recordDevices } from "./harness/browser";
+import { startPair } from "./harness/nodes";
+import { eventually } from "./harness/patience";
+import { hears, hearsNobody } from "./harness/senses";
+import { Tap } from "./harness/tap";
+
+const CLIP = { ...BEN, name: "the clip" };
+
+declare global {
+  interface Window {
+    tab: { plays: boolean; sounds: boolean };
+  }
+}
+
+/** Runs in the page, and stands in for getDisplayMedia: a tab in which stripes can move and a note can sound. */
+function installClip(hertz: number): void {
+  if (!isSecureContext) return; // a blank tab
+  window.tab = { plays: false, sounds: false };
+  navigator.mediaDevices.getDisplayMedia = async () => {
+    const canvas = Object.assign(document.createElement("canvas"), { width: 640, height: 360 });
+    const [pen, context] = [canvas.getContext("2d")!, new AudioContext()];
+    const [note, volume] = [
+      new OscillatorNode(context, { frequency: hertz }),
+      new GainNode(context, { gain: 0 }),
+    ];
+    const outlet = note.connect(volume).connect(new MediaStreamAudioDestinationNode(context));
+    note.start();
+    let shift = 0;
+    setInterval(() => {
+      volume.gain.value = window.tab.sounds ? 0.3 : 0;
+      if (window.tab.plays) shift = (shift + 3) % 80;
+      for (let x = -80; x < 640; x += 40)
+        Object.assign(pen, { fillStyle: x % 80 ? "#246" : "#fc6" }).fillRect(x + shift, 0, 40, 360);
+    }, 1000 / 30);
+    return new MediaStream([
+      ...canvas.captureStream().getTracks(),
+      ...(outlet as MediaStreamAudioDestinationNode).stream.getTracks(),
+    ]);
+  };
+}
+
+const showsLines = (page: Page, tile: string, lines: number) =>
+  page.waitForFunction(
+    ([tile, lines]) =>
+      document.querySelector<HTMLVideoElement>(`${tile} video:not(.mirrored)`)?.videoHeight === lines,
+    [tile, lines] as const,
+  );
+
+test("a speaker", async (t) => {
+  const { host, guest } = await startPair(t);
+  const [, microphone] = await recordDevices(ADA);
+  const browser = await launch(t, [microphone!]);
+  const [ada, ben] = [await openTab(browser), await openTab(browser)];
+  await ada.addInitScript(installClip, CLIP.hertz);
+  const [toBen, bensAddress] = await Tap.before(t, guest.page);
+  let frames: Frame[] = [];
+  toBen.toPage = (message, notice) => {
+    if (notice?.type === "frame" && notice.frame.track === "video") frames.push(notice.frame);
+    return message;
+  };
+  await Promise.all([enter(ada, host.page, ADA.name), enter(ben, bensAddress, BEN.name)]);
+
+  await t.test("sends 360 lines until they talk, and then 720", async () => {
+    await ada.keyboard.press("v");
+    await showsLines(ben, ".tile", 360);
+    await eventually("a few seconds have come", () => frames.length > 60);
+    assert.equal(Math.max(...frames.map(pixelsNamedBy)), 640 * 360);
+    await ada.keyboard.press("m");
+    await showsLines(ben, ".tile", 720);
+    await ada.keyboard.press("m");
+  });
+
+  await t.test("who shares a tab that moves is offered to send it as a clip, and can go back", async () => {
+    await ada.keyboard.press("s");
+    await ben.locator('#large .screen[data-picture="sharp"] canvas').first().waitFor();
+    await ada.evaluate(() => (window.tab.plays = true));
+    await button(ada, "Send it smoothly").click();
+    await showsLines(ben, "#large .screen", 360);
+    await button(ada, "Send it sharply").click();
+    await ben.locator("#large .screen canvas").first().waitFor();
+    await ada.keyboard.press("s");
+    await ben.locator(".screen").waitFor({ state: "detached" });
+  });
+
+  await t.test("who shares one that also sounds is seen and heard playing it, though muted", async () => {
+    await ada.keyboard.press("s");
+    await ada.evaluate(() => (window.tab.sounds = true));
+    await ada.getByText("Everybody hears the tab that you share").waitFor();
+    await hears(ben, CLIP);
+    await showsLines(ben, "#large .screen", 360);
+    frames = [];
+    // A document has eight at most.
+    await eventually("pictures come 24 a second", () => {
+      const [first, ...later] = frames.filter((frame) => !isScreen(frame)).slice(-13);
+      return later.length === 12 && later[11]!.capturedAt - first!.capturedAt <= 500;
+    });
+  });
+
+  await t.test("has a sharp screen and their camera again when the clip has ended", async () => {
+    await ada.evaluate(() => void Object.assign(window.tab, { plays: false, sounds: false }));
+    await ben.locator('#large .screen[data-picture="sharp"] canvas').first().waitFor();
+    await ben.locator('#grid [data-picture="live"]').waitFor();
+    await hearsNobody(ben);
+  });
+});

@@ -1,0 +1,161 @@
+// The page as it comes, among fourteen cameras: speaker view, the full screen, and a busy computer. Run it with ./isolated.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import { PROBE_MS } from "../src/play/lag";
+import { assertAccessible } from "./harness/accessibility";
+import { button, enter, launch, tileOf } from "./harness/browser";
+import { shoot } from "./harness/cameras";
+import { startGallery } from "./harness/gallery";
+import { eventually, PATIENCE_MS } from "./harness/patience";
+import { installEar, pitch } from "./harness/senses";
+import { assertSpanishAndWhole, spanishPhone } from "./harness/spanish";
+import { Tap } from "./harness/tap";
+import { addVoice, recordNote } from "./harness/voices";
+
+const CAMERAS = 14;
+const HERTZ = 500;
+
+declare global {
+  interface Window {
+    /** The computer is too slow for more tiles than this. */
+    mostTiles: number;
+  }
+}
+
+/**
+ * Runs in the page. While it has too many tiles its thread is really kept busy. Otherwise its probe of the lag is
+ * answered early, so that the test's own machine cannot pass for a busy computer.
+ */
+function installSlowComputer(probeMs: number): void {
+  window.mostTiles = Infinity;
+  const isTooMuch = () => document.querySelectorAll(".tile").length > window.mostTiles;
+  const [wait, now] = [window.setTimeout, performance.now.bind(performance)];
+  const probe = (work: () => void) => {
+    const askedAt = now();
+    if (isTooMuch()) return wait(work, probeMs);
+    return wait(() => ((performance.now = () => askedAt), work(), (performance.now = now)), probeMs);
+  };
+  Reflect.set(window, "setTimeout", (work: () => void, ms: number) =>
+    ms === probeMs ? probe(work) : wait(work, ms),
+  );
+  setInterval(() => {
+    for (const until = now() + 90; now() < until && isTooMuch(); );
+  }, 100);
+}
+
+const largeName = (page: Page) => page.locator("#large .name").textContent();
+
+test("among fourteen cameras", async (t) => {
+  const reels = { video: await shoot("320x180", 5, 60), thumbnail: await shoot("160x90", 3, 20) };
+  const { offices, sources } = await startGallery(t, reels, 2000, CAMERAS);
+  const note = await recordNote(HERTZ);
+  const [ninth, twelfth] = [await addVoice(t, sources[8]!, note), await addVoice(t, sources[11]!, note)];
+  const browser = await launch(t);
+  const page = (await browser.newPage({ viewport: { width: 1280, height: 720 } })).on(
+    "pageerror",
+    assert.ifError,
+  );
+  page.setDefaultTimeout(PATIENCE_MS);
+  await page.addInitScript(installEar);
+  await page.addInitScript(installSlowComputer, PROBE_MS);
+  const [tap, address] = await Tap.before(t, offices[0]!.page);
+  await enter(page, address, "Ada");
+  const watches = (count: number, inFull: number) =>
+    eventually(`${count} are watched, ${inFull} in full`, () => {
+      const { watched } = tap;
+      return watched.length === count && watched.filter(({ small }) => !small).length === inFull;
+    });
+  const showsLarge = (name: string) =>
+    eventually(`${name} is large`, async () => (await largeName(page)) === name);
+
+  await t.test("the page begins in speaker view, which follows whoever talks", async () => {
+    await showsLarge("Camera 1");
+    for (const [voice, name] of [
+      [ninth, "Camera 9"],
+      [twelfth, "Camera 12"],
+    ] as const) {
+      voice.talks = true;
+      await showsLarge(name);
+      await page.waitForFunction(
+        () => document.querySelector<HTMLVideoElement>("#large video")!.videoHeight === 180,
+      );
+      voice.talks = false;
+    }
+    assert.equal(tap.watched.filter(({ small }) => !small).length, 1);
+    assert.ok(tap.watched.length < CAMERAS);
+    await assertAccessible(page);
+  });
+
+  await t.test("a pin comes before the speaker", async () => {
+    await button(page, "Pin Camera 2").click();
+    await showsLarge("Camera 2");
+    await button(page, "Pin Camera 2").click();
+    await showsLarge("Camera 12");
+  });
+
+  await t.test("G turns to the gallery, and a reload keeps it", async () => {
+    await page.keyboard.press("g");
+    await watches(CAMERAS, 0);
+    await page.reload();
+    await button(page, "Speaker view").waitFor();
+    await tileOf(page, "Camera 14").waitFor();
+  });
+
+  await t.test("F gives a tile the whole display, and then it alone is fetched", async () => {
+    await button(page, "Pin Camera 3").focus();
+    await page.keyboard.press("f");
+    await page.locator(".tile:fullscreen", { hasText: "Camera 3" }).waitFor();
+    await watches(1, 1);
+    await button(page, "Full screen").click();
+    await watches(CAMERAS, 0);
+  });
+
+  await t.test("a busy computer shows and fetches fewer, says so, and still plays speech", async () => {
+    await page.evaluate(() => (window.mostTiles = 12));
+    await page.getByText("This computer is busy, so the page shows fewer cameras at a time.").waitFor();
+    await eventually("nine to twelve are watched", () => tap.watched.length >= 9 && tap.watched.length <= 12);
+    twelfth.talks = true;
+    await tileOf(page, "Camera 12").waitFor();
+    await eventually("the note is heard", async () => Math.abs((await pitch(page)) - HERTZ) < 15);
+    twelfth.talks = false;
+    await assertAccessible(page);
+  });
+
+  await t.test("the cameras come back by themselves when there is room", async () => {
+    await page.evaluate(() => (window.mostTiles = Infinity));
+    await watches(CAMERAS, 0);
+    await page.getByText("This computer is busy").waitFor({ state: "detached" });
+  });
+
+  await t.test("the user can have them all on a busy computer too", async () => {
+    await page.evaluate(() => (window.mostTiles = 12));
+    await page.getByText("This computer is busy").waitFor();
+    await page.keyboard.press("d");
+    await page.getByLabel("Spare this computer").uncheck();
+    await page.getByText("This computer is busy").waitFor({ state: "detached" });
+    await eventually("all are watched", () => tap.watched.length === CAMERAS);
+    await page.close();
+  });
+
+  await t.test(
+    "a phone in Spanish has both views, says when it is busy, and fetches nothing behind a panel",
+    async () => {
+      const phone = await spanishPhone(browser, []);
+      await phone.addInitScript(installSlowComputer, PROBE_MS);
+      await phone.goto(address);
+      await phone.locator("#name").fill("Ada");
+      await phone.keyboard.press("Enter");
+      await phone.locator('#large [data-picture="live"]').waitFor();
+      await button(phone, "Más").click();
+      await assertSpanishAndWhole(phone, "Ada Camera Office");
+      await button(phone, "Galería").click();
+      await phone.evaluate(() => (window.mostTiles = 6));
+      await phone.getByText("Este equipo está ocupado: la página muestra menos cámaras").waitFor();
+      await assertSpanishAndWhole(phone, "Ada Camera Office");
+      await button(phone, "Chat").click();
+      await watches(0, 0);
+    },
+  );
+});
