@@ -24,6 +24,8 @@ struct ScreenFrame {
   ByteView versions;  // for each block, row by row
   std::vector<ScreenPatch> patches;
 
+  // The screen is then the pictures of its sharer's video.
+  bool marks_clip() const { return width == 1 && height == 1; }
   int columns() const { return (width + kScreenBlockPx - 1) / kScreenBlockPx; }
   int rows() const { return (height + kScreenBlockPx - 1) / kScreenBlockPx; }
 };

@@ -21,13 +21,14 @@ Painter::Painted Painter::paint(const std::vector<PlayFrame>& frames, const View
   } else if (views_[true].box) {
     ended_share_ = screen_.share();
     screen_.clear();
+    if (std::exchange(is_clip_, false)) camera_.reset();
   }
   for (const PlayFrame& frame : frames) {
     if (broken_off_) break;
     whole &= media::is_screen(frame) ? decode_screen(frame) : decode_camera(frame);
   }
   // Nor must a camera's last picture, when it is next shown.
-  if (views_[false].box && !wanted[false].box) camera_.reset();
+  if (views_[false].box && !wanted[false].box && !is_clip_) camera_.reset();
   for (const bool screen : {false, true}) fit(screen, wanted[screen].box);
   if (!wanted[false].box) frozen_for_ = {};
   return {views_, !whole, std::exchange(undecodable_, false), frozen_for_ > kFrozenWorthTelling};
@@ -57,7 +58,7 @@ bool Painter::decode_camera(const PlayFrame& frame) {
   if (!admitted) return frame.info.layer != 0;
   if (Av<AVFrame> picture = decoder_->decode(frame.data)) {
     camera_ = std::move(picture);
-    views_[false].picture.reset();
+    views_[is_clip_].picture.reset();
   }
   undecodable_ |= frame.info.key && decoder_->has_refused();
   return true;
@@ -66,15 +67,18 @@ bool Painter::decode_camera(const PlayFrame& frame) {
 bool Painter::decode_screen(const PlayFrame& frame) {
   const std::optional<media::ScreenFrame> patches = media::read_screen_frame(frame.data);
   if (!patches || patches->share == ended_share_) return true;
+  if (patches->marks_clip() != is_clip_) camera_.reset();
+  is_clip_ = patches->marks_clip();
   screen_.paint(*patches, frame.sent_at);
   views_[true].picture.reset();
-  return screen_.whole();
+  return is_clip_ || screen_.whole();
 }
 
 void Painter::fit(bool screen, std::optional<Box> box) {
   View& view = views_[screen];
   if (std::exchange(view.box, box) != box) view.picture.reset();
-  const AVFrame* from = !screen ? camera_.get() : screen_.picture() ? &screen_.picture()->frame() : nullptr;
+  const AVFrame* blocks = screen && screen_.picture() ? &screen_.picture()->frame() : nullptr;
+  const AVFrame* from = screen == is_clip_ ? camera_.get() : blocks;
   if (!from || !box || view.picture) return;
   // Analogue cameras' pixels are not square (H.264, annex E). Most feeds give no shape.
   const AVRational shape = from->sample_aspect_ratio;

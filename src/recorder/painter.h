@@ -47,6 +47,7 @@ class Painter {
   std::optional<Decoder> decoder_;
   Av<AVFrame> camera_;
   ScreenCopy screen_;
+  bool is_clip_ = false;                 // the video's pictures are the screen's
   std::optional<uint16_t> ended_share_;  // its last frames may come after the news of its end
   std::array<Scaler, 2> scalers_;
   Views views_;

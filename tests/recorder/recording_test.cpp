@@ -281,6 +281,23 @@ TEST_F(RecordingTest, ABlockOfAScreenWhoseChangeWasMissedIsBlankAndIsAskedFor) {
   EXPECT_LT(movie.grey_at(1500ms, 480, 180), 60);
 }
 
+TEST_F(RecordingTest, AClipTakesThePlaceOfTheSharedScreenAndTheCameraDoesNot) {
+  recording.set_scene({.subjects = {{kAda, true}}});
+  patch(1, 0, 200);
+  show(kAda, 80);
+  run_for(1s);
+  send(kAda, Track::video, {}, {'T', 'M', 'S', '1', 0, 0, 1, 0, 1, 0, 0});
+  show(kAda, 120);
+  run_for(1s);
+  patch(2, 0, 160);
+  show(kAda, 80);
+  run_for(1s);
+  const Movie movie = finish();
+  EXPECT_NEAR(movie.grey_at(500ms, 160, 180), 200, 4);
+  EXPECT_NEAR(movie.grey_at(1500ms, 320, 180), 120, 4);
+  EXPECT_NEAR(movie.grey_at(2500ms, 160, 180), 160, 4);
+}
+
 TEST_F(RecordingTest, ANewSharingNeverBeginsWithThePictureOfTheLast) {
   recording.set_scene({.subjects = {{kAda, true}}});
   patch(1, 0, 200);
