@@ -1,4 +1,10 @@
 # cmake -DFILES=a;b -DOUTPUT=page_files.cpp -P embed.cmake: defines page_file() of daemon/api/page_files.h.
+# With -DFOLDER=f -DFUNCTION=effect_file it defines that instead, for all the files in f.
+if(FOLDER)
+  file(GLOB FILES ${FOLDER}/*)
+else()
+  set(FUNCTION page_file)
+endif()
 set(cases "")
 foreach(path ${FILES})
   get_filename_component(name ${path} NAME)
@@ -9,7 +15,7 @@ foreach(path ${FILES})
 endforeach()
 file(WRITE ${OUTPUT} "#include \"daemon/api/page_files.h\"
 
-std::optional<std::string_view> tidemesh::page_file(std::string_view name) {
+std::optional<std::string_view> tidemesh::${FUNCTION}(std::string_view name) {
 ${cases}  return std::nullopt;
 }
 ")

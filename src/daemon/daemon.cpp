@@ -8,6 +8,7 @@
 #include "client/messages.h"
 #include "daemon/api/api_server.h"
 #include "daemon/api/http_server.h"
+#include "daemon/api/page_files.h"
 #include "daemon/api/page_recorder.h"
 #include "daemon/cli/web_flags.h"
 #include "daemon/cli/wording.h"
@@ -63,7 +64,9 @@ class Daemon {
                                      SecretSource{fresh_seed()}.next_u64()),
                .place = options.place,
                .stored_files = work_in_folder(files_path(), {})},
-              options.batch) {}
+              options.batch) {
+    loop_.node().files().offer(effect_file);
+  }
 
   Result<> run() {
     std::error_code ignored;

@@ -33,6 +33,11 @@ Files::Files(Mesh& mesh, Uplink& uplink, meeting::Meeting& meeting, Counters& co
       }) {}
 
 Result<Files::Progress> Files::fetch(Instant now, const FileId& file) {
+  if (const auto bytes = built_in_ ? built_in_(file.to_string()) : std::nullopt) {
+    WholeFile& whole = opened_built_in_[file];
+    if (!whole) whole = content_of({reinterpret_cast<const uint8_t*>(bytes->data()), bytes->size()});
+    return Progress{whole, file.size};
+  }
   follow_chat(now);
   if (!catalogue_.author_of(file)) return fail("the chat has no such file");
   stir(now);

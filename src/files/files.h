@@ -35,6 +35,9 @@ class Files {
 
   // For the host.
 
+  // Gives the files that are part of the program, by their ids. Any client may fetch those.
+  using BuiltIn = std::optional<std::string_view> (*)(std::string_view id);
+  void offer(BuiltIn built_in) { built_in_ = built_in; }
   std::optional<DiskJob> poll_disk_job() { return store_.poll_job(); }
   void handle(Instant now, DiskAnswer answer) { store_.handle(now, std::move(answer)); }
   // How many files, of the user or of guests, are here and are not known to be with a member who stays.
@@ -83,6 +86,8 @@ class Files {
   Copies copies_;
   SpareCopies spares_{mesh_, uplink_, meeting_, store_, catalogue_};
   std::vector<std::weak_ptr<const size_t>> reservations_;
+  BuiltIn built_in_ = nullptr;
+  std::map<FileId, WholeFile> opened_built_in_;
   std::map<Peer, Allowance> questions_;
   Instant round_at_ = kNever;
   Instant last_round_at_ = kLongAgo;

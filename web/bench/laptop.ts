@@ -1,6 +1,7 @@
 // A page on a small computer, in a meeting of 40 cameras and one voice at 2% loss, with its own camera and microphone on:
 // web/isolated bench/laptop.ts CASE...     A case is BROWSER:ROLE:CORES:VIEW, such as chromium:guest:1:gallery.
-// ROLE is guest or member. VIEW is speaker, gallery, or all: the gallery with no shedding.
+// ROLE is guest or member. VIEW is speaker, gallery, or all: the gallery with no shedding. Add :effects for
+// noise suppression and background blur.
 // The browser, and a member's node, get the last cores that this script may use, and the meeting gets all but two.
 // $CAMERA and $MICROPHONE name a .y4m and a .wav for Chromium's devices. $SCREENSHOTS names a folder.
 
@@ -143,7 +144,13 @@ await owning(async (owner) => {
   talk(owner, sources[0]!);
   for (const label of process.argv.slice(2))
     await owning(async (owner) => {
-      const [browser, role, count, view] = label.split(":") as [string, string, string, string];
+      const [browser, role, count, view, effects] = label.split(":") as [
+        string,
+        string,
+        string,
+        string,
+        string?,
+      ];
       const cores = CORES.slice(-Number(count));
       const invitation = await invitationOf(offices[0]!);
       const node =
@@ -151,10 +158,16 @@ await owning(async (owner) => {
       if (node) await confine(node.child.pid!, cores);
       const page = await openBrowser(owner, browser, cores);
       await page.goto(node?.page ?? link);
-      await page.evaluate((view) => {
-        localStorage.setItem("view", JSON.stringify(view === "speaker" ? view : "gallery"));
-        localStorage.setItem("fitsComputer", String(view !== "all"));
-      }, view);
+      const choices = {
+        view: view === "speaker" ? view : "gallery",
+        fitsComputer: view !== "all",
+        suppressesNoise: !!effects,
+        blursBackground: !!effects,
+      };
+      await page.evaluate(
+        (choices) => choices.forEach(([key, value]) => localStorage.setItem(key, JSON.stringify(value))),
+        Object.entries(choices),
+      );
       await page.reload();
       await page.waitForSelector("#lobby:not([hidden]) #name");
       await sleep(3000);

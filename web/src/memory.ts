@@ -41,6 +41,8 @@ export interface Choices {
   view: View;
   /** Whether the page shows less when its computer is busy. */
   fitsComputer: boolean;
+  suppressesNoise: boolean;
+  blursBackground: boolean;
   captions: boolean;
   fieldLine: boolean;
   /** Only once the user has used the switch. */

@@ -10,9 +10,12 @@ export function withholdScripts(on: boolean): void {
   withheld = on;
 }
 
-/** Where a worker's script is: beside the page, or inside it if the page is one file. Throws while withheld. */
-export function scriptAt(name: "sound.js" | "screen.js" | "decoder.js"): string {
+/** Where a script is: beside the page, or in `text` if the page is one file. Throws while withheld. */
+export function addressOfScript(name: string, text?: string | null): string {
   if (withheld) throw new Error("the node is away");
-  const text = document.getElementById(name)?.textContent;
   return text ? `data:text/javascript;charset=utf-8,${encodeURIComponent(text)}` : runAddress(name);
 }
+
+/** The same for one that a page of one file has inside it. */
+export const scriptAt = (name: "sound.js" | "screen.js" | "decoder.js"): string =>
+  addressOfScript(name, document.getElementById(name)?.textContent);

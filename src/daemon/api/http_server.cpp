@@ -34,8 +34,8 @@ constexpr int kFirstPort = 20'000, kPortCount = 12'000, kPortAttempts = 20;
 constexpr size_t kReadBytes = 64 * 1024;
 constexpr const char* kPlainText = "text/plain; charset=utf-8";
 constexpr const char* kContentSecurityPolicy =
-    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
-    "base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+    "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self'; "
+    "connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 // Without a hub it is the start page.
 struct Site {
@@ -157,7 +157,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       return response_of(http::status::method_not_allowed, "Use GET.");
     if (name == "metrics" && site_.hub) return response_of(http::status::ok, metrics_of(*site_.hub));
     if (name == "index.html" && !site_.hub) name = "start.html";
-    const std::optional<std::string_view> file = page_file(name);
+    const std::optional<std::string_view> file = page_file(name) ? page_file(name) : effect_file(name);
     if (!file) return response_of(http::status::not_found, "There is no such page.");
     if (name == "index.html" || name == "start.html")
       return response_of(http::status::ok, tie_to_run(std::string{*file}, site_.run), content_type(name));

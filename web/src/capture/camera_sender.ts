@@ -1,3 +1,4 @@
+import type { Blur } from "../effects/blur";
 import type { OwnFrame, Size } from "../node/model";
 import type { Layers } from "./layers";
 import { readPictures } from "./read_track";
@@ -12,7 +13,7 @@ export class CameraSender {
   readonly video: VideoSender;
   private readonly stopped = new AbortController();
   private sharpUntil = -Infinity;
-  private isSharp = false;
+  private isSharp: boolean;
 
   constructor(
     private readonly track: MediaStreamTrack,
@@ -20,19 +21,25 @@ export class CameraSender {
     send: (frame: OwnFrame) => void,
     terms: () => VideoTerms,
     lend: (picture: VideoFrame) => void,
+    readonly blur: Blur | null,
   ) {
     this.video = new VideoSender(layers, send);
-    void readPictures(track, FPS, this.stopped.signal, (picture, at) => {
+    this.isSharp = track.getConstraints().height === CAPTURE.sharp.height;
+    const pass = (picture: VideoFrame, at: number) => {
       const now = terms();
       this.resize(now, at);
       lend(picture);
       this.video.take(picture, at, now);
-    });
+    };
+    void readPictures(track, FPS, this.stopped.signal, (picture, at) =>
+      blur ? blur.take(picture, (blurred) => pass(blurred, at)) : pass(picture, at),
+    );
   }
 
   stop(): void {
     this.stopped.abort();
     this.video.stop();
+    this.blur?.stop();
   }
 
   private resize(terms: VideoTerms, now: number): void {

@@ -1,3 +1,7 @@
+import { Blur, fetchBlur } from "../effects/blur";
+import { Effect } from "../effects/effect";
+import type { Parts } from "../effects/parts";
+import { fetchQuiet } from "../effects/quiet";
 import { recall, remember } from "../memory";
 import type { Connection } from "../node/connection";
 import type { OwnFrame, Status } from "../node/model";
@@ -29,6 +33,9 @@ export class OwnMedia {
   readonly camera = new Input("camera", recall("cameraDevice"));
   readonly microphone = new Input("microphone", recall("microphoneDevice"));
   readonly screen = new Input("screen");
+  readonly quiet = new Effect("suppressesNoise", () => fetchQuiet(this.parts));
+  /** While it is on, no picture is sent or shown without it. */
+  readonly blur = new Effect("blursBackground", () => fetchBlur(this.parts));
   readonly sitting = new Sitting(() => this.endSitting());
   /** Why what was on has been turned off, if the user has turned nothing on since. */
   lapsed: "away" | "alone" | null = null;
@@ -65,7 +72,12 @@ export class OwnMedia {
   private cutOff = false;
   private status: Status | null = null;
 
-  constructor(private readonly node: Connection) {
+  constructor(
+    private readonly node: Connection,
+    private readonly parts: Parts,
+  ) {
+    this.quiet.changed.listen(() => this.followMicrophone());
+    this.blur.changed.listen(() => (this.blur.failed ? void this.camera.turn(false) : this.followCamera()));
     this.camera.changed.listen(() => this.followCamera());
     this.screen.changed.listen(() => this.followScreen());
     this.microphone.changed.listen(() => this.followMicrophone());
@@ -136,13 +148,20 @@ export class OwnMedia {
     return this.sharedSound !== null;
   }
 
+  /** The camera as the others see it. */
+  get preview(): MediaStreamTrack | null {
+    return this.blur.on ? (this.video?.blur?.preview ?? null) : this.camera.track;
+  }
+
   get cameraFailed(): boolean {
     return this.video?.video.failed ?? false;
   }
 
   /** It would send 720 lines, but for the computer's limits. */
   get wantsSharp(): boolean {
-    return this.sharing ? this.sharing.isClip : this.isWatchedLarge && this.camera.track !== null;
+    return this.sharing
+      ? this.sharing.isClip
+      : this.isWatchedLarge && this.camera.track !== null && !this.blur.on;
   }
 
   /** A clip takes the camera's place. */
@@ -186,9 +205,12 @@ export class OwnMedia {
   }
 
   private followCamera(): void {
-    const { track, wanted, device, problem } = this.camera;
-    this.hasCamera = track !== null || (this.hasCamera && wanted && !problem);
+    const { wanted, device, problem } = this.camera;
     this.video?.stop();
+    if (wanted) this.blur.failed = false;
+    const blur = this.camera.track && this.startBlur();
+    const track = this.blur.on && !blur ? null : this.camera.track;
+    this.hasCamera = track !== null || (this.hasCamera && wanted && !problem);
     this.changedAt = performance.now();
     this.video =
       track &&
@@ -198,10 +220,21 @@ export class OwnMedia {
         (frame) => this.sendsCamera && this.publish(frame),
         () => this.termsFor("camera"),
         (picture) => this.pictureTaken.raise(picture),
+        blur,
       );
     remember("camera", wanted);
     remember("cameraDevice", device);
     this.announce();
+  }
+
+  private startBlur(): Blur | null {
+    const program = this.blur.need();
+    try {
+      return program && new Blur(program, (error) => this.blur.fail(error));
+    } catch (error) {
+      queueMicrotask(() => this.blur.fail(error));
+      return null;
+    }
   }
 
   private followScreen(): void {
@@ -237,8 +270,11 @@ export class OwnMedia {
     const { wanted, device } = this.microphone;
     this.speech?.stop();
     this.mix?.stop();
-    this.mix = this.sharedSound && new SoundMix(this.microphone.track, this.sharedSound);
-    const track = this.mix?.track ?? this.microphone.track;
+    const [microphone, shared] = [this.microphone.track, this.sharedSound];
+    const quiet = microphone && this.quiet.need();
+    this.mix =
+      (shared || quiet) && new SoundMix({ microphone, shared, quiet }, (error) => this.quiet.fail(error));
+    const track = this.mix?.track ?? microphone;
     const sendLevel = (db: number): void => {
       if (this.announced.audible) this.node.setSpeechLevel(db);
     };

@@ -61,7 +61,7 @@ export class Files {
   readonly sending = new Map<string, Task>();
   /** By the file's id. */
   readonly fetching = new Map<string, Task>();
-  private readonly transfers: Transfers;
+  readonly transfers: Transfers;
   /** A guest has no disk, so its page hands these to each new host until three members have them. */
   private readonly unsent = new Map<string, Unsent>();
   private readonly shelf: Shelf;

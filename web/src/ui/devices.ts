@@ -1,4 +1,5 @@
 import type { Input } from "../capture/input";
+import type { Effect } from "../effects/effect";
 import type { Meeting } from "../meeting";
 import { live } from "../words";
 import { byId, element } from "./dom";
@@ -27,9 +28,14 @@ export class Devices {
   private readonly audioOnly = byId<HTMLInputElement>("audio-only");
   private readonly fieldLine = byId<HTMLInputElement>("field-line");
   private readonly fitsComputer = byId<HTMLInputElement>("fits-computer");
+  private readonly effects: [HTMLInputElement, Effect<unknown>][];
 
   constructor(private readonly meeting: Meeting) {
-    const { camera, microphone } = meeting.own;
+    const { camera, microphone, quiet, blur } = meeting.own;
+    this.effects = [
+      [byId("suppress-noise"), quiet],
+      [byId("blur-background"), blur],
+    ];
     const { loudspeaker } = meeting.players;
     const offerInput = (input: Input, kind: MediaDeviceKind) =>
       offer(
@@ -58,6 +64,7 @@ export class Devices {
     byId("chime").addEventListener("click", () => void loudspeaker.chime());
     this.audioOnly.addEventListener("change", () => meeting.setAudioOnly(this.audioOnly.checked));
     this.fitsComputer.addEventListener("change", () => meeting.setFitsComputer(this.fitsComputer.checked));
+    for (const [box, effect] of this.effects) box.addEventListener("change", () => effect.turn(box.checked));
     this.fieldLine.addEventListener("change", () => meeting.node.field?.turn(this.fieldLine.checked));
   }
 
@@ -67,6 +74,7 @@ export class Devices {
     if (this.form.parentElement !== home) home.prepend(this.form);
     this.audioOnly.checked = audioOnly;
     this.fitsComputer.checked = this.meeting.fitsComputer;
+    for (const [box, effect] of this.effects) box.checked = effect.on;
     this.fieldLine.checked = this.meeting.node.isBridged;
     const share = Math.max(0, 1 + (own.speech?.level ?? -Infinity) / METER_RANGE_DB);
     byId("level").style.setProperty("--share", String(share));

@@ -81,7 +81,7 @@ export class Lobby {
     const [title, text] = whyOutside(this.meeting);
     setText(byId("outside-title"), title);
     setText(byId("outside-text"), text);
-    showTrack(byId("preview"), joined ? null : own.camera.track);
+    showTrack(byId("preview"), joined ? null : own.preview);
     byId("preview").classList.toggle("mirrored", own.camera.facesUser);
     this.anotherLink.update(this.meeting);
     if (joined) return;
@@ -96,7 +96,7 @@ export class Lobby {
     this.checkName();
     const starting = own.camera.wanted && !own.camera.problem;
     const note = starting ? t("Waiting for your camera…") : t("Your camera is off");
-    setText(byId("preview-note"), own.camera.track ? "" : note);
+    setText(byId("preview-note"), own.preview ? "" : note);
     setText(this.check, this.checking ? t("Stop the check") : t("Check camera and microphone"));
     setText(byId("lobby-title"), state.title || t("Ready to join?"));
     setText(byId("lobby-count"), this.whoIsThere());

@@ -42,6 +42,23 @@ const offering = (text: string, label: string, run: () => void): Notice => ({
   offer: [label, run],
 });
 
+function aboutEffects({ own: { blur, quiet, camera }, node, joined }: Meeting): Notice[] {
+  const waiting =
+    node.isGuest && !joined
+      ? t("The blur is fetched once you have joined. Until then your camera shows nothing.")
+      : t("Fetching the blur. Your camera starts when that is here.");
+  return [
+    { tone: "good", text: blur.isWaiting && camera.wanted ? waiting : "" },
+    warning(
+      blur.failed &&
+        t(
+          "Your background could not be blurred, so your camera is off. Try again, or turn the blur off under Devices.",
+        ),
+    ),
+    warning(quiet.failed && t("Noise suppression is not working, so your microphone is sent without it.")),
+  ];
+}
+
 /** These hold in the lobby too. */
 function aboutThisPage(meeting: Meeting): Notice[] {
   const { node, own, status } = meeting;
@@ -84,6 +101,7 @@ function aboutThisPage(meeting: Meeting): Notice[] {
         t("Nobody can hear you: this browser cannot encode your microphone. Choose another under Devices."),
     ),
     warning(own.screen.problem),
+    ...aboutEffects(meeting),
     warning(
       !canCapture() && t("In this browser you can watch and listen. To be seen and heard, use a newer one."),
     ),

@@ -131,7 +131,8 @@ export class Tile {
   };
 
   private updateOwn(video: HTMLVideoElement, screen: boolean): boolean {
-    const { track, facesUser } = this.meeting.own[screen ? "screen" : "camera"];
+    const { own } = this.meeting;
+    const [track, facesUser] = screen ? [own.screen.track, false] : [own.preview, own.camera.facesUser];
     this.painted &&= track !== null && this.keepsBeat;
     const shown = this.painted ? this.surface.element : video;
     showTrack(video, this.painted ? null : track);

@@ -151,7 +151,7 @@ export function ownVideoTrouble({ own, state, status, node }: Meeting): string {
     return t("Your {what} is not getting through: Tidemesh has not reached the meeting.", { what });
   if (own.cameraFailed) return t("Your camera is not getting through: this browser cannot encode it.");
   if (!own.isSettled) return "";
-  if (own.camera.track && own.shares.camera > 0 && own.sent.camera.kbps(performance.now()) === 0)
+  if (own.preview && own.shares.camera > 0 && own.sent.camera.kbps(performance.now()) === 0)
     return t("Your camera is on, but gives no picture. Choose another under Devices.");
 
   // The target is the lower of what this uplink and what the viewers' relays can bear.

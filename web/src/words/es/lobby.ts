@@ -93,4 +93,8 @@ export const lobby = {
   "Spare this computer": "No sobrecargar este equipo",
   "Show less video while it is busy, so that no speech is lost.":
     "Muestra menos video mientras está ocupado, para no perder la voz.",
+  "Suppress noise": "Suprimir el ruido",
+  "Takes out typing and clatter, and music too.": "Quita el tecleo y los golpes, y también la música.",
+  "Blur my background": "Desenfocar mi fondo",
+  "Fetches 3 MB from the meeting.": "Descarga 3 MB de la reunión.",
 } as const;

@@ -78,4 +78,12 @@ export const sending = {
   "Your screen keeps moving. Is it a clip?": "Su pantalla no deja de moverse. ¿Es un video?",
   "Send it smoothly": "Enviar con fluidez",
   "Send it sharply": "Enviar con nitidez",
+  "The blur is fetched once you have joined. Until then your camera shows nothing.":
+    "El desenfoque se descarga al entrar. Hasta entonces su cámara no muestra nada.",
+  "Fetching the blur. Your camera starts when that is here.":
+    "Descargando el desenfoque. Su cámara empezará cuando llegue.",
+  "Your background could not be blurred, so your camera is off. Try again, or turn the blur off under Devices.":
+    "No se pudo desenfocar su fondo, así que su cámara está apagada. Inténtelo de nuevo o quite el desenfoque en Dispositivos.",
+  "Noise suppression is not working, so your microphone is sent without it.":
+    "La supresión de ruido no funciona, así que su micrófono se envía sin ella.",
 } as const;
