@@ -17,11 +17,13 @@ void add_rack(Record& record);
 struct Design {
   DeliveryFactory delivery = nullptr;
   void (*prepare)(Record&) = nullptr;  // if it needs machines that the scenario does not have
+  bool flows = false;                  // as in Tuning
 };
 
 // What `--design` can name: Tidemesh's own delivery, and the rivals that it is measured against.
 inline const std::map<std::string, Design> kDesigns = {
     {"tidemesh", {}},
+    {"flows", {.flows = true}},
     {"textbook", {make_textbook}},
     {"sfu", {make_sfu}},
     {"sfu-datacentre", {make_sfu_rack, add_rack}},

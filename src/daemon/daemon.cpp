@@ -56,6 +56,7 @@ class Daemon {
                .cap = options.cap ? options.cap : folder_.load_cap(),
                .remembered_uplink = folder_.load_lines().uplink(name_network(addresses_)),
                .local_addresses = addresses_,
+               .tuning = {.flows = options.flows},
                .meeting = std::move(meeting.config),
                .most_guests = options.most_guests,
                .hosts = options.hosts,

@@ -55,6 +55,7 @@ struct NodeOptions {
   // flag; journal/guests.md is about hosting.
   size_t most_guests = SIZE_MAX;
   Duration batch = kUsualBatch;
+  bool flows = false;  // for the lab: Tuning says what it gains, and why it is off
   // --relay keeps a machine that only lends its upload out of the people and the attendance, which is no gain
   // to measure. Off, because most nodes have a person. Use it in a service. See journal/observed-visits.md.
   bool is_relay = false;

@@ -121,7 +121,7 @@ void Distributor::push_symbol(Instant now, const StreamRoute& route, FrameSlot& 
   write_symbol_header(out, symbol);
   out.bytes(symbol.payload);
 
-  address_all(route, symbol.frame.layer);
+  address_all(route, slot);
   push(now, route, slot, {share(std::move(record)), symbol.generation, Parcel::Purpose::needed});
   ++slot.pushed[symbol.generation];
 }
@@ -132,7 +132,7 @@ void Distributor::finish_frame(Instant now, const StreamRoute& route, FrameSlot&
   for (size_t generation = 0; generation < assembly.layout().generations && !route.subscribers.empty();
        ++generation) {
     const bool untouched = slot.pushed[generation] == 0;
-    address_all(route, assembly.header().layer);
+    address_all(route, slot);
     for (uint8_t& place = slot.pushed[generation]; place < assembly.generation(generation).size(); ++place) {
       const SharedBytes record = untouched ? assembly.plain_symbol(generation, place)
                                            : assembly.fresh_symbol(generation, false, random_);
@@ -162,8 +162,13 @@ void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& 
   Assembly& assembly = *slot.assembly;
   const size_t size = assembly.generation(generation).size();
 
+  const bool flows = flow_.carries(route, slot);
   spares_.clear();
   for (const Subscriber& subscriber : route.subscribers) {
+    if (flows && flow_.reaches(subscriber.peer)) {
+      spares_.push_back(0);
+      continue;
+    }
     const Ledger::Outlook sent = slot.ledger.outlook(subscriber.peer, generation);
     const bool may_have_spares = sent.symbols > 0 && has_room_for_spares(now, route, subscriber);
     spares_.push_back(
@@ -222,15 +227,20 @@ double Distributor::worth_of(Instant now, const Recourse& recourse, const FrameS
          (subscriber.symbol_price * size_in_symbols(slot.assembly->layout().symbol_bytes));
 }
 
-void Distributor::address_all(const StreamRoute& route, uint8_t layer) {
+void Distributor::address_all(const StreamRoute& route, const FrameSlot& slot) {
+  const uint8_t layer = slot.assembly->header().layer;
+  const bool flows = flow_.carries(route, slot);
   addressees_.clear();
   for (const Subscriber& subscriber : route.subscribers) {
-    if (subscriber.takes(layer)) addressees_.push_back(&subscriber);
+    if (subscriber.takes(layer) && !(flows && flow_.reaches(subscriber.peer)))
+      addressees_.push_back(&subscriber);
   }
 }
 
 void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, const Outgoing& symbol) {
   const auto& [record, generation, purpose] = symbol;
+  if (purpose == Parcel::Purpose::needed && flow_.carries(route, slot))
+    flow_.send(now, route, slot, *record, generation);
   const Instant due = last_playable(slot);
   const size_t packet_bytes = record->size() + kPacketOverheadBytes;
   // A thumbnail keeps its rate, as speech does, and so says nothing of the rate that cameras could have.
@@ -313,6 +323,7 @@ void Distributor::handle_ask(Instant now, Peer from, const StreamRoute& route, F
   if (slot.done) {
     const bool can_wait =
         !ask.last && !(subscriber && (subscriber->direct || subscriber->terms.dependents > 1));
+    if (slot.assembly) flow_.handle_ask(now, from, route, slot);
     if (slot.assembly && !(can_wait && context_.uplink.backlog() > kCloggedAbove))
       repair(now, from, route, slot, ask);
   } else if (contains(route.lan_subscribers, from, &LanSubscriber::peer)) {

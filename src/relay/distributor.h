@@ -3,6 +3,7 @@
 #include "control/redundancy.h"
 #include "receive/stream_frames.h"
 #include "relay/delivery.h"
+#include "relay/flow_sender.h"
 #include "relay/mixer.h"
 #include "route/router.h"
 
@@ -13,6 +14,9 @@ namespace tidemesh {
 class Distributor {
  public:
   Distributor(const DeliveryContext& context, Router& router, Mixer& mixer);
+
+  FlowSender& flow() { return flow_; }
+  const FlowSender& flow() const { return flow_; }
 
   // A symbol has raised the rank of a frame that is still arriving: it goes on at once, without waiting.
   void push_symbol(Instant now, const StreamRoute& route, FrameSlot& slot, Symbol symbol);
@@ -36,7 +40,7 @@ class Distributor {
   void push(Instant now, const StreamRoute& route, FrameSlot& slot, const Outgoing& symbol);
   void push_over_lan(Instant now, const StreamRoute& route, FrameSlot& slot);
   void push_parity(Instant now, const StreamRoute& route, FrameSlot& slot, size_t generation);
-  void address_all(const StreamRoute& route, uint8_t layer);
+  void address_all(const StreamRoute& route, const FrameSlot& slot);
   void repair(Instant now, Peer to, const StreamRoute& route, FrameSlot& slot, const Ask& ask);
   size_t symbols_owed(Instant now, const StreamRoute& route, const FrameSlot& slot, Peer to,
                       size_t generation, const Ask& ask);
@@ -54,6 +58,7 @@ class Distributor {
   const DeliveryContext& context_;
   Router& router_;
   Mixer& mixer_;
+  FlowSender flow_{context_, router_};
   const Redundancy redundancy_;
   Random random_;
 

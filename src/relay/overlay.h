@@ -4,6 +4,7 @@
 #include "receive/unmixer.h"
 #include "relay/delivery.h"
 #include "relay/distributor.h"
+#include "relay/flow_receiver.h"
 #include "relay/receiver.h"
 #include "relay/repair.h"
 #include "route/router.h"
@@ -23,7 +24,9 @@ class Overlay : public Delivery {
   void expect_turn() const override;
   void handle_gone(Peer peer) override;
   void handle_timeout(Instant now) override;
-  Instant next_wake() const override { return std::min(router_.next_wake(), next_ask_); }
+  Instant next_wake() const override {
+    return std::min({router_.next_wake(), next_ask_, distributor_.flow().next_wake(), flows_.next_wake()});
+  }
 
   void request_key_frame(Instant now, StreamId stream) override;
   bool poll_key_request(Track own) override {
@@ -63,6 +66,7 @@ class Overlay : public Delivery {
  private:
   Duration time_needed(Instant now, const StreamRoute& route) const;
   bool handle_record(Instant now, Instant arrived, Peer from, Reader& in);
+  bool handle_flow_record(Instant now, Instant arrived, Peer from, Reader& in);
   void handle_message(Instant now, Peer from, Message message);
   void handle_symbol(Instant now, Instant arrived, Peer from, const Symbol& symbol, bool forwarded);
   void unmix(Instant now);
@@ -78,6 +82,7 @@ class Overlay : public Delivery {
   Router router_;
   FlatMap<StreamId, StreamFrames> frames_;
   Mixer mixer_{context_, router_.wards(), frames_};
+  FlowReceiver flows_;
   Distributor distributor_{context_, router_, mixer_};
   Repair repair_{context_};
   Receiver receiver_{context_, distributor_, repair_, router_};

@@ -96,6 +96,7 @@ void add_node_flags(CLI::App& command, NodeOptions& options) {
   add_number(command, "--batch-ms", {0, 5},
              fmt::format("Under load, wake this often; more saves CPU (default: {})", to_ms(options.batch)),
              [&](double ms) { options.batch = from_ms(ms); });
+  command.add_flag("--flows", options.flows)->group("");
   command.add_flag("--relay", options.is_relay,
                    "Only lend this machine's upload; it is not counted as a person");
   command.add_flag("--quiet", options.quiet, "Print neither the invitation nor the page's address");
