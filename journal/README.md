@@ -55,6 +55,8 @@ All the other entries follow, by subject.
 - [detours](detours.md): going round a slow or broken way to the source.
 - [narrow-crossings](narrow-crossings.md): two sides that meet only through a few uplinks, and members who report a shortage that is not there.
 - [spreading](spreading.md): a tree of relays for every symbol.
+- [flows](flows.md): steady trees and full datagrams, which were built and lost.
+- [first-pictures](first-pictures.md): why a camera that comes on takes over a second to be seen far away.
 - [generation-size](generation-size.md): why a generation is one frame.
 - [repair](repair.md): parity, requests and mixes, and who gets which.
 - [last-moment](last-moment.md): why a late request beats parity, and how a gateway tells a false alarm.
