@@ -28,7 +28,7 @@ function play(demand: Demand, seconds: number, lagMs: (allowance: Allowance, at:
 
 test("a computer with room for twelve of forty cameras is within that in 5 s, with nine or more", () => {
   const { at, tiles, fullOwn } = play(FORTY, 20, ({ tiles }) => (tiles > 12 ? 40 : 3)).at(-1)!;
-  assert.ok(at < 5000 && tiles >= 10 && tiles <= 12 && fullOwn, `${tiles} after ${at} ms`);
+  assert.ok(at < 5000 && tiles >= 11 && tiles <= 12 && fullOwn, `${tiles} after ${at} ms`);
 });
 
 test("frames a second go first, then sizes, then cameras, and the user's own camera last", () => {
@@ -50,6 +50,11 @@ test("frames a second go first, then sizes, then cameras, and the user's own cam
 
 test("one long task sheds nothing", () => {
   assert.equal(play(FORTY, 60, (_, at) => (at % 6000 < 450 ? 200 : 2)).length, 1);
+});
+
+test("the rush of joining sheds nothing, but a lag that keeps coming back does", () => {
+  assert.equal(play(FORTY, 60, (_, at) => (at < 2500 ? 15 : 2)).length, 1);
+  assert.ok(play(FORTY, 15, (_, at) => (at % 2400 < 450 ? 15 : 2)).length > 1);
 });
 
 test("all comes back once another program has let go of the processor", () => {

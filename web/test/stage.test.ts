@@ -53,7 +53,7 @@ test("among fourteen cameras", async (t) => {
   const note = await recordNote(HERTZ);
   const [ninth, twelfth] = [await addVoice(t, sources[8]!, note), await addVoice(t, sources[11]!, note)];
   const browser = await launch(t);
-  const page = (await browser.newPage({ viewport: { width: 1280, height: 720 } })).on(
+  const page = (await browser.newPage({ viewport: { width: 1280, height: 720 }, permissions: ["camera"] })).on(
     "pageerror",
     assert.ifError,
   );
@@ -61,7 +61,7 @@ test("among fourteen cameras", async (t) => {
   await page.addInitScript(installEar);
   await page.addInitScript(installSlowComputer, PROBE_MS);
   const [tap, address] = await Tap.before(t, offices[0]!.page);
-  await enter(page, address, "Ada");
+  await enter(page, address, "Zoe");
   const watches = (count: number, inFull: number) =>
     eventually(`${count} are watched, ${inFull} in full`, () => {
       const { watched } = tap;
@@ -86,6 +86,12 @@ test("among fourteen cameras", async (t) => {
     assert.equal(tap.watched.filter(({ small }) => !small).length, 1);
     assert.ok(tap.watched.length < CAMERAS);
     await assertAccessible(page);
+  });
+
+  await t.test("the user's own camera is on the first page", async () => {
+    await page.keyboard.press("v");
+    await page.locator("#grid .tile:first-child .picture:not([hidden]) .mirrored").waitFor();
+    await page.keyboard.press("v");
   });
 
   await t.test("a pin comes before the speaker", async () => {
@@ -149,11 +155,11 @@ test("among fourteen cameras", async (t) => {
       await phone.keyboard.press("Enter");
       await phone.locator('#large [data-picture="live"]').waitFor();
       await button(phone, "Más").click();
-      await assertSpanishAndWhole(phone, "Ada Camera Office");
+      await assertSpanishAndWhole(phone, "Ada Zoe Camera Office");
       await button(phone, "Galería").click();
       await phone.evaluate(() => (window.mostTiles = 6));
       await phone.getByText("Este equipo está ocupado: la página muestra menos cámaras").waitFor();
-      await assertSpanishAndWhole(phone, "Ada Camera Office");
+      await assertSpanishAndWhole(phone, "Ada Zoe Camera Office");
       await button(phone, "Chat").click();
       await watches(0, 0);
     },

@@ -51,7 +51,7 @@ const STEPS: Step[] = [
   { cut: { sharp: false }, spares: ({ ownSharp }) => ownSharp },
   { cut: { smooth: false }, spares: ({ fullInGrid, large }) => fullInGrid > 0 || large },
   { cut: { fullGrid: false }, spares: ({ fullInGrid }) => fullInGrid > 0, isSlight: true },
-  ...[30, 20, 16, 12, 10].map((tiles) => ({ ...atMost(tiles), isSlight: true })),
+  ...[30, 20, 16, 11].map((tiles) => ({ ...atMost(tiles), isSlight: true })),
   atMost(6),
   atMost(4),
   { cut: { fullLarge: false }, spares: ({ large }) => large },
@@ -61,9 +61,14 @@ const STEPS: Step[] = [
 
 const REVIEW_MS = 500;
 // A page with a core to spare lags by 1 to 3 ms, and one on a core that is nearly full by about 10.
-const LAG_MS = { calm: 5, strained: 9 };
-// One long task, such as opening a panel, is no strain. Two reviews out of three are.
-const [STRAINED_REVIEWS, OF_REVIEWS] = [2, 3];
+const LAG_MS = { calm: 5, strained: 9, swamped: 25 };
+// One long task, such as opening a panel, is no strain. So many reviews out of the last so many are.
+const STRAINS = [
+  { reviews: 2, of: 3 },
+  { reviews: 4, of: 20 },
+];
+// Forty decoders, or a camera, take this long to start, and meanwhile make two cores lag by 15 ms.
+const STARTS_MS = 3000;
 // Lag gives no warning before a core is full, so only a try can tell whether there is room, and one that fails costs
 // about 0.3 s of speech. The first comes this long after the strain, and each failure makes the wait longer.
 const WAIT_MS = { first: 30_000, longest: 600_000 };
@@ -80,6 +85,7 @@ export class Shedder {
   /** Of the latest reviews under this allowance, whether each found strain. */
   private strains: boolean[] = [];
   private calmMs = 0;
+  private started = { at: -Infinity, cameras: 0, ownCamera: false };
   private waitMs = WAIT_MS.first;
   private shedAt = -Infinity;
   private triedAt = -Infinity;
@@ -92,11 +98,12 @@ export class Shedder {
   review(now: number, lagMs: number, demand: Demand): void {
     if (now < this.reviewAt) return;
     this.reviewAt = now + REVIEW_MS;
-    this.strains = [...this.strains, lagMs > LAG_MS.strained].slice(-OF_REVIEWS);
+    const isStrained = lagMs > LAG_MS[this.isStarting(now, demand) ? "swamped" : "strained"];
+    this.strains = [...this.strains, isStrained].slice(-STRAINS.at(-1)!.of);
     const calmMs = this.calmMs + (lagMs < LAG_MS.calm ? REVIEW_MS : -2 * REVIEW_MS);
     this.calmMs = Math.max(0, Math.min(calmMs, CALM_BETWEEN_TRIES_MS));
     const sparing = STEPS.flatMap(({ spares }, step) => (spares(demand) ? step : []));
-    if (this.strains.filter(Boolean).length >= STRAINED_REVIEWS) this.shed(now, sparing);
+    if (STRAINS.some(({ reviews, of }) => this.strains.slice(-of).filter(Boolean).length >= reviews)) this.shed(now, sparing);
     else if (this.calmMs === CALM_BETWEEN_TRIES_MS && now - this.shedAt > this.waitMs)
       this.takeBack(now, sparing);
   }
@@ -105,6 +112,13 @@ export class Shedder {
   reset(): void {
     this.take(0);
     this.waitMs = WAIT_MS.first;
+  }
+
+  private isStarting(now: number, { cameras, ownCamera }: Demand): boolean {
+    const { started } = this;
+    const hasGrown = cameras > 2 * started.cameras || (ownCamera && !started.ownCamera);
+    this.started = { at: hasGrown ? now : started.at, cameras, ownCamera };
+    return now - this.started.at < STARTS_MS;
   }
 
   private shed(now: number, sparing: number[]): void {
