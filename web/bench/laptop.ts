@@ -7,6 +7,7 @@
 
 import { spawn } from "node:child_process";
 import { writeFileSync } from "node:fs";
+import { setPriority } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
@@ -17,11 +18,10 @@ import { startGallery } from "../test/harness/gallery";
 import {
   invitationOf,
   LOSE_2_PERCENT,
-  type MemberNode,
   spoilNetwork,
   startMember,
 } from "../test/harness/guests";
-import { execute, program, scratchFolder, stop } from "../test/harness/nodes";
+import { execute, scratchFolder, stop } from "../test/harness/nodes";
 import type { Owner } from "../test/harness/patience";
 import { installEar } from "../test/harness/senses";
 import { installNoteMeter } from "../test/harness/voices";
@@ -104,17 +104,6 @@ async function openBrowser(owner: Owner, name: string, cores: number[]): Promise
   return page;
 }
 
-/** A steady note, from programs of its own: this script's pauses to collect garbage would break it. */
-function talk(owner: Owner, { state }: MemberNode): void {
-  const note =
-    "-v error -re -f lavfi -i aevalsrc=0.3*sin(2*PI*500*t):s=48000:n=960 -c:a libopus -b:a 32k -f rtp";
-  for (const child of [
-    spawn(program("tidemesh"), ["publish", "--opus", "5004", "--state", state], { stdio: "ignore" }),
-    spawn("ffmpeg", [...note.split(" "), "rtp://127.0.0.1:5004"], { stdio: "ignore" }),
-  ])
-    owner.after(() => stop(child));
-}
-
 async function measure(label: string, page: Page): Promise<void> {
   const [before, seconds, threads] = [await page.evaluate(readPage), browserSeconds().all, threadSeconds()];
   await sleep(SECONDS * 1000);
@@ -141,7 +130,10 @@ await owning(async (owner) => {
   await spoilNetwork(owner, LOSE_2_PERCENT);
   const reels = { video: await shoot("640x360", 30, 400), thumbnail: await shoot("320x180", 15, 60) };
   const { link, offices, sources } = await startGallery(owner, reels, 150);
-  talk(owner, sources[0]!);
+  const talker = spawn("./run", ["bench/talker.ts", sources[0]!.socket], { stdio: "inherit" });
+  owner.after(() => stop(talker));
+  // In a real meeting the silent cameras are on other computers, and never keep the voice from a core.
+  for (const { child } of sources.slice(1)) setPriority(child.pid!, 10);
   for (const label of process.argv.slice(2))
     await owning(async (owner) => {
       const [browser, role, count, view, effects] = label.split(":") as [

@@ -114,6 +114,12 @@ test("the picture keeps the speech's delay through jitter and a change of route"
   assert.equal(heard.length, 1000, "with no packet left out");
 });
 
+test("speech that keeps coming late, as on a busy computer, soon has room for that", () => {
+  const heard = speak(new Timeline(), 3000, (i) => 40 + (i % 110 === 109 ? 45 + 15 * noise(i) : 0));
+  const gaps = heard.slice(1).map(({ start }, i) => start - heard[i]!.start - heard[i]!.durationMs);
+  assert.ok(gaps.reduce((sum, gap) => sum + gap) < 0.01 * 60_000);
+});
+
 test("speech waits for a picture that takes longer", () => {
   const timeline = new Timeline();
   timeline.notePicture(-140, 0);

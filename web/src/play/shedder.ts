@@ -41,32 +41,35 @@ interface Step {
   cut: Partial<Allowance>;
   /** Whether it makes any difference. */
   spares(demand: Demand): boolean;
-  /** It may be taken along with the one before. */
-  isSlight?: boolean;
+  /** A slight one may be taken along with the one before. A drastic one costs the user much, and spares little. */
+  weight: "slight" | "usual" | "drastic";
 }
 
-const atMost = (tiles: number): Step => ({ cut: { tiles }, spares: ({ cameras }) => cameras > tiles });
+const atMost = (tiles: number, weight: Step["weight"]): Step => ({
+  cut: { tiles },
+  spares: ({ cameras }) => cameras > tiles,
+  weight,
+});
 
+// Of eleven places, one is the user's own and one is kept for a speaker.
 const STEPS: Step[] = [
-  { cut: { sharp: false }, spares: ({ ownSharp }) => ownSharp },
-  { cut: { smooth: false }, spares: ({ fullInGrid, large }) => fullInGrid > 0 || large },
-  { cut: { fullGrid: false }, spares: ({ fullInGrid }) => fullInGrid > 0, isSlight: true },
-  ...[30, 20, 16, 11].map((tiles) => ({ ...atMost(tiles), isSlight: true })),
-  atMost(6),
-  atMost(4),
-  { cut: { fullLarge: false }, spares: ({ large }) => large },
-  atMost(2),
-  { cut: { fullOwn: false }, spares: ({ ownCamera }) => ownCamera },
+  { cut: { sharp: false }, spares: ({ ownSharp }) => ownSharp, weight: "usual" },
+  { cut: { smooth: false }, spares: ({ fullInGrid, large }) => fullInGrid > 0 || large, weight: "usual" },
+  { cut: { fullGrid: false }, spares: ({ fullInGrid }) => fullInGrid > 0, weight: "slight" },
+  ...[30, 20, 16, 11].map((tiles) => atMost(tiles, "slight")),
+  ...[6, 4].map((tiles) => atMost(tiles, "drastic")),
+  { cut: { fullLarge: false }, spares: ({ large }) => large, weight: "drastic" },
+  atMost(2, "drastic"),
+  { cut: { fullOwn: false }, spares: ({ ownCamera }) => ownCamera, weight: "drastic" },
 ];
 
 const REVIEW_MS = 500;
 // A page with a core to spare lags by 1 to 3 ms, and one on a core that is nearly full by about 10.
 const LAG_MS = { calm: 5, strained: 9, swamped: 25 };
 // One long task, such as opening a panel, is no strain. So many reviews out of the last so many are.
-const STRAINS = [
-  { reviews: 2, of: 3 },
-  { reviews: 4, of: 20 },
-];
+const SUDDEN = { reviews: 2, of: 3 };
+const RECURRING = { reviews: 4, of: 20 };
+const LASTING = { reviews: 6, of: 8 };
 // Forty decoders, or a camera, take this long to start, and meanwhile make two cores lag by 15 ms.
 const STARTS_MS = 3000;
 // Lag gives no warning before a core is full, so only a try can tell whether there is room, and one that fails costs
@@ -99,11 +102,13 @@ export class Shedder {
     if (now < this.reviewAt) return;
     this.reviewAt = now + REVIEW_MS;
     const isStrained = lagMs > LAG_MS[this.isStarting(now, demand) ? "swamped" : "strained"];
-    this.strains = [...this.strains, isStrained].slice(-STRAINS.at(-1)!.of);
+    this.strains = [...this.strains, isStrained].slice(-RECURRING.of);
     const calmMs = this.calmMs + (lagMs < LAG_MS.calm ? REVIEW_MS : -2 * REVIEW_MS);
     this.calmMs = Math.max(0, Math.min(calmMs, CALM_BETWEEN_TRIES_MS));
     const sparing = STEPS.flatMap(({ spares }, step) => (spares(demand) ? step : []));
-    if (STRAINS.some(({ reviews, of }) => this.strains.slice(-of).filter(Boolean).length >= reviews)) this.shed(now, sparing);
+    const ahead = sparing.filter((step) => step >= this.taken);
+    const signs = STEPS[ahead[0]!]?.weight === "drastic" ? [LASTING] : [SUDDEN, RECURRING];
+    if (signs.some(({ reviews, of }) => this.strains.slice(-of).filter(Boolean).length >= reviews)) this.shed(now, ahead);
     else if (this.calmMs === CALM_BETWEEN_TRIES_MS && now - this.shedAt > this.waitMs)
       this.takeBack(now, sparing);
   }
@@ -121,14 +126,13 @@ export class Shedder {
     return now - this.started.at < STARTS_MS;
   }
 
-  private shed(now: number, sparing: number[]): void {
+  private shed(now: number, [first, second]: number[]): void {
     if (now - this.triedAt < FAILS_WITHIN_MS)
       this.waitMs = Math.min(LONGER_AFTER_FAILURE * this.waitMs, WAIT_MS.longest);
     else if (this.taken === 0) this.waitMs = WAIT_MS.first;
     [this.shedAt, this.triedAt] = [now, -Infinity];
-    const [first, second] = sparing.filter((step) => step >= this.taken);
     // Two at once leave some room to spare, since speech suffers before the lag shows.
-    const last = second !== undefined && STEPS[second]!.isSlight ? second : first;
+    const last = second !== undefined && STEPS[second]!.weight === "slight" ? second : first;
     this.take(last === undefined ? this.taken : last + 1);
   }
 

@@ -11,6 +11,8 @@ const SHORTEN_EVERY_MS = 100;
 const SKIP_BEYOND_MS = 150;
 // A packet that comes too late for its place buys this much more, so that one seam serves for the next few.
 const HEADROOM_MS = 10;
+// Where packets keep coming late, as on a busy computer, each one after the first buys this much for a while.
+const MARGIN = { eachMs: 15, mostMs: 75, fadesMs: 8000 };
 // The picture keeps the speech's delay through pauses this long, or it would stutter at every sentence.
 const SPEECH_LEADS_FOR_MS = 8000;
 // On a computer too slow for its video, a conversation matters more than the lips.
@@ -32,6 +34,8 @@ export class Timeline {
   private readonly packets = new Lateness(0.99);
   private speech = { number: NaN, delay: 0, end: -Infinity };
   private shortenedAt = -Infinity;
+  /** Each late packet puts it off by the time in which one fades. */
+  private troubledUntil = -Infinity;
 
   constructor(private readonly leastDelayMs = -Infinity) {}
 
@@ -73,7 +77,8 @@ export class Timeline {
     let start = seamless ? last.end : capturedAt + needed;
     // Late pictures are no reason for a gap in a word.
     if (start < capturedAt + this.neededBySpeech(now) - GROW_BEYOND_MS) start = capturedAt + needed;
-    if (start < earliest) start = earliest + HEADROOM_MS;
+    if (start < earliest) start = earliest + HEADROOM_MS + this.marginMs(now) / 2;
+    if (seamless && start > last.end) this.noteGap(now);
     start = Math.max(start, last.end);
     if (start === last.end && start > capturedAt + needed + SKIP_BEYOND_MS) {
       this.speech = { ...last, number };
@@ -83,12 +88,21 @@ export class Timeline {
     return start;
   }
 
+  private noteGap(now: number): void {
+    const longestMs = MARGIN.fadesMs * (1 + MARGIN.mostMs / MARGIN.eachMs);
+    this.troubledUntil = Math.min(Math.max(this.troubledUntil, now) + MARGIN.fadesMs, now + longestMs);
+  }
+
+  private marginMs(now: number): number {
+    return MARGIN.eachMs * Math.max(0, (this.troubledUntil - now) / MARGIN.fadesMs - 1);
+  }
+
   private neededBySpeech(now: number): number {
     return Math.max(this.packets.covering(now), this.leastDelayMs);
   }
 
   private needed(now: number): number {
-    const own = this.neededBySpeech(now);
+    const own = this.neededBySpeech(now) + this.marginMs(now);
     return Math.max(own, Math.min(this.pictures.covering(now), own + WAIT_FOR_PICTURE_MS));
   }
 }

@@ -9,7 +9,7 @@ import type { Owner } from "./patience";
 /** A client of a node's local API, which makes these requests and then publishes frames. */
 export async function openFeed(
   owner: Owner,
-  { socket: path }: MemberNode,
+  { socket: path }: Pick<MemberNode, "socket">,
   requests: Uint8Array[],
 ): Promise<(frame: OwnFrame, now: number) => void> {
   const [socket, clock] = [connect(path).on("error", () => undefined), new NodeClock()];
