@@ -15,12 +15,7 @@ import { launch, onPath } from "../test/harness/browser";
 import { shoot } from "../test/harness/cameras";
 import { openFirefox } from "../test/harness/firefox";
 import { startGallery } from "../test/harness/gallery";
-import {
-  invitationOf,
-  LOSE_2_PERCENT,
-  spoilNetwork,
-  startMember,
-} from "../test/harness/guests";
+import { invitationOf, LOSE_2_PERCENT, spoilNetwork, startMember } from "../test/harness/guests";
 import { execute, scratchFolder, stop } from "../test/harness/nodes";
 import type { Owner } from "../test/harness/patience";
 import { installEar } from "../test/harness/senses";

@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { SizeChoice } from "../src/capture/size_choice";
 import { Cadence, PIXELS } from "../src/capture/video_plan";
 import { Backlog } from "../src/play/backlog";
-import { opusMs } from "../src/play/opus";
+import { Decoding, opusMs } from "../src/play/opus";
 import { OutputClock } from "../src/play/output_clock";
 import { type Allowance, type Demand, Shedder, UNLIMITED } from "../src/play/shedder";
 import { ClipSense } from "../src/screen/clip_sense";
@@ -152,6 +152,18 @@ test("an Opus packet tells its length", () => {
     packets.map((bytes) => opusMs(Uint8Array.from(bytes))),
     [20, 60, 40, 15, 0],
   );
+});
+
+test("speech keeps its capture times however its decoder divides it", () => {
+  const timesOf = (...lengthsMs: number[]) => {
+    const decoding = new Decoding<{ capturedAt: number; data: Uint8Array }>();
+    for (const capturedAt of [0, 20, 500, 520]) decoding.put({ capturedAt, data: Uint8Array.of(0xf8) });
+    return lengthsMs.map((ms) => decoding.take(ms)?.capturedAt);
+  };
+  assert.deepEqual(timesOf(20, 20, 20, 20, 20), [0, 20, 500, 520, undefined]);
+  assert.deepEqual(timesOf(10, 10, 20, 10, 10), [0, 10, 20, 500, 510]);
+  assert.deepEqual(timesOf(40, 20), [0, 500]);
+  assert.deepEqual(timesOf(13.5, 20, 20), [0, 20, 500]);
 });
 
 test("a screen is taken for a clip only while it has both moved and sounded", () => {

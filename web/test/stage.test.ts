@@ -53,10 +53,9 @@ test("among fourteen cameras", async (t) => {
   const note = await recordNote(HERTZ);
   const [ninth, twelfth] = [await addVoice(t, sources[8]!, note), await addVoice(t, sources[11]!, note)];
   const browser = await launch(t);
-  const page = (await browser.newPage({ viewport: { width: 1280, height: 720 }, permissions: ["camera"] })).on(
-    "pageerror",
-    assert.ifError,
-  );
+  const page = (
+    await browser.newPage({ viewport: { width: 1280, height: 720 }, permissions: ["camera"] })
+  ).on("pageerror", assert.ifError);
   page.setDefaultTimeout(PATIENCE_MS);
   await page.addInitScript(installEar);
   await page.addInitScript(installSlowComputer, PROBE_MS);

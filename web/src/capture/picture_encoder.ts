@@ -9,6 +9,8 @@ const MAX_BACKLOG = 2;
 // A picture that has given nothing for this long was dropped, as an encoder may do in real time.
 const DROPPED_AFTER_MS = 300;
 const MAX_AWAITED = 16;
+// An encoder may keep time in ticks of its own.
+const ROUNDING_US = 1000;
 
 // Layers describes libvpx. Another encoder may choose other references, so it is given no layers to choose among.
 const WAYS = [
@@ -134,7 +136,7 @@ export class PictureEncoder {
   }
 
   private emit(chunk: EncodedVideoChunk, layer: number): void {
-    const done = this.awaited.filter(({ timestamp }) => timestamp <= chunk.timestamp);
+    const done = this.awaited.filter(({ timestamp }) => timestamp <= chunk.timestamp + ROUNDING_US);
     this.awaited = this.awaited.slice(done.length);
     const [picture, key] = [done.at(-1), chunk.type === "key"];
     if (key || !picture)

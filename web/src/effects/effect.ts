@@ -6,7 +6,7 @@ export class Effect<Program> {
   readonly changed = new Signal();
   /** Off at first, since each takes a part of a core: journal/page-effects.md. */
   on: boolean;
-  /** It is on, and could not be fetched or has stopped working. Turning it or its device on tries again. */
+  /** It is on, and could not be fetched or has stopped working. Turning it off and on tries again. */
   failed = false;
   private program: Program | null = null;
   private isFetching = false;

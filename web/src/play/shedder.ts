@@ -108,7 +108,8 @@ export class Shedder {
     const sparing = STEPS.flatMap(({ spares }, step) => (spares(demand) ? step : []));
     const ahead = sparing.filter((step) => step >= this.taken);
     const signs = STEPS[ahead[0]!]?.weight === "drastic" ? [LASTING] : [SUDDEN, RECURRING];
-    if (signs.some(({ reviews, of }) => this.strains.slice(-of).filter(Boolean).length >= reviews)) this.shed(now, ahead);
+    if (signs.some(({ reviews, of }) => this.strains.slice(-of).filter(Boolean).length >= reviews))
+      this.shed(now, ahead);
     else if (this.calmMs === CALM_BETWEEN_TRIES_MS && now - this.shedAt > this.waitMs)
       this.takeBack(now, sparing);
   }

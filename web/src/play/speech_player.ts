@@ -2,7 +2,7 @@ import { levelOf } from "../capture/voice_gate";
 import type { Frame } from "../node/model";
 import { SAMPLE_RATE, shorten } from "../sound/pitch";
 import type { Loudspeaker } from "./loudspeaker";
-import { opusMs, SHORTEST_OPUS_MS } from "./opus";
+import { Decoding, opusMs } from "./opus";
 import type { Timeline } from "./timeline";
 
 const MAX_DECODE_QUEUE = 25;
@@ -16,8 +16,7 @@ const LONGEST_SLIP_MS = 60;
 export class SpeechPlayer {
   lastSpokeAt = -Infinity;
   private decoder: AudioDecoder | null = null;
-  // The decoder closes up the gaps in timestamps, so each packet's own waits here.
-  private decoding: { frame: Frame; playedMs: number }[] = [];
+  private decoding = new Decoding();
   private origin = -Infinity;
 
   constructor(
@@ -34,9 +33,9 @@ export class SpeechPlayer {
       timestamp: frame.capturedAt * 1000,
       data: frame.data,
     });
-    if (this.decoding.length >= MAX_DECODE_QUEUE || performance.now() > frame.playBy) return false;
+    if (this.decoding.size >= MAX_DECODE_QUEUE || performance.now() > frame.playBy) return false;
     this.decoder.decode(chunk);
-    this.decoding.push({ frame, playedMs: 0 });
+    this.decoding.put(frame);
     return true;
   }
 
@@ -55,30 +54,15 @@ export class SpeechPlayer {
   private openDecoder(): AudioDecoder {
     const decoder = new AudioDecoder({ output: (sound) => this.play(sound), error: console.warn });
     decoder.configure({ codec: "opus", sampleRate: SAMPLE_RATE, numberOfChannels: 1 });
-    this.decoding = [];
+    this.decoding = new Decoding();
     return decoder;
-  }
-
-  /** What the decoder's next output is of. It may give a packet in several parts. */
-  private nextPart(lengthMs: number): Frame | undefined {
-    const first = this.decoding[0];
-    if (!first) return undefined;
-    const part = { ...first.frame, capturedAt: first.frame.capturedAt + first.playedMs };
-    // Or several packets in one.
-    for (let head = first; lengthMs > SHORTEST_OPUS_MS / 2; head = this.decoding[0]!) {
-      const takenMs = Math.min(lengthMs, opusMs(head.frame.data) - head.playedMs);
-      [head.playedMs, lengthMs] = [head.playedMs + takenMs, lengthMs - takenMs];
-      if (opusMs(head.frame.data) - head.playedMs < SHORTEST_OPUS_MS / 2) this.decoding.shift();
-      if (this.decoding.length === 0) break;
-    }
-    return part;
   }
 
   private play(sound: AudioData): void {
     let samples = new Float32Array(sound.numberOfFrames);
     sound.copyTo(samples, { planeIndex: 0, format: "f32-planar" });
     sound.close();
-    const part = this.nextPart((1000 * samples.length) / SAMPLE_RATE);
+    const part = this.decoding.take((1000 * samples.length) / SAMPLE_RATE);
     const now = performance.now();
     if (levelOf(samples) > AUDIBLE_DB) this.lastSpokeAt = now;
     const origin = this.loudspeaker.origin();

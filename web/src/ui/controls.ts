@@ -138,7 +138,7 @@ function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] 
           ? { icon: "gallery", label: "Gallery" }
           : { icon: "speaker", label: "Speaker view", short: "Speaker view#short" }),
         // Between two, either view shows the other.
-        hidden: meeting.people.filter(takesPart).length <= 2,
+        hidden: meeting.viewChoice.view === "gallery" && meeting.people.filter(takesPart).length <= 2,
       }),
       run: () => meeting.toggleView(),
     },

@@ -89,8 +89,8 @@ export class Grid {
     this.unseenSharers = people.filter(
       ({ id, screen }) => screen && id !== status?.id && !this.tiles.all.has(screenKey(id)),
     );
-    const isWide = outgrowsThumbnail(this.tileWidth) || document.fullscreenElement !== null;
-    players.watch(watched(this.inSight(scene), wishes, { large: fullLarge, grid: fullGrid && isWide }));
+    const grid = document.fullscreenElement ? fullLarge : fullGrid && outgrowsThumbnail(this.tileWidth);
+    players.watch(watched(this.inSight(scene), wishes, { large: fullLarge, grid }));
 
     const wanted = this.inSight(tiles < room ? this.narrow(compose(people, wishes, room, 0)) : scene);
     const isCamera = (subject?: Subject) =>

@@ -118,9 +118,12 @@ export function compose(people: Person[], wishes: Wishes, room: number, wantedPa
   const rest = faces.filter((face) => !leads(face) && shown(face));
   // The user must not have to turn pages to see what they send.
   const own = rest.length >= room ? rest.filter(({ id, person }) => id === self && person.camera) : [];
-  const all = [...screens, ...faces.filter(leads), ...own, ...rest.filter((face) => !own.includes(face))].filter(
-    (subject) => subject !== large,
-  );
+  const all = [
+    ...screens,
+    ...faces.filter(leads),
+    ...own,
+    ...rest.filter((face) => !own.includes(face)),
+  ].filter((subject) => subject !== large);
   // A place is kept for whoever speaks without having a tile.
   const spare = Number(faces.some((face) => face !== large && !all.includes(face)));
   const perPage = Math.max(1, room - 1);

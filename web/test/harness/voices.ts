@@ -31,7 +31,11 @@ export async function recordNote(hertz: number): Promise<Buffer[]> {
 }
 
 /** An open microphone at that node, which sends the note while `talks` is true. */
-export async function addVoice(owner: Owner, node: Pick<MemberNode, "socket">, note: Buffer[]): Promise<{ talks: boolean }> {
+export async function addVoice(
+  owner: Owner,
+  node: Pick<MemberNode, "socket">,
+  note: Buffer[],
+): Promise<{ talks: boolean }> {
   const publish = await openFeed(owner, node, [request.setMicrophone(true)]);
   const voice = { talks: false };
   const info = { track: "speech", codec: "opus", key: true, layer: 0, refersBack: 0 } as const;
