@@ -12,15 +12,13 @@ class Batch {
  public:
   explicit Batch(Duration usual) : usual_(usual) {}
 
-  Duration length() const { return crowded_ ? 2 * usual_ : usual_; }
-  // Even that has not been enough.
-  bool overrun() const { return crowded_ && lateness_ > kOverrunAbove; }
+  Duration length() const { return std::max(crowded_ ? 2 : 1, least_) * usual_; }
+  // The node wants to be woken no more often than once in so many usual batches.
+  void stretch_to(int least) { least_ = least; }
 
   // For each turn by the metronome, which began this long after its beat.
   void on_turn(Duration late) {
     lateness_ += (std::min(to_ms(late) / to_ms(length()), kLongestCounted) - lateness_) / kMemory;
-    since_overrun_ = overrun() ? 0s : since_overrun_ + length();
-    if (crowded_ && since_overrun_ < kOverrunLasts) return;
     if (crowded_ ? lateness_ >= kRoomyBelow : lateness_ <= kCrowdedAbove) return;
     crowded_ = !crowded_;
     lateness_ = (kCrowdedAbove + kRoomyBelow) / 2;  // the new length is judged afresh
@@ -30,17 +28,13 @@ class Batch {
   // Nodes overslept by 0.12 ms on a machine that was 65% busy, and 0.23 at 85%.
   static constexpr double kCrowdedAbove = 0.2;
   static constexpr double kRoomyBelow = 0.06;
-  // With 0.5, a machine that was 94% busy kept its full rates, and played 77 to 93% of frames.
-  static constexpr double kOverrunAbove = 0.3;
-  // The room that follows an overrun was bought with lower rates, which should come back first.
-  static constexpr Duration kOverrunLasts = 10s;
   // With these two, a pause is not taken for a crowd.
   static constexpr double kLongestCounted = 2;
   static constexpr double kMemory = 128;
 
   Duration usual_;
   double lateness_ = 0;  // as a share of the length
-  Duration since_overrun_ = kOverrunLasts;
+  int least_ = 1;
   bool crowded_ = false;
 };
 

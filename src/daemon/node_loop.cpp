@@ -123,6 +123,7 @@ void NodeLoop::turn() {
   deliver_events();
   hub_.flush();
 
+  batch_.stretch_to(node_.batches_between_turns());
   wake_rule_.on_turn(now, datagrams, batch_.length());
 }
 
@@ -200,7 +201,7 @@ void NodeLoop::deliver_events() {
 
 void NodeLoop::on_beat(Duration late) {
   batch_.on_turn(late);
-  node_.report_turn(late, batch_.overrun());
+  node_.report_turn(late);
   turn_soon();
 }
 

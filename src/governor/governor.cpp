@@ -40,6 +40,8 @@ constexpr double kSurchargeInSurge = 12;
 constexpr double kPressureThatVoidsWeights = 0.2;
 constexpr double kPressureOfScarcity = 1.0 / 3;
 constexpr double kLatenessThatExplainsMisses = 0.9;
+// Of a straggler's leave to hand over, what is left where its neighbours are strained too.
+constexpr double kHandoversAmongStrained = 0.3;
 // No budget stays spent for longer than this.
 constexpr Duration kLongestDebt = 10s;
 
@@ -49,7 +51,7 @@ constexpr Duration kLongestDebt = 10s;
 void Governor::observe(Instant now, std::vector<Duration> queues, Duration datagram_takes) {
   if (queues.size() < kFewestNeighbours) {
     lateness_ = {};
-    stragglers_.observe(now, {}, {});
+    peers_.observe(now, {}, {}, health_.strain());
     return;
   }
   std::ranges::sort(queues);
@@ -57,7 +59,7 @@ void Governor::observe(Instant now, std::vector<Duration> queues, Duration datag
   // Not the very least: a link that opened behind a queue takes it for its own length.
   const Duration own = queues[std::max<size_t>(queues.size() / 8, 1)];
   lateness_.observe(now, common, datagram_takes);
-  stragglers_.observe(now, own - datagram_takes, common - datagram_takes);
+  peers_.observe(now, own - datagram_takes, common - datagram_takes, health_.strain());
 }
 
 // Remedies for a real failure, and steps that another's grant has paid for, keep all of their budget. Those
@@ -94,7 +96,11 @@ std::optional<Grant> Governor::ask(Instant now, Cause cause) {
   const Budget budget = budget_for(cause);
   // These two double a stream for a while. Let go as lateness faded, they filled the bottleneck again.
   const bool only_saves = cause == Cause::move || cause == Cause::handover;
-  const double share = std::lerp(1.0, budget.share_when_late, only_saves ? scarcity() : shared_lateness());
+  double lateness = only_saves ? scarcity() : shared_lateness();
+  // To hand over is how one late machine sheds its work for others.
+  if (cause == Cause::handover && health_.thrift() > 0)
+    lateness *= 1 - peers_.own_level() * std::lerp(1.0, kHandoversAmongStrained, peers_.usual_thrift());
+  const double share = std::lerp(1.0, budget.share_when_late, lateness);
   Instant& full_at = full_at_[static_cast<size_t>(cause)];
   const double owed = full_at > now ? to_seconds(full_at - now) * budget.per_second : 0;
   const bool granted = share > 0 && (owed == 0 || owed + 1 / share <= budget.burst);
@@ -117,7 +123,7 @@ double Governor::surcharge_on_spares(double loss_weight) const {
 
 // A node whose own line has turned slow has no time left to ask, and needs the spares that its misses buy.
 bool Governor::queue_explains_misses() const {
-  return (lateness_.overflow() > 0 && stragglers_.others_are_prompt() < 1) ||
+  return (lateness_.overflow() > 0 && peers_.others_are_prompt() < 1) ||
          shared_lateness() >= kLatenessThatExplainsMisses;
 }
 

@@ -8,7 +8,8 @@
 #include "base/status.h"
 #include "governor/grant.h"
 #include "governor/lateness.h"
-#include "governor/stragglers.h"
+#include "governor/local_health.h"
+#include "governor/peer_health.h"
 
 namespace tidemesh {
 
@@ -24,9 +25,9 @@ class Governor {
   void observe(Instant now, std::vector<Duration> queues, Duration datagram_takes);
   // True once, when a queue that may have been dropping datagrams has gone.
   bool poll_drained() { return lateness_.poll_drained(); }
-  // From 0 to 1: how far this node's processor, and those of its upstreams too, are towards falling behind.
-  void set_processor_lateness(double level) { processor_ = level; }
-  Stragglers& stragglers() { return stragglers_; }
+  LocalHealth& health() { return health_; }
+  const LocalHealth& health() const { return health_; }
+  PeerHealth& peer_health() { return peers_; }
   // Budgets for routes grow with the streams that the node takes. Announcements cost more in a large meeting.
   void set_scale(size_t streams, size_t members) {
     streams_ = streams;
@@ -40,14 +41,14 @@ class Governor {
   double surcharge_on_spares(double loss_weight) const;
 
   // From 0, while all is well, to 1, while most of this node's links are late together.
-  double lateness() const { return std::max(lateness_.level(), processor_); }
+  double lateness() const { return std::max(lateness_.level(), health_.thrift()); }
   // The same, as far as the members that would do the work of a remedy say that they are late too. A download
   // on this node's own line does not count.
   double shared_lateness() const {
-    return std::max(lateness_.level() * (1 - stragglers_.others_are_prompt()), processor_);
+    return std::max(lateness_.level() * (1 - peers_.others_are_prompt()), health_.thrift());
   }
   // From 0 to 1: a bottleneck that others share has been full, and has had little room ever since.
-  double pressure() const { return lateness_.pressure() * (1 - stragglers_.others_are_prompt()); }
+  double pressure() const { return lateness_.pressure() * (1 - peers_.others_are_prompt()); }
   // From 0 to 1: work that can wait should do so, because all are late or would be with a little more.
   double scarcity() const;
   // The part of each round trip that most neighbours share, and that is therefore the fault of none.
@@ -66,8 +67,8 @@ class Governor {
 
   Counters& counters_;
   Lateness lateness_;
-  Stragglers stragglers_;
-  double processor_ = 0;
+  PeerHealth peers_;
+  LocalHealth health_;
   size_t streams_ = 0;
   size_t members_ = 0;
   std::array<Instant, kCauses> full_at_{};  // when each cause will have its whole burst again

@@ -76,9 +76,10 @@ class Node {
   void set_wall_clock(Instant now, Duration reading);
   // Whether a time daemon holds it. The members around cannot outvote such a clock.
   void set_wall_clock_synchronised(bool synchronised);
-  // For each turn that the host takes by its metronome: how late it began, and whether its processors cannot
-  // keep up. The node then takes on less work.
-  void report_turn(Duration late, bool overrun);
+  // For each turn that the host takes by its metronome: how late it began.
+  void report_turn(Duration late);
+  // A node whose machine cannot keep up asks for fewer turns, since each costs as much as several datagrams.
+  int batches_between_turns() const;
 
   // From the application.
   void set_camera(Instant now, std::optional<RateRange> range);  // nothing turns it off

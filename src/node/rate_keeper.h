@@ -9,6 +9,7 @@
 #include "control/shedder.h"
 #include "control/size_changes.h"
 #include "estimate/downlink_capacity.h"
+#include "governor/governor.h"
 #include "relay/delivery.h"
 
 namespace tidemesh {
@@ -54,6 +55,7 @@ class RateKeeper {
   void handle_timeout(Instant now);
 
  private:
+  LocalHealth& health() const { return context_.mesh.governor().health(); }
   void follow_lines(Instant now);
   void announce_strength(Instant now);
   Rate starting_rate_for(RateRange range) const;

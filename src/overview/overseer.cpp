@@ -1,4 +1,5 @@
 #include "overview/overseer.h"
+#include "governor/governor.h"
 
 #include <cmath>
 
@@ -134,9 +135,10 @@ void Overseer::handle_timeout(Instant now) {
     const ShortId self = short_id(mesh.self().id);
     Reception reception = reception_(now);
     const auto long_queue = context_.deadline * kLongQueue;
-    Circumstances around{.is_busy = context_.uplink.cpu().swamped() || now < stalled_at_ + kStallExplains,
-                         .has_short_downlink = reception.line.down || reception.line.busy_down ||
-                                               mesh.downlink_strain() > long_queue};
+    Circumstances around{
+        .is_busy = context_.mesh.governor().health().thrift() == 1 || now < stalled_at_ + kStallExplains,
+        .has_short_downlink =
+            reception.line.down || reception.line.busy_down || mesh.downlink_strain() > long_queue};
     around.is_far = is_far_from_all(mesh, context_.deadline, around.has_short_downlink);
     is_poor_host_ = around.is_busy || around.has_short_downlink;
     const Playback playback = take_playback(reception.streams, around);

@@ -81,6 +81,8 @@ class Delivery {
   // The share of the cameras that this node wants that there is room for, and the share that it takes.
   virtual std::optional<double> room() const { return std::nullopt; }
   virtual void set_ration(double) {}
+  // Of the latest few hundred frames that it has taken.
+  virtual double share_missed() const { return 0; }
 
   // So many guests are sent a watched stream, and need each frame this much before its deadline.
   virtual void set_guests(StreamId, size_t /*count*/, Duration /*lead*/) {}

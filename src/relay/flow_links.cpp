@@ -21,7 +21,7 @@ flow::Outflow::Child child_on_link(const Mesh& mesh, Peer peer) {
 }
 
 Harm price_of_combinations(Uplink& uplink) {
-  return symbol_price(uplink.cpu().swamped() ? 1 : uplink.state().load - kFullerByChoice, 1);
+  return symbol_price(uplink.state().load - kFullerByChoice, 1);
 }
 
 void FlowPost::post(Instant now, const FlowTerms& terms) {

@@ -40,6 +40,7 @@ class Overlay : public Delivery {
   std::optional<Rate> rate_of(StreamId stream) const override;
   void set_layers(StreamId stream, uint8_t layers) override;
   std::optional<double> room() const override { return router_.fair_rates().room(); }
+  double share_missed() const override { return receiver_.share_missed(); }
   void set_ration(double share) override { router_.set_ration(share); }
 
   void set_guests(StreamId stream, size_t count, Duration lead) override;
@@ -73,7 +74,6 @@ class Overlay : public Delivery {
   void handle_ask(Instant now, Peer from, const Ask& ask);
   StreamFrames& frames_of(const StreamRoute& route);
   void ask_for_repairs(Instant now);
-  void follow_processor();
   void deal_out_downlink(Instant now);
   void tidy(Instant now);
   void post_letters(Instant now);

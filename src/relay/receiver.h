@@ -27,6 +27,8 @@ class Receiver {
   float weigh_losses(Instant now, const StreamRoute& route, StreamFrames& frames);
   // Of the last few hundred frames of all streams, whatever the cause.
   double share_missed() const { return share_missed_; }
+  // Whether a symbol is dropped unread, and not passed on, because this node is far behind. Speech never is.
+  bool is_backlog(Instant now, Instant arrived, const Symbol& symbol) const;
 
  private:
   // A frame's time on this host's clock, as its header claims it.

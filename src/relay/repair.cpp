@@ -70,7 +70,8 @@ void Repair::note_ages(StreamRoute& route, const StreamFrames& frames) const {
 
 void Repair::plan_requests(const StreamRoute& route, StreamFrames& frames, const Routes& routes) const {
   frames.second_opinion = second_opinion(route, routes);
-  frames.thrifty = is_thrifty(routes);
+  frames.thrifty =
+      is_thrifty(routes) || (is_picture(route.id) && context_.mesh.governor().health().thrift() == 1);
   const Upstream& upstream = *route.feeding();
   const LinkView& link = context_.mesh.link(upstream.peer);
   const Recourse recourse{.due = frames.arrival.mean(),
@@ -156,6 +157,7 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
   const Instant last = slot.sent_at + route.last_ask;
   if (!upstream || now > last + kAnswerMargin) return;
 
+  if (is_picture(route.id) && context_.mesh.governor().health().has_backlog()) return;
   // All streams are behind, so this frame is not overdue yet. Asking for each would lengthen their queue.
   if (const Duration wait = wait_for_queue();
       wait > Duration{} && now < slot.sent_at + route.first_ask + wait) {

@@ -2,7 +2,6 @@
 
 #include <queue>
 
-#include "estimate/cpu_limit.h"
 #include "estimate/probe_debt.h"
 #include "estimate/stall_detector.h"
 #include "estimate/uplink_capacity.h"
@@ -31,7 +30,6 @@ class Uplink {
   Site& site() { return site_; }
   const Site& site() const { return site_; }
   StallDetector& stalls() { return stalls_; }
-  CpuLimit& cpu() { return cpu_; }
   Probes& probes() { return probes_; }
   // For the downlink's sake, offers others no more than `most`, and tells them of the queue there.
   void limit_offer(std::optional<Rate> most, Duration queue) {
@@ -84,8 +82,7 @@ class Uplink {
   void measure(Instant now);
   Offer state() const;
   Rate capacity() const { return capacity_; }
-  // The capacity in that offer, the processor aside. The whole meeting checks a signature for each change of
-  // strength, and picks its gateways anew, which is the last thing that full machines need.
+  // The capacity in that offer.
   Rate strength() const { return within_limit(capacity_); }
   // What is left for media after control traffic.
   Rate spare() const { return std::max(capacity_ - load_.control(), Rate{}); }
@@ -126,7 +123,6 @@ class Uplink {
   UplinkCapacity line_;  // with a site, of all its members together
   Site site_{mesh_};
   LanQueue lan_{mesh_};
-  CpuLimit cpu_;
   StallDetector stalls_;
   Probes probes_{mesh_};
   Instant busy_since_ = kLongAgo;

@@ -37,7 +37,7 @@ class Audience {
   std::vector<Sibling> siblings_of(const StreamRoute& stream, Peer gateway) const;
   void tell_of_shortage(Instant now, StreamRoute& stream);
   void measure(const StreamRoute& stream, Subscriber& subscriber) const;
-  float symbol_price_for(const Subscriber& subscriber) const;
+  float symbol_price_for(const StreamRoute& stream, const Subscriber& subscriber) const;
   void measure_usual_loss_weight();
   void share_out_own_upload();
 

@@ -46,6 +46,8 @@ struct RouteContext {
   static constexpr double kMsPerLoss = 400;
   static constexpr float kLossNoiseFactor = 1.5f;
   static constexpr float kLossNoise = 0.01f;
+  // That leaves a sixth of their worth, which keeps the spares that a whole region depends on.
+  static constexpr double kRoomLostToThrift = 0.6;
 
   Mesh& mesh;
   Counters& counters;
@@ -56,16 +58,10 @@ struct RouteContext {
   FailureDetector failures{deadline};
   FlatMap<StreamId, StreamRoute> streams;
   DownlinkBudget downlink;
-  Offer uplink;             // this node's own, as last measured
-  size_t group_size = 12;   // how many subscribers one relay should serve with one symbol
-  Rate spare;               // what the uplink has left after control traffic
-  Rate redundant;           // what it spends on repair symbols of every kind
-  double cpu_pressure = 0;  // for this and the next, see CpuLimit
-  Duration cpu_stall{};
-  bool cpu_swamped = false;
-  ViewerLoad own_load;
-  bool are_cameras_slowed = false;  // enough of them to show that most members are short of processor
-  uint8_t cameras_slowed_by = 0;    // the median of those here: see Slowdown
+  Offer uplink;            // this node's own, as last measured
+  size_t group_size = 12;  // how many subscribers one relay should serve with one symbol
+  Rate spare;              // what the uplink has left after control traffic
+  Rate redundant;          // what it spends on repair symbols of every kind
   // Prices go by the load that cameras would make at their aims, so that a cut does not take away the reason
   // to move. This is that load over the present one.
   double load_scale = 1;
@@ -119,7 +115,7 @@ struct RouteContext {
   // Parity and mixes that fill a downlink or a processor make frames late, which calls for more of them. So
   // they count for only this much, from 0 to 1.
   double share_of_worth(double line_room = 1) const {
-    const double room = std::min(line_room, 1 - cpu_pressure);
+    const double room = std::min(line_room, 1 - kRoomLostToThrift * health().thrift());
     return std::max(room * room, DownlinkRoom::kLeast);
   }
   // The mean loss weight of those who depend on this node, as far as it has room for their parity. Speech
@@ -127,8 +123,10 @@ struct RouteContext {
   double weight_for_parity(const StreamRoute& stream) const {
     const double weight = stream.total_loss_weight() / std::max<double>(stream.dependents(), 1);
     const double most = downlink_room().most_loss_weight();
-    return is_picture(stream.id) ? std::min(weight * share_of_worth(), most)
-                                 : std::min(weight, std::max(most, 1.0));
+    return is_picture(stream.id)
+               ? std::min(std::lerp(weight, std::min(weight, 1.0), health().thrift()) * share_of_worth(),
+                          most)
+               : std::min(weight, std::max(most, 1.0));
   }
 
   // Call a few times a second.
@@ -152,7 +150,8 @@ struct RouteContext {
   }
 
   Governor& governor() const { return mesh.governor(); }
-  Stragglers& stragglers() const { return governor().stragglers(); }
+  const LocalHealth& health() const { return governor().health(); }
+  PeerHealth& peer_health() const { return governor().peer_health(); }
 
   // The round trip by which peers are ranked. It ignores jitter and passing queues, so that choices do not
   // flap, yet shows at once when a peer has turned badly slow. Loss counts as distance. This node's own

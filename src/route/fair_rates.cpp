@@ -75,7 +75,7 @@ void FairRates::review(Instant now) {
   share_out_own_uplink(now);
   share_out_crossing();
   weigh_upstreams();
-  review_processor_loads(now, context_);
+  review_processor_loads(context_);
   for (StreamRoute& stream : context_.streams) {
     if (stream.own() && track_of(stream.id) == Track::video)
       (stream.guest ? stream.guests_limit : limit_) = judge_reports(now, stream);
@@ -290,12 +290,7 @@ std::optional<double> FairRates::room() const {
       rooms.push_back(context_.ration *
                       load_ratio(std::max(*told, least_at_relays_.value_or(Rate{})), stream.following));
   }
-  const std::optional<double> at_relays = median(std::move(rooms));
-  const double shortage = context_.own_load.shortage();
-  if (context_.cameras_slowed_by < Slowdown::kMostSteps || shortage == 0) return at_relays;
-  // A wait grows faster than the work that causes it.
-  const double at_processor = context_.ration / std::sqrt(shortage);
-  return std::min(at_relays.value_or(at_processor), at_processor);
+  return median(std::move(rooms));
 }
 
 }  // namespace tidemesh

@@ -69,7 +69,7 @@ Gateways::Gateways(RouteContext& context, const Watchdog& watchdog, const RelayP
     : context_(context), watchdog_(watchdog), pool_(pool) {}
 
 void Gateways::handle_advert(Instant now, Peer from, Advert advert) {
-  context_.stragglers().hear(now, from, advert.lag);
+  context_.peer_health().hear(now, from, advert.lag, advert.strain);
   adverts_[from] = {std::move(advert), now};
 }
 
@@ -129,7 +129,7 @@ double Gateways::dearness(Peer peer) const {
 
 double Gateways::remoteness_ms(Peer peer) const {
   return weigh_remoteness_ms(context_.mesh.member(peer), context_.distance(peer),
-                             context_.stragglers().level(peer));
+                             context_.peer_health().level(peer));
 }
 
 std::optional<Gateways::Incumbent> Gateways::incumbent(const StreamRoute& stream) const {
@@ -140,7 +140,7 @@ std::optional<Gateways::Incumbent> Gateways::incumbent(const StreamRoute& stream
     if (entry == heard.advert.streams.end() || !entry->gateway || !usable(stream, peer) ||
         stream.subscriber(peer) || context_.has_withheld(peer))
       continue;
-    const double ms = to_ms(context_.distance(peer)) + kMsOfStraggler * context_.stragglers().level(peer) -
+    const double ms = to_ms(context_.distance(peer)) + kMsOfStraggler * context_.peer_health().level(peer) -
                       kMsPerDoublingOfDependents * std::log2(1 + entry->dependents);
     if (ms < best_ms) {
       best_ms = ms;
@@ -172,7 +172,7 @@ std::optional<Peer> Gateways::nominee(const StreamRoute& stream) const {
       weigh_remoteness_ms(mesh.self(),
                           context_.nearest() + kSelfBeyondNearest +
                               from_ms(RouteContext::kMsPerLoss * context_.excess_stalls(mesh.self())),
-                          context_.stragglers().own_level());
+                          context_.peer_health().own_level());
   const double best_ms = std::min(best_remoteness_ms(stream), own_ms);
 
   std::optional<Peer> best;

@@ -159,7 +159,7 @@ class Decoder {
 void fields(auto& code, Is<Subscribe> auto& m) {
   each(code, m.stream, m.trunk, m.cut_off, m.bridge, m.dependents, m.onward, m.first_ask, m.last_ask,
        m.clock_doubt, m.guarded_within, m.to_wards, m.layers, m.resume_at, m.limit, m.trunk_rate,
-       m.typical_rate, m.persistence, m.spare_rate, m.viewers.wait_ms, m.viewers.missed, m.steady);
+       m.typical_rate, m.persistence, m.spare_rate, m.strain, m.steady);
   code.factor(m.loss_weight);
   code.list(m.reports, kMaxRateReports);
   code.list(m.quotes, kMaxQuotes);
@@ -170,7 +170,8 @@ void fields(auto& code, Is<SubscribeByKey> auto& m) {
 }
 void fields(auto& code, Is<Cancel> auto& m) { code(m.stream); }
 void fields(auto& code, Is<Offer> auto& m) {
-  each(code, m.capacity, m.utilisation, m.queue, m.load, m.needed, m.confined, m.carried, m.dozing, m.lag);
+  each(code, m.capacity, m.utilisation, m.queue, m.load, m.needed, m.confined, m.carried, m.dozing, m.lag,
+       m.strain);
 }
 void fields(auto& code, Is<Refusal> auto& m) { code(m.relay); }
 void fields(auto& code, Is<Barred> auto& m) { code(m.relay); }
@@ -189,7 +190,7 @@ void fields(auto& code, Is<Feed> auto& m) {
 }
 
 void fields(auto& code, Is<Advert> auto& m) {
-  each(code, m.load, m.relays_load, m.demand, m.closed, m.lag, m.steady);
+  each(code, m.load, m.relays_load, m.demand, m.closed, m.lag, m.steady, m.strain);
   code.list(m.streams, kMaxAdvertised);
 }
 

@@ -6,7 +6,6 @@
 
 #include "base/bytes.h"
 #include "control/shedder.h"
-#include "control/slowdown.h"
 #include "mesh/peer.h"
 #include "receive/limits.h"
 
@@ -60,9 +59,9 @@ struct Subscribe {
   FrameNumber resume_at = 0;    // after a failure, the frame to begin with; zero to begin with the next
   float limit = 0;  // I have another upstream, so refuse me if your price is above this; zero if I have none
   Rate trunk_rate;  // the camera rate that my own uplink can bear on its trunks; zero if I serve none
-  Rate typical_rate;   // the camera rate that the one in the middle of my dependents can bear; zero for no
-                       // limit
-  ViewerLoad viewers;  // the medians of theirs
+  Rate typical_rate;  // the camera rate that the one in the middle of my dependents can bear; zero for no
+                      // limit
+  float strain = 0;   // the median of theirs: see LocalHealth
   std::vector<RateReport> reports;  // the lowest of theirs
   std::vector<Quote> quotes;        // mine, and a public subscriber's
   float persistence = 0;  // the chance that one of your datagrams to me is lost if the one before was
@@ -109,7 +108,7 @@ struct Feed {
   std::vector<Sibling> siblings;  // for gateways and standbys
   Rate following;                 // the target that the source's encoder is following
   Rate aim;                       // and the one that it could have if load were even
-  uint8_t slowed_by = 0;          // the steps that it has taken for its viewers' processors: see Slowdown
+  uint8_t slowed_by = 0;          // the steps that it has taken for its viewers' machines: see Slowdown
   RateRange range;                // within which that moves
   Rate fair_rate;                 // the camera rate that my relays can bear; zero for no limit
   Rate trunk_rate;                // and that the trunks between the source and you can; zero for no limit
@@ -138,6 +137,7 @@ struct Advert {
   Duration lag{};       // as in Offer
   bool steady = false;  // nothing has changed lately, so the next will come later than usual
   std::vector<Entry> streams;
+  float strain = 0;  // as in Offer
 
   static constexpr int kSlowerWhenSteady = 4;
 };
@@ -167,6 +167,7 @@ struct Offer {
   Rate carried;         // the typical rate of the cameras that make up the load
   bool dozing = false;  // my next offer will be later than usual, unless you send me a symbol
   Duration lag{};       // the queue that nearly all my links have lately had
+  float strain = 0;     // how much work I shed for my machine: see LocalHealth
 };
 
 // Subscriber to upstream, and so on to the source.

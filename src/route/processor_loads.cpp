@@ -5,18 +5,15 @@
 namespace tidemesh {
 namespace {
 
-// One in so many. In a mild shortage, some have made room before the others hear of it.
-constexpr int kFewestSlowed = 8;
-
 // Of those who depend on this node for the stream. Nobody checks how many a subscriber speaks for, so it is
 // also no more than most of the subscribers say, and none can slow a camera by itself while it has others.
-float median_of(const StreamRoute& stream, const ViewerLoad& own, float ViewerLoad::*figure) {
+float median_strain(const StreamRoute& stream, float own) {
   // A camera that everybody has shed goes by its own machine.
-  if (stream.subscribers.empty()) return own.*figure;
+  if (stream.subscribers.empty()) return own;
   std::vector<std::pair<float, size_t>> told;
-  if (!stream.own()) told.emplace_back(own.*figure, 1);
+  if (!stream.own()) told.emplace_back(own, 1);
   for (const Subscriber& subscriber : stream.subscribers)
-    told.emplace_back(subscriber.terms.viewers.*figure, subscriber.terms.dependents);
+    told.emplace_back(subscriber.terms.strain, subscriber.terms.dependents);
   std::ranges::sort(told);
   size_t viewers = 0;
   for (const auto& each : told) viewers += each.second;
@@ -30,21 +27,19 @@ float median_of(const StreamRoute& stream, const ViewerLoad& own, float ViewerLo
 
 }  // namespace
 
-void review_processor_loads(Instant now, RouteContext& context) {
+void review_processor_loads(RouteContext& context) {
+  // Those who have shed a camera do not subscribe to it, so their neighbours speak for them.
+  const auto own =
+      static_cast<float>(std::max(context.health().strain(), context.peer_health().usual_strain()));
   std::vector<uint8_t> steps;
   for (StreamRoute& stream : context.streams) {
     if (track_of(stream.id) != Track::video || stream.following == Rate{}) continue;
-    stream.viewers = {median_of(stream, context.own_load, &ViewerLoad::wait_ms),
-                      median_of(stream, context.own_load, &ViewerLoad::missed)};
-    if (stream.own()) {
-      stream.slowdown.update(now, stream.viewers, context.cameras_slowed_by);
-      stream.slowed_by = stream.slowdown.steps();
-    }
+    stream.viewers_strain = median_strain(stream, own);
+    if (stream.own()) stream.slowed_by = Slowdown::steps_for(stream.viewers_strain, stream.slowed_by);
     steps.push_back(stream.slowed_by);
   }
-  const auto slowed = std::ranges::count_if(steps, [](uint8_t each) { return each > 0; });
-  context.are_cameras_slowed = kFewestSlowed * slowed > std::ssize(steps);
-  context.cameras_slowed_by = median(std::move(steps)).value_or(0);
+  if (const std::optional<uint8_t> usual = median(std::move(steps)))
+    context.governor().health().set_cameras_slowed(static_cast<double>(*usual) / Slowdown::kMostSteps);
 }
 
 }  // namespace tidemesh

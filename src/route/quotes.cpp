@@ -80,7 +80,7 @@ Quote Quotes::quote_for(const StreamRoute& stream) const {
             ? kUpkeepOfTrunk + kCopiesForTrunk * std::min(price_at(upstream->feed.quote.load), 1.0)
             : kUpkeepOfBranch + kCopiesForBranch * std::min(price_at(quote.relays_load), 1.0);
     quote.overhead = static_cast<float>(upkeep / std::max<double>(stream.dependents(), 2) +
-                                        kOverheadOfStraggler * context_.stragglers().own_level());
+                                        kOverheadOfStraggler * context_.peer_health().own_level());
   }
   return quote;
 }

@@ -78,6 +78,7 @@ void RelayDuty::review(Instant now) {
 
 void RelayDuty::renew_offer(Duty& duty) {
   const bool sparing = duty.seats.size() > kDozeAboveSeats || context_.crossing_load > 0 ||
+                       context_.health().thrift() == 1 ||
                        (duties_.size() > kDozeAboveDuties && context_.priced_load() < kDozeBelowLoad);
   const bool dozing = !std::exchange(duty.worked, false) && sparing && !context_.leaving();
   const bool was_dozing = duty.reviews_to_doze > 0;

@@ -163,7 +163,7 @@ void RelayPool::handle_offer(Instant now, Peer from, const Offer& offer) {
     context_.send(from, Roster{});  // an empty roster dismisses it
     return;
   }
-  context_.stragglers().hear(now, from, offer.lag);
+  context_.peer_health().hear(now, from, offer.lag, offer.strain);
   const bool first = !relay->has_offer(now);
   relay->usual_load +=
       (offer.load * context_.load_scale - relay->usual_load) / (first ? 1 : kOffersInUsualLoad);
@@ -291,7 +291,7 @@ std::vector<Peer> RelayPool::hubs(Instant now, const std::vector<Peer>& gateways
     if (may_serve(peer)) hubs.push_back(peer);
   }
   std::ranges::stable_sort(hubs, {}, [&](Peer peer) {
-    return context_.distance(peer) + from_ms(kMsOfStragglingHub * context_.stragglers().level(peer)) -
+    return context_.distance(peer) + from_ms(kMsOfStragglingHub * context_.peer_health().level(peer)) -
            (relays_.find(peer) ? kHubLoyalty : 0ms);
   });
   hubs.resize(std::min(hubs.size(), kHubs));
@@ -366,7 +366,7 @@ void RelayPool::keep_enough(std::vector<Peer>& relays, const std::vector<Peer>& 
     if (has_enough && !(needs_open && mesh.reach(peer) == Reach::open)) continue;
     kept.push_back(peer);
     const bool has_offered = relay && relay->offered_at != kLongAgo;
-    if ((has_offered && relay->weight == 0) || context_.stragglers().level(peer) > 0) continue;
+    if ((has_offered && relay->weight == 0) || context_.peer_health().level(peer) > 0) continue;
     supply = supply + (has_offered ? relay->offer.capacity : mesh.member(peer).strength);
     ++count;
   }
@@ -379,7 +379,7 @@ void RelayPool::review(Instant now) {
   for (Relay& relay : relays_) {
     const LinkView& link = context_.mesh.link(relay.peer);
     const bool alive = relay.is_alive(now, link) && !has_failed(now, relay.peer);
-    const double promptness = std::pow(kWeightOfStraggler, context_.stragglers().level(relay.peer));
+    const double promptness = std::pow(kWeightOfStraggler, context_.peer_health().level(relay.peer));
     relay.weight = alive ? weight_of(relay, context_.load_scale) *
                                std::exp(-context_.excess_loss(relay.peer) / kLossPerE) *
                                static_cast<float>(promptness)

@@ -196,7 +196,7 @@ void Router::handle_gone(Peer peer) {
   }
   std::erase_if(context_.outbox, [&](const Letter& letter) { return letter.to == peer; });
   context_.failures.forget(peer);
-  context_.stragglers().forget(peer);
+  context_.peer_health().forget(peer);
   watchdog_.forget(peer);
   gateways_.forget(peer);
   crossings_.forget(peer);
@@ -216,7 +216,8 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
     hold_choices_until_ = now + kThaw;
   }
   context_.uplink = uplink;
-  context_.uplink.lag = context_.stragglers().own_lag();
+  context_.uplink.lag = context_.peer_health().own_lag();
+  context_.uplink.strain = static_cast<float>(context_.health().strain());
   context_.uplink.load = std::max(uplink.load, static_cast<float>(reserved_for(context_.crossing_load)));
   const bool quick = quick_.due(now);
   if (quick) context_.streams.prefetch_values();

@@ -43,15 +43,7 @@ class Router {
     context_.redundant = redundant;
     context_.spare = spare;
   }
-  void set_cpu(double pressure, Duration stall, bool swamped, ViewerLoad load) {
-    context_.own_load = load;
-    context_.cpu_swamped = swamped;
-    context_.cpu_pressure = pressure;
-    context_.cpu_stall = stall;
-  }
   void set_site_gateway(Instant now, std::optional<Peer> gateway);
-  // Most members' processors are short, so cameras have slowed down.
-  bool are_cameras_slowed() const { return context_.are_cameras_slowed; }
   void set_ration(double share) { context_.ration = share; }
   DownlinkBudget& downlink() { return context_.downlink; }
   SpareAllowance& spares_of(StreamId stream, const Subscriber& one) {

@@ -79,7 +79,7 @@ SecondOpinions::Lack SecondOpinions::lack_of(Instant now, const StreamRoute& str
   const bool across_cut = context_.cut_off || now < upstream.claimed_cut_at + kCutTestedWithin;
   const bool has_room = !across_cut && upstream.feed.quote.relays_load <= 1 &&
                         context_.usual_loss < kMostUsualLoss && !context_.downlink.is_crowded() &&
-                        context_.cpu_pressure == 0 && !all_are_late() &&
+                        context_.health().strain() == 0 && !all_are_late() &&
                         stream.age + stream.uncertainty + kLateMargin < context_.deadline;
   if (!has_room || stream.next_frame == 0 || stream.layers_needed() < kAllLayers) return Lack::none;
   // If one upstream after another has let it down, it is this node that is at fault.

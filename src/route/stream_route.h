@@ -218,9 +218,8 @@ struct StreamRoute {
   std::optional<Rate> bearable;        // by this node as a viewer
   std::vector<RateReport> reports;     // this and the next are as in Subscribe
   std::optional<Rate> typical_rate;
-  ViewerLoad viewers;     // as in Subscribe
-  Slowdown slowdown;      // if it is this node's own
-  uint8_t slowed_by = 0;  // as in Feed
+  float viewers_strain = 0;  // as in Subscribe
+  uint8_t slowed_by = 0;     // as in Feed
   CopyCount copies;
   SpokenCount spoken;
 

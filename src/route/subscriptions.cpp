@@ -293,7 +293,7 @@ void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& 
                   .limit = static_cast<float>(upstream.live() || !stream.feeding() ? 0 : upstream.limit),
                   .trunk_rate = stream.own_trunk_rate.value_or(Rate{}),
                   .typical_rate = stream.typical_rate.value_or(Rate{}),
-                  .viewers = stream.viewers,
+                  .strain = stream.viewers_strain,
                   .reports = stream.reports,
                   .quotes = stream.quotes_to_pass_up,
                   .persistence = context_.mesh.link(upstream.peer).persistence_in,

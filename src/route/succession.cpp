@@ -28,9 +28,6 @@ constexpr double kMostChance = 0.5;
 // receivers onto home lines, and missed more (journal/crowded-gateways.md).
 constexpr float kSwampedAbove = 4;
 constexpr float kSwampedBeyondRelays = 0.3f;
-// So is one that waits for a core this much longer than its relays take. With a share of its streams, its
-// region still missed ten times as many frames as before.
-constexpr Duration kStallBeyondRelays = 8ms;
 constexpr Duration kAdvertRadiusBeyondNearest = 24ms;
 constexpr Duration kAdvertMayWait = 40ms;
 constexpr size_t kLargeAudience = 64;
@@ -86,7 +83,7 @@ bool is_news(const Advert& advert, const Advert& before, size_t hearers) {
 }
 
 // From -1 to 1.
-double straggling_beyond(const Stragglers& stragglers, Peer other) {
+double straggling_beyond(const PeerHealth& stragglers, Peer other) {
   return stragglers.own_level() - stragglers.level(other);
 }
 
@@ -118,8 +115,7 @@ bool Succession::urgent() const { return context_.leaving() || (!context_.closed
 bool Succession::swamped() const {
   const float above =
       context_.closed() ? 1 : kSwampedAbove * std::max(pool_.utilisation() + kSwampedBeyondRelays, 1.f);
-  const bool stalling = pool_.utilisation() > 0 && context_.cpu_stall > pool_.queue() + kStallBeyondRelays;
-  return context_.tuning.yield_when_full && (context_.uplink.utilisation > above || stalling);
+  return context_.tuning.yield_when_full && context_.uplink.utilisation > above;
 }
 
 Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, Rate demand) {
@@ -176,7 +172,7 @@ std::optional<RunTag> Succession::choose_deputy() const {
 std::optional<Peer> Succession::senior_twin(const StreamRoute& stream) const {
   const auto twin = gateways_.incumbent(stream);
   if (!twin || !context_.is_near(twin->peer) ||
-      straggling_beyond(context_.stragglers(), twin->peer) < -kTwinMayStraggle)
+      straggling_beyond(context_.peer_health(), twin->peer) < -kTwinMayStraggle)
     return std::nullopt;
   const Reach audience = usual_reach(context_.mesh, stream);
   const PathTerms here{.price = price_of(stream.quote, audience)};
@@ -210,7 +206,7 @@ Cost Succession::gain_of_handover(const StreamRoute& stream, Peer standby, Rate 
   return gain_of(path(stream.quote, demand / context_.uplink.capacity, {}),
                  path(there, gateways_.demand_of(standby) + stream.demand() / strength, detour),
                  context_.deadline) +
-         kCostOfStraggling * straggling_beyond(context_.stragglers(), standby);
+         kCostOfStraggling * straggling_beyond(context_.peer_health(), standby);
 }
 
 void Succession::advertise() {
@@ -219,7 +215,8 @@ void Succession::advertise() {
                 .demand = static_cast<float>(context_.demand() /
                                              std::max(context_.uplink.capacity, Rate::from_kbps(1))),
                 .closed = context_.closed(),
-                .lag = context_.uplink.lag};
+                .lag = context_.uplink.lag,
+                .strain = context_.uplink.strain};
   for (const StreamRoute& stream : context_.streams) {
     const bool lost = !stream.feeding() && stream.source_lost_at != kLongAgo;
     const bool distributes =
@@ -232,7 +229,7 @@ void Succession::advertise() {
   }
   if (advert.streams.size() > kSurelyAdvertised) put_in_turn(advert.streams, context_.streams);
   // A straggler that has shed all its streams must not be nominated again.
-  const bool warns = advert.closed || context_.stragglers().own_level() > 0;
+  const bool warns = advert.closed || context_.peer_health().own_level() > 0;
   // And a steady advert would be believed for long.
   if (advert.streams.empty() && advert.demand == 0 && !warns && steady_hearers_.empty()) return;
 
@@ -256,7 +253,7 @@ void Succession::advertise() {
 void Succession::send_advert(Advert advert, const std::vector<Peer>& hearers) {
   ++adverts_since_news_;
   if (is_news(advert, last_news_, hearers.size()) || context_.governor().lateness() > 0 ||
-      context_.stragglers().own_level() > 0) {
+      context_.peer_health().own_level() > 0) {
     last_news_ = advert;
     adverts_since_news_ = 0;
   }

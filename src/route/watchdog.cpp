@@ -36,8 +36,9 @@ bool owns_to_overload(const Upstream& upstream) { return upstream.feed.quote.loa
 void Watchdog::check(Instant now) {
   const Instant checked_before = std::exchange(checked_at_, now);
   const Governor& governor = context_.governor();
-  allowance_ = std::max(context_.failures.allowance(now),
-                        from_ms(to_ms(governor.shared_queue()) * governor.shared_lateness()));
+  allowance_ = std::max({context_.failures.allowance(now),
+                         from_ms(to_ms(governor.shared_queue()) * governor.shared_lateness()),
+                         from_ms(to_ms(context_.deadline) * context_.health().thrift())});
   for (const StreamRoute& stream : context_.streams) {
     const std::optional<Upstream>& upstream = stream.upstream;
     if (upstream && upstream->delivered_at >= checked_before)

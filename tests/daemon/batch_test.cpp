@@ -17,7 +17,6 @@ TEST(Batch, DoublesWhileTheNodeQueuesForACoreButNotForOnePause) {
 
   take_turns(batch, 900us, 1000);
   EXPECT_EQ(batch.length(), 4ms);
-  EXPECT_FALSE(batch.overrun());
 
   take_turns(batch, 100us, 500);
   EXPECT_EQ(batch.length(), 2ms);
@@ -36,15 +35,12 @@ TEST(Batch, DISABLED_StaysDoubledWhileACrowdThinsAndComesBackSoonAfterItHasGone)
   EXPECT_EQ(batch.length(), 2ms);
 }
 
-TEST(Batch, IsOverrunIfDoublingIsNotEnoughAndThenStaysLongForAWhile) {
+TEST(Batch, IsAsLongAsAStrainedNodeAsksHoweverPromptItsTurnsAre) {
   Batch batch{2ms};
-  take_turns(batch, 3ms, 500);
-  EXPECT_TRUE(batch.overrun());
-
-  take_turns(batch, 100us, 500);
-  EXPECT_FALSE(batch.overrun());
-  EXPECT_EQ(batch.length(), 4ms);
+  batch.stretch_to(4);
   take_turns(batch, 100us, 3000);
+  EXPECT_EQ(batch.length(), 8ms);
+  batch.stretch_to(1);
   EXPECT_EQ(batch.length(), 2ms);
 }
 

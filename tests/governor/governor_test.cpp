@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "strained.h"
+
 namespace tidemesh {
 namespace {
 
@@ -11,9 +13,9 @@ struct AGovernor : testing::Test {
   void pass(Duration time, Duration queue, Duration datagram_takes = 1ms) {
     for (const Instant end = now + time; now < end; now += 20ms) {
       governor.observe(now, std::vector(12, queue), datagram_takes);
-      Stragglers& stragglers = governor.stragglers();
+      PeerHealth& stragglers = governor.peer_health();
       for (const Peer peer : {Peer{1}, Peer{2}, Peer{3}})
-        stragglers.hear(now, peer, others_lag.value_or(stragglers.own_lag()));
+        stragglers.hear(now, peer, others_lag.value_or(stragglers.own_lag()), others_strain);
     }
   }
 
@@ -33,6 +35,7 @@ struct AGovernor : testing::Test {
 
   Instant now = Instant{} + 1h;
   std::optional<Duration> others_lag;  // the same as this node's, unless given
+  double others_strain = 0;
   Counters counters;
   Governor governor{counters};
 };
@@ -54,6 +57,19 @@ TEST_F(AGovernor, SeesLatenessAtOnceAndForgetsItWithinTenSeconds) {
   pass(10s, 3ms);
   EXPECT_EQ(governor.lateness(), 0);
   EXPECT_LT(governor.shared_queue(), 4ms);
+}
+
+TEST_F(AGovernor, LetsAStrainedNodeHandOverToNeighboursWithRoomButNotFlee) {
+  test::strain(governor.health(), now);
+  pass(1s, 3ms);
+  EXPECT_EQ(governor.peer_health().own_level(), 1);
+  EXPECT_GE(granted_in(5s, 3ms, Cause::handover), 10);
+  EXPECT_LE(granted_in(5s, 3ms, Cause::escape), 4);
+
+  others_strain = governor.health().strain();
+  pass(3s, 3ms);
+  EXPECT_EQ(governor.peer_health().own_level(), 0);
+  EXPECT_LE(granted_in(5s, 3ms, Cause::handover), 1);
 }
 
 TEST_F(AGovernor, BoundsMovesEvenWhileAllIsWell) {
@@ -101,34 +117,34 @@ TEST_F(AGovernor, TakesANewQueueForSharedUntilOthersHaveHadTimeToReport) {
   turn_late();
   pass(400ms, 100ms);
   EXPECT_EQ(governor.shared_lateness(), 1);
-  EXPECT_EQ(governor.stragglers().own_level(), 0);
+  EXPECT_EQ(governor.peer_health().own_level(), 0);
 }
 
 TEST_F(AGovernor, StragglesWhileItAloneIsLateAndForUnderTenSecondsMore) {
   others_lag = 2ms;
   pass(10s, 2ms);
   pass(60s, 200ms);
-  EXPECT_EQ(governor.stragglers().own_level(), 1);
+  EXPECT_EQ(governor.peer_health().own_level(), 1);
   pass(3s, 2ms);
-  EXPECT_EQ(governor.stragglers().own_level(), 1);
+  EXPECT_EQ(governor.peer_health().own_level(), 1);
   pass(7s, 2ms);
-  EXPECT_EQ(governor.stragglers().own_level(), 0);
+  EXPECT_EQ(governor.peer_health().own_level(), 0);
 }
 
 TEST_F(AGovernor, FindsNoStragglerWhereAllAreLate) {
   pass(10s, 30ms);
-  EXPECT_EQ(governor.stragglers().own_level(), 0);
-  EXPECT_EQ(governor.stragglers().level(Peer{1}), 0);
+  EXPECT_EQ(governor.peer_health().own_level(), 0);
+  EXPECT_EQ(governor.peer_health().level(Peer{1}), 0);
 }
 
 TEST_F(AGovernor, BelievesAStragglerOnlyWhileItKeepsSayingSo) {
   pass(10s, 3ms);
-  governor.stragglers().hear(now, Peer{9}, 20ms);
+  governor.peer_health().hear(now, Peer{9}, 20ms, 0);
   pass(1s, 3ms);
-  EXPECT_EQ(governor.stragglers().level(Peer{9}), 1);
-  EXPECT_EQ(governor.stragglers().level(Peer{1}), 0);
+  EXPECT_EQ(governor.peer_health().level(Peer{9}), 1);
+  EXPECT_EQ(governor.peer_health().level(Peer{1}), 0);
   pass(1s, 3ms);
-  EXPECT_EQ(governor.stragglers().level(Peer{9}), 0);
+  EXPECT_EQ(governor.peer_health().level(Peer{9}), 0);
 }
 
 TEST_F(AGovernor, LetsALateNodeAnnounceItselfInASmallMeeting) {

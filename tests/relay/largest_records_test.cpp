@@ -25,11 +25,10 @@ std::vector<T> many(const T& item) {
 
 std::vector<Message> largest_routing_records(StreamId stream) {
   std::vector<Message> records{
-      Subscribe{stream,       true,  true,           true,
-                UINT16_MAX,   kLong, kLong,          kLong,
-                kLong,        kLong, kLong,          kHuge,
-                kFast,        255,   UINT32_MAX,     kHuge,
-                kFast,        kFast, {kHuge, kHuge}, many(RateReport{kRun, kFast, 255, UINT32_MAX}),
+      Subscribe{stream,       true,  true,  true,  UINT16_MAX,
+                kLong,        kLong, kLong, kLong, kLong,
+                kLong,        kHuge, kFast, 255,   UINT32_MAX,
+                kHuge,        kFast, kFast, kHuge, many(RateReport{kRun, kFast, 255, UINT32_MAX}),
                 many(kQuote), kHuge},
       Cancel{stream},
       Feed{stream,     true,
@@ -46,10 +45,10 @@ std::vector<Message> largest_routing_records(StreamId stream) {
            kQuote,     many(kQuote),
            kRun,       kLong},
       Advert{kHuge, kHuge, kHuge, true, kLong, true,
-             many(Advert::Entry{stream, UINT16_MAX, kLong, kHuge, true})},
+             many(Advert::Entry{stream, UINT16_MAX, kLong, kHuge, true}), kHuge},
       Roster{255, many(kRun)},
       SeatDelays{255, many(uint8_t{255})},
-      Offer{kFast, kHuge, kLong, kHuge, kHuge, kHuge, kFast, true, kLong},
+      Offer{kFast, kHuge, kLong, kHuge, kHuge, kHuge, kFast, true, kLong, kHuge},
       KeyRequest{stream},
       Guard{kLong, many(stream)},
       Cover{many(stream)},

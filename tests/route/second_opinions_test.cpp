@@ -1,5 +1,6 @@
 #include "route/second_opinions.h"
 
+#include "../governor/strained.h"
 #include "route/rig.h"
 
 namespace tidemesh::test {
@@ -33,7 +34,7 @@ TEST_F(APause, IsNotBelievedAgainstTwoWhoAreGettingTheStream) {
 }
 
 TEST_F(APause, IsLeftByANodeThatIsLateItselfButNotHeldAgainstTheGateway) {
-  context->governor().set_processor_lateness(1);
+  strain(context->governor().health(), now());
   wait(10s, {3, 4});
   EXPECT_TRUE(stream.avoids(peer(2)));
   EXPECT_FALSE(context->has_withheld(peer(2)));

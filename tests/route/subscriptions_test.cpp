@@ -1,5 +1,6 @@
 #include "route/subscriptions.h"
 
+#include "../governor/strained.h"
 #include "receive/loss_weight.h"
 #include "route/rig.h"
 
@@ -122,7 +123,7 @@ TEST_F(AViewerThatMissesFrames, DoesNotAskALateProcessorForMoreParity) {
     return std::get<Subscribe>(context->outbox.back().message).loss_weight;
   };
   EXPECT_GT(weight_asked(), 10);
-  context->cpu_pressure = 1;
+  strain(context->governor().health(), now());
   EXPECT_LT(weight_asked(), 2);
 }
 
