@@ -83,8 +83,7 @@ class Daemon {
     loop_.hub().engines().inherit(host_now(), captions::engine_dead_for(options_.socket));
     if (!options_.waits_for_join && !options_.is_relay) {
       loop_.hub().presence().expect_commands();
-      loop_.hub().host().read_date();
-      loop_.node().meeting().stay_until_leave(host_now());
+      loop_.node().meeting().stay_until_leave();
     }
     calls_.emplace(options_.state, invitation_.secret, loop_.node().overseer().timeline());
     spdlog::info("listening on UDP {}", bound_.to_string());

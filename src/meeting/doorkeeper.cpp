@@ -412,6 +412,14 @@ void Doorkeeper::end_absence(const Moment& at) {
   if (absence()) write(at.now, log_.next_stamp(at.own_date), Absence{.is_over = true});
 }
 
+void Doorkeeper::bring_user_to_door(const Moment& at) {
+  if (!absence()) write(at.now, log_.next_stamp(at.own_date), Absence{.knew = cleared_by_relays_user_});
+}
+
+void Doorkeeper::note_user_gone(const Moment& at) {
+  cleared_by_relays_user_ = closings_cleared(log_, mesh_.self().id, at.date);
+}
+
 void Doorkeeper::stay_without_user(const Moment& at) {
   if (has_stay_) return;
   see_user_off(at, false);

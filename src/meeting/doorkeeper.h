@@ -51,6 +51,10 @@ class Doorkeeper {
   // If its user has been seen off, that is put in the log, though the stay goes on.
   void begin_absence(const Moment& at);
   void end_absence(const Moment& at);
+  // For a relay, whose stay does not depend on its user. That user is absent, and so has to clear every
+  // closing of the door since they were last in during this run.
+  void bring_user_to_door(const Moment& at);
+  void note_user_gone(const Moment& at);
   // Null if there is none, or it is over.
   const Absence* absence() const;
   // With a goodbye. The node may go on relaying.
@@ -103,6 +107,7 @@ class Doorkeeper {
   Stay own_stay_;                         // the latest
   bool has_stay_;
   std::optional<Goodbye> users_goodbye_;
+  std::vector<EntryId> cleared_by_relays_user_;
   Fingerprint own_name_;
   std::map<RunTag, Stay> told_;  // by its links
   std::set<PeerId> asking_;

@@ -103,10 +103,10 @@ class Meeting {
   // Whether a person takes part at this node. Otherwise it only relays, and hosts guests.
   void set_joined(Instant now, bool joined);
   bool is_joined() const { return is_joined_; }
-  // It was joined from its start, but its person has yet to come. It keeps its stay, and has paid no visit.
+  // It was joined from its start, but its person has yet to come. Its stay ends, and it has paid no visit.
   void withdraw_visit(Instant now);
-  // No lock puts it out, or its guests, because nobody has joined yet or the last page has been closed.
-  void stay_until_leave(Instant now);
+  // Once its user has joined, no lock puts it out, or its guests, because the last page has been closed.
+  void stay_until_leave() { stays_until_leave_ = true; }
   // Nor because its user has left: callers have no other host. That user is still kept out.
   void stay_for_callers(Instant now);
   // Its last page was closed then, or never. If none comes back, that is when the visit has ended.
@@ -254,6 +254,7 @@ class Meeting {
   Situation situation_for(Instant now, const Action& action);
   Result<> give_order(Instant now, const Action& action);
   void tend_door(Instant now);
+  void end_users_stay(Instant now);
   void review_removals(Instant now);
   void review_orders(Instant now);
   void review_grace(Instant now);
@@ -294,6 +295,7 @@ class Meeting {
   bool user_is_out_ = false;
   bool joins_once_admitted_ = false;
   bool was_stopped_ = false;
+  bool owes_goodbye_ = false;  // for a visit that was withdrawn
 
   Instant date_set_at_;
   Date date_set_;

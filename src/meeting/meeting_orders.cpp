@@ -96,6 +96,10 @@ void Meeting::review_grace(Instant now) {
 }
 
 void Meeting::tend_door(Instant now) {
+  if (owes_goodbye_ && may(now, Deed::sign)) {
+    owes_goodbye_ = false;
+    end_users_stay(now);
+  }
   std::map<PeerId, Stay> guests;
   for (const Hosting* guest : visits_.guests().here()) {
     if (standing(guest->pass.who) == Standing::admitted) guests.emplace(guest->pass.who, guest->pass.since);

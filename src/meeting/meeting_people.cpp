@@ -34,6 +34,11 @@ std::string name_of(const GuestBook& guests, const PeerId& id) {
 }  // namespace
 
 void Meeting::set_joined(Instant now, bool joined) {
+  // A relay's stay is not its user's.
+  if (is_relay_ && joined != is_joined_) {
+    joined ? doorkeeper_.bring_user_to_door(door_moment(now)) : doorkeeper_.note_user_gone(door_moment(now));
+    review_admission(now);
+  }
   joins_once_admitted_ = joined && user_is_out_;
   if (joined == is_joined() || joins_once_admitted_) return;
   if (!joined) {
@@ -41,11 +46,8 @@ void Meeting::set_joined(Instant now, bool joined) {
     visits_.say_goodbye(history_moment(now));
   }
   if (!is_relay_ && joined) doorkeeper_.begin_stay(door_moment(now));
-  if (!is_relay_ && !joined && !(was_stopped_ && stays_until_leave_)) {
-    doorkeeper_.see_user_off(door_moment(now), was_stopped_);
-    stays_for_callers_ ? doorkeeper_.begin_absence(door_moment(now))
-                       : doorkeeper_.end_stay(door_moment(now), was_stopped_);
-  }
+  owes_goodbye_ &= !joined;
+  if (!is_relay_ && !joined && !owes_goodbye_ && !(was_stopped_ && stays_until_leave_)) end_users_stay(now);
   is_joined_ = joined;
   was_stopped_ = false;
   announce_role(now);
@@ -55,16 +57,18 @@ void Meeting::set_joined(Instant now, bool joined) {
   follow_log(now);
 }
 
+void Meeting::end_users_stay(Instant now) {
+  doorkeeper_.see_user_off(door_moment(now), was_stopped_);
+  stays_for_callers_ ? doorkeeper_.begin_absence(door_moment(now))
+                     : doorkeeper_.end_stay(door_moment(now), was_stopped_);
+}
+
+// The goodbye waits until the node is in, so that it names the closings that its user has cleared.
 void Meeting::withdraw_visit(Instant now) {
-  was_stopped_ = is_joined_;
+  owes_goodbye_ = is_joined_;
   set_joined(now, false);
   visits_.withdraw(history_moment(now));
   follow_log(now);
-}
-
-void Meeting::stay_until_leave(Instant now) {
-  stays_until_leave_ = true;
-  if (!is_joined_) doorkeeper_.begin_stay(door_moment(now));
 }
 
 void Meeting::stay_for_callers(Instant now) {

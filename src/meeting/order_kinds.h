@@ -307,7 +307,8 @@ struct Goodbye {
   static void fields(auto& code, auto& m) { code(m.date, m.knew, m.was_stopped); }
 };
 
-// The goodbye of a user whose node stays for its callers. Only that node goes by it, in later runs too.
+// The goodbye of a user whose node stays for its callers, or as a relay. Only that node goes by it, in later
+// runs too.
 struct Absence {
   static constexpr uint8_t kKind = 47;
   static constexpr Section kSection = Section::signals;

@@ -514,7 +514,7 @@ TEST_F(AnAbsence, ByARemovalThatIsSoonTakenBackLeavesNoMarkOnceThatVisitEnds) {
 }
 
 TEST_F(AnAbsence, FromTheStartLeavesNoRowThoughTheClockIsThenSetBack) {
-  machines[1]->stay_until_leave(now);
+  machines[1]->stay_until_leave();
   machines[1]->withdraw_visit(now);
   run_for(20s);
   for (Machine& each : machines) EXPECT_THAT(rows(each), testing::IsEmpty());

@@ -24,7 +24,10 @@ void test("somebody with --name who comes through the lobby attends from Join", 
   await tidemesh(hostState, "chair", "door", "locked");
   const before = Math.floor(Date.now() / 1000) * 1000;
   await enter(page, guest.page, "Ben");
-  await eventually("he attends, as no lock puts his node out", async () => (await visits(hostState)).length > 0);
+  await page.getByRole("heading", { name: "This meeting is locked" }).waitFor();
+  assert.deepEqual(await visits(hostState), []);
+  await tidemesh(hostState, "chair", "door", "open");
+  await eventually("he attends once the door is open", async () => (await visits(hostState)).length > 0);
   const rows = await visits(hostState);
   assert.equal(rows.length, 1);
   assert.ok(Date.parse(rows[0]![3]!) >= before);
