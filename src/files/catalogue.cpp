@@ -12,6 +12,12 @@ const PeerId* Catalogue::author_of(const FileId& file) const {
   return nullptr;
 }
 
+bool Catalogue::is_for(const PeerId& reader, const FileId& file) const {
+  return by_file_.contains(file) && std::ranges::any_of(posts_of(file), [&](size_t place) {
+           return meeting_.history().readers().may_read(reader, posts()[place].message, posts()[place].date);
+         });
+}
+
 std::span<const size_t> Catalogue::posts_by(const PeerId& author) const {
   const auto found = by_author_.find(author);
   return found == by_author_.end() ? std::span<const size_t>{} : found->second;

@@ -27,6 +27,8 @@ class Catalogue {
 
   // Of the first message that names it and is not hidden. Null if there is none.
   const PeerId* author_of(const FileId& file) const;
+  // Some message names it that this reader is given.
+  bool is_for(const PeerId& reader, const FileId& file) const;
   // Places in posts().
   std::span<const size_t> posts_by(const PeerId& author) const;
   std::span<const size_t> posts_of(const FileId& file) const { return by_file_.at(file); }

@@ -32,14 +32,15 @@ Files::Files(Mesh& mesh, Uplink& uplink, meeting::Meeting& meeting, Counters& co
         tell(now, to, file, store_.has(file) ? Have::Asks::to_keep : Have::Asks::answer);
       }) {}
 
-Result<Files::Progress> Files::fetch(Instant now, const FileId& file) {
+Result<Files::Progress> Files::fetch(Instant now, const FileId& file, const std::optional<PeerId>& guest) {
   if (const auto bytes = built_in_ ? built_in_(file.to_string()) : std::nullopt) {
     WholeFile& whole = opened_built_in_[file];
     if (!whole) whole = content_of({reinterpret_cast<const uint8_t*>(bytes->data()), bytes->size()});
     return Progress{whole, file.size};
   }
   follow_chat(now);
-  if (!catalogue_.author_of(file)) return fail("the chat has no such file");
+  if (!catalogue_.author_of(file) || (guest && !catalogue_.is_for(*guest, file)))
+    return fail("the chat has no such file");
   stir(now);
   if (WholeFile whole = store_.open(now, file)) return Progress{std::move(whole), file.size};
   if (store_.has(file)) return Progress{};
@@ -127,7 +128,9 @@ void Files::handle(Instant now, Peer from, const Have& have) {
 }
 
 void Files::handle(Instant now, Peer from, const Request& request) {
-  if (const auto content = open(now, request.file)) seeder_for(from).handle(now, from, request, content);
+  const bool may_read = catalogue_.is_for(mesh_.member(from).id, request.file);
+  if (const auto content = may_read ? open(now, request.file) : nullptr)
+    seeder_for(from).handle(now, from, request, content);
   tell(now, from, request.file, Have::Asks::nothing);
 }
 
@@ -144,10 +147,11 @@ std::shared_ptr<const Content> Files::open(Instant now, const FileId& file) {
 
 void Files::tell(Instant now, Peer to, const FileId& file, Have::Asks asks, const PieceSet& theirs) {
   Have have{file, asks};
-  if (const auto content = open(now, file)) {
+  const bool may_read = catalogue_.is_for(mesh_.member(to).id, file);
+  if (const auto content = may_read ? open(now, file) : nullptr) {
     have.pieces = seeder_for(to).to_show(*content, theirs);
     have.grant = seeder_for(to).grant_for(now, to);
-  } else if (store_.is_listed(file)) {
+  } else if (may_read && store_.is_listed(file)) {
     have.pieces = every_piece_of(file);  // once it has been read
   }
   // What a node takes as it leaves may leave with it.

@@ -19,7 +19,7 @@ class Files {
     size_t bytes = 0;
   };
   // Call it at least once a second, for as long as the file is wanted.
-  Result<Progress> fetch(Instant now, const FileId& file);
+  Result<Progress> fetch(Instant now, const FileId& file, const std::optional<PeerId>& guest = {});
   // Before a file is handed in. Whoever holds the result may gather that much in memory.
   using Reservation = std::shared_ptr<const size_t>;
   Result<Reservation> reserve(Instant now, const PeerId& author, size_t bytes);

@@ -95,6 +95,8 @@ class Log {
   const std::set<PeerId>& removed() const { return removed_; }
   // A chair has asked that its messages be hidden, or those of the only members who let it in.
   bool is_hidden(const PeerId& id) const;
+  // Those whom an order itself hides.
+  const std::set<PeerId>& hidden() const { return hidden_; }
   bool hides_anybody() const { return !hidden_.empty(); }
   Credit credit_of(const PeerId& id) const;
   // A chair has vouched for it or served it, and it has not been removed.

@@ -218,6 +218,7 @@ class Meeting {
     Duration stands_after = Verdict::kLongestWait;
   };
   Finding weigh(Matter matter, Instant asked_at, Instant now, EntryId vote) const;
+  Finding cover(Finding finding, Matter matter, EntryId vote) const;
   Finding weigh_people(Instant now) const;
   std::optional<Finding> find_gap(Matter matter) const;
   bool is_in_touch(RunTag run) const;

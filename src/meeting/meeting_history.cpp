@@ -38,6 +38,10 @@ void Meeting::review_hidden() {
   const auto authors = history_.transcript().authors();
   const uint64_t grounds = log_.hash(Section::orders) + log_.hash(Section::badges) + authors.size();
   if (std::exchange(hidden_reviewed_, grounds) == grounds) return;
+  // Nobody signs a stub, so to hide whoever has made some up drops them all.
+  uint64_t epoch = 0;
+  for (const PeerId& id : log_.hidden()) epoch += Reader{id.key}.u64();
+  history_.archive().begin_epoch(epoch);
   // That takes a pass over all authors, so in a large meeting it waits for the roll call.
   if (mesh_.heads() <= kLargeMeeting) history_.review_accounts();
   if (hidden_.empty() && !log_.hides_anybody()) return;
@@ -54,6 +58,7 @@ void Meeting::review_hidden() {
 }
 
 void Meeting::tend_history(Instant now) {
+  history_.readers().set_moment(history_moment(now));
   history_.continuity().tick(members_date(), replicator_.freshness().is_in_touch());
   // Until it has the orders it can trust nobody, and that time must not count as a wait for the history.
   if (may(now, Deed::share_history)) history_.tick(history_moment(now), replicator_.freshness().question());
@@ -146,6 +151,7 @@ void Meeting::add_history_to(View& view, Instant now, bool inside) const {
   view.people_partial = inside && is_list_partial();
   if (!inside) return;
   view.hidden = hidden_;
+  view.chat_of_own_calls = !history_.archive().stubs().in(Section::chat).empty();
   view.attendance_disputed = history_.attendance().disputed();
   view.attendance_may_lack = shown_silent_hosts_;
   view.attendance_missed = shown_claimants_[1];

@@ -276,7 +276,7 @@ Meeting::Finding Meeting::weigh(Matter matter, Instant asked_at, Instant now, En
 }
 
 std::optional<Verdict> Meeting::verdict(Matter matter, Instant asked_at, Instant now, EntryId vote) const {
-  Finding finding = weigh(matter, asked_at, now, vote);
+  Finding finding = cover(weigh(matter, asked_at, now, vote), matter, vote);
   if (now >= asked_at + finding.stands_after) return std::move(finding.verdict);
   if (matter != Matter::people) history_.canvass().want(section_of(matter), asked_at, now);
   return std::nullopt;

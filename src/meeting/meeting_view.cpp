@@ -50,7 +50,9 @@ View Meeting::view_without_crowd(Instant now, const Member* guest) const {
   view.order_copies = history_.custody().fewest_copies(viewer, Custody::Kind::order);
   view.caption_copies = history_.custody().fewest_copies(viewer, Custody::Kind::caption);
   if (is_inside(now, guest)) view.votes = teller_.shown_to(viewer);
-  view.votes_complete = !view.votes.empty() && view.attendance_complete;
+  view.votes_complete =
+      !view.votes.empty() && view.attendance_complete &&
+      std::ranges::none_of(view.votes, [](const Vote& each) { return each.is_withheld && !each.closed; });
   return view;
 }
 

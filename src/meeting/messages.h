@@ -131,10 +131,11 @@ struct GuestCounts {
   }
 };
 
-using Message = std::variant<Pushed, Fetched, Summary, Branches, Listing, AskReceipts, Receipts, TurnedAway,
-                             PassedOn, Aged, Doubted,
-                             // The history's.
-                             AskPart, PartHolds, Have, Want, TakeOver, TookOver, GuestCounts, Wave, Echo>;
+using Message =
+    std::variant<Pushed, Fetched, Summary, Branches, Listing, AskReceipts, Receipts, TurnedAway, PassedOn,
+                 Aged, Doubted,
+                 // The history's.
+                 AskPart, PartHolds, Have, Want, TakeOver, TookOver, GuestCounts, Wave, Echo, Withheld>;
 
 Bytes encode(const Message& message);
 std::optional<Message> decode(Reader& in);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meeting/history/stubs.h"
 #include "meeting/log.h"
 
 // The log on a disk: records that are only ever appended, each with its own checksum. A torn or damaged one
@@ -27,7 +28,7 @@ struct Retired {
 };
 
 using Record = std::variant<Entry, WasSent, Mark, Retired<3>, Retired<4>, Retired<5>, Retired<6>, Retired<7>,
-                            StillIn, RanHere, Condition>;
+                            StillIn, RanHere, Condition, SavedStub>;
 
 void append_record(Bytes& file, const Key& meeting, const Record& record);
 // Those that are not saved yet, or all that a fresh file needs, in the order in which to write them.

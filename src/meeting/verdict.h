@@ -33,6 +33,8 @@ struct Verdict {
   std::vector<Silent> silent{};  // the latest first
   // Though some are silent, at least as many are here, and they cannot all have missed a call.
   bool has_most = false;
+  // It leaves out calls that the reader was not in, since no chair has admitted them.
+  bool covers_own_calls = false;
 
   bool is_whole() const { return kind == Kind::whole; }
 };

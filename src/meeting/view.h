@@ -76,6 +76,7 @@ struct View : Crowd {
   std::vector<PeerId> attendance_may_lack;
   std::vector<PeerId> hidden;  // whose messages are not to be shown
   bool chat_trimmed = false;   // only for a guest, who is given the latest
+  bool chat_of_own_calls = false;
   bool joined = true;
   // How many other members have the worst kept of the user's, if those are fewer than three.
   std::optional<size_t> order_copies;

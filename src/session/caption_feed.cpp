@@ -66,6 +66,10 @@ void CaptionFeed::follow_book(const meeting::Meeting& meeting) {
   }
 }
 
+bool CaptionFeed::is_withheld(const meeting::Meeting& meeting, const CaptionBook::Row& row) const {
+  return guest_ && !meeting.history().readers().may_read(*guest_, row.id, row.stamp);
+}
+
 // It stops at one that is only on the disk.
 std::vector<api::CaptionLine> CaptionFeed::take_some(const meeting::Meeting& meeting, Queue& rows) const {
   const meeting::Archive& archive = meeting.history().archive();
@@ -76,7 +80,7 @@ std::vector<api::CaptionLine> CaptionFeed::take_some(const meeting::Meeting& mee
     const CaptionBook::Row& row = *rows.front();
     const CaptionBook::Row* version =
         &rows == &untold_ ? as_news(book, terms_, row) : book.find(terms_, row.order, row.line);
-    if (version == nullptr) continue;
+    if (version == nullptr || is_withheld(meeting, *version)) continue;
     if (const std::optional<meeting::Entry> entry = archive.find(version->id)) {
       lines.push_back(caption_line(book, terms_, *version, *entry));
     } else if (archive.contains(version->id)) {
@@ -110,6 +114,9 @@ std::optional<nlohmann::json> CaptionFeed::take_part(Instant now, const meeting:
     if (!copy_->verdict) return std::nullopt;
     const CaptionBook::Rows rows = meeting.history().captions().latest(terms_, part);
     copy_->rest = {rows.begin(), rows.end()};
+    if (std::erase_if(copy_->rest, [&](const CaptionBook::Row* row) { return is_withheld(meeting, *row); }) >
+        0)
+      copy_->verdict->covers_own_calls = true;
   }
   std::vector<api::CaptionLine> lines = take_some(meeting, copy_->rest);
   copy_->is_given = copy_->rest.empty();
@@ -124,7 +131,8 @@ std::optional<nlohmann::json> CaptionFeed::take_part(Instant now, const meeting:
 }
 
 std::optional<api::Captions> CaptionFeed::poll(Instant now, const meeting::Meeting& meeting,
-                                               std::optional<Part> transcript) {
+                                               std::optional<Part> transcript, const Member* guest) {
+  guest_ = guest != nullptr ? std::optional{guest->id} : std::nullopt;
   const bool has_changed = follow_orders(meeting);
   follow_book(meeting);
   api::CaptionNews news{static_cast<int64_t>(meeting.caption_date()), named_ ? message_id(named_->order) : "",

@@ -18,7 +18,7 @@ class CaptionFeed {
 
   // Nothing if there is no news. `transcript` is given once it has a verdict.
   std::optional<api::Captions> poll(Instant now, const meeting::Meeting& meeting,
-                                    std::optional<Part> transcript);
+                                    std::optional<Part> transcript, const Member* guest = nullptr);
   void forget_transcript() { copy_.reset(); }
   // It has more to tell, once the disk has been read.
   bool has_more() const { return !untold_.empty() || (copy_ && !copy_->is_given); }
@@ -35,6 +35,7 @@ class CaptionFeed {
     bool is_given = false;
   };
 
+  bool is_withheld(const meeting::Meeting& meeting, const meeting::CaptionBook::Row& row) const;
   bool follow_orders(const meeting::Meeting& meeting);
   void follow_book(const meeting::Meeting& meeting);
   std::vector<api::CaptionLine> take_some(const meeting::Meeting& meeting, Queue& rows) const;
@@ -45,6 +46,7 @@ class CaptionFeed {
   std::optional<meeting::Captioning> named_;
   meeting::CaptionTerms terms_;
   size_t arrivals_ = 0;
+  std::optional<PeerId> guest_;
   Queue untold_;
   meeting::EntryId draft_ = 0;
   std::optional<Copy> copy_;

@@ -17,12 +17,21 @@ void ChatFeed::want(size_t messages) {
   if (messages > std::exchange(wanted_, messages)) wants_more_ = more_to_tell_ = true;
 }
 
-std::vector<ChatFeed::Place> ChatFeed::find_latest(const meeting::Transcript& transcript) {
+// A node's own user is shown all that is on its disk.
+bool ChatFeed::is_shown(const meeting::Meeting& meeting, const Member* guest, const Place& place) {
+  if (!hidden_.empty() && is_hidden(meeting.history().transcript().author_of(place.id))) return false;
+  const meeting::Readers& readers = meeting.history().readers();
+  if (guest == nullptr || readers.may_read(guest->id, place.id, place.date)) return true;
+  if (!withheld_under_) withheld_under_ = readers.scope_of(guest->id);
+  return false;
+}
+
+std::vector<ChatFeed::Place> ChatFeed::find_latest(const meeting::Meeting& meeting, const Member* guest) {
   std::vector<Place> latest;
   floor_.reset();
   since_floor_ = 0;
-  for (const Place& place : transcript.order() | std::views::reverse) {
-    if (!hidden_.empty() && is_hidden(transcript.author_of(place.id))) continue;
+  for (const Place& place : meeting.history().transcript().order() | std::views::reverse) {
+    if (!is_shown(meeting, guest, place)) continue;
     if (latest.size() == wanted_) floor_ = place;
     if (floor_) break;
     latest.push_back(place);
@@ -30,19 +39,22 @@ std::vector<ChatFeed::Place> ChatFeed::find_latest(const meeting::Transcript& tr
   return latest;
 }
 
-void ChatFeed::follow(const meeting::Meeting& meeting, const PeerId& viewer) {
+void ChatFeed::follow(const meeting::Meeting& meeting, const Member* guest) {
+  const PeerId& viewer = (guest ? *guest : meeting.self()).id;
   const meeting::Transcript& transcript = meeting.history().transcript();
   const std::span<const meeting::EntryId> changes = transcript.changes();
   std::vector<Place> news;
   // Others' messages may be back in sight, or among the latest now.
-  if (!changes_ || meeting.hidden_authors() != hidden_) {
+  if (!changes_ || meeting.hidden_authors() != hidden_ ||
+      (withheld_under_ && *withheld_under_ != meeting.history().readers().scope_of(viewer))) {
+    withheld_under_.reset();
     untold_.clear();
     is_untold_.clear();
     hidden_ = meeting.hidden_authors();
     changes_ = changes.size();
-    news = find_latest(transcript);
+    news = find_latest(meeting, guest);
   } else if (const std::optional<Place> given_above = floor_; wants_more_ && given_above) {
-    news = find_latest(transcript);
+    news = find_latest(meeting, guest);
     std::erase_if(news, [&](const Place& place) { return place > *given_above; });
   }
   wants_more_ = false;
@@ -53,12 +65,13 @@ void ChatFeed::follow(const meeting::Meeting& meeting, const PeerId& viewer) {
   };
   const auto fresh = changes.subspan(std::exchange(*changes_, changes.size()));
   if ((since_floor_ += fresh.size()) > wanted_) {
-    find_latest(transcript);
+    find_latest(meeting, guest);
     std::erase_if(untold_, is_too_early);
     std::erase_if(is_untold_, is_too_early);
   }
   for (const meeting::EntryId id : fresh) {
-    if (!is_hidden(transcript.author_of(id)) && !is_too_early(id)) news.push_back(transcript.place_of(id));
+    if (is_shown(meeting, guest, transcript.place_of(id)) && !is_too_early(id))
+      news.push_back(transcript.place_of(id));
   }
   std::ranges::sort(news);
   if (is_untold_.empty() && news.size() > kMostMessagesAtOnce) is_untold_.reserve(news.size());

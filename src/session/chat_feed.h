@@ -18,7 +18,7 @@ class ChatFeed {
   // It is given at least so many of the latest. To ask for more is always answered.
   void want(size_t messages);
   // Call before each poll().
-  void follow(const meeting::Meeting& meeting, const PeerId& viewer);
+  void follow(const meeting::Meeting& meeting, const Member* guest);
   std::optional<api::Chat> poll(const meeting::Meeting& meeting, const Member* guest);
 
   bool has_more() const { return more_to_tell_; }
@@ -26,12 +26,15 @@ class ChatFeed {
   bool awaits_disk() const { return awaits_disk_; }
   // There are earlier messages.
   bool is_trimmed() const { return floor_.has_value(); }
+  // There are messages that this guest may not read.
+  bool withholds() const { return withheld_under_.has_value(); }
 
  private:
   using Place = meeting::Transcript::Place;
 
   // Moves the floor, and returns all above it.
-  std::vector<Place> find_latest(const meeting::Transcript& transcript);
+  std::vector<Place> find_latest(const meeting::Meeting& meeting, const Member* guest);
+  bool is_shown(const meeting::Meeting& meeting, const Member* guest, const Place& place);
   bool is_hidden(const PeerId& author) const { return std::ranges::binary_search(hidden_, author); }
 
   size_t wanted_ = SIZE_MAX;
@@ -40,6 +43,7 @@ class ChatFeed {
   size_t since_floor_ = 0;         // changes since that was looked for
   std::optional<size_t> changes_;  // of the transcript's, so many are listed or told
   std::vector<PeerId> hidden_;     // as it was then
+  std::optional<meeting::Readers::Scope> withheld_under_;
   std::deque<meeting::EntryId> untold_;
   std::unordered_set<meeting::EntryId> is_untold_;
   bool more_to_tell_ = true;

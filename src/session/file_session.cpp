@@ -23,10 +23,10 @@ void FileSession::fail_all(const Error& why) {
   end(putting_, why);
 }
 
-void FileSession::handle(const api::GetFile& request) {
+void FileSession::handle(const api::GetFile& request, const std::optional<PeerId>& guest) {
   end(getting_, {"this client has asked for another file"});
   const std::optional<FileId> file = FileId::parse(request.file);
-  getting_ = {request.transfer, file.value_or(FileId{}), request.offset};
+  getting_ = {request.transfer, file.value_or(FileId{}), request.offset, guest};
   if (!file) return end(getting_, {"that is not the id of a file; see docs/api.md"});
   if (request.offset >= file->size) end(getting_, {"the offset is beyond the file's last byte"});
 }
@@ -57,7 +57,7 @@ void FileSession::handle(const api::EndTransfer& request) {
 }
 
 void FileSession::follow_getting(Instant now) {
-  const Result<files::Files::Progress> progress = files_.fetch(now, getting_->file);
+  const Result<files::Files::Progress> progress = files_.fetch(now, getting_->file, getting_->guest);
   if (!progress) return end(getting_, progress.error());
   if (progress->whole) getting_->whole = progress->whole;
   if (getting_->whole || now < getting_->told_at + kProgressSpacing) return;

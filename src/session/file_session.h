@@ -14,7 +14,8 @@ class FileSession {
  public:
   explicit FileSession(files::Files& files) : files_(files) {}
 
-  void handle(const api::GetFile& request);
+  // With no guest, it is for the node's own user.
+  void handle(const api::GetFile& request, const std::optional<PeerId>& guest = {});
   void handle(Instant now, const PeerId& author, const api::PutFile& request);
   void handle(Instant now, const api::FileData& request);
   void handle(const api::EndTransfer& request);
@@ -39,6 +40,7 @@ class FileSession {
     uint32_t transfer;
     FileId file;
     uint32_t offset;
+    std::optional<PeerId> guest;
     files::WholeFile whole{};
     Instant told_at = kLongAgo;
   };

@@ -47,7 +47,7 @@ void GuestTransfers::handle(Instant now, guest::GuestId id, ByteView message) {
     guest.requests.spend(now, kTransferSpacing);
   }
   FileSession& session = guest.session;
-  std::visit(Overloaded{[&](const api::GetFile& m) { session.handle(m); },
+  std::visit(Overloaded{[&](const api::GetFile& m) { session.handle(m, admitted(id).value_or(PeerId{})); },
                         [&](const api::PutFile& m) {
                           guest.grants.clear();
                           session.handle(now, admitted(id).value_or(PeerId{}), m);

@@ -96,7 +96,7 @@ std::vector<api::Notice> MeetingFollower::poll(Instant now, const meeting::Meeti
   version_ = meeting.version();
   const bool is_inside = meeting.is_inside(now, guest);
   const bool gets_chat = guest ? is_inside : meeting.may(meeting::Deed::watch);
-  if (gets_chat) chat_.follow(meeting, (guest ? *guest : meeting.self()).id);
+  if (gets_chat) chat_.follow(meeting, guest);
 
   std::vector<api::Notice> notices;
   if (now < state_at_) version_.reset();
@@ -105,6 +105,7 @@ std::vector<api::Notice> MeetingFollower::poll(Instant now, const meeting::Meeti
     Outline::Own own = is_outlined ? own_part(now, meeting, guest) : Outline::Own{meeting.view(now, guest)};
     if (!is_outlined) sought_ = {.at = now, .is_stale = false};
     own.view.chat_complete &= guest ? !chat_.has_more() : gets_chat;
+    own.view.chat_of_own_calls |= chat_.withholds();
     own.view.chat_trimmed = chat_.is_trimmed();
     state_at_ = now + std::max(kSpacing, std::ssize(own.view.people) * kRestPerPerson);
     const bool has_new_outline = outline_ && std::exchange(edition_, outline_->state_edition()) != edition_;
@@ -117,7 +118,7 @@ std::vector<api::Notice> MeetingFollower::poll(Instant now, const meeting::Meeti
   const std::optional<meeting::Captioning> named = guest ? captioning(meeting.log()) : std::nullopt;
   const bool is_captioner = named && named->who == guest->id;
   if (is_inside && (!outline_ || browsing_.captions || browsing_.transcript || is_captioner)) {
-    if (std::optional<api::Captions> news = captions_.poll(now, meeting, browsing_.transcript))
+    if (std::optional<api::Captions> news = captions_.poll(now, meeting, browsing_.transcript, guest))
       notices.emplace_back(std::move(*news));
     // Nothing else tells that the transcript has become complete.
     if (captions_.has_more() || browsing_.transcript) version_.reset();

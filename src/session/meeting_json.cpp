@@ -285,6 +285,7 @@ static Json rest_of(const View& view) {
               {"chat_complete", view.chat_complete},
               {"attendance_complete", view.attendance_complete},
               {"chat_trimmed", view.chat_trimmed},
+              {"chat_of_own_calls", view.chat_of_own_calls},
               {"attendance_trimmed", false},
               {"joined", view.joined},
               {"head_count", view.head_count}});

@@ -16,6 +16,7 @@ nlohmann::ordered_json verdict_to_json(const meeting::Verdict& verdict) {
   nlohmann::ordered_json json;
   json["verdict"] = kKinds[static_cast<size_t>(verdict.kind)];
   if (!verdict.why.empty()) json["why"] = verdict.why;
+  if (verdict.covers_own_calls) json["covers"] = "own_calls";
   if (!verdict.silent.empty()) json["silent_count"] = verdict.silent.size();
   for (const meeting::Silent& each : verdict.silent | std::views::take(kMostListed))
     json["silent"].push_back(

@@ -35,6 +35,7 @@ nlohmann::ordered_json votes_to_json(std::span<const meeting::Vote> votes) {
     if (!vote.disputed.empty()) json["disputed"] = vote.disputed;
     if (vote.is_void) json["void"] = true;
     if (vote.is_unchecked) json["unchecked"] = true;
+    if (vote.is_withheld) json["withheld"] = true;
     if (!vote.own) continue;
     json["own"] = {{"choice", vote.own->choice},
                    {"revision", vote.own->revision},

@@ -51,6 +51,7 @@ class AGuestWhoComesToALongChat : public test::Guests {
   static constexpr size_t kMessages = 1100;
 
   void SetUp() override {
+    const meeting::Date said = chair().meeting().members_date();
     const Identity authors[] = {Identity{Seed{1, 9}}, Identity{Seed{2, 9}}};
     for (size_t at = 0; at < kMessages; ++at) {
       const meeting::Chat message{1, "", std::string(900, static_cast<char>('a' + at % 26))};
@@ -59,9 +60,12 @@ class AGuestWhoComesToALongChat : public test::Guests {
         give(own, meeting::Entry::sign(authors[at % 2], own.log().key(), at + 1, message));
       }
     }
+    for (std::optional<Node>& node : nodes) node->meeting().set_date(now, said + age);
     run_for(10s);
     ASSERT_TRUE(nodes[1]->meeting().view(now).chat_complete);
-    session.emplace(*nodes[1], outline, add(1).id);
+    const guest::GuestId id = add(1).id;
+    guest_key = nodes[1]->guests().member(id)->id;
+    session.emplace(*nodes[1], outline, id);
     ask(api::FollowMeeting{});
   }
 
@@ -89,6 +93,8 @@ class AGuestWhoComesToALongChat : public test::Guests {
     }
   }
 
+  meeting::Date age = 0;  // of the chat
+  PeerId guest_key;
   Outline outline;
   std::optional<GuestSession> session;
   std::map<uint8_t, Bytes> told;
@@ -104,6 +110,24 @@ TEST_F(AGuestWhoComesToALongChat, IsToldOfEachChangeWithinASecondMeanwhile) {
     listen(1s);
     ASSERT_EQ(state["title"], title);
   }
+}
+
+struct AGuestWhoMissedALongChat : AGuestWhoComesToALongChat {
+  AGuestWhoMissedALongChat() { age = meeting::kDay; }
+};
+
+TEST_F(AGuestWhoMissedALongChat, IsGivenOnlyTodaysMessagesUntilAChairAdmitsIt) {
+  ASSERT_TRUE(chair().meeting().act(now, {.text = "Today"}));
+  listen(5s);
+  EXPECT_EQ(messages, 1);
+  EXPECT_EQ(state["chat_of_own_calls"], true);
+  EXPECT_EQ(state["chat_complete"], true);
+  EXPECT_EQ(state["chat_trimmed"], false);
+
+  ASSERT_TRUE(chair().meeting().act(now, {test::Verb::admit, guest_key.to_string()}));
+  listen(5s);
+  EXPECT_GT(messages, Browsing::kUsualMessages);
+  EXPECT_EQ(state["chat_of_own_calls"], false);
 }
 
 // Without that its host can put any words into any member's mouth.

@@ -57,7 +57,10 @@ class ACrowdedNode : public testing::Test {
   Archive archive{log.key()};
   Soundness soundness{archive};
   Outbox outbox{log, mesh, counters, now};
-  Exchange exchange{archive, log, soundness, mesh, outbox, counters, true, {}};
+  Attendance attendance;
+  Transcript transcript;
+  Readers readers{log, mesh, attendance, transcript};
+  Exchange exchange{archive, readers, log, soundness, mesh, outbox, counters, true, {}};
   Canvass canvass{archive,
                   log,
                   mesh,

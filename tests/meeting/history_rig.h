@@ -7,8 +7,11 @@ namespace tidemesh::meeting {
 // As if it had come while no other member was there to be told.
 inline bool give(Meeting& to, const Entry& entry) { return const_cast<History&>(to.history()).take(entry); }
 
-inline bool holds(const Meeting& at, EntryId entry) { return at.history().archive().contains(entry); }
-inline size_t messages_at(const Meeting& at) { return at.history().archive().size(Section::chat); }
+inline bool holds(const Meeting& at, EntryId entry) { return at.history().archive().has_body(entry); }
+inline size_t messages_at(const Meeting& at) {
+  const Archive& archive = at.history().archive();
+  return archive.size(Section::chat) - archive.stubs().in(Section::chat).size();
+}
 
 // In order, and without those that are hidden.
 inline std::vector<std::string> chat_at(const Meeting& at) {

@@ -280,6 +280,8 @@ TEST_F(AnAnswer, IsPartialFromADamagedFolderUntilAMemberWhoWasThereHasRefilledIt
 
   start(seats[1]);
   pass(6s);
+  ASSERT_TRUE(seats[0]->act(now, {Action::Verb::admit, newcomer.id().to_string()}));
+  pass(2s);
   for (const size_t number : {0, 4}) {
     expect_all(seats[number], whole);
     EXPECT_EQ(messages_at(seats[number].run->meeting), 32U);

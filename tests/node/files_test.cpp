@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "meeting/history_rig.h"
 #include "node/gathering.h"
 
 namespace tidemesh::test {
@@ -90,6 +91,31 @@ TEST(Files, OneThatIsSentOutlastsAPowerCutAndTheLossOfItsSenderAndTwoOthers) {
   const size_t latecomer = call.add_member();
   call.run_for(10s);
   EXPECT_TRUE(call.open(latecomer, call.file));
+}
+
+TEST(Files, OfAnEarlierCallAreServedOnlyToThoseWhoWereInItOrAreAdmitted) {
+  FileCall call{3};
+  const meeting::EntryId message = call.send(1, call.file);
+  ASSERT_TRUE(call.reaches(1, message, ChatState::delivered));
+  const meeting::Entry post = call[1].meeting().history().archive().find(message).value();
+  for (size_t each = 0; each < 3; ++each) call[each].leave(call.now);
+  call.run_for(10s);
+  call.now += 24h;
+  for (size_t each = 0; each < 3; ++each) call.start(each);
+  const size_t eve = call.add_member();
+  EXPECT_THAT(call.open(eve, call.file).error().message, HasSubstr("no such file"));
+  EXPECT_FALSE(call[1].files().fetch(call.now, call.file->id(), call[eve].id())) << "nor as a guest";
+  EXPECT_TRUE(call[1].files().fetch(call.now, call.file->id(), call[2].id()));
+
+  // Its hash does not open it.
+  ASSERT_TRUE(give(call[eve].meeting(), post));
+  EXPECT_FALSE(call.open(eve, call.file));
+
+  const auto admitted = call[0].meeting().act(
+      call.now, {.verb = meeting::Action::Verb::admit, .who = call[eve].id().to_string(), .text = "Eve"});
+  ASSERT_TRUE(admitted) << admitted.error().message;
+  call.run_for(3s);
+  EXPECT_TRUE(call.open(eve, call.file));
 }
 
 TEST(Files, OneThatIsSentAgainGetsOntoThreeDisksAgain) {

@@ -53,7 +53,7 @@ Result<> print_transcript(const NodePaths& paths, const CaptionFlags& flags) {
   if (!transcript) return tl::unexpected{transcript.error()};
   auto& [lines, verdict] = *transcript;
   std::erase_if(lines, [](const api::CaptionLine& line) { return line.text.empty() && !line.after_gap; });
-  if (lines.empty() && verdict.value("verdict", "partial") != "partial")
+  if (lines.empty() && verdict.value("verdict", "partial") != "partial" && !verdict.contains("covers"))
     return fail("this node has seen no captions in its meeting; see docs/captions.md");
   fmt::print("{}", flags.json ? nlohmann::json(lines).dump() + "\n" : captions::transcript_to_text(lines));
   return captions::check_for_gaps(lines)

@@ -9,6 +9,10 @@ namespace tidemesh {
 Result<> conclude_by(const nlohmann::json& answer, std::string_view what) {
   const std::string verdict = answer.value("verdict", "");
   if (Result<> written = flush_output(); !written) return written;
+  if (answer.value("covers", "") == "own_calls")
+    fmt::print(
+        stderr,
+        "This covers the calls that you were in. Those whom a chair has admitted get the others too.\n");
   if (verdict == "whole") {
     if (answer.contains("why")) fmt::print(stderr, "Note: {}.\n", answer.value("why", ""));
     if (answer.value("alone", false))

@@ -81,7 +81,7 @@ Result<> read_saved_chat(const std::filesystem::path& folder, const Invitation& 
                  visits.add(entry);
                });
   const Result<> old = StateFolder::read_old_history(folder, meeting, [&](const meeting::Entry& entry) {
-    if (!said_in(entry) || archive.contains(entry.id)) return;
+    if (!said_in(entry) || archive.has_body(entry.id)) return;
     transcript.add(entry);
     archive.add(entry);
   });
@@ -101,7 +101,7 @@ captions::Transcript read_saved_captions(const std::filesystem::path& folder, co
   load_records(StateFolder::read_log(folder, meeting), log);
   const meeting::CaptionTerms terms = caption_terms(log);
   meeting::Archive archive{log.key()};
-  meeting::CaptionBook book;
+  meeting::CaptionBook book{&archive.stubs()};
   meeting::RunBook runs{archive};
   meeting::Attendance visits;
   captions::Transcript transcript;
@@ -127,6 +127,7 @@ captions::Transcript read_saved_captions(const std::filesystem::path& folder, co
     verdict = {meeting::Verdict::Kind::but_for_silent,
                "this folder is a copy, and its original may have gone on"};
   if (!whole) verdict = {meeting::Verdict::Kind::partial, whole.error().message};
+  verdict.covers_own_calls = !archive.stubs().in(meeting::Section::captions).empty();
   transcript.verdict = verdict_to_json(verdict);
   return transcript;
 }

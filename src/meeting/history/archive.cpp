@@ -29,7 +29,8 @@ void Archive::load(const Read& read, const std::function<void(const Entry&, size
       if (start > 0 && offset + length <= kOverlapBytes) return;
       has_gap |= std::exchange(end, start + offset + length) != start + offset;
       whole_bytes += length;
-      if (!entry || !is_history(entry->section()) || contains(entry->id)) return;
+      if (const auto* stub = std::get_if<SavedStub>(&record)) restore(*stub);
+      if (!entry || !is_history(entry->section()) || has_body(entry->id)) return;
       index(*entry, {start + offset, static_cast<uint32_t>(length)}).is_saved = true;
       show(*entry, length);
     });
@@ -42,13 +43,77 @@ void Archive::load(const Read& read, const std::function<void(const Entry&, size
   }
 }
 
-Archive::Record& Archive::index(const Entry& entry, Extent extent) {
-  Shelf& onto = shelf(entry.section());
-  onto.items.push_back({entry.order(), arrivals_++});
-  onto.hash += entry.id;
-  lost_.erase(entry.id);
+void Archive::shelve(Section section, Position position) {
+  shelf(section).items.push_back({position, arrivals_++});
+  shelf(section).hash += position.second;
   ++version_;
-  return records_[entry.id] = {extent, entry.stamp, arrivals_ - 1, entry.section()};
+}
+
+void Archive::forget(EntryId id) {
+  const Record record = records_.extract(id).mapped();
+  if (record.is_withheld) stubs_.remove(record.section, {record.stamp, id});
+  const Item* item = between(record.section, {record.stamp, id}, kBeyondAll).data();
+  Shelf& from = shelf(record.section);
+  from.items.erase(from.items.begin() + (item - from.items.data()));
+  from.sorted = from.items.size();
+  from.hash -= id;
+}
+
+Archive::Record& Archive::index(const Entry& entry, Extent extent) {
+  const std::optional<Stub> earlier = contains(entry.id) ? stub_for(entry.id) : std::nullopt;
+  if (earlier && earlier->section == entry.section() && earlier->stamp == entry.stamp) {
+    stubs_.remove(earlier->section, earlier->position());
+    ++arrivals_;
+    ++version_;
+  } else {
+    if (earlier) forget(entry.id);  // that stub was false
+    shelve(entry.section(), entry.order());
+  }
+  lost_.erase(entry.id);
+  const std::optional<Stub> stub = stub_of(entry);
+  return records_[entry.id] = {extent,          entry.stamp,     arrivals_ - 1, stub ? stub->thread : 0,
+                               entry.section(), stub.has_value()};
+}
+
+void Archive::restore(const SavedStub& saved) {
+  const Stub& stub = saved.stub;
+  if (is_withheld(stub.id)) forget(stub.id);  // it is of an earlier epoch
+  if (contains(stub.id)) return;
+  shelve(stub.section, stub.position());
+  records_[stub.id] = {{}, stub.stamp, arrivals_ - 1, stub.thread, stub.section, true, true};
+  stubs_.add(saved);
+}
+
+bool Archive::add(const Stub& stub) {
+  if (stubs_.size() >= Stubs::kMost) return false;
+  const SavedStub saved{stub, epoch_.value_or(0)};
+  restore(saved);
+  append_record(unsaved_stubs_, key_, saved);
+  return true;
+}
+
+void Archive::begin_epoch(uint64_t epoch) {
+  if (std::exchange(epoch_, epoch) == epoch) return;
+  for (const Section section : kHistorySections) {
+    Shelf& from = shelf(section);
+    std::ignore = size(section);  // sorts it
+    std::erase_if(from.items, [&](const Item& item) {
+      const auto found = stubs_.in(section).find(item.position);
+      if (found == stubs_.in(section).end() || found->second.epoch == epoch) return false;
+      stubs_.remove(section, item.position);
+      records_.erase(item.position.second);
+      from.hash -= item.position.second;
+      ++version_;
+      return true;
+    });
+    from.sorted = from.items.size();
+  }
+}
+
+std::optional<Stub> Archive::stub_for(EntryId id) const {
+  const Record& record = records_.at(id);
+  return record.is_private ? std::optional{Stub{record.section, record.stamp, id, record.thread}}
+                           : std::nullopt;
 }
 
 size_t Archive::add(const Entry& entry) {
@@ -77,7 +142,8 @@ std::optional<Entry> Archive::find(EntryId id) const {
 
 void Archive::prefetch(EntryId id) const {
   const auto record = in_memory_.contains(id) ? records_.end() : records_.find(id);
-  if (record != records_.end() && !std::exchange(record->second.is_wanted, true))
+  if (record != records_.end() && !record->second.is_withheld &&
+      !std::exchange(record->second.is_wanted, true))
     wanted_.push_back({id, record->second.extent});
 }
 
@@ -107,7 +173,7 @@ bool Archive::is_choked() const { return unsaved_bytes_ > kMostUnsavedBytes; }
 Bytes Archive::take_unsaved(bool again) {
   if (again) taken_ = 0;
   last_taken_ = unsaved_.size() - taken_;
-  Bytes records;
+  Bytes records = std::exchange(unsaved_stubs_, {});
   for (; taken_ < unsaved_.size(); ++taken_) Writer{records}.bytes(in_memory_.at(unsaved_[taken_]));
   return records;
 }
@@ -129,11 +195,12 @@ bool Archive::note_file_lost() {
   std::unordered_map<EntryId, Record> records = std::exchange(records_, {});
   for (const auto& [id, record] : records) {
     if (in_memory_.contains(id)) ids.push_back(id);
-    if (!in_memory_.contains(id)) losses_ += lost_.insert(id).second;
+    if (!in_memory_.contains(id) && !record.is_withheld) losses_ += lost_.insert(id).second;
   }
   std::ranges::sort(ids, {}, [&](EntryId id) { return records.at(id).arrival; });
   const std::unordered_map<EntryId, Bytes> held = std::exchange(in_memory_, {});
   shelves_ = {};
+  stubs_ = {};
   evictable_.clear();
   unsaved_.clear();
   unsaved_bytes_ = taken_ = last_taken_ = 0;
@@ -147,6 +214,10 @@ Bytes Archive::take_all() {
   taken_ = unsaved_.size();
   Bytes records;
   for (const auto& [id, record] : in_memory_) Writer{records}.bytes(record);
+  unsaved_stubs_.clear();
+  for (const Section section : kHistorySections) {
+    for (const auto& [position, saved] : stubs_.in(section)) append_record(records, key_, saved);
+  }
   return records;
 }
 
@@ -175,13 +246,7 @@ void Archive::supply(EntryId id, ByteView bytes) {
   if (entry && entry->id == id && in_memory_.try_emplace(id, bytes.begin(), bytes.end()).second)
     note_evictable(id);
   if (in_memory_.contains(id)) return;
-  const Section section = record->second.section;
-  const Item* item = between(section, {record->second.stamp, id}, kBeyondAll).data();
-  Shelf& from = shelf(section);
-  from.items.erase(from.items.begin() + (item - from.items.data()));
-  from.sorted = from.items.size();
-  from.hash -= id;
-  records_.erase(record);
+  forget(id);
   lost_.insert(id);
   ++losses_;
 }

@@ -7,7 +7,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
-#include "meeting/entry.h"
+#include "meeting/history/stubs.h"
 
 namespace tidemesh::meeting {
 
@@ -18,8 +18,6 @@ constexpr size_t history_place(Section section) {
 }
 constexpr bool is_history(Section section) { return history_place(section) < kHistorySections.size(); }
 
-// The order in which an archive lists its entries.
-using Position = std::pair<Stamp, EntryId>;
 inline constexpr Position kBeyondAll{kLatestStamp + 1, 0};
 
 // Bytes of the history's file.
@@ -29,7 +27,8 @@ struct Extent {
 };
 
 // All the chat, visits and captions that this node has ever had. It only grows. Memory holds an index and the
-// entries that were last used; the rest are in a file, which the host reads when it is asked to.
+// entries that were last used; the rest are in a file, which the host reads when it is asked to. An entry
+// whose body this node has not been given is listed and counted like any other, by its stub.
 class Archive {
  public:
   struct Item {
@@ -42,10 +41,23 @@ class Archive {
 
   // Reads the whole file, a part at a time, and shows each entry once.
   void load(const Read& read, const std::function<void(const Entry&, size_t bytes)>& show);
-  // It must be new. Returns its size on the disk.
+  // Its body must be new. Returns its size on the disk.
   size_t add(const Entry& entry);
+  // Its id must be new. False if there are too many stubs.
+  bool add(const Stub& stub);
+  // For a host that saves the history with the log.
+  void restore(const SavedStub& saved);
+  // Drops the stubs of every other epoch. Those that were true come again, from the members who hold their
+  // bodies.
+  void begin_epoch(uint64_t epoch);
   bool contains(EntryId id) const { return records_.contains(id); }
-  // None if it is only on the disk. It is then read soon, and version() goes up.
+  bool has_body(EntryId id) const { return contains(id) && !is_withheld(id); }
+  // It has only the stub.
+  bool is_withheld(EntryId id) const { return contains(id) && records_.at(id).is_withheld; }
+  // As stub_of() gives it. The archive must contain that entry.
+  std::optional<Stub> stub_for(EntryId id) const;
+  const Stubs& stubs() const { return stubs_; }
+  // None if it is withheld, or only on the disk. It is then read soon, and version() goes up.
   std::optional<Entry> find(EntryId id) const;
   // Has it read if it is only on the disk.
   void prefetch(EntryId id) const;
@@ -72,7 +84,7 @@ class Archive {
 
   // The disk takes nothing, and memory can hold no more.
   bool is_choked() const;
-  bool has_unsaved() const { return taken_ < unsaved_.size(); }
+  bool has_unsaved() const { return taken_ < unsaved_.size() || !unsaved_stubs_.empty(); }
   // The records to append to the file. With `again`, also those that were taken and never confirmed.
   Bytes take_unsaved(bool again);
   // What was last taken is on the disk, and the file now ends with it.
@@ -97,7 +109,10 @@ class Archive {
     Extent extent;
     Stamp stamp = 0;
     uint64_t arrival = 0;
+    uint64_t thread = 0;
     Section section = Section::chat;
+    bool is_private = false;
+    bool is_withheld = false;
     bool is_saved = false;
     mutable bool is_wanted = false;
   };
@@ -110,12 +125,17 @@ class Archive {
   const Shelf& shelf(Section section) const { return shelves_[history_place(section)]; }
   Shelf& shelf(Section section) { return shelves_[history_place(section)]; }
   Record& index(const Entry& entry, Extent extent);
+  void shelve(Section section, Position position);
+  void forget(EntryId id);
   std::optional<Entry> entry_in(ByteView record) const;
   void note_evictable(EntryId id);
 
   Key key_;
   std::unordered_map<EntryId, Record> records_;
   std::array<Shelf, kHistorySections.size()> shelves_;
+  Stubs stubs_;
+  std::optional<uint64_t> epoch_;
+  Bytes unsaved_stubs_;  // to lose these costs only their fetching
   // As on the disk, which takes a third of the room.
   std::unordered_map<EntryId, Bytes> in_memory_;
   std::deque<EntryId> evictable_;  // those of them that are on the disk too, the oldest first

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "meeting/history/caption_terms.h"
+#include "meeting/history/stubs.h"
 #include "meeting/history/true_dates.h"
 
 namespace tidemesh::meeting {
@@ -30,6 +31,9 @@ class CaptionBook {
   };
   using Rows = std::vector<const Row*>;
 
+  // A line of which there is a stub leaves no gap.
+  explicit CaptionBook(const Stubs* stubs = nullptr) : stubs_(stubs) {}
+
   // It takes any entry, and keeps what it needs.
   void add(const Entry& entry);
   const Rows& arrivals() const { return arrivals_; }
@@ -39,7 +43,8 @@ class CaptionBook {
   // The same line in its author's term before, or null. A page that is not sure of a line sends it again.
   const Row* repeated_by(const CaptionTerms& terms, const Row& row) const;
   bool follows_gap(const CaptionTerms& terms, const Row& row) const {
-    return row.after != 0 && find(terms, row.order, row.after) == nullptr;
+    return row.after != 0 && find(terms, row.order, row.after) == nullptr &&
+           (stubs_ == nullptr || stubs_->count_in_thread(thread_of_line(row.order, row.after)) == 0);
   }
   // Never before it began to be said.
   When written(const Row& row) const;
@@ -63,6 +68,7 @@ class CaptionBook {
   }
   const Row* placed_before(const Place& place) const;
 
+  const Stubs* stubs_;
   std::set<Row> rows_;
   std::set<Place> places_;
   Rows arrivals_;

@@ -59,7 +59,7 @@ void Custody::handle(Peer from, const AskReceipts& ask) {
   AskReceipts rest = ask;
   std::erase_if(rest.ids, [&](EntryId id) {
     if (log_.by_id(Section::orders).contains(id)) return log_.is_saved(Section::orders, id);
-    return !archive_.contains(id) || archive_.is_saved(id);
+    return !archive_.has_body(id) || archive_.is_saved(id);
   });
   if (!rest.ids.empty()) owed_[from] = std::move(rest);
 }

@@ -22,6 +22,7 @@ constexpr Duration kLongestWait = 8s;
 // With the 5 s by which a clock may be off and not be corrected.
 constexpr Date kNewsComesWithin = 10'000;
 constexpr size_t kMostOnItsWay = 4096;
+constexpr Duration kStubCost = kSignatureCost / 8;
 constexpr size_t kMostQuestions = 8;
 constexpr size_t kMostOwed = 512;  // two walks' worth, and the news
 constexpr ptrdiff_t kLinksInACrowd = 8;
@@ -31,9 +32,10 @@ constexpr Duration kRefutesWithin = 5s;
 
 }  // namespace
 
-Exchange::Exchange(const Archive& archive, const Log& log, Soundness& soundness, Mesh& mesh, Outbox& outbox,
-                   Counters& counters, bool founder, Hooks hooks)
+Exchange::Exchange(const Archive& archive, Readers& readers, const Log& log, Soundness& soundness, Mesh& mesh,
+                   Outbox& outbox, Counters& counters, bool founder, Hooks hooks)
     : archive_(archive),
+      readers_(readers),
       log_(log),
       soundness_(soundness),
       mesh_(mesh),
@@ -42,7 +44,10 @@ Exchange::Exchange(const Archive& archive, const Log& log, Soundness& soundness,
       hooks_(std::move(hooks)),
       fetchers_{Fetcher{Section::chat, archive, log, soundness, mesh, outbox, founder},
                 Fetcher{Section::visits, archive, log, soundness, mesh, outbox, founder},
-                Fetcher{Section::captions, archive, log, soundness, mesh, outbox, founder}} {}
+                Fetcher{Section::captions, archive, log, soundness, mesh, outbox, founder}},
+      backfills_{Backfill{Section::chat, archive, readers, mesh, outbox},
+                 Backfill{Section::visits, archive, readers, mesh, outbox},
+                 Backfill{Section::captions, archive, readers, mesh, outbox}} {}
 
 std::span<const Section> Exchange::sections() const {
   return std::span{kHistorySections}.first(history_place(Section::captions) +
@@ -59,6 +64,7 @@ std::vector<Peer> Exchange::partners(Instant now) const {
 }
 
 void Exchange::publish(Instant now, const Entry& entry) {
+  readers_.note_fresh(entry);
   const bool is_pushed = entry.section() != Section::visits;
   size_t holders = 0;
   for (const Peer partner : partners(now)) {
@@ -93,14 +99,18 @@ void Exchange::receive(Instant now, Peer from, const Entry& entry, bool pushed) 
   const auto* ballots = entry.as<Ballots>();
   const auto signatures =
       1 + (batch ? std::ssize(batch->came) : 0) + (ballots ? std::ssize(ballots->cast) : 0);
-  if (archive_.contains(id) || !afford(now, from, signatures * kSignatureCost)) return;
+  if (archive_.has_body(id) || !afford(now, from, signatures * kSignatureCost)) return;
   if (!entry.is_authentic(log_.key())) {
     ++counters_.bad_messages;
     return;
   }
   const Section section = entry.section();
   const bool is_old = !pushed && !is_news(entry);
+  const bool was_known = archive_.contains(id);
   const bool is_taken = hooks_.take(entry);
+  if (pushed || is_news(entry)) readers_.note_fresh(entry);
+  if (was_known) backfills_[history_place(section)].note_body(now, id);
+  if (was_known && !pushed) return;
   on_its_way_.erase(id);
   has_news_for_fetchers_ = true;
   fetcher(section).note_come(now, from, id, is_taken, is_old);
@@ -182,8 +192,28 @@ void Exchange::handle(Peer from, const Want& want) {
   for (const EntryId id : want.ids) {
     if (owed.size() == kMostOwed || !archive_.contains(id) || contains(owed, id)) continue;
     owed.push_back(id);
-    archive_.prefetch(id);
+    if (!withheld_from(from, id)) archive_.prefetch(id);
   }
+}
+
+std::optional<Withheld> Exchange::withheld_from(Peer peer, EntryId id) const {
+  const std::optional<Stub> stub = archive_.contains(id) ? archive_.stub_for(id) : std::nullopt;
+  if (!stub || (archive_.has_body(id) && readers_.may_read(mesh_.member(peer).id, id, stub->stamp)))
+    return std::nullopt;
+  return Withheld{*stub, archive_.has_body(id)};
+}
+
+void Exchange::handle(Instant now, Peer from, const Withheld& withheld) {
+  const Stub& stub = withheld.stub;
+  if (!afford(now, from, kStubCost)) return;
+  if (!archive_.contains(stub.id)) {
+    const bool is_taken = hooks_.take_stub(stub);
+    on_its_way_.erase(stub.id);
+    has_news_for_fetchers_ = true;
+    fetcher(stub.section).note_come(now, from, stub.id, is_taken, true);
+    if (is_taken) announce(fetcher(stub.section).companions(), stub.id, from);
+  }
+  backfills_[history_place(stub.section)].note_withheld(now, from, stub, withheld.has_body);
 }
 
 void Exchange::forget(Peer peer) {
@@ -250,6 +280,7 @@ void Exchange::pump(Instant now) {
   if (std::exchange(has_news_for_fetchers_, false)) {
     for (Fetcher& each : fetchers_) each.pump(now, [&](EntryId id) { return take_on(now, id); });
   }
+  for (Backfill& each : backfills_) each.pump(now, hooks_.trusts);
   if (!untold_.empty() && now >= tell_at_ && !outbox_.is_backed_up()) tell_news(now);
   serve();
   const auto waits = [](const auto& each) { return !each.second.owed.empty(); };
@@ -281,9 +312,15 @@ bool Exchange::serve(Peer peer, Contact& contact) {
   }
   constexpr size_t kInATurn = 4;
   for (size_t sent = 0; sent < kInATurn && !contact.owed.empty(); ++sent, contact.owed.pop_front()) {
-    const std::optional<Entry> entry = archive_.find(contact.owed.front());
-    if (!entry && archive_.contains(contact.owed.front())) break;
-    if (entry) outbox_.send(peer, Fetched{*entry}, Priority::archive);
+    const EntryId id = contact.owed.front();
+    if (const std::optional<Withheld> withheld = withheld_from(peer, id)) {
+      outbox_.send(peer, *withheld, Priority::archive);
+    } else if (const std::optional<Entry> entry = archive_.find(id)) {
+      const bool is_fresh = readers_.is_misdated(id, entry->stamp);
+      outbox_.send(peer, is_fresh ? Message{Pushed{*entry}} : Message{Fetched{*entry}}, Priority::archive);
+    } else if (archive_.contains(id)) {
+      break;
+    }
     has_sent = true;
   }
   return has_sent;

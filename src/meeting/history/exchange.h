@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meeting/history/backfill.h"
 #include "meeting/history/fetcher.h"
 #include "meeting/spreading.h"
 
@@ -15,9 +16,10 @@ class Exchange {
     std::function<bool(Peer)> trusts;
     // Adds an authentic entry to the archive, unless it must be refused.
     std::function<bool(const Entry&)> take;
+    std::function<bool(const Stub&)> take_stub;
   };
-  Exchange(const Archive& archive, const Log& log, Soundness& soundness, Mesh& mesh, Outbox& outbox,
-           Counters& counters, bool founder, Hooks hooks);
+  Exchange(const Archive& archive, Readers& readers, const Log& log, Soundness& soundness, Mesh& mesh,
+           Outbox& outbox, Counters& counters, bool founder, Hooks hooks);
 
   // Whether its date is so recent that it may just have been written.
   bool is_news(const Entry& entry) const;
@@ -29,6 +31,7 @@ class Exchange {
   void handle(Instant now, Peer from, const PartHolds& holds);
   void handle(Instant now, Peer from, const Have& have);
   void handle(Peer from, const Want& want);
+  void handle(Instant now, Peer from, const Withheld& withheld);
   void forget(Peer peer);
   // As the fetcher's.
   bool seek_all_of(Instant now, Section section, Peer peer, Instant since);
@@ -42,6 +45,7 @@ class Exchange {
   std::span<const Section> sections() const;
   Fetcher& fetcher(Section section) { return fetchers_[history_place(section)]; }
   const Fetcher& fetcher(Section section) const { return fetchers_[history_place(section)]; }
+  const Backfill& backfill(Section section) const { return backfills_[history_place(section)]; }
 
  private:
   struct Contact {
@@ -60,10 +64,12 @@ class Exchange {
   void follow_returns(Instant now);
   void tell_news(Instant now);
   void send_answer(Peer to, const AskPart& ask, Outbox::Priority priority);
+  std::optional<Withheld> withheld_from(Peer peer, EntryId id) const;
   bool serve(Peer peer, Contact& contact);
   void serve();
 
   const Archive& archive_;
+  Readers& readers_;
   const Log& log_;
   const Soundness& soundness_;
   Mesh& mesh_;
@@ -71,6 +77,7 @@ class Exchange {
   Counters& counters_;
   Hooks hooks_;
   std::array<Fetcher, kHistorySections.size()> fetchers_;
+  std::array<Backfill, kHistorySections.size()> backfills_;
   std::map<Peer, Contact> contacts_;
   std::deque<std::pair<Peer, AskPart>> first_questions_;
   Allowance answering_;

@@ -58,8 +58,9 @@ History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
       hooks_(std::move(hooks)),
       archive_(log.key()),
       quotas_(hooks_.account_of),
-      exchange_(archive_, log, soundness_, mesh, outbox, counters, founder,
-                {hooks_.trusts, [this](const Entry& entry) { return take(entry); }}),
+      exchange_(archive_, readers_, log, soundness_, mesh, outbox, counters, founder,
+                {hooks_.trusts, [this](const Entry& entry) { return take(entry); },
+                 [this](const Stub& stub) { return take_stub(stub); }}),
       canvass_(
           archive_, log, mesh, outbox, exchange_,
           {hooks_.trusts, hooks_.compare_orders_with, hooks_.has_unwritten, [this] { return has_loss(); }}),
@@ -80,11 +81,15 @@ History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
     if (const auto* sent = std::get_if<WasSent>(&record)) custody_.restore(sent->id);
     if (const auto* note = std::get_if<StillIn>(&record)) notes_.restore(*note);
     if (const auto* run = std::get_if<RanHere>(&record)) earlier_runs.push_back(*run);
+    if (const auto* stub = std::get_if<SavedStub>(&record)) archive_.restore(*stub);
     // 0.1.0 and 0.2.0 kept their history in the log.
     const Entry* entry = std::get_if<Entry>(&record);
-    if (entry && is_history(entry->section()) && !archive_.contains(entry->id))
+    if (entry && is_history(entry->section()) && !archive_.has_body(entry->id))
       restore(*entry, archive_.add(*entry));
   });
+  for (const Section section : kHistorySections) {
+    for (const auto& [position, saved] : archive_.stubs().in(section)) readers_.add(saved.stub);
+  }
   sealer_.restore(earlier_runs, archive_.damaged_bytes(), config.is_history_short);
   soundness_.restore(config.saved, log.key(), config.is_history_short, founder, config.home, config.date);
   if (has_own_file_) return;
@@ -98,6 +103,7 @@ void History::show(const Entry& entry, size_t bytes) {
   attendance_.add(entry);
   ballots_.add(entry);
   captions_.add(entry);
+  readers_.add(entry);
   runs_.add(now_, entry);
   // A run whose seal reaches nobody is only named as silent, so leaving does not fail for that.
   if (!entry.as<Opened>() && !entry.as<Seal>()) handover_.note(entry);
@@ -109,6 +115,13 @@ void History::add(const Entry& entry) {
   if (!archive_.has_lost(entry.id)) return show(entry, archive_.add(entry));
   archive_.add(entry);
   transcript_.add(entry);
+}
+
+// What the disk has lost has been shown, so only its body will do.
+bool History::take_stub(const Stub& stub) {
+  if (archive_.has_lost(stub.id) || !archive_.add(stub)) return false;
+  readers_.add(stub);
+  return true;
 }
 
 uint64_t History::quota_for(const Entry& entry) const {
@@ -132,7 +145,7 @@ bool History::take(const Entry& entry) {
 
 void History::publish(Instant now, const Entry& entry) {
   now_ = now;
-  if (archive_.contains(entry.id) || !entry.is_in_range()) return;
+  if (archive_.has_body(entry.id) || !entry.is_in_range()) return;
   add(entry);
   sealer_.note_taken(entry);
   if (entry.author == mesh_.self().id && (entry.as<Post>() || entry.as<Caption>())) {
@@ -181,7 +194,7 @@ Result<EntryId> History::say(HistoryMoment at, const std::string& text, const st
 
 Result<> History::submit(Instant now, const Entry& message) {
   const EntryId id = message.id;
-  const Result<> room = archive_.contains(id) ? Result<>{} : check_room(message.author);
+  const Result<> room = archive_.has_body(id) ? Result<>{} : check_room(message.author);
   if (!room) return room;
   publish(now, message);
   custody_.add(now, id, Custody::Kind::message);
@@ -273,7 +286,7 @@ bool History::handle(Instant now, Peer from, Message& message) {
   if (handle_receipts(now, from, message)) return true;
   const Entry* entry = entry_in(message);
   if (entry ? !is_history(entry->section())
-            : !is_one_of<AskPart, PartHolds, Have, Want, TakeOver, TookOver, Wave, Echo>(message))
+            : !is_one_of<AskPart, PartHolds, Have, Want, Withheld, TakeOver, TookOver, Wave, Echo>(message))
     return false;
   if (mesh_.is_outsider(from)) {
     const Seal* seal = entry != nullptr ? entry->as<Seal>() : nullptr;
@@ -287,17 +300,18 @@ bool History::handle(Instant now, Peer from, Message& message) {
   }
   if (const std::optional<Section> same = shown_the_same(archive_, message))
     handover_.note_holder(from, *same);
-  std::visit(
-      Overloaded{[&](Pushed& m) { exchange_.receive(now, from, m.entry, true); },
-                 [&](Fetched& m) { exchange_.receive(now, from, m.entry, false); },
-                 [&](AskPart& m) { exchange_.handle(now, from, m); },
-                 [&](PartHolds& m) { exchange_.handle(now, from, m); },
-                 [&](Have& m) { exchange_.handle(now, from, m); },
-                 [&](Want& m) { exchange_.handle(from, m); }, [&](Wave& m) { canvass_.handle(now, from, m); },
-                 [&](Echo& m) { canvass_.handle(now, from, m); },
-                 [&](TakeOver& m) { handover_.handle(now, from, m); },
-                 [&](TookOver& m) { handover_.handle(now, from, m); }, [](auto&) {}},
-      message);
+  std::visit(Overloaded{[&](Pushed& m) { exchange_.receive(now, from, m.entry, true); },
+                        [&](Fetched& m) { exchange_.receive(now, from, m.entry, false); },
+                        [&](AskPart& m) { exchange_.handle(now, from, m); },
+                        [&](PartHolds& m) { exchange_.handle(now, from, m); },
+                        [&](Have& m) { exchange_.handle(now, from, m); },
+                        [&](Want& m) { exchange_.handle(from, m); },
+                        [&](Withheld& m) { exchange_.handle(now, from, m); },
+                        [&](Wave& m) { canvass_.handle(now, from, m); },
+                        [&](Echo& m) { canvass_.handle(now, from, m); },
+                        [&](TakeOver& m) { handover_.handle(now, from, m); },
+                        [&](TookOver& m) { handover_.handle(now, from, m); }, [](auto&) {}},
+             message);
   return true;
 }
 
@@ -336,7 +350,7 @@ bool History::is_complete(Section section, uint64_t absences) const {
   const bool has_seen_skip = now_ < skipped_at_ + kWalkFindsWithin && transcript_.has_gaps();
   const bool awaits_gap = section == Section::chat && (has_seen_skip || awaits_gap_);
   return absences_.value_or(absences) == absences && fetcher(section).is_complete() && !awaits_gap &&
-         !fetcher(section).reunion().is_under_way(now_);
+         !backfill(section).is_busy() && !fetcher(section).reunion().is_under_way(now_);
 }
 
 void History::review_gaps(Instant now) {

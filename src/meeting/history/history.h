@@ -76,6 +76,9 @@ class History {
   const Custody& custody() const { return custody_; }
   Custody& custody() { return custody_; }
   const Fetcher& fetcher(Section section) const { return exchange_.fetcher(section); }
+  const Backfill& backfill(Section section) const { return exchange_.backfill(section); }
+  const Readers& readers() const { return readers_; }
+  Readers& readers() { return readers_; }
   const RunBook& runs() const { return runs_; }
   const Canvass& canvass() const { return canvass_; }
   const Continuity& continuity() const { return continuity_; }
@@ -104,6 +107,7 @@ class History {
  private:
   void show(const Entry& entry, size_t bytes);
   void add(const Entry& entry);
+  bool take_stub(const Stub& stub);
   void publish(Instant now, const Entry& entry);
   Result<> check_room(const PeerId& author) const;
   uint64_t quota_for(const Entry& entry) const;
@@ -116,10 +120,11 @@ class History {
   Outbox& outbox_;
   Hooks hooks_;
   Archive archive_;
-  Transcript transcript_;
+  Transcript transcript_{&archive_.stubs()};
   Attendance attendance_;
   BallotBox ballots_;
-  CaptionBook captions_;
+  CaptionBook captions_{&archive_.stubs()};
+  Readers readers_{log_, mesh_, attendance_, transcript_};
   RunBook runs_{archive_};
   Soundness soundness_{archive_};
   Continuity continuity_{archive_, log_, mesh_, runs_, soundness_};

@@ -105,6 +105,14 @@ struct Want {
   }
 };
 
+// The answer to a Want for an entry that the receiver may not read, or of which the sender has only the stub.
+struct Withheld {
+  Stub stub;
+  bool has_body = false;
+
+  static void fields(auto& code, auto& m) { code(m.stub, m.has_body); }
+};
+
 // Somebody wants to know that it holds all that every run has in that section. See canvass.h.
 struct Wave {
   uint64_t id = 0;

@@ -106,7 +106,10 @@ uint64_t Transcript::skipped_by(const Entry& message) const {
 
 std::vector<PeerId> Transcript::authors_with_gaps() const {
   std::vector<PeerId> ids;
-  for (const auto& [author, run] : with_gaps_) ids.push_back(author);
+  for (const auto& key : with_gaps_) {
+    const size_t withheld = stubs_ != nullptr ? stubs_->count_in_thread(thread_of_run(key.second)) : 0;
+    if (runs_.at(key).held + withheld < runs_.at(key).end) ids.push_back(key.first);
+  }
   sort_unique(ids);
   return ids;
 }

@@ -5,6 +5,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "meeting/history/stubs.h"
 #include "meeting/history/true_dates.h"
 
 namespace tidemesh::meeting {
@@ -38,6 +39,9 @@ class Transcript {
     auto operator<=>(const Place&) const = default;
   };
 
+  // A message of which there is a stub leaves no gap.
+  explicit Transcript(const Stubs* stubs = nullptr) : stubs_(stubs) {}
+
   // A message that is here already changes nothing.
   void add(const Entry& message);
   const std::set<Place>& order() const { return order_; }
@@ -57,7 +61,7 @@ class Transcript {
   auto authors() const { return by_author_ | std::views::keys; }
   // Those of whom a message is here, and an earlier one of the same run is not.
   std::vector<PeerId> authors_with_gaps() const;
-  bool has_gaps() const { return !with_gaps_.empty(); }
+  bool has_gaps() const { return !authors_with_gaps().empty(); }
   // How many of that run's numbers this message would leave out, beyond those that are already.
   uint64_t skipped_by(const Entry& message) const;
 
@@ -79,6 +83,7 @@ class Transcript {
   uint64_t follow(EntryId message, const Post& post);
   void move_answers_to(EntryId message);
 
+  const Stubs* stubs_;
   std::unordered_map<EntryId, Row> rows_;
   std::unordered_multimap<EntryId, EntryId> answers_;  // by the message that they name
   std::set<Place> order_;

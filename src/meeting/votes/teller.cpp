@@ -110,7 +110,7 @@ void Teller::tick(HistoryMoment at) {
   cast_again_if_outdone(at);
   if (shown_.empty() && log_.all<Question>().empty()) return;
   const uint64_t grounds = history_.ballots().batches() + history_.ballots().pages() +
-                           log_.hash(Section::orders) +
+                           history_.archive().stubs().additions() + log_.hash(Section::orders) +
                            (log_.hides_anybody() ? log_.hash(Section::badges) : 0);
   if ((has_new_order || at.now >= recount_at_) && std::exchange(counted_, grounds) != grounds)
     recount(at.now);
@@ -132,6 +132,14 @@ void Teller::look_after_earlier_ballots(Instant now) {
   }
 }
 
+Vote Teller::result_of(const Poll& poll) const {
+  Vote vote = Count{log_, history_.ballots(), poll}.result();
+  vote.is_withheld = history_.archive().stubs().count_in_thread(poll.id()) > 0;
+  // Such a node does not await the ballots that the close names.
+  if (vote.is_withheld && !history_.readers().reads_all(mesh_.self().id)) vote.is_unchecked = false;
+  return vote;
+}
+
 void Teller::recount(Instant now) {
   std::vector<Poll> polls = polls_in(log_);
   std::ranges::reverse(polls);
@@ -143,7 +151,7 @@ void Teller::recount(Instant now) {
   for (const Poll& poll : polls) {
     if (!log_.orders().counts(*poll.order)) continue;
     if (poll.closed ? ++closed > kClosedShown : ++open > 2 * Poll::kMostOpen) continue;
-    shown.push_back(Count{log_, history_.ballots(), poll}.result());
+    shown.push_back(result_of(poll));
     most_voters = std::max(most_voters, history_.ballots().voters_on(poll.id()).size());
   }
   std::ranges::sort(shown, std::greater{}, [](const Vote& vote) { return std::pair{vote.asked, vote.id}; });
@@ -183,7 +191,7 @@ std::vector<Vote> Teller::all_for(const PeerId& viewer) const {
   std::vector<Vote> votes;
   for (const Poll& poll : polls_in(log_)) {
     if (log_.orders().counts(*poll.order) || !history_.ballots().voters_on(poll.id()).empty())
-      votes.push_back(with_own(Count{log_, history_.ballots(), poll}.result(), poll, viewer));
+      votes.push_back(with_own(result_of(poll), poll, viewer));
   }
   return votes;
 }

@@ -43,6 +43,7 @@ class Teller {
   Vote with_own(Vote vote, const Poll& poll, const PeerId& viewer) const;
   Result<EntryId> cast(HistoryMoment at, EntryId question, uint8_t choice);
   void cast_again_if_outdone(HistoryMoment at);
+  Vote result_of(const Poll& poll) const;
   void recount(Instant now);
   void look_after_earlier_ballots(Instant now);
 

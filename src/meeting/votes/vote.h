@@ -36,6 +36,7 @@ struct Vote {
   std::vector<std::vector<size_t>> disputed{};  // the counts of other closes
   bool is_void = false;                         // a dismissal has undone the question or its close
   bool is_unchecked = false;  // the counts are the chair's, since some of what the close names is not here
+  bool is_withheld = false;   // some ballots are of a call that this node was not in
   std::optional<Own> own{};
 
   bool operator==(const Vote&) const = default;

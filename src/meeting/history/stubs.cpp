@@ -1,0 +1,36 @@
+#include "meeting/history/stubs.h"
+
+#include "base/check.h"
+
+namespace tidemesh::meeting {
+
+std::optional<Stub> stub_of(const Entry& entry) {
+  Stub stub{entry.section(), entry.stamp, entry.id};
+  if (const auto* post = entry.as<Post>()) stub.thread = thread_of_run(post->run);
+  if (const auto* batch = entry.as<Ballots>()) stub.thread = batch->question;
+  if (const auto* line = entry.as<Caption>()) stub.thread = thread_of_line(line->order, line->line);
+  const bool is_private = stub.section != Section::visits || entry.as<Ballots>() != nullptr;
+  return is_private ? std::optional{stub} : std::nullopt;
+}
+
+void Stubs::add(const SavedStub& saved) {
+  TM_CHECK(shelves_[static_cast<size_t>(saved.stub.section)].emplace(saved.stub.position(), saved).second);
+  ++by_thread_[saved.stub.thread];
+  ++size_;
+  ++additions_;
+}
+
+void Stubs::remove(Section section, Position position) {
+  const auto removed = shelves_[static_cast<size_t>(section)].extract(position);
+  TM_CHECK(!removed.empty());
+  const uint64_t thread = removed.mapped().stub.thread;
+  if (--by_thread_.at(thread) == 0) by_thread_.erase(thread);
+  --size_;
+}
+
+size_t Stubs::count_in_thread(uint64_t thread) const {
+  const auto found = by_thread_.find(thread);
+  return found == by_thread_.end() ? 0 : found->second;
+}
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,42 @@
+// The part of Meeting that says what an answer covers, at a node that is not given every call.
+
+#include "meeting/meeting.h"
+
+namespace tidemesh::meeting {
+
+Meeting::Finding Meeting::cover(Finding finding, Matter matter, EntryId vote) const {
+  using Kind = Verdict::Kind;
+  if (matter == Matter::attendance || matter == Matter::people || finding.verdict.kind == Kind::partial)
+    return finding;
+  const Section section = matter == Matter::chat    ? Section::chat
+                          : matter == Matter::votes ? Section::visits
+                                                    : Section::captions;
+  const Stubs& stubs = history_.archive().stubs();
+  if ((vote != 0 ? stubs.count_in_thread(vote) : stubs.in(section).size()) == 0) return finding;
+
+  const Backfill& backfill = history_.backfill(section);
+  if (backfill.is_busy())
+    return {{Kind::partial, "this node is still fetching earlier calls; try again in a moment"}};
+  // A close has its chair's counts, which need no ballot.
+  const auto lacks_counts = [&](const Poll& poll) {
+    return (vote == 0 || poll.id() == vote) && poll.outcome == nullptr &&
+           stubs.count_in_thread(poll.id()) > 0;
+  };
+  const bool reads_all = history_.readers().reads_all(self().id);
+  if (matter == Matter::votes && std::ranges::any_of(polls_in(log_), lacks_counts)) {
+    return {{Kind::partial, reads_all
+                                ? "nobody who is here has the ballots of an earlier call; try again once one "
+                                  "has come who was there"
+                                : "a vote has ballots from a call that this node was not in; ask a chair to "
+                                  "close that vote, or to admit it"},
+            {}};
+  }
+  finding.verdict.covers_own_calls = !reads_all;
+  if (backfill.lacks() && finding.verdict.is_whole()) {
+    finding.verdict.kind = Kind::but_for_silent;
+    finding.verdict.why = "some of an earlier call is held only by members who are not here";
+  }
+  return finding;
+}
+
+}  // namespace tidemesh::meeting
