@@ -163,7 +163,10 @@ class Daemon {
       reply(url);
       if (url) loop_.leave();
     };
-    return HttpServer::start(io_, loop_.hub(), options_.page_port, folder_.page_token(), form)
+    const std::string token = folder_.page_token();
+    const Key key = derive_key(folder_.identity(), "tidemesh 1 page key " + token);
+    return HttpServer::start(io_, loop_.hub(), options_.page_port, token,
+                             fmt::format("{:02x}", fmt::join(key, "")), form)
         .map([this](auto server) {
           page_ = std::move(server);
           show(fmt::format("Open the meeting in Chrome, Edge or Firefox on this computer:\n\n  {}\n\n",

@@ -1,19 +1,15 @@
 import { recall, remember } from "./memory";
+import { wasReloaded } from "./node/keys";
 
 // Time enough for a node to restart, or a guest to find another host. Whoever waits longer may have walked away.
 export const LONGEST_BREAK_MS = 60_000;
-
-/** Any site can send a tab to this page, and what the tab remembers comes with it. None can reload it. */
-const wasReloaded = () =>
-  (performance.getEntriesByType("navigation")[0] as PerformanceNavigationTiming | undefined)?.type ===
-  "reload";
 
 /**
  * One stretch of time at one meeting. What a person has turned on stays on for that long, and no longer.
  * It goes by the wall clock, because the page's own may stand still while the computer sleeps.
  */
 export class Sitting {
-  private readonly before = wasReloaded() ? recall("sitting") : undefined;
+  private readonly before = wasReloaded ? recall("sitting") : undefined;
   private meeting = "";
   private renewedAt = Date.now();
 

@@ -1,11 +1,13 @@
 // The page of `tidemesh start`, on which the user chooses a meeting before there is a node.
 import { post } from "./node/form";
+import { takeOverOrigin } from "./node/keys";
 import { MAX_NAME_BYTES } from "./text";
 import { button, byId, element, nameElement } from "./ui/dom";
 import { offerLanguages } from "./ui/language_switch";
 import { limit } from "./ui/text_box";
 import { dateTime, fromNode, live, liveAttribute, t } from "./words";
 
+takeOverOrigin();
 offerLanguages();
 const problem = byId("problem");
 

@@ -39,11 +39,10 @@ constexpr const char* kContentSecurityPolicy =
 
 // Without a hub it is the start page.
 struct Site {
-  std::string token;
+  PageKeys keys;
   Hub* hub = nullptr;
   HttpServer::Form form;
   uint16_t port = 0;
-  RunToken run = RunToken::draw(token);
 };
 
 const char* content_type(std::string_view name) {
@@ -66,6 +65,14 @@ Response response_of(http::status status, std::string_view body, const char* typ
   return response;
 }
 
+Response opener() {
+  Response response = response_of(http::status::ok, opener_page(), content_type(".html"));
+  response.set("Content-Security-Policy", opener_policy());
+  // With none, the browser would hide the form's origin too.
+  response.set("Referrer-Policy", "same-origin");
+  return response;
+}
+
 std::string metrics_of(Hub& hub) {
   const Result<api::Overview> overview = answer_overview(hub.host().now(), hub.node(), hub.node().id(), {});
   return render_metrics(hub.status()) + (overview ? render_overview_metrics(overview->json) : "");
@@ -75,7 +82,12 @@ PageRequest describe(const http::request<http::string_body>& request) {
   const auto view = [](auto text) { return std::string_view{text.data(), text.size()}; };
   PageRequest described{.target = view(request.target()),
                         .host = view(request[http::field::host]),
-                        .websocket = boost::beast::websocket::is_upgrade(request)};
+                        .websocket = boost::beast::websocket::is_upgrade(request),
+                        .is_post = request.method() == http::verb::post,
+                        // A WebSocket's request has no Sec-Fetch headers.
+                        .is_from_browser = request.count("Sec-Fetch-Mode") > 0 ||
+                                           view(request[http::field::user_agent]).starts_with("Mozilla/"),
+                        .is_for_a_tab = request["Sec-Fetch-Dest"] == "document"};
   if (request.count(http::field::origin) > 0) described.origin = view(request[http::field::origin]);
   return described;
 }
@@ -118,20 +130,24 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void route() {
     const PageRequest request = describe(request_);
-    if (const std::optional<std::string> proof =
-            answer_challenge(request, site_.token, site_.run, site_.port))
+    if (const std::optional<std::string> proof = answer_challenge(request, site_.keys, site_.port))
       return respond(response_of(http::status::ok, *proof));
-    Result<std::string_view> name = admit(request, site_.run.text);
-    if (!name) name = admit(request, site_.token);
-    // Whoever held this port while the node was stopped may have been sent the token.
-    if (name && *name != "metrics" && is_from_another_user(static_cast<int>(socket().native_handle()))) {
+    const Result<Admitted> admitted = admit(request, site_.keys);
+    if (!admitted) return respond(response_of(http::status::forbidden, admitted.error().message));
+    const auto [name, access] = *admitted;
+    // Whoever held this port while the node was stopped may have been sent the address.
+    if (name != "metrics" && is_from_another_user(static_cast<int>(socket().native_handle()))) {
       return respond(response_of(http::status::forbidden,
                                  "This page is only for the user who runs Tidemesh. Open it, or forward its "
                                  "port, as that user."));
     }
-    if (name && *name == "api" && request.websocket && site_.hub) return upgrade();
-    if (name && *name == "form" && request_.method() == http::verb::post && site_.form) return read_form();
-    respond(name ? answer(*name) : response_of(http::status::forbidden, name.error().message));
+    if (access == Access::opener) return respond(opener());
+    if (access != Access::all &&
+        (name == "api" || name == "form" || name == "index.html" || name == "start.html"))
+      return respond(response_of(http::status::forbidden, "Open the page in a tab of its own."));
+    if (name == "api" && request.websocket && site_.hub) return upgrade();
+    if (name == "form" && request.is_post && site_.form) return read_form();
+    respond(answer(name));
   }
 
   void read_form() {
@@ -153,15 +169,20 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   Response answer(std::string_view name) const {
-    if (request_.method() != http::verb::get)
+    if (request_.method() != http::verb::get &&
+        (request_.method() != http::verb::post || name != "index.html"))
       return response_of(http::status::method_not_allowed, "Use GET.");
     if (name == "metrics" && site_.hub) return response_of(http::status::ok, metrics_of(*site_.hub));
     if (name == "index.html" && !site_.hub) name = "start.html";
     const std::optional<std::string_view> file = page_file(name) ? page_file(name) : effect_file(name);
     if (!file) return response_of(http::status::not_found, "There is no such page.");
-    if (name == "index.html" || name == "start.html")
-      return response_of(http::status::ok, tie_to_run(std::string{*file}, site_.run), content_type(name));
-    return response_of(http::status::ok, *file, content_type(name));
+    if (name != "index.html" && name != "start.html")
+      return response_of(http::status::ok, *file, content_type(name));
+    Response page =
+        response_of(http::status::ok, tie_to_run(std::string{*file}, site_.keys), content_type(name));
+    // Another document of this origin may have opened the tab, and must not reach into it.
+    page.set("Cross-Origin-Opener-Policy", "noopener-allow-popups");
+    return page;
   }
 
   void upgrade() {
@@ -228,7 +249,9 @@ class Listener : public HttpServer {
     }
   }
 
-  std::string url() const override { return fmt::format("http://127.0.0.1:{}/{}/", site_.port, site_.token); }
+  std::string url() const override {
+    return fmt::format("http://127.0.0.1:{}/{}/", site_.port, site_.keys.address);
+  }
 
  private:
   void accept() {
@@ -272,13 +295,14 @@ class Listener : public HttpServer {
 
 Result<std::unique_ptr<HttpServer>> HttpServer::start(asio::io_context& io, Hub& hub,
                                                       std::optional<uint16_t> port, std::string token,
-                                                      Form form) {
+                                                      std::string key, Form form) {
   const int first = port.value_or(kFirstPort + Reader{hub.node().id().key}.u32() % kPortCount);
   for (int attempt = 0;; ++attempt) {
     try {
       Tcp::acceptor acceptor =
           listen_tcp(io, {asio::ip::address_v4::loopback(), static_cast<uint16_t>(first + attempt)});
-      return std::make_unique<Listener>(std::move(acceptor), Site{std::move(token), &hub, std::move(form)});
+      return std::make_unique<Listener>(
+          std::move(acceptor), Site{PageKeys::draw(std::move(token), std::move(key)), &hub, std::move(form)});
     } catch (const boost::system::system_error& error) {
       if (!port && attempt < kPortAttempts) continue;
       return fail("cannot serve the page on port {} ({}); choose another with --page-port", first,
@@ -290,7 +314,7 @@ Result<std::unique_ptr<HttpServer>> HttpServer::start(asio::io_context& io, Hub&
 Result<std::unique_ptr<HttpServer>> HttpServer::start(asio::io_context& io, Form form, std::string token) {
   try {
     return std::make_unique<Listener>(listen_tcp(io, {asio::ip::address_v4::loopback(), 0}),
-                                      Site{.token = std::move(token), .form = std::move(form)});
+                                      Site{.keys = PageKeys::draw(token, token), .form = std::move(form)});
   } catch (const boost::system::system_error& error) {
     return fail("cannot serve the start page ({}); use `tidemesh join INVITATION`", error.code().message());
   }

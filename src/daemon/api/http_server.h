@@ -27,9 +27,10 @@ class HttpServer {
 
   // Without a port it picks one that follows from the node's id, so that an open page finds the node again
   // after a restart. `io` and `hub` must outlive the server. `form`, if any, gets what the page posts.
+  // `token` and `key` are as in PageKeys.
   static Result<std::unique_ptr<HttpServer>> start(boost::asio::io_context& io, Hub& hub,
                                                    std::optional<uint16_t> port, std::string token,
-                                                   Form form = nullptr);
+                                                   std::string key, Form form = nullptr);
   // Before there is a node: serves the start page instead, on any port, and hands `form` what that page
   // posts.
   static Result<std::unique_ptr<HttpServer>> start(boost::asio::io_context& io, Form form, std::string token);

@@ -12,6 +12,13 @@
 namespace tidemesh {
 namespace {
 
+// The page has to know whether its tab was reloaded.
+constexpr std::string_view kOpenerScript =
+    R"(const to = new URL(location.href);)"
+    R"(to.search = performance.getEntriesByType("navigation")[0]?.type === "reload" ? "reloaded" : "";)"
+    R"(document.forms[0].action = to;)"
+    R"(document.forms[0].submit();)";
+
 // Any port will do, so that the page also works through a forwarded one.
 bool is_loopback(std::string_view host) {
   const std::string_view name = host.substr(0, host.find(':'));
@@ -46,17 +53,35 @@ std::string integrity_of(std::string_view script) {
 
 }  // namespace
 
-RunToken RunToken::draw(std::string_view token) {
+PageKeys PageKeys::draw(std::string address, std::string key) {
   std::array<uint8_t, 16> bytes{};
   randombytes_buf(bytes.data(), bytes.size());
   const std::string nonce = fmt::format("{:02x}", fmt::join(bytes, ""));
-  return {nonce, mac_of("tidemesh 1 run " + nonce, token)};
+  return {std::move(address), key, nonce, mac_of("tidemesh 1 run " + nonce, key),
+          mac_of("tidemesh 1 session " + nonce, key)};
 }
 
-std::string tie_to_run(std::string page, const RunToken& run) {
+std::string opener_page() {
+  return fmt::format(R"(<!doctype html><meta name="color-scheme" content="dark"><title>Tidemesh</title>)"
+                     R"(<link rel="icon" href="data:,"><form method="post"></form><script>{}</script>)",
+                     kOpenerScript);
+}
+
+std::string opener_policy() {
+  return fmt::format(
+      "default-src 'none'; script-src '{}'; img-src data:; base-uri 'none'; "
+      "form-action 'self'; frame-ancestors 'none'",
+      integrity_of(kOpenerScript));
+}
+
+std::string tie_to_run(std::string page, const PageKeys& keys) {
+  // As text, since a false style sheet could spell out an attribute.
+  boost::replace_first(
+      page, "</head>",
+      fmt::format(R"(<script id="keys" type="text/plain">{} {}</script></head>)", keys.key, keys.session));
   for (const std::string_view name : {"logo.svg", "page.css", "page.js", "start.js"}) {
     const std::string quoted = fmt::format(R"("{}")", name);
-    std::string tied = fmt::format(R"("/{}/{}")", run.text, name);
+    std::string tied = fmt::format(R"("/{}/{}")", keys.files, name);
     if (name.ends_with(".js") && page.find(quoted) != std::string::npos)
       tied += fmt::format(R"( integrity="{}")", integrity_of(page_file(name).value()));
     boost::replace_all(page, quoted, tied);
@@ -76,15 +101,24 @@ Result<std::string_view> admit(const PageRequest& request, std::string_view toke
   return path.size() == prefix.size() ? "index.html" : path.substr(prefix.size());
 }
 
-std::optional<std::string> answer_challenge(const PageRequest& request, std::string_view token,
-                                            const RunToken& run, uint16_t port) {
+Result<Admitted> admit(const PageRequest& request, const PageKeys& keys) {
+  if (const Result<std::string_view> name = admit(request, keys.session)) return Admitted{*name, Access::all};
+  if (const Result<std::string_view> name = admit(request, keys.files)) return Admitted{*name, Access::files};
+  return admit(request, keys.address).map([&](std::string_view name) -> Admitted {
+    if (!request.is_from_browser) return {name, Access::all};
+    if (name != "index.html" || !request.is_for_a_tab) return {name, Access::files};
+    return {name, request.is_post ? Access::all : Access::opener};
+  });
+}
+
+std::optional<std::string> answer_challenge(const PageRequest& request, const PageKeys& keys, uint16_t port) {
   constexpr std::string_view kPrefix = "/proof?";
   if (!request.target.starts_with(kPrefix) || !is_loopback(request.host) || !is_own_origin(request))
     return std::nullopt;
   const auto challenge = request.target.substr(kPrefix.size());
   if (challenge.find_first_not_of("0123456789abcdef") != std::string_view::npos) return std::nullopt;
-  const std::string mac = mac_of(fmt::format("tidemesh 1 page {} {}", port, challenge), token);
-  return fmt::format("{} {} {}", port, mac, run.nonce);
+  const std::string mac = mac_of(fmt::format("tidemesh 1 page {} {}", port, challenge), keys.key);
+  return fmt::format("{} {} {}", port, mac, keys.nonce);
 }
 
 }  // namespace tidemesh

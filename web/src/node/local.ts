@@ -4,10 +4,10 @@ import { contain } from "../signal";
 import { type Label, t } from "../words";
 import { NodeClock, readClocks, type Reading } from "./clock";
 import { Connection } from "./connection";
+import { sessionAddress } from "./keys";
 import { type Notice, readNotices, request, RequestType } from "./messages";
 import type { Action, Attendance, Frame, OwnFrame } from "./model";
 import { NodeProof } from "./proof";
-import { runAddress } from "./run_address";
 
 const RECONNECT_MS = 500;
 const POLL_MS = 500;
@@ -99,7 +99,7 @@ export class LocalConnection extends Connection {
 
   private connect(): void {
     withholdScripts(false);
-    this.socket = new WebSocket(runAddress("api").replace(/^http/, "ws"));
+    this.socket = new WebSocket(sessionAddress("api").replace(/^http/, "ws"));
     this.socket.binaryType = "arraybuffer";
     this.socket.onopen = () => {
       this.socket.send(request.hello());

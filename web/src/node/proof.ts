@@ -1,10 +1,11 @@
+import { followSession, pageKey } from "./keys";
 import { followRun } from "./run_address";
 
 const bytesOf = (text: string) => new TextEncoder().encode(text);
 const toHex = (bytes: Uint8Array) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 
 /**
- * Tells whether the program behind this page's port is its node, without giving the token away. While the
+ * Tells whether the program behind this page's port is its node, without giving its key away. While the
  * node is stopped, another user of the computer can take that port.
  */
 export class NodeProof {
@@ -26,24 +27,25 @@ export class NodeProof {
       (node) => {
         if (node?.port !== this.port) return "stranger";
         followRun(node.runToken);
+        followSession(node.session);
         return "proven";
       },
       () => "gone",
     );
   }
 
-  /** The port that a holder of the token says it listens on, and the token of its run. */
-  private async ask(): Promise<{ port: string; runToken: string } | undefined> {
+  /** The port that a holder of the key says it listens on, and the tokens of its run. */
+  private async ask(): Promise<{ port: string; runToken: string; session: string } | undefined> {
     const challenge = toHex(crypto.getRandomValues(new Uint8Array(16)));
     const answer = await fetch(new URL(`/proof?${challenge}`, this.url), { referrerPolicy: "no-referrer" });
     const [port = "", mac, nonce] = (await answer.text()).split(" ");
-    const token = bytesOf(this.url.pathname.split("/")[1]!);
-    const key = await crypto.subtle.importKey("raw", token, { name: "HMAC", hash: "SHA-256" }, false, [
+    const secret = bytesOf(pageKey);
+    const key = await crypto.subtle.importKey("raw", secret, { name: "HMAC", hash: "SHA-256" }, false, [
       "sign",
     ]);
     const macOf = async (text: string) =>
       toHex(new Uint8Array(await crypto.subtle.sign("HMAC", key, bytesOf(`tidemesh 1 ${text}`))));
     if (mac !== (await macOf(`page ${port} ${challenge}`))) return undefined;
-    return { port, runToken: await macOf(`run ${nonce}`) };
+    return { port, runToken: await macOf(`run ${nonce}`), session: await macOf(`session ${nonce}`) };
   }
 }
