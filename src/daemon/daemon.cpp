@@ -26,6 +26,7 @@
 #include "platform/clock.h"
 #include "platform/heap.h"
 #include "platform/output.h"
+#include "platform/overflow_watch.h"
 #include "platform/process.h"
 #include "platform/stop_requests.h"
 
@@ -311,6 +312,7 @@ class Daemon {
     alone_ = status.links == 0;
     report_standing();
     report_void_orders();
+    report_socket();
     if (link_shown_ && !loop_.node().meeting().has_current_link()) {
       link_shown_ = false;
       spdlog::warn("a chair has replaced the link that was printed above; ask them for the new one");
@@ -337,6 +339,18 @@ class Daemon {
         spdlog::warn("an order on {} is void, as its chair had been dismissed; a chair can give it again",
                      subject);
     }
+  }
+
+  void report_socket() {
+    const UdpSocket& socket = loop_.socket();
+    if (const std::optional<std::string> loss = overflows_.poll(host_now(), socket.fd()))
+      spdlog::warn("{}", *loss);
+    if (socket.unsent() <= 2 * unsent_told_) return;
+    unsent_told_ = socket.unsent();
+    spdlog::warn(
+        "{} datagrams have not been sent, since every send buffer was full; a network card or cable may be "
+        "down",
+        unsent_told_);
   }
 
   void report_progress(const Status& status) {
@@ -369,6 +383,8 @@ class Daemon {
   asio::steady_timer chores_{io_};
   StateFolder folder_;
   const Address bound_;
+  OverflowWatch overflows_{UdpSocket::kBufferBytes};
+  uint64_t unsent_told_ = 0;
   std::optional<PortMapping> mapping_;
   std::vector<Address> addresses_;
   NodeLoop loop_;

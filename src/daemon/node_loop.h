@@ -42,6 +42,7 @@ class NodeLoop {
   void turn_soon() { turn_wanted_ = true; }
   // Asked a second time, it does not wait for the hand-over.
   void leave();
+  const UdpSocket& socket() const { return socket_; }
 
  private:
   void turn();

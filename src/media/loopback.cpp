@@ -6,8 +6,6 @@
 namespace tidemesh::media {
 namespace {
 
-constexpr int kReceiveBufferBytes = 2 << 20;  // the largest key frame comes as one burst of packets
-
 bool attach(int fd, auto how, uint16_t port) {
   const SocketAddress address = to_socket_address(Address::v4(INADDR_LOOPBACK, port), AF_INET);
   return how(fd, &address.any, sizeof address.v4) == 0;

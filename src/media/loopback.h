@@ -5,12 +5,15 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "platform/descriptor.h"
+#include "platform/overflow_watch.h"
 
 namespace tidemesh::media {
 
 // A UDP socket on 127.0.0.1 that never blocks. RTP is not encrypted, so it stays on this machine.
 class LoopbackSocket {
  public:
+  static constexpr int kReceiveBufferBytes = 2 << 20;  // the largest key frame comes as one burst of packets
+
   static Result<LoopbackSocket> listening_on(uint16_t port);
   static Result<LoopbackSocket> sending_to(uint16_t port);
 
@@ -21,6 +24,8 @@ class LoopbackSocket {
   uint16_t sender() const { return sender_; }
   // False once the program that sent it has ended.
   bool is_sender_there() const { return !listening_on(sender_); }
+  // In words for the user, if datagrams have been lost before they were read.
+  std::optional<std::string> poll_overflow(Instant now) { return overflows_.poll(now, fd()); }
   // False if nobody listens, which on loopback is known at once.
   bool send(ByteView datagram);
 
@@ -29,6 +34,7 @@ class LoopbackSocket {
 
   Fd fd_;
   uint16_t sender_ = 0;
+  OverflowWatch overflows_{kReceiveBufferBytes};
 };
 
 }  // namespace tidemesh::media

@@ -73,6 +73,8 @@ struct RtpFeed {
   Result<> publish_next(Publisher& publisher, MutableBytes buffer, Instant& picture_at) {
     const uint16_t sender = socket.sender();
     const std::optional<ByteView> datagram = socket.receive(buffer);
+    if (const std::optional<std::string> loss = socket.poll_overflow(host_now()))
+      fmt::print(stderr, "At port {}, {}.\n", port, *loss);
     if (socket.sender() != sender) speech = {};
     if (datagram && track != Track::speech) picture_at = host_now();
     speech.note_picture(picture_at);

@@ -23,6 +23,9 @@ inline constexpr uint16_t kUsualPort = 7400;
 class UdpSocket {
  public:
   static constexpr size_t kBatch = 32;
+  // Asked for each way. Linux charges about 2.3 kB a datagram and doubles this figure, so it holds a good
+  // second of a full call.
+  static constexpr int kBufferBytes = 4 << 20;
   // A browser chooses the size of what it sends (RFC 6347, 4.1.1.1). This is far more than a path across the
   // internet carries in one piece, and nothing of a longer datagram is given.
   static constexpr size_t kLargestReceived = 4096;
@@ -52,6 +55,8 @@ class UdpSocket {
   // Datagrams no longer wake `io`.
   void stop_watching();
 
+  // How many datagrams were not sent, since the system had no room for them.
+  uint64_t unsent() const { return unsent_; }
   int fd() const { return fd_.get(); }
   const Address& bound() const { return bound_; }
 
@@ -66,6 +71,7 @@ class UdpSocket {
   int family_;
   Address bound_;
   UdpPaths paths_;
+  uint64_t unsent_ = 0;
   std::unique_ptr<State> state_;
 };
 

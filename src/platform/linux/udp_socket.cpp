@@ -7,15 +7,12 @@
 #include "base/check.h"
 #include "platform/clock.h"
 #include "platform/linux/arrival_clock.h"
+#include "platform/linux/udp_senders.h"
 #include "platform/socket_address.h"
 #include "platform/sockets.h"
 
 namespace tidemesh {
 namespace {
-
-// The kernel charges about 2.3 KB a datagram and doubles this figure, so it holds a good second of a full
-// call.
-constexpr int kBufferBytes = 4 << 20;
 
 struct Control {
   alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo))> bytes;
@@ -85,6 +82,7 @@ struct UdpSocket::State {
   std::array<Arrival, kBatch> arrivals;
   ArrivalClock clock;
   Instant read_at;
+  UdpSenders senders;
   bool fragments = false;
   std::optional<asio::posix::stream_descriptor> readable;  // holds the socket only while it is watched
   bool awaiting = false;
@@ -94,7 +92,7 @@ void UdpSocket::set_options(const Fd& fd) {
   set_socket_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   // The kernel would otherwise draw a fragment id for every datagram. See send().
   set_socket_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
-  // Only root may pass net.core.rmem_max; others get as much as that allows.
+  // Only root may pass net.core.rmem_max; others get as much as that allows, and are told if it overflows.
   if (!set_socket_option(fd, SOL_SOCKET, SO_RCVBUFFORCE, kBufferBytes))
     set_socket_option(fd, SOL_SOCKET, SO_RCVBUF, kBufferBytes);
   if (!set_socket_option(fd, SOL_SOCKET, SO_SNDBUFFORCE, kBufferBytes))
@@ -120,12 +118,13 @@ UdpSocket::~UdpSocket() {
 }
 
 std::span<const UdpSocket::Arrival> UdpSocket::receive() {
-  const size_t count =
-      static_cast<size_t>(std::max(recvmmsg(fd(), state_->headers.data(), kBatch, 0, nullptr), 0));
+  const int received = recvmmsg(fd(), state_->headers.data(), kBatch, 0, nullptr);
+  const bool has_failed = received < 0 && errno != EAGAIN;
+  const auto count = static_cast<size_t>(std::max(received, 0));
   timespec wall;
   clock_gettime(CLOCK_REALTIME, &wall);
   const Instant now = state_->read_at = host_now();
-  state_->clock.after_read(to_duration(wall), now, count < kBatch, api_now() - now);
+  state_->clock.after_read(to_duration(wall), now, count < kBatch && !has_failed, api_now() - now);
 
   for (size_t i = 0; i < count; ++i) {
     State::Slot& slot = state_->slots[i];
@@ -162,12 +161,16 @@ void UdpSocket::send(std::span<const Datagram> datagrams) {
   }
   // For good, once some path has proved too narrow for a whole datagram. False if they were allowed already.
   const auto allow_fragments = [this] {
-    return !std::exchange(state_->fragments, true) &&
-           set_socket_option(fd_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
+    return !std::exchange(state_->fragments, true) && state_->senders.allow_fragments(fd_);
   };
   // sendmmsg stops at a datagram that it cannot send. One unreachable peer must not cost the others theirs.
   for (unsigned done = 0; done < count;) {
-    const int sent = sendmmsg(fd(), &headers[done], count - done, 0);
+    const int sent = sendmmsg(state_->senders.current(fd_), &headers[done], count - done, 0);
+    if (sent < 0 && errno == EAGAIN) {
+      if (state_->senders.turn_from_full(fd_)) continue;
+      unsent_ += count - done;
+      return;
+    }
     if (sent < 0 && errno == EMSGSIZE && allow_fragments()) continue;
     if (sent < 0 && (errno == EINVAL || errno == ENETUNREACH) &&
         std::exchange(headers[done].msg_hdr.msg_controllen, 0) > 0) {

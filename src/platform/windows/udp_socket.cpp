@@ -15,8 +15,6 @@
 namespace tidemesh {
 namespace {
 
-constexpr int kBufferBytes = 4 << 20;
-constexpr size_t kSlots = 2048;           // about a second of a full call
 constexpr Duration kStopPatience = 50ms;  // how long the reader may overlook that the socket is closing
 
 // Headers and data are aligned to a pointer's size.
