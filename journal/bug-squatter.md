@@ -1,6 +1,6 @@
 # Another user of the computer could learn the page's token from an open tab while the node was stopped
 
-An open tab is mended, and so is one that is loading: `page.squatter`. On Linux, so is the token's use by another user. Its use by the squatter's page, in the owner's browser, is open: `known.squatter-reload`.
+An open tab is mended, and so is one that is loading: `page.squatter`. On Linux, so is the token's use by another user. So is [its use by the squatter's page](#the-address-is-no-longer-the-key), but for a popup in Firefox.
 
 **How it showed.** With the node stopped, a plain HTTP server took the page's port. A tab that was left open asked it for the page, token and all. When the node ran again, that token opened it.
 
@@ -49,3 +49,31 @@ An origin for each run would close the rest, but has become dearer. The page now
 An origin for each run only where the computer has other accounts was thought through too. It misses services, and the page would lose unconfirmed messages by a condition that its user cannot see.
 
 **Found by** earlier work on the project. The review of b8965d0 listed it as known.
+
+## The address is no longer the key
+
+The conclusion above, that nothing can mend this on a lasting origin, took for granted that the address must open the node. It need only open the *page*, and a browser tells the node whether an answer will become a tab's document. No script can read that one.
+
+**First attempt: serve the page, with a secret in it, only for `Sec-Fetch-Dest: document`.** A trial in Chromium 156, with a worker that passes the request on:
+
+| the squatter's worker | the node sees | the worker reads the answer |
+| --- | --- | --- |
+| `fetch(event.request)` | `empty` | only a refusal |
+| the same, with the static route `race-network-and-fetch-handler` | `document` | **yes** |
+
+So that would have passed `known.squatter-reload` and left the hole open. Navigation preload gives a worker the answer too, though with a header of its own.
+
+**What holds: a POST.** Both the race and the preload are only for GET. So the address gives a form that submits itself, and only the answer to a tab's POST holds the key. The page then takes the POST out of its history, so a reload asks nothing. The other ways in are each closed by themselves:
+
+| way | closed by |
+| --- | --- |
+| The worker sees the addresses of the page's files. | Those go by a token that opens nothing else. The socket has another. |
+| It serves a false script or style sheet. | The script's hash is in the page. The key is text, which no selector can match. A page that a worker controls starts nothing, removes it and reloads. |
+| A frame | `Sec-Fetch-Dest` is `iframe`. |
+| A popup, which its opener can reach into | `Cross-Origin-Opener-Policy: noopener-allow-popups` |
+
+`page.squatter_scripts` plays all of these but the false files. Both of its tests fail at 374181e1.
+
+**Cost.** One more request for each load. Addresses, bookmarks, permissions and storage are as they were. That is why it was chosen over an origin for each run, which closes everything but makes every user allow the camera again each day.
+
+**Open.** Firefox 153 ignores that opener policy, and `same-origin` is no help against a page of the same origin: `known.squatter-popup-in-firefox`. It takes a squatter's tab that stays open, and a click for the popup. Windows is still not asked who is at the other end, so a program there can pass for the user's own. And the squatter's page has the origin's camera permission and storage while it runs.
