@@ -27,6 +27,7 @@ void Performer::start(Duration now) {
   first_video_at_ = now + from_seconds(random_.unit() / camera_.fps);
   video_ticks_ = pictures_ = 0;
   most_per_second_ = 0;
+  most_bytes_ = owed_bytes_ = 0;
   if (camera_.talking) next_speech_at_ = now + from_ms(random_.unit() * to_ms(kSpeechInterval));
 }
 
@@ -36,6 +37,10 @@ void Performer::set_target(Duration now, Rate target) {
   coming_targets_.emplace_back(
       now + camera_.lag + habits_.lag,
       target > Rate{} ? std::clamp(target, camera_.rates.min, camera_.rates.max) : Rate{});
+}
+
+void Performer::limit_frame_size(uint32_t bytes) {
+  if (camera_.limits_frame_size) most_bytes_ = bytes;
 }
 
 void Performer::request_key_frame(Track picture) {
@@ -75,7 +80,16 @@ double Performer::share_kept() const {
 CapturedFrame Performer::encode(Duration at, Track picture, Rate scale) {
   Encoder& encoder = encoder_of(picture);
   const TraceFrame frame = camera_.trace->at(encoder.position++, scale);
-  return {at, picture, describe(encoder, frame.key), noise(frame.bytes)};
+  return {at, picture, describe(encoder, frame.key),
+          noise(picture == Track::video ? fit(frame.bytes) : frame.bytes)};
+}
+
+// A real encoder sharpens a coarse key frame over the next few, each up to a third larger than it would be.
+uint32_t Performer::fit(uint32_t bytes) {
+  if (most_bytes_ == 0) return bytes;
+  const uint32_t made = std::min(most_bytes_, bytes + std::min(owed_bytes_, bytes / 3));
+  owed_bytes_ = owed_bytes_ + bytes - made;
+  return made;
 }
 
 FrameInfo Performer::describe(Encoder& encoder, bool key) const {

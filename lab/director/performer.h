@@ -42,6 +42,8 @@ class Performer {
   void set_target(Duration now, Rate target);
   // As in FrameRateLimit. It leaves pictures out, and makes the rest larger.
   void limit_frame_rate(uint8_t per_second) { most_per_second_ = per_second; }
+  // As in FrameSizeLimit, if its camera obeys that. What is cut from a frame is added to those that follow.
+  void limit_frame_size(uint32_t bytes);
   // The next frame of that track is its trace's next key frame.
   void request_key_frame(Track picture);
 
@@ -62,6 +64,7 @@ class Performer {
   Duration next_video_at() const;
   double share_kept() const;  // of the pictures
   CapturedFrame encode(Duration at, Track picture, Rate scale);
+  uint32_t fit(uint32_t bytes);
   FrameInfo describe(Encoder& encoder, bool key) const;
   Encoder& encoder_of(Track picture) { return picture == Track::video ? video_ : thumbnail_; }
   Bytes noise(size_t size);
@@ -77,6 +80,8 @@ class Performer {
   Duration first_video_at_{};
   uint64_t video_ticks_ = 0;
   uint8_t most_per_second_ = 0;
+  uint32_t most_bytes_ = 0;
+  uint32_t owed_bytes_ = 0;  // that were cut from frames of video
   double pictures_due_ = 0;
   uint64_t pictures_ = 0;  // that were not left out
   Duration next_thumbnail_at_ = Duration::max();

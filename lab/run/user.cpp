@@ -149,6 +149,8 @@ void User::note(const api::Notice& notice, Duration since) {
     performer_->set_target(now, target->rate);
   } else if (const auto* limit = get_if<FrameRateLimit>(&notice); limit && filming_) {
     performer_->limit_frame_rate(limit->per_second);
+  } else if (const auto* size = get_if<FrameSizeLimit>(&notice); size && filming_) {
+    performer_->limit_frame_size(size->bytes);
   } else if (holds_alternative<KeyFrameWanted>(notice) && filming_) {
     performer_->request_key_frame(Track::video);
   } else if (holds_alternative<ThumbnailKeyWanted>(notice) && filming_) {

@@ -181,6 +181,7 @@ bool add_cameras(const CameraSpec& spec, Cast& cast, Random& random, Random& hab
     camera.talking = turn_to_talk[i] < spec.talking;
     camera.lag = from_ms(draw(spec.lag_ms, habits));
     camera.overshoot = draw(spec.overshoot, habits);
+    camera.limits_frame_size = spec.limits_frame_size;
   }
   return !chosen.empty();
 }

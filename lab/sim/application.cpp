@@ -73,6 +73,8 @@ void Application::take_events(Duration now, NodeOrBrowser& node) {
       performer_->set_target(now, target->rate);
     } else if (const auto* limit = get_if<FrameRateLimit>(&*event); limit && performer_) {
       performer_->limit_frame_rate(limit->per_second);
+    } else if (const auto* size = get_if<FrameSizeLimit>(&*event); size && performer_) {
+      performer_->limit_frame_size(size->bytes);
     } else if (holds_alternative<KeyFrameWanted>(*event) && performer_) {
       performer_->request_key_frame(Track::video);
     } else if (holds_alternative<ThumbnailKeyWanted>(*event) && performer_) {

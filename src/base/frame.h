@@ -63,6 +63,13 @@ struct FrameRateLimit {
   uint8_t per_second = 0;
 };
 
+// The largest frame of this node's camera that can be expected to reach its viewers in time. It is advice: a
+// larger one is still sent. Zero: not known yet.
+struct FrameSizeLimit {
+  uint32_t bytes = 0;
+  bool operator==(const FrameSizeLimit&) const = default;
+};
+
 // Viewers of this node's camera need a key frame. Already merged and limited.
 struct KeyFrameWanted {};
 // The same, for its thumbnail.
@@ -73,7 +80,7 @@ struct MembersChanged {};
 
 // What a node has to tell its application, in order.
 using Event = std::variant<PlayFrame, MissedFrames, TargetRate, KeyFrameWanted, MembersChanged,
-                           ThumbnailKeyWanted, FrameRateLimit>;
+                           ThumbnailKeyWanted, FrameRateLimit, FrameSizeLimit>;
 
 // The cameras that a user wants. Speech is always heard.
 struct Watch {

@@ -58,6 +58,7 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, MissedFrames>)      code(m.source, m.stream, m.first, m.last);
   else if constexpr (Is<M, TargetRate>)        code(m.rate);
   else if constexpr (Is<M, FrameRateLimit>)    code(m.per_second);
+  else if constexpr (Is<M, FrameSizeLimit>)    code(m.bytes);
   else if constexpr (Is<M, InvitationText>)    code(m.text);
   else if constexpr (Is<M, ClockReading>)      code(m.now);
   else if constexpr (Is<M, Attendance>)        code(m.csv);

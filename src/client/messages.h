@@ -243,6 +243,6 @@ struct Transfer {
 using Notice = std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted,
                             MembersChanged, Members, Status, InvitationText, ClockReading, Done, MeetingState,
                             Chat, Attendance, ThumbnailKeyWanted, FrameRateLimit, Overview, GuestState,
-                            Captions, Transfer, FileData, GuestPast, Removed>;
+                            Captions, Transfer, FileData, GuestPast, Removed, FrameSizeLimit>;
 
 }  // namespace tidemesh::api

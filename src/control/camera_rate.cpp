@@ -25,6 +25,14 @@ constexpr Duration kLeniencyReturnsAfter = 5s;  // one that overruns even that f
 // relays more than their bytes. So it is allowed as little as this share of its target.
 constexpr double kLeastShare = 0.4;
 constexpr Duration kRefusalsFadeIn = 2s;
+// At 150 ms these are 12 kB, which a key frame of 360 lines needs, and 30 kB, above which relays on ordinary
+// lines hold a frame too long. They and the next two were chosen in journal/largest-frame.md.
+constexpr RateRange kLargestFramePerDeadline{Rate::from_kbps(640), Rate::from_kbps(1600)};
+// Of the deadline, for a frame's own bytes on its source's line.
+constexpr double kShareOnTheLine = 0.25;
+// A smaller key frame would be too coarse to be of use.
+constexpr double kLeastUsualFrames = 3;
+constexpr double kSizeWorthTelling = 0.15;
 
 }  // namespace
 
@@ -38,6 +46,7 @@ void CameraRate::set_range(RateRange range, Instant now) {
   target_.set_range(levels_of(range), now);
   if (limits_frame_rate()) told_frame_rate_ = 0;
   told_.reset();
+  told_frame_size_ = {};
 }
 
 bool CameraRate::admit(Instant now, size_t bytes) {
@@ -105,6 +114,16 @@ std::optional<FrameRateLimit> CameraRate::poll_frame_rate() {
   const uint8_t per_second = frame_rate_at(level(), range_.min);
   if (std::exchange(told_frame_rate_, per_second) == per_second) return std::nullopt;
   return frame_rate();
+}
+
+std::optional<FrameSizeLimit> CameraRate::poll_frame_size(Rate line, Duration deadline) {
+  const double usual = wanted().bytes_in(1s) / frame_rate_at(level(), range_.min);
+  const double crosses =
+      std::clamp(line * kShareOnTheLine, kLargestFramePerDeadline.min, kLargestFramePerDeadline.max)
+          .bytes_in(deadline);
+  const double bytes = std::min<double>(std::max(crosses, usual * kLeastUsualFrames), kMaxFrameBytes);
+  if (std::abs(bytes - told_frame_size_.bytes) <= kSizeWorthTelling * bytes) return std::nullopt;
+  return told_frame_size_ = {static_cast<uint32_t>(bytes)};
 }
 
 std::optional<Rate> CameraRate::poll_target() {

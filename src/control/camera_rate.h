@@ -35,6 +35,9 @@ class CameraRate {
   std::optional<FrameRateLimit> poll_frame_rate();
   FrameRateLimit frame_rate() const { return {limits_frame_rate() ? told_frame_rate_ : uint8_t{0}}; }
   bool limits_frame_rate() const { return told_frame_rate_ != kFrameRates.front(); }
+  // Likewise, by the `line` that its frames leave through.
+  std::optional<FrameSizeLimit> poll_frame_size(Rate line, Duration deadline);
+  FrameSizeLimit frame_size() const { return told_frame_size_; }
   // The target that the encoder is in fact following, or with fewer frames a second, their level.
   Rate following() const;
 
@@ -56,6 +59,7 @@ class CameraRate {
   std::optional<Rate> most_;
   std::optional<Rate> told_;
   uint8_t told_frame_rate_ = kFrameRates.front();  // zero if it is to be told again
+  FrameSizeLimit told_frame_size_;
   uint8_t slowed_by_ = 0;
   bool suspended_ = false;
   Duration resumes_after_{};  // of room

@@ -368,5 +368,24 @@ TEST_F(OneUplink, AMildFallIsFollowedAtOnceAfterAChange) {
 
 TEST_F(OneUplink, ACollapseIsFollowedAtOnce) { EXPECT_EQ(run(100ms, 80), 80); }
 
+TEST(ACamerasLargestFrame, FollowsItsLineAndTheDeadlineButHoldsThreeUsualFrames) {
+  const auto largest = [](double line_kbps, Duration deadline) {
+    CameraRate camera{{kbps(300), kbps(1200)}, kbps(1200), Instant{}};
+    return camera.poll_frame_size(kbps(line_kbps), deadline).value().bytes;
+  };
+  EXPECT_NEAR(largest(1e6, 150ms), 30'000, 1);
+  EXPECT_NEAR(largest(1e6, 300ms), 60'000, 1);
+  EXPECT_EQ(largest(1e6, 10s), kMaxFrameBytes);
+  EXPECT_NEAR(largest(4800, 150ms), 22'500, 1);
+  EXPECT_NEAR(largest(2000, 150ms), 15'000, 1);
+}
+
+TEST(ACamerasLargestFrame, IsToldAgainOnlyOnceItHasMovedFar) {
+  CameraRate camera{{kbps(100), kbps(400)}, kbps(400), Instant{}};
+  EXPECT_TRUE(camera.poll_frame_size(kbps(5000), 150ms));
+  EXPECT_FALSE(camera.poll_frame_size(kbps(5400), 150ms));
+  EXPECT_TRUE(camera.poll_frame_size(kbps(3000), 150ms));
+}
+
 }  // namespace
 }  // namespace tidemesh

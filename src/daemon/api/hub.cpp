@@ -30,7 +30,8 @@ void erase_those_wanted_in_full(std::vector<PeerId>& cameras, const Watch& watch
 
 void Hub::deliver(const Event& event) {
   if (std::holds_alternative<TargetRate>(event) || std::holds_alternative<KeyFrameWanted>(event) ||
-      std::holds_alternative<ThumbnailKeyWanted>(event) || std::holds_alternative<FrameRateLimit>(event)) {
+      std::holds_alternative<ThumbnailKeyWanted>(event) || std::holds_alternative<FrameRateLimit>(event) ||
+      std::holds_alternative<FrameSizeLimit>(event)) {
     if (ApiSession* camera = publishers_[slot(Track::video)]) camera->deliver(event);
     return;
   }

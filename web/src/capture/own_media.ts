@@ -85,6 +85,8 @@ export class OwnMedia {
     node.displaced.listen(() => this.turnAllOff());
     node.target.listen((kbps) => this.setTarget(kbps));
     node.frameRateLimit.listen((perSecond) => (this.frameRateLimit = perSecond));
+    node.frameSizeLimit.listen((bytes) => (this.frameBytes = bytes));
+    node.thumbnailOnly.listen((on) => (this.thumbnailOnly = on));
     node.keyFrameWanted.listen((size) => {
       this.video?.video.requestKeyFrame(size);
       if (size === "video") this.sharing?.repeat();

@@ -41,6 +41,10 @@ export abstract class Connection {
   readonly target = new Signal<number>();
   /** The most frames a second that the camera should send. Zero: no limit. */
   readonly frameRateLimit = new Signal<number>();
+  /** The bytes of the largest frame of video that crosses in time. A larger one is still sent. Zero: not known. */
+  readonly frameSizeLimit = new Signal<number>();
+  /** True while nobody watches a guest's camera large: its video is not sent. It begins again with a key frame. */
+  readonly thumbnailOnly = new Signal<boolean>();
   readonly keyFrameWanted = new Signal<Size>();
   readonly trackRefused = new Signal();
   readonly members = new Signal<Member[]>();
@@ -179,6 +183,8 @@ export abstract class Connection {
         return this.target.raise(notice.kbps);
       case "frameRateLimit":
         return this.frameRateLimit.raise(notice.perSecond);
+      case "frameSizeLimit":
+        return this.frameSizeLimit.raise(notice.bytes);
       case "keyFrameWanted":
         return this.keyFrameWanted.raise(notice.size);
       case "membersChanged":

@@ -115,6 +115,7 @@ export type Notice =
   | { type: "frame"; frame: Frame }
   | { type: "target"; kbps: number }
   | { type: "frameRateLimit"; perSecond: number }
+  | { type: "frameSizeLimit"; bytes: number }
   | { type: "keyFrameWanted"; size: Size }
   | { type: "membersChanged" }
   | { type: "members"; members: Member[] }
@@ -223,6 +224,8 @@ function readNotice(from: Reader): Notice | null {
       };
     case 23:
       return { type: "fileData", transfer: from.u32(), offset: from.u32(), data: from.bytes() };
+    case 26:
+      return { type: "frameSizeLimit", bytes: from.u32() };
     default:
       // That includes `missed`: a frame names its reference, which tells a player more.
       return null;
