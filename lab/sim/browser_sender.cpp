@@ -21,9 +21,18 @@ constexpr int kMostDoublings = 3;
 }  // namespace
 
 void BrowserSender::send(Message message) {
+  begin_burst();
   buffered_bytes_ += message.bytes.size();
   waiting_.push_back(std::move(message));
-  burst_left_ = kLongestBurst;
+}
+
+// A browser writes at once, but here several calls may come before the next write.
+void BrowserSender::begin_burst() {
+  if (!may_send()) {
+    burst_left_ = 0;
+    has_backlog_ = !waiting_.empty();
+  }
+  burst_left_ += kLongestBurst;
 }
 
 void BrowserSender::set_state(Fragment& fragment, State state) {
@@ -43,6 +52,7 @@ void BrowserSender::handle_ack(Instant now, Reader body) {
   read16(body);
   if (!body.ok() || through < first_ - 1 || through >= end()) return;
 
+  begin_burst();
   const bool was_full = flight_bytes_ + kMaxPacketBytes >= window_;
   size_t acked_bytes = 0;
   Tsn newest = first_;
@@ -70,7 +80,6 @@ void BrowserSender::handle_ack(Instant now, Reader body) {
   }
   count_misses(newest);
   abandon_expired(now);
-  burst_left_ = kLongestBurst;
 }
 
 void BrowserSender::widen(size_t acked_bytes, bool was_full) {
@@ -172,7 +181,9 @@ void BrowserSender::write(Instant now, Bytes& packet) {
   if (!may_send()) return;
   resend_at_once_ = false;
   --burst_left_;
-  for (size_t place = 0; due_ > 0 || begin_message(now); ++place) {
+  // Only messages that have had to wait share a packet.
+  bool may_begin = true;
+  for (size_t place = 0; due_ > 0 || (may_begin && begin_message(now)); ++place) {
     Fragment& fragment = fragments_[place];
     if (fragment.state != State::due) continue;
     if (packet.size() + kDataHeaderBytes + fragment.bytes.size() > kMaxPacketBytes) return;
@@ -183,6 +194,7 @@ void BrowserSender::write(Instant now, Bytes& packet) {
       Writer{packet}.bytes(fragment.bytes);
     });
     set_state(fragment, State::in_flight);
+    may_begin = has_backlog_;
     ++fragment.sends;
     fragment.misses = 0;
     fragment.sent_at = now;

@@ -38,6 +38,7 @@ class BrowserSender {
   };
 
   webrtc::Tsn end() const { return first_ + std::ssize(fragments_); }
+  void begin_burst();
   void set_state(Fragment& fragment, State state);
   void widen(size_t acked_bytes, bool was_full);
   void count_misses(webrtc::Tsn below);
@@ -64,6 +65,7 @@ class BrowserSender {
   webrtc::Tsn recovered_at_ = 0;
   bool resend_at_once_ = false;
   int burst_left_ = 0;
+  bool has_backlog_ = false;
 
   std::optional<Duration> rtt_;
   int timeouts_ = 0;  // in a row
