@@ -8,7 +8,8 @@ import { type Bytes, deriveKey } from "./keys";
 import type { Door } from "./messages";
 import type { Roaming } from "./roaming";
 
-const MAX_MESSAGE_BYTES = 263_000;
+// Chromium sends no more, whatever it is told. Frames and files are cut far smaller.
+const MAX_MESSAGE_BYTES = 262_144;
 // What would wait behind this much is late anyway.
 const MAX_UNSENT_BYTES = 100_000;
 // Twice what sets off a full collection. It is never touched, so it takes no memory.
@@ -97,8 +98,16 @@ export class Association implements Carrier {
     }
   }
 
+  /** Its `send` never throws. What a browser refuses, as when its buffer is full, would leave a gap, so that closes it. */
   open(options: RTCDataChannelInit, take: (bytes: Bytes) => void): RTCDataChannel {
     const channel = this.peer.createDataChannel("", { ...options, negotiated: true });
+    (channel as Channel).send = (message): void => {
+      try {
+        (RTCDataChannel.prototype as Channel).send.call(channel, message);
+      } catch {
+        this.close();
+      }
+    };
     channel.binaryType = "arraybuffer";
     channel.onmessage = ({ data }) => {
       if (!this.closed) take(new Uint8Array(data));
@@ -159,7 +168,9 @@ export class Association implements Carrier {
       `a=mid:${mid}`,
       `a=ice-ufrag:${this.ufrag}`,
       `a=ice-pwd:${toHex(deriveKey(invitation.secret, "tidemesh 1 ice"))}`,
-      ...fingerprints.map((each) => `a=fingerprint:sha-256 ${toHex(each).toUpperCase().match(/../g)!.join(":")}`),
+      ...fingerprints.map(
+        (each) => `a=fingerprint:sha-256 ${toHex(each).toUpperCase().match(/../g)!.join(":")}`,
+      ),
       `a=setup:${nodeBegins ? "active" : "passive"}`,
       "a=sctp-port:5000",
       `a=max-message-size:${MAX_MESSAGE_BYTES}`,
