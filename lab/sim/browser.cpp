@@ -34,6 +34,8 @@ void Browser::read(Instant now, GuestLine& line) {
                           [&](const guest::Target& target) {
                             events_.emplace_back(TargetRate{target.rate});
                             events_.emplace_back(target.frames);
+                            events_.emplace_back(target.size);
+                            is_thumbnail_only_ = target.thumbnail_only;
                           },
                           [&](const guest::KeyWanted& wanted) {
                             if (wanted.track == Track::video) events_.emplace_back(KeyFrameWanted{});
@@ -61,7 +63,7 @@ void Browser::take(Instant, guest::Answer answer) {
 void Browser::handle_timeout(Instant now) {
   decoder_.handle_timeout(now);
   if (!tick_.due(now) || !hosts_.tick(now, !sending_.empty())) return;
-  taken_in_ = is_speech_held_ = false;
+  taken_in_ = is_speech_held_ = is_thumbnail_only_ = false;
   sending_.clear();
   own_keys_ = {};
   if (hosts_.host()) arrive(*hosts_.host());
@@ -114,6 +116,7 @@ Result<FrameNumber> Browser::publish(Instant now, Instant handed_at, Track track
     if (held_frames_++ % kFramesPerLevel == 0) tell_host(api::SetSpeechLevel{});
     return fail("others are louder");
   }
+  if (track == Track::video && is_thumbnail_only_) return fail("nobody watches it large");
   if (!sending_.contains(track))
     sending_.emplace(track, Sending{{}, {invitation_.secret, id(), own_stream(track)}});
   auto& [own, seal] = sending_.at(track);

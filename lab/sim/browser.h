@@ -67,6 +67,7 @@ class Browser {
   meeting::Stamp stamp_ = 0;
   bool taken_in_ = false;
   bool is_speech_held_ = false;
+  bool is_thumbnail_only_ = false;
   size_t held_frames_ = 0;
   std::map<size_t, api::Request, std::greater<>> said_;  // by type, so a thumbnail comes before its camera
 

@@ -43,6 +43,7 @@ void GuestDoor::handle_datagram(Instant now, Instant arrived, const Address& fro
       transfers_.handle(now, id, message->bytes);
     } else if (std::optional<guest::Request> request = guest::decode_request(message->bytes)) {
       guests_.handle(now, id, std::move(*request));
+      if (guests_.is_lane(id)) connection.sctp.forgive_losses();
     }
   }
 }

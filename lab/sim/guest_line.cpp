@@ -18,7 +18,7 @@ GuestLine::GuestLine(const Seed& secret, Duration deadline, const guest::Door& t
       secret_(secret),
       deadline_(deadline),
       wall_lead_(wall_lead),
-      lanes_(connections, to, deadline),
+      lane_(connections, to, deadline),
       answered_at_(now),
       received_at_(now) {}
 
@@ -29,7 +29,7 @@ std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
     connection->send({guest::reliable_channel, guest_wire::padding()});
     greet(open_only);
   }
-  lanes_.read(now);
+  lane_.read(now);
   const std::optional<webrtc::Message> message = connection->poll_message();
   if (!message) return std::nullopt;
   received_at_ = now;
@@ -39,14 +39,14 @@ std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
   if (!notice) return poll_notice(now);
   if (holds_alternative<guest::Pong>(*notice) || holds_alternative<guest::Greeting>(*notice))
     answered_at_ = now;
-  if (const auto* terms = get_if<guest::LaneTerms>(&*notice)) lanes_.terms = *terms;
+  if (const auto* terms = get_if<guest::LaneTerms>(&*notice)) lane_.terms = *terms;
   if (const auto* refer = get_if<guest::Refer>(&*notice)) referrals.push_back(*refer);
   if (const auto* latest = get_if<guest::Company>(&*notice)) company = *latest;
   if (const auto* pong = get_if<guest::Pong>(&*notice)) take_pong(now, *pong);
   if (const auto* latest = get_if<guest::Greeting>(&*notice)) {
     greeting = *latest;
     for (const guest::Door& door : latest->doors) {
-      if (door.run == latest->host_run) lanes_.set_door(door);
+      if (door.run == latest->host_run) lane_.set_door(door);
     }
     ping(now, {});
   }
@@ -55,7 +55,7 @@ std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
 
 void GuestLine::restart(const guest::Door& latest) {
   connection->restart(latest);
-  lanes_.restart(latest);
+  lane_.restart(latest);
 }
 
 void GuestLine::greet(bool needs_open_host) {
@@ -71,7 +71,7 @@ void GuestLine::ping(Instant now, guest::Ping ping) {
   ping.number = next_ping_++;
   ping.wall = now.time_since_epoch() + wall_lead_;
   connection->send({guest::timely_channel, guest::encode(ping), now + deadline_});
-  lanes_.tick(now);
+  lane_.tick(now);
 }
 
 void GuestLine::bound_queue(Instant now, Duration& most) const {

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "roaming/reading.h"
-#include "sim/guest_lanes.h"
+#include "sim/guest_lane.h"
 
 namespace tidemesh::lab {
 
@@ -19,7 +19,7 @@ class GuestLine {
     connection->send({guest::reliable_channel, guest::encode(request)});
   }
   void publish(Instant now, const guest::Publish& frame) {
-    lanes_.send(now, frame, *connection, now - received_at_);
+    lane_.send(now, frame, *connection, now - received_at_);
   }
   void send_api(Bytes request) { connection->send({guest::api_channel, std::move(request)}); }
   // Each answer brings other doors.
@@ -63,7 +63,7 @@ class GuestLine {
   const Seed secret_;
   const Duration deadline_;
   const Duration& wall_lead_;
-  GuestLanes lanes_;
+  GuestLane lane_;
   Instant answered_at_;
   Instant received_at_;
   Instant measured_at_;

@@ -84,7 +84,7 @@ std::optional<guest::Notice> decode_notice(ByteView bytes) {
     case 3:
       return guest::Media{{in.rest().begin(), in.rest().end()}};
     case 4:
-      return guest::Target{Rate::from_kbps(in.u32()), {in.u8()}};
+      return guest::Target{Rate::from_kbps(in.u32()), {in.u8()}, {in.u32()}, in.u8() != 0};
     case 5:
       return guest::KeyWanted{Track{in.u8()}};
     case 7:
@@ -100,7 +100,7 @@ std::optional<guest::Notice> decode_notice(ByteView bytes) {
     case 13:
       return guest::Refer{read_doors(in)};
     case 14:
-      return guest::LaneTerms{in.u64(), in.u8(), in.u16() / double{UINT16_MAX}};
+      return guest::LaneTerms{in.u64(), in.u8() != 0, in.u16() / double{UINT16_MAX}, in.u8()};
     case 16:
       return guest::HoldSpeech{in.u8() != 0};
     default:

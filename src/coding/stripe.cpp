@@ -67,6 +67,7 @@ std::vector<Bytes> Sender::cut(ByteView message, double loss) {
 
 std::optional<Bytes> Receiver::add(Instant now, ByteView symbol) {
   piece_.reset();
+  time_to_whole_ = {};
   Reader in{symbol};
   const uint16_t serial = in.u16(), number = in.u16();
   const uint64_t bytes = in.varint();
@@ -76,7 +77,7 @@ std::optional<Bytes> Receiver::add(Instant now, ByteView symbol) {
   if (place >= layout.generations || in.rest().size() != layout.symbol_bytes) return std::nullopt;
   count(now, serial);
 
-  Message& message = find(number, static_cast<size_t>(bytes));
+  Message& message = find(now, number, static_cast<size_t>(bytes));
   if (message.bytes != bytes || message.generations.empty()) return std::nullopt;
   std::optional<Generation>& generation = message.generations[place];
   if (!generation) generation.emplace(layout.symbols_in(place), layout.symbol_bytes);
@@ -92,6 +93,7 @@ std::optional<Bytes> Receiver::add(Instant now, ByteView symbol) {
   for (const std::optional<Generation>& each : message.generations) Writer{whole}.bytes(each->data());
   whole.resize(message.bytes);
   message.generations.clear();
+  time_to_whole_ = now - message.begun_at;
   return whole;
 }
 
@@ -117,7 +119,7 @@ void Receiver::count(Instant now, uint16_t symbol) {
   expected_ = expected_ * kept + skipped + 1;
 }
 
-Receiver::Message& Receiver::find(uint16_t number, size_t bytes) {
+Receiver::Message& Receiver::find(Instant now, uint16_t number, size_t bytes) {
   const auto found = std::find_if(messages_.rbegin(), messages_.rend(),
                                   [&](const Message& each) { return each.number == number; });
   if (found != messages_.rend()) return *found;
@@ -126,7 +128,7 @@ Receiver::Message& Receiver::find(uint16_t number, size_t bytes) {
   for (; messages_.size() >= kMostMessages || held > kMostHeldBytes; messages_.pop_front())
     held -= messages_.front().bytes;
   return messages_.emplace_back(
-      Message{number, bytes, std::vector<std::optional<Generation>>(Layout{bytes}.generations)});
+      Message{number, bytes, now, std::vector<std::optional<Generation>>(Layout{bytes}.generations)});
 }
 
 }  // namespace tidemesh::stripe

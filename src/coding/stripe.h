@@ -40,6 +40,8 @@ class Receiver {
   // The latest that add() was given, if it is no repair and its message is not yet whole. It lasts as long as
   // that symbol.
   const std::optional<Piece>& piece() const { return piece_; }
+  // From its first symbol, of the message that add() has just returned.
+  Duration time_to_whole() const { return time_to_whole_; }
   double loss() const { return std::max(missed_ / expected_, 0.0); }
   // The paths have changed.
   void forget_loss();
@@ -52,14 +54,16 @@ class Receiver {
   struct Message {
     uint16_t number;
     size_t bytes;
+    Instant begun_at;
     std::vector<std::optional<Generation>> generations;  // none once it has been whole
   };
 
   void count(Instant now, uint16_t symbol);
-  Message& find(uint16_t number, size_t bytes);
+  Message& find(Instant now, uint16_t number, size_t bytes);
 
   std::deque<Message> messages_;  // the newest last
   std::optional<Piece> piece_;
+  Duration time_to_whole_{};
   uint16_t next_symbol_ = 0;
   std::array<Instant, kLongestGap> overtaken_at_{};  // by symbol
   double expected_ = kWeightOfGuess;                 // lately

@@ -14,6 +14,7 @@ struct RateLimit {
   std::optional<Rate> worst;    // by those of its worst-off viewers
   std::optional<Rate> typical;  // by those of the viewer in the middle
   uint8_t slowed_by = 0;        // steps, for their processors: see Slowdown
+  bool is_watched = true;       // by any member, or by a guest of another
 };
 
 // Turns a noisy limit into a camera's target, which is promised to be steady from 10 s after a change. So it

@@ -129,6 +129,7 @@ void GuestPort::handle_message(Instant now, guest::GuestId id, const webrtc::Mes
     sessions_.at(id).handle(now, message.bytes);
   } else if (std::optional<guest::Request> request = guest::decode_request(message.bytes)) {
     guests.handle(now, id, std::move(*request));
+    if (webrtc::Sctp* lane = guests.is_lane(id) ? endpoint_.association(id) : nullptr) lane->forgive_losses();
   } else if (is_padding(message)) {
     // The greeting waits behind this, so a path that drops large packets fails now, and not in the call.
     if (webrtc::Sctp* association = endpoint_.association(id))

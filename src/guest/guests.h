@@ -251,8 +251,8 @@ class Guests {
   // voices.cpp
   void follow_voice(GuestId id, Guest& guest);
 
-  // lanes.cpp
-  void offer_lanes(GuestId id, Guest& guest);
+  // lane.cpp
+  void offer_lane(GuestId id, Guest& guest);
   void answer_lane(Instant now, GuestId id, Guest& lane, LanePing ping);
   void take_symbol(Instant now, Guest& guest, const Symbol& symbol);
   void handle_lane(Instant now, GuestId id, Guest& lane, const Request& request);

@@ -7,7 +7,7 @@
 #include "control/key_frames.h"
 #include "guest/head_start.h"
 #include "guest/messages.h"
-#include "guest/room.h"
+#include "guest/uplink_control.h"
 #include "wire/frame_seal.h"
 #include "wire/replay_window.h"
 
@@ -28,19 +28,15 @@ class Intake {
     return tracks_.contains(track) ? tracks_.at(track).numbers.end() : 0;
   }
 
-  // The most video that the guest's own uplink carries beside all else. Call several times a second.
-  Rate limit(Instant now, Duration deadline);
-
-  // The loss that the guest should send repair for: none while that would queue on its uplink, and more than
-  // it has until a camera is first seen to queue, and whenever not even its key frames do.
-  double loss_to_repair() const;
-
   std::optional<RateRange> camera;  // as its user has them
   Rate thumbnail;
   bool microphone = false;
   std::optional<CameraRate> rate;  // while its camera has a place
+  Instant watched_at = kLongAgo;   // its video, or when that began
+  bool is_thumbnail_only = false;
   std::map<Track, KeyFrameLimiter> key_frames;
   stripe::Receiver symbols;
+  UplinkControl uplink;
   HeadStart head_start;
   std::optional<LaneTerms> terms;  // as the guest has been told
 
@@ -52,16 +48,7 @@ class Intake {
     Policer policer;
   };
 
-  void follow_queue(Instant now, Duration queue);
-
   std::map<Track, Incoming> tracks_;
-  LineReport video_;  // with the frames' ages for round trips
-  bool is_queued_ = false;
-  Instant queued_at_ = kLongAgo;  // when that last began
-  Instant modest_until_ = kLongAgo;
-  Instant first_frame_at_ = kNever;
-  size_t calm_bytes_ = 0;  // of video, since it last queued
-  Downlink uplink_{Rate::from_kbps(50)};
 };
 
 }  // namespace tidemesh::guest

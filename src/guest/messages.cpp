@@ -178,6 +178,8 @@ Bytes encode(const Notice& notice) {
                         [&](const Target& m) {
                           out.u32(static_cast<uint32_t>(m.rate.kbps()));
                           out.u8(m.frames.per_second);
+                          out.u32(m.size.bytes);
+                          out.u8(m.thumbnail_only ? 1 : 0);
                         },
                         [&](const KeyWanted& m) { out.u8(static_cast<uint8_t>(m.track)); },
                         [&](const HoldSpeech& m) { out.u8(m.held ? 1 : 0); },
@@ -204,8 +206,9 @@ Bytes encode(const Notice& notice) {
                         [&](const Refer& m) { write_doors(out, m.doors); },
                         [&](const LaneTerms& m) {
                           out.u64(m.token);
-                          out.u8(m.lanes);
+                          out.u8(m.is_wanted ? 1 : 0);
                           out.u16(static_cast<uint16_t>(std::min(m.loss, 1.0) * UINT16_MAX));
+                          out.u8(m.padding_packets);
                         },
                         [&](const OwnOrders& m) { out.bytes(m.entries); },
                         [&](const Padding& m) {

@@ -14,7 +14,7 @@ namespace tidemesh::guest {
 enum Channel : uint16_t { reliable_channel, timely_channel, api_channel, chair_channel, file_channel };
 
 // Of these messages. Up to 0.2.0 a hello had none.
-inline constexpr uint8_t kVersion = 1;
+inline constexpr uint8_t kVersion = 2;
 
 // From a guest.
 
@@ -77,7 +77,7 @@ struct OwnKey {
 struct Symbol {
   Bytes bytes;
 };
-// Makes this connection a lane of the guest that was given that token. It is answered with an empty Pong.
+// Makes this connection the lane of the guest that was given that token. It is answered with an empty Pong.
 struct LanePing {
   uint64_t token = 0;
 };
@@ -130,6 +130,8 @@ struct Media {
 struct Target {
   Rate rate;
   FrameRateLimit frames{};
+  FrameSizeLimit size{};
+  bool thumbnail_only = false;  // nobody watches its video, so it is to send none
 };
 struct KeyWanted {
   Track track = Track::video;
@@ -178,8 +180,9 @@ struct Refer {
 // How a guest is to send its frames.
 struct LaneTerms {
   uint64_t token = 0;
-  uint8_t lanes = 0;
-  double loss = 0;  // of its symbols, lately
+  bool is_wanted = false;
+  double loss = 0;              // to send repair for
+  uint8_t padding_packets = 0;  // to open its window with, once
 };
 
 // Many microphones are on. While held, the guest is to send the level of its speech, but no frames of it.

@@ -11,6 +11,8 @@ using meeting::Hosting;
 // an encoder may overshoot it by a fifth.
 constexpr Rate kMostForCamera = Rate::from_kbps(2500);
 constexpr Rate kUsualCeiling = Rate::from_kbps(400);
+// A new camera's video has by then shown what its line carries.
+constexpr Duration kUnwatchedFor = 3s;
 constexpr Rate kPolicedCamera = Rate::from_kbps(3000 / Policer::kTolerance);
 
 }  // namespace
@@ -51,12 +53,16 @@ void Guests::follow_tracks(Instant now, GuestId id, Guest& guest) {
   Intake& intake = guest.intake;
   const bool camera = may_send(guest, Track::video);
   const bool microphone = may_send(guest, Track::speech);
-  if (camera && !intake.rate) intake.rate.emplace(*intake.camera, intake.camera->max, now);
+  if (camera && !intake.rate) {
+    intake.rate.emplace(*intake.camera, intake.camera->max, now);
+    intake.watched_at = now;
+    intake.is_thumbnail_only = false;
+  }
   if (!camera && intake.rate) {
     intake.rate.reset();
     if (intake.camera) tell(id, Target{});
   }
-  offer_lanes(id, guest);
+  offer_lane(id, guest);
   Hosting& told = *guest.hosting;
   // A viewer who has shed a screen learns from this that the camera fits again.
   std::optional<uint64_t> ceiling = told.ceiling_kbps;
@@ -72,24 +78,41 @@ void Guests::follow_tracks(Instant now, GuestId id, Guest& guest) {
 }
 
 void Guests::steer_camera(Instant now, GuestId id, Guest& guest) {
-  CameraRate& rate = *guest.intake.rate;
+  Intake& intake = guest.intake;
+  CameraRate& rate = *intake.rate;
   const StreamId stream = stream_of(guest.run, Track::video);
   const RateLimit limit = delivery_.steer_guests_camera(stream, rate.following(), rate.range());
-  rate.hold_to(guest.intake.limit(now, context_.deadline));
+  if (intake.uplink.is_opening(now)) intake.symbols.forget_loss();
+  rate.hold_to(intake.uplink.update(now, intake.symbols.loss(), context_.deadline, rate.target()));
   const Mesh& mesh = context_.mesh;
   rate.count_heads(now, mesh.heads(), mesh.cameras());
   rate.update(now, limit, context_.uplink.spare());
-  const bool has_new_target = rate.poll_target().has_value();
-  if (rate.poll_frame_rate() || has_new_target) tell(id, Target{rate.target(), rate.frame_rate()});
-  if (const Rate small = guest.intake.thumbnail; small > Rate{})
+  if (const Rate small = intake.thumbnail; small > Rate{})
     delivery_.steer_guests_camera(other_size(stream), small, {small, small});
+
+  if (limit.is_watched || streams_.contains(stream) || intake.thumbnail == Rate{}) intake.watched_at = now;
+  const bool was_thumbnail_only = intake.is_thumbnail_only;
+  intake.is_thumbnail_only |= now > intake.watched_at + kUnwatchedFor;
+  std::vector<KeyWanted> keys;
   for (const Track size : {Track::video, Track::thumbnail}) {
     // A guest's key frames have the least time to spare, and so are missed by the most.
     KeyFrameLimiter& limiter =
-        guest.intake.key_frames.try_emplace(size, context_.deadline, /*follows_up=*/true).first->second;
-    if (delivery_.poll_guests_key_request(stream_of(guest.run, size))) limiter.request();
-    if (limiter.poll(now)) tell(id, KeyWanted{size});
+        intake.key_frames.try_emplace(size, context_.deadline, /*follows_up=*/true).first->second;
+    // Video begins again with its key frame, which waits for all who have turned to it together.
+    const bool resumes = size == Track::video && intake.is_thumbnail_only && intake.watched_at == now;
+    if (delivery_.poll_guests_key_request(stream_of(guest.run, size)) || resumes) limiter.request();
+    if (!limiter.poll(now)) continue;
+    keys.push_back({size});
+    if (resumes) intake.is_thumbnail_only = false;
   }
+
+  const bool has_new_target = rate.poll_target().has_value();
+  const bool has_new_size =
+      !intake.uplink.is_opening(now) && rate.poll_frame_size(intake.uplink.capacity(), context_.deadline);
+  if (rate.poll_frame_rate() || has_new_target || has_new_size ||
+      was_thumbnail_only != intake.is_thumbnail_only)
+    tell(id, Target{rate.target(), rate.frame_rate(), rate.frame_size(), intake.is_thumbnail_only});
+  for (const KeyWanted key : keys) tell(id, key);
 }
 
 void Guests::publish(Instant now, Guest& guest, const Publish& published) {

@@ -38,6 +38,7 @@ class Sctp {
   bool is_limited() const { return limit_.has_value(); }
   // See SctpReceiver. On a long line a browser takes each loss for a timeout, and then holds speech back.
   void excuse(Tsn after, Tsn before, size_t lost) { receiver_.excuse(after, before, lost); }
+  void forgive_losses() { receiver_.forgive_losses(); }
 
   void send(Message message) { sender_.send(std::move(message)); }
   std::optional<Message> poll_message() { return receiver_.poll_message(); }

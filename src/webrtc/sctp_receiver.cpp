@@ -7,6 +7,23 @@ namespace {
 
 constexpr Tsn kMostFragments = 1024;
 constexpr size_t kMostGaps = 64;
+// A fragment that was acknowledged unseen is still taken if no more than so many have overtaken it.
+constexpr Tsn kLongestOvertaking = 64;
+// An acknowledgement widens a window by one packet at most. So this many more are sent, one for each
+// fragment.
+constexpr int kSingleAcks = 256;
+
+std::vector<std::pair<Tsn, Tsn>> runs_of(const std::set<Tsn>& tsns) {
+  std::vector<std::pair<Tsn, Tsn>> runs;
+  for (const Tsn tsn : tsns) {
+    if (!runs.empty() && runs.back().second + 1 == tsn) {
+      runs.back().second = tsn;
+    } else if (runs.size() < kMostGaps) {
+      runs.emplace_back(tsn, tsn);
+    }
+  }
+  return runs;
+}
 
 }  // namespace
 
@@ -22,13 +39,18 @@ bool SctpReceiver::handle_data(uint8_t flags, Reader body) {
       fragments_.emplace(tsn, Fragment{flags, channel, {body.rest().begin(), body.rest().end()}});
   if (flags & kUnordered) assemble_around(added.first);
   advance();
+  if (forgiven_) give_up_through(newest() - kLongestOvertaking);
   return held_bytes_ <= 2 * kWindowBytes && std::ssize(fragments_) <= 2 * kMostFragments;
 }
 
 void SctpReceiver::handle_forward(Reader body) {
   const Tsn tsn = read_tsn(body, through_);
   owes_ack_ = true;
-  if (!body.ok() || tsn <= through_) return;
+  if (body.ok()) give_up_through(tsn);
+}
+
+void SctpReceiver::give_up_through(Tsn tsn) {
+  if (tsn <= through_) return;
   through_ = forwarded_ = tsn;
   beyond_.erase(beyond_.begin(), beyond_.upper_bound(tsn));
   for (auto at = fragments_.begin(); at != fragments_.end() && at->first <= tsn;) {
@@ -84,15 +106,15 @@ void SctpReceiver::erase(Fragments::iterator first, Fragments::iterator end) {
 void SctpReceiver::write_ack(Bytes& packet) {
   owes_ack_ = false;
   std::vector<std::pair<Tsn, Tsn>> runs;
-  for (const Tsn tsn : beyond_) {
-    if (!runs.empty() && runs.back().second + 1 == tsn) {
-      runs.back().second = tsn;
-    } else if (runs.size() < kMostGaps) {
-      runs.emplace_back(tsn, tsn);
-    }
+  if (forgiven_) {
+    forgiven_ = std::clamp(*forgiven_ + 1, single_acks_ < kSingleAcks ? through_ : newest(), newest());
+    owes_ack_ = *forgiven_ < newest();
+    single_acks_ += owes_ack_;
+  } else {
+    runs = runs_of(beyond_);
   }
   write_chunk(packet, Chunk::sack, 0, [&] {
-    write32(packet, through_);
+    write32(packet, forgiven_.value_or(through_));
     write32(packet, kWindowBytes - std::min(held_bytes_, kWindowBytes));
     write16(packet, runs.size());
     write16(packet, 0);

@@ -22,6 +22,10 @@ class SctpReceiver {
   // So many fragments between those two were lost, and are not to be sent again. If no other is missing
   // there, they are acknowledged as if they had come.
   void excuse(Tsn after, Tsn before, size_t lost);
+  // For an association on which nothing is worth sending again. From now on every fragment up to the newest
+  // is acknowledged, whether it came or not, so random loss does not close the other end's congestion window.
+  // Whoever calls this takes over congestion control.
+  void forgive_losses() { forgiven_ = forgiven_.value_or(through_); }
   bool owes_ack() const { return owes_ack_; }
   size_t held() const { return fragments_.size(); }
   void write_ack(Bytes& packet);
@@ -35,6 +39,8 @@ class SctpReceiver {
   };
   using Fragments = std::map<Tsn, Fragment>;
 
+  Tsn newest() const { return beyond_.empty() ? through_ : *beyond_.rbegin(); }
+  void give_up_through(Tsn tsn);
   void advance();
   void assemble_around(Fragments::iterator one);
   void erase(Fragments::iterator first, Fragments::iterator end);
@@ -46,6 +52,8 @@ class SctpReceiver {
   size_t held_bytes_ = 0;
   std::deque<Message> messages_;
   bool owes_ack_ = false;
+  int single_acks_ = 0;
+  std::optional<Tsn> forgiven_;  // all up to here has been acknowledged; nothing unless losses are forgiven
 };
 
 }  // namespace tidemesh::webrtc

@@ -27,7 +27,7 @@ struct Way {
 };
 
 // Of 4 Mbit/s in messages that are not sent again, nor offered while 16 kB wait.
-double share_that_a_browser_delivers(Duration rtt, double loss) {
+double share_that_a_browser_delivers(Duration rtt, double loss, bool is_forgiven = false) {
   BrowserSctp browser{7};
   webrtc::Sctp node{9};
   Way up{rtt / 2, loss, Random{1}}, down{rtt / 2, loss, Random{2}};
@@ -36,6 +36,7 @@ double share_that_a_browser_delivers(Duration rtt, double loss) {
   for (Instant now = kStart; now < kStart + 60s; now += kStep) {
     up.deliver(now, [&](ByteView packet) { node.handle_packet(now, packet); });
     down.deliver(now, [&](ByteView packet) { browser.handle_packet(now, packet); });
+    if (is_forgiven && node.is_open()) node.forgive_losses();
     while (node.poll_message()) ++delivered;
     if (browser.is_open() && (now - kStart) % 2200us == 0s) {
       ++offered;
@@ -52,6 +53,10 @@ TEST(BrowserSctp, ItsWindowCollapsesUnderLossAsARealBrowsersDoes) {
   EXPECT_GT(share_that_a_browser_delivers(20ms, 0), 0.995);
   EXPECT_NEAR(share_that_a_browser_delivers(20ms, 0.02), 0.72, 0.06);
   EXPECT_NEAR(share_that_a_browser_delivers(40ms, 0.02), 0.40, 0.04);
+}
+
+TEST(BrowserSctp, ItsWindowStaysOpenWhileItsLossesAreForgiven) {
+  EXPECT_NEAR(share_that_a_browser_delivers(60ms, 0.02, true), 0.98, 0.005);
 }
 
 // Its sender always has more. Expects every packet, in order.

@@ -191,5 +191,16 @@ TEST(Sctp, CountsWhatExpiresUnsentAsLostOnlyIfItsPathHeldItBack) {
   }
 }
 
+TEST(Sctp, ThatForgivesLossesIsSentNothingAgainAndStillTakesWhatWasOvertaken) {
+  Wire wire{0.1};
+  wire.guest.forgive_losses();
+  constexpr uint32_t kMessages = 2000;
+  for (uint32_t number = 0; number < kMessages; ++number, wire.run_for(1ms))
+    wire.host.send({1, numbered(number, 1000), wire.now + 1s});
+  wire.run_for(1s);
+  EXPECT_EQ(wire.host.take_report().lost_bytes, 0U);
+  EXPECT_NEAR(static_cast<double>(wire.came.size()), 0.9 * kMessages, 0.02 * kMessages);
+}
+
 }  // namespace
 }  // namespace tidemesh::webrtc

@@ -6,7 +6,7 @@
 
 #include "exports.h"
 #include "roaming/choice.h"
-#include "roaming/lanes.h"
+#include "roaming/lane.h"
 
 namespace tidemesh::roaming {
 namespace {
@@ -82,20 +82,27 @@ TM_EXPORT(doors_worth_keeping) void doors_worth_keeping(const Choice* choice) {
   for (const DoorId door : choice->doors_worth_keeping()) out.u32(door);
 }
 
-TM_EXPORT(create_lanes) Lanes* create_lanes() { return new Lanes; }
-TM_EXPORT(destroy_lanes) void destroy_lanes(const Lanes* lanes) { delete lanes; }
+TM_EXPORT(create_lane) Lane* create_lane() { return new Lane; }
+TM_EXPORT(destroy_lane) void destroy_lane(const Lane* lane) { delete lane; }
 
-TM_EXPORT(tick_lanes) void tick_lanes(Lanes* lanes, double now, size_t count, double loss) {
-  std::array<Instant, Lanes::kMost> answered_at;
-  std::ranges::transform(given_rows<Lanes::kMost>().at(0), answered_at.begin(),
-                         [](double at) { return std::isfinite(at) ? Instant{from_ms(at)} : kLongAgo; });
-  give(lanes->tick(Instant{from_ms(now)}, {count, loss}, answered_at));
+TM_EXPORT(tick_lane)
+Lane::Step tick_lane(Lane* lane, double now, bool is_wanted, double loss, size_t padding,
+                     double answered_at) {
+  return lane->tick(Instant{from_ms(now)}, {is_wanted, loss, padding},
+                    std::isfinite(answered_at) ? Instant{from_ms(answered_at)} : kLongAgo);
 }
 
-TM_EXPORT(cut) void cut(Lanes* lanes, double now, double silence) {
+TM_EXPORT(take_padding) size_t take_padding(Lane* lane, double now) {
+  return lane->take_padding(Instant{from_ms(now)});
+}
+
+TM_EXPORT(is_lane_usable) bool is_lane_usable(const Lane* lane, double now, double silence) {
+  return lane->is_usable(Instant{from_ms(now)}, from_ms(silence));
+}
+
+TM_EXPORT(cut) void cut(Lane* lane) {
   Writer out{wasm::output() = {}};
-  for (const auto& [lane, bytes] : lanes->cut(Instant{from_ms(now)}, wasm::input(), from_ms(silence))) {
-    out.u8(static_cast<uint8_t>(lane));
+  for (const Bytes& bytes : lane->cut(wasm::input())) {
     out.u16(static_cast<uint16_t>(bytes.size()));
     out.bytes(bytes);
   }

@@ -81,6 +81,7 @@ export class GuestConnection extends Connection {
   /** It has closed its lines itself. */
   private isRedialling = false;
   private isSpeechHeld = false;
+  private isThumbnailOnly = false;
   /** When its microphone last gave sound. Infinity until the first, and null while that is off. */
   private listenedAt: number | null = null;
   private closings: string[] | undefined;
@@ -242,7 +243,7 @@ export class GuestConnection extends Connection {
   publish({ track, capturedAt, ...content }: OwnFrame): void {
     const line = this.hosts.host;
     const bridge = this.field.on ? line?.field : undefined;
-    if (bridge && track !== "speech") return;
+    if ((bridge && track !== "speech") || (track === "video" && this.isThumbnailOnly)) return;
     if (track === "speech" && this.isSpeechHeld)
       return bridge?.say(bridge.dateFor(capturedAt), this.field.levelDb);
     const isSent = this.connected && line !== null;
@@ -373,6 +374,8 @@ export class GuestConnection extends Connection {
       case "sourceKey":
         return this.inbox.addKey(told.source, told.key);
       case "target":
+        this.setThumbnailOnly(told.thumbnailOnly);
+        this.frameSizeLimit.raise(told.mostBytes);
         this.target.raise(told.kbps);
         return this.frameRateLimit.raise(told.perSecond);
       case "keyWanted":
@@ -388,6 +391,10 @@ export class GuestConnection extends Connection {
         if (told.verdict === "taken_in") return this.settleIn();
         this.hosts.giveUp();
     }
+  }
+
+  private setThumbnailOnly(on: boolean): void {
+    if (on !== this.isThumbnailOnly) this.thumbnailOnly.raise((this.isThumbnailOnly = on));
   }
 
   private giveWay(): void {
@@ -408,6 +415,7 @@ export class GuestConnection extends Connection {
     this.trouble = this.joined && !this.isRedialling ? PROBLEMS.lost : "";
     this.isRedialling &&= !line;
     this.admitted = this.connected = this.isSpeechHeld = false;
+    this.setThumbnailOnly(false);
     this.refusedBy = null;
     this.closed.raise();
     if (!line) return;
@@ -476,7 +484,15 @@ export class GuestConnection extends Connection {
     this.opened.raise();
   }
 
-  private followState({ standing, hands, ticket, waiting, counts, closings = [], votes }: MeetingState): void {
+  private followState({
+    standing,
+    hands,
+    ticket,
+    waiting,
+    counts,
+    closings = [],
+    votes,
+  }: MeetingState): void {
     this.atTheDoor = { waiting, counts };
     const isIn = this.joined && this.connected && standing === "admitted";
     if (isIn && String(closings) !== String(this.closings)) {

@@ -12,7 +12,7 @@ import type { Word } from "./witnesses";
 const { u8, u32 } = write;
 
 /** src/guest/messages.h has it too. */
-export const VERSION = 1;
+export const VERSION = 2;
 const ANY_QUEUE_MS = 255;
 
 export const ask = {
@@ -37,7 +37,7 @@ export const ask = {
   lanePing: (token: Uint8Array) => concat([u8(11), token]),
   ownOrders: (entries: Uint8Array) => concat([u8(12), entries]),
   /** It fills a packet, and the node passes it over. */
-  padding: () => new Uint8Array(1200).fill(0xff),
+  padding: (bytes = 1200) => new Uint8Array(bytes).fill(0xff),
 };
 
 /** A node that may take guests. Those in an invitation have no known run. */
@@ -73,8 +73,9 @@ export const trackName = (source: PeerId, track: Track): string => `${source} ${
 /** How a guest is to send its frames. */
 export interface LaneTerms {
   token: Uint8Array;
-  lanes: number;
+  isWanted: boolean;
   loss: number;
+  paddingPackets: number;
 }
 
 const VERDICTS = ["taken_in", "no_room"] as const;
@@ -96,7 +97,7 @@ export type Told =
   | { type: "version"; version: number }
   | { type: "answer"; verdict: (typeof VERDICTS)[number] }
   | { type: "media"; message: Bytes }
-  | { type: "target"; kbps: number; perSecond: number }
+  | { type: "target"; kbps: number; perSecond: number; mostBytes: number; thumbnailOnly: boolean }
   | { type: "keyWanted"; size: Size }
   | { type: "holdSpeech"; held: boolean }
   | { type: "company"; company: Company }
@@ -141,7 +142,13 @@ export function readTold(bytes: Bytes): Told | null {
     case 3:
       return { type: "media", message: from.bytes() as Bytes };
     case 4:
-      return { type: "target", kbps: from.u32(), perSecond: from.u8() };
+      return {
+        type: "target",
+        kbps: from.u32(),
+        perSecond: from.u8(),
+        mostBytes: from.u32(),
+        thumbnailOnly: from.u8() !== 0,
+      };
     case 5:
       return { type: "keyWanted", size: from.u8() === 0 ? "video" : "thumbnail" };
     case 6:
@@ -169,7 +176,12 @@ export function readTold(bytes: Bytes): Told | null {
     case 14:
       return {
         type: "laneTerms",
-        terms: { token: from.bytes(8), lanes: from.u8(), loss: from.u16() / 0xffff },
+        terms: {
+          token: from.bytes(8),
+          isWanted: from.u8() !== 0,
+          loss: from.u16() / 0xffff,
+          paddingPackets: from.u8(),
+        },
       };
     case 15:
       return { type: "ownOrders", entries: from.bytes() as Bytes };

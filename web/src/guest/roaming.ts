@@ -31,10 +31,19 @@ export interface Calls extends ChannelCalls, ParityCalls {
   dial_wait(choice: number): number;
   is_open_only(choice: number): number;
   doors_worth_keeping(choice: number): void;
-  create_lanes(): number;
-  destroy_lanes(lanes: number): void;
-  tick_lanes(lanes: number, now: number, count: number, loss: number): void;
-  cut(lanes: number, now: number, silenceMs: number): void;
+  create_lane(): number;
+  destroy_lane(lane: number): void;
+  tick_lane(
+    lane: number,
+    now: number,
+    isWanted: boolean,
+    loss: number,
+    padding: number,
+    answeredAt: number,
+  ): number;
+  take_padding(lane: number, now: number): number;
+  is_lane_usable(lane: number, now: number, silenceMs: number): number;
+  cut(lane: number): void;
 }
 
 export type Roaming = Wasm<Calls>;

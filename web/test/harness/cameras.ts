@@ -81,6 +81,13 @@ export function installWitness(): void {
   });
 }
 
+function labelled(frames: Buffer[], camera: number, number: number): Buffer {
+  const label = Buffer.alloc(8);
+  label.writeInt32BE(camera, 0);
+  label.writeUInt32BE(number, 4);
+  return Buffer.concat([frames[number % frames.length]!, label]);
+}
+
 export class Cameras {
   /** By camera and number. */
   private readonly sent: Sent[][] = [];
@@ -108,11 +115,8 @@ export class Cameras {
       const awaitNext = () =>
         (timer = setTimeout(send, startedAt + (1000 * (sent.length + 1)) / fps - performance.now()));
       const send = () => {
-        const label = Buffer.alloc(8);
-        label.writeInt32BE(camera, 0);
-        label.writeUInt32BE(sent.length, 4);
         const place = sent.length % frames.length;
-        const data = Buffer.concat([frames[place]!, label]);
+        const data = labelled(frames, camera, sent.length);
         const now = performance.now();
         sent.push({ at: Date.now(), data });
         const info = { key: place === 0, layer: 0, codec: "vp8", refersBack: Number(place > 0) } as const;
@@ -122,6 +126,14 @@ export class Cameras {
       awaitNext();
       owner.after(() => clearTimeout(timer));
     }
+  }
+
+  /** The next camera is one that has sent the same video on these dates, from sending_page.ts. */
+  addSentElsewhere(dates: number[]): void {
+    const camera = this.sent.length;
+    this.sent.push(
+      dates.map((at, number) => ({ at, data: labelled(this.footage.video.frames, camera, number) })),
+    );
   }
 
   /** How many frames each camera has sent. */

@@ -1,15 +1,17 @@
-// The further connections that carry a guest's camera. src/roaming/lanes.h says why, and decides.
+// The second connection, which carries a guest's frames. src/roaming/lane.h says why, and decides.
 
 import { Reader } from "../node/bytes";
 import { type Access, Association, sendTimely, timelyChannel } from "./association";
 import type { Attempt } from "./dialling";
 import type { Bytes } from "./keys";
 import { ask, type Door, type LaneTerms } from "./messages";
-import { give, readCommands } from "./roaming";
 
-const MOST_LANES = 6;
+// In the order of Lane::Step.
+const STEPS = ["none", "dial", "close", "ping"] as const;
+// As large as a symbol, and so one to a packet.
+const PADDING_BYTES = 1136;
 
-class Lane {
+class Dialled {
   readonly association: Association;
   answeredAt = -Infinity;
   private readonly channel: RTCDataChannel;
@@ -34,11 +36,11 @@ class Lane {
   }
 }
 
-export class Lanes {
+export class Lane {
   terms: LaneTerms | null = null;
   /** Zero until it is first needed, and once it is closed. */
   private made = 0;
-  private readonly lanes = Array<Lane | null>(MOST_LANES).fill(null);
+  private dialled: Dialled | null = null;
 
   constructor(
     private readonly access: Access,
@@ -48,27 +50,30 @@ export class Lanes {
   ) {}
 
   private get handle(): number {
-    return (this.made ||= this.access.roaming.calls.create_lanes());
+    return (this.made ||= this.access.roaming.calls.create_lane());
   }
 
   tick(now: number): void {
-    const { access, lanes, terms } = this;
+    const { access, terms } = this;
     if (!terms) return;
-    const answers = lanes.map((lane) => lane?.answeredAt ?? -Infinity);
-    give(access.roaming, answers).tick_lanes(this.handle, now, terms.lanes, terms.loss);
-    for (const [command, id] of readCommands(access.roaming)) {
-      if (command === "ping") lanes[id]?.ping();
-      if (command === "close") lanes.splice(id, 1, null)[0]?.association.close();
-      if (command === "dial")
-        lanes[id] = Association.ifAllowed(() => new Lane(access, this.door, this.attempt, terms.token));
-    }
+    const { calls } = access.roaming;
+    const answeredAt = this.dialled?.answeredAt ?? -Infinity;
+    const step =
+      STEPS[calls.tick_lane(this.handle, now, terms.isWanted, terms.loss, terms.paddingPackets, answeredAt)];
+    for (let left = calls.take_padding(this.handle, now); left > 0; left--)
+      this.dialled?.send(ask.padding(PADDING_BYTES));
+    if (step === "ping") this.dialled?.ping();
+    if (step === "close") this.hangUp();
+    if (step === "dial")
+      this.dialled = Association.ifAllowed(() => new Dialled(access, this.door, this.attempt, terms.token));
   }
 
   send(now: number, message: Bytes, mainLinesSilenceMs: number): void {
     const { roaming } = this.access;
-    roaming.give(message).cut(this.handle, now, mainLinesSilenceMs);
+    const lane = roaming.calls.is_lane_usable(this.handle, now, mainLinesSilenceMs) ? this.dialled : null;
+    roaming.give(message).cut(this.handle);
     for (const from = new Reader(roaming.take()); !from.empty; ) {
-      const [lane, symbol] = [this.lanes[from.u8()], ask.symbol(from.bytes(from.u16()))];
+      const symbol = ask.symbol(from.bytes(from.u16()));
       if (lane) lane.send(symbol);
       else this.sendByMainLine(symbol);
     }
@@ -76,12 +81,17 @@ export class Lanes {
 
   restart(latest: Door): void {
     this.door = latest;
-    for (const lane of this.lanes) lane?.association.restart(this.door);
+    this.dialled?.association.restart(this.door);
   }
 
   close(): void {
-    for (const lane of this.lanes) lane?.association.close();
-    this.access.roaming.calls.destroy_lanes(this.made);
+    this.hangUp();
+    this.access.roaming.calls.destroy_lane(this.made);
     this.made = 0;
+  }
+
+  private hangUp(): void {
+    this.dialled?.association.close();
+    this.dialled = null;
   }
 }

@@ -2,29 +2,27 @@
 
 #include "guest/guests.h"
 
-// The further connections that carry a guest's camera: see roaming/lanes.h.
+// The second connection, which carries a guest's frames: see roaming/lane.h.
 namespace tidemesh::guest {
 namespace {
 
-// The least windows of three hold a key frame of 400 kbit/s, which leaves one for speech and thumbnails. See
-// journal/guest-camera-lanes.md.
-constexpr uint8_t kLanes = 4;
-// Over a longer round trip, the frames before it still take up much of those windows.
-constexpr Duration kLongHop = 45ms;
-constexpr uint8_t kLanesOfALongHop = 6;
 // A guest is told of the loss again once that has changed by this share, and this much.
 constexpr double kLossStep = 0.3;
 constexpr double kLeastLossStep = 0.001;
+constexpr int kPaddingStep = 8;
 
 }  // namespace
 
-void Guests::offer_lanes(GuestId id, Guest& guest) {
+void Guests::offer_lane(GuestId id, Guest& guest) {
   Intake& intake = guest.intake;
   if (!intake.terms && !intake.rate && !intake.microphone) return;
-  const uint8_t lanes = guest.last_hop.base() > kLongHop ? kLanesOfALongHop : kLanes;
-  const LaneTerms terms{intake.terms ? intake.terms->token : runs_.next_u64(),
-                        intake.rate ? lanes : uint8_t{}, intake.loss_to_repair()};
-  if (intake.terms && intake.terms->lanes == terms.lanes &&
+  const uint8_t padding = intake.rate ? intake.uplink.padding_packets(intake.rate->range().max,
+                                                                      guest.downlink.rtt().value_or(0ms))
+                                      : 0;
+  const LaneTerms terms{intake.terms ? intake.terms->token : runs_.next_u64(), intake.rate.has_value(),
+                        intake.symbols.loss() * intake.uplink.repair_factor(), padding};
+  if (intake.terms && intake.terms->is_wanted == terms.is_wanted &&
+      std::abs(padding - intake.terms->padding_packets) < kPaddingStep &&
       std::abs(terms.loss - intake.terms->loss) < kLossStep * intake.terms->loss + kLeastLossStep)
     return;
   tell(id, *(intake.terms = terms));
@@ -32,7 +30,7 @@ void Guests::offer_lanes(GuestId id, Guest& guest) {
 
 bool Guests::is_lane(GuestId id) const { return guests_.contains(id) && is_here(guests_.at(id).lane_of); }
 
-// A lane that has been replaced may not have been seen to close, so the oldest gives way.
+// A lane that has been replaced may not have been seen to close, so the older gives way.
 void Guests::answer_lane(Instant now, GuestId id, Guest& lane, LanePing ping) {
   if (lane.lane_of == kNoGuest) {
     const auto owner = std::ranges::find_if(guests_, [&](const auto& each) {
@@ -40,10 +38,13 @@ void Guests::answer_lane(Instant now, GuestId id, Guest& lane, LanePing ping) {
       return intake.rate && intake.terms && intake.terms->token == ping.token;
     });
     if (owner == guests_.end()) return;
-    const auto is_owners = [&](const auto& each) { return each.second.lane_of == owner->first; };
-    if (std::ranges::count_if(guests_, is_owners) >= kLanesOfALongHop)
-      std::ranges::find_if(guests_, is_owners)->second.lane_of = kNoGuest;
+    for (auto& [other_id, other] : guests_) {
+      if (other.lane_of != owner->first) continue;
+      if (other_id > id) return;
+      other.lane_of = kNoGuest;
+    }
     lane.lane_of = owner->first;
+    owner->second.intake.uplink.note_lane(now);
     owner->second.intake.symbols.forget_loss();  // most of it was to a closed window
   }
   if (is_here(lane.lane_of)) outbox_.push_back({id, Pong{}, now + context_.deadline, true});

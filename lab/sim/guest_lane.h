@@ -1,14 +1,14 @@
 #pragma once
 
-#include "roaming/lanes.h"
+#include "roaming/lane.h"
 #include "sim/peer_connections.h"
 
 namespace tidemesh::lab {
 
-// Holds a lab guest's connections for a roaming::Lanes, as web/src/guest/lanes.ts does for the page.
-class GuestLanes {
+// Holds a lab guest's connection for a roaming::Lane, as web/src/guest/lane.ts does for the page.
+class GuestLane {
  public:
-  GuestLanes(PeerConnections& connections, guest::Door to, Duration deadline)
+  GuestLane(PeerConnections& connections, guest::Door to, Duration deadline)
       : door_(std::move(to)), connections_(connections), deadline_(deadline) {}
 
   void read(Instant now);
@@ -20,19 +20,16 @@ class GuestLanes {
   std::optional<guest::LaneTerms> terms;
 
  private:
-  struct Lane {
-    std::shared_ptr<PeerConnection> connection;
-    bool opened = false;
-  };
-
-  void send(Instant now, PeerConnection& by, const guest::Request& request) const;
+  void send(Instant now, PeerConnection& by, Bytes message) const;
+  void ping(Instant now) const;
 
   guest::Door door_;
   PeerConnections& connections_;
   const Duration deadline_;
-  roaming::Lanes rules_;
-  std::array<Lane, roaming::Lanes::kMost> lanes_;
-  std::array<Instant, roaming::Lanes::kMost> answered_at_;
+  roaming::Lane rules_;
+  std::shared_ptr<PeerConnection> connection_;
+  bool opened_ = false;
+  Instant answered_at_ = kLongAgo;
 };
 
 }  // namespace tidemesh::lab
