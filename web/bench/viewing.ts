@@ -1,5 +1,6 @@
 import type { Page } from "playwright-core";
 import { launch } from "../test/harness/browser";
+import { chooseWholeGallery } from "../test/harness/choices";
 import type { Owner } from "../test/harness/patience";
 import { installEar } from "../test/harness/senses";
 import { quantile, sum } from "./script";
@@ -15,7 +16,7 @@ export async function studioTab(owner: Owner, talks: boolean): Promise<Page> {
   const browser = await launch(owner, ["--autoplay-policy=no-user-gesture-required"]);
   const page = await browser.newPage({ bypassCSP: true, permissions: ["camera", "microphone"] });
   await page.addInitScript(installStudio, talks);
-  await page.addInitScript(installEar);
+  for (const script of [installEar, chooseWholeGallery]) await page.addInitScript(script);
   return page;
 }
 
