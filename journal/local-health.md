@@ -34,10 +34,34 @@ Simulated in `overload/short-of-cores`: frames on time, on seeds 1 to 4 or the f
 
 A model of a machine whose wait gives little warning (`LocalHealthTest`) still relapsed a fifth of the time. Nearing the last edge slowly brought that to 2 to 15%. Taking harm for granted after a relapse, and giving its first step time to show, brought it under 1%.
 
+## Hosts that stall
+
+A stall that drains at once leaves no standing wait, so each node also measures its *tail*. Simulated, on seed 1: all pairs served, and sound pairs in brackets.
+
+| rule | `slow/busy` | `slow/stalls` | `slow/uneven-hosts` | its route changes a second |
+| --- | --- | --- | --- | --- |
+| the strain alone | 34% (45) | 60% (90) | 4% (5) | 7.0 |
+| no spares and no flight where an end stalls, and patience with its probes | 44% (57) | 71% (95) | 24% (66) | 3.3 |
+| that, and it counts as a straggler in every role | 38% (47) | 71% (95) | 19% (49) | 3.5 |
+
+The three rules of the second row were not measured apart. With the tail counting only in the choice of relays and hubs, `busy` served 37 and 51% on seeds 2 and 3, against 32 and 36%. That was kept.
+
+| the network's wait, on `slow/steal`, seed 2 | pairs | speech | `limits/jitter-beyond-20` |
+| --- | --- | --- | --- |
+| the median of 0.3 s, with a target of 12 ms | 72.6% | 98.1% | untouched |
+| the mean of 0.7 s, and 5 ms | 77.1% | 98.8% | its jitter passed for a queue |
+| the mean, less 0.6 of the spread, and 4 ms | 75.7% | 98.9% | untouched |
+
+**What stands in the way of `busy`.** Its sound hosts pass 77 to 82% of the datagrams that they can, and their queues come in bursts of 20 to 70 ms that never stand. The surcharge on spares halves their parity, and far pairs miss 5 to 9%.
+Without it they do worse: sound pairs play 90 to 95% of their frames, not 97 to 98%. Without any of the rules for pressure, `overload/shock-90` plays 82 to 86%, not 98%. So those rules stay beside the strain.
+A pair is served only at full rate, so no shedding can reach that goal. It takes fewer datagrams for each frame.
+
 ## Wrong guesses
 
 - **A datagram's wait in the socket as the reading.** Half a batch is in it. Where the simulator reported no turns, sound nodes read 1.25 ms, were drawn to their slow neighbours' strain, and played 30 to 50% of their frames.
 - **Giving up after 3 s with all shed.** On a machine with a third of what it needed, nodes took a curable wait for incurable, and took their tiles back. It is now 10 s while frames are being missed.
+- **Harm from 0.5% missed, and taken for granted by any node that sheds.** Thrift itself costs 1 to 2% of frames, so one busy machine among sound ones stayed thrifty for good. On 600 real processes that version served 0 and 31% of slow viewers' pairs, and 374181e1 13 and 91%, though the hosts changed too much between the runs to be sure.
+  Harm now begins at 3%, and is taken for granted only where most neighbours shed too.
 
 ## The simulator
 

@@ -51,7 +51,7 @@ constexpr Duration kLongestDebt = 10s;
 void Governor::observe(Instant now, std::vector<Duration> queues, Duration datagram_takes) {
   if (queues.size() < kFewestNeighbours) {
     lateness_ = {};
-    peers_.observe(now, {}, {}, health_.strain());
+    peers_.observe(now, {}, {}, health_);
     return;
   }
   std::ranges::sort(queues);
@@ -59,7 +59,7 @@ void Governor::observe(Instant now, std::vector<Duration> queues, Duration datag
   // Not the very least: a link that opened behind a queue takes it for its own length.
   const Duration own = queues[std::max<size_t>(queues.size() / 8, 1)];
   lateness_.observe(now, common, datagram_takes);
-  peers_.observe(now, own - datagram_takes, common - datagram_takes, health_.strain());
+  peers_.observe(now, own - datagram_takes, common - datagram_takes, health_);
 }
 
 // Remedies for a real failure, and steps that another's grant has paid for, keep all of their budget. Those

@@ -19,17 +19,17 @@ struct Targets {
 // On a full machine Linux keeps light nodes within 1.5 ms, and leaves the whole backlog to the gateways. With
 // 2 ms in the middle, real nodes played 94% of their speech, and with this 98%.
 constexpr Targets kForCore{3, 0.8, 12};
-// Over what a bad Wi-Fi's jitter shows.
-constexpr Targets kInNetwork{25, 12, 24};
-// Shares of frames that are missed.
-constexpr double kHarmFrom = 0.005;
-constexpr double kHarmAt = 0.03;
+// With 12 ms in the middle, hosts that lose half of their time played 98.1% of speech, and with this 98.9%.
+constexpr Targets kInNetwork{25, 4, 24};
+// Shares of frames that are missed. Harm begins above what the lack of spares itself costs.
+constexpr double kHarmFrom = 0.03;
+constexpr double kHarmAt = 0.08;
 constexpr double kTilesPayFrom = 0.04;
 constexpr double kTilesPayAt = 0.15;
 constexpr double kSevereFrom = 0.05;
 constexpr double kSevereAt = 0.25;
 constexpr double kSeverityOfBacklog = 0.5;
-// Shedding hides the harm, so a node that sheds this much takes it for granted.
+// Shedding hides the harm, so where all shed this much it is taken for granted.
 constexpr double kHarmProvedAt = 0.8;
 constexpr double kCamerasSpentFrom = 0.6;
 constexpr double kCamerasSlowInUpdate = 0.04;  // their steps take that long to show
@@ -60,6 +60,16 @@ void LocalHealth::on_datagram(Instant now, Duration waited, size_t bytes) {
   waits_.on_datagram(now, waited);
 }
 
+void LocalHealth::on_turn(Duration late) {
+  waits_.on_turn(late);
+  tail_.on_turn(late);
+}
+
+void LocalHealth::on_timing(StandingWaits::Way way, Duration queued) {
+  waits_.on_timing(way, queued);
+  if (way == StandingWaits::Way::in) tail_.on_timing(queued);
+}
+
 void LocalHealth::set_cameras_slowed(double share) {
   cameras_slowed_ = std::min(share, cameras_slowed_ + kCamerasSlowInUpdate);
 }
@@ -68,9 +78,10 @@ void LocalHealth::update(Instant now, double missed, double usual_strain) {
   const Duration elapsed = now - std::max(std::exchange(updated_at_, now), now - kLongestUpdate);
   if (elapsed <= Duration{}) return;
   waits_.update();
+  tail_.update(elapsed);
   const Rate latest = Rate::of(static_cast<double>(std::exchange(bytes_, 0)), elapsed);
   received_ = received_ + (latest - received_) * weight_of(elapsed, kReceivedMemory);
-  const double all = shortage(missed);
+  const double all = shortage(missed, usual_strain);
   learn_what_stays(now, elapsed, all, missed);
   strain_.update(
       now, elapsed,
@@ -82,10 +93,10 @@ void LocalHealth::update(Instant now, double missed, double usual_strain) {
 
 // A tile that is shed misses all of its frames. So it goes only for one who misses many, or once the cameras
 // have nothing left to give.
-double LocalHealth::shortage(double missed) const {
-  const double harm = strain_.has_relapsed(updated_at_)
-                          ? 1
-                          : std::max(ramp(missed, kHarmFrom, kHarmAt), ramp(strain(), 0, kHarmProvedAt));
+double LocalHealth::shortage(double missed, double usual_strain) const {
+  const double proved = strain_.has_relapsed(updated_at_) ? 1 : ramp(strain(), 0, kHarmProvedAt);
+  const double harm =
+      std::max(ramp(missed, kHarmFrom, kHarmAt), proved * ramp(usual_strain, 0, Strain::kCamerasFrom));
   const double tiles_pay =
       std::max(ramp(missed, kTilesPayFrom, kTilesPayAt), ramp(cameras_slowed_, kCamerasSpentFrom, 1));
   const double reluctance = strain() > Strain::kTilesFrom ? 1 - tiles_pay : 0;
@@ -99,7 +110,7 @@ double LocalHealth::shortage(double missed) const {
 // Shedding is a remedy too, and is given up where it does not help.
 void LocalHealth::learn_what_stays(Instant now, Duration elapsed, double shortage, double missed) {
   all_shed_since_ = strain() == Strain::kMost ? std::min(all_shed_since_, now) : kNever;
-  const bool gives_up = now - (missed < kHarmAt ? kGivesUpUnharmedAfter : kGivesUpAfter) > all_shed_since_;
+  const bool gives_up = now - (missed < kHarmFrom ? kGivesUpUnharmedAfter : kGivesUpAfter) > all_shed_since_;
   incurable_ = gives_up ? shortage : incurable_ * (1 - weight_of(elapsed, kIncurableFadesIn));
   if (shortage < 1 / kRoomOverIncurable) incurable_ = 0;
 }

@@ -3,6 +3,7 @@
 #include "base/rate.h"
 #include "governor/standing_waits.h"
 #include "governor/strain.h"
+#include "governor/tail.h"
 
 namespace tidemesh {
 
@@ -13,7 +14,10 @@ class LocalHealth {
  public:
   // For every datagram, with how long it lay in the socket, and with no bytes if it came over the LAN.
   void on_datagram(Instant now, Duration waited, size_t bytes);
-  StandingWaits& waits() { return waits_; }
+  // For each turn by the metronome, which began this long after its beat.
+  void on_turn(Duration late);
+  // For each timing of a link, with how much longer than the least it took.
+  void on_timing(StandingWaits::Way way, Duration queued);
   const StandingWaits& waits() const { return waits_; }
   // From 0 to 1: how far most cameras are towards their last step. Call ten times a second.
   void set_cameras_slowed(double share);
@@ -21,6 +25,7 @@ class LocalHealth {
   // neighbour in the middle.
   void update(Instant now, double missed, double usual_strain);
 
+  double tail() const { return tail_.share(); }
   double strain() const { return strain_.value(); }
   // From 0 to 1: how far spares, requests and changes of route give way.
   double thrift() const;
@@ -36,10 +41,11 @@ class LocalHealth {
   bool is_backlog(Duration waited) const;
 
  private:
-  double shortage(double missed) const;
+  double shortage(double missed, double usual_strain) const;
   void learn_what_stays(Instant now, Duration elapsed, double shortage, double missed);
 
   StandingWaits waits_;
+  Tail tail_;
   Strain strain_;
   size_t bytes_ = 0;  // since the last update
   Rate received_;

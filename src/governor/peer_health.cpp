@@ -22,53 +22,67 @@ constexpr double kOwnPerCommon = 0.75;
 constexpr double kStrainsDiffer = 1.2;
 constexpr double kStrainedFrom = 0.1;
 constexpr double kStrainedAt = 0.5;
+// Beyond the usual tail likewise. Sound simulated hosts read up to 1.5%, and those that lose a quarter 15%.
+constexpr double kTailsDiffer = 1.5;
+constexpr double kStallsFrom = 0.02;
+constexpr double kStallsAt = 0.08;
 
 }  // namespace
 
-void PeerHealth::observe(Instant now, Duration own_queue, Duration common_queue, double strain) {
-  strain_ = strain;
+void PeerHealth::observe(Instant now, Duration own_queue, Duration common_queue, const LocalHealth& local) {
   const Duration elapsed = now - std::max(std::exchange(observed_at_, now), now - kCompareEvery);
-  own_.add(elapsed, own_queue);
-  common_.add(elapsed, common_queue);
+  own_lag_.add(elapsed, own_queue);
+  common_lag_.add(elapsed, common_queue);
+  own_ = {own_lag_.value(), static_cast<float>(local.strain()), static_cast<float>(local.tail())};
   if (now - kCompareEvery >= compared_at_) compare(now);
 }
 
 void PeerHealth::compare(Instant now) {
   compared_at_ = now;
   std::shift_right(recent_.begin(), recent_.end(), 1);
-  recent_.front() = {own_.value(), from_ms(to_ms(common_.value()) * kOwnPerCommon)};
+  recent_.front() = {own_.lag, from_ms(to_ms(common_lag_.value()) * kOwnPerCommon)};
   lasting_ = {std::ranges::min(recent_, {}, &Lags::own).own,
               std::ranges::min(recent_, {}, &Lags::common).common};
 
-  reports_.erase_if([&](const Report& report) { return now - report.at > kReportLasts; });
-  std::vector<Duration> lags{own_.value()};
-  for (const Report& report : reports_) lags.push_back(report.lag);
-  const auto quartile = lags.begin() + std::ssize(lags) / 4;
-  std::ranges::nth_element(lags, quartile);
-  usual_ = *quartile;
-  std::vector<double> strains{strain_};
-  for (const Report& report : reports_) strains.push_back(report.strain);
-  std::ranges::sort(strains);
-  usual_strain_ = strains[(strains.size() - 1) / 2];
-}
-
-double PeerHealth::usual_thrift() const { return ramp(usual_strain_, 0, Strain::kCamerasFrom); }
-
-double PeerHealth::level_of_strain(double strain) const {
-  return ramp(strain - usual_strain_ * kStrainsDiffer, kStrainedFrom, kStrainedAt);
+  rows_.erase_if([&](const Row& row) { return now - row.at > kReportLasts; });
+  std::vector<HealthReport> reports{own_};
+  for (const Row& row : rows_) reports.push_back(row.report);
+  const auto ranked = [&](auto field, ptrdiff_t place) {
+    std::ranges::nth_element(reports, reports.begin() + place, {}, field);
+    return reports[static_cast<size_t>(place)].*field;
+  };
+  // The lower of two in the middle, so that of two members neither speaks for both.
+  const ptrdiff_t middle = (std::ssize(reports) - 1) / 2;
+  usual_ = {ranked(&HealthReport::lag, std::ssize(reports) / 4), ranked(&HealthReport::strain, middle),
+            ranked(&HealthReport::tail, middle)};
 }
 
 void PeerHealth::forget(Peer peer) {
-  reports_.erase_if([&](const Report& report) { return report.peer == peer; });
+  rows_.erase_if([&](const Row& row) { return row.peer == peer; });
 }
 
-double PeerHealth::level(Peer peer) const {
-  const Report* report = reports_.find(peer);
-  return report ? std::max(level_at(report->lag), level_of_strain(report->strain)) : 0;
+HealthReport PeerHealth::of(Peer peer) const {
+  const Row* row = rows_.find(peer);
+  return row ? row->report : HealthReport{};
 }
 
-double PeerHealth::level_at(Duration lag) const {
-  return ramp(to_ms(lag) / to_ms(std::max(usual_, kLeastUsual)), kStragglesFrom, kStragglesAt);
+double PeerHealth::usual_thrift() const { return ramp(usual_.strain, 0, Strain::kCamerasFrom); }
+
+double PeerHealth::unfitness_to_relay(Peer peer) const {
+  const HealthReport report = of(peer);
+  return std::max(level_of(report), level_of_tail(report.tail));
+}
+
+bool PeerHealth::stalls() const { return level_of_tail(own_.tail) > 0.5; }
+
+double PeerHealth::level_of(const HealthReport& report) const {
+  return std::max(
+      ramp(to_ms(report.lag) / to_ms(std::max(usual_.lag, kLeastUsual)), kStragglesFrom, kStragglesAt),
+      ramp(report.strain - usual_.strain * kStrainsDiffer, kStrainedFrom, kStrainedAt));
+}
+
+double PeerHealth::level_of_tail(double tail) const {
+  return ramp(tail - usual_.tail * kTailsDiffer, kStallsFrom, kStallsAt);
 }
 
 }  // namespace tidemesh

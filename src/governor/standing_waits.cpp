@@ -9,6 +9,11 @@ constexpr size_t kMostSamples = 256;
 // With fewer, they could all be of one slow peer.
 constexpr size_t kFewestTimings = 9;
 constexpr int kTimingsLastUpdates = 10;
+// With none, 20 ms of jitter passed for a queue.
+constexpr double kJitterPerSpread = 0.6;
+// A mean, since a full machine's queue comes in bursts. With these two, one pause is not taken for that.
+constexpr double kQueueBlend = 0.15;
+constexpr Duration kLongestQueue = 60ms;
 // As long as the longest batch.
 constexpr Duration kBehindBeyond = 10ms;
 // A machine with room works off a stall sooner.
@@ -18,17 +23,12 @@ void add_sample(std::vector<Duration>& samples, Duration sample) {
   if (samples.size() < kMostSamples) samples.push_back(sample);
 }
 
-// Not the least: some peers are on the same machine, and a new link takes a queue for its length.
-Duration lower_third(std::vector<Duration>& samples) {
-  const auto third = samples.begin() + std::ssize(samples) / 3;
-  std::ranges::nth_element(samples, third);
-  return *third;
-}
-
-Duration median_with(std::array<Duration, 3>& latest, Duration newest) {
-  std::shift_right(latest.begin(), latest.end(), 1);
-  latest.front() = newest;
-  return median(latest);
+// What all are shifted by. Not the least: some peers are on the same machine, and a new link takes a queue
+// for its length. Jitter spreads them as well, and is taken off.
+Duration common_to(std::vector<Duration>& samples) {
+  std::ranges::sort(samples);
+  const Duration low = samples[samples.size() / 3], high = samples[2 * samples.size() / 3];
+  return std::clamp(low - from_ms(to_ms(high - low) * kJitterPerSpread), Duration{}, kLongestQueue);
 }
 
 }  // namespace
@@ -54,7 +54,9 @@ void StandingWaits::update() {
 void StandingWaits::update_for_core() {
   const Duration wait = median(turns_.empty() ? in_socket_ : turns_).value_or(Duration{});
   if (!turns_.empty()) wakes_in_ = std::min(wakes_in_, wait);
-  for_core_ = median_with(latest_for_core_, std::max(wait - wakes_in_, Duration{}));
+  std::shift_right(latest_for_core_.begin(), latest_for_core_.end(), 1);
+  latest_for_core_.front() = std::max(wait - wakes_in_, Duration{});
+  for_core_ = median(latest_for_core_);
   turns_.clear();
   in_socket_.clear();
 }
@@ -63,8 +65,8 @@ void StandingWaits::update_in_network() {
   auto& [in, out] = timings_;
   const bool has_enough = std::min(in.size(), out.size()) >= kFewestTimings;
   if (!has_enough && ++updates_without_timings_ < kTimingsLastUpdates) return;
-  in_network_ =
-      median_with(latest_in_network_, has_enough ? std::min(lower_third(in), lower_third(out)) : Duration{});
+  const Duration newest = has_enough ? std::min(common_to(in), common_to(out)) : Duration{};
+  in_network_ = from_ms(std::lerp(to_ms(in_network_), to_ms(newest), has_enough ? kQueueBlend : 1));
   in.clear();
   out.clear();
   updates_without_timings_ = 0;

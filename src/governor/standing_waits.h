@@ -39,9 +39,8 @@ class StandingWaits {
   std::vector<Duration> in_socket_;
   std::array<std::vector<Duration>, 2> timings_;
   int updates_without_timings_ = 0;
-  // Their medians count, so that one pause does not.
+  // Their median counts, so that one pause does not.
   std::array<Duration, 3> latest_for_core_{};
-  std::array<Duration, 3> latest_in_network_{};
   Duration wakes_in_ = 1ms;  // the least that has been seen; a longer wait is never taken for that
   Duration for_core_{};
   Duration in_network_{};

@@ -28,6 +28,7 @@ constexpr double kOverloadAbove = 1.5;
 constexpr double kNoFallAbove = 0.9;
 constexpr double kFallsFreelyBelow = 0.5;
 constexpr double kRoomyBelow = 0.25;
+constexpr double kRoomyAloneBelow = 0.5;  // no camera is then waited for, so a relapse is soon mended
 constexpr Duration kShortageMemory = 300ms;
 
 // From a viewer's report to its camera's encoder, and back.
@@ -51,7 +52,8 @@ void Strain::update(Instant now, Duration elapsed, const Reading& reading) {
   in_effect_ = std::lerp(in_effect_, value_, weight_of(elapsed, kTakesEffectIn));
   usual_shortage_ =
       std::lerp(usual_shortage_, std::min(reading.shortage, 2.0), weight_of(elapsed, kShortageMemory));
-  if (usual_shortage_ > kRoomyBelow) tight_at_ = now;
+  const double roomy_below = std::lerp(kRoomyAloneBelow, kRoomyBelow, ramp(reading.usual, 0, kCamerasFrom));
+  if (usual_shortage_ > roomy_below) tight_at_ = now;
   const double scale = std::max(value_, 1.0);
   const double rate = reading.shortage > 1 ? rise(now, reading) : -fall(now, reading) * scale;
   value_ = std::clamp(value_ + (rate - kLeak * scale + pull(reading)) * to_seconds(elapsed), 0.0, kMost);

@@ -70,8 +70,8 @@ void Repair::note_ages(StreamRoute& route, const StreamFrames& frames) const {
 
 void Repair::plan_requests(const StreamRoute& route, StreamFrames& frames, const Routes& routes) const {
   frames.second_opinion = second_opinion(route, routes);
-  frames.thrifty =
-      is_thrifty(routes) || (is_picture(route.id) && context_.mesh.governor().health().thrift() == 1);
+  const bool sheds_pictures = context_.mesh.governor().health().share_of_pictures() < 1;
+  frames.thrifty = is_thrifty(routes) || (is_picture(route.id) && sheds_pictures);
   const Upstream& upstream = *route.feeding();
   const LinkView& link = context_.mesh.link(upstream.peer);
   const Recourse recourse{.due = frames.arrival.mean(),

@@ -149,6 +149,10 @@ struct RouteContext {
     uplink_queue = median(std::move(queues)).value_or(Duration{});
   }
 
+  // Its frames are late at times by whichever way they come, since one of its two ends stalls.
+  bool is_late_anyway(const StreamRoute& stream) const {
+    return peer_health().stalls() || stream.source_stalls();
+  }
   Governor& governor() const { return mesh.governor(); }
   const LocalHealth& health() const { return governor().health(); }
   PeerHealth& peer_health() const { return governor().peer_health(); }

@@ -69,7 +69,7 @@ Gateways::Gateways(RouteContext& context, const Watchdog& watchdog, const RelayP
     : context_(context), watchdog_(watchdog), pool_(pool) {}
 
 void Gateways::handle_advert(Instant now, Peer from, Advert advert) {
-  context_.peer_health().hear(now, from, advert.lag, advert.strain);
+  context_.peer_health().hear(now, from, advert.health);
   adverts_[from] = {std::move(advert), now};
 }
 

@@ -23,7 +23,7 @@ template <typename Record, typename Kind>
 concept Is = std::same_as<std::remove_const_t<Record>, Kind>;
 template <typename T>
 concept Part = Is<T, Ways::Entry> || Is<T, Quiet::Entry> || Is<T, Advert::Entry> || Is<T, Sibling> ||
-    Is<T, Quote> || Is<T, RateReport>;
+    Is<T, Quote> || Is<T, RateReport> || Is<T, HealthReport>;
 
 void each(auto& code, auto&... values) { (code(values), ...); }
 
@@ -36,6 +36,7 @@ void fields(auto& code, Is<Sibling> auto& m) { each(code, m.run, m.hop); }
 void fields(auto& code, Is<Quote> auto& m) {
   each(code, m.run, m.age, m.load, m.relays_load, m.overhead, m.trunk_price, m.gateway);
 }
+void fields(auto& code, Is<HealthReport> auto& m) { each(code, m.lag, m.strain, m.tail); }
 void fields(auto& code, Is<RateReport> auto& m) { each(code, m.viewer, m.rate, m.period, m.tag); }
 
 // The longest lists fill a datagram, so in them a thumbnail's longer name takes two places.
@@ -170,8 +171,7 @@ void fields(auto& code, Is<SubscribeByKey> auto& m) {
 }
 void fields(auto& code, Is<Cancel> auto& m) { code(m.stream); }
 void fields(auto& code, Is<Offer> auto& m) {
-  each(code, m.capacity, m.utilisation, m.queue, m.load, m.needed, m.confined, m.carried, m.dozing, m.lag,
-       m.strain);
+  each(code, m.capacity, m.utilisation, m.queue, m.load, m.needed, m.confined, m.carried, m.dozing, m.health);
 }
 void fields(auto& code, Is<Refusal> auto& m) { code(m.relay); }
 void fields(auto& code, Is<Barred> auto& m) { code(m.relay); }
@@ -181,7 +181,7 @@ void fields(auto& code, Is<KeyRequest> auto& m) { code(m.stream); }
 void fields(auto& code, Is<Feed> auto& m) {
   each(code, m.stream, m.live, m.refused, m.crossed, m.bridge, m.handover, m.standby, m.clock, m.hidden_queue,
        m.age, m.length, m.following, m.aim, m.range.min, m.range.max, m.fair_rate, m.trunk_rate, m.quote,
-       m.entry, m.deputy, m.next_frame, m.newest_age, m.slowed_by);
+       m.entry, m.deputy, m.next_frame, m.newest_age, m.slowed_by, m.source_stalls);
   if (track_of(m.stream) == Track::speech) code(m.spoken);
   code.factor(m.symbol_price);
   code.list(m.path, kMaxPathLength);
@@ -190,7 +190,7 @@ void fields(auto& code, Is<Feed> auto& m) {
 }
 
 void fields(auto& code, Is<Advert> auto& m) {
-  each(code, m.load, m.relays_load, m.demand, m.closed, m.lag, m.steady, m.strain);
+  each(code, m.load, m.relays_load, m.demand, m.closed, m.health, m.steady);
   code.list(m.streams, kMaxAdvertised);
 }
 

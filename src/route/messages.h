@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "control/shedder.h"
+#include "governor/health_report.h"
 #include "mesh/peer.h"
 #include "receive/limits.h"
 
@@ -117,8 +118,9 @@ struct Feed {
   std::optional<Quote> entry;     // the source's, or its proxy's
   std::vector<Quote> quotes;      // a sample of the others
   std::optional<RunTag> deputy;   // the gateway that a weak source asks the others to take from
-  Duration hidden_queue{};  // the most that may stand unseen on my uplink, beyond what `clock` allows for
-  FrameNumber spoken = 0;   // of speech: how many frames the source has sent, whether or not I had them
+  Duration hidden_queue{};     // the most that may stand unseen on my uplink, beyond what `clock` allows for
+  FrameNumber spoken = 0;      // of speech: how many frames the source has sent, whether or not I had them
+  bool source_stalls = false;  // so its frames are late at times, by whichever way they come
 };
 
 // Gateway to those near it: the streams that I bring into these parts.
@@ -134,10 +136,9 @@ struct Advert {
   float relays_load = 0;
   float demand = 0;     // what serving all my subscribers myself would take, as a share of my upload
   bool closed = false;  // I am leaving, or swamped: go elsewhere if you can
-  Duration lag{};       // as in Offer
+  HealthReport health;
   bool steady = false;  // nothing has changed lately, so the next will come later than usual
   std::vector<Entry> streams;
-  float strain = 0;  // as in Offer
 
   static constexpr int kSlowerWhenSteady = 4;
 };
@@ -166,8 +167,7 @@ struct Offer {
   float confined = 0;   // the share of it that only a public member can carry
   Rate carried;         // the typical rate of the cameras that make up the load
   bool dozing = false;  // my next offer will be later than usual, unless you send me a symbol
-  Duration lag{};       // the queue that nearly all my links have lately had
-  float strain = 0;     // how much work I shed for my machine: see LocalHealth
+  HealthReport health;
 };
 
 // Subscriber to upstream, and so on to the source.

@@ -27,6 +27,8 @@ constexpr double kEagernessToMerge = 2;
 constexpr Duration kPlanLasts = 1500ms;
 // Reports show the effect of a move by then.
 constexpr Duration kLeastStay = 900ms;
+// No move mends a stall at either end, and a trunk would only load a source that is short already.
+constexpr Duration kStayWhenLateAnyway = 8s;
 // By then a stream's age is that of its new path.
 constexpr Duration kAgeSettles = 1s;
 // Between a typical frame and a slow one. A path's cost allows for this much.
@@ -111,16 +113,18 @@ void PathChoice::plan(Instant now, StreamRoute& stream) {
     return;
   if (now - stream.planned_at < kBetweenLooks) return;
   stream.planned_at = now;
+  const bool late_anyway = context_.is_late_anyway(stream);
+  if (late_anyway && now - stream.upstream->since < kStayWhenLateAnyway) return;
   std::optional<Move> best;
   Comparison cheapest;
   const auto saving = [&](const Comparison& paths) {
     return cost_of(paths.present, context_.deadline) - cost_of(paths.other, context_.deadline);
   };
-  const Cause cause = is_singled_out(now, stream) ? Cause::escape : Cause::move;
+  const Cause cause = !late_anyway && is_singled_out(now, stream) ? Cause::escape : Cause::move;
   const bool may_add_trunk =
       cause == Cause::escape || stream.on_trunk() || context_.governor().scarcity() <= kTrunksUntilScarcity;
   for (const Move& move : candidates(stream)) {
-    if (move.trunk && !may_add_trunk) continue;
+    if (move.trunk && (!may_add_trunk || late_anyway)) continue;
     const Comparison paths = compare(now, stream, move);
     if (best && saving(paths) <= saving(cheapest)) continue;
     best = move;
@@ -234,6 +238,15 @@ PathChoice::Comparison PathChoice::compare(Instant now, const StreamRoute& strea
                    path_of(stream, move)};
   if (leaves_lone_trunk(now, stream, move) && move.quote.gateway)
     paths.other.price -= kSunkShare * move.quote.overhead;
+  if (stream.source_stalls()) {
+    // The ages that are quoted for its stream say mostly when they were taken.
+    paths.other.arrival += upstream.feed.quote.age - believable_age(context_.mesh, stream, move);
+    const Duration sooner = std::min(paths.present.arrival, paths.other.arrival);
+    const Duration common = std::max(sooner - context_.deadline / 2, Duration{});
+    paths.present.arrival -= common;
+    paths.other.arrival -= common;
+  }
+  if (context_.is_late_anyway(stream)) return paths;
   // A queue that all neighbours share is in those real arrivals, and would be on the other path too.
   const Duration real = arrival_if_missed(now, stream, age_that_is_missed(context_)) - queue_at_all(context_);
   paths.present.arrival = std::max(paths.present.arrival, real);

@@ -163,7 +163,7 @@ void RelayPool::handle_offer(Instant now, Peer from, const Offer& offer) {
     context_.send(from, Roster{});  // an empty roster dismisses it
     return;
   }
-  context_.peer_health().hear(now, from, offer.lag, offer.strain);
+  context_.peer_health().hear(now, from, offer.health);
   const bool first = !relay->has_offer(now);
   relay->usual_load +=
       (offer.load * context_.load_scale - relay->usual_load) / (first ? 1 : kOffersInUsualLoad);
@@ -291,7 +291,8 @@ std::vector<Peer> RelayPool::hubs(Instant now, const std::vector<Peer>& gateways
     if (may_serve(peer)) hubs.push_back(peer);
   }
   std::ranges::stable_sort(hubs, {}, [&](Peer peer) {
-    return context_.distance(peer) + from_ms(kMsOfStragglingHub * context_.peer_health().level(peer)) -
+    return context_.distance(peer) +
+           from_ms(kMsOfStragglingHub * context_.peer_health().unfitness_to_relay(peer)) -
            (relays_.find(peer) ? kHubLoyalty : 0ms);
   });
   hubs.resize(std::min(hubs.size(), kHubs));
@@ -379,7 +380,8 @@ void RelayPool::review(Instant now) {
   for (Relay& relay : relays_) {
     const LinkView& link = context_.mesh.link(relay.peer);
     const bool alive = relay.is_alive(now, link) && !has_failed(now, relay.peer);
-    const double promptness = std::pow(kWeightOfStraggler, context_.peer_health().level(relay.peer));
+    const double promptness =
+        std::pow(kWeightOfStraggler, context_.peer_health().unfitness_to_relay(relay.peer));
     relay.weight = alive ? weight_of(relay, context_.load_scale) *
                                std::exp(-context_.excess_loss(relay.peer) / kLossPerE) *
                                static_cast<float>(promptness)

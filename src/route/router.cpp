@@ -216,8 +216,7 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
     hold_choices_until_ = now + kThaw;
   }
   context_.uplink = uplink;
-  context_.uplink.lag = context_.peer_health().own_lag();
-  context_.uplink.strain = static_cast<float>(context_.health().strain());
+  context_.uplink.health = context_.peer_health().own();
   context_.uplink.load = std::max(uplink.load, static_cast<float>(reserved_for(context_.crossing_load)));
   const bool quick = quick_.due(now);
   if (quick) context_.streams.prefetch_values();

@@ -256,6 +256,7 @@ struct StreamRoute {
   Rate full_rate() const { return rate + std::max(range.max - following, Rate{}); }
   // What serving every subscriber directly would take.
   Rate demand() const { return rate * static_cast<double>(subscribers.size()); }
+  bool source_stalls() const { return upstream && upstream->feed.source_stalls; }
   bool own() const { return !source; }
   bool on_trunk() const { return upstream && upstream->trunk; }
 

@@ -215,8 +215,7 @@ void Succession::advertise() {
                 .demand = static_cast<float>(context_.demand() /
                                              std::max(context_.uplink.capacity, Rate::from_kbps(1))),
                 .closed = context_.closed(),
-                .lag = context_.uplink.lag,
-                .strain = context_.uplink.strain};
+                .health = context_.uplink.health};
   for (const StreamRoute& stream : context_.streams) {
     const bool lost = !stream.feeding() && stream.source_lost_at != kLongAgo;
     const bool distributes =

@@ -19,6 +19,8 @@ constexpr Duration kAnswerMargin = 10ms;
 constexpr Duration kRenewalOverdue = 320ms;
 constexpr Duration kLongestDoubt = 5s;  // by then the mesh has called the link down
 constexpr size_t kWitnesses = 4;
+constexpr double kTailCountsFrom = 0.01;
+constexpr double kTailCountsAt = 0.06;
 
 // A gateway whose round trip has grown by this share of the deadline makes most of its frames late.
 constexpr double kSlowShare = 0.36;
@@ -90,9 +92,8 @@ Instant Watchdog::pursue(Instant now, Peer peer, Doubt& doubt) {
     return doubt.failed() || !silent ? kNever : doubt.probed_at + interval;
   }
 
-  // One that has announced that it stalls gets as long as most stalls take.
-  const Duration for_stalls = context_.mesh.member(peer).stalls > 0 ? context_.deadline / 2 : 0ms;
-  const Instant due = doubt.probed_at + link.rtt + kAnswerMargin + std::max(allowance_, for_stalls);
+  const Instant due =
+      doubt.probed_at + link.rtt + kAnswerMargin + std::max(allowance_, time_for_stalls(peer));
   if (now < due) return due;
   // A peer whose datagrams keep coming has its answers stuck behind them, unless it has gone deaf.
   if (silent_for < link.rtt + kQuietMargin && now - doubt.since < 3 * context_.deadline) return kNever;
@@ -102,6 +103,16 @@ Instant Watchdog::pursue(Instant now, Peer peer, Doubt& doubt) {
   }
   call_witnesses(now);
   return now + kAnswerMargin / 2;
+}
+
+// Where either end stalls, an answer gets as long as most stalls take. A large meeting hears no announcement
+// of them while it is late, so the tails count too.
+Duration Watchdog::time_for_stalls(Peer peer) const {
+  const PeerHealth& health = context_.peer_health();
+  const double by_tail =
+      ramp(std::max(health.of(peer).tail, health.own().tail), kTailCountsFrom, kTailCountsAt);
+  return from_ms(to_ms(context_.deadline) *
+                 std::max(context_.mesh.member(peer).stalls > 0 ? 0.5 : 0, by_tail));
 }
 
 Instant Watchdog::last_delivery_by(Peer peer) const {

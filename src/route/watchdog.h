@@ -63,6 +63,7 @@ class Watchdog {
   void doubt(Instant now, Peer peer);
   Instant pursue(Instant now, Peer peer, Doubt& doubt);
   Instant quiet_from(const StreamRoute& stream, const Upstream& upstream) const;
+  Duration time_for_stalls(Peer peer) const;
   Instant last_delivery_by(Peer peer) const;
   bool has_witness(Instant since) const;
   void doubt_standbys(Instant now, Peer peer);

@@ -15,7 +15,7 @@ struct AGovernor : testing::Test {
       governor.observe(now, std::vector(12, queue), datagram_takes);
       PeerHealth& stragglers = governor.peer_health();
       for (const Peer peer : {Peer{1}, Peer{2}, Peer{3}})
-        stragglers.hear(now, peer, others_lag.value_or(stragglers.own_lag()), others_strain);
+        stragglers.hear(now, peer, {others_lag.value_or(stragglers.own().lag), others_strain, others_tail});
     }
   }
 
@@ -35,7 +35,8 @@ struct AGovernor : testing::Test {
 
   Instant now = Instant{} + 1h;
   std::optional<Duration> others_lag;  // the same as this node's, unless given
-  double others_strain = 0;
+  float others_strain = 0;
+  float others_tail = 0;
   Counters counters;
   Governor governor{counters};
 };
@@ -66,10 +67,32 @@ TEST_F(AGovernor, LetsAStrainedNodeHandOverToNeighboursWithRoomButNotFlee) {
   EXPECT_GE(granted_in(5s, 3ms, Cause::handover), 10);
   EXPECT_LE(granted_in(5s, 3ms, Cause::escape), 4);
 
-  others_strain = governor.health().strain();
+  others_strain = governor.peer_health().own().strain;
   pass(3s, 3ms);
   EXPECT_EQ(governor.peer_health().own_level(), 0);
   EXPECT_LE(granted_in(5s, 3ms, Cause::handover), 1);
+}
+
+TEST_F(AGovernor, DrawsARelayThatStallsSeldomUnlessAllStallAsMuch) {
+  const auto unfitness = [&] {
+    pass(200ms, 3ms);
+    governor.peer_health().hear(now, Peer{9}, {.tail = 0.2f});
+    return governor.peer_health().unfitness_to_relay(Peer{9});
+  };
+  EXPECT_EQ(unfitness(), 1);
+  EXPECT_EQ(governor.peer_health().level(Peer{9}), 0);
+  others_tail = 0.2f;
+  EXPECT_EQ(unfitness(), 0);
+}
+
+TEST_F(AGovernor, KnowsThatItsOwnMachineStallsThoughNoWaitStands) {
+  for (int tenth = 0; tenth < 100; ++tenth) {
+    for (int turn = 0; turn < 28; ++turn) governor.health().on_turn(turn == 0 ? 30ms : 50us);
+    governor.health().update(now, 0.02, 0);
+    pass(100ms, 3ms);
+  }
+  EXPECT_EQ(governor.health().strain(), 0);
+  EXPECT_TRUE(governor.peer_health().stalls());
 }
 
 TEST_F(AGovernor, BoundsMovesEvenWhileAllIsWell) {
@@ -139,7 +162,7 @@ TEST_F(AGovernor, FindsNoStragglerWhereAllAreLate) {
 
 TEST_F(AGovernor, BelievesAStragglerOnlyWhileItKeepsSayingSo) {
   pass(10s, 3ms);
-  governor.peer_health().hear(now, Peer{9}, 20ms, 0);
+  governor.peer_health().hear(now, Peer{9}, {20ms});
   pass(1s, 3ms);
   EXPECT_EQ(governor.peer_health().level(Peer{9}), 1);
   EXPECT_EQ(governor.peer_health().level(Peer{1}), 0);

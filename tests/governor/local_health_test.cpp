@@ -17,9 +17,9 @@ struct LocalHealthTest : testing::Test {
   void pass(Duration time, Duration wait, double missed = 0, int stalled = 0) {
     for (const Instant end = now + time; now < end; now += 100ms) {
       for (int turn = 0; turn < 10; ++turn) {
-        health.waits().on_turn(turn < stalled ? 40ms : wait);
-        health.waits().on_timing(Way::in, queue_in);
-        health.waits().on_timing(Way::out, queue_out);
+        health.on_turn(turn < stalled ? 40ms : wait);
+        health.on_timing(Way::in, queue_in);
+        health.on_timing(Way::out, queue_out);
         health.on_datagram(now, 1ms, 5000);  // 4 Mbit/s
       }
       health.set_cameras_slowed(cameras_slowed);
@@ -34,6 +34,7 @@ struct LocalHealthTest : testing::Test {
     for (const Instant end = now + time; now < end;) {
       const double load = need * std::exp(-strains.front());
       overloaded += load > 1;
+      usual_strain = health.strain();
       cameras_slowed = strains.front() >= Strain::kTilesFrom;
       pass(100ms, from_ms(std::min(0.05 + 0.1 * std::pow(load, 4) / std::max(1 - load, 1e-3), 10.0)),
            std::clamp(1 - 1 / load, 0.005, 1.0));
@@ -57,10 +58,16 @@ TEST_F(LocalHealthTest, StallsThatDrainAtOnceAreNoOverload) {
 }
 
 TEST_F(LocalHealthTest, AShortWaitCountsOnlyOnceFramesAreMissed) {
-  pass(20s, 2ms);
+  pass(20s, 2ms, 0.02);
   EXPECT_EQ(health.strain(), 0);
-  pass(2s, 2ms, 0.04);
+  pass(3s, 2ms, 0.1);
   EXPECT_EQ(health.thrift(), 1);
+}
+
+TEST_F(LocalHealthTest, OneBusyMachineIsNotKeptDownByTheFramesThatItsThriftCosts) {
+  pass(2s, 20ms, 0.3);
+  pass(20s, 1ms, 0.025);
+  EXPECT_EQ(health.strain(), 0);
 }
 
 TEST_F(LocalHealthTest, RemediesGoBeforeCamerasAreAskedToSlowDownAndTilesGoLast) {
@@ -80,6 +87,7 @@ TEST_F(LocalHealthTest, NoTileIsShedToSaveAFewFramesWhileCamerasCanStillSlowDown
   pass(30s, 6ms, 0.02);
   EXPECT_EQ(health.share_of_pictures(), 1);
   cameras_slowed = 1;
+  usual_strain = Strain::kTilesFrom;
   pass(5s, 6ms, 0.02);
   EXPECT_LT(health.share_of_pictures(), 0.7);
 }
@@ -106,7 +114,7 @@ TEST_F(LocalHealthTest, AMachineSettlesJustUnderWhatItCanDoAndIsBackWithinTenSec
 
 TEST_F(LocalHealthTest, SheddingThatDoesNotHelpIsGivenUp) {
   cameras_slowed = 1;
-  pass(40s, 5ms);
+  pass(60s, 8ms);
   EXPECT_EQ(health.strain(), 0);
   pass(3s, 100ms, 0.5);
   EXPECT_EQ(health.thrift(), 1);

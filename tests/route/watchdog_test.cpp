@@ -65,6 +65,15 @@ TEST_F(AQuietStream, SoonShowsThatAGatewayHasStopped) {
   EXPECT_TRUE(watchdog.responsive(peer(3)));
 }
 
+TEST_F(AQuietStream, GivesAGatewayThatIsKnownToStallADeadlineLonger) {
+  context->peer_health().hear(now(), peer(2), {.tail = 0.1f});
+  network[2].paused = true;
+  wait(200ms, 0);
+  EXPECT_TRUE(watchdog.responsive(peer(2)));
+  wait(150ms, 0);
+  EXPECT_FALSE(watchdog.responsive(peer(2)));
+}
+
 TEST_F(AQuietStream, CountsAgainstNobodyIfThisNodeIsCutOff) {
   network[0].side = 1;
   wait(400ms, 0);
