@@ -50,3 +50,7 @@ had not failed, opened 10 links and asked for 168 repairs. Of the bytes received
 **Why the last were last:** slower machines, in seven frames of ten. The rest had the longest way. Some cameras on the worst hosts were played by nobody for the whole call, which is why no viewer ever had every picture.
 
 So the work is in this order: give each node less to do when it is late, cut datagrams, and stop discarding frames that came in time.
+
+## Old against new
+
+**The question for many machines:** does a node that sheds load do better than 374181e1 at full size, where a quarter of the hosts are slow, where two thirds are, and where none is?
