@@ -62,6 +62,7 @@ A pair is served only at full rate, so no shedding can reach that goal. It takes
 - **Giving up after 3 s with all shed.** On a machine with a third of what it needed, nodes took a curable wait for incurable, and took their tiles back. It is now 10 s while frames are being missed.
 - **Harm from 0.5% missed, and taken for granted by any node that sheds.** Thrift itself costs 1 to 2% of frames, so one busy machine among sound ones stayed thrifty for good. On 600 real processes that version served 0 and 31% of slow viewers' pairs, and 374181e1 13 and 91%, though the hosts changed too much between the runs to be sure.
   Harm now begins at 3%, and is taken for granted only where most neighbours shed too.
+- **A wait of over 3 ms as enough by itself.** Three people on busy laptops would have slowed each other's cameras with every frame playing. A wait now counts only with misses, and only in a call that is large enough to be its cause.
 
 ## The simulator
 

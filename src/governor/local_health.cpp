@@ -24,6 +24,7 @@ constexpr Targets kInNetwork{25, 4, 24};
 // Shares of frames that are missed. Harm begins above what the lack of spares itself costs.
 constexpr double kHarmFrom = 0.03;
 constexpr double kHarmAt = 0.08;
+constexpr double kUsualMissed = 0.005;
 constexpr double kTilesPayFrom = 0.04;
 constexpr double kTilesPayAt = 0.15;
 constexpr double kSevereFrom = 0.05;
@@ -31,6 +32,8 @@ constexpr double kSevereAt = 0.25;
 constexpr double kSeverityOfBacklog = 0.5;
 // Shedding hides the harm, so where all shed this much it is taken for granted.
 constexpr double kHarmProvedAt = 0.8;
+// Datagrams a second. These take a hundredth of a core, so something else is what fills the machine.
+constexpr double kTooFewToShed = 250;
 constexpr double kCamerasSpentFrom = 0.6;
 constexpr double kCamerasSlowInUpdate = 0.04;  // their steps take that long to show
 constexpr double kCrowdedFromMs = 0.15;
@@ -57,6 +60,7 @@ constexpr Duration kLongestUpdate = 300ms;
 
 void LocalHealth::on_datagram(Instant now, Duration waited, size_t bytes) {
   bytes_ += bytes;
+  ++datagrams_;
   waits_.on_datagram(now, waited);
 }
 
@@ -81,6 +85,8 @@ void LocalHealth::update(Instant now, double missed, double usual_strain) {
   tail_.update(elapsed);
   const Rate latest = Rate::of(static_cast<double>(std::exchange(bytes_, 0)), elapsed);
   received_ = received_ + (latest - received_) * weight_of(elapsed, kReceivedMemory);
+  datagrams_per_second_ = std::lerp(datagrams_per_second_, std::exchange(datagrams_, 0) / to_seconds(elapsed),
+                                    weight_of(elapsed, kReceivedMemory));
   const double all = shortage(missed, usual_strain);
   learn_what_stays(now, elapsed, all, missed);
   strain_.update(
@@ -91,12 +97,15 @@ void LocalHealth::update(Instant now, double missed, double usual_strain) {
        .crowded = ramp(to_ms(waits_.for_core()), kCrowdedFromMs, kCrowdedAtMs)});
 }
 
+// No wait counts for a node that misses nothing, or has next to nothing to shed.
 // A tile that is shed misses all of its frames. So it goes only for one who misses many, or once the cameras
 // have nothing left to give.
 double LocalHealth::shortage(double missed, double usual_strain) const {
-  const double proved = strain_.has_relapsed(updated_at_) ? 1 : ramp(strain(), 0, kHarmProvedAt);
-  const double harm =
-      std::max(ramp(missed, kHarmFrom, kHarmAt), proved * ramp(usual_strain, 0, Strain::kCamerasFrom));
+  const double proved = (strain_.has_relapsed(updated_at_) ? 1 : ramp(strain(), 0, kHarmProvedAt)) *
+                        ramp(usual_strain, 0, Strain::kCamerasFrom);
+  const double harm = std::max(ramp(missed, kHarmFrom, kHarmAt), proved);
+  const double worth = std::max(ramp(missed, kUsualMissed, 3 * kUsualMissed), proved) *
+                       ramp(datagrams_per_second_, kTooFewToShed, 2 * kTooFewToShed);
   const double tiles_pay =
       std::max(ramp(missed, kTilesPayFrom, kTilesPayAt), ramp(cameras_slowed_, kCamerasSpentFrom, 1));
   const double reluctance = strain() > Strain::kTilesFrom ? 1 - tiles_pay : 0;
@@ -104,7 +113,7 @@ double LocalHealth::shortage(double missed, double usual_strain) const {
     return to_ms(wait) / std::lerp(targets.harmless_ms, targets.harmful_ms, harm) /
            std::pow(targets.for_tiles_ms / targets.harmful_ms, reluctance);
   };
-  return std::max(over(waits_.for_core(), kForCore), over(waits_.in_network(), kInNetwork));
+  return worth * std::max(over(waits_.for_core(), kForCore), over(waits_.in_network(), kInNetwork));
 }
 
 // Shedding is a remedy too, and is given up where it does not help.

@@ -47,7 +47,9 @@ class LocalHealth {
   StandingWaits waits_;
   Tail tail_;
   Strain strain_;
-  size_t bytes_ = 0;  // since the last update
+  size_t bytes_ = 0;   // since the last update
+  int datagrams_ = 0;  // likewise
+  double datagrams_per_second_ = 0;
   Rate received_;
   double cameras_slowed_ = 0;
   double incurable_ = 0;  // the shortage that stayed when all had been shed

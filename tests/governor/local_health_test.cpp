@@ -20,8 +20,8 @@ struct LocalHealthTest : testing::Test {
         health.on_turn(turn < stalled ? 40ms : wait);
         health.on_timing(Way::in, queue_in);
         health.on_timing(Way::out, queue_out);
-        health.on_datagram(now, 1ms, 5000);  // 4 Mbit/s
       }
+      for (int each = 0; each < datagrams; ++each) health.on_datagram(now, 1ms, 500);
       health.set_cameras_slowed(cameras_slowed);
       health.update(now, missed, usual_strain);
     }
@@ -45,6 +45,7 @@ struct LocalHealthTest : testing::Test {
   }
 
   Instant now = Instant{} + 1h;
+  int datagrams = 100;  // in each tenth of a second: 4 Mbit/s
   Duration queue_in{}, queue_out{};
   double usual_strain = 0;
   double cameras_slowed = 0;
@@ -54,6 +55,18 @@ struct LocalHealthTest : testing::Test {
 
 TEST_F(LocalHealthTest, StallsThatDrainAtOnceAreNoOverload) {
   pass(20s, 50us, 0.1, 3);
+  EXPECT_EQ(health.strain(), 0);
+}
+
+TEST_F(LocalHealthTest, NoWaitCostsAnythingWhileAllFramesPlay) {
+  pass(20s, 15ms);
+  EXPECT_EQ(health.strain(), 0);
+}
+
+TEST_F(LocalHealthTest, ASmallCallIsNotShedForAMachineThatSomethingElseFills) {
+  datagrams = 20;
+  pass(5s, 50us);
+  pass(20s, 15ms, 0.2);
   EXPECT_EQ(health.strain(), 0);
 }
 
@@ -114,7 +127,7 @@ TEST_F(LocalHealthTest, AMachineSettlesJustUnderWhatItCanDoAndIsBackWithinTenSec
 
 TEST_F(LocalHealthTest, SheddingThatDoesNotHelpIsGivenUp) {
   cameras_slowed = 1;
-  pass(60s, 8ms);
+  pass(60s, 8ms, 0.02);
   EXPECT_EQ(health.strain(), 0);
   pass(3s, 100ms, 0.5);
   EXPECT_EQ(health.thrift(), 1);

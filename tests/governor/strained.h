@@ -8,6 +8,7 @@ namespace tidemesh::test {
 inline void strain(LocalHealth& health, Instant now) {
   for (Instant at = now - 1s; at < now; at += 100ms) {
     health.on_turn(20ms);
+    for (int datagram = 0; datagram < 300; ++datagram) health.on_datagram(at, 1ms, 1000);
     health.update(at, 0.5, 0);
   }
 }
