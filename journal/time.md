@@ -2,7 +2,7 @@
 
 **Decision:** each link keeps *bounds* on its clock offset, not an estimate with a variance, and its uncertainty is whatever the bounds cannot rule out.
 
-[The argument](#the-argument) is the design as it stands. From [The first method](#the-first-method) on, this is the story of how it got there, and of [why that method was replaced](#two-floors-of-different-paths).
+[The argument](#the-argument) still stands, and [clock-interval.md](clock-interval.md) has what has been built on it since. From [The first method](#the-first-method) on, this is the story of how it got there, and of [why that method was replaced](#two-floors-of-different-paths).
 
 ## The problem
 "Never late" is an absolute promise, and a frame's age is known only through clock offsets. Every millisecond of uncertainty comes off the deadline, so it should be about

@@ -64,7 +64,7 @@ class Beg : public Cheat {
     terms.bridge = true;
     terms.trunk_rate = terms.typical_rate = kNextToNothing;
     const StreamRoute* stream = router().route(terms.stream);
-    const std::optional<ClockOffset> clock = stream ? stream->clock.at(now) : std::nullopt;
+    const std::optional<ClockInterval> clock = stream ? stream->clock.at(now) : std::nullopt;
     if (!clock || stream->own() || track_of(stream->id) != Track::video) return;
 
     // Its own word twice over, then others' as they were and brought up to date, then some in any name.

@@ -19,7 +19,7 @@ size_t due(size_t share, size_t rank, size_t size) { return rank == size ? share
 }  // namespace
 
 void Children::handle_adopt(Instant now, Peer from, Stream& stream, const Adopt& adopt, Rate promised) {
-  const std::optional<ClockOffset> clock = stream.clock_at(now);
+  const std::optional<ClockInterval> clock = stream.clock_at(now);
   if (!clock || stream.depth == kNoDepth) return;  // not fed yet, so neither yes nor no
 
   const auto known = std::ranges::count_if(

@@ -23,7 +23,7 @@ struct Answer {
   StreamId stream{};
   uint8_t slot = 0;
   uint8_t depth = kNoDepth;  // its hops from the source; kNoDepth refuses
-  ClockOffset clock;         // from the source's clock to the parent's
+  ClockInterval clock;       // from the source's clock to the parent's
 };
 
 // Child to parent: stop sending.

@@ -97,7 +97,7 @@ void PushDelivery::handle_note(Instant now, Peer from, const Note& note) {
 // Returns whether it raised a rank.
 bool PushDelivery::absorb(Instant now, Peer from, const Symbol& symbol, ByteView record) {
   Stream* stream = streams_.find(symbol.frame.stream);
-  const std::optional<ClockOffset> clock = stream ? stream->clock.at(now) : std::nullopt;
+  const std::optional<ClockInterval> clock = stream ? stream->clock.at(now) : std::nullopt;
   if (!clock) return false;
   const Instant sent_at = symbol.frame.stamp.near(now - clock->offset) + clock->offset;
   const auto note_age = [&](Duration age) {
@@ -127,7 +127,7 @@ bool PushDelivery::absorb(Instant now, Peer from, const Symbol& symbol, ByteView
   return true;
 }
 
-void PushDelivery::deliver(Instant now, Stream& stream, const Frame& frame, const ClockOffset& clock) {
+void PushDelivery::deliver(Instant now, Stream& stream, const Frame& frame, const ClockInterval& clock) {
   const FrameNumber number = frame.assembly->header().number;
   std::optional<PlainFrame> plain = stream.seal.open(number, frame.assembly->sealed(scratch_));
   if (!plain) {

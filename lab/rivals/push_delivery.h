@@ -27,7 +27,7 @@ class PushDelivery final : public Delivery {
   bool handle_record(Instant now, Peer from, Reader& in);
   void handle_note(Instant now, Peer from, const Note& note);
   bool absorb(Instant now, Peer from, const Symbol& symbol, ByteView record);
-  void deliver(Instant now, Stream& stream, const Frame& frame, const ClockOffset& clock);
+  void deliver(Instant now, Stream& stream, const Frame& frame, const ClockInterval& clock);
   void tend(Instant now);
   Rate promised() const;
 

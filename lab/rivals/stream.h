@@ -42,7 +42,9 @@ struct Stream {
   Stream(StreamId stream, std::optional<Peer> from, FrameSeal its_seal)
       : id(stream), source(from), seal(std::move(its_seal)) {}
 
-  std::optional<ClockOffset> clock_at(Instant now) const { return source ? clock.at(now) : ClockOffset{}; }
+  std::optional<ClockInterval> clock_at(Instant now) const {
+    return source ? clock.at(now) : ClockInterval{};
+  }
 
   const StreamId id;
   const std::optional<Peer> source;  // none if it is this node

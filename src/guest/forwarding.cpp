@@ -49,7 +49,7 @@ void Guests::tell_delivery() {
 }
 
 void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber number,
-                     const PlainFrame& frame, const ClockOffset& clock) {
+                     const PlainFrame& frame, const ClockInterval& clock) {
   const auto found = streams_.find(id);
   if (found == streams_.end() || found->second.source != signer) return;
   Stream& stream = found->second;

@@ -106,7 +106,7 @@ class Guests {
 
   // A frame that has passed its seal, or one of this node's own.
   void forward(Instant now, const PeerId& signer, StreamId stream, FrameNumber number,
-               const PlainFrame& frame, const ClockOffset& clock);
+               const PlainFrame& frame, const ClockInterval& clock);
   void handle(const MeshEvent& event);
   // Who may be seen and heard has changed.
   void invalidate();

@@ -126,7 +126,7 @@ void Guests::publish(Instant now, Guest& guest, const Publish& published) {
   const StreamId stream = stream_of(guest.run, published.track);
   delivery_.publish_for_guest(now, stream, published.number, *frame);
   context_.delivered.push_back(
-      {{}, stream, published.number, std::move(*frame), {.wander = {}}, guest.hosting->pass.who});
+      {{}, stream, published.number, std::move(*frame), {.fall_rate = {}}, guest.hosting->pass.who});
 }
 
 void Guests::publish_early(Instant now, Guest& guest, const stripe::Piece& piece) {

@@ -9,7 +9,6 @@ namespace {
 
 // The least of n timings may lie above the floor by this many times the jitter, over n.
 constexpr double kJitterAllowance = 9;
-constexpr double kJitterMemory = 16;
 // Changes smaller than this are taken for jitter.
 constexpr double kStepMs = 1.5;
 constexpr double kLeastDriftError = 15e-6;
@@ -48,7 +47,8 @@ std::optional<Duration> DelayFloors::add(Instant now, Way way, Instant at, Durat
   floor.unmet_ms = std::min(floor.unmet_ms, queued_ms);
   if (queues >= kFullLastMile) full_at_ = now;
   if (queued_ms < 2 * kStepMs + fall_ms_ / 5) floor.met_at = now;
-  update_jitter(floor, apparent_ms);
+  const double before_ms = std::exchange(floor.latest_ms, apparent_ms);
+  if (floor.count > 1) jitter_.add(apparent_ms - before_ms);
   floor.period = {std::min(floor.period.least_ms, queued_ms), floor.period.sum_ms + queued_ms,
                   floor.period.count + 1};
   if (ready()) {
@@ -110,26 +110,17 @@ void DelayFloors::tighten(Floor& floor, double apparent_ms) {
   const double least_ms = std::min(floor.least_ms, apparent_ms);
   const double sign = &floor == &ways_.front() ? 1 : -1;
   crept_ms_ = raised_ms_ > 0 ? crept_ms_ + sign * (floor.least_ms - least_ms) : 0;
-  if (sign * crept_ms_ > 2 * kStepMs + jitter_ms_) {
+  if (sign * crept_ms_ > 2 * kStepMs + jitter_.ms()) {
     shift_both(-std::min(std::abs(std::exchange(crept_ms_, 0)), raised_ms_));
     shortened_at_ = aged_to_;
     // The fall is known only to within the jitter. The base takes the safe side of that, which is the lower.
-    const double doubt_ms = std::min(kStepMs + jitter_ms_, raised_ms_);
+    const double doubt_ms = std::min(kStepMs + jitter_.ms(), raised_ms_);
     base_ms_ = std::max(base_ms_ - 2 * (doubt_ms - std::exchange(doubted_ms_, doubt_ms)), 0.0);
     if (doubt_ms == raised_ms_) raised_ms_ = doubted_ms_ = 0;
   }
   if (floor.count > 0) floor.tightened_ms += floor.least_ms - least_ms;
   floor.least_ms = least_ms;
   floor.count += floor.count < UINT32_MAX;
-}
-
-void DelayFloors::update_jitter(Floor& floor, double apparent_ms) {
-  const double change_ms = std::abs(apparent_ms - std::exchange(floor.latest_ms, apparent_ms));
-  if (floor.count == 1) return;
-  const double changes = std::max(1.0 * ways_[0].count + ways_[1].count - 2, 1.0);
-  // Once the jitter is known, a change far beyond it is a queue.
-  const double most_ms = changes < kJitterMemory / 2 ? kUnknown : 3 * jitter_ms_ + kStepMs;
-  jitter_ms_ += (std::min(change_ms, most_ms) - jitter_ms_) / std::min(changes, kJitterMemory);
 }
 
 void DelayFloors::shift_both(double ms) {
@@ -151,12 +142,12 @@ void DelayFloors::update_base(Instant now, bool vouched) {
   if (const double fall = base_ms_ - gap; fall > 0) {
     // The more timings have sought the floor under the jitter, the less a new low can be put down to it.
     const double timings = std::min(ways_[0].count, ways_[1].count);
-    const bool beyond_jitter = fall > 2 * kStepMs + jitter_ms_ * std::min(kJitterAllowance / timings, 1.0);
+    const bool beyond_jitter = fall > 2 * kStepMs + jitter_.ms() * std::min(kJitterAllowance / timings, 1.0);
     if (beyond_jitter && vouched) {
       fall_ms_ = std::max(fall_ms_, fall);
       fall_until_ = now + kFallSettles;
     }
-    if (fall > 2 * kStepMs + jitter_ms_) relearn_until_ = now + kRelearning;
+    if (fall > 2 * kStepMs + jitter_.ms()) relearn_until_ = now + kRelearning;
     base_ms_ = gap;
   }
 }
@@ -182,8 +173,8 @@ void DelayFloors::settle_fall(Instant now) {
 // A period that began before a step would hide it, so a new one begins.
 void DelayFloors::notice_step(Instant now) {
   const auto latest_rise = [](const Floor& floor) { return floor.latest_ms - floor.least_ms; };
-  if (!are_alike_rises(latest_rise(ways_[0]), latest_rise(ways_[1]), 2 * kStepMs + 3 * jitter_ms_) ||
-      std::min(ways_[0].period.least_ms, ways_[1].period.least_ms) > kStepMs + jitter_ms_) {
+  if (!are_alike_rises(latest_rise(ways_[0]), latest_rise(ways_[1]), 2 * kStepMs + 3 * jitter_.ms()) ||
+      std::min(ways_[0].period.least_ms, ways_[1].period.least_ms) > kStepMs + jitter_.ms()) {
     return;
   }
   for (Floor& floor : ways_) floor.period = {};
@@ -207,7 +198,7 @@ void DelayFloors::review(Instant now, double queues_ms) {
 
   const double spread = std::max(in.spread_ms(), out.spread_ms());
   // A few timings may all lie near the top of the jitter, whose range is three times its mean change.
-  const double noise = kStepMs + std::max(spread, 2.5 * jitter_ms_);
+  const double noise = kStepMs + std::max(spread, 2.5 * jitter_.ms());
   if (are_alike_rises(in.least_ms, out.least_ms, noise) && !was_lately_full(now)) {
     shift_both(std::min(in.least_ms, out.least_ms) - spread / 2);
     lopsided_reviews_ = 0;

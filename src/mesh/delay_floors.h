@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "mesh/corridor.h"
+#include "mesh/jitter.h"
 
 namespace tidemesh {
 
@@ -28,7 +29,7 @@ class DelayFloors {
   bool ready() const { return ways_[0].count > 0 && ways_[1].count > 0; }
   // The path has lately changed, so that more timings would help.
   bool is_relearning(Instant now) const { return now < relearn_until_; }
-  Duration jitter() const { return from_ms(jitter_ms_); }
+  Duration jitter() const { return from_ms(jitter_.ms()); }
   Duration base_rtt() const { return from_ms(base_ms_); }
   // The same, without what it has taken for a longer path.
   Duration lowest_rtt() const { return from_ms(std::max(base_ms_ - 2 * (raised_ms_ - doubted_ms_), 0.0)); }
@@ -66,7 +67,6 @@ class DelayFloors {
   void learn_drift(double least, double most);
   void age(Instant now);
   void tighten(Floor& floor, double apparent_ms);
-  void update_jitter(Floor& floor, double apparent_ms);
   void shift_both(double ms);
   void update_base(Instant now, bool vouched);
   void settle_fall(Instant now);
@@ -77,7 +77,7 @@ class DelayFloors {
   Instant aged_to_ = kLongAgo;
   Instant ready_at_ = kNever;
   double base_ms_ = kUnknown;
-  double jitter_ms_ = 0;   // the mean change from one timing to the next
+  Jitter jitter_;
   double raised_ms_ = 0;   // added to each way because the path seemed to have grown longer
   double crept_ms_ = 0;    // since then, how much more the way in has fallen than the way out
   double doubted_ms_ = 0;  // how much of the rise the base leaves out, for each way

@@ -26,6 +26,8 @@ class LinkMeter {
   Timing unpack(ByteView packed, Instant arrived) const;
   // Takes in a timing from the peer. False if a newer one has overtaken it.
   bool add(Instant now, Instant arrived, const Timing& timing, LastMile& last_mile, LinkView& view);
+  // Takes in the SendStamp of a datagram that left after the newest timing.
+  void add_stamp(Instant arrived, ByteView stamp);
   // Counts the gaps in `window` that reordering has had time to fill.
   void count_gaps(Instant now, const ReplayWindow& window, LastMile& last_mile, LinkView& view);
   void forget_losses() {
@@ -47,7 +49,7 @@ class LinkMeter {
   void take_verdict(Instant now, LastMile& last_mile);
 
   // The measured parts of a timing that leaves now.
-  Timing report(Instant now) const;
+  Timing report(Instant now);
   Instant timing_arrived_at() const { return newest_arrived_; }
   uint32_t round_trips() const { return round_trips_; }
 
@@ -60,9 +62,10 @@ class LinkMeter {
     uint16_t newly_lost(uint8_t missing, bool up);
   };
 
+  void add_passage_in(Passage passage);
   void add_echo(Instant now, Instant arrived, const Timing& timing, LastMile& last_mile, LinkView& view);
-  void add_one_way(Instant now, DelaySample sample, Duration apparent, Duration remote_queues,
-                   LastMile& last_mile, LinkView& view);
+  void add_one_way(Instant now, DelaySample sample, Duration apparent, Passage quickest,
+                   Duration remote_queues, LastMile& last_mile, LinkView& view);
   // The queue that a timing shows on the last mile, or that the floors have taken in. Not above zero if none.
   Duration beyond_noise(Duration queued, std::optional<Duration> idle_rtt) const;
   // Of each way, since this link knew the last mile empty. Nothing if it never has.
@@ -76,6 +79,8 @@ class LinkMeter {
 
   Flow in_;
   Flow out_;
+  Quickest since_timing_;  // of the way in, for this end's clock
+  Quickest since_report_;  // and for the peer's
   uint8_t missing_ = 0;
   Peer peer_;
   uint32_t round_trips_ = 0;

@@ -264,11 +264,11 @@ void Links::own_up_to_drift(Instant now) {
   size_t running = 0, steady = 0, tried = 0;
   double drift = 0;
   for (const Peer peer : up_) {
-    const CausalBounds& bounds = find(peer)->meter.clock().bounds();
-    running += bounds.runs_away();
-    tried += bounds.runs_away() || !bounds.is_in_doubt();
-    steady += bounds.keeps_time();
-    if (bounds.runs_away()) drift = std::max(drift, bounds.runaway_drift());
+    const DriftWatch& watch = find(peer)->meter.clock().drift();
+    running += watch.runs_away();
+    tried += watch.runs_away() || !watch.is_in_doubt();
+    steady += watch.keeps_time();
+    if (watch.runs_away()) drift = std::max(drift, watch.runaway_drift());
   }
   if (2 * running >= tried && running >= 2) {
     own_runaway_ = Runaway{drift};

@@ -121,6 +121,7 @@ class Links {
   std::optional<Address> address(Peer peer) const;
   std::vector<Address> addresses() const;  // of all that have keys
   // The mean change from one timing to the next.
+  double most_drift(Peer peer) const { return find(peer) ? find(peer)->meter.clock().most_drift() : 0; }
   Duration jitter(Peer peer) const { return find(peer) ? find(peer)->meter.clock().floors().jitter() : 0s; }
   LastMile& last_mile() { return last_mile_; }
 

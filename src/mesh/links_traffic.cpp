@@ -39,7 +39,11 @@ std::optional<Links::Arrival> Links::open(Instant now, Instant arrived, const Ad
   const bool after_outage = arrived - channel.back_at < kFirstBurst;
   link.meter.count_arrived(after_outage ? 0 : static_cast<int64_t>(window.end() - end_before) - 1);
   if (!at_home && opened->order == Session::Order::newest) check_path(now, channel.peer, from);
-  if (!opened->contents.timing.empty()) {
+  const size_t timing_bytes = opened->contents.timing.size();
+  if (timing_bytes == Session::kStampBytes && opened->order == Session::Order::newest &&
+      link.heard_on == &channel) {
+    link.meter.add_stamp(arrived, opened->contents.timing);
+  } else if (timing_bytes == Session::kTimingBytes) {
     if (std::exchange(link.heard_on, &channel) != &channel || !own.view.up)
       link.meter.restart_counting_gaps(window);
     link.meter.count_gaps(now, window, last_mile_, own.view);
@@ -76,8 +80,11 @@ void Links::seal(Instant now, Peer to, Session::Contents contents, Datagram& out
   Tie& own = ties_[index(to)];
   Link& link = *own.link;
   Timing::Packed packed;
-  if (link.is_timing_due(now, contents.body.size()) &&
-      contents.body.size() + packed.size() + Session::kOverheadBytes <= kMaxDatagramBytes) {
+  const SendStamp::Packed stamp = SendStamp::pack(now);
+  const auto has_room_for = [&](size_t bytes) {
+    return contents.body.size() + bytes + Session::kOverheadBytes <= kMaxDatagramBytes;
+  };
+  if (link.is_timing_due(now, contents.body.size()) && has_room_for(packed.size())) {
     Timing timing = link.meter.report(now);
     timing.answer_now = std::exchange(link.must_ask, false);
     if (timing.answer_now && own.view.heard_at >= link.unanswered_since) link.unanswered_since = now;
@@ -90,6 +97,8 @@ void Links::seal(Instant now, Peer to, Session::Contents contents, Datagram& out
     link.timed_at = now;
     if (contents.body.size() <= Link::kLightBody) link.lightly_timed_at = now;
     link.must_time = false;
+  } else if (has_room_for(stamp.size())) {
+    contents.timing = stamp;
   }
   link.meter.count_sent();
   link.current->session.seal(contents, out);

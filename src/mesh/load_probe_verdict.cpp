@@ -62,8 +62,7 @@ void LoadProbe::finish(Instant now, Direction direction) {
       loaded.last_at - loaded.first_at < kPhase / 2)
     return;
   const Duration rise = loaded.least - (before.least + after.least) / 2;
-  const Duration drift =
-      links_.view(peer).clock.aged(2 * (kPhase + own.lead)).uncertainty - links_.view(peer).clock.uncertainty;
+  const Duration drift = from_ms(links_.most_drift(peer) * to_ms(2 * (kPhase + own.lead)));
   const bool kept_level = std::chrono::abs(after.least - before.least) < tolerance + drift;
   const Duration sure_rise = loaded.least - std::max(before.least, after.least);
   if (sure_rise > kPlainRise * tolerance) rose_at_[static_cast<size_t>(direction)] = now;

@@ -131,7 +131,7 @@ void write(Writer& out, const WallReading& reading) {
 }
 void read(Reader& in, WallReading& reading) {
   reading = {Duration{static_cast<int64_t>(in.u64())}, in.u8() != 0};
-  if (reading.lead > ClockOffset::kMostOffset || reading.lead < -ClockOffset::kMostOffset) in.reject();
+  if (reading.lead > ClockInterval::kMostOffset || reading.lead < -ClockInterval::kMostOffset) in.reject();
 }
 
 constexpr double kDriftUnit = 10e-6;

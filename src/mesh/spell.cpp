@@ -15,10 +15,10 @@ constexpr double kFirstQueueMs = 200;
 // Only the low end of a range can make a frame late. At 1.5, three links in 140,000 were 0.6 ms wrong there.
 constexpr double kLowEndCaution = 2;
 constexpr double kHighEndCaution = 0.7;
-constexpr double kLeastLuckMs = 0.1;
-constexpr double kJitterRange = 3;  // times its mean change
-constexpr double kNearMs = 1.5;     // beyond the jitter, of a timing that reaches its wall
-constexpr double kShorterMs = 0.7;  // than was claimed, which ends a spell; 1.5 let more changes pass
+constexpr double kLeastLuckMs = 0.15;  // at 0.1, one link in 1,200 was 0.03 ms wrong as its path shortened
+constexpr double kJitterRange = 3;     // times its mean change
+constexpr double kNearMs = 1.5;        // beyond the jitter, of a timing that reaches its wall
+constexpr double kShorterMs = 0.7;     // than was claimed, which ends a spell; 1.5 let more changes pass
 
 // A timing out that lies this far under its wall draws the turn out, by a share of the spell's age. With half
 // as much, 70109's links were still 1.2 ms wrong; more was no safer.
@@ -46,6 +46,7 @@ bool Spell::add(const Sample& sample) {
   const double excess = all_.excess(sample.way, sample.at, sample.apparent);
   if (excess < kNearMs + sample.jitter) {
     ++visits.count;
+    visits.jitter += sample.jitter;
     visits.met_at = sample.at;
   }
   if (excess < kNearMs + kJitterRange * sample.jitter + DelayFloors::kQueueMargin * sample.queues) {
@@ -54,8 +55,7 @@ bool Spell::add(const Sample& sample) {
   vouch(sample);
   if (all_.round_trip() == OffsetRange::kUnbounded) return true;
   began_ = std::min(began_, sample.now);
-  luck_ = luck(sample.jitter);
-  claimed_ = std::max(claimed_, all_.round_trip() - luck_);
+  claimed_ = std::max(claimed_, all_.round_trip() - std::max(luck(Way::in), luck(Way::out)));
   return true;
 }
 
@@ -74,16 +74,22 @@ void Spell::vouch(const Sample& sample) {
               std::min(ways_[0].met_at, ways_[1].met_at) >= calm_since_ + calm_to_vouch_ / 2;
 }
 
-// By how much all the timings may have missed the floor. Those that were far from it have not sought it.
-double Spell::luck(double jitter) const {
-  const double count = std::min(ways_[0].count, ways_[1].count);
-  return kLeastLuckMs + kJitterAllowance * jitter / count + kFirstQueueMs / (count * count * count);
+// By how much all the timings that way may have missed the floor. Those that were far from it have not sought
+// it.
+double Spell::luck(Way way) const {
+  const Visits& visits = ways_[index(way)];
+  const double fewest = std::min(ways_[0].count, ways_[1].count);
+  if (fewest == 0) return OffsetRange::kUnbounded;
+  return kLeastLuckMs + kJitterAllowance * visits.jitter / (visits.count * visits.count) +
+         kFirstQueueMs / (fewest * fewest * fewest);
 }
 
 bool Spell::is_spent(double now) const {
   if (began_ == kNever) return false;
   const auto [one_way, both_ways] = std::minmax(ways_[0].explained_at, ways_[1].explained_at);
-  if (!vouched_) return now - one_way > kLongerPathMs;
+  // One that began on a path that was shorter only for a moment has nothing to lose.
+  if (!vouched_)
+    return now - one_way > kLongerPathMs || now - both_ways > std::max(kLongerPathMs - calm_to_vouch_, 0.0);
   // Its drift is good for about as long as it took to measure, and by then two queues may have drained.
   return now - both_ways > std::max(kLongerPathMs, age(both_ways)) ||
          now - one_way > std::max(kLopsidedPathMs, age(one_way)) ||
@@ -99,8 +105,9 @@ OffsetRange Spell::range(const OffsetRange& known) const {
     return first.range(known, first.round_trip() - luck)
         .joined(second.range(known, second.round_trip() - luck));
   };
-  OffsetRange range = range_for(kHighEndCaution * luck_);
-  const OffsetRange safer = range_for(kLowEndCaution * luck_);
+  // Bad luck on the way in makes the offset seem higher, and on the way out lower.
+  OffsetRange range = range_for(kHighEndCaution * luck(Way::out));
+  const OffsetRange safer = range_for(kLowEndCaution * luck(Way::in));
   range.low = std::max(safer.low, proven.low);
   range.least_drift = safer.least_drift;
   range.high = std::min(range.high, proven.high);

@@ -17,7 +17,7 @@ class Spell {
     double apparent;
     double queues;  // what both ends believe to be waiting on their last miles
     bool calm;      // that is nothing, and neither has lately been full
-    double jitter;  // the mean change from one timing to the next
+    double jitter;  // the mean change from one sample that way to the next
   };
 
   // It is vouched for once both last miles have been calm for this long.
@@ -38,6 +38,8 @@ class Spell {
   // What holds whatever the queues are.
   OffsetRange proven(double now) const { return all_.range({now}, 0); }
   double round_trip() const { return all_.round_trip(); }
+  // The shortest that the path's own is taken to be.
+  double least_round_trip() const { return vouched_ ? std::max(round_trip() - 1.5 * luck(Way::in), 0.0) : 0; }
   // The offset, if both ways are alike.
   double midpoint(double now) const { return all_.range({now}, round_trip()).middle(); }
   // `known` is as in Corridor.
@@ -48,7 +50,8 @@ class Spell {
 
   // Of one way.
   struct Visits {
-    double count = 0;  // of timings that came near the wall
+    double count = 0;   // of timings that came near the wall
+    double jitter = 0;  // the sum of theirs
     double met_at = -kNever;
     double explained_at = -kNever;  // when one last came within what jitter and queues explain
     bool in_turn = false;           // the present witness has had one
@@ -56,7 +59,7 @@ class Spell {
 
   void vouch(const Sample& sample);
   void take_turn(const Sample& sample);
-  double luck(double jitter) const;
+  double luck(Way way) const;
 
   Corridor all_;
   // They take round trips in turn, and the claim must suit both. So no single timing is believed,
@@ -66,7 +69,6 @@ class Spell {
   double turn_until_ = -kNever;
   std::array<Visits, 2> ways_;
   double began_ = kNever;
-  double luck_ = kNever;
   double claimed_ = -kNever;  // the longest that the least round trip has been taken to be, queues aside
 
   double calm_to_vouch_;

@@ -1,6 +1,8 @@
 #include "mesh/timing.h"
 
+#include <bit>
 #include <cmath>
+#include <utility>
 
 namespace tidemesh {
 namespace {
@@ -14,6 +16,8 @@ constexpr uint64_t kEchoMask = kStampMask >> 1;
 constexpr uint64_t kClearBit = uint64_t{1} << (kStampBits + kEchoBits);
 constexpr Duration kHoldUnit = 32us;
 constexpr int64_t kNoEcho = 0xffff;
+constexpr Duration kQuickerUnit = 128us;
+constexpr Duration kQuickerHoldUnit = 4ms;
 constexpr int kTopQueueStep = 31;
 constexpr double kQueueStepRatio = 1.26;
 
@@ -42,6 +46,12 @@ Timing::Packed Timing::pack() const {
   std::memcpy(packed.data(), &times, sizeof times);
   packed[8] = static_cast<uint8_t>(queue_step(queues) << 3 | static_cast<int>(need) << 1 | answer_now);
   packed[9] = missing;
+  // Both are rounded to the safe side. What does not fit may be from before a clock jumped.
+  const int64_t quicker_by = echo ? echo->quicker_by / kQuickerUnit : 0;
+  const int64_t quicker_held = echo ? (echo->quicker_held + kQuickerHoldUnit - 1us) / kQuickerHoldUnit : 0;
+  const bool fits = std::in_range<uint8_t>(quicker_by) && std::in_range<uint8_t>(quicker_held);
+  packed[10] = fits ? static_cast<uint8_t>(quicker_by) : 0;
+  packed[11] = fits ? static_cast<uint8_t>(quicker_held) : 0;
   return packed;
 }
 
@@ -56,10 +66,19 @@ Timing Timing::unpack(ByteView packed, Instant senders_clock, Instant receivers_
                 .uplink_is_clear = (times & kClearBit) != 0,
                 .missing = in.u8()};
   if (const auto hold = static_cast<int64_t>(times >> 2 * kStampBits); hold != kNoEcho) {
-    timing.echo =
-        Echo{unwrap_stamp(times >> kStampBits & kEchoMask, kEchoBits, receivers_clock), hold * kHoldUnit};
+    timing.echo = Echo{unwrap_stamp(times >> kStampBits & kEchoMask, kEchoBits, receivers_clock),
+                       hold * kHoldUnit, in.u8() * kQuickerUnit, in.u8() * kQuickerHoldUnit};
   }
   return timing;
+}
+
+SendStamp::Packed SendStamp::pack(Instant sent_at) {
+  return std::bit_cast<Packed>(static_cast<uint16_t>(ticks(sent_at)));
+}
+
+std::optional<Instant> SendStamp::unpack(ByteView packed, Instant earlier) {
+  const Instant sent_at = unwrap_stamp(Reader{packed}.u16(), 8 * Session::kStampBytes, earlier);
+  return sent_at >= earlier ? std::optional{sent_at} : std::nullopt;
 }
 
 }  // namespace tidemesh

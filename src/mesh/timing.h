@@ -21,6 +21,9 @@ struct Timing {
   struct Echo {
     Instant sent_at;  // on the receiver's clock
     Duration held;    // from its arrival until this one was sent
+    // A datagram that has come since the sender's last timing took this much less, and came this long ago.
+    Duration quicker_by{};
+    Duration quicker_held{};
   };
 
   Instant sent_at;  // on the sender's clock
@@ -35,6 +38,15 @@ struct Timing {
   Packed pack() const;
   // Times are sent modulo 268 s, and echoed modulo 134, so each clock must be known to within half of that.
   static Timing unpack(ByteView packed, Instant senders_clock, Instant receivers_clock);
+};
+
+// When a datagram left, modulo 1 s. It rides on those that have no Timing, so that each is one.
+struct SendStamp {
+  using Packed = std::array<uint8_t, Session::kStampBytes>;
+  static Packed pack(Instant sent_at);
+  // The datagram must have left after `earlier`, which is on the sender's clock. The result is then never
+  // later than the truth. Nothing if it seems long after.
+  static std::optional<Instant> unpack(ByteView packed, Instant earlier);
 };
 
 }  // namespace tidemesh

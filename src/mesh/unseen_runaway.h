@@ -3,60 +3,56 @@
 #include <algorithm>
 #include <cmath>
 
-#include "mesh/corridor.h"
-#include "mesh/peer.h"
+#include "mesh/clock_interval.h"
+#include "mesh/drift_watch.h"
 
 namespace tidemesh {
 
-// How low a link's offset could be by now, if one of its clocks had just begun to run away. Seeing a runaway
-// takes seconds, and frames must not be late meanwhile. See journal/bug-runaway-clock.md.
-//
-// The bound falls all the time, and each timing that shows no such fall puts it back. All is in milliseconds.
+// A low end for the offset of an even link that assumes no steady drift, and so holds if a clock has just
+// begun to run away. It falls as fast as DriftWatch allows, and each timing that shows no such fall puts it
+// back. All is in milliseconds. See journal/bug-runaway-clock.md.
 class UnseenRunaway {
  public:
   // A falling offset lengthens the way out. So does a queue, which can therefore only lower `least`.
-  void add_out(double at, double least) { low_ = std::max(low_, least + kFall * at); }
+  void add_out(FallingBound least, const DriftWatch& drift) { low_.raise(least, drift.fall_rate()); }
 
   // It shortens the way in, where a queue can hide it. So that way counts only while it keeps level, and then
   // an upload costs nothing. A transfer's queue passes through any level, but does not stay there.
   // `most` is the offset if this timing met no jitter, and `believed` is the most that it is taken to be.
-  void add_in(double at, double most, double jitter, double believed) {
+  void add_in(FallingBound most, double jitter, double believed, const DriftWatch& drift) {
+    const double at = most.since, rate = drift.fall_rate();
+    std::shift_left(latest_.begin(), latest_.end(), 1);
+    latest_.back() = most;
+    double floor = most.low;
+    for (const FallingBound& each : latest_) floor = std::min(floor, each.at(at, rate));
     peak_jitter_ = std::max(jitter, peak_jitter_ * kPeakKept);
-    const double least = most - kJitterRange * peak_jitter_;
-    if (least > believed) {
-      queued_since_ = std::min(queued_since_, at);
-      if (at <= queued_since_ + kQueueStandsMs) return;
-      counts_from_ = at + kQueueStandsMs;
-      level_since_ = at;
-      return;
-    }
-    queued_since_ = OffsetRange::kUnbounded;
-    if (std::abs(most - level_) > kLevelMs + kJitterRange * peak_jitter_) {
-      level_ = most;
+    const double noise = kJitterRange * peak_jitter_;
+    if (floor - noise > believed || !(std::abs(floor - level_) <= kLevelMs + noise)) {
+      level_ = floor;
       level_since_ = at;
     }
     // Once the offset has fallen by a queue's length, that queue looks as if it had gone. But it still moves.
-    const bool is_leap = std::isfinite(low_) && least > low(at) + kLeapMs;
-    if (at >= counts_from_ && (!is_leap || at > level_since_ + kLevelForMs)) add_out(at, least);
+    const bool is_leap = floor - noise > low(at, drift) + kLeapMs;
+    const double fall_shows_in = 2 * (kLevelMs + noise) / to_seconds(ClockInterval::kClocksPart);
+    if (at > level_since_ + (is_leap ? std::max(kLevelForMs, fall_shows_in) : kLevelForMs / 2))
+      add_out({at, floor - noise}, drift);
   }
 
-  double low(double now) const { return low_ - kFall * now; }
+  void restart() { low_ = {}; }
+  double low(double now, const DriftWatch& drift) const { return low_.at(now, drift.fall_rate()); }
 
  private:
-  static constexpr double kFall = to_seconds(ClockOffset::kSuddenRunaway);
-  static constexpr double kQueueStandsMs = 1000;  // longer than a burst or a stall
-  static constexpr double kJitterRange = 3.5;     // times its mean change: 3 fell short on 3 seeds of 300
-  static constexpr double kPeakKept = 0.99;       // for each timing: that mean has lulls
-  static constexpr double kLeapMs = 10;           // the way out has not put the bound back for 2 s
-  static constexpr double kLevelMs = 1;           // beyond the jitter
+  static constexpr double kJitterRange = 3.5;  // times its mean change: 3 fell short on 3 seeds of 300
+  static constexpr double kPeakKept = 0.99;    // for each timing: that mean has lulls
+  static constexpr double kLeapMs = 10;        // the way out has not put the bound back for 2 s
+  static constexpr double kLevelMs = 1;        // beyond the jitter
   static constexpr double kLevelForMs = 2000;
 
+  FallingBound low_;
+  std::array<FallingBound, 3> latest_;  // of the way in: one alone may lie far out in a heavy tail
   double level_ = 0;
   double level_since_ = 0;
   double peak_jitter_ = 0;
-  double low_ = -OffsetRange::kUnbounded;  // as of time zero
-  double queued_since_ = OffsetRange::kUnbounded;
-  double counts_from_ = -OffsetRange::kUnbounded;
 };
 
 }  // namespace tidemesh

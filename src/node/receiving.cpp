@@ -59,7 +59,7 @@ void Node::Parts::follow_speakers(Instant now) {
 }
 
 Instant Node::Parts::play_by(const DeliveredFrame& each) const {
-  return each.frame.sent_at + each.clock.offset + usable(deadline()) - each.clock.margin();
+  return each.frame.sent_at + each.clock.lowest() + usable(deadline());
 }
 
 void Node::Parts::play(Instant now, DeliveredFrame& each) {

@@ -12,10 +12,11 @@ constexpr int kShortRouteDivisor = 10;
 constexpr Duration kMostAgeing = 1ms;
 
 // The most that the wall clocks say that a frame is older by. Nothing unless both are witnesses.
-std::optional<Duration> older_by_wall_clocks(const ClockOffset& clock, const Mesh& mesh) {
+std::optional<Duration> older_by_wall_clocks(const ClockInterval& clock, const WallLeads& leads,
+                                             const Mesh& mesh) {
   std::optional<Duration> most;
   for (const std::optional<Duration>& own : mesh.wall_leads()) {
-    for (const std::optional<Duration>& theirs : clock.wall_leads) {
+    for (const std::optional<Duration>& theirs : leads) {
       if (!own || !theirs) continue;
       const Duration older = clock.offset - (*theirs - *own);
       // The offset is about midway between its bounds.
@@ -27,26 +28,22 @@ std::optional<Duration> older_by_wall_clocks(const ClockOffset& clock, const Mes
   return most;
 }
 
-Duration doubt_without_witnesses(const ClockOffset& clock, const DeliveryContext& context) {
-  if (clock.way_back < context.deadline / kShortRouteDivisor + kMostAgeing) return clock.way_back;
-  // Half of a queue goes into the offset. A relay's cancels, so only the two ends' count.
-  const Duration own = context.mesh.hidden_queue().untested(DelaySample::Direction::in);
-  return clock.margin() + (clock.untested_queue + own) / 2;
-}
-
 }  // namespace
 
-Caution caution_for(const ClockOffset& clock, const DeliveryContext& context) {
-  const std::optional<Duration> older = older_by_wall_clocks(clock, context.mesh);
+Caution caution_for(ClockInterval clock, const WallLeads& wall_leads, const DeliveryContext& context) {
+  const std::optional<Duration> older = older_by_wall_clocks(clock, wall_leads, context.mesh);
+  const bool proves =
+      context.proves_deadline || clock.way_back < context.deadline / kShortRouteDivisor + kMostAgeing;
+  // Half of a queue goes into the offset. A relay's cancels, and the source has told of its own.
+  const Duration own_queue = context.mesh.hidden_queue().untested(DelaySample::Direction::in);
   // Witnesses lift no doubt: a time daemon that asks through a queue or over a lopsided path sets a clock
   // to just the reading that would.
-  const Duration wanted = context.proves_deadline
-                              ? clock.way_back
-                              : std::max(doubt_without_witnesses(clock, context), older.value_or(0ms));
-  const Duration doubt = std::max(std::min(wanted, clock.way_back), clock.margin());
-  return {doubt - clock.margin(), doubt >= clock.way_back ? DeadlineBasis::proof
-                                  : older                 ? DeadlineBasis::wall_clocks
-                                                          : DeadlineBasis::timings};
+  const Duration wanted =
+      proves ? clock.way_back : std::max(clock.margin() + own_queue / 2, older.value_or(0ms));
+  clock.unevenness = std::max(std::min(wanted, clock.way_back) - clock.uncertainty - clock.unseen_fall, 0us);
+  return {clock, wanted >= clock.way_back ? DeadlineBasis::proof
+                 : older                  ? DeadlineBasis::wall_clocks
+                                          : DeadlineBasis::timings};
 }
 
 }  // namespace tidemesh

@@ -16,9 +16,8 @@ struct StreamRoute;
 struct Symbol;
 
 // Lopsided last miles put a clock estimate out by half the difference between the source's and the
-// receiver's, and a difference of 10 ms is always allowed for; for more, see Caution. The rest is for a clock
-// that is a little worse than it claims: with no slack, one chaos seed in 500 played a frame 0.04 ms late.
-inline constexpr Duration kAsymmetryMargin = 5600us;
+// receiver's, and a difference of 10 ms is always allowed for; for more, see Caution.
+inline constexpr Duration kAsymmetryMargin = 5ms;
 
 // The part of a deadline in which a frame can be played, before the clocks' own uncertainty.
 constexpr Duration usable(Duration deadline) { return deadline - kAsymmetryMargin; }
@@ -34,8 +33,8 @@ struct DeliveredFrame {
   StreamId stream;
   FrameNumber number;
   PlainFrame frame;
-  ClockOffset clock;  // from the source's clock to this host's
-  PeerId signer;      // the key that it was checked against: its stream's run may have changed hands since
+  ClockInterval clock;  // from the source's clock to this host's
+  PeerId signer;        // the key that it was checked against: its stream's run may have changed hands since
 };
 
 // What a node lends to its delivery, for as long as that lives.

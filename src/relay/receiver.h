@@ -33,7 +33,7 @@ class Receiver {
  private:
   // A frame's time on this host's clock, as its header claims it.
   struct Dating {
-    ClockOffset clock;
+    ClockInterval clock;
     Instant sent_at;
     bool current = false;
   };

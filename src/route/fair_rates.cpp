@@ -197,7 +197,7 @@ void FairRates::gather_reports(Instant now, StreamRoute& stream) {
   stream.bearable = bearable(stream);
   stream.typical_rate = lower(typical_rate(stream), stream.feeds_trunks() ? std::nullopt : stream.bearable);
   std::vector<std::pair<size_t, RateReport>> ranked;  // with its place among one subscriber's
-  const std::optional<ClockOffset> clock = stream.clock.at(now);
+  const std::optional<ClockInterval> clock = stream.clock.at(now);
   if (clock && stream.bearable && *stream.bearable < Target::highest_that_counts(stream.range.max)) {
     ranked.emplace_back(0, own_report(now - clock->offset, stream, *stream.bearable));
   }

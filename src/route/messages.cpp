@@ -60,11 +60,12 @@ class Encoder {
   void operator()(float share) { bounded(std::round(share / kShareUnit), kMaxShareUnits); }
   void operator()(Rate rate) { bounded(rate.kbps(), kMaxKbps); }
   void operator()(Duration time) { bounded(std::ceil(to_ms(time) / to_ms(kTimeUnit)), kMaxTimeUnits); }
-  void operator()(const ClockOffset& clock) {
+  void operator()(const ClockInterval& clock) {
     offset(clock.offset);
-    each(*this, clock.uncertainty, clock.wander, clock.queue_doubt, clock.way_back, clock.runaway,
-         clock.untested_queue, clock.unseen_fall);
-    const auto& [present, former] = clock.wall_leads;
+    each(*this, clock.uncertainty, clock.unseen_fall, clock.unevenness, clock.way_back, clock.fall_rate);
+  }
+  void operator()(const WallLeads& leads) {
+    const auto& [present, former] = leads;
     out_.u8(static_cast<uint8_t>(present.has_value() + 2 * former.has_value()));
     if (present) offset(*present);
     if (former) offset(*former);
@@ -125,13 +126,14 @@ class Decoder {
   void operator()(float& share) { share = static_cast<float>(bounded(kMaxShareUnits)) * kShareUnit; }
   void operator()(Rate& rate) { rate = Rate::from_kbps(static_cast<double>(bounded(kMaxKbps))); }
   void operator()(Duration& time) { time = kTimeUnit * static_cast<int64_t>(bounded(kMaxTimeUnits)); }
-  void operator()(ClockOffset& clock) {
+  void operator()(ClockInterval& clock) {
     clock.offset = offset();
-    each(*this, clock.uncertainty, clock.wander, clock.queue_doubt, clock.way_back, clock.runaway,
-         clock.untested_queue, clock.unseen_fall);
-    const auto leads = bounded(3);
-    if (leads & 1) clock.wall_leads[0] = offset();
-    if (leads & 2) clock.wall_leads[1] = offset();
+    each(*this, clock.uncertainty, clock.unseen_fall, clock.unevenness, clock.way_back, clock.fall_rate);
+  }
+  void operator()(WallLeads& leads) {
+    const auto present = bounded(3);
+    if (present & 1) leads[0] = offset();
+    if (present & 2) leads[1] = offset();
   }
   void operator()(Part auto& part) { fields(*this, part); }
   void factor(float& value) { value = std::exp2((in_.u8() - kStepsBelowOne) / kStepsPerDoubling); }
@@ -144,7 +146,8 @@ class Decoder {
  private:
   Duration offset() {
     const Duration between_clocks{static_cast<int64_t>(in_.u64())};
-    if (between_clocks > ClockOffset::kMostOffset || between_clocks < -ClockOffset::kMostOffset) in_.reject();
+    if (between_clocks > ClockInterval::kMostOffset || between_clocks < -ClockInterval::kMostOffset)
+      in_.reject();
     return between_clocks;
   }
   uint64_t bounded(uint64_t most) {
@@ -179,9 +182,9 @@ void fields(auto& code, Is<Decline> auto& m) { code(m.distributor); }
 void fields(auto& code, Is<KeyRequest> auto& m) { code(m.stream); }
 
 void fields(auto& code, Is<Feed> auto& m) {
-  each(code, m.stream, m.live, m.refused, m.crossed, m.bridge, m.handover, m.standby, m.clock, m.hidden_queue,
-       m.age, m.length, m.following, m.aim, m.range.min, m.range.max, m.fair_rate, m.trunk_rate, m.quote,
-       m.entry, m.deputy, m.next_frame, m.newest_age, m.slowed_by, m.source_stalls);
+  each(code, m.stream, m.live, m.refused, m.crossed, m.bridge, m.handover, m.standby, m.clock, m.wall_leads,
+       m.hidden_queue, m.age, m.length, m.following, m.aim, m.range.min, m.range.max, m.fair_rate,
+       m.trunk_rate, m.quote, m.entry, m.deputy, m.next_frame, m.newest_age, m.slowed_by, m.source_stalls);
   if (track_of(m.stream) == Track::speech) code(m.spoken);
   code.factor(m.symbol_price);
   code.list(m.path, kMaxPathLength);

@@ -100,7 +100,8 @@ struct Feed {
   bool bridge = false;   // I bridge some stream, so say so if you are cut off from this one's source
   Handover handover = Handover::none;
   RunTag standby{};               // who takes over from me, and answers second requests for repair
-  ClockOffset clock;              // from the source's clock to mine; only if live
+  ClockInterval clock;            // from the source's clock to mine; only if live
+  WallLeads wall_leads{};         // the source's
   Duration age{};                 // how old frames typically are when I have them
   FrameNumber next_frame = 0;     // after the newest that I have
   Duration newest_age{};          // how old that one was when I had it

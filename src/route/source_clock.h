@@ -15,70 +15,42 @@ class SourceClock {
   // What receivers take off the deadline, for their clocks and for lopsided last miles.
   static constexpr Duration kUsualMargin = 8ms;
 
-  // Keeps whichever is the surer, the new reading or the old one, unless they cannot both be true. Nor is the
-  // old one kept if it seems too generous: a new link can be too sure of itself.
-  void learn(Instant now, ClockOffset reading) {
-    const std::optional<ClockOffset> known = at(now);
-    if (known && known->margin() - known->unseen_fall < reading.margin() - reading.unseen_fall &&
-        !too_generous(now, reading) &&
-        reading.offset - known->offset <= known->uncertainty + reading.uncertainty) {
-      // Only the estimate is kept. What is proven, and what the source says of itself, is always the newest.
-      reading.way_back = std::max(reading.way_back + known->offset - reading.offset, Duration{});
-      reading.unseen_fall = std::min(known->unseen_fall, fall_to_reach(*known, reading));
-      reading.offset = known->offset;
-      reading.uncertainty = known->uncertainty;
-      reading.wander = known->wander;
-      reading.runaway = std::max(reading.runaway, known->runaway);
-      reading.queue_doubt = std::max(reading.queue_doubt, known->queue_doubt);
+  // Takes the new reading, but keeps the old estimate while that is the surer and the new one bears it out.
+  // One whose low end lies above the new middle is not borne out: a new link can be too sure of itself.
+  void learn(Instant now, ClockInterval reading) {
+    const std::optional<ClockInterval> known = at(now);
+    if (known && known->uncertainty + known->unseen_fall < reading.uncertainty + reading.unseen_fall &&
+        known->offset - known->uncertainty <= reading.offset &&
+        reading.offset - reading.uncertainty <= known->offset + known->uncertainty) {
+      // What is proven is always the newest, and a queue that has only now shown itself may be in both.
+      reading = {known->offset,
+                 known->uncertainty,
+                 known->unseen_fall,
+                 std::max(reading.unevenness, known->unevenness),
+                 std::max(reading.way_back + known->offset - reading.offset, 0us),
+                 std::max(reading.fall_rate, known->fall_rate)};
     }
-    reading_ = reading;
-    read_at_ = fall_read_at_ = now;
+    reading_ = reading.checked();
+    read_at_ = now;
   }
-
-  // Every timing limits that afresh, so it need not grow until the next reading is learnt.
-  void learn_unseen_fall(Instant now, const ClockOffset& reading) {
-    const std::optional<ClockOffset> known = at(now);
-    if (!known) return;
-    reading_.unseen_fall = std::min(known->unseen_fall, fall_to_reach(*known, reading));
-    fall_read_at_ = now;
-  }
-
-  // A queue that has only now shown itself may have been in the old reading too.
-  void doubt_at_least(Duration queue_doubt) {
-    reading_.queue_doubt = std::max(reading_.queue_doubt, queue_doubt);
-  }
-
-  // Frames would be played late, were that reading exact.
-  bool too_generous(Instant now, const ClockOffset& reading) const {
-    const std::optional<ClockOffset> known = at(now);
-    return known && known->offset - known->uncertainty > reading.offset;
-  }
-
-  bool ages_quickly() const { return reading_.runaway > Duration{}; }
 
   bool is_sure(Instant now) const {
-    const std::optional<ClockOffset> known = at(now);
+    const std::optional<ClockInterval> known = at(now);
     return known && known->uncertainty <= kMostLastingUncertainty;
   }
 
-  std::optional<ClockOffset> at(Instant now) const {
+  std::optional<ClockInterval> at(Instant now) const {
     if (now - read_at_ > kLifetime) return std::nullopt;
-    ClockOffset known = reading_.aged(now - read_at_);
-    known.unseen_fall = reading_.aged(now - fall_read_at_).unseen_fall;
-    return known;
+    return reading_.aged(now - read_at_);
   }
+
+  // The source's, as the latest feed has them.
+  WallLeads wall_leads;
 
  private:
   static constexpr Duration kLifetime = 4s;
 
-  // What takes the low end of `kept` down to that of `fresh`.
-  static Duration fall_to_reach(const ClockOffset& kept, const ClockOffset& fresh) {
-    return std::max<Duration>(
-        kept.offset - kept.uncertainty - (fresh.offset - fresh.uncertainty - fresh.unseen_fall), 1us);
-  }
-
-  ClockOffset reading_;
-  Instant fall_read_at_ = kLongAgo;
+  ClockInterval reading_;
   Instant read_at_ = kLongAgo;
 };
 

@@ -18,7 +18,6 @@ constexpr Duration kQuickRetriesFor = 1500ms;
 constexpr Duration kOverlap = 20ms;
 constexpr Duration kGiveUpChangeAfter = 1500ms;
 constexpr Duration kResumeWithin = 1s;
-constexpr Duration kClockSettles = 2s;
 constexpr Duration kAgeLapses = 1s;
 constexpr Duration kKeyRequestInterval = 400ms;
 constexpr Duration kRelayHop = 12ms;  // what going through a relay typically adds
@@ -46,6 +45,12 @@ bool has_room_to_double(const RouteContext& context, const StreamRoute& stream) 
   }
   return stream.previous || !is_picture(stream.id) || doubled == Rate{} ||
          context.downlink.has_room_for((doubled + stream.rate) * 2);
+}
+
+// From the source's clock to this host's, by a feed that came then.
+ClockInterval clock_through(const Mesh& mesh, Instant now, Peer upstream, const Feed& feed, Instant came_at) {
+  return feed.clock.aged(now - came_at + mesh.link(upstream).way_in()) +
+         mesh.clock_from(now, upstream, feed.hidden_queue);
 }
 
 }  // namespace
@@ -95,7 +100,8 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
     stream->slowed_by = feed.slowed_by;
     stream->spoken.note(now, feed.spoken, now + context_.deadline);
     stream->range = feed.range;
-    stream->clock.learn(now, feed.clock + context_.mesh.clock_from(from, feed.hidden_queue));
+    stream->clock.learn(now, clock_through(context_.mesh, now, from, feed, now));
+    stream->clock.wall_leads = feed.wall_leads;
     // With nothing arriving, which may be because it would all be late, this is the only estimate there is.
     if (now - stream->pushed_at > kAgeLapses) stream->age = feed.age + link.way_in();
   } else {
@@ -201,7 +207,10 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
 
   if (!stream.upstream) return;
   Upstream& upstream = *stream.upstream;
-  if (upstream.live()) check_clock(now, stream, upstream);
+  // What the link or this node's downlink has just shown must not wait for the next answer.
+  if (upstream.live())
+    stream.clock.learn(now,
+                       clock_through(context_.mesh, now, upstream.peer, upstream.feed, upstream.answered_at));
   const bool waiting = upstream.live() ? upstream.answered_at < upstream.asked_at
                                        : now - std::max(upstream.since, upstream.live_at) < kQuickRetriesFor;
   // Each frame counts after a failure, so the first request is repeated without waiting for its answer.
@@ -220,19 +229,6 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
   if ((waiting && now - upstream.asked_at > patience) || can_ask_now || overloaded_now || overflows_now ||
       watchdog_.wants_account(now, stream, upstream))
     subscribe(now, stream, upstream);
-}
-
-// The link may be new, and if it grows sure, or finds that it was wrong, that must not wait for the next
-// answer. Nor must a queue that has just shown itself on this node's downlink.
-void Subscriptions::check_clock(Instant now, StreamRoute& stream, const Upstream& upstream) const {
-  const ClockOffset reading = upstream.feed.clock.aged(now - upstream.answered_at) +
-                              context_.mesh.clock_from(upstream.peer, upstream.feed.hidden_queue);
-  if (stream.clock.ages_quickly() ||
-      (now - upstream.live_since < kClockSettles &&
-       (!stream.clock.is_sure(now) || stream.clock.too_generous(now, reading))))
-    stream.clock.learn(now, reading);
-  stream.clock.doubt_at_least(reading.queue_doubt);
-  stream.clock.learn_unseen_fall(now, reading);
 }
 
 bool Subscriptions::settled(Instant now, const StreamRoute& stream) const {

@@ -37,7 +37,6 @@ class Subscriptions {
   void drop(const StreamRoute& stream, std::optional<Upstream>& upstream);
   void open_ways_to_anchors(Instant now, Peer source);
   void prepare_for_failure(Instant now, const StreamRoute& stream, Peer gateway, RunTag standby);
-  void check_clock(Instant now, StreamRoute& stream, const Upstream& upstream) const;
   bool settled(Instant now, const StreamRoute& stream) const;
 
   RouteContext& context_;

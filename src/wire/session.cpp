@@ -6,8 +6,9 @@ namespace tidemesh {
 namespace {
 
 // The nonce is the whole 64-bit counter, which never wraps; the receiver infers the bits that are left out.
-constexpr int kCounterBits = 30;
+constexpr int kCounterBits = 29;
 constexpr uint32_t kCounterMask = (1u << kCounterBits) - 1;
+constexpr uint32_t kHasStamp = 1u << 29;
 constexpr uint32_t kForMesh = 1u << 30;
 constexpr uint32_t kHasTiming = 1u << 31;
 
@@ -20,7 +21,9 @@ void Session::seal(const Contents& contents, Datagram& out) {
   out.size = kOverheadBytes + contents.body.size() + contents.timing.size();
   TM_CHECK(out.size <= out.bytes.size());
   const uint32_t word = (static_cast<uint32_t>(next_counter_) & kCounterMask) |
-                        (contents.for_mesh ? kForMesh : 0) | (contents.timing.empty() ? 0 : kHasTiming);
+                        (contents.for_mesh ? kForMesh : 0) |
+                        (contents.timing.size() == kTimingBytes ? kHasTiming : 0) |
+                        (contents.timing.size() == kStampBytes ? kHasStamp : 0);
   const MutableBytes datagram{out.bytes.data(), out.size};
   std::memcpy(&datagram[0], &remote_slot_, sizeof remote_slot_);
   std::memcpy(&datagram[sizeof remote_slot_], &word, sizeof word);
@@ -34,7 +37,7 @@ std::optional<Session::Opened> Session::open(MutableBytes datagram) {
   const uint32_t word = Reader{datagram.subspan(sizeof(Slot))}.u32();
   const int64_t unwrapped = unwrap(word & kCounterMask, kCounterBits, static_cast<int64_t>(received_.end()));
   const auto counter = static_cast<uint64_t>(unwrapped);
-  const size_t timing_bytes = word & kHasTiming ? kTimingBytes : 0;
+  const size_t timing_bytes = word & kHasTiming ? kTimingBytes : word & kHasStamp ? kStampBytes : 0;
   const ByteView plain = datagram.subspan(kHeaderBytes, datagram.size() - kOverheadBytes);
   if (unwrapped < 0 || counter + ReplayWindow::kSpan < received_.end() || plain.size() < timing_bytes ||
       !receiving_.open(counter, datagram.first(kHeaderBytes), datagram.subspan(kHeaderBytes))) {

@@ -13,17 +13,18 @@ enum class Slot : uint16_t {};
 inline constexpr uint16_t kFirstSlot = 4;
 
 // The keys and counters that one handshake gave. A sealed datagram is
-//   slot (2) | low 30 bits of the counter, and two flags (4) | body | timing, if flagged | tag (16).
+//   slot (2) | 29 bits of the counter, three flags (4) | body | timing or stamp, if flagged | tag (16).
 class Session {
  public:
   static constexpr size_t kHeaderBytes = 6;
   static constexpr size_t kOverheadBytes = kHeaderBytes + Aead::kTagBytes;
-  static constexpr size_t kTimingBytes = 10;
+  static constexpr size_t kTimingBytes = 12;
+  static constexpr size_t kStampBytes = 2;
 
   struct Contents {
     bool for_mesh = false;  // the body is for the mesh itself, not for the layers above
     ByteView body;
-    ByteView timing;  // empty, or kTimingBytes
+    ByteView timing;  // empty, kStampBytes or kTimingBytes
   };
 
   enum class Order : uint8_t { newest, overtaken, repeated };

@@ -67,8 +67,8 @@ Duration margin_with(std::string_view asymmetry_ms) {
   return try_scenario(fmt::format(R"(
 duration_s = 12
 warmup_s = 8
-group = [{{ name = "from", count = 1, up_kbps = 20000, down_kbps = 100000, access_ms = 6, asymmetry_ms = {} }},
-         {{ name = "to", count = 1, up_kbps = 20000, down_kbps = 100000, access_ms = 6, clock_offset_ms = 900 }}]
+group = [{{ name = "from", count = 1, up_kbps = 20000, down_kbps = 100000, access_ms = 10, asymmetry_ms = {} }},
+         {{ name = "to", count = 1, up_kbps = 20000, down_kbps = 100000, access_ms = 10, clock_offset_ms = 900 }}]
 camera = [{{ who = {{ group = "from" }} }}]
 network = {{ regions = ["a"], rtt_ms = [[4]], loss = 0, jitter_ms = 0 }}
 )",

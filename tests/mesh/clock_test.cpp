@@ -248,6 +248,30 @@ TEST_P(Clocks, DoNotTakeWhatSetOutBeforeALastMileShortenedForAQueue) {
   }
 }
 
+// How soon depends on the luck of the newcomer's probes.
+TEST(ALinkBehindAnUpload, HalvesItsDoubtWithinSeconds) {
+  constexpr int kSeeds = 12;
+  Duration total{};
+  for (int seed = 1; seed <= kSeeds; ++seed) {
+    Network network(seed);
+    for (size_t host = 0; host < 6; ++host) network.add({});
+    network[0].wants = {1, 2, 3, 4, 5};
+    network.run_for(5s);
+    network[0].up_queue = 300ms;
+    network.run_for(3s);
+    const size_t newcomer = network.add({.clock_offset = 5s});
+    network[0].wants.insert(newcomer);
+    network.run_for(2s);
+    Duration waited = 2s;
+    for (; network.link(0, newcomer).clock.uncertainty >= 100ms; waited += 100ms) {
+      ASSERT_LT(waited, 6s) << seed;
+      network.run_for(100ms);
+    }
+    total += waited;
+  }
+  EXPECT_LT(total / kSeeds, 4700ms);
+}
+
 INSTANTIATE_TEST_SUITE_P(OnALink, Clocks, testing::Bool(),
                          [](const auto& busy) { return busy.param ? "Busy" : "Idle"; });
 

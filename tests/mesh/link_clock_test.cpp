@@ -32,16 +32,15 @@ Duration worst_excess(const Shortening& change, uint64_t seed) {
     };
     clock.add(now, Way::in, now, delay() + queue + offset_at(now), queue);
     clock.add(now, Way::out, now - 100ms, delay() - offset_at(now - 100ms), queue);
-    const ClockOffset claim = clock.offset(now);
+    const ClockInterval claim = clock.offset(now);
     worst = std::max(worst, claim.offset - claim.uncertainty - offset_at(now));
   }
   return worst;
 }
 
 void expect_no_late_frame(const Shortening& change) {
-  constexpr Duration kInHand = 600us;  // of kAsymmetryMargin
   for (uint64_t seed = 1; seed <= 300; ++seed) {
-    EXPECT_LT(to_ms(worst_excess(change, seed)), to_ms(kInHand)) << change.by_ms << " ms, seed " << seed;
+    EXPECT_LT(to_ms(worst_excess(change, seed)), 0) << change.by_ms << " ms, seed " << seed;
   }
 }
 
@@ -60,8 +59,8 @@ TEST(LinkClock, AllowsForAClockThatSuddenlyRunsAway) {
   for (Instant now{1s}; now < Instant{25s}; now += 200ms) {
     clock.add(now, Way::in, now, 30ms + offset_at(now), 0ms);
     clock.add(now, Way::out, now - 100ms, 30ms - offset_at(now - 100ms), 0ms);
-    const ClockOffset claim = clock.offset(now);
-    ASSERT_LT(to_ms(claim.offset - claim.uncertainty - offset_at(now)), 0.6) << to_seconds(now - Instant{});
+    const ClockInterval claim = clock.offset(now);
+    ASSERT_LT(to_ms(claim.lowest() - offset_at(now)), 0) << to_seconds(now - Instant{});
   }
 }
 
@@ -80,7 +79,7 @@ double worst_excess_ms(double gain, Duration from, double jitter_ms, uint64_t se
     const Duration queue = from_ms(now > Instant{10s} ? upload_ms * (0.6 + 0.4 * swing) : 0);
     clock.add(now, Way::in, now, delay() + queue + offset_at(now), queue);
     clock.add(now, Way::out, now - 100ms, delay() - offset_at(now - 100ms), queue);
-    const ClockOffset claim = clock.offset(now);
+    const ClockInterval claim = clock.offset(now);
     worst = std::max(worst, claim.offset - claim.margin() - offset_at(now));
   }
   return to_ms(worst);
@@ -88,7 +87,7 @@ double worst_excess_ms(double gain, Duration from, double jitter_ms, uint64_t se
 
 TEST(LinkClock, DoesNotTakeHeavyJitterForProofThatARunawayKeepsTime) {
   for (uint64_t seed = 1; seed <= 100; ++seed) {
-    for (const double gain : {0.003, 0.005}) EXPECT_LT(worst_excess_ms(gain, 0s, 20, seed), 0.6) << seed;
+    for (const double gain : {0.003, 0.005}) EXPECT_LT(worst_excess_ms(gain, 0s, 20, seed), 0) << seed;
   }
 }
 
@@ -101,25 +100,24 @@ TEST(LinkClock, NoticesASuddenRunawayOnceItExceedsTheJitter) {
 }
 
 TEST(LinkClock, AllowsForAClockThatSuddenlyRunsAwayUnderJitter) {
-  for (uint64_t seed = 1; seed <= 50; ++seed) ASSERT_LT(worst_excess_ms(0.005, 15s, 20, seed), 0.6) << seed;
+  for (uint64_t seed = 1; seed <= 50; ++seed) ASSERT_LT(worst_excess_ms(0.005, 15s, 20, seed), 0) << seed;
 }
 
 TEST(LinkClock, AllowsForAClockThatSuddenlyRunsAwayBehindAnUpload) {
-  for (uint64_t seed = 1; seed <= 50; ++seed)
-    ASSERT_LT(worst_excess_ms(0.005, 15s, 2, seed, 100), 0.6) << seed;
+  for (uint64_t seed = 1; seed <= 50; ++seed) ASSERT_LT(worst_excess_ms(0.005, 15s, 2, seed, 100), 0) << seed;
 }
 
 TEST(LinkClock, KeepsUpWithAClockThatSuddenlyGainsFivePerCent) {
   for (uint64_t seed = 1; seed <= 50; ++seed) {
-    for (const double gain : {0.02, 0.05}) ASSERT_LT(worst_excess_ms(gain, 15s, 2, seed), 0.6) << seed;
+    for (const double gain : {0.02, 0.05}) ASSERT_LT(worst_excess_ms(gain, 15s, 2, seed), 0) << seed;
   }
 }
 
 TEST(LinkClock, DISABLED_EvenUnderHeavyJitterOrBehindAnUpload) {
   for (uint64_t seed = 1; seed <= 50; ++seed) {
-    ASSERT_LT(worst_excess_ms(0.05, 15s, 20, seed), 0.6) << seed;
-    ASSERT_LT(worst_excess_ms(0.05, 15s, 2, seed, 100), 0.6) << seed;
-    ASSERT_LT(worst_excess_ms(0.005, 15s, 20, seed, 100), 0.6) << seed;
+    ASSERT_LT(worst_excess_ms(0.05, 15s, 20, seed), 0) << seed;
+    ASSERT_LT(worst_excess_ms(0.05, 15s, 2, seed, 100), 0) << seed;
+    ASSERT_LT(worst_excess_ms(0.005, 15s, 20, seed, 100), 0) << seed;
   }
 }
 
@@ -131,7 +129,7 @@ TEST(LinkClock, DoesNotTakeOneShorterPathBehindAQueueForAFastClock) {
     const Duration queue = now < Instant{15s} ? 0ms : 60ms;
     clock.add(now, Way::in, now, path, queue);
     clock.add(now, Way::out, now - 100ms, path + queue, queue);
-    ASSERT_LE(clock.bounds().most_drift(), 0.01) << to_seconds(now - Instant{});
+    ASSERT_LE(clock.drift().fall_rate(), 0.01) << to_seconds(now - Instant{});
   }
 }
 

@@ -19,7 +19,7 @@ struct ANewUpstreamBehindAQueue : Rig {
   }
 
   void feed_from(size_t host) {
-    const ClockOffset clock{.offset = network.clock(host) - network.clock(1)};
+    const ClockInterval clock{.offset = network.clock(host) - network.clock(1)};
     subscriptions.handle_feed(now(), peer(host), {.stream = stream.id, .live = true, .clock = clock});
   }
 
@@ -80,15 +80,16 @@ struct ANewUpstreamBehindAQueueOnTheWayIn : ANewUpstreamBehindAQueue {
 TEST_F(ANewUpstreamBehindAQueueOnTheWayIn, IsTakenWithAllItsDoubtIfThereIsNoOther) {
   feed_from(newcomer);
   ASSERT_TRUE(stream.feeding());
-  const ClockOffset clock = stream.clock.at(now()).value();
+  const ClockInterval clock = stream.clock.at(now()).value();
   EXPECT_GE(clock.uncertainty, std::chrono::abs(network.clock(0) - network.clock(1) - clock.offset));
   EXPECT_GT(clock.uncertainty, 100ms);
 }
 
 TEST_F(ANewUpstreamBehindAQueue, IsTakenWithHalfOfThatIfOnlyTheWayBackHasIt) {
+  network.run_for(2s);  // for the newcomer's probes: see ALinkBehindAnUpload in tests/mesh
   feed_from(newcomer);
   ASSERT_TRUE(stream.feeding());
-  const ClockOffset clock = stream.clock.at(now()).value();
+  const ClockInterval clock = stream.clock.at(now()).value();
   EXPECT_GE(clock.uncertainty, std::chrono::abs(network.clock(0) - network.clock(1) - clock.offset));
   EXPECT_GT(clock.uncertainty, 75ms);
   EXPECT_LT(clock.uncertainty, 100ms);

@@ -1,4 +1,4 @@
-#include "mesh/causal_bounds.h"
+#include "mesh/drift_watch.h"
 
 #include <gtest/gtest.h>
 
@@ -7,18 +7,21 @@
 namespace tidemesh {
 namespace {
 
-TEST(CausalBounds, HoldTheOffsetHoweverLopsidedThePathIs) {
-  CausalBounds bounds;
+TEST(LinkClock, CausalityHoldsTheOffsetHoweverLopsidedThePathIs) {
+  LinkClock clock;
   constexpr Duration kOffset = 7s;
-  bounds.add(Way::in, Instant{1s}, kOffset + 155ms, {});
-  bounds.add(Way::out, Instant{1s}, -kOffset + 5ms, {});
-  EXPECT_EQ(bounds.least(Instant{1s}), kOffset - 5ms);
-  EXPECT_EQ(bounds.most(Instant{1s}), kOffset + 155ms);
-  EXPECT_LT(bounds.least(Instant{2s}), kOffset - 7ms);
+  const auto least_ms = [&](Instant now) {
+    return to_ms(clock.offset(now).offset - clock.offset(now).way_back);
+  };
+  clock.add(Instant{1s}, Way::in, Instant{1s}, kOffset + 155ms, 0ms);
+  clock.add(Instant{1s}, Way::out, Instant{1s}, -kOffset + 5ms, 0ms);
+  EXPECT_NEAR(least_ms(Instant{1s}), to_ms(kOffset - 5ms), 0.002);
+  EXPECT_EQ(clock.at_most(Instant{1s}), kOffset + 155ms);
+  EXPECT_LT(least_ms(Instant{2s}), to_ms(kOffset - 7ms));
 }
 
 // The peer's clock gains 0.5%, and after 10 s a queue on its uplink hides the way in.
-TEST(CausalBounds, ALinkNeverFlattersAClockThatItHasSeenRunAway) {
+TEST(DriftWatch, ALinkNeverFlattersAClockThatItHasSeenRunAway) {
   LinkClock clock;
   for (Duration at = 1s; at < 40s; at += 100ms) {
     const Instant now{at};
