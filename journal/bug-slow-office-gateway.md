@@ -11,6 +11,8 @@ The outside is needed because two colleagues see the same of the link between th
 The three then played 10,200 of 10,200, from 5 s after the change.
 Loss is seen much later than delay, since a link remembers it for long: in virtual time a gateway that lost 15% still stood after 10 s, and had gone within a minute.
 
+The loss to the outside is now the mean of those links. The best link's was the luckiest of several small counts, and the test with two colleagues failed once links sent a few timings more or less.
+
 **What we turned down.** Letting each colleague fetch for itself. That multiplies what comes down the line, which is what sites are there to prevent.
 
 **Cost.** Two bytes in a site's report. The 25 ms are a judgement: no real Wi-Fi was measured.

@@ -33,9 +33,10 @@ bool is_slow(const Handicap& its, const Handicap& least) {
          std::max(its.on_lan - least.on_lan, its.outside - least.outside) > kBearableHandicap;
 }
 
-Duration handicap_of(const LinkView& link) {
-  return link.rtt + from_ms(kHandicapOfLossMs * std::max(link.loss_in, link.loss_out));
+Duration handicap_of_loss(const LinkView& link) {
+  return from_ms(kHandicapOfLossMs * std::max(link.loss_in, link.loss_out));
 }
+Duration handicap_of(const LinkView& link) { return link.rtt + handicap_of_loss(link); }
 
 double weight_of(const Member& member) { return member.camera + kWeightOfSpeech * member.microphone; }
 
@@ -93,11 +94,21 @@ bool Site::reaches_outside(Instant now) {
 Handicap Site::own_handicap() const {
   Handicap handicap;
   if (mesh_.on_site().empty()) return handicap;
+  // Most links to the outside are quiet, and the one that has lost least has only been lucky.
+  Duration of_losses{};
+  int outside = 0;
   for (const Peer peer : mesh_.linked()) {
     const LinkView& link = mesh_.link(peer);
-    Duration& least = link.on_site ? handicap.on_lan : handicap.outside;
-    if (!link.dozes()) least = std::min(least, handicap_of(link));
+    if (link.dozes()) continue;
+    if (link.on_site) {
+      handicap.on_lan = std::min(handicap.on_lan, handicap_of(link));
+      continue;
+    }
+    handicap.outside = std::min(handicap.outside, link.rtt);
+    of_losses += handicap_of_loss(link);
+    ++outside;
   }
+  handicap.outside = std::min(handicap.outside + of_losses / std::max(outside, 1), Handicap::kMost);
   // A quick link to a colleague who is behind the same slow hop is no alibi. Those who are clearly nearer to
   // the outside are in front of it, so only they count, if there are any.
   std::optional<Duration> to_those_in_front;
