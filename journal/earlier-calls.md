@@ -25,9 +25,11 @@ Stubs are passed on second-hand on purpose. A chair who missed Tuesday, and meet
 
 ## What went wrong
 
-Wrong clocks broke three existing tests. A member who wrote alone with a clock two hours slow had written into "another call", and those who came a minute later never got it. So an entry that is pushed counts as fresh whatever its date, and stays so as it is passed on. A node that finds its own clock slow treats what it has lately written likewise. A date before the meeting began counts as in the first call.
+Wrong clocks broke three existing tests. A member who wrote alone with a clock two hours slow had written into "another call", and those who came a minute later never got it. So an entry that is pushed counts as fresh whatever its date, and stays so as it is passed on. A node that finds its own clock slow treats what it has lately written likewise.
 
 A wider rule was built first, and passed more of those tests: whatever a node wrote alone belongs to the first call that it reaches. That gave a stranger on Tuesday the file that the chair had posted alone on Monday, so it was taken out.
+
+We also tried to count a date from before the meeting began as in the first call. But the founding has no date, and the earliest visit that a node holds is too late while it is still fetching, which would have opened everything. So such a message stays withheld.
 
 The tests' helpers counted ids, so with stubs they would have passed with no message delivered. They now count bodies.
 

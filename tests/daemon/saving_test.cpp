@@ -511,7 +511,9 @@ TEST(Saving, ALatecomerIsGivenAFloodedChatWholeFromAnothersDisk) {
     ASSERT_TRUE(own.save_history(link, records_of_messages(link, 10'000, "f")));
   }
   const RunningNode host{kHost + kLocal, folder / "host"};
-  const RunningNode late{"tidemesh join " + host.invitation() + kLocal, folder / "late"};
+  const RunningNode late{"tidemesh join --name Late " + host.invitation() + kLocal, folder / "late"};
+  ASSERT_TRUE(eventually([&] { return tell(host, "chair admit Late").exit_code == 0; }));
+  ASSERT_TRUE(eventually([&] { return !tell(late, "chat --saved").out.empty(); }));
   bool is_complete = false;
   for (int tries = 0; tries < 9 && !is_complete; ++tries)
     is_complete = eventually([&] { return state_of(late)["chat_complete"] == true; });

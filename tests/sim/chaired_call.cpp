@@ -58,9 +58,12 @@ void ChairedCall::take_turn(Duration now, PeerIndex index, Node& node, Instant r
     const meeting::Archive& archive = node.meeting().history().archive();
     for (const Section section : meeting::kHistorySections) {
       uint64_t& hash = peer.hashes[static_cast<size_t>(section)];
-      if (std::exchange(hash, archive.hash(section)) == hash || section == Section::visits) continue;
+      if (std::exchange(hash, archive.hash(section) + archive.stubs().in(section).size()) == hash ||
+          section == Section::visits)
+        continue;
       peer.chat.clear();
       for (const meeting::Archive::Item& item : archive.between(section, {}, meeting::kBeyondAll)) {
+        if (archive.is_withheld(item.position.second)) continue;
         peer.got_at.try_emplace(item.position.second, now);
         peer.chat.insert(item.position.second);
       }

@@ -447,7 +447,8 @@ TEST(Chairing, ALatecomerGetsAllOfALongHistoryInSecondsAndIsShownVideoFirst) {
     call.at(8s, peer, [&](Node& node, Instant) {
       const Log& log = node.meeting().log();
       for (uint8_t author = 0; history.size() < kMessages; ++author)
-        history.push_back(Entry::sign(Identity{Seed{author}}, log.key(), history.size(),
+        history.push_back(Entry::sign(Identity{Seed{author}}, log.key(),
+                                      node.meeting().members_date() - kMessages + history.size(),
                                       Chat{0, "", std::string(80, 'x')}));
       for (const Entry& message : history) give(node.meeting(), message);
     });

@@ -95,7 +95,9 @@ const Readers::Scope& Readers::scope_of(const PeerId& reader) const {
   if (reads_all(reader)) return everything;
   if (known_.size() >= kMostKnown && !known_.contains(reader)) known_.clear();
   Known& known = known_[reader];
-  const auto grounds = [&] { return calls_.version() + old_visits_ + at_.date / Calls::kSlot; };
+  const auto grounds = [&] {
+    return calls_.version() + old_visits_ + at_.date / Calls::kSlot + (log_.has_been_seen(reader) ? 1 : 0);
+  };
   if (at_.now >= known.at + (known.grounds == grounds() ? kLongestKept : kLeastKept)) {
     note_those_present();
     known = {find_scope(reader), at_.now, grounds()};
@@ -143,18 +145,10 @@ Readers::Scope Readers::find_scope(const PeerId& reader) const {
         spans.push_back(calls_.around(from(visit.arrived), visit.until()));
     }
   }
-  Scope scope = merged(std::move(spans));
-  // Only a wrong clock dates anything before the first call.
-  if (scope.front().from <= meeting_began()) scope.front().from = 0;
-  return scope;
-}
-
-// The organiser's clock may have been fast too.
-Date Readers::meeting_began() const {
-  const Entry* founding = log_.orders().chairs().founding();
-  if (founding == nullptr) return 0;
-  const std::vector<Attendee> visits = attendance_.rows_of(founding->author, kLatestDate);
-  return std::min({founding->stamp, at_.date, visits.empty() ? kLatestDate : visits.front().arrived});
+  // Or a node whose clock is fast would not ask for the present call.
+  if (reader == mesh_.self().id)
+    spans.push_back({calls_.around(members_date_, members_date_).from, kEndOfTime});
+  return merged(std::move(spans));
 }
 
 }  // namespace tidemesh::meeting

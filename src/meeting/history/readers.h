@@ -52,7 +52,6 @@ class Readers {
   };
 
   Date true_date_of(EntryId entry, Stamp stamp) const;
-  Date meeting_began() const;
   Scope find_scope(const PeerId& reader) const;
   Date present_since(const PeerId& reader) const;
   void note_those_present() const;
