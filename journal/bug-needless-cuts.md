@@ -16,7 +16,7 @@ So a bolder goal would trade promise 3 for the rate, as it [did before](thin-rel
 | --- | --- | --- | --- |
 | `known.rush-of-repairs` | A queue of 7 ms or a rush of repairs cuts nothing, and the peak while routes form cuts little. | They cut to 364, 329 and 284 kbit/s. | Repairs and queues are how a rate answers more loss within 2 s, which another test asks for. |
 | `known.hopeless-minority` | Viewers for whom even the floor is too much do not cut a camera, unless they are most of its audience. | Any quorum cuts it to its floor. | They get more of their cameras for it. Leaving them out was not tried. |
-| `known.long-batches` | A node is back at its usual batch 500 turns after its machine has room. | After an overrun it stays doubled for 10 s, which adds about a millisecond to each hop. | Rates should come back first. A shorter wait can be judged only on a full machine, and was not tried. |
+| long batches | A node is back at its usual batch 500 turns after its machine has room. | After an overrun it stays doubled for 10 s, which adds about a millisecond to each hop. | Mended: the batch is now held long only while the node is [strained](local-health.md). |
 
 A stray viewer no longer cuts a camera in a small meeting, as it once had to: no one member's word may.
 

@@ -23,7 +23,7 @@ had gained after a run failed (N6 to N14). A test that begins with `known.` is e
 | E16 | 5 Mbit/s of download with a pin | Back, and holds at 4,980 kbit/s. That run is too long for `./dev test`. | `gallery-pins`; `known.quick/gallery`, which is just over its own limit on some runs |
 | E17 | all 40 tiles are live at once | Back, and holds. | `page.guest_gallery` |
 | E18 | another client's `set_thumbnail` is refused | It may now come before `set_camera`, so it is not refused. It changes nothing for the camera's client. | `SessionTest.AnotherClientCanNeither…`, `AThumbnailGoesWithItsCamera` |
-| E19 | 18 key frames a minute; `Batch`; two of `Camera` | Back. The first is [mended](bug-one-viewers-key-frames.md), and the second fails. | `KeyFrames.OneViewerAsking…`, `Camera.FollowsALargeFall…`, `ReturnsToItsCeiling…`; `known.long-batches` |
+| E19 | 18 key frames a minute; `Batch`; two of `Camera` | Back. The first is [mended](bug-one-viewers-key-frames.md), and [so is the second](local-health.md). | `KeyFrames.OneViewerAsking…`, `Camera.FollowsALargeFall…`, `ReturnsToItsCeiling…`; `Batch.StaysDoubled…` |
 | E20 | bridges of 2 to 3.5 Mbit/s; a cut at 5 s | Each is now a test of one meeting, and holds. The drawn crossings of `bench/` are unchanged. | `Shortage.SoTheyDoAThinBridge`, `AndOneThatIsAllThatIsLeft…` |
 | N1 | promise 2 excepted still queues | The exception is gone. What is still late is a bug. | `chaos.*`; `known.lopsided-and-wrong-clocks` |
 | N2 | a transfer excused both directions | [Only its own](bug-lenient-judge.md). One scenario now fails. | `APair.ATransferThatRunsTheOtherWay…`, `DownloadsThatCameFirst.*`; `known.lines/download-first` |

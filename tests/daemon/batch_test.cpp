@@ -22,7 +22,7 @@ TEST(Batch, DoublesWhileTheNodeQueuesForACoreButNotForOnePause) {
   EXPECT_EQ(batch.length(), 2ms);
 }
 
-TEST(Batch, DISABLED_StaysDoubledWhileACrowdThinsAndComesBackSoonAfterItHasGone) {
+TEST(Batch, StaysDoubledWhileACrowdThinsAndComesBackSoonAfterItHasGone) {
   Batch batch{2ms};
   take_turns(batch, 100us, 1000);
   take_turns(batch, 5s, 1);

@@ -1,5 +1,4 @@
 known_cpp_bug(rush-of-repairs relay BusyRelays CutNothingForAShortQueueOrARushOfRepairsAndLittleWhileRoutesForm)
 known_cpp_bug(hopeless-minority control Camera IsNotCutForAMinorityThatEvenItsFloorWouldNotFit)
-known_cpp_bug(long-batches daemon Batch StaysDoubledWhileACrowdThinsAndComesBackSoonAfterItHasGone)
 known_cpp_bug(wandering-uplink control OneUplink ALimitThatWandersIsHeldStill)
 known_cpp_bug(speech-with-no-room sim Shortage SpeechGoesOnWhenThereIsNoRoomForTheCamerasEvenAtTheirFloors)
