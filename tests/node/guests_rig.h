@@ -29,6 +29,7 @@ class Guests : public testing::Test {
     std::map<Track, size_t> frames;  // that have passed their signatures
     std::vector<std::string> receipts;
     Rate target;
+    bool is_thumbnail_only = false;
     guest::Company company;
     KeyNumber key_given = 0;   // the latest, of any source
     KeyNumber key_needed = 0;  // by the latest frame
@@ -109,8 +110,10 @@ class Guests : public testing::Test {
       (void)chair().publish(now, now, track, {.key = true}, Bytes(track == Track::video ? 1900 : 100));
     for (Guest& guest : guests) {
       if (!guest.sends || !guest.host) continue;
-      for (const Track track : {Track::video, Track::speech})
-        guest.send(now, guest.frame(now, track, guest.number, Bytes(200, 1)));
+      for (const Track track : {Track::video, Track::speech}) {
+        if (track == Track::speech || !guest.is_thumbnail_only)
+          guest.send(now, guest.frame(now, track, guest.number, Bytes(200, 1)));
+      }
       ++guest.number;
     }
   }
@@ -154,7 +157,10 @@ class Guests : public testing::Test {
                           [&](const guest::Greeting& m) { guest.doors = m.doors; },
                           [&](const guest::Company& m) { guest.company = m; },
                           [&](const guest::HoldSpeech& m) { guest.is_held = m.held; },
-                          [&](const guest::Target& m) { guest.target = m.rate; },
+                          [&](const guest::Target& m) {
+                            guest.target = m.rate;
+                            guest.is_thumbnail_only = m.thumbnail_only;
+                          },
                           [&](const guest::SourceKey& m) { guest.key_given = m.key.number; },
                           [&](const guest::Receipt& m) { guest.receipts.push_back(m.refusal); },
                           [&](const guest::Media& m) { take_media(guest, m); }, [](const auto&) {}},

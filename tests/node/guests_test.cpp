@@ -321,6 +321,29 @@ TEST_F(Guests, SlowTheirCamerasToFitTheirOwnUplinks) {
   EXPECT_GT(guest.target, line * 0.5);
 }
 
+TEST_F(Guests, SendOnlyThumbnailsWhileNobodyWatchesThemLarge) {
+  Guest& guest = add(1, true);
+  nodes[1]->guests().set_thumbnail(now, guest.id, kUsualThumbnailRate);
+  run_for(8s);
+  EXPECT_FALSE(guest.is_thumbnail_only);
+  const auto is_thumbnail_only_once = [&](Node& viewer, Watch watch, Duration wait) {
+    viewer.watch(now, std::move(watch));
+    run_for(wait);
+    return guest.is_thumbnail_only;
+  };
+  const Watch large{.cameras = {guest.identity.id()}};
+  EXPECT_TRUE(is_thumbnail_only_once(chair(), {}, 8s));
+  EXPECT_FALSE(is_thumbnail_only_once(chair(), large, 500ms));
+  EXPECT_TRUE(is_thumbnail_only_once(chair(), {}, 8s));
+  guest.sends = false;  // the rig lets no host play
+  EXPECT_FALSE(is_thumbnail_only_once(*nodes[1], large, 500ms));
+  EXPECT_TRUE(is_thumbnail_only_once(*nodes[1], {}, 8s));
+  const Guest& neighbour = add(1);
+  nodes[1]->guests().watch(neighbour.id, large);
+  run_for(1s);
+  EXPECT_FALSE(guest.is_thumbnail_only);
+}
+
 TEST_F(Guests, CannotComeInOnAnothersPass) {
   Guest& guest = guests.emplace_back(kSecret, 0);
   guest::Arrive relayed = guest.greet(now, *nodes[1]);
