@@ -28,9 +28,17 @@ void GuestLane::tick(Instant now) {
 
 void GuestLane::send(Instant now, const guest::Publish& frame, PeerConnection& main_line,
                      Duration its_silence) {
+  send(now, rules_.cut(guest::encode(frame)), main_line, its_silence);
+}
+
+void GuestLane::make_up(Instant now, const stripe::Shortfall& shortfall, PeerConnection& main_line) {
+  send(now, rules_.make_up(shortfall), main_line, 0ms);
+}
+
+void GuestLane::send(Instant now, std::vector<Bytes> symbols, PeerConnection& main_line,
+                     Duration its_silence) const {
   PeerConnection& by = rules_.is_usable(now, its_silence) ? *connection_ : main_line;
-  for (Bytes& symbol : rules_.cut(guest::encode(frame)))
-    send(now, by, guest::encode(guest::Symbol{std::move(symbol)}));
+  for (Bytes& symbol : symbols) send(now, by, guest::encode(guest::Symbol{std::move(symbol)}));
 }
 
 void GuestLane::restart(const guest::Door& latest) {

@@ -14,6 +14,7 @@ class GuestLane {
   void read(Instant now);
   void tick(Instant now);
   void send(Instant now, const guest::Publish& frame, PeerConnection& main_line, Duration its_silence);
+  void make_up(Instant now, const stripe::Shortfall& shortfall, PeerConnection& main_line);
   void set_door(guest::Door latest) { door_ = std::move(latest); }
   void restart(const guest::Door& latest);
 
@@ -21,6 +22,7 @@ class GuestLane {
 
  private:
   void send(Instant now, PeerConnection& by, Bytes message) const;
+  void send(Instant now, std::vector<Bytes> symbols, PeerConnection& main_line, Duration its_silence) const;
   void ping(Instant now) const;
 
   guest::Door door_;

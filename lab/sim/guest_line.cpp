@@ -40,6 +40,7 @@ std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
   if (holds_alternative<guest::Pong>(*notice) || holds_alternative<guest::Greeting>(*notice))
     answered_at_ = now;
   if (const auto* terms = get_if<guest::LaneTerms>(&*notice)) lane_.terms = *terms;
+  if (const auto* lacking = get_if<stripe::Shortfall>(&*notice)) lane_.make_up(now, *lacking, *connection);
   if (const auto* refer = get_if<guest::Refer>(&*notice)) referrals.push_back(*refer);
   if (const auto* latest = get_if<guest::Company>(&*notice)) company = *latest;
   if (const auto* pong = get_if<guest::Pong>(&*notice)) take_pong(now, *pong);

@@ -103,6 +103,8 @@ std::optional<guest::Notice> decode_notice(ByteView bytes) {
       return guest::LaneTerms{in.u64(), in.u8() != 0, in.u16() / double{UINT16_MAX}, in.u8()};
     case 16:
       return guest::HoldSpeech{in.u8() != 0};
+    case 17:
+      return stripe::Shortfall{in.u16(), in.u8(), in.u8()};
     default:
       return std::nullopt;
   }

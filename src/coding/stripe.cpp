@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace tidemesh::stripe {
 namespace {
@@ -19,6 +20,12 @@ constexpr size_t kMostHeldBytes = 2 * Receiver::kMaxMessageBytes;
 constexpr double kSymbolsRemembered = 1000;
 // One that comes later has been sent again, or held back by a window, and a repair symbol would have served.
 constexpr Duration kLongestOvertaking = 20ms;
+// A fifth of a second of speech and both pictures. An older one is late.
+constexpr size_t kMessagesKept = 20;
+// A message is short once later ones are coming, and none of its own symbols has for this long.
+constexpr Duration kShortAfter = 4ms;
+// More in a row are an outage, after which they are late.
+constexpr int kMostLostWhole = 4;
 
 double chance_of_losing_more(size_t than, size_t of, double loss) {
   double exactly = std::pow(1 - loss, static_cast<double>(of)), more = 1;
@@ -40,33 +47,53 @@ size_t repair_for(size_t symbols, double loss) {
 }  // namespace
 
 std::vector<Bytes> Sender::cut(ByteView message, double loss) {
+  if (sent_.size() == kMessagesKept) sent_.pop_front();
+  Sent& sent = sent_.emplace_back(Sent{next_message_++, {message.begin(), message.end()}, {}});
   const Layout layout{message.size()};
   std::vector<Bytes> symbols;
   for (size_t place = 0; place < layout.generations; ++place) {
     const size_t size = layout.symbols_in(place);
-    const ByteView rest = message.subspan(layout.first_symbol_of(place) * layout.symbol_bytes);
-    const Generation generation{size, layout.symbol_bytes,
-                                rest.first(std::min(rest.size(), size * layout.symbol_bytes))};
-    const size_t count = size + repair_for(size, std::clamp(loss, 0.0, kMostLoss));
-    for (size_t seed = 0; seed < count; ++seed) {
-      Bytes& symbol = symbols.emplace_back();
-      Writer out{symbol};
-      out.u16(next_symbol_++);
-      out.u16(next_message_);
-      out.varint(message.size());
-      out.u8(static_cast<uint8_t>(place));
-      out.u8(static_cast<uint8_t>(seed));
-      symbol.resize(symbol.size() + layout.symbol_bytes);
-      generation.encode(coefficients_from_seed(static_cast<uint16_t>(seed), size),
-                        MutableBytes{symbol}.last(layout.symbol_bytes));
-    }
+    sent.next_seeds.push_back(size + repair_for(size, std::clamp(loss, 0.0, kMostLoss)));
+    write_symbols(sent, place, 0, sent.next_seeds.back(), symbols);
   }
-  ++next_message_;
   return symbols;
+}
+
+std::vector<Bytes> Sender::make_up(const Shortfall& shortfall) {
+  std::vector<Bytes> symbols;
+  const auto sent = std::ranges::find(sent_, shortfall.message, &Sent::number);
+  if (sent == sent_.end() || shortfall.generation >= sent->next_seeds.size()) return symbols;
+  const size_t size = Layout{sent->bytes.size()}.symbols_in(shortfall.generation);
+  const size_t lacking = shortfall.symbols == 0 ? size : std::min<size_t>(shortfall.symbols, size);
+  if (const size_t seed = std::exchange(sent->next_seeds[shortfall.generation], 0))
+    write_symbols(*sent, shortfall.generation, seed, lacking + 1, symbols);
+  return symbols;
+}
+
+void Sender::write_symbols(const Sent& message, size_t place, size_t first_seed, size_t count,
+                           std::vector<Bytes>& out) {
+  const Layout layout{message.bytes.size()};
+  const size_t size = layout.symbols_in(place);
+  const ByteView rest = ByteView{message.bytes}.subspan(layout.first_symbol_of(place) * layout.symbol_bytes);
+  const Generation generation{size, layout.symbol_bytes,
+                              rest.first(std::min(rest.size(), size * layout.symbol_bytes))};
+  for (size_t seed = first_seed; seed < first_seed + count; ++seed) {
+    Bytes& symbol = out.emplace_back();
+    Writer header{symbol};
+    header.u16(next_symbol_++);
+    header.u16(message.number);
+    header.varint(message.bytes.size());
+    header.u8(static_cast<uint8_t>(place));
+    header.u8(static_cast<uint8_t>(seed));
+    symbol.resize(symbol.size() + layout.symbol_bytes);
+    generation.encode(coefficients_from_seed(static_cast<uint16_t>(seed), size),
+                      MutableBytes{symbol}.last(layout.symbol_bytes));
+  }
 }
 
 std::optional<Bytes> Receiver::add(Instant now, ByteView symbol) {
   piece_.reset();
+  shortfalls_.clear();
   time_to_whole_ = {};
   Reader in{symbol};
   const uint16_t serial = in.u16(), number = in.u16();
@@ -76,9 +103,11 @@ std::optional<Bytes> Receiver::add(Instant now, ByteView symbol) {
   const Layout layout{static_cast<size_t>(bytes)};
   if (place >= layout.generations || in.rest().size() != layout.symbol_bytes) return std::nullopt;
   count(now, serial);
+  find_shortfalls(now, number);
 
   Message& message = find(now, number, static_cast<size_t>(bytes));
   if (message.bytes != bytes || message.generations.empty()) return std::nullopt;
+  message.heard_at = now;
   std::optional<Generation>& generation = message.generations[place];
   if (!generation) generation.emplace(layout.symbols_in(place), layout.symbol_bytes);
   generation->absorb(coefficients_from_seed(seed, generation->size()), in.rest());
@@ -117,6 +146,23 @@ void Receiver::count(Instant now, uint16_t symbol) {
   const double kept = 1 - 1 / kSymbolsRemembered;
   missed_ = missed_ * kept + skipped;
   expected_ = expected_ * kept + skipped + 1;
+}
+
+void Receiver::find_shortfalls(Instant now, uint16_t number) {
+  const int ahead = static_cast<int16_t>(number - newest_.value_or(number));
+  for (int back = 1; back < ahead && ahead <= kMostLostWhole + 1; ++back)
+    shortfalls_.push_back({static_cast<uint16_t>(number - back)});
+  if (ahead >= 0) newest_ = number;
+  for (Message& message : messages_) {
+    if (message.is_asked_for || message.number == *newest_ || now < message.heard_at + kShortAfter) continue;
+    message.is_asked_for = true;
+    for (size_t place = 0; place < message.generations.size(); ++place) {
+      const std::optional<Generation>& held = message.generations[place];
+      const size_t lacking = Layout{message.bytes}.symbols_in(place) - (held ? held->rank() : 0);
+      if (lacking > 0)
+        shortfalls_.push_back({message.number, static_cast<uint8_t>(place), static_cast<uint8_t>(lacking)});
+    }
+  }
 }
 
 Receiver::Message& Receiver::find(Instant now, uint16_t number, size_t bytes) {

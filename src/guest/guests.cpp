@@ -55,8 +55,9 @@ void Guests::handle(Instant now, GuestId id, Request request) {
                  [&](OwnOrders& m) { take_own_orders(now, guest, m); },
                  [&](Arrive& m) { take_in(now, id, guest, m); },
                  [&](Submit& m) { submit(now, id, guest, std::move(m.entry)); },
-                 [&](Publish& m) { publish(now, guest, m); }, [&](Symbol& m) { take_symbol(now, guest, m); },
-                 [](LanePing) {}, [&](Depart) { see_off(now, guest, meeting::End::closed); },
+                 [&](Publish& m) { publish(now, guest, m); },
+                 [&](Symbol& m) { take_symbol(now, id, guest, m); }, [](LanePing) {},
+                 [&](Depart) { see_off(now, guest, meeting::End::closed); },
                  [&](Leave) { see_off(now, guest, meeting::End::goodbye); }},
       request);
 }

@@ -254,7 +254,7 @@ class Guests {
   // lane.cpp
   void offer_lane(GuestId id, Guest& guest);
   void answer_lane(Instant now, GuestId id, Guest& lane, LanePing ping);
-  void take_symbol(Instant now, Guest& guest, const Symbol& symbol);
+  void take_symbol(Instant now, GuestId id, Guest& guest, const Symbol& symbol);
   void handle_lane(Instant now, GuestId id, Guest& lane, const Request& request);
 
   // placing.cpp

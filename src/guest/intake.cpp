@@ -5,6 +5,9 @@ namespace {
 
 // Speech or a thumbnail, with their signatures.
 constexpr Rate kMostForOthers = Rate::from_kbps(256);
+// One frame in five, of speech and both pictures.
+constexpr Duration kRequestGap = 50ms;
+constexpr int kRequestsAtOnce = 10;
 
 }  // namespace
 
@@ -38,6 +41,12 @@ std::optional<PlainFrame> Intake::open(Instant now, const Seed& secret, const me
   if (age > deadline || (incoming.begun.seen(number) && !head_start.confirm(published))) return std::nullopt;
   if (frame->info.key && key_frames.contains(track)) key_frames.at(track).key_frame_sent();
   return frame;
+}
+
+bool Intake::may_ask_again(Instant now) {
+  if (uplink.repair_factor() == 0 || !requests_.has(now)) return false;
+  requests_.spend(now, kRequestGap, kRequestGap * kRequestsAtOnce);
+  return true;
 }
 
 std::optional<PlainFrame> Intake::peek(Instant now, Duration deadline, const Publish& begun,

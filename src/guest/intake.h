@@ -8,6 +8,7 @@
 #include "guest/head_start.h"
 #include "guest/messages.h"
 #include "guest/uplink_control.h"
+#include "mesh/allowance.h"
 #include "wire/frame_seal.h"
 #include "wire/replay_window.h"
 
@@ -27,6 +28,10 @@ class Intake {
   uint64_t next_number(Track track) const {
     return tracks_.contains(track) ? tracks_.at(track).numbers.end() : 0;
   }
+
+  // Whether to ask for the rest of one more frame. Not on a line that queues, nor more often than loss
+  // explains.
+  bool may_ask_again(Instant now);
 
   std::optional<RateRange> camera;  // as its user has them
   Rate thumbnail;
@@ -49,6 +54,7 @@ class Intake {
   };
 
   std::map<Track, Incoming> tracks_;
+  Allowance requests_;
 };
 
 }  // namespace tidemesh::guest

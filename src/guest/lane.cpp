@@ -50,10 +50,13 @@ void Guests::answer_lane(Instant now, GuestId id, Guest& lane, LanePing ping) {
   if (is_here(lane.lane_of)) outbox_.push_back({id, Pong{}, now + context_.deadline, true});
 }
 
-void Guests::take_symbol(Instant now, Guest& guest, const Symbol& symbol) {
+void Guests::take_symbol(Instant now, GuestId id, Guest& guest, const Symbol& symbol) {
   if (!guest.is_here()) return;
   stripe::Receiver& symbols = guest.intake.symbols;
   const std::optional<Bytes> whole = symbols.add(now, symbol.bytes);
+  for (const stripe::Shortfall& lacking : symbols.shortfalls()) {
+    if (guest.intake.may_ask_again(now)) outbox_.push_back({id, lacking, now + context_.deadline / 2, true});
+  }
   if (symbols.piece()) publish_early(now, guest, *symbols.piece());
   const std::optional<Request> request = whole ? decode_request(*whole) : std::nullopt;
   if (request && holds_alternative<Publish>(*request)) publish(now, guest, get<Publish>(*request));
@@ -63,7 +66,8 @@ void Guests::take_symbol(Instant now, Guest& guest, const Symbol& symbol) {
 void Guests::handle_lane(Instant now, GuestId id, Guest& lane, const Request& request) {
   if (const auto* ping = get_if<LanePing>(&request)) answer_lane(now, id, lane, *ping);
   Guest* owner = find_here(lane.lane_of);
-  if (const auto* symbol = get_if<Symbol>(&request); symbol && owner) take_symbol(now, *owner, *symbol);
+  if (const auto* symbol = get_if<Symbol>(&request); symbol && owner)
+    take_symbol(now, lane.lane_of, *owner, *symbol);
 }
 
 }  // namespace tidemesh::guest

@@ -211,6 +211,11 @@ Bytes encode(const Notice& notice) {
                           out.u8(m.padding_packets);
                         },
                         [&](const OwnOrders& m) { out.bytes(m.entries); },
+                        [&](const stripe::Shortfall& m) {
+                          out.u16(m.message);
+                          out.u8(m.generation);
+                          out.u8(m.symbols);
+                        },
                         [&](const Padding& m) {
                           bytes.assign(m.bytes, UINT8_MAX);
                           bytes.at(1) = kVersion;

@@ -4,6 +4,7 @@
 
 #include "base/address.h"
 #include "base/frame.h"
+#include "coding/stripe.h"
 #include "keys/media_key.h"
 #include "meeting/entry.h"
 
@@ -195,8 +196,9 @@ struct Padding {
   size_t bytes = 2;
 };
 
-using Notice = std::variant<Greeting, Pong, Answer, Media, Target, KeyWanted, Receipt, Company, Proof, Word,
-                            Ground, DrawKey, SourceKey, Refer, LaneTerms, OwnOrders, HoldSpeech, Padding>;
+using Notice =
+    std::variant<Greeting, Pong, Answer, Media, Target, KeyWanted, Receipt, Company, Proof, Word, Ground,
+                 DrawKey, SourceKey, Refer, LaneTerms, OwnOrders, HoldSpeech, stripe::Shortfall, Padding>;
 
 Bytes encode(const Request& request);
 Bytes encode(const Notice& notice);

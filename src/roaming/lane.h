@@ -29,6 +29,7 @@ class Lane {
   // Whether frames go by the lane now, or else by the first connection, whose silence that is.
   bool is_usable(Instant now, Duration silence) const;
   std::vector<Bytes> cut(ByteView message) { return sender_.cut(message, terms_.loss); }
+  std::vector<Bytes> make_up(const stripe::Shortfall& shortfall) { return sender_.make_up(shortfall); }
 
  private:
   struct Dialled {

@@ -92,5 +92,29 @@ TEST(Stripes, SpoiltSymbolsDoNotKeepLaterMessagesOut) {
   EXPECT_EQ(receiver.add({}, sender.cut(message, 0).front()), message);
 }
 
+TEST(Stripe, AsksOnceForWhatARunOfLossesTookAndIsAnsweredOnce) {
+  Sender sender;
+  Receiver receiver;
+  const Bytes frame(5000, 7), speech(200, 8);
+  const std::vector<Bytes> symbols = sender.cut(frame, 0);
+  for (size_t i = 0; i < 2; ++i) receiver.add(Instant{}, symbols[i]);
+  sender.cut(speech, 0);
+  receiver.add(Instant{20ms}, sender.cut(speech, 0).front());
+  const std::vector<Shortfall> asked = receiver.shortfalls();
+  ASSERT_EQ(asked, (std::vector<Shortfall>{{1, 0, 0}, {0, 0, 3}}));
+
+  std::vector<Bytes> made_whole;
+  for (const Shortfall& each : asked) {
+    const std::vector<Bytes> more = sender.make_up(each);
+    for (const Bytes& symbol : std::span{more}.subspan(1)) {
+      if (const std::optional<Bytes> whole = receiver.add(Instant{50ms}, symbol))
+        made_whole.push_back(*whole);
+      EXPECT_TRUE(receiver.shortfalls().empty());
+    }
+    EXPECT_TRUE(sender.make_up(each).empty());
+  }
+  EXPECT_EQ(made_whole, (std::vector{speech, frame}));
+}
+
 }  // namespace
 }  // namespace tidemesh::stripe

@@ -50,6 +50,14 @@ void give(std::span<const Command> commands) {
   }
 }
 
+void give_symbols(std::span<const Bytes> symbols) {
+  Writer out{wasm::output() = {}};
+  for (const Bytes& bytes : symbols) {
+    out.u16(static_cast<uint16_t>(bytes.size()));
+    out.bytes(bytes);
+  }
+}
+
 }  // namespace
 
 // It lasts as long as the page.
@@ -100,12 +108,10 @@ TM_EXPORT(is_lane_usable) bool is_lane_usable(const Lane* lane, double now, doub
   return lane->is_usable(Instant{from_ms(now)}, from_ms(silence));
 }
 
-TM_EXPORT(cut) void cut(Lane* lane) {
-  Writer out{wasm::output() = {}};
-  for (const Bytes& bytes : lane->cut(wasm::input())) {
-    out.u16(static_cast<uint16_t>(bytes.size()));
-    out.bytes(bytes);
-  }
+TM_EXPORT(cut) void cut(Lane* lane) { give_symbols(lane->cut(wasm::input())); }
+
+TM_EXPORT(make_up) void make_up(Lane* lane, uint16_t message, uint8_t generation, uint8_t symbols) {
+  give_symbols(lane->make_up({message, generation, symbols}));
 }
 
 }  // namespace tidemesh::roaming

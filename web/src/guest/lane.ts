@@ -4,7 +4,7 @@ import { Reader } from "../node/bytes";
 import { type Access, Association, sendTimely, timelyChannel } from "./association";
 import type { Attempt } from "./dialling";
 import type { Bytes } from "./keys";
-import { ask, type Door, type LaneTerms } from "./messages";
+import { ask, type Door, type LaneTerms, type Shortfall } from "./messages";
 
 // In the order of Lane::Step.
 const STEPS = ["none", "dial", "close", "ping"] as const;
@@ -69,9 +69,19 @@ export class Lane {
   }
 
   send(now: number, message: Bytes, mainLinesSilenceMs: number): void {
+    this.access.roaming.give(message).cut(this.handle);
+    this.sendSymbols(now, mainLinesSilenceMs);
+  }
+
+  makeUp(now: number, { message, generation, symbols }: Shortfall): void {
+    this.access.roaming.calls.make_up(this.handle, message, generation, symbols);
+    this.sendSymbols(now, 0);
+  }
+
+  /** Those that the last call has made. */
+  private sendSymbols(now: number, mainLinesSilenceMs: number): void {
     const { roaming } = this.access;
     const lane = roaming.calls.is_lane_usable(this.handle, now, mainLinesSilenceMs) ? this.dialled : null;
-    roaming.give(message).cut(this.handle);
     for (const from = new Reader(roaming.take()); !from.empty; ) {
       const symbol = ask.symbol(from.bytes(from.u16()));
       if (lane) lane.send(symbol);

@@ -78,6 +78,13 @@ export interface LaneTerms {
   paddingPackets: number;
 }
 
+/** What a host lacks of a frame: see src/coding/stripe.h. */
+export interface Shortfall {
+  message: number;
+  generation: number;
+  symbols: number;
+}
+
 const VERDICTS = ["taken_in", "no_room"] as const;
 
 export type Told =
@@ -94,6 +101,7 @@ export type Told =
     }
   | { type: "refer"; doors: Door[] }
   | { type: "laneTerms"; terms: LaneTerms }
+  | { type: "shortfall"; shortfall: Shortfall }
   | { type: "version"; version: number }
   | { type: "answer"; verdict: (typeof VERDICTS)[number] }
   | { type: "media"; message: Bytes }
@@ -187,6 +195,11 @@ export function readTold(bytes: Bytes): Told | null {
       return { type: "ownOrders", entries: from.bytes() as Bytes };
     case 16:
       return { type: "holdSpeech", held: from.u8() === 1 };
+    case 17:
+      return {
+        type: "shortfall",
+        shortfall: { message: from.u16(), generation: from.u8(), symbols: from.u8() },
+      };
     case 255:
       return { type: "version", version: from.u8() };
     default:

@@ -44,6 +44,7 @@ export interface Calls extends ChannelCalls, ParityCalls {
   take_padding(lane: number, now: number): number;
   is_lane_usable(lane: number, now: number, silenceMs: number): number;
   cut(lane: number): void;
+  make_up(lane: number, message: number, generation: number, symbols: number): void;
 }
 
 export type Roaming = Wasm<Calls>;
