@@ -1,0 +1,73 @@
+# The page fits its computer
+
+**Decision:** the page measures how late its own timers are, and by that alone walks down a fixed list of things to do without
+(`web/src/play/shedder.ts`). All pictures change on one beat. Among many cameras it begins in speaker view.
+
+## The problem
+On one core a guest kept all forty tiles and lost most of the speech. It advised a cable.
+
+`web/bench/laptop.ts` plays that: 40 cameras and one voice on real nodes at 2% loss, a window of 1366x768 with no graphics card, and the
+page's own camera and microphone on. The voice is a steady note. It counts as played only while the loudspeaker has it at nine tenths of its
+strength, by the wall clock. So a made-up gap and a loudspeaker that loses time both count as lost, though no packet was.
+
+## Where the time went
+A guest in Chromium on two cores, with all forty tiles. One run each, on a busy host. In cores:
+
+| thread | before | on one beat, gathered, usual buffer |
+| --- | --- | --- |
+| the compositor | 0.28 | 0.18 |
+| the pool: decoding, encoding, signatures | 0.28 | 0.25 |
+| the page's own | 0.26 | 0.22 |
+| the guest's decoder | 0.15 | 0.15 |
+| WebRTC and the network | 0.14 | 0.14 |
+| colour conversion | 0.08 | 0.06 |
+| all, with the rest | 1.38 | 1.16 |
+
+No part is a quarter. The work that cannot be avoided, 600 small frames decoded and checked and one camera encoded, is about 0.3 core.
+The rest is the browser passing 650 frames a second between six threads, and drawing without a graphics card.
+
+- **Rounded corners and labels cost nothing** that could be measured: 1.39 to 1.43 cores with either or both taken away.
+- **One's own tile cost 0.09.** It changed 30 times a second, out of step with the thumbnails, and each change drew the whole stage. The speaker's
+  tile did the same. Now, with over four cameras, everything small changes on the thumbnails' beat, and a full picture on a beat twice as quick.
+  A small speaker's lips are up to 50 ms out.
+- **The smallest audio buffer cost 0.05,** and worse: on a busy computer the loudspeaker lost 16 ms every 0.6 s, which `playbackStats` did not count.
+  Each time the page laid the next packet over the last. That was 2.7% of all speech on an otherwise calm page. The page now watches the loudspeaker's clock too,
+  takes the usual buffer without a gap, and joins packets across a slip.
+- **A guest's decoder gathers thumbnails for 20 ms** into one message. It was measured only together with the buffer: 1.32 to 1.16 cores.
+
+## What to go by
+| signal | with room | nearly full | full |
+| --- | --- | --- | --- |
+| lateness of a 47 ms timer | 1 to 3 ms | 3, with peaks of 5 to 15 | 30 to 70 |
+| time from `decode` to its picture | 0.7 to 1.5 ms | 1 to 3, with peaks of 7 | 25 to 240 |
+
+We had hoped that the second would warn earlier, having hundreds of samples. It does not: the scheduler lets a thread that wakes go first, so nothing waits until
+the core is full. So the page cannot know its spare room, and only a try can tell. A failed try lost 0.3 to 1 s of speech.
+
+| rule | on one core, of forty tiles |
+| --- | --- |
+| one step down, and a try after every 4 s of calm | 86 to 88% of speech: it lived at the edge |
+| two steps down at once; a try after 30 s, and three times as long after each failure | 98% |
+| and a margin for speech that keeps coming late, with a better voice in the benchmark | 99.0 to 99.4%, but it shed down to four tiles |
+| **and steps below nine tiles only after 3 s of strain** | see below |
+
+Four tiles took 0.68 core where nine took 0.75, so those last steps spare little. Joining makes two cores lag by 15 ms for two seconds, which at first shed tiles for half a minute.
+Now only a lag of 25 ms counts in the first three seconds.
+
+A wrong lead: the benchmark's first voice shared a process with the cameras, whose garbage collection stalled it for 200 ms. The second came from `ffmpeg -re` through `publish`, which
+stamps packets as they arrive, so the page could not see their jitter. Both lost 1 to 4% on a calm page. The margin came from the second, and helps real feeds too.
+
+## Speaker view
+The rule is in `web/src/speaker_choice.ts`. Each page applies it to what it hears, so pages agree without any message, and a speaker's own page knows when to [send 720 lines](sharp-speaker.md).
+Loudness is not used: an open microphone in a noisy room keeps the floor for as long as its gate stays open.
+
+## Where it stands
+RESULTS
+
+## In the way
+- **Speech still passes through the page's thread:** twice for a member, and three times for a guest. A worker for the decoder alone would leave the first of those, and so every stall.
+  The socket or the data channel must move too. Many tests spoil those from the page, so they would have to move with it. It was not built.
+- **A node cannot be asked for fewer layers,** so frames beyond 15 a second are fetched and then left out.
+- **A member always encodes its full video.** Only a guest is told that nobody watches it.
+- A guest checks each frame with three or four calls to WebCrypto, each a hop to the pool and back. Hashing and decrypting in the decoder's WebAssembly might save 0.1 core.
+- Page tests choose the gallery and turn shedding off, since a busy test machine is a busy computer. `stage.test.ts` plays the defaults, and hides the real lag from the page.
