@@ -23,7 +23,7 @@ A guest in Chromium on two cores, with all forty tiles. One run each, on a busy 
 | colour conversion | 0.08 | 0.06 |
 | all, with the rest | 1.38 | 1.16 |
 
-No part is a quarter. The work that cannot be avoided, 600 small frames decoded and checked and one camera encoded, is about 0.3 core.
+No part is a quarter. The work that cannot be avoided, 600 small frames decoded and checked and one camera encoded, is about 0.3 core by our estimate.
 The rest is the browser passing 650 frames a second between six threads, and drawing without a graphics card.
 
 - **Rounded corners and labels cost nothing** that could be measured: 1.39 to 1.43 cores with either or both taken away.

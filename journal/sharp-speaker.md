@@ -47,7 +47,7 @@ Blocks of WebP suit slides, and gave a film seven blurred pictures a second.
 | as the sharer's camera | Nothing else changes, but it is not large in the gallery or in a recording. |
 | as video while the *screen only* flag is set | The flag and the frames go different ways, so a face could show as the screen. |
 | as video beside the blocks | Half of the rate goes to pictures that no page shows. |
-| **as video, after a screen frame of 1x1 pixel** | It is in order with the frames. The recorder needed six lines. |
+| **as video, after a screen frame of 1x1 pixel** | It is in order with the frames. The recorder needed a few lines. |
 
 Motion alone cannot tell a film from a map that is being panned, whose print must stay sharp. So a screen turns into a clip by itself only if it also sounds, and otherwise the sharer is asked.
 Its sound is mixed into the sharer's speech, at 32 kbit/s in mono. The whole computer's sound is not offered, since the meeting's own would be in it.
