@@ -12,6 +12,7 @@ import { eventually } from "./harness/patience";
 import { hears, hearsNobody } from "./harness/senses";
 import { Tap } from "./harness/tap";
 
+const FRAME_SIZE = 26;
 const CLIP = { ...BEN, name: "the clip" };
 
 declare global {
@@ -61,12 +62,13 @@ test("a speaker", async (t) => {
   const [ada, ben] = [await openTab(browser), await openTab(browser)];
   await ada.addInitScript(installClip, CLIP.hertz);
   const [toBen, bensAddress] = await Tap.before(t, guest.page);
+  const [toAda, adasAddress] = await Tap.before(t, host.page);
   let frames: Frame[] = [];
   toBen.toPage = (message, notice) => {
     if (notice?.type === "frame" && notice.frame.track === "video") frames.push(notice.frame);
     return message;
   };
-  await Promise.all([enter(ada, host.page, ADA.name), enter(ben, bensAddress, BEN.name)]);
+  await Promise.all([enter(ada, adasAddress, ADA.name), enter(ben, bensAddress, BEN.name)]);
 
   await t.test("sends 360 lines until they talk, and then 720", async () => {
     await ada.keyboard.press("v");
@@ -77,6 +79,17 @@ test("a speaker", async (t) => {
     await showsLines(ben, ".tile", 720);
     await ada.keyboard.press("m");
   });
+
+  await t.test(
+    "sends fewer lines if a key frame is larger than the node says will cross in time",
+    async () => {
+      const setLimit = (bytes: number) => toAda.tell(Buffer.of(FRAME_SIZE, bytes, 0, 0, 0));
+      toAda.toPage = (message) => (message[0] === FRAME_SIZE ? null : message);
+      setLimit(100);
+      await showsLines(ben, ".tile", 216);
+      setLimit(0);
+    },
+  );
 
   await t.test("who shares a tab that moves is offered to send it as a clip, and can go back", async () => {
     await ada.keyboard.press("s");
