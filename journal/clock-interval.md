@@ -65,6 +65,27 @@ Each cell is the most by which the bound was ever too high, in ms, before and af
 
 The third and fourth rows were inside the promise, and are mended. The way in had been believed by a single timing, and after a queue as soon as it had been level for 2 s within a tolerance that jitter made wider than the fall.
 
+## Whole meetings
+The same 500 seeds from 810001, at 374181e1 and then with this change. None played a late frame or could have, before or after. Margins are 0.6 ms lower by design.
+
+| `chaos` | least margin, ms | `on_time`, mean | `served_pairs`, mean | broke promise 3 or 4 |
+| --- | --- | --- | --- | --- |
+| `--clocks` | 1.02, 0.55 | 0.912, 0.918 | 0.428, 0.435 | 57, 54 |
+| `--queues` | 0.99, 0.56 | 0.905, 0.907 | 0.487, 0.495 | 254, 249 |
+| `--clocks --lopsided` | 4.89, 4.48 | 0.865, 0.868 | 0.329, **0.319** | 65, 65 |
+
+A draft was played on these too, and its margins decided that the 0.6 ms could go. Why the lopsided meetings serve a point less was not traced. The causal bound now ages faster, which would cost most there.
+
+## Real processes
+`small-call` ran on two cores, old and new in turn, on seeds 7201 to 7203. A throwaway lab noted each frame's `play_by` on the true clock, in place of when it was read. So these are true margins, and a frame that *could* have been late would have counted as late. None did.
+
+| median margin, ms | 374181e1 | now |
+| --- | --- | --- |
+| 20 ms of jitter | 16.8, 20.1, 14.3 | **10.7, 11.7, 9.9** |
+| 2 ms | 8.1, 9.4, 7.5 | 8.1, 9.2, 7.7 |
+
+So a small, calm call gains nothing. The 0.6 ms went into larger allowances, and into believing the way in less.
+
 ## What I got wrong
 - **The spell's round trip for a link in doubt.** A runaway confuses the floors, so a spell was vouched for behind an upload, and frames were 61 ms late in `RunawayClocks`. While in doubt, only a timed round trip and the way out count.
 - **The floors' round trip for the way in.** A runaway shortens it, and the bound was 9 ms too high.
