@@ -5,7 +5,7 @@ import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { PROBE_MS } from "../src/play/lag";
 import { assertAccessible } from "./harness/accessibility";
-import { button, enter, launch, tileOf } from "./harness/browser";
+import { button, enter, launch, openTab, tileOf } from "./harness/browser";
 import { shoot } from "./harness/cameras";
 import { startGallery } from "./harness/gallery";
 import { eventually, PATIENCE_MS } from "./harness/patience";
@@ -21,6 +21,8 @@ declare global {
   interface Window {
     /** The computer is too slow for more tiles than this. */
     mostTiles: number;
+    /** The lines of each picture that an encoder has been given. */
+    encoded: number[];
   }
 }
 
@@ -45,11 +47,27 @@ function installSlowComputer(probeMs: number): void {
   }, 100);
 }
 
+/** Runs in the page. */
+function noteEncodedLines(): void {
+  window.encoded = [];
+  window.VideoEncoder &&= class extends VideoEncoder {
+    lines = 0;
+    override configure(config: VideoEncoderConfig): void {
+      this.lines = config.height;
+      super.configure(config);
+    }
+    override encode(...given: Parameters<VideoEncoder["encode"]>): void {
+      window.encoded.push(this.lines);
+      super.encode(...given);
+    }
+  };
+}
+
 const largeName = (page: Page) => page.locator("#large .name").textContent();
 
 test("among fourteen cameras", async (t) => {
   const reels = { video: await shoot("320x180", 5, 60), thumbnail: await shoot("160x90", 3, 20) };
-  const { offices, sources } = await startGallery(t, reels, 2000, CAMERAS);
+  const { offices, sources, link } = await startGallery(t, reels, 2000, CAMERAS);
   const note = await recordNote(HERTZ);
   const [ninth, twelfth] = [await addVoice(t, sources[8]!, note), await addVoice(t, sources[11]!, note)];
   const browser = await launch(t);
@@ -144,6 +162,17 @@ test("among fourteen cameras", async (t) => {
     await page.close();
   });
 
+  await t.test("a guest whom nobody watches large encodes only a thumbnail", async () => {
+    const guest = await openTab(browser);
+    await guest.addInitScript(noteEncodedLines);
+    await enter(guest, link, "Gil");
+    await guest.keyboard.press("v");
+    await guest.waitForFunction(
+      () => window.encoded.length >= 30 && !window.encoded.slice(-30).includes(360),
+    );
+    await guest.close();
+  });
+
   await t.test(
     "a phone in Spanish has both views, says when it is busy, and fetches nothing behind a panel",
     async () => {
@@ -154,11 +183,11 @@ test("among fourteen cameras", async (t) => {
       await phone.keyboard.press("Enter");
       await phone.locator('#large [data-picture="live"]').waitFor();
       await button(phone, "Más").click();
-      await assertSpanishAndWhole(phone, "Ada Zoe Camera Office");
+      await assertSpanishAndWhole(phone, "Ada Zoe Gil Camera Office");
       await button(phone, "Galería").click();
       await phone.evaluate(() => (window.mostTiles = 6));
       await phone.getByText("Este equipo está ocupado: la página muestra menos cámaras").waitFor();
-      await assertSpanishAndWhole(phone, "Ada Zoe Camera Office");
+      await assertSpanishAndWhole(phone, "Ada Zoe Gil Camera Office");
       await button(phone, "Chat").click();
       await watches(0, 0);
     },
