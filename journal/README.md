@@ -56,6 +56,7 @@ All the other entries follow, by subject.
 - [narrow-crossings](narrow-crossings.md): two sides that meet only through a few uplinks, and members who report a shortage that is not there.
 - [spreading](spreading.md): a tree of relays for every symbol.
 - [flows](flows.md): steady trees and full datagrams, which were built and lost.
+- [order-and-spares](order-and-spares.md): whom a source sends to first, and what earlier spares would buy.
 - [first-pictures](first-pictures.md): why a camera that comes on takes over a second to be seen far away.
 - [generation-size](generation-size.md): why a generation is one frame.
 - [repair](repair.md): parity, requests and mixes, and who gets which.

@@ -17,6 +17,11 @@ constexpr Duration kSpeechLead = 100ms;
 // What many wait for goes before what one does. Otherwise a late push brings a request from each of them,
 // and the answers make the next push later still.
 constexpr Duration kGroupLead = 90ms;
+// Under a short deadline, lone viewers take trunks of their own. So at a source, a gateway that many depend
+// on goes first. At 110 ms that served 7 to 16 points more of the pairs, and at 150 ms it gained nothing.
+constexpr Duration kCrowdLead = 20ms;
+constexpr uint16_t kCrowd = 8;
+constexpr Duration kShortDeadline = 130ms;
 // Whoever asks is already behind.
 constexpr Duration kRepairLead = 20ms;
 // An answer with little time left goes even before groups, unless the uplink is full. A last request can fall
@@ -270,6 +275,8 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
       parcel.record = forward_record({due - now, onward, job.parity, seats, adapting}, *record);
     }
     if (!send.seats.empty() || send.neediest->terms.trunk) parcel.leave_by -= kGroupLead;
+    if (route.own() && context_.deadline <= kShortDeadline && send.neediest->terms.dependents >= kCrowd)
+      parcel.leave_by -= kCrowdLead;
     if (job.parity && onward > Duration{})
       parcel.leave_by += context_.uplink.capacity().time_for(kTrunkParityLagBytes);
     context_.uplink.carry(adapting, packet_bytes);
