@@ -69,6 +69,7 @@ As committed, in other calls. Each cell is one simulated run without flows, and 
 | the copy with a deadline of 110 ms | 79.5, **65.9** | 3,886, 3,832 | upload per useful byte 1.63, 1.75 |
 | with upload at 1.5 times demand | 0, 0 | 2,840 with flows | cameras at 341 and 326 kbit/s |
 | its busiest tenth dies | | 3,576, 3,473 | on time in that second: 92.8, **89.3%.** Recovery: 0.8, **2.2 s,** which breaks promise 3. |
+| two regions, in which a fifth of the cable members die; seeds 1 and 2 | | | frames missed in that second, of 100,000: 74 and 11, **268 and 89** |
 | `quick/gallery` | 100, 100 | 803, 724 | p50 45.5, 50.2 ms |
 | `slow/busy-large`, whose hosts are short of datagrams; flows with earlier settings | 65.0, **57.7** | 3,480, 3,454 | three symbols in five go outside any flow |
 
@@ -95,7 +96,7 @@ Where a node's datagrams go, with flows as in the row of 2,785, and without them
 
 ## What it lacks, to be a default
 
-- A relay's death must cost no more than it does without flows. A gateway's death was in the same run, so that is not told apart.
+- A relay's death must cost no more than it does without flows. It costs about four times as many frames.
 - Its tree ignores how late and how lossy a relay is, except by its queue.
 - Combinations do not keep to the viewer's [grant](downlink-budget.md), and speech has no precedence inside a flow.
 - The lab's cheats do not read its records, so forging and swallowing relays have not been played against it.
