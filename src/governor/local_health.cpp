@@ -17,8 +17,8 @@ struct Targets {
   double for_tiles_ms;
 };
 // On a full machine Linux keeps light nodes within 1.5 ms, and leaves the whole backlog to the gateways. With
-// 2 ms in the middle, real nodes played 94% of their speech, and with this 98%.
-constexpr Targets kForCore{3, 0.8, 12};
+// 0.8 ms in the middle, real nodes played 98.0 to 99.1% of their speech, and with this 98.9 to 99.9%.
+constexpr Targets kForCore{3, 0.5, 12};
 // With 12 ms in the middle, hosts that lose half of their time played 98.1% of speech, and with this 98.9%.
 constexpr Targets kInNetwork{25, 4, 24};
 // Shares of frames that are missed. Harm begins above what the lack of spares itself costs.
