@@ -168,8 +168,11 @@ test("among fourteen cameras", async (t) => {
     await enter(guest, link, "Gil");
     await guest.keyboard.press("v");
     await guest.waitForFunction(
-      () => window.encoded.length >= 30 && !window.encoded.slice(-30).includes(360),
+      () => window.encoded.length >= 90 && !window.encoded.slice(-90).includes(360),
     );
+    await guest.keyboard.press("h");
+    await guest.getByText("Your video goes out at").waitFor();
+    await guest.getByText("gives no picture").first().waitFor({ state: "detached" });
     await guest.close();
   });
 

@@ -199,11 +199,9 @@ export class OwnMedia {
     this.sitting.check();
     if (!this.onAir || this.lapsed) return;
     this.node.publish(frame);
-    if (frame.track === "video" && this.node.connected)
-      this.sent[isScreen(frame) || this.sharing?.isClip ? "screen" : "camera"].add(
-        frame.data.length,
-        performance.now(),
-      );
+    const what = isScreen(frame) || this.sharing?.isClip ? "screen" : "camera";
+    const counts = frame.track === (this.thumbnailOnly && what === "camera" ? "thumbnail" : "video");
+    if (counts && this.node.connected) this.sent[what].add(frame.data.length, performance.now());
   }
 
   private followCamera(): void {
