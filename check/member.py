@@ -89,6 +89,11 @@ class Member:
                               input=typed, text=True, capture_output=True, timeout=patience)
         return Outcome(done.returncode, done.stdout, done.stderr)
 
+    def casts(self, choice: str) -> None:
+        """Votes where no majority of the keepers may be within reach, so that it can stay pending."""
+        code, _, errors = self.run("vote", choice)
+        given(code == 0 or (code == 3 and "pending" in errors), f"{self.name}: vote {choice} exits {code}: {errors.strip()}")
+
     def must(self, *words: str, typed: str = "") -> str:
         code, out, errors = self.run(*words, typed=typed)
         given(code == 0, f"{self.name}: {' '.join(words)} exits {code}: {errors.strip()}")

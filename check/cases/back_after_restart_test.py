@@ -1,20 +1,15 @@
-"""Nobody waits for the history of a member who comes back as a new run. Chat, votes and attendance pass for whole
-without it.
+"""Nobody waits for the history of a member who comes back as a new run. Chat and votes pass for whole without it.
 
-Two members are cut off. They chat, vote and have a guest, and restart from their own folders. The cut heals.
-Each other node is asked as soon as it lists them again.
+Two members are cut off. They chat and vote, and restart from their own folders. The cut heals.
+Each other node is asked as soon as those two are told that it is saved.
 Control: they do not restart.
 """
 
 import json
-import os
-import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import wire
 from basics import given, soon
-
 
 SIZE = 24
 
@@ -28,51 +23,28 @@ def story(r, control):
     r["n0"].must("vote", "Yes")
     listed = lambda view: len({person["name"] for person in view["people"]} & set(far))
 
-    def ask_once_back(name, *words):
-        with r[name].api(60) as api:
-            api.send(wire.FOLLOW)
-            while listed(json.loads(api.expect(wire.MEETING)[1])) < 2:
-                pass
-        back, wrong_for = time.monotonic(), None
-        time.sleep(0.3)
-        while time.monotonic() < back + 40:
-            began = time.monotonic()
-            code, out, _ = r[name].run(*words)
-            if {"chat": out.count("beyond the cut") == 10, "vote": "[1,2]" in out, "attendance": "Gita" in out}[
-                words[0]
-            ]:
-                break
-            wrong_for = began - back if code == 0 else wrong_for
-            time.sleep(0.2)
-        return wrong_for
+    def is_saved_at(name):
+        states = [json.loads(line)["state"] for line in r[name].run("chat", "--json")[1].splitlines()]
+        return states.count("sent") == 5 and r[name].vote(question)["own"]["state"] == "counted"
 
-    with ThreadPoolExecutor(3 * SIZE) as pool:
-        with r.cut(far):
-            time.sleep(5)
-            for name in far:
-                r[name].must("vote", "No")
-                given(
-                    all(soon(lambda: r[name].do("say", text=f"beyond the cut {number}")[0]) for number in range(5)),
-                    "say",
-                )
-            with r[far[0]].api() as api:
-                api.send(wire.SET_GUEST, struct.pack("<I", 1) + os.urandom(32) + b"\0Gita")
-                while api.expect(wire.GUEST)[1][36] != 1:
-                    pass
-                time.sleep(1)
-            given(soon(lambda: not any(listed(r.view(name)) for name in near), 90), "they are not given up")
-            for name in far * (not control):
-                r.stop(name)
-            for name in far * (not control):
-                r.start(name, "join")
-            time.sleep(5)
-            asked = {
-                words[0]: [pool.submit(ask_once_back, name, *words) for name in near]
-                for words in (["chat"], ["vote", "--json"], ["attendance"])
-            }
-    wrong = {what: [each.result() for each in answers if each.result() is not None] for what, answers in asked.items()}
-    return any(
-        wrong.values()
-    ), f"of {len(near)} nodes that list both again, so many give a part as whole: " + "; ".join(
-        f"{what} {len(times)}, for up to {max(times, default=0):.1f} s" for what, times in wrong.items()
-    )
+    def lacks(name, *words):
+        code, out, errors = r[name].run(*words)
+        given(code == 0, f"{name}: {words[0]} exits {code}: {errors.strip()}")
+        return not (out.count("beyond the cut") == 10 if words[0] == "chat" else "[1,2]" in out)
+
+    with r.cut(far):
+        time.sleep(5)
+        for name in far:
+            r[name].casts("No")
+            given(all(soon(lambda: r[name].do("say", text=f"beyond the cut {number}")[0]) for number in range(5)), "say")
+        given(soon(lambda: not any(listed(r.view(name)) for name in near), 90), "they are not given up")
+        for name in far * (not control):
+            r.stop(name)
+        for name in far * (not control):
+            r.start(name, "join")
+        time.sleep(5)
+    given(soon(lambda: all(is_saved_at(name) for name in far), 90), "it is never saved")
+    with ThreadPoolExecutor(2 * SIZE) as pool:
+        asked = {words[0]: [pool.submit(lacks, name, *words) for name in near] for words in (["chat"], ["vote", "--json"])}
+    wrong = {what: sum(each.result() for each in answers) for what, answers in asked.items()}
+    return any(wrong.values()), f"of {len(near)} nodes, so many give a part as whole: {wrong}"

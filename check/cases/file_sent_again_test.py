@@ -46,7 +46,7 @@ def story(r, control, *variant):
     r.stop("a")
     holders = [name for name in others if any(p.read_bytes() == data for p in Path(name, "store").glob("*.files/*"))]
     code, _, err = r[others[0]].run("file", "get", "again.pdf", "--to", "got.pdf")
-    got = code == 3 and "no word from" in err and Path("got.pdf").read_bytes() == data
+    got = code == 0 and Path("got.pdf").read_bytes() == data
     return (
         not got,
         f"`sent` after {took:.2f} s; 10 s later the holders are {holders}; with only the sender lost, get "

@@ -19,12 +19,12 @@ def story(r, control):
     with r.cut("cd"):
         r["a"].must("chair", "close-vote")
         time.sleep(8)
-        r["d"].must("vote", "No")
+        r["d"].casts("No")
     given(soon(lambda: "closed" in r["d"].vote(question), 40), "the cut does not heal")
     time.sleep(8)
     told = r["d"].must("vote")
     rows = [(row["choice"], row["counted"]) for row in r["a"].table("chair", "ballots")]
     return (
         "too late" not in told or rows != [("Yes", "yes")] * (not control) + [("No", "late")],
-        f"d's confirmed late ballot is for No; d is shown {told!r}; the chair {rows}",
+        f"d's late ballot is for No; d is shown {told!r}; the chair {rows}",
     )

@@ -21,14 +21,14 @@ def story(r, control):
     with r.cut("b"):
         r.stop("b")
         r.start("b", "join")
-        r["b"].must("vote", "Yes")
+        r["b"].casts("Yes")
     r.meet("abcdef")
     given(soon(lambda: r["a"].vote(question).get("counts") == [2, 0], 30), "b's ballot does not come")
     with r.cut("ef"):
         r["a"].must("chair", "close-vote")
         time.sleep(15)
-        r["e"].must("vote", "No")
-        r["f"].must("vote", "No")
+        r["e"].casts("No")
+        r["f"].casts("No")
     given(
         soon(
             lambda: (

@@ -113,6 +113,17 @@ void choose_kind(std::variant<Kinds...>& body, uint8_t kind, const auto& read) {
   (choose(std::type_identity<Kinds>{}, place++), ...);
 }
 
+template <typename... Kinds>
+constexpr bool are_distinct(std::type_identity<std::variant<Kinds...>>) {
+  std::array<int, 256> uses{};
+  const auto use = [&]<typename T>(std::type_identity<T>) {
+    if constexpr (Framed<T>) ++uses[T::kKind];
+  };
+  (use(std::type_identity<Kinds>{}), ...);
+  return std::ranges::max(uses) == 1;
+}
+static_assert(are_distinct(std::type_identity<Body>{}), "two kinds have one number");
+
 void read_body(Reader& in, Entry& entry) {
   Unknown head{in.u8()};
   if (head.kind < kFirstFramedKind)

@@ -5,8 +5,8 @@
 
 #include "meeting/caption_kinds.h"
 #include "meeting/history_kinds.h"
+#include "meeting/keeping/kinds.h"
 #include "meeting/order_kinds.h"
-#include "meeting/seal_kinds.h"
 #include "meeting/votes/kinds.h"
 
 // What a meeting remembers is a set of signed entries. docs/protocol.md gives their bytes.
@@ -34,9 +34,9 @@ using Body = std::variant<Founding, Appointment, Title, Certificate, Removal, Do
                           ,
                           Captioner, CaptionDraft,
                           Caption
-                          // Which runs there were.
+                          // What is saved.
                           ,
-                          Opened, Seal>;
+                          Decided>;
 
 // Null if it has none.
 RollPage* roll_of(Body& body);

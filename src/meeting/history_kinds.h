@@ -133,7 +133,7 @@ struct Attended {
   Date outlasts = 0;
   bool is_date_disputed =
       false;  // the clocks were evenly split, and it has gone by a chair's against its own
-  std::optional<bool> will_seal{};  // as in Opened
+  std::optional<bool> will_seal{};  // earlier versions wrote it, and it means nothing now
 
   // Its node had taken a person to be there who was not.
   bool is_withdrawn() const { return end == End::goodbye && until == 0; }

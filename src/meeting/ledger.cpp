@@ -86,6 +86,12 @@ bool Ledger::has_grounds(const Entry& order) const {
   return chairs_.has_grounds(order) && (!is_annex(order) || fits);
 }
 
+bool Ledger::drops_votes() const {
+  return std::ranges::any_of(signers_ | std::views::values, [](const Signer& signer) {
+    return signer.lapsed.size() >= kMostLapsed && signer.lapsed.rbegin()->first < 0;
+  });
+}
+
 bool Ledger::has_room_for(const Entry& order) const {
   // There is always room to dismiss the chair who has used it all.
   if (Chairs::is_about(order) || order.witness) return true;

@@ -51,6 +51,8 @@ class Ledger {
   // All that a chair has signed and that count, or that are void.
   std::vector<const Entry*> standing_orders_of(const PeerId& chair) const;
   std::vector<const Entry*> void_orders_of(const PeerId& chair) const;
+  // Some chair has so many void questions and closes that not all are kept.
+  bool drops_votes() const;
   // The latest old order that counts, is stamped before `end`, and speaks for that veiled name if it has a
   // roll.
   const Entry* latest_old(const Subject& subject, const Fingerprint& name = {}, Stamp end = UINT64_MAX) const;

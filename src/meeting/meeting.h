@@ -40,7 +40,7 @@ class Meeting {
   Instant next_wake() const { return floor_changed_ ? kLongAgo : std::min(tick_at_, outbox_.next_wake()); }
   // The node stops. It should stay until it has handed over the chat and the visits that it holds.
   void leave(Instant now);
-  bool has_handed_over(Instant now) const { return !is_admitted() || history_.handover().is_over(now); }
+  bool has_handed_over(Instant now) const { return !is_admitted() || history_.has_left(now); }
   // Whether this member's track may be played. It may be this node itself.
   bool may_send(const Member& member, Track track) const;
   tl::unexpected<Error> why_silenced(Track own) const;
@@ -129,6 +129,12 @@ class Meeting {
   // it does for as long as this is repeated: about ten times a second, for up to Verdict::kLongestWait.
   // With `vote`, the rows are of that one alone.
   std::optional<Verdict> verdict(Matter matter, Instant asked_at, Instant now, EntryId vote = 0) const;
+  // The same for whoever needs a majority now. With `stop`, it is whole only once that vote is stopped.
+  std::optional<Verdict> ask_keepers(Instant asked_at, Instant now, EntryId stop = 0) const;
+  // The keepers have stopped that vote, and all that they had saved is here.
+  bool can_count(EntryId question) const;
+  // The organiser makes this node the only keeper, without a majority. Others are named again as they come.
+  Result<> carry_on(Instant now);
   // No more of that section is known to be on its way. That is for a display that stays open, and is no
   // verdict.
   bool is_complete(Section section, Instant now) const;
@@ -170,8 +176,8 @@ class Meeting {
   std::vector<Attendee> attendance() const;
   // The same with the names that people gave, and none vouched for.
   std::vector<Attendee> claimed_attendance() const;
-  // Those that are out of touch, and whose disks may have what nobody else has. The latest is first.
-  std::vector<PeerId> silent_hosts() const;
+  // The nodes that have fallen silent with no goodbye, and are not back.
+  std::vector<Silent> silent_nodes(Instant now) const;
   Date members_date() const;
   // As for the attendance: where the members' clocks are evenly split, a chair's.
   Date caption_date() const;
@@ -217,13 +223,12 @@ class Meeting {
     Verdict verdict;
     Duration stands_after = Verdict::kLongestWait;
   };
-  Finding weigh(Matter matter, Instant asked_at, Instant now, EntryId vote) const;
+  std::optional<Verdict> settle(Finding finding, Instant asked_at, Instant now, EntryId stop = 0) const;
+  Finding weigh_proof(Instant asked_at, Instant now, bool needs_majority) const;
+  Finding weigh_without_majority(const Quorum& quorum, bool needs_majority) const;
   Finding cover(Finding finding, Matter matter, EntryId vote) const;
   Finding weigh_people(Instant now) const;
-  std::optional<Finding> find_gap(Matter matter) const;
-  bool is_in_touch(RunTag run) const;
-  std::vector<RunBook::Key> unaccounted_runs(const std::function<bool(RunTag)>& is_accounted) const;
-  std::vector<Silent> nodes_of(std::span<const RunBook::Key> runs) const;
+  std::optional<Finding> find_gap(Matter matter, EntryId vote) const;
   std::vector<PeerId> those_without_visits() const;
 
   Knowledge knowledge(Instant now) const;
@@ -237,7 +242,9 @@ class Meeting {
   void review_hidden();
   void tend_history(Instant now);
   void report_unadmitted(Instant now);
-  void review_silent_hosts();
+  bool may_close(const PeerId& node) const;
+  void review_quorum(Instant now);
+  void finish_closes(Instant now);
   void add_history_to(View& view, Instant now, bool inside) const;
   void review_certificate_date();
   void note_date(Instant now, Peer from, const Summary& summary);
@@ -317,8 +324,9 @@ class Meeting {
   std::array<bool, 2> shown_complete_{};  // chat and visits
   std::array<bool, 2> shown_counting_{};
   std::array<std::vector<PeerId>, 2> shown_claimants_;
-  std::vector<PeerId> lately_silent_;  // at the last look, in order
-  std::vector<PeerId> shown_silent_hosts_;
+  Quorum shown_quorum_;
+  Instant majority_at_ = tick_at_;             // when one was last here
+  std::map<EntryId, Instant> unclosed_since_;  // the votes that are stopped
   std::map<EntryId, ChatState> file_states_;
   std::vector<PeerId> hidden_;
   uint64_t hidden_reviewed_ = 0;  // the hashes of the orders and badges, and the number of authors

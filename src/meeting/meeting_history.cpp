@@ -22,7 +22,7 @@ History::Hooks Meeting::history_hooks() {
                 if (may(now, Deed::share_history) && !outbox_.is_backed_up()) replicator_.ask(now, peer);
               },
           .account_of = [this](const PeerId& id) { return account_of(id); },
-          .has_unwritten = [this] { return teller_.has_unwritten() || visits_.guests().has_untold(); }};
+          .may_close = std::bind_front(&Meeting::may_close, this)};
 }
 
 Quotas::Account Meeting::account_of(const PeerId& id) const {
@@ -59,7 +59,6 @@ void Meeting::review_hidden() {
 
 void Meeting::tend_history(Instant now) {
   history_.readers().set_moment(history_moment(now));
-  history_.continuity().tick(members_date(), replicator_.freshness().is_in_touch());
   // Until it has the orders it can trust nobody, and that time must not count as a wait for the history.
   if (may(now, Deed::share_history)) history_.tick(history_moment(now), replicator_.freshness().question());
   // Somebody who finds nobody has not attended, unless it chairs or takes part all the same.
@@ -72,10 +71,10 @@ void Meeting::tend_history(Instant now) {
                     .is_shut_out = !is_admitted(),
                     .is_date_disputed = at.date != at.own && at.date != members_date(),
                     .is_removed = own_standing_ == Standing::removed});
-  if (may(now, Deed::sign)) history_.open_run(at);
   tell_of_own_guests(now);
   teller_.tick(at);
-  if (!is_admitted() && standing(now) != Standing::catching_up) history_.rest_run(at);
+  history_.tend_keepers(at, may(now, Deed::sign), organiser_key() ? &*organiser_key() : nullptr);
+  review_quorum(now);
   counts_.tick(now, !history_.fetcher(Section::visits).has_caught_up());
   std::array claimants{history_.fetcher(Section::chat).claimants(),
                        history_.fetcher(Section::visits).claimants()};
@@ -84,17 +83,6 @@ void Meeting::tend_history(Instant now) {
     sort_unique(claimants[1]);
   }
   changes_ += std::exchange(shown_claimants_, claimants) != claimants;
-}
-
-// One that has just come may not be listed yet, and the seal of one that has just left may be on its way.
-void Meeting::review_silent_hosts() {
-  std::vector<PeerId> hosts = silent_hosts();
-  if (!history_.fetcher(Section::visits).has_caught_up() && !mesh_.linked().empty()) hosts.clear();
-  const std::vector<PeerId> earlier = std::exchange(lately_silent_, hosts);
-  std::ranges::sort(lately_silent_);
-  std::erase_if(hosts, [&](const PeerId& id) { return !std::ranges::binary_search(earlier, id); });
-  hosts.resize(std::min(hosts.size(), View::kMostSilentHosts));
-  changes_ += std::exchange(shown_silent_hosts_, hosts) != hosts;
 }
 
 // Another's badge may yet show that somebody was in. A chair also speaks for issuers who have gone.
@@ -153,7 +141,7 @@ void Meeting::add_history_to(View& view, Instant now, bool inside) const {
   view.hidden = hidden_;
   view.chat_of_own_calls = !history_.archive().stubs().in(Section::chat).empty();
   view.attendance_disputed = history_.attendance().disputed();
-  view.attendance_may_lack = shown_silent_hosts_;
+  view.carried_on = find_carried_on(history_.holdings().chain());
   view.attendance_missed = shown_claimants_[1];
   view.chat_missed = history_.lasting_gaps();
   std::erase_if(view.chat_missed,

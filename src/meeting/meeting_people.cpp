@@ -94,8 +94,8 @@ bool Meeting::is_list_partial() const {
   // No comparison covers one who has been listed since before a long sleep.
   const auto may_have_left = [&](Peer peer) {
     if (!mesh_.is_stale(peer)) return false;
-    return !mesh_.is_suspected(peer) ||
-           history_.runs().has_ended({mesh_.member(peer).run, mesh_.member(peer).id});
+    const Attendance::Run* run = history_.attendance().find(mesh_.member(peer).id, mesh_.member(peer).run);
+    return !mesh_.is_suspected(peer) || (run != nullptr && run->open_since() == 0);
   };
   return is_counting_heads() ||
          (is_admitted() && catch_up_.done() &&

@@ -32,8 +32,9 @@ Meeting::Finding Meeting::cover(Finding finding, Matter matter, EntryId vote) co
             {}};
   }
   finding.verdict.covers_own_calls = !reads_all;
-  if (backfill.lacks() && finding.verdict.is_whole()) {
+  if ((backfill.lacks() || reads_all) && finding.verdict.is_whole()) {
     finding.verdict.kind = Kind::but_for_silent;
+    finding.verdict.as_of.reset();
     finding.verdict.why = "some of an earlier call is held only by members who are not here";
   }
   return finding;

@@ -47,6 +47,9 @@ View Meeting::view_without_crowd(Instant now, const Member* guest) const {
   add_history_to(view, now, is_inside(now, guest));
   add_orders_to(view, guest);
   const PeerId& viewer = (guest ? *guest : self()).id;
+  // Who keeps concerns others only while a majority is lacking.
+  if (is_inside(now, guest) && (shown_quorum_.state != Quorum::State::here || log_.is_chair(viewer)))
+    view.quorum = shown_quorum_;
   view.order_copies = history_.custody().fewest_copies(viewer, Custody::Kind::order);
   view.caption_copies = history_.custody().fewest_copies(viewer, Custody::Kind::caption);
   if (is_inside(now, guest)) view.votes = teller_.shown_to(viewer);

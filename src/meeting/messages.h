@@ -2,6 +2,7 @@
 
 #include "base/time.h"
 #include "meeting/history/messages.h"
+#include "meeting/keeping/messages.h"
 
 // What nodes say to keep their logs the same. A letter holds any number of these, each led by its place in
 // Message.
@@ -131,11 +132,12 @@ struct GuestCounts {
   }
 };
 
-using Message =
-    std::variant<Pushed, Fetched, Summary, Branches, Listing, AskReceipts, Receipts, TurnedAway, PassedOn,
-                 Aged, Doubted,
-                 // The history's.
-                 AskPart, PartHolds, Have, Want, TakeOver, TookOver, GuestCounts, Wave, Echo, Withheld>;
+using Message = std::variant<Pushed, Fetched, Summary, Branches, Listing, AskReceipts, Receipts, TurnedAway,
+                             PassedOn, Aged, Doubted,
+                             // The history's.
+                             AskPart, PartHolds, Have, Want, TakeOver, TookOver, GuestCounts, Withheld,
+                             // The keepers'.
+                             keepers::Request, keepers::Response, AskHead, Head>;
 
 Bytes encode(const Message& message);
 std::optional<Message> decode(Reader& in);

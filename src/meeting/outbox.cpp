@@ -73,6 +73,12 @@ bool Outbox::send(Peer to, const Message& message, Priority priority) {
   return true;
 }
 
+void Outbox::send_at_once(Peer to, const Message& message) {
+  Bytes bytes = encode(message);
+  counters_.meeting_bytes_sent += bytes.size() + kHeaderBytes;
+  mesh_.post(to, std::move(bytes));
+}
+
 void Outbox::push_order(Peer to, const Entry& order, bool own) {
   // A summary that still waits would tell a newcomer that it lacks nothing. Whoever asked will ask again.
   if (urgency_of(order) == Urgency::barrier) {

@@ -34,6 +34,8 @@ class Outbox {
 
   // False if it does not fit.
   bool send(Peer to, const Message& message, Priority priority);
+  // For the keepers' leader, which paces itself. All saving waits for these few.
+  void send_at_once(Peer to, const Message& message);
   // For orders, which must be in the log by the next flush. This node's own are never dropped.
   void push_order(Peer to, const Entry& order, bool own);
   // Pushes it again, ahead of all else.

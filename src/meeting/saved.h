@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meeting/folder_kinds.h"
 #include "meeting/history/stubs.h"
 #include "meeting/log.h"
 
@@ -28,7 +29,7 @@ struct Retired {
 };
 
 using Record = std::variant<Entry, WasSent, Mark, Retired<3>, Retired<4>, Retired<5>, Retired<6>, Retired<7>,
-                            StillIn, RanHere, Condition, SavedStub>;
+                            StillIn, RanHere, Condition, SavedStub, Pledged>;
 
 void append_record(Bytes& file, const Key& meeting, const Record& record);
 // Those that are not saved yet, or all that a fresh file needs, in the order in which to write them.

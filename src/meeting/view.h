@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "meeting/admission.h"
+#include "meeting/keeping/quorum.h"
 #include "meeting/roster.h"
 #include "meeting/stops.h"
 #include "meeting/votes/vote.h"
@@ -71,9 +72,8 @@ struct View : Crowd {
   std::vector<PeerId> chat_missed;
   std::vector<PeerId> attendance_missed;
   std::vector<PeerId> attendance_disputed;
-  // The latest few of those that fell silent, and whose disks may have visits that nobody else has.
-  static constexpr size_t kMostSilentHosts = 3;
-  std::vector<PeerId> attendance_may_lack;
+  Quorum quorum{Quorum::State::here};
+  std::vector<CarriedOn> carried_on;
   std::vector<PeerId> hidden;  // whose messages are not to be shown
   bool chat_trimmed = false;   // only for a guest, who is given the latest
   bool chat_of_own_calls = false;

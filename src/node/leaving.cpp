@@ -6,22 +6,6 @@ namespace {
 constexpr Duration kLongestHandover = 600ms;
 constexpr Duration kFarewell = 100ms;
 
-// It fell silent in this call, or it was left on as a relay after an earlier one.
-bool may_be_running(const meeting::Meeting& meeting, const PeerId& id) {
-  const meeting::RunBook& runs = meeting.history().runs();
-  const auto node = runs.nodes().find(id);
-  if (node == runs.nodes().end()) return false;
-  if (node->second.last_sign + meeting::RunBook::kCallIsOverAfter >= meeting.members_date()) return true;
-  return std::ranges::any_of(runs.unsealed(), [&](const meeting::RunBook::Key& key) {
-    const meeting::RunBook::Run& run = *runs.find(key);
-    if (key.second != id ||
-        (run.seen_to_go != 0 && run.seen_to_go + meeting::kLongestAbsence >= run.last_sign))
-      return false;
-    const meeting::Attendance::Run* visits = meeting.history().attendance().find(id, key.first);
-    return visits == nullptr || visits->open_since() == 0;
-  });
-}
-
 }  // namespace
 
 void Node::Parts::begin_handover(Instant now) {
@@ -74,14 +58,14 @@ Result<> Node::check_handed_over() const {
   const bool is_out = !p.meeting.is_admitted();
   if (is_out && history.custody().has_news_that_nobody_holds())
     return fail("no other member had confirmed the latest messages when this node was shut out");
-  // An earlier run may have ended in the same cut.
-  std::vector<PeerId> silent = p.meeting.silent_hosts();
-  if (!is_out && p.counters.links_opened == 0 && !silent.empty())
-    return fail("members who had not said goodbye are out of reach, and may lack the latest chat and visits");
-  std::erase_if(silent, [&](const PeerId& id) { return !may_be_running(p.meeting, id); });
-  if (files > 0 && (is_out || history.handover().may_any_stay(silent)))
+  const meeting::Quorum& quorum = history.keeping().quorum();
+  const bool call_may_go_on = quorum.state == meeting::Quorum::State::elsewhere &&
+                              !std::ranges::all_of(quorum.absent, [&](const meeting::Silent& each) {
+                                return history.handover().has_seen_go(each.id);
+                              });
+  if (files > 0 && (is_out || call_may_go_on || history.handover().may_any_stay()))
     return fail("no member who stays has {} of the files that were sent from here or left here", files);
-  return is_out ? Result<>{} : history.handover().check(silent);
+  return is_out ? Result<>{} : history.handover().check(call_may_go_on);
 }
 
 bool Node::has_left() const { return parts_->left; }

@@ -183,8 +183,7 @@ void Overseer::record(Instant now) {
       mesh.linked().empty() && (has_lost_everybody_ || std::ranges::any_of(mesh.members(), is_lost));
   const Picture& seen = picture(now);
   const int64_t at = second_of(now);
-  std::vector<meeting::Silent> silent =
-      meeting_.verdict(meeting::Matter::people, kLongAgo, now).value().silent;
+  std::vector<meeting::Silent> silent = meeting_.silent_nodes(now);
   const int64_t call_ms = timeline.samples.empty() ? 0 : 1000 * (at - timeline.samples.front().at);
   std::erase_if(silent, [&](const meeting::Silent& node) {
     const auto silent_ms = static_cast<int64_t>(meeting_.members_date() - node.last_sign);
@@ -193,6 +192,9 @@ void Overseer::record(Instant now) {
   timeline.add_silent(at, silent, [&](const PeerId& id) {
     return mesh.find(id) && seen.totals.nodes > mesh.members().size() && !has_lost_everybody_;
   });
+  timeline.was_outnumbered |=
+      meeting_.history().keeping().quorum().state == meeting::Quorum::State::elsewhere &&
+      !timeline.silences_that_count().empty();
   // The others' last word is stale. But its own guests may carry on a call.
   if (has_lost_everybody_ && (seen.totals.nodes > 1 || seen.totals.guests == 0 || seen.totals.receiving == 0))
     return timeline.add_blind_second(at);

@@ -170,7 +170,9 @@ meeting::Verdict Timeline::verdict() const {
             "it was under way when this computer came back from being off, or cut off from everybody"};
   if (unknown > 0)
     return {Kind::but_for_silent, "this computer was off, or cut off from everybody, for some of it"};
-  if (!silences_that_count().empty())
+  // One who never came back has closed a lid, and the report shows that as the end of their part.
+  const auto may_hide_some = [&](const Silence& each) { return was_outnumbered || each.to < last_at; };
+  if (std::ranges::any_of(silences_that_count(), may_hide_some))
     return {Kind::but_for_silent, "for some of it there was no word from the nodes that the report names"};
   return {Kind::whole};
 }

@@ -68,6 +68,8 @@ struct Timeline {
   bool lacks_end = false;
   // It came back from such a stop, or from a cut, into a call that was under way and is new to it.
   bool lacks_start = false;
+  // Those who fell silent held a majority of the keepers, so the call may have gone on among them.
+  bool was_outnumbered = false;
   int64_t ran_until = 0;  // the last second of the call that this node saw, even in a pause
 
   // These are not saved. If the call is under way, what is saved of it lacks its end.

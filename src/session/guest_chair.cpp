@@ -115,8 +115,7 @@ void GuestChair::give_attendance(Instant now) {
   const std::string csv = attendance_to_csv(meeting_.attendance());
   for (size_t from = 0; from < csv.size(); from += kPieceBytes)
     answer(number, Answer::piece, bytes_of(std::string_view{csv}.substr(from, kPieceBytes)));
-  std::string words = verdict_to_json(*verdict)["verdict"];
-  if (verdict->is_whole() && !verdict->silent.empty()) words += " but_for_earlier_calls";
+  const std::string words = verdict_to_json(*verdict)["verdict"];
   answer(number, Answer::done, bytes_of(words));
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "session/request_json.h"
+#include "session/verdict_json.h"
 #include "session/votes_json.h"
 
 namespace tidemesh {
@@ -258,6 +259,7 @@ Result<ActRequest> parse_act(std::string_view text) {
     fields.take("missed_ms", request.missed_ms);
     return fields.finish(request);
   }
+  if (word == "carry_on") return fields.finish(CarryOnRequest{});
   if (word == "spread") return fields.finish(SpreadRequest{});
   return fail("there is no action '{:.32}'; see docs/api.md", printable(word));
 }
@@ -293,7 +295,7 @@ static Json rest_of(const View& view) {
   if (view.captioner) state["captioner"] = view.captioner->to_string();
   if (view.people_partial) state["people_partial"] = true;
   if (!view.attendance_disputed.empty()) state["attendance_disputed"] = ids_to_json(view.attendance_disputed);
-  if (!view.attendance_may_lack.empty()) state["attendance_may_lack"] = ids_to_json(view.attendance_may_lack);
+  add_keepers_to(state, view.quorum, view.carried_on);
   if (view.attendance_lacks) state["attendance_lacks"] = ids_to_json(*view.attendance_lacks);
   for (const auto& [what, ids] :
        {std::pair{"chat", &view.chat_missed}, {"attendance", &view.attendance_missed}}) {

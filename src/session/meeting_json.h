@@ -19,6 +19,8 @@ struct OrganiserKeyRequest {
 };
 // Waits until another member holds the orders.
 struct SpreadRequest {};
+// The organiser goes on without a majority of the keepers.
+struct CarryOnRequest {};
 // Begins or ends a visit.
 struct JoinRequest {
   bool joins = true;
@@ -39,7 +41,7 @@ struct TranscribeRequest {
 };
 using ActRequest =
     std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest, SpreadRequest, JoinRequest, VotesRequest,
-                 ConfirmRequest, meeting::CaptionRequest, TranscribeRequest, KeptVoteRequest>;
+                 ConfirmRequest, meeting::CaptionRequest, TranscribeRequest, KeptVoteRequest, CarryOnRequest>;
 
 Result<ActRequest> parse_act(std::string_view json);
 

@@ -60,7 +60,7 @@ class APageOfALargeMeeting : public testing::Test {
 
   void SetUp() override { browse(nlohmann::json::object()); }
 
-  test::Gathering all{1 + kHosts, true};
+  test::Gathering all{1 + kHosts};
   Outline outline;
   MeetingFollower follower;
   nlohmann::json state;

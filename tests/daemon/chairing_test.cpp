@@ -80,6 +80,7 @@ class ChairingTest : public testing::Test {
 
 TEST_F(ChairingTest, WhatIsBadOrNotAllowedGetsOneLineAndChangesNothing) {
   for (const char* part : {"chat_complete", "attendance_complete"}) ASSERT_TRUE(comes_to(ada, part, true));
+  ASSERT_TRUE(eventually([&] { return state_of(ada)["keepers"].size() == 3; }));
   const Json before = state_of(ada);
   for (const auto& [node, words, answer] :
        {std::tuple{&bo, "chair mute Cy", "only a chair"},

@@ -1,6 +1,9 @@
+#include <nlohmann/json.hpp>
+
 #include "daemon/process.h"
 
-// The commands that print the record exit 0 only if it is whole, 3 if some nodes are silent, and otherwise 1.
+// The commands that print the record exit 0 only if it is whole, 3 if no majority of the keepers is here, and
+// otherwise 1.
 namespace tidemesh {
 namespace {
 
@@ -27,6 +30,13 @@ class TheRecord : public testing::Test {
 
   void start_amara() { amara.emplace(kHost + kLocal + " --name Amara", folder / "amara"); }
   void start_ben() { ben.emplace("tidemesh join " + link + kLocal + " --name Ben", folder / "ben"); }
+  // Ben and Cy are then a majority.
+  void start_cy() {
+    cy.emplace("tidemesh join " + link + kLocal + " --name Cy", folder / "cy");
+    ASSERT_TRUE(eventually([&] {
+      return nlohmann::json::parse(tell("amara", "chair show --json").out)["keepers"].size() == 3;
+    }));
+  }
   static void leave(std::optional<RunningNode>& node) {
     node->signal(SIGINT);
     node->wait();
@@ -62,6 +72,7 @@ class TheRecord : public testing::Test {
   std::string link;
   std::optional<RunningNode> amara;
   std::optional<RunningNode> ben;
+  std::optional<RunningNode> cy;
 };
 
 TEST_F(TheRecord, IsWholeAtTheLastToStay) {
@@ -69,56 +80,84 @@ TEST_F(TheRecord, IsWholeAtTheLastToStay) {
   expect_whole_soon("amara");
 }
 
-TEST_F(TheRecord, NamesWhoStayedAtOneWhoLeftEarlyAndIsBackAlone) {
+TEST_F(TheRecord, NamesWhoMustComeAtOneWhoLeftEarlyAndIsBackAlone) {
+  start_cy();
   leave(amara);
   ASSERT_EQ(tell("ben", "vote yes").exit_code, 0);
   leave(ben);
+  leave(cy);
   EXPECT_EQ(tell("amara", "transcript").exit_code, 3);
   start_amara();
-  expect_all("amara", 3, "no word from Ben");
+  expect_all("amara", 3, "must come");
+  EXPECT_THAT(tell("amara", "chair show").err, testing::AllOf(HasSubstr("Ben"), HasSubstr("Cy")));
   EXPECT_THAT(tell("amara", "vote").out, HasSubstr("Move the depot?"));
+  EXPECT_THAT(tell("amara", "chair close-vote").err, HasSubstr("must come"));
 }
 
-TEST_F(TheRecord, OfPeopleNamesOneWhoFellSilentUntilTheyAreBack) {
-  ben->signal(SIGSTOP);
-  Outcome outcome{};
-  EXPECT_TRUE(eventually([&] { return (outcome = tell("amara", "chair show")).exit_code == 3; }));
-  EXPECT_THAT(outcome.err, HasSubstr("no word from Ben"));
-  EXPECT_THAT(outcome.out, HasSubstr("Amara"));
-  ben->signal(SIGCONT);
-  EXPECT_TRUE(eventually([&] { return (outcome = tell("amara", "chair show")).exit_code == 0; }));
-  EXPECT_THAT(outcome.out, HasSubstr("Ben"));
-}
-
-TEST_F(TheRecord, OfPeopleIsWholeAtOnceAfterAGoodbyeButNotAtOneWhoStartsAlone) {
-  leave(ben);
-  EXPECT_EQ(tell("amara", "chair show").exit_code, 0);
+TEST_F(TheRecord, ShowsAVoteAsPendingUntilTheOrganiserCarriesOn) {
+  start_cy();
+  EXPECT_THAT(tell("amara", "chair carry-on").err, HasSubstr("no need"));
+  EXPECT_THAT(tell("ben", "chair carry-on").err, HasSubstr("only the organiser"));
   leave(amara);
+  leave(ben);
+  leave(cy);
   start_amara();
-  const Outcome outcome = tell("amara", "chair show");
-  EXPECT_EQ(outcome.exit_code, 3);
-  EXPECT_THAT(outcome.err, HasSubstr("no other member is here"));
+  expect_all("amara", 3, "must come");
+  const Outcome voted = tell("amara", "vote yes");
+  EXPECT_EQ(voted.exit_code, 3);
+  EXPECT_THAT(voted.err, HasSubstr("pending"));
+  EXPECT_THAT(tell("amara", "vote").out, HasSubstr("your vote: pending"));
+  ASSERT_EQ(tell("amara", "chair carry-on").exit_code, 0);
+  expect_all("amara", 0, "carried on without");
+  EXPECT_THAT(tell("amara", "vote").out, HasSubstr("your vote: saved"));
+  EXPECT_THAT(tell("amara", "chair show").out, HasSubstr("carried on"));
+}
+
+TEST_F(TheRecord, IsWholeAtAChairWhoseOnlyMemberHasClosedTheLid) {
+  ben->signal(SIGSTOP);
+  expect_all("amara", 0, "");
+  EXPECT_EQ(tell("amara", "chair show").exit_code, 0);
+  ben->signal(SIGCONT);
+}
+
+TEST_F(TheRecord, OfPeopleNamesAMajorityThatFellSilentUntilItIsBack) {
+  amara->signal(SIGSTOP);
+  Outcome outcome{};
+  EXPECT_TRUE(eventually([&] { return (outcome = tell("ben", "chair show")).exit_code == 3; }));
+  EXPECT_THAT(outcome.err, HasSubstr("going on with Amara"));
+  EXPECT_THAT(outcome.out, HasSubstr("Ben"));
+  amara->signal(SIGCONT);
+  EXPECT_TRUE(eventually([&] { return (outcome = tell("ben", "chair show")).exit_code == 0; }));
   EXPECT_THAT(outcome.out, HasSubstr("Amara"));
+}
+
+TEST_F(TheRecord, SaysUpToWhenItIsWholeOnceTheKeepersHaveGone) {
+  leave(amara);
+  for (int start = 0; start < 2; ++start, leave(ben), start_ben()) {
+    const Outcome outcome = tell("ben", "attendance");
+    EXPECT_EQ(outcome.exit_code, 0);
+    EXPECT_THAT(outcome.err, HasSubstr("is whole up to"));
+  }
 }
 
 TEST_F(TheRecord, GivesAFileByNameWithItsVerdictAndByIdWithNone) {
   ASSERT_EQ(run(fmt::format("echo North >{}", folder / "map")).exit_code, 0);
   ASSERT_EQ(tell("amara", "file send " + folder / "map").exit_code, 0);
   EXPECT_EQ(tell("amara", "file get map --to " + folder / "whole").exit_code, 0);
+  start_cy();
   leave(amara);
-  ben->signal(SIGKILL);
+  for (const auto* node : {&ben, &cy}) (*node)->signal(SIGKILL);
   start_amara();
   const Outcome outcome = tell("amara", "file get map --to " + folder / "by-name");
   EXPECT_EQ(outcome.exit_code, 3);
-  EXPECT_THAT(outcome.err, testing::AllOf(HasSubstr("no word from Ben"), HasSubstr("is saved")));
+  EXPECT_THAT(outcome.err, testing::AllOf(HasSubstr("must come"), HasSubstr("is saved")));
   EXPECT_EQ(read_file(folder / "by-name"), "North\n");
   const std::string id = outcome.err.substr(outcome.err.find(" is saved") - 8, 8);
   EXPECT_EQ(tell("amara", fmt::format("file get {} --to {}", id, folder / "by-id")).exit_code, 0);
 }
 
-TEST_F(TheRecord, OfOneVoteIsWholeThoughAnotherHasStoodOpenWithNobodyIn) {
-  std::optional<RunningNode> cy{std::in_place, "tidemesh join " + link + kLocal + " --name Cy",
-                                folder / "cy"};
+TEST_F(TheRecord, OfVotesIsWholeThoughOneHasStoodOpenWithNobodyIn) {
+  start_cy();
   std::optional<RunningNode> di{std::in_place, "tidemesh join " + link + kLocal + " --name Di",
                                 folder / "di"};
   for (const char* name : {"cy", "di"})
@@ -137,12 +176,12 @@ TEST_F(TheRecord, OfOneVoteIsWholeThoughAnotherHasStoodOpenWithNobodyIn) {
   EXPECT_EQ(tell("amara", "chair ballots " + id).exit_code, 0);
   EXPECT_EQ(tell("amara", "chair close-vote " + id).exit_code, 0);
   outcome = tell("amara", "vote");
-  EXPECT_EQ(outcome.exit_code, 3);
-  EXPECT_THAT(outcome.err, HasSubstr("'Move the depot?' has stood open"));
+  EXPECT_EQ(outcome.exit_code, 0) << outcome.err;
   EXPECT_THAT(outcome.out, testing::Not(HasSubstr("Out of reach")));
 }
 
 TEST_F(TheRecord, OfCaptionsIsNotWholeAtOneWhoLeftWhileNobodyWasCaptioner) {
+  start_cy();
   ASSERT_EQ(tell("amara", "chair captioner").exit_code, 0);
   leave(amara);
   const Outcome outcome = tell("amara", "transcript");

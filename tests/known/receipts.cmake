@@ -1,6 +1,3 @@
 known_cpp_bug(false-receipts meeting OrderReceipts OfThreeLiarsSaveNothing)
-known_cpp_bug(last-to-leave-twice node ALeaver SucceedsInASecondCallThatTheLastLeaverStaysAwayFrom)
 known_cpp_bug(file-not-handed-on node Files AlsoIfThatMemberHasRestarted)
 known_cpp_bug(leave-at-a-locked-door node ALeaver SucceedsWhenShutOutIfItsLastRunHandedAllOver)
-known_cpp_bug(relay-taken-for-gone node ALeaver AlsoIfThatWasJustBeforeTheCallEnded)
-known_cpp_bug(seal-left-behind node ALeaver AlsoThroughAShortBreak)

@@ -19,6 +19,7 @@ class Assembly {
     Mesh mesh;
     Meeting meeting;
     bool is_leaving = false;
+    Instant gone_at = kNever;
   };
   struct Folder {
     Bytes log;
@@ -32,6 +33,8 @@ class Assembly {
     int side = 0;  // of a cut
     bool is_relay = false;
     bool is_paused = false;
+    bool is_disk_stalled = false;  // a crash then loses what it has not written
+    int64_t ahead_ms = 0;          // its wall clock, from its next start
     Rate strength = Rate::from_kbps(5000);
 
     Seed seed() const { return {static_cast<uint8_t>(number), 1, static_cast<uint8_t>(number >> 8)}; }
@@ -61,7 +64,7 @@ class Assembly {
       const bool is_near = other.number < 4 || other.number + 3 - seat.number < 7;
       if (&other != &seat && is_near) link.doors.push_back(other.address());
     }
-    Config config{today(), seat.folder.log};
+    Config config{today() + static_cast<Date>(seat.ahead_ms), seat.folder.log};
     if (seat.number == 0) config.organiser_key = kOrganiserKey;
     config.home = seat.folder.home;
     config.joined = !seat.is_relay;
@@ -70,7 +73,7 @@ class Assembly {
     ++starts_;
     const Seed entropy{static_cast<uint8_t>(starts_), 2, static_cast<uint8_t>(starts_ >> 8),
                        static_cast<uint8_t>(random())};
-    seat.is_paused = false;
+    seat.is_paused = seat.is_disk_stalled = false;
     seat.run = std::make_unique<Run>(
         MeshConfig{seat.seed(), entropy, link, fmt::format("N{}", seat.number), {seat.address()}},
         std::move(config), now);
@@ -78,7 +81,6 @@ class Assembly {
   }
   void begin_to_leave(Seat& seat) const {
     seat->leave(now);
-    seat.run->mesh.leave(now);
     seat.run->is_leaving = true;
   }
   void leave(Seat& seat) {
@@ -157,8 +159,13 @@ class Assembly {
     seat->take_change();
     if (now >= seat->next_wake()) seat->handle_timeout(now);
     for (Datagram out; mesh.poll_transmit(now, out);) in_flight_.emplace_back(&seat, out);
-    tend_folder(seat);
-    if (seat.run->is_leaving && seat->has_handed_over(now)) seat.run.reset();
+    if (!seat.is_disk_stalled) tend_folder(seat);
+    // As a Node does.
+    if (seat.run->is_leaving && seat.run->gone_at == kNever && seat->has_handed_over(now)) {
+      mesh.leave(now);
+      seat.run->gone_at = now + 100ms;
+    }
+    if (now >= seat.run->gone_at) seat.run.reset();
   }
 
   std::map<Address, Seat*> by_address_;

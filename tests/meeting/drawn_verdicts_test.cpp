@@ -6,8 +6,7 @@
 #include "meeting/history_rig.h"
 
 // Every node is asked for every kind of answer all the time, through cuts, crashes and bad disks. An answer
-// that is called whole must have all that any run took before the question, if the asker then knew of that
-// run.
+// that is called whole must have all that any node called saved before the question.
 namespace tidemesh::meeting {
 namespace {
 
@@ -29,7 +28,7 @@ class Story : public Assembly {
   void play(Duration time, std::span<const size_t> writers = {}) {
     for (const Instant end = now + time; now < end && !testing::Test::HasFailure(); pass(100ms)) {
       if (draw(4) == 0) write(seats[writers.empty() ? draw(seats.size()) : writers[draw(writers.size())]]);
-      note_visits();
+      note_saved();
       for (Seat& seat : seats) {
         if (is_up(seat) && seat.number % asks_one_in == 0) interrogate(seat);
       }
@@ -47,7 +46,7 @@ class Story : public Assembly {
     } else if (!seat.run) {
       restart(seat);
     } else if (harm == 4) {
-      copies_[seat.number] = {seat.folder, now};
+      copies_[seat.number] = seat.folder;
     } else if (harm == 5) {
       seat.is_paused = !seat.is_paused;
     } else if (harm == 6) {
@@ -64,7 +63,7 @@ class Story : public Assembly {
     for (Seat& each : seats) each.side = 0;
   }
 
-  // Unless a folder has gone back in time, with all that it knew of a run.
+  // Unless a majority of the keepers may have lost their folders.
   void expect_whole_once_all_are_back() {
     heal();
     for (Seat& seat : seats) seat.is_paused = false;
@@ -88,29 +87,20 @@ class Story : public Assembly {
 
  private:
   struct Taken {
-    Matter matter;
-    Instant at;
+    EntryId id;
     uint32_t seat;
-    RunTag run;
-    std::function<bool(const Meeting&)> is_at;
-  };
-  struct Asker {
-    std::map<RunTag, Instant> known;
-    std::map<Matter, Instant> asked_at;
+    Instant saved_at = kNever;
   };
 
   static bool is_up(const Seat& seat) { return seat.run && !seat.is_paused && !seat.run->is_leaving; }
 
-  void note(Matter matter, const Seat& seat, EntryId id) {
-    taken_.push_back(
-        {matter, now, seat.number, seat->self().run, [id](const Meeting& at) { return holds(at, id); }});
-  }
+  void note(const Seat& seat, EntryId id) { taken_.push_back({id, seat.number}); }
 
   void write(Seat& seat) {
     if (!is_up(seat) || seat->standing(now) != Standing::admitted) return;
     const Matter matter = kMatters[draw(3)];
     if (seat->caption(now, {.text = "A line", .done = true}))
-      note(Matter::transcript, seat, seat->history().captions().arrivals().back()->id);
+      note(seat, seat->history().captions().arrivals().back()->id);
     if (matter == Matter::attendance) {
       if (draw(4) == 0) seat_guest(seat);
       return;
@@ -119,49 +109,33 @@ class Story : public Assembly {
         matter == Matter::chat
             ? say(seat)
             : seat->act(now, {.verb = Action::Verb::vote, .text = draw(2) == 0 ? "Yes" : "No"});
-    if (id) note(matter, seat, *id);
+    if (id) note(seat, *id);
   }
 
-  void note_visits() {
-    for (const Seat& seat : seats) {
-      if (!seat.run) continue;
-      const auto seats_of = [id = seat->self().id, run = seat->self().run](const Meeting& at) {
-        const Attendance::Run* known = at.history().attendance().find(id, run);
-        return known != nullptr ? known->seats.size() + known->visits.size() : 0;
-      };
-      const size_t count = seats_of(seat.run->meeting);
-      if (std::exchange(visits_[seat->self().run], count) == count) continue;
-      taken_.push_back({Matter::attendance, now, seat.number, seat->self().run,
-                        [=](const Meeting& at) { return seats_of(at) >= count; }});
+  void note_saved() {
+    for (Taken& each : taken_) {
+      const Seat& seat = seats[each.seat];
+      if (each.saved_at == kNever && seat.run && seat->history().holdings().is_saved(each.id))
+        each.saved_at = now;
     }
   }
 
   void interrogate(Seat& seat) {
-    Asker& asker = askers_[seat->self().run];
-    asker.known.try_emplace(seat->self().run, now);
-    for (const Peer peer : seat.run->mesh.members())
-      asker.known.try_emplace(seat.run->mesh.member(peer).run, now);
-    for (const Taken& each : taken_) {
-      if (each.matter == Matter::attendance && !asker.known.contains(each.run) &&
-          each.is_at(seat.run->meeting))
-        asker.known.emplace(each.run, now);
-    }
+    std::map<Matter, Instant>& questions = asked_at_[seat->self().run];
     for (const Matter matter : kMatters) {
-      const Instant asked_at = asker.asked_at.try_emplace(matter, now).first->second;
+      const Instant asked_at = questions.try_emplace(matter, now).first->second;
       const std::optional<Verdict> verdict = seat->verdict(matter, asked_at, now);
       if (!verdict) continue;
-      asker.asked_at.erase(matter);
+      questions.erase(matter);
       ++verdicts[static_cast<size_t>(verdict->kind)];
       if (!verdict->is_whole()) continue;
+      const Instant named =
+          verdict->as_of ? kStart + static_cast<int64_t>(*verdict->as_of - kToday) * 1ms : asked_at;
       for (const Taken& each : taken_) {
-        const auto known = asker.known.find(each.run);
-        if (each.matter != matter || each.at >= asked_at || known == asker.known.end() ||
-            known->second > asked_at)
-          continue;
-        ASSERT_TRUE(each.is_at(seat.run->meeting))
-            << fmt::format("N{} asked for matter {} at {} ms, and lacks what N{} took at {} ms", seat.number,
-                           static_cast<int>(matter), (asked_at - kStart) / 1ms, each.seat,
-                           (each.at - kStart) / 1ms)
+        ASSERT_TRUE(each.saved_at >= named || holds(seat.run->meeting, each.id))
+            << fmt::format("N{} asked for matter {} at {} ms, and lacks what N{} had saved at {} ms",
+                           seat.number, static_cast<int>(matter), (asked_at - kStart) / 1ms, each.seat,
+                           (each.saved_at - kStart) / 1ms)
             << harms_;
       }
     }
@@ -175,27 +149,15 @@ class Story : public Assembly {
     if (fate < 2 && file.size() > 600)
       std::fill_n(file.begin() + static_cast<ptrdiff_t>(draw(file.size() - 512)), 512, 0);
     if (fate == 2) seat.folder = {};
-    if (fate == 3 && copies_.contains(seat.number)) {
-      // No node can know of a snapshot of its whole disk. One that was made during a run seals that run as of
-      // then.
-      const auto& [folder, made_at] = copies_.at(seat.number);
-      seat.folder = folder;
-      std::set<RunTag> in_the_copy;
-      for (const Taken& each : taken_) {
-        if (each.seat == seat.number && askers_[each.run].known[each.run] <= made_at)
-          in_the_copy.insert(each.run);
-      }
-      std::erase_if(taken_, [&, at = made_at](const Taken& each) {
-        return in_the_copy.contains(each.run) && each.at >= at;
-      });
-    }
+    if (fate == 3 && copies_.contains(seat.number)) seat.folder = copies_.at(seat.number);
+    if (fate == 2 || fate == 3) seat.folder.home = ++homes_;
     start(seat);
   }
 
   std::vector<Taken> taken_;
-  std::map<RunTag, size_t> visits_;
-  std::map<RunTag, Asker> askers_;
-  std::map<uint32_t, std::pair<Folder, Instant>> copies_;
+  std::map<RunTag, std::map<Matter, Instant>> asked_at_;
+  std::map<uint32_t, Folder> copies_;
+  uint64_t homes_ = 1;
   std::string harms_;
   bool has_lost_a_folder_ = false;
 };
@@ -259,6 +221,19 @@ TEST(DrawnAnswers, DISABLED_TakeSoLong) {
     Story story{1};
     story.step = 25ms;
     story.begin(count);
+    for (const Action::Verb verb : {Action::Verb::say, Action::Verb::vote}) {
+      std::vector<int64_t> times;
+      for (; times.size() < 20; story.pass(1s)) {
+        const Assembly::Seat& seat = story.seats[story.draw(count)];
+        const Instant written_at = story.now;
+        const EntryId id = seat->act(story.now, {.verb = verb, .text = "Yes"}).value();
+        while (!seat->history().holdings().is_saved(id)) story.pass(story.step);
+        times.push_back((story.now - written_at) / 1ms);
+      }
+      std::ranges::sort(times);
+      fmt::print("{} nodes, saving a {}: median {} ms, longest {} ms\n", count,
+                 verb == Action::Verb::say ? "message" : "ballot", times[times.size() / 2], times.back());
+    }
     for (const auto& [loss, askers] :
          {std::pair{0.0, size_t{1}}, {0.01, 1}, {0.01, count / 5}, {0.01, count}}) {
       story.loss = loss;

@@ -218,11 +218,11 @@ class DrawnVisits : public Room, public testing::WithParamInterface<uint64_t> {
 
   // Nothing can show that a node was there of which nobody has heard, or that its folder is a recent copy.
   void judge_guests(const Meeting& meeting, const std::vector<Attendee>& rows) {
-    const std::vector<PeerId> named = meeting.silent_hosts();
+    const std::vector<Silent> named = meeting.silent_nodes(now);
     for (const Life& life : lives_) {
       if (life.has_old_folder_back || !contains(rows, life.name, &Attendee::name)) continue;
       const bool is_named =
-          contains(named, life.id) || contains(meeting.view(now).attendance_missed, life.id);
+          contains(named, life.id, &Silent::id) || contains(meeting.view(now).attendance_missed, life.id);
       for (const PeerId& guest : life.guests)
         expect(is_named || contains(rows, guest, &Attendee::id), life, "had a guest of whom nothing is said");
     }

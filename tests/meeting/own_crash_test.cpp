@@ -28,13 +28,18 @@ TEST_F(AnOwnCrash, IsMadeGoodBeforeTheFirstAnswer) {
 }
 
 TEST_F(AnOwnCrash, AlsoIfTheNextRunDiesBetweenItsLogAndItsHistory) {
-  const Bytes history = seats[0].folder.history;
-  start(seats[0]);
-  pass(6s);
-  seats[0].folder.history = history;
-  start(seats[0]);
-  pass(6s);
-  expect_nobody_silent(ask(seats[0], Matter::chat));
+  for (int writes = 1; writes < 4; ++writes) {
+    start(seats[0]);
+    Bytes history;
+    for (int each = 0; each < writes; ++each) {
+      history = seats[0].folder.history;
+      for (const Instant end = now + 6s; now < end && seats[0].folder.history == history;) pass(step);
+    }
+    seats[0].folder.history = history;
+    start(seats[0]);
+    pass(6s);
+    expect_nobody_silent(ask(seats[0], Matter::chat));
+  }
   start(seats[1]);
   pass(6s);
   for (const Seat& seat : seats) EXPECT_EQ(ask(seat, Matter::attendance).kind, Verdict::Kind::whole);

@@ -431,9 +431,6 @@ TEST_F(QuietGuestsTest, OfAHostThatCrashedAloneWereLastHeardWhenItsDiskSays) {
 struct AHostBeyondACut : QuietGuestsTest, testing::WithParamInterface<bool> {
   void SetUp() override {
     run_for(5s);
-    EXPECT_THAT(may_lack(), IsEmpty());
-    backup = host.disk;
-    run_for(60s);
     host.side = 1;
     seat(host, 0);
     run_for(2s);
@@ -443,32 +440,16 @@ struct AHostBeyondACut : QuietGuestsTest, testing::WithParamInterface<bool> {
     host.side = 0;
     run_for(15s);
   }
-  std::vector<PeerId> may_lack() { return ada->view(now).attendance_may_lack; }
   bool lists_its_guest() { return !rows_of(guest(0).id(), ada.run->meeting).empty(); }
 
   Machine &ada = add(), &bo = add(), &host = add();
-  Bytes backup;
 };
 
-TEST_P(AHostBeyondACut, IsNamedUntilItHasBroughtItsLastVisits) {
+TEST_P(AHostBeyondACut, BringsItsLastVisitsWhenItIsBack) {
   EXPECT_FALSE(lists_its_guest());
-  EXPECT_THAT(may_lack(), ElementsAre(host.id()));
   start(host);
   run_for(10s);
   EXPECT_TRUE(lists_its_guest());
-  EXPECT_THAT(may_lack(), IsEmpty());
-}
-
-TEST_P(AHostBeyondACut, StaysNamedIfItBringsAnOldFolderUntilAChairRemovesIt) {
-  run_for(30s);
-  host.disk = backup;
-  start(host);
-  run_for(10s);
-  EXPECT_FALSE(lists_its_guest());
-  EXPECT_THAT(may_lack(), ElementsAre(host.id()));
-  ASSERT_TRUE(act(ada, {Verb::remove, host.id().to_string()}));
-  run_for(3s);
-  EXPECT_THAT(may_lack(), IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(SaysGoodbye, AHostBeyondACut, testing::Bool(), testing::PrintToStringParamName());

@@ -36,9 +36,10 @@ class AVote : public Gathering {
   Result<EntryId> close_at(Machine& chair, bool at_once = false) {
     const Meeting& meeting = chair.run->meeting;
     return CloseWait::begin(now, meeting, chair.id(), {.verb = Verb::close_vote, .at_once = at_once})
-        .and_then([&](const CloseWait& wait) {
-          while (!wait.poll(now, meeting)) run_for(20ms);
-          return wait.poll(now, meeting).value();
+        .and_then([&](CloseWait wait) {
+          for (;; run_for(20ms)) {
+            if (const std::optional<Result<Action>> close = wait.poll(now, meeting)) return *close;
+          }
         })
         .and_then([&](const Action& action) { return act(chair, action); });
   }
@@ -166,7 +167,6 @@ TEST_F(AVote, StaysAsItWasClosedAndListsWhatWasCastBeyondACut) {
   heal();
   expect_everywhere({1, 1, 0});
   EXPECT_EQ(seen_at(bo).late, 3U);
-  EXPECT_EQ(seen_at(bo).out_of_reach.nodes, 2U);
   EXPECT_EQ(seen_at(di).own.value().state, Vote::Own::State::late);
   EXPECT_EQ(seen_at(cy).own.value().choice, 1);
   EXPECT_EQ(seen_at(cy).own.value().late_choice, 0);
@@ -208,8 +208,9 @@ TEST_F(AVote, IsNotClosedFromAnOldDiskAloneUnlessTheChairInsists) {
   EXPECT_TRUE(close_at(ada, true));
 }
 
-TEST_F(AVote, NorByAChairWhoLeftLastAndIsFirstInUnlessNobodyElseKnowsOfIt) {
+TEST_F(AVote, IsClosedByAChairWhoIsBackAloneIfTheOthersWereNewcomersAndLeftFirst) {
   ask();
+  ASSERT_TRUE(vote(bo, "no"));
   for (Machine& each : machines | std::views::reverse) {
     each->leave(now);
     run_for(3s);
@@ -217,15 +218,12 @@ TEST_F(AVote, NorByAChairWhoLeftLastAndIsFirstInUnlessNobodyElseKnowsOfIt) {
   }
   start(ada);
   run_for(5s);
-  EXPECT_THAT(refusal(close_at(ada)), HasSubstr("may lack ballots"));
-  EXPECT_TRUE(close_at(ada, true));
-
-  ask("Shall we begin?");
   ASSERT_TRUE(vote_as_guest(ada, 1, 0));
   close();
+  expect_everywhere({1, 1, 0});
 }
 
-TEST_F(AVote, NorFromANewFolderWithASlowClockBesideOneWhoMissedTheBallots) {
+TEST_F(AVote, IsNotClosedFromANewFolderWithASlowClockBesideOneWhoMissedTheBallots) {
   ask();
   const auto leave = [&](Machine& machine) {
     machine->leave(now);
@@ -243,6 +241,7 @@ TEST_F(AVote, NorFromANewFolderWithASlowClockBesideOneWhoMissedTheBallots) {
   EXPECT_THAT(refusal(close_at(ada)), HasSubstr("may lack ballots"));
   EXPECT_TRUE(close_at(ada, true));
 
+  ASSERT_TRUE(ada->carry_on(now));
   ask("Shall we begin?");
   ASSERT_TRUE(vote(di, "no"));
   close();
@@ -324,7 +323,7 @@ TEST_F(AVote, ThatIsClosedOnBothSidesOfACutIsDisputed) {
   ASSERT_TRUE(vote(ada, "yes"));
   cy.side = di.side = 1;
   close();
-  ASSERT_TRUE(vote(cy, "no") && vote(di, "no") && close_at(cy));
+  ASSERT_TRUE(vote(cy, "no") && vote(di, "no") && close_at(cy, true));
   heal();
   expect_everywhere({1, 0, 0});
   EXPECT_EQ(seen_at(di).disputed, (std::vector<Counts>{{1, 2, 0}}));
@@ -334,7 +333,7 @@ TEST_F(AVote, IsNotOpenedAgainByADismissal) {
   ASSERT_TRUE(act(ada, {Verb::appoint, cy.id().to_string()}));
   ask();
   cy.side = di.side = 1;
-  ASSERT_TRUE(vote(di, "no") && close_at(cy) && vote(bo, "yes"));
+  ASSERT_TRUE(vote(di, "no") && close_at(cy, true) && vote(bo, "yes"));
   ASSERT_TRUE(act(cy, {.verb = Verb::ask, .text = "Beyond?"}) && vote(di, "yes"));
   ASSERT_TRUE(act(ada, {Verb::dismiss, cy.id().to_string()}));
   heal();
@@ -355,7 +354,7 @@ TEST_F(AVote, NorIfThatChairWasAppointedAfterTheQuestion) {
     ask(text);
     ASSERT_TRUE(act(ada, {Verb::appoint, cy.id().to_string()}));
     cy.side = di.side = 1;
-    ASSERT_TRUE(vote(di, "no") && close_at(cy));
+    ASSERT_TRUE(vote(di, "no") && close_at(cy, true));
     ASSERT_TRUE(act(ada, {Verb::dismiss, cy.id().to_string()}));
     heal();
     const Vote seen = bo->teller().all_for(bo.id()).back();
@@ -585,7 +584,13 @@ TEST_P(AVoteAmidFaults, EndsEverywhereAsItWasClosedAndListsEachLastChoice) {
   heal();
   bo.disk.clear();
   start(bo);
-  run_for(10s);
+  const Instant started_at = now;
+  for (Instant asked_at = now;; run_for(100ms)) {
+    const std::optional<Verdict> verdict = bo->verdict(Matter::votes, asked_at, now);
+    if (verdict && verdict->is_whole()) break;
+    if (verdict) asked_at = now;
+    ASSERT_LT(now, started_at + 60s) << verdict.value_or(Verdict{}).why;
+  }
   Counts counts(3);
   const Poll poll = polls_in(bo->log()).at(0);
   for (const auto& [id, ballots] : chosen) {
@@ -657,7 +662,7 @@ struct ALargeVote : AVote {
 };
 
 TEST_F(ALargeVote, OfHundredsIsCountedEverywhereInSeconds) {
-  EXPECT_LT(play(10, 10, 400), 400);
+  EXPECT_LT(play(10, 10, 400), 430);  // the keepers' blocks take 30 of those
   EXPECT_LE(took, 5s);
 }
 

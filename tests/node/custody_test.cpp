@@ -262,21 +262,21 @@ TEST(Sent, AGuestWhoSendsTooFastLeavesNoGapInItsNumbers) {
 TEST(Leaving, HandsOverTheMessagesAndVisitsOfOthersToo) {
   for (const Duration gap : {0ms, 300ms}) {
     Gathering call{5};
-    call.machines[0].deaf = true;
+    call.machines[4].deaf = true;
     const meeting::EntryId message = call[1].meeting().act(call.now, {.text = "The bridge is down"}).value();
     call.run_for(400ms);
     ASSERT_EQ(call[1].meeting().state_of(message), meeting::ChatState::sent);
     call[1].leave(call.now);
     call.run_for(gap);
-    for (const size_t each : {2, 3, 4}) call[each].leave(call.now);
+    for (const size_t each : {0, 2, 3}) call[each].leave(call.now);
     call.run_for(600ms);
-    call.machines[0].deaf = false;
+    call.machines[4].deaf = false;
     call.run_for(4s);
-    EXPECT_TRUE(call[0].meeting().history().archive().contains(message)) << to_ms(gap);
-    const std::vector<meeting::Attendee> rows = call[0].meeting().attendance();
+    EXPECT_TRUE(call[4].meeting().history().archive().contains(message)) << to_ms(gap);
+    const std::vector<meeting::Attendee> rows = call[4].meeting().attendance();
     EXPECT_EQ(std::ranges::count(rows, meeting::Attendee::End::left, &meeting::Attendee::end), 4)
         << to_ms(gap);
-    for (size_t each = 1; each < 5; ++each) EXPECT_TRUE(call[each].has_left());
+    for (size_t each = 0; each < 4; ++each) EXPECT_TRUE(call[each].has_left());
   }
 }
 

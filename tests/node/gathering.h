@@ -30,9 +30,9 @@ class Gathering {
     guest::OwnOrders own_orders;        // the latest that it has given one
   };
 
-  // Unless it founds the meeting, the organiser joins by a link with an empty folder, and no answer is whole.
-  explicit Gathering(size_t count, bool founds = false) : machines(count) {
-    for (size_t i = 0; i < count; ++i) start(i, founds && i == 0);
+  // The first founds the meeting.
+  explicit Gathering(size_t count) : machines(count) {
+    for (size_t i = 0; i < count; ++i) start(i, i == 0);
     run_for(4s);
   }
 

@@ -18,7 +18,7 @@ class ALeaver : public testing::Test {
     call.run_for(length);
   }
   void say(size_t who) { ASSERT_TRUE(call[who].meeting().act(call.now, {.text = "The bridge is down."})); }
-  // Only the second is left, with a message that nobody else has.
+  // Only the second is left.
   void meet_next_day_without_the_third() {
     for (const size_t each : {0, 1}) ASSERT_TRUE(leave(each));
     for (Gathering::Machine& each : call.machines) each.node.reset();
@@ -56,7 +56,8 @@ TEST_F(ALeaver, AndAfterARestartInTheSameCut) {
   }
 }
 
-TEST_F(ALeaver, AndAfterTheOnlyOtherOnItsSideHasRestartedAndLeft) {
+TEST_F(ALeaver, FailsOnTheSmallSideOfACutAfterTheOnlyOtherThereHasRestartedAndLeft) {
+  call = Gathering{5};
   for (const size_t each : {1, 2}) cut_off(each, 1s);
   for (const size_t each : {1, 2}) call.start(each);
   call.run_for(1min);
@@ -66,36 +67,11 @@ TEST_F(ALeaver, AndAfterTheOnlyOtherOnItsSideHasRestartedAndLeft) {
   EXPECT_FALSE(leave(2));
 }
 
-TEST_F(ALeaver, AndOnADayThatBeginsCutOffFromARelay) {
-  for (const bool relays : {false, true}) {
-    call = Gathering{3};
-    call[2].meeting().set_joined(call.now, !relays);
-    call.run_for(3s);
-    meet_next_day_without_the_third();
-    EXPECT_EQ(leave(1).has_value(), !relays);
-  }
-}
-
-TEST_F(ALeaver, AlsoIfThatRelayWasOnceGivenUpAndCameBack) {
-  call[2].meeting().set_joined(call.now, false);
-  cut_off(2, 1min);
-  call.machines[2].side = 0;
-  call.run_for(6min);
-  call[2].meeting().set_joined(call.now, true);
-  call.run_for(3s);
+TEST_F(ALeaver, SucceedsOnceAMajorityHasItsMessageThoughARelayIsAway) {
   call[2].meeting().set_joined(call.now, false);
   call.run_for(3s);
   meet_next_day_without_the_third();
-  EXPECT_FALSE(leave(1));
-}
-
-TEST_F(ALeaver, DISABLED_AlsoIfThatWasJustBeforeTheCallEnded) {
-  call[2].meeting().set_joined(call.now, false);
-  cut_off(2, 1min);
-  call.machines[2].side = 0;
-  call.run_for(1min);
-  meet_next_day_without_the_third();
-  EXPECT_FALSE(leave(1));
+  EXPECT_TRUE(leave(1));
 }
 
 TEST_F(ALeaver, DISABLED_SucceedsWhenShutOutIfItsLastRunHandedAllOver) {
@@ -109,7 +85,7 @@ TEST_F(ALeaver, DISABLED_SucceedsWhenShutOutIfItsLastRunHandedAllOver) {
   EXPECT_TRUE(leave(2));
 }
 
-TEST_F(ALeaver, DISABLED_SucceedsInASecondCallThatTheLastLeaverStaysAwayFrom) {
+TEST_F(ALeaver, SucceedsInASecondCallThatTheLastLeaverStaysAwayFrom) {
   for (const size_t each : {0, 1, 2}) ASSERT_TRUE(leave(each));
   call.machines[2].node.reset();
   for (const size_t each : {0, 1}) call.start(each);
@@ -132,7 +108,7 @@ TEST_F(ALeaver, FailsIfTheOnlyOneWhoStaysCannotSaveWhatItHolds) {
   EXPECT_FALSE(leave(1));
 }
 
-TEST_F(ALeaver, WaitsUntilItsSealIsOnTheDiskOfOneWhoStays) {
+TEST_F(ALeaver, WaitsUntilItsGoodbyeIsOnTheDiskOfOneWhoStays) {
   ASSERT_TRUE(leave(2));
   call.run_for(5s);
   call.machines[0].disk_works = false;
@@ -143,17 +119,21 @@ TEST_F(ALeaver, WaitsUntilItsSealIsOnTheDiskOfOneWhoStays) {
   EXPECT_TRUE(leave(1));
 }
 
-TEST_F(ALeaver, DISABLED_AlsoThroughAShortBreak) {
+TEST_F(ALeaver, IsNotAwaitedAfterAShortBreak) {
   for (const int side : {0, 1}) {
-    call = Gathering{2, true};
+    call = Gathering{2};
     call.run_for(10s);
     call.machines[1].side = side;
     call[1].leave(call.now);
     call.run_for(1500ms);
     call.machines[1].side = 0;
-    const bool has_succeeded = leave(1).has_value();
+    std::ignore = leave(1);
     call.run_for(1min);
-    EXPECT_TRUE(!has_succeeded || call[0].meeting().silent_hosts().empty()) << "cut off: " << side;
+    const Instant asked_at = call.now;
+    std::optional<meeting::Verdict> verdict;
+    while (!(verdict = call[0].meeting().verdict(meeting::Matter::chat, asked_at, call.now)))
+      call.run_for(100ms);
+    EXPECT_TRUE(verdict->is_whole()) << "cut off: " << side;
   }
 }
 

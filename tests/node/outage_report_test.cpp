@@ -60,6 +60,19 @@ TEST_F(OutageReports, NorIfTheSpeakerWentOnThereToTheEnd) {
   EXPECT_EQ(timeline().silences_that_count().size(), 2);
 }
 
+TEST_F(OutageReports, AreWholeAndNameOneWhoClosedTheLidDuringTheCall) {
+  call.machines[4].paused = true;
+  speak_for(40s);
+  EXPECT_EQ(timeline().silences_that_count().size(), 1);
+  EXPECT_TRUE(timeline().verdict().is_whole()) << timeline().verdict().why;
+}
+
+TEST_F(OutageReports, AreNotWholeIfMostKeepersAreBeyondACutToTheEnd) {
+  for (const size_t node : {2, 3, 4, 5}) call.machines[node].side = 1;
+  speak_for(40s);
+  EXPECT_FALSE(timeline().verdict().is_whole());
+}
+
 TEST_F(OutageReports, AreWholeAfterAHitchAndIfLaptopsAreShutAfterTheCall) {
   call.machines[4].side = 1;
   speak_for(3s);

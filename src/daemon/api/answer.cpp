@@ -102,9 +102,12 @@ std::optional<ActionReply::Outcome> ActionReply::poll(Instant now, meeting::Meet
   }
   if (!safe || !copies) return std::nullopt;
   std::optional<Outcome> outcome = *safe && sequel_ ? sequel_(now) : safe->and_then([&] { return outcome_; });
-  if (!outcome || !*outcome || *copies == meeting::Custody::kCopies) return outcome;
+  const auto* write = std::get_if<Write>(&wait_);
+  const bool is_pending = write && write->entry && meeting.history().custody().is_pending(*write->entry);
+  if (!outcome || !*outcome || (*copies == meeting::Custody::kCopies && !is_pending)) return outcome;
   auto done = nlohmann::ordered_json::parse(**outcome);
-  done["copies"] = *copies;
+  if (*copies < meeting::Custody::kCopies) done["copies"] = *copies;
+  if (is_pending) done["pending"] = true;
   return done.dump();
 }
 

@@ -72,6 +72,7 @@ class Hub {
   ActionReply act(ApiSession& session, const VotesRequest& request);
   ActionReply act(ApiSession& session, const KeptVoteRequest& request);
   ActionReply act(ApiSession& session, ConfirmRequest request);
+  ActionReply act(ApiSession& session, CarryOnRequest);
   ActionReply act(ApiSession& session, const meeting::CaptionRequest& request);
   ActionReply act(ApiSession& session, JoinRequest request);
   ActionReply act(ApiSession& session, TranscribeRequest request);

@@ -61,6 +61,24 @@ ActionReply Hub::act(ApiSession& /*session*/, const VotesRequest& request) {
       });
 }
 
+// It first makes sure that no majority answers, and is done once this node has saved a block by itself.
+ActionReply Hub::act(ApiSession& /*session*/, CarryOnRequest /*request*/) {
+  host_.read_date();
+  if (!node_.meeting().organiser_key()) return ActionReply{fail("only the organiser can do that")};
+  return ActionReply::once_known([this, asked_at = host_.now(),
+                                  is_given = false](Instant now) mutable -> std::optional<Outcome> {
+    const std::optional<Verdict> verdict = node_.meeting().ask_keepers(asked_at, now);
+    if (!verdict) return std::nullopt;
+    if (verdict->is_whole())
+      return is_given ? Outcome{done_json()} : fail("a majority of the keepers is here, so there is no need");
+    if (is_given) return fail("this node is the only keeper now, but has saved nothing: {}", verdict->why);
+    if (const Result<> given = node_.meeting().carry_on(now); !given) return tl::unexpected{given.error()};
+    is_given = true;
+    asked_at = now;
+    return std::nullopt;
+  });
+}
+
 ActionReply Hub::act(ApiSession& session, ConfirmRequest request) {
   host_.read_date();
   const Instant asked_at = host_.now();

@@ -111,6 +111,11 @@ void tell_of_few_copies(Client& client, size_t copies) {
   fmt::print(stderr, "{}\n", api::describe_copies(copies));
 }
 
+Json state_at(Client& client) {
+  const Result<api::MeetingState> state = client.ask<api::MeetingState>(api::FollowMeeting{});
+  return state ? Json::parse(state->json) : Json::object();
+}
+
 // A node that has only just started, or woken, needs a moment before it can close the door, or tell who is
 // meant.
 Result<Json> act_patiently(Client& client, const Json& action) {
@@ -140,6 +145,9 @@ Result<> act_and_print(const Path& socket, const Json& action) {
           fmt::print("{}\n", field == "link" ? link_for(value) : value.get<std::string>());
       }
       const Result<> written = flush_output();
+      if (outcome.contains("pending"))
+        return fail("{}, and the node goes on trying: {}", kPending,
+                    describe_pending(state_at(following.client)));
       if (outcome.contains("copies") && written) tell_of_few_copies(following.client, outcome["copies"]);
       if (action["do"] == "remove" && following.state["door"] == "open")
         fmt::print(
@@ -191,6 +199,10 @@ Result<> say(const Path& socket, const std::string& text, std::optional<FileId> 
     return state != "sending";
   });
   if (!settled) return fail("{}. It has taken the message, so do not send it again", settled.error().message);
+  if (const Json meeting = *settled ? Json::object() : state_at(following->client);
+      meeting.contains("must_come"))
+    return fail("the message is pending: {}. The node goes on trying, so do not send it again",
+                describe_pending(meeting));
   if (!*settled)
     return fail("too few members have the message yet; the node goes on trying, so do not send it again");
   fmt::print("{}\n", state == "sent" ? "sent" : "delivered to everybody present, who are fewer than three");
@@ -418,6 +430,8 @@ void add_chair(const AddCommand& add, NodePaths paths) {
       [&socket] {
         return act_and_print(socket, {{"do", "import_key"}, {"text", read_key_from_input()}});
       });
+  order("carry-on",
+        "Save again without the keepers who do not come, which stays on record (for the organiser)");
   order("forget-key", "Delete this node's copy of the organiser's key");
 }
 

@@ -1,5 +1,7 @@
 #include "daemon/cli/meeting_wording.h"
 
+#include "daemon/cli/verdicts.h"
+
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
@@ -96,7 +98,7 @@ std::string describe_meeting(const Json& state) {
       state["organiser"] ? ", the organiser" : "", spaced(state["door"]),
       state["places"].is_null() ? "any number" : "at most " + state["places"].dump());
   if (state["all_muted"]) text += "Sound     all are muted but the chairs, and those unmuted since\n";
-  text += describe_checks(state);
+  text += describe_keepers(state) + describe_checks(state);
   if (!state["spotlight"].is_null())
     text += describe_list("Spotlight", Json::array({state["spotlight"]}), names);
   if (const std::string id = state.value("captioner", ""); !id.empty())
@@ -130,7 +132,7 @@ std::string describe_message(const Json& message) {
   std::string text =
       fmt::format("{:%F %R}  {:.8}  {}{}{}: ", fmt::localtime(time), message["from"].get<std::string>(),
                   message["name"].get<std::string>(), message.contains("removed") ? " (removed)" : "",
-                  state == "sending" ? " (not confirmed)" : "");
+                  state == "sending" ? " (pending)" : "");
   if (message.contains("file")) {
     const FileId file = FileId::parse(message["file"].get<std::string>()).value_or(FileId{});
     text.replace(text.size() - 2, 2,

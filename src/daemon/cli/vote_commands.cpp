@@ -20,7 +20,8 @@ const char* describe_own(const Json& own, size_t place, bool is_closed) {
   if (own["choice"] != place) return "";
   if (own["state"] == "late") return "  (your vote came too late: not counted)";
   if (own["state"] == "removed") return "  (your vote: not counted, because of a removal)";
-  return is_closed && own["state"] == "counted" ? "  (your vote: counted)" : "  (your vote: taken)";
+  if (own["state"] == "saving") return "  (your vote: pending)";
+  return is_closed ? "  (your vote: counted)" : "  (your vote: saved)";
 }
 
 std::string describe_doubts(const Json& vote) {
@@ -117,7 +118,8 @@ void add_vote_commands(const AddCommand& add, CLI::App& chair, NodePaths paths) 
                              {{"do", "close_vote"}, {"question", words->question}, {"now", words->now}});
       });
   close.add_option("question", words->question, which);
-  close.add_flag("--now", words->now, "Close it though this node may lack ballots, which then do not count");
+  close.add_flag("--now", words->now,
+                 "Close it without a majority of the keepers. Saved ballots may then not count");
   add(&chair, "ballots", "Print who has voted how, as CSV", [words, &socket] {
     return print_ballots(socket, words->question);
   }).add_option("question", words->question, which);
@@ -126,7 +128,7 @@ void add_vote_commands(const AddCommand& add, CLI::App& chair, NodePaths paths) 
     if (!words->choice) return print_votes(socket, words->question, words->json);
     return act_and_print(socket, {{"do", "vote"}, {"question", words->question}, {"choice", *words->choice}})
         .map([] {
-          fmt::print("Your vote is taken. After the close, `tidemesh vote` says whether it is counted.\n");
+          fmt::print("Your vote is saved. After the close, `tidemesh vote` says whether it is counted.\n");
         });
   });
   CLI::Option* choice = vote.add_option_function<std::string>(

@@ -10,9 +10,8 @@ namespace tidemesh {
 namespace {
 
 constexpr Duration kLongestDoorsGap = 30s;
-// Orders, chat and ballots are written at once, as their senders wait, and so are captions. So is a run's
-// opening, without which its folder could not seal it. Visits and hands
-// can share a write.
+// Orders, chat and ballots are written at once, as their senders wait, and so are captions. So is all
+// that a keeper's answer waits for. Visits and hands can share a write.
 constexpr Duration kPressingGap = 20ms;
 constexpr Duration kLeisurelyGap = 2s;
 // After a failure the whole log is written, so even somebody who waits cannot ask for that at will.
@@ -20,7 +19,7 @@ constexpr Duration kRetryGap = 200ms;
 
 uint64_t pressing_hash(const meeting::Meeting& meeting) {
   return meeting.log().hash(meeting::Section::orders) + meeting.teller().batches_written() +
-         meeting.history().has_opened() + meeting.history().archive().hash(meeting::Section::chat) +
+         meeting.history().archive().hash(meeting::Section::chat) +
          meeting.history().archive().hash(meeting::Section::captions);
 }
 
@@ -154,7 +153,8 @@ bool MeetingKeeper::has_work(Instant now) const {
   if (wanted_ > begun_) return !(failed_ || !history_outcome_) || now >= written_at_ + kRetryGap;
   const bool pressing =
       !failed_ && history_outcome_ &&
-      (pressing_hash(meeting) != pressing_hash_ || meeting.history().handover().awaits_disk());
+      (pressing_hash(meeting) != pressing_hash_ || meeting.history().handover().awaits_disk() ||
+       meeting.history().keeping().awaits_disk());
   return (failed_ || !history_outcome_ || owing_ || meeting.has_unsaved() ||
           meeting.history().archive().has_unsaved()) &&
          now >= written_at_ + (pressing ? kPressingGap : kLeisurelyGap);

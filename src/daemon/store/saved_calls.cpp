@@ -77,6 +77,7 @@ std::optional<Timeline> read_call(const Path& file) {
     call.unknown = saved.value("unknown", uint64_t{0});
     call.silences = saved.value("silences", call.silences);
     call.lacks_start = saved.value("lacks_start", false);
+    call.was_outnumbered = saved.value("was_outnumbered", false);
     call.ran_until = saved.value("ran_until", int64_t{0});
     call.lacks_end = saved.value("lacks_end", false);
     if (is_sound(call)) return call;
@@ -109,6 +110,7 @@ SavedProgress write_call(const Path& path, const std::string& suffix, const Time
   if (call.unknown > 0) saved["unknown"] = call.unknown;
   if (!call.silences.empty()) saved["silences"] = call.silences;
   if (call.ran_until > call.last_at) saved["ran_until"] = call.ran_until;
+  if (call.was_outnumbered) saved["was_outnumbered"] = true;
   if (call.lacks_start) saved["lacks_start"] = true;
   if (progress_of(call).lacks_end) saved["lacks_end"] = true;
   const std::string text = saved.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

@@ -2,8 +2,9 @@
 
 #include "base/algorithms.h"
 #include "daemon/store/state_folder.h"
-#include "meeting/history/run_book.h"
+#include "meeting/history/attendance.h"
 #include "meeting/history/soundness.h"
+#include "meeting/keeping/holdings.h"
 #include "meeting/saved.h"
 #include "session/caption_feed.h"
 #include "session/meeting_json.h"
@@ -20,27 +21,29 @@ std::optional<meeting::Entry> read_entry(meeting::Archive& archive, const StateF
   return archive.find(entry);
 }
 
-// Nobody can be asked, so it is whole only if all others had gone: any of them may have been named since.
-// Runs of calls before its first line are left out as they were then.
-meeting::Verdict verdict_on_saved_captions(const meeting::Log& log, const meeting::RunBook& runs,
-                                           const meeting::Attendance& visits, ByteView saved, uint64_t home,
-                                           meeting::Date began) {
-  std::vector<meeting::RunBook::Key> open = runs.unsealed();
-  for (const auto& [id, run] : visits.may_have_more()) open.emplace_back(run, id);
-  sort_unique(open);
-  std::erase_if(open, [&](const meeting::RunBook::Key& key) { return log.is_removed(key.second); });
+// Nobody can be asked, so it is whole only if no majority of the keepers stayed after this node.
+meeting::Verdict verdict_on_saved(const meeting::Log& log, const meeting::Holdings& holdings,
+                                  const meeting::Attendance& visits, ByteView saved) {
+  using Kind = meeting::Verdict::Kind;
+  uint64_t own_disk = 0;
+  auto open_runs = visits.may_have_more();
+  std::erase_if(open_runs,
+                [&](const auto& each) { return visits.find(each.first, each.second)->seen_to_go() != 0; });
   meeting::for_each_record(saved, log.key(), [&](const meeting::Record& record, size_t, size_t) {
-    const auto* own = std::get_if<meeting::RanHere>(&record);
-    const auto key = own != nullptr && !own->was_elsewhere(home) ? runs.key_of(own->run) : std::nullopt;
-    if (key) std::erase(open, *key);
+    if (const auto* pledged = std::get_if<meeting::Pledged>(&record)) own_disk = pledged->pledge.disk;
+    if (const auto* own = std::get_if<meeting::RanHere>(&record))
+      std::erase_if(open_runs, [&](const auto& each) { return each.second == own->run; });
   });
-  const auto were_in = static_cast<size_t>(
-      std::ranges::count_if(runs.nodes(), [&](const auto& each) { return each.second.last_sign >= began; }));
-  open = runs.without_earlier_calls(std::move(open), began, std::max<size_t>(were_in, 1) - 1,
-                                    [](RunTag) { return false; });
-  if (open.empty()) return {meeting::Verdict::Kind::whole};
-  return {meeting::Verdict::Kind::but_for_silent,
-          "this node is not in the meeting, and others stayed after it"};
+  const keepers::Chain& chain = holdings.chain();
+  const meeting::Verdict others_stayed{Kind::but_for_silent,
+                                       "this node is not in the meeting, and others stayed after it"};
+  // An earlier release had no keepers, so all must have gone.
+  if (chain.tip() == nullptr) return open_runs.empty() ? meeting::Verdict{Kind::whole} : others_stayed;
+  const keepers::Block& last = chain.tip()->block;
+  const keepers::Mask others =
+      mask_of(chain.keepers(), [&](const keepers::Keeper& each) { return each.disk != own_disk; });
+  if (!holdings.holds_all() || is_majority(chain.keepers(), last.present & others)) return others_stayed;
+  return {.kind = Kind::whole, .as_of = last.date};
 }
 
 // As a node would find that started in that folder.
@@ -102,7 +105,8 @@ captions::Transcript read_saved_captions(const std::filesystem::path& folder, co
   const meeting::CaptionTerms terms = caption_terms(log);
   meeting::Archive archive{log.key()};
   meeting::CaptionBook book{&archive.stubs()};
-  meeting::RunBook runs{archive};
+  meeting::Holdings holdings{log, archive};
+  holdings.follow_log();
   meeting::Attendance visits;
   captions::Transcript transcript;
   Result<> whole;
@@ -110,7 +114,7 @@ captions::Transcript read_saved_captions(const std::filesystem::path& folder, co
   archive.load([&](meeting::Extent extent) { return read(extent.offset, extent.length); },
                [&](const meeting::Entry& entry, size_t) {
                  book.add(entry);
-                 runs.add({}, entry);
+                 holdings.add(entry, true);
                  visits.add(entry);
                });
   for (const meeting::CaptionBook::Row* row : book.latest(terms, part)) {
@@ -119,11 +123,8 @@ captions::Transcript read_saved_captions(const std::filesystem::path& folder, co
   }
   const meeting::Soundness soundness = soundness_of(folder, meeting, archive);
   whole = whole.and_then([&] { return check_for_loss(folder, meeting, soundness); });
-  const auto began = transcript.lines.empty() ? 0 : static_cast<meeting::Date>(transcript.lines.front().time);
-  meeting::Verdict verdict =
-      verdict_on_saved_captions(log, runs, visits, StateFolder::read_log(folder, meeting),
-                                StateFolder::read_home(folder, meeting), began);
-  if (soundness.is_sound() && !soundness.is_original())
+  meeting::Verdict verdict = verdict_on_saved(log, holdings, visits, StateFolder::read_log(folder, meeting));
+  if (soundness.is_copy())
     verdict = {meeting::Verdict::Kind::but_for_silent,
                "this folder is a copy, and its original may have gone on"};
   if (!whole) verdict = {meeting::Verdict::Kind::partial, whole.error().message};

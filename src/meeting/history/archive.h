@@ -50,6 +50,7 @@ class Archive {
   // Drops the stubs of every other epoch. Those that were true come again, from the members who hold their
   // bodies.
   void begin_epoch(uint64_t epoch);
+  uint64_t epoch() const { return epoch_.value_or(0); }
   bool contains(EntryId id) const { return records_.contains(id); }
   bool has_body(EntryId id) const { return contains(id) && !is_withheld(id); }
   // It has only the stub.

@@ -87,7 +87,22 @@ void Custody::handle(Instant now, Peer from, const Receipts& receipts) {
     last_receipt_at_ = pump_at_ = now;
     gap_ = kFirstGap;
     changes_ += item.kind != Kind::message;
-    if (item.holders.size() >= kCopies) note_sent(id, item.kind);
+    if (item.holders.size() >= kCopies && !is_pending(id)) note_sent(id, item.kind);
+  }
+}
+
+bool Custody::is_pending(EntryId id) const {
+  const auto found = items_.find(id);
+  return found != items_.end() && found->second.kind != Kind::order && !holdings_.is_saved(id);
+}
+
+void Custody::follow_chain() {
+  if (std::exchange(tip_, holdings_.chain().tip()) == tip_) return;
+  for (auto next = items_.begin(); next != items_.end();) {
+    const auto& [id, item] = *next++;
+    if (item.kind == Kind::order || is_pending(id)) continue;
+    changes_ += item.kind != Kind::message;
+    if (item.holders.size() >= kCopies) note_sent(EntryId{id}, item.kind);
   }
 }
 
@@ -160,6 +175,7 @@ void Custody::tick(Instant now) {
 }
 
 void Custody::pump(Instant now) {
+  follow_chain();
   if (now < pump_at_ && !is_pressing_) return;
   pump_at_ = now + kPumpEvery;
   if (authors_.empty()) review(now);  // a node that starts shut out never ticks
@@ -172,7 +188,8 @@ void Custody::pump(Instant now) {
 }
 
 void Custody::end_waits(Instant now) {
-  changes_ += std::erase_if(awaited_, [&](EntryId id) { return !is_worth_waiting_for(now, items_.at(id)); });
+  changes_ +=
+      std::erase_if(awaited_, [&](EntryId id) { return !is_worth_waiting_for(now, id, items_.at(id)); });
   const uint64_t grounds = changes_ + log_.hash(Section::orders);
   if (std::exchange(changes_counted_, grounds) == grounds) return;
   fewest_.clear();
@@ -180,7 +197,7 @@ void Custody::end_waits(Instant now) {
   for (const auto& [id, item] : items_) {
     if (item.kind == Kind::order && !log_.by_id(Section::orders).contains(id) && !archive_.contains(id)) {
       replaced.push_back(id);
-    } else if (item.kind != Kind::message && !awaited_.contains(id)) {
+    } else if (item.kind != Kind::message && item.holders.size() < kCopies && !awaited_.contains(id)) {
       size_t& fewest = fewest_.try_emplace({item.author, item.kind}, kCopies).first->second;
       fewest = std::min(fewest, item.holders.size());
     }
@@ -188,7 +205,8 @@ void Custody::end_waits(Instant now) {
   for (const EntryId id : replaced) forget(id);
 }
 
-bool Custody::is_worth_waiting_for(Instant now, const Item& item) const {
+bool Custody::is_worth_waiting_for(Instant now, EntryId id, const Item& item) const {
+  if (is_pending(id) && quorum_.state == Quorum::State::here && now < item.since + kLongestWait) return true;
   if (mesh_.linked().empty() ||
       now >= item.since + (item.kind == Kind::order ? kLongestWaitForOrders : kLongestWait))
     return false;
@@ -212,7 +230,8 @@ bool Custody::keeps_orders(Peer peer) const {
 }
 
 bool Custody::is_due_from(const Item& item, Peer peer) const {
-  return !item.holders.contains(mesh_.member(peer).id) && (item.kind != Kind::order || keeps_orders(peer));
+  return item.holders.size() < kCopies && !item.holders.contains(mesh_.member(peer).id) &&
+         (item.kind != Kind::order || keeps_orders(peer));
 }
 
 bool Custody::has_too_few_links() const {
@@ -311,6 +330,7 @@ std::vector<EntryId> Custody::own_orders() const {
 ChatState Custody::state_of(EntryId message) const {
   const auto found = items_.find(message);
   if (found == items_.end()) return is_sent(message) ? ChatState::sent : ChatState::sending;
+  if (is_pending(message)) return ChatState::sending;
   const auto has_it = [&](Peer peer) { return has_receipt(message, peer); };
   // To a guest, its host is another member.
   const bool has_left_its_author =

@@ -2,7 +2,8 @@
 
 #include "meeting/history/archive.h"
 #include "meeting/history/transcript.h"
-#include "meeting/log.h"
+#include "meeting/keeping/holdings.h"
+#include "meeting/keeping/quorum.h"
 #include "meeting/outbox.h"
 #include "mesh/allowance.h"
 
@@ -10,9 +11,9 @@ namespace tidemesh::meeting {
 
 enum class ChatState : uint8_t { received, sending, delivered, sent };
 
-// The one place that calls anything saved. It asks other members whether they have what this node and its
-// guests have signed on their disks, until three have each. Only those receipts count, wherever this node has
-// an entry from.
+// Follows what this node and its guests have signed until it is safe: three other members have it on their
+// disks, and unless it is an order, the keepers have saved it. Only receipts count as copies, wherever this
+// node has an entry from.
 class Custody {
  public:
   static constexpr size_t kCopies = 3;
@@ -21,12 +22,14 @@ class Custody {
 
   // `is_safe_here` says for which ids this node gives its own receipt.
   Custody(const Log& log, const Archive& archive, Transcript& transcript, const Mesh& mesh, Outbox& outbox,
-          std::function<bool(EntryId)> is_safe_here)
+          const Holdings& holdings, const Quorum& quorum, std::function<bool(EntryId)> is_safe_here)
       : log_(log),
         archive_(archive),
         transcript_(transcript),
         mesh_(mesh),
         outbox_(outbox),
+        holdings_(holdings),
+        quorum_(quorum),
         is_safe_here_(std::move(is_safe_here)),
         random_(~static_cast<uint32_t>(mesh.self().run)) {}
 
@@ -46,11 +49,13 @@ class Custody {
   void pump(Instant now);
 
   // How many other members have it on their disks, up to kCopies. Nothing while it is worth waiting for more,
-  // or no disk at all has it. Whoever confirms it with fewer must say so.
+  // or for the keepers, or no disk at all has it. Whoever confirms it with fewer must say so.
   std::optional<size_t> copies(EntryId id) const;
   // The same for the worst of that author's. Nothing unless some have fewer than kCopies.
   std::optional<size_t> fewest_copies(const PeerId& author, Kind kind) const;
   bool is_sent(EntryId id) const { return sent_.contains(id) || sent_in_this_run_.contains(id); }
+  // It needs the keepers, and they have yet to save it.
+  bool is_pending(EntryId id) const;
   // It has been added, and is neither sent nor an order that another has replaced.
   bool is_open(EntryId id) const { return items_.contains(id); }
   bool has_receipt(EntryId id, Peer from) const;
@@ -84,7 +89,8 @@ class Custody {
   void forget(EntryId id);
   void review(Instant now);
   void end_waits(Instant now);
-  bool is_worth_waiting_for(Instant now, const Item& item) const;
+  bool is_worth_waiting_for(Instant now, EntryId id, const Item& item) const;
+  void follow_chain();
   bool is_due_from(const Item& item, Peer peer) const;
   bool has_too_few_links() const;
   void give_owed_receipts();
@@ -98,6 +104,9 @@ class Custody {
   Transcript& transcript_;
   const Mesh& mesh_;
   Outbox& outbox_;
+  const Holdings& holdings_;
+  const Quorum& quorum_;
+  const keepers::Chain::Link* tip_ = nullptr;  // when it last looked for what is saved
   std::function<bool(EntryId)> is_safe_here_;
   Random random_;
   uint64_t arrivals_ = 0;

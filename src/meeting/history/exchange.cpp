@@ -42,9 +42,9 @@ Exchange::Exchange(const Archive& archive, Readers& readers, const Log& log, Sou
       outbox_(outbox),
       counters_(counters),
       hooks_(std::move(hooks)),
-      fetchers_{Fetcher{Section::chat, archive, log, soundness, mesh, outbox, founder},
-                Fetcher{Section::visits, archive, log, soundness, mesh, outbox, founder},
-                Fetcher{Section::captions, archive, log, soundness, mesh, outbox, founder}},
+      fetchers_{Fetcher{Section::chat, archive, log, mesh, outbox, founder},
+                Fetcher{Section::visits, archive, log, mesh, outbox, founder},
+                Fetcher{Section::captions, archive, log, mesh, outbox, founder}},
       backfills_{Backfill{Section::chat, archive, readers, mesh, outbox},
                  Backfill{Section::visits, archive, readers, mesh, outbox},
                  Backfill{Section::captions, archive, readers, mesh, outbox}} {}
@@ -73,6 +73,12 @@ void Exchange::publish(Instant now, const Entry& entry) {
     if (!is_first && is_pushed) outbox_.send(partner, Pushed{entry}, Priority::news);
   }
   if (!is_pushed) announce(partners(now), entry.id, std::nullopt);
+}
+
+void Exchange::publish_beyond(Instant now, EntryId id, std::span<const Peer> holders) {
+  std::vector<Peer> others = partners(now);
+  std::erase_if(others, [&](Peer peer) { return contains(holders, peer); });
+  announce(others, id, std::nullopt);
 }
 
 // Readers wait for it, but on a thin line captions would fill the queue in which hands and chat wait.
@@ -160,7 +166,6 @@ void Exchange::send_answer(Peer to, const AskPart& ask, Priority priority) {
   PartHolds holds = answer(archive_, ask);
   holds.progress = fetcher(ask.part.section).progress(ask.back);
   holds.progress.is_sound = soundness_.is_sound();
-  holds.progress.is_up_to_date = soundness_.is_up_to_date();
   outbox_.send(to, holds, priority);
 }
 

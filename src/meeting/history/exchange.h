@@ -2,6 +2,7 @@
 
 #include "meeting/history/backfill.h"
 #include "meeting/history/fetcher.h"
+#include "meeting/history/soundness.h"
 #include "meeting/spreading.h"
 
 namespace tidemesh::meeting {
@@ -25,6 +26,8 @@ class Exchange {
   bool is_news(const Entry& entry) const;
   // An entry of this node's own or of its guest's, which is in the archive.
   void publish(Instant now, const Entry& entry);
+  // The same for one that those members have been sent already.
+  void publish_beyond(Instant now, EntryId id, std::span<const Peer> holders);
   // These must come from members who are trusted.
   void receive(Instant now, Peer from, const Entry& entry, bool pushed);
   void handle(Instant now, Peer from, const AskPart& ask);

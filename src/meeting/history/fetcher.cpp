@@ -28,12 +28,11 @@ constexpr Duration kRestAfterRefusal = 30s;
 
 }  // namespace
 
-Fetcher::Fetcher(Section section, const Archive& archive, const Log& log, Soundness& soundness,
-                 const Mesh& mesh, Outbox& outbox, bool founder)
+Fetcher::Fetcher(Section section, const Archive& archive, const Log& log, const Mesh& mesh, Outbox& outbox,
+                 bool founder)
     : section_(section),
       archive_(archive),
       log_(log),
-      soundness_(soundness),
       mesh_(mesh),
       outbox_(outbox),
       random_(static_cast<uint32_t>(mesh.self().run)),
@@ -233,7 +232,6 @@ void Fetcher::note_done(Instant now, Peer peer, const Claim& claim) {
   contact.has_more = claim.walk.refused() > 0;
   if (!contact.has_more) contact.held_as_of = claim.walk.began_at();
   is_refilled_ |= !contact.has_more && theirs.is_sound;
-  if (!contact.has_more && section_ == Section::visits) soundness_.note_visits_of(theirs);
   contact.again_at = now + (contact.has_more ? kRestAfterRefusal : kLeastComparisonGap);
   // Its word alone holds up no node that has caught up.
   const bool is_borne_out = !has_caught_up_ || now < contact.backlog_since + kLongestBacklog;

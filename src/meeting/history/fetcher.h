@@ -1,14 +1,13 @@
 #pragma once
 
 #include "meeting/history/reunion.h"
-#include "meeting/history/soundness.h"
 #include "meeting/history/walk.h"
 #include "meeting/outbox.h"
 
 namespace tidemesh::meeting {
 
 // Gets one section of the history from the others, and knows whether more is on its way. That it has
-// all, only a Canvass can show.
+// all, only an Inquiry can show.
 //
 // After a start or an absence a few links each name what they hold. The section is complete once all of that
 // has come, if a chair or two members who had caught up were among them, or else after a short wait for more
@@ -16,8 +15,8 @@ namespace tidemesh::meeting {
 class Fetcher {
  public:
   // A founder has nothing to catch up with.
-  Fetcher(Section section, const Archive& archive, const Log& log, Soundness& soundness, const Mesh& mesh,
-          Outbox& outbox, bool founder);
+  Fetcher(Section section, const Archive& archive, const Log& log, const Mesh& mesh, Outbox& outbox,
+          bool founder);
 
   // This node has been out of touch.
   void resume();
@@ -93,7 +92,6 @@ class Fetcher {
   Section section_;
   const Archive& archive_;
   const Log& log_;
-  Soundness& soundness_;
   const Mesh& mesh_;
   Outbox& outbox_;
   Random random_;

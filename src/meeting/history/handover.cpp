@@ -35,6 +35,7 @@ void Handover::begin(Instant now) { begun_at_ = std::min(begun_at_, now); }
 void Handover::note(const Entry& entry) {
   if (only_ends_a_visit(entry)) return;
   holders_[entry.section()].clear();
+  unshown_.insert(entry.section());
 }
 
 size_t Handover::takers() const {
@@ -76,16 +77,16 @@ bool Handover::is_over(Instant now) const {
   return mesh_.linked().empty() || now >= begun_at_ + kPatienceWithSilence;
 }
 
-bool Handover::may_any_stay(std::span<const PeerId> silent) const {
-  const auto is_unseen = [&](const PeerId& id) {
-    return id != mesh_.self().id && !seen_to_go_.contains(id) && !mesh_.participant(id);
-  };
+bool Handover::may_any_stay() const {
   return std::ranges::any_of(mesh_.members(), std::bind_front(&Handover::may_stay, this)) ||
-         mesh_.has_given_any_up() || std::ranges::any_of(silent, is_unseen);
+         mesh_.has_given_any_up();
 }
 
-Result<> Handover::check(std::span<const PeerId> silent) const {
-  if (!is_last_holder() || !(may_any_stay(silent) || had_backlog_)) return {};
+Result<> Handover::check(bool may_go_on) const {
+  const auto is_here = [&](Peer peer) { return may_stay(peer) && !mesh_.is_suspected(peer); };
+  const bool is_needed = had_backlog_ || may_go_on || std::ranges::any_of(mesh_.members(), is_here) ||
+                         (!unshown_.empty() && may_any_stay());
+  if (!is_last_holder() || !is_needed) return {};
   return fail("no member who stays has confirmed all the chat and visits");
 }
 
@@ -123,8 +124,14 @@ void Handover::handle(Instant now, Peer from, TookOver answer) {
   }
 }
 
-void Handover::forget(Peer peer) {
-  seen_to_go_.insert(mesh_.member(peer).id);
+bool Handover::has_seen_go(const PeerId& id) const {
+  const std::optional<Peer> peer = mesh_.find(id);
+  return peer ? !may_stay(*peer) : said_goodbye_.contains(id);
+}
+
+void Handover::forget(Peer peer, bool is_silent) {
+  const PeerId& id = mesh_.member(peer).id;
+  is_silent ? void(said_goodbye_.erase(id)) : void(said_goodbye_.insert(id));
   leavers_.erase(peer);
   for (std::set<Peer>& holders : holders_ | std::views::values) holders.erase(peer);
   // One that has taken it all hands it on before it goes.

@@ -20,16 +20,22 @@ class Handover {
   // Of every entry, once it is in the archive.
   void note(const Entry& entry);
   // That member has just shown the same section as this node holds.
-  void note_holder(Peer peer, Section section) { holders_[section].insert(peer); }
+  void note_holder(Peer peer, Section section) {
+    holders_[section].insert(peer);
+    unshown_.erase(section);
+  }
   bool is_over(Instant now) const;
   // No member who stays is known to have all that this node holds.
   bool is_last_holder() const;
   bool may_stay(Peer peer) const;
-  // False only if all the others have said goodbye, or are going too. The `silent` have fallen so in this
-  // call, which an earlier run of this node may have seen.
-  bool may_any_stay(std::span<const PeerId> silent) const;
-  // Fails if it is the last holder, unless none may stay, and had no backlog to fetch.
-  Result<> check(std::span<const PeerId> silent) const;
+  // False only if all the others have said goodbye, or are going too.
+  bool may_any_stay() const;
+  // It has said goodbye in this run, or is going too.
+  bool has_seen_go(const PeerId& id) const;
+  // Fails if it is the last holder, and some member needs it. That is one who is listed and stays, or has a
+  // backlog to fetch, or is in a call that `may_go_on` out of reach; or any who fell silent, if nobody at all
+  // has been seen to hold the rest.
+  Result<> check(bool may_go_on) const;
   // By the member who has got furthest.
   uint64_t entries_fetched() const;
   // Only this node's disk keeps a leaver waiting.
@@ -37,7 +43,7 @@ class Handover {
 
   void handle(Instant now, Peer from, TakeOver);
   void handle(Instant now, Peer from, TookOver answer);
-  void forget(Peer peer);
+  void forget(Peer peer, bool is_silent);
   // This node has been out of touch. They will ask again.
   void forget_leavers() { leavers_.clear(); }
   // Call whenever the archive may have changed, and about ten times a second.
@@ -74,7 +80,8 @@ class Handover {
     bool is_told = false;
   };
   std::map<Peer, Leaver> leavers_;
-  std::set<PeerId> seen_to_go_;  // the mesh knows whether these said goodbye
+  std::set<PeerId> said_goodbye_;
+  std::set<Section> unshown_;  // no member has shown the same since then, be it still here or not
 };
 
 }  // namespace tidemesh::meeting

@@ -20,8 +20,6 @@ constexpr Duration kSkipCountsOnceIn = 1min;
 constexpr Duration kOvertakenFor = 4s;
 constexpr Duration kGapsAreAwaitedFor = 1min;
 constexpr Duration kGapsCountOnceIn = 10min;
-constexpr Duration kLongestGapInOffers = 30s;
-constexpr Date kSignLasts = RunBook::kCallIsOverAfter / 3;
 
 const Entry* entry_in(const Message& message) {
   if (const auto* pushed = std::get_if<Pushed>(&message)) return &pushed->entry;
@@ -61,26 +59,23 @@ History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
       exchange_(archive_, readers_, log, soundness_, mesh, outbox, counters, founder,
                 {hooks_.trusts, [this](const Entry& entry) { return take(entry); },
                  [this](const Stub& stub) { return take_stub(stub); }}),
-      canvass_(
-          archive_, log, mesh, outbox, exchange_,
-          {hooks_.trusts, hooks_.compare_orders_with, hooks_.has_unwritten, [this] { return has_loss(); }}),
-      custody_(log, archive_, transcript_, mesh, outbox, [this](EntryId id) { return is_safe_here(id); }),
+      keeping_(log, holdings_, mesh, outbox, exchange_, config,
+               {hooks_.trusts, hooks_.compare_orders_with, hooks_.may_close,
+                [this](Instant, const Entry& entry) {
+                  if (!archive_.contains(entry.id)) add(entry);
+                }}),
+      custody_(log, archive_, transcript_, mesh, outbox, holdings_, keeping_.quorum(),
+               [this](EntryId id) { return is_safe_here(id); }),
       handover_(archive_, mesh, outbox, exchange_),
       notes_(mesh.self().id, mesh.self().run),
-      sealer_(runs_, mesh.self().id, mesh.self().run, config.home),
       has_own_file_(config.read_history),
       now_(now) {
-  const auto restore = [this](const Entry& entry, size_t bytes) {
-    show(entry, bytes);
-    sealer_.restore(entry);
-  };
+  const auto restore = [this](const Entry& entry, size_t bytes) { show(entry, bytes, true); };
   if (config.read_history)
     archive_.load([&](Extent part) { return config.read_history(part.offset, part.length); }, restore);
-  std::vector<RanHere> earlier_runs;
   for_each_record(config.saved, log.key(), [&](const Record& record, size_t, size_t) {
     if (const auto* sent = std::get_if<WasSent>(&record)) custody_.restore(sent->id);
     if (const auto* note = std::get_if<StillIn>(&record)) notes_.restore(*note);
-    if (const auto* run = std::get_if<RanHere>(&record)) earlier_runs.push_back(*run);
     if (const auto* stub = std::get_if<SavedStub>(&record)) archive_.restore(*stub);
     // 0.1.0 and 0.2.0 kept their history in the log.
     const Entry* entry = std::get_if<Entry>(&record);
@@ -90,29 +85,30 @@ History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
   for (const Section section : kHistorySections) {
     for (const auto& [position, saved] : archive_.stubs().in(section)) readers_.add(saved.stub);
   }
-  sealer_.restore(earlier_runs, archive_.damaged_bytes(), config.is_history_short);
-  soundness_.restore(config.saved, log.key(), config.is_history_short, founder, config.home, config.date);
+  was_stored_ = archive_.arrivals() > 0;
+  soundness_.restore(config.saved, log.key(), config.is_history_short, founder, config.home);
   if (has_own_file_) return;
   std::ignore = archive_.take_unsaved(false);
   archive_.confirm_saved_with_log();
 }
 
-void History::show(const Entry& entry, size_t bytes) {
+void History::show(const Entry& entry, size_t bytes, bool is_stored) {
   quotas_.add(entry, bytes);
   transcript_.add(entry);
   attendance_.add(entry);
   ballots_.add(entry);
   captions_.add(entry);
   readers_.add(entry);
-  runs_.add(now_, entry);
-  // A run whose seal reaches nobody is only named as silent, so leaving does not fail for that.
-  if (!entry.as<Opened>() && !entry.as<Seal>()) handover_.note(entry);
+  holdings_.add(entry, is_stored);
+  keeping_.recruiter().add(entry);
+  // A majority has every block on its disks.
+  if (!entry.as<Decided>()) handover_.note(entry);
   if (said_in(entry)) custody_.note(now_, entry);
 }
 
 // What the disk has lost has been shown once, and only the chat's readers need to hear that it is back.
 void History::add(const Entry& entry) {
-  if (!archive_.has_lost(entry.id)) return show(entry, archive_.add(entry));
+  if (!archive_.has_lost(entry.id)) return show(entry, archive_.add(entry), false);
   archive_.add(entry);
   transcript_.add(entry);
 }
@@ -125,13 +121,16 @@ bool History::take_stub(const Stub& stub) {
 }
 
 uint64_t History::quota_for(const Entry& entry) const {
+  if (entry.as<Decided>() && holdings_.chain().has_named(entry.author)) return Quotas::kKeepersBytes;
   const Entry* order = entry.as<Caption>() ? log_.orders().find(entry.as<Caption>()->order) : nullptr;
   const bool is_named = order && order->as<Captioner>() && order->as<Captioner>()->who == entry.author;
   return is_named ? Quotas::kCaptionersBytes : Quotas::kBytes;
 }
 
 bool History::take(const Entry& entry) {
-  if (archive_.is_choked() || !quotas_.takes(entry.author, entry.section(), quota_for(entry))) return false;
+  const bool fits = quotas_.takes(entry.author, entry.section(), quota_for(entry)) ||
+                    holdings_.is_saved(entry.id) || keeping_.is_proposed(entry.id);
+  if (archive_.is_choked() || !fits) return false;
   const uint64_t by_chance = exchange_.is_news(entry) ? kMostOvertaken : 0;
   if (transcript_.skipped_by(entry) > by_chance && now_ >= skipped_at_ + kSkipCountsOnceIn &&
       fetcher(Section::chat).has_caught_up())
@@ -147,7 +146,7 @@ void History::publish(Instant now, const Entry& entry) {
   now_ = now;
   if (archive_.has_body(entry.id) || !entry.is_in_range()) return;
   add(entry);
-  sealer_.note_taken(entry);
+  last_written_ = entry.id;
   if (entry.author == mesh_.self().id && (entry.as<Post>() || entry.as<Caption>())) {
     own_dates_.note(now, entry);
     has_spoken_ = true;
@@ -220,50 +219,28 @@ EntryId History::write(HistoryMoment at, Body body) {
   return entry.id;
 }
 
-// A folder that has lost something cannot tell what its runs took.
-void History::open_run(HistoryMoment at) {
-  if (handover_.has_begun()) return;
-  if (!sealer_.has_opened()) write(at, Opened{mesh_.self().run, mesh_.self().name});
-  if (const std::optional<uint64_t> stint = sealer_.begin_stint()) {
-    stints_seal_.clear();
-    write(at, Opened{mesh_.self().run, mesh_.self().name, stint});
-  }
-  // A relay, or a member who stays for days, writes nothing else that would show that it is in this call.
-  const RunBook::Run* own = runs_.find({mesh_.self().run, mesh_.self().id});
-  if (own != nullptr && own->last_sign + kSignLasts < at.date && !mesh_.linked().empty())
-    write(at, Opened{mesh_.self().run, mesh_.self().name, own->stint});
-  if (has_loss()) return;
-  for (Seal& page : sealer_.seal_earlier_runs()) write(at, std::move(page));
+// The first block is written once, from a folder that would show any earlier one. After an upgrade it waits
+// for a member, who may have more of the last call.
+void History::tend_keepers(HistoryMoment at, bool is_in, const Seed* organiser_key) {
+  holdings_.follow_log();
+  const auto has_heard_others = [&] {
+    if (!mesh_.linked().empty()) return fetcher(Section::visits).has_caught_up();
+    return !attendance_.has_had_other_nodes(mesh_.self().id,
+                                            [&](const PeerId& id) { return !log_.is_removed(id); });
+  };
+  if (is_in && organiser_key != nullptr && log_.organiser() && holdings_.chain().length() == 0 &&
+      keeping_.has_never_accepted() && soundness_.is_original() && has_heard_others())
+    keeping_.write_root(at, Identity{*organiser_key}, was_stored_ ? kEraOfUpgrade : kEraOfFounding);
+  if (is_in) soundness_.note_run(mesh_.self().run);
+  const Instant proved_as_of = keeping_.inquiry().proved_as_of();
+  if (proved_as_of == kLongAgo && (is_copy() || has_loss()) && keeping_.quorum().state == Quorum::State::here)
+    keeping_.inquiry().want(kLongAgo + 1ms, at.now);
+  keeping_.tick(at, is_in);
 }
 
-// One that has lost something stays open, so that those who had the history from it know that it had more.
-void History::seal_run(HistoryMoment at) {
-  if (has_loss()) return;
-  // One that is shut out has no handover. The others would doubt a seal if they had not seen its visits end.
-  const Attendance::Run* own = attendance_.find(mesh_.self().id, mesh_.self().run);
-  const Attended* visit = own != nullptr ? own->last_visit() : nullptr;
-  const bool offers =
-      !stints_seal_.empty() && visit != nullptr && visit->end == End::goodbye && own->seats.empty();
-  for (Seal& page : sealer_.seal_own_run()) {
-    const Entry seal = Entry::sign(mesh_.identity(), log_.key(), at.date, std::move(page));
-    publish(at.now, seal);
-    for (const Peer peer : mesh_.linked() | std::views::take(offers ? kComparedAtOnce : 0))
-      outbox_.send(peer, Pushed{seal}, Outbox::Priority::own);
-  }
-}
-
-// Nobody answers, so it goes to one link after another, ever more seldom.
-void History::rest_run(HistoryMoment at) {
-  if (has_loss() || hooks_.has_unwritten()) return;
-  for (Seal& page : sealer_.seal_stint()) {
-    stints_seal_.push_back(Entry::sign(mesh_.identity(), log_.key(), at.date, std::move(page)));
-    publish(at.now, stints_seal_.back());
-    offer_at_ = rests_since_ = at.now;
-  }
-  if (at.now < offer_at_ || mesh_.linked().empty()) return;
-  offer_at_ = at.now + std::min((at.now - rests_since_) / 2, kLongestGapInOffers);
-  const Peer peer = mesh_.linked()[offers_++ % mesh_.linked().size()];
-  for (const Entry& page : stints_seal_) outbox_.send(peer, Pushed{page}, Outbox::Priority::own);
+void History::leave(Instant now) {
+  keeping_.leave(now, last_written_);
+  handover_.begin(now);
 }
 
 bool History::correct_dates(const Correction& correction) {
@@ -275,7 +252,13 @@ bool History::correct_dates(const Correction& correction) {
 bool History::handle_receipts(Instant now, Peer from, const Message& message) {
   if (!is_one_of<AskReceipts, Receipts, PassedOn>(message)) return false;
   if (mesh_.is_outsider(from)) return true;
-  if (const auto* ask = std::get_if<AskReceipts>(&message)) custody_.handle(from, *ask);
+  if (const auto* ask = std::get_if<AskReceipts>(&message)) {
+    custody_.handle(from, *ask);
+    // Its pushes may have been lost, and the keepers cannot save what stays with its author.
+    Have have{ask->ids};
+    std::erase_if(have.ids, [&](EntryId id) { return archive_.contains(id) || log_.orders().find(id); });
+    if (!have.ids.empty() && hooks_.trusts(from)) exchange_.handle(now, from, have);
+  }
   if (const auto* receipts = std::get_if<Receipts>(&message)) custody_.handle(now, from, *receipts);
   if (const auto* passed = std::get_if<PassedOn>(&message)) custody_.handle(now, from, *passed);
   return true;
@@ -286,20 +269,17 @@ bool History::handle(Instant now, Peer from, Message& message) {
   if (handle_receipts(now, from, message)) return true;
   const Entry* entry = entry_in(message);
   if (entry ? !is_history(entry->section())
-            : !is_one_of<AskPart, PartHolds, Have, Want, Withheld, TakeOver, TookOver, Wave, Echo>(message))
+            : !is_one_of<AskPart, PartHolds, Have, Want, Withheld, TakeOver, TookOver, keepers::Request,
+                         keepers::Response, AskHead, Head>(message))
     return false;
-  if (mesh_.is_outsider(from)) {
-    const Seal* seal = entry != nullptr ? entry->as<Seal>() : nullptr;
-    if (seal != nullptr && entry->author == mesh_.member(from).id && runs_.awaits(entry->author, *seal))
-      exchange_.receive(now, from, *entry, true);
-    return true;
-  }
+  if (mesh_.is_outsider(from)) return true;
   if (!hooks_.trusts(from)) {
     hooks_.compare_orders_with(now, from);
     return true;
   }
   if (const std::optional<Section> same = shown_the_same(archive_, message))
     handover_.note_holder(from, *same);
+  const keepers::Chain::Link* tip = holdings_.chain().tip();
   std::visit(Overloaded{[&](Pushed& m) { exchange_.receive(now, from, m.entry, true); },
                         [&](Fetched& m) { exchange_.receive(now, from, m.entry, false); },
                         [&](AskPart& m) { exchange_.handle(now, from, m); },
@@ -307,26 +287,23 @@ bool History::handle(Instant now, Peer from, Message& message) {
                         [&](Have& m) { exchange_.handle(now, from, m); },
                         [&](Want& m) { exchange_.handle(from, m); },
                         [&](Withheld& m) { exchange_.handle(now, from, m); },
-                        [&](Wave& m) { canvass_.handle(now, from, m); },
-                        [&](Echo& m) { canvass_.handle(now, from, m); },
+                        [&](keepers::Request& m) { keeping_.handle(now, from, m); },
+                        [&](keepers::Response& m) { keeping_.handle(now, from, m); },
+                        [&](AskHead& m) { keeping_.inquiry().handle(now, from, m); },
+                        [&](Head& m) { keeping_.inquiry().handle(now, from, m); },
                         [&](TakeOver& m) { handover_.handle(now, from, m); },
                         [&](TookOver& m) { handover_.handle(now, from, m); }, [](auto&) {}},
              message);
+  if (entry != nullptr && holdings_.chain().tip() != tip) keeping_.inquiry().note_block(from, entry->author);
   return true;
 }
 
-void History::handle(HistoryMoment at, const MeshEvent& event) {
+void History::handle(const MeshEvent& event) {
   custody_.note(event);
-  const Member& member = mesh_.member(event.peer);
-  const bool is_in = !mesh_.is_outsider(event.peer);
-  if (event.kind != MeshEvent::Kind::gone) {
-    if (is_in) runs_.note_listed(at.now, member);
-    return;
-  }
-  runs_.note_gone(member, at.date_of(at.now - event.missed_for), is_in && event.missed_for > Duration{});
-  canvass_.forget(event.peer);
+  if (event.kind != MeshEvent::Kind::gone) return;
+  keeping_.forget(event.peer);
   exchange_.forget(event.peer);
-  handover_.forget(event.peer);
+  handover_.forget(event.peer, event.missed_for > Duration{});
 }
 
 void History::tick(HistoryMoment at, uint64_t absences) {
@@ -385,17 +362,19 @@ void History::pump(Instant now) {
   handover_.pump(now, hooks_.trusts);
   if (std::ranges::all_of(exchange_.sections(), [&](Section each) { return fetcher(each).is_refilled(); }))
     soundness_.note_refilled();
-  canvass_.pump(now);
+  keeping_.pump(now);
+  if (keeping_.inquiry().proved_as_of() != kLongAgo) soundness_.note_proved();
   exchange_.pump(now);
   custody_.pump(now);
 }
 
 bool History::has_unsaved() const {
-  return notes_.has_unsaved() || sealer_.has_unsaved() || soundness_.has_unsaved() ||
+  return notes_.has_unsaved() || keeping_.has_unsaved() || soundness_.has_unsaved() ||
          custody_.has_newly_sent() || (!has_own_file_ && archive_.has_unsaved());
 }
 
 void History::confirm_saved() {
+  keeping_.confirm_saved();
   if (!has_own_file_) archive_.confirm_saved_with_log();
 }
 
@@ -406,7 +385,8 @@ void History::append_unsaved(Bytes& records, bool everything) {
   everything ? void(std::ranges::for_each(custody_.sent(), append))
              : void(std::ranges::for_each(newly_sent, append));
   for (const StillIn& note : notes_.take_unsaved(everything)) append_record(records, log_.key(), note);
-  for (const RanHere run : sealer_.take_unsaved(everything)) append_record(records, log_.key(), run);
+  if (const auto run = soundness_.take_unsaved_run(everything)) append_record(records, log_.key(), *run);
+  if (const auto pledge = keeping_.take_unsaved(everything)) append_record(records, log_.key(), *pledge);
   if (const auto condition = soundness_.take_unsaved(everything))
     append_record(records, log_.key(), *condition);
 }

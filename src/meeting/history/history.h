@@ -2,16 +2,14 @@
 
 #include "meeting/config.h"
 #include "meeting/history/attendance.h"
-#include "meeting/history/canvass.h"
 #include "meeting/history/caption_book.h"
-#include "meeting/history/continuity.h"
 #include "meeting/history/custody.h"
 #include "meeting/history/handover.h"
 #include "meeting/history/moment.h"
 #include "meeting/history/notes.h"
 #include "meeting/history/quotas.h"
-#include "meeting/history/sealer.h"
 #include "meeting/history/soundness.h"
+#include "meeting/keeping/keeping.h"
 #include "meeting/votes/ballot_box.h"
 
 namespace tidemesh::meeting {
@@ -27,8 +25,8 @@ class History {
     // It is not trusted yet, and one of the two needs the other's history.
     std::function<void(Instant, Peer)> compare_orders_with;
     std::function<Quotas::Account(const PeerId&)> account_of;
-    // This node has taken ballots or visits that it has yet to write.
-    std::function<bool()> has_unwritten;
+    // That node is a chair's, or hosts a guest who chairs.
+    std::function<bool(const PeerId&)> may_close;
   };
   History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters, const Config& config, bool founder,
           Hooks hooks, Instant now);
@@ -36,7 +34,7 @@ class History {
 
   // False if the message is none of the history's, and is left as it was.
   bool handle(Instant now, Peer from, Message& message);
-  void handle(HistoryMoment at, const MeshEvent& event);
+  void handle(const MeshEvent& event);
   // `absences` changes whenever this node has been out of touch. Call about ten times a second.
   void tick(HistoryMoment at, uint64_t absences);
   // Call after anything else.
@@ -54,14 +52,11 @@ class History {
   bool take(const Entry& entry);
   // This node's own word for the attendance, or its ballots.
   EntryId write(HistoryMoment at, Body body);
-  // Call while this node is in the meeting. It makes its run known, and seals those that crashed in its
-  // folder.
-  void open_run(HistoryMoment at);
-  bool has_opened() const { return sealer_.has_opened(); }
+  // Call about ten times a second. `organiser_key` is null unless this node has it.
+  void tend_keepers(HistoryMoment at, bool is_in, const Seed* organiser_key);
   // It takes nothing more.
-  void seal_run(HistoryMoment at);
-  // Call while this node is shut out. It seals what it took until then, and offers that seal at the door.
-  void rest_run(HistoryMoment at);
+  void leave(Instant now);
+  bool has_left(Instant now) const { return handover_.is_over(now) && keeping_.has_left(now); }
 
   bool has_spoken() const { return has_spoken_; }  // in this run, in the chat or the captions
   // For this node's messages and captions. True if any was wrong.
@@ -79,10 +74,10 @@ class History {
   const Backfill& backfill(Section section) const { return exchange_.backfill(section); }
   const Readers& readers() const { return readers_; }
   Readers& readers() { return readers_; }
-  const RunBook& runs() const { return runs_; }
-  const Canvass& canvass() const { return canvass_; }
-  const Continuity& continuity() const { return continuity_; }
-  Continuity& continuity() { return continuity_; }
+  const Holdings& holdings() const { return holdings_; }
+  const Keeping& keeping() const { return keeping_; }
+  Keeping& keeping() { return keeping_; }
+  bool is_copy() const { return soundness_.is_copy(); }
   bool has_loss() const { return soundness_.has_loss(); }
   // No more is known to be on its way. Nothing is, from the moment that `absences` has changed.
   bool is_complete(Section section, uint64_t absences) const;
@@ -97,7 +92,7 @@ class History {
   }
 
   // The history keeps a few small things in the log's file: which messages are safe, that its node is in,
-  // which runs the folder has had, and whether it is sound.
+  // whether the folder is sound, and its pledge as a keeper.
   Notes& notes() { return notes_; }
   // What belongs in the log's file: those, and all the rest if the host has no file for that.
   bool has_unsaved() const;
@@ -105,7 +100,7 @@ class History {
   void confirm_saved();
 
  private:
-  void show(const Entry& entry, size_t bytes);
+  void show(const Entry& entry, size_t bytes, bool is_stored);
   void add(const Entry& entry);
   bool take_stub(const Stub& stub);
   void publish(Instant now, const Entry& entry);
@@ -125,22 +120,18 @@ class History {
   BallotBox ballots_;
   CaptionBook captions_{&archive_.stubs()};
   Readers readers_{log_, mesh_, attendance_, transcript_};
-  RunBook runs_{archive_};
+  Holdings holdings_{log_, archive_};
   Soundness soundness_{archive_};
-  Continuity continuity_{archive_, log_, mesh_, runs_, soundness_};
   Quotas quotas_;
   Exchange exchange_;
-  Canvass canvass_;
+  Keeping keeping_;
   Custody custody_;
   Handover handover_;
   Notes notes_;
-  Sealer sealer_;
 
   bool has_own_file_;
-  std::vector<Entry> stints_seal_;
-  Instant rests_since_ = kLongAgo;
-  Instant offer_at_ = kLongAgo;
-  size_t offers_ = 0;
+  bool was_stored_ = false;  // the folder had a history at the start
+  EntryId last_written_ = 0;
   Instant now_;
   std::optional<uint64_t> absences_;
   Instant skipped_at_ = kLongAgo;

@@ -49,9 +49,8 @@ struct Progress {
   // Unless it is zero, it will soon have more: it is fetching a backlog, or is so many links from one who is.
   uint8_t backlog_hops = 0;
   uint64_t entries = 0;
-  uint64_t vouches = 0;        // a bit for each of the question's `back` whose entries it has
-  bool is_sound = false;       // its folder can make good another's loss
-  bool is_up_to_date = false;  // it has reason to think that it has missed no call
+  uint64_t vouches = 0;   // a bit for each of the question's `back` whose entries it has
+  bool is_sound = false;  // its folder can make good another's loss
 };
 
 // Gives the ids if they are few, and otherwise slices of the same size. It gives neither if the hash was its
@@ -73,14 +72,12 @@ struct PartHolds {
 
   template <typename M>
   static void fields(auto& code, M& m) {
-    uint64_t both = 8 * m.progress.vouches + 4 * m.progress.is_up_to_date + 2 * m.progress.is_sound +
-                    m.progress.is_complete;
+    uint64_t both = 4 * m.progress.vouches + 2 * m.progress.is_sound + m.progress.is_complete;
     code(m.walk, m.snapshot, m.part, both, m.progress.backlog_hops, m.progress.entries, m.ids, m.slices);
     if constexpr (!std::is_const_v<M>) {
       m.progress.is_complete = both % 2 == 1;
       m.progress.is_sound = both / 2 % 2 == 1;
-      m.progress.is_up_to_date = both / 4 % 2 == 1;
-      m.progress.vouches = both / 8;
+      m.progress.vouches = both / 4;
     }
     code.require(m.ids.size() <= kMostIdsOfAPart && m.slices.size() <= kSlices);
   }
@@ -111,41 +108,6 @@ struct Withheld {
   bool has_body = false;
 
   static void fields(auto& code, auto& m) { code(m.stub, m.has_body); }
-};
-
-// Somebody wants to know that it holds all that every run has in that section. See canvass.h.
-struct Wave {
-  uint64_t id = 0;
-  Section section = Section::chat;
-  bool is_wide = false;  // it goes over every link, and not only to the gossip partners
-  uint64_t has = 0;      // so many of the runs that the receiver has echoed
-
-  static void fields(auto& code, auto& m) {
-    code(Fixed{m.id}, m.section, m.is_wide, m.has);
-    code.require(is_history(m.section));
-  }
-};
-// The sender holds all that those runs held when that wave reached them.
-struct Echo {
-  static constexpr size_t kMostRuns = 256;
-  // Of what it holds now.
-  struct Hashes {
-    uint64_t orders = 0;
-    uint64_t visits = 0;
-    uint64_t section = 0;
-  };
-  uint64_t id = 0;
-  uint64_t first = 0;  // so many runs come before these
-  std::vector<RunTag> runs{};
-  bool is_last = false;
-  Hashes hashes{};
-
-  static void fields(auto& code, auto& m) {
-    code(Fixed{m.id}, m.first, m.runs, m.is_last);
-    if (m.first + m.runs.size() > 0)
-      code(Fixed{m.hashes.orders}, Fixed{m.hashes.visits}, Fixed{m.hashes.section});
-    code.require(m.runs.size() <= kMostRuns && m.first <= 32 * kMostRuns);
-  }
 };
 
 // The sender is leaving, and asks the receiver to fetch all that it has.

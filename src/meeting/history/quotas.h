@@ -16,6 +16,9 @@ class Quotas {
   // Of the captions, for somebody whom a chair has named: about 800 hours of speech.
   static constexpr uint64_t kCaptionersBytes = 8 * kBytes;
 
+  // Of the visits, for a keeper's blocks: a few thousand a day for some years.
+  static constexpr uint64_t kKeepersBytes = 32 * kBytes;
+
   // Whose quota a key uses.
   struct Account {
     enum class Of : uint8_t { itself, those_let_in_by, strangers, the_removed };

@@ -6,8 +6,8 @@
 
 namespace tidemesh::meeting {
 
-void Soundness::restore(ByteView log, const Key& meeting, bool is_short, bool founder, uint64_t home,
-                        Date today) {
+void Soundness::restore(ByteView log, const Key& meeting, bool is_short, bool founder, uint64_t home) {
+  home_ = home;
   bool is_copy = false;
   bool has_run = false;
   size_t whole_bytes = 0;
@@ -25,14 +25,12 @@ void Soundness::restore(ByteView log, const Key& meeting, bool is_short, bool fo
 
   const auto is_new = [](uint64_t found, uint64_t made_good) { return found != 0 && found != made_good; };
   condition_ = saved_;
-  is_up_to_date_ = founder;
   // A crash can come between the first writes to the two files, so a log with no history need be no loss.
   had_only_a_log_ = has_run && archive_.size(Section::visits) == 0;
   const bool has_no_history = log.empty() ? !founder : had_only_a_log_ && !is_short;
   if (has_no_history && condition_.state != Condition::State::damaged)
     condition_.state = Condition::State::empty;
   if (is_copy && condition_.state == Condition::State::sound) condition_.state = Condition::State::copied;
-  if (condition_.state != Condition::State::sound && (is_copy || !condition_.since)) condition_.since = today;
   // A node saves its log before its first visit.
   if ((log.empty() && archive_.size(Section::visits) > 0) || is_new(damage_.of_log, saved_.made_good.of_log))
     condition_.state = Condition::State::damaged;
@@ -44,19 +42,16 @@ void Soundness::restore(ByteView log, const Key& meeting, bool is_short, bool fo
     condition_.state = Condition::State::damaged;
 }
 
-// A newcomer who has had only what one stale folder held must not pass for a second witness.
 void Soundness::note_refilled() {
-  if (condition_.state == Condition::State::damaged || is_up_to_date()) become_sound();
+  if (!is_copy()) become_sound();
 }
 
-void Soundness::note_visits_of(const Progress& member) {
-  is_up_to_date_ |= member.is_up_to_date;
-  has_met_sound_ |= member.is_sound;
+void Soundness::note_run(RunTag run) {
+  if (!run_ && archive_.size(Section::visits) > 0) run_ = RanHere{run, archive_.damaged_bytes(), home_};
 }
 
-// One that has had the history only from a damaged folder must not come to make that loss good.
-void Soundness::note_settled(bool is_chair) {
-  if (!has_loss() && (is_sound() || has_met_sound_ || is_chair)) become_sound();
+std::optional<RanHere> Soundness::take_unsaved_run(bool everything) {
+  return run_ && (!std::exchange(is_run_noted_, true) || everything) ? run_ : std::nullopt;
 }
 
 void Soundness::become_sound() {

@@ -53,10 +53,7 @@ void Visits::close(HistoryMoment at) {
 }
 
 void Visits::write(HistoryMoment at) {
-  for (Attended& word : own_.take_words()) {
-    word.will_seal = true;
-    history_.write(at, std::move(word));
-  }
+  for (Attended& word : own_.take_words()) history_.write(at, std::move(word));
   while (std::optional<LastHeard> word = watcher_.poll(at.now)) history_.write(at, std::move(*word));
   while (std::optional<GuestVisits> batch = guests_.poll_batch(at.now, mesh_.heads()))
     history_.write(at, std::move(*batch));

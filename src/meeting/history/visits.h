@@ -14,7 +14,7 @@ class Visits {
       : history_(history),
         mesh_(mesh),
         own_(history.attendance(), mesh),
-        watcher_(history.attendance(), history.runs(), mesh, now),
+        watcher_(history.attendance(), mesh, now),
         guests_(mesh.self().run, now) {}
 
   // Call about ten times a second.

@@ -109,12 +109,7 @@ std::optional<LastHeard> Watcher::poll(Instant now) {
 // that heals, a cheat, or a newcomer at its address, until the mesh has given it up once more.
 std::optional<Witness> Watcher::weigh(const Seen& seen) const {
   const Attendance::Run* run = attendance_.find(seen.heard.who, seen.heard.run);
-  Date arrived = run ? run->open_since() : 0;
-  // A relay may have run for days with no entry, and would pass for one of an earlier call.
-  const RunBook::Key key{seen.heard.run, seen.heard.who};
-  if (const RunBook::Run* relay = runs_.find(key);
-      relay && relay->has_opened && !runs_.is_sealed(key) && !(run && run->last_visit()))
-    arrived = std::max<Date>(arrived, 1);
+  const Date arrived = run ? run->open_since() : 0;
   if (arrived == 0 || mesh_.find(seen.heard.run)) return std::nullopt;
   const Date until = seen.heard.until;
   if (const Date told = run ? run->seen_to_go() : 0; told != 0) {

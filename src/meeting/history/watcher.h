@@ -2,7 +2,6 @@
 
 #include "meeting/history/attendance.h"
 #include "meeting/history/moment.h"
-#include "meeting/history/run_book.h"
 #include "mesh/allowance.h"
 #include "mesh/mesh.h"
 
@@ -12,8 +11,8 @@ namespace tidemesh::meeting {
 // company to see go, and has grounds to think were there just before.
 class Watcher {
  public:
-  Watcher(const Attendance& attendance, const RunBook& runs, const Mesh& mesh, Instant now)
-      : attendance_(attendance), runs_(runs), mesh_(mesh), awake_at_(now), in_company_at_(now) {}
+  Watcher(const Attendance& attendance, const Mesh& mesh, Instant now)
+      : attendance_(attendance), mesh_(mesh), awake_at_(now), in_company_at_(now) {}
 
   // Call several times a second, and before the next.
   void look_around(Instant now);
@@ -43,7 +42,6 @@ class Watcher {
   std::optional<Witness> weigh(const Seen& seen) const;
 
   const Attendance& attendance_;
-  const RunBook& runs_;
   const Mesh& mesh_;
   Instant awake_at_;
   Instant in_company_at_;

@@ -22,6 +22,16 @@ void BallotBox::add(const Entry& entry) {
   }
 }
 
+BallotBox BallotBox::part(EntryId question, const std::function<bool(EntryId)>& has_batch) const {
+  BallotBox box;
+  for (const auto& [voter, papers] : voters_on(question)) {
+    for (const Paper& paper : papers) {
+      if (has_batch(paper.batch)) box.by_question_[question][voter].push_back(paper);
+    }
+  }
+  return box;
+}
+
 const TallyPage* BallotBox::page(EntryId id) const {
   const auto found = pages_.find(id);
   return found == pages_.end() ? nullptr : &found->second;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -25,6 +26,8 @@ class BallotBox {
 
   // It takes any entry, and keeps what it needs.
   void add(const Entry& entry);
+  // The papers on that question, of those batches. They point into this box.
+  BallotBox part(EntryId question, const std::function<bool(EntryId)>& has_batch) const;
   const Voters& voters_on(EntryId question) const;
   std::span<const Paper> papers_of(EntryId question, const PeerId& voter) const;
   const std::set<PeerId>& nodes() const { return nodes_; }  // that took any

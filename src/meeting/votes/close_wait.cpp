@@ -3,6 +3,14 @@
 #include <fmt/format.h>
 
 namespace tidemesh::meeting {
+namespace {
+
+// A batch fills for 0.4 ms for each person, and takes a few steps of 0.2 s to spread among many.
+constexpr Duration kBallotsComeWithin = 500ms;
+constexpr Duration kLongerPerPerson = 1500us;
+constexpr Duration kLongestWaitForBallots = 8s;
+
+}  // namespace
 
 Result<CloseWait> CloseWait::begin(Instant now, const Meeting& meeting, const PeerId& chair, Action close) {
   if (const Result<> ready = meeting.check_caught_up(now); !ready) return tl::unexpected{ready.error()};
@@ -10,35 +18,45 @@ Result<CloseWait> CloseWait::begin(Instant now, const Meeting& meeting, const Pe
   return find_poll_to_close(meeting.log(), close.question).map([&](const Poll& poll) {
     // Another may be asked meanwhile.
     close.question = fmt::format("{:016x}", poll.id());
-    return CloseWait{now, std::move(close)};
+    return CloseWait{now, poll.id(), std::move(close)};
   });
 }
 
-std::optional<Result<Action>> CloseWait::poll(Instant now, const Meeting& meeting) const {
-  const Result<Poll> poll = find_poll(meeting.log(), close_.question);
-  const std::optional<Verdict> verdict =
-      meeting.verdict(Matter::votes, asked_at_, now, poll ? poll->id() : 0);
-  if (!verdict) return std::nullopt;
-  // The vote may have gone on for long without this node.
-  const auto is_older = [&] {
-    const History& history = meeting.history();
-    const bool has_seen_it_asked = history.custody().was_given_in_this_run(poll->order->id) ||
-                                   history.continuity().has_seen_asked(poll->order->id);
-    return !has_seen_it_asked || poll->asked < history.continuity().woke_on() ||
-           poll->asked + RunBook::kCallIsOverAfter < meeting.members_date();
-  };
-  const bool was_away = !verdict->is_whole() && !verdict->has_most && poll && is_older();
-  if (!close_.at_once && (verdict->kind == Verdict::Kind::partial || was_away))
+bool CloseWait::awaits_ballots(Instant now, const Meeting& meeting) {
+  if (std::exchange(batches_, meeting.history().ballots().batches()) != batches_) batch_came_at_ = now;
+  const Duration lull = kBallotsComeWithin + static_cast<int64_t>(meeting.head_count()) * kLongerPerPerson;
+  return now < std::min(batch_came_at_ + lull, asked_at_ + kLongestWaitForBallots);
+}
+
+Result<Action> CloseWait::close_without_keepers(const Verdict& verdict) const {
+  if (!close_.at_once) {
     return fail(
-        "this node may lack ballots, so the vote is still open; try again later, or use `tidemesh chair "
-        "close-vote --now`");
+        "the vote is not closed, since this node may lack ballots: {}. Try again later, or use `tidemesh "
+        "chair close-vote --now`",
+        verdict.why);
+  }
   Action close = close_;
-  // Those whom a whole answer names fell silent in earlier calls.
-  if (verdict->is_whole()) return close;
-  close.out_of_reach.nodes = verdict->silent.size();
-  for (const Silent& each : verdict->silent | std::views::take(OutOfReach::kMostNamed))
+  close.out_of_reach.nodes = verdict.silent.size();
+  for (const Silent& each : verdict.silent | std::views::take(OutOfReach::kMostNamed))
     close.out_of_reach.names.push_back(each.name.empty() ? each.id.to_string().substr(0, 8) : each.name);
   return close;
+}
+
+std::optional<Result<Action>> CloseWait::poll(Instant now, const Meeting& meeting) {
+  if (meeting.can_count(question_)) return close_;
+  // A request to stop could take effect long after it was given up, so the keepers must first have answered.
+  const Instant since = stop_asked_at_ == kNever ? asked_at_ : stop_asked_at_;
+  const std::optional<Verdict> verdict =
+      meeting.ask_keepers(since, now, stop_asked_at_ == kNever ? 0 : question_);
+  if (verdict && !verdict->is_whole()) return close_without_keepers(*verdict);
+  if (verdict && meeting.history().archive().stubs().count_in_thread(question_) > 0) {
+    if (meeting.history().backfill(Section::visits).is_busy() && now < since + Verdict::kLongestWait)
+      return std::nullopt;
+    return close_without_keepers(
+        {Verdict::Kind::partial, "some are of an earlier call, and it has not been given those"});
+  }
+  if (!awaits_ballots(now, meeting) && verdict) stop_asked_at_ = std::min(stop_asked_at_, now);
+  return std::nullopt;
 }
 
 std::string list_in_words(const OutOfReach& nodes) {

@@ -61,7 +61,7 @@ Result<> Teller::take(HistoryMoment at, const Entry& ballot, const std::string& 
   // Anything else that its signature covers would be lost in the batch, and spoil it for all.
   if (!poll || choice >= poll->question().choices.size() || ballot.stamp != 0 || !ballot.unread.empty())
     return fail("that ballot fits no question");
-  if (poll->closed) return fail("that vote is closed");
+  if (poll->closed || history_.holdings().chain().stopped_in(question)) return fail("that vote is closed");
   if (history_.handover().has_begun()) return fail("this node is leaving the meeting");
   const auto earlier = history_.ballots().papers_of(question, ballot.author);
   if (!earlier.empty() && earlier.front().revision >= revision) return {};
@@ -98,7 +98,13 @@ void Teller::flush(HistoryMoment at) {
 
 Outcome Teller::count_for_close(HistoryMoment at, const Poll& poll, std::span<const Attendee> visits) {
   flush(at);
-  return draw_outcome(log_, history_.ballots(), poll, visits,
+  const Holdings& holdings = history_.holdings();
+  // So every chair finds the same. One who closes without the keepers, or again after a dismissal, counts
+  // all.
+  const bool counts_all = poll.closed || !holdings.chain().stopped_in(poll.id());
+  const BallotBox counted = history_.ballots().part(
+      poll.id(), [&](EntryId batch) { return counts_all || holdings.is_saved_in_time(batch, poll.id()); });
+  return draw_outcome(log_, counted, poll, visits,
                       [&](TallyPage page) { return history_.write(at, std::move(page)); });
 }
 
@@ -169,6 +175,8 @@ Vote Teller::with_own(Vote vote, const Poll& poll, const PeerId& viewer) const {
   const Custody& custody = history_.custody();
   const std::optional<size_t> copies = custody.copies(voter->paper.batch);
   if (!copies && (!poll.closed || custody.is_open(voter->paper.batch)))
+    vote.own->state = Vote::Own::State::saving;
+  if (!poll.closed && !history_.holdings().is_saved_in_time(voter->paper.batch, vote.id))
     vote.own->state = Vote::Own::State::saving;
   if (copies < Custody::kCopies) vote.own->copies = copies;
   if (voter->fate == Voter::Fate::late) vote.own->state = Vote::Own::State::late;

@@ -29,7 +29,6 @@ class Teller {
   std::vector<Vote> shown_to(const PeerId& viewer) const;
   // Every vote of the meeting, counted afresh, the first first.
   std::vector<Vote> all_for(const PeerId& viewer) const;
-  bool has_unwritten() const { return !waiting_.empty(); }
   uint64_t batches_written() const { return batches_written_; }
   uint64_t changes() const { return changes_; }
 
