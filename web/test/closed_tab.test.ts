@@ -8,7 +8,7 @@ import type { Vote } from "../src/node/votes";
 import { button, enter, launch, openTab } from "./harness/browser";
 import { open, press } from "./harness/chairing";
 import { guestLink, invitationOf, type MemberNode, spoilNetwork, startMember } from "./harness/guests";
-import { startNode, stop, tidemesh, withinReach } from "./harness/nodes";
+import { startNode, stop, tidemesh } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 
 interface Call {
@@ -196,7 +196,11 @@ void test("a guest's file that went with its host leaves no gap in the chat", as
     const chat = await printed(chair, "chat", "--saved");
     return chat.includes("Here is the map") && chat.includes("map.txt");
   });
-  await withinReach(/no word from (Ben )?\(?\w+\)?$/, chair.state, "chat");
+  assert.match(await tidemesh(chair.state, "chat"), /Here is the map/);
+  await eventually("no number is left out", async () =>
+    /"chat_complete":true/.test(await tidemesh(chair.state, "chair", "show", "--json")),
+  );
+  assert.doesNotMatch(await tidemesh(chair.state, "chair", "show", "--json"), /chat_missed/);
 });
 
 for (const isClosedAgain of [false, true]) {
@@ -210,6 +214,9 @@ for (const isClosedAgain of [false, true]) {
     await press(page, "Votes");
     await button(page, "Close the vote").click();
     await spoilNetwork(t, `ip saddr ${node.address} ip daddr 203.0.113.0/24 drop`);
+    await page.locator("#confirm").getByRole("button", { name: "Close the vote" }).click();
+    // Its host reaches no majority of the keepers.
+    await page.getByText("Close it all the same?").waitFor();
     await page.locator("#confirm").getByRole("button", { name: "Close the vote" }).click();
     await page.locator(".vote").getByRole("button", { name: "Close the vote" }).waitFor({ state: "hidden" });
     // Once the chair's node has this, it has been shown whatever else the page had kept.

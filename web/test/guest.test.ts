@@ -15,7 +15,7 @@ import {
   spoilNetwork,
   startMember,
 } from "./harness/guests";
-import { program, startNode, statusOf, stop, tidemesh, withinReach } from "./harness/nodes";
+import { program, startNode, statusOf, stop, tidemesh } from "./harness/nodes";
 import { eventually, PATIENCE_MS } from "./harness/patience";
 import { hears, hearsNobody, sees } from "./harness/senses";
 import { installSlides } from "./harness/slides";
@@ -69,8 +69,7 @@ test("a guest at 2% loss", async (t) => {
     await meetBothWays();
     await ada.locator("#hands-list").getByText(BEN.name).waitFor();
     assert.equal(await tileOf(ada, BEN.name).count(), 1);
-    const silent = new RegExp(`no word from ${first.name} \\(\\w+\\)$`);
-    assert.equal((await withinReach(silent, chair.state, "attendance")).match(/Ben/g)?.length, 1);
+    assert.equal((await tidemesh(chair.state, "attendance")).match(/Ben/g)?.length, 1);
   });
 
   await t.test("is muted and removed like anyone", async () => {

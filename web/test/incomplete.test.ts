@@ -57,13 +57,18 @@ test("the page does not give a part of the chat or the attendance as the whole",
   await page.getByText("so this list may be short").waitFor();
 });
 
-test("an attendance that is not whole says so in its name", async (t) => {
+test("with no majority the attendance says so in its name, until the organiser carries on", async (t) => {
   const state = scratchFolder();
   const node = await startNode(t, state, "host");
   const link = /tidemesh1_\S+/.exec(await tidemesh(state, "invite"))![0];
-  const ben = await startNode(t, scratchFolder(), "join", link);
+  const others = [];
+  for (const name of ["Ben", "Cy"])
+    others.push(await startNode(t, scratchFolder(), "join", link, "--name", name));
   const page = await openTab(await launch(t));
   await enter(page, node.page, "Ada");
+  await eventually("all three are keepers", async () =>
+    /^Keepers +\w+, \w+, \w+$/m.test(await tidemesh(state, "chair", "show")),
+  );
   await tidemesh(state, "chair", "ask", "Move the depot?");
   const save = async (name: RegExp) =>
     eventually(`a file named ${name}`, async () => {
@@ -75,11 +80,21 @@ test("an attendance that is not whole says so in its name", async (t) => {
   await open(page, "Chair");
   assert.match(await save(/^attendance-[-\d]+\.csv$/), /Ada/);
 
-  ben.child.kill("SIGKILL");
+  for (const { child } of others) child.kill("SIGKILL");
   assert.match(await save(/-incomplete\.csv$/), /Ada/);
   await page.locator("#notices").getByText("some members cannot be reached").waitFor();
   await page.getByRole("button", { name: "Ask a question" }).click();
   await page.getByText("A member cannot be reached, so the counts may be short").waitFor();
+  await page
+    .locator("#votes")
+    .getByText(/pending until 1 of these is here: (Ben and Cy|Cy and Ben)/)
+    .waitFor();
+
+  await open(page, "Chair");
+  await page.getByRole("button", { name: "Carry on without them" }).click();
+  await page.getByRole("dialog").getByRole("button", { name: "Carry on" }).click();
+  await page.getByText("the organiser carried on without").waitFor();
+  assert.match(await save(/^attendance-[-\d]+\.csv$/), /Ada/);
 });
 
 test("so does a download that may lack what a node of an earlier call held", async (t) => {

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { assertAccessible } from "./harness/accessibility";
-import { scratchFolder, stop, tidemesh, withinReach } from "./harness/nodes";
+import { scratchFolder, stop, tidemesh } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { rowOf, setCap, startCall } from "./harness/troubles";
 
@@ -43,7 +43,7 @@ test("a chair sees the whole call", async (t) => {
   });
 
   // Dev's computer has been switched off with its node running.
-  const shown = (state: string) => withinReach(/no word from Dev \(\w+\)$/, state, "chair", "show");
+  const shown = (state: string) => tidemesh(state, "chair", "show");
 
   await t.test(
     "and a guest whose host is full, on the page, in the terminal and in the metrics",
@@ -87,7 +87,7 @@ test("a chair sees the whole call", async (t) => {
     assert.match(readFileSync(await saved.path(), "utf8"), named);
     await stop(chairsNode.child);
     const file = `${scratchFolder()}/report.html`;
-    await withinReach(/the nodes that the report names/, chairsNode.state, "chair", "report", file);
+    await tidemesh(chairsNode.state, "chair", "report", file);
     assert.match(readFileSync(file, "utf8"), named);
     await assert.rejects(tidemesh(chairsNode.state, "chair", "report", file), /is there already/);
   });

@@ -128,8 +128,15 @@ export interface MeetingState {
   /** Somebody has shown that there is more, and it has not come. */
   chatMissed?: boolean;
   attendanceMissed?: boolean;
-  /** Members who fell silent, and whose disks may have visits that nobody else has. */
+  /** The keepers who may be going on out of reach. */
   attendanceMayLack?: string[];
+  /** For a chair, and for anybody while no majority of them is here. */
+  keepers?: { id: PeerId; name: string; here: boolean }[];
+  /** Only while no majority is here: a sentence, and how many of the absent are needed. */
+  mustCome?: string;
+  keepersNeeded?: number;
+  /** Each time that the organiser has gone on without a majority. */
+  carriedOn?: { time: number; without: string[] }[];
   /** Those whose messages a chair has hidden. */
   hidden?: PeerId[];
   /** Those that are open and the last that were closed, the latest first. */
@@ -208,7 +215,7 @@ export type Action =
   | { do: "camera"; who: PeerId; place: "presenter" | "line" | "barred" }
   | { do: "places"; count: number }
   | { do: "door"; door: Door }
-  | { do: "new_link" | "join" | "leave" };
+  | { do: "new_link" | "carry_on" | "join" | "leave" };
 
 export type StreamState = "connecting" | "playing" | "thinned" | "shed" | "too_far" | "unreachable";
 

@@ -4,6 +4,7 @@ import { ChairPanel } from "./chair_panel";
 import { ChatPanel } from "./chat_panel";
 import { byId, setHidden } from "./dom";
 import { Health } from "./health";
+import { KeepersNote } from "./keepers_note";
 import { People } from "./people";
 import { VotesPanel } from "./votes_panel";
 
@@ -14,10 +15,12 @@ export type PanelName = (typeof NAMES)[number];
 export class Panels {
   open: PanelName | null = null;
   readonly chairTabs: ChairTabs;
+  private readonly keepersNote: KeepersNote;
   private readonly views: Partial<Record<PanelName, { update(): void }>>;
 
   constructor(private readonly meeting: Meeting) {
     this.chairTabs = new ChairTabs(meeting);
+    this.keepersNote = new KeepersNote(meeting);
     this.views = {
       people: new People(meeting),
       chat: new ChatPanel(meeting),
@@ -52,6 +55,7 @@ export class Panels {
   update(): void {
     if (this.open === "chair" && !this.meeting.state.chair) this.close();
     if (this.open) this.views[this.open]?.update();
+    if (this.open) this.keepersNote.update();
     if (this.open === "chair") this.chairTabs.update();
   }
 }

@@ -26,6 +26,17 @@ export const chair = {
     "Un miembro tiene visitas que este nodo no pudo obtener, así que pueden faltar algunas.",
   "A member fell silent and has not been back. Guests who came only to them may be missing.":
     "Un miembro dejó de responder y no ha vuelto. Pueden faltar invitados que solo se conectaron a su nodo.",
+  "Messages and votes are pending until the organiser has met another member.":
+    "Los mensajes y los votos quedan pendientes hasta que el organizador coincida con otro miembro.",
+  "New messages and votes are pending until {n} of these is here: {names}.|New messages and votes are pending until {n} of these are here: {names}.":
+    "Los nuevos mensajes y votos quedan pendientes hasta que esté {n} de estas personas: {names}.|Los nuevos mensajes y votos quedan pendientes hasta que estén {n} de estas personas: {names}.",
+  "Carry on without them": "Seguir sin esas personas",
+  "Carry on without them?": "¿Seguir sin esas personas?",
+  "Carry on": "Seguir",
+  "Do this only if they will not come again. What only they have saved may be missing, and the record says so for good.":
+    "Hágalo solo si no van a volver. Puede faltar lo que solo ellas guardaron, y el registro lo indicará siempre.",
+  "On {date} the organiser carried on without those who kept the record.":
+    "El {date} el organizador siguió sin quienes guardaban el registro.",
   "Removed or refused": "Personas expulsadas o rechazadas",
   "A member cannot be reached, so the counts may be short.":
     "Un miembro no responde, así que pueden faltar votos.",
