@@ -128,7 +128,7 @@ All the other entries follow, by subject.
 - [orders-by-name](orders-by-name.md): orders that name what they replace, so that no date ranks them, and the move of old state folders.
 - [state-of-thousands](state-of-thousands.md): outlines for pages, and a head count that runs ahead of the names.
 - [badges](badges.md): who was in when the door closed, and why doubt lets nobody in.
-- [whole-by-evidence](whole-by-evidence.md): an answer is whole only on the word of every known run.
+- [keepers](keepers.md): a few named nodes decide by majority what is saved. It replaces [whole-by-evidence](whole-by-evidence.md), in which an answer was whole only on the word of every known run.
 - [record-review](record-review.md): a second reader tries the new record on real nodes, and checks which tests cover it.
 
 ## The daemon and the page

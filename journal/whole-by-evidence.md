@@ -1,8 +1,9 @@
 # Whole by evidence
 
+*[The keepers](keepers.md) have replaced this design. Its code is in 374181e1.*
 **Problem.** An answer was called whole when no timer was running, and seven places judged that. Testers got a closed vote with the wrong winner, 20 of 1,001 ballots, and partial chats after cuts, all with exit 0. Three earlier mends had each left a corner ([bug-whole-as-a-cut-heals](bug-whole-as-a-cut-heals.md)).
 
-**Rule.** An answer that is called whole has all that any known run took before the question. [docs/history.md](../docs/history.md#whole-answers) has the design.
+**Rule.** An answer that is called whole has all that any known run took before the question. [docs/history.md](../docs/history.md) has the design.
 
 ## Options
 

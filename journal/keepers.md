@@ -1,0 +1,63 @@
+# A few named keepers decide what is saved
+
+[docs/keepers.md](../docs/keepers.md) has the rules. This entry has the reasons, the figures, and what is left to do.
+
+## The problem
+
+Any node could accept a write, and a reader claimed that no unseen write existed. [No rule can decide that](bug-both-missed-a-call.md), and 18 guesses about dates and head counts stood behind the claim.
+Each mend traded a wrong exit 0 for a needless exit 3. A vote could [close at 1 to 0 that stood 1 to 4](bug-last-finds.md), and on three ordinary days with closed lids 39 of a chair's 48 reads exited 3.
+
+## The oracle came first
+
+`tests/meeting/oracle.h` knows only what users are told. `DrawnWeeks` plays twelve calls a seed, of 2 to 9 members, with votes, cuts, sleeps, crashes, absences, stalled disks, wrong clocks, and empty, damaged, copied and old folders.
+
+| | seeds that fail | answers that are whole |
+| --- | --- | --- |
+| 374181e1, seeds 1 to 200 | 30: 26 closes, 4 reads | 48,486 of 187,919 (26%) |
+
+The old code was judged leniently: only writes with three receipts counted as confirmed. The new is held to every confirmation, and to visits too. Its stories also gather everybody at each fourth call, and then demand a whole answer, so the two shares are not of quite the same stories.
+
+The oracle gives way in three places, each of which the answer itself shows. A date in `as_of` is allowed the error of the fastest clock. An answer that covers only the reader's own calls need not hold others.
+And once the organiser has carried on, which the stories do only when all are there and lost disks have left no majority, it forgets what that node lacked.
+
+## The designs
+
+Only the chain was built. The others were weighed on paper.
+
+| design | for | against |
+| --- | --- | --- |
+| Each keeper gossips its own signed lists of ids. A register beside them decides closes and changes of keepers. | No leader. Sets merge, so nothing forks. | Five lists for every message go to every member and stay on every disk: about four times the chat's own bytes, where a thin line has 2 kB/s. A close needs a second protocol to stop the lists, and a change of keepers a third. |
+| Writers ask keepers for receipts, and readers walk them. | No new entries. | 600 voters dial five nodes during a call, and two strict NATs cannot link at all. Only the writer learns what is saved, and nothing on a disk shows that a call ended whole. |
+| **One chain of write-once registers** | One list, and one mechanism: saving, stopping a vote and changing keepers are all blocks. Order in the chain says which ballots came in time, so two chairs find the same result. Any folder shows up to when it is whole. | It needs a leader, whose crash holds up saving for 1 to 3 s. |
+| A Raft library | Well tried. | Those in C++ bring their own threads, clocks and sockets, and our entries already spread by themselves. The core here is 1028 lines. |
+
+## Choices within it
+
+- **A keeper is a key and a disk.** A node that may have forgotten a promise draws a new disk, and is simply another node. So there is no recovery protocol: it is recruited like anybody. Damage to the history alone needs no new disk, since the pledge shows how far the chain went, and the node's promise is of no use until it has that far again.
+- **Entries reach the disk before the pledge that lists them.** Writing both at once would save one write. But a crash between the two files could leave a block that must be recovered and whose entries nobody has.
+- **A call ends by who was present, and not by a date.** Each block says which keepers answer. If those who are present in the last block, and are not here, are no majority, that call cannot be going on. This only chooses between exit 0 with `as_of` and exit 3: the answer is right either way.
+- **The keepers do not shrink to the last one out,** unless the others are newcomers. Whatever one node can save alone needs that node the next day, which is 10% of days. No lease or proxy gets round that: the next day's majority cannot know whether it was used. The price is that a chair who is last out, with no relay, can read but needs `--now` to close a vote.
+- **Weights.** With five equals, three members who close their lids within a second look like a cut to the chair and the relay. With two votes each those two are a majority. That costs little: 1.0% of 20,000 drawn days lack a majority, against 0.9%. Three equals would lack it on 2.8%.
+- **A stop is a passing request, and no entry.** As an entry it could be listed days after the chair had been refused, and stop a vote that all took for open.
+- **Blocks carry only the leader's signature.** A majority's would add 195 bytes to a block of 145, and Paxos would still not bear a keeper that lies.
+
+## What went wrong on the way
+
+- Followers first took a leader for gone unless the last block marked it present. Each morning's leader is not, so they unseated each other for ever. `DrawnKeepers` found that at its first seed.
+- The leader's requests first shared the meeting's 4% of the uplink, and each block went to a keeper twice. On lines with a pace of 16 kbit/s that held chat up for over a second. The leader now paces itself, by as much again.
+- With blocks up to 20 a second, a vote of 400 cost each member 527 bytes a voter, against 384 before. With a burst of three and then 0.4 s between blocks it is 413. The test's bound went from 400 to 430.
+- A ballot whose first pushes were lost waited 3 s for a walk, and missed a close. A member who is asked for a receipt now fetches what it lacks.
+- When all left at once, the leader dropped the others and marked itself present, 100 ms before it went too. So they were left with a call that seemed to go on. A leaver now waits that long to hear who else is going.
+- The new kind of entry first had the number of another. A `static_assert` now checks those.
+
+## What is next
+
+1. Nobody but its author has checked this on real processes, and nothing has been measured among 600 of them. `check/probes*.py`, and the cases of `check/cases` that the tests do not run, still expect "no word from" and a vote that succeeds beyond a cut.
+2. `history/reunion`, `history/returns`, the mesh's `brings_history` and most of `fetcher`'s waiting now serve only the displays' `*_complete`. `Holdings::holds_all` can say that. `Soundness` can shrink to "has a loss" and "is a copy".
+3. `Custody` still asks three members for receipts beside the keepers. For messages, ballots and captions a block could stand in for those, which would win back the 30 bytes a voter.
+4. The page still has its words for "earlier calls may lack", which no node sends. A pending ballot shows as *Sending…* beside the note on who must come, and a caller is not told that a vote is pending.
+5. A changed node that was ever a keeper can fork the chain with a longer line. A majority's signatures on the blocks that change keepers, and ranking lines by those changes, would confine that to present keepers.
+6. Only the organiser's key writes roots. A chair could, were a root an order that a dismissal can void.
+7. Keepers need direct links to the leader. Two behind strict NATs could pass requests through a third, as receipts do.
+8. A snapshot of a keeper's whole disk is still not noticed (`known.disk-snapshot`).
+9. Every block stays for good, at about 145 bytes and 8 for each id, and a newcomer fetches them all.
