@@ -107,6 +107,12 @@ TEST(LinkClock, AllowsForAClockThatSuddenlyRunsAwayBehindAnUpload) {
   for (uint64_t seed = 1; seed <= 50; ++seed) ASSERT_LT(worst_excess_ms(0.005, 15s, 2, seed, 100), 0) << seed;
 }
 
+TEST(LinkClock, AllowsForARunawayBehindAnUploadUnderHeavyJitter) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    for (const Duration from : {0s, 15s}) ASSERT_LT(worst_excess_ms(0.005, from, 20, seed, 100), 0) << seed;
+  }
+}
+
 TEST(LinkClock, KeepsUpWithAClockThatSuddenlyGainsFivePerCent) {
   for (uint64_t seed = 1; seed <= 50; ++seed) {
     for (const double gain : {0.02, 0.05}) ASSERT_LT(worst_excess_ms(gain, 15s, 2, seed), 0) << seed;
@@ -117,7 +123,6 @@ TEST(LinkClock, DISABLED_EvenUnderHeavyJitterOrBehindAnUpload) {
   for (uint64_t seed = 1; seed <= 50; ++seed) {
     ASSERT_LT(worst_excess_ms(0.05, 15s, 20, seed), 0) << seed;
     ASSERT_LT(worst_excess_ms(0.05, 15s, 2, seed, 100), 0) << seed;
-    ASSERT_LT(worst_excess_ms(0.005, 15s, 20, seed, 100), 0) << seed;
   }
 }
 
