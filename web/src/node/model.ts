@@ -125,6 +125,8 @@ export interface MeetingState {
   attendanceLacks?: string[];
   /** There are earlier messages than the page has asked for. */
   chatTrimmed: boolean;
+  /** The messages of calls that the user was not in are left out. */
+  chatOfOwnCalls?: boolean;
   /** Somebody has shown that there is more, and it has not come. */
   chatMissed?: boolean;
   attendanceMissed?: boolean;

@@ -133,6 +133,7 @@ export class ChatPanel {
     setHidden(byId("chat-empty"), chat.messages.length > 0 || !chat.isComplete);
     setHidden(byId("chat-incomplete"), chat.isComplete);
     setHidden(byId("chat-trimmed"), !hasEarlier || canFetch);
+    setHidden(byId("chat-own-calls"), !state.chatOfOwnCalls);
     setHidden(byId("chat-missed"), !state.chatMissed);
   }
 }

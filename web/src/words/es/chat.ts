@@ -5,6 +5,8 @@ export const chat = {
     "El chat aún se está cargando. Pueden faltar mensajes.",
   "The chat is longer than this page holds, so these are only the latest messages.":
     "El chat no cabe entero en esta página: estos son solo los últimos mensajes.",
+  "You see the calls that you were in. Those whom a chair has admitted see the others too.":
+    "Ve las llamadas en las que estuvo. Las personas admitidas por un moderador ven también las demás.",
   "Some messages were written that have not reached you.": "Hay mensajes que no le han llegado.",
   "No messages yet. Everybody in the meeting can read them, and so can those who come later.":
     "Aún no hay mensajes. Podrán leerlos todas las personas de la reunión, incluso las que lleguen después.",
