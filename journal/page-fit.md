@@ -62,7 +62,30 @@ The rule is in `web/src/speaker_choice.ts`. Each page applies it to what it hear
 Loudness is not used: an open microphone in a noisy room keeps the floor for as long as its gate stays open.
 
 ## Where it stands
-RESULTS
+Old (`374181e1`) and new in turn, three runs of 12 to 15 s each, from 10 s after *Join*. The host, a 32-core EPYC, had twice as much work as cores throughout, which makes every thread slower.
+Chromium 156, unless it says otherwise. A member's node shares the browser's cores, and is not counted in them.
+
+| on one core, in the gallery | speech, % | others' tiles | of those, at 14 frames a second |
+| --- | --- | --- | --- |
+| guest, old | 40.9, 29.2, 8.4 | 40 | 0 |
+| **guest, new** | 99.7, 99.4, **98.3** | 9 | 9 |
+| member, old | 95.1, 0, 86.1 | 40 | 11, 0, 0 |
+| **member, new** | 99.5, 99.3, **95.5** | 18, 9, 9 | all |
+| guest in Firefox 153, new | 99.6, 99.3, 99.7 | 10 | 10, 8, 10 |
+
+| on two cores | cores | goal |
+| --- | --- | --- |
+| guest, forty tiles, old | 1.37, 1.42, 1.53 | |
+| the same, new | 1.23, 1.26, 1.21 | 1.1 |
+| and once an unwatched guest encoded only its thumbnail | 1.05, 1.16, 1.19 | 1.1 |
+| guest, speaker view | 0.92, 0.96, 1.01 | 0.8 |
+| and with only its thumbnail | 0.82, 0.86, 0.86 | 0.8 |
+| member, speaker view | 0.90, 0.76, 0.85 | 0.8 |
+
+So the goal of 99% was missed in two runs of nine, and the goals for the processor by 5 to 8% in the median. We did not find the cause of the two bad runs.
+The rows with only a thumbnail had a false notice on the page, since mended, which made the stage a little smaller. A member's figure includes about 0.08 core in which the test's driver is told of each WebSocket message.
+The old page in Firefox, on two cores, showed 5 frames a second and played 91% of speech, in one run.
+Mouth to ear was not measured again. The margin can add up to 75 ms where packets keep coming late, and a page that sheds takes the usual audio buffer, which adds 27.
 
 ## In the way
 - **Speech still passes through the page's thread:** twice for a member, and three times for a guest. A worker for the decoder alone would leave the first of those, and so every stall.
