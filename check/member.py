@@ -92,7 +92,8 @@ class Member:
     def casts(self, choice: str) -> None:
         """Votes where no majority of the keepers may be within reach, so that it can stay pending."""
         code, _, errors = self.run("vote", choice)
-        given(code == 0 or (code == 3 and "pending" in errors), f"{self.name}: vote {choice} exits {code}: {errors.strip()}")
+        is_taken = code == 0 or (code == 3 and "pending" in errors)
+        given(is_taken, f"{self.name}: vote {choice} exits {code}: {errors.strip()}")
 
     def must(self, *words: str, typed: str = "") -> str:
         code, out, errors = self.run(*words, typed=typed)

@@ -36,7 +36,8 @@ def story(r, control):
         time.sleep(5)
         for name in far:
             r[name].casts("No")
-            given(all(soon(lambda: r[name].do("say", text=f"beyond the cut {number}")[0]) for number in range(5)), "say")
+            for number in range(5):
+                given(soon(lambda: r[name].do("say", text=f"beyond the cut {number}")[0]), "say")
         given(soon(lambda: not any(listed(r.view(name)) for name in near), 90), "they are not given up")
         for name in far * (not control):
             r.stop(name)
@@ -45,6 +46,7 @@ def story(r, control):
         time.sleep(5)
     given(soon(lambda: all(is_saved_at(name) for name in far), 90), "it is never saved")
     with ThreadPoolExecutor(2 * SIZE) as pool:
-        asked = {words[0]: [pool.submit(lacks, name, *words) for name in near] for words in (["chat"], ["vote", "--json"])}
+        questions = ["chat"], ["vote", "--json"]
+        asked = {words[0]: [pool.submit(lacks, name, *words) for name in near] for words in questions}
     wrong = {what: sum(each.result() for each in answers) for what, answers in asked.items()}
     return any(wrong.values()), f"of {len(near)} nodes, so many give a part as whole: {wrong}"
