@@ -43,8 +43,8 @@ std::vector<Bytes> seeds() {
   for (FrameNumber number = 0; number < 6; ++number) {
     const Bytes sealed(100 + 300 * size_t{number}, 2);
     const Assembly frame{header_of(stream, number, {}, sealed.size()), sealed};
-    for (const Bytes& record : dated_records(frame, {kStart, kDeadline}))
-      bundler.add(kStart, record, kStart + kDeadline, false);
+    for (const SharedBytes& record : DatedFrame{frame, {kStart, kDeadline}}.records())
+      bundler.add(kStart, *record, kStart + kDeadline, false);
   }
   Bytes script;
   Writer out{script};

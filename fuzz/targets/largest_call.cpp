@@ -2,7 +2,6 @@
 // lists of streams are as long as they can be. Guests bring those streams at far less cost than nodes would.
 
 #include "call.h"
-#include "meeting/guest_list.h"
 
 namespace tidemesh::fuzz {
 
@@ -10,6 +9,7 @@ namespace {
 
 // Six have more cameras than a node fetches.
 constexpr size_t kNodes = 6;
+constexpr size_t kGuestsOfEach = 64;
 
 // It subscribes to everything at each node in turn, lets 40 ms pass after each, and goes on at random.
 Bytes script_for(size_t nodes) {
@@ -24,7 +24,7 @@ Bytes script_for(size_t nodes) {
 
 void run(ByteView input) {
   Reader in{input};
-  play({kNodes, 2, 150ms, 20, meeting::kMostGuestsOfOneHost, 20s}, in);
+  play({kNodes, 2, 150ms, 20, kGuestsOfEach, 20s}, in);
 }
 
 std::vector<Bytes> seeds() { return {script_for(kNodes)}; }

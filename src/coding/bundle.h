@@ -21,7 +21,7 @@ inline constexpr uint8_t kFirstSeed = kMaxGenerationSymbols;
 // with the lengths of the first two parts.
 inline constexpr size_t kFullBytes = 1158;
 inline constexpr size_t kRoomBytes = kFullBytes - 2 * sizeof(uint16_t);
-inline constexpr size_t kMaxRecordBytes = 1200;
+inline constexpr size_t kMaxRecordBytes = 1300;
 
 // These are the rows of a Cauchy matrix, so any mixes of the same bundles make up for as many losses.
 inline uint8_t weight_of(Number number, const Coefficients& row) { return row[number % row.size()]; }

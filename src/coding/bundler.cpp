@@ -58,6 +58,14 @@ void Bundler::add(Instant now, ByteView record, Instant expires, bool urgent) {
   append(now, record, expires, urgent);
 }
 
+void Bundler::add_at_once(Instant now, ByteView record, Instant expires, bool urgent) {
+  if (record.size() > bundle::kRoomBytes - open_.bytes.size()) close(now, 0);
+  const Instant others_need_mix_by = open_needs_mix_by_;
+  add(now, record, expires, urgent);
+  open_needs_mix_by_ = others_need_mix_by;
+  close(now, 0);
+}
+
 void Bundler::append(Instant now, ByteView bytes, Instant expires, bool urgent) {
   open_.bytes.reserve(bundle::kRoomBytes);
   Writer{open_.bytes}.bytes(bytes);

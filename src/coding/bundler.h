@@ -22,6 +22,8 @@ class Bundler {
   // The record shows where it ends, within kMaxRecordBytes. It is of use if it leaves a round trip before it
   // expires: half for the way, and half for the other end's doubt about this clock.
   void add(Instant now, ByteView record, Instant expires, bool urgent);
+  // The same for a record that is protected otherwise. It waits for no others, and calls for no mix.
+  void add_at_once(Instant now, ByteView record, Instant expires, bool urgent);
   std::optional<Message> poll(Instant now);
   Instant next_wake() const { return ready_.empty() ? std::min(close_at_, mix_at_) : kLongAgo; }
 

@@ -27,6 +27,10 @@ constexpr Duration kLongestLastMile = 50ms;
 // A member that is nearer to this node than this could not be enough nearer to a guest.
 constexpr Duration kSameTown = 14ms;
 
+// Where the nearest are full, distance counts for so many times less.
+constexpr int kFurtherForRoom = 5;
+constexpr Duration kUntimed = 80ms;
+
 // One may have died.
 constexpr size_t kMostVia = 2;
 
@@ -133,9 +137,17 @@ std::vector<Door> draw_doors(const Mesh& mesh, Random& random, bool open_only) {
   return doors;
 }
 
-std::vector<Door> draw_near_doors(const Mesh& mesh, Random& random, bool open_only, size_t most) {
+std::vector<Door> draw_near_doors(const Mesh& mesh, Random& random, bool open_only) {
   std::vector<Door> doors;
-  add_doors(mesh, shuffle_near(mesh, random), open_only, most, doors);
+  add_doors(mesh, shuffle_near(mesh, random), open_only, kNearDoors, doors);
+  return doors;
+}
+
+std::vector<Door> draw_doors_with_room(const Mesh& mesh, Random& random, bool open_only) {
+  std::vector<Door> doors = draw_near_doors(mesh, random, open_only);
+  const auto off = [&](Peer peer) { return mesh.likely_rtt(peer).value_or(kUntimed) / kFurtherForRoom; };
+  add_doors(mesh, shuffle_by_merit(mesh, random, sample_members(mesh, random), off), open_only, kDoors,
+            doors);
   return doors;
 }
 

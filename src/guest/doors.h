@@ -22,7 +22,9 @@ std::vector<Door> draw_doors(const Mesh& mesh, Random& random, bool open_only = 
 
 // Only the near ones.
 inline constexpr size_t kNearDoors = 3;
-std::vector<Door> draw_near_doors(const Mesh& mesh, Random& random, bool open_only, size_t most = kNearDoors);
+std::vector<Door> draw_near_doors(const Mesh& mesh, Random& random, bool open_only);
+// Those, and strong ones from further away.
+std::vector<Door> draw_doors_with_room(const Mesh& mesh, Random& random, bool open_only);
 
 // Members that have the same nearest open member, and are about as far from this node, are in one place.
 using Place = std::pair<RunTag, int64_t>;

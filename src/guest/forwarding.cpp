@@ -1,6 +1,5 @@
 #include "guest/guests.h"
-
-#include "receive/guest_records.h"
+#include "guest/pod/host.h"
 
 // Sending guests the frames of the streams that seating.cpp has chosen for them.
 namespace tidemesh::guest {
@@ -9,11 +8,17 @@ namespace {
 // Ours, SCTP's, DTLS's, UDP's and IP's, with the signature.
 constexpr size_t kFrameOverheadBytes = 180;
 constexpr size_t kBytesPerOverheadByte = 12;
+constexpr size_t kPacketOverheadBytes = 93;
 // Of the deadline. Planning for a guest who is further would only cost the others their time to ask for
 // repair.
 constexpr double kMostLead = 0.6;
 // A batch, and the queue behind the other guests' copies.
 constexpr Duration kTimeInHost = 10ms;
+// For the hop between two guests, and for repair. A frame that has waited until it is hurried costs a pod
+// twice as much, which would lengthen the queue.
+constexpr Duration kTimeInPod = 60ms;
+// All that goes to a closed tab would be repaired, and so cost the host several times what it did.
+constexpr Duration kSilentInPod = 200ms;
 constexpr Duration kNamingSpan = 1s;
 
 }  // namespace
@@ -63,14 +68,20 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
   const Mesh& mesh = context_.mesh;
   const Bytes sealed = run_of(id) == mesh.self().run ? stream.seal.seal(mesh.identity(), number, frame)
                                                      : stream.seal.reseal(number, frame);
-  const std::vector<Bytes> records =
-      dated_records({header_of(id, number, frame, sealed.size()), sealed}, {frame.sent_at + offset, lasts});
+  const auto outgoing = std::make_shared<Dispatch::Frame>(Dispatch::Frame{
+      id, play_by, {{header_of(id, number, frame, sealed.size()), sealed}, {frame.sent_at + offset, lasts}}});
+  struct PodsPart {
+    Instant leave_by = kNever;
+    std::vector<GuestId> viewers;
+  };
+  std::map<pod::PodId, PodsPart> pods;
   bool is_bridged = false;
   for (auto& [guest_id, guest] : guests_) {
     const auto taken = guest.taken.find(id);
     if (taken == guest.taken.end()) continue;
     is_bridged |= guest.is_bridged;
-    if (guest.is_bridged) continue;
+    if (guest.is_bridged || (guest.is_in_pod && is_picture(id) && now > guest.heard_at + kSilentInPod))
+      continue;
     const Instant expires = play_by + guest.least_ways.up;
     const Instant leave_by = expires - guest.downlink.rtt().value_or(0ms);
     const bool is_late = leave_by < now;
@@ -84,14 +95,62 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
     if (now < since + kNamingSpan || now >= named_at + kNamingSpan) {
       named_at = now;
       guest.bundler.add(now, signer_record({id, signer}), expires, urgent);
+      bundles_due_ = std::min(bundles_due_, guest.bundler.next_wake());
     }
-    for (const Bytes& record : records) guest.bundler.add(now, record, expires, urgent);
-    if (!guest.is_local) context_.uplink.queued_for_guest(leave_by);
-    send_bundles(now, guest_id, guest);
+    if (guest.is_local) {
+      for (const SharedBytes& record : outgoing->dated.records())
+        guest.bundler.add(now, *record, expires, urgent);
+      send_bundles(now, guest_id, guest);
+    } else if (const std::optional<pod::PodId> pod =
+                   guest.is_in_pod ? pods_->pod_of(guest_id) : std::nullopt) {
+      pods[*pod].leave_by = std::min(pods[*pod].leave_by, leave_by - kTimeInPod);
+      pods[*pod].viewers.push_back(guest_id);
+    } else {
+      dispatch_.add(now, leave_by, outgoing, {&guest_id, 1});
+    }
   }
+  for (const auto& [pod, part] : pods) dispatch_.add(now, part.leave_by, outgoing, part.viewers);
+  dispatch(now);
   if (is_bridged)
     hand_to_bridge({signer, id, number, frame.info, frame.sent_at + offset, play_by, frame.data},
                    frame.key_number);
+}
+
+// The uplink gives guests two turns in three while members wait too.
+Rate Guests::pace_for_guests() const {
+  const Rate capacity = context_.uplink.capacity_with_guests();
+  return std::max(capacity - relaying_, capacity * (2.0 / 3));
+}
+
+// A guest is sent a frame whole or not at all.
+void Guests::dispatch(Instant now) {
+  const Rate pace = pace_for_guests();
+  while (const std::optional<Dispatch::Job> job = dispatch_.poll(now, pace)) {
+    auto& [stream, play_by, dated] = *job->frame;
+    const std::vector<SharedBytes> records = dated.records();
+    std::vector<GuestId> in_pod;
+    for (const GuestId id : job->guests) {
+      Guest* guest = find_here(id);
+      if (guest == nullptr || !guest->taken.contains(stream)) continue;
+      const Instant expires = play_by + guest->least_ways.up;
+      const Instant leave_by = expires - guest->downlink.rtt().value_or(0ms);
+      if (leave_by < now + dispatch_.backlog(pace) / 2) continue;
+      context_.uplink.queued_for_guest(leave_by);
+      const auto pod = guest->is_in_pod ? pods_->pod_of(id) : std::nullopt;
+      if (pod && (in_pod.empty() || pod == pods_->pod_of(in_pod.front()))) {
+        guest->watched_bytes += records.size() * records.front()->size();
+        in_pod.push_back(id);
+        continue;
+      }
+      for (const SharedBytes& record : records)
+        guest->bundler.add(now, *record, expires, !is_picture(stream));
+      send_bundles(now, id, *guest);
+    }
+    if (in_pod.empty()) continue;
+    pods_->note_queue(now, dispatch_.backlog(pace));
+    pods_->spread(now, {dated, play_by, !is_picture(stream)}, in_pod);
+    send_pods_output(now);
+  }
 }
 
 std::vector<std::pair<PeerId, FrameNumber>> Guests::spoken_for(Instant now, GuestId id) const {
@@ -109,6 +168,8 @@ std::vector<std::pair<PeerId, FrameNumber>> Guests::spoken_for(Instant now, Gues
 
 void Guests::send_bundles(Instant now) {
   bundles_due_ = kNever;
+  pods_->handle_timeout(now);
+  send_pods_output(now);
   for (auto& [id, guest] : guests_) {
     send_probe(now, id, guest);
     send_bundles(now, id, guest);
@@ -116,8 +177,10 @@ void Guests::send_bundles(Instant now) {
 }
 
 void Guests::send_bundles(Instant now, GuestId id, Guest& guest) {
-  while (std::optional<Bundler::Message> message = guest.bundler.poll(now))
+  while (std::optional<Bundler::Message> message = guest.bundler.poll(now)) {
+    if (!guest.is_local) dispatch_.note_handed(now, message->bytes.size() + kPacketOverheadBytes);
     outbox_.push_back({id, Media{std::move(message->bytes)}, message->expires, message->urgent});
+  }
   bundles_due_ = std::min(bundles_due_, guest.bundler.next_wake());
 }
 

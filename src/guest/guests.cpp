@@ -1,6 +1,7 @@
 #include "guest/guests.h"
 
 #include "base/overloaded.h"
+#include "guest/pod/host.h"
 
 // Connections, requests and the tick. Each job has a file of its own.
 namespace tidemesh::guest {
@@ -31,9 +32,12 @@ Guests::Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meet
       runs_(secret),
       random_(~context.seed),
       tick_(kTick, now),
-      senders_(context.mesh, voices.speakers(), std::bind_front(&meeting::Meeting::may_send, &meeting)) {
+      senders_(context.mesh, voices.speakers(), std::bind_front(&meeting::Meeting::may_send, &meeting)),
+      pods_(std::make_unique<pod::Host>(context.deadline, derive_key(secret, "tidemesh 1 pods"))) {
   if (most == 0) context.mesh.take_no_guests(now);
 }
+
+Guests::~Guests() = default;
 
 void Guests::connect(GuestId id, const Key& connection) {
   guests_.emplace(id, Guest{connection, draw_run()});
@@ -44,6 +48,7 @@ void Guests::handle(Instant now, GuestId id, Request request) {
   if (found == guests_.end()) return;
   Guest& guest = found->second;
   if (!guest.greeted && !std::holds_alternative<Hello>(request)) return handle_lane(now, id, guest, request);
+  guest.heard_at = now;
   if (guest.is_here()) meeting_.hear_guest(now, guest.run);
   std::visit(
       Overloaded{[&](Hello& m) {
@@ -57,6 +62,7 @@ void Guests::handle(Instant now, GuestId id, Request request) {
                  [&](Submit& m) { submit(now, id, guest, std::move(m.entry)); },
                  [&](Publish& m) { publish(now, guest, m); },
                  [&](Symbol& m) { take_symbol(now, id, guest, m); }, [](LanePing) {},
+                 [&](PodWord& m) { take_pod_word(now, id, guest, m.bytes); },
                  [&](Depart) { see_off(now, guest, meeting::End::closed); },
                  [&](Leave) { see_off(now, guest, meeting::End::goodbye); }},
       request);
@@ -68,6 +74,7 @@ size_t Guests::count() const {
 }
 
 void Guests::disconnect(Instant now, GuestId id) {
+  pods_->forget(id);
   if (auto gone = guests_.extract(id)) see_off(now, gone.mapped(), meeting::End::unheard);
 }
 
@@ -92,7 +99,14 @@ std::optional<Member> Guests::member(GuestId id) const {
                 .microphone = guest.intake.microphone};
 }
 
+Instant Guests::next_wake() const {
+  if (!context_.delivered.empty() || (stale_ && !guests_.empty())) return kLongAgo;
+  if (guests_.empty() && upload_ == Rate{} && sent_bytes_ == 0) return kNever;
+  return std::min({tick_.next(), bundles_due_, dispatch_.next_wake(pace_for_guests())});
+}
+
 void Guests::handle_timeout(Instant now) {
+  dispatch(now);
   if (now >= bundles_due_) send_bundles(now);
   if (now < next_wake() || !tick_.due(now)) return;
   for (auto& [id, guest] : guests_) {
@@ -119,12 +133,15 @@ void Guests::handle_timeout(Instant now) {
   if (guests_.empty() && sent_bytes_ == 0) upload_ = {};
   follow(upload_, sent_bytes_);
   context_.uplink.set_aside(upload_);
+  relaying_ = relaying_ + (context_.uplink.upload() - upload_ - relaying_) * kBlend;
+  measure_pods();
   watches_in_tick_ = 0;
   stale_ = true;
 }
 
 void Guests::count_sent(Instant now, size_t packet_bytes, bool more_waits) {
   sent_bytes_ += packet_bytes;
+  dispatch_.note_sent(now, packet_bytes, more_waits);
   context_.uplink.sent_to_guest(now, packet_bytes, more_waits);
 }
 

@@ -10,6 +10,7 @@
 #include "control/own_voices.h"
 #include "control/size_changes.h"
 #include "guest/company.h"
+#include "guest/dispatch.h"
 #include "guest/intake.h"
 #include "guest/key_duties.h"
 #include "guest/last_hop.h"
@@ -20,6 +21,10 @@
 #include "keys/media_keys.h"
 #include "meeting/meeting.h"
 #include "relay/delivery.h"
+
+namespace tidemesh::pod {
+class Host;
+}
 
 namespace tidemesh::guest {
 
@@ -50,6 +55,7 @@ class Guests {
  public:
   Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meeting& meeting, MediaKeys& keys,
          OwnVoices& voices, size_t most, const Key& secret, Instant now);
+  ~Guests();
 
   // For the transport. Calls about an unknown id do nothing.
 
@@ -115,11 +121,7 @@ class Guests {
   // All that they are to be sent, most important first.
   const std::vector<StreamId>& wanted() const { return wanted_; }
   void handle_timeout(Instant now);
-  Instant next_wake() const {
-    return !context_.delivered.empty() || (stale_ && !guests_.empty()) ? kLongAgo
-           : guests_.empty() && upload_ == Rate{} && sent_bytes_ == 0  ? kNever
-                                                                       : std::min(tick_.next(), bundles_due_);
-  }
+  Instant next_wake() const;
   // Sends them elsewhere.
   void leave(Instant now);
   size_t count() const;
@@ -189,6 +191,11 @@ class Guests {
     Instant timed_at = kLongAgo;  // as a standby
     Ways least_ways;              // as it has been told
     Bundler bundler;
+    // Since the last tick: the records that were meant for it, and those of its pod's that went by its line.
+    size_t watched_bytes = 0;
+    size_t pod_bytes = 0;
+    bool is_in_pod = false;
+    Instant heard_at = kLongAgo;  // anything, if only an acknowledgement
     std::map<StreamId, Taken> taken;
     KeyFrameAllowance key_frames;
     std::vector<StreamId> fitting;  // those of `taken` that are not the old size of a picture
@@ -259,6 +266,11 @@ class Guests {
 
   // placing.cpp
   Rate need_of(const Guest& guest) const;
+  double cost_factor(const Guest& guest) const;
+  Rate watched_by(const Guest& guest) const;
+  Rate most_for_seats() const { return most_for_guests(context_.uplink.capacity_with_guests(), relaying_); }
+  double fullness_of(const Demand& demand) const;
+  size_t most_beside(const Guest& guest) const;
   Rate booking_of(const Guest& guest) const;
   Demand demand_without(const Guest* guest) const;
   // Until it has said who it is, it may be admitted.
@@ -281,8 +293,16 @@ class Guests {
   // forwarding.cpp
   void ask_for_key_frame(Instant now, Guest& guest, StreamId stream);
   void tell_delivery();
+  void dispatch(Instant now);
+  Rate pace_for_guests() const;
   void send_bundles(Instant now);
   void send_bundles(Instant now, GuestId id, Guest& guest);
+
+  // relaying.cpp
+  void take_pod_word(Instant now, GuestId id, const Guest& guest, ByteView word);
+  void measure_pods();
+  void review_pods(Instant now);
+  void send_pods_output(Instant now);
 
   // bridging.cpp
   void hand_to_bridge(PlayFrame frame, KeyNumber key);
@@ -320,9 +340,16 @@ class Guests {
   std::map<PeerId, Policer> cameras_;
   std::map<StreamId, Stream> streams_;
   std::vector<StreamId> wanted_;
+  Dispatch dispatch_;
+  std::unique_ptr<pod::Host> pods_;
+  // Bytes in a tick, smoothed: what the guests in pods watch, and what that takes of this node.
+  double pods_watched_ = 0;
+  double pods_sent_ = 0;
   std::deque<Outgoing> outbox_;
   std::vector<PlayFrame> bridged_;
   Instant bundles_due_ = kNever;
+  Rate relaying_;  // what this node sends to members, smoothed
+  Instant short_at_ = kLongAgo;
   bool stale_ = false;
   size_t guests_cameras_ = 0;  // in the whole meeting
   size_t watches_in_tick_ = 0;

@@ -96,6 +96,7 @@ Bytes encode(const Request& request) {
                  [&](const OwnKey& m) { m.key.write(out); }, [](Depart) {}, [](Leave) {}, [](Challenge) {},
                  [&](const Symbol& m) { out.bytes(m.bytes); }, [&](LanePing m) { out.u64(m.token); },
                  [&](const OwnOrders& m) { out.bytes(m.entries); },
+                 [&](const PodWord& m) { out.bytes(m.bytes); },
                  [&](const Inquire& m) { out.bytes(m.about.key); }},
       request);
   return bytes;
@@ -144,6 +145,9 @@ std::optional<Request> decode_request(ByteView bytes) {
     case 12:
       if (in.rest().size() > OwnOrders::kMostBytes) return std::nullopt;
       Writer{request.emplace<OwnOrders>().entries}.bytes(in.bytes(in.rest().size()));
+      break;
+    case 13:
+      Writer{request.emplace<PodWord>().bytes}.bytes(in.bytes(in.rest().size()));
       break;
     default:
       in.reject();
@@ -216,6 +220,7 @@ Bytes encode(const Notice& notice) {
                           out.u8(m.generation);
                           out.u8(m.symbols);
                         },
+                        [&](const PodWord& m) { out.bytes(m.bytes); },
                         [&](const Padding& m) {
                           bytes.assign(m.bytes, UINT8_MAX);
                           bytes.at(1) = kVersion;

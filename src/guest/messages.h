@@ -90,9 +90,14 @@ struct OwnOrders {
   Bytes entries;
 };
 
+// Both ways: one of receive/pod/words.h.
+struct PodWord {
+  Bytes bytes;
+};
+
 // A message's type on the wire is its place in its list. Only ever append.
 using Request = std::variant<Hello, Ping, Arrive, Submit, Publish, Depart, Challenge, Inquire, Leave, OwnKey,
-                             Symbol, LanePing, OwnOrders>;
+                             Symbol, LanePing, OwnOrders, PodWord>;
 
 // From a host.
 
@@ -196,9 +201,9 @@ struct Padding {
   size_t bytes = 2;
 };
 
-using Notice =
-    std::variant<Greeting, Pong, Answer, Media, Target, KeyWanted, Receipt, Company, Proof, Word, Ground,
-                 DrawKey, SourceKey, Refer, LaneTerms, OwnOrders, HoldSpeech, stripe::Shortfall, Padding>;
+using Notice = std::variant<Greeting, Pong, Answer, Media, Target, KeyWanted, Receipt, Company, Proof, Word,
+                            Ground, DrawKey, SourceKey, Refer, LaneTerms, OwnOrders, HoldSpeech,
+                            stripe::Shortfall, PodWord, Padding>;
 
 Bytes encode(const Request& request);
 Bytes encode(const Notice& notice);

@@ -12,6 +12,8 @@ constexpr size_t kCopiesOfACamera = 12;
 // Its key frames take five times that, and have no time to wait. So where hosts are plenty, it books more.
 constexpr size_t kMostCopies = 5 * kCopiesOfACamera;
 constexpr size_t kMembersForEachCopy = 12;
+// A bridge keeps lines free beyond these, for callers who are keying in the PIN.
+constexpr size_t kMostLocalGuests = 64;
 // The rest of what a host sends to members moves to other relays as its guests grow.
 constexpr double kRelayingThatStays = 0.3;
 // Of the seat of a guest who keeps this node ready. Were that free, all of a host's guests would pick the
@@ -27,22 +29,35 @@ constexpr Duration kSurcharge = 6ms;
 constexpr Duration kLastResort = 500ms;
 // Of the room. Below this, no other host's price can be enough lower to be worth a move.
 constexpr double kCrowdedAbove = 0.6;
+constexpr double kUsable = 0.85;  // of a line
+// For a guest in a pod. Elsewhere it would be served directly until its links were open.
+constexpr Duration kWorthStaying = 10ms;
+constexpr Duration kShortageIsNewsAfter = 5s;
 // A node whose nearest peer is further is alone in its town, and need not have a slow line.
 constexpr Duration kLongestLastMile = 12ms;
 constexpr double kKeyFrameBytes = 12'000;
 // Fibre has about 7 ms, and a cable line 14.
 constexpr Duration kSlowHostAbove = 10ms;
 
+Rate camera_of(const Intake& intake) {
+  const Rate camera = intake.camera ? intake.camera->max : Rate{};
+  return camera + std::min(intake.thumbnail, camera);
+}
+
 }  // namespace
 
 // A guest's word counts only before it is taken in.
 Rate Guests::need_of(const Guest& guest) const {
   if (!guest.is_here()) return guest.stated_need;
-  const Rate camera = guest.intake.camera ? guest.intake.camera->max : Rate{};
   const size_t copies =
       std::clamp(context_.mesh.members().size() / kMembersForEachCopy, kCopiesOfACamera, kMostCopies);
-  return (camera + std::min(guest.intake.thumbnail, camera)) * static_cast<double>(copies) +
-         (guest.seat ? guest.seat->need() : Rate{});
+  return camera_of(guest.intake) * static_cast<double>(copies) +
+         (guest.seat ? guest.seat->need() * cost_factor(guest) : Rate{});
+}
+
+Rate Guests::watched_by(const Guest& guest) const {
+  if (!guest.is_here()) return guest.stated_need;
+  return guest.seat ? guest.downlink.within_limit(guest.seat->need()) * cost_factor(guest) : Rate{};
 }
 
 Rate Guests::room() const { return room_in(context_.uplink.capacity_with_guests()); }
@@ -56,6 +71,8 @@ Rate Guests::booking_of(const Guest& guest) const {
 // Those who wait or have been removed are sent no media, so they need none of the room.
 Demand Guests::demand_without(const Guest* guest) const {
   Demand demand{.booked = (context_.uplink.upload() - upload_) * kRelayingThatStays};
+  if (const Member& self = context_.mesh.self(); self.camera)
+    demand.cameras = self.ceiling * kCopiesOfACamera;
   for (const auto& [id, other] : guests_) {
     if (other.seat) demand.speech = std::max(demand.speech, other.seat->speech());
     if (&other == guest || !other.is_here() || other.is_local ||
@@ -63,17 +80,32 @@ Demand Guests::demand_without(const Guest* guest) const {
       continue;
     ++demand.seats;
     demand.booked = demand.booked + booking_of(other);
+    demand.watched = demand.watched + watched_by(other);
+    demand.cameras = demand.cameras + camera_of(other.intake) * kCopiesOfACamera;
   }
   return demand;
 }
 
+// Cameras need their room whether or not they are being watched large just now.
+double Guests::fullness_of(const Demand& demand) const {
+  return std::max(demand.watched / most_for_seats(),
+                  (demand.watched + demand.cameras) / (context_.uplink.capacity_with_guests() * kUsable));
+}
+
+size_t Guests::most_beside(const Guest& guest) const {
+  if (!guest.is_local) return most_;
+  const auto browsers = std::ranges::count_if(
+      guests_, [](const auto& each) { return each.second.is_here() && !each.second.is_local; });
+  return std::min(most_with_local_, static_cast<size_t>(browsers) + kMostLocalGuests);
+}
+
 bool Guests::is_full_for(const Guest& guest) const {
-  return count() + (guest.is_here() ? 0 : 1) > (guest.is_local ? most_with_local_ : most_);
+  return count() + (guest.is_here() ? 0 : 1) > most_beside(guest);
 }
 
 // Whoever is furthest from being let in, and came last, if that one's place would do.
 std::optional<GuestId> Guests::giving_way_to(const Guest& guest, meeting::Standing standing) const {
-  if (guest.is_here() || count() > (guest.is_local ? most_with_local_ : most_)) return std::nullopt;
+  if (guest.is_here() || count() > most_beside(guest)) return std::nullopt;
   std::optional<std::tuple<meeting::Standing, Instant, GuestId>> worst;
   for (const auto& [id, other] : guests_) {
     if (!other.is_here() || admitted(other) != nullptr) continue;
@@ -98,8 +130,12 @@ std::optional<Duration> Guests::price_for(const Guest& guest, meeting::Standing 
       demand.booked + booking_of(guest) + std::min(standing_by * kStandbysShare, room() * kMostForStandbys);
   std::optional<Duration> price = price_of(demand, room(), context_.deadline);
   if (!price) return std::nullopt;
+  if (guest.is_in_pod) price = std::max(*price - kWorthStaying, Duration{});
   const bool is_kept = context_.mesh.self().reach <= Reach::open && !guest.open_only;
-  return *price + own_delay() + (is_kept ? kSurcharge : 0ms) + (meeting_.is_admitted() ? 0ms : kLastResort);
+  demand.watched = demand.watched + watched_by(guest);
+  demand.cameras = demand.cameras + camera_of(guest.intake) * kCopiesOfACamera;
+  return *price + price_of_shortage(fullness_of(demand), guest.is_here(), context_.deadline) + own_delay() +
+         (is_kept ? kSurcharge : 0ms) + (meeting_.is_admitted() ? 0ms : kLastResort);
 }
 
 // What this node's line adds to a frame's way beyond the guest's round trip, even while it is idle.
@@ -123,30 +159,40 @@ void Guests::refer_to_nearer(Instant now, GuestId id, Guest& guest) {
   if (!doors.empty()) tell(id, Refer{std::move(doors)});
 }
 
-// One guest in a tick, and only as many as have to go, or they would all crowd the next host. Those who can
-// reach any host are asked first. A move would cost the viewers of one who sends, so it stays.
+// Only as many as have to go, or they would all crowd the next host, and one in a tick unless tiles are being
+// lost. Those who can reach any host are asked first. A move would cost the viewers of one who sends, so it
+// is asked last, and only if it loses tiles.
 void Guests::make_room(Instant now) {
-  const Rate booked = demand_without(nullptr).booked;
-  Rate excess = booked - room() * kCrowdedAbove;
-  const bool is_crowded = excess > Rate{};
-  std::vector<std::tuple<bool, Instant, GuestId>> candidates;
+  const Demand demand = demand_without(nullptr);
+  Rate excess = demand.booked - room() * kCrowdedAbove;
+  Rate shortage = demand.watched - most_for_seats();
+  const bool is_crowded = excess > Rate{}, is_short = shortage > Rate{};
+  const bool has_become_short = is_short && now > short_at_ + kShortageIsNewsAfter;
+  if (is_short) short_at_ = now;
+  std::vector<std::tuple<bool, bool, Instant, GuestId>> candidates;
   for (auto& [id, guest] : guests_) {
     if (admitted(guest) == nullptr || guest.is_local) continue;
-    if (!is_crowded) guest.referrals.note_room();
-    if (guest.referrals.may_be_leaving(now)) excess = excess - booking_of(guest);
-    const bool stays = is_source(*admitted(guest)) && guest.seat && guest.seat->held_back().empty();
-    if (guest.referrals.may_be_asked(now) && !stays)
-      candidates.emplace_back(guest.open_only, guest.referrals.asked_at(), id);
+    if (!is_crowded || has_become_short) guest.referrals.note_room();
+    if (guest.referrals.may_be_leaving(now)) {
+      excess = excess - booking_of(guest);
+      shortage = shortage - watched_by(guest);
+    }
+    const bool sends = is_source(*admitted(guest));
+    if (guest.referrals.may_be_asked(now) && !(sends && guest.seat && guest.seat->held_back().empty()))
+      candidates.emplace_back(sends, guest.open_only, guest.referrals.asked_at(), id);
   }
-  if (excess <= Rate{} || candidates.empty()) return;
-  const auto id = std::get<GuestId>(std::ranges::min(candidates));
-  Guest& guest = guests_.at(id);
-  guest.referrals.note_asked(now);
-  if (!may_know_doors(guest)) return;
-  // After a failure the strongest neighbours are as crowded, so one who is losing tiles is shown more.
-  const bool is_short = booked > room() && guest.seat && !guest.seat->held_back().empty();
-  tell(id, Refer{draw_near_doors(context_.mesh, random_, guest.open_only,
-                                 is_short ? 2 * kNearDoors : kNearDoors)});
+  if (excess <= Rate{}) return;
+  std::ranges::sort(candidates);
+  for (const auto& [sends, is_walled, asked_at, id] : candidates) {
+    Guest& guest = guests_.at(id);
+    guest.referrals.note_asked(now);
+    // After a failure the nearest are as crowded, so one who is losing tiles is shown more, and further ones.
+    if (may_know_doors(guest))
+      tell(id, Refer{is_short ? draw_doors_with_room(context_.mesh, random_, guest.open_only)
+                              : draw_near_doors(context_.mesh, random_, guest.open_only)});
+    shortage = shortage - watched_by(guest);
+    if (shortage <= Rate{}) break;
+  }
 }
 
 }  // namespace tidemesh::guest

@@ -10,6 +10,12 @@ constexpr Rate kSpeechAndControl = Rate::from_kbps(200);
 constexpr Rate kOneCamera = Rate::from_kbps(480);  // with its headers
 // In deadlines. A guest that went further than this for more tiles would get far cameras too late.
 constexpr double kPriceWhenFull = 0.2;
+// Of the most that guests may be sent. A price with no limit and one threshold moved each guest of real-call
+// five times, and ten after its failure: see journal/short-hosts.md.
+constexpr double kFullForNewcomers = 0.8;
+constexpr double kFullForTheSeated = 0.93;
+constexpr double kRiseWithin = 0.1;
+constexpr double kPriceOfShortage = 0.27;  // in deadlines
 
 constexpr double kHeavyLoss = 0.15;
 constexpr int kQueuesInDeadline = 4;
@@ -39,6 +45,11 @@ std::optional<Duration> price_of(const Demand& demand, Rate room, Duration deadl
     return std::nullopt;
   const double load = demand.booked / room;
   return from_ms(to_ms(deadline) * kPriceWhenFull * load * std::min(load, 1.0));
+}
+
+Duration price_of_shortage(double fullness, bool is_seated, Duration deadline) {
+  const double beyond = fullness - (is_seated ? kFullForTheSeated : kFullForNewcomers);
+  return from_ms(to_ms(deadline) * kPriceOfShortage * std::clamp(beyond / kRiseWithin, 0.0, 1.0));
 }
 
 std::optional<Duration> Downlink::rtt() const {

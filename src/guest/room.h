@@ -12,17 +12,31 @@ namespace tidemesh::guest {
 // The part of an uplink that guests may have. The rest keeps their host a member, and lets its camera out.
 inline Rate room_in(Rate capacity) { return capacity * 0.7; }
 
+// What they are sent before any loses a tile. It is less than that where members need much, since a camera
+// that has to slow down costs everybody. A line takes an eighth more than a seat's streams, for mixes and
+// resends.
+inline Rate most_for_guests(Rate capacity, Rate to_members) {
+  return std::clamp((capacity * 0.95 - to_members) * (1 / 1.125), capacity * 0.55, room_in(capacity));
+}
+
 // The most that any one guest is sent. What the modest leave goes to the others, equally.
 Rate fair_share(std::vector<Rate> needs, Rate room);
 
 // What a host's guests ask of it.
 struct Demand {
   size_t seats = 0;
-  Rate booked;  // for all that they watch
-  Rate speech;  // for each
+  Rate booked;     // for all that they watch, and for what may yet come
+  Rate speech;     // for each
+  Rate watched{};  // by all, as it is
+  Rate cameras{};  // for the copies of theirs, and of the host's own
 };
 // Of one of those seats. Nothing if there is no room even for their speech.
 std::optional<Duration> price_of(const Demand& demand, Rate room, Duration deadline);
+
+// What is added to that where tiles are lost, since it is worth going to another town to keep them. A
+// newcomer pays it sooner than one who is seated, and it has a limit. So guests move only from a host that is
+// short to one that is not, and stay where they are when all are short.
+Duration price_of_shortage(double fullness, bool is_seated, Duration deadline);
 
 // What one guest's downlink carries. Random loss does not lower it; a queue or heavy loss does.
 class Downlink {

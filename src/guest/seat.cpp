@@ -5,6 +5,7 @@ namespace {
 
 // More than streams' rates sway. A host's share grows so as the crowd that a failure brought it moves on.
 constexpr double kPlainGrowth = 1.25;
+constexpr double kPlainRoom = 1.5;
 
 }  // namespace
 
@@ -30,7 +31,7 @@ std::vector<StreamId> Seat::fit(Instant now, Rate allowed, const CostOf& cost_of
     std::rotate(first, large, large + 1);
 
   const bool has_grown = allowed > least_allowed_ * kPlainGrowth;
-  if (has_grown) shedder_.allow_return();
+  if (has_grown || allowed > need_ * kPlainRoom) shedder_.allow_return();
   if (has_grown || allowed < least_allowed_) least_allowed_ = allowed;
 
   const Rate room = allowed - speech_;

@@ -44,6 +44,7 @@ void Guests::report(Instant now, GuestId id, const LineReport& report) {
   const auto found = guests_.find(id);
   if (found == guests_.end()) return;
   Guest& guest = found->second;
+  if (report.delivered_bytes > 0) guest.heard_at = now;
   // A standby's line carries only probes, which would pass for all that it can.
   if (guest.taken.empty()) {
     guest.downlink.rest(now, report.least_rtt);
@@ -107,18 +108,20 @@ void Guests::forget_streams_that_changed_hands() {
 bool Guests::refresh(Instant now) {
   if (!std::exchange(stale_, false) || (guests_.empty() && streams_.empty())) return false;
   forget_streams_that_changed_hands();
+  review_pods(now);
   const CostOf cost_of = std::bind_front(&Guests::rate_of, this);
   std::vector<Rate> needs;
   for (auto& [id, guest] : guests_) {
     if (!is_served(guest)) continue;
     guest.seat->refresh(cost_of);
-    needs.push_back(guest.downlink.within_limit(guest.seat->need()));
+    needs.push_back(guest.downlink.within_limit(guest.seat->need()) * cost_factor(guest));
   }
-  const Rate share = fair_share(std::move(needs), room());
+  const Rate share = fair_share(std::move(needs), most_for_seats());
   std::map<StreamId, size_t> ranks;
   for (auto& [id, guest] : guests_) {
     std::vector<StreamId> fitting;
-    if (is_served(guest)) fitting = guest.seat->fit(now, guest.downlink.within_limit(share), cost_of);
+    if (is_served(guest))
+      fitting = guest.seat->fit(now, guest.downlink.within_limit(share * (1 / cost_factor(guest))), cost_of);
     size_t rank = 0;
     for (const StreamId stream : take_streams(now, guest, std::move(fitting))) {
       size_t& best = ranks.try_emplace(stream, rank).first->second;

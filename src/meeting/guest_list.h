@@ -8,7 +8,7 @@
 namespace tidemesh::meeting {
 
 // Guests cannot be knocked at, so this is also how many a member can make up.
-inline constexpr size_t kMostGuestsOfOneHost = 64;
+inline constexpr size_t kMostGuestsOfOneHost = 128;
 
 // This node's own guests, and those of whom a host that is present has written a Hosting.
 struct GuestList {

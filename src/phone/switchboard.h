@@ -18,7 +18,7 @@ std::string masked_name(std::string_view number);
 // Joins calls to a node. A value with no clock or socket, which knows nothing of SIP.
 class Switchboard {
  public:
-  // A node takes 64 guests. The other lines are for those who are keying in the PIN.
+  // A node takes 64 callers. The other lines are for those who are keying in the PIN.
   static constexpr size_t kMostCalls = 96;
 
   // None of these may call back.

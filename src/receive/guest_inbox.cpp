@@ -14,19 +14,26 @@ constexpr Duration kShortestPause = 1500ms;
 
 }  // namespace
 
-void GuestInbox::take(Instant now, LineId line, Duration ahead, ByteView message) {
-  if (now >= tidy_at_) tidy(now);
+std::vector<RelayOrder> GuestInbox::take(Instant now, LineId line, Duration ahead, ByteView message) {
+  std::vector<RelayOrder> orders;
   for (const Bytes& records : unbundler_of(now, line).add(message)) {
     Reader in{records};
-    while (const std::optional<GuestRecord> record = read_guest_record(in, now + ahead)) {
+    while (std::optional<GuestRecord> record = read_guest_record(in, now + ahead)) {
       if (const auto* signer = std::get_if<Signer>(&*record)) learn(*signer);
-      if (const auto* dated = std::get_if<DatedSymbol>(&*record)) {
-        // Whatever the clocks say, it was sent before it arrived.
-        const auto [sent_at, lasts] = dated->lifetime;
-        absorb(now, dated->symbol, {std::min(sent_at - ahead, now), std::min(lasts, deadline_)});
+      if (const auto* dated = std::get_if<DatedSymbol>(&*record)) absorb(now, ahead, *dated);
+      if (auto* order = std::get_if<RelayOrder>(&*record)) {
+        if (order->keeps) take_copy(now, ahead, order->record);
+        orders.push_back(std::move(*order));
       }
     }
   }
+  return orders;
+}
+
+void GuestInbox::take_copy(Instant now, Duration ahead, ByteView bytes) {
+  Reader in{bytes};
+  const std::optional<GuestRecord> record = read_guest_record(in, now + ahead);
+  if (const auto* dated = record ? std::get_if<DatedSymbol>(&*record) : nullptr) absorb(now, ahead, *dated);
 }
 
 Unbundler& GuestInbox::unbundler_of(Instant now, LineId line) {
@@ -37,7 +44,12 @@ Unbundler& GuestInbox::unbundler_of(Instant now, LineId line) {
   return known.unbundler;
 }
 
-void GuestInbox::absorb(Instant now, const Symbol& symbol, const Lifetime& lifetime) {
+void GuestInbox::absorb(Instant now, Duration ahead, const DatedSymbol& dated) {
+  if (now >= tidy_at_) tidy(now);
+  const Symbol& symbol = dated.symbol;
+  // Whatever the clocks say, it was sent before it arrived.
+  const Lifetime lifetime{std::min(dated.lifetime.sent_at - ahead, now),
+                          std::min(dated.lifetime.lasts, deadline_)};
   const FrameHeader& header = symbol.frame;
   const Name name{header.stream, header.number, header.sealed_bytes};
   auto found = slots_.find(name);

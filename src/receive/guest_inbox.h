@@ -31,7 +31,10 @@ class GuestInbox {
       : deadline_(deadline), playout_(events, deadline, now) {}
 
   // That host's clock is at most `ahead` of this one.
-  void take(Instant now, LineId line, Duration ahead, ByteView message);
+  // Returns its orders to relay, which are nothing to a guest that is in no pod.
+  std::vector<RelayOrder> take(Instant now, LineId line, Duration ahead, ByteView message);
+  // A record that the same host has sent through a relay, and that has passed pod::Member::check().
+  void take_copy(Instant now, Duration ahead, ByteView record);
   std::optional<Sealed> poll_sealed();
   // Its source has signed it, and this is what it holds. Neither call looks at `sealed.bytes`.
   void accept(Instant now, const Sealed& sealed, PlainFrame frame);
@@ -64,7 +67,7 @@ class GuestInbox {
   };
 
   Unbundler& unbundler_of(Instant now, LineId line);
-  void absorb(Instant now, const Symbol& symbol, const Lifetime& lifetime);
+  void absorb(Instant now, Duration ahead, const DatedSymbol& dated);
   void learn(const Signer& signer);
   void hand_out(Slot& slot);
   void tidy(Instant now);

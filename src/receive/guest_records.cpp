@@ -4,6 +4,7 @@ namespace tidemesh {
 namespace {
 
 constexpr uint8_t kSigner = 1;
+constexpr uint8_t kOrder = 2, kKeeps = 0x80;
 
 // Four bytes of these come round in three days.
 using Ticks = std::chrono::duration<int64_t, std::ratio<64, 1'000'000>>;
@@ -20,15 +21,63 @@ Bytes dated_record(ByteView symbol_record, const Lifetime& lifetime) {
   return record;
 }
 
+std::optional<DatedSymbol> read_dated_symbol(Reader& in, Instant hosts_now) {
+  const std::optional<MediaRecord> record = read_media_record(in);
+  const Symbol* symbol = record ? std::get_if<Symbol>(&*record) : nullptr;
+  const Ticks about = ticks_of(hosts_now);
+  const Ticks sent_at = about + Ticks{static_cast<int32_t>(in.u32() - static_cast<uint32_t>(about.count()))};
+  const Ticks lasts{static_cast<uint32_t>(in.varint())};
+  if (!symbol || !in.ok()) return std::nullopt;
+  return DatedSymbol{*symbol, {Instant{sent_at}, lasts}};
+}
+
+std::optional<RelayOrder> read_order(Reader& in, Instant hosts_now) {
+  const uint8_t first = in.u8();
+  const size_t copies = first & ~kKeeps;
+  if (copies > kMostCopiesOfAnOrder) return std::nullopt;
+  RelayOrder order;
+  order.keeps = (first & kKeeps) != 0;
+  while (order.copies.size() < copies) order.copies.push_back({in.u16(), in.u16(), in.u32()});
+  const ByteView rest = in.rest();
+  if (!read_dated_symbol(in, hosts_now)) return std::nullopt;
+  Writer{order.record}.bytes(rest.first(rest.size() - in.rest().size()));
+  return order;
+}
+
 }  // namespace
 
-std::vector<Bytes> dated_records(const Assembly& frame, const Lifetime& lifetime) {
-  std::vector<Bytes> records;
-  for (size_t generation = 0; generation < frame.layout().generations; ++generation) {
-    for (size_t place = 0; place < frame.layout().symbols_in(generation); ++place)
-      records.push_back(dated_record(*frame.plain_symbol(generation, static_cast<uint8_t>(place)), lifetime));
+DatedFrame::DatedFrame(Assembly frame, const Lifetime& lifetime)
+    : frame_(std::move(frame)), lifetime_(lifetime), records_(layout().generations) {
+  for (size_t generation = 0; generation < records_.size(); ++generation)
+    record(generation, layout().symbols_in(generation) - 1);
+}
+
+std::vector<SharedBytes> DatedFrame::records() const {
+  std::vector<SharedBytes> all;
+  for (size_t generation = 0; generation < records_.size(); ++generation)
+    std::copy_n(records_[generation].begin(), layout().symbols_in(generation), std::back_inserter(all));
+  return all;
+}
+
+SharedBytes DatedFrame::record(size_t generation, size_t place) {
+  std::vector<SharedBytes>& made = records_[generation];
+  while (made.size() <= place)
+    made.push_back(
+        share(dated_record(*frame_.plain_symbol(generation, static_cast<uint8_t>(made.size())), lifetime_)));
+  return made[place];
+}
+
+Bytes order_record(const RelayOrder& order, ByteView dated_symbol) {
+  Bytes record{kOrder, static_cast<uint8_t>(order.copies.size() | (order.keeps ? kKeeps : 0))};
+  record.reserve(sizeof order + dated_symbol.size());
+  Writer out{record};
+  for (const auto& [link, number, tag] : order.copies) {
+    out.u16(link);
+    out.u16(number);
+    out.u32(tag);
   }
-  return records;
+  out.bytes(dated_symbol);
+  return record;
 }
 
 Bytes signer_record(const Signer& signer) {
@@ -47,13 +96,9 @@ std::optional<GuestRecord> read_guest_record(Reader& in, Instant hosts_now) {
     in.fill(signer.id.key);
     return in.ok() ? std::optional{signer} : std::nullopt;
   }
-  const std::optional<MediaRecord> record = read_media_record(in);
-  const Symbol* symbol = record ? std::get_if<Symbol>(&*record) : nullptr;
-  const Ticks about = ticks_of(hosts_now);
-  const Ticks sent_at = about + Ticks{static_cast<int32_t>(in.u32() - static_cast<uint32_t>(about.count()))};
-  const Ticks lasts{static_cast<uint32_t>(in.varint())};
-  if (!symbol || !in.ok()) return std::nullopt;
-  return DatedSymbol{*symbol, {Instant{sent_at}, lasts}};
+  if (in.rest().front() != kOrder) return read_dated_symbol(in, hosts_now);
+  in.u8();
+  return read_order(in, hosts_now);
 }
 
 }  // namespace tidemesh

@@ -23,10 +23,41 @@ struct Signer {
   PeerId id;
 };
 
-using GuestRecord = std::variant<DatedSymbol, Signer>;
+inline constexpr size_t kMostCopiesOfAnOrder = 11;
 
-// A complete frame's own symbols, which do for every guest. Both times are rounded down.
-std::vector<Bytes> dated_records(const Assembly& frame, const Lifetime& lifetime);
+// To a guest who relays for its pod: pass this dated symbol on over these links. See receive/pod/words.h.
+struct RelayOrder {
+  struct Copy {
+    uint16_t link;
+    uint16_t number;
+    uint32_t tag;
+  };
+  boost::container::static_vector<Copy, kMostCopiesOfAnOrder> copies;
+  bool keeps = false;  // the relay watches that stream too
+  Bytes record;
+};
+
+using GuestRecord = std::variant<DatedSymbol, Signer, RelayOrder>;
+
+// A complete frame's records, which do for every guest. Both times are rounded down.
+class DatedFrame {
+ public:
+  DatedFrame(Assembly frame, const Lifetime& lifetime);
+
+  const Layout& layout() const { return frame_.layout(); }
+  // The frame's own symbols.
+  std::vector<SharedBytes> records() const;
+  // Places beyond the generation's size are spares. Any that many different ones give it back.
+  SharedBytes record(size_t generation, size_t place);
+
+ private:
+  Assembly frame_;
+  Lifetime lifetime_;
+  std::vector<std::vector<SharedBytes>> records_;  // by generation and place
+};
+
+// `order.record` is not read.
+Bytes order_record(const RelayOrder& order, ByteView dated_symbol);
 Bytes signer_record(const Signer& signer);
 // Nothing at the end of a bundle, or if it is malformed. The result points into the reader's bytes.
 std::optional<GuestRecord> read_guest_record(Reader& in, Instant hosts_now);

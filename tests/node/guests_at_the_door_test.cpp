@@ -30,6 +30,7 @@ TEST_F(GuestsAtTheDoor, WhoAreLockedOutGiveTheirPlacesToThoseWhoAreAdmittedAndTo
   run_for(3s);
   give({.verb = Verb::door, .door = DoorMode::locked});
   fill(1);
+  run_for(100ms);  // for their greetings to leave
   EXPECT_EQ(add(1).verdict, Verdict::no_room);
   Guest& vouched = newcomer();
   admit(vouched.identity.id());

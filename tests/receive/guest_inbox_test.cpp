@@ -26,7 +26,10 @@ class AGuestsInbox : public testing::Test {
 
   // Each host's clock is ahead by as many hours as its number.
   std::vector<Bytes> records(uint32_t host, const Assembly& whole) const {
-    return dated_records(whole, {now + 1h * host, kDeadline});
+    std::vector<Bytes> all;
+    for (const SharedBytes& each : DatedFrame{whole, {now + 1h * host, kDeadline}}.records())
+      all.push_back(*each);
+    return all;
   }
 
   void send(uint32_t host, ByteView record) {

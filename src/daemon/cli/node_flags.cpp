@@ -79,9 +79,9 @@ void add_node_flags(CLI::App& command, NodeOptions& options) {
              "Never upload more than this (default: as set on the page, or what the link can spare)",
              [&](double kbps) { options.cap = Rate::from_kbps(kbps); });
   add_number(
-      command, "--guests", {0, 64},
+      command, "--guests", {0, 128},
       "Take in at most this many guests, who join from a browser (default: as many as the upload bears, "
-      "up to 64)",
+      "up to 128)",
       [&](double count) { options.most_guests = static_cast<size_t>(count); })
       ->transform(whole_number());
   add_network_flags(command, options);

@@ -1,0 +1,151 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <utility>
+
+#include "receive/pod/words.h"
+#include "wire/keys.h"
+
+namespace tidemesh::pod {
+
+using GuestId = uint32_t;
+using PodId = uint32_t;
+
+// A host's part in its pods: who is linked to whom, which relay carries each symbol, and the repair of what
+// receipts show to be lacking. A guest that has not consented is never named to another, nor given an order.
+// A value with no clock or socket.
+class Host {
+ public:
+  // A guest that is being sent the meeting.
+  struct Seated {
+    GuestId id;
+    Duration rtt;
+    Duration grace;   // how long after a frame's `play_by` a record may still be of use to it, less that rtt
+    bool is_sending;  // it then needs its upload for itself
+  };
+  struct Frame {
+    DatedFrame& dated;
+    Instant play_by;
+    bool urgent;
+  };
+  // For the guest's own line: a record for its next bundle, or a word if it never expires.
+  struct Output {
+    GuestId to;
+    SharedBytes bytes;
+    Instant expires = kNever;
+    bool urgent = false;
+    // Only a guest's own symbols wait for a full bundle, and need mixes.
+    enum class Kind : uint8_t { own, order, spare } kind = Kind::own;
+  };
+
+  Host(Duration deadline, const Seed& secret) : deadline_(deadline), keys_(secret) {}
+
+  // False if it is malformed.
+  bool handle_word(Instant now, GuestId from, ByteView bytes);
+  void forget(GuestId id);
+  // Call it several times a second. Whoever is not in `seated` leaves its pod at once. Others join one only
+  // while the host `is_short`.
+  void review(Instant now, std::span<const Seated> seated, bool is_short);
+  std::optional<PodId> pod_of(GuestId id) const;
+
+  // What is handed to a line now waits so long in this node. Call it whenever that has grown. No copy is then
+  // taken for lost that may only have been held up here: its repair would lengthen the same queue.
+  void note_queue(Instant now, Duration queue);
+  // Gets the frame to these guests of one pod.
+  void spread(Instant now, const Frame& frame, std::span<const GuestId> viewers);
+
+  void handle_timeout(Instant now);
+  Instant next_wake() const { return repair_at_; }
+  std::vector<Output> take_output() { return std::exchange(output_, {}); }
+
+ private:
+  struct Guest;
+  // One way of a link.
+  struct Way {
+    Guest* to = nullptr;
+    LinkId id = 0;
+    std::optional<Duration> rtt;  // while this end says that it is open
+    bool is_open = false;         // and the other end too
+    int signals = 0;
+    int dials = 0;  // in a row that came to nothing, or soon failed
+    Instant dialled_at;
+    Instant clear_at = kLongAgo;  // when the browser's window will be empty again
+    int misses = 0;               // in a row
+    Instant rests_until = kLongAgo;
+  };
+  // On its way through a relay.
+  struct Copy {
+    CopyNumber number;
+    SharedBytes record;
+    Instant due;  // at its guest, if it did not wait in this node
+    Instant expires;
+    bool urgent;
+    GuestId relay;
+    std::shared_ptr<size_t> spares;  // of its generation, that no loss has used up; null if it had none
+  };
+  struct Guest {
+    Seated seat;
+    TagKey key;
+    Rate upload;
+    std::optional<PodId> pod;
+    size_t place = 0;        // in its pod
+    bool stays_out = false;  // it has withdrawn, or cannot be reached
+    bool has_been_linked = false;
+    bool owes_terms = false;
+    std::array<Way, kMostMembers> ways{};  // by the other end's place
+
+    Instant line_clear_at = kLongAgo;  // of its uplink, as far as orders fill that
+    Instant spent_until = kLongAgo;    // of its offer
+    double missed = 0;                 // the share of its latest copies that did not come in time
+
+    CopyNumber last_number = 0;
+    std::vector<Copy> awaited;
+
+    bool relays() const { return upload > Rate{} && !seat.is_sending; }
+  };
+  using Pod = std::array<Guest*, kMostMembers>;
+
+  // links.cpp
+  void join(Guest& guest);
+  void leave(Guest& guest);
+  void review_links(Instant now, Guest& guest);
+  void dial(Instant now, Guest& a, Guest& b);
+  void hang_up(Guest& a, Guest& b);
+  void note_open(Guest& guest, const OpenLinks& open);
+  void pass_signal(Guest& from, const Signal& signal);
+  void give_terms();
+
+  // spreading.cpp
+  struct Viewer;
+  struct Parcel;
+  void spread_generation(Instant leaves, const Frame& frame, size_t generation, std::span<Viewer> viewers);
+  void spread_symbol(const Parcel& parcel, std::vector<Viewer*> viewers);
+  Guest* choose_relay(const Parcel& parcel, std::span<Viewer* const> viewers) const;
+  void give_order(const Parcel& parcel, Guest& relay, std::vector<Viewer*>& viewers);
+  static std::optional<Instant> arrival(const Parcel& parcel, const Guest& relay, const Viewer& viewer);
+
+  // repair.cpp
+  void take_receipt(Instant now, Guest& guest, const Receipt& receipt);
+  // Sends what should have been reported that long ago, and has not.
+  void repair(Instant now, Guest& guest, Duration patience);
+  Duration held_up(Instant now) const;
+  void note_fate(Instant now, const Guest& guest, const Copy& copy, bool came);
+
+  const Duration deadline_;
+  SecretSource keys_;
+  std::map<GuestId, Guest> guests_;  // who have consented
+  std::vector<Pod> pods_;
+  LinkId last_link_ = 0;
+  Instant reviewed_at_ = kLongAgo;
+  Instant repair_at_ = kNever;
+  Duration queue_{};
+  std::deque<std::pair<Instant, Duration>> holdups_;  // until when each counts; later ones are shorter
+  std::vector<Output> output_;
+};
+
+// By how much a copy may be later than was reckoned: jitter on two hops, and a batch at each end.
+inline constexpr Duration kDueMargin = 7ms;
+
+}  // namespace tidemesh::pod

@@ -1,0 +1,78 @@
+#include <algorithm>
+
+#include "guest/pod/host.h"
+
+// What a relay was to bring and has not, the host sends itself. So a closed tab, a hung link and a relay that
+// forges or swallows are all just losses, until they are no longer chosen.
+namespace tidemesh::pod {
+namespace {
+
+constexpr Duration kRepairRound = 8ms;
+// At 2% loss on each of two hops, that is one copy in 16,000.
+constexpr int kMissesThatRest = 3;
+// The way through a relay and back.
+constexpr Duration kHoldupShowsWithin = 50ms;
+constexpr Duration kRest = 300ms;
+constexpr double kBlend = 1.0 / 24;  // at each copy
+
+}  // namespace
+
+void Host::note_queue(Instant now, Duration queue) {
+  queue_ = queue;
+  while (!holdups_.empty() && holdups_.back().second <= queue) holdups_.pop_back();
+  while (!holdups_.empty() && holdups_.front().first < now) holdups_.pop_front();
+  holdups_.emplace_back(now + queue + kHoldupShowsWithin, queue);
+}
+
+Duration Host::held_up(Instant now) const {
+  const auto longest = std::ranges::find_if(holdups_, [&](const auto& each) { return each.first >= now; });
+  return longest == holdups_.end() ? 0ms : longest->second;
+}
+
+void Host::take_receipt(Instant now, Guest& guest, const Receipt& receipt) {
+  std::erase_if(guest.awaited, [&](const Copy& copy) {
+    const auto back = static_cast<uint16_t>(receipt.newest - copy.number);
+    const bool came = back < 64 && (receipt.came >> back & 1) != 0;
+    if (came) note_fate(now, guest, copy, true);
+    return came;
+  });
+  repair(now, guest, 0ms);
+}
+
+// For those whose receipts have stopped. One may only have been lost.
+void Host::handle_timeout(Instant now) {
+  if (now < repair_at_) return;
+  repair_at_ = kNever;
+  for (auto& [id, guest] : guests_) {
+    repair(now, guest, 2 * kReceiptGap);
+    if (!guest.awaited.empty()) repair_at_ = now + kRepairRound;
+  }
+}
+
+void Host::repair(Instant now, Guest& guest, Duration patience) {
+  const Instant due_by = now - guest.seat.rtt / 2 - kDueMargin - held_up(now);
+  std::erase_if(guest.awaited, [&](const Copy& copy) {
+    const bool is_last_chance = !copy.spares && now + kRepairRound + guest.seat.rtt > copy.expires;
+    if (copy.due > due_by - (is_last_chance ? 0ms : patience)) return false;
+    note_fate(now, guest, copy, false);
+    if (copy.spares && *copy.spares > 0) {
+      --*copy.spares;
+    } else if (now + guest.seat.rtt <= copy.expires) {
+      output_.push_back({guest.seat.id, copy.record, copy.expires, /*urgent=*/true, Output::Kind::spare});
+    }
+    return true;
+  });
+}
+
+void Host::note_fate(Instant now, const Guest& guest, const Copy& copy, bool came) {
+  const auto found = guests_.find(copy.relay);
+  if (found == guests_.end() || !guest.pod || found->second.pod != guest.pod) return;
+  Guest& relay = found->second;
+  relay.missed += ((came ? 0 : 1) - relay.missed) * kBlend;
+  Way& way = relay.ways[guest.place];
+  // Those that were under way together count as one.
+  if (came || now >= way.rests_until) way.misses = came ? 0 : way.misses + 1;
+  if (way.misses >= kMissesThatRest && now >= way.rests_until) way.rests_until = now + kRest;
+}
+
+}  // namespace tidemesh::pod

@@ -1,0 +1,180 @@
+#include <algorithm>
+
+#include "base/algorithms.h"
+#include "guest/pod/host.h"
+#include "receive/pod/member.h"
+
+// Which relay carries each symbol, and to whom.
+namespace tidemesh::pod {
+namespace {
+
+// journal/pods.md has the runs that chose these.
+// An order waits for others in its bundle, and its relay takes a turn.
+constexpr Duration kHandling = 3ms;
+// Beyond a viewer's own way from the host: the hop between two guests, and a relay's short queue.
+constexpr Duration kUsualDetour = 22ms;
+// A relay's line is taken to carry this many times what it offers.
+constexpr double kLineOverOffer = 2;
+// Of what a relay itself allows, since orders come to it less evenly than they leave.
+constexpr double kShareOfAllowance = 0.95;
+constexpr Duration kMostSpent = kLongestBurst * 2 / 3;
+// A browser's window never falls below four packets, and one may lie unacknowledged.
+constexpr double kWindowBytes = 2500;
+constexpr Duration kAckTakes = 6ms;
+// What these count for in choosing a relay, beside the time that it takes.
+constexpr Duration kForEachViewerLeft = 3ms;
+constexpr Duration kForMissingAll = 80ms;
+constexpr Duration kForAnotherSymbolsRelay = 15ms;
+constexpr int kSpentOverDelay = 12;
+constexpr size_t kSymbolsForEachSpare = 6;
+
+}  // namespace
+
+struct Host::Viewer {
+  Guest* guest;
+  Instant expires;
+  Instant due_by;
+  bool is_hurried;  // it would have no time for repair
+  std::shared_ptr<size_t> spares{};
+  bool is_relayed = false;  // any of this generation
+};
+
+// One symbol's record.
+struct Host::Parcel {
+  const Frame& frame;
+  Instant leaves;
+  const Pod& pod;
+  SharedBytes record;
+  bool is_spare;
+  uint64_t& relays;  // a bit for each place that carries some of this generation
+
+  double bytes() const { return static_cast<double>(record->size() + kCopyOverheadBytes); }
+  Instant at(const Guest& relay) const {
+    return std::max(leaves + relay.seat.rtt / 2 + kHandling, relay.line_clear_at);
+  }
+};
+
+void Host::spread(Instant now, const Frame& frame, std::span<const GuestId> ids) {
+  const Instant leaves = now + queue_;
+  std::vector<Viewer> viewers;
+  for (const GuestId id : ids) {
+    Guest& guest = guests_.at(id);
+    const Duration rtt = guest.seat.rtt;
+    const Instant expires = frame.play_by + guest.seat.grace, last = expires - rtt / 2 - kDueMargin;
+    const Instant repairable = last - kReceiptGap - rtt;
+    const bool is_hurried = leaves + rtt / 2 + kHandling + kUsualDetour > repairable;
+    viewers.push_back({&guest, expires, is_hurried ? last : repairable, is_hurried});
+  }
+  std::ranges::sort(viewers, {}, &Viewer::due_by);
+  for (size_t generation = 0; generation < frame.dated.layout().generations; ++generation)
+    spread_generation(leaves, frame, generation, viewers);
+}
+
+void Host::spread_generation(Instant leaves, const Frame& frame, size_t generation,
+                             std::span<Viewer> viewers) {
+  const Pod& pod = pods_[*viewers.front().guest->pod];
+  const size_t symbols = frame.dated.layout().symbols_in(generation);
+  const size_t spares = 1 + symbols / kSymbolsForEachSpare;
+  // Each symbol would go to the hurried twice or so, which saves nothing unless they are several.
+  const bool are_many_hurried =
+      static_cast<size_t>(std::ranges::count(viewers, true, &Viewer::is_hurried)) * symbols >
+      symbols + spares;
+  std::vector<Viewer*> all, hurried;
+  for (Viewer& viewer : viewers) {
+    if (viewer.is_hurried && !are_many_hurried) {
+      for (size_t place = 0; place < symbols; ++place)
+        output_.push_back(
+            {viewer.guest->seat.id, frame.dated.record(generation, place), viewer.expires, frame.urgent});
+      continue;
+    }
+    viewer.spares = viewer.is_hurried ? std::make_shared<size_t>(0) : nullptr;
+    viewer.is_relayed = false;
+    all.push_back(&viewer);
+  }
+  uint64_t relays = 0;
+  for (size_t place = 0; place < symbols; ++place)
+    spread_symbol({frame, leaves, pod, frame.dated.record(generation, place), false, relays}, all);
+  // What goes by a guest's own line is protected there.
+  std::ranges::copy_if(all, std::back_inserter(hurried),
+                       [](const Viewer* viewer) { return viewer->is_hurried && viewer->is_relayed; });
+  for (size_t place = symbols; place < symbols + spares && !hurried.empty(); ++place)
+    spread_symbol({frame, leaves, pod, frame.dated.record(generation, place), true, relays}, hurried);
+}
+
+void Host::spread_symbol(const Parcel& parcel, std::vector<Viewer*> viewers) {
+  while (Guest* relay = viewers.size() > 1 ? choose_relay(parcel, viewers) : nullptr)
+    give_order(parcel, *relay, viewers);
+  for (const Viewer* viewer : viewers)
+    output_.push_back({viewer->guest->seat.id, parcel.record, viewer->expires, parcel.frame.urgent,
+                       parcel.is_spare ? Output::Kind::spare : Output::Kind::own});
+}
+
+// Nothing if that way is shut, full or too slow.
+std::optional<Instant> Host::arrival(const Parcel& parcel, const Guest& relay, const Viewer& viewer) {
+  const Way& way = relay.ways[viewer.guest->place];
+  if (!way.is_open || parcel.leaves < way.rests_until) return std::nullopt;
+  const Instant at = parcel.at(relay) + (relay.upload * kLineOverOffer).time_for(parcel.bytes());
+  const bool has_room = way.clear_at < at + *way.rtt + kAckTakes;
+  return has_room && at + *way.rtt / 2 <= viewer.due_by ? std::optional{at + *way.rtt / 2} : std::nullopt;
+}
+
+// Null if none would serve two of them.
+Host::Guest* Host::choose_relay(const Parcel& parcel, std::span<Viewer* const> viewers) const {
+  Guest* best = nullptr;
+  Duration least = Duration::max();
+  for (Guest* relay : parcel.pod) {
+    if (relay == nullptr || !relay->relays() || relay->spent_until > parcel.leaves + kMostSpent) continue;
+    Duration cost = parcel.at(*relay) - parcel.leaves + from_ms(to_ms(kForMissingAll) * relay->missed) +
+                    (std::max(relay->spent_until, parcel.leaves) - parcel.leaves) / kSpentOverDelay +
+                    (parcel.relays >> relay->place & 1 ? kForAnotherSymbolsRelay : 0ms);
+    if (cost >= least) continue;
+    size_t reached = 0, keeps = 0;
+    for (const Viewer* viewer : viewers) {
+      keeps += viewer->guest == relay;
+      reached += reached < kMostCopiesOfAnOrder && arrival(parcel, *relay, *viewer);
+    }
+    cost += kForEachViewerLeft *
+            static_cast<int64_t>(std::min(viewers.size(), kMostCopiesOfAnOrder + 1) - reached - keeps);
+    if (reached + keeps > 1 && cost < least) std::tie(best, least) = std::pair{relay, cost};
+  }
+  return best;
+}
+
+// Takes those whom it serves out of `viewers`.
+void Host::give_order(const Parcel& parcel, Guest& relay, std::vector<Viewer*>& viewers) {
+  RelayOrder order;
+  Instant expires = kLongAgo;
+  parcel.relays |= uint64_t{1} << relay.place;
+  std::erase_if(viewers, [&](Viewer* viewer) {
+    Guest& guest = *viewer->guest;
+    if (&guest == &relay) {
+      expires = std::max(expires, viewer->expires);
+      return viewer->is_relayed = order.keeps = true;
+    }
+    const auto due =
+        order.copies.size() < kMostCopiesOfAnOrder && relay.spent_until <= parcel.leaves + kMostSpent
+            ? arrival(parcel, relay, *viewer)
+            : std::nullopt;
+    if (!due) return false;
+    viewer->is_relayed = true;
+    Way& way = relay.ways[guest.place];
+    relay.line_clear_at = *due - *way.rtt / 2;
+    relay.spent_until = std::max(relay.spent_until, parcel.leaves) +
+                        (relay.upload * (kSteadyShare * kShareOfAllowance)).time_for(parcel.bytes());
+    way.clear_at = std::max(way.clear_at, relay.line_clear_at) +
+                   from_ms(to_ms(*way.rtt + kAckTakes) * parcel.bytes() / kWindowBytes);
+    const CopyNumber number = ++guest.last_number;
+    order.copies.push_back(
+        {way.id, static_cast<uint16_t>(number), tag_of(guest.key, number, *parcel.record)});
+    if (parcel.is_spare) ++*viewer->spares;
+    guest.awaited.push_back({number, parcel.record, *due - queue_, viewer->expires, parcel.frame.urgent,
+                             relay.seat.id, viewer->spares});
+    repair_at_ = std::min(repair_at_, *due);
+    expires = std::max(expires, viewer->expires - guest.seat.rtt / 2 - *way.rtt / 2 + relay.seat.rtt / 2);
+    return true;
+  });
+  output_.push_back({relay.seat.id, share(order_record(order, *parcel.record)), expires, parcel.frame.urgent,
+                     Output::Kind::order});
+}
+
+}  // namespace tidemesh::pod
