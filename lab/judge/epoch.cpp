@@ -4,6 +4,7 @@
 #include <set>
 
 #include "judge/rules.h"
+#include "scenario/pod_parts.h"
 
 namespace tidemesh::lab {
 namespace {
@@ -61,10 +62,12 @@ struct Budget {
   Rate upload;
   Rate for_members;
   Rate for_guests;
+  Rate of_guests;  // who relay, and only to guests
 
   // What guests watch excuses nothing that a member misses.
   bool suffices(bool with_guests) const {
-    return upload >= (for_members + (with_guests ? for_guests : Rate{})) * rules::kUploadMargin;
+    const Rate unmet = std::max(for_guests * rules::kUploadMargin - of_guests, Rate{});
+    return upload >= for_members * rules::kUploadMargin + (with_guests ? unmet : Rate{});
   }
   void add_need(const PeerSpec& viewer, Rate rate) {
     Rate& needed = viewer.guest ? for_guests : for_members;
@@ -205,6 +208,7 @@ void Epoch::find_capacity(const Timeline& timeline) {
     const Rate upload = link(peer).bulk_up > 0 || spec.guest ? Rate{} : link(peer).up;
     Budget& all = everyone[*island];
     all.upload = all.upload + upload;
+    all.of_guests = all.of_guests + std::min(offer_of(spec), link(peer).up);
     all.add_need(spec, video.min);
     Budget& open = open_for_symmetric[*island];
     if (spec.nat == Nat::none) open.upload = open.upload + upload;

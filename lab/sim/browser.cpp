@@ -10,22 +10,33 @@ Browser::Browser(PeerConnections& connections, const Seed& identity, uint64_t se
     : identity_(identity),
       invitation_(invitation),
       name_(std::move(name)),
+      connections_(connections),
       hosts_(connections, invitation, seed),
       tick_(GuestHosts::kTick, now),
       decoder_(events_, invitation.secret, invitation.deadline, now),
       secrets_(derive_key(identity, std::to_string(seed))) {}
 
 void Browser::read(Instant now) {
-  for (GuestLine& line : hosts_.lines()) read(now, line);
+  for (GuestLine& line : hosts_.lines()) {
+    read(now, line);
+    if (line.pod) line.pod->take_turn(now, *line.connection, decoder_, line.most_ahead(now));
+  }
 }
 
 void Browser::read(Instant now, GuestLine& line) {
   while (const std::optional<guest::Notice> notice = line.poll_notice(now)) {
-    const bool is_media =
-        holds_alternative<guest::Media>(*notice) || holds_alternative<guest::SourceKey>(*notice);
+    const bool is_media = holds_alternative<guest::Media>(*notice) ||
+                          holds_alternative<guest::SourceKey>(*notice) ||
+                          holds_alternative<guest::PodWord>(*notice);
     if (is_media ? !line.has_hosted : &line != hosts_.host()) continue;
     std::visit(Overloaded{[&](const guest::Media& m) {
-                            decoder_.take(now, line.name(), line.most_ahead(now), m.bytes);
+                            for (const RelayOrder& order :
+                                 decoder_.take(now, line.name(), line.most_ahead(now), m.bytes)) {
+                              if (line.pod) line.pod->member.pass_on(now, order);
+                            }
+                          },
+                          [&](const guest::PodWord& m) {
+                            if (line.pod) line.pod->member.handle_word(m.bytes);
                           },
                           [&](const guest::Answer& answer) { take(now, answer); },
                           [&](const guest::DrawKey& draw) { take(now, draw); },
@@ -78,6 +89,8 @@ void Browser::arrive(GuestLine& host) {
       identity_.sign(pass.signed_part(derive_key(invitation_.secret, "tidemesh 1 entry"), greeting.host));
   host.send(
       guest::Arrive{pass, identity_.sign(guest::proof_of_arrival(host.connection->fingerprint(), run_))});
+  if (pod_part_ != PodPart::none)
+    host.pod.emplace(connections_, host.door, pod_part_, offer_, secrets_.next_u64());
   for (const auto& [type, request] : said_) tell_host(request);
 }
 
@@ -89,7 +102,12 @@ std::optional<Event> Browser::poll_event() {
   return event;
 }
 
-Instant Browser::next_wake() const { return std::min(tick_.next(), decoder_.next_wake()); }
+Instant Browser::next_wake() const {
+  Instant at = std::min(tick_.next(), decoder_.next_wake());
+  for (const GuestLine& line : hosts_.lines())
+    at = std::min(at, line.pod ? line.pod->member.next_wake() : kNever);
+  return at;
+}
 
 void Browser::watch(Instant, Watch watch) { say(std::move(watch)); }
 void Browser::set_camera(Instant, std::optional<RateRange> range) { say(api::SetCamera{range}); }

@@ -18,6 +18,9 @@ class Browser {
   Browser(PeerConnections& connections, const Seed& identity, uint64_t seed, const Invitation& invitation,
           std::string name, Instant now);
 
+  // Before it has a host. Only `sim` has links between guests.
+  void consent_to_pods(PodPart part, Rate offer) { std::tie(pod_part_, offer_) = std::pair{part, offer}; }
+
   // Takes what its connections have received.
   void read(Instant now);
   void set_wall_clock(Instant now, Duration reading) { hosts_.wall_lead = reading - now.time_since_epoch(); }
@@ -61,6 +64,9 @@ class Browser {
   const Identity identity_;
   const Invitation invitation_;
   const std::string name_;
+  PeerConnections& connections_;
+  PodPart pod_part_ = PodPart::none;
+  Rate offer_;
   GuestHosts hosts_;
   Periodic tick_;
   RunTag run_{};  // each host gives it another

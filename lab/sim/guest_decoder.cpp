@@ -4,8 +4,19 @@
 
 namespace tidemesh::lab {
 
-void GuestDecoder::take(Instant now, GuestInbox::LineId line, Duration ahead, ByteView message) {
-  inbox_.take(now, line, ahead, message);
+std::vector<RelayOrder> GuestDecoder::take(Instant now, GuestInbox::LineId line, Duration ahead,
+                                           ByteView message) {
+  std::vector<RelayOrder> orders = inbox_.take(now, line, ahead, message);
+  check_all(now);
+  return orders;
+}
+
+void GuestDecoder::take_copy(Instant now, Duration ahead, ByteView record) {
+  inbox_.take_copy(now, ahead, record);
+  check_all(now);
+}
+
+void GuestDecoder::check_all(Instant now) {
   while (std::optional<GuestInbox::Sealed> sealed = inbox_.poll_sealed()) check(now, std::move(*sealed));
 }
 

@@ -11,12 +11,14 @@ class GuestDecoder {
   GuestDecoder(std::deque<Event>& events, const Seed& secret, Duration deadline, Instant now)
       : secret_(secret), deadline_(deadline), inbox_(events, deadline, now), keys_(secret, deadline) {}
 
-  void take(Instant now, GuestInbox::LineId line, Duration ahead, ByteView message);
+  std::vector<RelayOrder> take(Instant now, GuestInbox::LineId line, Duration ahead, ByteView message);
+  void take_copy(Instant now, Duration ahead, ByteView record);
   void add_key(Instant now, const PeerId& source, const MediaKey& key);
   void handle_timeout(Instant now) { inbox_.handle_timeout(now); }
   Instant next_wake() const { return inbox_.next_wake(); }
 
  private:
+  void check_all(Instant now);
   void check(Instant now, GuestInbox::Sealed sealed);
 
   const Seed secret_;

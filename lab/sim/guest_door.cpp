@@ -1,5 +1,7 @@
 #include "sim/guest_door.h"
 
+#include "wire/fields.h"
+
 namespace tidemesh::lab {
 namespace {
 
@@ -17,6 +19,8 @@ void GuestDoor::handle_datagram(Instant now, Instant arrived, const Address& fro
   const std::optional<guest_wire::Packet> packet = guest_wire::read(bytes);
   if (!packet) return;
   const auto* flight = get_if<guest_wire::Flight>(&packet->content);
+  if (flight && flight->target == guest_wire::kReflect)
+    return reflections_.push_back({packet->connection, from});
   if (flight && flight->target != RunTag{} && node_.pass_check(flight->target, from)) return;
   if (!ids_.contains(packet->connection)) {
     if (!flight || flight->number > 0 || !make_room(now, from, packet->connection)) return;
@@ -115,6 +119,16 @@ bool GuestDoor::poll_transmit(Instant now, Datagram& out) {
 // As in the daemon, what goes by TCP is counted when the system takes it, and not when it is sent.
 bool GuestDoor::poll_datagram(Instant now, Datagram& out) {
   if (const size_t bytes = streams_.take_uncounted_bytes()) guests_.count_sent(now, bytes, false);
+  if (!reflections_.empty() && guests_.has_turn(now)) {
+    const auto [name, to] = reflections_.front();
+    reflections_.pop_front();
+    Bytes address;
+    Writer writer{address};
+    write_address(writer, to);
+    guest_wire::write({name, address}, to, out);
+    guests_.count_sent(now, out.packet_bytes(), true);
+    return true;
+  }
   while (!connections_.empty() && guests_.has_turn(now) && poll_packet(now, out)) {
     TcpStream* stream = streams_.find(out.to);
     guests_.count_sent(now, out.packet_bytes() + (stream ? webrtc::kTcpExtraBytes : 0),

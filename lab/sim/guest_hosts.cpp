@@ -2,8 +2,6 @@
 
 namespace tidemesh::lab {
 
-using Kind = roaming::Command::Kind;
-
 GuestHosts::GuestHosts(PeerConnections& connections, const Invitation& invitation, uint64_t seed)
     : connections_(connections), invitation_(invitation), choice_(invitation.deadline, seed) {
   std::vector<guest::Door> doors;
@@ -53,6 +51,7 @@ std::vector<roaming::Door> GuestHosts::keep(std::span<const guest::Door> doors) 
 }
 
 void GuestHosts::obey(Instant now, roaming::Command command) {
+  using Kind = roaming::Command::Kind;
   const auto [kind, id] = command;
   switch (kind) {
     case Kind::dial:

@@ -15,6 +15,7 @@ constexpr Duration kPongIsFreshFor = 300ms;
 GuestLine::GuestLine(const Seed& secret, Duration deadline, const guest::Door& to,
                      PeerConnections& connections, const Duration& wall_lead, Instant now)
     : connection(connections.dial(to)),
+      door(to),
       secret_(secret),
       deadline_(deadline),
       wall_lead_(wall_lead),
@@ -46,8 +47,8 @@ std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
   if (const auto* pong = get_if<guest::Pong>(&*notice)) take_pong(now, *pong);
   if (const auto* latest = get_if<guest::Greeting>(&*notice)) {
     greeting = *latest;
-    for (const guest::Door& door : latest->doors) {
-      if (door.run == latest->host_run) lane_.set_door(door);
+    for (const guest::Door& each : latest->doors) {
+      if (each.run == latest->host_run) lane_.set_door(door = each);
     }
     ping(now, {});
   }

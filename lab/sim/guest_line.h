@@ -4,6 +4,7 @@
 
 #include "roaming/reading.h"
 #include "sim/guest_lane.h"
+#include "sim/guest_pod.h"
 
 namespace tidemesh::lab {
 
@@ -40,6 +41,8 @@ class GuestLine {
   Instant hosts_now(Instant now) const { return now + least_ahead_.at(now, -1); }
 
   const std::shared_ptr<PeerConnection> connection;
+  guest::Door door;
+  std::optional<GuestPod> pod;  // from its arrival, if it consents
   std::optional<guest::Greeting> greeting;
   guest::Company company;
   std::vector<guest::Refer> referrals;  // since it was last emptied

@@ -105,6 +105,8 @@ std::optional<guest::Notice> decode_notice(ByteView bytes) {
       return guest::HoldSpeech{in.u8() != 0};
     case 17:
       return stripe::Shortfall{in.u16(), in.u8(), in.u8()};
+    case 18:
+      return guest::PodWord{{in.rest().begin(), in.rest().end()}};
     default:
       return std::nullopt;
   }

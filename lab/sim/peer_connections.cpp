@@ -5,10 +5,16 @@
 namespace tidemesh::lab {
 
 std::shared_ptr<PeerConnection> PeerConnections::dial(const guest::Door& door) {
+  std::shared_ptr<PeerConnection> connection = make_(door);
+  add(connection);
+  return connection;
+}
+
+void PeerConnections::add(std::shared_ptr<PeerConnection> connection) {
   TM_CHECK(sockets_.size() < kGuestSockets);
   do latest_ = (latest_ + 1) % kGuestSockets;
   while (sockets_.contains(latest_));
-  return sockets_[latest_].connection = make_(door);
+  sockets_[latest_].connection = std::move(connection);
 }
 
 void PeerConnections::handle_datagram(Instant now, SocketIndex socket, const Address& from, ByteView bytes) {
@@ -42,8 +48,8 @@ std::optional<SocketIndex> PeerConnections::poll_transmit(Instant now, Datagram&
 Instant PeerConnections::next_wake() const {
   Instant at = kNever;
   for (const auto& [index, socket] : sockets_)
-    at = std::min(
-        {at, socket.connection ? socket.connection->next_wake() : kLongAgo, socket.streams.next_wake()});
+    at = std::min({at, socket.connection ? socket.connection->next_wake() : kLongAgo,
+                   by_tcp_ ? socket.streams.next_wake() : kNever});
   return at;
 }
 

@@ -19,6 +19,7 @@ class PeerConnections {
 
   // It is closed once the page lets go of it.
   std::shared_ptr<PeerConnection> dial(const guest::Door& door);
+  void add(std::shared_ptr<PeerConnection> connection);
 
   void handle_datagram(Instant now, SocketIndex socket, const Address& from, ByteView bytes);
   // Gives the socket that it leaves by.

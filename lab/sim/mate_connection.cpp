@@ -1,0 +1,103 @@
+#include "sim/mate_connection.h"
+
+#include "webrtc/sctp_receiver.h"
+#include "wire/fields.h"
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr Duration kCheckGap = 48ms;
+constexpr Duration kRepeatFlightAfter = 200ms;
+constexpr Duration kConsentGap = 2500ms;
+
+}  // namespace
+
+MateConnection::MateConnection(const guest::Door& host, uint32_t name)
+    : PeerConnection(host),
+      name_(name),
+      reflector_(host.via.empty() ? host.addresses.front() : host.via.front()),
+      sctp_(name) {}
+
+void MateConnection::connect(ByteView signal) {
+  Reader in{signal};
+  mates_name_ = in.u32();
+  mate_ = read_address(in);
+  wake_at_ = flight_at_ = kLongAgo;
+}
+
+void MateConnection::send(webrtc::Message message) {
+  sctp_.send(std::move(message));
+  wake_at_ = kLongAgo;
+}
+
+// A flight bears the name of the end that began it, and comes back as it went.
+void MateConnection::handle_datagram(Instant now, const Address& from, ByteView bytes) {
+  wake_at_ = kLongAgo;
+  has_news_ = true;
+  const std::optional<guest_wire::Packet> packet = guest_wire::read(bytes);
+  if (!packet) return;
+  const auto* flight = get_if<guest_wire::Flight>(&packet->content);
+  if (from == reflector_ && !flight && !std::exchange(is_reflected_, true)) {
+    Writer out{signal_.emplace()};
+    out.u32(name_);
+    out.bytes(get<ByteView>(packet->content));
+    flight_at_ = mate_ ? now : kNever;
+  }
+  if (from != mate_) return;
+  if (!flight) {
+    answer_opening(get<ByteView>(packet->content));
+    sctp_.handle_packet(now, get<ByteView>(packet->content));
+  } else if (packet->connection != name_) {
+    owed_flights_.push_back(*flight);
+  } else if (flight->number == flight_) {
+    // A check may be the answer to the one before the last.
+    if (flight_ > 0) rtt_ = std::min(rtt_, now - flight_sent_at_);
+    flight_at_ = ++flight_ < guest_wire::kFlights ? now : now + kConsentGap;
+    if (flight_ == guest_wire::kFlights) sctp_.connect();
+  }
+}
+
+// Two browsers both begin, and each answers the other.
+void MateConnection::answer_opening(ByteView packet) {
+  using webrtc::Chunk;
+  const Chunk type{packet[webrtc::kPacketHeaderBytes]};
+  if (type != Chunk::init && type != Chunk::cookie_echo) return;
+  owed_packet_.assign(webrtc::kPacketHeaderBytes, 0);
+  write_chunk(owed_packet_, type == Chunk::init ? Chunk::init_ack : Chunk::cookie_ack, 0, [&] {
+    for (const uint32_t field :
+         {name_ | 1, uint32_t{webrtc::SctpReceiver::kWindowBytes}, UINT32_MAX, name_ | 1})
+      webrtc::write32(owed_packet_, field);
+  });
+}
+
+bool MateConnection::poll_transmit(Instant now, Datagram& out) {
+  if (now < wake_at_) return false;
+  if (poll_packet(now, out)) return true;
+  wake_at_ = std::min(flight_at_, sctp_.next_wake());
+  return false;
+}
+
+bool MateConnection::poll_packet(Instant now, Datagram& out) {
+  using guest_wire::Flight;
+  if (now >= flight_at_ && !is_reflected_) {
+    flight_at_ = now + kRepeatFlightAfter;
+    guest_wire::write({name_, Flight{0, guest_wire::kReflect}}, reflector_, out);
+  } else if (now >= flight_at_) {
+    const bool is_done = flight_ == guest_wire::kFlights;
+    flight_at_ = now + (is_done ? kConsentGap : flight_ == 0 ? kCheckGap : kRepeatFlightAfter);
+    flight_sent_at_ = now;
+    guest_wire::write({name_, Flight{is_done ? uint8_t{} : flight_}}, *mate_, out);
+  } else if (!owed_flights_.empty()) {
+    guest_wire::write({mates_name_, owed_flights_.back()}, *mate_, out);
+    owed_flights_.pop_back();
+  } else if (const Bytes packet =
+                 owed_packet_.empty() ? sctp_.poll_packet(now) : std::exchange(owed_packet_, {});
+             !packet.empty()) {
+    guest_wire::write({name_, packet}, *mate_, out);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+}  // namespace tidemesh::lab
