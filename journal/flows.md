@@ -73,6 +73,9 @@ As committed, in other calls. Each cell is one simulated run without flows, and 
 | `quick/gallery` | 100, 100 | 803, 724 | p50 45.5, 50.2 ms |
 | `slow/busy-large`, whose hosts are short of datagrams; flows with earlier settings | 65.0, **57.7** | 3,480, 3,454 | three symbols in five go outside any flow |
 
+**On real processes** there is only one run each way, of 30 members with the daily call's load, on four cores that they nearly filled. Flows lost: 54.7% of pairs served against 98.1%, 3,250 datagrams against 3,244,
+and 0.090 of a core against 0.086. `call-120` has not been played with flows, nor has the whole daily call.
+
 Where a node's datagrams go, with flows as in the row of 2,785, and without them:
 
 | a second | bundles: full; not | symbols by themselves | spares, mixes and combinations | requests; answers | routing | the mesh |
