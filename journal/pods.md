@@ -4,7 +4,7 @@
 [The manual](../docs/pods.md) has the rules. **Only the lab's guests take part, so no figure here is the product's.**
 
 ## The problem
-`few-hosts` has 2.25 Gbit/s of members' upload. Its guests take about 1.7 on the wire, and the members' own overlay about 0.35, in the wrong towns. It served 4% of its pairs before its failure and 28% after.
+`few-hosts` has 2.25 Gbit/s of members' upload. Its guests would take about 1.6 on the wire, and the members' own overlay about 0.35, in the wrong towns. It served 4% of its pairs before its failure and 28% after.
 Trials with real browsers had shown that one passes a packet on in 1 ms, but that a connection carries only about 50 packets a second at 2% loss. So a relay needs many thin links, and no bursts.
 
 ## The design, and why

@@ -8,7 +8,7 @@ Simulated, seed 1, cause by cause.
 | | pairs served before the failure / after it |
 | --- | --- |
 | at 374181e1 | 18 / 2% |
-| guests' cameras at 1.2 Mbit/s, and 200 seats | 67 / 21%. Five offices shed a fifth to three fifths of their frames, while four others used half of their lines or less. |
+| guests' cameras at 1.2 Mbit/s, and 200 seats | 67 / 21%. Four offices shed a fifth to three fifths of their frames, while four others used half of their lines or less. |
 | one queue, 92% of a line, and a steep price with no limit | 62 / 1%. Missed frames fell six times, but **each guest moved five times, and ten after the failure.** Cameras slowed. |
 | that price bounded, with two thresholds; 85% of a line | 77 / 12%. One office collapsed: its frames all left at their last moment, and so all needed mixes. |
 | 55 to 70% of a line, by what members need; thumbnails dropped early from a standing queue | 83 / 20% |
