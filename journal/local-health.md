@@ -17,6 +17,19 @@ All real runs are on 8 cores of a shared AMD EPYC, with the lab on the same core
 | Slower steps and bisection, on slower cores | 120 | 97.6%, 87.9% | 36%, 36% | With a seventh of the tiles a node still took 0.05 of a core. The rest is by the turn. |
 | Turns of 10 ms, and offers that doze, between those two runs | 120 | 98.9% | 65% | The two were not measured apart. |
 | Relapses remembered | 100 | 99.97% | 91% | |
+| Harm from 3% missed, and the tail's rules | 100; 120 | 99.5%; 95.1% | 88%; 69% | In the second, one speaker's frames came within 35 to 85 ms and were not played, for 20 s. That looks like doubt of its clock from an overloaded start, and was not traced. |
+
+Then old and new in turn, with the new clocks. What a healthy call needs was not measured on these cores. At the 0.1 to 0.14 of a core for a node that others have shown, with the lab's share, 100 members need about twice the 8 cores. Speech, and frames in brackets:
+
+| members, seed | 374181e1 | a target of 0.8 ms | 0.5 ms, which was kept |
+| --- | --- | --- | --- |
+| 120, 1 | 76.5% (42) | 98.9% (58) | |
+| 120, 5 | | 98.0% (63) | 98.9% (54) |
+| 120, 6 | | 98.5% (57) | 99.2% (57) |
+| 100, 7 | 79.9% (81) | 99.1% (90) | 99.9% (86) |
+| route changes a second | 3.6 to 5.2 | 0.3 to 0.4 | 0.3 |
+
+48 members who lost five of their seven cores for 17 s played 30 to 55% of their speech for 2 s, then 97 to 99.9%, and were at 382 kbit/s 10 s after the relief. That is one run, and at full rate its lab was short of its one core.
 
 **Linux hides a full machine from most of its nodes.** The scheduler favours whoever sleeps, so light nodes hardly wait, and the whole backlog falls on the few that send 3,000 to 5,000 datagrams a second.
 Those are the gateways, on which everybody depends. Evening out the datagrams did more for speech than any shedding. All send as much as all receive, so a bound of three times what a node receives needs no model of the processor, and cannot make a region short.
@@ -56,6 +69,19 @@ The three rules of the second row were not measured apart. With the tail countin
 Without it they do worse: sound pairs play 90 to 95% of their frames, not 97 to 98%. Without any of the rules for pressure, `overload/shock-90` plays 82 to 86%, not 98%. So those rules stay beside the strain.
 A pair is served only at full rate, so no shedding can reach that goal. It takes fewer datagrams for each frame.
 
+## On 600 real processes
+
+`daily-call` on 48 virtual machines, seed 13, in turn with 374181e1, one run each. This is the code before the last two rules. `lab/steal.py 30` makes a host slow.
+
+| hosts made slow | speech, old | new | sound pairs served, old | new | route changes a second, old | new |
+| --- | --- | --- | --- | --- | --- | --- |
+| none, though a third lagged | 79.0% | 96.4% | 22% | 53% | 5.9 | 1.7 |
+| a quarter | 47.5% | 83.0% | 0% | 38% | 10.8 | 2.6 |
+| two thirds | 53.6% | 61.5% | 0.1% | 2% | 6.2 | 3.2 |
+
+**The goals of 99 and 95% are far off.** In the second run the nodes of the worst hosts sent a fifth of the others' datagrams and received a third to a half, so load did go down.
+But their hosts stayed late in most seconds: a datagram there meets the stalls of the node's core, the lab's and the tunnel's, one after another. One of the four speakers reached sound hosts with 52% of its frames, and the other three with 94 to 95%.
+
 ## Wrong guesses
 
 - **A datagram's wait in the socket as the reading.** Half a batch is in it. Where the simulator reported no turns, sound nodes read 1.25 ms, were drawn to their slow neighbours' strain, and played 30 to 50% of their frames.
@@ -63,7 +89,18 @@ A pair is served only at full rate, so no shedding can reach that goal. It takes
 - **Harm from 0.5% missed, and taken for granted by any node that sheds.** Thrift itself costs 1 to 2% of frames, so one busy machine among sound ones stayed thrifty for good. On 600 real processes that version served 0 and 31% of slow viewers' pairs, and 374181e1 13 and 91%, though the hosts changed too much between the runs to be sure.
   Harm now begins at 3%, and is taken for granted only where most neighbours shed too.
 - **A wait of over 3 ms as enough by itself.** Three people on busy laptops would have slowed each other's cameras with every frame playing. A wait now counts only with misses, and only in a call that is large enough to be its cause.
+- **A longer wait borne by a call that misses next to nothing.** It gained nothing in the simulator, the model relapsed 11 to 18% of the time, and 120 real nodes played 96.9% of their speech.
 
 ## The simulator
 
 It now reports every turn's lateness, as the daemon does, and that no longer includes the turn's own work.
+
+## What is next
+
+- **Speech at a stalling host.** Find out how much of its loss is late frames, and how much is doubt of the clock. Speech still takes the same gateways and relays as pictures.
+- **Tiles are the price of speech, and sometimes too high a one.** 24 simulated peers on two hosts that fall to a fifth of their speed play all their speech from the third second, but 64% of their frames over the run. 374181e1 plays 99.7% and 90%.
+  Those hosts serve turns in order, so a wait of 1.5 ms is harmless there. Under Linux it means that the gateways are drowning. A signal from the gateways could tell the two apart.
+- **A deep shortage can take 12 s to end,** in that same call, since the strain nears its last overload with care. Dropping the care when room comes that no shedding has made gave 8 s, and the model did not relapse. Dropping it whenever there was room near the edge relapsed up to a quarter of the time.
+- **One chooser of upstreams was not built,** nor were the marks that say "avoid this peer" gathered in `PeerHealth`. `LocalHealth` replaced `CpuLimit`, `ViewerLoad`, the cameras' search and the batch's overrun. `Lateness`, `Lag` and `StallDetector` still stand beside it.
+  The tail could replace the announced `stalls`.
+- **Only shedding has a budget that shrinks while it does not help.** The other remedies' budgets follow the strain, and not their own success.

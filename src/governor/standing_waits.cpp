@@ -1,5 +1,7 @@
 #include "governor/standing_waits.h"
 
+#include <cmath>
+
 #include "base/algorithms.h"
 
 namespace tidemesh {
