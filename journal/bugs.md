@@ -300,7 +300,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [thin-bridge](bug-thin-bridge.md): Honest gateways were accused just after a cut, and the cameras later settled too low.
 - [late-spoiler](bug-late-spoiler.md): A relay that spoils symbols could cost a frame long after it began.
 - [lobby-passes-a-lock](bug-lobby-passes-a-lock.md): A running program was taken for a person who had joined.
-- [squatter](bug-squatter.md): Another user of the computer could learn the page's token from an open tab while the node was stopped. A reload still gives it away.
+- [squatter](bug-squatter.md): Another user of the computer could learn the page's token from an open tab while the node was stopped. A reload gives away only the address, which no longer opens the node.
 - [link-without-proof](bug-link-without-proof.md): A link could be stripped of `--prove-deadline`.
 - [guest-camera](bug-guest-camera.md): A guest's camera was not held to 1 Mbit/s.
 - [doors](bug-doors.md): Somebody who was locked out was told the members' addresses.
