@@ -20,7 +20,7 @@ void run(ByteView input) {
   Hub hub{node, {.now = [&] { return kNow; }, .on_request = [] {}, .leave = [] {}}};
   asio::io_context io;
   const auto echo = [](const std::string& form, const HttpServer::Reply& reply) { reply(form); };
-  const std::unique_ptr<HttpServer> server = HttpServer::start(io, hub, 0, "TOKEN", echo).value();
+  const std::unique_ptr<HttpServer> server = HttpServer::start(io, hub, 0, "TOKEN", "KEY", echo).value();
   const std::string url = server->url();
 
   Tcp::socket line{io};
@@ -49,6 +49,8 @@ std::vector<Bytes> seeds() {
   Bytes hello;
   api::encode(api::Request{api::Hello{}}, hello);
   return {as_bytes("GET /TOKEN/metrics?a HTTP/1.1\r\nHost: 127.0.0.1:80\r\n\r\n"),
+          as_bytes("POST /TOKEN/ HTTP/1.1\r\nHost: localhost\r\nSec-Fetch-Mode: navigate\r\n"
+                   "Sec-Fetch-Dest: document\r\n\r\n"),
           as_bytes("GET /proof?0a HTTP/1.0\r\nHost: localhost\r\nNote: a\r\n b\r\n\r\n"),
           as_bytes("POST /TOKEN/form HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n{}"),
           as_bytes("POST /TOKEN/form HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n"
