@@ -20,9 +20,7 @@ flow::Outflow::Child child_on_link(const Mesh& mesh, Peer peer) {
           .loss = link.loss_out};
 }
 
-Harm price_of_combinations(Uplink& uplink) {
-  return symbol_price(uplink.state().load - kFullerByChoice, 1);
-}
+Harm price_of_combinations(Uplink& uplink) { return symbol_price(uplink.state().load - kFullerByChoice, 1); }
 
 void FlowPost::post(Instant now, const FlowTerms& terms) {
   using Kind = flow::Outflow::Send::Kind;
