@@ -168,6 +168,8 @@ All the other entries follow, by subject.
 - [guests-who-chair](guests-who-chair.md): the host drafts an order, and the page checks and signs it. And the Record button.
 - [guests-through-nats](guests-through-nats.md): hosts behind cone NATs, with no signalling and no amplification.
 - [guest-failover](guest-failover.md): one choice of host for the page and the lab, and what a quick failover mistakes for death.
+- [guest-camera-carrier](guest-camera-carrier.md): lanes, RTP or a window that the host keeps open, and its fairness to TCP.
+- [largest-frame](largest-frame.md): telling encoders what crosses in time.
 - [guest-camera-lanes](guest-camera-lanes.md): thin connections and repair, of which neither is enough alone.
 - [feed-framing](feed-framing.md): where a feed's picture ends, and what a burst of sound is.
 - [field-line](field-line.md): a guest's host as its bridge over a satellite, and a recorder that is held up.

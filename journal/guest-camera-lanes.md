@@ -1,6 +1,6 @@
 # A guest's camera under loss
 
-**Decision:** a guest cuts each frame into symbols, adds repair for the loss that its host reports, and deals them out over three more connections (a5df9e1a).
+**Decision:** a guest cuts each frame into symbols, adds repair for the loss that its host reports, and deals them out over three more connections (a5df9e1a). [One open lane](guest-camera-carrier.md) has since replaced those.
 
 ## The problem
 
