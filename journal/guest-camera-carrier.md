@@ -37,7 +37,7 @@ In `page.guest_camera` a Chromium and a Firefox guest each send recorded 720p at
 | change | without | with | measured by |
 | --- | --- | --- | --- |
 | acknowledging losses | 112 to 147 ms, or dropped | 60, 27, then 0 | the wait of six key frames of 24 packets in turn, in the lab's browser at 60 ms |
-| padding, when the lane opens | 60, 27, then 0 | 0 | the same |
+| padding, when the lane opens | 60, 27, then 0 | the same as yet; 0 with [one more mend](#what-stands-in-the-way) | the same, with that mend's model of the window |
 | capacity proved by frames | 16 s | about 1 s | from a camera's start to 1.2 Mbit/s, in `real-small` |
 | asking for what is lacking | 99.74, 98.40, 96.77, 92.14% | 99.95, 99.30, 99.39, 93.12% | frames on time on chaos seeds 31012, 31018, 31048 and 31060, of which the last three lose in runs. Lanes had 99.95, 99.54, 99.39 and 94.85%. |
 | only the thumbnail, while unwatched | | 1.2 Mbit/s less, and its repair, from every guest's camera but the speaker's | arithmetic. `real-small`'s pairs moved less than its seeds differ. |
@@ -68,6 +68,8 @@ The guest takes 1.34 times TCP's rate at most. Behind a deep buffer it yields to
 
 ## What stands in the way
 
+- **The padding hardly opens the window,** so a camera's first two key frames can wait a round trip. In `SctpReceiver::write_ack` the single acknowledgements must step from `forgiven_`, and not from `through_`.
+  `BrowserSender::handle_ack` must then count what it is about to send as in flight. With both, no key frame waited. They have yet to be played in whole calls.
 - **Guests by TCP are worse off under loss.** Several connections had hidden each other's stalls. On seeds 31050 and 31037 frames on time fell from 95 to 87% and from 94 to 90%.
   Over 100 seeds from 31000, before the requests, the mean fell from 89.8 to 89.3%, and 50 broke a promise where 47 had. Dealing symbols out over the lane and the main line, on TCP alone, was not tried.
 - **A Firefox that still uses usrsctp** may shrink its window as the lab's did. There key frames waited 27 to 87 ms at a round trip of 60.
