@@ -114,6 +114,7 @@ All the other entries follow, by subject.
 - [link-keys](link-keys.md): renewing a link's keys by its counter, with no message.
 - [media-keys](media-keys.md): frames that a removed member cannot read, under keys that relays do not need.
 - [time](time.md): never late, with no common clock.
+- [clock-interval](clock-interval.md): a timing on every datagram, one interval for a clock, and what jitter still costs.
 - [standing queues](standing-queues.md): never late, behind a queue that is older than the node, even one that keeps still.
 - [playout](playout.md): keeping frames in order across restarts.
 

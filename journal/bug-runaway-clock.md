@@ -1,5 +1,7 @@
 # Frames were played late before a clock that runs away was noticed
 
+[DriftWatch](clock-interval.md) has since replaced `mesh/causal_bounds` and `mesh/quick_fall`, and has newer figures.
+
 **How it showed.** With a camera's clock 0.5% fast and an upload on its line, frames were played up to 50 ms late on 4 of 8 seeds. Between a fast clock and a slow one, the margin fell to -11 ms in a meeting's first seconds.
 
 **Cause.** A link took its clocks to be crystals until [both ways' floors had moved apart](bug-slewed-clock.md) for 4 s or more. Behind a queue it could not see that at all.

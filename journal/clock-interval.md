@@ -43,6 +43,20 @@ A sudden runaway is the opposite: only the way out bounds it. The promise allows
 
 So even a perfect clock would not reach the 70% that was the goal.
 
+## What it serves
+Pairs served in %, on seeds 7101 to 7103, to which nothing was fitted. The commit before the change and the change itself were played in turn. No run had a late frame.
+
+| | before | after | goal | upload per useful byte |
+| --- | --- | --- | --- | --- |
+| `limits/jitter-beyond-10` | 98.4, 95.2, 97.4 | 99.6, 98.8, 99.2 | 99.5 | 1.47, then 1.42 |
+| `limits/jitter-beyond-20` | 12, 15, 17 | 34, 39, 45 | 70 | 1.79, then 1.61 |
+| `limits/jitter-on-wifi` | 99.82, 99.90, 99.86 | 99.95, 99.94, 99.93 | | 1.361, then 1.357 |
+| `limits/daily-copy` | 99.96, 100, 100 | 100, 100, 100 | | 1.283, then 1.287 |
+| `slow/busy`, sound pairs | 51, 69, 57 | 70, 69, 66 | 99 | 1.47, then 1.45 |
+| `browser-call` | not played | 98.1, 99.7, 99.9 | 99.5 | |
+
+**No goal is met on all three seeds.** The stamps cost a calm call 0.3% of its upload. Nothing was changed for guests, beyond the margin that they share with their hosts.
+
 ## The fixed 5.6 ms is now 5
 The promise covers a path that is 10 ms slower there than back, and no timing can see that. So 5 ms cannot go, short of a weaker promise. Wall clocks cannot lift it either: the promise holds if *either* the path is even or they agree.
 The other 0.6 was for a link that is a little worse than it claims. The tests of one link allowed for that much, and now allow for nothing.
@@ -74,7 +88,9 @@ The same 500 seeds from 810001, at 374181e1 and then with this change. None play
 | `--queues` | 0.99, 0.56 | 0.905, 0.907 | 0.487, 0.495 | 254, 249 |
 | `--clocks --lopsided` | 4.89, 4.48 | 0.865, 0.868 | 0.329, **0.319** | 65, 65 |
 
-A draft was played on these too, and its margins decided that the 0.6 ms could go. Why the lopsided meetings serve a point less was not traced. The causal bound now ages faster, which would cost most there.
+After the last change, 194 seeds of `--lines` from 810001, and from 820001 199 of `--late-queues` and 200 of `--clocks --guests`, had a least margin of 0.46 ms. Time ran out before the rest of their seeds, and before `--lopsided` on large meetings.
+
+A draft was played on the table's seeds too, and its margins decided that the 0.6 ms could go. Why the lopsided meetings serve a point less was not traced. The causal bound now ages faster, which would cost most there.
 
 ## Real processes
 `small-call` ran on two cores, old and new in turn, on seeds 7201 to 7203. A throwaway lab noted each frame's `play_by` on the true clock, in place of when it was read. So these are true margins, and a frame that *could* have been late would have counted as late. None did.
@@ -97,3 +113,17 @@ So a small, calm call gains nothing. The 0.6 ms went into larger allowances, and
 - **A node's other links as witnesses against a runaway.** That would end the ageing. It assumes that the witnesses keep time, which two virtual machines on one host do not, so it weakens the promise.
 - **One allowance for the whole path.** The luck of two links adds up to 40% less than their allowances do. With stamps that is about 0.5 ms under the heaviest jitter, and the allowance also covers a path that shortens, which is no luck.
 - **The gateway's bound in each symbol,** in place of the feed. It would save the feed's age, about 1.2 ms, for 2 bytes in every record.
+
+## Size
+The fifteen parts had 2,518 lines, and `ClockOffset` 54 more. What does their work now has 2,513, stamps' filter and interval included. That is fewer, but not by much: `DelayFloors`, `FloorHistory`, `HiddenQueue`, the wall clocks and `LastHop` are as they were, and make up half of it.
+`Spell`, `ClearWay` and `UnseenRunaway` still each have their own idea of a level floor.
+
+## What stands in the way
+**At 20 ms the rest is mostly not the clock.** With no doubt at all the smaller copy served 54%. On seed 7101 of the full one, pairs whose floor is 10 to 20 ms take 70 ms longer than their shortest path, and only 59% of them are served. Key frames are played 81% of the time, against 96% for the rest.
+A frame waits for the slowest of its symbols, each of which meets the jitter on three hops or more, and routes still change three times a node and second. We guess that routes of fewer hops for jittery viewers would win most.
+
+**In the clock,** in this order:
+1. **Repair plans without `unseen_fall`** (`Receiver::accept`), and so believes in about 2 ms that it does not have. That is one line, and was not tried.
+2. **Under heavy jitter a last mile takes long to be shown idle,** since the load probe goes by a few dozen timings. A tenth of frames then lose over 9 ms. The stamps could feed `FloorHistory` too, whose votes would then need fewer periods.
+3. **A new link takes half a second or more to be vouched for,** because each burst of a starting camera restarts its 250 ms of calm. [Far pairs' first pictures wait for that](first-pictures.md). Older links that know both last miles to be calm could vouch for it.
+4. **A guest's camera with no witness** still takes the proof. [Three ways round that](bug-guest-behind-still-upload.md) have failed. Only a probe of its uplink would be sound.
