@@ -52,7 +52,6 @@ History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
                  bool founder, Hooks hooks, Instant now)
     : log_(log),
       mesh_(mesh),
-      outbox_(outbox),
       hooks_(std::move(hooks)),
       archive_(log.key()),
       quotas_(hooks_.account_of),

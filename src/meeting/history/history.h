@@ -112,7 +112,6 @@ class History {
 
   const Log& log_;
   Mesh& mesh_;
-  Outbox& outbox_;
   Hooks hooks_;
   Archive archive_;
   Transcript transcript_{&archive_.stubs()};
