@@ -14,6 +14,9 @@ Each mend traded a wrong exit 0 for a needless exit 3. A vote could [close at 1 
 | | seeds that fail | answers that are whole |
 | --- | --- | --- |
 | 374181e1, seeds 1 to 200 | 30: 26 closes, 4 reads | 48,486 of 187,919 (26%) |
+| the keepers as first landed, seeds 1001 to 1300 | 1, and none by a wrong answer | 772,532 of 858,523 (90%) |
+
+Those 300 seeds confirmed 130,886 writes and closed 4,472 votes, and the organiser carried on 127 times. Seed 1240 ends with a needless exit 3: the only disk that held four messages is put back from a backup, and their stubs outlive `carry-on`.
 
 The old code was judged leniently: only writes with three receipts counted as confirmed. The new is held to every confirmation, and to visits too. Its stories also gather everybody at each fourth call, and then demand a whole answer, so the two shares are not of quite the same stories.
 
@@ -61,3 +64,4 @@ Only the chain was built. The others were weighed on paper.
 7. Keepers need direct links to the leader. Two behind strict NATs could pass requests through a third, as receipts do.
 8. A snapshot of a keeper's whole disk is still not noticed (`known.disk-snapshot`).
 9. Every block stays for good, at about 145 bytes and 8 for each id, and a newcomer fetches them all.
+10. A keeper accepts a block with only a stub of an earlier call's entry (`Holdings::is_on_disk`). Keepers should be given the bodies, or count only if they have them. Carrying on should drop stubs, but a new `Archive::begin_epoch()` is not enough: a member who was away would bring them back.
