@@ -73,8 +73,19 @@ As committed, in other calls. Each cell is one simulated run without flows, and 
 | `quick/gallery` | 100, 100 | 803, 724 | p50 45.5, 50.2 ms |
 | `slow/busy-large`, whose hosts are short of datagrams; flows with earlier settings | 65.0, **57.7** | 3,480, 3,454 | three symbols in five go outside any flow |
 
-**On real processes** there is only one run each way, of 30 members with the daily call's load, on four cores that they nearly filled. Flows lost: 54.7% of pairs served against 98.1%, 3,250 datagrams against 3,244,
-and 0.090 of a core against 0.086. `call-120` has not been played with flows, nor has the whole daily call.
+**On real processes,** `call-120` was played three times each way in turn, at c09ad038, on a quiet EPYC of 32 cores, with a plain build and 12 s scored. Every run was valid.
+
+| | without flows | with them |
+| --- | --- | --- |
+| datagrams a second | 3,195, 3,146, 3,189 | **2,952, 2,908, 2,877** |
+| cores a node | 0.148, 0.143, 0.150 | 0.148, 0.145, 0.134 |
+| p50, ms | 60.6, 60.1, 61.0 | 62.1, 60.6, 61.6 |
+| p99, ms | 118.6, 117.6, 117.6 | 118.1, 118.1, 116.7 |
+| upload per useful byte | 1.290, 1.277, 1.292 | 1.325, 1.316, 1.318 |
+| pairs that broke promise 3 | 0, 0, 0 | **2, 1, 3** |
+
+So 9% fewer datagrams saved no processor time that shows through the noise. Five of those six pairs had a mobile viewer, which is too far to be given a flow. That was not traced.
+With 30 members on four cores that they nearly filled, in one run each, flows served 54.7% of pairs against 98.1%, and sent no fewer datagrams. The whole daily call has not been played with flows.
 
 Where a node's datagrams go, with flows as in the row of 2,785, and without them:
 
@@ -100,6 +111,7 @@ Where a node's datagrams go, with flows as in the row of 2,785, and without them
 ## What it lacks, to be a default
 
 - A relay's death must cost no more than it does without flows. It costs about four times as many frames.
+- It must starve no pair, as it did on real processes.
 - Its tree ignores how late and how lossy a relay is, except by its queue.
 - Combinations do not keep to the viewer's [grant](downlink-budget.md), and speech has no precedence inside a flow.
 - The lab's cheats do not read its records, so forging and swallowing relays have not been played against it.
