@@ -9,7 +9,7 @@ export const LONGEST_BREAK_MS = 60_000;
  * It goes by the wall clock, because the page's own may stand still while the computer sleeps.
  */
 export class Sitting {
-  private readonly before = wasReloaded ? recall("sitting") : undefined;
+  private readonly before = wasReloaded() ? recall("sitting") : undefined;
   private meeting = "";
   private renewedAt = Date.now();
 

@@ -1,17 +1,18 @@
 // What the node has put in this document, and in no address. See src/daemon/api/page_access.h.
 
-const holder = document.getElementById("keys");
-const [key = "", firstSession = ""] = holder?.textContent?.split(" ") ?? [];
-let session = firstSession;
+let key = "";
+let session = "";
+/** As the form that asked for this document has said. A guest's page comes by none. */
+let cameByReload: boolean | undefined;
 
-/** Whether the tab was reloaded. Any site can send a tab to this page, but none can reload it. */
-export const wasReloaded: boolean = holder
-  ? location.search === "?reloaded"
-  : (performance.getEntriesByType("navigation")[0] as PerformanceNavigationTiming | undefined)?.type ===
+/** Any site can send a tab to this page, and what the tab remembers comes with it. None can reload it. */
+export const wasReloaded = (): boolean =>
+  cameByReload ??
+  (performance.getEntriesByType("navigation")[0] as PerformanceNavigationTiming | undefined)?.type ===
     "reload";
 
 /** It outlasts the node's run, and is never sent. */
-export const pageKey: string = key;
+export const pageKey = (): string => key;
 
 /** Where this run of the node takes the page's requests. */
 export const sessionAddress = (name: string): string => new URL(`/${session}/${name}`, location.href).href;
@@ -26,7 +27,10 @@ export function followSession(token: string): void {
  * was stopped, and is removed. False if it has a hold on this document, which is then loaded again.
  */
 export function takeOverOrigin(): boolean {
+  const holder = document.getElementById("keys");
+  [key = "", session = ""] = holder?.textContent?.split(" ") ?? [];
   holder?.remove();
+  cameByReload = location.search === "?reloaded";
   // The document came by POST, which a reload would otherwise ask to repeat.
   history.replaceState(null, "", location.pathname + location.hash);
   const workers = navigator.serviceWorker as ServiceWorkerContainer | undefined;

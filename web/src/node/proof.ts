@@ -39,7 +39,7 @@ export class NodeProof {
     const challenge = toHex(crypto.getRandomValues(new Uint8Array(16)));
     const answer = await fetch(new URL(`/proof?${challenge}`, this.url), { referrerPolicy: "no-referrer" });
     const [port = "", mac, nonce] = (await answer.text()).split(" ");
-    const secret = bytesOf(pageKey);
+    const secret = bytesOf(pageKey());
     const key = await crypto.subtle.importKey("raw", secret, { name: "HMAC", hash: "SHA-256" }, false, [
       "sign",
     ]);
