@@ -4,6 +4,7 @@
 
 #include "meeting/meeting.h"
 #include "meeting/saved.h"
+#include "meeting_host.h"
 #include "target.h"
 
 namespace tidemesh::fuzz {
@@ -18,32 +19,6 @@ constexpr Duration kStep = 20ms;
 // In an input, these stand for the root and the tip of the honest node's chain.
 constexpr keepers::Digest kPresentRoot = 1;
 constexpr keepers::Digest kPresentTip = 1;
-
-struct Host {
-  Host(uint8_t number, const Invitation& invitation, Config config, Instant now)
-      : address(Address::v4(0xc6120000U + number, 7400)),
-        mesh({{number}, Seed{number}, invitation, "name", {address}}, counters, now),
-        meeting({number}, invitation, std::move(config), mesh, counters, now) {}
-
-  void take_turn(Instant now, Host& other) {
-    mesh.handle_timeout(now);
-    while (const std::optional<MeshEvent> event = mesh.poll_event()) meeting.handle(now, *event);
-    meeting.handle_timeout(now);
-    for (Datagram out; mesh.poll_transmit(now, out);) {
-      other.mesh.handle_datagram(now, now, address, MutableBytes{out.bytes}.first(out.size));
-      other.meeting.handle_letters(now);
-    }
-    const Meeting::Unsaved unsaved = meeting.take_unsaved();
-    Writer{disk}.bytes(unsaved.records);
-    meeting.confirm_saved(unsaved.version);
-  }
-
-  Address address;
-  Counters counters;
-  Mesh mesh;
-  Meeting meeting;
-  Bytes disk;
-};
 
 void place(keepers::Block& block, const keepers::Chain& chain) {
   if (block.previous != kPresentTip) return;
@@ -72,12 +47,17 @@ Message fit(Message message, const Host& attacker, const keepers::Chain& chain) 
 void run(ByteView input) {
   Instant now{1000s};
   const Seed secret = secret_of(kOrganiserKey);
-  Host honest{1, {secret}, {.date = kToday, .organiser_key = kOrganiserKey}, now};
-  Host attacker{2, {.secret = secret, .doors = {honest.address}}, {kToday}, now};
+  Host honest{{1}, {secret}, {.date = kToday, .organiser_key = kOrganiserKey}, now};
+  Host attacker{{2}, {.secret = secret, .doors = {honest.address}}, {kToday}, now};
+  Bytes disk;  // the honest node's
   const auto step = [&] {
     now += kStep;
     attacker.take_turn(now, honest);
     honest.take_turn(now, attacker);
+    const Meeting::Unsaved unsaved = honest.meeting.take_unsaved();
+    Writer{disk}.bytes(unsaved.records);
+    honest.meeting.confirm_saved(unsaved.version);
+    attacker.meeting.confirm_saved(attacker.meeting.take_unsaved().version);
   };
   const keepers::Chain& chain = honest.meeting.history().holdings().chain();
   while (chain.keepers().size() < 2) step();
@@ -92,7 +72,7 @@ void run(ByteView input) {
   }
   step();
   honest.meeting.view(now);
-  TM_CHECK(!has_lost_records(honest.disk, honest.meeting.log().key()));
+  TM_CHECK(!has_lost_records(disk, honest.meeting.log().key()));
 
   TM_CHECK(honest.meeting.act(now, {Action::Verb::remove, attacker.mesh.self().id.to_string()}));
   TM_CHECK(honest.meeting.carry_on(now));

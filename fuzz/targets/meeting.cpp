@@ -5,6 +5,7 @@
 #include "meeting/meeting.h"
 
 #include "meeting/saved.h"
+#include "meeting_host.h"
 #include "target.h"
 
 namespace tidemesh::fuzz {
@@ -25,28 +26,6 @@ constexpr EntryId kPresentDoor = 1;
 
 // In an input's first byte. It gives badges and rolls a closing to be about, though the attacker is no chair.
 constexpr uint8_t kLocks = 2;
-
-struct Host {
-  Host(const Seed& identity, const Invitation& invitation, Config config, Instant now)
-      : address(Address::v4(0xc6120000u + identity[0], 7400)),
-        mesh({identity, identity, invitation, "name", {address}}, counters, now),
-        meeting(identity, invitation, std::move(config), mesh, counters, now) {}
-
-  void take_turn(Instant now, Host& other) {
-    mesh.handle_timeout(now);
-    while (const std::optional<MeshEvent> event = mesh.poll_event()) meeting.handle(now, *event);
-    meeting.handle_timeout(now);
-    for (Datagram out; mesh.poll_transmit(now, out);) {
-      other.mesh.handle_datagram(now, now, address, MutableBytes{out.bytes}.first(out.size));
-      other.meeting.handle_letters(now);
-    }
-  }
-
-  Address address;
-  Counters counters;
-  Mesh mesh;
-  Meeting meeting;
-};
 
 Bytes bytes_of(const Entry& entry) {
   Bytes bytes;

@@ -375,10 +375,11 @@ std::multimap<PeerId, Date> Attendance::ends_since(
 
 bool Attendance::has_had_other_nodes(const PeerId& self,
                                      const std::function<bool(const PeerId&)>& counts) const {
-  return std::ranges::any_of(runs_, [&](const auto& each) {
-    const PeerId& id = each.first.first;
-    return id != self && !each.second.visits.empty() && counts(id);
-  });
+  const auto is_other = [&](const PeerId& id) { return id != self && counts(id); };
+  const auto was_visited = [&](const auto& run) {
+    return !run.second.visits.empty() && is_other(run.first.first);
+  };
+  return std::ranges::any_of(runs_, was_visited) || std::ranges::any_of(old_.visitors(), is_other);
 }
 
 const std::string* name_vouched_in(const Ledger& orders, const Attendance& visits, const PeerId& author,

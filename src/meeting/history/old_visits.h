@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "meeting/entry.h"
@@ -18,6 +19,8 @@ class OldVisits {
   // It takes any entry, and keeps what it needs.
   void add(const Entry& entry);
   std::vector<Attendee> rows(const MayHaveBeenOut& may_have_been_out) const;
+  // Once for each run.
+  auto visitors() const { return visits_ | std::views::keys | std::views::keys; }
 
  private:
   bool went_on(const Entry& visit, const std::vector<const Entry*>& departures,
