@@ -49,6 +49,8 @@ Only the chain was built. The others were weighed on paper.
 - Followers first took a leader for gone unless the last block marked it present. Each morning's leader is not, so they unseated each other for ever. `DrawnKeepers` found that at its first seed.
 - The leader's requests first shared the meeting's 4% of the uplink, and each block went to a keeper twice. On lines with a pace of 16 kbit/s that held chat up for over a second. The leader now paces itself, by as much again.
 - With blocks up to 20 a second, a vote of 400 cost each member 527 bytes a voter, against 384 before. With a burst of three and then 0.4 s between blocks it is 413. The test's bound went from 400 to 430.
+- Blocks are entries too. Under churn a visit costs each node 3.2 kB of memory, against 2.6 before, and `sim.Memory`'s bound went from 3.0 to 3.6.
+- A lone folder of 0.1.0 or 0.2.0 first named itself keeper, since its visits are of an older kind and it seemed never to have had company. `EachDiskOperation` found that.
 - A ballot whose first pushes were lost waited 3 s for a walk, and missed a close. A member who is asked for a receipt now fetches what it lacks.
 - When all left at once, the leader dropped the others and marked itself present, 100 ms before it went too. So they were left with a call that seemed to go on. A leaver now waits that long to hear who else is going.
 - The new kind of entry first had the number of another. A `static_assert` now checks those.

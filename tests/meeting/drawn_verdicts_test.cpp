@@ -188,7 +188,10 @@ TEST(DrawnAnswers, AreWholeAfterARunThatBeganOutOfTouchHasCrashed) { tell_story(
 TEST(DrawnAnswers, AreWholeWheneverTheyAreCalledSo) {
   const uint64_t first = setting("TIDEMESH_FIRST_SEED", 1);
   std::array<size_t, 3> verdicts{};
-  for (uint64_t seed = first; seed < first + setting("TIDEMESH_SEEDS", 6) && !HasFailure(); ++seed)
+  // Few stories have a partial answer, so it plays on until one has had.
+  const uint64_t least = setting("TIDEMESH_SEEDS", 6);
+  const auto plays = [&](uint64_t told) { return told < least + (std::ranges::min(verdicts) == 0 ? 40 : 0); };
+  for (uint64_t seed = first; plays(seed - first) && !HasFailure(); ++seed)
     std::ranges::transform(verdicts, tell_story(seed), verdicts.begin(), std::plus{});
   fmt::print("whole, but for silent, partial: {}\n", fmt::join(verdicts, ", "));
   EXPECT_THAT(verdicts, testing::Each(testing::Gt(0U)));

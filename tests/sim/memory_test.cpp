@@ -102,9 +102,10 @@ void expect_flat(Duration duration, size_t most_visit_bytes) {
   EXPECT_LT(visit_bytes, most_visit_bytes);
 }
 
-// A visit takes 2.6 kB after six minutes, and 3.3 kB after an hour.
-TEST(Memory, StaysFlatThroughMinutesOfChurn) { expect_flat(6min, 3000); }
+// A visit takes 3.2 kB after six minutes, with the keepers' blocks that list it. It took 2.6 kB without.
+TEST(Memory, StaysFlatThroughMinutesOfChurn) { expect_flat(6min, 3600); }
 
+// A visit took 3.3 kB before there were keepers, and has not been measured since.
 // Takes ten minutes: run it with --gtest_also_run_disabled_tests.
 TEST(Memory, DISABLED_StaysFlatThroughAnHourOfChurn) { expect_flat(1h, 3700); }
 
