@@ -46,10 +46,12 @@ void Parting::follow_log(Instant now) {
 
 void Parting::begin(Instant now) { begun_at_ = std::min(begun_at_, now); }
 
-// Long after the last order it takes evidence, so that leaving costs no time.
+// Long after the last order it takes evidence, so that leaving costs no time. A link that has been cut ever
+// since is such.
 bool Parting::may_lack_them(Peer peer) const {
+  const bool has_been_cut = !mesh_.link(peer).up && mesh_.link(peer).confirmed_at < changed_at_;
   return !has_them(peer) && (begun_at_ < changed_at_ + kSpreading || outbox_.has_pushes_for(peer) ||
-                             word_of(peer).at > changed_at_ + kCrossing);
+                             word_of(peer).at > changed_at_ + kCrossing || has_been_cut);
 }
 
 std::vector<Peer> Parting::take_due(Instant now) {
