@@ -137,3 +137,19 @@ A second reader, who wrote none of them, read every changed line of a test, scen
 `ARecorderAmongThree.AlsoIfThatShowsOnlyAfterTheEnd` failed in 6 of 16 sanitized runs on a busy machine, however long it waited before or after the freeze. Its page had never sent a frame. Once the page sends some first, it passed 20 of 20, and it now also checks the wording. The likely cause is that a viewer sees a gap only between two frames, and misses a stream's first. That is a fault of the product, and is not mended: the old test stays unchanged as `known.freeze-before-any-frame`.
 
 `page.chairs_page_in_firefox` failed once on Firefox's own note that a WebSocket was interrupted while a page was loading, as its node was restarted. The page had thrown nothing, so the harness passes over that note, as it does those on WebRTC.
+
+## With the keepers
+
+Their author changed these, and nobody else has read the changes.
+
+| test | what changed | why |
+| --- | --- | --- |
+| `sim.Memory.StaysFlatThroughMinutesOfChurn` | Eased: 3,600 bytes a visit, from 3,000. | It measures 3,239, from 2,600, since blocks are entries too. The hour's test has not been run since. |
+| `ALargeVote` | Eased: 430 bytes a voter, from 400. | It measures 413, from 384, for the blocks. |
+| `AVoteAmidFaults` | Eased: it waits up to 60 s for a damaged folder to be whole, and not 10 s. | |
+| `AVote.ThatIsClosedOnBothSidesOfACut…`, `IsNotOpenedAgainByADismissal`, `NorIfThatChairWasAppointedAfter…` | The chair beyond the cut closes with `--now`. | A close with no majority is refused otherwise. |
+| `missed_call_test`, `crowded_canvass_test` | Deleted. | They tested the deleted rules. `DrawnWeeks`, `keepers_test` and `verdict_test` play missed calls. Nothing in CI now has a crowd of hundreds ask at once: `DrawnAnswers.DISABLED_TakeSoLong` does. |
+| `verdict_test`, `upgraded_test`, `DrawnAnswers`, the daemon's `verdicts_test` | Rewritten. A whole answer must hold what was saved, and no longer all that was taken. | That is the new promise. |
+| `DrawnAnswers.AreWholeWhenever…` | It plays up to 40 more seeds until it has had each kind of verdict. | Its six had no partial answer. |
+| `Leaving.HandsOverTheMessagesAndVisitsOfOthersToo` | The deaf member is the last, and not the chair. | Without the chair nothing is saved there. |
+| `EachDiskOperation`, `saving_test`, `store_test` | The reason may go on to say who must come. | The exit code is the same. |
