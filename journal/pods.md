@@ -34,6 +34,7 @@ The rest was as at a3162b38, with pods and [the short hosts' changes](short-host
 | Overdue only beyond the host's own longest queue of late | All served, and repair 7%. |
 | `few-hosts`, seed 1, with pods of 32 | 99.3% of frames on time, and 10% of pairs: the overlay was offered a quarter of each line, and slowed the cameras to 300 kbit/s. |
 | The overlay is offered 35%; pods of 48; no mixes for orders; a price that keeps linked guests | The table above. These were not measured apart. |
+| Five seconds after a tab died, its host sent a burst, and every guest lost 0.2 s | A moment's repair had raised the reckoned cost of a seat by two thirds, and all pictures were shed. That cost now follows over 2 s, and not 0.7. The table above is from before this. |
 
 Where a host's bytes went in that run of seed 1, as a share of what its pods watched:
 
@@ -50,7 +51,7 @@ Mixes were a further 13% of all that it sent, probes 5%, and packets with only a
 
 ## What stands in the way
 - **After a failure** newcomers are served directly until their links open, just when their new host is fullest. Tiles are shed, and one lost third of a second fails a pair. Linking a guest into its standby's pod beforehand was not tried.
-- **Four tabs of 26 that die together** cost the others 0.6% of their frames, and a freeze of 0.24 s, at a host whose line is too short for the repair. One costs nothing.
+- **Four tabs of 26 that die together** cost the others 0.1 to 4.5% of their frames over 14 s, and a freeze of up to 0.74 s, over four timings. That is at a host whose line is too short for the repair. One costs nothing.
 - **A guest that forges is served directly from then on,** as one that declines is. That takes room from the others.
 - **Pods ignore towns and lists.** They fill in the order of arrival. Grouping by the large tile would help most.
 - **The lab's browsers have no processor.** A relay sends and receives about 450 packets a second, which real ones did on a third of a core.

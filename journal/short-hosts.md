@@ -45,6 +45,8 @@ Of what goes to guests over the whole run, 69% is records, 10% packet headers, 9
 Records are about 1.34 times the video in them, for seals, symbol headers and speech, which is not counted as useful. With packet headers and 2% of resends that is 1.48, and hosts fetch about 0.16 that they do not watch.
 **So by this arithmetic 1.64 is the least with today's seals, before any parity.** The goal of 1.6 needs smaller seals for thumbnails and speech. Parity between members and probes are the next largest parts.
 
+**None of this has been compared on real processes.** The next step is `browser-200` and `real-small`, old and new in turn.
+
 ## What failed
 - **More room.** A seat's cost leaves out mixes and resends, which add an eighth or more. So 70% of a line by seats is already 80 to 85% on the wire.
 - **More mixes for guests who watch little.** `quick/door-rush` played 99.85% of its frames with them and without. That test is marginal: over four timings it serves 98.1 to 99.1% of pairs without these changes, and 97.9 to 99.2% with them, against a floor of 98%.

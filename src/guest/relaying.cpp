@@ -10,7 +10,8 @@ constexpr double kShortAbove = 0.35;
 // Orders do not wait to fill a datagram, and receipts are acknowledged.
 constexpr double kEmptierBundles = 1.3;
 constexpr double kLeastCost = 0.1;
-constexpr double kBlend = 0.15;  // in a tick
+// In a tick. With 0.15 a moment's repair turned every guest's picture off. The queue bears such moments.
+constexpr double kBlend = 0.05;
 
 }  // namespace
 
