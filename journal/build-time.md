@@ -15,6 +15,15 @@ variants, all members of classes that every file of the module includes.
 
 **Chosen: units** (`cmake/unity.cmake`). Everything, with the tests, went from 113 processor-minutes to 51, measured on a machine that was busy with other builds. The tests gain least, since most of their time is code generation.
 
+| `./dev build` with no cache, on 32 cores, one run each | 374181e1 | with units |
+| --- | --- | --- |
+| processor-minutes | 214 | 115 |
+| minutes, on a host that was short of processor | 9.3 | 8.1 |
+| GB left behind | 4.2 | 3.0 |
+
+That is 0.54, so not yet the half that was the aim. The program is still compiled three times: plain, instrumented and optimised. And 19 files of `daemon/` stay alone, mostly
+because a local name of theirs is also in some header, which they may never meet. A rule that knew namespaces would let most of them in.
+
 **What failed first.** Keeping apart only the files whose anonymous namespaces share a name left seven units broken. A local name also clashes with one in a header that only a neighbour includes; `using namespace` leaks;
 `linux/tcp.h` and the IPsec library's macros clash with other system headers; and `heap.cpp` in a shared object file made every test link the allocator. Renaming would have mended those, but each new file regroups the
 units and would bring out new clashes in code that nobody had touched. So the script compiles such files alone.
