@@ -476,6 +476,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [faultless-dip](bug-faultless-dip.md): With no fault, some pairs played just under 98% (open).
 - [memory-with-newcomers](bug-memory-with-newcomers.md): Memory grows in a meeting that newcomers keep passing through. It is the attendance, and no leak.
 - [lucky-runs](bug-lucky-runs.md): Some simulated calls pass only by the luck of their run.
+- [three-unlucky-calls](bug-three-unlucky-calls.md): Three simulated calls fail on some timings.
 - [slow-recovery-one-way](bug-slow-recovery-one-way.md): After the busiest relays are cut one way, some viewers recover late (open).
 - [cut-as-a-cut-heals](bug-cut-as-a-cut-heals.md): A camera is cut when relays that were cut off come back (open).
 - [phone-without-guardians](bug-phone-without-guardians.md): A phone can lose its guardians after a relay has been slow (open).

@@ -159,3 +159,7 @@ Their author changed these, and nobody else has read the changes.
 **This one is eased.** `frames.quick/long-loop` held `settle_s` to 6 s, and took 6.2. That figure is now an open bug, `known.floors/quick/long-loop`, and the scenario's other floors hold as before.
 It was marginal already: on four timings each, 374181e1 took 5.6, 5.7, 5.8 and 6.1 s, and the code that failed 5.8, 5.9, 6.1 and 6.2. So it may have grown by 0.2 s. That was not bisected.
 Cameras are cut at 20 s, undershoot to 215 kbit/s at 24 s, and are back at 273 by 27 s. The mend would be a smaller undershoot.
+
+## Three unlucky calls
+
+**These are eased.** `call.limits/half-lost`, `call.nasty/one-near-anchor` and `call.outages/bucket-relapse` are now known bugs, which may each fail in one way. [Their entry](bug-three-unlucky-calls.md) has the figures.

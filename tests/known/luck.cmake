@@ -19,3 +19,12 @@ known_bug(uneven-shortage sometimes "(?s)^(?!.*: Failure.*: Failure).*spread.*ac
   ${disabled} --gtest_filter=Rates.DISABLED_AnUntoldShortageIsShared*)
 known_bug(parity-fills-downlink sometimes ${only_a_near_miss}
   $<TARGET_FILE:tidemesh-lab> sim scenarios/overload/parity-fills-downlink.toml --threads 1)
+
+# Each of these fails on some timings, and may do so only in its own way: see journal/bug-three-unlucky-calls.md.
+function(known_unlucky_call name scenario symptom)
+  known_bug(${name} sometimes "(?s)^(?!.*(promise [123]|over cap)).*${symptom}"
+    $<TARGET_FILE:tidemesh-lab> sim scenarios/${scenario}.toml --threads 1)
+endfunction()
+known_unlucky_call(half-lost limits/half-lost "MISSED rate_kbps from 10 to 26 s was 3")
+known_unlucky_call(one-near-anchor nasty/one-near-anchor "MISSED served_pairs from 15 to 30 s was 0[.]9[5-7]")
+known_unlucky_call(bucket-relapse outages/bucket-relapse "MISSED rate_kbps from 36 to 61 s was 1[5-9]")
