@@ -106,6 +106,9 @@ So a small, calm call gains nothing. The 0.6 ms went into larger allowances, and
 - **The spell's round trip for a link in doubt.** A runaway confuses the floors, so a spell was vouched for behind an upload, and frames were 61 ms late in `RunawayClocks`. While in doubt, only a timed round trip and the way out count.
 - **The floors' round trip for the way in.** A runaway shortens it, and the bound was 9 ms too high.
 - **A path that is shorter for a moment** is now always caught by some stamp, and passed for a runaway, again and again. A second proof must now lie lower than the first.
+- **A false calm of one second.** In `chaos --late-queues --seed 183`, on one timing of twelve, a frame could have been 2.5 ms late. A link was vouched for on five timings, behind 12 ms of a download's queue that its last mile had missed just then, and took that for a longer path.
+  The old, wider allowance would have hidden some of that. Such a spell now takes the proof for as long as a queue is told of. 58 other drawn meetings and eight scenarios played exactly as before.
+  That is a narrow mend. The false calm is `LastMile`'s, and a link's first spell has no shorter path to compare with. Counting only calm timings towards the allowance would cover both, and was not tried.
 - **Taking what two spells share,** in place of the surer, cost more after a path had shortened (2.5 ms for 2.2), since it narrows what is carried until the next spell contradicts it. Left out.
 
 ## Thought through, and not built

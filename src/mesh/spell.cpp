@@ -26,6 +26,8 @@ constexpr double kNewLowMs = 0.1;
 constexpr double kTurnShare = 0.2;
 constexpr double kLongestTurnMs = 2000;
 
+constexpr double kFewCalmTimings = 8;  // a false calm of a second had five
+
 constexpr double kLongerPathMs = 2000;
 // A rise one way only is far more often a queue that nobody has told of than a new route.
 constexpr double kLopsidedPathMs = 10'000;
@@ -46,6 +48,7 @@ bool Spell::add(const Sample& sample) {
   const double excess = all_.excess(sample.way, sample.at, sample.apparent);
   if (excess < kNearMs + sample.jitter) {
     ++visits.count;
+    visits.calm_count += sample.calm;
     visits.jitter += sample.jitter;
     visits.met_at = sample.at;
   }
@@ -82,6 +85,10 @@ double Spell::luck(Way way) const {
   if (fewest == 0) return OffsetRange::kUnbounded;
   return kLeastLuckMs + kJitterAllowance * visits.jitter / (visits.count * visits.count) +
          kFirstQueueMs / (fewest * fewest * fewest);
+}
+
+bool Spell::is_barely_vouched() const {
+  return vouched_ && calm_since_ == kNever && ways_[index(Way::in)].calm_count < kFewCalmTimings;
 }
 
 bool Spell::is_spent(double now) const {

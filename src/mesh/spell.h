@@ -40,6 +40,8 @@ class Spell {
   double round_trip() const { return all_.round_trip(); }
   // The shortest that the path's own is taken to be.
   double least_round_trip() const { return vouched_ ? std::max(round_trip() - 1.5 * luck(Way::in), 0.0) : 0; }
+  // It was vouched for on a few timings, and a queue has been told of since, so the calm may have been false.
+  bool is_barely_vouched() const;
   // The offset, if both ways are alike.
   double midpoint(double now) const { return all_.range({now}, round_trip()).middle(); }
   // `known` is as in Corridor.
@@ -50,8 +52,9 @@ class Spell {
 
   // Of one way.
   struct Visits {
-    double count = 0;   // of timings that came near the wall
-    double jitter = 0;  // the sum of theirs
+    double count = 0;       // of timings that came near the wall
+    double jitter = 0;      // the sum of theirs
+    double calm_count = 0;  // of those, the ones that came in a calm
     double met_at = -kNever;
     double explained_at = -kNever;  // when one last came within what jitter and queues explain
     bool in_turn = false;           // the present witness has had one
