@@ -163,3 +163,8 @@ Cameras are cut at 20 s, undershoot to 215 kbit/s at 24 s, and are back at 273 b
 ## Three unlucky calls
 
 **These are eased.** `call.limits/half-lost`, `call.nasty/one-near-anchor` and `call.outages/bucket-relapse` are now known bugs, which may each fail in one way. [Their entry](bug-three-unlucky-calls.md) has the figures.
+
+## A known bug that shows in a second way
+
+**Eased:** `known.uneven-shortage` accepted only a spread of rates from 1.2 to 1.3. It now also accepts a breach of promise 3 in which 96% or more were played, just after the shortage's grace ends.
+374181e1 has that breach on 2 of 8 timings (96.0 and 97.7%), and today's code on 2 of 8 (97.1 and 97.6%). Two builds from before and after the clock interval each had it on 3 of 6. The test's own timing had merely been one without it.

@@ -11,11 +11,12 @@ known_lucky_test(shallow-cut-for-loss Shortage.DISABLED_TheRateAnswersExtraLoss*
 known_lucky_test(forging-gateway Forgery.DISABLED_AGatewayThatAlters*)
 known_lucky_test(phone-without-guardians Guardians.DISABLED_AreKeptWhileRelaysTurnSlow*)
 
-# These three may miss in one way only, and by little.
+# These three may miss only by little: promise 3 with 96% or more, and the second also by a spread of under 1.3.
 set(only_a_near_miss "(?s)^(?!.*(promise [124]|wrong_or_late|played only ([0-8]?[0-9]|9[0-5])[.])).*played only 9")
 set(disabled $<TARGET_FILE:test_sim> --gtest_also_run_disabled_tests)
 known_bug(three-swallowers sometimes ${only_a_near_miss} ${disabled} --gtest_filter=Cheats.DISABLED_ThoseWhoAnswerEverything*)
-known_bug(uneven-shortage sometimes "(?s)^(?!.*: Failure.*: Failure).*spread.*actual: 1[.]2"
+known_bug(uneven-shortage sometimes
+  "(?s)^(?!.*(promise [124]|only ([0-8]?[0-9]|9[0-5])[.]|Value of: meeting.targets|actual: (1[.][3-9]|[2-9]))).*(spread.*actual: 1[.]2|promise 3)"
   ${disabled} --gtest_filter=Rates.DISABLED_AnUntoldShortageIsShared*)
 known_bug(parity-fills-downlink sometimes ${only_a_near_miss}
   $<TARGET_FILE:tidemesh-lab> sim scenarios/overload/parity-fills-downlink.toml --threads 1)
