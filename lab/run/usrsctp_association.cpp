@@ -15,6 +15,7 @@ namespace {
 constexpr uint16_t kPort = 5000;
 constexpr uint32_t kBinaryMessage = 53;
 constexpr uint32_t kFirstTimeoutMs = 1000;  // RFC 9260, 16
+constexpr uint32_t kFirstWindowPackets = 10;
 constexpr auto kTimerTick = 10ms;
 
 void set_option(struct socket* socket, int level, int name, const auto& value) {
@@ -31,6 +32,10 @@ struct Usrsctp {
     usrsctp_sysctl_set_sctp_ecn_enable(0);
     usrsctp_sysctl_set_sctp_auto_asconf(0);
     usrsctp_sysctl_set_sctp_rto_initial_default(kFirstTimeoutMs);
+    // As in dcSCTP, which Chromium and Firefox now use. This library's limit on bursts would also shrink the
+    // window.
+    usrsctp_sysctl_set_sctp_initial_cwnd(kFirstWindowPackets);
+    usrsctp_sysctl_set_sctp_max_burst_default(0);
   }
 
   static Usrsctp& get() {

@@ -10,7 +10,7 @@ struct socket;
 
 namespace tidemesh::lab {
 
-// The dialling end of an association in usrsctp, which is Firefox's SCTP and shares no code with ours. The
+// The dialling end of an association in usrsctp, which was Firefox's SCTP and shares no code with ours. The
 // library keeps its own time. Each association is for one thread.
 class UsrsctpAssociation {
  public:
