@@ -13,6 +13,7 @@ import { buildSendingPage } from "./harness/sending_guest";
 const BROWSERS = ["chromium", "firefox"] as const;
 const [DEADLINE_MS, KBPS] = [150, 1200];
 const [SETTLE_MS, JUDGED_MS] = [3000, 15_000];
+const RECOVERS_WITHIN_MS = 90_000;
 const SKIPPED = 77;
 
 /** As for the lab's real runs: over 1% of a camera's own ticks, which wait for no network, came over 10 ms late. */
@@ -45,6 +46,11 @@ void test("Chromium and Firefox guests play 98% of each other's 720p cameras at 
   const markAfter = async (ms: number): Promise<number[]> =>
     (await sleep(ms).then(sent)).map(({ length }) => length);
 
+  // A stall while the viewers came may have lowered a target for a while.
+  const isAtFullRate = (page: Page): Promise<boolean> =>
+    page.evaluate((kbps) => window.sending.targetKbps === kbps, KBPS);
+  for (const until = Date.now() + RECOVERS_WITHIN_MS; Date.now() < until; await sleep(500))
+    if ((await Promise.all(senders.map(isAtFullRate))).every(Boolean)) break;
   const [from, to] = [await markAfter(SETTLE_MS), await markAfter(JUDGED_MS)];
   await sleep(2 * DEADLINE_MS);
   const sightings = await Promise.all(
@@ -72,7 +78,7 @@ void test("Chromium and Firefox guests play 98% of each other's 720p cameras at 
   }
   assert(Math.min(...played) >= 0.98, `they played ${played}`);
   for (const page of senders) {
-    assert.equal(await page.evaluate(() => window.sending.targetKbps), KBPS);
+    assert(await isAtFullRate(page));
     assert((await page.evaluate(() => window.sending.frameBytes)) >= 15_000);
   }
 });

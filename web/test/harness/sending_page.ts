@@ -19,7 +19,7 @@ export interface Script {
   kbps: number;
 }
 
-const FPS = 30;
+const [FPS, KEY_FRAME_EVERY] = [30, 60];
 
 export function everyFrame(shoot: (number: number) => void): void {
   const began = performance.now();
@@ -33,7 +33,7 @@ export function everyFrame(shoot: (number: number) => void): void {
 const sending = {
   /** The date of each frame. */
   sentAt: [] as number[],
-  /** As its host has last said. The frames do not follow them. */
+  /** As its host has last said. Under a lower target, the frames before each key frame are left out. */
   targetKbps: 0,
   frameBytes: 0,
 
@@ -52,6 +52,7 @@ const sending = {
         ? new Uint8Array(data)
         : Uint8Array.from(atob(data), (each) => each.charCodeAt(0)),
     );
+    let sinceKey = 0;
     everyFrame((number) => {
       const [picture, { key }] = [pictures[number % shots.length]!, shots[number % shots.length]!];
       const data = new Uint8Array(picture.length + 8);
@@ -61,6 +62,8 @@ const sending = {
       label.setUint32(4, number);
       const capturedAt = performance.now();
       sending.sentAt.push(Date.now());
+      sinceKey = key ? 0 : sinceKey + 1;
+      if (sinceKey >= (KEY_FRAME_EVERY * sending.targetKbps) / kbps) return;
       node.publish({
         track: "video",
         codec: "vp8",
