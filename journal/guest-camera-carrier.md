@@ -30,7 +30,7 @@ It gives the share of frames that took at most 20 ms beyond the path, and the me
 - **RTP** pads the frames of a tiny canvas in an encoded transform, and a second browser receives them. Its pacer adds 10 ms to the median frame, even with no loss and with its estimate held at 3 Mbit/s (96.5% at 60 ms).
   Firefox's estimate collapsed at 60 ms. A host could forge its feedback too, but would still have the pacer, and would need SRTP and RTCP.
 
-In `page.guest_camera` a Chromium and a Firefox guest each send recorded 720p at 1.2 Mbit/s, and two more play both. They played 99.8 to 100% in two runs.
+In `page.guest_camera` a Chromium and a Firefox guest each send recorded 720p at 1.2 Mbit/s, and two more play both. They played 99.8 to 100% in two runs. [Beside other work](eased-tests.md#guests-720p-cameras) they played 82 to 99%.
 
 ## Each change by itself
 
@@ -75,3 +75,4 @@ The guest takes 1.34 times TCP's rate at most. Behind a deep buffer it yields to
 - **A Firefox that still uses usrsctp** may shrink its window as the lab's did. There key frames waited 27 to 87 ms at a round trip of 60.
 - **`real-small` misses mostly after its crash.** Cameras then land on hosts 45 to 85 ms away, and some move again.
 - **Half of the mobile guests' pairs were unserved among 200 real processes.** With 14 peers, in two towns 38 or 72 ms apart, old and new both served 100%. So the cause is still unknown, and may not be the carrier.
+  In the far call the new code left 95% of frames watchable, against 98%, before usrsctp was changed. The one run since was on an overloaded machine, and served 13%.
