@@ -174,3 +174,8 @@ Cameras are cut at 20 s, undershoot to 215 kbit/s at 24 s, and are back at 273 b
 **This one is eased.** `page.guest_camera` is skipped if it plays under 98% while over 1% of a camera's own ticks came 10 ms late. It also waits for a lowered target to recover. Wrong, misordered and late frames fail in any run.
 It played 99.8 to 100% twice. Beside a busy build it played 97.8%, and then 82 to 96%, as did the build that had passed. With less load, on five cores, Chromium played 99.1% and Firefox 94.5%, which it does not skip.
 It has not run on a quiet machine since hosts' queues changed, so those are not cleared.
+
+## The timed tests run alone
+
+No test changed, but **their conditions are kinder.** They used to run beside the linters and the sanitized build, which were in the idle class. There `page.guest_nats` played 95.0 to 99.5% of frames against its 98, and `page.guest_camera` 97.8%,
+while other builds ran too and the machine's host took up to a tenth of its time. With nothing else running, the same programs passed `guest_nats`' share, and played 100% in `guest_camera`. Whether 374181e1 would have passed under that load was not tried.
