@@ -173,7 +173,7 @@ Cameras are cut at 20 s, undershoot to 215 kbit/s at 24 s, and are back at 273 b
 
 **This one is eased.** `page.guest_camera` is skipped if it plays under 98% while over 1% of a camera's own ticks came 10 ms late. It also waits for a lowered target to recover. Wrong, misordered and late frames fail in any run.
 It played 99.8 to 100% twice. Beside a busy build it played 97.8%, and then 82 to 96%, as did the build that had passed. With less load, on five cores, Chromium played 99.1% and Firefox 94.5%, which it does not skip.
-It has not run on a quiet machine since hosts' queues changed, so those are not cleared.
+With nothing else running, both browsers then played 100%.
 
 ## The timed tests run alone
 

@@ -76,3 +76,5 @@ The guest takes 1.34 times TCP's rate at most. Behind a deep buffer it yields to
 - **`real-small` misses mostly after its crash.** Cameras then land on hosts 45 to 85 ms away, and some move again.
 - **Half of the mobile guests' pairs were unserved among 200 real processes.** With 14 peers, in two towns 38 or 72 ms apart, old and new both served 100%. So the cause is still unknown, and may not be the carrier.
   In the far call the new code left 95% of frames watchable, against 98%, before usrsctp was changed. The one run since was on an overloaded machine, and served 13%.
+
+The mend that has the padding open the window is not in the product yet, since it shifts the simulator's timings and has not had the full tests: [its patch](patches/acknowledged-padding.patch).

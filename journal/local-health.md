@@ -104,3 +104,5 @@ It now reports every turn's lateness, as the daemon does, and that no longer inc
 - **One chooser of upstreams was not built,** nor were the marks that say "avoid this peer" gathered in `PeerHealth`. `LocalHealth` replaced `CpuLimit`, `ViewerLoad`, the cameras' search and the batch's overrun. `Lateness`, `Lag` and `StallDetector` still stand beside it.
   The tail could replace the announced `stalls`.
 - **Only shedding has a budget that shrinks while it does not help.** The other remedies' budgets follow the strain, and not their own success.
+
+The change that brings full rate back in 8 s, not 12, is not in the product yet, since it shifts the simulator's timings and has not had the full tests: [its patch](patches/quicker-recovery.patch).

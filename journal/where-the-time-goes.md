@@ -54,3 +54,57 @@ So the work is in this order: give each node less to do when it is late, cut dat
 ## Old against new
 
 **The question for many machines:** does a node that sheds load do better than 374181e1 at full size, where a quarter of the hosts are slow, where two thirds are, and where none is?
+
+Each row is a pair of runs, one after the other on the same hosts, given as **374181e1 → new.** *Slowed* hosts ran `lab/steal.py 30`. The hosts' own speed changes by the minute, so one pair proves little.
+No run played a wrong, late or misordered frame.
+
+| new | hosts, seed | nodes on hosts that lag, % | pairs served, % | sound pairs, % | speech on time, % | route changes a node and second |
+| --- | --- | --- | --- | --- | --- | --- |
+| first shedding, a draft | as found, 11 | 21 → 4 | 60 → 87 | 84 → 93 | 98.2 → 99.5 | 1.9 → 0.8 |
+| | as found, 12 | 4 → 9 | **98.5 → 90** | **98.7 → 96.8** | 99.8 → 99.8 | 0.5 → 0.5 |
+| 35998d97: with peers' tails | as found, 13 | 31 → 38 | 12 → 26 | 22 → 53 | 79 → 96 | 5.9 → 1.7 |
+| | a quarter slowed, 13 | 49 → 35 | 0 → 17 | 0 → 38 | 47 → 83 | 10.8 → 2.6 |
+| | two thirds slowed, 13 | 41 → 38 | 0 → 1 | 0 → 2 | 54 → 62 | 6.2 → 3.2 |
+| 6c398fd7: with the clock interval and the keepers | as found, 21 | 8 → 12 | 69 → 80 | 81 → 97 | 97.4 → 99.2 | 2.3 → 0.8 |
+| | as found, 22 | 4 → 8 | 80 → 85 | 87 → 96 | 99.0 → 99.1 | 1.1 → 0.8 |
+| | as found, 23 | 17 → 15 | **81 → 79** | 93 → 96 | 98.7 → 99.3 | 1.2 → 0.8 |
+| | a quarter slowed, 24 | 15 → 24 | 24 → 47 | 32 → 69 | 96.7 → 97.7 | 4.4 → 1.2 |
+
+- The draft's loss on seed 12 was real: a lone busy machine took its own thrift for harm, and [stayed thrifty](local-health.md).
+- With `--flows`, the draft served 69% of pairs and 82% of sound ones on seed 11, with 18% on hosts that lag. It sent 3,310 datagrams a second, against 3,460 without.
+- **"Lags" misses some slowed hosts.** It goes by the lab's own switch, which runs in real time and can move to a core that is free. With two thirds slowed it marked only 40% of the nodes, so those rows' sound pairs have slow ends too.
+
+## After: 6c398fd7
+
+Seeds 21, 22 and 23, on hosts as they were found, which were much quieter than those of the first table. The old runs in turn with these had the same typical times to within 3 ms.
+
+| | the limit | seed 21 | 22 | 23 |
+| --- | --- | --- | --- | --- |
+| **pairs served** | 100% | **80%** | **85%** | **79%** |
+| **a frame at a viewer,** ms: typical / slowest 1% | **33 / 80** | **77 / missed** | **75 / missed** | **73 / missed** |
+| half of its viewers have played it | | 74 / 112 | 73 / 108 | 72 / 107 |
+| 90% have | | 105 / missed | 99 / missed | 104 / missed |
+| the last has | 87 / 101 | missed | missed | missed |
+| phase 1: another region's first viewer has | | 45 / 89 | 44 / 85 | 42 / 86 |
+| phase 2, from then: half of that region | | 31 / 60 | 31 / 52 | 31 / 53 |
+| 90% of it | | 44 / missed | 43 / missed | 45 / missed |
+| its last | | 80 / missed | 75 / missed | 83 / missed |
+| the start: s until half, 90% and all nodes have every picture | 0.3 | 2.1, 4.2, 55 | 3.3, 5.8, 28 | 1.9, 3.0, never |
+| a node computes, % of its time: typical; 90th percentile | | 8.1; 12.7 | 8.4; 12.4 | 8.4; 12.4 |
+| is in the kernel | | 3.3; 6.7 | 3.4; 7.1 | 3.4; 6.9 |
+| waits for a core | | 4.0; 8.2 | 4.0; 9.2 | 4.6; 9.2 |
+| waits for the disk | | 0 | 0 | 0 |
+| sleeps until its next turn, typical | | 84 | 84 | 83 |
+| **who was last:** on a host that lags, % of frames; of nodes | | 82; 12 | 55; 8 | 79; 15 |
+
+**What stands in the way.**
+
+- **Pairs with a slow end.** With 8 to 15% of the nodes on hosts that lag, 15 to 28% of the pairs have one. A slow viewer gets 3 to 23% of its pairs served, since a tile that it sheds is a miss.
+- **Datagrams.** A node still sends 3,430 a second, and takes 0.13 of a core, as before. [Flows](flows.md) cut a tenth of them, and lost more elsewhere.
+- **The typical frame takes 2.3 times its limit,** and none of this changed that. Of its 75 ms, 31 pass inside the viewer's region.
+- **Where two thirds are slow, speech is still lost.** Whether to lateness or to doubt of the clock has not been traced.
+
+## Leads that came to nothing
+
+**The mesh's own traffic.** Real nodes sent 60 kB/s of it, so it was counted by kind in the simulator, among 600 with four cameras. It is 140 to 270 kB/s while 600 join in 5 s, mostly announcements, load probes and the meeting's log.
+By 16 s it is 10 kB/s, and 60 datagrams a second of bare timings. So the rest on real hosts probably comes with links that keep being opened, and not with the meeting's size.
