@@ -13,6 +13,7 @@ from new_files import language_of, new_files, record_moves
 
 LINT = Path(__file__).resolve().parent
 BUILD = Path("build-lint")
+PAGE = Path("web/src")
 # Clang alone warns of these: one inside libstdc++ 12's std::stable_sort, and one in templates that capture `this`.
 UNWANTED_WARNINGS = ["--extra-arg=-Wno-deprecated-declarations", "--extra-arg=-Wno-unused-lambda-capture"]
 CLANG_TIDY = ["clang-tidy-19", "-p", str(BUILD), "--quiet", *UNWANTED_WARNINGS]
@@ -60,12 +61,19 @@ def script_commands(files: list[Path]) -> list[Command]:
     return [[*eslint, *map(str, files)]] if files else []
 
 
+def cycle_commands(files: list[Path]) -> list[Command]:
+    """Imports of types count too. The whole page is read, since a cycle may close in an older file."""
+    madge = [str(LINT / "node_modules/.bin/madge"), "--circular", "--no-spinner", "--extensions", "ts", str(PAGE)]
+    return [madge] if any(file.is_relative_to(PAGE) for file in files) else []
+
+
 def commands_for(files: list[Path]) -> list[Command]:
     def written_in(language: str) -> list[Path]:
         return [file for file in files if language_of(file) == language]
 
     return [
         *script_commands(written_in("script")),
+        *cycle_commands(files),
         *cpp_commands(written_in("c++")),
         *python_commands(written_in("python")),
         *command("shellcheck --external-sources --source-path=SCRIPTDIR", written_in("shell")),

@@ -39,7 +39,7 @@ class Lint(unittest.TestCase):
             self.write(path, text)
 
     def write(self, path, text):
-        (self.root / path).parent.mkdir(exist_ok=True)
+        (self.root / path).parent.mkdir(parents=True, exist_ok=True)
         (self.root / path).write_text(text)
 
     def lint(self, *arguments):
@@ -55,6 +55,11 @@ class Lint(unittest.TestCase):
     def test_a_header_is_checked_with_its_source(self):
         self.write("src/alone.cpp", '#include "alone.h"\n')
         self.assertIn("misc-definitions-in-headers", self.lint("src/alone.cpp", "src/alone.h").stdout)
+
+    def test_a_cycle_of_imported_types_fails(self):
+        self.write("web/src/hen.ts", 'import type { Egg } from "./egg";\nexport type Hen = Egg[];\n')
+        self.write("web/src/egg.ts", 'import type { Hen } from "./hen";\nexport type Egg = Hen[];\n')
+        self.assertIn("egg.ts > hen.ts", self.lint("web/src/hen.ts").stdout)
 
     def test_a_test_needs_no_annotations(self):
         self.write("tool/untyped_test.py", PLANTED["tool/untyped.py"][0])

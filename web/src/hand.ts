@@ -1,9 +1,26 @@
-import type { Meeting } from "./meeting";
 import { recall, remember } from "./memory";
+import type { News } from "./news";
+import type { Connection } from "./node/connection";
+import type { Action, MeetingState, PeerId, Status } from "./node/model";
+import type { Signal } from "./signal";
 import { LONGEST_BREAK_MS } from "./sitting";
+import type { Label } from "./words";
 
 // A chair's leave to speak and the lowering of the hand are two orders, and may come in either order.
 const ANSWERED_WITHIN_MS = 5000;
+
+/** As much of the meeting as a hand needs. */
+interface Meeting {
+  readonly node: Connection;
+  readonly joined: boolean;
+  readonly state: MeetingState;
+  readonly status: Status | null;
+  readonly news: News;
+  readonly changed: Signal;
+  isSelf(id: PeerId): boolean;
+  act(action: Action): void;
+  tellNotDone(what: Label): void;
+}
 
 /** The user's hand. The meeting forgets it when a node restarts or a guest reloads, so the page raises it again. */
 export class Hand {

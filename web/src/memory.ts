@@ -1,9 +1,5 @@
-import type { SavedCompany } from "./capture/company";
-import type { Goodbye } from "./guest/goodbyes";
 import type { Address } from "./guest/invitation";
-import type { Belongings } from "./guest/satchel";
-import type { Letter } from "./outbox";
-import type { View } from "./view_choice";
+import type { Belongings, Goodbye, Letter, SavedCompany, View } from "./remembered";
 
 export interface Choices {
   joined: boolean;

@@ -1,14 +1,5 @@
 import type { Meeting } from "./meeting";
-
-/** A chat message that the user has sent, and no node has confirmed. */
-export interface Letter {
-  id: string;
-  text: string;
-  /** A guest's line repeats one that was on its way at a reload. */
-  state: "waiting" | "sending" | "repeated" | "failed";
-  /** The ids of the user's earlier messages with that text, and how many more were yet to be listed. */
-  twins?: { listed: string[]; unlisted: number };
-}
+import type { Letter } from "./remembered";
 
 /** Sends the user's messages in order, and keeps each until a node confirms it or the chat shows it. */
 export class Outbox {

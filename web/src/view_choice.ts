@@ -1,6 +1,5 @@
 import { recall, remember } from "./memory";
-
-export type View = "speaker" | "gallery";
+import type { View } from "./remembered";
 
 // With more cameras than the first a face is too small to read on a laptop. The way back lies well below it, so
 // that the view does not flip as a camera comes and goes.

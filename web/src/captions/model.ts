@@ -1,6 +1,6 @@
-// The `captions` notice and the action `caption`: see docs/captions.md.
+import type { Verdict } from "../node/verdict";
 
-import type { Verdict } from "../node/model";
+// The `captions` notice and the action `caption`: see docs/captions.md.
 
 export interface CaptionLine {
   order: string;

@@ -1,5 +1,5 @@
 import type { Meeting } from "../meeting";
-import type { Verdict } from "../node/model";
+import type { Verdict } from "../node/verdict";
 import { isolated } from "../text";
 import { dayOf, download } from "../ui/download";
 import { dateTime, t, timeOfDay } from "../words";

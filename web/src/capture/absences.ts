@@ -1,4 +1,5 @@
 import type { PeerId } from "../node/model";
+import type { Stay } from "../remembered";
 import { LONGEST_BREAK_MS } from "../sitting";
 
 // A node gives up those beyond a cut one by one, and a sender last: see src/mesh/vigil.cpp.
@@ -7,16 +8,6 @@ const ONE_LOSS_MS = 90_000;
 const GIVEN_UP_AFTER_MS = 25_000;
 // JSON has no infinity.
 const LASTS = Number.MAX_SAFE_INTEGER;
-
-/** A short break does not end one. */
-export interface Stay {
-  from: number;
-  /** `LASTS` while it does. */
-  until: number;
-  isPerson: boolean;
-  /** It ended by being taken off the list, and so some time before `until`. */
-  givenUp?: boolean;
-}
 
 /**
  * Tells when the user has been on the smaller side of a long cut. While the others are away, that looks just
@@ -52,7 +43,9 @@ export class Absences {
 
   /** Of all, or of the people: many nodes that only relay may be on this side. */
   private lostHalfAt(time: number): boolean {
-    const all = [...this.latest.values()].filter(({ from, until }) => from <= time && until >= time - ONE_LOSS_MS);
+    const all = [...this.latest.values()].filter(
+      ({ from, until }) => from <= time && until >= time - ONE_LOSS_MS,
+    );
     return [all, all.filter(({ isPerson }) => isPerson)].some(
       (some) => 2 * some.filter(({ until }) => until <= time + ONE_LOSS_MS).length >= some.length,
     );

@@ -1,17 +1,10 @@
 import type { MeetingState, Member, PeerId, Standing, Status } from "../node/model";
-import { Absences, type Stay } from "./absences";
+import type { SavedCompany } from "../remembered";
+import { Absences } from "./absences";
 
 /** A node that is linked to no member still has a meeting while guests are in it. */
 export const hasReachedMeeting = ({ joined, guest }: Status, people: Standing[]) =>
   joined || (!guest && people.some((person) => person.guest));
-
-/** What has to outlast a reload. */
-export interface SavedCompany {
-  hadAnybody: boolean;
-  hadPersons: boolean;
-  persons: PeerId[];
-  stays: [PeerId, Stay][];
-}
 
 /** Who the user is in the meeting with. A host may wait alone, but nobody can tell a cut from the others' leaving. */
 export class Company {
@@ -57,7 +50,9 @@ export class Company {
     // A sender stays listed long after it is lost.
     const listed = new Set([self, ...this.people.map(({ id }) => id).filter(isSampled)]);
     const reached = new Set(listed);
-    const coming = new Set(streams.filter(({ state }) => state !== "unreachable").map(({ source }) => source));
+    const coming = new Set(
+      streams.filter(({ state }) => state !== "unreachable").map(({ source }) => source),
+    );
     for (const { source } of streams) if (source !== self && !coming.has(source)) reached.delete(source);
     return this.absences.follow(now, listed, reached, new Set([self, ...this.persons]));
   }
@@ -70,6 +65,8 @@ export class Company {
     const [anybody, persons] = [status.links > 0 || others.some(({ guest }) => guest), this.persons.size > 0];
     this.hadAnybody ||= anybody;
     this.hadPersons ||= persons;
-    return !hasReachedMeeting(status, others) || (this.hadAnybody && !anybody) || (this.hadPersons && !persons);
+    return (
+      !hasReachedMeeting(status, others) || (this.hadAnybody && !anybody) || (this.hadPersons && !persons)
+    );
   }
 }

@@ -19,14 +19,6 @@ const MOST_UNSENT_BYTES = 2000;
 // About eight seconds of pongs, and four of frames.
 const [PONGS_KEPT, FRAMES_KEPT] = [8, 32];
 
-/** Those of web/wasm/parity_stream.cpp. */
-export interface ParityCalls {
-  create_parity_stream(): number;
-  destroy_parity_stream(stream: number): void;
-  pack(stream: number, withParity: boolean): number;
-  unpack(stream: number): void;
-}
-
 /** A frame of the bridge's own stream. People are named by the beginnings of their keys. */
 export interface Mixed {
   number: number;

@@ -4,14 +4,15 @@ import type { CaptionAction, CaptionLine } from "../captions/model";
 import { sizeOf } from "../files/file_id";
 import { recall, remember } from "../memory";
 import { concat, fromHex, toHex, utf8, write } from "../node/bytes";
+import type { Belongings, Goodbye } from "../remembered";
 import { asTyped, MAX_MESSAGE_BYTES, MAX_NAME_BYTES } from "../text";
 import type { Ballot } from "./ballots";
-import { type Goodbye, Goodbyes } from "./goodbyes";
+import { Goodbyes } from "./goodbyes";
 import { type Bytes, deriveKey, Identity } from "./keys";
 import type { Line } from "./line";
 import { ask } from "./messages";
 import type { Invitation } from "./invitation";
-import { type Belongings, Satchel } from "./satchel";
+import { Satchel } from "./satchel";
 import { ToldDate } from "./told_date";
 
 /** Nodes follow no stamp beyond this plus today's date: see meeting/log.cpp. */

@@ -13,8 +13,8 @@ import type {
   Status,
   Track,
   Watched,
-  Verdict,
 } from "../node/model";
+import type { Verdict } from "../node/verdict";
 import { type Label, t } from "../words";
 import { type Access, Association } from "./association";
 import { Author, type DatedCaption } from "./author";

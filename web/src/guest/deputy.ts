@@ -4,6 +4,7 @@ import { recall, remember } from "../memory";
 import { concat, fromHex, toHex, utf8, write } from "../node/bytes";
 import type { Action } from "../node/model";
 import type { Vote } from "../node/votes";
+import type { Belongings } from "../remembered";
 import { type Label } from "../words";
 import { Refusal, Silence } from "./chair_channel";
 import { type AtTheDoor, reviewDrafts, TooLong } from "./drafts";
@@ -11,7 +12,7 @@ import { type Invitation, withTicket } from "./invitation";
 import { type Bytes, deriveKey, Identity } from "./keys";
 import type { Line } from "./line";
 import { ask } from "./messages";
-import type { Belongings, Satchel } from "./satchel";
+import type { Satchel } from "./satchel";
 
 const TICKETS_KEPT = 32;
 // As in src/guest/messages.h.

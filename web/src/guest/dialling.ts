@@ -3,8 +3,7 @@
 import { TOO_LONG_MS } from "../field/terms";
 import { type Label, t } from "../words";
 import type { Address } from "./invitation";
-import { type Door, nameOf, VERSION } from "./messages";
-import { isWebDoor } from "./web_doors";
+import { type Door, isWebDoor, nameOf, VERSION } from "./messages";
 
 // Until after two more dials, of five seconds each.
 const STALL_REMEMBERED_MS = 15_000;

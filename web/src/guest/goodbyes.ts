@@ -1,17 +1,9 @@
 import { Database } from "../database";
 import { recall, remember } from "../memory";
+import type { Goodbye } from "../remembered";
 
 const MEETINGS_KEPT = 64;
 const READS_WITHIN_MS = 2000;
-
-export interface Goodbye {
-  meeting: string;
-  stay: number;
-  date: number;
-  /** Those of the door, under which the guest was in. */
-  closings: string[];
-  wasStopped: boolean;
-}
 
 type Shelf = "guestGoodbyes" | "guestSpareGoodbyes";
 

@@ -229,3 +229,5 @@ export class NoticeStream {
     }
   }
 }
+
+export const isWebDoor = ({ addresses }: Door): boolean => addresses[0]?.[2] === "web";

@@ -1,10 +1,8 @@
 // The calls of web/wasm/roaming.cpp.
 
 import bytes from "wasm/roaming.wasm";
-import type { ParityCalls } from "../field/channels";
 import { Reader } from "../node/bytes";
 import { Wasm } from "../wasm";
-import type { ChannelCalls } from "./web_socket";
 
 // In the order of src/roaming/reading.h.
 const COMMANDS = [
@@ -20,6 +18,23 @@ const COMMANDS = [
   "full",
 ] as const;
 export type Command = (typeof COMMANDS)[number];
+
+/** Those of web/wasm/channels.cpp. */
+export interface ChannelCalls {
+  create_channels(random: number): number;
+  destroy_channels(channels: number): void;
+  send_message(channels: number, channel: number, expires: number): void;
+  take_packets(channels: number, now: number): number;
+  give_packets(channels: number, now: number, size: number): void;
+}
+
+/** Those of web/wasm/parity_stream.cpp. */
+export interface ParityCalls {
+  create_parity_stream(): number;
+  destroy_parity_stream(stream: number): void;
+  pack(stream: number, withParity: boolean): number;
+  unpack(stream: number): void;
+}
 
 export interface Calls extends ChannelCalls, ParityCalls {
   create(deadlineMs: number, seed: number): number;

@@ -1,6 +1,6 @@
-// A guest has no disk, so its page looks after its chat messages until the meeting has them safe.
+import type { Belongings } from "../remembered";
 
-import type { Belongings } from "./satchel";
+// A guest has no disk, so its page looks after its chat messages until the meeting has them safe.
 
 /** A host takes a burst of 40 entries of all kinds, and then four a second. New messages need some. */
 const REPEATED_AT_ONCE = 20;

@@ -2,15 +2,12 @@
 
 import type { Candidate, Hosts } from "./hosts";
 import type { Address } from "./invitation";
-import type { Door } from "./messages";
 
 // WebRTC has its answer within a second from the other side of an ocean.
 const UNANSWERED_MS = 2000;
 // A handshake by satellite takes 5 s, and there is no room for a second beside it.
 const THIN_UNANSWERED_MS = 8000;
 const LOOK_MS = 250;
-
-export const isWebDoor = ({ addresses }: Door): boolean => addresses[0]?.[2] === "web";
 
 export const urlOf = ([host, port]: Address): string => `https://${host}${port === 443 ? "" : `:${port}`}/`;
 

@@ -13,15 +13,6 @@ const FLUSH_MS = 20;
 // For a message that is to be sent only once.
 const ONCE_MS = 1000;
 
-/** Those of web/wasm/channels.cpp. */
-export interface ChannelCalls {
-  create_channels(random: number): number;
-  destroy_channels(channels: number): void;
-  send_message(channels: number, channel: number, expires: number): void;
-  take_packets(channels: number, now: number): number;
-  give_packets(channels: number, now: number, size: number): void;
-}
-
 export class WebSocketCarrier implements Carrier {
   fingerprint: Uint8Array = new Uint8Array();
   closed = false;

@@ -1,5 +1,6 @@
 // What the page knows of the meeting. Times are milliseconds on the page's clock, performance.now().
 
+import type { Verdict } from "./verdict";
 import type { Vote, VoteAction } from "./votes";
 import type { CaptionAction } from "../captions/model";
 
@@ -191,8 +192,6 @@ export interface ChatMessage {
   vouched?: boolean;
   state: "received" | "sending" | "delivered" | "sent";
 }
-
-export type Verdict = "whole" | "but_for_silent" | "partial";
 
 export interface Attendance {
   csv: string;

@@ -1,6 +1,7 @@
 import type { Meeting } from "../meeting";
 import { recall, remember } from "../memory";
-import { type Letter, Outbox } from "../outbox";
+import { Outbox } from "../outbox";
+import type { Letter } from "../remembered";
 import { asTyped, MAX_MESSAGE_BYTES } from "../text";
 import { live, t } from "../words";
 import { button, byId, element, List, setHidden, setText } from "./dom";
