@@ -89,9 +89,12 @@ void Crew::learn(const Fact& fact) {
     if (is_here(identity->peer) && ever_ran_.insert(identity->peer).second)
       fleet_.keep_old_disk(identity->peer);
   } else if (const auto* invitation = get_if<fact::Invitation>(&fact)) {
-    invitations_[invitation->inviter] = *invitation;
-    if (first_invitation_) return;
-    if (const auto first = fleet_.with_first_doors(invitation->text)) first_invitation_ = *first;
+    if (!first_invitation_) {
+      if (const auto first = fleet_.with_first_doors(invitation->text)) first_invitation_ = *first;
+      lone_founders_invitation_ = invitation->text;
+    }
+    fact::Invitation& latest = invitations_[invitation->inviter] = *invitation;
+    if (first_invitation_ && latest.text == lone_founders_invitation_) latest.text = *first_invitation_;
   }
 }
 

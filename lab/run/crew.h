@@ -69,6 +69,8 @@ class Crew {
   std::set<PeerIndex> awake_;
   std::set<PeerIndex> ever_ran_;
   std::optional<std::string> first_invitation_;
+  // Until somebody has come, a founder knows only its inside address, and warns that this is of no use.
+  std::string lone_founders_invitation_;
   std::map<PeerIndex, fact::Invitation> invitations_;  // the latest from each inviter
   Duration collected_at_{};
   LagHistogram nodes_lag_;

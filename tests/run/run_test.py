@@ -122,6 +122,11 @@ class SlewedClocks(Story):
         report = self.report_of(self.start(HERE / "slewed.toml"))
         self.assertGreater(report["figures"]["on_time"], 0)
 
+    def test_those_who_come_before_the_founder_has_company_get_in(self):
+        scenario = self.folder / "early.toml"
+        scenario.write_text((HERE / "slewed.toml").read_text().replace("start_s = 0.5", "start_s = 0.001"))
+        self.assertGreater(self.report_of(self.start(scenario, "--duration", "8"))["figures"]["on_time"], 0)
+
     def test_nor_through_shared_memory(self):
         report = self.report_of(self.start(HERE / "slewed.toml", "--share-memory", "--node-flag=--batch-ms=5"))
         self.assertGreater(report["figures"]["on_time"], 0)
