@@ -89,11 +89,18 @@ class Member:
                               input=typed, text=True, capture_output=True, timeout=patience)
         return Outcome(done.returncode, done.stdout, done.stderr)
 
-    def casts(self, choice: str) -> None:
-        """Votes where no majority of the keepers may be within reach, so that it can stay pending."""
+    def casts(self, choice: str) -> bool:
+        """Whether the ballot is confirmed as saved. If it is not, it must be pending."""
         code, _, errors = self.run("vote", choice)
         is_taken = code == 0 or (code == 3 and "pending" in errors)
         given(is_taken, f"{self.name}: vote {choice} exits {code}: {errors.strip()}")
+        return code == 0
+
+    def says(self, text: str) -> bool:
+        """Whether the message is confirmed as saved. If it is not, it must be pending."""
+        code, _, errors = self.run("chat", text)
+        given(code == 0 or "pending" in errors, f"{self.name}: chat exits {code}: {errors.strip()}")
+        return code == 0
 
     def must(self, *words: str, typed: str = "") -> str:
         code, out, errors = self.run(*words, typed=typed)

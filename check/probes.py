@@ -22,6 +22,7 @@ import probes_knocks  # noqa: F401
 import probes_files  # noqa: F401
 import probes_votes  # noqa: F401
 import probes_verdicts  # noqa: F401
+import probes_keepers  # noqa: F401
 import probes_captions  # noqa: F401
 import probes_bridges  # noqa: F401
 import probes_history  # noqa: F401

@@ -93,6 +93,9 @@ def caption_days(r: Room) -> None:
         every = re.findall(r"<(.*)>", r.run(name, "transcript", "--all")[1])
         return transcript(r, name) == ["today"] and every == [*first, "today"]
 
+    need(soon(lambda: transcript(r, "e") == ["today"], 40), "a newcomer lacks today's line")
+    need("<c 0>" not in r.run("e", "transcript", "--all")[1], "a newcomer whom no chair has admitted gets an earlier call")
+    given(r.chair("a", "admit", "e"), "admit")
     need(soon(lambda: all(map(has_both, "ade")), 40), "a transcript lacks lines, or mixes up two calls")
     r.stop("e", how=signal.SIGTERM)
     need(has_both("e"), "with no running node a transcript lacks lines, or mixes up two calls")

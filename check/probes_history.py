@@ -126,7 +126,8 @@ def broken_handover(r: Room) -> None:
     need(soon(lambda: "handing over the chat and visits" in Path("b.txt").read_text()), "it does not say why it stays")
     need(r.run("b", "leave")[0] == 1 and first.wait(10) == 1, "a leave that was cut short exits 0")
     r.stop("b")
-    need(r.run("a", "attendance")[0] == 1, "a part of the attendance passes for the whole")
+    code, rows, why = r["a"].run("attendance")
+    need(code == 1, f"{rows.count('visitor')} of {len(visitors)} visits give exit {code}, and the warning {why!r}")
 
     def come_back() -> None:
         r.start("b", "join")

@@ -1,12 +1,11 @@
 """Probes of when an answer is called whole."""
-import json
 import os
 import struct
 import time
 
 import wire
 from voices import Listener, Speaker
-from probes_votes import ask, casts, shown
+from probes_votes import ask, casts
 from room import Room, given, need, probe
 from storm import cut_off
 
@@ -34,35 +33,27 @@ def guests_vote(link: wire.Link, question: str) -> None:
 
 @probe
 def vote_part_as_whole(r: Room) -> None:
-    """Beyond a cut, 1,000 guests vote at d, which speaks on a line of 400 kbit/s. The ballots take minutes."""
-    def make_thin(name: str) -> None:
-        with r.link(name) as link:
-            link.send(wire.SET_CAP, struct.pack("<?I", True, 400))
-            link.status()
-
+    """While b is cut off, 1,000 guests vote at d. Then all speak at 400 kbit/s, so the ballots take minutes."""
     r.gather("bd")
-    make_thin("d")
     question = ask(r, "Move the depot?", ["Yes", "No"])
     given(casts(r, "a", "Yes"), "vote")
-    Speaker(r, "d")
-    Listener(r, "a")
-    time.sleep(2)
-    with cut_off(r, "ab"):
-        r.start("e", "join", r.invite("d"))
-        make_thin("e")
-        given(r.stands("e", "admitted") and r.stands("d", "admitted") and casts(r, "d", "No"), "e does not get in")
+    with cut_off(r, "b"):
         with r.link("d") as link:
             for _ in range(20):
                 guests_vote(link, question)
+        given(casts(r, "d", "No"), "vote")
         time.sleep(11)
-        whole = shown(r, "d", question)["counts"]
-        given(whole[1] > 900, f"d has only {whole}")
-        need(r.run("a", "vote")[0] == 3, "during the cut, a does not say that some are silent")
+        whole = r["a"].vote(question)["counts"]
+        given(whole[1] > 900 and whole == r["d"].vote(question)["counts"], f"a has only {whole}")
+        need(r.run("b", "vote")[0] == 3, "during the cut, b does not say who must come")
+        for name in "abd":
+            with r.link(name) as link:
+                link.send(wire.SET_CAP, struct.pack("<?I", True, 400))
+                link.status()
+            Speaker(r, name)
+            Listener(r, name)
+        time.sleep(2)
     healed_at = time.monotonic()
-    while time.monotonic() < healed_at + 150:
-        for name in "ab":
-            code, answer = r.run(name, "vote", "--json")
-            counts, after = json.loads(answer)["counts"], time.monotonic() - healed_at
-            need(code or counts == whole, f"{after:.0f} s after the cut, {name} passes {counts} for {whole}")
-        time.sleep(0.3)
-    given("e" in r.flagged("a", "id"), "the cut does not heal")
+    while not (vote := r["b"].vote(question)):
+        need(time.monotonic() < healed_at + 400, "it stays incomplete")
+    need(vote["counts"] == whole, f"after the cut, b passes {vote['counts']} for {whole}")

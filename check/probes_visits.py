@@ -4,7 +4,6 @@ import random
 import shutil
 import time
 from dataclasses import dataclass
-from pathlib import Path
 
 from probes_history import rush
 from room import Room, given, need, probe, soon
@@ -72,24 +71,16 @@ def old_folder_after_a_blackout(r: Room) -> None:
 
 @probe
 def silent_host(r: Room) -> None:
-    """Guests visit b just as it is cut off, and then it crashes."""
+    """Guests visit b just as it is cut off, and then it crashes. Their visits are pending until it is back."""
     r.gather("bc")
-    host = next(person["id"][:8] for person in r.view("a")["people"] if person["name"] == "b")
-
-    def names_the_host() -> bool:
-        with Path("warned.txt").open("w") as warnings:
-            r.spawn("a", "attendance", stderr=warnings).wait(30)
-        return host in Path("warned.txt").read_text()
-
-    need(not names_the_host(), "a host is named while it is there")
     with cut_off(r, "b"), r.link("b") as link:
         visitors = rush(link, 1)
         time.sleep(2)
+        need(r.run("b", "attendance")[0] == 3, "the side with no majority calls its attendance whole")
         r.stop("b")
-    need(soon(names_the_host, 30), "nothing says that visits may be missing")
+    need(r["a"].run("attendance")[::2] == (0, ""), "a crashed member keeps the majority from a plain attendance")
     r.start("b", "join")
-    need(soon(lambda: visitors <= {row["id"] for row in r.visits("a")}, 20), "its visits do not come")
-    need(soon(lambda: not names_the_host()), "it is still named once it has brought them")
+    need(soon(lambda: visitors <= {row["id"] for row in r["a"].table("attendance")}, 20), "its visits do not come")
 
 
 def crash_at_random(r: Room, names: str) -> list[Run]:

@@ -14,7 +14,6 @@ from room import Room, given, need, probe, soon
 from storm import NAMES, Storm, cut_off
 
 CHOICES = ["north", "south", "east", "west", "port", "hill", "ford", "town"]
-SPREAD_S = 5  # A ballot is confirmed by its own node's disk alone, so one this young may go with that disk.
 
 
 class Ballot(NamedTuple):
@@ -44,17 +43,24 @@ def casts(r: Room, name: str, choice: str) -> bool:
     return r.run(name, "vote", choice)[0] == 0
 
 
+def keep_a_majority(r: Room, chairs: str) -> None:
+    """Waits for five keepers, among whom these two are a majority."""
+    keepers = lambda: {keeper["name"] for keeper in r.view("a").get("keepers", ())}
+    given(soon(lambda: len(keepers()) == 5 and keepers() >= set(chairs), 20), f"the keepers are {keepers()}")
+    time.sleep(2)
+
+
 def all_count(r: Room, names: str, question: str, choices: list[str], complaint: str) -> None:
     counts = [choices.count(choice) for choice in CHOICES]
     wrong = lambda: {name: got for name in names if (got := shown(r, name, question).get("counts")) != counts}
     need(soon(lambda: not wrong(), 45), f"{complaint}: {wrong()} for {counts}")
 
 
-def may_count(ballots: list[Ballot], wiped: dict[str, float]) -> set[str | None]:
-    """The last that was confirmed, and any later one that got no answer."""
+def may_count(ballots: list[Ballot]) -> set[str | None]:
+    """The last that was confirmed, and any later one that was pending or got no answer."""
     allowed: set[str | None] = {None}
     for ballot in ballots:
-        if ballot.confirmed and not 0 < wiped.get(ballot.node, 0) - ballot.at < SPREAD_S:
+        if ballot.confirmed:
             allowed.clear()
         allowed.add(ballot.choice)
     return allowed
@@ -72,11 +78,12 @@ def vote_storm(r: Room) -> None:
             voter = link.expect(wire.WELCOME)[1][2:34].hex()
             question, choice = rng.choice(questions), rng.choice(CHOICES)
             (ballots := cast[question, voter]).append(Ballot(name, time.monotonic(), choice, False))
-            answer = link.act({"do": "vote", "question": question, "choice": choice})
-        if answer == "done":
-            ballots[-1] = ballots[-1]._replace(confirmed=True)
+            link.send(wire.ACT, json.dumps({"do": "vote", "question": question, "choice": choice}).encode())
+            kind, answer = link.expect(wire.DONE, wire.REFUSED)
+        if kind == wire.DONE:
+            ballots[-1] = ballots[-1]._replace(confirmed="pending" not in json.loads(answer))
             time.sleep(rng.uniform(0, 7))
-        elif "not saved" not in answer:
+        elif b"not saved" not in answer:
             ballots.pop()
 
     storm.rage(work)
@@ -87,13 +94,12 @@ def vote_storm(r: Room) -> None:
     storm.power_cut(NAMES)
     storm.meet_again()
     need(soon(lambda: all(r.view(name).get("votes_complete") for name in NAMES), 60), "the votes stay incomplete")
-    time.sleep(SPREAD_S)
     for question in questions:
         rows = list(csv.DictReader(r.run("a", "chair", "ballots", question)[1].splitlines()))
         counted = {row["id"]: row["choice"] for row in rows if row["counted"] == "yes"}
         need(len(counted) == len(rows), f"somebody is listed twice, or is not counted: {rows}")
         for voter in {voter for _, voter in cast} | set(counted):
-            need(counted.get(voter) in may_count(cast[question, voter], storm.wiped),
+            need(counted.get(voter) in may_count(cast[question, voter]),
                  f"{counted.get(voter)} counts after {cast[question, voter]}; folders lost: {storm.wiped}")
         all_count(r, NAMES, question, list(counted.values()), "the results differ")
     print(f"  {confirmed} ballots confirmed")
@@ -103,27 +109,29 @@ def vote_storm(r: Room) -> None:
 def vote_cut(r: Room) -> None:
     """The chair closes the vote while half are cut off. They vote before that, and well after it."""
     r.gather("bcdef")
+    given(r.chair("a", "appoint", "b"), "appoint")
+    keep_a_majority(r, "ab")
     question = ask(r)
     given(casts(r, "c", "west") and casts(r, "d", "east"), "vote")
     all_count(r, "abcdef", question, ["west", "east"], "before the cut")
     with cut_off(r, "def"):
-        for name, choice in (("b", "north"), ("d", "south"), ("e", "south")):
-            given(soon(lambda: casts(r, name, choice)), "vote")
+        given(casts(r, "b", "north"), "vote")
+        need(not r["d"].casts("south") and not r["e"].casts("south"), "a ballot is confirmed with no majority")
         given(soon(lambda: r.chair("a", "remove", "c")) and r.chair("a", "close-vote", question), "close")
         time.sleep(8)
-        given(casts(r, "e", "port") and casts(r, "f", "port"), "a late vote")
+        need(not r["e"].casts("port") and not r["f"].casts("port"), "a late ballot is confirmed")
     all_count(r, "abdef", question, ["north", "east"], "after the cut")
     need(soon(lambda: shown(r, "a", question).get("late") == 3), "the ballots that did not count are not kept")
     need(all(shown(r, name, question)["own"]["state"] == "late" for name in "ef"), "one who voted late is not told")
     need("your change came too late" in r.run("d", "vote")[1], "one whose change did not count is not told")
-    need(shown(r, "b", question)["out_of_reach"]["nodes"] == 3, "the result does not say who was out of reach")
+    need("out_of_reach" not in shown(r, "b", question), "a close with a majority is marked as one without")
     need(shown(r, "d", question).get("struck") == 1, "the result does not say that a vote is left out")
-    need(not casts(r, "b", "east") and not r.chair("b", "ask", "Mine?"), "a closed vote or a member's question works")
+    need(not casts(r, "b", "east") and not r.chair("d", "ask", "Mine?"), "a closed vote or a member's question works")
 
 
 @probe
 def vote_closed_twice(r: Room) -> None:
-    """Two vote beyond a cut 15 s after the close, and the deputy on their side then closes too."""
+    """Two vote beyond a cut 15 s after the close, and the deputy on their side then closes too, with `--now`."""
     r.gather("bcd")
     given(r.chair("a", "appoint", "c"), "appoint")
     question = ask(r)
@@ -132,7 +140,9 @@ def vote_closed_twice(r: Room) -> None:
     with cut_off(r, "cd"):
         given(r.chair("a", "close-vote"), "close")
         time.sleep(15)
-        given(casts(r, "c", "south") and casts(r, "d", "south") and r.chair("c", "close-vote"), "the second close")
+        need(not r["c"].casts("south") and not r["d"].casts("south"), "a late ballot is confirmed")
+        need(not r.chair("c", "close-vote"), "both sides close with a majority")
+        given(r.chair("c", "close-vote", "--now"), "the second close")
     both = lambda name: [shown(r, name, question).get(key) for key in ("late", "disputed")]
     need(soon(lambda: all(both(name) == [2, [[1, 2, 0, 0, 0, 0, 0, 0]]] for name in "abcd"), 60), "no dispute is shown")
     all_count(r, "abcd", question, ["north"], "the first result has changed")
@@ -140,16 +150,16 @@ def vote_closed_twice(r: Room) -> None:
 
 @probe
 def vote_power(r: Room) -> None:
-    """A voter who is cut off loses power as soon as the command has returned."""
+    """A voter who is cut off loses power as soon as the command has returned. A pending ballot is on its disk."""
     with_disks(r, "b")
     r.gather("bc")
     question = ask(r)
     for choice in CHOICES[:3]:
         with cut_off(r, "b"):
-            given(soon(lambda: casts(r, "b", choice)), "vote")
+            need(not r["b"].casts(choice), "a ballot is confirmed with no majority")
             cut_power(r, "b")
         come_back(r, "b")
-        all_count(r, "abc", question, [choice], "a confirmed ballot is lost to a power cut")
+        all_count(r, "abc", question, [choice], "a pending ballot is lost to a power cut")
 
 
 def forget_ballots(r: Room) -> str:
@@ -182,12 +192,12 @@ def vote_old_disk(r: Room) -> None:
 
 @probe
 def vote_old_alone(r: Room) -> None:
-    """As before, but it is cut off as it votes. It may refuse, but a ballot that it confirms is the later one."""
+    """As before, but it is cut off as it votes. It may refuse, but a ballot that it takes is the later one."""
     question = forget_ballots(r)
     with cut_off(r, "b"):
         r.start("b", "join")
-        confirmed = soon(lambda: casts(r, "b", "port"), 20)
-    all_count(r, "abcd", question, ["port" if confirmed else "east"], "the later ballot was confirmed, and is lost")
+        is_taken = soon(lambda: r["b"].run("vote", "port").returncode in (0, 3), 20)
+    all_count(r, "abcd", question, ["port" if is_taken else "east"], "the later ballot was taken, and is lost")
 
 
 @probe

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from basics import ROOT
 
-COMMITS = {"0.1.0": "b8965d0", "0.2.0": "5079439"}
+COMMITS = {"0.1.0": "b8965d0", "0.2.0": "5079439", "561f9996": "561f9996", "374181e1": "374181e1"}
 FOLDER = ROOT / os.environ.get("TIDEMESH_RELEASES", "build/releases")
 STEPS = ('git archive "$1" | tar -x -C "$2" && cmake -S "$2" -B "$2/build" -G Ninja -DTIDEMESH_TESTS=OFF'
          ' && cmake --build "$2/build" --target tidemesh')

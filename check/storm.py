@@ -6,7 +6,7 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -35,7 +35,7 @@ def cut_off(r: Room, names: str, only: str = "") -> contextlib.AbstractContextMa
     return r.cut(names, only)
 
 
-def add_load(r: Room, names: str) -> None:
+def add_load(r: Room, names: Sequence[str]) -> None:
     """Three cameras and two voices, which everybody watches."""
     for number, name in enumerate(names):
         Path(f"state-{number}").symlink_to(name)

@@ -1,7 +1,6 @@
-"""Known: the attendance lacks a guest's visit with no warning, if its host was a relay with nobody at it when it lost
-touch.
+"""A guest visits a relay that is cut off and then crashes. The visit is pending, and must come once that relay is back.
 
-Control: the host is a member, and so is warned of.
+Control: the host is a member.
 """
 
 import os
@@ -17,7 +16,6 @@ def story(r, control):
     for name in "de":
         r.start(name, "join", r.invitation, *["--relay"] * (not control))
     given(soon(lambda: all(r.view(name)["attendance_complete"] for name in "de")), "the relays do not get in")
-    host = r["d"].id()
     time.sleep(3)
     with r.cut("de"):
         time.sleep(6)
@@ -28,8 +26,6 @@ def story(r, control):
             time.sleep(4)
             r.stop(*"de")
     time.sleep(30)
-    code, out, err = r["a"].run("attendance")
-    return (
-        "Gita" not in out and (code != 3 or host[:8] not in err),
-        f"the guest is {'there' if 'Gita' in out else 'missing'}; exit {code}, warning {err.strip()!r}",
-    )
+    r.start("d", "join", r.invitation, *["--relay"] * (not control))
+    has_come = soon(lambda: "Gita" in [row["name"] for row in r["a"].table("attendance")], 20)
+    return not has_come, f"20 s after its host's return the guest is {'there' if has_come else 'missing'}"

@@ -1,5 +1,5 @@
 """Known, so far in virtual time: after a three-sided cut in a large meeting, the chat passes for whole without what
-the smallest side said.
+the smallest side has been told is saved.
 
 100 nodes. 35 and 3 are cut off for 40 s. Control: readers wait 40 s after the heal.
 """
@@ -32,8 +32,10 @@ def story(r, control):
                     and b"chat_missed" not in body
                     and (asked := asked + 1) < 4
                 ):
+                    own = map(json.loads, r["n99"].run("chat", "--json").stdout.splitlines())
+                    saved = sum(message["state"] in ("sent", "delivered") for message in own)
                     code, out, _ = r[name].run("chat")
-                    if code == 0 and out.count("small") < 15:
+                    if code == 0 and out.count("small") < saved:
                         return True
         return False
 

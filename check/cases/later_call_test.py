@@ -1,14 +1,16 @@
 """The record, as a later call gives it.
 
-missed   Two of four miss a day's call, and are first in on the next day. Control: a third comes.
-vote     Two vote in a minute's call, and the other two then close that vote. Control: a third comes.
-ran-on   The same, but the second of those has run on alone, and was cut off meanwhile. Control: a third comes.
+missed   Two of four miss a day's call, and are first in on the next day. Control: all come.
+vote     Two vote in a minute's call, and the other two then close that vote. Control: all come.
+ran-on   The same, but the second of those has run on alone, and was cut off meanwhile. Control: all come.
 crashed  Somebody crashes and never returns. The next day's saved transcript is whole. Control: they leave.
 """
 
 import contextlib
 import json
 import time
+
+from basics import given
 
 DAY = 86400
 
@@ -31,6 +33,8 @@ def part(r, names):
 def story(r, control, variant):
     r.cap = 0
     r.convene("abcd")
+    for name in "cd" * (variant != "crashed"):
+        r["a"].must("chair", "appoint", name)
     r["a"].must("chair", "ask", "Move the depot?", "Yes", "No")
     r["a"].must("vote", "Yes")
     time.sleep(3)
@@ -46,18 +50,18 @@ def story(r, control, variant):
         return code != 0 or len(lines) != 1, f"`transcript` gives {lines}, exits {code}, and says {why!r}"
 
     stays = "b" if variant == "ran-on" else ""
-    part(r, "abcd".replace(stays, ""))
     days = 1 if variant == "missed" else 0
     with r.cut(stays) if stays else contextlib.nullcontext():
+        time.sleep(6 * len(stays))
+        part(r, "cdab".replace(stays, ""))  # so c and d leave last, and keep the record
         meet_again(r, "cd", days)
-        r["c"].must("chat", "Flooded")
-        for name in "cd":
-            r[name].must("vote", "No")
+        given(r["c"].says("Flooded") and all(r[name].casts("No") for name in "cd"), "the two are no majority")
         part(r, "cd")
-    meet_again(r, "abc" if control else "ab", 2 * days)
+    meet_again(r, "abcd" if control else "ab", 2 * days)
     if variant == "missed":
-        code, out, _ = r["a"].run("chat")
-        return (code == 0) != ("Flooded" in out), f"`chat` gives {out!r}, and exits {code}"
+        code, out, why = r["a"].run("chat")
+        is_whole = code == 0 and f"whole up to {time.strftime('%F', time.gmtime())}" not in why
+        return is_whole != ("Flooded" in out), f"`chat` gives {out!r}, exits {code}, and says {why.strip()!r}"
     code = r["a"].run("chair", "close-vote")[0]
     counts = json.loads(r["a"].run("vote", "--json")[1])["counts"]
     return (code == 0) != (counts == [1, 2]), f"the vote stands at [1, 2]; the close exits {code} at {counts}"

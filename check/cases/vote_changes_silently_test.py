@@ -24,14 +24,14 @@ def story(r, control, variant):
     given(soon(lambda: r["a"].vote(question).get("counts") == [len(early), 0]), "the ballots do not spread")
     with r.cut("cd"):
         for name in "cd" * (variant == "changed"):
-            r[name].must("vote", "No")
+            r[name].casts("No")
         r["a"].must("chair", "close-vote")
         if variant == "twice":
             time.sleep(15)
             for name in "cd":
-                r[name].must("vote", "No")
+                r[name].casts("No")
             if not control:
-                r["c"].must("chair", "close-vote")
+                r["c"].must("chair", "close-vote", "--now")
     given(
         soon(lambda: [row["choice"] for row in r["a"].table("chair", "ballots", in_reach=True)].count("No") == 2, 40),
         "the cut does not heal",
