@@ -105,8 +105,7 @@ void GuestDoor::tend(Instant now) {
     const auto& [to, notice, expires, urgent] = *outgoing;
     const auto found = connections_.find(to);
     if (found == connections_.end()) continue;
-    found->second.sctp.send({expires == kNever ? guest::reliable_channel : guest::timely_channel,
-                             guest::encode(notice), expires, urgent});
+    found->second.sctp.send({guests_.channel_of(*outgoing), guest::encode(notice), expires, urgent});
     turns_.touch(to);
   }
   transfers_.send(now);

@@ -148,8 +148,7 @@ void GuestPort::tend(Instant now) {
     if (std::holds_alternative<guest::Greeting>(notice) || std::holds_alternative<guest::Pong>(notice))
       endpoint_.note_proof(to);
     if (webrtc::Sctp* association = endpoint_.association(to))
-      association->send({expires == kNever ? guest::reliable_channel : guest::timely_channel,
-                         guest::encode(notice), expires, urgent});
+      association->send({node_.guests().channel_of(*outgoing), guest::encode(notice), expires, urgent});
   }
   transfers_.send(now);
 }

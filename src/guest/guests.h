@@ -64,6 +64,7 @@ class Guests {
   void report(Instant now, GuestId id, const LineReport& report);
   void disconnect(Instant now, GuestId id);
   std::optional<Outgoing> poll_notice();
+  Channel channel_of(const Outgoing& outgoing) const;
   // Every packet to a guest needs a turn, and must then be counted with all its headers.
   bool has_turn(Instant now) const { return context_.uplink.is_guests_turn(now); }
   Instant next_turn() const { return context_.uplink.ready_at(); }

@@ -11,8 +11,16 @@
 // What a guest and its host say to each other, beside the local API. docs/protocol.md gives the bytes.
 namespace tidemesh::guest {
 
-// The data channels. The local API has one to itself.
-enum Channel : uint16_t { reliable_channel, timely_channel, api_channel, chair_channel, file_channel };
+// The data channels. The local API has one to itself. The media of a guest in a pod has another, which its
+// page reads on a thread that nothing holds up.
+enum Channel : uint16_t {
+  reliable_channel,
+  timely_channel,
+  api_channel,
+  chair_channel,
+  file_channel,
+  pod_channel
+};
 
 // Of these messages. Up to 0.2.0 a hello had none.
 inline constexpr uint8_t kVersion = 2;

@@ -15,6 +15,11 @@ constexpr double kBlend = 0.05;
 
 }  // namespace
 
+Channel Guests::channel_of(const Outgoing& outgoing) const {
+  if (outgoing.expires == kNever) return reliable_channel;
+  return holds_alternative<Media>(outgoing.notice) && pods_->pod_of(outgoing.to) ? pod_channel : timely_channel;
+}
+
 void Guests::take_pod_word(Instant now, GuestId id, const Guest& guest, ByteView word) {
   if (!guest.is_here() || guest.is_local) return;
   if (!pods_->handle_word(now, id, word)) ++context_.counters.bad_messages;

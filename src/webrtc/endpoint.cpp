@@ -89,9 +89,12 @@ void Endpoint::close(const Path& path) {
 }
 
 void Endpoint::handle_check(Instant now, const Path& from, ByteView packet) {
-  const std::optional<Check> check =
-      answers_.size() < kMostAnswers ? read_check(packet, password_) : std::nullopt;
+  if (answers_.size() >= kMostAnswers) return;
+  if (const auto bare = read_bare_request(packet); bare && !from.tcp && acquaintances_.has(from.address))
+    answers_.push_back({from, write_bare_answer(*bare, from.address)});
+  const std::optional<Check> check = read_check(packet, password_);
   if (!check) return;
+  acquaintances_.add(from.address);
   if (const auto target = target_of(*check);
       target && !from.tcp && pass_on_ && pass_on_(*target, from.address))
     return;

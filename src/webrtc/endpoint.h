@@ -5,6 +5,7 @@
 #include "base/datagram.h"
 #include "base/random.h"
 #include "mesh/allowance.h"
+#include "webrtc/acquaintances.h"
 #include "webrtc/dtls.h"
 #include "webrtc/lobby.h"
 #include "webrtc/openings.h"
@@ -120,6 +121,7 @@ class Endpoint {
   std::map<Path, Id> paths_;
   Openings openings_;
   Lobby lobby_;
+  Acquaintances acquaintances_;
   Allowance common_work_;
   std::deque<Packet> answers_;
   std::deque<Event> events_;

@@ -38,12 +38,12 @@ void append(Bytes& message, Attribute type, ByteView value) {
   message.resize(padded(message.size()));
 }
 
-Bytes begin(Type type, const Check& check) {
+Bytes begin(Type type, const Transaction& transaction) {
   Bytes message;
   write16(message, type);
   write16(message, 0);
   write32(message, kMagic);
-  Writer{message}.bytes(check.transaction);
+  Writer{message}.bytes(transaction);
   return message;
 }
 
@@ -60,12 +60,28 @@ bool ends_in_its_fingerprint(ByteView packet) {
   return read16(in) == fingerprint && read16(in) == 4 && read32(in) == fingerprint_of(before);
 }
 
-Bytes finish(Bytes message, std::string_view password) {
-  append(message, integrity, integrity_of(message, password));
+Bytes finish(Bytes message) {
   overwrite16(message, 2, message.size() - kHeaderBytes + 8);
   Bytes value;
   write32(value, fingerprint_of(message));
   append(message, fingerprint, value);
+  return message;
+}
+
+Bytes finish(Bytes message, std::string_view password) {
+  append(message, integrity, integrity_of(message, password));
+  return finish(std::move(message));
+}
+
+Bytes begin_answer(const Transaction& transaction, const Address& from) {
+  Bytes message = begin(success, transaction);
+  Bytes value;
+  write16(value, from.is_v4() ? 1 : 2);
+  write16(value, from.port ^ kMagic >> 16);
+  size_t mask_at = 4;  // the magic number, and then the transaction
+  for (const uint8_t byte : ByteView{from.ip}.last(from.is_v4() ? 4 : 16))
+    value.push_back(byte ^ message[mask_at++]);
+  append(message, mapped, value);
   return message;
 }
 
@@ -114,21 +130,27 @@ std::optional<Check> read_check(ByteView packet, std::string_view password) {
 }
 
 Bytes write_check(const Check& check, std::string_view password) {
-  Bytes message = begin(request, check);
+  Bytes message = begin(request, check.transaction);
   append(message, username, Bytes(check.username.begin(), check.username.end()));
   return finish(std::move(message), password);
 }
 
 Bytes write_answer(const Check& check, const Address& from, std::string_view password) {
-  Bytes message = begin(success, check);
-  Bytes value;
-  write16(value, from.is_v4() ? 1 : 2);
-  write16(value, from.port ^ kMagic >> 16);
-  size_t mask_at = 4;  // the magic number, and then the transaction
-  for (const uint8_t byte : ByteView{from.ip}.last(from.is_v4() ? 4 : 16))
-    value.push_back(byte ^ message[mask_at++]);
-  append(message, mapped, value);
-  return finish(std::move(message), password);
+  return finish(begin_answer(check.transaction, from), password);
+}
+
+// Firefox adds a fingerprint, and Chromium nothing.
+std::optional<Transaction> read_bare_request(ByteView packet) {
+  if (!looks_like_check(packet) ||
+      (packet.size() != kHeaderBytes && !(packet.size() == kHeaderBytes + 8 && ends_in_its_fingerprint(packet))))
+    return std::nullopt;
+  Transaction transaction;
+  Reader{packet.subspan(8)}.fill(transaction);
+  return transaction;
+}
+
+Bytes write_bare_answer(const Transaction& transaction, const Address& from) {
+  return finish(begin_answer(transaction, from));
 }
 
 }  // namespace tidemesh::webrtc

@@ -36,4 +36,8 @@ std::optional<Check> read_check(ByteView packet, std::string_view password);
 Bytes write_check(const Check& check, std::string_view password);
 Bytes write_answer(const Check& check, const Address& from, std::string_view password);
 
+// A binding request that only asks where it came from, as a browser's to a STUN server. It proves nothing.
+std::optional<Transaction> read_bare_request(ByteView packet);
+Bytes write_bare_answer(const Transaction& transaction, const Address& from);
+
 }  // namespace tidemesh::webrtc

@@ -61,6 +61,8 @@ export interface Choices {
   guestOrders: { meeting: string; entries: string }[];
   /** The latest meeting first. */
   guestSatchels: { meeting: string; keptAt: number; belongings: Partial<Belongings> }[];
+  /** The meetings in which the user has agreed to be linked to other guests, the latest first. */
+  guestPods: string[];
   /** The keys of the links that it has made as a chair, the latest first. */
   guestTickets: string[];
   /** Where the organisation keeps the guests' page. */

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <limits>
+
 #include "base/bytes.h"
+#include "base/time.h"
 
 // Goes before a function that scripts may call by that name. It takes and returns only numbers.
 #ifdef __wasm__
@@ -16,5 +19,11 @@ namespace tidemesh::wasm {
 ByteView input();
 // What the script may take after this call.
 Bytes& output();
+
+// Times cross in milliseconds.
+inline Instant instant(double ms) { return Instant{from_ms(ms)}; }
+inline double in_ms(Instant at) {
+  return at == kNever ? std::numeric_limits<double>::infinity() : to_ms(at.time_since_epoch());
+}
 
 }  // namespace tidemesh::wasm

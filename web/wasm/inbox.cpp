@@ -1,5 +1,6 @@
 #include "exports.h"
 #include "receive/guest_inbox.h"
+#include "receive/pod/member.h"
 #include "wire/fields.h"
 
 // GuestInbox for web/src/guest/decoder.ts. Times come in milliseconds on the page's clock.
@@ -20,8 +21,6 @@ State& state() {
   static State only;
   return only;
 }
-
-Instant instant(double ms) { return Instant{from_ms(ms)}; }
 
 Writer begin_output() {
   output().clear();
@@ -45,9 +44,17 @@ TM_EXPORT(start) void start(double now, double deadline) {
   state().inbox = std::make_unique<GuestInbox>(state().events, from_ms(deadline), instant(now));
 }
 
-// The input is a host's message.
-TM_EXPORT(take) void take(double now, uint32_t line, double ahead) {
-  state().inbox->take(instant(now), line, from_ms(ahead) + 1us, input());
+// The input is a host's message. `member` is null unless the guest is in that host's pod.
+TM_EXPORT(take) void take(double now, uint32_t line, double ahead, pod::Member* member) {
+  for (const RelayOrder& order : state().inbox->take(instant(now), line, from_ms(ahead) + 1us, input())) {
+    if (member != nullptr) member->pass_on(instant(now), order);
+  }
+}
+
+// The input is what a link of that pod has brought.
+TM_EXPORT(take_copy) void take_copy(double now, double ahead, pod::Member* member, pod::LinkId link) {
+  if (const std::optional<ByteView> record = member->check(instant(now), link, input()))
+    state().inbox->take_copy(instant(now), from_ms(ahead) + 1us, *record);
 }
 
 // Each must be answered, by its ticket, with accept_frame() or drop_frame().
@@ -96,10 +103,7 @@ TM_EXPORT(poll_frame) bool poll_frame(double now) {
   return true;
 }
 
-TM_EXPORT(next_wake) double next_wake() {
-  const Instant at = state().inbox->next_wake();
-  return at == kNever ? std::numeric_limits<double>::infinity() : to_ms(at.time_since_epoch());
-}
+TM_EXPORT(next_wake) double next_wake() { return in_ms(state().inbox->next_wake()); }
 
 // For these two, the input is a stream.
 TM_EXPORT(excuse_pause) void excuse_pause(double now) {

@@ -91,7 +91,9 @@ class Host {
     Rate upload;
     std::optional<PodId> pod;
     size_t place = 0;        // in its pod
-    bool stays_out = false;  // it has withdrawn, or cannot be reached
+    bool consents = true;
+    Instant out_until = kLongAgo;  // after it has withdrawn, or could not be reached
+    int times_out = 0;
     bool has_been_linked = false;
     bool owes_terms = false;
     std::array<Way, kMostMembers> ways{};  // by the other end's place
@@ -110,6 +112,7 @@ class Host {
   // links.cpp
   void join(Guest& guest);
   void leave(Guest& guest);
+  void send_out(Instant now, Guest& guest);
   void review_links(Instant now, Guest& guest);
   void dial(Instant now, Guest& a, Guest& b);
   void hang_up(Guest& a, Guest& b);

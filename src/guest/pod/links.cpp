@@ -11,6 +11,7 @@ namespace {
 constexpr double kFarAbove = 0.4;
 // Of 110 links that real browsers opened at once, at 2% loss, the slowest took 1.4 s.
 constexpr Duration kOpensWithin = 2s;
+constexpr Duration kStaysOut = 5s;
 constexpr int kMostDoublings = 6;
 constexpr Duration kProvedAfter = 30s;
 constexpr int kMissesOfAHungLink = 8;
@@ -33,13 +34,13 @@ bool Host::handle_word(Instant now, GuestId from, ByteView bytes) {
   const auto found = guests_.find(from);
   if (found == guests_.end()) return true;
   Guest& guest = found->second;
-  if (consent) guest.upload = consent->upload;
+  if (consent) std::tie(guest.consents, guest.upload) = std::pair{true, consent->upload};
   if (const auto* receipt = std::get_if<Receipt>(&*word)) take_receipt(now, guest, *receipt);
   if (const auto* open = std::get_if<OpenLinks>(&*word)) note_open(guest, *open);
   if (const auto* signal = std::get_if<Signal>(&*word)) pass_signal(guest, *signal);
   if (std::holds_alternative<Withdrawal>(*word)) {
-    guest.stays_out = true;
-    leave(guest);
+    guest.consents = false;
+    send_out(now, guest);
   }
   return true;
 }
@@ -63,7 +64,7 @@ void Host::review(Instant now, std::span<const Seated> seated, bool is_short) {
     }
     guest.seat = *seat;
     guest.missed *= 1 - to_ms(passed) / to_ms(kMissesFadeIn);
-    if (is_short && !guest.pod && !guest.stays_out && seat->rtt < deadline_ * kFarAbove) join(guest);
+    if (is_short && !guest.pod && guest.consents && now >= guest.out_until && seat->rtt < deadline_ * kFarAbove) join(guest);
   }
   for (auto& [id, guest] : guests_) {
     if (guest.pod) review_links(now, guest);
@@ -91,6 +92,12 @@ void Host::leave(Guest& guest) {
   guest.ways = {};
 }
 
+// Each return costs every other guest of its pod a connection.
+void Host::send_out(Instant now, Guest& guest) {
+  if (guest.pod) guest.out_until = now + kStaysOut * (1 << std::min(guest.times_out++, kMostDoublings));
+  leave(guest);
+}
+
 void Host::review_links(Instant now, Guest& guest) {
   int failures = 0;
   for (Guest* other : pods_[*guest.pod]) {
@@ -105,9 +112,7 @@ void Host::review_links(Instant now, Guest& guest) {
     if (is_due && (guest.relays() || other->relays())) dial(now, guest, *other);
   }
   // As behind a symmetric NAT. It would only keep another out.
-  if (guest.has_been_linked || failures < kFailuresThatTell) return;
-  guest.stays_out = true;
-  leave(guest);
+  if (!guest.has_been_linked && failures >= kFailuresThatTell) send_out(now, guest);
 }
 
 void Host::dial(Instant now, Guest& a, Guest& b) {

@@ -15,11 +15,13 @@ constexpr int kMostUnreported = 24;
 
 void Member::offer(Rate upload) {
   upload_ = upload;
-  if (!has_withdrawn_) say(Consent{upload});
+  has_withdrawn_ = false;
+  say(Consent{upload});
 }
 
 void Member::withdraw() {
-  follow({});
+  follow({key_, {}});
+  upload_ = {};
   has_withdrawn_ = true;
   say(Withdrawal{});
 }
@@ -65,6 +67,7 @@ void Member::pass_on(Instant now, const RelayOrder& order) {
     const Instant spent_until = std::max(upload_spent_until_, now) + takes;
     if (link == links_.end() || !link->second.rtt || spent_until > now + kLongestBurst) continue;
     upload_spent_until_ = spent_until;
+    relayed_bytes_ += order.record.size() + kCopyOverheadBytes;
     Bytes& message = commands_.emplace_back(Command{Kind::copy, copy.link}).bytes;
     message.reserve(sizeof copy + order.record.size());
     Writer out{message};

@@ -8,7 +8,7 @@
 namespace tidemesh::pod {
 
 // A guest's part in the pod of one host: it keeps the links that it is told to, passes records on within the
-// upload that was offered, checks the copies that come, and reports them. It exists only while the guest's
+// upload that was offered, checks the copies that come, and reports them. It is made only once the guest's
 // person consents. A value with no clock or socket, for the page as for the lab.
 class Member {
  public:
@@ -30,7 +30,7 @@ class Member {
 
   // It passes on no more than this in any second, whatever its host orders.
   void offer(Rate upload);
-  // Closes every link, for good.
+  // Closes every link, and opens none until the next offer.
   void withdraw();
 
   // From the host.
@@ -45,6 +45,8 @@ class Member {
 
   std::optional<Command> poll(Instant now);
   Instant next_wake() const;
+  // What its copies have taken of the uplink.
+  uint64_t relayed_bytes() const { return relayed_bytes_; }
 
  private:
   using Kind = Command::Kind;
@@ -60,6 +62,7 @@ class Member {
 
   Rate upload_;
   Instant upload_spent_until_ = kLongAgo;
+  uint64_t relayed_bytes_ = 0;
   bool has_withdrawn_ = false;
   TagKey key_{};
   std::map<LinkId, Link> links_;

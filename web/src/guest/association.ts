@@ -1,21 +1,20 @@
 // One WebRTC connection to a node, made with no signalling: see "Guests" in docs/protocol.md.
 
-import { fromHex, toHex } from "../node/bytes";
+import { toHex } from "../node/bytes";
 import { needsOwnName } from "./certificate";
 import type { Attempt } from "./dialling";
 import type { Address, Invitation } from "./invitation";
 import { type Bytes, deriveKey } from "./keys";
 import type { Door } from "./messages";
 import type { Roaming } from "./roaming";
+import { answerTo, fingerprintIn, UDP_PRIORITY } from "./sdp";
 
-// Chromium sends no more, whatever it is told. Frames and files are cut far smaller.
-const MAX_MESSAGE_BYTES = 262_144;
 // What would wait behind this much is late anyway.
 const MAX_UNSENT_BYTES = 100_000;
 // Twice what sets off a full collection. It is never touched, so it takes no memory.
 const GARBAGE_BYTES = 2 ** 27;
-// ICE's usual priorities.
-const [UDP, TCP] = [2130706431, 1015021823];
+// ICE's usual one.
+const TCP_PRIORITY = 1015021823;
 
 /** What it takes to reach any node of one meeting. */
 export interface Access {
@@ -38,6 +37,7 @@ export interface Carrier {
   readonly fingerprint: Uint8Array;
   readonly closed: boolean;
   open(options: RTCDataChannelInit, take: (bytes: Bytes) => void): Channel;
+  openForWorker?(options: RTCDataChannelInit): RTCDataChannel;
   restart(door: Door): void;
   close(): void;
 }
@@ -100,7 +100,7 @@ export class Association implements Carrier {
 
   /** Its `send` never throws. What a browser refuses, as when its buffer is full, would leave a gap, so that closes it. */
   open(options: RTCDataChannelInit, take: (bytes: Bytes) => void): RTCDataChannel {
-    const channel = this.peer.createDataChannel("", { ...options, negotiated: true });
+    const channel = this.openForWorker(options);
     (channel as Channel).send = (message): void => {
       try {
         (RTCDataChannel.prototype as Channel).send.call(channel, message);
@@ -114,6 +114,11 @@ export class Association implements Carrier {
     };
     channel.onclose = () => this.close();
     return channel;
+  }
+
+  /** One to hand to a worker at once. It is never closed by itself. */
+  openForWorker(options: RTCDataChannelInit): RTCDataChannel {
+    return this.peer.createDataChannel("", { ...options, negotiated: true });
   }
 
   /** Looks for a path from the addresses that this device has now. The channels stay open. */
@@ -132,9 +137,8 @@ export class Association implements Carrier {
   private async negotiate(via: Address[]): Promise<void> {
     await this.peer.setLocalDescription();
     const { sdp } = this.peer.localDescription!;
-    this.fingerprint = fromHex(sdp.match(/a=fingerprint:sha-256 (\S+)/)![1]!.replace(/:/g, ""));
-    const answer = this.describeNode(via, sdp.match(/a=mid:(\S+)/)![1]!);
-    await this.peer.setRemoteDescription({ type: "answer", sdp: answer });
+    this.fingerprint = fingerprintIn(sdp);
+    await this.peer.setRemoteDescription(this.describeNode(via, sdp));
   }
 
   /**
@@ -144,39 +148,24 @@ export class Association implements Carrier {
    * resolver of its own, and to ask one on the web would bring in a server. So the page names the cause, and
    * remembers the addresses that it has learnt.
    */
-  private describeNode(via: Address[], mid: string): string {
+  private describeNode(via: Address[], offer: string): RTCSessionDescriptionInit {
     const { invitation, fingerprints } = this.access;
     const { addresses, tcpOnly, nodeBegins } = this.attempt;
     // A browser checks them in this order, some 50 ms apart, so the NAT is open by the node's turn.
     const byUdp = [...via.slice(0, 1), ...addresses, ...via.slice(1)];
     const candidates = [
-      ...(tcpOnly ? [] : byUdp).map(([host, port], i) => `udp ${UDP - i} ${host} ${port} typ host`),
+      ...(tcpOnly ? [] : byUdp).map(([host, port], i) => `udp ${UDP_PRIORITY - i} ${host} ${port} typ host`),
       // No NAT is opened to TCP.
       ...(via.length > 0 ? [] : addresses).map(
-        ([host, port], i) => `tcp ${TCP - i} ${host} ${port} typ host tcptype passive`,
+        ([host, port], i) => `tcp ${TCP_PRIORITY - i} ${host} ${port} typ host tcptype passive`,
       ),
     ];
-    return [
-      "v=0",
-      "o=- 1 1 IN IP4 0.0.0.0",
-      "s=-",
-      "t=0 0",
-      "a=ice-lite",
-      `a=group:BUNDLE ${mid}`,
-      "m=application 9 UDP/DTLS/SCTP webrtc-datachannel",
-      "c=IN IP4 0.0.0.0",
-      `a=mid:${mid}`,
-      `a=ice-ufrag:${this.ufrag}`,
-      `a=ice-pwd:${toHex(deriveKey(invitation.secret, "tidemesh 1 ice"))}`,
-      ...fingerprints.map(
-        (each) => `a=fingerprint:sha-256 ${toHex(each).toUpperCase().match(/../g)!.join(":")}`,
-      ),
-      `a=setup:${nodeBegins ? "active" : "passive"}`,
-      "a=sctp-port:5000",
-      `a=max-message-size:${MAX_MESSAGE_BYTES}`,
-      ...candidates.map((candidate, i) => `a=candidate:${i} 1 ${candidate}`),
-      "a=end-of-candidates",
-      "",
-    ].join("\r\n");
+    const password = toHex(deriveKey(invitation.secret, "tidemesh 1 ice"));
+    return answerTo(
+      offer,
+      { ufrag: this.ufrag, password, fingerprints, begins: !!nodeBegins },
+      [...candidates.map((candidate, i) => `a=candidate:${i} 1 ${candidate}`), "a=end-of-candidates"],
+      ["a=ice-lite"],
+    );
   }
 }

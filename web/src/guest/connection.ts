@@ -29,6 +29,7 @@ import { keepDoors } from "./known_doors";
 import { Line } from "./line";
 import { OwnKeys } from "./media_keys";
 import { ask, type Door, type Told } from "./messages";
+import { Relaying } from "./pod/relaying";
 import { FrameSeal } from "./seal";
 import { Seat } from "./seat";
 import { SeenMessages } from "./seen";
@@ -59,6 +60,7 @@ export class GuestConnection extends Connection {
   readonly isGuest = true;
   readonly meetingId: Promise<string>;
   override readonly field: FieldLine;
+  override readonly relaying: Relaying;
   private readonly hosts: Hosts<Line>;
   private readonly dialling: Dialling;
   private readonly author: Author;
@@ -114,6 +116,8 @@ export class GuestConnection extends Connection {
     this.inbox = new Inbox(invitation, (frame) => this.frame.raise(frame));
     this.field = new FieldLine(invitation.deadlineMs);
     this.field.turned.listen(() => this.followFieldLine());
+    this.relaying = new Relaying(meeting, this.inbox, () => this.hosts.answering);
+    this.relaying.heard.listen(() => this.connected && this.heard.raise());
     this.dialling = new Dialling(invitation.doors);
     this.hosts = new Hosts(
       access.roaming,
@@ -126,7 +130,7 @@ export class GuestConnection extends Connection {
     fallBackTo(invitation.webDoors ?? [], this.hosts);
     this.hosts.moved.listen((line) => this.moveTo(line));
     this.hosts.full.listen((line) => this.beRefusedBy(line));
-    setInterval(() => this.seat.isLost || this.tick(performance.now()), TICK_MS);
+    setInterval(() => this.tick(performance.now()), TICK_MS);
     setInterval(() => this.report(), STATUS_MS);
     setInterval(() => this.admitted && this.unsent.repeatNext(), REPEAT_MS);
     setInterval(() => this.admitted && this.ballots.repeat(performance.now()), REPEAT_MS);
@@ -302,6 +306,12 @@ export class GuestConnection extends Connection {
 
   private tick(now: number): void {
     const { hosts, field } = this;
+    const isFed = (line: Line | null): line is Line => !!line && !line.closed && this.isFedBy(line);
+    this.relaying.follow(
+      this.connected && !field.on ? hosts.host : null,
+      [hosts.host, hosts.former].filter(isFed),
+    );
+    if (this.seat.isLost) return;
     for (const line of field.on ? hosts.answering : []) line.field.tick(now);
     hosts.tick(now, field.on ? hosts.host?.field.isSpeaking : this.tracks.size > 0, field.on);
   }
@@ -347,11 +357,14 @@ export class GuestConnection extends Connection {
     );
   }
 
+  private isFedBy(line: Line): boolean {
+    return this.joined && line !== this.left && (line === this.hosts.host || line === this.hosts.former);
+  }
+
   private listenTo(line: Line): Line {
     const isHost = () => line === this.hosts.host && line !== this.left;
-    const isFormer = (): boolean => line === this.hosts.former && this.joined && line !== this.left;
     const isMedia = ({ type }: Told): boolean => type === "media" || type === "sourceKey";
-    line.told.listen((told) => (isHost() || (isFormer() && isMedia(told))) && this.take(line, told));
+    line.told.listen((told) => (isHost() || (this.isFedBy(line) && isMedia(told))) && this.take(line, told));
     line.notice.listen((notice) => isHost() && this.handle(notice));
     line.field.heard.listen(() => isHost() && this.connected && this.heard.raise());
     line.field.mixed.listen((mixed) => isHost() && this.field.take(mixed));

@@ -9,6 +9,7 @@ import { Wasm } from "../wasm";
 import type { Bytes } from "./keys";
 import { KeyRing } from "./media_keys";
 import { trackName } from "./messages";
+import type { MemberCalls } from "./pod/member";
 import { FrameSeal } from "./seal";
 
 // A computer that cannot check frames as fast as they come drops them, and does not fall ever further behind.
@@ -16,9 +17,8 @@ const MAX_UNCHECKED = 600;
 const MAX_STREAMS = 4096;
 
 /** See web/wasm/inbox.cpp. */
-interface Calls {
+interface Calls extends MemberCalls {
   start(now: number, deadlineMs: number): void;
-  take(now: number, line: number, aheadMs: number): void;
   poll_sealed(): number;
   accept_frame(now: number, ticket: number, key: boolean, ...fields: number[]): void;
   drop_frame(ticket: number, forged: boolean): void;
@@ -87,7 +87,7 @@ export class Decoder {
   private wake = { at: Infinity, timer: undefined as ReturnType<typeof setTimeout> | undefined };
 
   private constructor(
-    private readonly wasm: Wasm<Calls>,
+    readonly wasm: Wasm<Calls>,
     private readonly terms: Terms,
     private readonly now: () => number,
     private readonly play: (frame: Frame) => void,
@@ -104,8 +104,13 @@ export class Decoder {
   }
 
   /** Settles when every frame that it completed has been checked. */
-  async take({ at, line, aheadMs, message }: Arrival): Promise<void> {
-    this.wasm.give(message).take(at, line, aheadMs);
+  take({ at, line, aheadMs, message }: Arrival): Promise<void> {
+    this.wasm.give(message).take(at, line, aheadMs, 0);
+    return this.checkWhole();
+  }
+
+  /** Call it after anything has been given to the inbox. */
+  async checkWhole(): Promise<void> {
     const checks = [];
     while (this.wasm.calls.poll_sealed()) checks.push(this.check(new Reader(this.wasm.take())));
     await Promise.all(checks);

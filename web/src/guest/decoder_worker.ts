@@ -3,6 +3,7 @@
 import type { Frame, PeerId } from "../node/model";
 import { type Arrival, Decoder, type Tally, type Terms } from "./decoder";
 import type { Bytes } from "./keys";
+import { type FromMember, Member, type ToMember } from "./pod/member";
 
 const TALLY_MS = 100;
 // Each message wakes the page's thread, and that a decoder's. So thumbnails go together, unless one is short of time.
@@ -13,11 +14,15 @@ export type ToDecoder =
   | { type: "start"; at: number; terms: Terms }
   | ({ type: "media" } & Arrival)
   | { type: "key"; source: PeerId; key: Bytes }
-  | { type: "expect"; tracks: Set<string> };
+  | { type: "expect"; tracks: Set<string> }
+  | { type: "pod"; at: number; line: number; told: ToMember };
 
 export type FromDecoder =
   | { type: "frames"; frames: Frame[] }
-  | { type: "tallies"; tallies: Map<string, Tally>; forged: number };
+  | { type: "tallies"; tallies: Map<string, Tally>; forged: number; takesChannels: boolean }
+  | { type: "pod"; line: number; told: FromMember };
+
+const takesChannels = "RTCDataChannel" in globalThis;
 
 const tell = (message: FromDecoder): void => postMessage(message);
 
@@ -44,13 +49,22 @@ function pass(frame: Frame): void {
 async function start(terms: Terms): Promise<Decoder> {
   const decoder = await Decoder.start(terms, pageNow, pass);
   setInterval(
-    () => tell({ type: "tallies", tallies: decoder.takeTallies(), forged: decoder.forged }),
+    () => tell({ type: "tallies", tallies: decoder.takeTallies(), forged: decoder.forged, takesChannels }),
     TALLY_MS,
   );
   return decoder;
 }
 
 let started: Promise<Decoder>;
+/** By line. */
+const members = new Map<number, Member>();
+
+function tellMember(decoder: Decoder, line: number, message: ToMember): void {
+  const answer = (told: FromMember): void => tell({ type: "pod", line, told });
+  if (message.type === "begin") members.set(line, new Member(decoder, line, pageNow, answer, message));
+  members.get(line)?.handle(message);
+  if (message.type === "end") members.delete(line);
+}
 
 async function handle(message: ToDecoder): Promise<void> {
   if ("at" in message) pageAheadMs = Math.max(pageAheadMs, message.at - performance.now());
@@ -59,6 +73,7 @@ async function handle(message: ToDecoder): Promise<void> {
   if (message.type === "media") await decoder.take(message);
   if (message.type === "key") await decoder.keys.add(message.source, message.key);
   if (message.type === "expect") decoder.expectOnly(message.tracks);
+  if (message.type === "pod") tellMember(decoder, message.line, message.told);
 }
 
 addEventListener("message", ({ data }: MessageEvent<ToDecoder>) => void handle(data));

@@ -6,6 +6,7 @@ import type { FromDecoder, ToDecoder } from "./decoder_worker";
 import type { Invitation } from "./invitation";
 import type { Bytes } from "./keys";
 import { trackName } from "./messages";
+import type { FromMember, ToMember } from "./pod/member";
 import { Unheard } from "./unheard";
 
 const RECENT_MS = 1500;
@@ -16,12 +17,15 @@ const COUNTED_MS = 300;
 export class Inbox {
   /** Frames that failed their signatures. */
   forged = 0;
+  /** Whether a data channel can be handed to that thread. In Firefox before 144 it soon says no. */
+  takesChannels = true;
   private readonly worker = new Worker(scriptAt("decoder.js"), { type: "module" });
   private readonly tallies = new Map<string, Tally>();
   private readonly unheard = new Unheard();
   /** Each line has a clock of its own. */
   private readonly lines = new WeakMap<NodeClock, number>();
   private lineCount = 0;
+  private readonly pods = new Map<number, (told: FromMember) => void>();
   private lastReading = readClocks();
   /** The page's clock stands still in a sleep, so a frame that was dated before one may only seem in time. */
   private staleUntil = -Infinity;
@@ -34,7 +38,8 @@ export class Inbox {
       this.read();
       if (data.type === "frames")
         return data.frames.forEach((each) => each.playBy > this.staleUntil && play(each));
-      this.forged = data.forged;
+      if (data.type === "pod") return this.pods.get(data.line)?.(data.told);
+      [this.forged, this.takesChannels] = [data.forged, data.takesChannels];
       for (const [track, tally] of data.tallies) this.tallies.set(track, tally);
     };
   }
@@ -43,9 +48,18 @@ export class Inbox {
   take(message: Bytes, clock: NodeClock): void {
     const now = this.read();
     const aheadMs = clock.aheadAtMost(now);
-    const line = this.lines.get(clock) ?? this.lineCount++;
-    this.lines.set(clock, line);
+    const line = this.numberOf(clock);
     if (aheadMs < Infinity) this.tell({ type: "media", at: now.page, line, aheadMs, message });
+  }
+
+  /** Gives the way to this guest's part in that host's pod, which is on the decoder's thread. */
+  reachMember(clock: NodeClock, take: (told: FromMember) => void): (told: ToMember) => void {
+    const line = this.numberOf(clock);
+    this.pods.set(line, take);
+    return (told) => {
+      if (told.type === "end") this.pods.delete(line);
+      this.tell({ type: "pod", at: performance.now(), line, told }, "channel" in told ? [told.channel] : []);
+    };
   }
 
   addKey(source: PeerId, key: Bytes): void {
@@ -83,13 +97,18 @@ export class Inbox {
     return cameAt("thumbnail") > cameAt("video") ? "thumbnail" : "video";
   }
 
+  private numberOf(clock: NodeClock): number {
+    if (!this.lines.has(clock)) this.lines.set(clock, this.lineCount++);
+    return this.lines.get(clock)!;
+  }
+
   private read(): Reading {
     const now = readClocks();
     if (hasSlept(this.lastReading, now)) this.staleUntil = this.lastReading.page + this.deadlineMs;
     return (this.lastReading = now);
   }
 
-  private tell(message: ToDecoder): void {
-    this.worker.postMessage(message);
+  private tell(message: ToDecoder, transfer: Transferable[] = []): void {
+    this.worker.postMessage(message, transfer);
   }
 }

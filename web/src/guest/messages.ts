@@ -36,6 +36,7 @@ export const ask = {
   symbol: (symbol: Uint8Array) => concat([u8(10), symbol]),
   lanePing: (token: Uint8Array) => concat([u8(11), token]),
   ownOrders: (entries: Uint8Array) => concat([u8(12), entries]),
+  podWord: (word: Uint8Array) => concat([u8(13), word]),
   /** It fills a packet, and the node passes it over. */
   padding: (bytes = 1200) => new Uint8Array(bytes).fill(0xff),
 };
@@ -105,6 +106,7 @@ export type Told =
   | { type: "version"; version: number }
   | { type: "answer"; verdict: (typeof VERDICTS)[number] }
   | { type: "media"; message: Bytes }
+  | { type: "podWord"; word: Bytes }
   | { type: "target"; kbps: number; perSecond: number; mostBytes: number; thumbnailOnly: boolean }
   | { type: "keyWanted"; size: Size }
   | { type: "holdSpeech"; held: boolean }
@@ -200,6 +202,8 @@ export function readTold(bytes: Bytes): Told | null {
         type: "shortfall",
         shortfall: { message: from.u16(), generation: from.u8(), symbols: from.u8() },
       };
+    case 18:
+      return { type: "podWord", word: from.bytes() as Bytes };
     case 255:
       return { type: "version", version: from.u8() };
     default:

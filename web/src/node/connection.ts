@@ -1,5 +1,6 @@
 import type { CaptionAction, CaptionNews } from "../captions/model";
 import type { FieldLine } from "../field/field_line";
+import type { RelayingChoice } from "../guest/pod/choice";
 import type { Overview } from "../overview/model";
 import { Signal } from "../signal";
 import { fromNode, t } from "../words";
@@ -65,6 +66,7 @@ export abstract class Connection {
   abstract readonly meetingId: Promise<string>;
   /** Only a guest can use one. */
   readonly field: FieldLine | null = null;
+  readonly relaying: RelayingChoice | null = null;
   private browsing: Browsing = {};
   private isLarge = false;
   private membersStale = false;

@@ -13,6 +13,7 @@ import { Lobby } from "./lobby";
 import { Notices } from "./notices";
 import { Panels } from "./panels";
 import { guardDoubleClicks } from "./pointer";
+import { RelayingView } from "./relaying";
 import { updateStageNote } from "./stage_note";
 
 // Who is speaking and which picture is held change with time alone. Pictures are painted apart from this.
@@ -37,6 +38,7 @@ export function showMeeting(meeting: Meeting): void {
     new Notices(meeting, panels, grid),
     new Lobby(meeting),
     new Devices(meeting),
+    new RelayingView(meeting),
     panels,
     new Controls(meeting, panels, grid),
     grid,

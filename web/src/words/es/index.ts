@@ -14,6 +14,7 @@ import { notices } from "./notices";
 import { overview } from "./overview";
 import { people } from "./people";
 import { refusals } from "./refusals";
+import { relaying } from "./relaying";
 import { sending } from "./sending";
 import { stage } from "./stage";
 import { votes } from "./votes";
@@ -34,6 +35,7 @@ export const spanish = {
   ...overview,
   ...people,
   ...refusals,
+  ...relaying,
   ...sending,
   ...stage,
   ...votes,
