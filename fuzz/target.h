@@ -29,6 +29,17 @@ inline void write_piece(Writer& out, ByteView piece) {
   out.bytes(piece);
 }
 
+// A seed for a target that reads an action and then a piece, again and again.
+struct Script {
+  void add(uint8_t action, ByteView piece) {
+    Writer out{bytes};
+    out.u8(action);
+    write_piece(out, piece);
+  }
+
+  Bytes bytes;
+};
+
 // Seeds for a target to which any bytes make sense.
 inline std::vector<Bytes> noise(size_t count, size_t length) {
   Random random{length};

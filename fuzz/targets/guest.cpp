@@ -72,36 +72,31 @@ void run(ByteView input) {
 }
 
 std::vector<Bytes> seeds() {
-  Bytes script;
-  Writer out{script};
-  const auto add = [&](Action action, const Bytes& piece) {
-    out.u8(action);
-    write_piece(out, piece);
-  };
+  Script script;
   const Rate rate = Rate::from_kbps(100);
   for (const api::Request& request : std::initializer_list<api::Request>{
            api::FollowMeeting{}, api::SetCamera{RateRange{rate, rate}}, api::SetThumbnail{rate},
            api::SetMicrophone{true}, Watch{{PeerId{}}, true}, api::RequestKeyFrame{}, api::Leave{}}) {
     Bytes bytes;
     api::encode(request, bytes);
-    add(api_request, bytes);
+    script.add(api_request, bytes);
   }
   for (uint8_t track = 0; track < kTracks.size(); ++track)
-    add(signed_frame, {track, 0, 0, 0, 0, 1, 0xd0, 0x0f, 40, 7, 7, 7});
+    script.add(signed_frame, {track, 0, 0, 0, 0, 1, 0xd0, 0x0f, 40, 7, 7, 7});
   for (const meeting::Body& body : std::initializer_list<meeting::Body>{
            meeting::Chat{1, "a", "b"}, meeting::Signal{}, meeting::Visit{}, meeting::Mute{}}) {
     Bytes bytes;
     Writer writer{bytes};
     meeting::Entry{.body = body}.write(writer);
-    add(signed_entry, bytes);
+    script.add(signed_entry, bytes);
   }
   for (const guest::Request& request : std::initializer_list<guest::Request>{
            guest::Hello{}, guest::Ping{}, guest::Arrive{}, guest::Submit{}, guest::Publish{},
            guest::Challenge{}, guest::Inquire{}, guest::Depart{}, guest::LanePing{},
            guest::Symbol{stripe::Sender{}.cut(guest::encode(guest::Publish{}), 0).front()}})
-    add(message, guest::encode(request));
-  add(arrive_again, {});
-  return {script};
+    script.add(message, guest::encode(request));
+  script.add(arrive_again, {});
+  return {script.bytes};
 }
 
 }  // namespace tidemesh::fuzz

@@ -42,24 +42,19 @@ void run(ByteView input) {
 }
 
 std::vector<Bytes> seeds() {
-  Bytes script;
-  Writer out{script};
-  const auto add = [&](Action action, const Bytes& piece) {
-    out.u8(action);
-    write_piece(out, piece);
-  };
+  Script script;
   for (const pod::Word& word : std::initializer_list<pod::Word>{
            pod::Consent{Rate::from_kbps(60'000)}, pod::OpenLinks{{{1, 0ms}, {2, 9ms}, {3, 0ms}}},
            pod::Terms{{}, {1, 2}}, pod::Signal{1, {0}}, pod::Receipt{3, 5}}) {
-    add(to_host, pod::encode(word));
-    add(from_host, pod::encode(word));
+    script.add(to_host, pod::encode(word));
+    script.add(from_host, pod::encode(word));
   }
   const Bytes sealed(100, 2);
   DatedFrame frame{{header_of(StreamId{2}, 0, {}, sealed.size()), sealed}, {}};
-  add(as_order, order_record({{{1, 1, 1}}, true, {}}, *frame.record(0, 0)));
-  add(over_links, Bytes(40, 1));
-  add(to_host, pod::encode(pod::Withdrawal{}));
-  return {script};
+  script.add(as_order, order_record({{{1, 1, 1}}, true, {}}, *frame.record(0, 0)));
+  script.add(over_links, Bytes(40, 1));
+  script.add(to_host, pod::encode(pod::Withdrawal{}));
+  return {script.bytes};
 }
 
 }  // namespace tidemesh::fuzz

@@ -67,6 +67,18 @@ TEST_F(APod, LetsGoOfAGuestWhoTakesItsConsentBack) {
   expect_every_frame();
 }
 
+TEST_F(APod, TakesAGuestBackEachTimeLater) {
+  for (const Duration wait : {5s, 10s}) {
+    run_for(2s);
+    EXPECT_EQ(guests[0].links.size(), 9u);
+    guests[0].member->withdraw();
+    guests[0].member->offer(Rate::from_kbps(4000));
+    run_for(wait - 100ms);
+    EXPECT_EQ(guests[0].links.size(), 0u);
+  }
+  expect_every_frame();
+}
+
 TEST_F(APod, LosesNoFrameToAClosedTab) {
   run_for(1s);
   guests[0].is_open = false;

@@ -90,6 +90,23 @@ class AnEndpoint : public testing::Test {
   Sctp sctp{3};
 };
 
+TEST_F(AnEndpoint, TellsAnyPortOfAGuestWhereItIsSeenAndNoStranger) {
+  const Bytes bare{0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12};
+  const Path other_port{Address::v4(1, 0x2113)};
+  check(kHome, "theirs", Seed{2});
+  endpoint.handle_packet(now, other_port, bare);
+  EXPECT_TRUE(sent().empty());
+
+  check(kHome, "ours");
+  sent();
+  for (const Path& from : {kElsewhere, other_port}) endpoint.handle_packet(now, from, bare);
+  const std::vector<Endpoint::Packet> answers = sent();
+  ASSERT_EQ(answers.size(), 1u);
+  EXPECT_EQ(answers[0].to, other_port);
+  const Bytes mapped{0, 0x20, 0, 8, 0, 1, 0, 1, 0x21, 0x12, 0xa4, 0x43};
+  EXPECT_TRUE(std::ranges::equal(ByteView{answers[0].bytes}.subspan(bare.size(), mapped.size()), mapped));
+}
+
 TEST_F(AnEndpoint, ShowsTheMeetingsCertificateAndCarriesMessages) {
   connect();
   EXPECT_EQ(dtls.peer_fingerprint(), Certificate{kSecret}.fingerprint());

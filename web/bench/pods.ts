@@ -10,7 +10,7 @@ import { guestLink, invitationOf } from "../test/harness/guests";
 import { Home } from "../test/harness/homes";
 import { tidemesh } from "../test/harness/nodes";
 import type { Owner } from "../test/harness/patience";
-import { joinPod, judgePage, linksOf } from "../test/harness/pods";
+import { joinPod, linksOf, sightingsOf } from "../test/harness/pods";
 import { buildSendingPage } from "../test/harness/sending_guest";
 import { owning, quantile, report, sum } from "./script";
 
@@ -48,13 +48,14 @@ async function startCamera(owner: Owner, kbps: number) {
 async function judge(
   label: string,
   pages: Page[],
-  cameras: Cameras,
+  sent: () => Promise<Cameras>,
   from: number,
   to: number,
 ): Promise<void> {
-  const verdicts = await Promise.all(
-    pages.map((page) => judgePage(page, cameras, DEADLINE_MS, [from], [to])),
-  );
+  const sightings = await Promise.all(pages.map(sightingsOf));
+  // Only now, so that it has every frame that they have seen.
+  const cameras = await sent();
+  const verdicts = sightings.map((each) => cameras.judge(each, DEADLINE_MS, [from], [to]));
   const [shares, delays] = [
     verdicts.map(({ shares }) => 100 * shares[0]!),
     verdicts.flatMap(({ delaysMs }) => delaysMs),
@@ -103,14 +104,14 @@ async function play(owner: Owner, trial: Trial): Promise<void> {
 
   const busiest = links.findIndex(({ sent }) => sent === Math.max(...links.map((each) => each.sent)));
   const [others, pids] = [pages.filter((_, place) => place !== busiest), await homes[busiest]!.pids()];
-  await judge("calm", pages, await camera.sent(), began, calmUntil);
+  await judge("calm", pages, camera.sent, began, calmUntil);
   await sleep(GRACE_MS);
   const killed = await camera.mark();
   for (const pid of pids) process.kill(pid, "SIGKILL");
   const [graced, ended] = [await sleep(GRACE_MS).then(camera.mark), await sleep(AFTER_MS).then(camera.mark)];
   await sleep(2 * DEADLINE_MS);
-  await judge("2 s after the kill", others, await camera.sent(), killed, graced);
-  await judge("the next 10 s", others, await camera.sent(), graced, ended);
+  await judge("2 s after the kill", others, camera.sent, killed, graced);
+  await judge("the next 10 s", others, camera.sent, graced, ended);
 }
 
 for (const words of process.argv.length > 2 ? process.argv.slice(2) : ["consent=1"]) {

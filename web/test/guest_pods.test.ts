@@ -11,7 +11,7 @@ import { guestLink, invitationOf } from "./harness/guests";
 import { Home } from "./harness/homes";
 import { scratchFolder, tidemesh } from "./harness/nodes";
 import { eventually } from "./harness/patience";
-import { joinPod, judgePage, linksOf } from "./harness/pods";
+import { joinPod, linksOf, sightingsOf } from "./harness/pods";
 
 const DEADLINE_MS = 1000;
 const PHONE = ["--user-agent=Mozilla/5.0 (Linux; Android 10; K) Chrome/156.0.0.0 Mobile Safari/537.36"];
@@ -66,7 +66,7 @@ void test("guests in a pod", async (t) => {
         const numbers = await page.evaluate(() => window.sightings.slice(-20).map(([, number]) => number));
         return numbers[0]! >= from && numbers.at(-1) === numbers[0]! + 19;
       });
-      const { wrong, misordered, late } = await judgePage(page, cameras, DEADLINE_MS, [0], [0]);
+      const { wrong, misordered, late } = cameras.judge(await sightingsOf(page), DEADLINE_MS, [0], [0]);
       assert.deepEqual({ wrong, misordered, late }, { wrong: 0, misordered: 0, late: 0 });
     }
   }

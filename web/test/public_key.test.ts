@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { createHash, createPrivateKey, createPublicKey, webcrypto } from "node:crypto";
 import { test } from "node:test";
-import { publicKeyOf } from "../src/guest/public_key";
+import { Identity } from "../src/guest/keys";
 
 if (!("crypto" in globalThis)) Object.assign(globalThis, { crypto: webcrypto }); // Node.js 18
 
@@ -11,6 +11,6 @@ void test("a seed gives the public key that OpenSSL gives", async () => {
     const key = Buffer.concat([Buffer.from("302e020100300506032b657004220420", "hex"), seed]);
     const known = createPublicKey(createPrivateKey({ key, format: "der", type: "pkcs8" }));
     const wanted = known.export({ format: "der", type: "spki" }).subarray(-32).toString("hex");
-    assert.equal(await publicKeyOf(seed), wanted);
+    assert.equal((await Identity.of(seed)).id, wanted);
   }
 });

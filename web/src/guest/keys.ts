@@ -1,12 +1,14 @@
+import { ed25519 } from "@noble/curves/ed25519";
+import { blake2b } from "@noble/hashes/blake2";
 import { concat, fromHex, toHex, utf8 } from "../node/bytes";
 import type { PeerId } from "../node/model";
-import { blake2b } from "./blake2b";
-import { publicKeyOf } from "./public_key";
 
 export type Bytes = Uint8Array<ArrayBuffer>;
 
-export const deriveKey = (secret: Uint8Array, purpose: string): Bytes => blake2b(secret, utf8(purpose), 32);
-export const macOf = (key: Uint8Array, message: Uint8Array): Bytes => blake2b(key, message, 16);
+export const keyedHash = (key: Uint8Array, message: Uint8Array, dkLen = 32): Bytes =>
+  blake2b(message, { key, dkLen }) as Bytes;
+export const deriveKey = (secret: Uint8Array, purpose: string): Bytes => keyedHash(secret, utf8(purpose));
+export const macOf = (key: Uint8Array, message: Uint8Array): Bytes => keyedHash(key, message, 16);
 export const sha256 = async (bytes: Bytes): Promise<Bytes> =>
   new Uint8Array(await crypto.subtle.digest("SHA-256", bytes));
 
@@ -33,11 +35,11 @@ export class Identity {
 
   /** Fails in a browser that lacks Ed25519. */
   static async of(seed: Uint8Array): Promise<Identity> {
-    const key = await crypto.subtle.importKey("pkcs8", concat([BEFORE_SEED, seed]), "Ed25519", true, [
+    const key = await crypto.subtle.importKey("pkcs8", concat([BEFORE_SEED, seed]), "Ed25519", false, [
       "sign",
     ]);
-    const exported = await crypto.subtle.exportKey("jwk", key).catch(() => null); // Firefox 140 cannot
-    return new Identity(exported ? toHex(fromBase64(exported.x!)) : await publicKeyOf(seed), key);
+    // Not every browser will give the public half.
+    return new Identity(toHex(ed25519.getPublicKey(seed)), key);
   }
 
   async sign(...parts: Uint8Array[]): Promise<Bytes> {

@@ -3,8 +3,7 @@
 import { concat, Reader, utf8, write } from "../node/bytes";
 import { CODECS, type Stream, writeStream } from "../node/messages";
 import type { FrameInfo, PeerId } from "../node/model";
-import { blake2b } from "./blake2b";
-import { type Bytes, type Identity, macOf, sha256 } from "./keys";
+import { type Bytes, type Identity, keyedHash, macOf, sha256 } from "./keys";
 
 const SIGNATURE_BYTES = 64;
 const LONG_REFERENCE = 3;
@@ -90,10 +89,9 @@ export class FrameSeal {
     private readonly source: PeerId,
     stream: Stream,
   ) {
-    const key = blake2b(
+    const key = keyedHash(
       secret,
       concat([utf8("tidemesh frame key 1"), write.id(source), writeStream(stream)]),
-      32,
     );
     this.cipher = cipherOf(key);
     this.heading = concat([utf8("tidemesh frame 1"), macOf(key, new Uint8Array())]);

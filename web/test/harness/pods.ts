@@ -1,7 +1,7 @@
 // Guests in pods, as a test sees and upsets them.
 
 import type { Page } from "playwright-core";
-import { type Cameras, installWitness } from "./cameras";
+import { installWitness } from "./cameras";
 
 /** What a guest does with the copies that it is to pass on. */
 export type Conduct = "honest" | "forges" | "swallows";
@@ -68,6 +68,5 @@ export async function joinPod(page: Page, name: string, link: string, consents: 
   await page.focus("#name").then(() => page.keyboard.press("Enter"));
 }
 
-export async function judgePage(page: Page, ...[cameras, ...terms]: [Cameras, number, number[], number[]]) {
-  return cameras.judge(JSON.parse(await page.evaluate(() => JSON.stringify(window.sightings))), ...terms);
-}
+export const sightingsOf = async (page: Page): Promise<Window["sightings"]> =>
+  JSON.parse(await page.evaluate(() => JSON.stringify(window.sightings)));
