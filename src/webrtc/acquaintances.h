@@ -16,7 +16,9 @@ class Acquaintances {
     if (newer_.size() == kMost) older_ = std::exchange(newer_, {});
     newer_.insert(address.ip);
   }
-  bool has(const Address& address) const { return newer_.contains(address.ip) || older_.contains(address.ip); }
+  bool has(const Address& address) const {
+    return newer_.contains(address.ip) || older_.contains(address.ip);
+  }
 
  private:
   static constexpr size_t kMost = 8192;

@@ -141,8 +141,8 @@ Bytes write_answer(const Check& check, const Address& from, std::string_view pas
 
 // Firefox adds a fingerprint, and Chromium nothing.
 std::optional<Transaction> read_bare_request(ByteView packet) {
-  if (!looks_like_check(packet) ||
-      (packet.size() != kHeaderBytes && !(packet.size() == kHeaderBytes + 8 && ends_in_its_fingerprint(packet))))
+  if (!looks_like_check(packet) || (packet.size() != kHeaderBytes &&
+                                    !(packet.size() == kHeaderBytes + 8 && ends_in_its_fingerprint(packet))))
     return std::nullopt;
   Transaction transaction;
   Reader{packet.subspan(8)}.fill(transaction);

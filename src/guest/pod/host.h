@@ -90,7 +90,7 @@ class Host {
     TagKey key;
     Rate upload;
     std::optional<PodId> pod;
-    size_t place = 0;        // in its pod
+    size_t place = 0;  // in its pod
     bool consents = true;
     Instant out_until = kLongAgo;  // after it has withdrawn, or could not be reached
     int times_out = 0;

@@ -64,7 +64,9 @@ void Host::review(Instant now, std::span<const Seated> seated, bool is_short) {
     }
     guest.seat = *seat;
     guest.missed *= 1 - to_ms(passed) / to_ms(kMissesFadeIn);
-    if (is_short && !guest.pod && guest.consents && now >= guest.out_until && seat->rtt < deadline_ * kFarAbove) join(guest);
+    if (is_short && !guest.pod && guest.consents && now >= guest.out_until &&
+        seat->rtt < deadline_ * kFarAbove)
+      join(guest);
   }
   for (auto& [id, guest] : guests_) {
     if (guest.pod) review_links(now, guest);
