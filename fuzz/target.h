@@ -31,7 +31,7 @@ inline void write_piece(Writer& out, ByteView piece) {
 
 // A seed for a target that reads an action and then a piece, again and again.
 struct Script {
-  void add(uint8_t action, ByteView piece) {
+  void add(uint8_t action, const Bytes& piece) {
     Writer out{bytes};
     out.u8(action);
     write_piece(out, piece);

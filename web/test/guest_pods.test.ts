@@ -108,7 +108,7 @@ void test("guests in a pod", async (t) => {
 
   await t.test("consent can be taken back", async () => {
     await ada.getByRole("button", { name: "Devices" }).click();
-    await ada.getByLabel("Help pass the meeting on").press("Space");
+    await ada.getByLabel("Pass the meeting on").press("Space");
     await haveLinks(0, ada);
     await haveLinks(1, fox, phone);
     await playExactly(ada, fox, phone);

@@ -28,6 +28,7 @@ function describeUse({ consents, openLinks, relayedBytes }: RelayingChoice): str
 
 /** Asks a guest whether it may be linked to others, and shows what that has taken. */
 export class RelayingView {
+  private readonly choice = byId("relaying-choice");
   private readonly box = byId<HTMLInputElement>("relaying");
 
   constructor(private readonly meeting: Meeting) {
@@ -39,10 +40,12 @@ export class RelayingView {
     if (!relaying) return;
     relaying.isThrifty = this.meeting.audioOnly;
     this.box.checked = relaying.consents;
-    setHidden(byId("relaying-choice"), isBridged || !relaying.isOffered);
-    const title = relaying.isPhone
-      ? t("Receive through other guests")
-      : t("Help pass the meeting on to other guests");
+    // It is asked before the way in, and is among the devices from then on.
+    const devices = byId(this.meeting.joined ? "device-choices" : "devices-in-lobby");
+    if (this.meeting.joined && this.choice.parentElement !== devices) devices.append(this.choice);
+    if (!this.meeting.joined && this.choice.nextElementSibling !== devices) devices.before(this.choice);
+    setHidden(this.choice, isBridged || !relaying.isOffered);
+    const title = relaying.isPhone ? t("Receive through other guests") : t("Pass the meeting on to others");
     setText(byId("relaying-title"), title);
     setText(byId("relaying-terms"), describeTerms(relaying));
     const use = describeUse(relaying);

@@ -1,6 +1,6 @@
 /** Guests who pass the meeting on to each other. */
 export const relaying = {
-  "Help pass the meeting on to other guests": "Ayudar a retransmitir la reunión a otros invitados",
+  "Pass the meeting on to others": "Retransmitir la reunión a otros",
   "Receive through other guests": "Recibir a través de otros invitados",
   "Other guests can then learn your IP address, which shows roughly where you are.":
     "Otros invitados podrán conocer su dirección IP, que indica aproximadamente dónde está.",
