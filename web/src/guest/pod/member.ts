@@ -92,8 +92,8 @@ export class Member {
     if (message.type === "signal") wasm.give(message.bytes).give_signal(made, message.link);
     if (message.type === "timed") wasm.calls.note_open(made, message.link, message.rttMs);
     if (message.type === "link") this.addLink(message.link, message.channel);
-    if (message.type === "offer")
-      message.kbps === null ? wasm.calls.withdraw(made) : wasm.calls.offer(made, message.kbps);
+    if (message.type === "offer" && message.kbps !== null) wasm.calls.offer(made, message.kbps);
+    if (message.type === "offer" && message.kbps === null) wasm.calls.withdraw(made);
     this.obey();
   }
 
