@@ -7,6 +7,8 @@ import os
 import shutil
 import time
 
+from basics import given
+
 
 def story(r, control):
     r.cap = 0
@@ -18,7 +20,8 @@ def story(r, control):
     time.sleep(10)
     open(f"{disk}/other", "wb").write(bytes(shutil.disk_usage(disk).free))
     for number in range(6):
-        amara.must("chat", f"message {number} " + "x" * 900)
+        code, _, why = amara.run("chat", f"message {number} " + "x" * 900)
+        given(code == 0 or "on its way" in why, why)
     if control:
         os.remove(f"{disk}/other")
     time.sleep(5)

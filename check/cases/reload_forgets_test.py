@@ -35,7 +35,7 @@ def story(r, control, *variant):
             lambda: (
                 "<three>" in page.text("#caption-lines")
                 and counts("b") == [0, 1]
-                and "Your vote is counted" in page.text("#vote-list")
+                and re.search("Sending|[Pp]ending", page.text("#vote-list"))
             )
         ),
         "the host does not take them",
@@ -52,7 +52,7 @@ def story(r, control, *variant):
         return counts("a") != [
             0,
             1,
-        ], f"the page had said that south was counted; the chair's count of north and south is {counts('a')}"
+        ], f"the page had said that south was pending; the chair's count of north and south is {counts('a')}"
     code, text, _ = r["a"].run("transcript")
     return len(
         lines()

@@ -40,7 +40,8 @@ def hold_votes(r):
         r[name].must("vote", choice)
     time.sleep(2)
     with r.cut("e"):
-        r["a"].must("chair", "close-vote", closed, "--now")
+        has_now = "--now" in r["a"].must("chair", "close-vote", "--help")
+        r["a"].must("chair", "close-vote", closed, *["--now"] * has_now)
         time.sleep(6)
         r["e"].run("vote", "No")
     given(soon(lambda: r["e"].vote(closed).get("closed"), 60), "the cut does not heal")
