@@ -59,6 +59,7 @@ void LastMile::add_queue(Instant now, Instant link_opened, bool shown_idle, cons
   // With no link that has seen it empty, the eldest will have to do: a node's first opens before it has sent
   // much.
   if (now > queue.heard_at + kQueueRemembered) {
+    disturbed_at_ = now;
     queue.eldest_opened = std::min(queue.eldest_opened, link_opened);
     if (may_be_overflowing(sample.direction)) return;
     queue.empty_at = std::max(queue.empty_at, std::exchange(queue.eldest_opened, kNever));
@@ -66,6 +67,7 @@ void LastMile::add_queue(Instant now, Instant link_opened, bool shown_idle, cons
   }
   if (link_opened > queue.empty_at) return;
   queue.heard_at = now;
+  if (queues(now, kLongAgo) >= kLeastQueue) disturbed_at_ = now;
   if (sample.queued <= 0ms) queue.empty_at = std::max(queue.empty_at, sample.at - kFirstTimings);
   queue.least = std::min(queue.least, std::max(sample.queued, Duration{}));
   if (now < queue.since + (++queue.count >= kSamplesPerPeriod ? kShortestPeriod : kLongestPeriod)) return;

@@ -31,6 +31,7 @@ class LastMile {
   static constexpr Duration kLeastQueue = 1ms;  // that a timing can tell of
   // Assumed each way while no link can tell. At 100 ms, those of two new nodes added up to a full last mile.
   static constexpr Duration kUnknownQueue = 50ms;
+  static constexpr Duration kCalmToVouch = 250ms;  // news of a queue lags behind it
 
   void add_sample(const DelaySample& sample);
   std::optional<DelaySample> poll_delay_sample();
@@ -51,6 +52,11 @@ class LastMile {
   // What is waiting in the uplink and the downlink together: the least that any link has just seen each way.
   // Never zero until both have been seen empty since the link that asks was opened.
   Duration queues(Instant now, Instant link_opened) const;
+  // Older links have seen both ways empty before that link opened and after, and no queue between. So its
+  // first timings met none that stood.
+  bool was_always_calm(Instant now, Instant link_opened) const {
+    return disturbed_at_ + kCalmToVouch < link_opened && queues(now, link_opened) < kLeastQueue;
+  }
   // Probes have shown that way idle, it has been seen empty since that link was opened, and it is not full.
   bool is_clear(Instant now, Instant link_opened, DelaySample::Direction direction) const;
   // What those links may have missed in their turn.
@@ -96,6 +102,7 @@ class LastMile {
   Inflow inflow_;
   DownlinkUse use_;
   float junk_share_ = 0;
+  Instant disturbed_at_ = kLongAgo;  // when either way last held a queue, or had no link to watch it
   std::array<Queue, 2> ways_;
   std::deque<DelaySample> samples_;
   std::array<LossTally, 2> losses_;

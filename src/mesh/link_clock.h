@@ -4,6 +4,7 @@
 #include "mesh/clock_interval.h"
 #include "mesh/delay_floors.h"
 #include "mesh/drift_watch.h"
+#include "mesh/last_mile.h"
 #include "mesh/spell.h"
 #include "mesh/unseen_runaway.h"
 
@@ -29,6 +30,8 @@ class LinkClock {
                std::optional<Passage> quickest = {});
   // As in ClearWay, for the timings that follow.
   void set_way_in_clear(bool is_clear) { way_in_is_clear_ = is_clear; }
+  // Both ends say so, as in LastMile.
+  void set_always_calm(bool was) { was_always_calm_ = was; }
 
   // There is a timing for each way; all below is then valid.
   bool ready() const { return floors_.ready(); }
@@ -55,9 +58,6 @@ class LinkClock {
   const DelayFloors& floors() const { return floors_; }
 
  private:
-  // News of a queue lags behind it. A link's first spell has only the link's own youth to wait out.
-  static constexpr double kFirstCalmMs = 250;
-
   Spell::Sample sample_of(Instant now, Way way, Passage quickest, Duration queues);
   bool add_round_trip(double now, Passage newest_out);
   double least_round_trip() const;
@@ -76,7 +76,8 @@ class LinkClock {
   ClearWay clear_way_;
   UnseenRunaway unseen_runaway_;
   bool way_in_is_clear_ = false;
-  Spell spell_{kFirstCalmMs};
+  bool was_always_calm_ = false;
+  Spell spell_{to_ms(LastMile::kCalmToVouch)};
   bool vouched_ = false;           // any spell so far
   OffsetRange carried_;            // from the spells before this one
   OffsetRange range_;              // as of the latest timing

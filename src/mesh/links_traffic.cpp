@@ -92,6 +92,8 @@ void Links::seal(Instant now, Peer to, Session::Contents contents, Datagram& out
     timing.need = link.told_need = need_of(now, own);
     follow_needs(now, own);
     timing.queues = last_mile_.queues(now, link.keyed_at);
+    timing.was_always_calm =
+        timing.queues < LastMile::kLeastQueue && last_mile_.was_always_calm(now, link.meter.opened_at());
     packed = timing.pack();
     contents.timing = packed;
     link.timed_at = now;

@@ -27,6 +27,7 @@ constexpr double kTurnShare = 0.2;
 constexpr double kLongestTurnMs = 2000;
 
 constexpr double kFewCalmTimings = 8;  // a false calm of a second had five
+constexpr double kFewestToVouch = 4;   // with fewer, the allowance is over 8 ms
 
 constexpr double kLongerPathMs = 2000;
 // A rise one way only is far more often a queue that nobody has told of than a new route.
@@ -72,9 +73,15 @@ void Spell::take_turn(const Sample& sample) {
 
 void Spell::vouch(const Sample& sample) {
   calm_since_ = sample.calm ? std::min(calm_since_, sample.now) : kNever;
+  is_suspect_ = sample.queues > kNearMs + sample.jitter && ways_[index(Way::in)].calm_count < kFewCalmTimings;
   // Both walls must be reached late in the calm: a path that was shorter for a moment has left them behind.
   vouched_ |= sample.now - calm_since_ >= calm_to_vouch_ &&
               std::min(ways_[0].met_at, ways_[1].met_at) >= calm_since_ + calm_to_vouch_ / 2;
+}
+
+void Spell::vouch_for_all() {
+  for (Visits& visits : ways_) visits.calm_count = visits.count;
+  vouched_ = std::min(ways_[0].count, ways_[1].count) >= kFewestToVouch;
 }
 
 // By how much all the timings that way may have missed the floor. Those that were far from it have not sought
@@ -85,10 +92,6 @@ double Spell::luck(Way way) const {
   if (fewest == 0) return OffsetRange::kUnbounded;
   return kLeastLuckMs + kJitterAllowance * visits.jitter / (visits.count * visits.count) +
          kFirstQueueMs / (fewest * fewest * fewest);
-}
-
-bool Spell::is_barely_vouched() const {
-  return vouched_ && calm_since_ == kNever && ways_[index(Way::in)].calm_count < kFewCalmTimings;
 }
 
 bool Spell::is_spent(double now) const {

@@ -25,6 +25,8 @@ class Spell {
 
   // False if the timing proves the path shorter than this spell has claimed. It is then of no more use.
   bool add(const Sample& sample);
+  // None of its timings so far met a queue that stood.
+  void vouch_for_all();
   // Its walls are no longer reached, and no queue explains that. Or it is so old that the drift may have
   // moved.
   bool is_spent(double now) const;
@@ -40,8 +42,9 @@ class Spell {
   double round_trip() const { return all_.round_trip(); }
   // The shortest that the path's own is taken to be.
   double least_round_trip() const { return vouched_ ? std::max(round_trip() - 1.5 * luck(Way::in), 0.0) : 0; }
-  // It was vouched for on a few timings, and a queue has been told of since, so the calm may have been false.
-  bool is_barely_vouched() const;
+  // A queue is told of, and few timings have come without. So a last mile may only have missed it for a
+  // moment.
+  bool is_suspect() const { return is_suspect_; }
   // The offset, if both ways are alike.
   double midpoint(double now) const { return all_.range({now}, round_trip()).middle(); }
   // `known` is as in Corridor.
@@ -77,6 +80,7 @@ class Spell {
   double calm_to_vouch_;
   double calm_since_ = kNever;
   bool vouched_ = false;
+  bool is_suspect_ = false;
 };
 
 }  // namespace tidemesh

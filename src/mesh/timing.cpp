@@ -18,7 +18,8 @@ constexpr Duration kHoldUnit = 32us;
 constexpr int64_t kNoEcho = 0xffff;
 constexpr Duration kQuickerUnit = 128us;
 constexpr Duration kQuickerHoldUnit = 4ms;
-constexpr int kTopQueueStep = 31;
+constexpr int kTopQueueStep = 30;
+constexpr int kAlwaysCalm = 31;  // in place of a step
 constexpr double kQueueStepRatio = 1.26;
 
 int64_t ticks(Instant at) { return at.time_since_epoch().count() >> kTickShift; }
@@ -33,7 +34,9 @@ int queue_step(Duration queues) {
                   kTopQueueStep);
 }
 
-Duration queue_at(int step) { return step == 0 ? 0ms : from_ms(std::pow(kQueueStepRatio, step - 1)); }
+Duration queue_at(int step) {
+  return step == 0 || step == kAlwaysCalm ? 0ms : from_ms(std::pow(kQueueStepRatio, step - 1));
+}
 
 }  // namespace
 
@@ -44,7 +47,8 @@ Timing::Packed Timing::pack() const {
                          (uplink_is_clear ? kClearBit : 0) | static_cast<uint64_t>(hold) << 2 * kStampBits;
   Packed packed;
   std::memcpy(packed.data(), &times, sizeof times);
-  packed[8] = static_cast<uint8_t>(queue_step(queues) << 3 | static_cast<int>(need) << 1 | answer_now);
+  const int step = was_always_calm ? kAlwaysCalm : queue_step(queues);
+  packed[8] = static_cast<uint8_t>(step << 3 | static_cast<int>(need) << 1 | answer_now);
   packed[9] = missing;
   // Both are rounded to the safe side. What does not fit may be from before a clock jumped.
   const int64_t quicker_by = echo ? echo->quicker_by / kQuickerUnit : 0;
@@ -64,6 +68,7 @@ Timing Timing::unpack(ByteView packed, Instant senders_clock, Instant receivers_
                 .need = static_cast<Need>(flags >> 1 & 3),
                 .queues = queue_at(flags >> 3),
                 .uplink_is_clear = (times & kClearBit) != 0,
+                .was_always_calm = flags >> 3 == kAlwaysCalm,
                 .missing = in.u8()};
   if (const auto hold = static_cast<int64_t>(times >> 2 * kStampBits); hold != kNoEcho) {
     timing.echo = Echo{unwrap_stamp(times >> kStampBits & kEchoMask, kEchoBits, receivers_clock),

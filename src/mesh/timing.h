@@ -32,6 +32,7 @@ struct Timing {
   Need need = Need::none;
   Duration queues{};             // on the sender's last mile, both ways together; rounded up
   bool uplink_is_clear = false;  // it has been shown idle, and none of that is on it
+  bool was_always_calm = false;  // `queues` has been nothing since before the link opened
   uint8_t missing = 0;           // how many of the receiver's datagrams have not come, modulo 256
 
   using Packed = std::array<uint8_t, Session::kTimingBytes>;

@@ -48,6 +48,28 @@ TEST_P(Clocks, AgreeToAMillisecondWithinSeconds) {
   EXPECT_NEAR(to_ms(network.link(0, 1).base_rtt), to_ms(kBaseRtt), 0.8);
 }
 
+TEST(NewLinks, AreSoonSureOfTheirClocksIfOlderOnesAreCalm) {
+  Network network;
+  network.loss = 0;
+  const size_t far = network.add({.region = 2});
+  for (size_t i = 0; i < 60; ++i) network.add({.region = i % 2 * 2});
+  network.run_for(6s);
+  std::vector<Duration> waits;
+  for (size_t near = 1; near < network.size(); near += 2) {
+    if (network.link(near, far).up) continue;
+    network[near].wants = {far};
+    network[far].wants.insert(near);
+    network[near].talks = network[far].talks = true;
+    network.run_until([&] { return network.link(near, far).up; }, 2s);
+    waits.push_back(network.run_until([&] { return network.link(near, far).clock.uncertainty < 10ms; }, 2s));
+    const ClockInterval clock = network.link(near, far).clock;
+    EXPECT_LE(abs(network.clock(near) - network.clock(far) - clock.offset), clock.uncertainty);
+  }
+  ASSERT_GE(waits.size(), 10u);
+  std::ranges::sort(waits);
+  EXPECT_LT(waits[waits.size() / 2], 300ms);
+}
+
 TEST_P(Clocks, FollowTheWorstDriftPastTheWrapOfTheirStamps) {
   start(1000e-6, 0);
   run_honestly(10s);

@@ -126,6 +126,19 @@ TEST(LinkClock, DISABLED_EvenUnderHeavyJitterOrBehindAnUpload) {
   }
 }
 
+// The link opens behind a queue on the way in, which both last miles miss for a second.
+TEST(LinkClock, TakesBackWhatAFalseCalmVouchedFor) {
+  for (const Duration queue : {12ms, 60ms}) {
+    LinkClock clock;
+    for (Instant now{1s}; now < Instant{12s}; now += 200ms) {
+      const bool is_missed = now >= Instant{3s} && now < Instant{4s};
+      clock.add(now, Way::in, now, 30ms + queue, is_missed ? 0ms : queue);
+      clock.add(now, Way::out, now - 30ms, 30ms, is_missed ? 0ms : queue);
+      if (!is_missed) ASSERT_LE(clock.offset(now).lowest(), 0ms) << to_seconds(now - Instant{});
+    }
+  }
+}
+
 // The way in falls and the way out rises, as if the other clock had leapt ahead.
 TEST(LinkClock, DoesNotTakeOneShorterPathBehindAQueueForAFastClock) {
   LinkClock clock;

@@ -30,6 +30,16 @@ TEST(Timing, ReportsAQuickerDatagramAsNoQuickerOrNewerThanItWas) {
   EXPECT_EQ(through_the_wire(3s).quicker_by, 0us);  // a clock has jumped
 }
 
+TEST(Timing, TellsLastingCalmFromAnyQueue) {
+  const Instant now{1000s};
+  const auto through_the_wire = [&](const Timing& sent) { return Timing::unpack(sent.pack(), now, now); };
+  const Timing calm = through_the_wire({.sent_at = now, .was_always_calm = true});
+  EXPECT_TRUE(calm.was_always_calm);
+  EXPECT_EQ(calm.queues, 0ms);
+  for (const Duration queues : {0ms, 1ms, 800ms, 60'000ms})
+    EXPECT_FALSE(through_the_wire({.sent_at = now, .queues = queues}).was_always_calm) << to_ms(queues);
+}
+
 // Two ends with one clock, 30 ms apart under 20 ms of jitter, each of which sends a timing every 100 ms.
 // Returns the mean that one of them takes off a deadline, which must never be too little.
 Duration mean_cost(int stamps_for_each_timing, uint64_t seed) {
