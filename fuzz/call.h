@@ -199,7 +199,7 @@ class Call {
     const size_t age = in.u8();
     Bytes payload = alike[age % alike.size()];
     for (int edits = in.u8() % 4; edits > 0; --edits) alter(payload, in);
-    payload.resize(std::min(payload.size(), kMaxPayloadBytes));
+    payload.resize(std::min(payload.size(), kWidePayloadBytes));
     return payload;
   }
 

@@ -41,7 +41,8 @@ void run(ByteView input) {
   }
   for (const flow::Outflow::Send& send : sends) {
     Reader again{*send.record};
-    TM_CHECK(send.record->size() <= kMaxPayloadBytes && flow::read(again) && again.empty());
+    TM_CHECK(send.record->size() <= kWidePayloadBytes + flow::kMostSeats / 2 && flow::read(again) &&
+             again.empty());
   }
 }
 

@@ -42,7 +42,7 @@ std::vector<Bytes> seeds() {
   bundler.add(kStart, signer_record({stream}), kStart + kDeadline, false);
   for (FrameNumber number = 0; number < 6; ++number) {
     const Bytes sealed(100 + 300 * size_t{number}, 2);
-    const Assembly frame{header_of(stream, number, {}, sealed.size()), sealed};
+    const DatedFrame::Sealed frame{header_of(stream, number, {}, sealed.size()), sealed};
     for (const SharedBytes& record : DatedFrame{frame, {kStart, kDeadline}}.records())
       bundler.add(kStart, *record, kStart + kDeadline, false);
   }

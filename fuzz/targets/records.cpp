@@ -4,6 +4,7 @@
 
 #include "keys/key_records.h"
 #include "mesh/messages.h"
+#include "relay/fragments.h"
 #include "route/messages.h"
 #include "target.h"
 
@@ -37,6 +38,10 @@ void run(ByteView input) {
     TM_CHECK(read_key_record(again) && again.empty());
   }
   if (input.empty() || input[0] < kFirstRelayRecord) return;
+  Reassembler reassembler;
+  for (Reader in{input}; in.ok() && !in.empty() && is_fragment(in.rest().front());) {
+    if (const std::optional<Bytes> whole = reassembler.add(Peer{}, in)) TM_CHECK(whole->size() >= 2);
+  }
   if (Reader in{input}; const std::optional<MediaRecord> record = read_media_record(in)) {
     const auto* forward = std::get_if<Forward>(&*record);
     if (!forward) return;
@@ -59,6 +64,9 @@ std::vector<Bytes> seeds() {
   inputs.push_back(written(Feed{.live = true, .path = {RunTag{1}}}));
   inputs.push_back(encode(KeyRecord{GivenKeys{{{.run = RunTag{1}, .number = 1, .barriers = {{2}}}}}}));
   inputs.push_back(encode(KeyRecord{KeyReceipt{RunTag{1}, 1, {2}}}));
+  auto [head, rest] = fragments_of(Bytes(30), 1, 25);
+  Writer{head}.bytes(rest);
+  inputs.push_back(head);
   return inputs;
 }
 

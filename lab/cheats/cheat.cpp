@@ -78,7 +78,7 @@ bool Cheat::poll_transmit(Instant now, Datagram& out) {
   mesh().set_tap(nullptr);
   for (; !sealed && !outbox_.empty(); outbox_.pop_front()) {
     const auto& [to, payload] = outbox_.front();
-    sealed = payload.size() <= kMaxPayloadBytes && mesh().seal(now, to, payload, out);
+    sealed = payload.size() <= kWidePayloadBytes && mesh().seal(now, to, payload, out);
   }
   mesh().set_tap(this);
   return sealed || poll_own(out);
@@ -106,7 +106,7 @@ ByteView Cheat::sealing(Instant now, Peer to, ByteView payload) {
       },
       [&](ByteView digest) { out.bytes(digest); });
   out.bytes(rest);
-  return passed_.size() <= kMaxPayloadBytes ? passed_ : ByteView{};
+  return passed_.size() <= kWidePayloadBytes ? passed_ : ByteView{};
 }
 
 }  // namespace tidemesh::lab

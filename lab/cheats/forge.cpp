@@ -88,7 +88,7 @@ class Forge : public Cheat {
       case Trick::squat: {
         Overheard piece = forged(now, route, random().chance(0.5) ? next : far, 8);
         piece.symbol.frame.sealed_bytes = random().chance(0.5) ? 1600 : kMaxSealedFrameBytes;
-        piece.payload.resize(Layout{piece.symbol.frame.sealed_bytes}.symbol_bytes);
+        piece.payload.resize(piece.symbol.frame.layout().symbol_bytes);
         return spread(route, piece);
       }
       case Trick::race:

@@ -18,8 +18,8 @@ struct ParcelHeader {
   uint16_t size;
 };
 
-// With a parcel's header and the trunk's, this fits a 1,500-byte MTU even over IPv6.
-inline constexpr size_t kMaxCarriedBytes = 1424;
+// With a parcel's header and the trunk's, this fits a 1,500-byte MTU.
+inline constexpr size_t kMaxCarriedBytes = 1444;
 
 inline void append_parcel(const Envelope& envelope, ByteView datagram, Bytes& batch) {
   const ParcelHeader header{envelope.due,

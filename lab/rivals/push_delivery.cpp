@@ -46,7 +46,8 @@ void PushDelivery::set_watched(Instant, std::span<const StreamId> streams) {
 void PushDelivery::publish(Instant now, StreamId id, FrameNumber number, const PlainFrame& plain) {
   Stream& stream = *obtain(id);
   const Bytes sealed = stream.seal.seal(context_.mesh.identity(), number, plain);
-  const FrameHeader header = header_of(id, number, plain, sealed.size());
+  FrameHeader header = header_of(id, number, plain, sealed.size());
+  header.cut = Cut::narrow;
   Frame& frame = stream.frames[number] = {plain.sent_at, Assembly{header, sealed}};
   const Layout& layout = frame.assembly->layout();
   stream.recent_bytes += wire_bytes(layout);
@@ -69,7 +70,7 @@ bool PushDelivery::handle_record(Instant now, Peer from, Reader& in) {
     return note.has_value();
   }
   const ByteView start = in.rest();
-  const std::optional<MediaRecord> record = read_media_record(in);
+  const std::optional<MediaRecord> record = read_media_record(in, Cut::narrow);
   if (!record) return false;
   if (const auto* symbol = std::get_if<Symbol>(&*record)) {
     const bool useful = absorb(now, from, *symbol, start.first(start.size() - in.rest().size()));

@@ -15,9 +15,9 @@ uint8_t nonzero_weight(Random& random) { return static_cast<uint8_t>(1 + random.
 
 }  // namespace
 
-Layout::Layout(size_t frame_bytes) {
+Layout::Layout(size_t frame_bytes, Cut cut) {
   TM_CHECK(frame_bytes > 0);
-  symbols = divide_up(frame_bytes, kMaxSymbolBytes);
+  symbols = divide_up(frame_bytes, cut == Cut::wide ? kWideSymbolBytes : kMaxSymbolBytes);
   symbol_bytes = divide_up(frame_bytes, symbols);
   generations = divide_up(symbols, kMaxGenerationSymbols);
 }

@@ -11,13 +11,21 @@
 
 namespace tidemesh {
 
+// What fits beside its headers in a datagram that every path carries.
 inline constexpr size_t kMaxSymbolBytes = 1136;
+// And beside its usual headers in a wide one. Room for the longest would take 2% more datagrams.
+inline constexpr size_t kWideSymbolBytes = 1380;
 inline constexpr size_t kMaxGenerationSymbols = 32;
+
+enum class Cut : uint8_t {
+  narrow,  // for a browser's packets
+  wide,    // among members
+};
 
 // How a frame is cut: into as few equal symbols as will do, the last padded with zeros, and those into
 // as few generations as will do, as evenly as possible. It follows from the frame's size alone.
 struct Layout {
-  explicit Layout(size_t frame_bytes);
+  explicit Layout(size_t frame_bytes, Cut cut = Cut::narrow);
 
   size_t symbols_in(size_t generation) const;
   size_t first_symbol_of(size_t generation) const;

@@ -141,7 +141,7 @@ size_t NodeLoop::receive() {
     const std::span<const UdpSocket::Arrival> arrivals = socket_.receive();
     const Instant now = host_now();
     // Only a browser sends more.
-    const auto may_be_members = [](ByteView bytes) { return bytes.size() <= kMaxDatagramBytes; };
+    const auto may_be_members = [](ByteView bytes) { return bytes.size() <= kWideDatagramBytes; };
     for (const UdpSocket::Arrival& arrival : arrivals) {
       if (may_be_members(arrival.bytes)) node_.expect_datagram(arrival.bytes);
     }

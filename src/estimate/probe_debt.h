@@ -27,7 +27,7 @@ class ProbeDebt {
     const double bytes = probes_.between(now - kSecond, now);
     if (bytes <= cap.bytes_in(kLeftByThePace)) return;
     // Each run may be a datagram ahead of its pace, which leaves room for only one.
-    owed_ = {now + kSecond, cap.time_for(bytes + kMaxDatagramBytes + kIpv6UdpBytes)};
+    owed_ = {now + kSecond, cap.time_for(bytes + kWideDatagramBytes + kIpv6UdpBytes)};
   }
   CapDebt owed() const { return owed_; }
   // What was last sent left the host this much later than it was stamped, and counts from then.
@@ -44,7 +44,7 @@ class ProbeDebt {
   Instant room_at(Instant now) const {
     const Instant until = probed_at_ + kSecond;
     if (now >= until) return now;
-    const double most = limit_.bytes_in(kUsed) - kMaxDatagramBytes - kIpv6UdpBytes;
+    const double most = limit_.bytes_in(kUsed) - kWideDatagramBytes - kIpv6UdpBytes;
     return std::clamp(sent_.since_when_at_most(most) + kSecond, now, until);
   }
 

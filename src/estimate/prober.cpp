@@ -234,7 +234,7 @@ bool Prober::outran_fall(const LineEstimator& line, double sent_bytes) const {
 // A node that has just restarted may have used its whole cap until then, and has no record of that.
 bool Prober::fits_cap(Instant now, const LineEstimator& line, double bytes, Rate cap) const {
   const Duration unrecorded = started_at_ + 1s - now;
-  const double before = unrecorded > 0s ? cap.bytes_in(unrecorded) + kMaxDatagramBytes : 0;
+  const double before = unrecorded > 0s ? cap.bytes_in(unrecorded) + kWideDatagramBytes : 0;
   return before + line.passed().between(now - 1s, now) + bytes < cap.bytes_in(990ms);
 }
 

@@ -11,7 +11,7 @@ namespace {
 constexpr uint8_t kCombination = 0x42, kNack = 0x43;
 constexpr uint8_t kBundle = 0x44, kRelayed = 1, kLate = 2;
 constexpr size_t kLongestHeaderBytes = 12 + kMostSeats;
-static_assert(kLongestHeaderBytes + kFullBodyBytes == kMaxPayloadBytes);
+static_assert(kLongestHeaderBytes - kMostSeats / 2 + kFullBodyBytes == kWidePayloadBytes);
 
 constexpr int64_t kMaxWireMs = 16'000;  // two bytes
 

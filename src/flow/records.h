@@ -24,8 +24,9 @@ constexpr int ahead(Number a, Number b) { return static_cast<int16_t>(a - b); }
 // The most viewers that one relay serves in a flow.
 inline constexpr size_t kMostSeats = 16;
 // A bundle's body is the end of one symbol record, whole ones, and the start of another. It begins with the
-// lengths of the first two parts. Only a full one has the third. With the most seats it fills a datagram.
-inline constexpr size_t kFullBodyBytes = 1180;
+// lengths of the first two parts. Only a full one has the third. It is longer than any symbol record, and
+// with up to eight seats it fits a wide datagram.
+inline constexpr size_t kFullBodyBytes = 1400;
 inline constexpr size_t kBodyHeaderBytes = 2 * sizeof(uint16_t);
 
 // The most symbols of a frame that goes by a flow. A larger one fills its datagrams anyway, and would hold a

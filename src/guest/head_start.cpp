@@ -53,14 +53,15 @@ HeadStart::Coming* HeadStart::find(Instant now, const stripe::Piece& piece) {
   return &frames_.emplace_back(Coming{piece.message, now, Bytes(piece.message_bytes)});
 }
 
-// The frame is cut a few bytes later than its message was, so a symbol mostly needs two pieces.
+// The frame is cut wider than its message was, so a symbol needs two or three pieces.
 std::vector<HeadStart::Early> HeadStart::take_symbols(Coming& frame) {
   const size_t piece_bytes = Layout{frame.bytes.size()}.symbol_bytes;
-  const Layout layout{frame.header->sealed_bytes};
+  const Layout layout = frame.header->layout();
   std::vector<Early> symbols;
   for (uint8_t place = 0; place + 1u < layout.symbols; ++place) {
     const size_t from = kBytesBeforeSeal + place * layout.symbol_bytes;
-    const uint32_t needed = 1u << from / piece_bytes | 1u << (from + layout.symbol_bytes - 1) / piece_bytes;
+    const uint32_t needed =
+        (2u << (from + layout.symbol_bytes - 1) / piece_bytes) - (1u << from / piece_bytes);
     if ((frame.given >> place & 1) || (frame.pieces & needed) != needed) continue;
     frame.given |= 1u << place;
     symbols.push_back({frame.sent_at,

@@ -119,7 +119,7 @@ void Tunnel::take_packet(MutableBytes packet) {
     for (far_addresses_.clear(); !in.empty() && far_addresses_.size() < kMostFarAddresses;)
       far_addresses_.push_back(read_address(in));
     in.ok() ? enter(Stage::probing, now) : socket_->close();
-  } else if (const Address from = read_address(in); in.ok() && in.rest().size() <= kMaxDatagramBytes) {
+  } else if (const Address from = read_address(in); in.ok() && in.rest().size() <= kWideDatagramBytes) {
     owner_.on_datagram(from, packet.last(in.rest().size()));
   }
 }

@@ -63,7 +63,7 @@ void TunnelExit::take_packet(ByteView packet) {
   const Address to = read_address(in);
   if (packet.empty()) {
     in_.add(heard_at_, {}, {});
-  } else if (in.ok() && in.rest().size() <= kMaxDatagramBytes &&
+  } else if (in.ok() && in.rest().size() <= kWideDatagramBytes &&
              consent_.lets_out(heard_at_, to, in.rest(), own_)) {
     out_.add(heard_at_, to, in.rest());
   }
@@ -74,7 +74,7 @@ void TunnelExit::receive(Instant now) {
   for (size_t count = 0; port_->is_readable && count < kMostQueued; count += UdpSocket::kBatch) {
     const std::span<const UdpSocket::Arrival> arrivals = port_->socket.receive();
     for (const auto& [from, at, bytes] : arrivals) {
-      if (bytes.size() <= kMaxDatagramBytes && consent_.lets_in(now, from, bytes)) in_.add(now, from, bytes);
+      if (bytes.size() <= kWideDatagramBytes && consent_.lets_in(now, from, bytes)) in_.add(now, from, bytes);
     }
     port_->is_readable = arrivals.size() == UdpSocket::kBatch;
   }

@@ -2,6 +2,7 @@
 
 #include "mesh/link_meter.h"
 #include "mesh/path.h"
+#include "mesh/path_mtu.h"
 
 namespace tidemesh {
 
@@ -54,6 +55,7 @@ struct Link {
   Need peers_need = Need::firm;
   Need told_need = Need::firm;
   bool resting = false;  // it is one of many and not in use, or has a thin end: its clock may stay vague
+  PathMtu mtu;
   Path path;
   LinkMeter meter;
   Instant asked_at = kLongAgo;

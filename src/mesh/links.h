@@ -59,6 +59,10 @@ class Links {
                               MutableBytes bytes);
   bool seal(Instant now, Peer to, ByteView payload, Datagram& out);
 
+  // Whether the link carries wide datagrams. Asking makes it try for that, so ask only with one to send.
+  bool try_wide(Instant now, Peer to);
+  bool is_wide(Peer to) const { return find(to) && find(to)->mtu.is_wide(); }
+
   // For a message that must not wait once it is made.
   bool seal_message(Instant now, Peer to, const MeshMessage& message, Datagram& out);
 

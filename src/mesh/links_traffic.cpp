@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kOutage = 1600ms;     // longer than one lost keep-alive explains
 constexpr Duration kFirstBurst = 30ms;   // after it, which comes in any order
 constexpr Duration kSwampLasts = 500ms;  // those who were sent little ask again within this
+constexpr Duration kReordering = 20ms;
 
 }  // namespace
 
@@ -39,6 +40,8 @@ std::optional<Links::Arrival> Links::open(Instant now, Instant arrived, const Ad
   const bool after_outage = arrived - channel.back_at < kFirstBurst;
   link.meter.count_arrived(after_outage ? 0 : static_cast<int64_t>(window.end() - end_before) - 1);
   if (!at_home && opened->order == Session::Order::newest) check_path(now, channel.peer, from);
+  if (opened->contents.padded) link.mtu.on_padded_arrival();
+  if (opened->contents.padded && opened->contents.for_mesh) queue_timing(channel.peer);
   const size_t timing_bytes = opened->contents.timing.size();
   if (timing_bytes == Session::kStampBytes && opened->order == Session::Order::newest &&
       link.heard_on == &channel) {
@@ -47,6 +50,7 @@ std::optional<Links::Arrival> Links::open(Instant now, Instant arrived, const Ad
     if (std::exchange(link.heard_on, &channel) != &channel || !own.view.up)
       link.meter.restart_counting_gaps(window);
     link.meter.count_gaps(now, window, last_mile_, own.view);
+    link.mtu.on_report(arrived - own.view.rtt - kReordering, opened->contents.padded_arrived);
     take_timing(now, arrived, channel.peer, link.meter.unpack(opened->contents.timing, arrived));
   }
   return Arrival{channel.peer, opened->contents.for_mesh, opened->contents.body};
@@ -70,6 +74,12 @@ bool Links::seal(Instant now, Peer to, ByteView payload, Datagram& out) {
   return true;
 }
 
+bool Links::try_wide(Instant now, Peer to) {
+  Link* link = find(to);
+  if (link && link->mtu.poll_probe(now)) outbox_.push_pressing({.to = to, .probes_mtu = true});
+  return is_wide(to);
+}
+
 bool Links::seal_message(Instant now, Peer to, const MeshMessage& message, Datagram& out) {
   if (!find(to)) return false;
   seal(now, to, {.for_mesh = true, .body = encode(message)}, out);
@@ -81,10 +91,13 @@ void Links::seal(Instant now, Peer to, Session::Contents contents, Datagram& out
   Link& link = *own.link;
   Timing::Packed packed;
   const SendStamp::Packed stamp = SendStamp::pack(now);
+  const size_t bare_bytes = contents.body.size() + Session::kOverheadBytes;
+  const bool is_wide = contents.padded || bare_bytes > kMaxDatagramBytes;
   const auto has_room_for = [&](size_t bytes) {
-    return contents.body.size() + bytes + Session::kOverheadBytes <= kMaxDatagramBytes;
+    return bare_bytes + bytes <= (is_wide ? kWideDatagramBytes : kMaxDatagramBytes);
   };
-  if (link.is_timing_due(now, contents.body.size()) && has_room_for(packed.size())) {
+  // A probe of the MTU is likely to be lost, and slow if not, so no timing rides on it.
+  if (!contents.padded && link.is_timing_due(now, contents.body.size()) && has_room_for(packed.size())) {
     Timing timing = link.meter.report(now);
     timing.answer_now = std::exchange(link.must_ask, false);
     if (timing.answer_now && own.view.heard_at >= link.unanswered_since) link.unanswered_since = now;
@@ -96,12 +109,15 @@ void Links::seal(Instant now, Peer to, Session::Contents contents, Datagram& out
         timing.queues < LastMile::kLeastQueue && last_mile_.was_always_calm(now, link.meter.opened_at());
     packed = timing.pack();
     contents.timing = packed;
+    contents.padded_arrived = link.mtu.take_report();
     link.timed_at = now;
     if (contents.body.size() <= Link::kLightBody) link.lightly_timed_at = now;
     link.must_time = false;
   } else if (has_room_for(stamp.size())) {
     contents.timing = stamp;
   }
+  if (is_wide && !contents.padded && has_room_for(contents.timing.size() + Session::kLeastPaddingBytes))
+    contents.padded = link.mtu.poll_check(now);
   link.meter.count_sent();
   link.current->session.seal(contents, out);
   out.to = link.path.address();
@@ -147,18 +163,22 @@ void Links::handle(Peer from, const Address& address, const PathCheck& check) {
 }
 
 void Links::handle(Peer from, const Address& address, const PathReply& reply) {
-  if (Link* link = find(from)) link->path.handle_reply(address, reply);
+  Link* link = find(from);
+  if (!link) return;
+  const Address before = link->path.address();
+  link->path.handle_reply(address, reply);
+  if (link->path.address() != before) link->mtu = {};
 }
 
 bool Links::poll_transmit(Instant now, Datagram& out) {
   if (outbox_.is_swamped(pace_)) swamped_until_ = now + kSwampLasts;
   while (const std::optional<Outbox::Letter> letter = outbox_.pop()) {
     Link& link = *find(letter->to);
-    if (letter->body.empty()) {
+    if (letter->body.empty() && !letter->probes_mtu) {
       link.timing_queued = false;
       if (!link.must_time) continue;  // it has gone with a payload meanwhile
     }
-    seal(now, letter->to, {.for_mesh = true, .body = letter->body}, out);
+    seal(now, letter->to, {.for_mesh = true, .body = letter->body, .padded = letter->probes_mtu}, out);
     if (letter->address) out.to = *letter->address;
     if (letter->is_last) drop(letter->to);
     return true;

@@ -20,14 +20,14 @@ Bytes blank_record(const Symbol& symbol, size_t symbol_bytes) {
 }  // namespace
 
 Assembly::Assembly(const FrameHeader& header)
-    : header_(header), layout_(header.sealed_bytes), lacking_(layout_.symbols) {
+    : header_(header), layout_(header.layout()), lacking_(layout_.symbols) {
   for (size_t at = 0; at < layout_.generations; ++at) {
     generations_.emplace_back(layout_.symbols_in(at), layout_.symbol_bytes);
   }
 }
 
 Assembly::Assembly(const FrameHeader& header, ByteView sealed)
-    : header_(header), layout_(header.sealed_bytes), lacking_(0) {
+    : header_(header), layout_(header.layout()), lacking_(0) {
   for (size_t at = 0; at < layout_.generations; ++at) {
     const ByteView rest = sealed.subspan(layout_.first_symbol_of(at) * layout_.symbol_bytes);
     const size_t size = layout_.symbols_in(at);

@@ -11,6 +11,11 @@ using Ticks = std::chrono::duration<int64_t, std::ratio<64, 1'000'000>>;
 
 Ticks ticks_of(Instant time) { return std::chrono::floor<Ticks>(time.time_since_epoch()); }
 
+FrameHeader cut_narrow(FrameHeader header) {
+  header.cut = Cut::narrow;
+  return header;
+}
+
 Bytes dated_record(ByteView symbol_record, const Lifetime& lifetime) {
   Bytes record;
   record.reserve(symbol_record.size() + sizeof lifetime);
@@ -22,7 +27,7 @@ Bytes dated_record(ByteView symbol_record, const Lifetime& lifetime) {
 }
 
 std::optional<DatedSymbol> read_dated_symbol(Reader& in, Instant hosts_now) {
-  const std::optional<MediaRecord> record = read_media_record(in);
+  const std::optional<MediaRecord> record = read_media_record(in, Cut::narrow);
   const Symbol* symbol = record ? std::get_if<Symbol>(&*record) : nullptr;
   const Ticks about = ticks_of(hosts_now);
   const Ticks sent_at = about + Ticks{static_cast<int32_t>(in.u32() - static_cast<uint32_t>(about.count()))};
@@ -46,8 +51,8 @@ std::optional<RelayOrder> read_order(Reader& in, Instant hosts_now) {
 
 }  // namespace
 
-DatedFrame::DatedFrame(Assembly frame, const Lifetime& lifetime)
-    : frame_(std::move(frame)), lifetime_(lifetime), records_(layout().generations) {
+DatedFrame::DatedFrame(const Sealed& frame, const Lifetime& lifetime)
+    : frame_(cut_narrow(frame.header), frame.bytes), lifetime_(lifetime), records_(layout().generations) {
   for (size_t generation = 0; generation < records_.size(); ++generation)
     record(generation, layout().symbols_in(generation) - 1);
 }

@@ -11,7 +11,7 @@ struct Lifetime {
   Duration lasts{};
 };
 
-// A symbol as members send it. Its lifetime is all that differs from host to host.
+// A symbol as members send it, but of the narrow cut. Its lifetime is all that differs from host to host.
 struct DatedSymbol {
   Symbol symbol;
   Lifetime lifetime;
@@ -42,7 +42,11 @@ using GuestRecord = std::variant<DatedSymbol, Signer, RelayOrder>;
 // A complete frame's records, which do for every guest. Both times are rounded down.
 class DatedFrame {
  public:
-  DatedFrame(Assembly frame, const Lifetime& lifetime);
+  struct Sealed {
+    FrameHeader header;
+    ByteView bytes;
+  };
+  DatedFrame(const Sealed& frame, const Lifetime& lifetime);
 
   const Layout& layout() const { return frame_.layout(); }
   // The frame's own symbols.

@@ -7,7 +7,7 @@ namespace {
 
 constexpr int kSizeBits = 13;
 constexpr uint16_t kSizeMask = (1 << kSizeBits) - 1;
-static_assert(kMaxMixedSymbols * kMaxSymbolBytes <= kSizeMask);
+static_assert(kMaxMixedSymbols * kWideSymbolBytes <= kSizeMask);
 
 // Returns the part of `sum` that the symbols themselves go into.
 MutableBytes add_labels(Bytes& sum, const FrameHeader& header, ByteView weights, size_t symbol_bytes) {
@@ -35,7 +35,7 @@ Label label_of(const FrameHeader& header) {
 std::optional<FrameHeader> header_from(ByteView label, StreamId stream, FrameNumber number, size_t symbols) {
   const auto word = [&](size_t at) { return static_cast<uint16_t>(label[at] << 8 | label[at + 1]); };
   const uint32_t bytes = word(0) & kSizeMask;
-  if (bytes == 0 || Layout{bytes}.symbols != symbols) return std::nullopt;
+  if (bytes == 0 || Layout{bytes, Cut::wide}.symbols != symbols) return std::nullopt;
   const int flags = word(0) >> kSizeBits;
   return FrameHeader{stream,         number,           bytes,
                      Stamp{word(2)}, (flags & 1) != 0, static_cast<uint8_t>(flags >> 1)};

@@ -29,9 +29,10 @@ FrameNumber read_number(Reader& in) {
   return static_cast<FrameNumber>(number);
 }
 
-std::optional<Symbol> read_symbol_header(uint8_t first, Reader& in) {
+std::optional<Symbol> read_symbol_header(uint8_t first, Reader& in, Cut cut) {
   Symbol symbol;
   FrameHeader& frame = symbol.frame;
+  frame.cut = cut;
   frame.layer = first & kLayerMask;
   frame.key = first & kKey;
   symbol.asked_for = first & kAskedFor;
@@ -47,7 +48,7 @@ std::optional<Symbol> read_symbol_header(uint8_t first, Reader& in) {
   if (!(first & kSymbol) || bytes == 0 || bytes > kMaxSealedFrameBytes) return std::nullopt;
   frame.sealed_bytes = static_cast<uint32_t>(bytes);
 
-  const Layout layout{frame.sealed_bytes};
+  const Layout layout = frame.layout();
   if (layout.generations > 1) symbol.generation = in.u8();
   if (symbol.generation >= layout.generations) return std::nullopt;
   const size_t size = layout.symbols_in(symbol.generation);
@@ -60,9 +61,9 @@ std::optional<Symbol> read_symbol_header(uint8_t first, Reader& in) {
   return symbol;
 }
 
-std::optional<Symbol> read_symbol(uint8_t first, Reader& in) {
-  std::optional<Symbol> symbol = read_symbol_header(first, in);
-  if (symbol) symbol->payload = in.bytes(Layout{symbol->frame.sealed_bytes}.symbol_bytes);
+std::optional<Symbol> read_symbol(uint8_t first, Reader& in, Cut cut) {
+  std::optional<Symbol> symbol = read_symbol_header(first, in, cut);
+  if (symbol) symbol->payload = in.bytes(symbol->frame.layout().symbol_bytes);
   return in.ok() ? symbol : std::nullopt;
 }
 
@@ -76,7 +77,7 @@ std::optional<MediaRecord> read_mix(size_t parts, Reader& in) {
     mix.parts.push_back({static_cast<uint8_t>(first % kMaxGuardedStreams), symbols, in.u8()});
   }
   mix.sum = in.bytes(in.u16());
-  if (!in.ok() || mix.sum.size() > kLabelBytes + kMaxSymbolBytes) return std::nullopt;
+  if (!in.ok() || mix.sum.size() > kLabelBytes + kWideSymbolBytes) return std::nullopt;
   return mix;
 }
 
@@ -86,7 +87,7 @@ std::optional<MediaRecord> read_forward(uint8_t first, Reader& in) {
   forward.seats = in.bytes(in.u8());
   const ByteView from_symbol = in.rest();
   const uint8_t flags = in.u8();
-  const std::optional<Symbol> symbol = read_symbol(flags, in);
+  const std::optional<Symbol> symbol = read_symbol(flags, in, Cut::wide);
   if (!symbol || flags & kRelayed || forward.seats.size() > kMaxGroupSize) return std::nullopt;
   forward.symbol = *symbol;
   forward.symbol_record = from_symbol.first(from_symbol.size() - in.rest().size());
@@ -115,7 +116,7 @@ void write_symbol_header(Writer& out, const Symbol& symbol) {
   out.varint(frame.number);
   out.u16(frame.stamp.bits());
   out.varint(frame.sealed_bytes);
-  const Layout layout{frame.sealed_bytes};
+  const Layout layout = frame.layout();
   if (layout.generations > 1) out.u8(symbol.generation);
   if (symbol.seed) {
     out.u8(*symbol.seed);
@@ -164,9 +165,9 @@ void write_mix(Writer& out, const Mix& mix) {
   out.bytes(mix.sum);
 }
 
-std::optional<MediaRecord> read_media_record(Reader& in) {
+std::optional<MediaRecord> read_media_record(Reader& in, Cut cut) {
   const uint8_t first = in.u8();
-  if (first & kSymbol) return read_symbol(first, in);
+  if (first & kSymbol) return read_symbol(first, in, cut);
   if ((first & ~kParity) == kForward) return read_forward(first, in);
   if ((first & ~kPartsMask) == kMix) return read_mix(first & kPartsMask, in);
   if ((first & ~kLast) == kAsk) return read_ask(first, in);

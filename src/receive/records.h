@@ -53,7 +53,9 @@ struct FrameHeader {
   Stamp stamp;
   bool key = false;
   uint8_t layer = 0;
+  Cut cut = Cut::wide;  // not sent: it goes with the kind of link
 
+  Layout layout() const { return Layout{sealed_bytes, cut}; }
   bool operator==(const FrameHeader&) const = default;
 };
 
@@ -107,7 +109,7 @@ struct Ask {
 
 // Larger frames are rare, and parity of their own is cheap.
 inline constexpr size_t kMaxMixedSymbols = kLargeFrameSymbols - 1;
-inline constexpr size_t kMaxMixParts = 30;  // their names must fit beside the largest symbol
+inline constexpr size_t kMaxMixParts = 30;
 
 // Guardian to ward: a combination of every symbol of several frames. See mix.h.
 struct Mix {
@@ -134,6 +136,6 @@ void write_ask(Writer& out, const Ask& ask);
 void write_mix(Writer& out, const Mix& mix);
 
 // For a record whose first byte is kFirstRelayRecord or more. The result points into the reader's bytes.
-std::optional<MediaRecord> read_media_record(Reader& in);
+std::optional<MediaRecord> read_media_record(Reader& in, Cut cut = Cut::wide);
 
 }  // namespace tidemesh

@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kMaxHeldMixes = 32;
 constexpr size_t kSeatingsKept = 8;
-constexpr size_t kRowBytes = kLabelBytes + kMaxSymbolBytes;
+constexpr size_t kRowBytes = kLabelBytes + kWideSymbolBytes;
 
 }  // namespace
 
@@ -62,8 +62,7 @@ class Unmixer::System {
       const auto header = header_from(row->payload, name.stream, name.number, name.symbols);
       if (!header || (at > 0 && *header != found.header)) return std::nullopt;
       found.header = *header;
-      Writer{found.symbols}.bytes(
-          row->payload.subspan(kLabelBytes, Layout{header->sealed_bytes}.symbol_bytes));
+      Writer{found.symbols}.bytes(row->payload.subspan(kLabelBytes, header->layout().symbol_bytes));
     }
     return found;
   }

@@ -5,6 +5,7 @@
 #include "relay/delivery.h"
 #include "relay/distributor.h"
 #include "relay/flow_receiver.h"
+#include "relay/fragments.h"
 #include "relay/receiver.h"
 #include "relay/repair.h"
 #include "route/router.h"
@@ -67,6 +68,7 @@ class Overlay : public Delivery {
  private:
   Duration time_needed(Instant now, const StreamRoute& route) const;
   bool handle_record(Instant now, Instant arrived, Peer from, Reader& in);
+  bool handle_fragment(Instant now, Instant arrived, Peer from, Reader& in);
   bool handle_flow_record(Instant now, Instant arrived, Peer from, Reader& in);
   void handle_message(Instant now, Peer from, Message message);
   void handle_symbol(Instant now, Instant arrived, Peer from, const Symbol& symbol, bool forwarded);
@@ -87,6 +89,7 @@ class Overlay : public Delivery {
   Repair repair_{context_};
   Receiver receiver_{context_, distributor_, repair_, router_};
   Unmixer unmixer_{context_.counters, frames_};
+  Reassembler reassembler_;
   KeyCarrier* keys_ = nullptr;
   DigestHandler handle_digest_;
   size_t media_in_payload_ = 0;  // records, so far

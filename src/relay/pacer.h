@@ -14,7 +14,7 @@ class Pacer {
   // `limit` is above zero.
   static Rate pace_for(Rate limit) {
     // A second can hold the pace, a full burst, and one datagram that began within it.
-    const Rate one_datagram = Rate::of(kMaxDatagramBytes + kIpv6UdpBytes, 1s);
+    const Rate one_datagram = Rate::of(kWideDatagramBytes + kIpv6UdpBytes, 1s);
     return std::max(limit * kShareOfLimit - one_datagram, limit * 0.1);
   }
   void set_limit(Rate limit) { set_limit(limit, limit); }

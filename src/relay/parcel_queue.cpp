@@ -1,6 +1,7 @@
 #include "relay/parcel_queue.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 namespace tidemesh {
@@ -27,12 +28,18 @@ void ParcelQueue::push(Parcel parcel) {
   std::ranges::push_heap(heap_, leaves_later);
 }
 
-std::optional<Parcel> ParcelQueue::take_company(Instant now, const Parcel& first, size_t room) {
-  for (size_t place = 0; place < std::min(heap_.size(), kMostSearched); ++place) {
-    const Parcel& other = heap_[place];
-    if (may_share(first, other) && other.expires >= now && other.record->size() <= room) return take(place);
+void ParcelQueue::take_company(Instant now, const Parcel& first, size_t room, std::vector<Parcel>& company) {
+  company.clear();
+  const auto fits = [&](const Parcel& other) {
+    return may_share(first, other) && other.expires >= now && other.record->size() <= room &&
+           std::ranges::all_of(company, [&](const Parcel& taken) { return may_share(taken, other); });
+  };
+  for (;;) {
+    const std::span searched{heap_.data(), std::min(heap_.size(), kMostSearched)};
+    const auto found = std::ranges::find_if(searched, fits);
+    if (found == searched.end()) return;
+    room -= company.emplace_back(take(static_cast<size_t>(found - searched.begin()))).record->size();
   }
-  return std::nullopt;
 }
 
 // It is first raised to the top of the heap.

@@ -25,8 +25,8 @@ class ParcelQueue {
   void push(Parcel parcel);
   // It must not be empty.
   Parcel pop() { return take(0); }
-  // Another parcel that may share `first`'s datagram, and is no larger than `room`.
-  std::optional<Parcel> take_company(Instant now, const Parcel& first, size_t room);
+  // Fills `company` with others that may share `first`'s datagram, and together fit in `room`.
+  void take_company(Instant now, const Parcel& first, size_t room, std::vector<Parcel>& company);
 
   Instant next_leave_by() const { return empty() ? kNever : heap_.front().leave_by; }
   bool empty() const { return heap_.empty(); }

@@ -39,7 +39,7 @@ class Uplink {
   // Notes that so many bytes of the load are for a camera at this rate. Prices need to know.
   void carry(Rate camera, size_t bytes) { load_.on_carried(camera, bytes); }
 
-  // Dropped, and counted, if it has expired or the queue is full.
+  // Dropped, and counted, if it has expired or the queue is full. Split, if it is too long for its link.
   void send(Instant now, Parcel parcel);
   // Small records for one peer share a datagram, with a parcel if one leaves within `may_wait`.
   void send_control(Instant now, Peer to, ByteView record, Duration may_wait = {});
@@ -100,6 +100,7 @@ class Uplink {
   };
   using Reminder = std::pair<Instant, Peer>;
 
+  void send_in_fragments(Instant now, Parcel parcel);
   Rate within_limit(Rate capacity) const;
   void follow_line();
   void measure_line(Instant now);
@@ -145,9 +146,11 @@ class Uplink {
   std::priority_queue<Reminder, std::vector<Reminder>, std::greater<>> reminders_;
   std::queue<std::pair<Peer, Bytes>> full_mailboxes_;
   Bytes payload_;
+  std::vector<Parcel> company_;
   bool mesh_went_last_ = false;
   Allowance mesh_precedence_;
   uint64_t handed_bytes_ = 0;
+  uint16_t records_split_ = 0;
 
   LoadMeter load_;
 };

@@ -13,18 +13,22 @@ enum class Slot : uint16_t {};
 inline constexpr uint16_t kFirstSlot = 4;
 
 // The keys and counters that one handshake gave. A sealed datagram is
-//   slot (2) | 29 bits of the counter, three flags (4) | body | timing or stamp, if flagged | tag (16).
+//   slot (2) | 27 bits of the counter, five flags (4) | body | padding | timing or stamp | tag (16),
+// of which the two before the tag are there only if flagged. Padding is zeros, and then its own length (2).
 class Session {
  public:
   static constexpr size_t kHeaderBytes = 6;
   static constexpr size_t kOverheadBytes = kHeaderBytes + Aead::kTagBytes;
   static constexpr size_t kTimingBytes = 12;
   static constexpr size_t kStampBytes = 2;
+  static constexpr size_t kLeastPaddingBytes = 2;
 
   struct Contents {
     bool for_mesh = false;  // the body is for the mesh itself, not for the layers above
     ByteView body;
-    ByteView timing;  // empty, kStampBytes or kTimingBytes
+    ByteView timing;              // empty, kStampBytes or kTimingBytes
+    bool padded = false;          // to kWideDatagramBytes
+    bool padded_arrived = false;  // at the sender, since its last timing
   };
 
   enum class Order : uint8_t { newest, overtaken, repeated };

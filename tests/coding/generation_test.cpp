@@ -22,7 +22,7 @@ size_t any_between(size_t low, size_t high) { return *rc::gen::resize(100, rc::g
 struct Sample {
   Random random{*rc::gen::arbitrary<uint64_t>()};
   size_t size = any_between(1, kMaxGenerationSymbols);
-  size_t symbol_bytes = any_between(1, *rc::gen::element<size_t>(130, kMaxSymbolBytes));
+  size_t symbol_bytes = any_between(1, *rc::gen::element<size_t>(130, kWideSymbolBytes));
   Bytes data = random_bytes(random, size* symbol_bytes);
 
   // Plain symbols, sparse combinations and dense ones, so that some depend on others.
@@ -39,7 +39,7 @@ struct Sample {
 
 TEST(Generation, CodesLikeTheReferenceAtEverySymbolLength) {
   Random random{1};
-  for (size_t length = 1; length <= kMaxSymbolBytes; ++length) {
+  for (size_t length = 1; length <= kWideSymbolBytes; ++length) {
     const Bytes data = random_bytes(random, 3 * length);
     const Generation source{3, length, data};
     Generation decoder{3, length};

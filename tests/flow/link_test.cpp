@@ -52,7 +52,7 @@ struct Link : testing::Test {
   }
 
   void deliver(const Outflow::Send& send) {
-    ASSERT_LE(send.record->size(), kMaxPayloadBytes);
+    ASSERT_LE(send.record->size(), kWidePayloadBytes);
     Reader in{*send.record};
     const Record record = read(in).value();
     const auto* bundle = std::get_if<Bundle>(&record);

@@ -122,6 +122,8 @@ void Network::tick(size_t host) {
     machine.mesh->want_link(clock(host), *wanted);
     Bytes payload;
     Writer{payload}.u64(host);
+    const bool fits = machine.mesh->try_payload(clock(host), *wanted, machine.payload_bytes);
+    payload.resize(fits ? machine.payload_bytes : kMaxPayloadBytes);
     if (Datagram out; machine.talks && machine.mesh->seal(clock(host), *wanted, payload, out)) {
       send(host, out);
       ++machine.payloads_sent;

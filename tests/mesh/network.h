@@ -35,6 +35,7 @@ struct Host {
   int side = 0;                            // nothing passes between different sides
   std::set<size_t> wants;                  // hosts that it keeps asking for a link to
   bool talks = false;                      // sends each of them a payload every 20 ms
+  size_t payload_bytes = 8;                // or as many as the link carries
   int payloads_sent = 0;
   std::map<size_t, int> payloads_from;
   std::vector<DelaySample> samples;

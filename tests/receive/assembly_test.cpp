@@ -29,7 +29,7 @@ bool deliver(Assembly& to, Peer from, const Bytes& record) {
 
 TEST(Assembly, FreshSymbolsAloneRebuildFramesOfEverySizeWithNoneWasted) {
   for (const size_t size :
-       {size_t{1}, kMaxSymbolBytes, kMaxSymbolBytes + 1, size_t{15'001}, kMaxSealedFrameBytes}) {
+       {size_t{1}, kWideSymbolBytes, kWideSymbolBytes + 1, size_t{15'001}, kMaxSealedFrameBytes}) {
     SealedFrame frame{size};
     Assembly source{frame.header, frame.bytes}, receiver{frame.header};
     for (size_t at = 0; at < source.layout().generations; ++at) {
@@ -44,7 +44,7 @@ TEST(Assembly, FreshSymbolsAloneRebuildFramesOfEverySizeWithNoneWasted) {
 }
 
 TEST(Assembly, ARelayThatCannotDecodeStillRecodesSomethingUseful) {
-  SealedFrame frame{3 * kMaxSymbolBytes};
+  SealedFrame frame{3 * kWideSymbolBytes};
   Assembly source{frame.header, frame.bytes}, relay{frame.header}, receiver{frame.header};
   deliver(relay, kHonest, *source.plain_symbol(0, 0));
   deliver(relay, kHonest, *source.plain_symbol(0, 1));
@@ -57,7 +57,7 @@ TEST(Assembly, ARelayThatCannotDecodeStillRecodesSomethingUseful) {
 }
 
 TEST(Assembly, TheRelayThatSpoiltAFrameIsFoundAndNobodyElse) {
-  SealedFrame frame{3 * kMaxSymbolBytes};
+  SealedFrame frame{3 * kWideSymbolBytes};
   Assembly source{frame.header, frame.bytes}, receiver{frame.header};
   Bytes spoilt = *source.fresh_symbol(0, false, frame.random);
   spoilt.back() ^= 1;
@@ -65,17 +65,6 @@ TEST(Assembly, TheRelayThatSpoiltAFrameIsFoundAndNobodyElse) {
   deliver(receiver, kLiar, spoilt);
   deliver(receiver, kHonest, *source.fresh_symbol(0, false, frame.random));
   EXPECT_THAT(receiver.liars(source), testing::ElementsAre(Sender{kLiar, kLiar}));
-}
-
-TEST(Records, TheLargestForwardFitsADatagram) {
-  SealedFrame frame{kMaxSymbolBytes * 200};
-  frame.header.number = UINT32_MAX;
-  const Bytes seats(kMaxGroupSize);
-  Bytes order;
-  Writer out{order};
-  write_forward_header(out, {.time_left = 1h, .onward = 1h, .seats = seats});
-  out.bytes(*Assembly{frame.header, frame.bytes}.plain_symbol(0, 0));
-  EXPECT_LE(order.size(), kMaxPayloadBytes);
 }
 
 TEST(Records, AStampIsReadRightAcrossItsWrap) {

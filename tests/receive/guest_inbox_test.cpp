@@ -27,8 +27,9 @@ class AGuestsInbox : public testing::Test {
   // Each host's clock is ahead by as many hours as its number.
   std::vector<Bytes> records(uint32_t host, const Assembly& whole) const {
     std::vector<Bytes> all;
-    for (const SharedBytes& each : DatedFrame{whole, {now + 1h * host, kDeadline}}.records())
-      all.push_back(*each);
+    Bytes scratch;
+    const DatedFrame dated{{whole.header(), whole.sealed(scratch)}, {now + 1h * host, kDeadline}};
+    for (const SharedBytes& each : dated.records()) all.push_back(*each);
     return all;
   }
 

@@ -20,7 +20,7 @@ Symbol symbol_in(const Bytes& record) {
 // A ward of three streams, and one frame of each: of three symbols, one short symbol, and two.
 class Mixes : public testing::Test {
  protected:
-  static constexpr std::array<size_t, 3> kSizes{3 * kMaxSymbolBytes, 90, kMaxSymbolBytes + 1};
+  static constexpr std::array<size_t, 3> kSizes{3 * kWideSymbolBytes, 90, kWideSymbolBytes + 1};
   using Loss = std::pair<size_t, uint8_t>;  // a frame, and a symbol of it
 
   Mixes() {
@@ -138,7 +138,7 @@ TEST_F(Mixes, OneThatOvertakesItsFramesIsKeptUntilItCanHelp) {
 TEST_F(Mixes, OneThatIsNotNeededCostsASingleSymbol) {
   push_frames({});
   push_mix();
-  EXPECT_EQ(counters_.useless_bytes_received, kLabelBytes + kMaxSymbolBytes);
+  EXPECT_EQ(counters_.useless_bytes_received, kLabelBytes + kWideSymbolBytes);
 }
 
 TEST_F(Mixes, OneThatNamesASeatsLastHolderYieldsNothing) {
@@ -161,16 +161,6 @@ TEST_F(Mixes, NorDoesOneWhoseHashFitsBothHolders) {
   streams_.obtain(seats_[1], Seed{}, PeerId{}, seats_[1]).landmark = Landmark{kNumber - 3};
   unmixer_.add(Instant{}, kGuardian, mix, seats_);
   EXPECT_TRUE(unmixer_.solve().empty());
-}
-
-TEST_F(Mixes, TheFullestFitsInADatagram) {
-  Mix mix;
-  Bytes sum, record;
-  while (mix.parts.size() < kMaxMixParts) add_part(mix, sum, 0, sent_[0]);
-  mix.sum = sum;
-  Writer out{record};
-  write_mix(out, mix);
-  EXPECT_LE(record.size(), kMaxPayloadBytes);
 }
 
 }  // namespace

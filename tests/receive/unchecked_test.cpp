@@ -14,7 +14,7 @@ constexpr Sender kHonest{Peer{2}, kGateway}, kLiar{Peer{3}, kGateway};
 // Frame 7 of a stream, in two symbols, the second of which ends in a byte of padding.
 struct Unchecked : testing::Test {
   Assembly* give(Sender sender, const FrameHeader& claim, uint8_t place) {
-    const Layout layout{claim.sealed_bytes};
+    const Layout layout = claim.layout();
     Bytes all = claim == header ? sealed : Bytes{};
     all.resize(layout.symbols * layout.symbol_bytes);
     if (!unchecked::make_room(frames, sender, claim)) return nullptr;
@@ -61,7 +61,7 @@ TEST_F(Unchecked, ATrueFrameIsRefusedWhenItsStampComesRoundAgain) {
 }
 
 TEST_F(Unchecked, ATrueFrameIsRefusedWithRubbishInItsPadding) {
-  ASSERT_EQ(2 * Layout{sealed.size()}.symbol_bytes, sealed.size() + 1);
+  ASSERT_EQ(2 * Layout(sealed.size(), Cut::wide).symbol_bytes, sealed.size() + 1);
   Bytes padded = sealed;
   padded.push_back(1);
   EXPECT_FALSE(passes({header, padded}));

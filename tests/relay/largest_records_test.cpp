@@ -1,4 +1,4 @@
-// No record may be too long for a datagram, whatever its lists and its numbers.
+// No record may be too long to send, whatever its lists and its numbers.
 
 #include <gtest/gtest.h>
 
@@ -6,6 +6,7 @@
 #include "mesh/messages.h"
 #include "receive/mix.h"
 #include "receive/records.h"
+#include "relay/fragments.h"
 #include "route/messages.h"
 
 namespace tidemesh {
@@ -98,10 +99,12 @@ TEST(LargestRecords, OfRoutingFitAndCanBeRead) {
   }
 }
 
-TEST(LargestRecords, OfMediaFit) {
-  const Bytes seats(kMaxGroupSize);
+// The length of the longest record for a group of that size.
+size_t longest_symbol_record(size_t group_size, bool recoded_too) {
+  const Bytes seats(group_size);
+  size_t longest = 0;
   for (uint32_t size = 1; size <= kMaxSealedFrameBytes; size += size < 20'000 ? 1 : 7) {
-    const Bytes payload(Layout{size}.symbol_bytes);
+    const Bytes payload(Layout{size, Cut::wide}.symbol_bytes);
     const FrameHeader frame{stream_of(kRun, Track::thumbnail), UINT32_MAX, size};
     Bytes order, recoded;
     Writer to_relay{order}, to_viewer{recoded};
@@ -109,16 +112,26 @@ TEST(LargestRecords, OfMediaFit) {
     write_forward_header(to_relay, {.time_left = kLong, .onward = kLong, .seats = seats, .following = kFast});
     write_symbol_header(to_relay, {.frame = frame, .seed = 255});
     write_symbol_header(to_viewer, {.frame = frame, .distributor = kRun});
-    ASSERT_LE(std::max(order.size(), recoded.size()) + payload.size(), kMaxPayloadBytes) << size;
+    longest = std::max(longest, std::max(order.size(), recoded_too ? recoded.size() : 0) + payload.size());
   }
+  return longest;
+}
 
-  const Bytes sum(kLabelBytes + kMaxSymbolBytes);
+TEST(LargestRecords, OfUsualSymbolsFitAWideDatagram) {
+  EXPECT_LE(longest_symbol_record(15, false), kWidePayloadBytes);
+}
+
+TEST(LargestRecords, OfMediaFitTwoNarrowDatagrams) {
+  const Bytes sum(kLabelBytes + kWideSymbolBytes);
   Mix mix{.sum = sum};
   mix.parts.resize(kMaxMixParts, {0, 1, 0});
   Bytes record;
   Writer out{record};
   write_mix(out, mix);
-  EXPECT_LE(record.size(), kMaxPayloadBytes);
+  for (const Bytes& longest : {record, Bytes(longest_symbol_record(kMaxGroupSize, true))}) {
+    for (const Bytes& half : fragments_of(longest, 0, kMaxPayloadBytes))
+      EXPECT_LE(half.size(), kMaxPayloadBytes);
+  }
 }
 
 TEST(LargestRecords, OfTheMeshFit) {

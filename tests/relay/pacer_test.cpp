@@ -57,7 +57,7 @@ TEST(Pacer, NoSecondHoldsMoreThanTheLimitHoweverTheHostWakes) {
   }
 }
 
-constexpr size_t kFullPacket = kMaxDatagramBytes + 28;
+constexpr size_t kFullPacket = kWideDatagramBytes + 28;
 
 // A backlogged node that now and then waits for a core, and loses it again between stamping its datagrams and
 // sending them.

@@ -31,6 +31,20 @@ TEST_F(SealedLink, AddsTwentyTwoBytesAndHidesTheRest) {
   EXPECT_LT(std::ranges::count(datagram.view(), 'w'), 10);
 }
 
+TEST_F(SealedLink, PaddingFillsAWideDatagramAndComesOffAgain) {
+  const Bytes stamp(Session::kStampBytes, 's');
+  const size_t most =
+      kWideDatagramBytes - Session::kOverheadBytes - Session::kLeastPaddingBytes - stamp.size();
+  for (const Bytes& body : {Bytes{}, words, Bytes(most, 'b')}) {
+    Datagram datagram;
+    sender.seal({.body = body, .timing = stamp, .padded = true}, datagram);
+    EXPECT_EQ(datagram.size, kWideDatagramBytes);
+    const Session::Contents opened = receiver.open({datagram.bytes.data(), datagram.size}).value().contents;
+    EXPECT_TRUE(opened.padded && std::ranges::equal(opened.body, body));
+    EXPECT_TRUE(std::ranges::equal(opened.timing, stamp));
+  }
+}
+
 TEST_F(SealedLink, TellsOvertakenDatagramsFromRepeats) {
   const Datagram first = seal();
   const Datagram second = seal();

@@ -159,7 +159,7 @@ void UdpSocket::send(std::span<const Datagram> datagrams) {
     if (path.from) name_source(headers[count].msg_hdr, controls[count], *path.from, family_);
     ++count;
   }
-  // For good, once some path has proved too narrow for a whole datagram. False if they were allowed already.
+  // For good, once some path has proved too narrow for a narrow datagram. False if they were allowed already.
   const auto allow_fragments = [this] {
     return !std::exchange(state_->fragments, true) && state_->senders.allow_fragments(fd_);
   };
@@ -171,7 +171,8 @@ void UdpSocket::send(std::span<const Datagram> datagrams) {
       unsent_ += count - done;
       return;
     }
-    if (sent < 0 && errno == EMSGSIZE && allow_fragments()) continue;
+    if (sent < 0 && errno == EMSGSIZE && vectors[done].iov_len <= kMaxDatagramBytes && allow_fragments())
+      continue;
     if (sent < 0 && (errno == EINVAL || errno == ENETUNREACH) &&
         std::exchange(headers[done].msg_hdr.msg_controllen, 0) > 0) {
       paths_.forget(to_address(addresses[done].any));
