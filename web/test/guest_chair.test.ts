@@ -8,7 +8,7 @@ import { assertAccessible } from "./harness/accessibility";
 import { ADA, BEN, browserOf, button, enter, openTab } from "./harness/browser";
 import { open, order, press } from "./harness/chairing";
 import { guestLink, invitationOf, startMember } from "./harness/guests";
-import { meetingAt, startNode, stop, tidemesh } from "./harness/nodes";
+import { startNode, stop, tidemesh, wholeMeetingAt } from "./harness/nodes";
 import { eventually, PATIENCE_MS } from "./harness/patience";
 
 interface Shown {
@@ -40,7 +40,7 @@ void test("a guest on a phone", async (t) => {
   await enter(phone, link, "Dee");
 
   let hasKilled = false;
-  const show = () => (hasKilled ? meetingAt(member.state, "--json") : tidemesh(member.state, "chair", "show", "--json"));
+  const show = () => (hasKilled ? wholeMeetingAt(member.state) : tidemesh(member.state, "chair", "show", "--json"));
   const reaches = (what: string, holds: (shown: Shown) => unknown): Promise<unknown> =>
     eventually(what, async () => holds(JSON.parse(await show()) as Shown));
   const knock = async (address: string, name: string): Promise<Page> => {

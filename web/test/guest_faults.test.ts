@@ -9,7 +9,7 @@ import { request } from "../src/node/messages";
 import { ADA, BEN, browserOf, button, enter, joinAs } from "./harness/browser";
 import { Cameras, installWitness, shoot } from "./harness/cameras";
 import { guestLink, invitationOf, type MemberNode, spoilNetwork, startMember } from "./harness/guests";
-import { meetingAt, program, tidemesh } from "./harness/nodes";
+import { program, tidemesh, withinReach } from "./harness/nodes";
 import { eventually, type Owner } from "./harness/patience";
 
 const HOST = ["host", "--deadline-ms", "2000"];
@@ -147,7 +147,7 @@ test("a removed guest stays out at a host that has missed the order", async (t) 
   });
   host.child.kill("SIGKILL");
   await eventually("the other host has the order", async () =>
-    /Removed[^]*Ben/.test(await meetingAt(other.state)),
+    /Removed[^]*Ben/.test(await withinReach(/the call may be going on with .*Ada/, other.state, "chair", "show")),
   );
 });
 

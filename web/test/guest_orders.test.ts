@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { button, enter, launch, openTab } from "./harness/browser";
 import { open, press } from "./harness/chairing";
 import { guestLink, invitationOf, spoilNetwork, startMember } from "./harness/guests";
-import { meetingAt, stop, tidemesh } from "./harness/nodes";
+import { stop, tidemesh, wholeMeetingAt } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 
 void test("a guest's page", async (t) => {
@@ -79,7 +79,7 @@ void test("a guest's page", async (t) => {
       await answer.waitFor();
       await startMember(t, "Cy", "join", link);
       await eventually("the organiser has it", async () =>
-        (await meetingAt(organiser.state, "--json").catch(() => "")).includes("Given once"),
+        (await wholeMeetingAt(organiser.state)).includes("Given once"),
       );
     },
   );

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ADA, BEN, browserOf, button, enter, launch, openTab, tileOf } from "./harness/browser";
 import { open, order } from "./harness/chairing";
-import { meetingAt, scratchFolder, startNode, startPair, stop, tidemesh } from "./harness/nodes";
+import { scratchFolder, startNode, startPair, stop, tidemesh, wholeMeetingAt } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { sees } from "./harness/senses";
 import { jsonMessage, Tap } from "./harness/tap";
@@ -218,7 +218,7 @@ test("the header and Health", async (t) => {
     await health.getByText("Linked to").waitFor();
     // Until it has caught up, a node that wakes refuses a hand, and says so.
     await eventually("it has caught up", async () => {
-      return JSON.parse(await meetingAt(guestState, "--json")).standing === "admitted";
+      return JSON.parse(await wholeMeetingAt(guestState)).standing === "admitted";
     });
   });
 

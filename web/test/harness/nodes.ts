@@ -6,7 +6,7 @@ import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { promisify } from "node:util";
-import type { Owner } from "./patience";
+import { eventually, type Owner } from "./patience";
 
 export const execute = promisify(execFile);
 export const program = (name: string) => resolve(process.env.TIDEMESH_BUILD!, name);
@@ -53,13 +53,14 @@ export async function tidemesh(state: string, ...command: string[]): Promise<str
   return (await execute(program("tidemesh"), [...command, "--state", state])).stdout;
 }
 
-/** What `chair show` prints, whether or not some node is silent. */
-export function meetingAt(state: string, ...flags: string[]): Promise<string> {
-  return tidemesh(state, "chair", "show", ...flags).catch((error: unknown) => {
-    const { code, stdout } = error as { code: number; stdout: string };
-    if (code !== 3) throw error;
-    return stdout;
-  });
+/** What `chair show --json` prints once it exits 0. It may exit 3 first, while the node catches up. */
+export function wholeMeetingAt(state: string): Promise<string> {
+  return eventually("its answer is whole", () =>
+    tidemesh(state, "chair", "show", "--json").catch((error: unknown) => {
+      if ((error as { code: number }).code !== 3) throw error;
+      return "";
+    }),
+  );
 }
 
 /** Runs a command that prints the record, and must exit 3 for that reason. */
