@@ -3,7 +3,7 @@
 #include "command/command.h"
 #include "sim/vector_gcm.h"
 
-std::unique_ptr<tidemesh::Gcm> tidemesh::make_gcm(const Gcm::Key& key) {
+std::unique_ptr<tidemesh::Gcm> tidemesh::make_gcm(ByteView key) {
   std::unique_ptr<Gcm> quickest = lab::make_vector_gcm(key);
   return quickest ? std::move(quickest) : make_openssl_gcm(key);
 }

@@ -55,6 +55,11 @@ void in_a_handshake(ByteView input) {
     dtls.open(input);
     for (Reader in{input}; !in.empty();) dtls.open(read_piece(in));
   }
+  RecordLayer after_it{{}, true};
+  for (Reader in{input}; !in.empty();) {
+    const Record record = read_record(in);
+    TM_CHECK(!in.ok() || !after_it.open(record));
+  }
 }
 
 // Returns the last packet that the host sent.

@@ -133,16 +133,19 @@ class VectorGcm final : public Gcm {
 
 }  // namespace
 
-std::unique_ptr<Gcm> make_vector_gcm(const Gcm::Key& key) {
+std::unique_ptr<Gcm> make_vector_gcm(ByteView key) {
   const bool able = __builtin_cpu_supports("vaes") && __builtin_cpu_supports("vpclmulqdq") &&
                     __builtin_cpu_supports("avx512bw");
-  return able ? std::make_unique<VectorGcm>(key) : nullptr;
+  Gcm::Key whole{};
+  if (!able || key.size() != whole.size()) return nullptr;
+  std::ranges::copy(key, whole.begin());
+  return std::make_unique<VectorGcm>(whole);
 }
 
 }  // namespace tidemesh::lab
 
 #else
 
-std::unique_ptr<tidemesh::Gcm> tidemesh::lab::make_vector_gcm(const Gcm::Key&) { return nullptr; }
+std::unique_ptr<tidemesh::Gcm> tidemesh::lab::make_vector_gcm(ByteView) { return nullptr; }
 
 #endif

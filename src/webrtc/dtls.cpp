@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 #include <openssl/err.h>
+#include <openssl/kdf.h>
 #include <openssl/ssl.h>
+
+#include <utility>
 
 #include "base/check.h"
 #include "base/datagram.h"
-#include "webrtc/big_endian.h"
 #include "webrtc/records.h"
 
 namespace tidemesh::webrtc {
@@ -43,14 +45,11 @@ Bytes between(const char* before, ByteView middle, const char* after) {
 // OpenSSL 3.0 ends the connection on a record that is too short to hold its tag, which anybody could forge.
 // Of a record of another version it skips only the header, and reads the body as further records.
 bool may_have_short_record(ByteView datagram, bool established) {
-  constexpr size_t kHeaderBytes = 13;
   for (Reader in{datagram}; !in.empty();) {
-    in.u8();
-    if (read16(in) != DTLS1_2_VERSION && established) return true;
-    const bool encrypted = read16(in) != 0;
-    in.bytes(6);
-    const size_t length = in.bytes(read16(in)).size();
-    if (!in.ok() || (encrypted && kHeaderBytes + length < Dtls::kOverheadBytes)) return true;
+    const Record record = read_record(in);
+    if (!in.ok() || (record.version != kDtls12 && established) ||
+        (record.is_encrypted() && kRecordHeaderBytes + record.body.size() < Dtls::kOverheadBytes))
+      return true;
   }
   return false;
 }
@@ -59,6 +58,29 @@ Key fingerprint_of(const X509* certificate) {
   Key digest{};
   if (certificate) X509_digest(certificate, EVP_sha256(), digest.data(), nullptr);
   return digest;
+}
+
+// RFC 5246, 6.3.
+RecordLayer::KeyBlock key_block_of(const SSL* ssl) {
+  std::array<uint8_t, SSL_MAX_MASTER_KEY_LENGTH> master{};
+  std::array<uint8_t, SSL3_RANDOM_SIZE> of_server{}, of_client{};
+  TM_CHECK(SSL_SESSION_get_master_key(SSL_get_session(ssl), master.data(), master.size()) == master.size());
+  SSL_get_server_random(ssl, of_server.data(), of_server.size());
+  SSL_get_client_random(ssl, of_client.data(), of_client.size());
+  const std::unique_ptr<EVP_PKEY_CTX, decltype(&EVP_PKEY_CTX_free)> prf{
+      EVP_PKEY_CTX_new_id(EVP_PKEY_TLS1_PRF, nullptr), EVP_PKEY_CTX_free};
+  TM_CHECK(prf && EVP_PKEY_derive_init(prf.get()) == 1 &&
+           EVP_PKEY_CTX_set_tls1_prf_md(prf.get(), EVP_sha256()) == 1 &&
+           EVP_PKEY_CTX_set1_tls1_prf_secret(prf.get(), master.data(), master.size()) == 1);
+  OPENSSL_cleanse(master.data(), master.size());
+  constexpr std::string_view kLabel = "key expansion";
+  const Bytes label(kLabel.begin(), kLabel.end());
+  for (const ByteView part : {ByteView{label}, ByteView{of_server}, ByteView{of_client}})
+    TM_CHECK(EVP_PKEY_CTX_add1_tls1_prf_seed(prf.get(), part.data(), static_cast<int>(part.size())) == 1);
+  RecordLayer::KeyBlock keys{};
+  size_t size = keys.size();
+  TM_CHECK(EVP_PKEY_derive(prf.get(), keys.data(), &size) == 1);
+  return keys;
 }
 
 }  // namespace
@@ -116,8 +138,7 @@ Dtls::Dtls(const Certificate& certificate, Role role, bool is_line_long)
 }
 
 bool Dtls::may_read(ByteView datagram) const {
-  if (datagram.size() > kLongestText) return false;  // OpenSSL would read it as two
-  if (failed_ || datagram.empty() || may_have_short_record(datagram, is_established())) return false;
+  if (may_have_short_record(datagram, is_established())) return false;
   if (is_established()) return true;
   if (!SSL_is_server(ssl_.get())) return fits_servers_handshake(datagram);
   return (had_hello_ || read_client_hello(datagram)) && fits_clients_handshake(datagram, had_hello_);
@@ -125,34 +146,61 @@ bool Dtls::may_read(ByteView datagram) const {
 
 std::vector<Bytes> Dtls::open(ByteView datagram) {
   std::vector<Bytes> texts;
-  if (!may_read(datagram)) return texts;
+  if (failed_ || datagram.empty() || datagram.size() > kLongestText) return texts;  // OpenSSL would read two
+  if (ssl_ && datagram.front() != Record::application_data && may_read(datagram)) shake_hands(datagram);
+  if (!is_established()) {
+    if (datagram.front() == Record::application_data && datagram.size() <= kMaxDatagramBytes)
+      early_.assign(datagram.begin(), datagram.end());
+    return texts;
+  }
+  open_records(std::exchange(early_, {}), texts);
+  open_records(datagram, texts);
+  return texts;
+}
+
+// Afterwards it only repeats its last flight, for an end that has repeated its own.
+void Dtls::shake_hands(ByteView datagram) {
   BIO_write(SSL_get_rbio(ssl_.get()), datagram.data(), static_cast<int>(datagram.size()));
-  std::array<uint8_t, kLongestText> text;
   ERR_clear_error();
   if (SSL_is_server(ssl_.get()) && !had_hello_) {
     // One with a cookie is the second of its handshake, and only this makes OpenSSL number its own to match.
     const std::unique_ptr<BIO_ADDR, decltype(&BIO_ADDR_free)> unused{BIO_ADDR_new(), BIO_ADDR_free};
     had_hello_ = read_client_hello(datagram)->cookie.empty() || DTLSv1_listen(ssl_.get(), unused.get()) == 1;
-    if (!had_hello_) return texts;
+    if (!had_hello_) return;
   }
-  int size = 0;
-  while ((size = SSL_read(ssl_.get(), text.data(), text.size())) > 0)
-    texts.emplace_back(text.begin(), text.begin() + size);
+  std::array<uint8_t, kLongestText> unused;
+  int size = 1;
+  while (size > 0) size = SSL_read(ssl_.get(), unused.data(), unused.size());
   failed_ = SSL_get_error(ssl_.get(), size) != SSL_ERROR_WANT_READ;
-  return texts;
+  if (is_established() || !SSL_is_init_finished(ssl_.get())) return;
+  records_ = std::make_unique<RecordLayer>(key_block_of(ssl_.get()), SSL_is_server(ssl_.get()) == 1);
+  peer_fingerprint_ = fingerprint_of(SSL_get0_peer_certificate(ssl_.get()));
+}
+
+// A browser's alerts all end the connection.
+void Dtls::open_records(ByteView datagram, std::vector<Bytes>& texts) {
+  for (Reader in{datagram}; !in.empty() && !failed_;) {
+    const Record record = read_record(in);
+    if (record.content != Record::application_data && record.content != Record::alert) continue;
+    std::optional<Bytes> text = in.ok() ? records_->open(record) : std::nullopt;
+    if (!text) continue;
+    ssl_.reset();
+    failed_ = record.content == Record::alert;
+    if (!failed_ && !text->empty()) texts.push_back(std::move(*text));
+  }
 }
 
 Bytes Dtls::seal(ByteView text) {
-  SSL_write(ssl_.get(), text.data(), static_cast<int>(text.size()));
-  return take_output();
+  return is_established() && !text.empty() ? records_->seal(Record::application_data, text) : Bytes{};
 }
 
 Bytes Dtls::close() {
-  SSL_shutdown(ssl_.get());
-  return take_output();
+  constexpr std::array<uint8_t, 2> kCloseNotify{SSL3_AL_WARNING, SSL_AD_CLOSE_NOTIFY};
+  return is_established() ? records_->seal(Record::alert, kCloseNotify) : Bytes{};
 }
 
 Bytes Dtls::poll_handshake() {
+  if (!ssl_) return {};
   if (!failed_ && !is_established()) failed_ = DTLSv1_handle_timeout(ssl_.get()) < 0;
   return take_output();
 }
@@ -165,9 +213,5 @@ Bytes Dtls::take_output() {
   datagram.resize(std::min(datagram.size(), kMaxDatagramBytes));
   return datagram;
 }
-
-bool Dtls::is_established() const { return SSL_is_init_finished(ssl_.get()); }
-
-Key Dtls::peer_fingerprint() const { return fingerprint_of(SSL_get0_peer_certificate(ssl_.get())); }
 
 }  // namespace tidemesh::webrtc

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "webrtc/record_layer.h"
 #include "wire/keys.h"
 
 struct ssl_st;
@@ -26,7 +27,8 @@ class Certificate {
   Key fingerprint_{};
 };
 
-// One end of DTLS 1.2, from OpenSSL, with no socket. OpenSSL times the handshake by its own clock.
+// One end of DTLS 1.2, with no socket. OpenSSL shakes hands, timed by its own clock, and is let go once the
+// other end has shown that it is done with that.
 class Dtls {
  public:
   static constexpr size_t kOverheadBytes = 37;
@@ -44,16 +46,21 @@ class Dtls {
   // The next of the handshake's datagrams, or none. Call it every few tens of milliseconds until established.
   Bytes poll_handshake();
 
-  bool is_established() const;
+  bool is_established() const { return records_ != nullptr; }
   bool has_failed() const { return failed_; }
   // Of the certificate that the other end has shown.
-  Key peer_fingerprint() const;
+  Key peer_fingerprint() const { return peer_fingerprint_; }
 
  private:
+  void shake_hands(ByteView datagram);
+  void open_records(ByteView datagram, std::vector<Bytes>& texts);
   Bytes take_output();
   bool may_read(ByteView datagram) const;
 
   std::shared_ptr<ssl_st> ssl_;
+  std::unique_ptr<RecordLayer> records_;
+  Bytes early_;  // the last datagram of data that came before the handshake's end
+  Key peer_fingerprint_{};
   bool failed_ = false;
   bool had_hello_ = false;
 };

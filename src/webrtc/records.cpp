@@ -6,7 +6,7 @@
 namespace tidemesh::webrtc {
 namespace {
 
-enum Content : uint8_t { change_cipher_spec = 20, handshake = 22 };
+using enum Record::Content;
 enum Step : uint8_t {
   client_hello = 1,
   server_hello = 2,
@@ -19,21 +19,6 @@ enum Step : uint8_t {
   client_key_exchange = 16,
 };
 constexpr uint16_t kDtls10 = 0xfeff;  // which a request for a cookie bears, whatever is spoken after it
-
-struct Record {
-  uint8_t content;
-  ByteView numbering;
-  ByteView body;
-
-  bool is_encrypted() const { return Reader{numbering}.u16() != 0; }
-};
-
-Record read_record(Reader& in) {
-  const uint8_t content = in.u8();
-  read16(in);
-  const ByteView numbering = in.bytes(8);
-  return {content, numbering, in.bytes(read16(in))};
-}
 
 struct Fragment {
   uint8_t step;
@@ -74,6 +59,13 @@ bool all_fit(ByteView datagram, Steps steps, bool after_hello) {
 }
 
 }  // namespace
+
+Record read_record(Reader& in) {
+  const uint8_t content = in.u8();
+  const uint16_t version = read16(in);
+  const ByteView numbering = in.bytes(8);
+  return {content, version, numbering, in.bytes(read16(in))};
+}
 
 std::optional<ClientHello> read_client_hello(ByteView datagram) {
   Reader records{datagram};

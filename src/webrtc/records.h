@@ -7,6 +7,20 @@
 // What can be read of DTLS without keys, to decide what OpenSSL is shown.
 namespace tidemesh::webrtc {
 
+inline constexpr uint16_t kDtls12 = 0xfefd;
+inline constexpr size_t kRecordHeaderBytes = 13;
+
+struct Record {
+  enum Content : uint8_t { change_cipher_spec = 20, alert = 21, handshake = 22, application_data = 23 };
+  uint8_t content;
+  uint16_t version;
+  ByteView numbering;  // its epoch and sequence number
+  ByteView body;
+
+  bool is_encrypted() const { return Reader{numbering}.u16() != 0; }
+};
+Record read_record(Reader& in);
+
 // The start of a ClientHello, which may go on in other datagrams.
 struct ClientHello {
   ByteView numbering;  // its record's epoch and sequence number

@@ -14,7 +14,7 @@ Gcm::Iv iv_of(uint64_t nonce) {
 
 }  // namespace
 
-[[gnu::weak]] std::unique_ptr<Gcm> make_gcm(const Gcm::Key& key) { return make_openssl_gcm(key); }
+[[gnu::weak]] std::unique_ptr<Gcm> make_gcm(ByteView key) { return make_openssl_gcm(key); }
 
 Aead::Aead(const Key& key) : gcm_(make_gcm(key)) {}
 

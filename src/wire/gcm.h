@@ -7,10 +7,10 @@
 
 namespace tidemesh {
 
-// AES-256-GCM under one key, in place, from any of several makers that give the same bytes.
+// AES-GCM under one key of 32 or 16 bytes, in place, from any of several makers that give the same bytes.
 class Gcm {
  public:
-  using Key = std::array<uint8_t, 32>;
+  using Key = std::array<uint8_t, 32>;  // as between members
   using Iv = std::array<uint8_t, 12>;
   using Tag = std::span<uint8_t, 16>;
 
@@ -23,13 +23,13 @@ class Gcm {
 
 // Intel's IPsec library, which seals a datagram in a quarter of OpenSSL 3's time (journal/cpu.md).
 // Null if this processor lacks the AES instructions that it needs.
-std::unique_ptr<Gcm> make_ipsec_gcm(const Gcm::Key& key);
+std::unique_ptr<Gcm> make_ipsec_gcm(ByteView key);
 // Runs on any processor.
-std::unique_ptr<Gcm> make_openssl_gcm(const Gcm::Key& key);
+std::unique_ptr<Gcm> make_openssl_gcm(ByteView key);
 
 // The one that the protocol uses: OpenSSL's, unless the program defines this itself, as the daemon and the
 // lab do. Intel's writes to one global variable in every call, which the simulator's threads would fight
 // over.
-std::unique_ptr<Gcm> make_gcm(const Gcm::Key& key);
+std::unique_ptr<Gcm> make_gcm(ByteView key);
 
 }  // namespace tidemesh

@@ -5,6 +5,7 @@
 #include <intel-ipsec-mb.h>
 #include <sodium.h>
 
+#include "base/check.h"
 #include "base/prefetch.h"
 
 namespace tidemesh {
@@ -25,33 +26,40 @@ IMB_MGR* functions() {
 
 class IpsecGcm final : public Gcm {
  public:
-  explicit IpsecGcm(const Key& key) { IMB_AES256_GCM_PRE(functions(), key.data(), &keys_); }
+  explicit IpsecGcm(ByteView key)
+      : encrypt_(key.size() == 32 ? functions()->gcm256_enc : functions()->gcm128_enc),
+        decrypt_(key.size() == 32 ? functions()->gcm256_dec : functions()->gcm128_dec) {
+    TM_CHECK(key.size() == 32 || key.size() == 16);
+    (key.size() == 32 ? functions()->gcm256_pre : functions()->gcm128_pre)(key.data(), &keys_);
+  }
   ~IpsecGcm() override { sodium_memzero(&keys_, sizeof keys_); }
 
   void encrypt(const Iv& iv, ByteView associated, MutableBytes text, Tag tag) override {
     gcm_context_data scratch;
-    IMB_AES256_GCM_ENC(functions(), &keys_, &scratch, text.data(), text.data(), text.size(), iv.data(),
-                       associated.data(), associated.size(), tag.data(), tag.size());
+    encrypt_(&keys_, &scratch, text.data(), text.data(), text.size(), iv.data(), associated.data(),
+             associated.size(), tag.data(), tag.size());
   }
 
   bool decrypt(const Iv& iv, ByteView associated, MutableBytes text, Tag tag) override {
     gcm_context_data scratch;
     // Should the library ever refuse its arguments, what is left here does not match.
     std::array<uint8_t, Tag::extent> due{static_cast<uint8_t>(~tag[0])};
-    IMB_AES256_GCM_DEC(functions(), &keys_, &scratch, text.data(), text.data(), text.size(), iv.data(),
-                       associated.data(), associated.size(), due.data(), due.size());
+    decrypt_(&keys_, &scratch, text.data(), text.data(), text.size(), iv.data(), associated.data(),
+             associated.size(), due.data(), due.size());
     return crypto_verify_16(due.data(), tag.data()) == 0;
   }
 
   void prefetch_keys() const override { prefetch(keys_); }
 
  private:
+  aes_gcm_enc_dec_t encrypt_;
+  aes_gcm_enc_dec_t decrypt_;
   alignas(64) gcm_key_data keys_;
 };
 
 }  // namespace
 
-std::unique_ptr<Gcm> make_ipsec_gcm(const Gcm::Key& key) {
+std::unique_ptr<Gcm> make_ipsec_gcm(ByteView key) {
   return functions() ? std::make_unique<IpsecGcm>(key) : nullptr;
 }
 
@@ -59,6 +67,6 @@ std::unique_ptr<Gcm> make_ipsec_gcm(const Gcm::Key& key) {
 
 #else
 
-std::unique_ptr<tidemesh::Gcm> tidemesh::make_ipsec_gcm(const Gcm::Key&) { return nullptr; }
+std::unique_ptr<tidemesh::Gcm> tidemesh::make_ipsec_gcm(ByteView) { return nullptr; }
 
 #endif

@@ -8,8 +8,10 @@ namespace {
 
 class OpensslGcm final : public Gcm {
  public:
-  explicit OpensslGcm(const Key& key) {
-    TM_CHECK(context_ && EVP_EncryptInit_ex(context_.get(), EVP_aes_256_gcm(), nullptr, key.data(), nullptr));
+  explicit OpensslGcm(ByteView key) {
+    TM_CHECK(key.size() == 32 || key.size() == 16);
+    const EVP_CIPHER* cipher = key.size() == 32 ? EVP_aes_256_gcm() : EVP_aes_128_gcm();
+    TM_CHECK(context_ && EVP_EncryptInit_ex(context_.get(), cipher, nullptr, key.data(), nullptr));
   }
 
   void encrypt(const Iv& iv, ByteView associated, MutableBytes text, Tag tag) override {
@@ -47,6 +49,6 @@ class OpensslGcm final : public Gcm {
 
 }  // namespace
 
-std::unique_ptr<Gcm> make_openssl_gcm(const Gcm::Key& key) { return std::make_unique<OpensslGcm>(key); }
+std::unique_ptr<Gcm> make_openssl_gcm(ByteView key) { return std::make_unique<OpensslGcm>(key); }
 
 }  // namespace tidemesh

@@ -49,8 +49,8 @@ class AnEndpoint : public testing::Test {
   }
   void exchange(const Path& from) {
     if (dtls.is_established() && !sctp.is_open() && sctp.next_wake() > now) sctp.connect();
-    const Bytes text = sctp.poll_packet(now);
-    endpoint.handle_packet(now, from, text.empty() ? dtls.poll_handshake() : dtls.seal(text));
+    endpoint.handle_packet(now, from, dtls.poll_handshake());
+    endpoint.handle_packet(now, from, dtls.seal(sctp.poll_packet(now)));
     for (const Endpoint::Packet& packet : sent()) {
       if (packet.bytes[0] < 20 || packet.to != from) continue;
       for (const Bytes& opened : dtls.open(packet.bytes)) sctp.handle_packet(now, opened);

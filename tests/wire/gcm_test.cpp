@@ -9,5 +9,7 @@ TEST(Gcm, MembersWithAndWithoutAesInstructionsReadEachOtherAndRefuseTheSameForge
   expect_same_as_openssl(make_ipsec_gcm);
 }
 
+TEST(Gcm, BothMakersAgreeUnderTheShorterKeysOfGuests) { expect_same_as_openssl(make_ipsec_gcm, 16); }
+
 }  // namespace
 }  // namespace tidemesh

@@ -10,9 +10,9 @@
 namespace tidemesh {
 
 // Each opens what the other has sealed, at every size, and refuses it with any bit changed.
-inline void expect_same_as_openssl(std::unique_ptr<Gcm> (*make)(const Gcm::Key&)) {
+inline void expect_same_as_openssl(std::unique_ptr<Gcm> (*make)(ByteView), size_t key_bytes = 32) {
   Random random{1};
-  Gcm::Key key;
+  Bytes key(key_bytes);
   std::ranges::generate(key, std::ref(random));
   std::array ciphers{make(key), make_openssl_gcm(key)};
   if (!ciphers[0]) GTEST_SKIP() << "this machine has only OpenSSL's";
