@@ -15,6 +15,7 @@
 namespace tidemesh {
 namespace {
 
+constexpr size_t kSlots = 2048;           // about a second of a full call
 constexpr Duration kStopPatience = 50ms;  // how long the reader may overlook that the socket is closing
 
 // Headers and data are aligned to a pointer's size.
