@@ -5,6 +5,7 @@ It exits 1 if a figure is worse by more than its spread, or if any run breaks pr
 """
 
 import argparse
+import datetime
 import os
 import shlex
 import statistics
@@ -13,10 +14,11 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from runs import HERE, OWN_SEED, SEED, SHAKES, Run, Scenario, listed_scenarios, play
-from table import COLUMNS, Key, Table, overall_change, read_table, scenario_change, show, write_table
+from table import COLUMNS, Key, Table, lowered, overall_change, read_table, scenario_change, show, write_table
 
 SEEDS = f"{OWN_SEED},7001,7002"
 TABLE = HERE / "table.csv"
+CAUSES = HERE.parents[1] / "journal/lowered-figures.md"
 
 
 def parse_options() -> argparse.Namespace:
@@ -31,11 +33,14 @@ def parse_options() -> argparse.Namespace:
     add("--sim", default="", metavar="OPTIONS", help="more options for the simulator: --sim='--tune repair=0'")
     add("--table", type=Path, default=TABLE, help="compare with this table, not the repository's")
     add("--write", action="store_true", help="put the figures of these runs into the table")
+    add("--cause", default="", help="why they moved; the repository's table is not written without one")
     add("--jobs", type=int, default=int(os.environ.get("JOBS") or len(os.sched_getaffinity(0))), help="runs at once")
     options = parser.parse_args()
     options.seeds = options.seeds.split(",")
     if not all(SEED.fullmatch(seed) for seed in options.seeds):
         parser.error(f"--seeds takes numbers, or {OWN_SEED}, with commas between them")
+    if options.write and options.table.resolve() == TABLE and not options.cause.strip():
+        parser.error(f"--write needs --cause TEXT, which goes into {CAUSES.name} beside each lowered figure")
     if options.jobs < 1:
         parser.error("--jobs must be at least 1")
     if not os.access(options.lab, os.X_OK):
@@ -135,6 +140,11 @@ def play_and_report(options: argparse.Namespace, old: Table) -> tuple[Table, lis
     return {key: run.result() for key, run in runs.items()}, worse
 
 
+def record_cause(cause: str, falls: list[str]) -> None:
+    with CAUSES.open("a") as journal:
+        print(f"\n## {datetime.date.today()}: {cause}\n", *(f"- {fall}" for fall in falls), sep="\n", file=journal)
+
+
 def main() -> int:
     options = parse_options()
     old = read_table(options.table) if options.table.exists() else {}
@@ -148,7 +158,13 @@ def main() -> int:
         for line in lines:
             print(f"{heading}  {line}")
     if options.write:
-        write_table(options.table, old | {key: run for key, run in new.items() if not run.faults})
+        table = old | {key: run for key, run in new.items() if not run.faults}
+        falls = lowered(old, table)
+        for line in falls:
+            print(f"LOWERED  {line}")
+        if falls and options.table.resolve() == TABLE:
+            record_cause(options.cause.strip(), falls)
+        write_table(options.table, table)
         print(f"Wrote {options.table}, without any run that is BROKEN." if faults else f"Wrote {options.table}.")
         return 1 if faults else 0
     return 1 if worse or unknown or faults else 0

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from floors import shortfalls
 from runs import FRAME_FAULTS, HERE, Run, listed_scenarios, read_report
-from table import COLUMNS, overall_change, read_table, scenario_change
+from table import COLUMNS, lowered, overall_change, read_table, scenario_change
 
 LAB = sys.argv.pop(1)
 COLUMN = {column.name: column for column in COLUMNS}
@@ -59,6 +59,13 @@ class Comparing(unittest.TestCase):
     def test_a_call_that_no_longer_plays_anything_is_worse(self):
         self.assertEqual(verdict("worst_pair", [0.9, 0.9, 0.9], [None, None, None]), "WORSE")
 
+    def test_a_fall_that_passes_for_luck_is_still_named_as_lowered(self):
+        before, after = [0.67, 1, 1], [0.5, 1, 0.83]
+        self.assertEqual(verdict("served_pairs", before, after), "")
+        tables = table_of("served_pairs", before), table_of("served_pairs", after)
+        self.assertEqual(lowered(*tables), ["`call`: served_pairs from 0.89 to 0.7767"])
+        self.assertEqual(lowered(*reversed(tables)), [])
+
     def test_a_small_cost_that_is_paid_everywhere_shows_overall(self):
         before = [1000 + 100 * seed for seed in range(12)]
         after = [1.04 * value for value in before]
@@ -74,6 +81,11 @@ class Playing(unittest.TestCase):
     def scoreboard(self, *options, lab=LAB):
         command = [sys.executable, "-B", HERE / "scoreboard.py", "--lab", lab, "--table", self.folder / "table.csv"]
         return subprocess.run([*command, "--jobs", "1", *options], capture_output=True, text=True, check=False)
+
+    def test_the_repositorys_table_is_not_written_without_a_cause(self):
+        done = self.scoreboard(SMALL, "--write", "--table", HERE / "table.csv")
+        self.assertEqual(done.returncode, 2)
+        self.assertIn("--write needs --cause", done.stderr)
 
     def test_the_same_program_passes_and_a_worse_one_fails(self):
         self.assertEqual(self.scoreboard(SMALL).returncode, 1)

@@ -110,3 +110,19 @@ def overall_change(column: Column, old: Table, new: Table) -> Change | None:
     error = statistics.stdev(changes) / math.sqrt(len(changes))
     least = (column.least_amount if is_share else column.least_share) / 5
     return Change(column, statistics.fmean(changes), max(3 * error, least))
+
+
+def lowered(old: Table, new: Table) -> list[str]:
+    """Each scenario's means that are worse by over a fifth of the least spread.
+
+    That is far finer than a verdict, so that a figure cannot slip by steps which each pass for luck.
+    """
+    lines = []
+    for name in dict.fromkeys(name for name, _ in old):
+        for column in COLUMNS:
+            if pairs := pairs_of(column, old, new, [key for key in old if key[0] == name]):
+                before, after = (statistics.fmean(values) for values in zip(*pairs, strict=True))
+                least = max(column.least_amount, column.least_share * before) / 5
+                if Change(column, after - before, least).verdict == "WORSE":
+                    lines.append(f"`{name}`: {column.name} from {show(before)} to {show(after)}")
+    return lines
