@@ -345,8 +345,8 @@ class Daemon {
     const UdpSocket& socket = loop_.socket();
     if (const std::optional<std::string> loss = overflows_.poll(host_now(), socket.fd()))
       spdlog::warn("{}", *loss);
-    if (socket.unsent() <= 2 * unsent_told_) return;
-    unsent_told_ = socket.unsent();
+    if (loop_.unsent() <= 2 * unsent_told_) return;
+    unsent_told_ = loop_.unsent();
     spdlog::warn(
         "{} datagrams have not been sent, since every send buffer was full; a network card or cable may be "
         "down",

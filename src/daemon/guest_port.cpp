@@ -45,7 +45,17 @@ GuestPort::GuestPort(asio::io_context& io, const Address& bound, Node& node, std
       can_take_(std::bind_front(&GuestPort::has_room, this)),
       bridge_(node.guests(), node.invitation(0).deadline,
               std::bind_front(&webrtc::Endpoint::association, &endpoint_)),
-      chores_(kChoreGap, host_now()) {}
+      chores_(kChoreGap, host_now()),
+      handshakes_(io) {
+  endpoint_.shake_hands_by([this](std::function<void()> work, std::function<void(Instant)> then) {
+    handshakes_.run(std::move(work), [this, then = std::move(then)] {
+      const Instant now = host_now();
+      then(now);
+      take_events(now);
+      on_work_();
+    });
+  });
+}
 
 GuestPort::~GuestPort() {
   for (const auto& [path, socket] : web_sockets_) socket->close();

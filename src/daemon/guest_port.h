@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/guest_tcp.h"
+#include "daemon/worker.h"
 #include "field/bridge.h"
 #include "https/packet_socket.h"
 #include "session/guest_chair.h"
@@ -49,6 +50,7 @@ class GuestPort {
   GuestTransfers transfers_{node_, [this](guest::GuestId id) { return endpoint_.association(id); }};
   field::Bridge bridge_;
   Periodic chores_;
+  Worker handshakes_;
 };
 
 }  // namespace tidemesh

@@ -125,6 +125,7 @@ void NodeLoop::turn() {
 
   batch_.stretch_to(node_.batches_between_turns());
   wake_rule_.on_turn(now, datagrams, batch_.length());
+  own_work_.end_turn(host_now());
 }
 
 void NodeLoop::read_wall_clock() {
@@ -159,11 +160,13 @@ size_t NodeLoop::receive() {
 }
 
 void NodeLoop::transmit() {
-  for (size_t count = outbox_.size(); count == outbox_.size();) {
+  for (size_t polled = outbox_.size(); polled == outbox_.size();) {
     const Instant now = host_now();
     // The node's turn may come to nothing, and so end the guests' wait for theirs.
+    bool is_for_guest = false;
     const auto poll_guests = [&](Datagram& out) {
-      return (web_door_ && web_door_->poll_transmit(now, out)) || guests_.poll_transmit(now, out);
+      return (web_door_ && web_door_->poll_transmit(now, out)) ||
+             (is_for_guest = guests_.poll_transmit(now, out));
     };
     const auto poll = [&](Datagram& out) {
       out.through_nat64 = nat64_.found().has_value();
@@ -174,9 +177,13 @@ void NodeLoop::transmit() {
       }
       return poll_guests(out) || node_.poll_transmit(now, out) || poll_guests(out);
     };
-    for (count = 0; count < outbox_.size() && poll(outbox_[count]);) {
+    size_t count = 0;
+    for (polled = 0; polled < outbox_.size() && poll(outbox_[count]); ++polled) {
+      const bool may_go_aside = std::exchange(is_for_guest, false);
       const bool from_fresh_port = std::exchange(outbox_[count].from_fresh_port, false);
       if (tunnel_ && tunnel_->divert(outbox_[count])) continue;
+      if (may_go_aside && (to_guests_ ? *to_guests_ : to_guests_.emplace(socket_)).take(outbox_[count]))
+        continue;
       if (from_fresh_port) {
         socket_.send_from_fresh_port(outbox_[count]);
       } else {
@@ -186,6 +193,8 @@ void NodeLoop::transmit() {
     socket_.send(std::span{outbox_}.first(count));
     if (count > 0) node_.report_send_delay(host_now() - now);
   }
+  if (const Duration waited = to_guests_ ? to_guests_->flush() : Duration{}; waited > 0s)
+    node_.report_send_delay(waited);
 }
 
 void NodeLoop::deliver_events() {
@@ -201,7 +210,7 @@ void NodeLoop::deliver_events() {
 
 void NodeLoop::on_beat(Duration late) {
   batch_.on_turn(late);
-  node_.report_turn(late);
+  node_.report_turn(own_work_.wait_in(host_now(), late));
   turn_soon();
 }
 

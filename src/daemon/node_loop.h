@@ -9,9 +9,11 @@
 #include "daemon/batch.h"
 #include "daemon/guest_port.h"
 #include "daemon/nat64_finder.h"
+#include "daemon/own_work.h"
 #include "daemon/web_door.h"
 #include "https/tunnel.h"
 #include "platform/metronome.h"
+#include "platform/send_thread.h"
 #include "platform/udp_socket.h"
 
 namespace tidemesh {
@@ -43,6 +45,7 @@ class NodeLoop {
   // Asked a second time, it does not wait for the hand-over.
   void leave();
   const UdpSocket& socket() const { return socket_; }
+  uint64_t unsent() const { return socket_.unsent() + (to_guests_ ? to_guests_->unsent() : 0); }
 
  private:
   void turn();
@@ -60,6 +63,7 @@ class NodeLoop {
   asio::io_context& io_;
   asio::executor_work_guard<asio::io_context::executor_type> never_out_of_work_{io_.get_executor()};
   UdpSocket socket_;
+  std::optional<SendThread> to_guests_;  // from the first datagram for one
   Nat64Finder nat64_{socket_.bound()};
   Node node_;
   Hub hub_;
@@ -67,6 +71,7 @@ class NodeLoop {
   std::unique_ptr<WebDoor> web_door_;
   std::optional<https::Tunnel> tunnel_;
   Batch batch_;
+  OwnWork own_work_;
   Metronome metronome_;
   std::vector<Datagram> outbox_{UdpSocket::kBatch};
 

@@ -68,6 +68,11 @@ UdpPaths::Path UdpPaths::path_to(Instant now, const Address& peer) {
   return {to, known->asked};
 }
 
+bool UdpPaths::is_plain(const Address& peer) {
+  const Peer* known = find(peer);
+  return !nat64_ && (!known || known->source == Source::usual);
+}
+
 void UdpPaths::forget(const Address& to) {
   if (Peer* known = find(to)) *known = {};
 }

@@ -23,6 +23,8 @@ class UdpPaths {
   // address.
   Address on_arrival(Instant at, const Address& from, const std::optional<Address>& asked);
   Path path_to(Instant now, const Address& peer);
+  // Whether the path to there is known to be just that address.
+  bool is_plain(const Address& peer);
   // The system has refused the source of the path to there: the machine no longer has it.
   void forget(const Address& to);
 

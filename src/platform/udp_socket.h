@@ -61,6 +61,7 @@ class UdpSocket {
   const Address& bound() const { return bound_; }
 
  private:
+  friend class SendThread;
   struct State;  // each system's own
   UdpSocket(Fd fd, int family, const Address& bound);
   static void set_options(const Fd& fd);

@@ -28,7 +28,7 @@ class Certificate {
 };
 
 // One end of DTLS 1.2, with no socket. OpenSSL shakes hands, timed by its own clock, and is let go once the
-// other end has shown that it is done with that.
+// other end has shown that it is done with that. One that has been moved from is not established, and is idle.
 class Dtls {
  public:
   static constexpr size_t kOverheadBytes = 37;

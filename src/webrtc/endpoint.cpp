@@ -16,6 +16,8 @@ constexpr size_t kMostPaths = 16;
 constexpr size_t kMostAnswers = 64;
 // A browser sends twenty a second at first.
 constexpr size_t kMostEarlyChecks = 128;
+// Firefox sends a flight in up to six datagrams, and repeats it.
+constexpr size_t kMostHeld = 16;
 constexpr Duration kSlowHandshake = 1s;
 // A page in a hidden tab is still heard once a second.
 constexpr Duration kSilence = 5s;
@@ -187,9 +189,44 @@ bool Endpoint::make_room(Instant now) {
 
 void Endpoint::handle_records(Instant now, Id id, const Path& from, ByteView packet) {
   Connection& connection = connections_.at(id);
+  if (!connection.dtls->is_established()) {
+    connection.path = from;
+    if (offload_) return offload_step(id, from, packet);
+  }
+  handle_opened(now, id, from, connection.dtls->open(packet));
+}
+
+void Endpoint::offload_step(Id id, const Path& from, ByteView packet) {
+  Connection& connection = connections_.at(id);
+  Packet copy{from, {packet.begin(), packet.end()}};
+  if (connection.held) {
+    if (connection.held->size() < kMostHeld) connection.held->push_back(std::move(copy));
+    return;
+  }
+  struct Step {
+    Dtls dtls;
+    Packet packet;
+    std::vector<Bytes> texts;
+  };
+  connection.held.emplace();
+  const auto step = std::make_shared<Step>(Step{std::move(*connection.dtls), std::move(copy)});
+  offload_([step] { step->texts = step->dtls.open(step->packet.bytes); },
+           [this, id, step](Instant now) {
+             const auto found = connections_.find(id);
+             if (found == connections_.end()) return;
+             found->second.dtls = std::move(step->dtls);
+             const std::vector<Packet> held = *std::exchange(found->second.held, std::nullopt);
+             handle_opened(now, id, step->packet.to, step->texts);
+             for (const Packet& each : held) {
+               if (connections_.contains(id)) handle_records(now, id, each.to, each.bytes);
+             }
+           });
+}
+
+void Endpoint::handle_opened(Instant now, Id id, const Path& from, const std::vector<Bytes>& texts) {
+  Connection& connection = connections_.at(id);
   turns_.touch(id);
-  if (!connection.dtls->is_established()) connection.path = from;
-  for (const Bytes& text : connection.dtls->open(packet)) {
+  for (const Bytes& text : texts) {
     connection.path = from;
     connection.heard_at = now;
     if (!connection.proven && (connection.unproven_bytes += text.size()) > kMostUnprovenBytes)

@@ -40,7 +40,12 @@ class Endpoint {
   // Is given each check that names a member, and says whether it was for another. If so, it is not answered.
   using PassOn = std::function<bool(RunTag target, const Address& from)>;
 
+  // Runs `work` on any thread, and afterwards `then` on this one, unless the endpoint has gone by then.
+  using Offload = std::function<void(std::function<void()> work, std::function<void(Instant now)> then)>;
+
   Endpoint(const Seed& meeting_secret, uint64_t seed, PassOn pass_on = {});
+  // A handshake takes 2 ms of a core, so a rush of guests would hold up every frame.
+  void shake_hands_by(Offload offload) { offload_ = std::move(offload); }
   static std::string password_of(const Seed& meeting_secret);
 
   // False if the packet is not WebRTC's.
@@ -94,6 +99,8 @@ class Endpoint {
     Allowance work;
     std::vector<Transaction> checks;  // those that came while it was shaking hands
     Key web_name{};
+    // While a step of its handshake is offloaded, `dtls` is an empty shell, and its packets wait here.
+    std::optional<std::vector<Packet>> held;
 
     bool has_keys() const { return !dtls || dtls->is_established(); }
   };
@@ -106,6 +113,8 @@ class Endpoint {
   bool join(Id id, const Path& from, const Transaction& check);
   void add_path(Id id, const Path& path);
   void handle_records(Instant now, Id id, const Path& from, ByteView packet);
+  void offload_step(Id id, const Path& from, ByteView packet);
+  void handle_opened(Instant now, Id id, const Path& from, const std::vector<Bytes>& texts);
   void handle_text(Instant now, Connection& connection, Id id, ByteView text);
   bool make_room(Instant now);
   static std::optional<Packet> poll_packet(Instant now, Connection& connection);
@@ -117,6 +126,7 @@ class Endpoint {
   std::string password_;
   Random random_;
   PassOn pass_on_;
+  Offload offload_;
   std::map<Id, Connection> connections_;
   std::map<Path, Id> paths_;
   Openings openings_;

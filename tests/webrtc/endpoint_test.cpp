@@ -127,6 +127,31 @@ TEST_F(AnEndpoint, BeginsTheHandshakeIfAskedAndOutlastsStrayRecords) {
   EXPECT_EQ(dtls.peer_fingerprint(), Certificate{kSecret}.fingerprint());
 }
 
+TEST_F(AnEndpoint, HoldsWhatComesWhileAStepOfAHandshakeIsOffloaded) {
+  std::deque<std::function<void()>> steps;
+  endpoint.shake_hands_by([&](const auto& work, const auto& then) {
+    steps.emplace_back([=, this] { work(), then(now); });
+  });
+  check(kHome, "ours");
+  for (int round = 0; round < 8; ++round) {
+    endpoint.handle_packet(now, kHome, Bytes{21, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 9, 0, 2, 2, 40});
+    exchange(kHome);
+    endpoint.handle_timeout(now);
+    EXPECT_LE(steps.size(), 1);
+    for (; !steps.empty(); steps.pop_front()) steps.front()();
+  }
+  EXPECT_TRUE(sctp.is_open());
+  EXPECT_EQ(endpoint.poll_event().value().fingerprint, own.fingerprint());
+
+  check(kElsewhere, "gone");
+  endpoint.handle_packet(now, kElsewhere, Dtls{own, Dtls::Role::client}.poll_handshake());
+  endpoint.close(kElsewhere);
+  sent();
+  ASSERT_EQ(steps.size(), 1);
+  steps.front()();
+  EXPECT_TRUE(sent().empty());
+}
+
 TEST_F(AnEndpoint, BeginsWithOneShortHelloHoweverOftenACheckIsCopied) {
   check(kElsewhere, "+theirs", Seed{9});
   for (const Path& from : {kHome, kHome, kElsewhere}) check(from, "+ours");
