@@ -140,6 +140,7 @@ std::vector<Bytes> seeds() {
   const RollPage roll{2, 1, {fingerprint_of(victim)}};
   const Key key = Log{secret_of(kOrganiserKey)}.key();
   const Fingerprint name = veil_of(key, Identity{Seed{4}}.id());
+  const audience::Sealed sealed = audience::seal(key, Identity{kAttacker}.id(), {&victim, 1}, Bytes{'a'});
   std::vector<Bytes> inputs;
   for (const uint8_t chairs : {0, 1, 2, 3}) {
     for (const auto& [stamp, basis] : {std::pair<Stamp, std::optional<Basis>>{kToday + 5000, std::nullopt},
@@ -174,6 +175,15 @@ std::vector<Bytes> seeds() {
                                                 CameraOrder{victim, Place::barred},
                                                 Places{1},
                                                 Signal{},
+                                                Rooms{{}, {"a", ""}, true},
+                                                Assignments{{}, 1, 1, {{audience::name_of(victim), 1}}},
+                                                Interpreter{{}, victim, "es"},
+                                                RoomChoice{{}, 1, 1, 2},
+                                                LanguageChoice{{}, "es"},
+                                                OwnRegion{{}, "Lima"},
+                                                PrivateWord{{}, true, sealed},
+                                                WordReceipt{{}, victim, 1},
+                                                Post{.enclosed = {Enclosure::Part{257, 0, 1, sealed}}},
                                                 make_ticket({3}, Identity{kAttacker}.id()),
                                                 Chat{kToday, "name", "text"},
                                                 Visit{{}, "name", kToday},

@@ -67,6 +67,9 @@ std::vector<Bytes> seeds() {
   auto [head, rest] = fragments_of(Bytes(30), 1, 25);
   Writer{head}.bytes(rest);
   inputs.push_back(head);
+  inputs.push_back(encode(KeyRecord{ClosedKey{RunTag{1}, 1}}));
+  inputs.push_back(encode(KeyRecord{ClosedKeyWant{RunTag{1}, {}, {RunTag{2}}}}));
+  inputs.push_back(encode(KeyRecord{SealedKeys{RunTag{1}, {RunTag{2}}, {{}, {{}}, "keys"}}}));
   return inputs;
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/audience.h"
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/rate.h"
@@ -42,6 +43,7 @@ struct PlayFrame {
   Instant sent_at;  // when it was handed to the source's node, on this host's clock, as best known
   Instant play_by;  // on this host's clock, with all clock uncertainty taken off
   Bytes data;
+  AudienceId audience = AudienceId::main_room;  // to which its source sent it
 };
 
 // Frames `first` to `last` inclusive will never be played.

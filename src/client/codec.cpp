@@ -46,6 +46,10 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, LoseGuest>)         code(m.number, m.heard_at);
   else if constexpr (Is<M, GuestPast>)         code(m.number, m.mutes, m.lowering, m.uncounted,
                                                     m.latest_question, m.captioner, m.few_copies);
+  else if constexpr (Is<M, SpeakTo>)           code(m.audience);
+  else if constexpr (Is<M, GuestSpeakTo>)      code(m.number, m.audience);
+  else if constexpr (Is<M, GuestRoom>)         code(m.number, m.room, m.audience);
+  else if constexpr (Is<M, RoomSpeech>)        code(m.frame.audience, m.frame);
   else if constexpr (Is<M, Removed>)           code(m.ids);
   else if constexpr (Is<M, GuestState>)        code(m.number, m.id, m.standing,
                                                     m.muted, m.held, m.hand, m.recorded,

@@ -143,13 +143,23 @@ struct EndTransfer {
   uint32_t transfer = 0;
 };
 
+// The audience that the client's user believes they have. While the node has another, its frames are refused.
+struct SpeakTo {
+  AudienceId audience = AudienceId::main_room;
+};
+// The same for a guest, who until then is taken to believe in the main room.
+struct GuestSpeakTo {
+  uint32_t number = 0;
+  AudienceId audience = AudienceId::main_room;
+};
+
 // A message's type on the wire is its place in its list, counted from 1. Only ever append.
-using Request =
-    std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap, SetName,
-                 GetMembers, GetStatus, GetInvitation, GetClock, Leave, Act, FollowMeeting, GetAttendance,
-                 WatchTiles, SetThumbnail, SetSpeechLevel, Playback, GetOverview, Browse, GetAttendancePart,
-                 SetGuest, GuestSpeech, GuestHand, DropGuest, GetFile, PutFile, FileData, EndTransfer,
-                 GuestVote, SetGuestLink, GetOwnLink, FollowRemovals, GuestGap, LoseGuest>;
+using Request = std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap,
+                             SetName, GetMembers, GetStatus, GetInvitation, GetClock, Leave, Act,
+                             FollowMeeting, GetAttendance, WatchTiles, SetThumbnail, SetSpeechLevel, Playback,
+                             GetOverview, Browse, GetAttendancePart, SetGuest, GuestSpeech, GuestHand,
+                             DropGuest, GetFile, PutFile, FileData, EndTransfer, GuestVote, SetGuestLink,
+                             GetOwnLink, FollowRemovals, GuestGap, LoseGuest, SpeakTo, GuestSpeakTo>;
 
 enum class RequestType : uint8_t { unreadable };
 inline RequestType type_of(const Request& request) { return static_cast<RequestType>(request.index() + 1); }
@@ -239,10 +249,25 @@ struct Transfer {
   uint32_t bytes = 0;
   std::string text{};  // the id of one that is taken, or why it has failed
 };
+struct Words {
+  std::string json;
+};
+struct GuestRoom {
+  uint32_t number = 0;
+  AudienceId room = AudienceId::main_room;      // in which they listen
+  AudienceId audience = AudienceId::main_room;  // to which they would speak
 
-using Notice = std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted,
-                            MembersChanged, Members, Status, InvitationText, ClockReading, Done, MeetingState,
-                            Chat, Attendance, ThumbnailKeyWanted, FrameRateLimit, Overview, GuestState,
-                            Captions, Transfer, FileData, GuestPast, Removed, FrameSizeLimit>;
+  bool operator==(const GuestRoom&) const = default;
+};
+// To a client that brings people in: speech for any audience but the main room.
+struct RoomSpeech {
+  PlayFrame frame;
+};
+
+using Notice =
+    std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted, MembersChanged,
+                 Members, Status, InvitationText, ClockReading, Done, MeetingState, Chat, Attendance,
+                 ThumbnailKeyWanted, FrameRateLimit, Overview, GuestState, Captions, Transfer, FileData,
+                 GuestPast, Removed, FrameSizeLimit, Words, GuestRoom, RoomSpeech>;
 
 }  // namespace tidemesh::api

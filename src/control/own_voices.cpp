@@ -45,7 +45,7 @@ bool OwnVoices::is_held(RunTag speaker) const {
 }
 
 void OwnVoices::review(Instant now, RunTag speaker, Voice& voice) {
-  const bool is_free = !speakers_.is_crowded() || speakers_.is_chair(speaker);
+  const bool is_free = !speakers_.is_crowded(speaker) || speakers_.is_chair(speaker);
   if (voice.state != State::sent) {
     voice.state = is_free || has_turn(now, speaker, voice) ? State::sent : State::held;
     if (voice.state == State::sent) voice.last_level = kSilentLevel;
@@ -65,7 +65,7 @@ bool OwnVoices::has_turn(Instant now, RunTag speaker, Voice& voice) {
     return false;
   }
   if (voice.free_since == kNever) {
-    const auto open = static_cast<double>(speakers_.open());
+    const auto open = static_cast<double>(speakers_.open_beside(speaker));
     voice.free_since = now;
     voice.wait = from_ms(to_ms(kLongestWait) * std::log1p(random_.unit() * (open - 1)) / std::log(open));
   }
@@ -88,14 +88,14 @@ void OwnVoices::report(Instant now) {
   if (!speakers_.is_crowded() || now < reported_at_ + SpeechLevels::kSpacing) return;
   const bool has_news = std::ranges::any_of(voices_, [&](const auto& each) {
     const auto& [speaker, voice] = each;
-    return voice.state == State::sent && speakers_.is_open(speaker) &&
+    return voice.state == State::sent && speakers_.is_open(speaker) && speakers_.is_crowded(speaker) &&
            has_risen(voice.level, voice.last_level);
   });
   if (!has_news && (!has_reported_any_ || now < reported_at_ + SpeechLevels::kRepeatEvery)) return;
 
   std::vector<SpeechLevel> levels;
   for (auto& [speaker, voice] : voices_) {
-    if (voice.state != State::sent || !speakers_.is_open(speaker)) continue;
+    if (voice.state != State::sent || !speakers_.is_open(speaker) || !speakers_.is_crowded(speaker)) continue;
     voice.last_level = voice.level;
     levels.push_back({speaker, voice.level});
   }

@@ -55,6 +55,7 @@ void Speakers::relist(Instant now) {
         is_open(member.run) ? microphones_.at(member.run) : Microphone{.active_at = opened_at};
     microphone.origin = origin;
     microphone.is_chair = role == Role::chair;
+    microphone.audience = audience_of_(member.id);
     listed.emplace_back(member.run, microphone);
   };
   add(mesh_.self(), mesh_.self().run);
@@ -63,34 +64,59 @@ void Speakers::relist(Instant now) {
   microphones_ = {listed.begin(), listed.end()};
 }
 
+// A microphone that has only just come on may not be listed yet.
+AudienceId Speakers::audience_of(RunTag speaker) const {
+  if (is_open(speaker)) return microphones_.at(speaker).audience;
+  const Member* member = mesh_.participant(speaker);
+  return member != nullptr ? audience_of_(member->id) : AudienceId::main_room;
+}
+
+size_t Speakers::open_beside(RunTag speaker) const {
+  const auto found = open_.find(audience_of(speaker));
+  return found == open_.end() ? 0 : found->second;
+}
+
+void Speakers::count_open() {
+  open_.clear();
+  for (const auto& [speaker, microphone] : microphones_) ++open_[microphone.audience];
+  missed_ = 0;
+  for (const Peer peer : members_) {
+    if (!mesh_.is_suspected(peer) || mesh_.link(peer).up || !is_open(mesh_.member(peer).run)) continue;
+    ++missed_;
+    --open_[audience_of(mesh_.member(peer).run)];
+  }
+  is_crowded_ = std::ranges::any_of(open_, [](const auto& each) { return each.second > kMostFetched; });
+}
+
 bool Speakers::choose(Instant now) {
   chosen_at_ = now;
   has_new_speaker_ = false;
-  missed_ = static_cast<size_t>(std::ranges::count_if(members_, [&](Peer peer) {
-    return mesh_.is_suspected(peer) && !mesh_.link(peer).up && is_open(mesh_.member(peer).run);
-  }));
+  count_open();
   std::vector<std::tuple<AudioLevel, Duration, RunTag>> ranked;
   for (auto& [speaker, microphone] : microphones_) {
     if (now > microphone.stated_at + kLevelLasts) microphone.level = kSilentLevel;
     const Duration idle = microphone.level == kSilentLevel ? now - microphone.active_at : Duration{};
-    if (is_crowded()) ranked.emplace_back(microphone.level, idle, speaker);
+    if (is_crowded(speaker)) ranked.emplace_back(microphone.level, idle, speaker);
   }
   std::ranges::sort(ranked);
-  if (is_crowded() && count_louder({RunTag{}, kBelowSpeech}) >= kMostHeard) ++times_capped_;
+  const RunTag self = mesh_.self().run;
+  if (is_crowded(self) && count_louder({RunTag{}, kBelowSpeech}, audience_of(self)) >= kMostHeard)
+    ++times_capped_;
 
   boost::container::flat_set<RunTag> chosen;
-  size_t chairs = 0;
-  size_t others = 0;
+  boost::container::flat_map<AudienceId, std::pair<size_t, size_t>> counts;
   for (const auto& [level, idle, speaker] : ranked) {
+    auto& [chairs, others] = counts[audience_of(speaker)];
     if (is_chair(speaker) ? chairs++ < kMostChairs : others++ < kMostFetched) chosen.insert(speaker);
   }
   return std::exchange(fetched_, chosen) != chosen;
 }
 
-size_t Speakers::count_louder(SpeechLevel voice) const {
+size_t Speakers::count_louder(SpeechLevel voice, AudienceId audience) const {
   return static_cast<size_t>(std::ranges::count_if(microphones_, [&](const auto& each) {
     const auto& [speaker, microphone] = each;
-    return speaker != voice.speaker && !microphone.is_chair && microphone.level != kSilentLevel &&
+    return speaker != voice.speaker && microphone.audience == audience && !microphone.is_chair &&
+           microphone.level != kSilentLevel &&
            std::pair{microphone.level, speaker} < std::pair{voice.level, voice.speaker};
   }));
 }

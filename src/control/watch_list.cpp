@@ -62,9 +62,10 @@ std::optional<std::vector<StreamId>> WatchList::refresh() {
   }
   for (const Member* source : sources) {
     const Member& member = *source;
-    if (member.microphone && speakers_.is_fetched(member.run) && may_send_(member, Track::speech))
+    if (member.microphone && speakers_.is_fetched(member.run) && may_send_(member, Track::speech) &&
+        is_meant_(member, Track::speech))
       streams.push_back(stream_of(member.run, Track::speech));
-    if (!member.camera || !may_send_(member, Track::video)) continue;
+    if (!member.camera || !may_send_(member, Track::video) || !is_meant_(member, Track::video)) continue;
     const size_t place = std::ranges::find(watch_.cameras, member.id) - watch_.cameras.begin();
     if (place < watch_.cameras.size()) {
       const bool small = member.thumbnail && contains(watch_.small, member.id);

@@ -17,6 +17,8 @@ class WatchList {
 
   // The list is for this node's guest with that run, who can watch the node but not itself.
   void set_guest(RunTag run) { guest_ = run; }
+  // Whether that track is meant for whom the list is for. Otherwise all are.
+  void set_audience(MaySend is_meant) { is_meant_ = std::move(is_meant); }
   void set(Watch watch);
   void handle(const MeshEvent& event);
   // True the first time for that stream.
@@ -41,6 +43,7 @@ class WatchList {
   const Mesh& mesh_;
   const Speakers& speakers_;
   MaySend may_send_;
+  MaySend is_meant_ = [](const Member&, Track) { return true; };
   std::optional<RunTag> guest_;
   Watch watch_;
   std::vector<Peer> sources_;  // in the order in which they became known

@@ -87,7 +87,7 @@ void Bridge::open(Instant now, GuestId id) {
   association->send({guest::api_channel, Bytes(4, UINT8_MAX)});  // all that follows there is deflated
   if (lines_.empty()) {
     mixing_ = {};  // that for the last lines, which is not waited for when they go
-    voice_ = std::make_unique<MixedVoice>(now, deadline_);
+    voice_ = std::make_unique<RoomVoices>(now, deadline_);
     voice_due_ = now;
   }
   lines_.emplace(id, std::make_unique<Line>());
@@ -136,7 +136,7 @@ void Bridge::tend(Instant now) {
     follow_screens();
   }
   if (voice_ && now > voice_->next_due() + kMostBehind) {
-    voice_ = std::make_unique<MixedVoice>(now, deadline_);
+    voice_ = std::make_unique<RoomVoices>(now, deadline_);
     std::erase_if(speech_, [&](const PlayFrame& frame) { return frame.play_by < now; });
   }
   if (voice_ && now >= voice_->next_due()) begin_mixing();
@@ -144,14 +144,14 @@ void Bridge::tend(Instant now) {
 }
 
 void Bridge::begin_mixing() {
-  std::vector<PeerId> listeners;
+  RoomVoices::Listeners listeners;
   for (const auto& [id, line] : lines_) {
-    if (const PeerId* listener = guests_.listener(id)) listeners.push_back(*listener);
+    if (const PeerId* listener = guests_.listener(id))
+      listeners[guests_.room_of(*listener)].push_back(*listener);
   }
   mixing_ = std::async(launch_, [voice = std::move(voice_), speech = std::exchange(speech_, {}),
                                  listeners = std::move(listeners)]() mutable {
-    for (PlayFrame& frame : speech) voice->add(std::move(frame));
-    voice->advance(listeners);
+    voice->advance(speech, std::move(listeners));
     return std::move(voice);
   });
 }
@@ -170,7 +170,8 @@ void Bridge::publish_answers(Instant now) {
 void Bridge::send_voice(Instant now) {
   for (const auto& [id, line] : lines_) {
     const PeerId* listener = guests_.listener(id);
-    const Bytes frame = listener != nullptr ? voice_->frame_for(*listener) : Bytes{};
+    const Bytes frame =
+        listener != nullptr ? voice_->frame_for(*listener, guests_.room_of(*listener)) : Bytes{};
     if (frame.empty() && !line->voice.owes_parity() && ++line->frames_skipped < kFramesInASignOfLife)
       continue;
     line->frames_skipped = 0;

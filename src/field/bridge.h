@@ -4,7 +4,7 @@
 #include <future>
 #include <memory>
 
-#include "field/mixed_voice.h"
+#include "field/room_voices.h"
 #include "field/stills.h"
 #include "guest/guests.h"
 #include "webrtc/sctp.h"
@@ -61,8 +61,8 @@ class Bridge {
   std::map<guest::GuestId, std::unique_ptr<Line>> lines_;
   std::launch launch_;
   // While there are lines, one of these two has it.
-  std::unique_ptr<MixedVoice> voice_;
-  std::future<std::unique_ptr<MixedVoice>> mixing_;
+  std::unique_ptr<RoomVoices> voice_;
+  std::future<std::unique_ptr<RoomVoices>> mixing_;
   std::vector<PlayFrame> speech_;  // for the next mixing
   Instant voice_due_ = kNever;
   std::map<StreamId, Screen> screens_;

@@ -29,6 +29,7 @@ void Guests::hand_to_bridge(PlayFrame frame, KeyNumber key) {
   if (key != 0) {
     const KeyRing::Source* held = keys_.ring().find(frame.source, run_of(frame.stream));
     if (held == nullptr || held->checked < key || !held->keys.contains(key)) return;
+    frame.audience = held->keys.at(key).key.audience;
     Aead cipher{held->keys.at(key).key.secret};
     mask_frame(cipher, track_of(frame.stream), frame.number, frame.data);
   }

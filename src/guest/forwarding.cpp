@@ -76,9 +76,11 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
   };
   std::map<pod::PodId, PodsPart> pods;
   bool is_bridged = false;
+  const std::optional<AudienceId> audience = audience_of(signer, run_of(id), frame.key_number);
   for (auto& [guest_id, guest] : guests_) {
     const auto taken = guest.taken.find(id);
     if (taken == guest.taken.end()) continue;
+    if (audience && !meeting_.placement().hears(guest.hosting->pass.who, *audience)) continue;
     is_bridged |= guest.is_bridged;
     if (guest.is_bridged || (guest.is_in_pod && is_picture(id) && now > guest.heard_at + kSilentInPod))
       continue;

@@ -84,6 +84,9 @@ class Guests {
   GuestId connect_local(const Key& connection);
   std::optional<Notice> poll_local_notice(GuestId id);
 
+  // Each once.
+  std::vector<AudienceId> rooms_of_local_guests() const;
+
   // What a guest asks through the local API, once it has been taken in.
 
   void watch(GuestId id, Watch watch);
@@ -107,6 +110,7 @@ class Guests {
   std::vector<PlayFrame> take_bridged() { return std::exchange(bridged_, {}); }
   // Null unless it may hear the meeting.
   const PeerId* listener(GuestId id) const;
+  AudienceId room_of(const PeerId& listener) const { return meeting_.placement().company_of(listener); }
   std::optional<StreamId> first_video(GuestId id) const;
 
   // For the node.
@@ -318,6 +322,8 @@ class Guests {
   void take_key(Instant now, Guest& guest, const MediaKey& key);
   void give_keys(GuestId id, const Guest& guest, const PeerId& source, RunTag run, KeyNumber& given);
   void follow_keys(Instant now);
+  // Nothing if its key has yet to come.
+  std::optional<AudienceId> audience_of(const PeerId& source, RunTag run, KeyNumber key) const;
 
   const DeliveryContext context_;
   Delivery& delivery_;

@@ -11,14 +11,14 @@ constexpr Duration kSlack = 450ms;
 }  // namespace
 
 std::optional<DrawKey> KeyDuties::poll(Instant now, const meeting::BarrierNames& in_force, bool may_send,
-                                       size_t lapsed) {
+                                       size_t lapsed, Listeners listeners) {
   advance(now);
-  const std::optional<Duration> lead = schedule_.poll(now, in_force, may_send, lapsed);
+  const std::optional<Duration> lead = schedule_.poll(now, in_force, may_send, lapsed, listeners);
   if (!lead) return std::nullopt;
   if (*lead == 0s) due_.clear();
   due_.emplace_back(*lead == 0s ? now : now + *lead + kSlack, ++asked_);
   ++owed_;
-  return DrawKey{asked_, *lead, in_force};
+  return DrawKey{asked_, *lead, in_force, listeners.audience};
 }
 
 bool KeyDuties::note_drawn(KeyNumber number) {
@@ -41,8 +41,10 @@ bool KeyDuties::allows(Instant now, KeyNumber number) {
 void Guests::ask_for_key(Instant now, GuestId id, Guest& guest) {
   const meeting::BarrierNames* in_force = keys_.barriers();
   if (in_force == nullptr) return;
-  if (auto draw =
-          guest.keys.poll(now, *in_force, guest.is_here() && meeting_.serves_guests(), meeting_.lapsed()))
+  const bool may_send = guest.is_here() && meeting_.serves_guests();
+  const Listeners listeners =
+      may_send ? Listeners::of(meeting_.placement(), guest.hosting->pass.who) : Listeners{};
+  if (auto draw = guest.keys.poll(now, *in_force, may_send, meeting_.lapsed(), listeners))
     outbox_.push_back({id, std::move(*draw), kNever, true});
 }
 
@@ -56,8 +58,17 @@ void Guests::give_keys(GuestId id, const Guest& guest, const PeerId& source, Run
   if (held == nullptr || held->checked <= given || !guest.is_here() || !meeting_.serves_guests() ||
       meeting_.standing(guest.hosting->pass.who) != meeting::Standing::admitted)
     return;
-  for (const MediaKey* key : held->checked_after(std::exchange(given, held->checked)))
+  for (const MediaKey* key : held->checked_after(given)) {
+    if (!meeting_.placement().hears(guest.hosting->pass.who, key->audience)) continue;
     outbox_.push_back({id, SourceKey{source, *key}, kNever, true});
+    given = key->number;
+  }
+}
+
+std::optional<AudienceId> Guests::audience_of(const PeerId& source, RunTag run, KeyNumber key) const {
+  if (key == 0) return AudienceId::main_room;
+  if (!keys_.ring().has(source, run, key)) return std::nullopt;
+  return keys_.ring().find(source, run)->keys.at(key).key.audience;
 }
 
 // A silent microphone's next word should find its key there.

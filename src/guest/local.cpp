@@ -10,6 +10,15 @@ GuestId Guests::connect_local(const Key& connection) {
   return id;
 }
 
+std::vector<AudienceId> Guests::rooms_of_local_guests() const {
+  std::vector<AudienceId> rooms;
+  for (const auto& [id, guest] : guests_) {
+    if (guest.is_local && guest.is_here()) rooms.push_back(room_of(guest.hosting->pass.who));
+  }
+  sort_unique(rooms);
+  return rooms;
+}
+
 std::optional<Notice> Guests::poll_local_notice(GuestId id) {
   std::vector<Notice>& notices = guests_.at(id).local_notices;
   if (notices.empty()) return std::nullopt;

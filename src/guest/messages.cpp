@@ -201,6 +201,7 @@ Bytes encode(const Notice& notice) {
                         [&](const DrawKey& m) {
                           out.varint(m.number);
                           write_us(out, m.lead);
+                          out.varint(static_cast<uint64_t>(m.audience));
                           m.barriers.write(out);
                         },
                         [&](const SourceKey& m) {

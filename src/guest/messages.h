@@ -178,7 +178,8 @@ struct Word {
 struct DrawKey {
   KeyNumber number = 0;  // at least
   Duration lead{};
-  meeting::BarrierNames barriers;
+  meeting::BarrierNames barriers{};
+  AudienceId audience = AudienceId::main_room;
 };
 // Of a stream that the guest is sent.
 struct SourceKey {

@@ -18,6 +18,9 @@ void Guests::watch(GuestId id, Watch watch) {
   if (!guest->seat) {
     WatchList& list = guest->seat.emplace(context_.mesh, senders_).list();
     list.set_guest(guest->run);
+    list.set_audience([this, who = guest->hosting->pass.who](const Member& source, Track) {
+      return meeting_.placement().hears(who, source.id);
+    });
     list.invalidate();
   }
   guest->seat->list().set(std::move(watch));

@@ -44,7 +44,9 @@ size_t KeyGiver::give(Instant now, const Taker& taker, KeyNumber after, Duration
   const KeyRing::Source* source = source_of(run);
   if (source == nullptr) return 0;
   GivenKeys given;
-  for (const MediaKey* key : source->checked_after(after)) given.keys.push_back(*key);
+  for (const MediaKey* key : source->checked_after(after)) {
+    if (!is_closed(key->audience)) given.keys.push_back(*key);
+  }
   if (given.keys.empty() || meeting_.standing(context_.mesh.member(to).id) != meeting::Standing::admitted)
     return 0;
   const Bytes record = encode(given);

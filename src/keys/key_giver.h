@@ -8,7 +8,7 @@
 namespace tidemesh {
 
 // Passes checked keys on to this node's subscribers until they say that they have them, and to whoever asks.
-// Nobody is given any whom this node's orders shut out.
+// Nobody is given any whom this node's orders shut out. Those of closed audiences are left to KeyCourier.
 class KeyGiver {
  public:
   KeyGiver(const DeliveryContext& context, const Delivery& delivery, meeting::Meeting& meeting,

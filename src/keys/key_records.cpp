@@ -2,11 +2,15 @@
 
 #include "base/overloaded.h"
 #include "keys/key_ring.h"
+#include "meeting/fields.h"
 
 namespace tidemesh {
 namespace {
 
 static_assert(std::variant_size_v<KeyRecord> == kKindsOfKeyRecord);
+
+// Whoever passes it on must fit it into a datagram.
+constexpr size_t kMostSealedKeyBytes = 800;
 
 GivenKeys read_keys(Reader& in) {
   GivenKeys given;
@@ -42,6 +46,8 @@ Bytes encode(const KeyRecord& record) {
                           out.u8(static_cast<uint8_t>(receipt.lacking.size()));
                           for (const meeting::EntryId name : receipt.lacking) out.u64(name);
                         },
+                        [&](const ClosedKeyWant& m) { meeting::Packer{out}(m.run, m.listener, m.way_back); },
+                        [&](const SealedKeys& m) { meeting::Packer{out}(m.run, m.way_back, m.keys); },
                         [&](const auto& named) {
                           out.u32(static_cast<uint32_t>(named.run));
                           out.varint(named.number);
@@ -65,6 +71,23 @@ std::optional<KeyRecord> read_key_record(Reader& in) {
     case 3:
       record = KeyWithheld{RunTag{in.u32()}, read_key_number(in)};
       break;
+    case 4:
+      record = ClosedKey{RunTag{in.u32()}, read_key_number(in)};
+      break;
+    case 5: {
+      auto& m = record.emplace<ClosedKeyWant>();
+      meeting::Unpacker{in}(m.run, m.listener, m.way_back);
+      if (m.way_back.size() > ClosedKeyWant::kMostHops) in.reject();
+      break;
+    }
+    case 6: {
+      auto& m = record.emplace<SealedKeys>();
+      meeting::Unpacker{in}(m.run, m.way_back, m.keys);
+      if (m.way_back.size() > ClosedKeyWant::kMostHops || m.keys.rows.size() != 1 ||
+          m.keys.cipher_text.size() > kMostSealedKeyBytes)
+        in.reject();
+      break;
+    }
     default:
       in.reject();
   }

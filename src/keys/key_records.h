@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "audience/sealed.h"
 #include "keys/media_key.h"
 #include "relay/key_carrier.h"
 
@@ -30,7 +31,28 @@ struct KeyWithheld {
   KeyNumber number = 0;
 };
 
-using KeyRecord = std::variant<GivenKeys, KeyReceipt, KeyWant, KeyWithheld>;
+// To subscribers: the latest key is for a closed audience, whose nodes must ask for it.
+struct ClosedKey {
+  RunTag run{};
+  KeyNumber number = 0;
+};
+
+struct ClosedKeyWant {
+  static constexpr size_t kMostHops = 8;
+
+  RunTag run{};
+  PeerId listener;                 // the asker's own user, or its guest
+  std::vector<RunTag> way_back{};  // the asker first. Whoever passes it on adds the one that it came from.
+};
+
+struct SealedKeys {
+  RunTag run{};
+  std::vector<RunTag> way_back{};  // what is left of it
+  audience::Sealed keys{};
+};
+
+using KeyRecord =
+    std::variant<GivenKeys, KeyReceipt, KeyWant, KeyWithheld, ClosedKey, ClosedKeyWant, SealedKeys>;
 
 Bytes encode(const KeyRecord& record);
 std::optional<KeyRecord> read_key_record(Reader& in);

@@ -41,6 +41,7 @@ bool KeyRing::decrypt(const PeerId& source, StreamId stream, FrameNumber number,
   if (frame.key_number == 0) return true;
   if (!has(source, run_of(stream), frame.key_number)) return false;
   Held& held = sources_.at(run_of(stream)).keys.at(std::exchange(frame.key_number, 0));
+  frame.audience = held.key.audience;
   mask_frame(held.cipher, track_of(stream), number, frame.data);
   return true;
 }

@@ -30,9 +30,10 @@ class KeyRing {
   KeyRing(const Seed& meeting_secret, Duration deadline) : secret_(meeting_secret), deadline_(deadline) {}
 
   bool has(const PeerId& source, RunTag run, KeyNumber number) const;
+  bool holds_any_of(RunTag run) const { return sources_.contains(run); }
   // False unless that source has signed it.
   bool add(Instant now, const PeerId& source, const MediaKey& key);
-  // False, and no change, if the frame's key is not held.
+  // False, and no change, if the frame's key is not held. It gives the frame that key's audience.
   bool decrypt(const PeerId& source, StreamId stream, FrameNumber number, PlainFrame& frame);
 
   // Null if it holds none, or the run has changed hands.

@@ -7,6 +7,7 @@ void write_fields(Writer& out, const MediaKey& key) {
   out.u32(static_cast<uint32_t>(key.run));
   out.varint(key.number);
   out.bytes(key.secret);
+  out.varint(static_cast<uint64_t>(key.audience));
   key.barriers.write(out);
 }
 
@@ -36,6 +37,7 @@ void MediaKey::write(Writer& out) const {
 MediaKey MediaKey::read(Reader& in) {
   MediaKey key{.run = RunTag{in.u32()}, .number = read_key_number(in)};
   in.fill(key.secret);
+  key.audience = read_audience(in);
   key.barriers = meeting::BarrierNames::read(in);
   in.fill(key.signature);
   return key;
@@ -45,6 +47,12 @@ KeyNumber read_key_number(Reader& in) {
   const uint64_t number = in.varint();
   if (number == 0 || number > kLastKeyNumber) in.reject();
   return static_cast<KeyNumber>(number);
+}
+
+AudienceId read_audience(Reader& in) {
+  const uint64_t audience = in.varint();
+  if (audience > kLastAudience) in.reject();
+  return AudienceId{audience};
 }
 
 void mask_frame(Aead& cipher, Track track, FrameNumber number, MutableBytes data) {

@@ -25,6 +25,7 @@ MediaKeys::MediaKeys(const DeliveryContext& context, Delivery& delivery, meeting
       ring_(context.secret, context.deadline),
       giver_(context_, delivery, meeting, ring_),
       search_(context_, delivery, ring_),
+      courier_(context_, delivery, meeting, ring_),
       tidying_(kTidyEvery, now) {}
 
 const meeting::BarrierNames* MediaKeys::barriers() {
@@ -35,9 +36,10 @@ const meeting::BarrierNames* MediaKeys::barriers() {
 void MediaKeys::follow_orders(Instant now, bool is_sending) {
   const meeting::BarrierNames* in_force = barriers();
   if (in_force == nullptr) return;
-  if (const std::optional<Duration> lead = schedule_.poll(now, *in_force, is_sending, meeting_.lapsed())) {
-    Mesh& mesh = context_.mesh;
-    MediaKey key{mesh.self().run, ++own_number_, mesh.draw_secret(), *in_force};
+  Mesh& mesh = context_.mesh;
+  const Listeners listeners = is_sending ? Listeners::of(meeting_.placement(), mesh.self().id) : Listeners{};
+  if (const auto lead = schedule_.poll(now, *in_force, is_sending, meeting_.lapsed(), listeners)) {
+    MediaKey key{mesh.self().run, ++own_number_, mesh.draw_secret(), *in_force, listeners.audience};
     key.sign(mesh.identity(), context_.secret);
     own_.add(key, now + *lead);
     take(now, mesh.self().id, key);
@@ -46,9 +48,23 @@ void MediaKeys::follow_orders(Instant now, bool is_sending) {
   for (auto& [run, source] : ring_.sources()) check(now, run, source);
 }
 
+bool MediaKeys::encrypt(Instant now, Track own, FrameNumber number, PlainFrame& frame) {
+  if (own_.audience(now) != meeting_.placement().audience_of(context_.mesh.self().id)) return false;
+  own_.encrypt(now, own, number, frame);
+  return true;
+}
+
+void MediaKeys::expect(Instant now, const DeliveredFrame& frame) {
+  const KeyNumber number = frame.frame.key_number;
+  if (number == 0 || ring_.has(frame.signer, run_of(frame.stream), number)) return;
+  if (!courier_.expect(now, frame.signer, run_of(frame.stream), number))
+    search_.look_for(now, frame.signer, frame.stream, number);
+}
+
 bool MediaKeys::take(Instant now, const PeerId& source, const MediaKey& key) {
   if (!ring_.add(now, source, key)) return false;
   check(now, key.run, ring_.sources().at(key.run));
+  courier_.note_key(now, key);
   release_kept(now);
   return true;
 }
@@ -68,6 +84,9 @@ bool MediaKeys::handle_record(Instant now, Peer from, Reader& in) {
   context_.uplink.run_errand(now, from, Errand::routing, [&] {
     std::visit(Overloaded{[&](const GivenKeys& given) { handle(now, from, given); },
                           [&](const KeyWithheld& withheld) { handle(now, from, withheld); },
+                          [&](const ClosedKey& closed) { courier_.handle(now, from, closed); },
+                          [&](const ClosedKeyWant& want) { courier_.handle(now, from, want); },
+                          [&](const SealedKeys& sealed) { handle(now, sealed); },
                           [&](const auto& other) { giver_.handle(now, from, other); }},
                *record);
   });
@@ -106,6 +125,14 @@ void MediaKeys::handle(Instant now, Peer from, const KeyWithheld& withheld) {
   }
 }
 
+void MediaKeys::handle(Instant now, const SealedKeys& sealed) {
+  const std::optional<GivenKeys> given = courier_.handle(now, sealed);
+  const Member* source = context_.mesh.participant(sealed.run);
+  for (const MediaKey& key : given ? given->keys : std::vector<MediaKey>{}) {
+    if (key.run == sealed.run) take(now, source->id, key);
+  }
+}
+
 bool MediaKeys::decrypt_or_keep(Instant now, Instant play_by, DeliveredFrame& frame) {
   if (ring_.decrypt(frame.signer, frame.stream, frame.number, frame.frame)) return true;
   if (play_by < now) return false;
@@ -135,9 +162,11 @@ void MediaKeys::release_kept(Instant now) {
 void MediaKeys::handle_timeout(Instant now) {
   giver_.handle_timeout(now);
   search_.handle_timeout(now);
+  courier_.handle_timeout(now);
   if (!tidying_.due(now)) return;
   ring_.tidy(now);
   giver_.tidy();
+  courier_.tidy(now);
   release_kept(now);
   // A guest's first key comes before it is admitted, and it may wait for long. Its host has it renewed.
   std::erase_if(ring_.sources(), [&](const auto& each) {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/periodic.h"
+#include "keys/key_courier.h"
 #include "keys/key_giver.h"
 #include "keys/key_search.h"
 #include "keys/own_keys.h"
@@ -18,14 +19,11 @@ class MediaKeys : public KeyCarrier {
 
   // In every turn, and before a frame is encrypted.
   void follow_orders(Instant now, bool is_sending);
-  void encrypt(Instant now, Track own, FrameNumber number, PlainFrame& frame) {
-    own_.encrypt(now, own, number, frame);
-  }
+  // False, and it must not be sent, unless the key in use is for the audience that this node has now.
+  [[nodiscard]] bool encrypt(Instant now, Track own, FrameNumber number, PlainFrame& frame);
 
   // Asks for its key, if that is not held.
-  void expect(Instant now, const DeliveredFrame& frame) {
-    search_.look_for(now, frame.signer, frame.stream, frame.frame.key_number);
-  }
+  void expect(Instant now, const DeliveredFrame& frame);
   // False if it has to wait for its key. It is then taken, and given back by take_decrypted().
   bool decrypt_or_keep(Instant now, Instant play_by, DeliveredFrame& frame);
   std::vector<DeliveredFrame> take_decrypted() { return std::exchange(decrypted_, {}); }
@@ -45,10 +43,11 @@ class MediaKeys : public KeyCarrier {
   bool handle_record(Instant now, Peer from, Reader& in) override;
   void precede_feed(Instant now, Peer to, StreamId stream, Duration may_wait) override {
     giver_.remind(now, to, run_of(stream), may_wait);
+    courier_.remind(now, to, run_of(stream), may_wait);
   }
   void handle_gone(Peer peer) { giver_.forget(peer); }
   void handle_timeout(Instant now);
-  Instant next_wake() const { return giver_.next_wake(); }
+  Instant next_wake() const { return std::min(giver_.next_wake(), courier_.next_wake()); }
 
  private:
   struct Kept {
@@ -58,6 +57,7 @@ class MediaKeys : public KeyCarrier {
 
   void handle(Instant now, Peer from, const GivenKeys& given);
   void handle(Instant now, Peer from, const KeyWithheld& withheld);
+  void handle(Instant now, const SealedKeys& sealed);
   void check(Instant now, RunTag run, KeyRing::Source& source);
   void release_kept(Instant now);
 
@@ -70,6 +70,7 @@ class MediaKeys : public KeyCarrier {
   KeyRing ring_;
   KeyGiver giver_;
   KeySearch search_;
+  KeyCourier courier_;
   KeySchedule schedule_;
   OwnKeys own_;
   KeyNumber own_number_ = 0;

@@ -32,6 +32,12 @@ Result<> Author::raise_hand(Moment at, bool up) {
   return write_hand(at, up);
 }
 
+Result<> Author::choose(Moment at, Body choice) {
+  if (!own_news_.take(at.now)) return fail("you are doing that too fast; wait a moment");
+  if (!write(at, std::move(choice))) return fail("the meeting did not take that; try again in a moment");
+  return {};
+}
+
 Result<> Author::write_hand(Moment at, bool up) {
   const Entry* lowering = up ? lowering_of(log_, identity_.id()) : nullptr;
   if (!write(at, Signal{Signal::Kind::hand, mesh_.self().run, up}, lowering ? lowering->stamp + 1 : 0))
@@ -67,6 +73,8 @@ void Author::restate(Moment at, bool admitted) {
   renew_hostings(at);
   if (!admitted) return;
 
+  const auto* region = log_.find<OwnRegion>(self.id, OwnRegion::slot());
+  if (region_ != (region ? region->name : "") && own_news_.take(at.now)) write(at, OwnRegion{{}, region_});
   // An earlier run's word, which this node's disk lacked, may bear a later stamp.
   const Signal* hand = log_.find<Signal>(self.id, static_cast<uint64_t>(Signal::Kind::hand));
   if (hand_up_ && (!hand || hand->run != self.run) && own_news_.take(at.now))

@@ -28,6 +28,10 @@ class Author {
   };
 
   Result<> raise_hand(Moment at, bool up);
+  // A room, or a language.
+  Result<> choose(Moment at, Body choice);
+  // Takes effect at the next restate().
+  void set_region(std::string name) { region_ = std::move(name); }
   CommonDate& common_date() { return common_date_; }
   const CommonDate& common_date() const { return common_date_; }
 
@@ -70,6 +74,7 @@ class Author {
   Replicator& replicator_;
 
   std::array<bool, Signal::kKinds> signals_{};
+  std::string region_;
   bool hand_up_ = false;  // as its user left it; a chair may have lowered it since
   struct Hosted {
     Hosting hosting;

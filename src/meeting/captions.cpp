@@ -67,6 +67,7 @@ Result<uint64_t> Meeting::caption(Instant now, CaptionRequest request) {
   const PeerId& self = mesh_.self().id;
   notice_absence(now);
   if (const Result<> allowed = check(now, Deed::take_part); !allowed) return tl::unexpected{allowed.error()};
+  if (const Result<> allowed = check_may_caption(self); !allowed) return tl::unexpected{allowed.error()};
   Result<CaptionText> text = check_caption(log_, self, date, request);
   if (!text) return tl::unexpected{text.error()};
   if (!captioning_.has(now)) return fail("you are sending too fast; wait a moment");

@@ -31,7 +31,7 @@ bool has_lasting_date(const Body& order) {
 
 // Or it decides between two that have crossed.
 bool has_telling_date(const Body& order) {
-  return has_lasting_date(order) || is_any_of<Title, Spotlight, Places>(order);
+  return has_lasting_date(order) || is_any_of<Title, Spotlight, Places, Rooms, Interpreter>(order);
 }
 
 bool only_dates_the_record(const Entry* order) {
@@ -65,6 +65,10 @@ EntryId Chair::sign(Instant now, const Identity& signer, Stamp stamp, Draft orde
   for (Roll& page : order.roll) {
     page.closing = id;
     sign(now, signer, stamp, {std::move(page), Basis{}});
+  }
+  for (Assignments& list : order.assignments) {
+    list.rooms = id;
+    sign(now, signer, stamp, {std::move(list), Basis{}});
   }
   return id;
 }
@@ -117,6 +121,10 @@ std::vector<Entry> Chair::leave_unsigned(const PeerId& chair, Date today, std::v
     for (Roll& page : order.roll) {
       page.closing = id;
       add(std::move(page), {});
+    }
+    for (Assignments& list : order.assignments) {
+      list.rooms = id;
+      add(std::move(list), {});
     }
   }
   return entries;

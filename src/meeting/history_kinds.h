@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/file_id.h"
+#include "meeting/audience_kinds.h"
 #include "meeting/fields.h"
 #include "meeting/kinds.h"
 
@@ -74,14 +75,16 @@ struct Post {
   std::string text;  // or the file's name
   Attachment attached{};
   AlsoAfter also{};
+  Enclosure enclosed{};
 
   uint64_t slot() const { return 0; }
   bool in_range() const {
     return number <= UINT32_MAX && also.messages.size() <= AlsoAfter::kMost && is_label(name) &&
+           (!enclosed.part || (text.empty() && enclosed.part->audience <= kLastAudience)) &&
            text.size() <= kMaxChatBytes && (attached.file ? is_file_name(text) : is_plain_text(text, true));
   }
   static void fields(auto& code, auto& m) {
-    code(m.run, m.number, Fixed{m.after}, m.name, m.text, m.attached, m.also);
+    code(m.run, m.number, Fixed{m.after}, m.name, m.text, m.attached, m.also, m.enclosed);
   }
 };
 

@@ -26,7 +26,7 @@ size_t kept_by_stamp(const Entry& order) {
 }
 
 bool is_annex(const Entry& order) {
-  return order.as<Roll>() || order.as<Amendment>() || order.as<Redating>();
+  return order.as<Roll>() || order.as<Amendment>() || order.as<Redating>() || order.as<Assignments>();
 }
 
 // The order that it goes with, or zero.
@@ -75,6 +75,8 @@ bool say_the_same(const Entry& a, const Entry& b) {
   if (a.as<Title>()) return a.as<Title>()->text == b.as<Title>()->text;
   if (a.as<Spotlight>()) return a.as<Spotlight>()->who == b.as<Spotlight>()->who;
   if (a.as<Captioner>()) return a.as<Captioner>()->who == b.as<Captioner>()->who;
+  if (a.as<Rooms>()) return &a == &b || (a.as<Rooms>()->names.empty() && b.as<Rooms>()->names.empty());
+  if (a.as<Interpreter>()) return a.as<Interpreter>()->language == b.as<Interpreter>()->language;
   if (a.as<Places>()) return a.as<Places>()->count == b.as<Places>()->count;
   if (a.as<CameraOrder>()) return a.as<CameraOrder>()->place == b.as<CameraOrder>()->place;
   return strictness_of(a) == strictness_of(b);
@@ -82,7 +84,9 @@ bool say_the_same(const Entry& a, const Entry& b) {
 
 bool Ledger::has_grounds(const Entry& order) const {
   const Entry* annexed = find(annexed_to(order));
-  const bool fits = order.as<Redating>() ? annexed != nullptr : annexed && annexed->as<Closing>();
+  const bool fits =
+      annexed &&
+      (order.as<Redating>() || (order.as<Assignments>() ? !!annexed->as<Rooms>() : !!annexed->as<Closing>()));
   return chairs_.has_grounds(order) && (!is_annex(order) || fits);
 }
 
@@ -218,11 +222,12 @@ Ledger::Change Ledger::add(const Entry& entry) {
   const Subject subject = annexed && entry.as<Redating>() ? annexed->subject() : entry.subject();
   rank(subject, matters_[subject]);
   change.subjects.insert(subject);
-  if (entry.as<Roll>() || entry.as<Amendment>()) with_rolls_.insert(annexed_to(entry));
+  if (is_annex(entry) && !entry.as<Redating>()) with_rolls_.insert(annexed_to(entry));
   if (!order.counts && (chairs_.term_of(entry.author) || signer.lapsed.size() > kMostLapsed))
     review(entry.author, change);
   if (orders_.contains(entry.name())) trim(entry, change);
-  if (subject == kDoor || subject == kLink || entry.as<Roll>() || force == Chairs::Force::lapsed)
+  if (subject == kDoor || subject == kLink || entry.as<Roll>() || entry.as<Rooms>() ||
+      force == Chairs::Force::lapsed)
     let_rolls_go(change);
   return change;
 }
@@ -261,7 +266,7 @@ void Ledger::let_rolls_go(Change& change) {
   std::erase_if(with_rolls_, [&](EntryId id) {
     const Entry* closing = find(id);
     if (closing && keeps_annex(*closing)) return false;
-    for (const size_t topic : {kTopic<Roll>, kTopic<Amendment>}) {
+    for (const size_t topic : {kTopic<Roll>, kTopic<Amendment>, kTopic<Assignments>}) {
       for (const Order* each : matters_[{topic, {}, id}].all) needless.push_back(each->entry->name());
     }
     return true;
@@ -277,7 +282,7 @@ void Ledger::enter(const Order& order) {
     if (order.counts) matter.live.push_back(&entry);
     return;
   }
-  if (!order.counts || entry.as<Unknown>()) return;
+  if (!order.counts || entry.as<Unknown>() || entry.as<Assignments>()) return;
   Annex& annex = annexes_[annexed_to(entry)];
   if (entry.as<Amendment>()) return annex.amendments.push_back(&entry);
   // Only its own author says what an order meant.

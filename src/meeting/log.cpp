@@ -28,7 +28,9 @@ Log::Log(const Seed& meeting_secret, IsThere is_there)
 
 Log::Verdict Log::weigh(const Entry& entry) const {
   const Section section = entry.section();
-  if (!contains(kLogSections, section) || entry.as<Tally>() || entry.as<Dating>()) return Verdict::refused;
+  if (!contains(kLogSections, section) || entry.as<Tally>() || entry.as<Dating>() ||
+      entry.as<PrivateWord>() || entry.as<WordReceipt>())
+    return Verdict::refused;
   if (by_id(section).contains(entry.id)) return Verdict::stale;
   if (section == Section::orders)
     return weigh_order(has_false_witness(entry) ? entry.without_witness() : entry);
@@ -108,6 +110,7 @@ bool Log::is_late(const Entry& entry) const {
 
 void Log::note_news(const Entry& entry) {
   if (entry.as<Ticket>() || entry.as<Goodbye>()) news_.about.insert(entry.author);
+  if (entry.as<RoomChoice>() || entry.as<LanguageChoice>()) news_.choosers.insert(entry.author);
   news_.of_late_badges |= is_late(entry);
   news_.of_hostings |= entry.as<Hosting>() != nullptr;
 }

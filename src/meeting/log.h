@@ -70,6 +70,7 @@ class Log {
   // What has changed outside the orders, so that nobody need look at the whole meeting for each entry.
   struct News {
     std::set<PeerId> about;       // their own ticket or goodbye has
+    std::set<PeerId> choosers;    // of a room or a language
     bool of_late_badges = false;  // which can change anybody's standing
     bool of_hostings = false;
   };

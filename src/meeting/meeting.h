@@ -14,6 +14,7 @@
 #include "meeting/history/visits.h"
 #include "meeting/line_numbers.h"
 #include "meeting/order_custody.h"
+#include "meeting/private_words.h"
 #include "meeting/quiet_guests.h"
 #include "meeting/saved.h"
 #include "meeting/verdict.h"
@@ -61,6 +62,25 @@ class Meeting {
     if (const Entry* order = find_barrier(log_, name)) outbox_.repeat_order(to, *order);
     outbox_.flush(now);
   }
+
+  // Who hears whom.
+
+  const audience::Placement& placement() const { return placement_; }
+  // Its user, if joined, and its guests.
+  std::vector<PeerId> own_people() const;
+  // Both are in the meeting, and that is the person's own node or its host.
+  bool serves(const PeerId& node, const PeerId& person) const;
+  // Those who record in that person's room, or hear them from another.
+  std::vector<PeerId> recorders_of(const PeerId& person) const;
+  void narrow_to_room(View& view, const PeerId& viewer) const;
+  void set_region(std::string name) { author_.set_region(std::move(name)); }
+  const PrivateWords& words() const { return words_; }
+  // Nothing unless it is for this node's user.
+  std::optional<Bytes> open(const audience::Sealed& sealed, const PeerId& author) const {
+    return audience::open(sealed, author, mesh_.identity());
+  }
+  // Of the user's message in a working group.
+  ChatState state_of_parts(EntryId first, size_t count) const;
 
   // For the guests of this node.
 
@@ -191,7 +211,7 @@ class Meeting {
   // Goes up whenever any of these may have changed.
   uint64_t version() const {
     return log_.version() + history_.version() + mesh_.outsider_changes() + quiet_.changes() +
-           teller_.changes() + changes_;
+           teller_.changes() + words_.version() + changes_;
   }
 
   // For the host.
@@ -276,6 +296,16 @@ class Meeting {
   void review_guests(Instant now);
   void review_guests_if_due(Instant now);
   void review_cameras();
+  void review_placement(Instant now, bool has_new_orders, const std::set<PeerId>& choosers);
+  using PeopleByRoom = std::vector<std::vector<RoomsView::Companion>>;
+  const PeopleByRoom& people_by_room() const;
+  RoomsView rooms_for(const PeerId& viewer) const;
+  PeerId node_of(const Member& person) const;
+  Result<> choose(Instant now, const Action& action);
+  Result<> check_may_caption(const PeerId& author) const;
+  Result<EntryId> say(Instant now, const Action& action);
+  Result<EntryId> whisper(Instant now, const Action& action);
+  PrivateWords::Hooks word_hooks();
 
   Seed secret_;
   Mesh& mesh_;
@@ -294,6 +324,10 @@ class Meeting {
   Countersigner countersigner_;
   Amender amender_;
   Allowance captioning_;
+  audience::Placement placement_;
+  mutable PeopleByRoom by_room_;
+  mutable uint64_t by_room_version_ = 0;
+  PrivateWords words_{log_, mesh_, outbox_, word_hooks()};
   LineNumbers line_numbers_{history_.captions(), mesh_.self().id};
   std::string title_to_give_;
   bool is_joined_;

@@ -18,6 +18,7 @@ constexpr Date kSlowestClock = 366 * kDay;
 
 // Whom it is about depends on who is there.
 bool goes_by_the_list(const Action& action) {
+  if (action.verb == Verb::open_rooms) return action.division <= Action::Division::region;
   return action.who.empty() ? action.verb == Verb::admit && action.all : !PeerId::parse(action.who);
 }
 
@@ -224,6 +225,7 @@ Situation Meeting::situation_for(Instant now, const Action& action) {
   situation.certified_from = std::clamp(situation.today, today_, today_ + kSlowestClock);
   if (names_records(action))
     situation.records = records_since(situation.today - std::min(situation.today, kDatesDifferBy));
+  situation.node_of = std::bind_front(&Meeting::node_of, this);
   situation.ballots = &history_.ballots();
   situation.count = [this, now](const Poll& poll) {
     return teller_.count_for_close(history_moment(now), poll, claimed_attendance());

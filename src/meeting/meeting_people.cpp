@@ -134,10 +134,12 @@ void Meeting::tell_of_own_guests(Instant now) {
 Result<> Meeting::submit(Instant now, Entry entry) {
   const bool is_caption = entry.as<Caption>() || entry.as<CaptionDraft>();
   if (!entry.as<Post>() && !entry.as<Signal>() && !entry.as<Ticket>() && !entry.as<Goodbye>() &&
-      !entry.as<Ballot>() && !is_caption)
+      !entry.as<Ballot>() && !is_caption && !entry.as<RoomChoice>() && !entry.as<LanguageChoice>() &&
+      !PrivateWords::carries(entry))
     return fail("a guest cannot say that");
   if (is_caption) {
     if (const auto named = check_captioner(log_, entry.author); !named) return tl::unexpected{named.error()};
+    if (const Result<> allowed = check_may_caption(entry.author); !allowed) return allowed;
   }
   if (!entry.is_authentic(log_.key())) return fail("that is not signed by its author");
   if (const Result<> admitted = check_standing(standing(entry.author)); !admitted && !entry.as<Ticket>())
@@ -152,6 +154,8 @@ Result<> Meeting::submit(Instant now, Entry entry) {
     outcome = history_.submit(now, entry);
   } else if (entry.as<Caption>()) {
     outcome = history_.submit_caption(now, entry);
+  } else if (PrivateWords::carries(entry)) {
+    words_.handle(now, members_date(), std::nullopt, entry);
   } else if (entry.as<Ballot>()) {
     outcome = teller_.take(history_moment(now), entry, name_of(visits_.guests(), entry.author));
   } else {

@@ -31,6 +31,7 @@ Crowd Meeting::crowd(const Present& people) const {
   for (const Member* node : roster_.relays())
     crowd.relays.push_back({.id = node->id, .name = node->name, .chair = log_.is_chair(node->id)});
   crowd.head_count = head_count();
+  for (Person& person : crowd.people) person.room = placement_.room_of(person.id);
   return crowd;
 }
 
@@ -53,6 +54,7 @@ View Meeting::view_without_crowd(Instant now, const Member* guest) const {
   view.order_copies = history_.custody().fewest_copies(viewer, Custody::Kind::order);
   view.caption_copies = history_.custody().fewest_copies(viewer, Custody::Kind::caption);
   if (is_inside(now, guest)) view.votes = teller_.shown_to(viewer);
+  if (is_inside(now, guest) && !placement_.is_plain()) view.rooms = rooms_for(viewer);
   view.votes_complete =
       !view.votes.empty() && view.attendance_complete &&
       std::ranges::none_of(view.votes, [](const Vote& each) { return each.is_withheld && !each.closed; });
@@ -68,6 +70,7 @@ View Meeting::view(Instant now, const Member* guest) const {
   View view = view_without_crowd(now, guest);
   static_cast<Crowd&>(view) = inside ? crowd(people) : crowd_of(log_, roster_, people, certificate_date());
   check_attendance(view, inside);
+  if (inside) narrow_to_room(view, viewer.id);
   if (guest && !inside) view.removed.clear();
   if (!log_.is_chair(viewer.id)) return view;
   if (!is_admitted() && may(now, Deed::admit_host))

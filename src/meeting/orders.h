@@ -31,12 +31,15 @@ struct Situation {
   std::multimap<PeerId, Date> records{};
   // The nodes at which nobody has joined. Those that have gone have no names.
   std::vector<Named> relays{};
+  // Their own, or their host.
+  std::function<PeerId(const Member&)> node_of{};
 };
 
 struct Draft {
   Body body;
-  std::optional<Basis> basis{};  // but for its term
-  std::vector<Roll> roll{};      // of a closing
+  std::optional<Basis> basis{};            // but for its term
+  std::vector<Roll> roll{};                // of a closing
+  std::vector<Assignments> assignments{};  // of rooms that open
 };
 
 bool has_roll(const Action& action);

@@ -10,7 +10,7 @@ enum class Urgency : uint8_t {
   authority,  // who chairs
   pass,       // the certificates of the two who talk, or a closed door would part them
   barrier,    // who is kept out
-  roll,       // and who was in already
+  roll,       // and who was in already; the rooms, before who is in them
   floor,      // who may speak and be seen
   bulk,       // certificates: there may be hundreds, and nobody is let in by mistake for want of one
 };
@@ -19,7 +19,7 @@ inline Urgency urgency_of(const Entry& order) {
   if (order.as<Founding>()) return Urgency::founding;
   if (Chairs::is_about(order)) return Urgency::authority;
   if (order.as<Removal>() || order.subject() == kDoor || order.subject() == kLink) return Urgency::barrier;
-  if (order.as<Roll>() || order.as<Amendment>()) return Urgency::roll;
+  if (order.as<Roll>() || order.as<Amendment>() || order.as<Rooms>()) return Urgency::roll;
   return order.as<Certificate>() ? Urgency::bulk : Urgency::floor;
 }
 

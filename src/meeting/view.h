@@ -4,6 +4,7 @@
 
 #include "meeting/admission.h"
 #include "meeting/keeping/quorum.h"
+#include "meeting/rooms_view.h"
 #include "meeting/roster.h"
 #include "meeting/stops.h"
 #include "meeting/votes/vote.h"
@@ -22,6 +23,7 @@ struct Person {
   std::bitset<Signal::kKinds> signals;
   Doubt doubt = Doubt::none;          // why it waits
   std::optional<PeerId> let_in_by{};  // only for a chair, if it is in by a late badge
+  RoomNumber room = kMainRoom;
 
   bool has(Signal::Kind kind) const { return signals[static_cast<size_t>(kind)]; }
   bool operator==(const Person&) const = default;
@@ -83,6 +85,7 @@ struct View : Crowd {
   std::optional<size_t> caption_copies;
   std::vector<Vote> votes;
   bool votes_complete = false;
+  std::optional<RoomsView> rooms;  // only while rooms are open, or somebody interprets
 
   bool operator==(const View&) const = default;
 };

@@ -33,6 +33,9 @@ struct Node::Parts {
   void play_delivered(Instant now);
   void note_speech(Instant now, RunTag speaker);
   Speakers::Role role_of(const Member& member) const;
+  bool is_played_here(AudienceId audience, Track track) const;
+  bool is_meant_for_here(const Member& source, Track track) const;
+  void follow_audiences(Instant now);
   void follow_speakers(Instant now);
   Instant play_by(const DeliveredFrame& each) const;
   void play(Instant now, DeliveredFrame& each);
@@ -66,8 +69,10 @@ struct Node::Parts {
   std::unique_ptr<Delivery> delivery;
   Playout playout;
   files::Files files;
-  UnheardSpeech unheard_speech{mesh, playout};
-  Speakers speakers{mesh, std::bind_front(&Parts::role_of, this)};
+  UnheardSpeech unheard_speech{mesh, playout,
+                               [this](const Member& each) { return is_meant_for_here(each, Track::speech); }};
+  Speakers speakers{mesh, std::bind_front(&Parts::role_of, this),
+                    [this](const PeerId& id) { return meeting.placement().audience_of(id); }};
   OwnVoices voices{mesh, speakers};
   WatchList watch_list{mesh, speakers, std::bind_front(&meeting::Meeting::may_send, &meeting)};
   std::array<OwnTrack, kTracks.size()> tracks;
@@ -81,7 +86,9 @@ struct Node::Parts {
   std::optional<guest::Guests> guests;  // the same
   std::optional<overview::Overseer> overseer;
 
+  std::vector<AudienceId> callers_rooms;  // of the guests on this machine, whose client mixes for them
   bool members_changed = false;
+  bool had_audiences = false;
   uint64_t quiet_changes_told = 0;
   Instant announce_at = kNever;
   FrameNumber speech_frames = 0;                           // when the microphone last went on or off

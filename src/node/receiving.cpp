@@ -1,3 +1,4 @@
+#include "base/algorithms.h"
 #include "node/parts.h"
 
 namespace tidemesh {
@@ -51,6 +52,29 @@ Speakers::Role Node::Parts::role_of(const Member& member) const {
   return meeting.log().is_chair(member.id) ? Speakers::Role::chair : Speakers::Role::speaker;
 }
 
+bool Node::Parts::is_played_here(AudienceId audience, Track track) const {
+  return meeting.placement().hears(mesh.self().id, audience) ||
+         (track == Track::speech && contains(callers_rooms, audience));
+}
+
+bool Node::Parts::is_meant_for_here(const Member& source, Track track) const {
+  const audience::Placement& placement = meeting.placement();
+  return placement.is_plain() || is_played_here(placement.audience_of(source.id), track);
+}
+
+void Node::Parts::follow_audiences(Instant now) {
+  const bool has_audiences = !meeting.placement().is_plain();
+  if (!std::exchange(had_audiences, has_audiences) && !has_audiences) return;
+  callers_rooms = guests->rooms_of_local_guests();
+  for (const StreamId stream : watch_list.streams()) {
+    const Member* source = mesh.participant(run_of(stream));
+    if (source == nullptr || is_meant_for_here(*source, track_of(stream))) continue;
+    playout.end_watch(now, stream);
+    if (is_picture(stream)) playout.end_watch(now, other_size(stream));
+  }
+  unheard_speech.review_audiences(now);
+}
+
 void Node::Parts::follow_speakers(Instant now) {
   while (const std::optional<SpeechLevels> levels = mesh.poll_levels()) speakers.handle(now, *levels);
   if (!speakers.refresh(now)) return;
@@ -63,10 +87,11 @@ Instant Node::Parts::play_by(const DeliveredFrame& each) const {
 }
 
 void Node::Parts::play(Instant now, DeliveredFrame& each) {
+  if (!is_played_here(each.frame.audience, track_of(each.stream))) return;
   const Instant sent_at = each.frame.sent_at + each.clock.offset;
   playout.offer(now,
                 {each.signer, each.stream, each.number, each.frame.info, sent_at, play_by(each),
-                 std::move(each.frame.data)},
+                 std::move(each.frame.data), each.frame.audience},
                 each.frame.since_previous);
 }
 
@@ -97,6 +122,7 @@ void Node::Parts::follow_members(Instant now) {
     members_changed = true;
   }
   if (meeting.take_change()) {
+    follow_audiences(now);
     speakers.invalidate();
     watch_list.invalidate();
     unheard_speech.review_guests(now, meeting.guests());

@@ -114,7 +114,9 @@ std::vector<MemberStatus> Node::members(std::span<const Member* const> others) c
   self.microphone = parts_->track(Track::speech).on;
   std::vector members{p.meeting.status_of(self)};
   for (const Member* other : others) {
-    if (other != &p.mesh.self() && p.meeting.is_admitted()) members.push_back(p.meeting.status_of(*other));
+    if (other == &p.mesh.self() || !p.meeting.is_admitted()) continue;
+    MemberStatus& status = members.emplace_back(p.meeting.status_of(*other));
+    if (!p.meeting.placement().hears(self.id, other->id)) status.camera = status.microphone = false;
   }
   return members;
 }

@@ -104,7 +104,8 @@ Result<FrameNumber> Node::publish(Instant now, Instant handed_at, Track track, c
   }
   if (track != Track::speech && info.key) p.key_frames(track).key_frame_sent();
   p.follow_orders(now);
-  p.keys->encrypt(now, track, accepted->number, accepted->frame);
+  if (!p.keys->encrypt(now, track, accepted->number, accepted->frame))
+    return fail("this node has no key for your room yet");
   p.delivery->publish(now, own_stream(track), accepted->number, accepted->frame);
   p.guests->forward(now, id(), own_stream(track), accepted->number, accepted->frame, {});
   return accepted->number;

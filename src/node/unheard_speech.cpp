@@ -48,12 +48,28 @@ void UnheardSpeech::review_guests(Instant now, const meeting::GuestList& guests)
   forget_if_many();
 }
 
+// One who comes back is taken as this node takes those whom it finds on arrival. False while they are away.
+bool UnheardSpeech::follow_audience(Instant now, const Member& member, Speaker& speaker) {
+  const bool is_elsewhere = !is_meant_(member);
+  if (is_elsewhere && !speaker.is_elsewhere) playout_.end_watch(now, stream_of(member.run, Track::speech));
+  if (is_elsewhere || speaker.is_elsewhere)
+    speaker = {member.id, now, member.speech_frames, member.microphone, is_elsewhere};
+  return !is_elsewhere;
+}
+
+void UnheardSpeech::review_audiences(Instant now) {
+  for (auto& [run, speaker] : speakers_) {
+    if (const Member* member = mesh_.participant(run); member != nullptr && member->id == speaker.id)
+      follow_audience(now, *member, speaker);
+  }
+}
+
 void UnheardSpeech::note_count(Instant now, const Member& member, bool came_later, bool has_stopped) {
   const Speaker fresh =
       came_later ? Speaker{member.id, now} : Speaker{member.id, now, member.speech_frames, member.microphone};
   Speaker& speaker = speakers_.try_emplace(member.run, fresh).first->second;
   if (speaker.id != member.id) speaker = fresh;
-  if (!has_stopped) return;
+  if (!follow_audience(now, member, speaker) || !has_stopped) return;
   const StreamId stream = stream_of(member.run, Track::speech);
   if (!speaker.came_midway) playout_.miss_start(member.id, stream, speaker.next, member.speech_frames);
   playout_.miss_end(now, member.id, stream, member.speech_frames);

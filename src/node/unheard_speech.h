@@ -13,11 +13,16 @@ namespace tidemesh {
 // the last. A gap in the numbers shows all the rest. See journal/bug-recorder-in-a-short-cut.md.
 class UnheardSpeech {
  public:
-  UnheardSpeech(const Mesh& mesh, Playout& playout) : mesh_(mesh), playout_(playout) {}
+  // What somebody says to another audience is not missed.
+  using IsMeant = std::function<bool(const Member&)>;
+  UnheardSpeech(const Mesh& mesh, Playout& playout, IsMeant is_meant)
+      : mesh_(mesh), playout_(playout), is_meant_(std::move(is_meant)) {}
 
   void handle(Instant now, const MeshEvent& event);
   // Call when the guests who send may have changed.
   void review_guests(Instant now, const meeting::GuestList& guests);
+  // Call when anybody's audience may have changed.
+  void review_audiences(Instant now);
   // Call before a speech frame is offered to the playout.
   void note_frame(const Member& source, FrameNumber number, Instant sent_at, Duration since_previous);
   // How many of the frames that are `due` have been neither played nor reported as missed.
@@ -30,14 +35,17 @@ class UnheardSpeech {
     FrameNumber next = 0;  // the first number that is not accounted for
     // It was speaking when this node came, and nothing says how far it had got.
     bool came_midway = false;
+    bool is_elsewhere = false;
   };
 
   Instant list_whole_at();  // for the first time
   void forget_if_many();
+  bool follow_audience(Instant now, const Member& member, Speaker& speaker);
   void note_count(Instant now, const Member& member, bool came_later, bool has_stopped);
 
   const Mesh& mesh_;
   Playout& playout_;
+  IsMeant is_meant_;
   Instant list_whole_at_ = kNever;
   std::map<RunTag, Speaker> speakers_;
   std::vector<Member> speaking_guests_;  // by the last review

@@ -155,6 +155,17 @@ void Dialogue::follow(const api::GuestPast& past) {
   say(Prompt::vote_uncounted);
 }
 
+void Dialogue::follow(const api::GuestRoom& room) {
+  if (stage_ != Stage::joined || std::exchange(room_, room).audience == room.audience) return;
+  say_first({news_of_room()});
+  mute();
+}
+
+Prompt Dialogue::news_of_room() const {
+  if (is_closed(room_.audience)) return Prompt::in_group;
+  return room_.audience == AudienceId::main_room ? Prompt::in_main_room : Prompt::interpreting;
+}
+
 void Dialogue::mute() {
   if (stage_ != Stage::joined || !std::exchange(microphone_, false)) return;
   say(Prompt::microphone_off);
@@ -291,6 +302,10 @@ bool Dialogue::is_true(Prompt prompt) const {
       return inside_ && inside_->recorded;
     case Prompt::captioned:
       return past_ && past_->captioner != 0;
+    case Prompt::in_group:
+    case Prompt::in_main_room:
+    case Prompt::interpreting:
+      return prompt == news_of_room();
     case Prompt::vote_changed:
       return is_question_untold_;
     case Prompt::vote_closed:

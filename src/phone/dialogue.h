@@ -27,6 +27,8 @@ class Dialogue {
   void follow(Instant now, const api::GuestState& state);
   // It comes ahead of the state that it belongs to.
   void follow(const api::GuestPast& past);
+  // So does this. A move mutes them, so they speak only once they have been told of it.
+  void follow(const api::GuestRoom& room);
   // The node reaches no other. Its own guests still hear each other, so the caller stays in.
   void set_cut_off(Instant now, bool is_cut_off);
   // The bridge itself has not run for a while.
@@ -43,6 +45,7 @@ class Dialogue {
   Stage stage() const { return stage_; }
   const std::string& digits() const { return digits_; }
   const api::GuestState& state() const { return state_; }
+  const api::GuestRoom& room() const { return room_; }
   bool is_in() const { return stage_ == Stage::joined && state_.standing == api::GuestStanding::admitted; }
   bool is_interrupted() const { return inside_ && state_.standing == api::GuestStanding::catching_up; }
   bool is_on_hold() const { return is_on_hold_; }
@@ -71,6 +74,7 @@ class Dialogue {
   void say_first(std::initializer_list<Prompt> prompts);
   bool is_true(Prompt prompt) const;
   Prompt news_of_microphone() const;
+  Prompt news_of_room() const;
   void wait(Instant now, std::optional<Prompt> reminder, Duration first_after);
   void key_in(Instant now, char key);
   void command(Instant now, char key, Duration waited);
@@ -89,6 +93,7 @@ class Dialogue {
   api::GuestState state_;
   std::optional<api::GuestState> inside_;  // the last while they were in
   std::optional<api::GuestPast> past_;
+  api::GuestRoom room_;
   bool is_cut_off_ = false;
   Instant cut_off_at_ = kLongAgo;
   bool is_on_hold_ = false;

@@ -33,6 +33,9 @@ enum class Prompt : uint8_t {
   hand_down,
   recorded,
   captioned,
+  in_group,
+  in_main_room,
+  interpreting,
   keys,
   vote_open,
   vote_closed,
@@ -54,7 +57,8 @@ constexpr Prompt digit_prompt(int digit) {
 // Nothing cuts these short, or takes their place.
 constexpr bool must_be_heard(Prompt prompt) {
   return prompt == Prompt::recorded || prompt == Prompt::captioned || prompt == Prompt::vote_changed ||
-         prompt == Prompt::vote_failed || prompt == Prompt::vote_uncounted;
+         prompt == Prompt::vote_failed || prompt == Prompt::vote_uncounted || prompt == Prompt::in_group ||
+         prompt == Prompt::in_main_room || prompt == Prompt::interpreting;
 }
 
 // Their sound, at each sample rate that a line may have.

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "audience/placement.h"
 #include "base/overloaded.h"
 #include "wire/local_guest_key.h"
 #include "wire/phone_pin.h"
@@ -125,9 +126,18 @@ void Switchboard::note_disconnected(Instant now) {
 }
 
 void Switchboard::handle(Instant now, const api::Notice& notice) {
-  const auto hear = [&](const api::Frame& frame) {
+  const auto mix = [&](const PlayFrame& frame) {
     if (track_of(frame.stream) != Track::speech || frame.info.codec != Codec::opus) return;
-    for (auto& [codec, sound] : sounds_) sound.add(frame, packet_at_);
+    for (auto& [heard_by, sound] : sounds_) {
+      if (audience::is_heard_in(heard_by.first, frame.audience)) sound.add(frame, packet_at_);
+    }
+  };
+  const auto hear = [&](const api::Frame& frame) { mix(frame); };
+  const auto follow_room = [&](const api::GuestRoom& room) {
+    const auto found = calls_.find(room.number);
+    if (found == calls_.end() || found->second.dialogue.stage() != Dialogue::Stage::joined) return;
+    found->second.dialogue.follow(room);
+    out_.tell_node(api::GuestSpeakTo{room.number, room.audience});
   };
   const auto follow_past = [&](const api::GuestPast& past) {
     if (const auto found = calls_.find(past.number); found != calls_.end())
@@ -138,7 +148,8 @@ void Switchboard::handle(Instant now, const api::Notice& notice) {
     breaks_.note_status(now, status);
     follow_breaks(now);
   };
-  std::visit(Overloaded{hear, follow_past, follow_status,
+  std::visit(Overloaded{hear, follow_past, follow_status, follow_room,
+                        [&](const api::RoomSpeech& speech) { mix(speech.frame); },
                         [&](const api::GuestState& state) { follow_guest(now, state); },
                         [&](const api::Removed& removed) { follow_removals(removed); },
                         [&](const api::Refused& refused) { take_refusal(now, refused); },
@@ -314,6 +325,9 @@ void Switchboard::tell_node_of(Call& call) {
   const bool microphone = call.dialogue.is_in() && call.dialogue.microphone();
   if (std::exchange(call.guest->microphone, microphone) != microphone || !was_known)
     out_.tell_node(*call.guest);
+  if (const AudienceId believed = call.dialogue.room().audience;
+      !was_known && believed != AudienceId::main_room)
+    out_.tell_node(api::GuestSpeakTo{number, believed});
   if (const std::optional<bool> up = call.dialogue.take_hand()) out_.tell_node(api::GuestHand{number, *up});
   if (const std::optional<api::GuestVote> vote = call.dialogue.take_vote()) {
     votes_.keep(packet_at_, *call.guest, *vote);
@@ -341,16 +355,17 @@ void Switchboard::send_speech(Instant now, CallId id, Call& call) {
 }
 
 void Switchboard::send_sound() {
-  std::map<LineCodec, std::vector<PeerId>> listeners;
+  const auto mix_of = [](const Call& call) { return std::pair{call.dialogue.room().room, call.codec}; };
+  std::map<std::pair<AudienceId, LineCodec>, std::vector<PeerId>> listeners;
   for (const auto& [id, call] : calls_) {
-    if (call.dialogue.is_in()) listeners[call.codec].push_back(call.dialogue.state().id);
+    if (call.dialogue.is_in()) listeners[mix_of(call)].push_back(call.dialogue.state().id);
   }
   std::erase_if(sounds_, [&](const auto& each) { return !listeners.contains(each.first); });
-  for (const auto& [codec, ids] : listeners) sounds_.try_emplace(codec, codec).first->second.advance(ids);
+  for (const auto& [mix, ids] : listeners) sounds_.try_emplace(mix, mix.second).first->second.advance(ids);
 
   std::vector<CallId> over;
   for (auto& [id, call] : calls_) {
-    const MeetingSound* meeting = call.dialogue.is_in() ? &sounds_.at(call.codec) : nullptr;
+    const MeetingSound* meeting = call.dialogue.is_in() ? &sounds_.at(mix_of(call)) : nullptr;
     out_.send_sound(id, call.earpiece.next_packet(call.dialogue, meeting));
     if (call.dialogue.stage() == Dialogue::Stage::ending && !call.earpiece.is_prompting()) over.push_back(id);
   }

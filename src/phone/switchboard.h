@@ -101,7 +101,7 @@ class Switchboard {
   SecretSource secrets_;
   Outputs out_;
   std::map<CallId, Call> calls_;
-  std::map<LineCodec, MeetingSound> sounds_;
+  std::map<std::pair<AudienceId, LineCodec>, MeetingSound> sounds_;  // by room
   PinCheck pins_;
   KeptVotes votes_;
   Invitation link_;  // that of the PIN

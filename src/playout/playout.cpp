@@ -41,6 +41,14 @@ void Playout::stop(StreamId stream) {
   update_wake();
 }
 
+void Playout::end_watch(Instant now, StreamId stream) {
+  const Run* run = runs_.find(stream);
+  if (!run) return;
+  remembers_from_ = std::max(remembers_from_, std::min(now, run->sequencer.tally().offered_at + 1us));
+  forget(*run);
+  update_wake();
+}
+
 void Playout::miss_start(const PeerId& source, StreamId stream, FrameNumber first, FrameNumber end) {
   if (first < end && !runs_.find(stream)) events_.emplace_back(MissedFrames{source, stream, first, end - 1});
 }

@@ -24,6 +24,8 @@ class Playout {
   void skip(Instant now, StreamId stream, FrameNumber number);
   // Drops what is held. If the watch is taken up again, the frames in between are reported as missed.
   void stop(StreamId stream);
+  // The same, but what follows is not meant for this node, and so is not missed.
+  void end_watch(Instant now, StreamId stream);
   // Reports the numbers from `first` and below `end` as missed, if no frame of the stream has been offered.
   void miss_start(const PeerId& source, StreamId stream, FrameNumber first, FrameNumber end);
   // The stream has stopped short of `end`. Reports all that has not come since its last frame as missed.

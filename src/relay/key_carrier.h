@@ -8,7 +8,7 @@
 namespace tidemesh {
 
 inline constexpr uint8_t kFirstKeyRecord = 0x48;
-inline constexpr uint8_t kKindsOfKeyRecord = 4;
+inline constexpr uint8_t kKindsOfKeyRecord = 7;
 
 constexpr bool is_key_record(uint8_t first) {
   return first >= kFirstKeyRecord && first < kFirstKeyRecord + kKindsOfKeyRecord;

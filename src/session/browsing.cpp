@@ -26,7 +26,8 @@ struct ListedName {
 
 Browsing read_browsing(const nlohmann::json& json) {
   Browsing browsing{.messages = json.value("messages", Browsing::kUsualMessages),
-                    .captions = json.value("captions", false)};
+                    .captions = json.value("captions", false),
+                    .words = json.value("words", false)};
   using enum meeting::CaptionBook::Part;
   if (json.contains("transcript")) browsing.transcript = json["transcript"] == "all" ? all : latest_call;
   if (json.contains("page")) browsing.page = json["page"].get<size_t>();
@@ -47,7 +48,7 @@ bool is_browsing_field(const std::string& key, const nlohmann::json& value) {
   const auto is_id = [](const nlohmann::json& id) {
     return PeerId::parse(id.get<std::string>()).has_value();
   };
-  if (key == "captions") return value.is_boolean();
+  if (key == "captions" || key == "words") return value.is_boolean();
   if (key == "transcript") return value == "call" || value == "all";
   if (key == "page") return value.is_number_unsigned();
   if (key == "messages") return value.is_number_unsigned() && value <= Browsing::kMostMessages;
@@ -69,7 +70,8 @@ Result<Browsing> parse_browsing(std::string_view json) {
   for (const auto& [key, value] : fields->items()) {
     if (is_browsing_field(key, value)) continue;
     return fail(
-        "browse takes only 'page', 'captions', 'transcript', up to {} 'messages', and up to {} letters to "
+        "browse takes only 'page', 'captions', 'transcript', 'words', up to {} 'messages', and up to {} "
+        "letters to "
         "'search' for or ids to list 'also'; see docs/api.md",
         Browsing::kMostMessages, Browsing::kMostNamed);
   }

@@ -18,6 +18,7 @@ struct Browsing {
   std::vector<PeerId> also;  // to be listed, if they are there
   size_t messages = kUsualMessages;
   bool captions = false;
+  bool words = false;
   std::optional<meeting::CaptionBook::Part> transcript;
 
   bool operator==(const Browsing&) const = default;

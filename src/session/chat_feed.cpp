@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "session/meeting_json.h"
+#include "session/rooms_json.h"
 
 namespace tidemesh {
 namespace {
@@ -10,6 +11,17 @@ namespace {
 // A third of a second of a guest's allowance, for which a change of the state has to wait.
 constexpr size_t kMostBytesForAGuest = 16 << 10;
 constexpr size_t kBytesAroundAText = 250;
+
+size_t text_bytes_of(const meeting::Entry& message) {
+  const auto* post = message.as<meeting::Post>();
+  const bool is_sealed = post != nullptr && post->enclosed.part;
+  return is_sealed ? 2 * meeting::Enclosure::kMostSealedBytes : said_in(message)->text.size();
+}
+
+bool is_later_part_by(const meeting::Entry& message, const PeerId& author) {
+  const auto* post = message.as<meeting::Post>();
+  return post != nullptr && post->enclosed.part && post->enclosed.part->place > 0 && message.author == author;
+}
 
 }  // namespace
 
@@ -97,10 +109,14 @@ std::optional<api::Chat> ChatFeed::poll(const meeting::Meeting& meeting, const M
     archive.prefetch(id);
     if (news.size() == kMostMessagesAtOnce || (guest && bytes >= kMostBytesForAGuest)) continue;
     ++taken;
-    const std::optional<meeting::Entry> message = archive.find(id);
+    std::optional<meeting::Entry> message = archive.find(id);
     awaits_disk_ |= !message && archive.contains(id);
+    if (message && !may_be_for(*message, (guest ? *guest : meeting.self()).id)) continue;
+    // The first part of the user's own stands for all, and has come only as far as the last.
+    if (message && !guest && is_later_part_by(*message, meeting.self().id))
+      message = archive.find(message->as<meeting::Post>()->after);
     if (message) news.push_back(*message);
-    if (message) bytes += kBytesAroundAText + said_in(*message)->text.size();
+    if (message) bytes += kBytesAroundAText + text_bytes_of(*message);
   }
   if (awaits_disk_) return std::nullopt;
   for (; taken > 0; --taken, untold_.pop_front()) is_untold_.erase(untold_.front());

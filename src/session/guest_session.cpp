@@ -57,8 +57,11 @@ void GuestSession::tell_members(Instant now, const Member& guest, Bytes& out) {
   const bool is_inside = node_.meeting().shows_members_to(guest);
   const MemberStatus own = node_.meeting().status_of(guest);
   const std::pair latest{own, is_inside ? std::optional{outline_.members_edition()} : std::nullopt};
-  if (std::exchange(members_, latest) == latest) return;
-  const std::string json = is_inside ? outline_.members_json(own) : api::members_to_json({own});
+  const audience::Placement& placement = node_.meeting().placement();
+  const std::pair listening{placement.company_of(guest.id), placement.language_of(guest.id)};
+  const bool has_moved = std::exchange(listening_, listening) != listening;
+  if (std::exchange(members_, latest) == latest && !has_moved) return;
+  const std::string json = is_inside ? outline_.members_json(own, placement) : api::members_to_json({own});
   tell(static_cast<uint8_t>(api::Notice{api::Members{}}.index() + 1), {json.begin(), json.end()}, out);
   status_at_ = now;
 }

@@ -35,10 +35,11 @@ class GuestSession {
   Outline& outline_;
   guest::GuestId id_;
   std::optional<MeetingFollower> follower_;
-  std::map<uint8_t, Bytes> told_;      // the last notice of each type
+  std::map<uint8_t, Bytes> told_;  // the last notice of each type
   Browsing browsing_;
   // As last told: the guest itself, and the outline's edition if it was inside.
   std::optional<std::pair<MemberStatus, std::optional<uint64_t>>> members_;
+  std::pair<AudienceId, std::string> listening_;  // its room and its language then
   std::vector<std::pair<PeerId, FrameNumber>> spoken_;
   Bytes unsent_;
   Allowance allowance_;

@@ -53,7 +53,9 @@ Result<> LocalGuest::set(Instant now, const api::SetGuest& request) {
 
 bool LocalGuest::may_speak() const {
   return stay_ && stay_->is_taken_in && wishes_.microphone && told_ &&
-         told_->standing == api::GuestStanding::admitted && !is_muted(node_.meeting().log(), identity_.id());
+         told_->standing == api::GuestStanding::admitted &&
+         !is_muted(node_.meeting().log(), identity_.id()) &&
+         believed_ == node_.meeting().placement().audience_of(identity_.id());
 }
 
 // A gap in the numbers shows only once a frame follows it. To a latecomer one must go before it too.
@@ -73,6 +75,7 @@ void LocalGuest::speak(Instant now, Instant handed_at, const api::GuestSpeech& s
 }
 
 void LocalGuest::publish(Instant now, Instant handed_at, ByteView speech) {
+  if (stay_->keys.audience(now) != believed_) return;
   Result<OwnTrack::Numbered> accepted =
       stay_->speech.accept(handed_at, {.key = true, .codec = Codec::opus}, speech);
   if (!accepted) return;
@@ -137,6 +140,12 @@ void LocalGuest::tell(Instant now, Bytes& out) {
   // First, so that no client puts them on the air before it knows of a mute that it has missed.
   if (latest.standing == api::GuestStanding::admitted) {
     if (const api::GuestPast news = past(); std::exchange(told_past_, news) != news) api::encode(news, out);
+    const audience::Placement& placement = node_.meeting().placement();
+    const api::GuestRoom room{wishes_.number, placement.company_of(latest.id),
+                              placement.audience_of(latest.id)};
+    const bool is_first = !told_ || told_->standing != latest.standing;
+    if (std::exchange(told_room_, room) != room || (is_first && believed_ != room.audience))
+      api::encode(room, out);
   }
   if (std::exchange(told_, latest) != latest) api::encode(latest, out);
 }
@@ -172,7 +181,7 @@ api::GuestState LocalGuest::state() const {
   state.muted = is_muted(meeting.log(), state.id);
   state.held = stay_->is_held;
   state.hand = signal_of(meeting.log(), *member, Kind::hand) != nullptr;
-  state.recorded = !meeting.roster().recorders().empty();
+  state.recorded = !meeting.recorders_of(state.id).empty();
   const std::vector<meeting::Vote> votes = meeting.teller().shown_to(state.id);
   const auto open = std::ranges::find_if(votes, [](const meeting::Vote& each) { return !each.closed; });
   if (open == votes.end()) return state;
@@ -251,7 +260,7 @@ void LocalGuest::take_answer(Instant now, guest::Answer answer) {
 
 void LocalGuest::draw_key(Instant now, const guest::DrawKey& draw) {
   key_number_ = std::max(key_number_ + 1, draw.number);
-  MediaKey key{stay_->greeting->run, key_number_, secrets_.next(), draw.barriers};
+  MediaKey key{stay_->greeting->run, key_number_, secrets_.next(), draw.barriers, draw.audience};
   key.sign(identity_, meeting_secret_);
   stay_->keys.add(key, now + draw.lead);
   send(now, guest::OwnKey{key});

@@ -19,6 +19,7 @@ class LocalGuest {
   Result<> set(Instant now, const api::SetGuest& request);
   void speak(Instant now, Instant handed_at, const api::GuestSpeech& speech);
   void skip_speech(Instant now, uint32_t frames);
+  void speak_to(AudienceId audience) { believed_ = audience; }
   void set_hand(Instant now, bool up);
   Result<> vote(Instant now, const api::GuestVote& vote);
   // Ends the visit.
@@ -76,6 +77,8 @@ class LocalGuest {
   Instant review_at_ = kLongAgo;
   std::optional<api::GuestState> told_;
   std::optional<api::GuestPast> told_past_;
+  api::GuestRoom told_room_{wishes_.number};
+  AudienceId believed_ = AudienceId::main_room;
 };
 
 }  // namespace tidemesh

@@ -46,6 +46,10 @@ Result<> LocalGuests::set_hand(Instant now, const api::GuestHand& request) {
   return find(request.number).map([&](LocalGuest* guest) { guest->set_hand(now, request.up); });
 }
 
+Result<> LocalGuests::speak_to(const api::GuestSpeakTo& request) {
+  return find(request.number).map([&](LocalGuest* guest) { guest->speak_to(request.audience); });
+}
+
 Result<> LocalGuests::vote(Instant now, const api::GuestVote& request) {
   return find(request.number).and_then([&](LocalGuest* guest) { return guest->vote(now, request); });
 }

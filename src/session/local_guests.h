@@ -18,6 +18,7 @@ class LocalGuests {
   Result<> speak(Instant now, Instant handed_at, const api::GuestSpeech& request);
   Result<> skip_speech(Instant now, const api::GuestGap& request);
   Result<> set_hand(Instant now, const api::GuestHand& request);
+  Result<> speak_to(const api::GuestSpeakTo& request);
   Result<> vote(Instant now, const api::GuestVote& request);
   Result<> drop(Instant now, const api::DropGuest& request);
   Result<> lose(Instant now, Instant heard_at, uint32_t number);

@@ -2,6 +2,7 @@
 
 #include "base/algorithms.h"
 #include "session/meeting_json.h"
+#include "session/rooms_json.h"
 
 namespace tidemesh {
 namespace {
@@ -66,6 +67,7 @@ Outline::Own MeetingFollower::own_part(Instant now, const meeting::Meeting& meet
   }
   for (const PeerId& id : outline_->is_partial() ? browsing_.also : std::vector<PeerId>{})
     add(view.people, id);
+  meeting.narrow_to_room(view, viewer.id);
   view.attendance_complete &= is_chair;
   if (!is_chair) return own;
 
@@ -124,6 +126,11 @@ std::vector<api::Notice> MeetingFollower::poll(Instant now, const meeting::Meeti
     if (captions_.has_more() || browsing_.transcript) version_.reset();
   } else {
     captions_ = {};
+  }
+  if (browsing_.words && (is_inside || !guest) && words_told_ != meeting.words().version()) {
+    const std::optional<api::Words> words = words_since(words_told_.value_or(0), meeting, guest);
+    if (words || !words_told_) notices.emplace_back(words.value_or(api::Words{"[]"}));
+    words_told_ = meeting.words().version();
   }
   if (!gets_chat) return notices;
 

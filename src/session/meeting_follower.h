@@ -42,6 +42,7 @@ class MeetingFollower {
   CaptionFeed captions_;
   bool is_in_backlog_ = false;
   std::optional<uint64_t> version_;
+  std::optional<uint64_t> words_told_;
   uint64_t edition_ = 0;  // of the outline
   Instant again_at_ = kLongAgo;
   Instant state_at_ = kLongAgo;

@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "session/request_json.h"
+#include "session/rooms_json.h"
 #include "session/verdict_json.h"
 #include "session/votes_json.h"
 
@@ -19,9 +20,12 @@ using namespace meeting;
 using Kind = Signal::Kind;
 
 // The words for each value, in the order of their enums.
-constexpr std::array kVerbs{
-    "say",   "vote",   "hand",     "mute",  "unmute", "lower_hand", "spotlight", "camera",  "places", "door",
-    "admit", "remove", "new_link", "title", "ask",    "close_vote", "captioner", "appoint", "dismiss"};
+constexpr std::array kVerbs{"say",        "vote",      "whisper",    "room",      "listen", "hand",
+                            "mute",       "unmute",    "lower_hand", "spotlight", "camera", "places",
+                            "door",       "admit",     "remove",     "new_link",  "title",  "ask",
+                            "close_vote", "captioner", "open_rooms", "assign",    "recall", "interpreter",
+                            "appoint",    "dismiss"};
+constexpr std::array kDivisions{"evenly", "region", "hand", "choice"};
 constexpr std::array kKeyVerbs{"export_key", "import_key", "forget_key"};
 constexpr std::array kFlagVerbs{"present", "screen", "screen_only", "record"};  // from Kind::present on
 constexpr std::array kFlagKeys{"present", "screen", "screen_only", "recording", "bridged"};
@@ -78,6 +82,20 @@ class Fields {
         length != bytes.size())
       complain(fmt::format("'{}' must be {} hex digits", key, 2 * bytes.size()));
   }
+  void take(const char* key, std::optional<AudienceId>& audience) {
+    if (!has(key)) return void(json_.erase(key));
+    int64_t number = 0;
+    take(key, number);
+    audience = AudienceId{static_cast<uint64_t>(number)};
+  }
+  // By its number or its name.
+  void take_room(const char* key, std::string& room) {
+    if (!has(key)) complain(fmt::format("'{}' must be a room's number or name", key));
+    if (has(key) && json_[key].is_number_integer())
+      json_[key] = json_[key] == kAllRooms ? "all" : json_[key].dump();
+    take_name(key, room);
+  }
+  bool has(const char* key) const { return json_.contains(key) && !json_[key].is_null(); }
   // As a list gives it: with spaces round it, or a line's end.
   void take_name(const char* key, std::string& name) {
     take(key, name);
@@ -127,8 +145,9 @@ Action take_action(Action::Verb verb, Fields& fields) {
   using enum Action::Verb;
   Action action{verb};
   const auto is_one_of = [&](auto... verbs) { return ((verb == verbs) || ...); };
-  if (is_one_of(ask, say, title)) fields.take("text", action.text);
-  if (!is_one_of(vote, ask, close_vote, say, hand, places, door, new_link, title))
+  if (is_one_of(ask, say, title, whisper)) fields.take("text", action.text);
+  if (!is_one_of(vote, ask, close_vote, say, hand, places, door, new_link, title, room, listen, open_rooms,
+                 recall))
     fields.take("who", action.who);
   if (is_one_of(mute, unmute, lower_hand, admit)) fields.take("all", action.all);
   if (is_one_of(admit)) fields.take("in_doubt", action.in_doubt);
@@ -139,13 +158,19 @@ Action take_action(Action::Verb verb, Fields& fields) {
   if (verb == vote) fields.take("choice", action.text);
   if (verb == ask) fields.take("choices", action.choices);
   if (verb == say) fields.take("file", action.file);
+  if (verb == say) fields.take("audience", action.audience);
+  if (verb == whisper) fields.take("chairs", action.all);
+  if (is_one_of(room, assign)) fields.take_room("room", action.text);
+  if (is_one_of(listen, interpreter)) fields.take_name("language", action.text);
+  if (verb == open_rooms) fields.take("names", action.choices);
+  if (verb == open_rooms && fields.has("by")) fields.choose("by", action.division, kDivisions);
   if (verb == hand) fields.take("on", action.on);
   if (verb == camera) fields.choose("place", action.place, kPlaces);
-  if (verb == places) fields.take("count", action.count);
+  if (is_one_of(places, open_rooms)) fields.take("count", action.count);
   if (verb == door) fields.choose("door", action.door, kDoors);
   if (verb == admit) fields.take_name("name", action.text);
   if (verb == admit) fields.take("days", action.days);
-  action.text = as_typed(action.text, verb == say && !action.file);
+  action.text = as_typed(action.text, (verb == say && !action.file) || verb == whisper);
   return action;
 }
 
@@ -200,6 +225,7 @@ Json list_of(std::span<const Person> people) {
     if (person.vouched_until != 0) json["vouched_until"] = person.vouched_until;
     if (person.doubt != meeting::Doubt::none) json["doubt"] = word_for(person.doubt, kDoubts);
     if (person.let_in_by) json["let_in_by"] = person.let_in_by->to_string();
+    if (person.room != kMainRoom) json["room"] = person.room;
     flag("muted", person.muted);
     flag("camera", person.camera);
     flag("presenter", person.place == Place::presenter);
@@ -320,6 +346,7 @@ static Json rest_of(const View& view) {
   if (!view.void_orders.empty()) state["void_orders"] = view.void_orders;
   if (view.order_copies) state["order_copies"] = *view.order_copies;
   if (view.caption_copies) state["caption_copies"] = *view.caption_copies;
+  if (view.rooms) add_rooms_to(state, *view.rooms);
   if (!view.votes.empty()) {
     state["votes_complete"] = view.votes_complete;
     state["votes"] = votes_to_json(view.votes);
@@ -358,8 +385,14 @@ static Json message_to_json(const Entry& entry, const Transcript& transcript, co
 std::string chat_to_json(const Meeting& meeting, const std::vector<Entry>& messages, const Member* guest) {
   Json json = Json::array();
   for (const Entry& entry : messages) {
-    json.push_back(message_to_json(entry, meeting.history().transcript(), meeting.log(),
-                                   meeting.history().attendance(), meeting.state_of(entry.id, guest)));
+    const Post* post = entry.as<Post>();
+    const bool is_own_in_parts = post && post->enclosed.part && !guest && entry.author == meeting.self().id;
+    Json message =
+        message_to_json(entry, meeting.history().transcript(), meeting.log(), meeting.history().attendance(),
+                        is_own_in_parts ? meeting.state_of_parts(entry.id, post->enclosed.part->count)
+                                        : meeting.state_of(entry.id, guest));
+    if (!add_enclosure_to(message, meeting, entry, guest)) continue;
+    json.push_back(std::move(message));
     if (meeting.log().is_removed(entry.author)) json.back()["removed"] = true;
   }
   return dump(json);

@@ -70,6 +70,7 @@ Present Outline::pick_people(const meeting::Meeting& meeting, Counts& counts) co
   add(cameras_.line | std::views::take(Browsing::kPerPage));
   add(hands | std::views::take(Browsing::kPerPage));
   add(log.orders().chairs().all());
+  add(meeting.placement().plan().interpreters | std::views::keys);
   if (const auto named = captioning(log)) add(std::array{named->who});
   add(std::array{meeting.self().id, spotlight(log).value_or(meeting.self().id)});
   std::ranges::copy(roster.signallers(SignalKind::recording), std::back_inserter(people));
@@ -93,6 +94,7 @@ void Outline::refresh_state(const meeting::Meeting& meeting) {
       roster.is_large() ? pick_people(meeting, counts.emplace(Counts{})) : roster.everybody();
   meeting::Crowd crowd = crowd_of(log, roster, people, meeting.certificate_date());
   crowd.head_count = meeting.head_count();
+  for (Person& person : crowd.people) person.room = meeting.placement().room_of(person.id);
   if (counts) counts->is_rough = crowd.head_count > meeting.present().size();
   if (counts) std::ranges::for_each(crowd.people, count_as_present);
   for (const Member* node : counts ? Present{} : roster.relays())
@@ -117,7 +119,11 @@ void Outline::refresh_members(const meeting::Meeting& meeting) {
     MemberStatus status = meeting.status_of(*each);
     if (!is_partial() || status.camera || status.microphone) members.push_back(std::move(status));
   }
-  if (members == members_) return;
+  std::vector<AudienceId> audiences;
+  for (const MemberStatus& each : members) {
+    if (each.camera || each.microphone) audiences.push_back(meeting.placement().audience_of(each.id));
+  }
+  if (std::exchange(audiences_, audiences) == audiences && members == members_) return;
   ++members_edition_;
   members_ = std::move(members);
   members_written_.clear();
@@ -129,6 +135,7 @@ Person Outline::describe(const meeting::Meeting& meeting, const Member& member) 
   const meeting::Roster& roster = meeting.roster();
   Person person = person_of(meeting.log(), member, roster.is_guest(member.id), cameras_.placed,
                             meeting.certificate_date());
+  person.room = meeting.placement().room_of(member.id);
   if (is_partial() && roster.find(member.id)) count_as_present(person);
   return person;
 }
@@ -158,8 +165,8 @@ std::string Outline::state_json(const Own& own) const {
   if (counts_ && counts_->is_rough) json += R"("head_count_rough":true,)";
   if (own.found) json += fmt::format(R"("page":{},"found":{},)", people_to_json(own.page), *own.found);
 
-  std::tie(view.hands, view.line, view.recording, view.spotlight, view.head_count) =
-      std::tie(crowd_.hands, crowd_.line, crowd_.recording, crowd_.spotlight, crowd_.head_count);
+  std::tie(view.hands, view.line, view.head_count) = std::tie(crowd_.hands, crowd_.line, crowd_.head_count);
+  if (!view.rooms) std::tie(view.recording, view.spotlight) = std::tie(crowd_.recording, crowd_.spotlight);
   for (const Person& each : std::array{std::span{own.view.people}, std::span{own.page}} | std::views::join) {
     if (each.has(SignalKind::hand) && !contains(view.hands, each.id)) view.hands.push_back(each.id);
     if (contains(cameras_.line, each.id) && !contains(view.line, each.id)) view.line.push_back(each.id);
@@ -168,10 +175,14 @@ std::string Outline::state_json(const Own& own) const {
          fmt::format(R"({},"counts":{}}})", without_brackets(rest_of_view_to_json(view)), counts_json(own));
 }
 
-std::string Outline::members_json(const MemberStatus& viewer) const {
+std::string Outline::members_json(const MemberStatus& viewer, const audience::Placement& placement) const {
   std::string json = "[" + without_brackets(api::members_to_json({viewer}));
-  for (const auto& [id, written] : members_written_) {
-    if (id != viewer.id) json.append(",").append(written);
+  for (size_t place = 0; place < members_.size(); ++place) {
+    const MemberStatus& each = members_[place];
+    if (each.id == viewer.id) continue;
+    const bool is_shown = (!each.camera && !each.microphone) || placement.hears(viewer.id, each.id);
+    json.append(",").append(is_shown ? members_written_[place].second
+                                     : without_brackets(api::members_to_json({{each.id, each.name}})));
   }
   return json + "]";
 }

@@ -28,7 +28,8 @@ class Outline {
     bool operator==(const Own&) const = default;
   };
   std::string state_json(const Own& own) const;
-  std::string members_json(const MemberStatus& viewer) const;
+  // With the tracks that this viewer can play.
+  std::string members_json(const MemberStatus& viewer, const audience::Placement& placement) const;
 
  private:
   struct Counts {
@@ -59,6 +60,7 @@ class Outline {
   Written people_;
   std::string lists_;
   std::vector<MemberStatus> members_;
+  std::vector<AudienceId> audiences_;  // of those of them who send
   Written members_written_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/playback.h"
 #include "base/random.h"
+#include "field/room_voices.h"
 #include "sound/tones.h"
 
 namespace tidemesh::field {
@@ -66,6 +67,23 @@ class AMix : public testing::Test {
   Random random{1};
   std::multimap<Instant, PlayFrame> coming;
 };
+
+TEST_F(AMix, IsMadeForEachRoomOfItsOwnSpeech) {
+  const AudienceId room = audience_from(1, 1);
+  const PeerId inside{{3}}, outside{{4}};
+  speak(kAda, low, 20ms, {});
+  RoomVoices voices{kStart, 150ms};
+  size_t heard_inside = 0;
+  while (voices.next_due() < kStart + 6s) {
+    std::vector<PlayFrame> speech;
+    while (!coming.empty() && coming.begin()->first <= voices.next_due())
+      speech.emplace_back(coming.extract(coming.begin()).mapped()).audience = room;
+    voices.advance(speech, {{room, {inside}}, {AudienceId::main_room, {outside}}});
+    heard_inside += voices.frame_for(inside, room).empty() ? 0 : 1;
+    EXPECT_THAT(voices.frame_for(outside, AudienceId::main_room), testing::IsEmpty());
+  }
+  EXPECT_GE(heard_inside, 42);
+}
 
 TEST_F(AMix, HasTheOthersWithoutAGapAndNotItsListener) {
   speak(kAda, low, 20ms, 30ms);

@@ -73,6 +73,7 @@ class Gathering {
 
   Instant now{1000s};
   std::deque<Machine> machines;
+  std::function<void(size_t, const PlayFrame&)> on_frame = [](size_t, const PlayFrame&) {};
 
  private:
   struct Flying {
@@ -91,6 +92,7 @@ class Gathering {
     for (Datagram out; node.poll_transmit(now, out);) flying_.push_back({now + 10ms, address_of(index), out});
     while (const std::optional<Event> event = node.poll_event()) {
       machine.played += std::holds_alternative<PlayFrame>(*event);
+      if (const auto* frame = std::get_if<PlayFrame>(&*event)) on_frame(index, *frame);
       if (const auto* gap = std::get_if<MissedFrames>(&*event)) machine.missed += gap->last - gap->first + 1;
     }
     while (const std::optional<guest::Outgoing> outgoing = node.guests().poll_notice()) {

@@ -79,7 +79,7 @@ class Calls : public testing::TestWithParam<LineCodec> {
     run_for(2s);
   }
   // What the first caller hears of the meeting, and of their own voice.
-  std::pair<double, double> listen() {
+  std::pair<double, double> listen(AudienceId audience = AudienceId::main_room) {
     std::vector<std::tuple<PeerId, Tone, sound::Encoder>> voices;
     for (const auto& [id, hertz] : {std::pair{PeerId{{1}}, kOwnHertz}, {PeerId{{2}}, kMeetingHertz}})
       voices.emplace_back(id, Tone(hertz, 0.2f, sound::kFullRate), sound::Encoder::Settings{});
@@ -87,7 +87,9 @@ class Calls : public testing::TestWithParam<LineCodec> {
       for (auto& [id, tone, encoder] : voices) {
         const StreamId stream = stream_of(RunTag{id.key[0]}, Track::speech);
         const Bytes packet = encoder.encode(tone.next(960));
-        board.handle(now, api::Frame{{id, stream, 0, {.codec = Codec::opus}, now, now + 1s, packet}, now});
+        const PlayFrame frame{id, stream, 0, {.codec = Codec::opus}, now, now + 1s, packet, audience};
+        board.handle(now, audience == AudienceId::main_room ? api::Notice{api::Frame{frame, now}}
+                                                            : api::RoomSpeech{frame});
       }
     };
     run_for(500ms, speak);
@@ -182,6 +184,21 @@ TEST_P(Calls, HearTheOthersOnlyWhileTheyAreAdmitted) {
   EXPECT_LT(own, 0.005);
   set(GuestStanding::locked_out);
   EXPECT_LT(listen().first, 0.002);
+}
+
+TEST_P(Calls, HearOnlyTheirOwnRoomAndAreMutedByAMove) {
+  codec = GetParam();
+  call(1, pin());
+  set(GuestStanding::admitted);
+  const AudienceId room = audience_from(1, 1);
+  EXPECT_LT(listen(room).first, 0.002);
+  ASSERT_TRUE(guests[1].microphone);
+  board.handle(now, api::GuestRoom{1, room, room});
+  EXPECT_GT(prompted_within(2s), 0);
+  EXPECT_FALSE(guests[1].microphone);
+  for (const AudienceId own : {room, AudienceId::all_rooms}) EXPECT_NEAR(listen(own).first, 0.2, 0.05);
+  for (const AudienceId other : {AudienceId::main_room, audience_from(1, 2)})
+    EXPECT_LT(listen(other).first, 0.002);
 }
 
 TEST_P(Calls, AreHeardWholeThoughTheirPacketsComeInBursts) {

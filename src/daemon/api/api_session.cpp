@@ -145,6 +145,8 @@ void ApiSession::release_oldest_frame() {
 
 Result<> ApiSession::publish(const api::Publish& request, Instant arrived) {
   if (!hub_.publishes(*this, request.track)) return fail("turn the track on before publishing to it");
+  if (believed_ && believed_ != hub_.node().meeting().placement().audience_of(hub_.node().id()))
+    return fail("you have another audience now; follow the meeting, and send speak_to");
   // The node would give it a number, and a stream counts from 0.
   if (const Result<> caught_up = hub_.check_caught_up(); !caught_up && !hub_.has_published(request.track))
     return caught_up;
@@ -336,6 +338,15 @@ Result<> ApiSession::handle(const api::GuestVote& request) {
   return guests_->vote(hub_.host().now(), request);
 }
 
+// Frames that are held were meant for the last.
+Result<> ApiSession::handle(const api::SpeakTo& request) {
+  if (believed_ != request.audience) release_all_frames();
+  believed_ = request.audience;
+  return {};
+}
+
+Result<> ApiSession::handle(const api::GuestSpeakTo& request) { return guests_->speak_to(request); }
+
 Result<> ApiSession::handle(const api::DropGuest& request) {
   return guests_->drop(hub_.host().now(), request);
 }
@@ -393,14 +404,25 @@ void ApiSession::go_on_with_files() {
   hub_.host().on_request();
 }
 
+// The node also plays what its callers hear.
+bool ApiSession::is_meant(const PeerId& source, AudienceId audience) const {
+  const PeerId self = hub_.node().id();
+  return guests_->is_a_bridge() || source == self || hub_.node().meeting().placement().hears(self, audience);
+}
+
 void ApiSession::pass_on(const PlayFrame& frame) {
+  if (!is_meant(frame.source, frame.audience)) return;
   if (output_.size() >= room_for(frame.stream))
     return pass_on(MissedFrames{frame.source, frame.stream, frame.number, frame.number});
-  if (wants(frame.source, frame.stream)) api::encode_frame(frame, output_);
+  if (!wants(frame.source, frame.stream)) return;
+  if (frame.audience == AudienceId::main_room || !guests_->is_a_bridge())
+    return api::encode_frame(frame, output_);
+  if (!is_picture(frame.stream)) api::encode(api::RoomSpeech{frame}, output_);
 }
 
 void ApiSession::pass_on(const MissedFrames& missed) {
-  if (!wants(missed.source, missed.stream)) return;
+  const AudienceId audience = hub_.node().meeting().placement().audience_of(missed.source);
+  if (!wants(missed.source, missed.stream) || !is_meant(missed.source, audience)) return;
   if (output_.size() < room_for(missed.stream)) return api::encode(missed, output_);
   // Nothing is played while the client is stalled, so one range covers all that a stream loses.
   MissedFrames& owed = owed_misses_.try_emplace(missed.stream, missed).first->second;

@@ -89,6 +89,8 @@ class ApiSession {
   Result<> handle(api::FollowRemovals);
   Result<> handle(const api::GuestGap& request);
   Result<> handle(const api::LoseGuest& request);
+  Result<> handle(const api::SpeakTo& request);
+  Result<> handle(const api::GuestSpeakTo& request);
   Result<> handle(const api::DropGuest& request);
   Result<> handle(const api::GetFile& request);
   Result<> handle(const api::PutFile& request);
@@ -111,6 +113,7 @@ class ApiSession {
   void pass_on(const MissedFrames& missed);
   void pass_on(const auto& news);
   bool wants(const PeerId& source, StreamId stream) const;
+  bool is_meant(const PeerId& source, AudienceId audience) const;
   bool stalled() const;
   Result<> reply(const api::Notice& notice);
   void end(api::RequestType request, std::string reason);
@@ -123,8 +126,9 @@ class ApiSession {
   bool ended_ = false;
   std::optional<Watch> watch_;  // a client that has sent none is sent no frames, not even speech
   Rate thumbnail_;
-  Instant playback_due_ = kNever;   // once the client has said how well it plays
-  Instant heard_until_ = kLongAgo;  // later speech is neither here nor counted as missed
+  std::optional<AudienceId> believed_;  // a client that has not said follows its node
+  Instant playback_due_ = kNever;       // once the client has said how well it plays
+  Instant heard_until_ = kLongAgo;      // later speech is neither here nor counted as missed
   Instant flushed_at_ = kLongAgo;
   std::optional<sound::SpeechMeter> meter_{std::in_place};  // until the client gives a level itself
   sound::BrokenSpeech broken_speech_;

@@ -135,7 +135,8 @@ void Hub::echo(const ApiSession& publisher, const api::Publish& published, Insta
                                published.info,
                                api_clock_.to_api(handed_at),
                                api_clock_.to_api(handed_at + deadline_),
-                               {published.data.begin(), published.data.end()}});
+                               {published.data.begin(), published.data.end()},
+                               node_.meeting().placement().audience_of(node_.id())});
   }
 }
 
@@ -194,12 +195,14 @@ ActionReply Hub::act(ApiSession& session, const meeting::Action& action) {
         node_.files().check_taken(node_.id(), *action.file).value_or(fail("that file is still being saved"));
     if (!taken) return ActionReply{tl::unexpected{taken.error()}};
   }
-  if (action.verb == Verb::say || action.verb == Verb::vote || (action.verb == Verb::hand && action.on))
-    take_part(session);
+  if (action.verb < Verb::hand || (action.verb == Verb::hand && action.on)) take_part(session);
   const Result<meeting::EntryId> done = node_.meeting().act(host_.now(), action);
   if (!done) return ActionReply{tl::unexpected{done.error()}};
   // A hand goes down when the node stops, whatever its disk says.
   if (action.verb == Verb::hand) return ActionReply{done_json()};
+  if (action.verb == Verb::whisper) return ActionReply{done_json("id", message_id(*done))};
+  if (action.verb == Verb::room || action.verb == Verb::listen)
+    return once_saved(done_json(), "your choice is in force, but is not saved");
   if (action.verb == Verb::say) {
     const std::string json = done_json("id", message_id(*done));
     return keeper_ ? ActionReply::once_message_is_saved(host_.now(), *keeper_, json, *done)

@@ -50,7 +50,7 @@ std::vector<std::string> arguments_to_parse(int argc, char** argv) {
         !follows_flags &&
         contains(std::array<std::string_view, 3>{"--state", "--socket", "--config"}, argv[place - 1]);
     const bool takes_texts =
-        argv[1] == std::string_view{"chat"} ||
+        argv[1] == std::string_view{"chat"} || argv[1] == std::string_view{"whisper"} ||
         (argv[1] == std::string_view{"chair"} && place > 2 && argv[2] == std::string_view{"ask"});
     const bool needs_mark = takes_texts && !is_path && (word.starts_with('[') || word == "++");
     arguments.push_back(needs_mark ? kLiteralMark + word : word);

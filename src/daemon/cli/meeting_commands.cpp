@@ -13,6 +13,7 @@
 #include "daemon/cli/meeting_wording.h"
 #include "daemon/cli/overview_commands.h"
 #include "daemon/cli/overview_wording.h"
+#include "daemon/cli/room_commands.h"
 #include "daemon/cli/verdicts.h"
 #include "daemon/cli/vote_commands.h"
 #include "daemon/cli/whole_number.h"
@@ -420,6 +421,7 @@ void add_chair(const AddCommand& add, NodePaths paths) {
   order("title", "Name the meeting").word("text", "Up to 64 bytes");
   add_vote_commands(add, chair, paths);
   order("captioner", "Say who writes the captions; with no name, nobody").who(false);
+  add_room_commands(add, chair, paths);
   order("appoint", "Make somebody a chair (for the organiser)").who();
   order("dismiss", "End that (for the organiser)")
       .who()

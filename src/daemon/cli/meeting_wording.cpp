@@ -7,6 +7,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/audience.h"
 #include "base/file_id.h"
 
 namespace tidemesh {
@@ -66,6 +67,8 @@ std::string describe_person(const Json& person) {
   for (const auto& [key, value] : person.items()) {
     if (value == true) notes.push_back(spaced(key));
   }
+  if (person.contains("room"))
+    notes.push_back(person["room"] == kAllRooms ? "heard in all rooms" : "room " + person["room"].dump());
   // The name comes last, since its owner can make it look like anything.
   if (notes.empty()) notes.emplace_back("-");
   return fmt::format("  {:.8}  {:<16}  {}\n", person["id"].get<std::string>(),
@@ -133,6 +136,8 @@ std::string describe_message(const Json& message) {
       fmt::format("{:%F %R}  {:.8}  {}{}{}: ", fmt::localtime(time), message["from"].get<std::string>(),
                   message["name"].get<std::string>(), message.contains("removed") ? " (removed)" : "",
                   state == "sending" ? " (pending)" : "");
+  if (message.contains("room"))
+    text.insert(text.find("  ") + 2, fmt::format("room {}  ", message.value("room", 0)));
   if (message.contains("file")) {
     const FileId file = FileId::parse(message["file"].get<std::string>()).value_or(FileId{});
     text.replace(text.size() - 2, 2,

@@ -89,7 +89,9 @@ Result<> read_saved_chat(const std::filesystem::path& folder, const Invitation& 
     archive.add(entry);
   });
   for (const meeting::Transcript::Place& place : transcript.order()) {
-    if (const auto message = read_entry(archive, read, place.id))
+    const auto message = read_entry(archive, read, place.id);
+    // Only a running node opens those of working groups.
+    if (message && !(message->as<meeting::Post>() && message->as<meeting::Post>()->enclosed.part))
       take(saved_message_to_json(*message, transcript, log, visits));
   }
   return (outcome ? old : outcome)

@@ -170,7 +170,8 @@ Result<> History::check_room(const PeerId& author) const {
               is_own ? "begin a new meeting" : "ask a chair to admit you");
 }
 
-Result<EntryId> History::say(HistoryMoment at, const std::string& text, const std::optional<FileId>& file) {
+Result<EntryId> History::say(HistoryMoment at, const std::string& text, const std::optional<FileId>& file,
+                             std::vector<Enclosure> parts) {
   if (file && !is_file_name(text))
     return fail("a file's name must be one line of plain text, of up to {} bytes", kMaxFileNameBytes);
   if (text.find_first_not_of(" \n") == text.npos) return fail("the message is empty");
@@ -181,13 +182,19 @@ Result<EntryId> History::say(HistoryMoment at, const std::string& text, const st
   if (const Result<> room = check_room(self.id); !room) return tl::unexpected{room.error()};
   if (!saying_.has(at.now)) return fail("you are sending too fast; wait a moment");
   saying_.spend(at.now, kSaySpacing, (kSayBurst - 1) * kSaySpacing);
-  Post post{self.run, said_++, 0, self.name, text, {file}};
-  transcript_.name_those_seen(post);
-  const Entry message = Entry::sign(mesh_.identity(), log_.key(), at.date, std::move(post));
-  const EntryId id = message.id;
-  publish(at.now, message);
-  custody_.add(at.now, id, Custody::Kind::message);
-  return id;
+  if (parts.empty()) parts.emplace_back();
+  EntryId first = 0;
+  for (Enclosure& enclosed : parts) {
+    Post post{self.run, said_++, first, self.name, enclosed.part ? "" : text, {file}};
+    if (first == 0) transcript_.name_those_seen(post);
+    if (enclosed.part) post.also = {};  // there is no room
+    post.enclosed = std::move(enclosed);
+    const Entry message = Entry::sign(mesh_.identity(), log_.key(), at.date, std::move(post));
+    if (first == 0) first = message.id;
+    publish(at.now, message);
+    custody_.add(at.now, message.id, Custody::Kind::message);
+  }
+  return first;
 }
 
 Result<> History::submit(Instant now, const Entry& message) {

@@ -42,7 +42,9 @@ class History {
   // Who is hidden, or who let whom in, may have changed.
   void review_accounts() { quotas_.review(); }
 
-  Result<EntryId> say(HistoryMoment at, const std::string& text, const std::optional<FileId>& file = {});
+  // With `parts`, those are sent in place of the text. It then returns the id of the first.
+  Result<EntryId> say(HistoryMoment at, const std::string& text, const std::optional<FileId>& file = {},
+                      std::vector<Enclosure> parts = {});
   void note_change(EntryId message) { transcript_.note_change(message); }
   // A message that a guest of this node has signed. It must be authentic.
   Result<> submit(Instant now, const Entry& message);
