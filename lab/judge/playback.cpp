@@ -1,5 +1,6 @@
 #include "judge/playback.h"
 
+#include "judge/rules.h"
 #include "judge/timeline.h"
 
 namespace tidemesh::lab {
@@ -19,6 +20,7 @@ class Follower {
     if (feed.track != Track::speech) {
       unbroken_ = intersection(unbroken_, watched_spans(record.peers[receiver], feed.source, feed.track));
     }
+    if (record.scenario.rooms) unbroken_ = intersection(unbroken_, together(record, feed.source, receiver));
   }
 
   void reported(uint32_t place, Duration at) { reported_at_[place] = std::min(reported_at_[place], at); }
@@ -28,6 +30,11 @@ class Follower {
     const bool exact = frame.hash == sent.hash;
     if (!exact)
       blame(Breach::wrong_frame, frame.at, 0, place, [] { return "with other bytes than were sent"; });
+
+    const std::optional<RoomsSpec>& rooms = record_.scenario.rooms;
+    if (rooms && Span{rooms->at + rules::kApartAfter, rooms->until}.contains(sent.at) &&
+        record_.peers[feed_.source].room != record_.peers[receiver_].room)
+      blame(Breach::wrong_frame, frame.at, 0, place, [] { return "from another room"; });
 
     const Duration over = frame.at - sent.at - record_.scenario.deadline;
     if (over > 0s) {

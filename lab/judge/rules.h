@@ -11,6 +11,9 @@ namespace tidemesh::lab::rules {
 inline constexpr Duration kAfterStart = 3s;
 inline constexpr Duration kAfterRejoining = 2s;
 inline constexpr Duration kAfterWatching = 1s;  // or after the camera starts
+inline constexpr Duration kAfterMoving = 3s;    // into a working group, or back
+// By then the order has reached both, and nothing passes between two rooms.
+inline constexpr Duration kApartAfter = 2s;
 
 // Enough capacity.
 inline constexpr double kFloorShareOfDeadline = 0.6;

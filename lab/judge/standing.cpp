@@ -79,6 +79,7 @@ Spans Standings::scored(CameraIndex camera, PeerIndex receiver, Track track) con
   require(record_.peers[source].runs, rules::kAfterStart, deadline);
   require(record_.peers[receiver].runs, rules::kAfterStart, deadline);
   require(record_.peers[source].cameras, rules::kAfterWatching, 0s);
+  if (record_.scenario.rooms) require(together(record_, source, receiver), rules::kAfterMoving, deadline);
   if (track != Track::speech) {
     Spans watched = watched_spans(record_.peers[receiver], source, Track::video);
     std::ranges::copy(watched_spans(record_.peers[receiver], source, Track::thumbnail),

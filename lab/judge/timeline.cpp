@@ -74,6 +74,14 @@ Spans watched_spans(const PeerLog& receiver, PeerIndex source, Track picture) {
   return merged(std::move(spans));
 }
 
+Spans together(const Record& record, PeerIndex a, PeerIndex b) {
+  const std::optional<RoomsSpec>& rooms = record.scenario.rooms;
+  if (!rooms) return {{Duration{}, kOpenEnded}};
+  Spans spans{{Duration{}, rooms->at}, {rooms->at + 1us, rooms->until}, {rooms->until + 1us, kOpenEnded}};
+  if (record.peers[a].room != record.peers[b].room) spans.erase(spans.begin() + 1);
+  return spans;
+}
+
 const LinkSpec& link_at(const Record& record, PeerIndex peer, Duration at) {
   const LinkChange* change = in_force(record.peers[peer].links, at);
   return change ? change->link : record.cast.peers[peer].link;

@@ -22,6 +22,9 @@ bool includes(const WatchChange& watch, PeerIndex source, Track track);
 // Each unbroken watch of a source's camera in one size.
 Spans watched_spans(const PeerLog& receiver, PeerIndex source, Track picture);
 
+// Each stretch for which those two are in one room, with no move.
+Spans together(const Record& record, PeerIndex a, PeerIndex b);
+
 const LinkSpec& link_at(const Record& record, PeerIndex peer, Duration at);
 
 }  // namespace tidemesh::lab

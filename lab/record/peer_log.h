@@ -140,6 +140,7 @@ struct PeerLog {
   std::vector<CounterSample> counters;
   std::vector<ProcessSample> process;
   std::vector<Span> file_waits;  // until the scenario's file was sent, or had come
+  uint8_t room = 0;              // by the chair's orders, while the scenario's rooms were open
 };
 
 }  // namespace tidemesh::lab

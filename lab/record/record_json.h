@@ -115,6 +115,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostSecond, datagrams, late, dropped, busy_co
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostLog, name, usage, links, seconds)
 // Played frames are too many for JSON, and have a file of their own.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PeerLog, runs, cameras, watches, links, targets, sent, missed, offered,
-                                   inbound, counters, process, file_waits)
+                                   inbound, counters, process, file_waits, room)
 
 }  // namespace tidemesh::lab

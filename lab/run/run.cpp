@@ -173,6 +173,7 @@ Result<> run_scenario(Record& record, const RunOptions& options) {
   }
   if (std::ranges::any_of(record.cast.peers, &PeerSpec::udp_blocked))
     return fail("{}: only `sim` can play `udp_blocked`", record.scenario.file);
+  if (record.scenario.rooms) return fail("{}: only `sim` can play `[rooms]`", record.scenario.file);
   if (record.scenario.hosts)
     return fail("{}: only `sim` can play [hosts]; real ones are named with --hosts", record.scenario.file);
   record.real_processes = true;

@@ -1,5 +1,6 @@
 #include "sim/application.h"
 
+#include "meeting/meeting.h"
 #include "sim/browser.h"
 
 namespace tidemesh::lab {
@@ -55,6 +56,11 @@ void Application::hand_over(Duration now, NodeOrBrowser& node) {
       if (performer_->camera().talking) node.set_microphone(reading, camera->on);
     } else if (const auto* cap = get_if<Rate>(&what)) {
       node.set_cap(reading, *cap);
+    } else if (const auto* order = get_if<meeting::Action>(&what)) {
+      if constexpr (std::same_as<NodeOrBrowser, Node>) {
+        if (const auto given = node.meeting().act(reading, *order); !given)
+          fmt::print(stderr, "The chair's order was refused: {}\n", given.error().message);
+      }
     } else {
       node.watch(reading, std::move(get<Watch>(what)));
     }

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "director/performer.h"
+#include "meeting/action.h"
 #include "node/node.h"
 #include "record/peer_log.h"
 #include "sim/options.h"
@@ -22,6 +23,7 @@ class Application {
   void watch(Duration now, Watch watch);
   void set_cap(Duration now, Rate cap);
   void set_camera(Duration now, bool on);
+  void give_order(Duration now, meeting::Action action) { ask({now, std::move(action)}); }
   // Its node has stopped, or been told to.
   void disconnect();
 
@@ -40,7 +42,7 @@ class Application {
   };
   struct Request {
     Duration at;
-    std::variant<Watch, Rate, CameraSwitch, CapturedFrame> what;
+    std::variant<Watch, Rate, CameraSwitch, CapturedFrame, meeting::Action> what;
   };
 
   void ask(Request request);

@@ -59,7 +59,7 @@ void Browser::read(Instant now, GuestLine& line) {
 
 void Browser::take(Instant now, const guest::DrawKey& draw) {
   own_key_number_ = std::max(own_key_number_ + 1, draw.number);
-  MediaKey key{run_, own_key_number_, secrets_.next(), draw.barriers};
+  MediaKey key{run_, own_key_number_, secrets_.next(), draw.barriers, draw.audience};
   key.sign(identity_, invitation_.secret);
   own_keys_.add(key, now + draw.lead);
   hosts_.host()->send(guest::OwnKey{key});

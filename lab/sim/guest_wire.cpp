@@ -89,8 +89,12 @@ std::optional<guest::Notice> decode_notice(ByteView bytes) {
       return guest::KeyWanted{Track{in.u8()}};
     case 7:
       return guest::Company{in.u32(), in.u8() != 0, in.u8() != 0};
-    case 11:
-      return guest::DrawKey{read_key_number(in), Duration{in.u32()}, meeting::BarrierNames::read(in)};
+    case 11: {
+      guest::DrawKey draw{read_key_number(in), Duration{in.u32()}};
+      draw.audience = read_audience(in);
+      draw.barriers = meeting::BarrierNames::read(in);
+      return draw;
+    }
     case 12: {
       guest::SourceKey given;
       in.fill(given.source.key);
