@@ -12,7 +12,7 @@ export interface Choices {
   /** When the user's hand was last known to be up, by the wall clock. */
   handUpAt: number;
   /** What is in the chat's box, and the messages that no node has confirmed. */
-  draft: { meeting: string; text: string; held?: { id: string; typed: string }; letters?: Letter[] };
+  draft: { meeting: string; text: string; audience?: number; held?: { id: string; typed: string }; letters?: Letter[] };
   /** The captions that were typed and may not be saved, each with when it was begun by the wall clock. */
   captionSheets: {
     id: string;
@@ -25,6 +25,8 @@ export interface Choices {
   reached: { meeting: string; standing: "waiting" | "admitted" };
   /** The meeting in which this tab has known of a captioner. */
   captioned: string;
+  /** To which this tab last showed that its user sends. */
+  audience: number;
   /** The id of the box that letters go to, if any. */
   writingIn: string;
   camera: boolean;
@@ -83,6 +85,7 @@ const OF_THIS_TAB: (keyof Choices)[] = [
   "draft",
   "captioned",
   "writingIn",
+  "audience",
 ];
 const storeOf = (key: keyof Choices) => (OF_THIS_TAB.includes(key) ? sessionStorage : localStorage);
 

@@ -13,14 +13,14 @@ export class Outbox {
   ) {}
 
   add(text: string): Letter {
-    const letter: Letter = { id: crypto.randomUUID(), text, state: "waiting" };
+    const letter: Letter = { id: crypto.randomUUID(), text, audience: this.meeting.rooms.company, state: "waiting" };
     this.letters.push(letter);
     void this.sendNext();
     return letter;
   }
 
   retry(letter: Letter): void {
-    if (letter.state === "failed") letter.state = "waiting";
+    if (letter.state === "failed") Object.assign(letter, { state: "waiting", audience: this.meeting.rooms.company });
     void this.sendNext();
   }
 
@@ -46,13 +46,13 @@ export class Outbox {
   private async sendNext(): Promise<void> {
     const letter = this.letters.find(({ state }) => state === "waiting");
     if (!letter || this.letters.some(({ state }) => state === "sending")) return;
-    const [{ node }, { text }, last] = [this.meeting, letter, this.lastConfirmed];
+    const [{ node }, { text, audience }, last] = [this.meeting, letter, this.lastConfirmed];
     letter.state = "sending";
     letter.twins ??= {
       listed: this.idsOf(text),
       unlisted: Number(last?.text === text && !this.isListed(last)),
     };
-    if (await node.insist({ do: "say", text }, () => this.meeting.joined)) {
+    if (await node.insist({ do: "say", text, audience }, () => this.meeting.joined)) {
       this.settle((this.lastConfirmed = letter));
     } else {
       letter.state = "failed";

@@ -9,6 +9,8 @@ export type View = "speaker" | "gallery";
 export interface Letter {
   id: string;
   text: string;
+  /** The room in which it was typed. */
+  audience?: number;
   /** A guest's line repeats one that was on its way at a reload. */
   state: "waiting" | "sending" | "repeated" | "failed";
   /** The ids of the user's earlier messages with that text, and how many more were yet to be listed. */

@@ -15,7 +15,7 @@ const [RUN, DEADLINE_MS] = [5, 150];
 const SPEECH = streamOf(RUN, "speech");
 const WORDS = new Uint8Array(40).fill(7);
 const FRAME = { data: WORDS } as PlainFrame;
-const ASKED = { number: 1, leadMs: 500, barriers: Uint8Array.of(0) };
+const ASKED = { audience: 0, number: 1, leadMs: 500, barriers: Uint8Array.of(0) };
 const ada = await Identity.of(new Uint8Array(32).fill(1));
 
 test("a guest switches to a key once its lead has passed, and never signs one number twice", async () => {

@@ -1,5 +1,6 @@
 // What a guest signs about itself: see "The meeting's log" and "Guests" in docs/protocol.md.
 
+import type { OpenRooms } from "../audience/model";
 import type { CaptionAction, CaptionLine } from "../captions/model";
 import { sizeOf } from "../files/file_id";
 import { recall, remember } from "../memory";
@@ -25,6 +26,7 @@ const NUMBERED_LATE_WITHIN = 20;
 const [SIGNAL, TICKET, GOODBYE, POST, BALLOT] = [12, 13, 33, 48, 55];
 const [CHAT_SECTION, VISITS_SECTION, BADGES_SECTION] = [2, 3, 4];
 const [CAPTION_DRAFT, CAPTION, SIGNALS_SECTION, CAPTIONS_SECTION] = [61, 62, 1, 5];
+const [ROOM_CHOICE, LANGUAGE_CHOICE] = [73, 74];
 const SIGNALS = ["hand", "camera", "present", "screen", "screen_only", "recording", "bridged"] as const;
 export type SignalKind = (typeof SIGNALS)[number];
 
@@ -71,6 +73,8 @@ export class Author {
   private readonly membersDate = new ToldDate(() => performance.now(), DATE_READINGS);
   private queue: Promise<unknown> = Promise.resolve();
   private readonly signals = new Map<SignalKind, { on: boolean; stamp: number }>();
+  /** The latest of each kind, as signed. The host that took it may die with it. */
+  private readonly choices = new Map<number, Promise<Bytes>>();
   /** What the meeting has shown of its hand, since that was last signed. */
   private hand: "unseen" | "up" | "lowered" = "unseen";
 
@@ -159,9 +163,23 @@ export class Author {
   restate(): void {
     if (this.hand === "lowered") this.signals.delete("hand");
     this.hand = "unseen";
+    for (const choice of this.choices.values()) this.handIn(choice);
     for (const [kind, signal] of this.signals)
       if (signal.on)
         this.writeSignal(kind, true, (signal.stamp = signal.stamp ? signal.stamp + 1 : this.nextStamp()));
+  }
+
+  chooseRoom({ id: rooms, assignment }: OpenRooms, room: number): void {
+    this.choose(ROOM_CHOICE, concat([fromHex(rooms).reverse(), varint(assignment), u8(room)]));
+  }
+
+  chooseLanguage(language: string): void {
+    this.choose(LANGUAGE_CHOICE, counted(utf8(language)));
+  }
+
+  /** One that is passed on and never kept. */
+  pass(kind: number, fields: Bytes): void {
+    this.submit(this.nextStamp(), u8(kind), u8(SIGNALS_SECTION), varint(0), counted(fields));
   }
 
   followHand(isUp: boolean): void {
@@ -201,11 +219,12 @@ export class Author {
   }
 
   /** Signs a chat message that follows those with the ids `seen`, of which the last in the chat comes first.
-   * Its stamp is its time. */
+   * Its stamp is its time. One in a working group has an enclosure in place of its text. */
   say(
     text: string,
     seen: string[] = [],
     file?: string,
+    enclosure: Uint8Array = new Uint8Array(),
   ): { stamp: number; signed: Promise<Bytes>; send: () => void } {
     const words = write.text(asTyped(text, true), MAX_MESSAGE_BYTES);
     // The longest message has room for two.
@@ -223,6 +242,7 @@ export class Author {
       ...(also.length > 0
         ? [utf8("a"), varint(also.length), ...also.map((each) => fromHex(each).reverse())]
         : []),
+      enclosure,
     ]);
     const signed = this.sign(stamp, u8(POST), u8(CHAT_SECTION), varint(0), counted(fields));
     return { stamp, signed, send: () => this.handIn(signed) };
@@ -271,6 +291,11 @@ export class Author {
     const links = new Map(after.slice(-LINKS_KEPT));
     if (!links.has(line)) links.set(line, last);
     return { order, after: [...links], last: Math.max(last, line) };
+  }
+
+  private choose(kind: number, fields: Bytes): void {
+    this.choices.set(kind, this.sign(this.nextStamp(), u8(kind), u8(SIGNALS_SECTION), varint(1), counted(fields)));
+    this.handIn(this.choices.get(kind)!);
   }
 
   private showOrders(line: Line): void {

@@ -1,3 +1,4 @@
+import { companyOf, MAIN_ROOM, type OpenRooms, type Whisper } from "../audience/model";
 import type { CaptionAction } from "../captions/model";
 import { FieldLine } from "../field/field_line";
 import { recall, remember } from "../memory";
@@ -15,10 +16,12 @@ import type {
   Watched,
 } from "../node/model";
 import type { Verdict } from "../node/verdict";
+import { asTyped } from "../text";
 import { type Label, t } from "../words";
 import { type Access, Association } from "./association";
 import { Author, type DatedCaption } from "./author";
 import { OwnBallots } from "./ballots";
+import { Refusal } from "./chair_channel";
 import { Deputy, reasonOf } from "./deputy";
 import { Dialling } from "./dialling";
 import type { AtTheDoor } from "./drafts";
@@ -30,12 +33,14 @@ import { Line } from "./line";
 import { OwnKeys } from "./media_keys";
 import { ask, type Door, type Told } from "./messages";
 import { Relaying } from "./pod/relaying";
+import { RoomChat } from "./room_chat";
 import { FrameSeal } from "./seal";
 import { Seat } from "./seat";
 import { SeenMessages } from "./seen";
 import { ToldDate } from "./told_date";
 import { Unsent } from "./unsent";
 import { fallBackTo } from "./web_doors";
+import { Whispers } from "./whispers";
 
 const STATUS_MS = 500;
 const REPEAT_MS = 500;
@@ -98,6 +103,10 @@ export class GuestConnection extends Connection {
     (ballot) => this.author.vote(ballot),
     (ballots) => this.author.satchel.keep({ ballots }),
   );
+  private readonly roomChat: RoomChat;
+  private readonly whispers: Whispers;
+  private rooms: OpenRooms | undefined;
+  private chairs: string[] = [];
   private everybody: Member[] = [];
   private watched: Watched[] = [];
   private shed = new Set<string>();
@@ -113,6 +122,13 @@ export class GuestConnection extends Connection {
     this.seat = new Seat(meeting, () => this.giveWay());
     this.author = new Author(identity, invitation, recall("guestName") ?? t("Guest"));
     this.ownKeys = new OwnKeys(identity, invitation.secret);
+    this.roomChat = new RoomChat(identity, (messages) => this.chat.raise(messages));
+    this.whispers = new Whispers(
+      identity,
+      invitation.secret,
+      (kind, fields) => this.author.pass(kind, fields),
+      (word) => this.words.raise([word]),
+    );
     this.inbox = new Inbox(invitation, (frame) => this.frame.raise(frame));
     this.field = new FieldLine(invitation.deadlineMs);
     this.field.turned.listen(() => this.followFieldLine());
@@ -222,15 +238,15 @@ export class GuestConnection extends Connection {
     // Every guest is, and one who signals has to be made known to all.
     if (action.do === "present") return true;
     if (this.seat.isLost && !("on" in action)) return false;
-    if (action.do === "say") {
-      if (!this.connected) return false;
-      const { stamp, signed, send } = this.author.say(action.text, this.seen.toName(), action.file);
-      // A file's bytes go with the page, and its message must not come without them.
-      if (!action.file) void signed.then((bytes) => this.unsent.keep(stamp, toHex(bytes)));
-      return this.unsent.say(stamp, send);
-    }
+    if (action.do === "say") return this.unlessRefused(() => this.say(action));
+    if (action.do === "whisper") return this.unlessRefused(async () => this.whisper(action));
+    if (action.do === "room" && this.rooms) this.author.chooseRoom(this.rooms, action.room);
+    if (action.do === "listen") this.author.chooseLanguage(action.language ?? "");
+    if (action.do === "room" || action.do === "listen") return this.connected;
     if (action.do === "vote") return this.ballots.vote(performance.now(), action.question, action.choice);
     if (action.do === "caption") {
+      if (companyOf(this.audience) !== MAIN_ROOM)
+        return this.refuse("captions go to the whole meeting, so none can be written from a working group");
       if (this.captioning) this.author.caption(this.dated(action));
       return this.captioning !== "";
     }
@@ -244,7 +260,9 @@ export class GuestConnection extends Connection {
     this.author.keepSpareCaption(action && this.captioning ? this.dated(action) : null);
   }
 
-  publish({ track, capturedAt, ...content }: OwnFrame): void {
+  publish(given: OwnFrame): void {
+    if (!this.isForAudience(given)) return;
+    const { track, capturedAt, ...content } = given;
     const line = this.hosts.host;
     const bridge = this.field.on ? line?.field : undefined;
     if ((bridge && track !== "speech") || (track === "video" && this.isThumbnailOnly)) return;
@@ -263,6 +281,7 @@ export class GuestConnection extends Connection {
     const [now, number] = [performance.now(), own.number];
     const sentAt = bridge?.dateFor(capturedAt) ?? line.clock.nodeNow(now);
     this.tracks.set(track, { seal: own.seal, number: number + 1, sentAt });
+    if (this.ownKeys.audience(now) !== this.audience) return;
     const captureLead = bridge?.leadMs ?? now - capturedAt;
     const frame = { ...content, sentAt, sincePrevious: sentAt - own.sentAt, captureLead };
     void this.ownKeys
@@ -296,8 +315,54 @@ export class GuestConnection extends Connection {
       this.seen.note(id, order);
       if (from === this.identity.id && state === "sent") this.unsent.forget(time);
     }
+    if (notice.type === "words")
+      for (const word of notice.words) if ("entry" in word) void this.whispers.take(word).catch(console.warn);
+    if (notice.type === "chat" && notice.messages.some(({ sealed }) => sealed)) {
+      this.chat.raise(notice.messages.filter(({ sealed }) => !sealed));
+      return this.roomChat.take(notice.messages.filter(({ sealed }) => sealed));
+    }
     // These would be frames that nobody here has checked, or an order to reload.
-    if (notice.type !== "frame" && notice.type !== "refused") super.handle(notice);
+    if (notice.type !== "frame" && notice.type !== "refused" && notice.type !== "words") super.handle(notice);
+  }
+
+  private async say({ text, file, audience }: Extract<Action, { do: "say" }>): Promise<boolean> {
+    const company = companyOf(this.audience);
+    if ((audience ?? company) !== company)
+      return this.refuse("you are in another room now, so that was not sent; send it again if it is meant for this one");
+    if (company === MAIN_ROOM) return this.post(this.author.say(text, this.seen.toName(), file), !file);
+    if (file) return this.refuse("files go to the whole meeting, so they can be sent only from the main room");
+    const readers = this.rooms?.people.map(({ id }) => id) ?? [];
+    const parts = await this.roomChat.enclose(company, readers, asTyped(text, true));
+    const last = this.seen.toName().slice(0, 1);
+    const taken = parts.map((part) => this.post(this.author.say("", last, undefined, part), true));
+    return (await Promise.all(taken)).every(Boolean);
+  }
+
+  /** A file's bytes go with the page, and its message must not come without them. */
+  private post({ stamp, signed, send }: ReturnType<Author["say"]>, outlastsPage: boolean): Promise<boolean> {
+    if (outlastsPage) void signed.then((bytes) => this.unsent.keep(stamp, toHex(bytes)));
+    return this.unsent.say(stamp, send);
+  }
+
+  private whisper(action: Whisper): boolean {
+    const to = "who" in action ? [action.who] : this.chairs.filter((id) => id !== this.identity.id);
+    if (to.length === 0) return this.refuse("no other chair is here");
+    void this.whispers.send(to, !("who" in action), action.text);
+    return true;
+  }
+
+  private refuse(reason: string): false {
+    this.noteRefusal(RequestType.act, reason);
+    return false;
+  }
+
+  private async unlessRefused(work: () => Promise<boolean>): Promise<boolean> {
+    try {
+      return this.connected && (await work());
+    } catch (failure) {
+      if (failure instanceof Refusal) return this.refuse(failure.message);
+      throw failure;
+    }
   }
 
   private dated(action: CaptionAction): DatedCaption {
@@ -505,7 +570,11 @@ export class GuestConnection extends Connection {
     counts,
     closings = [],
     votes,
+    rooms,
+    people,
   }: MeetingState): void {
+    if (standing === "admitted") this.rooms = rooms;
+    if (standing === "admitted") this.chairs = people.filter(({ chair }) => chair).map(({ id }) => id);
     this.atTheDoor = { waiting, counts };
     const isIn = this.joined && this.connected && standing === "admitted";
     if (isIn && String(closings) !== String(this.closings)) {

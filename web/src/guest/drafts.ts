@@ -1,6 +1,7 @@
 // Whether the orders that a host has drafted are those that this page's user asked for. The kinds and their
 // fields are in "The meeting's log" in docs/protocol.md.
 
+import { MOST_ROOMS } from "../audience/model";
 import { Reader, toHex } from "../node/bytes";
 import type { Action, MeetingState, PeerId } from "../node/model";
 import { readBasis } from "./entries";
@@ -9,7 +10,7 @@ const BASIS_FOLLOWS = 254;
 const [TITLE, CERTIFICATE, REMOVAL, DOOR, MUTE, LOWER_HAND] = [2, 3, 4, 5, 7, 8];
 const [SPOTLIGHT, CAMERA, PLACES, CLOSING, ROLL] = [9, 10, 11, 26, 27];
 const [QUESTION, VOTE_CLOSED] = [34, 35];
-const CAPTIONER = 60;
+const [CAPTIONER, ROOMS, ASSIGNMENTS, INTERPRETER] = [60, 70, 71, 72];
 const DOORS = ["open", "waiting_room", "locked"];
 const CAMERA_PLACES = ["line", "presenter", "barred"];
 const EVERYBODY = "0".repeat(64);
@@ -84,6 +85,22 @@ function leads(kind: number, from: Reader, { action, ticket }: Wish): boolean {
       const [, , , who] = [from.u8(), from.varint(), from.varint(), from.id()];
       return kind === CAPTIONER && who === (action.who ?? EVERYBODY);
     }
+    case "open_rooms":
+    case "recall": {
+      if (!isFramed(ROOMS)) return false;
+      const count = from.varint();
+      if (action.do === "recall") return count === 0;
+      for (let left = Math.min(count, MOST_ROOMS); left > 0; left--) from.bytes(from.varint());
+      return count > 0 && count === (action.count ?? count) && from.u8() === Number(action.by === "choice");
+    }
+    case "assign": {
+      if (!isFramed(ASSIGNMENTS)) return false;
+      const [, , rows] = [from.bytes(8), from.varint(), from.varint()];
+      return rows === 1 && action.who.startsWith(toHex(from.bytes(8))) && from.u8() === action.room;
+    }
+    case "interpreter":
+      // The host spells a language as another interpreter's order does.
+      return isFramed(INTERPRETER) && from.id() === action.who && from.varint() > 0 === !!action.language;
     case "camera":
       return isAbout(CAMERA) && CAMERA_PLACES[from.u8()] === action.place;
     case "places":
@@ -115,6 +132,7 @@ function leads(kind: number, from: Reader, { action, ticket }: Wish): boolean {
 
 function follows(kind: number, from: Reader, action: Action): boolean {
   if (action.do === "new_link" || (action.do === "door" && action.door !== "open")) return kind === ROLL;
+  if (action.do === "open_rooms") return kind === ASSIGNMENTS && ["evenly", "region"].includes(action.by);
   // One for each who is muted by name.
   const [, on] = [from.id(), from.u8()];
   return action.do === "unmute" && "all" in action && kind === MUTE && on === 0;

@@ -24,6 +24,7 @@ export async function isSignedBy(id: PeerId, signature: Bytes, ...parts: Uint8Ar
   }
 }
 
+const BEFORE_SCALAR = fromHex("302e020100300506032b656e04220420");
 const BEFORE_SEED = fromHex("302e020100300506032b657004220420");
 
 /** An Ed25519 key, like a member's. */
@@ -31,6 +32,7 @@ export class Identity {
   private constructor(
     readonly id: PeerId,
     private readonly key: CryptoKey,
+    private readonly seed: Bytes,
   ) {}
 
   /** Fails in a browser that lacks Ed25519. */
@@ -39,7 +41,13 @@ export class Identity {
       "sign",
     ]);
     // Not every browser will give the public half.
-    return new Identity(toHex(ed25519.getPublicKey(seed)), key);
+    return new Identity(toHex(ed25519.getPublicKey(seed)), key, concat([seed]));
+  }
+
+  /** The X25519 key that corresponds to it. */
+  exchangeKey(): Promise<CryptoKey> {
+    const scalar = ed25519.utils.toMontgomerySecret(this.seed);
+    return crypto.subtle.importKey("pkcs8", concat([BEFORE_SCALAR, scalar]), "X25519", false, ["deriveBits"]);
   }
 
   async sign(...parts: Uint8Array[]): Promise<Bytes> {

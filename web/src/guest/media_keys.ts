@@ -21,6 +21,7 @@ export interface DrawKey {
   number: number;
   /** Until its first frame. */
   leadMs: number;
+  audience: number;
   /** The orders that the key names, as the host has written them. */
   barriers: Uint8Array;
 }
@@ -34,7 +35,7 @@ const maskData = (cipher: CryptoKey, track: Track, number: number, { data }: Pla
 export class OwnKeys {
   /** It outlasts a change of host, so that no host can have two keys signed with one number. */
   private lastNumber = 0;
-  private drawn: { number: number; from: number; cipher: Promise<CryptoKey> }[] = [];
+  private drawn: { number: number; from: number; audience: number; cipher: Promise<CryptoKey> }[] = [];
 
   constructor(
     private readonly identity: Identity,
@@ -46,9 +47,16 @@ export class OwnKeys {
     const number = (this.lastNumber = Math.max(this.lastNumber + 1, asked.number));
     const secret = crypto.getRandomValues(new Uint8Array(SECRET_BYTES));
     this.dropSuperseded(now);
-    this.drawn.push({ number, from: now + asked.leadMs, cipher: cipherOf(secret) });
-    const fields = concat([write.u32(run), write.varint(number), secret, asked.barriers]);
+    this.drawn.push({ number, from: now + asked.leadMs, audience: asked.audience, cipher: cipherOf(secret) });
+    const fields = concat([write.u32(run), write.varint(number), secret, write.varint(asked.audience), asked.barriers]);
     return concat([fields, await this.identity.sign(labelOf(this.meetingSecret), fields)]);
+  }
+
+  /** That of the key under which a frame would go now. With none, it is the main room. */
+  audience(now: number): number {
+    this.dropSuperseded(now);
+    const [key] = this.drawn;
+    return key && now >= key.from ? key.audience : 0;
   }
 
   /** Under the latest key whose time has come, if any. */

@@ -177,7 +177,7 @@ export function readTold(bytes: Bytes): Told | null {
     case 11:
       return {
         type: "drawKey",
-        draw: { number: from.varint(), leadMs: from.u32() / 1000, barriers: from.bytes() },
+        draw: { number: from.varint(), leadMs: from.u32() / 1000, audience: from.varint(), barriers: from.bytes() },
       };
     case 12:
       return { type: "sourceKey", source: from.id(), key: from.bytes() as Bytes };

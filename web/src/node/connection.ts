@@ -1,6 +1,8 @@
+import type { PrivateWord } from "../audience/model";
 import type { CaptionAction, CaptionNews } from "../captions/model";
 import type { FieldLine } from "../field/field_line";
 import type { RelayingChoice } from "../guest/pod/choice";
+import { recall, remember } from "../memory";
 import type { Overview } from "../overview/model";
 import { Signal } from "../signal";
 import { fromNode, t } from "../words";
@@ -19,6 +21,7 @@ import type {
   RateRange,
   Size,
   Status,
+  Track,
   Watched,
 } from "./model";
 import { willPass } from "./refusals";
@@ -56,6 +59,7 @@ export abstract class Connection {
   readonly captions = new Signal<CaptionNews>();
   readonly meeting = new Signal<MeetingState>();
   readonly chat = new Signal<ChatMessage[]>();
+  readonly words = new Signal<PrivateWord[]>();
   readonly transfer = new Signal<TransferNotice>();
 
   /** Whether the node's clock is known, and with it whether requests may be sent. */
@@ -67,6 +71,10 @@ export abstract class Connection {
   /** Only a guest can use one. */
   readonly field: FieldLine | null = null;
   readonly relaying: RelayingChoice | null = null;
+  /** The one that the user is shown. Nothing is sent to any other, whatever the node or the host believes. */
+  audience = recall("audience") ?? 0;
+  private movedAt = -Infinity;
+  private readonly awaitingKey = new Set<Track>();
   private browsing: Browsing = {};
   private isLarge = false;
   private membersStale = false;
@@ -115,6 +123,20 @@ export abstract class Connection {
   }
   setMicrophone(on: boolean): void {
     this.changeSelf(request.setMicrophone(on));
+  }
+  /** Frames that were refused meanwhile took no numbers, so each picture begins afresh. */
+  speakTo(audience: number): void {
+    remember("audience", (this.audience = audience));
+    this.movedAt = performance.now();
+    this.send(request.speakTo(audience));
+    for (const size of ["video", "thumbnail"] as const) this.awaitingKey.add(size);
+  }
+  /** What was captured before a move is for the last audience. */
+  protected isForAudience({ track, key, capturedAt }: OwnFrame): boolean {
+    if (track === "speech") return capturedAt >= this.movedAt;
+    if (key && capturedAt >= this.movedAt) this.awaitingKey.delete(track);
+    if (this.awaitingKey.has(track)) this.keyFrameWanted.raise(track);
+    return !this.awaitingKey.has(track);
   }
   /** The microphone has just given sound, whether or not anybody speaks. So much speech was lost before it. */
   abstract noteListening(lostMs: number): void;
@@ -169,6 +191,7 @@ export abstract class Connection {
   protected abstract send(message: Uint8Array<ArrayBuffer>): void;
 
   protected followMeeting(): void {
+    this.send(request.speakTo(this.audience));
     this.send(request.browse(this.browsing));
     this.send(request.getMembers());
     this.send(request.followMeeting());
@@ -208,6 +231,8 @@ export abstract class Connection {
         return this.meeting.raise(notice.state);
       case "chat":
         return this.chat.raise(notice.messages);
+      case "words":
+        return this.words.raise(notice.words.filter((word) => "id" in word));
       case "transfer":
       case "fileData":
         return this.transfer.raise(notice);

@@ -80,7 +80,7 @@ export class LocalConnection extends Connection {
   }
 
   publish(frame: OwnFrame): void {
-    if (!this.connected) return;
+    if (!this.connected || !this.isForAudience(frame)) return;
     // Frames name their references by counting, so a line that drops one must start afresh.
     if (this.socket.bufferedAmount > MAX_UNSENT_BYTES) return this.socket.close();
     const now = performance.now();

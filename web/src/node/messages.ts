@@ -1,5 +1,6 @@
 // The messages of docs/api.md that the page uses.
 
+import type { PassingWord, PrivateWord } from "../audience/model";
 import type { CaptionNews } from "../captions/model";
 import type { Overview } from "../overview/model";
 import { contain } from "../signal";
@@ -98,6 +99,7 @@ export const request = {
   fileData: (transfer: number, offset: number, data: Uint8Array) =>
     message(30, u32(transfer), u32(offset), data),
   endTransfer: (transfer: number) => message(31, u32(transfer)),
+  speakTo: (audience: number) => message(38, u32(audience % 2 ** 32), u32(audience / 2 ** 32)),
   getOverview: (asked: object) => message(21, utf8(JSON.stringify(asked))),
 };
 
@@ -125,6 +127,7 @@ export type Notice =
   | { type: "chat"; messages: ChatMessage[] }
   | { type: "overview"; overview: Overview }
   | { type: "captions"; news: CaptionNews }
+  | { type: "words"; words: (PrivateWord | PassingWord)[] }
   | { type: "clock"; now: number };
 
 export const streamOf = (run: number, track: Track): Stream => ({
@@ -226,6 +229,8 @@ function readNotice(from: Reader): Notice | null {
       return { type: "fileData", transfer: from.u32(), offset: from.u32(), data: from.bytes() };
     case 26:
       return { type: "frameSizeLimit", bytes: from.u32() };
+    case 27:
+      return { type: "words", words: readJson(from) };
     default:
       // That includes `missed`: a frame names its reference, which tells a player more.
       return null;

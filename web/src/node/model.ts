@@ -2,6 +2,7 @@
 
 import type { Verdict } from "./verdict";
 import type { Vote, VoteAction } from "./votes";
+import type { Audiences, Choice, RoomOrder, Whisper } from "../audience/model";
 import type { CaptionAction } from "../captions/model";
 
 export type PeerId = string;
@@ -75,12 +76,15 @@ export interface Standing {
   screenOnly?: boolean;
   /** On a field line. */
   bridged?: boolean;
+  /** Unless it is the main room. */
+  room?: number;
 }
 
-export type Person = Member & Standing & { joined?: boolean };
+/** One who is `elsewhere` sends to another audience than the user's. */
+export type Person = Member & Standing & { joined?: boolean; elsewhere?: boolean };
 export type Door = "open" | "waiting_room" | "locked";
 
-export interface MeetingState {
+export interface MeetingState extends Audiences {
   title: string;
   standing: "catching_up" | "admitted" | "waiting" | "locked_out" | "removed";
   chair: boolean;
@@ -177,6 +181,7 @@ export interface Browsing {
   messages?: number;
   captions?: boolean;
   transcript?: "call";
+  words?: boolean;
 }
 
 export interface ChatMessage {
@@ -189,6 +194,11 @@ export interface ChatMessage {
   text: string;
   /** The id of the file that it brings, whose name is then its text. */
   file?: string;
+  /** The working group in which it was written. */
+  room?: number;
+  /** For a guest, in place of such a message's text: one of so many parts, in hex. */
+  sealed?: string;
+  parts?: number;
   vouched?: boolean;
   state: "received" | "sending" | "delivered" | "sent";
 }
@@ -202,7 +212,10 @@ export interface Attendance {
 
 export type Action =
   | VoteAction
-  | { do: "say"; text: string; file?: string }
+  | RoomOrder
+  | Choice
+  | Whisper
+  | { do: "say"; text: string; file?: string; audience?: number }
   | { do: "confirm"; what: "attendance" }
   | { do: "title"; text: string }
   | { do: "hand" | "present"; on: boolean }

@@ -15,6 +15,7 @@ const OPENS_WITHIN_MS = 5000;
 export class Loudspeaker {
   /** The user's choice, which holds while the default device stands in for it. */
   device = recall("speakerDevice") ?? "";
+  gainOf = (_source: string): number => 1;
   private hasSmallBuffer = "playbackStats" in AudioContext.prototype;
   private output = new Output(this.hasSmallBuffer ? 0 : "interactive");
   private inUse = "";
@@ -59,6 +60,8 @@ export class Loudspeaker {
 
   /** Starts on a whole sample, so that sounds which follow each other join without a click. */
   play(source: string, samples: Float32Array<ArrayBuffer>, mixerMs: number): void {
+    const gain = this.gainOf(source);
+    if (gain !== 1) samples.forEach((sample, at) => (samples[at] = sample * gain));
     this.output.play({ source, samples, start: Math.round((mixerMs * SAMPLE_RATE) / 1000) });
   }
 

@@ -54,7 +54,7 @@ class Entry {
   readonly root: HTMLElement;
 
   constructor(
-    { name, time, text, file }: ChatMessage,
+    { name, time, text, file, room }: ChatMessage,
     files: Files,
     private readonly isRemoved: (id: PeerId) => boolean,
     private readonly isShared: (name: string) => boolean,
@@ -66,6 +66,7 @@ class Entry {
       this.vouched,
       this.mark,
       this.removed,
+      room ? element("span", "room-mark", live(() => t("Room {room}", { room }))) : "",
       element(
         "time",
         "",

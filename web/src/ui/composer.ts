@@ -1,10 +1,11 @@
+import { MAIN_ROOM } from "../audience/model";
 import type { Meeting } from "../meeting";
 import { recall, remember } from "../memory";
 import { Outbox } from "../outbox";
 import type { Letter } from "../remembered";
 import { asTyped, MAX_MESSAGE_BYTES } from "../text";
 import { live, t } from "../words";
-import { button, byId, element, List, setHidden, setText } from "./dom";
+import { button, byId, element, List, setAttribute, setHidden, setText } from "./dom";
 import { limit } from "./text_box";
 
 function rowOf(outbox: Outbox, letter: Letter): { root: HTMLElement; update: () => void } {
@@ -30,6 +31,9 @@ export class Composer {
   /** The letter that is still in the box, as it was typed. */
   private held: { id: string; typed: string } | undefined;
 
+  /** The room in which what is in the box was begun. */
+  private typedIn: number | undefined;
+
   constructor(private readonly meeting: Meeting) {
     this.outbox = new Outbox(meeting, ({ id }) => {
       if (id === this.held?.id) this.makeWay();
@@ -47,11 +51,18 @@ export class Composer {
     });
     for (const type of ["beforeinput", "compositionstart", "input"])
       this.box.addEventListener(type, () => this.isSending && this.makeWay());
+    this.box.addEventListener("input", () => {
+      this.typedIn = this.box.value ? (this.typedIn ?? meeting.rooms.company) : undefined;
+    });
     void meeting.node.meetingId.then((id) => this.keepDraft(id));
   }
 
   update(): void {
     this.outbox.follow();
+    const isInGroup = this.meeting.rooms.company !== MAIN_ROOM;
+    for (const name of ["placeholder", "aria-label"])
+      setAttribute(this.box, name, t(isInGroup ? "Write to this room" : "Write to everybody"));
+    setHidden(byId("chat-attach"), isInGroup);
     if (this.heldLetter && this.box.value === "") this.outbox.drop(this.heldLetter);
     this.rows.show(this.outbox.letters.filter(({ id }) => id !== this.held?.id));
     setText(byId("chat-send"), t(this.isSending ? "Sending…" : "Send"));
@@ -72,6 +83,9 @@ export class Composer {
     meeting.files.acceptQuickOffers();
     if (!text || this.isSending) return;
     if (!meeting.node.connected) return meeting.tellNotDone("Your message was not sent");
+    const typedIn = this.typedIn ?? meeting.rooms.company;
+    if (typedIn !== (this.typedIn = meeting.rooms.company))
+      return meeting.news.tell("room", "warn", "You are in another room now. Press Send again if that is meant for this one.");
     if (heldLetter?.text === text) return outbox.retry(heldLetter);
     if (heldLetter) outbox.drop(heldLetter);
     this.held = { id: outbox.add(text).id, typed };
@@ -81,6 +95,7 @@ export class Composer {
     const { typed } = this.held!;
     if (this.box.value.startsWith(typed)) this.box.value = this.box.value.slice(typed.length);
     this.held = undefined;
+    if (!this.box.value) this.typedIn = undefined;
     this.checkLength();
   }
 
@@ -90,11 +105,12 @@ export class Composer {
     if (draft?.meeting === meeting) {
       this.box.value ||= draft.text;
       this.held = draft.held;
+      if (draft.text) this.typedIn = draft.audience;
       this.outbox.restore(draft.letters ?? []);
     }
     this.checkLength();
     addEventListener("pagehide", () =>
-      remember("draft", { meeting, text: this.box.value, held: this.held, letters: this.outbox.letters }),
+      remember("draft", { meeting, text: this.box.value, audience: this.typedIn, held: this.held, letters: this.outbox.letters }),
     );
   }
 }

@@ -114,6 +114,12 @@ function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] 
       };
     }),
     panel("chat", "Chat", "c", () => ({ badge: [meeting.chat.unread.length, t("unread")] })),
+    panel("words", "Private", "w", () => ({
+      icon: "lock",
+      hidden: meeting.words.all.length === 0 && panels.open !== "words",
+      badge: [meeting.words.unread, t("unread")],
+    })),
+    panel("rooms", "Rooms", "b", () => ({ hidden: !meeting.rooms.summary && panels.open !== "rooms" })),
     panel("votes", "Votes", "q", () => ({ short: "Votes#short", hidden: !meeting.state.votes })),
     panel("chair", "Chair", "o", () => ({ hidden: !meeting.state.chair, badge: panels.chairTabs.badge })),
     {
@@ -167,7 +173,7 @@ function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] 
         icon: "more",
         label: "More",
         expanded: more.isOpen,
-        badge: panels.chairTabs.badge,
+        badge: meeting.words.unread > 0 ? [meeting.words.unread, t("unread")] : panels.chairTabs.badge,
         look: more.isOpen ? "active" : undefined,
       }),
       run: () => more.show(!more.isOpen),

@@ -29,6 +29,8 @@ export function updateHeader(meeting: Meeting, now: number): void {
 
   setHidden(byId("recording"), state.recording.length === 0);
   setAttribute(byId("recording"), "title", recordingNote(meeting));
+  setText(byId("room-chip"), meeting.rooms.summary);
+  setHidden(byId("room-chip"), !meeting.rooms.summary);
   setHidden(byId("locked"), state.door !== "locked");
   setHidden(byId("audio-only-chip"), !meeting.audioOnly);
   const { tone, text } = judge(meeting, now);

@@ -1,4 +1,7 @@
+import { RoomsPanel } from "../audience/rooms_panel";
+import { WordsPanel } from "../audience/words_panel";
 import type { Meeting } from "../meeting";
+import type { Person } from "../node/model";
 import { ChairTabs } from "../overview/tabs";
 import { ChairPanel } from "./chair_panel";
 import { ChatPanel } from "./chat_panel";
@@ -8,7 +11,7 @@ import { KeepersNote } from "./keepers_note";
 import { People } from "./people";
 import { VotesPanel } from "./votes_panel";
 
-const NAMES = ["people", "chat", "votes", "chair", "devices", "health"] as const;
+const NAMES = ["people", "chat", "words", "rooms", "votes", "chair", "devices", "health"] as const;
 export type PanelName = (typeof NAMES)[number];
 
 /** The side panel, which shows one view at most. */
@@ -21,8 +24,15 @@ export class Panels {
   constructor(private readonly meeting: Meeting) {
     this.chairTabs = new ChairTabs(meeting);
     this.keepersNote = new KeepersNote(meeting);
+    const words = new WordsPanel(meeting);
+    const writeTo = ({ id, name }: Person): void => {
+      words.address(id, name);
+      this.toggle("words");
+    };
     this.views = {
-      people: new People(meeting),
+      people: new People(meeting, writeTo),
+      words,
+      rooms: new RoomsPanel(meeting),
       chat: new ChatPanel(meeting),
       votes: new VotesPanel(meeting),
       chair: new ChairPanel(meeting),
@@ -32,12 +42,14 @@ export class Panels {
       this.views.votes?.update(); // its form is hidden until then, and could not take the focus
       this.toggle("votes", "#question");
     });
+    byId("chat-private").addEventListener("click", () => this.toggle("words"));
+    for (const id of ["room-chip", "working-groups"]) byId(id).addEventListener("click", () => this.toggle("rooms"));
     for (const button of document.querySelectorAll('[data-action="close"]'))
       button.addEventListener("click", () => this.close());
   }
 
   /** The keyboard's focus goes into a panel that opens, and back to its button when it closes. */
-  toggle(name: PanelName, boxes = "#search, #chat-text"): void {
+  toggle(name: PanelName, boxes = "#search, #chat-text, #words-text"): void {
     this.open = this.open === name ? null : name;
     for (const each of NAMES) setHidden(byId(each), each !== this.open);
     if (this.open !== "people") this.meeting.node.browse({ page: undefined, search: undefined });

@@ -1,3 +1,4 @@
+import { MAIN_ROOM } from "../audience/model";
 import { attends, type Meeting, takesPart } from "../meeting";
 import type { PeerId, Person, Standing } from "../node/model";
 import { isolated } from "../text";
@@ -85,7 +86,13 @@ export class PersonRow {
     setHidden(this.vouched, !person.vouched);
     const isNamesake =
       options.atTheDoor && meeting.people.some(({ id, name }) => id !== person.id && plain(name) === plain(person.name));
-    setText(this.detail, isNamesake ? t("Somebody who is in has the same name") : describe(person));
+    const language = meeting.rooms.languageOf(person.id);
+    const details = [
+      meeting.state.rooms && !options.atTheDoor && meeting.rooms.nameOf(person.room ?? MAIN_ROOM),
+      language && t("Interpreting: {language}", { language: isolated(language) }),
+      describe(person),
+    ];
+    setText(this.detail, isNamesake ? t("Somebody who is in has the same name") : details.filter(Boolean).join(" · "));
     setHidden(this.microphone, !person.microphone);
     setHidden(this.camera, !camera);
     setText(
@@ -110,8 +117,11 @@ export class People {
   private arrivals: PeerId[] = [];
   private readonly lists: Record<Section, List<Standing>>;
 
-  constructor(private readonly meeting: Meeting) {
-    const menu = new PersonMenu(meeting);
+  constructor(
+    private readonly meeting: Meeting,
+    writeTo: (person: Person) => void,
+  ) {
+    const menu = new PersonMenu(meeting, writeTo);
     meeting.node.meeting.listen(({ waiting }) => {
       const ids = waiting.map(({ id }) => id);
       this.arrivals = [...new Set([...this.arrivals.filter((id) => ids.includes(id)), ...ids])];

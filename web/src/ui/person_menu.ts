@@ -1,3 +1,4 @@
+import { PersonForms } from "../audience/person_forms";
 import type { Meeting } from "../meeting";
 import type { Action, PeerId, Person } from "../node/model";
 import { asTyped, isolated, MAX_NAME_BYTES } from "../text";
@@ -12,7 +13,14 @@ export class PersonMenu {
   private readonly dialog = byId<HTMLDialogElement>("person");
   private readonly checkName = limit(byId<HTMLInputElement>("vouch-name"), MAX_NAME_BYTES);
 
-  constructor(private readonly meeting: Meeting) {}
+  private readonly forms: PersonForms;
+
+  constructor(
+    private readonly meeting: Meeting,
+    private readonly writeTo: (person: Person) => void,
+  ) {
+    this.forms = new PersonForms(meeting, () => this.dialog.close());
+  }
 
   open(id: PeerId): void {
     const person = this.meeting.person(id);
@@ -26,6 +34,7 @@ export class PersonMenu {
       button(t(label), () => (this.dialog.close(), run()), className);
     const choices = [
       choice(this.meeting.pinned === id ? "Unpin" : "Pin for me", () => this.meeting.togglePin(id)),
+      ...(this.meeting.isSelf(id) ? [] : [choice("Write in private", () => this.writeTo(person))]),
       ...this.orders(person).map(([label, action]) => choice(label, () => this.give(action))),
     ];
     // A chair has to be dismissed first.
@@ -33,6 +42,7 @@ export class PersonMenu {
       choices.push(choice("Remove from the meeting", () => this.remove(person), "danger"));
     byId("person-choices").replaceChildren(...choices);
     this.offerToVouch(person);
+    this.forms.offer(person);
     this.dialog.showModal();
     choices[0]!.focus();
   }
@@ -75,6 +85,7 @@ export class PersonMenu {
       captioner === who
         ? ["End the captions", { do: "captioner" }]
         : ["Make the captioner", { do: "captioner", who }],
+      !!this.meeting.rooms.languageOf(who) && ["End their interpreting", { do: "interpreter", who }],
       organiser &&
         other &&
         (person.chair

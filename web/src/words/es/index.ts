@@ -15,6 +15,7 @@ import { overview } from "./overview";
 import { people } from "./people";
 import { refusals } from "./refusals";
 import { relaying } from "./relaying";
+import { rooms } from "./rooms";
 import { sending } from "./sending";
 import { stage } from "./stage";
 import { votes } from "./votes";
@@ -36,6 +37,7 @@ export const spanish = {
   ...people,
   ...refusals,
   ...relaying,
+  ...rooms,
   ...sending,
   ...stage,
   ...votes,

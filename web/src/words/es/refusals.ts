@@ -128,4 +128,23 @@ export const refusals = {
     "{why}; aquí ya rigen y el nodo sigue difundiéndolas, así que déjelo en marcha",
   "you have been dismissed as a chair meanwhile, so the order may not stand; ask the organiser":
     "entretanto usted dejó de moderar, así que la orden puede quedar sin efecto; consulte al organizador",
+  "no working groups are open": "no hay grupos de trabajo abiertos",
+  "there can be 1 to {count} rooms": "puede haber de 1 a {count} salas",
+  "nobody's node has been told its region; start the nodes with --place":
+    "ningún nodo tiene indicada su región; inicie los nodos con --place",
+  "that is not your room; ask a chair to assign you to it": "esa no es su sala; pida a un moderador que se la asigne",
+  "only a chair can speak to all rooms": "solo un moderador puede hablar a todas las salas",
+  "you are in another room now, so that was not sent; send it again if it is meant for this one":
+    "ahora está en otra sala, así que no se envió; envíelo de nuevo si es para esta",
+  "files go to the whole meeting, so they can be sent only from the main room":
+    "los archivos van a toda la reunión, así que solo se pueden enviar desde la sala principal",
+  "captions go to the whole meeting, so none can be written from a working group":
+    "los subtítulos van a toda la reunión, así que no se pueden escribir desde un grupo de trabajo",
+  "a message in a working group may have {most} bytes, not {count}":
+    "un mensaje en un grupo de trabajo puede tener {most} bytes, no {count}",
+  "this room has too many people for so long a message; send it in pieces":
+    "esta sala tiene demasiadas personas para un mensaje tan largo; envíelo por partes",
+  "there can be {count} interpreters": "puede haber {count} intérpretes",
+  "no other chair is here": "no hay ningún otro moderador presente",
+  "that person is not here": "esa persona no está presente",
 } as const;

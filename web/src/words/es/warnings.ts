@@ -54,4 +54,6 @@ export const warnings = {
     "este nodo está desconectado o fuera de la reunión, y entretanto no se graba a nadie más",
   "this node has lost touch with some members: if they are still there, what they say meanwhile is not recorded":
     "este nodo perdió el contacto con algunos miembros: si siguen ahí, lo que digan entretanto no se graba",
+  "the working groups": "los grupos de trabajo",
+  "whether {who} interprets": "si {who} interpreta",
 } as const;
