@@ -121,6 +121,7 @@ All the other entries follow, by subject.
 ## Chairing
 
 - [shared-state](shared-state.md): orders, chat and attendance that everybody agrees on, with no leader.
+- [audiences](audiences.md): working groups, interpreters and private words, by keys that the sender chooses.
 - [spanish](spanish.md): one typed catalogue, keyed by the English, for the page and for what nodes tell it.
 - [captions](captions.md): finished lines in the history, the 64 slots that lost them, and a speech engine that is run for each utterance.
 - [chairs-overview](chairs-overview.md): who is in trouble and why, summed up along a tree.
