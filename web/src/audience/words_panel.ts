@@ -44,7 +44,7 @@ export class WordsPanel {
     if (!document.hidden) news.withdraw("word");
     this.rows.show(words.all);
     setHidden(byId("words-empty"), !this.rows.isEmpty);
-    const latest = words.all.findLast(({ state }) => state === "received");
+    const latest = words.all.filter(({ state }) => state === "received").at(-1);
     this.showReaders(this.to.select.value || latest?.from);
   }
 
