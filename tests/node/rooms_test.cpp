@@ -28,7 +28,9 @@ class Audiences : public testing::Test {
       const size_t speaker = in.u8();
       const AudienceId believed{in.u64()};
       EXPECT_EQ(frame.audience, believed);
-      EXPECT_TRUE(placement(listener).hears(call[listener].id(), believed))
+      // A frame and an order can come in one turn, after which the events are read.
+      EXPECT_TRUE(placement(listener).hears(call[listener].id(), believed) ||
+                  audience::is_heard_in(last_room[listener], believed))
           << speaker << " was heard by " << listener;
       ++heard[listener][speaker];
     };
@@ -64,6 +66,7 @@ class Audiences : public testing::Test {
     for (const Instant end = call.now + time; call.now < end; call.run_for(40ms)) {
       for (size_t each = 0; each < call.machines.size(); ++each) {
         if (!call.machines[each].node || call.machines[each].paused) continue;
+        last_room[each] = placement(each).company_of(call[each].id());
         Bytes words{static_cast<uint8_t>(each)};
         Writer{words}.u64(static_cast<uint64_t>(placement(each).audience_of(call[each].id())));
         call[each].set_speech_level(call.now, static_cast<AudioLevel>(10 + 4 * (each % 12)));
@@ -106,6 +109,7 @@ class Audiences : public testing::Test {
 
   Gathering call;
   std::map<size_t, std::map<size_t, size_t>> heard;
+  std::map<size_t, AudienceId> last_room;  // at most 40 ms ago
 };
 
 const std::vector<std::string> kPlenary{"12345", "02345", "01345", "01245", "01235", "01234"};
