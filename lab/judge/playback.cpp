@@ -1,5 +1,7 @@
 #include "judge/playback.h"
 
+#include <ranges>
+
 #include "judge/rules.h"
 #include "judge/timeline.h"
 
@@ -20,7 +22,12 @@ class Follower {
     if (feed.track != Track::speech) {
       unbroken_ = intersection(unbroken_, watched_spans(record.peers[receiver], feed.source, feed.track));
     }
-    if (record.scenario.rooms) unbroken_ = intersection(unbroken_, together(record, feed.source, receiver));
+    if (!record.scenario.rooms) return;
+    // While one has moved and the other has not, what is sent is for others, and so is not missed.
+    Spans settled = together(record, feed.source, receiver);
+    for (Span& span : settled | std::views::drop(1))
+      span.from = std::min(span.from + rules::kAfterMoving, span.to);
+    unbroken_ = intersection(unbroken_, settled);
   }
 
   void reported(uint32_t place, Duration at) { reported_at_[place] = std::min(reported_at_[place], at); }

@@ -134,7 +134,7 @@ struct Enclosure {
     Enclosure enclosure;
     if (in.empty() || in.rest().front() != kMark) return enclosure;
     in.u8();
-    Unpacker{in}(enclosure.part.emplace());
+    Unpacker{in}(enclosure.part.emplace(Part{}));
     return enclosure;
   }
 };

@@ -43,7 +43,7 @@ Peer OwedOrders::take_letter(Instant now, Bytes& letter) {
     if (!letter.empty() && letter.size() + bytes.size() > room) break;
     Writer{letter}.bytes(bytes);
     if (order.as<Closing>() && letter.size() <= kShortLetterBytes) room = kShortLetterBytes;
-    if (pushed_ && (order.as<Roll>() || roll_of(order.body))) last_page_ = *next;
+    if (pushed_ && (order.as<Roll>() || order.as<Assignments>() || roll_of(order.body))) last_page_ = *next;
   }
   if (owed.empty()) owed_.erase(turn);
   return last_served_;
