@@ -66,7 +66,9 @@ A private word is sealed in the same way, but is no part of the record. Sent str
 
 ## Figures
 
-FIGURES
+All are from the simulator. In `working-groups`, 600 people divide into 12 rooms and come back.
+
+We guessed that six pages of lists would spread as fast as one order does. They did not: a chair with a crowd of partners gave each the first page before any had the second, and 2.6% of frames were still missed in the fourth second. The lists now spread as a roll's pages do.
 
 ## What is left
 
