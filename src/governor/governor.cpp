@@ -1,8 +1,11 @@
 #include "governor/governor.h"
 
 #include <cmath>
+#include <utility>
 
+#include "base/check.h"
 #include "base/ramp.h"
+#include "base/smoothing.h"
 
 namespace tidemesh {
 namespace {
@@ -26,8 +29,6 @@ constexpr std::array<Tally, kCauses> kTallies{{
     {&Counters::probes_granted, &Counters::probes_refused},
 }};
 
-// With fewer, a shared queue cannot be told from the chance of jitter, or from one or two thin lines.
-constexpr size_t kFewestNeighbours = 4;
 // A node with fewer streams cannot make enough work to matter, and has the budgets of one with these.
 constexpr size_t kFewestStreams = 24;
 // Every member checks each announcement, so the work of a wave of them grows as the square of the meeting.
@@ -44,22 +45,17 @@ constexpr double kLatenessThatExplainsMisses = 0.9;
 constexpr double kHandoversAmongStrained = 0.3;
 // No budget stays spent for longer than this.
 constexpr Duration kLongestDebt = 10s;
+// Outcomes are remembered for as long, together with this many grants that are taken to have helped.
+constexpr double kGrantsOnCredit = 2;
 
 }  // namespace
 
-// It goes by what two in three share. By the median, a few thin neighbours made a sound node late.
 void Governor::observe(Instant now, std::vector<Duration> queues, Duration datagram_takes) {
-  if (queues.size() < kFewestNeighbours) {
-    lateness_ = {};
-    peers_.observe(now, {}, {}, health_);
-    return;
-  }
-  std::ranges::sort(queues);
-  const Duration common = queues[queues.size() / 3];
-  // Not the very least: a link that opened behind a queue takes it for its own length.
-  const Duration own = queues[std::max<size_t>(queues.size() / 8, 1)];
-  lateness_.observe(now, common, datagram_takes);
-  peers_.observe(now, own - datagram_takes, common - datagram_takes, health_);
+  health_.links().observe(now, std::move(queues), datagram_takes);
+  peers_.observe(now, health_);
+  const Duration elapsed = now - std::max(std::exchange(observed_at_, now), now - kLongestDebt);
+  const double kept = 1 - weight_of(elapsed, kLongestDebt);
+  for (Account& each : accounts_) each = {each.full_at, each.granted * kept, each.in_vain * kept};
 }
 
 // Remedies for a real failure, and steps that another's grant has paid for, keep all of their budget. Those
@@ -91,22 +87,33 @@ Governor::Budget Governor::budget_for(Cause cause) const {
   return {50, 50, 0.2};
 }
 
-// A token bucket for each cause, in which lateness makes each grant dearer. A full one always has one.
-std::optional<Grant> Governor::ask(Instant now, Cause cause) {
-  const Budget budget = budget_for(cause);
+Governor::Account& Governor::account_for(Cause cause, Track track) {
+  const bool is_for_speech = track == Track::speech && budget_for(cause).share_when_late < 1;
+  return accounts_[is_for_speech ? kCauses : static_cast<size_t>(cause)];
+}
+
+// A token bucket for each cause, in which lateness and grants in vain make the next dearer. A full one always
+// has one.
+std::optional<Grant> Governor::ask(Instant now, Cause cause, Track track) {
+  Account& account = account_for(cause, track);
+  const bool is_for_speech = &account == &accounts_.back();
+  const Budget budget = is_for_speech ? Budget{2, 6, 0.2} : budget_for(cause);
   // These two double a stream for a while. Let go as lateness faded, they filled the bottleneck again.
   const bool only_saves = cause == Cause::move || cause == Cause::handover;
-  double lateness = only_saves ? scarcity() : shared_lateness();
+  double lateness = is_for_speech ? 0 : only_saves ? scarcity() : shared_lateness();
   // To hand over is how one late machine sheds its work for others.
   if (cause == Cause::handover && health_.thrift() > 0)
     lateness *= 1 - peers_.own_level() * std::lerp(1.0, kHandoversAmongStrained, peers_.usual_thrift());
-  const double share = std::lerp(1.0, budget.share_when_late, lateness);
-  Instant& full_at = full_at_[static_cast<size_t>(cause)];
+  auto& [full_at, lately_granted, in_vain] = account;
+  const double helped = std::max(1 - in_vain / (lately_granted + kGrantsOnCredit), 0.0);
+  const double share = std::lerp(budget.share_when_late, 1.0, std::min(1 - lateness, helped * helped));
+  TM_CHECK(share >= 0 && share <= 1);
   const double owed = full_at > now ? to_seconds(full_at - now) * budget.per_second : 0;
   const bool granted = share > 0 && (owed == 0 || owed + 1 / share <= budget.burst);
   const Tally& tally = kTallies[static_cast<size_t>(cause)];
   ++(counters_.*(granted ? tally.granted : tally.refused));
   if (!granted) return std::nullopt;
+  ++lately_granted;
   full_at = now + from_seconds(std::min((owed + 1 / share) / budget.per_second, to_seconds(kLongestDebt)));
   return Grant{cause};
 }
@@ -117,13 +124,13 @@ double Governor::scarcity() const {
 
 // The misses that it causes raise loss weights, which would buy all the spares back.
 double Governor::surcharge_on_spares(double loss_weight) const {
-  return std::pow(kSurcharge * std::pow(kSurchargeInSurge, lateness_.surge()), pressure()) *
+  return std::pow(kSurcharge * std::pow(kSurchargeInSurge, health_.links().surge()), pressure()) *
          std::pow(std::max(loss_weight, 1.0), ramp(pressure(), 0, kPressureThatVoidsWeights));
 }
 
 // A node whose own line has turned slow has no time left to ask, and needs the spares that its misses buy.
 bool Governor::queue_explains_misses() const {
-  return (lateness_.overflow() > 0 && peers_.others_are_prompt() < 1) ||
+  return (health_.links().overflow() > 0 && peers_.others_are_prompt() < 1) ||
          shared_lateness() >= kLatenessThatExplainsMisses;
 }
 

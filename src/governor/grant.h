@@ -14,7 +14,7 @@ enum class Cause : uint8_t {
   reroute,       // to move as another's handover, proxy or site calls for
   dial,          // to open a link that a route or the membership needs
   spare_dial,    // to open one for relaying, or in case of a failure
-  announcement,  // to tell the whole meeting of a new strength, or of stalls
+  announcement,  // to tell the whole meeting of a new strength
   inquiry,       // to ask other members about a stream or an upstream
   probe,         // to measure a line with padding
 };

@@ -8,7 +8,7 @@ namespace tidemesh {
 struct HealthReport {
   Duration lag{};    // the queue that nearly all my links have lately had
   float strain = 0;  // how much work I shed for my machine: see Strain
-  float tail = 0;    // the share of the time for which I am held up: see Tail
+  float tail = 0;    // the share of the time for which I am held up: see Waits
 };
 
 }  // namespace tidemesh

@@ -9,6 +9,10 @@
 namespace tidemesh {
 namespace {
 
+// With fewer, a shared queue cannot be told from the chance of jitter, or from one or two thin lines.
+constexpr size_t kFewestNeighbours = 4;
+constexpr Duration kLongestLag = 32ms;  // so that none is remembered for over 10 s
+constexpr Duration kLongestStep = 100ms;
 // A rise is counted in units of noise: at least this, which a healthy call's own bursts add.
 constexpr Duration kLeastNoise = 3ms;
 // With a fixed unit, three people on lines of 2 Mbit/s were late for good.
@@ -41,9 +45,16 @@ Duration blend(Duration from, Duration to, double weight) {
 
 }  // namespace
 
-void Lateness::observe(Instant now, Duration queue, Duration datagram_takes) {
+// By the median, a few thin neighbours made a sound node late. And a link that opened behind a queue takes it
+// for its own length, so the node's own queue is not the very least.
+void Lateness::observe(Instant now, std::vector<Duration> queues, Duration datagram_takes) {
+  if (queues.size() < kFewestNeighbours) return void(*this = {});
+  std::ranges::sort(queues);
+  const Duration queue = queues[queues.size() / 3], own = queues[std::max<size_t>(queues.size() / 8, 1)];
   began_at_ = std::min(began_at_, now);
   const Duration elapsed = now - std::max(std::exchange(observed_at_, now), now - kQueueMemory);
+  lag_.add(std::min(elapsed, kLongestStep), own - datagram_takes, kLongestLag);
+  common_lag_.add(std::min(elapsed, kLongestStep), queue - datagram_takes, kLongestLag);
   queue_ = std::max(queue, blend(queue_, queue, weight_of(elapsed, kQueueMemory)));
   const Duration usual = learn_usual(now, elapsed, queue);
   const Duration noise = std::max({kLeastNoise, usual / 2, kDatagramsOfNoise * datagram_takes});

@@ -1,8 +1,9 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
-#include "base/time.h"
+#include "governor/held_mean.h"
 
 namespace tidemesh {
 
@@ -11,12 +12,15 @@ namespace tidemesh {
 // above what is usual here, so a line that always keeps a queue is not late.
 class Lateness {
  public:
-  // Call every few tens of milliseconds, with the queue that most links to neighbours have at least, and with
-  // how long a full datagram takes on this node's uplink.
-  void observe(Instant now, Duration queue, Duration datagram_takes);
+  // Call every few tens of milliseconds, with the queue on the link to each neighbour, and with how long a
+  // full datagram takes on this node's uplink.
+  void observe(Instant now, std::vector<Duration> queues, Duration datagram_takes);
 
-  // That queue, at its height in the last second or so.
+  // The queue that two in three of those links have, at its height in the last second or so.
   Duration queue() const { return queue_; }
+  // That on nearly all of them, which is therefore this node's own, and that on two in three.
+  Duration lag() const { return from_ms(lag_.held_ms); }
+  Duration common_lag() const { return from_ms(common_lag_.held_ms); }
   // From 0 to 1. It rises at once, and fades over the seconds in which ages and clocks still show the queue.
   double level() const;
   // From 0 to 1: the queue is so long that it may be dropping datagrams, or was a moment ago.
@@ -35,6 +39,7 @@ class Lateness {
   Instant observed_at_ = kLongAgo;
   Duration queue_{};
   Duration mean_{};
+  HeldMean lag_, common_lag_;
   std::array<Duration, 6> lows_{};  // of that mean, in each span of the last half minute
   Instant span_began_at_ = kLongAgo;
   double held_ = 0;  // the level, and beyond 1 the time for which it will stay there

@@ -19,14 +19,17 @@ struct Targets {
 // On a full machine Linux keeps light nodes within 1.5 ms, and leaves the whole backlog to the gateways. With
 // 0.8 ms in the middle, real nodes played 98.0 to 99.1% of their speech, and with this 98.9 to 99.9%.
 constexpr Targets kForCore{3, 0.5, 12};
-// With 12 ms in the middle, hosts that lose half of their time played 98.1% of speech, and with this 98.9%.
-constexpr Targets kInNetwork{25, 4, 24};
+// Where two in three hosts stall and drain slowly, 84% of speech plays with no target, and 97% with this.
+constexpr Targets kInNetwork{25, 5, 24};
 // Shares of frames that are missed. Harm begins above what the lack of spares itself costs.
 constexpr double kHarmFrom = 0.03;
 constexpr double kHarmAt = 0.08;
 constexpr double kUsualMissed = 0.005;
 constexpr double kTilesPayFrom = 0.04;
 constexpr double kTilesPayAt = 0.15;
+// Stalls cost frames too, and no shedding cures those. So a machine that is short by itself keeps its tiles
+// until it waits 3 ms for a core, or 12 in the network.
+constexpr double kMostThatTilesPayAlone = 0.45;
 constexpr double kSevereFrom = 0.05;
 constexpr double kSevereAt = 0.25;
 constexpr double kSeverityOfBacklog = 0.5;
@@ -64,16 +67,6 @@ void LocalHealth::on_datagram(Instant now, Duration waited, size_t bytes) {
   waits_.on_datagram(now, waited);
 }
 
-void LocalHealth::on_turn(Duration late) {
-  waits_.on_turn(late);
-  tail_.on_turn(late);
-}
-
-void LocalHealth::on_timing(StandingWaits::Way way, Duration queued) {
-  waits_.on_timing(way, queued);
-  if (way == StandingWaits::Way::in) tail_.on_timing(queued);
-}
-
 void LocalHealth::set_cameras_slowed(double share) {
   cameras_slowed_ = std::min(share, cameras_slowed_ + kCamerasSlowInUpdate);
 }
@@ -81,8 +74,7 @@ void LocalHealth::set_cameras_slowed(double share) {
 void LocalHealth::update(Instant now, double missed, double usual_strain) {
   const Duration elapsed = now - std::max(std::exchange(updated_at_, now), now - kLongestUpdate);
   if (elapsed <= Duration{}) return;
-  waits_.update();
-  tail_.update(elapsed);
+  waits_.update(elapsed);
   const Rate latest = Rate::of(static_cast<double>(std::exchange(bytes_, 0)), elapsed);
   received_ = received_ + (latest - received_) * weight_of(elapsed, kReceivedMemory);
   datagrams_per_second_ = std::lerp(datagrams_per_second_, std::exchange(datagrams_, 0) / to_seconds(elapsed),
@@ -101,13 +93,13 @@ void LocalHealth::update(Instant now, double missed, double usual_strain) {
 // A tile that is shed misses all of its frames. So it goes only for one who misses many, or once the cameras
 // have nothing left to give.
 double LocalHealth::shortage(double missed, double usual_strain) const {
-  const double proved = (strain_.has_relapsed(updated_at_) ? 1 : ramp(strain(), 0, kHarmProvedAt)) *
-                        ramp(usual_strain, 0, Strain::kCamerasFrom);
+  const double proved =
+      (strain_.has_relapsed(updated_at_) ? 1 : ramp(strain(), 0, kHarmProvedAt)) * thrift_at(usual_strain);
   const double harm = std::max(ramp(missed, kHarmFrom, kHarmAt), proved);
   const double worth = std::max(ramp(missed, kUsualMissed, 3 * kUsualMissed), proved) *
                        ramp(datagrams_per_second_, kTooFewToShed, 2 * kTooFewToShed);
-  const double tiles_pay =
-      std::max(ramp(missed, kTilesPayFrom, kTilesPayAt), ramp(cameras_slowed_, kCamerasSpentFrom, 1));
+  const double tiles_pay = std::max(kMostThatTilesPayAlone * ramp(missed, kTilesPayFrom, kTilesPayAt),
+                                    ramp(cameras_slowed_, kCamerasSpentFrom, 1));
   const double reluctance = strain() > Strain::kTilesFrom ? 1 - tiles_pay : 0;
   const auto over = [&](Duration wait, const Targets& targets) {
     return to_ms(wait) / std::lerp(targets.harmless_ms, targets.harmful_ms, harm) /
@@ -124,7 +116,7 @@ void LocalHealth::learn_what_stays(Instant now, Duration elapsed, double shortag
   if (shortage < 1 / kRoomOverIncurable) incurable_ = 0;
 }
 
-double LocalHealth::thrift() const { return ramp(strain(), 0, Strain::kCamerasFrom); }
+double LocalHealth::thrift_at(double strain) { return ramp(strain, 0, Strain::kCamerasFrom); }
 
 Rate LocalHealth::capacity_within(Rate line) const {
   const Rate most = std::max(received_ * kMostSentPerReceived, kLeastCapacity);

@@ -1,34 +1,38 @@
 #pragma once
 
 #include "base/rate.h"
-#include "governor/standing_waits.h"
+#include "governor/health_report.h"
+#include "governor/lateness.h"
 #include "governor/strain.h"
-#include "governor/tail.h"
+#include "governor/waits.h"
 
 namespace tidemesh {
 
-// The one reading of whether this node's own machine keeps up, and of what it gives up if not: remedies, then
-// the cameras' rates and frames a second, then tiles. It is absolute, so it holds when every member is late
-// together. Nothing here ever drops speech or the node's own frames. See docs/overload.md.
+// The one reading of whether this node's own machine and line keep up, and of what it gives up if the machine
+// does not: remedies, then the cameras' rates and frames a second, then tiles. It is absolute, so it holds
+// when every member is late together. Nothing here ever drops speech or the node's own frames. See
+// docs/overload.md.
 class LocalHealth {
  public:
   // For every datagram, with how long it lay in the socket, and with no bytes if it came over the LAN.
   void on_datagram(Instant now, Duration waited, size_t bytes);
-  // For each turn by the metronome, which began this long after its beat.
-  void on_turn(Duration late);
-  // For each timing of a link, with how much longer than the least it took.
-  void on_timing(StandingWaits::Way way, Duration queued);
-  const StandingWaits& waits() const { return waits_; }
+  Waits& waits() { return waits_; }
+  const Waits& waits() const { return waits_; }
+  Lateness& links() { return links_; }
+  const Lateness& links() const { return links_; }
   // From 0 to 1: how far most cameras are towards their last step. Call ten times a second.
   void set_cameras_slowed(double share);
   // Call as often, with the share of its frames that the node has lately missed, and with the strain of the
   // neighbour in the middle.
   void update(Instant now, double missed, double usual_strain);
 
-  double tail() const { return tail_.share(); }
+  HealthReport report() const {
+    return {links_.lag(), static_cast<float>(strain()), static_cast<float>(waits_.tail())};
+  }
   double strain() const { return strain_.value(); }
   // From 0 to 1: how far spares, requests and changes of route give way.
-  double thrift() const;
+  double thrift() const { return thrift_at(strain()); }
+  static double thrift_at(double strain);
   // The part of an uplink that the machine has time to fill.
   Rate capacity_within(Rate line) const;
   // Fewer turns cost a little delay, and save more than anything else that is left.
@@ -44,8 +48,8 @@ class LocalHealth {
   double shortage(double missed, double usual_strain) const;
   void learn_what_stays(Instant now, Duration elapsed, double shortage, double missed);
 
-  StandingWaits waits_;
-  Tail tail_;
+  Waits waits_;
+  Lateness links_;
   Strain strain_;
   size_t bytes_ = 0;   // since the last update
   int datagrams_ = 0;  // likewise

@@ -1,8 +1,6 @@
 #include "governor/peer_health.h"
 
-#include <utility>
-#include <vector>
-
+#include "base/check.h"
 #include "base/ramp.h"
 
 namespace tidemesh {
@@ -22,25 +20,40 @@ constexpr double kOwnPerCommon = 0.75;
 constexpr double kStrainsDiffer = 1.2;
 constexpr double kStrainedFrom = 0.1;
 constexpr double kStrainedAt = 0.5;
-// Beyond the usual tail likewise. Sound simulated hosts read up to 1.5%, and those that lose a quarter 15%.
+// Beyond the tail of the steadier members likewise. Wi-Fi that stops for 100 ms now and then reads 1 to 2%.
 constexpr double kTailsDiffer = 1.5;
-constexpr double kStallsFrom = 0.02;
-constexpr double kStallsAt = 0.08;
+constexpr double kStallsFrom = 0.005;
+constexpr double kStallsAt = 0.045;
+constexpr double kLateAnywayFrom = 0.05;
+
+template <typename... Marks>
+constexpr uint32_t set_of(Marks... marks) {
+  return (... | (1u << static_cast<int>(marks)));
+}
+constexpr uint32_t kOfOneStream = set_of(PeerMark::dead_end, PeerMark::disputed);
+constexpr uint32_t kBarUpstream =
+    set_of(PeerMark::failed_to_deliver, PeerMark::slow, PeerMark::closed) | kOfOneStream;
+// The marks that bar each role, in the order of the roles.
+constexpr std::array kBars{
+    set_of(PeerMark::failed_to_deliver),
+    set_of(PeerMark::failed_to_deliver, PeerMark::slow),
+    kBarUpstream,
+    kBarUpstream | set_of(PeerMark::withholder),
+    kBarUpstream | set_of(PeerMark::withholder, PeerMark::on_trial),
+    set_of(PeerMark::failed_to_deliver, PeerMark::failed_to_relay, PeerMark::convicted, PeerMark::denounced),
+    set_of(PeerMark::on_trial),  // parity hides what a hub loses, and a whole region pays when it does not
+    kBarUpstream | set_of(PeerMark::poor_guardian),
+};
+static_assert(kBars.size() == static_cast<size_t>(PeerRole::guardian) + 1);
 
 }  // namespace
 
-void PeerHealth::observe(Instant now, Duration own_queue, Duration common_queue, const LocalHealth& local) {
-  const Duration elapsed = now - std::max(std::exchange(observed_at_, now), now - kCompareEvery);
-  own_lag_.add(elapsed, own_queue);
-  common_lag_.add(elapsed, common_queue);
-  own_ = {own_lag_.value(), static_cast<float>(local.strain()), static_cast<float>(local.tail())};
-  if (now - kCompareEvery >= compared_at_) compare(now);
-}
-
-void PeerHealth::compare(Instant now) {
+void PeerHealth::observe(Instant now, const LocalHealth& local) {
+  own_ = local.report();
+  if (now - kCompareEvery < compared_at_) return;
   compared_at_ = now;
   std::shift_right(recent_.begin(), recent_.end(), 1);
-  recent_.front() = {own_.lag, from_ms(to_ms(common_lag_.value()) * kOwnPerCommon)};
+  recent_.front() = {own_.lag, from_ms(to_ms(local.links().common_lag()) * kOwnPerCommon)};
   lasting_ = {std::ranges::min(recent_, {}, &Lags::own).own,
               std::ranges::min(recent_, {}, &Lags::common).common};
 
@@ -54,11 +67,45 @@ void PeerHealth::compare(Instant now) {
   // The lower of two in the middle, so that of two members neither speaks for both.
   const ptrdiff_t middle = (std::ssize(reports) - 1) / 2;
   usual_ = {ranked(&HealthReport::lag, std::ssize(reports) / 4), ranked(&HealthReport::strain, middle),
-            ranked(&HealthReport::tail, middle)};
+            ranked(&HealthReport::tail, std::ssize(reports) / 4)};
 }
 
 void PeerHealth::forget(Peer peer) {
   rows_.erase_if([&](const Row& row) { return row.peer == peer; });
+  std::erase_if(marks_, [&](const Entry& each) { return each.peer == peer; });
+}
+
+void PeerHealth::mark(const Entry& entry) {
+  TM_CHECK(entry.stream == StreamId{} ||
+           (set_of(entry.mark) & (kOfOneStream | set_of(PeerMark::withholder))));
+  const auto known = std::ranges::find_if(marks_, [&](const Entry& each) {
+    return each.peer == entry.peer && each.mark == entry.mark && each.stream == entry.stream;
+  });
+  if (known == marks_.end()) return marks_.push_back(entry);
+  known->until = std::max(known->until, entry.until);
+}
+
+void PeerHealth::lift(PeerMark mark, std::optional<Peer> from_only) {
+  std::erase_if(marks_,
+                [&](const Entry& e) { return e.mark == mark && e.peer == from_only.value_or(e.peer); });
+}
+
+void PeerHealth::expire(Instant now) {
+  std::erase_if(marks_, [&](const Entry& each) { return each.until <= now; });
+}
+
+bool PeerHealth::has(Peer peer, PeerMark mark, StreamId stream) const {
+  return has_any(peer, set_of(mark), stream);
+}
+
+bool PeerHealth::allows(Peer peer, PeerRole role, StreamId stream) const {
+  return !has_any(peer, kBars[static_cast<size_t>(role)], stream);
+}
+
+bool PeerHealth::has_any(Peer peer, uint32_t marks, StreamId stream) const {
+  return std::ranges::any_of(marks_, [&](const Entry& each) {
+    return each.peer == peer && (set_of(each.mark) & (each.stream == stream ? marks : marks & ~kOfOneStream));
+  });
 }
 
 HealthReport PeerHealth::of(Peer peer) const {
@@ -66,23 +113,13 @@ HealthReport PeerHealth::of(Peer peer) const {
   return row ? row->report : HealthReport{};
 }
 
-double PeerHealth::usual_thrift() const { return ramp(usual_.strain, 0, Strain::kCamerasFrom); }
-
-double PeerHealth::unfitness_to_relay(Peer peer) const {
-  const HealthReport report = of(peer);
-  return std::max(level_of(report), level_of_tail(report.tail));
-}
-
-bool PeerHealth::stalls() const { return level_of_tail(own_.tail) > 0.5; }
+bool PeerHealth::stalls() const { return own_.tail - usual_.tail * kTailsDiffer > kLateAnywayFrom; }
 
 double PeerHealth::level_of(const HealthReport& report) const {
   return std::max(
-      ramp(to_ms(report.lag) / to_ms(std::max(usual_.lag, kLeastUsual)), kStragglesFrom, kStragglesAt),
-      ramp(report.strain - usual_.strain * kStrainsDiffer, kStrainedFrom, kStrainedAt));
-}
-
-double PeerHealth::level_of_tail(double tail) const {
-  return ramp(tail - usual_.tail * kTailsDiffer, kStallsFrom, kStallsAt);
+      {ramp(to_ms(report.lag) / to_ms(std::max(usual_.lag, kLeastUsual)), kStragglesFrom, kStragglesAt),
+       ramp(report.strain - usual_.strain * kStrainsDiffer, kStrainedFrom, kStrainedAt),
+       ramp(report.tail - usual_.tail * kTailsDiffer, kStallsFrom, kStallsAt)});
 }
 
 }  // namespace tidemesh

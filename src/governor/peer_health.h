@@ -1,39 +1,77 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
 #include "base/flat_map.h"
+#include "base/ids.h"
 #include "base/peer.h"
-#include "governor/health_report.h"
-#include "governor/lag.h"
 #include "governor/local_health.h"
 
 namespace tidemesh {
 
-// The one table of how this node's neighbours keep up, from the reports of relays and gateways. Each is
-// compared with the others, so a queue on one member's line or machine sends its work elsewhere, and a queue
-// that all share moves nothing. One that has not reported is taken to be well.
+// What is held against a peer.
+enum class PeerMark : uint8_t {
+  failed_to_deliver,  // the frames that it says it has
+  slow,               // its round trip has grown, and the other gateways' have not
+  closed,             // it says that it is leaving, or swamped
+  dead_end,           // of one stream: that does not come this way, or it has just been handed over
+  disputed,           // of one stream: what it sends is false, or its source cheats
+  withholder,         // it kept back a stream that others were getting
+  on_trial,           // it has lately failed, and has not made up for that
+  failed_to_relay,    // the symbols that it was given
+  convicted,          // it spoils symbols, and is believed in nobody's name
+  denounced,          // others say so, and the other relays can do its work
+  poor_guardian,      // it does not answer, or lacks most of the streams
+};
+
+// What a peer may do for this node. Each of the first five asks more than the one before.
+enum class PeerRole : uint8_t {
+  feeder,        // go on sending what it does
+  gateway,       // the same, as a viewer's gateway
+  upstream,      // be turned to for a stream
+  new_upstream,  // be moved to while there are others
+  heir,          // have a region's stream depend on it, as nominee or standby
+  relay,
+  hub,
+  guardian,
+};
+
+// The one table of this node's peers: how each keeps up, and which work it may be given. Reports are compared
+// with each other, so a queue on one member's line or machine sends its work elsewhere, and one that all
+// share moves nothing. A peer of which nothing is known is taken to be well.
 class PeerHealth {
  public:
-  // Call every few tens of milliseconds, with the queue that is on nearly all of this node's links, and so is
-  // its own, and with the one that is on most of them.
-  void observe(Instant now, Duration own_queue, Duration common_queue, const LocalHealth& local);
+  struct Entry {
+    Peer peer;
+    PeerMark mark;
+    Instant until;
+    StreamId stream{};  // that it is of; or for a withholder, one of the source that it kept back
+  };
+
+  // Call every few tens of milliseconds.
+  void observe(Instant now, const LocalHealth& local);
   void hear(Instant now, Peer peer, const HealthReport& report) { rows_.obtain(peer) = {peer, report, now}; }
   void forget(Peer peer);
+
+  // A mark that is there already is kept for the longer of the two times.
+  void mark(const Entry& entry);
+  void lift(PeerMark mark, std::optional<Peer> from_only = {});
+  void expire(Instant now);
+  // Their times may be changed.
+  std::span<Entry> marks() { return marks_; }
+  bool has(Peer peer, PeerMark mark, StreamId stream = {}) const;
+  bool allows(Peer peer, PeerRole role, StreamId stream = {}) const;
 
   const HealthReport& own() const { return own_; }
   HealthReport of(Peer peer) const;
   // Of the neighbour in the middle: see LocalHealth.
   double usual_strain() const { return usual_.strain; }
-  double usual_thrift() const;
-
-  // From 0 to 1: how far it is a *straggler*, whose line or machine is full while the others' are not.
+  double usual_thrift() const { return LocalHealth::thrift_at(usual_.strain); }
+  // From 0 to 1: how far it is a *straggler*, whose line or machine is full or stalls while others' do not.
   double level(Peer peer) const { return level_of(of(peer)); }
-  double own_level() const { return level_of({lasting_.own, own_.strain}); }
-  // From 0 to 1: it straggles, or stalls more than the others. Only the choice of relays goes by stalls,
-  // since that changes no route. Gateways that handed over for them gained nothing.
-  double unfitness_to_relay(Peer peer) const;
-  // This node stalls more than the others. Its misses are then no reason to buy spares or to move.
+  double own_level() const { return level_of({lasting_.own, own_.strain, own_.tail}); }
+  // This node stalls so much more than the others that its misses are no reason to buy spares or to move.
   bool stalls() const;
   // From 0 to 1: the prompter members here have nothing like the queue that most of this node's links have.
   double others_are_prompt() const { return level_of({lasting_.common}); }
@@ -45,21 +83,16 @@ class PeerHealth {
     Instant at;
   };
   struct Lags {
-    Duration own{};
-    Duration common{};
+    Duration own{}, common{};
   };
 
-  void compare(Instant now);
   double level_of(const HealthReport& report) const;
-  double level_of_tail(double tail) const;
+  bool has_any(Peer peer, uint32_t marks, StreamId stream) const;
 
-  HealthReport own_;
-  Lag own_lag_;
-  Lag common_lag_;
-  Instant observed_at_ = kLongAgo;
-  Instant compared_at_ = kLongAgo;
   FlatMap<Peer, Row> rows_;
-  HealthReport usual_;
+  std::vector<Entry> marks_;  // the oldest first
+  HealthReport own_, usual_;
+  Instant compared_at_ = kLongAgo;
   // Over the time that others' reports take to come, or this node would be alone at the start of any shock.
   std::array<Lags, 8> recent_{};
   Lags lasting_;  // the least of those

@@ -54,6 +54,8 @@ void Strain::update(Instant now, Duration elapsed, const Reading& reading) {
       std::lerp(usual_shortage_, std::min(reading.shortage, 2.0), weight_of(elapsed, kShortageMemory));
   const double roomy_below = std::lerp(kRoomyAloneBelow, kRoomyBelow, ramp(reading.usual, 0, kCamerasFrom));
   if (usual_shortage_ > roomy_below) tight_at_ = now;
+  // Room that no shedding has made shows that the machine has changed.
+  if (was_level_ && now - kTakesEffectIn > tight_at_) too_little_ = half_way_ = 0;
   const double scale = std::max(value_, 1.0);
   const double rate = reading.shortage > 1 ? rise(now, reading) : -fall(now, reading) * scale;
   value_ = std::clamp(value_ + (rate - kLeak * scale + pull(reading)) * to_seconds(elapsed), 0.0, kMost);
@@ -69,6 +71,7 @@ double Strain::rise(Instant now, const Reading& reading) {
       if (now - kRelapseWithin < overloaded_at_) relapsed_at_ = now;
     }
     overloaded_at_ = now;
+    was_level_ = value_ > kTilesFrom && value_ - in_effect_ < 2 * kSlowsWithin;
     half_way_ = (too_little_ + value_) / 2;
   }
   // After a relapse the edge is near, so a step is given time to show.

@@ -35,9 +35,10 @@ class Strain {
   double pull(const Reading& reading) const;
 
   double value_ = 0;
-  double in_effect_ = 0;   // the value that the present load comes from
-  double too_little_ = 0;  // what was in effect when the latest overload began
-  double half_way_ = 0;    // from there to what ended it
+  double in_effect_ = 0;    // the value that the present load comes from
+  double too_little_ = 0;   // what was in effect when the latest overload began
+  double half_way_ = 0;     // from there to what ended it
+  bool was_level_ = false;  // that overload went on while the strain hardly rose
   double usual_shortage_ = 0;
   Instant overloaded_at_ = kLongAgo;
   Instant relapsed_at_ = kLongAgo;

@@ -43,8 +43,7 @@ void write_signed_part(Writer& out, const Announcement& announcement) {
   out.u32(marked_run(member.run, announcement.version));
   out.varint(count_of(announcement.version));
   if (announcement.is_earned()) out.u64(announcement.proof);
-  const auto stall_step = std::ranges::upper_bound(kStallSteps, member.stalls) - kStallSteps.begin() - 1;
-  out.u8(static_cast<uint8_t>(stall_step << 6 | static_cast<int>(announcement.stage) << 4 |
+  out.u8(static_cast<uint8_t>(static_cast<int>(announcement.stage) << 4 |
                               static_cast<int>(member.reach) << 2 | member.camera << 1 | member.microphone));
   const std::vector<RunTag>& earlier = announcement.earlier_runs;
   out.u8(strength_step(member.strength) | (member.thumbnail ? kThumbnailFlag : 0) |
@@ -96,8 +95,7 @@ Announcement Announcement::read(Reader& in) {
   if (result.is_earned()) result.proof = in.u64();
 
   const uint8_t flags = in.u8();
-  member.stalls = kStallSteps[flags >> 6];
-  result.stage = static_cast<Stage>(flags >> 4 & 3);
+  result.stage = static_cast<Stage>(flags >> 4);
   if (result.stage > Stage::left) in.reject();
   member.reach = static_cast<Reach>(flags >> 2 & 3);
   member.camera = flags & 2;

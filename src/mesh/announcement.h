@@ -61,9 +61,6 @@ inline bool is_walled_source(const Member& member) {
   return is_source(member) && member.reach == Reach::symmetric;
 }
 
-// The steps in which `stalls` is announced.
-inline constexpr std::array kStallSteps{0.f, 0.0125f, 0.025f, 0.05f};
-
 // The nearest of the steps, half a doubling apart, in which strength is announced.
 Rate coarse_strength(Rate upload);
 

@@ -17,7 +17,7 @@ class Inflow {
  public:
   // Every datagram, counted as an IP packet.
   void add(Instant arrived, size_t packet_bytes);
-  // See DownlinkStrain.
+  // See Waits::on_way_in.
   void set_strain(Duration strain) { strain_ = strain; }
 
   // The highest rate of the last few seconds.

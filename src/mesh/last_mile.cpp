@@ -41,7 +41,6 @@ void LossTally::add(const LossTally& more, float memory) {
 }
 
 void LastMile::add_sample(const DelaySample& sample) {
-  if (sample.direction == DelaySample::Direction::in) strain_.add(sample.at, sample.queued);
   if (samples_.size() == kMaxSamples) samples_.pop_front();
   samples_.push_back(sample);
 }
@@ -96,7 +95,6 @@ bool LastMile::may_be_overflowing(DelaySample::Direction direction) const {
 void LastMile::add_arrival(Instant arrived, size_t bytes) {
   busy_.add(arrived, bytes);
   use_.add(arrived, bytes);
-  inflow_.set_strain(strain_.usual());
   inflow_.add(arrived, bytes + kIpv4UdpBytes);
   junk_share_ -= junk_share_ / kJunkMemory;
 }

@@ -3,7 +3,6 @@
 #include <deque>
 
 #include "mesh/busy_period.h"
-#include "mesh/downlink_strain.h"
 #include "mesh/downlink_use.h"
 #include "mesh/hidden_queue.h"
 #include "mesh/inflow.h"
@@ -66,7 +65,7 @@ class LastMile {
     return std::max(busy_.length(now), inflow_.full_for(now) - kBusiestWindow);
   }
   const DownlinkUse& downlink_use() const { return use_; }
-  Duration downlink_strain() const { return strain_.usual(); }
+  Inflow& inflow() { return inflow_; }
   const Inflow& inflow() const { return inflow_; }
 
   void forget_losses() {
@@ -98,7 +97,6 @@ class LastMile {
 
   HiddenQueue hidden_queue_;
   BusyPeriod busy_;
-  DownlinkStrain strain_;
   Inflow inflow_;
   DownlinkUse use_;
   float junk_share_ = 0;

@@ -31,11 +31,9 @@ class OwnAnnouncement {
 
   void set_name(std::string name);
   bool is_new_strength(Rate upload) const;
-  bool are_new_stalls(double share) const { return stall_step(share) != draft_.member.stalls; }
   // In place of none, or of a guess.
   void set_first_strength(Rate upload);
   void set_strength(Rate upload, Grant grant);
-  void set_stalls(double share, Grant grant);
   void set_tracks(bool camera, bool microphone, bool thumbnail = false, uint32_t speech_frames = 0);
   void set_ceiling(Rate ceiling);
   void set_relays_only(bool relays_only);
@@ -63,7 +61,6 @@ class OwnAnnouncement {
  private:
   enum class Haste : uint8_t { none, leisurely, prompt, at_once };
 
-  float stall_step(double share) const;
   template <typename T>
   void change(T& field, T value, Haste haste);
 

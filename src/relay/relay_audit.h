@@ -1,9 +1,9 @@
 #pragma once
 
-#include "estimate/failure_detector.h"
 #include "mesh/mesh.h"
 #include "receive/assembly.h"
 #include "receive/ledger.h"
+#include "route/failure_detector.h"
 
 // The FailureDetector's evidence about relays. A request for repair says who brought what did come, and the
 // ledger says who should have.

@@ -165,7 +165,8 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
     return;
   }
   // What is missing is probably held, and the request or its answer would be too.
-  if (context_.uplink.stalls().is_stalled(now) || context_.mesh.downlink_busy_for(now) > kQueuedAfter) {
+  if (context_.mesh.governor().health().waits().is_stalled(now) ||
+      context_.mesh.downlink_busy_for(now) > kQueuedAfter) {
     slot.ask_at = now + kPause;
     return;
   }

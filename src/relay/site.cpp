@@ -3,9 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "governor/governor.h"
+
 namespace tidemesh {
 namespace {
 
+// Of its tail. Stalls are few, so a member is taken to be steady again only 15 s after the last.
+constexpr double kStallsAbove = 0.0125;
+constexpr double kSteadyBelow = 0.001;
 // The estimator of the line needs the others' traffic at least as often as it takes a reading.
 constexpr Duration kReportEvery = 50ms;
 // Longer than a stall and the wait for a report.
@@ -74,6 +79,7 @@ bool Site::review(Instant now) {
   std::erase_if(others_, [&](const auto& other) { return !mesh_.is_on_site(other.first); });
   sum_up_traffic(now);
   own_.fit = !mesh_.on_site().empty() && reaches_outside(now) && !leaving_;
+  own_.stalls = mesh_.governor().health().waits().tail() > (own_.stalls ? kSteadyBelow : kStallsAbove);
   own_.handicap = own_handicap();
   choose_gateway(now);
   return !mesh_.on_site().empty();
@@ -135,7 +141,7 @@ void Site::choose_gateway(Instant now) {
 
   const auto standing = [&](const Member& member, const SiteReport& report) {
     const bool is_quick = !is_slow(report.handicap, least);
-    return std::tuple{report.fit, is_quick, member.stalls == 0, votes[member.run], member.run};
+    return std::tuple{report.fit, is_quick, !report.stalls, votes[member.run], member.run};
   };
   auto best = standing(mesh_.self(), own_);
   gateway_.reset();

@@ -36,7 +36,7 @@ Bytes SiteReport::encode() const {
   Writer out{payload};
   out.u8(kSiteReportRecord);
   out.u32(static_cast<uint32_t>(vote));
-  out.u8(fit);
+  out.u8(static_cast<uint8_t>(fit | stalls << 1));
   write_rate(out, cap);
   write_rate(out, reserved);
   write_rate(out, sending);
@@ -65,14 +65,17 @@ Bytes SiteReport::encode() const {
 std::optional<SiteReport> SiteReport::decode(ByteView payload) {
   Reader in{payload};
   in.u8();
+  const RunTag vote{in.u32()};
+  const uint8_t flags = in.u8();
   SiteReport report{
-      .vote = RunTag{in.u32()},
-      .fit = in.u8() != 0,
+      .vote = vote,
+      .fit = (flags & 1) != 0,
       .cap = read_rate(in),
       .reserved = read_needed_rate(in),
       .sending = read_needed_rate(in),
       .receiving = read_needed_rate(in),
       .line{.estimate = read_rate(in), .capacity = read_needed_rate(in), .pace = read_needed_rate(in)}};
+  report.stalls = (flags & 2) != 0;
   report.line.queue = 1ms * std::min(in.varint(), kLongestQueueMs);
   report.line.busy = in.u8() != 0;
   report.handicap = {1ms * in.u8(), 1ms * in.u8()};

@@ -46,6 +46,7 @@ struct SiteReport {
   LineState line;
   std::optional<ShortDownlink> shortage;
   std::map<StreamId, uint8_t> shed;  // the layers that are left of each camera that does not fit whole
+  bool stalls = false;               // its own, and so a poor gateway
 
   Bytes encode() const;
   static std::optional<SiteReport> decode(ByteView payload);

@@ -3,7 +3,6 @@
 #include <queue>
 
 #include "estimate/probe_debt.h"
-#include "estimate/stall_detector.h"
 #include "estimate/uplink_capacity.h"
 #include "mesh/mesh.h"
 #include "relay/lan_queue.h"
@@ -29,7 +28,6 @@ class Uplink {
   const UplinkCapacity& line() const { return line_; }
   Site& site() { return site_; }
   const Site& site() const { return site_; }
-  StallDetector& stalls() { return stalls_; }
   Probes& probes() { return probes_; }
   // For the downlink's sake, offers others no more than `most`, and tells them of the queue there.
   void limit_offer(std::optional<Rate> most, Duration queue) {
@@ -124,7 +122,6 @@ class Uplink {
   UplinkCapacity line_;  // with a site, of all its members together
   Site site_{mesh_};
   LanQueue lan_{mesh_};
-  StallDetector stalls_;
   Probes probes_{mesh_};
   Instant busy_since_ = kLongAgo;
   Instant caught_up_at_ = kLongAgo;

@@ -7,9 +7,9 @@
 #include "base/tuning.h"
 #include "control/downlink_budget.h"
 #include "control/downlink_room.h"
-#include "estimate/failure_detector.h"
 #include "governor/governor.h"
 #include "mesh/mesh.h"
+#include "route/failure_detector.h"
 #include "route/messages.h"
 #include "route/stream_route.h"
 
@@ -30,18 +30,12 @@ inline double reserved_for(double crossing_load) {
   return std::min(kTimes * crossing_load, kMostLoad);
 }
 
-// An upstream that was left for keeping back a stream that others were getting.
-struct Withholder {
-  Peer peer;
-  Peer source;
-  Instant until;
-};
-
 // What the parts of the router share.
 struct RouteContext {
   // A queue up to this long does not count as distance.
   static constexpr Duration kPassingQueue = 25ms;
   static constexpr Duration kNearWithin = 10ms;
+  static constexpr Duration kDeadEndLasts = 5s;
   // A gateway that loses 3% more than others is left for one as near, as if it were 12 ms further.
   static constexpr double kMsPerLoss = 400;
   static constexpr float kLossNoiseFactor = 1.5f;
@@ -55,7 +49,7 @@ struct RouteContext {
   Duration deadline;
   Random random;
 
-  FailureDetector failures{deadline};
+  FailureDetector failures{peer_health(), deadline};
   FlatMap<StreamId, StreamRoute> streams;
   DownlinkBudget downlink;
   Offer uplink;            // this node's own, as last measured
@@ -75,21 +69,24 @@ struct RouteContext {
   bool cut_off = false;      // it has seen for itself that some source is out of its reach
   bool departing = false;
   bool has_room_for_trunks = false;  // for more direct copies
-  float usual_stalls = 0;            // of the steadier among its neighbours
   Duration uplink_queue{};           // that stands on the way out to the nearest of them
-  std::vector<Peer> convicted;       // by Trust: relays that are believed in nobody's name, and given no work
   std::vector<Peer> denounced;       // by Hearsay: relays that are said to spoil, the surest first
   bool subscribes_by_key = false;    // ever since it first struck an upstream
-  std::vector<Withholder> withholders;  // by SecondOpinions
-  std::optional<Peer> site_gateway;     // nothing if it is this node
+  std::optional<Peer> site_gateway;  // nothing if it is this node
   std::vector<Letter> outbox;
 
   void send(Peer to, Message message, Duration may_wait = {}) {
     outbox.push_back({to, std::move(message), may_wait});
   }
 
-  // No stream is moved to such a one, unless there is no other way to its source.
-  bool has_withheld(Peer peer) const { return contains(withholders, peer, &Withholder::peer); }
+  // The stream does not come by way of this peer, which is not asked for it again for a while.
+  void avoid(Instant now, const StreamRoute& stream, Peer peer, Duration time = kDeadEndLasts) const {
+    peer_health().mark({peer, PeerMark::dead_end, now + time, stream.id});
+  }
+  bool avoids(const StreamRoute& stream, Peer peer) const {
+    return peer_health().has(peer, PeerMark::dead_end, stream.id) ||
+           peer_health().has(peer, PeerMark::disputed, stream.id);
+  }
 
   float priced_load() const { return static_cast<float>(uplink.load * load_scale); }
   bool leaving() const { return departing; }
@@ -134,10 +131,6 @@ struct RouteContext {
     std::vector<float> losses;
     for (const Peer peer : mesh.neighbours()) losses.push_back(loss_of(peer));
     usual_loss = median(std::move(losses)).value_or(1);
-    std::vector<float> stalls;
-    for (const Peer peer : mesh.neighbours()) stalls.push_back(mesh.member(peer).stalls);
-    std::ranges::sort(stalls);
-    usual_stalls = stalls.empty() ? 0 : stalls[stalls.size() / 4];
   }
 
   // Call ten times a second. The nearest are asked, as a link that opened behind the queue cannot see it.
@@ -166,13 +159,10 @@ struct RouteContext {
            from_ms(kMsPerLoss * excess_loss(peer));
   }
 
-  // What a peer's own last mile seems to lose, beyond what the estimates' noise explains. What a stall holds
-  // is as good as lost.
+  // What a peer's own last mile seems to lose, beyond what the estimates' noise explains.
   float excess_loss(Peer peer) const {
-    return std::max(loss_of(peer) - usual_loss * kLossNoiseFactor - kLossNoise, 0.f) +
-           excess_stalls(mesh.member(peer));
+    return std::max(loss_of(peer) - usual_loss * kLossNoiseFactor - kLossNoise, 0.f);
   }
-  float excess_stalls(const Member& member) const { return std::max(member.stalls - usual_stalls, 0.f); }
   float loss_of(Peer peer) const { return std::min(mesh.link(peer).loss_in, mesh.link(peer).loss_out); }
 
   // Of the way from the source to this node, on idle links.

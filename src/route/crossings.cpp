@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "control/fair_rate.h"
+#include "route/cheapest.h"
 
 namespace tidemesh {
 namespace {
@@ -195,17 +196,14 @@ std::optional<Peer> Crossings::better_way(Instant now, const StreamRoute& stream
 
   // Of two that cross, only the smaller may yield.
   const std::pair own_size{stream.dependents(), mesh.self().run};
-  std::optional<Peer> best;
-  Cost most = 0;
-  for (const Way& way : ways) {
+  const std::optional<Way> best = cheapest(ways, [&](const Way& way) {
     const bool larger = std::pair{way.entry.dependents, mesh.member(way.peer).run} > own_size;
-    if (way.peer == present.peer || (crosses && !(way.entry.crossed && larger))) continue;
     const Cost gain = gain_of(path_of(present), path_of(way), context_.deadline);
-    if (gain <= most) continue;
-    most = gain;
-    best = way.peer;
-  }
-  if (best || !crosses || ways.empty()) return best;
+    const bool pays = gain > 0 && way.peer != present.peer && (!crosses || (way.entry.crossed && larger));
+    return pays ? std::optional{-gain} : std::nullopt;
+  });
+  if (best) return best->peer;
+  if (!crosses || ways.empty()) return std::nullopt;
   const Way& other = ways[context_.random.below(ways.size())];
   return should_balance(now, stream, present, other) ? std::optional{other.peer} : std::nullopt;
 }

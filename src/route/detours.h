@@ -9,7 +9,7 @@ namespace tidemesh {
 // are its other gateways, which have the stream already. The source names them to each of its gateways.
 class Detours {
  public:
-  Detours(RouteContext& context, const Gateways& gateways);
+  Detours(RouteContext& context, const Gateways& gateways) : context_(context), gateways_(gateways) {}
 
   // The gateway that a weak source has named, unless that is far out of the way.
   std::optional<Peer> deputy(Instant now, const StreamRoute& stream);

@@ -1,9 +1,9 @@
 #include "route/gateways.h"
 
 #include <cmath>
-#include <limits>
 
 #include "mesh/directory.h"
+#include "route/cheapest.h"
 
 namespace tidemesh {
 namespace {
@@ -31,7 +31,6 @@ constexpr double kUnfitnessOfStranger = 2;  // a standby that lacks the stream c
 constexpr double kUnfitnessOfChange = 1.5;
 constexpr double kWalledWorth = 0.02;
 constexpr double kLeastStrengthToStand = 0.6;  // as a share of the best other candidate's
-constexpr double kNone = std::numeric_limits<double>::infinity();
 
 // Few can reach a member behind a symmetric NAT, so its upload is worth little to a gateway.
 Rate strength(const Member& member) {
@@ -65,34 +64,23 @@ Reach usual_reach(const Mesh& mesh, const StreamRoute& stream) {
   return 2 * behind_symmetric > std::ssize(stream.subscribers) ? Reach::symmetric : Reach::cone;
 }
 
-Gateways::Gateways(RouteContext& context, const Watchdog& watchdog, const RelayPool& pool)
-    : context_(context), watchdog_(watchdog), pool_(pool) {}
-
 void Gateways::handle_advert(Instant now, Peer from, Advert advert) {
-  context_.peer_health().hear(now, from, advert.health);
-  adverts_[from] = {std::move(advert), now};
+  const Instant until = now + kAdvertLifetime * (advert.steady ? Advert::kSlowerWhenSteady : 1);
+  PeerHealth& health = context_.peer_health();
+  health.hear(now, from, advert.health);
+  health.lift(PeerMark::closed, from);
+  if (advert.closed) health.mark({from, PeerMark::closed, until});
+  adverts_[from] = {std::move(advert), until};
 }
 
 void Gateways::expire(Instant now) {
-  std::erase_if(adverts_, [&](const auto& entry) {
-    return now - entry.second.at >
-           kAdvertLifetime * (entry.second.advert.steady ? Advert::kSlowerWhenSteady : 1);
-  });
+  std::erase_if(adverts_, [&](const auto& entry) { return now > entry.second.until; });
 }
 
-float Gateways::demand_of(Peer peer) const {
+const Advert& Gateways::advert_of(Peer peer) const {
+  static const Advert kEmpty;
   const auto heard = adverts_.find(peer);
-  return heard == adverts_.end() ? 0 : heard->second.advert.demand;
-}
-
-bool Gateways::usable(Peer peer) const {
-  const auto heard = adverts_.find(peer);
-  return watchdog_.prompt(peer) && !context_.mesh.is_on_site(peer) &&
-         (heard == adverts_.end() || !heard->second.advert.closed);
-}
-
-bool Gateways::may_be_given(const StreamRoute& stream, Peer peer) const {
-  return usable(stream, peer) && watchdog_.sound(peer) && peer != stream.source;
+  return heard == adverts_.end() ? kEmpty : heard->second.advert;
 }
 
 std::vector<std::pair<Peer, Quote>> Gateways::advertised(const StreamRoute& stream) const {
@@ -112,19 +100,11 @@ std::vector<std::pair<Peer, Quote>> Gateways::advertised(const StreamRoute& stre
 
 // One that has said nothing is a relay like this node.
 Quote Gateways::likely_quote(Peer peer) const {
-  const auto heard = adverts_.find(peer);
-  if (heard != adverts_.end())
-    return {.load = heard->second.advert.load, .relays_load = heard->second.advert.relays_load};
+  if (adverts_.contains(peer))
+    return {.load = advert_of(peer).load, .relays_load = advert_of(peer).relays_load};
   const Relay* relay = pool_.relays().find(peer);
   const auto around = static_cast<float>(pool_.priced_load_for(Reach::cone));
   return {.load = relay ? static_cast<float>(relay->usual_load) : around, .relays_load = around};
-}
-
-// Only by what all of its neighbours hear, so that they agree.
-double Gateways::dearness(Peer peer) const {
-  const auto heard = adverts_.find(peer);
-  return heard == adverts_.end() ? 0
-                                 : dearness_of(heard->second.advert.load, heard->second.advert.relays_load);
 }
 
 double Gateways::remoteness_ms(Peer peer) const {
@@ -134,11 +114,11 @@ double Gateways::remoteness_ms(Peer peer) const {
 
 std::optional<Gateways::Incumbent> Gateways::incumbent(const StreamRoute& stream) const {
   std::optional<Incumbent> best;
-  double best_ms = kNone;
+  double best_ms = HUGE_VAL;
   for (const auto& [peer, heard] : adverts_) {
     const auto entry = std::ranges::find(heard.advert.streams, stream.id, &Advert::Entry::stream);
-    if (entry == heard.advert.streams.end() || !entry->gateway || !usable(stream, peer) ||
-        stream.subscriber(peer) || context_.has_withheld(peer))
+    if (entry == heard.advert.streams.end() || !entry->gateway || stream.subscriber(peer) ||
+        !may_be(PeerRole::new_upstream, peer, stream.id))
       continue;
     const double ms = to_ms(context_.distance(peer)) + kMsOfStraggler * context_.peer_health().level(peer) -
                       kMsPerDoublingOfDependents * std::log2(1 + entry->dependents);
@@ -151,10 +131,9 @@ std::optional<Gateways::Incumbent> Gateways::incumbent(const StreamRoute& stream
 }
 
 double Gateways::best_remoteness_ms(const StreamRoute& stream) const {
-  double best = kNone;
+  double best = HUGE_VAL;
   for (const Peer peer : context_.mesh.neighbours()) {
-    if (!usable(stream, peer) || !watchdog_.sound(peer)) continue;
-    best = std::min(best, remoteness_ms(peer));
+    if (may_be(PeerRole::heir, peer, stream.id)) best = std::min(best, remoteness_ms(peer));
   }
   return best;
 }
@@ -166,35 +145,26 @@ double Gateways::unfitness(const StreamRoute& stream, const Member& member, doub
          shared_luck(stream.id, member.run);
 }
 
+// Only by what all of its neighbours hear, so that they agree.
+std::optional<double> Gateways::unfitness(const StreamRoute& stream, Peer peer, double best_ms) const {
+  if (peer == stream.source || !may_be(PeerRole::heir, peer, stream.id)) return std::nullopt;
+  return unfitness(stream, context_.mesh.member(peer), remoteness_ms(peer), best_ms) +
+         dearness_of(advert_of(peer).load, advert_of(peer).relays_load);
+}
+
 std::optional<Peer> Gateways::nominee(const StreamRoute& stream) const {
   const Mesh& mesh = context_.mesh;
-  const double own_ms =
-      weigh_remoteness_ms(mesh.self(),
-                          context_.nearest() + kSelfBeyondNearest +
-                              from_ms(RouteContext::kMsPerLoss * context_.excess_stalls(mesh.self())),
-                          context_.peer_health().own_level());
+  const double own_ms = weigh_remoteness_ms(mesh.self(), context_.nearest() + kSelfBeyondNearest,
+                                            context_.peer_health().own_level());
   const double best_ms = std::min(best_remoteness_ms(stream), own_ms);
-
-  std::optional<Peer> best;
-  double least = kNone;
-  for (const Peer peer : mesh.neighbours()) {
-    if (!may_be_given(stream, peer)) continue;
-    const double score = unfitness(stream, mesh.member(peer), remoteness_ms(peer), best_ms) + dearness(peer);
-    if (score < least) {
-      least = score;
-      best = peer;
-    }
-  }
+  const auto score = [&](Peer peer) { return unfitness(stream, peer, best_ms); };
+  const std::optional<Peer> best = cheapest(mesh.neighbours(), score);
   // A much weaker node would be alone in choosing itself, because it cannot see its own last mile.
-  const bool in_the_running =
-      best && strength(mesh.self()) >= strength(mesh.member(*best)) * kLeastStrengthToStand;
-  if (in_the_running &&
-      unfitness(stream, mesh.self(), own_ms, best_ms) +
-              dearness_of(context_.priced_load(), pool_.priced_load_for(Reach::cone)) <
-          least &&
-      !context_.closed())
-    return std::nullopt;
-  return best;
+  if (!best || strength(mesh.self()) < strength(mesh.member(*best)) * kLeastStrengthToStand ||
+      context_.closed())
+    return best;
+  const double dearness = dearness_of(context_.priced_load(), pool_.priced_load_for(Reach::cone));
+  return unfitness(stream, mesh.self(), own_ms, best_ms) + dearness < score(*best) ? std::nullopt : best;
 }
 
 // What a peer would take on if this node died, besides the stream in question.
@@ -210,21 +180,13 @@ double Gateways::pledged_load(const StreamRoute& stream, Peer peer) const {
 std::optional<Peer> Gateways::standby_for(const StreamRoute& stream) const {
   const Reach audience = usual_reach(context_.mesh, stream);
   const double best_ms = best_remoteness_ms(stream);
-  std::optional<Peer> best;
-  double least = kNone;
-  for (const Peer peer : context_.mesh.neighbours()) {
-    if (!may_be_given(stream, peer)) continue;
-    if (!reaches_allow_link(audience, context_.mesh.reach(peer))) continue;
-    const double score = unfitness(stream, context_.mesh.member(peer), remoteness_ms(peer), best_ms) +
-                         kUnfitnessPerLoad * (demand_of(peer) + pledged_load(stream, peer)) + dearness(peer) +
-                         (stream.subscriber(peer) ? 0 : kUnfitnessOfStranger) +
-                         (stream.standby == peer ? 0 : kUnfitnessOfChange);
-    if (score < least) {
-      least = score;
-      best = peer;
-    }
-  }
-  return best;
+  return cheapest(context_.mesh.neighbours(), [&](Peer peer) -> std::optional<double> {
+    const std::optional<double> score = unfitness(stream, peer, best_ms);
+    if (!score || !reaches_allow_link(audience, context_.mesh.reach(peer))) return std::nullopt;
+    return *score + kUnfitnessPerLoad * (advert_of(peer).demand + pledged_load(stream, peer)) +
+           (stream.subscriber(peer) ? 0 : kUnfitnessOfStranger) +
+           (stream.standby == peer ? 0 : kUnfitnessOfChange);
+  });
 }
 
 }  // namespace tidemesh

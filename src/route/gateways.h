@@ -15,7 +15,8 @@ namespace tidemesh {
 // the rest round.
 class Gateways {
  public:
-  Gateways(RouteContext& context, const Watchdog& watchdog, const RelayPool& pool);
+  Gateways(RouteContext& context, const Watchdog& watchdog, const RelayPool& pool)
+      : context_(context), watchdog_(watchdog), pool_(pool) {}
 
   void handle_advert(Instant now, Peer from, Advert advert);
   void expire(Instant now);
@@ -36,26 +37,28 @@ class Gateways {
   // The loads that a neighbour would quote for any stream, as far as this node has heard.
   Quote likely_quote(Peer peer) const;
 
-  // It answers, and is neither swamped nor leaving.
-  bool usable(Peer peer) const;
-  // Nor has it lately failed to get the stream.
-  bool usable(const StreamRoute& stream, Peer peer) const { return usable(peer) && !stream.avoids(peer); }
+  // The one test of a peer beyond this node's site that work would go to.
+  bool may_be(PeerRole role, Peer peer, StreamId stream = {}) const {
+    return watchdog_.may_be(role, peer, stream) && !context_.mesh.is_on_site(peer);
+  }
+  bool usable(const StreamRoute& stream, Peer peer) const {
+    return may_be(PeerRole::upstream, peer, stream.id);
+  }
   // Its round trip, less an allowance for strength.
   double remoteness_ms(Peer peer) const;
-  // As in its latest Advert; zero if it has sent none.
-  float demand_of(Peer peer) const;
+  // Its latest, or an empty one.
+  const Advert& advert_of(Peer peer) const;
 
  private:
   struct Heard {
     Advert advert;
-    Instant at;
+    Instant until;
   };
 
-  bool may_be_given(const StreamRoute& stream, Peer peer) const;
   double pledged_load(const StreamRoute& stream, Peer peer) const;
   double best_remoteness_ms(const StreamRoute& stream) const;
-  double dearness(Peer peer) const;
   double unfitness(const StreamRoute& stream, const Member& member, double remoteness, double best_ms) const;
+  std::optional<double> unfitness(const StreamRoute& stream, Peer peer, double best_ms) const;
 
   RouteContext& context_;
   const Watchdog& watchdog_;

@@ -53,7 +53,6 @@ void Guardians::handle_cover(Instant now, Peer from, const Cover& cover) {
 
 void Guardians::forget(Peer peer) {
   std::erase_if(guardians_, [&](const Guardian& guardian) { return guardian.peer == peer; });
-  std::erase_if(dismissed_, [&](const StreamRoute::Avoided& dismissed) { return dismissed.peer == peer; });
 }
 
 void Guardians::forgive_silence(Instant now) {
@@ -166,15 +165,15 @@ Duration Guardians::mix_interval() const {
 }
 
 void Guardians::dismiss_the_useless(Instant now) {
-  std::erase_if(dismissed_, [&](const StreamRoute::Avoided& dismissed) { return dismissed.until < now; });
   std::erase_if(guardians_, [&](const Guardian& guardian) {
     const bool had_time = now - guardian.since > kAnswerLifetime;
     const bool covers =
         static_cast<double>(guardian.covered.size()) >= kLeastCover * static_cast<double>(seated_);
     // One that is only away is welcome back, or a viewer that had paused could be left with none.
-    const bool away = !gateways_.usable(guardian.peer);
+    const bool away = !gateways_.may_be(PeerRole::guardian, guardian.peer);
     const bool useless = away || (had_time && (now - guardian.answered_at > kAnswerLifetime || !covers));
-    if (useless && !away) dismissed_.push_back({guardian.peer, now + kDismissedFor});
+    if (useless && !away)
+      context_.peer_health().mark({guardian.peer, PeerMark::poor_guardian, now + kDismissedFor});
     if (useless || seated_ == 0) context_.send(guardian.peer, Guard{});
     return useless || seated_ == 0;
   });
@@ -188,9 +187,8 @@ void Guardians::recruit(Instant now) {
     for (const StreamRoute& stream : context_.streams) {
       if (!stream.feeding() || stream.feeding()->trunk) continue;
       const Peer peer = stream.feeding()->peer;
-      const bool taken = contains(guardians_, peer, &Guardian::peer) ||
-                         contains(dismissed_, peer, &StreamRoute::Avoided::peer);
-      if (taken || !gateways_.usable(peer)) continue;
+      if (contains(guardians_, peer, &Guardian::peer) || !gateways_.may_be(PeerRole::guardian, peer))
+        continue;
       const double ms = gateways_.remoteness_ms(peer) +
                         kMsPerLogPrice * relative_price(stream.feeding()->feed.quote.load, load_goal()) +
                         kMsPerLogStrength * std::log(-std::log(context_.random.unit()));

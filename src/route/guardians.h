@@ -49,7 +49,6 @@ class Guardians {
   bool seated_when_calm_ = false;
   size_t next_seat_ = 0;
   std::vector<Guardian> guardians_;
-  std::vector<StreamRoute::Avoided> dismissed_;
 };
 
 }  // namespace tidemesh

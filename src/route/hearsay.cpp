@@ -26,8 +26,10 @@ bool add_name(std::vector<Peer>& word, Peer relay) {
 void Hearsay::hear(Peer witness, Peer relay) { add_name(words_[witness], relay); }
 
 void Hearsay::review(Instant now) {
-  for (const Peer relay : context_.convicted | std::views::take(kMostNamed)) {
-    if (add_name(own_word_, relay)) changed_at_ = now;
+  size_t named = 0;
+  for (const PeerHealth::Entry& each : context_.peer_health().marks()) {
+    if (each.mark == PeerMark::convicted && ++named <= kMostNamed && add_name(own_word_, each.peer))
+      changed_at_ = now;
   }
   if (!own_word_.empty()) tell(now);
   weigh();

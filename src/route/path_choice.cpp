@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "route/cheapest.h"
 #include "route/detours.h"
 #include "route/quotes.h"
 
@@ -12,6 +13,9 @@ namespace {
 constexpr Rate kUsualCamera = Rate::from_kbps(450);
 // What relays and queues typically add to the last hop.
 constexpr Duration kLastHopExtra = 10ms;
+// Speech goes round a straggler as if it were this much further. Pictures would fill the others if they did.
+constexpr double kMsHeldByStraggler = 30;
+constexpr double kStallsOfStraggler = 0.05;
 // A new link costs handshakes and keep-alives, here and at the gateway's relays.
 constexpr double kCostOfNewLink = 0.03;
 // Each answer to a renewal brings fresh quotes, and this is a little less than the time between two.
@@ -114,27 +118,25 @@ void PathChoice::plan(Instant now, StreamRoute& stream) {
   if (now - stream.planned_at < kBetweenLooks) return;
   stream.planned_at = now;
   const bool late_anyway = context_.is_late_anyway(stream);
-  if (late_anyway && now - stream.upstream->since < kStayWhenLateAnyway) return;
-  std::optional<Move> best;
-  Comparison cheapest;
-  const auto saving = [&](const Comparison& paths) {
-    return cost_of(paths.present, context_.deadline) - cost_of(paths.other, context_.deadline);
-  };
+  if (late_anyway && is_picture(stream.id) && now - stream.upstream->since < kStayWhenLateAnyway) return;
   const Cause cause = !late_anyway && is_singled_out(now, stream) ? Cause::escape : Cause::move;
-  const bool may_add_trunk =
+  const bool has_room =
       cause == Cause::escape || stream.on_trunk() || context_.governor().scarcity() <= kTrunksUntilScarcity;
-  for (const Move& move : candidates(stream)) {
-    if (move.trunk && (!may_add_trunk || late_anyway)) continue;
+  // Whoever passes speech on may always shorten its way.
+  const bool may_add_trunk =
+      (has_room && !late_anyway) || (!is_picture(stream.id) && !stream.subscribers.empty());
+  const std::optional<Move> best = cheapest(candidates(stream), [&](const Move& move) -> std::optional<Cost> {
+    if (move.trunk && !may_add_trunk) return std::nullopt;
     const Comparison paths = compare(now, stream, move);
-    if (best && saving(paths) <= saving(cheapest)) continue;
-    best = move;
-    cheapest = paths;
-  }
-  const double chance = best ? chance_of_moving(cheapest.present, cheapest.other, context_.deadline) : 0;
+    return cost_of(paths.other, context_.deadline) - cost_of(paths.present, context_.deadline);
+  });
+  const Comparison paths = best ? compare(now, stream, *best) : Comparison{};
+  const double chance = chance_of_moving(paths.present, paths.other, context_.deadline);
   const bool merges = best && leaves_lone_trunk(now, stream, *best);
   if (!context_.random.chance(chance * (merges ? kEagernessToMerge : 1))) return;
   const bool is_vital = chance >= 1 && context_.governor().scarcity() == 0;
-  std::optional<Grant> grant = context_.governor().ask(now, is_vital ? Cause::escape : cause);
+  std::optional<Grant> grant =
+      context_.governor().ask(now, is_vital ? Cause::escape : cause, track_of(stream.id));
   if (!grant) return;
   stream.planned = GrantedMove{*best, std::move(*grant)};
   context_.mesh.want_link(now, best->peer);
@@ -211,9 +213,10 @@ std::optional<Move> PathChoice::new_gateway(const StreamRoute& stream) const {
 
 bool PathChoice::is_candidate(const StreamRoute& stream, Peer peer) const {
   const Mesh& mesh = context_.mesh;
-  return !stream.takes_from(peer) && !stream.subscriber(peer) && !stream.avoids(peer) &&
-         mesh.could_link(peer) && !context_.has_withheld(peer) &&
-         (mesh.link(peer).up ? gateways_.usable(peer) : mesh.likely_rtt(peer).has_value());
+  return !stream.takes_from(peer) && !stream.subscriber(peer) && mesh.could_link(peer) &&
+         (mesh.link(peer).up ? gateways_.may_be(PeerRole::new_upstream, peer, stream.id)
+                             : context_.peer_health().allows(peer, PeerRole::new_upstream, stream.id) &&
+                                   mesh.likely_rtt(peer));
 }
 
 PathTerms PathChoice::path_of(const StreamRoute& stream, const Move& move) const {
@@ -223,12 +226,15 @@ PathTerms PathChoice::path_of(const StreamRoute& stream, const Move& move) const
       linked ? context_.distance(move.peer) : mesh.likely_rtt(move.peer).value_or(context_.deadline);
   const Cost of_copy =
       price_of(move.quote, mesh.self().reach) * copies_of(stream, move) + (move.trunk ? kUpkeepOfTrunk : 0);
+  const double straggles = move.peer == stream.source ? 0 : context_.peer_health().level(move.peer);
+  const Duration held = from_ms(is_picture(stream.id) ? 0 : kMsHeldByStraggler * straggles);
   return {
-      .arrival = believable_age(mesh, stream, move) + round_trip / 2 + typical_onward(stream) + kLastHopExtra,
+      .arrival =
+          believable_age(mesh, stream, move) + held + round_trip / 2 + typical_onward(stream) + kLastHopExtra,
       .round_trip = move.trunk ? Duration{} : round_trip,
       .price = of_copy / std::max<double>(stream.dependents(), 1) +
                (move.trunk ? move.quote.trunk_price : move.quote.overhead) + (linked ? 0 : kCostOfNewLink),
-      .stalls = move.peer == stream.source ? 0 : mesh.member(move.peer).stalls};
+      .stalls = kStallsOfStraggler * straggles};
 }
 
 // The time that a viewer needs in hand is a reason to move only if one of the paths leaves it that time.
@@ -238,7 +244,7 @@ PathChoice::Comparison PathChoice::compare(Instant now, const StreamRoute& strea
                    path_of(stream, move)};
   if (leaves_lone_trunk(now, stream, move) && move.quote.gateway)
     paths.other.price -= kSunkShare * move.quote.overhead;
-  if (stream.source_stalls()) {
+  if (stream.source_stalls() && is_picture(stream.id)) {
     // The ages that are quoted for its stream say mostly when they were taken.
     paths.other.arrival += upstream.feed.quote.age - believable_age(context_.mesh, stream, move);
     const Duration sooner = std::min(paths.present.arrival, paths.other.arrival);

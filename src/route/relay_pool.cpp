@@ -196,7 +196,6 @@ void RelayPool::handle_refusal(Peer from, const Refusal& refusal) {
 }
 
 void RelayPool::forget(Peer peer) {
-  std::erase(rested_, peer);
   relays_.erase_if([&](const Relay& relay) { return relay.peer == peer; });
   for (Relay& relay : relays_) relay.unseat(peer);
 }
@@ -212,7 +211,7 @@ void RelayPool::recruit(Instant now) {
 
   std::map<Peer, std::vector<Peer>> rosters;
   if (!gateways.empty()) {
-    for (const Peer hub : hubs(now, gateways)) rosters[hub] = gateways;
+    for (const Peer hub : hubs(gateways)) rosters[hub] = gateways;
   }
   const size_t cells = cells_for(receivers.size());
   const auto cell_of = [&](Peer peer) {
@@ -242,32 +241,26 @@ void RelayPool::recruit(Instant now) {
   relays_.erase_if([&](const Relay& relay) { return now - relay.chosen_at > kKeepUnchosenFor; });
 }
 
-bool RelayPool::has_failed(Instant now, Peer relay) const {
-  using Duty = FailureDetector::Duty;
-  return context_.failures.has_failed(now, relay, Duty::relay) ||
-         context_.failures.has_failed(now, relay, Duty::deliver) || contains(context_.convicted, relay) ||
-         contains(rested_, relay);
-}
-
 // It may be slander, by any number of members, so the others must be able to do the work.
 void RelayPool::rest_denounced(Instant now) {
-  rested_.clear();
+  context_.peer_health().lift(PeerMark::denounced);
   if (context_.denounced.empty()) return;
   Rate supply, carried;
   for (const Relay& relay : relays_) {
-    if (!relay.has_offer(now) || has_failed(now, relay.peer)) continue;
+    if (!relay.has_offer(now) || is_barred(relay.peer)) continue;
     supply = supply + relay.offer.capacity;
     carried = carried + relay.offer.capacity * relay.usual_load;
   }
   Rate forgone;
+  size_t rested = 0;
   for (const Peer peer : context_.denounced) {
     const Relay* relay = relays_.find(peer);
-    if (!relay || has_failed(now, peer)) continue;
+    if (!relay || is_barred(peer)) continue;
     const Rate with_it = forgone + relay->offer.capacity;
     if (with_it * kRelaysForEachRested > supply && with_it + carried * kSupplyOverDemand > supply) continue;
     forgone = with_it;
-    rested_.push_back(peer);
-    if (rested_.size() >= relays_.size() / kRelaysForEachRested) return;
+    context_.peer_health().mark({peer, PeerMark::denounced, kNever});
+    if (++rested >= relays_.size() / kRelaysForEachRested) return;
   }
 }
 
@@ -283,16 +276,16 @@ bool RelayPool::fit(Peer peer) const {
 
 // The relays between this node and its trunks: its nearest neighbours, and any near trunk. Neighbours share
 // their nearest, so in one town with eleven cameras six members once relayed everything.
-std::vector<Peer> RelayPool::hubs(Instant now, const std::vector<Peer>& gateways) const {
-  // Parity hides what a hub loses, and a whole region pays when it does not. So that is no place for a trial.
-  const auto may_serve = [&](Peer peer) { return fit(peer) && !context_.failures.is_on_trial(now, peer); };
+std::vector<Peer> RelayPool::hubs(const std::vector<Peer>& gateways) const {
+  const auto may_serve = [&](Peer peer) {
+    return fit(peer) && context_.peer_health().allows(peer, PeerRole::hub);
+  };
   std::vector<Peer> hubs;
   for (const Peer peer : context_.mesh.neighbours()) {
     if (may_serve(peer)) hubs.push_back(peer);
   }
   std::ranges::stable_sort(hubs, {}, [&](Peer peer) {
-    return context_.distance(peer) +
-           from_ms(kMsOfStragglingHub * context_.peer_health().unfitness_to_relay(peer)) -
+    return context_.distance(peer) + from_ms(kMsOfStragglingHub * context_.peer_health().level(peer)) -
            (relays_.find(peer) ? kHubLoyalty : 0ms);
   });
   hubs.resize(std::min(hubs.size(), kHubs));
@@ -379,9 +372,8 @@ void RelayPool::review(Instant now) {
   double queue_ms = 0, capacity = 0;
   for (Relay& relay : relays_) {
     const LinkView& link = context_.mesh.link(relay.peer);
-    const bool alive = relay.is_alive(now, link) && !has_failed(now, relay.peer);
-    const double promptness =
-        std::pow(kWeightOfStraggler, context_.peer_health().unfitness_to_relay(relay.peer));
+    const bool alive = relay.is_alive(now, link) && !is_barred(relay.peer);
+    const double promptness = std::pow(kWeightOfStraggler, context_.peer_health().level(relay.peer));
     relay.weight = alive ? weight_of(relay, context_.load_scale) *
                                std::exp(-context_.excess_loss(relay.peer) / kLossPerE) *
                                static_cast<float>(promptness)
@@ -397,13 +389,15 @@ void RelayPool::review(Instant now) {
     if (auto roster = relay.poll_roster(now, context_.mesh)) context_.send(relay.peer, std::move(*roster));
   }
   queue_ = from_ms(capacity > 0 ? queue_ms / capacity : 0);
-  limit_trials(now);
+  limit_trials();
 }
 
 // Whatever it claims, one that is on trial gets no more work than the relay in the middle. Two on trial must
 // not carry a whole frame between them, for then nothing would tell against either.
-void RelayPool::limit_trials(Instant now) {
-  const auto on_trial = [&](const Relay& relay) { return context_.failures.is_on_trial(now, relay.peer); };
+void RelayPool::limit_trials() {
+  const auto on_trial = [&](const Relay& relay) {
+    return context_.peer_health().has(relay.peer, PeerMark::on_trial);
+  };
   std::optional<float> usual;
   for (Relay& relay : relays_) {
     if (relay.weight == 0 || !on_trial(relay)) continue;
@@ -441,7 +435,7 @@ PooledLoad RelayPool::measure(Instant now, Reach subscriber, float Offer::*load)
   std::vector<UplinkReport> reports{
       {context_.uplink.capacity, context_.uplink.*load, context_.uplink.carried}};
   for (const Relay& relay : relays_) {
-    if (now - relay.offered_at >= kOfferCountsFor || has_failed(now, relay.peer) ||
+    if (now - relay.offered_at >= kOfferCountsFor || is_barred(relay.peer) ||
         !reaches_allow_link(subscriber, mesh.reach(relay.peer)))
       continue;
     const double worth =

@@ -106,10 +106,10 @@ class RelayPool {
   std::vector<Peer> local_relays(const std::vector<Peer>& receivers);
   void keep_enough(std::vector<Peer>& relays, const std::vector<Peer>& receivers, Rate enough) const;
   Rate demand_of_region(size_t receivers) const;
-  std::vector<Peer> hubs(Instant now, const std::vector<Peer>& gateways) const;
-  void limit_trials(Instant now);
+  std::vector<Peer> hubs(const std::vector<Peer>& gateways) const;
+  void limit_trials();
   void rest_denounced(Instant now);
-  bool has_failed(Instant now, Peer relay) const;
+  bool is_barred(Peer relay) const { return !context_.peer_health().allows(relay, PeerRole::relay); }
   Rate believed_capacity(const Relay& relay, Rate claimed) const;
   bool is_local(Peer peer) const;
   bool fit(Peer peer) const;
@@ -118,7 +118,6 @@ class RelayPool {
 
   RouteContext& context_;
   FlatMap<Peer, Relay> relays_;
-  std::vector<Peer> rested_;  // on hearsay
   Duration queue_{};
   Supply all_;
   Supply public_;

@@ -192,7 +192,6 @@ void Router::handle_gone(Peer peer) {
     if (stream.upstream && stream.upstream->peer == peer) {
       stream.upstream = std::exchange(stream.previous, std::nullopt);
     }
-    std::erase_if(stream.avoided, [&](const StreamRoute::Avoided& avoided) { return avoided.peer == peer; });
   }
   std::erase_if(context_.outbox, [&](const Letter& letter) { return letter.to == peer; });
   context_.failures.forget(peer);
@@ -215,6 +214,7 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
     guardians_.forgive_silence(now);
     hold_choices_until_ = now + kThaw;
   }
+  context_.peer_health().expire(now);
   context_.uplink = uplink;
   context_.uplink.health = context_.peer_health().own();
   context_.uplink.load = std::max(uplink.load, static_cast<float>(reserved_for(context_.crossing_load)));
@@ -263,7 +263,7 @@ void Router::inform_governor(Instant now) {
   governor.observe(now, std::move(queues), datagram_takes);
   governor.set_scale(context_.streams.size(), mesh.members().size());
   context_.failures.set_lateness(governor.shared_lateness());
-  if (governor.poll_drained()) mesh.forget_losses();
+  if (governor.health().links().poll_drained()) mesh.forget_losses();
 }
 
 void Router::follow_up(Instant now) {

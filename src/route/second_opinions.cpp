@@ -41,7 +41,7 @@ constexpr Duration kDisbelievedFor = 1500ms;
 // By then a stream's age is that of its new way, whether frames come or not.
 constexpr Duration kAgeKnownAfter = 1500ms;
 // Liars can get an honest gateway accused, and must not leave this node with none to turn to.
-constexpr size_t kMostWithholders = 4;
+constexpr ptrdiff_t kMostWithholders = 4;
 
 }  // namespace
 
@@ -64,7 +64,7 @@ bool SecondOpinions::is_excused(Instant now, const StreamRoute& stream) const {
 SecondOpinions::Lack SecondOpinions::lack_of(Instant now, const StreamRoute& stream) const {
   if (!stream.upstream || stream.layers_needed() == 0) return Lack::none;
   const Upstream& upstream = *stream.upstream;
-  if (upstream.peer == stream.source || stream.avoids(upstream.peer) ||
+  if (upstream.peer == stream.source || context_.avoids(stream, upstream.peer) ||
       context_.mesh.is_on_site(upstream.peer))
     return Lack::none;
   // Across a cut, what others get on the source's side says little.
@@ -83,7 +83,7 @@ SecondOpinions::Lack SecondOpinions::lack_of(Instant now, const StreamRoute& str
                         stream.age + stream.uncertainty + kLateMargin < context_.deadline;
   if (!has_room || stream.next_frame == 0 || stream.layers_needed() < kAllLayers) return Lack::none;
   // If one upstream after another has let it down, it is this node that is at fault.
-  if (upstream.shortfall.is_grave() && context_.withholders.size() < kMostWithholders) return Lack::some;
+  if (upstream.shortfall.is_grave() && withholders() < kMostWithholders) return Lack::some;
   // One that does not answer, or owns to having more frames than can just have been lost, is the Watchdog's.
   const bool claims_pause = upstream.answered_at > stream.done_at + stream.frame_interval &&
                             upstream.feed.next_frame < uint64_t{stream.next_frame} + kLeastAhead;
@@ -92,7 +92,6 @@ SecondOpinions::Lack SecondOpinions::lack_of(Instant now, const StreamRoute& str
 }
 
 void SecondOpinions::review(Instant now) {
-  std::erase_if(context_.withholders, [&](const Withholder& each) { return each.until < now; });
   const bool was_frozen = now - kFrozenAfter > std::exchange(reviewed_at_, now);
   std::vector<Quiet::Entry> lacking;
   Duration interval = kAskEvery;
@@ -119,7 +118,8 @@ void SecondOpinions::review(Instant now) {
     if (now - context_.deadline * (1 + 2 * others_above) > inquiry.belied_at) {
       if (!all_are_late()) accuse(now, stream);
       leave(now, stream, lack);
-    } else if (upstream.live() && !upstream.trunk && context_.has_withheld(upstream.peer)) {
+    } else if (upstream.live() && !upstream.trunk &&
+               context_.peer_health().has(upstream.peer, PeerMark::withholder)) {
       leave(now, stream, lack);
     } else if (inquiry.belied_at == kNever) {
       lacking.push_back({stream.id, lack == Lack::all ? stream.next_frame : 0});
@@ -134,9 +134,8 @@ void SecondOpinions::review(Instant now) {
 
 void SecondOpinions::leave(Instant now, StreamRoute& stream, Lack lack) {
   Upstream& upstream = *stream.upstream;
-  stream.avoided.push_back(
-      {upstream.peer,
-       now + (upstream.live() && !all_are_late() ? kAvoidedFor : StreamRoute::Avoided::kUsualTime)});
+  context_.avoid(now, stream, upstream.peer,
+                 upstream.live() && !all_are_late() ? kAvoidedFor : RouteContext::kDeadEndLasts);
   upstream.shortfall = {};
   // Most of the frames are better than none, so it is kept until another delivers.
   if (lack == Lack::some) return;
@@ -151,22 +150,27 @@ void SecondOpinions::relent_if_no_better_off(Instant now, StreamRoute& stream) {
   if (!upstream.live() || now < upstream.live_since + kAgeKnownAfter ||
       stream.age + stream.uncertainty < context_.deadline)
     return;
-  const Instant soon = now + StreamRoute::Avoided::kUsualTime;
-  for (StreamRoute::Avoided& each : stream.avoided) each.until = std::min(each.until, soon);
-  for (Withholder& each : context_.withholders) {
-    if (each.source == stream.source && stream.avoids(each.peer)) each.until = std::min(each.until, soon);
+  for (PeerHealth::Entry& each : context_.peer_health().marks()) {
+    if (each.stream == (each.mark == PeerMark::dead_end ? stream.id : accuser_of(stream)) &&
+        each.mark != PeerMark::disputed && context_.avoids(stream, each.peer))
+      each.until = std::min(each.until, now + RouteContext::kDeadEndLasts);
   }
 }
 
 // A source can starve an honest gateway and so get it accused. Each therefore names only one at a time.
 void SecondOpinions::accuse(Instant now, const StreamRoute& stream) {
-  const Upstream& upstream = *stream.upstream;
-  std::vector<Withholder>& all = context_.withholders;
-  std::erase_if(all, [&](const Withholder& each) {
-    return each.source == stream.source || each.peer == upstream.peer;
-  });
-  if (all.size() == kMostWithholders) all.erase(all.begin());
-  all.push_back({upstream.peer, *stream.source, now + kAvoidedFor});
+  PeerHealth& health = context_.peer_health();
+  const PeerHealth::Entry charge{stream.upstream->peer, PeerMark::withholder, now + kAvoidedFor,
+                                 accuser_of(stream)};
+  ptrdiff_t kept = 1;
+  for (PeerHealth::Entry& each : health.marks() | std::views::reverse) {
+    if (each.mark == PeerMark::withholder &&
+        (each.stream == charge.stream || each.peer == charge.peer || ++kept > kMostWithholders))
+      each.until = now;
+  }
+  health.expire(now);
+  health.mark(charge);
+  TM_CHECK(withholders() <= kMostWithholders);
 }
 
 // Any of its links, since the nearest have the same upstreams as this node. They may all be behind one
@@ -224,11 +228,6 @@ void SecondOpinions::handle_flowing(Instant now, Peer from, const Flowing& flowi
       inquiry.belied_at = std::min(inquiry.belied_at, now);
     inquiry.contradicted_by = witness;
   }
-}
-
-void SecondOpinions::forget(Peer peer) {
-  std::erase(asked_, peer);
-  std::erase_if(context_.withholders, [&](const Withholder& each) { return each.peer == peer; });
 }
 
 }  // namespace tidemesh

@@ -17,7 +17,7 @@ class SecondOpinions {
   void handle_flowing(Instant now, Peer from, const Flowing& flowing);
   // Call every few tens of milliseconds.
   void review(Instant now);
-  void forget(Peer peer);
+  void forget(Peer peer) { std::erase(asked_, peer); }
 
  private:
   static constexpr double kTooLateToJudge = 0.3;  // a healthy call's bursts stay below this
@@ -26,6 +26,13 @@ class SecondOpinions {
   Lack lack_of(Instant now, const StreamRoute& stream) const;
   // An upstream that sends nothing is then left all the same, but is not held to have cheated.
   bool all_are_late() const { return context_.governor().shared_lateness() > kTooLateToJudge; }
+  ptrdiff_t withholders() const {
+    return std::ranges::count(context_.peer_health().marks(), PeerMark::withholder, &PeerHealth::Entry::mark);
+  }
+  // It stands for all the streams of one source, and of its guests.
+  StreamId accuser_of(const StreamRoute& stream) const {
+    return stream_of(context_.mesh.member(*stream.source).run, Track::video);
+  }
   bool has_excuse(const StreamRoute& stream) const;
   bool is_excused(Instant now, const StreamRoute& stream) const;
   bool is_flowing(Instant now, const StreamRoute& stream, FrameNumber from) const;

@@ -10,6 +10,7 @@
 #include "control/slowdown.h"
 #include "control/spare_allowance.h"
 #include "control/target.h"
+#include "governor/grant.h"
 #include "route/messages.h"
 #include "route/shortfall.h"
 #include "route/source_clock.h"
@@ -122,6 +123,7 @@ struct Upstream {
   Instant live_since = kNever;       // while its Feeds say that it gets the stream
   Instant live_at = kLongAgo;        // when one last did
   Cost limit = 0;                    // as in Subscribe
+  std::optional<Cause> remedy;       // for which it was taken, until that is seen to have helped
   std::optional<Rate> told_of_rate;  // the last that this node reported
   Rate granted;                      // likewise, for spares
   bool told_of_asking = false;       // that this node has time to ask for repair
@@ -169,17 +171,9 @@ struct StreamRoute {
 
   std::optional<Upstream> upstream;
   std::optional<Upstream> previous;  // kept until the new upstream delivers, so that no frame is lost between
-  struct Avoided {
-    static constexpr Duration kUsualTime = 5s;
-
-    Peer peer;
-    Instant until;
-  };
-  std::vector<Avoided> avoided;           // they answer, but could not get the stream
-  std::optional<Avoided> handed_over_by;  // the gateway whose suggestion this node has just followed
-  Instant sought_at = kLongAgo;           // since when this node has been trying for a link to the source
-  Instant seeking_until = kLongAgo;       // it counts as still trying until then
-  Instant source_lost_at = kLongAgo;      // when it stopped answering; kLongAgo if it answers, or never has
+  Instant sought_at = kLongAgo;      // since when this node has been trying for a link to the source
+  Instant seeking_until = kLongAgo;  // it counts as still trying until then
+  Instant source_lost_at = kLongAgo;  // when it stopped answering; kLongAgo if it answers, or never has
   bool source_answered = false;
   std::vector<Sibling> siblings;
   std::optional<RunTag> deputy;  // as in Feed
@@ -299,8 +293,6 @@ struct StreamRoute {
     for (const Subscriber& s : subscribers) total += s.total_loss_weight();
     return total;
   }
-
-  bool avoids(Peer peer) const { return contains(avoided, peer, &Avoided::peer); }
 };
 
 }  // namespace tidemesh

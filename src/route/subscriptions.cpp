@@ -17,6 +17,8 @@ constexpr Duration kQuickRetriesFor = 1500ms;
 // The old upstream's last symbols and the new one's first may each be half-way through a frame.
 constexpr Duration kOverlap = 20ms;
 constexpr Duration kGiveUpChangeAfter = 1500ms;
+// A change of upstream was in vain if it has not lasted this long, or if frames are then being missed.
+constexpr Duration kRemedyShowsIn = 2s;
 constexpr Duration kResumeWithin = 1s;
 constexpr Duration kAgeLapses = 1s;
 constexpr Duration kKeyRequestInterval = 400ms;
@@ -89,9 +91,8 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
   // So it does if the new one's own word shows that they would all be late.
   const bool too_slow = !upstream->live() && stream->feeding() && stream->age < context_.deadline &&
                         feed.age + link.base_rtt / 2 > context_.deadline;
-  const bool believed =
-      from == stream->source || (now >= upstream->disbelieved_until &&
-                                 !context_.failures.has_failed(now, from, FailureDetector::Duty::deliver));
+  const bool believed = from == stream->source || (now >= upstream->disbelieved_until &&
+                                                   context_.peer_health().allows(from, PeerRole::feeder));
   if (feed.live && !loops && !blind && !too_slow && link.up && believed) {
     upstream->live_since = std::min(upstream->live_since, now);
     upstream->live_at = now;
@@ -140,7 +141,6 @@ void Subscriptions::open_ways_to_anchors(Instant now, Peer source) {
 }
 
 void Subscriptions::reconsider(Instant now, StreamRoute& stream) {
-  std::erase_if(stream.avoided, [&](const StreamRoute::Avoided& avoided) { return avoided.until < now; });
   auto choice = choice_.choose(now, stream);
   if (!choice) return;
   if (stream.upstream && stream.upstream->peer == choice->peer) {
@@ -149,7 +149,8 @@ void Subscriptions::reconsider(Instant now, StreamRoute& stream) {
   }
 
   if (!stream.upstream) return take_from(now, stream, *choice);
-  if (!choice->grant) choice->grant = context_.governor().ask(now, cause_of_leaving(stream));
+  if (!choice->grant)
+    choice->grant = context_.governor().ask(now, cause_of_leaving(stream), track_of(stream.id));
   if (choice->grant) change(now, stream, *choice, std::move(*choice->grant));
 }
 
@@ -157,14 +158,23 @@ Cause Subscriptions::cause_of_leaving(const StreamRoute& stream) const {
   const Upstream& upstream = *stream.upstream;
   if (!upstream.live()) return Cause::failover;
   if (upstream.feed.handover != Handover::none) return Cause::reroute;
-  return stream.avoids(upstream.peer) || !watchdog_.prompt(upstream.peer) ? Cause::escape : Cause::reroute;
+  return context_.avoids(stream, upstream.peer) || !watchdog_.may_be(PeerRole::gateway, upstream.peer)
+             ? Cause::escape
+             : Cause::reroute;
 }
 
 void Subscriptions::change(Instant now, StreamRoute& stream, const Choice& choice, Grant grant) {
   const bool can_wait = grant.cause() == Cause::move || grant.cause() == Cause::escape;
   if (can_wait && !has_room_to_double(context_, stream)) return;
   ++context_.counters.route_changes;
+  judge_remedy(stream, false);
   take_from(now, stream, choice);
+  if (can_wait) stream.upstream->remedy = grant.cause();
+}
+
+void Subscriptions::judge_remedy(StreamRoute& stream, bool has_helped) {
+  const std::optional<Cause> remedy = std::exchange(stream.upstream->remedy, std::nullopt);
+  if (remedy && !has_helped) context_.governor().was_in_vain(*remedy, track_of(stream.id));
 }
 
 void Subscriptions::take_from(Instant now, StreamRoute& stream, const Choice& choice) {
@@ -179,6 +189,7 @@ void Subscriptions::take_from(Instant now, StreamRoute& stream, const Choice& ch
     stream.upstream =
         Upstream{.peer = choice.peer, .trunk = choice.trunk, .since = now, .limit = choice.limit};
   }
+  TM_CHECK(!stream.own() && (!stream.previous || stream.previous->peer != choice.peer));
   subscribe(now, stream, *stream.upstream);
 }
 
@@ -186,7 +197,8 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
   for (std::optional<Upstream>* each : {&stream.upstream, &stream.previous}) {
     if (!*each || !(*each)->live()) continue;
     const Peer peer = (*each)->peer;
-    const bool works = peer == stream.source ? watchdog_.responsive(peer) : watchdog_.delivers(peer);
+    const bool works =
+        peer == stream.source ? watchdog_.responsive(peer) : watchdog_.may_be(PeerRole::feeder, peer);
     if (now > (*each)->lapses_at || !works) {
       (*each)->live_since = kNever;
     }
@@ -198,7 +210,8 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
     if (now - next.live_since >= kOverlap && proven) {
       drop(stream, stream.previous);
     } else if (!(next.live() && proven) && stream.previous->live() && now - next.since > kGiveUpChangeAfter) {
-      stream.avoided.push_back({next.peer, now + StreamRoute::Avoided::kUsualTime});
+      context_.avoid(now, stream, next.peer);
+      judge_remedy(stream, false);
       drop(stream, stream.upstream);
       std::swap(stream.upstream, stream.previous);
     }
@@ -207,6 +220,8 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
 
   if (!stream.upstream) return;
   Upstream& upstream = *stream.upstream;
+  if (now > upstream.since + kRemedyShowsIn)
+    judge_remedy(stream, std::max(stream.age, stream.overdue) + stream.uncertainty < context_.deadline);
   // What the link or this node's downlink has just shown must not wait for the next answer.
   if (upstream.live())
     stream.clock.learn(now,
@@ -233,7 +248,7 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
 
 bool Subscriptions::settled(Instant now, const StreamRoute& stream) const {
   if (!stream.upstream || !stream.upstream->live()) return false;
-  if (!stream.on_trunk() && !watchdog_.prompt(stream.upstream->peer)) return false;
+  if (!stream.on_trunk() && !watchdog_.may_be(PeerRole::gateway, stream.upstream->peer)) return false;
   const bool seeking_trunk = !stream.on_trunk() && now < stream.seeking_until;
   return !seeking_trunk && !stream.way && !stream.planned &&
          stream.upstream->feed.handover != Handover::required;

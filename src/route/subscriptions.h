@@ -32,6 +32,7 @@ class Subscriptions {
 
   Cause cause_of_leaving(const StreamRoute& stream) const;
   void change(Instant now, StreamRoute& stream, const Choice& choice, Grant grant);
+  void judge_remedy(StreamRoute& stream, bool has_helped);
   void take_from(Instant now, StreamRoute& stream, const Choice& choice);
   void subscribe(Instant now, const StreamRoute& stream, Upstream& upstream, bool steady = false);
   void drop(const StreamRoute& stream, std::optional<Upstream>& upstream);

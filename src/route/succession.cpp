@@ -4,6 +4,7 @@
 
 #include "control/path_cost.h"
 #include "mesh/directory.h"
+#include "route/cheapest.h"
 #include "route/quotes.h"
 
 namespace tidemesh {
@@ -16,6 +17,7 @@ constexpr Cost kTwinMayAdd = 0.04;
 constexpr double kTwinMayStraggle = 0.3;
 // Enough that a straggler hands over half of its streams at each review.
 constexpr Cost kCostOfStraggling = 0.6;
+constexpr Cost kLeastForSpeech = 0.15;
 constexpr Duration kHandoverLasts = 2s;
 // A gateway with more subscribers than it can serve itself costs them a relay's detour. This much, for each
 // time that their demand would fill its uplink.
@@ -98,6 +100,10 @@ void Succession::review(Instant now) {
     const Plan plan = plan_for(now, stream, demand);
     if (plan.handover != Handover::none) demand = demand - stream.demand();
     const bool changed = plan.handover != stream.handover || plan.standby != stream.standby;
+    // Its viewers have not gone.
+    if (stream.handover == Handover::suggested && plan.handover == Handover::none &&
+        stream.subscribers.size() > 1)
+      context_.governor().was_in_vain(Cause::handover, track_of(stream.id));
     if (plan.handover != stream.handover) stream.handover_at = now;
     stream.standby = plan.standby;
     stream.handover = plan.handover;
@@ -124,7 +130,8 @@ Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, Ra
   const bool under_way = stream.handover != Handover::none && now - stream.handover_at < kHandoverLasts;
   if (context_.cut_under_way && !context_.closed() && !under_way) return {gateways_.standby_for(stream)};
   const auto may_ask = [&] {
-    return under_way || context_.closed() || context_.governor().ask(now, Cause::handover);
+    return under_way || context_.closed() ||
+           context_.governor().ask(now, Cause::handover, track_of(stream.id));
   };
   if (const auto twin = senior_twin(stream))
     return may_ask() ? Plan{twin, asked} : Plan{gateways_.standby_for(stream)};
@@ -148,24 +155,21 @@ std::optional<RunTag> Succession::choose_deputy() const {
                      (camera.deputy ? kCopiesThatEndADeputy : kCopiesOfAWeakSource))
     return std::nullopt;
 
-  std::optional<RunTag> best;
-  Rate strongest;
   const StreamRoute* thumbnail = context_.streams.find(other_size(camera.id));
   const bool mostly_small = thumbnail && thumbnail->subscribers.size() > camera.subscribers.size();
-  for (const Subscriber& subscriber : (mostly_small ? *thumbnail : camera).subscribers) {
+  const auto weakness = [&](const Subscriber& subscriber) -> std::optional<double> {
     const Member& member = mesh.member(subscriber.peer);
     const bool fit = subscriber.terms.trunk && member.reach != Reach::symmetric &&
-                     member.strength > capacity * kDeputyStrength && gateways_.usable(subscriber.peer) &&
+                     member.strength > capacity * kDeputyStrength &&
+                     gateways_.may_be(PeerRole::upstream, subscriber.peer) &&
                      context_.distance(subscriber.peer) < context_.nearest() + kDeputyBeyondNearest;
     // One that says that it can bear less than the source could by itself is no help.
     const Rate bears = subscriber.terms.trunk_rate;
-    if (bears > Rate{} && bears < capacity * (1 / kCopiesThatEndADeputy)) continue;
-    const Rate strength = member.strength * (member.run == camera.deputy ? kDeputyLoyalty : 1);
-    if (!fit || strength <= strongest) continue;
-    strongest = strength;
-    best = member.run;
-  }
-  return best;
+    if (!fit || (bears > Rate{} && bears < capacity * (1 / kCopiesThatEndADeputy))) return std::nullopt;
+    return -member.strength.kbps() * (member.run == camera.deputy ? kDeputyLoyalty : 1);
+  };
+  const auto best = cheapest((mostly_small ? *thumbnail : camera).subscribers, weakness);
+  return best ? std::optional{mesh.member(best->peer).run} : std::nullopt;
 }
 
 // Another gateway for the same stream in the same place, to which this one should yield.
@@ -193,7 +197,10 @@ std::optional<Peer> Succession::senior_twin(const StreamRoute& stream) const {
 // To a typical subscriber.
 Cost Succession::gain_of_handover(const StreamRoute& stream, Peer standby, Rate demand) const {
   const Rate strength = context_.mesh.member(standby).strength;
-  if (strength <= Rate{} || !is_picture(stream.id) || stream.subscribers.size() < 2) return 0;
+  if (strength <= Rate{} || stream.subscribers.size() < 2) return 0;
+  const Cost of_straggling = kCostOfStraggling * straggling_beyond(context_.peer_health(), standby);
+  // Speech takes too little upload for its price to matter.
+  if (!is_picture(stream.id)) return of_straggling - kLeastForSpeech;
   const Reach audience = usual_reach(context_.mesh, stream);
   const auto path = [&](const Quote& quote, double share_of_upload, Duration detour) {
     return PathTerms{.arrival = stream.age + stream.subscribers[stream.subscribers.size() / 2].hop + detour,
@@ -204,9 +211,9 @@ Cost Succession::gain_of_handover(const StreamRoute& stream, Peer standby, Rate 
   there.relays_load = stream.quote.relays_load;
   const Duration detour = std::max(context_.distance(standby) - context_.nearest(), Duration{});
   return gain_of(path(stream.quote, demand / context_.uplink.capacity, {}),
-                 path(there, gateways_.demand_of(standby) + stream.demand() / strength, detour),
+                 path(there, gateways_.advert_of(standby).demand + stream.demand() / strength, detour),
                  context_.deadline) +
-         kCostOfStraggling * straggling_beyond(context_.peer_health(), standby);
+         of_straggling;
 }
 
 void Succession::advertise() {

@@ -24,15 +24,13 @@ std::optional<Sender> Trust::admit(Instant now, const StreamRoute* stream, Peer 
   const std::optional<Peer> named = distributor == RunTag{} ? from : context_.mesh.find(distributor);
   if (!named) return std::nullopt;
   const Sender sender{from, *named};
-  if (stream && !disputes_.empty()) {
-    const auto dispute = disputes_.find({sender.distributor, stream->id});
-    if (dispute != disputes_.end() && now < dispute->second.refused_until) return std::nullopt;
-  }
+  const PeerHealth& health = context_.peer_health();
+  if (stream && health.has(sender.distributor, PeerMark::disputed, stream->id)) return std::nullopt;
   if (!expects(now, stream, sender.distributor)) {
     if (!sender.direct()) decline(now, sender);
     return std::nullopt;
   }
-  if (!sender.direct() && contains(context_.convicted, from))
+  if (!sender.direct() && health.has(from, PeerMark::convicted))
     complaints_.try_emplace(sender, now).first->second.upheld = true;
   const auto complaint = complaints_.find(sender);
   if (complaint == complaints_.end() || !complaint->second.upheld) return sender;
@@ -79,10 +77,8 @@ void Trust::dispute(Instant now, StreamRoute& stream, Sender sender) {
   beware(now, stream);
   if (!sender.direct() || sender.peer == stream.source) return;
   context_.subscribes_by_key = true;
-  Dispute& dispute = disputes_[{sender.peer, stream.id}];
-  if (!dispute.strikes.add(now, context_.deadline)) return;
-  dispute.refused_until = now + kComplaintLapses;
-  stream.avoided.push_back({sender.peer, dispute.refused_until});
+  if (disputes_[{sender.peer, stream.id}].add(now, context_.deadline))
+    context_.peer_health().mark({sender.peer, PeerMark::disputed, now + kComplaintLapses, stream.id});
 }
 
 void Trust::blame(Instant now, const StreamRoute& stream, Sender sender) {
@@ -137,17 +133,16 @@ void Trust::convict() {
     if (complaint.proved && complaint.upheld) barred_by[sender.distributor].push_back(sender.peer);
   }
   std::map<Peer, int> witnesses;
-  context_.convicted.clear();
+  context_.peer_health().lift(PeerMark::convicted);
   for (const auto& [distributor, relays] : barred_by) {
     if (relays.size() > kMostBarredByWitness) continue;
     for (const Peer relay : relays) {
-      if (++witnesses[relay] == 2) context_.convicted.push_back(relay);
+      if (++witnesses[relay] == 2) context_.peer_health().mark({relay, PeerMark::convicted, kNever});
     }
   }
 }
 
 void Trust::forget(Peer peer) {
-  std::erase(context_.convicted, peer);
   hearsay_.forget(peer);
   heard(peer) = {};
   strikes_.erase(peer);
@@ -163,8 +158,7 @@ void Trust::review(Instant now) {
     return now - complaint.told_at >
            (complaint.upheld ? kComplaintLapses : kDeadlinesOfStrikes * context_.deadline);
   });
-  std::erase_if(disputes_,
-                [&](const auto& entry) { return now - entry.second.strikes.latest > kComplaintLapses; });
+  std::erase_if(disputes_, [&](const auto& entry) { return now - entry.second.latest > kComplaintLapses; });
   convict();
   hearsay_.review(now);
 }

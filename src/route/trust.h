@@ -53,10 +53,6 @@ class Trust {
     // Whether that was one too many.
     bool add(Instant now, Duration deadline);
   };
-  struct Dispute {
-    Strikes strikes;
-    Instant refused_until = kLongAgo;
-  };
   struct Heard {
     Instant fed_at = kLongAgo;       // as an upstream
     Instant declined_at = kLongAgo;  // as a relay
@@ -75,7 +71,7 @@ class Trust {
   std::vector<Heard> heard_;  // by peer
   std::map<Sender, Complaint> complaints_;
   std::map<Peer, Strikes> strikes_;
-  std::map<std::pair<Peer, StreamId>, Dispute> disputes_;
+  std::map<std::pair<Peer, StreamId>, Strikes> disputes_;
   Instant fooled_at_ = kLongAgo;
   Instant wary_until_ = kLongAgo;
 };

@@ -31,6 +31,7 @@ class UpstreamChoice {
 
  private:
   std::optional<Peer> on_site(const StreamRoute& stream) const;
+  std::optional<Choice> beyond_site(Instant now, StreamRoute& stream);
   bool source_serves_all(const StreamRoute& stream) const;
   bool is_delivering(const StreamRoute& stream, const Upstream& upstream) const;
   bool has_usable_gateway(const StreamRoute& stream) const;

@@ -1,6 +1,5 @@
 #include "route/watchdog.h"
 
-#include <functional>
 #include <ranges>
 #include <utility>
 
@@ -19,8 +18,7 @@ constexpr Duration kAnswerMargin = 10ms;
 constexpr Duration kRenewalOverdue = 320ms;
 constexpr Duration kLongestDoubt = 5s;  // by then the mesh has called the link down
 constexpr size_t kWitnesses = 4;
-constexpr double kTailCountsFrom = 0.01;
-constexpr double kTailCountsAt = 0.06;
+constexpr double kTailCountsAt = 0.03;
 
 // A gateway whose round trip has grown by this share of the deadline makes most of its frames late.
 constexpr double kSlowShare = 0.36;
@@ -105,14 +103,11 @@ Instant Watchdog::pursue(Instant now, Peer peer, Doubt& doubt) {
   return now + kAnswerMargin / 2;
 }
 
-// Where either end stalls, an answer gets as long as most stalls take. A large meeting hears no announcement
-// of them while it is late, so the tails count too.
+// Where either end stalls, an answer gets as long as most stalls take.
 Duration Watchdog::time_for_stalls(Peer peer) const {
   const PeerHealth& health = context_.peer_health();
-  const double by_tail =
-      ramp(std::max(health.of(peer).tail, health.own().tail), kTailCountsFrom, kTailCountsAt);
-  return from_ms(to_ms(context_.deadline) *
-                 std::max(context_.mesh.member(peer).stalls > 0 ? 0.5 : 0, by_tail));
+  const double tail = std::max(health.of(peer).tail, health.own().tail);
+  return from_ms(to_ms(context_.deadline) * ramp(tail, 0, kTailCountsAt));
 }
 
 Instant Watchdog::last_delivery_by(Peer peer) const {
@@ -161,7 +156,11 @@ void Watchdog::notice_slow_gateways(Instant now) {
              share * to_ms(context_.deadline);
     };
   };
-  std::erase_if(slow_, std::not_fn(slower_by(kNormalShare)));
+  PeerHealth& health = context_.peer_health();
+  for (PeerHealth::Entry& each : health.marks()) {
+    if (each.mark == PeerMark::slow && !slower_by(kNormalShare)(each.peer)) each.until = now;
+  }
+  health.expire(now);
 
   gateways_.clear();
   for (const StreamRoute& stream : context_.streams) {
@@ -173,7 +172,8 @@ void Watchdog::notice_slow_gateways(Instant now) {
       kMostlyPercent * std::ssize(gateways_))
     all_slow_at_ = now;
   if (now - all_slow_at_ < kAllSlowPasses) return;
-  std::ranges::copy_if(gateways_, std::inserter(slow_, slow_.end()), slower_by(kSlowShare));
+  for (const Peer peer : gateways_ | std::views::filter(slower_by(kSlowShare)))
+    health.mark({peer, PeerMark::slow, kNever});
 }
 
 Instant Watchdog::quiet_from(const StreamRoute& stream, const Upstream& upstream) const {
@@ -222,13 +222,13 @@ void Watchdog::audit(Instant now, StreamRoute& stream, Upstream& upstream) {
   if (last_delivery_by(upstream.peer) < upstream.owed_at) {
     // A frame may be a single symbol, which crosses two links and a relay's queue.
     const double chance = std::min(std::max(3 * link.loss_in, link.persistence_in), 0.5f);
-    for (; upstream.owed_from + stride <= upstream.owed_to && delivers(upstream.peer);
+    for (; upstream.owed_from + stride <= upstream.owed_to && may_be(PeerRole::feeder, upstream.peer);
          upstream.owed_from += stride)
       context_.failures.on_missed(now, upstream.peer, Duty::deliver, chance);
-  } else if (upstream.owed_from + stride <= upstream.owed_to && !stream.avoids(upstream.peer) &&
+  } else if (upstream.owed_from + stride <= upstream.owed_to && !context_.avoids(stream, upstream.peer) &&
              now - quiet_from(stream, upstream) > 2 * context_.deadline) {
     // Its other streams are coming, so only this one goes elsewhere.
-    stream.avoided.push_back({upstream.peer, now + StreamRoute::Avoided::kUsualTime});
+    context_.avoid(now, stream, upstream.peer);
   }
   upstream.owed_to = upstream.feed.next_frame;
   upstream.owed_at = now;

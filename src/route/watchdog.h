@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "route/context.h"
 
@@ -24,22 +23,12 @@ class Watchdog {
 
   // The peer is linked, and has answered since it was last in doubt.
   bool responsive(Peer peer) const;
-  // Nor has it lately failed to deliver.
-  bool delivers(Peer peer) const {
-    return responsive(peer) &&
-           !context_.failures.has_failed(checked_at_, peer, FailureDetector::Duty::deliver);
-  }
-  // It also answers about as soon as it used to, as a gateway must.
-  bool prompt(Peer peer) const { return delivers(peer) && !slow_.contains(peer); }
-  // And it is not on trial, so streams may be made to depend on it.
-  bool sound(Peer peer) const {
-    return prompt(peer) && !context_.failures.is_on_trial(checked_at_, peer) && !context_.has_withheld(peer);
+  // Nor is it marked as unfit for that.
+  bool may_be(PeerRole role, Peer peer, StreamId stream = {}) const {
+    return responsive(peer) && context_.peer_health().allows(peer, role, stream);
   }
 
-  void forget(Peer peer) {
-    doubts_.erase(peer);
-    slow_.erase(peer);
-  }
+  void forget(Peer peer) { doubts_.erase(peer); }
   // After this node itself was frozen, others' silence means nothing.
   void forget_all() {
     doubts_.clear();
@@ -76,7 +65,6 @@ class Watchdog {
   Instant witnesses_called_at_ = kLongAgo;
   Duration allowance_{};  // as of the latest check
   Instant wake_ = kNever;
-  std::set<Peer> slow_;
   Instant all_slow_at_ = kLongAgo;
   std::vector<Peer> gateways_;  // scratch
 };

@@ -68,31 +68,54 @@ TEST_F(AGovernor, LetsAStrainedNodeHandOverToNeighboursWithRoomButNotFlee) {
   EXPECT_LE(granted_in(5s, 3ms, Cause::escape), 4);
 
   others_strain = governor.peer_health().own().strain;
+  others_tail = governor.peer_health().own().tail;
   pass(3s, 3ms);
   EXPECT_EQ(governor.peer_health().own_level(), 0);
   EXPECT_LE(granted_in(5s, 3ms, Cause::handover), 1);
 }
 
-TEST_F(AGovernor, DrawsARelayThatStallsSeldomUnlessAllStallAsMuch) {
+TEST_F(AGovernor, TakesOneThatStallsForAStragglerUnlessNearlyAllStallAsMuch) {
   const auto unfitness = [&] {
     pass(200ms, 3ms);
     governor.peer_health().hear(now, Peer{9}, {.tail = 0.2f});
-    return governor.peer_health().unfitness_to_relay(Peer{9});
+    return governor.peer_health().level(Peer{9});
   };
   EXPECT_EQ(unfitness(), 1);
-  EXPECT_EQ(governor.peer_health().level(Peer{9}), 0);
   others_tail = 0.2f;
+  governor.peer_health().hear(now, Peer{8}, {});
+  EXPECT_EQ(unfitness(), 1) << "four of six stall";
+  governor.peer_health().forget(Peer{8});
   EXPECT_EQ(unfitness(), 0);
 }
 
 TEST_F(AGovernor, KnowsThatItsOwnMachineStallsThoughNoWaitStands) {
   for (int tenth = 0; tenth < 100; ++tenth) {
-    for (int turn = 0; turn < 28; ++turn) governor.health().on_turn(turn == 0 ? 30ms : 50us);
+    for (int turn = 0; turn < 28; ++turn) governor.health().waits().on_turn(turn == 0 ? 30ms : 50us);
     governor.health().update(now, 0.02, 0);
     pass(100ms, 3ms);
   }
   EXPECT_EQ(governor.health().strain(), 0);
   EXPECT_TRUE(governor.peer_health().stalls());
+  EXPECT_EQ(governor.peer_health().own_level(), 1);
+}
+
+TEST_F(AGovernor, GrantsLessOfARemedyWhileItIsInVainAndAllOfItAgainLater) {
+  int granted = 0;
+  for (const Instant end = now + 10s; now < end; pass(20ms, 3ms)) {
+    for (; governor.ask(now, Cause::escape); ++granted) governor.was_in_vain(Cause::escape);
+  }
+  EXPECT_LE(granted, 20) << "of 130";
+  EXPECT_EQ(granted_in(20ms, 3ms, Cause::move), 11);
+  pass(60s, 3ms);
+  EXPECT_GE(granted_in(20ms, 3ms, Cause::escape), 20);
+}
+
+TEST_F(AGovernor, LetsSpeechMoveHoweverLateAndWhateverPicturesHaveSpent) {
+  turn_late();
+  granted_in(1s, 100ms, Cause::move);
+  int granted = 0;
+  while (governor.ask(now, Cause::move, Track::speech)) ++granted;
+  EXPECT_EQ(granted, 6);
 }
 
 TEST_F(AGovernor, BoundsMovesEvenWhileAllIsWell) {
@@ -224,10 +247,10 @@ TEST_F(AGovernor, LetsMissesBuySparesOnceALongDelayProvesToBeThisNodesOwn) {
 TEST_F(AGovernor, SaysOnceThatAnOverflowingQueueHasDrained) {
   turn_late();
   EXPECT_TRUE(governor.queue_explains_misses());
-  EXPECT_FALSE(governor.poll_drained());
+  EXPECT_FALSE(governor.health().links().poll_drained());
   pass(1200ms, 3ms);
-  EXPECT_TRUE(governor.poll_drained());
-  EXPECT_FALSE(governor.poll_drained());
+  EXPECT_TRUE(governor.health().links().poll_drained());
+  EXPECT_FALSE(governor.health().links().poll_drained());
 }
 
 TEST_F(AGovernor, TakesADatagramOrTwoOnAThinLineForNoQueue) {

@@ -8,7 +8,7 @@
 namespace tidemesh {
 namespace {
 
-using Way = StandingWaits::Way;
+using Way = Waits::Way;
 
 struct LocalHealthTest : testing::Test {
   LocalHealthTest() { pass(1s, 50us); }
@@ -17,9 +17,9 @@ struct LocalHealthTest : testing::Test {
   void pass(Duration time, Duration wait, double missed = 0, int stalled = 0) {
     for (const Instant end = now + time; now < end; now += 100ms) {
       for (int turn = 0; turn < 10; ++turn) {
-        health.on_turn(turn < stalled ? 40ms : wait);
-        health.on_timing(Way::in, queue_in);
-        health.on_timing(Way::out, queue_out);
+        health.waits().on_turn(turn < stalled ? 40ms : wait);
+        health.waits().on_timing(now, Way::in, queue_in);
+        health.waits().on_timing(now, Way::out, queue_out);
       }
       for (int each = 0; each < datagrams; ++each) health.on_datagram(now, 1ms, 500);
       health.set_cameras_slowed(cameras_slowed);
@@ -103,6 +103,13 @@ TEST_F(LocalHealthTest, NoTileIsShedToSaveAFewFramesWhileCamerasCanStillSlowDown
   usual_strain = Strain::kTilesFrom;
   pass(5s, 6ms, 0.02);
   EXPECT_LT(health.share_of_pictures(), 0.7);
+}
+
+TEST_F(LocalHealthTest, AMachineThatIsALittleLateByItselfKeepsItsTilesHoweverManyFramesItMisses) {
+  pass(30s, 2ms, 0.2);
+  EXPECT_EQ(health.share_of_pictures(), 1);
+  pass(3s, 8ms, 0.2);
+  EXPECT_LT(health.share_of_pictures(), 0.5);
 }
 
 TEST_F(LocalHealthTest, AQueueCountsOnlyIfItStandsBothWays) {

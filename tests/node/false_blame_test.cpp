@@ -70,7 +70,7 @@ TEST_F(FalseBlame, AnUpstreamWithAnotherFrameOfTheSameNumberIsLeftOnlyForThatStr
     give(kStandby, frame(number, 1600));
   });
   EXPECT_EQ(counters.members_shunned, 0u);
-  EXPECT_TRUE(video.avoids(peer(kUpstream)));
+  EXPECT_TRUE(lent.mesh.governor().peer_health().has(peer(kUpstream), PeerMark::disputed, video.id));
   EXPECT_FALSE(give(kUpstream, frame(200)));
   EXPECT_TRUE(router.trust().admit(now(), &speech, peer(kOtherUpstream), {}));
 }

@@ -45,12 +45,12 @@ TEST_F(WordOfASpoiler, IsNotPassedOnAtSecondHand) {
 }
 
 TEST_F(WordOfASpoiler, GoesToEveryOtherLinkEverMoreSeldomAndOutlastsTheConviction) {
-  context->convicted = {peer(5)};
+  context->peer_health().mark({peer(5), PeerMark::convicted, kNever});
   hearsay.review(now());
   ASSERT_EQ(context->outbox.size(), 4u);
   EXPECT_EQ(std::get<Barred>(context->outbox[0].message).relay, run(5));
 
-  context->convicted.clear();
+  context->peer_health().lift(PeerMark::convicted);
   for (Duration later{}; later < 100s; later += 100ms) hearsay.review(now() + later);
   EXPECT_EQ(context->outbox.size(), 4u * 10);
   EXPECT_THAT(context->denounced, ElementsAre(peer(5)));

@@ -23,6 +23,9 @@ struct Rig : testing::Test {
     const StreamId id = stream_of(run(source), track);
     return context->streams.obtain(id, id, network.peer(0, source));
   }
+  bool has_withheld(size_t host) const {
+    return context->peer_health().has(peer(host), PeerMark::withholder);
+  }
 
   Network network;
   Tuning tuning;

@@ -14,6 +14,7 @@ struct APause : Rig {
   void wait(Duration time, std::initializer_list<size_t> witnesses) {
     for (const Instant end = now() + time; now() < end; network.run_for(100ms)) {
       for (const size_t host : {2, 3}) context->mesh.probe(now(), peer(host));
+      context->peer_health().expire(now());
       opinions.review(now());
       for (const size_t host : witnesses) opinions.handle_flowing(now(), peer(host), {{stream.id}});
     }
@@ -25,19 +26,19 @@ struct APause : Rig {
 
 TEST_F(APause, CostsNobodyARouteOnOneMembersWord) {
   wait(10s, {3});
-  EXPECT_FALSE(stream.avoids(peer(2)));
+  EXPECT_FALSE(context->avoids(stream, peer(2)));
 }
 
 TEST_F(APause, IsNotBelievedAgainstTwoWhoAreGettingTheStream) {
   wait(10s, {3, 4});
-  EXPECT_TRUE(stream.avoids(peer(2)));
+  EXPECT_TRUE(context->avoids(stream, peer(2)));
 }
 
 TEST_F(APause, IsLeftByANodeThatIsLateItselfButNotHeldAgainstTheGateway) {
   strain(context->governor().health(), now());
   wait(10s, {3, 4});
-  EXPECT_TRUE(stream.avoids(peer(2)));
-  EXPECT_FALSE(context->has_withheld(peer(2)));
+  EXPECT_TRUE(context->avoids(stream, peer(2)));
+  EXPECT_FALSE(has_withheld(2));
 }
 
 TEST_F(APause, ThatEndsAMomentSoonerForOthersIsHeldAgainstNobody) {
@@ -47,12 +48,12 @@ TEST_F(APause, ThatEndsAMomentSoonerForOthersIsHeldAgainstNobody) {
   ASSERT_NE(stream.upstream->inquiry.belied_at, kNever);
   stream.done_at = now();
   wait(5s, {});
-  EXPECT_FALSE(stream.avoids(peer(2)));
+  EXPECT_FALSE(context->avoids(stream, peer(2)));
 }
 
 TEST_F(APause, IsNotBelievedAgainstTheSourceItself) {
   wait(10s, {1});
-  EXPECT_TRUE(stream.avoids(peer(2)));
+  EXPECT_TRUE(context->avoids(stream, peer(2)));
 }
 
 TEST_F(APause, ThatIsFalseCostsTheGatewayItsOtherQuietStreamsAndNoneThatFlows) {
@@ -61,17 +62,17 @@ TEST_F(APause, ThatIsFalseCostsTheGatewayItsOtherQuietStreamsAndNoneThatFlows) {
   quiet.upstream = flowing.upstream = stream.upstream;
   flowing.done_at = now() + 1min;
   wait(10s, {3, 4});
-  EXPECT_TRUE(quiet.avoids(peer(2)));
-  EXPECT_FALSE(flowing.avoids(peer(2)));
+  EXPECT_TRUE(context->avoids(quiet, peer(2)));
+  EXPECT_FALSE(context->avoids(flowing, peer(2)));
 }
 
 TEST_F(APause, LetsOneSourceAccuseOnlyOneGatewayAtATime) {
   for (const size_t gateway : {2, 3}) {
     stream.upstream = Upstream{.peer = peer(gateway), .since = now(), .live_since = now()};
     wait(10s, {1});
-    EXPECT_TRUE(context->has_withheld(peer(gateway)));
+    EXPECT_TRUE(has_withheld(gateway));
   }
-  EXPECT_FALSE(context->has_withheld(peer(2)));
+  EXPECT_FALSE(has_withheld(2));
 }
 
 TEST_F(APause, IsContradictedOnlyByThoseWhoHaveSeveralLaterFrames) {
@@ -87,18 +88,18 @@ TEST_F(APause, OfThisNodeItselfIsHeldAgainstNobody) {
   wait(200ms, {});
   network.run_for(6s);
   wait(800ms, {1, 3, 4});
-  EXPECT_FALSE(stream.avoids(peer(2)));
+  EXPECT_FALSE(context->avoids(stream, peer(2)));
 }
 
 // Host 2 has been left for host 3.
 struct AGatewayThatWasLeft : APause {
   AGatewayThatWasLeft() {
-    while (!stream.avoids(peer(2)) && now() < stream.upstream->since + 10s) wait(100ms, {1});
+    while (!context->avoids(stream, peer(2)) && now() < stream.upstream->since + 10s) wait(100ms, {1});
     stream.upstream = Upstream{.peer = peer(3), .since = now(), .live_since = now()};
   }
 
-  bool is_barred() const { return stream.avoided.at(0).until > now() && context->has_withheld(peer(2)); }
-  bool is_free() const { return stream.avoided.at(0).until < now() && !context->has_withheld(peer(2)); }
+  bool is_barred() const { return context->avoids(stream, peer(2)) && has_withheld(2); }
+  bool is_free() const { return !context->avoids(stream, peer(2)) && !has_withheld(2); }
 };
 
 TEST_F(AGatewayThatWasLeft, StaysBarredWhileTheNextIsInTime) {
@@ -130,12 +131,12 @@ TEST_F(AClaimedCut, ExcusesMissedFramesUntilThisNodeHasSeenItForItself) {
   wait(3500ms, {3, 4});
   context->cut_off = true;
   wait(10s, {3, 4});
-  EXPECT_FALSE(context->has_withheld(peer(2)));
+  EXPECT_FALSE(has_withheld(2));
 }
 
 TEST_F(AClaimedCut, ThatIsFalseCostsNoFramesWhileAnotherGatewayIsSought) {
   wait(7s, {3, 4});
-  ASSERT_TRUE(stream.avoids(peer(2)));
+  ASSERT_TRUE(context->avoids(stream, peer(2)));
   EXPECT_TRUE(stream.feeding());
 }
 
@@ -144,7 +145,7 @@ TEST_F(AClaimedCut, ThatIsFalseGainsOnlyAFewSecondsHoweverOftenItIsMade) {
     stream.upstream->feed.crossed = round % 2 == 0;
     wait(1s, {3, 4});
   }
-  EXPECT_TRUE(context->has_withheld(peer(2)));
+  EXPECT_TRUE(has_withheld(2));
 }
 
 TEST(AShortfall, IsGraveOnlyIfFramesKeepFailingToCome) {

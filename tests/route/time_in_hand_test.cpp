@@ -70,7 +70,7 @@ TEST_F(AViewerOnAPathThatIsSlowerThanQuoted, EscapesIfTheyAllComeAfterTheDeadlin
 }
 
 TEST_F(AViewerOnASlowCheapPath, OpensNoTrunkForADoubtThatMayPass) {
-  for (size_t host = 3; host < 6; ++host) stream.avoided.push_back({peer(host), kNever});
+  for (size_t host = 3; host < 6; ++host) context->avoid(now(), stream, peer(host), 1h);
   stream.upstream->feed.entry = Quote{.run = run(1), .age = 50ms - context->mesh.link(peer(1)).way_out()};
   stream.uncertainty = 60ms;
   stream.first_symbol_at = now();

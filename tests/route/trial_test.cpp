@@ -10,15 +10,16 @@ TEST_F(APeerThatSwallowedItsWork, IsGivenNoStreamsUntilItHasRelayedAgain) {
   constexpr auto kRelay = FailureDetector::Duty::relay;
   FailureDetector& failures = context->failures;
   Watchdog watchdog{*context};
-  while (!failures.has_failed(now(), peer(2), kRelay)) failures.on_missed(now(), peer(2), kRelay, 0.02);
+  while (!context->peer_health().has(peer(2), PeerMark::failed_to_relay))
+    failures.on_missed(now(), peer(2), kRelay, 0.02);
 
   network.run_for(3s);
   watchdog.check(now());
-  ASSERT_FALSE(failures.has_failed(now(), peer(2), kRelay));
-  EXPECT_FALSE(watchdog.sound(peer(2)));
+  ASSERT_FALSE(context->peer_health().has(peer(2), PeerMark::failed_to_relay));
+  EXPECT_FALSE(watchdog.may_be(PeerRole::heir, peer(2)));
 
   for (int symbol = 0; symbol < 3; ++symbol) failures.on_arrived(peer(2), kRelay, 0.02);
-  EXPECT_TRUE(watchdog.sound(peer(2)));
+  EXPECT_TRUE(watchdog.may_be(PeerRole::heir, peer(2)));
 }
 
 }  // namespace

@@ -36,26 +36,26 @@ struct AQuietStream : Rig {
 
 TEST_F(AQuietStream, CostsNobodyARouteIfItsSourceHasPaused) {
   wait(3s, 0);
-  EXPECT_TRUE(watchdog.sound(peer(2)));
-  EXPECT_FALSE(stream.avoids(peer(2)));
+  EXPECT_TRUE(watchdog.may_be(PeerRole::heir, peer(2)));
+  EXPECT_FALSE(context->avoids(stream, peer(2)));
 }
 
 TEST_F(AQuietStream, CountsAgainstAGatewayThatHasItsFrames) {
   wait(250ms, 1);
   EXPECT_TRUE(watchdog.responsive(peer(2)));
-  EXPECT_FALSE(watchdog.delivers(peer(2)));
+  EXPECT_FALSE(watchdog.may_be(PeerRole::feeder, peer(2)));
 }
 
 TEST_F(AQuietStream, DoesNotIfTheyCameTooLateToBePassedOn) {
   wait(1s, 1, 140ms);
-  EXPECT_TRUE(watchdog.sound(peer(2)));
+  EXPECT_TRUE(watchdog.may_be(PeerRole::heir, peer(2)));
 }
 
 TEST_F(AQuietStream, MovesAloneIfTheGatewaysOtherStreamsCome) {
   subscribe(other);
   wait(500ms, 1);
-  EXPECT_TRUE(stream.avoids(peer(2)));
-  EXPECT_TRUE(watchdog.sound(peer(2)));
+  EXPECT_TRUE(context->avoids(stream, peer(2)));
+  EXPECT_TRUE(watchdog.may_be(PeerRole::heir, peer(2)));
 }
 
 TEST_F(AQuietStream, SoonShowsThatAGatewayHasStopped) {

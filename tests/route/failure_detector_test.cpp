@@ -1,4 +1,4 @@
-#include "estimate/failure_detector.h"
+#include "route/failure_detector.h"
 
 #include <gtest/gtest.h>
 
@@ -11,7 +11,9 @@ using Duty = FailureDetector::Duty;
 
 class Failures : public testing::Test {
  protected:
-  bool failed(Duty duty = Duty::relay) const { return detector.has_failed(now, peer, duty); }
+  bool failed(Duty duty = Duty::relay) const {
+    return health.has(peer, duty == Duty::relay ? PeerMark::failed_to_relay : PeerMark::failed_to_deliver);
+  }
   int misses_until_failed(double chance) {
     int misses = 0;
     for (; !failed() && misses < 1000; ++misses) detector.on_missed(now, peer, Duty::relay, chance);
@@ -19,7 +21,7 @@ class Failures : public testing::Test {
   }
   Duration wait_until_tried_again() {
     const Instant from = now;
-    while (failed()) now += 10ms;
+    while (failed()) health.expire(now += 10ms);
     return now - from;
   }
   Duration allowance_after(int false_verdicts) {
@@ -29,12 +31,14 @@ class Failures : public testing::Test {
 
   Instant now{1h};
   Peer peer{3};
-  FailureDetector detector{150ms};
+  PeerHealth health;
+  FailureDetector detector{health, 150ms};
 };
 
 TEST_F(Failures, TheRarerAMissOughtToBeTheFewerItTakes) {
   EXPECT_LE(misses_until_failed(0.06), 3);
   detector.forget(peer);
+  health.forget(peer);
   EXPECT_GE(misses_until_failed(0.5), 10);
   EXPECT_FALSE(failed(Duty::deliver));
 

@@ -1,7 +1,8 @@
-#include "estimate/failure_detector.h"
+#include "route/failure_detector.h"
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace tidemesh {
 namespace {
@@ -27,6 +28,10 @@ constexpr Duration kAllowanceHalves = 4s;
 
 double weight_of_miss(double chance) { return std::log(kLossIfFailed / std::max(chance, kLeastLoss)); }
 
+PeerMark mark_for(FailureDetector::Duty duty) {
+  return duty == FailureDetector::Duty::deliver ? PeerMark::failed_to_deliver : PeerMark::failed_to_relay;
+}
+
 }  // namespace
 
 FailureDetector::Record& FailureDetector::record(Peer peer, Duty duty) {
@@ -37,11 +42,14 @@ FailureDetector::Record& FailureDetector::record(Peer peer, Duty duty) {
 void FailureDetector::on_missed(Instant now, Peer peer, Duty duty, double chance,
                                 std::optional<Peer> witness) {
   Record& own = record(peer, duty);
-  if (now < own.failed_until || chance >= kLossIfFailed || (witness && witness == own.witness)) return;
+  if (health_.has(peer, mark_for(duty)) || chance >= kLossIfFailed || (witness && witness == own.witness))
+    return;
   own.witness = witness;
   own.evidence += static_cast<float>(weight_of_miss(chance) * std::lerp(1.0, kWeightWhenLate, lateness_));
   if (own.evidence < kThreshold) return;
-  own.failed_until = now + deadline_ * (kDeadlinesOfFirstVerdict << own.verdicts);
+  const Instant until = now + deadline_ * (kDeadlinesOfFirstVerdict << own.verdicts);
+  health_.mark({peer, mark_for(duty), until});
+  health_.mark({peer, PeerMark::on_trial, until + deadline_ * (kDeadlinesOfFirstVerdict << kMostDoublings)});
   own.verdicts += own.verdicts < kMostDoublings;
   own.evidence = kThreshold / 2;
 }
@@ -50,22 +58,13 @@ void FailureDetector::on_arrived(Peer peer, Duty duty, double chance) {
   if (!is_suspected(peer, duty) || chance >= kLossIfFailed) return;
   Record& own = record(peer, duty);
   own.evidence += static_cast<float>(std::log((1 - kLossIfFailed) / (1 - chance)));
-  if (own.evidence <= 0) own = {};
-}
-
-bool FailureDetector::has_failed(Instant now, Peer peer, Duty duty) const {
-  return index(peer) < records_.size() && now < records_[index(peer)][static_cast<size_t>(duty)].failed_until;
+  if (own.evidence > 0 || std::exchange(own, {}).verdicts == 0) return;
+  health_.lift(mark_for(duty), peer);
+  if (std::ranges::none_of(records_[index(peer)], &Record::verdicts)) health_.lift(PeerMark::on_trial, peer);
 }
 
 bool FailureDetector::is_suspected(Peer peer, Duty duty) const {
   return index(peer) < records_.size() && records_[index(peer)][static_cast<size_t>(duty)].evidence > 0;
-}
-
-bool FailureDetector::is_on_trial(Instant now, Peer peer) const {
-  const Instant since = now - deadline_ * (kDeadlinesOfFirstVerdict << kMostDoublings);
-  return index(peer) < records_.size() && std::ranges::any_of(records_[index(peer)], [&](const Record& own) {
-           return own.failed_until > since;
-         });
 }
 
 void FailureDetector::forget(Peer peer) {

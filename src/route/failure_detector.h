@@ -3,7 +3,7 @@
 #include <array>
 #include <vector>
 
-#include "mesh/peer.h"
+#include "governor/peer_health.h"
 
 namespace tidemesh {
 
@@ -12,7 +12,8 @@ namespace tidemesh {
 //
 // It is a cumulative sum test. A miss adds the log of how much likelier it is from a failed peer than from a
 // sound one, an arrival takes off likewise, and the peer has failed when the sum passes one threshold. So a
-// clean path needs few misses, and a path that loses in runs needs many.
+// clean path needs few misses, and a path that loses in runs needs many. Only work can show that it has
+// recovered. So its mark lapses, lasts twice as long if it is repeated, and leaves it on trial.
 class FailureDetector {
  public:
   // Each is judged by itself, or a peer could make up for one with another.
@@ -21,7 +22,7 @@ class FailureDetector {
     relay,    // the symbols that this node gives it, to others
   };
 
-  explicit FailureDetector(Duration deadline) : deadline_(deadline) {}
+  FailureDetector(PeerHealth& health, Duration deadline) : health_(health), deadline_(deadline) {}
 
   // `chance` is that of such a miss if the peer is sound. One that another member reports counts only if the
   // miss before had another `witness`, so that nobody can have a peer given up by itself.
@@ -29,11 +30,7 @@ class FailureDetector {
   void on_arrived(Peer peer, Duty duty, double chance);
   // From 0 to 1. While most peers are late together, a miss says little of any one of them.
   void set_lateness(double level) { lateness_ = level; }
-  // Only work can show that it has recovered. So a verdict lapses, and lasts twice as long if it is repeated.
-  bool has_failed(Instant now, Peer peer, Duty duty) const;
   bool is_suspected(Peer peer, Duty duty) const;
-  // It has been given up before, and has not made up for that since, nor has the longest verdict passed.
-  bool is_on_trial(Instant now, Peer peer) const;
   void forget(Peer peer);
 
   // The same test for probes, of which one answer settles it: how many must go unanswered in a row. `loss` is
@@ -50,11 +47,11 @@ class FailureDetector {
     float evidence = 0;
     uint8_t verdicts = 0;  // in a row
     std::optional<Peer> witness;
-    Instant failed_until = kLongAgo;
   };
 
   Record& record(Peer peer, Duty duty);
 
+  PeerHealth& health_;
   Duration deadline_;
   std::vector<std::array<Record, 2>> records_;  // by peer and duty
   double lateness_ = 0;
