@@ -38,6 +38,12 @@ RoomsJson word_to_json(const meeting::PrivateWords::Line& line) {
           {"received_by", list_of_ids(line.received_by)}};
 }
 
+bool add_opened_text(RoomsJson& json, const std::optional<Bytes>& opened) {
+  const std::string text = opened ? std::string{opened->begin(), opened->end()} : "";
+  json["text"] = text;
+  return opened && meeting::is_plain_text(text, true);
+}
+
 bool is_passing_to(const meeting::Entry& entry, const PeerId& guest) {
   const auto* word = entry.as<meeting::PrivateWord>();
   return word != nullptr ? word->sealed.may_be_for(guest) : entry.as<meeting::WordReceipt>()->to == guest;
@@ -76,10 +82,17 @@ bool add_enclosure_to(RoomsJson& json, const meeting::Meeting& meeting, const me
     json["parts"] = part.count;
     return true;
   }
-  const std::optional<Bytes> opened = meeting.open(part.sealed, message.author);
-  const std::string text = opened ? std::string{opened->begin(), opened->end()} : "";
-  json["text"] = text;
-  return opened && meeting::is_plain_text(text, true);
+  return add_opened_text(json, meeting.open(part.sealed, message.author));
+}
+
+bool open_saved_message(std::string& text, const meeting::Entry& message, const Identity& reader) {
+  const auto* post = message.as<meeting::Post>();
+  if (post == nullptr || !post->enclosed.part) return true;
+  RoomsJson json = RoomsJson::parse(text);
+  json["room"] = room_in(AudienceId{post->enclosed.part->audience});
+  if (!add_opened_text(json, open(post->enclosed.part->sealed, message.author, reader))) return false;
+  text = json.dump(-1, ' ', false, RoomsJson::error_handler_t::replace);
+  return true;
 }
 
 std::optional<api::Words> words_since(uint64_t version, const meeting::Meeting& meeting,

@@ -84,6 +84,8 @@ test("a meeting divides, writes in private, comes back and is interpreted", asyn
       await button(ada, "Enter: Room 1").press("Enter");
       await Promise.all([hears(ada, BEN), sees(ada, BEN)]);
       assert.doesNotMatch(await tidemesh(chair.state, "chat"), /well|pump/);
+      assert.doesNotMatch(await tidemesh(chair.state, "chat", "--saved"), /room 1/);
+      assert.match(await tidemesh(dee.state, "chat", "--saved"), /room 1.*the pump/);
     },
   );
 

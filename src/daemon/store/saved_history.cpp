@@ -2,12 +2,14 @@
 
 #include "base/algorithms.h"
 #include "daemon/store/state_folder.h"
+#include "daemon/store/user_shut_out.h"
 #include "meeting/history/attendance.h"
 #include "meeting/history/soundness.h"
 #include "meeting/keeping/holdings.h"
 #include "meeting/saved.h"
 #include "session/caption_feed.h"
 #include "session/meeting_json.h"
+#include "session/rooms_json.h"
 #include "session/verdict_json.h"
 
 namespace tidemesh {
@@ -88,11 +90,12 @@ Result<> read_saved_chat(const std::filesystem::path& folder, const Invitation& 
     transcript.add(entry);
     archive.add(entry);
   });
+  const Identity reader{saved_identity(folder).value_or(Seed{})};
   for (const meeting::Transcript::Place& place : transcript.order()) {
     const auto message = read_entry(archive, read, place.id);
-    // Only a running node opens those of working groups.
-    if (message && !(message->as<meeting::Post>() && message->as<meeting::Post>()->enclosed.part))
-      take(saved_message_to_json(*message, transcript, log, visits));
+    if (!message) continue;
+    std::string json = saved_message_to_json(*message, transcript, log, visits);
+    if (open_saved_message(json, *message, reader)) take(json);
   }
   return (outcome ? old : outcome)
       .and_then([&] { return check_for_loss(folder, meeting, soundness_of(folder, meeting, archive)); })

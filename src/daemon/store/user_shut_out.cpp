@@ -8,10 +8,14 @@
 
 namespace tidemesh {
 
-int64_t user_is_shut_out_from(const std::filesystem::path& folder, const Invitation& meeting) {
+std::optional<Seed> saved_identity(const std::filesystem::path& folder) {
   const std::string text =
       Folder::look_at(store_of(folder)).read("identity", kMaxFileBytes).value_or("").value_or("");
-  const std::optional<Seed> identity = secret_from_line(text.substr(0, text.find('\n')));
+  return secret_from_line(text.substr(0, text.find('\n')));
+}
+
+int64_t user_is_shut_out_from(const std::filesystem::path& folder, const Invitation& meeting) {
+  const std::optional<Seed> identity = saved_identity(folder);
   if (!identity) return INT64_MAX;
   meeting::Log log{meeting.secret};
   load_records(StateFolder::read_log(folder, meeting), log);

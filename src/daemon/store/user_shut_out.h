@@ -14,4 +14,6 @@ inline constexpr const char* kUserIsShutOut =
 // meeting/absence.h. Usually there is none, and it is the greatest number.
 int64_t user_is_shut_out_from(const std::filesystem::path& folder, const Invitation& meeting);
 
+std::optional<Seed> saved_identity(const std::filesystem::path& folder);
+
 }  // namespace tidemesh
