@@ -23,7 +23,8 @@ test("a chair", async (t) => {
   await t.test("is the only one who is offered orders", async () => {
     await open(ben, "People");
     await ben.getByLabel("Options for Ada").click();
-    assert.deepEqual(await ben.locator("#person button:visible").allTextContents(), ["Pin for me", "Close"]);
+    const offered = await ben.locator("#person button:visible").allTextContents();
+    assert.deepEqual(offered, ["Pin for me", "Write in private", "Close"]);
     await ben.keyboard.press("Escape");
     assert.equal(await button(ben, "Chair").count(), 0);
   });
