@@ -70,7 +70,7 @@ bool PushDelivery::handle_record(Instant now, Peer from, Reader& in) {
     return note.has_value();
   }
   const ByteView start = in.rest();
-  const std::optional<MediaRecord> record = read_media_record(in, Cut::narrow);
+  const std::optional<MediaRecord> record = read_media_record(in);
   if (!record) return false;
   if (const auto* symbol = std::get_if<Symbol>(&*record)) {
     const bool useful = absorb(now, from, *symbol, start.first(start.size() - in.rest().size()));

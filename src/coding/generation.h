@@ -18,12 +18,12 @@ inline constexpr size_t kWideSymbolBytes = 1380;
 inline constexpr size_t kMaxGenerationSymbols = 32;
 
 enum class Cut : uint8_t {
-  narrow,  // for a browser's packets
-  wide,    // among members
+  narrow,  // for browsers' packets, and for thin uplinks
+  wide,    // into fewer symbols, which a narrow link has to split
 };
 
 // How a frame is cut: into as few equal symbols as will do, the last padded with zeros, and those into
-// as few generations as will do, as evenly as possible. It follows from the frame's size alone.
+// as few generations as will do, as evenly as possible. It follows from the frame's size and its cut.
 struct Layout {
   explicit Layout(size_t frame_bytes, Cut cut = Cut::narrow);
 

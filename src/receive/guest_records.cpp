@@ -27,7 +27,7 @@ Bytes dated_record(ByteView symbol_record, const Lifetime& lifetime) {
 }
 
 std::optional<DatedSymbol> read_dated_symbol(Reader& in, Instant hosts_now) {
-  const std::optional<MediaRecord> record = read_media_record(in, Cut::narrow);
+  const std::optional<MediaRecord> record = read_media_record(in);
   const Symbol* symbol = record ? std::get_if<Symbol>(&*record) : nullptr;
   const Ticks about = ticks_of(hosts_now);
   const Ticks sent_at = about + Ticks{static_cast<int32_t>(in.u32() - static_cast<uint32_t>(about.count()))};

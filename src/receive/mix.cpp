@@ -35,10 +35,12 @@ Label label_of(const FrameHeader& header) {
 std::optional<FrameHeader> header_from(ByteView label, StreamId stream, FrameNumber number, size_t symbols) {
   const auto word = [&](size_t at) { return static_cast<uint16_t>(label[at] << 8 | label[at + 1]); };
   const uint32_t bytes = word(0) & kSizeMask;
-  if (bytes == 0 || Layout{bytes, Cut::wide}.symbols != symbols) return std::nullopt;
+  if (bytes == 0) return std::nullopt;
+  const Cut cut = Layout{bytes, Cut::wide}.symbols == symbols ? Cut::wide : Cut::narrow;
+  if (Layout{bytes, cut}.symbols != symbols) return std::nullopt;
   const int flags = word(0) >> kSizeBits;
-  return FrameHeader{stream,         number,           bytes,
-                     Stamp{word(2)}, (flags & 1) != 0, static_cast<uint8_t>(flags >> 1)};
+  return FrameHeader{
+      stream, number, bytes, Stamp{word(2)}, (flags & 1) != 0, static_cast<uint8_t>(flags >> 1), cut};
 }
 
 Coefficients weights_in_mix(uint16_t seed, size_t place, size_t symbols) {

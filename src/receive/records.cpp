@@ -16,6 +16,9 @@ static_assert(kMaxGuardedStreams == 1 << kSeatBits && kMaxMixParts <= kPartsMask
 constexpr uint8_t kSymbol = 0x80, kLayerMask = 3, kKey = 4, kAskedFor = 8, kSeeded = 16, kRelayed = 32;
 constexpr uint8_t kThumbnail = 64;
 
+constexpr uint64_t kCutWide = 1 << 20;  // in a symbol's sealed size
+static_assert(kMaxSealedFrameBytes < kCutWide);
+
 constexpr uint64_t kMaxWireMs = 16'000;
 
 uint8_t flag(bool set, uint8_t bit) { return set ? bit : 0; }
@@ -29,10 +32,9 @@ FrameNumber read_number(Reader& in) {
   return static_cast<FrameNumber>(number);
 }
 
-std::optional<Symbol> read_symbol_header(uint8_t first, Reader& in, Cut cut) {
+std::optional<Symbol> read_symbol_header(uint8_t first, Reader& in) {
   Symbol symbol;
   FrameHeader& frame = symbol.frame;
-  frame.cut = cut;
   frame.layer = first & kLayerMask;
   frame.key = first & kKey;
   symbol.asked_for = first & kAskedFor;
@@ -44,7 +46,8 @@ std::optional<Symbol> read_symbol_header(uint8_t first, Reader& in, Cut cut) {
   }
   frame.number = read_number(in);
   frame.stamp = Stamp{in.u16()};
-  const uint64_t bytes = in.varint();
+  const uint64_t marked = in.varint(), bytes = marked & ~kCutWide;
+  frame.cut = marked & kCutWide ? Cut::wide : Cut::narrow;
   if (!(first & kSymbol) || bytes == 0 || bytes > kMaxSealedFrameBytes) return std::nullopt;
   frame.sealed_bytes = static_cast<uint32_t>(bytes);
 
@@ -61,8 +64,8 @@ std::optional<Symbol> read_symbol_header(uint8_t first, Reader& in, Cut cut) {
   return symbol;
 }
 
-std::optional<Symbol> read_symbol(uint8_t first, Reader& in, Cut cut) {
-  std::optional<Symbol> symbol = read_symbol_header(first, in, cut);
+std::optional<Symbol> read_symbol(uint8_t first, Reader& in) {
+  std::optional<Symbol> symbol = read_symbol_header(first, in);
   if (symbol) symbol->payload = in.bytes(symbol->frame.layout().symbol_bytes);
   return in.ok() ? symbol : std::nullopt;
 }
@@ -87,7 +90,7 @@ std::optional<MediaRecord> read_forward(uint8_t first, Reader& in) {
   forward.seats = in.bytes(in.u8());
   const ByteView from_symbol = in.rest();
   const uint8_t flags = in.u8();
-  const std::optional<Symbol> symbol = read_symbol(flags, in, Cut::wide);
+  const std::optional<Symbol> symbol = read_symbol(flags, in);
   if (!symbol || flags & kRelayed || forward.seats.size() > kMaxGroupSize) return std::nullopt;
   forward.symbol = *symbol;
   forward.symbol_record = from_symbol.first(from_symbol.size() - in.rest().size());
@@ -115,8 +118,8 @@ void write_symbol_header(Writer& out, const Symbol& symbol) {
   out.u32(static_cast<uint32_t>(frame.stream));
   out.varint(frame.number);
   out.u16(frame.stamp.bits());
-  out.varint(frame.sealed_bytes);
   const Layout layout = frame.layout();
+  out.varint(frame.sealed_bytes | (layout.symbol_bytes > kMaxSymbolBytes ? kCutWide : 0));
   if (layout.generations > 1) out.u8(symbol.generation);
   if (symbol.seed) {
     out.u8(*symbol.seed);
@@ -165,9 +168,9 @@ void write_mix(Writer& out, const Mix& mix) {
   out.bytes(mix.sum);
 }
 
-std::optional<MediaRecord> read_media_record(Reader& in, Cut cut) {
+std::optional<MediaRecord> read_media_record(Reader& in) {
   const uint8_t first = in.u8();
-  if (first & kSymbol) return read_symbol(first, in, cut);
+  if (first & kSymbol) return read_symbol(first, in);
   if ((first & ~kParity) == kForward) return read_forward(first, in);
   if ((first & ~kPartsMask) == kMix) return read_mix(first & kPartsMask, in);
   if ((first & ~kLast) == kAsk) return read_ask(first, in);

@@ -53,10 +53,15 @@ struct FrameHeader {
   Stamp stamp;
   bool key = false;
   uint8_t layer = 0;
-  Cut cut = Cut::wide;  // not sent: it goes with the kind of link
+  Cut cut = Cut::wide;
 
   Layout layout() const { return Layout{sealed_bytes, cut}; }
-  bool operator==(const FrameHeader&) const = default;
+  // Two cuts that come to the same layout are not told apart, here or on the wire.
+  bool operator==(const FrameHeader& other) const {
+    return stream == other.stream && number == other.number && sealed_bytes == other.sealed_bytes &&
+           stamp == other.stamp && key == other.key && layer == other.layer &&
+           (cut == other.cut || layout().symbols == other.layout().symbols);
+  }
 };
 
 // The only one that this frame may travel under.
@@ -67,7 +72,8 @@ inline FrameHeader header_of(StreamId stream, FrameNumber number, const PlainFra
           static_cast<uint32_t>(sealed_bytes),
           Stamp::of(as_carried(frame.sent_at)),
           frame.info.key,
-          frame.info.layer};
+          frame.info.layer,
+          frame.narrow ? Cut::narrow : Cut::wide};
 }
 
 // One combination of one generation.
@@ -136,6 +142,6 @@ void write_ask(Writer& out, const Ask& ask);
 void write_mix(Writer& out, const Mix& mix);
 
 // For a record whose first byte is kFirstRelayRecord or more. The result points into the reader's bytes.
-std::optional<MediaRecord> read_media_record(Reader& in, Cut cut = Cut::wide);
+std::optional<MediaRecord> read_media_record(Reader& in);
 
 }  // namespace tidemesh

@@ -23,6 +23,7 @@ struct PlainFrame {
   Bytes data;
   Signature signature{};     // its source's, once it has been opened
   KeyNumber key_number = 0;  // if not zero, `data` is encrypted under that media key: see keys/
+  bool narrow = false;       // members are to cut it as for narrow links: see Cut
   AudienceId audience = AudienceId::main_room;  // of that key, once it is decrypted
 };
 

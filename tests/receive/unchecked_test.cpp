@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "receive/mix.h"
+
 namespace tidemesh {
 namespace {
 
@@ -58,6 +60,19 @@ TEST_F(Unchecked, ATrueFrameIsRefusedWhenItsStampComesRoundAgain) {
   constexpr Duration kRound = 65'536 * 512us;
   ASSERT_EQ(Stamp::of(frame.sent_at + kRound), header.stamp);
   EXPECT_FALSE(passes({header, sealed}, kRound));
+}
+
+TEST_F(Unchecked, ATrueFrameIsRefusedUnderAnyCutButItsSources) {
+  for (const bool narrow : {false, true}) {
+    const PlainFrame plain{.sent_at = frame.sent_at, .data = Bytes(kMaxSymbolBytes, 5), .narrow = narrow};
+    const Bytes bytes = frames.seal.seal(source, 7, plain);
+    FrameHeader claim = header_of(kStream, 7, plain, bytes.size());
+    EXPECT_EQ(claim.layout().symbols, narrow ? 2u : 1u);
+    EXPECT_TRUE(passes({claim, bytes}));
+    EXPECT_EQ(header_from(label_of(claim), kStream, 7, claim.layout().symbols), claim) << "as in a mix";
+    claim.cut = narrow ? Cut::wide : Cut::narrow;
+    EXPECT_FALSE(passes({claim, bytes}));
+  }
 }
 
 TEST_F(Unchecked, ATrueFrameIsRefusedWithRubbishInItsPadding) {

@@ -33,7 +33,7 @@ function writeText({
 }: PlainFrame): Bytes {
   const reference = Math.min(refersBack, LONG_REFERENCE);
   const leadUs = Math.floor(1000 * Math.max(0, Math.min(captureLead, MAX_LEAD_MS)));
-  const more = 2 * leadUs + Number(keyNumber > 0);
+  const more = 4 * leadUs + Number(keyNumber > 0);
   const ticks = Math.floor(sentAt * 10);
   return concat([
     write.u8(
@@ -60,7 +60,7 @@ function readText(from: Reader): PlainFrame {
     sentAt: (zigzag % 2 ? -(zigzag + 1) : zigzag) / 20,
     sincePrevious,
     refersBack,
-    captureLead: Math.floor(more / 2) / 1000,
+    captureLead: Math.floor(more / 4) / 1000,
     keyNumber: more % 2 ? from.varint() : 0,
     data: from.bytes(),
   };
