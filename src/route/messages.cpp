@@ -34,7 +34,7 @@ void fields(auto& code, Is<Ways::Entry> auto& m) { each(code, m.stream, m.length
 void fields(auto& code, Is<Quiet::Entry> auto& m) { each(code, m.stream, m.next_frame); }
 void fields(auto& code, Is<Sibling> auto& m) { each(code, m.run, m.hop); }
 void fields(auto& code, Is<Quote> auto& m) {
-  each(code, m.run, m.age, m.load, m.relays_load, m.overhead, m.trunk_price, m.gateway);
+  each(code, m.run, m.age, m.load, m.relays_load, m.overhead, m.trunk_price, m.gateway, m.crowded);
 }
 void fields(auto& code, Is<HealthReport> auto& m) { each(code, m.lag, m.strain, m.tail); }
 void fields(auto& code, Is<RateReport> auto& m) { each(code, m.viewer, m.rate, m.period, m.tag); }

@@ -24,6 +24,8 @@ inline constexpr size_t kMaxSeats = 160;
 
 // Where a stream can be had, and at what cost.
 struct Quote {
+  static constexpr size_t kFewDependents = 3;
+
   RunTag run{};
   Duration age{};         // of a typical frame there
   float load = 0;         // of that member's own uplink
@@ -31,6 +33,9 @@ struct Quote {
   float overhead = 0;     // each subscriber's share of what it costs to bring the stream there
   float trunk_price = 0;  // what each dependent of one more trunk would pay, for the rate that it takes away
   bool gateway = false;   // it is near enough to the source to serve trunks
+  bool crowded = false;   // it takes no more trunks that few depend on
+
+  bool admits_trunk_for(size_t dependents) const { return !crowded || dependents > kFewDependents; }
 };
 
 // A viewer's word to a source, which those between them can drop but not forge.

@@ -193,7 +193,10 @@ std::vector<Move> PathChoice::candidates(const StreamRoute& stream) const {
       if (const std::optional<Move> opening = new_gateway(stream)) moves.push_back(*opening);
     }
   }
-  std::erase_if(moves, [&](const Move& move) { return !is_candidate(stream, move.peer); });
+  std::erase_if(moves, [&](const Move& move) {
+    return !is_candidate(stream, move.peer) ||
+           (move.trunk && !move.quote.admits_trunk_for(stream.dependents()));
+  });
   return moves;
 }
 

@@ -36,6 +36,22 @@ Duration likely_age(const RouteContext& context, const StreamRoute& stream) {
   return twin ? twin->age : stream.age;
 }
 
+// Those who miss frames all turn to the source, which makes its gateways later, and so more of them miss. So
+// trunks that few depend on may hold its uplink only this long for each frame. See journal/lone-trunks.md.
+constexpr Duration kBurstForTheFew = 2ms;
+
+bool is_crowded(const RouteContext& context, const StreamRoute& stream) {
+  size_t lone_trunks = 0, behind_gateways = 0;
+  for (const Subscriber& subscriber : stream.subscribers) {
+    if (!subscriber.terms.trunk) continue;
+    const bool is_lone = subscriber.terms.dependents <= Quote::kFewDependents;
+    lone_trunks += is_lone;
+    behind_gateways += is_lone ? 0 : subscriber.terms.dependents;
+  }
+  const double bytes = stream.full_rate().bytes_in(stream.frame_interval) * static_cast<double>(lone_trunks);
+  return behind_gateways > 2 * lone_trunks && bytes > context.uplink.capacity.bytes_in(kBurstForTheFew);
+}
+
 }  // namespace
 
 Cost price_of(const Quote& quote, Reach subscriber) {
@@ -66,6 +82,7 @@ Quote Quotes::quote_for(const StreamRoute& stream) const {
               .age = likely_age(context_, stream),
               .load = load,
               .relays_load = stream.own() ? load : static_cast<float>(pool_.priced_load_for(Reach::cone))};
+  quote.crowded = is_crowded(context_, stream);
   if (stream.own_trunk_rate) {
     const double at_ceiling = load_goal() * load_ratio(stream.aim, *stream.own_trunk_rate);
     quote.trunk_price = static_cast<float>(std::min(price_at(at_ceiling), 1.0));
@@ -151,7 +168,7 @@ std::optional<Quote> Quotes::entry_of(const StreamRoute& stream) const {
 }
 
 // Every distributor that shares these relays is taking on movers too, at about the same pace.
-bool Quotes::admit(const StreamRoute& stream, Peer mover, Cost limit) {
+bool Quotes::admit(const StreamRoute& stream, Peer mover, const Subscribe& terms) {
   // Two that moved to each other at once would both lose the stream.
   if (stream.previous || stream.handover != Handover::none || context_.closed()) return false;
   const Rate capacity = context_.uplink.capacity;
@@ -160,7 +177,8 @@ bool Quotes::admit(const StreamRoute& stream, Peer mover, Cost limit) {
   soon.relays_load *=
       static_cast<float>(1 + admitted_ / std::max(context_.demand(), capacity * kLeastShareOfCapacity));
   const Reach reach = context_.mesh.reach(mover);
-  if (price_of(soon, reach) > limit) return false;
+  if (price_of(soon, reach) > terms.limit || (terms.trunk && !soon.admits_trunk_for(terms.dependents)))
+    return false;
   admitted_ = admitted_ + stream.rate;
   return true;
 }

@@ -23,8 +23,8 @@ class Quotes {
   // The source's quote, or its proxy's.
   std::optional<Quote> entry_of(const StreamRoute& stream) const;
 
-  // Whether to take on a subscriber that has another upstream, and would pay at most `limit` here.
-  bool admit(const StreamRoute& stream, Peer mover, Cost limit);
+  // Whether to take on a subscriber that has another upstream, and would pay at most its `limit` here.
+  bool admit(const StreamRoute& stream, Peer mover, const Subscribe& terms);
 
  private:
   Quote quote_for(const StreamRoute& stream) const;

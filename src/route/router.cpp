@@ -149,7 +149,7 @@ std::optional<Resumption> Router::handle_subscribe(Instant now, Peer from, const
     audience_.send_feed(now, *stream, from);
     return std::nullopt;
   }
-  if (terms.limit > 0 && !stream->subscriber(from) && !quotes_.admit(*stream, from, terms.limit)) {
+  if (terms.limit > 0 && !stream->subscriber(from) && !quotes_.admit(*stream, from, terms)) {
     context_.send(from, Feed{.stream = terms.stream, .refused = true});
     return std::nullopt;
   }
