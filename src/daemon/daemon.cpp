@@ -81,6 +81,7 @@ class Daemon {
     keeper_.emplace(folder_, loop_.node(), invitation_,
                     [this] { asio::post(io_, [this] { loop_.turn_soon(); }); });
     loop_.hub().save_with(*keeper_);
+    loop_.hub().read_minutes_at(options_.socket);
     loop_.hub().engines().inherit(host_now(), captions::engine_dead_for(options_.socket));
     if (!options_.waits_for_join && !options_.is_relay) {
       loop_.hub().presence().expect_commands();

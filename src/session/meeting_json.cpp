@@ -285,6 +285,12 @@ Result<ActRequest> parse_act(std::string_view text) {
     fields.take("missed_ms", request.missed_ms);
     return fields.finish(request);
   }
+  if (word == "minutes") {
+    MinutesRequest request;
+    fields.take("day", request.day);
+    fields.take("language", request.language);
+    return fields.finish(request);
+  }
   if (word == "carry_on") return fields.finish(CarryOnRequest{});
   if (word == "spread") return fields.finish(SpreadRequest{});
   return fail("there is no action '{:.32}'; see docs/api.md", printable(word));

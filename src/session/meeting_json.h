@@ -39,9 +39,14 @@ struct TranscribeRequest {
   bool on = true;
   int64_t missed_ms = 0;
 };
-using ActRequest =
-    std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest, SpreadRequest, JoinRequest, VotesRequest,
-                 ConfirmRequest, meeting::CaptionRequest, TranscribeRequest, KeptVoteRequest, CarryOnRequest>;
+// Asks for one day of the record, as a document.
+struct MinutesRequest {
+  std::string day;
+  std::string language = "en";
+};
+using ActRequest = std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest, SpreadRequest, JoinRequest,
+                                VotesRequest, ConfirmRequest, meeting::CaptionRequest, TranscribeRequest,
+                                KeptVoteRequest, CarryOnRequest, MinutesRequest>;
 
 Result<ActRequest> parse_act(std::string_view json);
 

@@ -9,7 +9,8 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr std::array kQuestions{"chat", "attendance", "vote", "chair ballots", "transcript", "file list"};
+constexpr std::array kQuestions{"chat",       "attendance", "vote",   "chair ballots",
+                                "transcript", "file list",  "minutes"};
 constexpr ptrdiff_t kMessages = 12;
 
 // Amara organises, and Ben captions.
@@ -78,6 +79,23 @@ class TheRecord : public testing::Test {
 TEST_F(TheRecord, IsWholeAtTheLastToStay) {
   leave(ben);
   expect_whole_soon("amara");
+}
+
+TEST_F(TheRecord, IsAllInTheMinutesButForWhatAChairHasHidden) {
+  ASSERT_EQ(tell("amara", "chat '<b>Thanks</b>'").exit_code, 0);
+  const Outcome all = tell("amara", "minutes");
+  for (const char* part : {"<b>Whole.</b>", "People: 2.", "Move the depot?", "<b>1</b> · <bdi>No", "11xxx",
+                           "&#60;b&#62;Thanks", "The bridge is open."})
+    EXPECT_THAT(all.out, HasSubstr(part));
+  EXPECT_EQ(tell("amara", "minutes --day yesterday").exit_code, 2);
+  EXPECT_THAT(tell("amara", "minutes --day 2001-01-01").err, HasSubstr("no call on 2001-01-01"));
+
+  ASSERT_EQ(tell("amara", "chair remove Ben --hide").exit_code, 0);
+  const Result<api::Done> done =
+      amara->connect().ask_while_alive<api::Done>(api::Act{R"({"do":"minutes","language":"es"})"});
+  const std::string rest = nlohmann::json::parse(done.value().json)["html"];
+  EXPECT_THAT(rest, testing::AllOf(HasSubstr("Asistencia"), HasSubstr("Thanks")));
+  EXPECT_THAT(rest, testing::Not(testing::AnyOf(HasSubstr("xxx"), HasSubstr("The bridge is open."))));
 }
 
 TEST_F(TheRecord, NamesWhoMustComeAtOneWhoLeftEarlyAndIsBackAlone) {

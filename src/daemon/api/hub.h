@@ -40,6 +40,7 @@ class Hub {
   // From then on, what is to last is confirmed only once that keeper has written it. A node with none has no
   // disk.
   void save_with(MeetingKeeper& keeper) { keeper_ = &keeper; }
+  void read_minutes_at(std::filesystem::path own_socket) { own_socket_ = std::move(own_socket); }
   struct WebDoors {
     std::function<bool(Instant)> check;  // false until it has tried them
     std::function<std::vector<DoorName>()> for_links;
@@ -76,6 +77,7 @@ class Hub {
   ActionReply act(ApiSession& session, const meeting::CaptionRequest& request);
   ActionReply act(ApiSession& session, JoinRequest request);
   ActionReply act(ApiSession& session, TranscribeRequest request);
+  ActionReply act(ApiSession& session, const MinutesRequest& request);
   void take_part(const ApiSession& session) { presence_.take_part(host_.now(), session); }
   // A frame that one client has published goes to the others that watch this node by its id, as a recorder
   // does.
@@ -103,6 +105,7 @@ class Hub {
 
   Node& node_;
   MeetingKeeper* keeper_ = nullptr;
+  std::filesystem::path own_socket_;
   Host host_;
   std::optional<WebDoors> web_doors_;
   Duration deadline_;

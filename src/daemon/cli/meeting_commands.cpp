@@ -11,6 +11,7 @@
 #include "daemon/cli/file_commands.h"
 #include "daemon/cli/invitation_input.h"
 #include "daemon/cli/meeting_wording.h"
+#include "daemon/cli/minutes_command.h"
 #include "daemon/cli/overview_commands.h"
 #include "daemon/cli/overview_wording.h"
 #include "daemon/cli/room_commands.h"
@@ -474,6 +475,7 @@ void add_meeting_commands(const AddCommand& add, NodePaths paths) {
   ActionCommand{add, nullptr, paths.socket, "hand", "Raise your hand"}.flag("--down", "on", false,
                                                                             "Lower it");
   add(nullptr, "attendance", "Print who came and when, as CSV", [paths] { return print_attendance(paths); });
+  add_minutes_command(add, paths);
   add(nullptr, "meetings", "List the meetings that this node remembers, the latest first",
       [paths] { return print_meetings(paths.state); });
 }

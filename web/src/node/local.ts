@@ -73,7 +73,7 @@ export class LocalConnection extends Connection {
     this.attendance.raise(soFar);
   }
 
-  private answerTo(action: Action): Promise<string | null> {
+  override answerTo(action: Action): Promise<string | null> {
     if (!this.connected) return Promise.resolve(null);
     this.send(request.act(action));
     return new Promise((answer) => this.acting.push(answer));

@@ -217,6 +217,7 @@ export type Action =
   | Whisper
   | { do: "say"; text: string; file?: string; audience?: number }
   | { do: "confirm"; what: "attendance" }
+  | { do: "minutes"; day: string; language: string }
   | { do: "title"; text: string }
   | { do: "hand" | "present"; on: boolean }
   | { do: "screen"; on: boolean; only: boolean }

@@ -10,6 +10,7 @@ import { files } from "./files";
 import { health } from "./health";
 import { invitation } from "./invitation";
 import { lobby } from "./lobby";
+import { minutes } from "./minutes";
 import { notices } from "./notices";
 import { overview } from "./overview";
 import { people } from "./people";
@@ -32,6 +33,7 @@ export const spanish = {
   ...health,
   ...invitation,
   ...lobby,
+  ...minutes,
   ...notices,
   ...overview,
   ...people,

@@ -9,6 +9,9 @@ export const refusals = {
     "{why}; vuelva a intentarlo en un momento o indique un identificador completo",
   "{why}, or use `tidemesh chair new-link --now` and admit any who then have to wait":
     "{why}, o use `tidemesh chair new-link --now` y admita a quienes queden esperando",
+  "the meeting held no call on {day}": "la reunión no tuvo ninguna llamada el {day}",
+  "those minutes are too long for one answer; use `tidemesh minutes`":
+    "el acta es demasiado larga para esta página; use `tidemesh minutes`",
   "the meeting did not take that": "la reunión no lo aceptó",
   "this node is still catching up with the meeting": "este nodo aún se está poniendo al día con la reunión",
   "this node is still learning who has come": "este nodo aún está averiguando quién ha llegado",
