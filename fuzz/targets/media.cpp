@@ -6,6 +6,7 @@
 #include "media/rtp.h"
 #include "media/rtp_reader.h"
 #include "media/screen.h"
+#include "media/stream_address.h"
 #include "target.h"
 
 namespace tidemesh::fuzz {
@@ -54,9 +55,16 @@ void as_screen(ByteView input) {
     TM_CHECK(patch.column + patch.columns <= frame->columns() && patch.row + patch.rows <= frame->rows());
 }
 
+void as_address(ByteView input) {
+  const Result<StreamAddress> address = StreamAddress::parse(as_text(input), kSourceSchemes);
+  if (address)
+    TM_CHECK(address->shown().find_first_of("/?#@=&", address->scheme().size() + 3) == std::string::npos);
+}
+
 }  // namespace
 
 void run(ByteView input) {
+  as_address(input);
   as_ivf(input);
   as_screen(input);
   for (const Format* format : kFormats) {
@@ -82,6 +90,7 @@ std::vector<Bytes> seeds() {
   }
   inputs.push_back(IvfWriter{}.write(kVp8, inputs[0], Instant{}).value());
   inputs.push_back({'T', 'M', 'S', '1', 0, 0, 0, 1, 128, 0, 1, 1, 1, 1, 0, 1, 1, 2, 0, 'R', 'I'});
+  inputs.push_back(as_bytes("rtsp://ada:word@[::1]:554/live/key?a=b"));
   return inputs;
 }
 

@@ -6,6 +6,7 @@
 #include "media/loopback.h"
 #include "media/opus.h"
 #include "media/publisher.h"
+#include "media/record.h"
 #include "media/rtp_reader.h"
 #include "media/stalled_feed.h"
 #include "platform/sockets.h"
@@ -122,10 +123,22 @@ Result<> run_rtp(Publisher& publisher, std::span<RtpFeed> feeds) {
   }
 }
 
+// The recorder's program has the codecs.
+Result<> publish_stream(const std::filesystem::path& api_socket, const PublishOptions& options) {
+  return StreamAddress::read(*options.address, kSourceSchemes).and_then([&](const StreamAddress& address) {
+    if (options.accepts && address.scheme() != "rtmp" && address.scheme() != "srt")
+      return Result<>{fail("--accept goes with an rtmp:// or srt:// address")};
+    address.pass_to_next_program();
+    return become_program(
+        kRecorder, {api_socket.string(), options.accepts ? "accept" : "fetch", std::to_string(options.kbps)});
+  });
+}
+
 }  // namespace
 
 Result<> run_publish(const std::filesystem::path& api_socket, const PublishOptions& options,
                      const LevelOfSpeech& level_of) {
+  if (options.address) return publish_stream(api_socket, options);
   Result<Client> client = Client::connect(api_socket);
   if (!client) return tl::unexpected{client.error()};
   Publisher publisher{*client};
@@ -149,7 +162,8 @@ Result<> run_publish(const std::filesystem::path& api_socket, const PublishOptio
     if (const Result<> on = publisher.turn_on(track, format->codec, rate); !on) return on;
     feeds.push_back({*format, track, *port, std::move(*socket), level_of});
   }
-  if (feeds.empty()) return fail("say what to publish: --ivf, or --vp8, --h264 or --opus with a port");
+  if (feeds.empty())
+    return fail("say what to publish: a stream's address, --ivf, or --vp8, --h264 or --opus with a port");
   return run_rtp(publisher, feeds);
 }
 

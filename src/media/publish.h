@@ -6,8 +6,12 @@
 
 namespace tidemesh::media {
 
-// Either `ivf`, or at most one of the video ports and perhaps the speech port.
+// Either `address`, or `ivf`, or at most one of the video ports and perhaps the speech port.
 struct PublishOptions {
+  std::optional<std::string> address;  // of a stream, as the user gave it
+  // --accept lets a sender such as OBS connect with no server between. Off, because it opens a port, and RTMP
+  // does not check who comes. Use it for a sender that can only push. See journal/streams.md.
+  bool accepts = false;
   bool ivf = false;  // VP8, on standard input
   std::optional<uint16_t> vp8_port;
   std::optional<uint16_t> h264_port;

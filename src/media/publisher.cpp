@@ -56,14 +56,19 @@ void Publisher::publish(Track track, const FeedFrame& frame) {
   if (published) return;
   refusal_ = published.error();
   labeller.break_chain();
+  key_frames_wanted_.insert(track);
   if (track == Track::speech) return warn(fmt::format("speech was left out: {}", published.error().message));
   warn(fmt::format("a frame was left out: {}. The feed must keep to --kbps {:.0f}, in real time (-re)",
                    published.error().message, rate_.kbps()));
 }
 
-void Publisher::lose_speech(Duration length) {
-  const auto frames = static_cast<uint32_t>(std::min<Duration>(length, 1h) / kFrameOfAGap);
+void Publisher::count_as_missed(Duration speech) {
+  const auto frames = static_cast<uint32_t>(std::min<Duration>(speech, 1h) / kFrameOfAGap);
   client_.send(api::GuestGap{.frames = frames});  // a failure shows at the next read
+}
+
+void Publisher::lose_speech(Duration length) {
+  count_as_missed(length);
   warn("the feed's program has sent nothing for a while, and recorders count its speech as missed");
 }
 
@@ -91,11 +96,18 @@ Result<> Publisher::wait(std::span<const int> inputs, Instant until) {
   }
 }
 
+Result<> Publisher::attend() {
+  backed_up_since_.reset();
+  return wait({}, host_now());
+}
+
 Result<> Publisher::read_notices() {
   const Result<> alive = client_.pump();
   while (const std::optional<api::Notice> notice = client_.next()) {
     if (const auto* limit = std::get_if<FrameRateLimit>(&*notice))
       frame_rate_limited_ = limit->per_second > 0;
+    if (std::holds_alternative<KeyFrameWanted>(*notice)) key_frames_wanted_.insert(Track::video);
+    if (std::holds_alternative<ThumbnailKeyWanted>(*notice)) key_frames_wanted_.insert(Track::thumbnail);
     const auto* refused = std::get_if<api::Refused>(&*notice);
     if (refused && refused->request != api::type_of(api::Publish{})) return fail("{}", refused->reason);
   }

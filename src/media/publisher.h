@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/client.h"
 #include "media/references.h"
@@ -18,8 +19,14 @@ class Publisher {
   void publish(Track track, const FeedFrame& frame);
   // The feed has failed to give so much speech, which listeners are to count as missed.
   void lose_speech(Duration length);
+  // The same, for a feed that tells its user itself.
+  void count_as_missed(Duration speech);
   // Attends to the node until one of `inputs` can be read, or `until`. Fails once the node is gone.
   Result<> wait(std::span<const int> inputs, Instant until = kNever);
+  // In place of wait(), several times a second, for a feed that makes its frames itself, as they are due.
+  Result<> attend();
+  // Such a feed can give one when viewers ask, or one of its frames was refused.
+  bool take_key_frame_wanted(Track track) { return key_frames_wanted_.erase(track) > 0; }
   // For a feed that has ended. Fails if the node has refused all of its frames.
   Result<> outcome() const;
 
@@ -30,6 +37,7 @@ class Publisher {
   Client& client_;
   Rate rate_;
   std::map<Track, Labeller> labellers_;
+  std::set<Track> key_frames_wanted_;
   // The node kept a frame waiting from then on, and the feed has not run dry since. So a frame that is read
   // now may have come that long ago.
   std::optional<Instant> backed_up_since_;

@@ -11,7 +11,16 @@ std::vector<std::string> recorders_arguments(const std::filesystem::path& api_so
 }
 
 Result<> run_record(const std::filesystem::path& api_socket, const RecordOptions& options) {
-  if (options.file.extension() != ".mp4") return fail("a recording is an MP4 file; end its name with .mp4");
+  if (is_stream_address(options.file.string())) {
+    return StreamAddress::read(options.file.string(), kSinkSchemes)
+        .and_then([&](const StreamAddress& address) {
+          address.pass_to_next_program();
+          return become_program(kRecorder,
+                                recorders_arguments(api_socket, {"", options.grid, options.height}));
+        });
+  }
+  if (options.file.extension() != ".mp4" && !options.is_live())
+    return fail("end a recording's name with .mp4, or with .m3u8 for HLS, or give an rtmp:// address");
   return become_program(kRecorder, recorders_arguments(api_socket, options));
 }
 

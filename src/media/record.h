@@ -1,9 +1,11 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "base/result.h"
+#include "media/stream_address.h"
 
 namespace tidemesh::media {
 
@@ -14,6 +16,10 @@ struct RecordOptions {
   // journal/recorder.md is about the recorder.
   bool grid = false;
   int height = 1080;
+  std::optional<StreamAddress> address{};  // in place of a file
+
+  // Others can watch it as it is made.
+  bool is_live() const { return address || file.extension() == ".m3u8"; }
 };
 
 inline constexpr const char* kRecorder = "tidemesh-record";
@@ -21,6 +27,7 @@ std::vector<std::string> recorders_arguments(const std::filesystem::path& api_so
                                              const RecordOptions& options);
 
 // `tidemesh record`: this process becomes tidemesh-record, from the same folder. It returns only on failure.
+// The `file` may be a stream's address.
 Result<> run_record(const std::filesystem::path& api_socket, const RecordOptions& options);
 
 }  // namespace tidemesh::media

@@ -46,11 +46,12 @@ void Briefing::show_recorders(Instant now, Peer to) {
   contact(to).shown_recorders_at = now;
   size_t shown = 0;
   for (const Entry& entry : log_.all<Signal>()) {
-    if (entry.as<Signal>()->kind != Signal::Kind::recording) continue;
+    const Signal::Kind kind = entry.as<Signal>()->kind;
+    if (kind != Signal::Kind::recording && kind != Signal::Kind::streaming) continue;
     const Member* recorder = mesh_.participant(entry.author);
-    if (!recorder || !signal_of(log_, *recorder, Signal::Kind::recording)) continue;
+    if (!recorder || !signal_of(log_, *recorder, kind)) continue;
     outbox_.send(to, Pushed{entry}, Priority::order);
-    if (++shown == kMostRecordersShown) return;
+    if (kind == Signal::Kind::recording && ++shown == kMostRecordersShown) return;
   }
 }
 

@@ -16,8 +16,19 @@ namespace tidemesh::meeting {
 // Holds only for as long as that run is present.
 struct Signal {
   // A node that is in for its callers is `knocking` while its user, whom the door keeps out, asks to join.
-  enum class Kind : uint8_t { hand, camera, present, screen, screen_only, recording, bridged, knocking };
-  static constexpr size_t kKinds = 8;
+  // One that is `streaming` is `recording` too.
+  enum class Kind : uint8_t {
+    hand,
+    camera,
+    present,
+    screen,
+    screen_only,
+    recording,
+    bridged,
+    knocking,
+    streaming
+  };
+  static constexpr size_t kKinds = 9;
   Kind kind = Kind::hand;
   RunTag run{};
   bool on = true;

@@ -45,6 +45,7 @@ View Meeting::view_without_crowd(Instant now, const Member* guest) const {
   view.places = places(log_);
   if (const auto named = captioning(log_); named && is_inside(now, guest)) view.captioner = named->who;
   view.joined = guest || is_joined();
+  view.streaming = roster_.streamers();
   add_history_to(view, now, is_inside(now, guest));
   add_orders_to(view, guest);
   const PeerId& viewer = (guest ? *guest : self()).id;
@@ -89,6 +90,7 @@ View Meeting::lobby() const {
   view.people_partial = !serves_guests() || view.door != DoorMode::open || current_ticket(log_);
   if (view.people_partial) return view;
   view.recording = roster_.recorders();
+  view.streaming = roster_.streamers();
   view.head_count = head_count();
   return view;
 }

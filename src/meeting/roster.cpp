@@ -65,6 +65,10 @@ std::vector<PeerId> Roster::recorders() const {
   return ids;
 }
 
+std::vector<PeerId> Roster::streamers() const {
+  return signalling(log_, signallers(Signal::Kind::streaming), Signal::Kind::streaming);
+}
+
 Present Roster::camera_claimants() const {
   Present people = signallers(Signal::Kind::camera);
   std::ranges::copy_if(senders(), std::back_inserter(people), &Member::camera);

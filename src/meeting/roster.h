@@ -41,6 +41,7 @@ class Roster {
   Present signallers(Signal::Kind kind) const;
   // Those who record. Until this node knows who is here, another's word for that stands in.
   std::vector<PeerId> recorders() const;
+  std::vector<PeerId> streamers() const;
   bool set_reported_recorder(std::optional<PeerId> id) { return std::exchange(reported_recorder_, id) != id; }
   // All who have a camera place, or want one.
   Present camera_claimants() const;

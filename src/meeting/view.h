@@ -47,6 +47,7 @@ struct Crowd {
 
 // The meeting as its user sees it. docs/api.md says what each field means.
 struct View : Crowd {
+  std::vector<PeerId> streaming;  // those of `recording` who are among these send it out live
   std::string title;
   Standing standing = Standing::catching_up;
   Doubt doubt = Doubt::none;  // why the user waits

@@ -5,6 +5,7 @@ extern "C" {
 }
 
 #include <algorithm>
+#include <array>
 
 namespace tidemesh::recorder {
 namespace {
@@ -31,6 +32,17 @@ int get_claimed_buffer(AVCodecContext* codec, AVFrame* frame, int flags) {
 }
 
 }  // namespace
+
+std::string describe(int status) {
+  std::array<char, AV_ERROR_MAX_STRING_SIZE> reason{};
+  av_strerror(status, reason.data(), reason.size());
+  return reason.data();
+}
+
+int write_to(AVFormatContext& format, AVPacket& packet, int (*write)(AVFormatContext*, AVPacket*)) {
+  av_packet_rescale_ts(&packet, packet.time_base, format.streams[packet.stream_index]->time_base);
+  return write(&format, &packet);
+}
 
 Decoder::Decoder(AVCodecID codec, int64_t max_pixels)
     : context_(avcodec_alloc_context3(avcodec_find_decoder(codec))) {

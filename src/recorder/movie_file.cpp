@@ -3,17 +3,14 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 namespace tidemesh::recorder {
 namespace {
 
 constexpr int kIoBytes = 64 * 1024;
-constexpr int kPicturesPerSecond = 1s / MovieFile::kPictureInterval;
-// A player can seek to any of these.
-constexpr int kPicturesPerKey = 4 * kPicturesPerSecond;
-constexpr int kSoundBitsPerSecond = 80'000;
+// A player can seek to any key frame.
+constexpr Duration kBetweenKeysOfAFile = 4s;
 // A quarter of an hour of a large grid. With more than this in hand, the recording waits for its disk.
 constexpr size_t kMostUnwrittenBytes = 256 << 20;
 
@@ -31,49 +28,13 @@ int write_all(int file, ByteView bytes) {
   return 0;
 }
 
-// Calls `open` with options in the form "key=value:key=value".
-int with_options(const char* text, auto open) {
-  AVDictionary* options = nullptr;
-  av_dict_parse_string(&options, text, "=", ":", 0);
-  const int status = open(&options);
-  av_dict_free(&options);
-  return status;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<MovieFile>> MovieFile::create(const std::filesystem::path& path, Box size, Disk disk) {
   std::unique_ptr<MovieFile> movie{new MovieFile{path, std::move(disk)}};
-  return movie->open_encoders(size).and_then([&] { return movie->begin(); }).map([&] {
+  return movie->open_encoders(size, kBetweenKeysOfAFile).and_then([&] { return movie->begin(); }).map([&] {
     return std::move(movie);
   });
-}
-
-Result<> MovieFile::open_encoders(Box size) {
-  video_.reset(avcodec_alloc_context3(avcodec_find_encoder_by_name("libx264")));
-  video_->width = size.width;
-  video_->height = size.height;
-  video_->pix_fmt = AV_PIX_FMT_YUV420P;
-  video_->colorspace = AVCOL_SPC_SMPTE170M;  // as VP8 and WebP have it
-  video_->color_range = AVCOL_RANGE_MPEG;
-  video_->time_base = {1, kPicturesPerSecond};
-  video_->gop_size = kPicturesPerKey;
-  sound_.reset(avcodec_alloc_context3(avcodec_find_encoder(AV_CODEC_ID_AAC)));
-  sound_->sample_fmt = AV_SAMPLE_FMT_FLTP;
-  sound_->sample_rate = kSampleRate;
-  sound_->time_base = {1, kSampleRate};
-  sound_->bit_rate = kSoundBitsPerSecond;
-  av_channel_layout_default(&sound_->ch_layout, 1);
-
-  // With zerolatency the encoder holds back no picture, which a crash would lose.
-  for (const auto& [encoder, options] :
-       {std::pair{video_.get(), "preset=superfast:tune=zerolatency:crf=25:threads=2"}, {sound_.get(), ""}}) {
-    encoder->flags |= AV_CODEC_FLAG_GLOBAL_HEADER;
-    AVCodecContext* context = encoder;
-    if (with_options(options, [&](AVDictionary** all) { return avcodec_open2(context, nullptr, all); }) < 0)
-      return fail("this machine's FFmpeg cannot encode H.264 and AAC; install one that has libx264");
-  }
-  return {};
 }
 
 Result<> MovieFile::begin() {
@@ -87,45 +48,12 @@ Result<> MovieFile::begin() {
   format_.reset(avformat_alloc_context());
   format_->oformat = av_guess_format("mp4", nullptr, nullptr);
   format_->pb = io_.get();
-  for (const AVCodecContext* encoder : {video_.get(), sound_.get()}) {
-    AVStream* stream = avformat_new_stream(format_.get(), nullptr);
-    avcodec_parameters_from_context(stream->codecpar, encoder);
-    stream->time_base = encoder->time_base;
-  }
-  return check(with_options("movflags=frag_custom+empty_moov+default_base_moof",
-                            [&](AVDictionary** all) { return avformat_write_header(format_.get(), all); }));
+  add_streams_to(*format_);
+  return check(avformat_write_header(format_.get(),
+                                     Options{"movflags=frag_custom+empty_moov+default_base_moof"}.get()));
 }
 
-Result<> MovieFile::add_picture(const Picture& picture, Duration at) {
-  picture.frame().pts = at / kPictureInterval;
-  return encode(*video_, &picture.frame());
-}
-
-Result<> MovieFile::add_sound(std::span<const float, kSamplesPerRun> samples) {
-  const Av<AVFrame> frame{av_frame_alloc()};
-  frame->format = sound_->sample_fmt;
-  frame->nb_samples = kSamplesPerRun;
-  frame->pts = std::exchange(samples_, samples_ + frame->nb_samples);
-  av_channel_layout_copy(&frame->ch_layout, &sound_->ch_layout);
-  return check(av_frame_get_buffer(frame.get(), 0)).and_then([&] {
-    std::ranges::copy(samples, reinterpret_cast<float*>(frame->data[0]));
-    return encode(*sound_, frame.get());
-  });
-}
-
-// A null frame drains the encoder.
-Result<> MovieFile::encode(AVCodecContext& encoder, const AVFrame* frame) {
-  const AVStream& stream = *format_->streams[&encoder == sound_.get()];
-  const Av<AVPacket> packet{av_packet_alloc()};
-  int status = avcodec_send_frame(&encoder, frame);
-  while (status >= 0 && avcodec_receive_packet(&encoder, packet.get()) == 0) {
-    packet->stream_index = stream.index;
-    packet->duration = std::max<int64_t>(packet->duration, 1);
-    av_packet_rescale_ts(packet.get(), encoder.time_base, stream.time_base);
-    status = av_write_frame(format_.get(), packet.get());
-  }
-  return check(status);
-}
+Result<> MovieFile::write(Av<AVPacket> packet) { return check(write_to(*format_, *packet, av_write_frame)); }
 
 Result<> MovieFile::save() {
   const auto is_busy_after = [&](Duration wait) {
@@ -138,10 +66,8 @@ Result<> MovieFile::save() {
   });
 }
 
-Result<> MovieFile::finish() {
-  return encode(*video_, nullptr)
-      .and_then([&] { return encode(*sound_, nullptr); })
-      .and_then([&] { return end_fragment(); })
+Result<> MovieFile::close() {
+  return end_fragment()
       .and_then([&] { return check(av_write_trailer(format_.get())); })
       .and_then([&] { return begin_writing(); })
       .and_then([&] { return end_writing(); });
@@ -165,9 +91,7 @@ Result<> MovieFile::end_writing() { return check(writing_.valid() ? writing_.get
 
 Result<> MovieFile::check(int status) const {
   if (status >= 0) return {};
-  std::array<char, AV_ERROR_MAX_STRING_SIZE> reason{};
-  av_strerror(status, reason.data(), reason.size());
-  return fail("cannot write {} ({}); what was written so far still plays", path_.native(), reason.data());
+  return fail("cannot write {} ({}); what was written so far still plays", path_.native(), describe(status));
 }
 
 }  // namespace tidemesh::recorder

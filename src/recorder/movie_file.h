@@ -9,7 +9,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "platform/descriptor.h"
-#include "recorder/picture.h"
+#include "recorder/movie.h"
 
 namespace tidemesh::recorder {
 
@@ -20,29 +20,21 @@ struct Disk {
 
 // H.264 and AAC in a fragmented MP4. Such a file needs no index at its end, so it plays up to its last
 // fragment however its writer died.
-class MovieFile {
+class MovieFile : public Movie {
  public:
-  static constexpr size_t kSamplesPerRun = 1024;
-  static constexpr Duration kPictureInterval = 40ms;
-
   // Never replaces a file.
   static Result<std::unique_ptr<MovieFile>> create(const std::filesystem::path& path, Box size,
                                                    Disk disk = {});
 
-  // Times must rise.
-  Result<> add_picture(const Picture& picture, Duration at);
-  Result<> add_sound(std::span<const float, kSamplesPerRun> samples);
   // Ends a fragment, which another thread writes. What a slow disk is not ready for is kept for the next
   // time.
-  Result<> save();
-  // Returns once all of the file is on the disk.
-  Result<> finish();
+  Result<> save() override;
 
  private:
   MovieFile(std::filesystem::path path, Disk disk) : path_(std::move(path)), disk_(std::move(disk)) {}
-  Result<> open_encoders(Box size);
   Result<> begin();
-  Result<> encode(AVCodecContext& encoder, const AVFrame* frame);
+  Result<> write(Av<AVPacket> packet) override;
+  Result<> close() override;
   Result<> end_fragment();
   Result<> begin_writing();
   Result<> end_writing();
@@ -53,11 +45,8 @@ class MovieFile {
   Fd file_;
   Bytes unwritten_;
   std::future<int> writing_;  // gives an AVERROR, or zero
-  Av<AVCodecContext> video_;
-  Av<AVCodecContext> sound_;
   Av<AVIOContext> io_;
   Av<AVFormatContext> format_;
-  int64_t samples_ = 0;
 };
 
 }  // namespace tidemesh::recorder

@@ -7,6 +7,7 @@
 #include "client/client.h"
 #include "client/within_reach.h"
 #include "recorder/aftermath.h"
+#include "recorder/destination.h"
 #include "recorder/gaps.h"
 #include "recorder/handover.h"
 #include "recorder/silences.h"
@@ -170,29 +171,25 @@ LossReport settle_losses(const Recording& recording, const Silences& silences) {
 
 Result<> record(const std::filesystem::path& api_socket, const media::RecordOptions& options,
                 const std::atomic<bool>& stop) {
-  const std::filesystem::path subtitles_path = SubtitleFile::beside(options.file);
-  if (std::error_code unknown;
-      std::filesystem::exists(subtitles_path, unknown) && !std::filesystem::exists(options.file, unknown))
-    return fail("cannot create {} ({}); choose another name", subtitles_path.native(), std::strerror(EEXIST));
   Result<Client> client = Client::connect(api_socket);
   if (!client) return tl::unexpected{client.error()};
-  if (const auto told = client->ask<api::Done>(api::Act{R"({"do":"record"})"}); !told)
-    return tl::unexpected{told.error()};
+  const char* notice = options.is_live() ? R"({"do":"stream"})" : R"({"do":"record"})";
+  if (const auto told = client->ask<api::Done>(api::Act{notice}); !told) return tl::unexpected{told.error()};
   const Result<Status> status = client->ask<Status>(api::GetStatus{});
   if (!status) return tl::unexpected{status.error()};
   client->keep_late_speech();
   const Box size{0, 0, options.height * 16 / 9, options.height};
-  const Result<std::unique_ptr<MovieFile>> file = MovieFile::create(options.file, size, {.patience = 0s});
-  if (!file) return tl::unexpected{file.error()};
+  const Result<Destination> to = Destination::open(options, size, stop);
+  if (!to) return tl::unexpected{to.error()};
   client->send(api::FollowMeeting{});
-  fmt::print("Recording to {}. Everybody in the meeting can see that. Ctrl-C ends it.\n",
-             options.file.native());
+  fmt::print("{} to {}. Everybody in the meeting can see that. Ctrl-C ends it.\n",
+             options.is_live() ? "Streaming" : "Recording", to->name);
   std::fflush(stdout);
 
-  Recording recording{**file, size, api_now(), kPatienceWithDecoders};
+  Recording recording{*to->movie, size, api_now(), kPatienceWithDecoders};
   recording.allow_for(status->deadline);
   Handover handover;
-  SubtitleFile subtitles{subtitles_path};
+  SubtitleFile subtitles{to->subtitles};
   std::atomic<bool> ended = false;
   std::future<Result<>> writing =
       std::async(std::launch::async, [&] { return write_until(ended, recording, handover, subtitles); });
@@ -212,11 +209,13 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
   return written.and_then([&]() -> Result<> {
     const Duration length = recording.length(end);
     const std::string saved =
-        fmt::format("{} holds {} min {} s", options.file.native(), length / 1min, length % 1min / 1s);
+        fmt::format("{} {} {} min {} s", to->name, options.address ? "has taken" : "holds", length / 1min,
+                    length % 1min / 1s);
     if (!listening) return fail("the node stopped, and so did the recording; {}", saved);
     fmt::print("{}.\n", saved);
     if (const std::string times = losses.times(); !times.empty())
-      return fail("the file lacks some of the meeting, at {}", times);
+      return options.address ? fail("the stream lacks some of the meeting, at {}", times)
+                             : fail("the file lacks some of the meeting, at {}", times);
     if (!subtitled || losses.doubts().empty()) return subtitled;
     const std::string absent = listener.silences().names_of_the_absent();
     return fail("{}, but members fell silent at {}, and may have talked on beyond a cut{}", kWithinReach,

@@ -97,10 +97,10 @@ Result<> Recording::advance(Instant now) {
   decode(start_ + time);
   // Some players want the first picture at the very beginning.
   Result<> done = file_.add_picture(draw(), next_picture_ == 0s ? 0s : time);
-  next_picture_ = (time / MovieFile::kPictureInterval + 1) * MovieFile::kPictureInterval;
+  next_picture_ = (time / Movie::kPictureInterval + 1) * Movie::kPictureInterval;
   while (done && sound_.taken() < sound_.samples_in(time)) {
-    const std::vector<float> run = limiter_.limit(sound_.take(MovieFile::kSamplesPerRun).all);
-    done = file_.add_sound(std::span{run}.first<MovieFile::kSamplesPerRun>());
+    const std::vector<float> run = limiter_.limit(sound_.take(Movie::kSamplesPerRun).all);
+    done = file_.add_sound(std::span{run}.first<Movie::kSamplesPerRun>());
   }
   if (!done || time - saved_ < kSaveInterval) return done;
   saved_ = time;
@@ -135,7 +135,7 @@ Result<> Recording::finish(Instant now) {
   Result<> done;
   // Speech that came in a batch reaches beyond the present.
   for (Duration more{}; done && (more <= lag_ || sound_.taken() < sound_.end());
-       more += MovieFile::kPictureInterval)
+       more += Movie::kPictureInterval)
     done = advance(now + more);
   return done.and_then([&] { return file_.finish(); });
 }

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "recorder/feed.h"
-#include "recorder/movie_file.h"
+#include "recorder/movie.h"
 #include "recorder/scene.h"
 #include "sound/limiter.h"
 #include "sound/mixer.h"
@@ -19,7 +19,7 @@ class Recording {
   static constexpr Duration kSaveInterval = 500ms;
 
   // Each picture waits for the streams to be decoded, but no longer than `patience`, in real time.
-  Recording(MovieFile& file, Box size, Instant start, Duration patience = 1h)
+  Recording(Movie& file, Box size, Instant start, Duration patience = 1h)
       : file_(file), size_(size), start_(start), patience_(patience) {}
 
   // A longer deadline than the usual adds to kLag.
@@ -47,7 +47,7 @@ class Recording {
   std::string shown_name(const PeerId& id);
   void label(Picture& canvas, const std::string& text, Box tile, bool at_top);
 
-  MovieFile& file_;
+  Movie& file_;
   Box size_;
   Instant start_;
   Duration patience_;

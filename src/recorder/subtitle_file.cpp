@@ -16,6 +16,7 @@ SubtitleFile::SubtitleFile(std::filesystem::path path)
     : subtitles_(std::chrono::system_clock::now().time_since_epoch() / 1ms), path_(std::move(path)) {}
 
 void SubtitleFile::put(Instant earliest, Instant latest, std::string notice) {
+  if (path_.empty()) return;
   const std::scoped_lock lock{mutex_};
   notices_.push_back({earliest, latest, std::move(notice)});
 }

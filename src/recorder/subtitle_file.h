@@ -15,6 +15,7 @@ class SubtitleFile {
  public:
   static std::filesystem::path beside(std::filesystem::path movie) { return movie.replace_extension(".vtt"); }
 
+  // With an empty path, the captions are dropped.
   explicit SubtitleFile(std::filesystem::path path);
 
   // For the thread that reads the node, which has sent it between those two times.

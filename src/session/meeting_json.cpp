@@ -201,6 +201,7 @@ FlagRequest take_flag(Kind kind, Fields& fields) {
   bool on = true;
   bool only = false;
   fields.take("on", on);
+  if (kind == Kind::streaming) return {{{kind, on}, {Kind::recording, on}}};
   if (kind != Kind::screen) return {{{kind, on}}};
   fields.take("only", only);
   return {{{Kind::screen_only, on && only}, {kind, on}}};
@@ -266,6 +267,7 @@ Result<ActRequest> parse_act(std::string_view text) {
     if (request.verb == OrganiserKeyRequest::Verb::export_key) fields.take("kept", request.kept);
     return fields.finish(request);
   }
+  if (word == "stream") return fields.finish(take_flag(Kind::streaming, fields));
   if (word == "join" || word == "leave") return fields.finish(JoinRequest{word == "join"});
   if (word == "votes" || word == "ballots") {
     VotesRequest request{"", word == "ballots"};
@@ -323,6 +325,9 @@ static Json rest_of(const View& view) {
               {"attendance_trimmed", false},
               {"joined", view.joined},
               {"head_count", view.head_count}});
+  for (const PeerId& id : view.recording) {
+    if (std::ranges::count(view.streaming, id) > 0) state["streaming"].push_back(id.to_string());
+  }
   if (!view.hidden.empty()) state["hidden"] = ids_to_json(view.hidden);
   if (view.captioner) state["captioner"] = view.captioner->to_string();
   if (view.people_partial) state["people_partial"] = true;

@@ -2,6 +2,8 @@
 
 #include "recorder/recording.h"
 
+#include "recorder/movie_file.h"
+
 #include <gmock/gmock.h>
 
 #include <cmath>

@@ -94,13 +94,14 @@ class CommandLine {
           return add_command(name, purpose, std::move(action), parent);
         },
         {options_.state, options_.socket});
-    add_publish_flags(add_command("publish", "Send a feed from ffmpeg or GStreamer into the meeting",
-                                  [this] { return publish_feed(options_.socket, publish_); }),
-                      publish_);
+    add_publish_flags(
+        add_command("publish", "Send a stream, or a feed from ffmpeg or GStreamer, into the meeting",
+                    [this] { return publish_feed(options_.socket, publish_); }),
+        publish_);
     add_watch_flags(add_command("watch", "Pass a member's camera and speech to ffmpeg or GStreamer",
                                 [this] { return media::run_watch(options_.socket, watch_); }),
                     watch_);
-    add_record_flags(add_command("record", "Record the meeting's sound and picture in one file",
+    add_record_flags(add_command("record", "Record the meeting's sound and picture in one file, or stream it",
                                  [this] { return media::run_record(options_.socket, record_); }),
                      record_);
     add_phone_flags(add_command("phone", "Let people join by telephone, through a SIP provider",
@@ -128,7 +129,14 @@ class CommandLine {
     } catch (const CLI::Error& error) {
       std::string words;
       for (const CLI::App* command : chosen_commands()) words += command->get_name() + " ";
-      return complain(fmt::format("{}; see `tidemesh {}--help`", error.what(), words), 2);
+      const bool has_address =
+          std::ranges::any_of(std::span{argv, static_cast<size_t>(argc)}, media::names_a_stream);
+      // One of them may be the stream's key.
+      const std::string why =
+          has_address && error.get_name() == "ExtrasError"
+              ? "a word or flag is not expected; give a stream's address and key as one word, in quotes"
+              : media::up_to_stream_address(error.what());
+      return complain(fmt::format("{}; see `tidemesh {}--help`", why, words), 2);
     }
     for (char* argument : std::span{argv, static_cast<size_t>(argc)}) {
       if (argument == invitation_) std::memset(argument, 'x', invitation_.size());

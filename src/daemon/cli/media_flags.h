@@ -27,6 +27,13 @@ inline void add_publish_flags(CLI::App& command, media::PublishOptions& options)
                                  "The same for a copy of the video at 60 kbit/s, for small tiles");
   ivf->excludes(vp8, h264, opus, thumbnail);
   vp8->excludes(h264);
+  auto* address =
+      command.add_option("address", options.address,
+                         "Of a stream: rtsp://, rtmp://, rtmps:// or srt://. With -, read it from "
+                         "standard input");
+  address->type_name("")->excludes(ivf, vp8, h264, opus, thumbnail);
+  command.add_flag("--accept", options.accepts, "Wait at that address for the sender, such as OBS")
+      ->needs(address);
   command.add_option("--kbps", options.kbps, "The rate at which the video is encoded (default: 400)")
       ->type_name("N")
       ->transform(whole_number())
@@ -48,7 +55,10 @@ inline void add_watch_flags(CLI::App& command, media::WatchOptions& options) {
 }
 
 inline void add_record_flags(CLI::App& command, media::RecordOptions& options) {
-  command.add_option("file", options.file, "A new file, whose name ends with .mp4")
+  command
+      .add_option("file", options.file,
+                  "A new .mp4 file, a new .m3u8 playlist for HLS, or an rtmp:// or rtmps:// address. With -, "
+                  "read the address from standard input")
       ->type_name("")
       ->required();
   command.add_flag("--grid", options.grid,

@@ -107,6 +107,7 @@ std::string describe_meeting(const Json& state) {
   if (const std::string id = state.value("captioner", ""); !id.empty())
     text += names.contains(id) ? describe_list("Captioner", Json::array({id}), names)
                                : fmt::format("Captioner {:.8}, who is not here\n", id);
+  text += describe_list("Streaming live", state.value("streaming", Json::array()), names);
   for (const auto& [heading, key] : {std::pair{"Recording", "recording"},
                                      {"Hands", "hands"},
                                      {"In line for a camera place", "line"},

@@ -102,6 +102,8 @@ export interface MeetingState extends Audiences {
   hands: PeerId[];
   line: PeerId[];
   recording: PeerId[];
+  /** Those of them who send it out live. */
+  streaming?: PeerId[];
   /** Why the user waits, though it may have been in already. */
   doubt?: Doubt;
   /** They claimed to have more orders, and none came. */

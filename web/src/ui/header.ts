@@ -1,12 +1,21 @@
 import type { Meeting } from "../meeting";
+import type { PeerId } from "../node/model";
 import { list, t } from "../words";
 import { byId, setAttribute, setHidden, setText } from "./dom";
 import { showsFace } from "./layout";
 import { judge } from "./verdict";
 
 export function recordingNote(meeting: Meeting): string {
-  const names = meeting.state.recording.map((id) => meeting.nameOf(id));
-  return names.length > 0 ? t("This meeting is being recorded by {names}.", { names: list(names) }) : "";
+  const { recording, streaming = [] } = meeting.state;
+  const note = (ids: PeerId[], words: (names: string) => string): string[] =>
+    ids.length > 0 ? [words(list(ids.map((id) => meeting.nameOf(id))))] : [];
+  return [
+    ...note(streaming, (names) => t("This meeting is being streamed live by {names}.", { names })),
+    ...note(
+      recording.filter((id) => !streaming.includes(id)),
+      (names) => t("This meeting is being recorded by {names}.", { names }),
+    ),
+  ].join(" ");
 }
 
 export function updateHeader(meeting: Meeting, now: number): void {
@@ -28,6 +37,7 @@ export function updateHeader(meeting: Meeting, now: number): void {
   );
 
   setHidden(byId("recording"), state.recording.length === 0);
+  setText(byId("recording"), t(state.streaming ? "Live" : "Recording"));
   setAttribute(byId("recording"), "title", recordingNote(meeting));
   setText(byId("room-chip"), meeting.rooms.summary);
   setHidden(byId("room-chip"), !meeting.rooms.summary);

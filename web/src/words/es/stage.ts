@@ -1,6 +1,7 @@
 /** The header, the tiles and the buttons, and what a screen reader is told of them. */
 export const stage = {
   Recording: "Grabando",
+  Live: "En vivo",
   Locked: "Cerrada",
   "Change it under Devices": "Cámbielo en Dispositivos",
   "See more in Health": "Más detalles en Estado",
@@ -38,6 +39,7 @@ export const stage = {
   unread: "sin leer",
   "There is no link to give": "No hay enlace que compartir",
   "This meeting is being recorded by {names}.": "Esta reunión está siendo grabada por {names}.",
+  "This meeting is being streamed live by {names}.": "Esta reunión está siendo transmitida en vivo por {names}.",
   "Speaking: {names}": "Hablando: {names}",
   "Coming in…": "Entrando…",
   "Waiting for the meeting": "Esperando la reunión",
