@@ -22,10 +22,24 @@ function choose(form: object): void {
   post(form).then((page) => location.replace(page), complain);
 }
 
+const deadline = byId<HTMLSelectElement>("deadline");
+
+// The settings may name another. Until that is known, the node goes by them and not by what the list shows.
+let isDeadlineKnown = false;
+deadline.addEventListener("change", () => (isDeadlineKnown = true));
+post({ usual: true }).then((ms) => {
+  if (![...deadline.options].some(({ value }) => value === ms)) deadline.add(new Option(`${ms} ms`, ms));
+  if (!isDeadlineKnown) deadline.value = ms;
+  isDeadlineKnown = true;
+}, complain);
+
 for (const [form, field] of Object.entries({ join: "link", host: "title" })) {
   byId(form).addEventListener("submit", (event) => {
     event.preventDefault();
-    choose({ [form]: byId<HTMLInputElement>(field).value });
+    choose({
+      [form]: byId<HTMLInputElement>(field).value,
+      deadline_ms: form === "host" && isDeadlineKnown ? Number(deadline.value) : undefined,
+    });
   });
 }
 

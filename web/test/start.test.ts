@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { button, launch, openTab } from "./harness/browser";
 import { scratchFolder, startNode, stop, tidemesh } from "./harness/nodes";
+import { eventually } from "./harness/patience";
 
 test("one person starts a meeting on the start page, and another pastes its link there", async (t) => {
   const [hostState, guestState] = [scratchFolder(), scratchFolder()];
@@ -14,6 +16,7 @@ test("one person starts a meeting on the start page, and another pastes its link
   let host = await startNode(t, hostState, "start");
   await hostTab.goto(host.page);
   await hostTab.getByLabel("Or start a new meeting").fill("Flood response");
+  await hostTab.getByLabel("How far apart are its people?").selectOption("The whole world (350 ms)");
   await button(hostTab, "Start").click();
   await lobby(hostTab);
 
@@ -39,6 +42,23 @@ test("one person starts a meeting on the start page, and another pastes its link
   await t.test("the whole message that a link came in will do", async () => {
     await paste(`Hello all, please run "tidemesh join ${link}". See you at nine.`);
     await lobby(guestTab);
+  });
+
+  await t.test("the deadline that its host chose holds for whoever joins", async () => {
+    assert.equal(JSON.parse(await tidemesh(guestState, "status", "--json")).deadline_ms, 350);
+  });
+
+  await t.test("the list begins at the settings' deadline, and one out of range is refused", async () => {
+    const config = `${scratchFolder()}/config.toml`;
+    writeFileSync(config, "deadline-ms = 500\n");
+    const { page } = await startNode(t, scratchFolder(), "start", "--config", config);
+    const tab = await openTab(browser);
+    await tab.goto(page);
+    await eventually("it shows 500 ms", async () => (await tab.locator("#deadline").inputValue()) === "500");
+    await tab.locator("#deadline option:checked").evaluate((option: HTMLOptionElement) => (option.value = "5"));
+    await tab.getByLabel("Or start a new meeting").fill("Too hasty");
+    await button(tab, "Start").click();
+    await tab.getByRole("alert").getByText("from 20 to 2000 ms").waitFor();
   });
 
   await t.test("starting it again leads to the running node's page", async () => {

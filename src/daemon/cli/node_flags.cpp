@@ -134,7 +134,7 @@ void add_meeting_flags(CLI::App& command, NodeOptions& options) {
           "it runs with --https; may be repeated; `none` drops those that the link had")
       ->option_text("NAME:PORT")
       ->allow_extra_args(false);
-  add_number(command, "--deadline-ms", {20, 2000},
+  add_number(command, "--deadline-ms", {kDeadlinesMs.first, kDeadlinesMs.second},
              "Frames later than this are dropped; raise it for a worldwide meeting (default: 150)",
              [&](double ms) { options.deadline = from_ms(ms); });
   command.add_flag("--prove-deadline", options.proves_deadline,

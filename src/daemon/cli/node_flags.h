@@ -7,6 +7,9 @@
 // The flags that fill in NodeOptions. `options` must outlive the parsing.
 namespace tidemesh {
 
+// The shortest and the longest that a new meeting may have.
+inline constexpr std::pair kDeadlinesMs{20, 2000};
+
 void add_network_flags(CLI::App& command, NodeOptions& options);
 // For any command that runs a node; the network flags are among them.
 void add_node_flags(CLI::App& command, NodeOptions& options);

@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "client/client.h"
 #include "daemon/api/http_server.h"
+#include "daemon/cli/node_flags.h"
 #include "daemon/daemon.h"
 #include "daemon/store/state_folder.h"
 #include "session/request_json.h"
@@ -56,10 +57,13 @@ class StartPage {
     return server_->url();
   }
 
-  // The page posts {} for the meetings that are known, and then its choice.
+  // The page posts {} for the meetings that are known, {"usual": true} for the deadline of a new one, and
+  // then its choice.
   void take(const std::string& body, HttpServer::Reply reply) {
     const Result<Json> form = parse_request(body, HttpServer::kMaxFormBytes, "the form");
     if (form && form->empty()) return reply(list_known());
+    if (form && form->contains("usual"))
+      return reply(Json(flags_.deadline.value_or(Invitation{}.deadline) / 1ms).dump());
     Result<NodeOptions> options = form.and_then([this](const Json& fields) { return options_for(fields); });
     if (!options) return reply(tl::unexpected{options.error()});
     options->page = options->waits_for_join = true;
@@ -95,6 +99,11 @@ class StartPage {
     } else if (const Json title = field("host"); title.is_string()) {
       options.title = printable(as_typed(title.get<std::string>()));
       if (options.title.size() > api::kMaxNameBytes) return fail("that title is too long; shorten it");
+      if (const Json ms = field("deadline_ms"); !ms.is_null()) {
+        if (!ms.is_number_unsigned() || ms < kDeadlinesMs.first || ms > kDeadlinesMs.second)
+          return fail("a deadline is from {} to {} ms", kDeadlinesMs.first, kDeadlinesMs.second);
+        options.deadline = ms.get<int>() * 1ms;
+      }
       options.hosts = options.new_meeting = true;
     } else {
       return fail("choose a meeting");
