@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { assertAccessible } from "./harness/accessibility";
 import { ADA, browserOf, button, enter, joinAs } from "./harness/browser";
 import { press } from "./harness/chairing";
-import { execute, scratchFolder, startNode, startPair, stop, tidemesh } from "./harness/nodes";
+import { execute, scratchFolder, start, startNode, startPair, stop, tidemesh } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 
 void test("the Record button", async (t) => {
@@ -24,6 +24,17 @@ void test("the Record button", async (t) => {
     await press(ben, "Record");
     await notice.waitFor();
     rmSync(videos);
+  });
+
+  await t.test("is not needed for a stream, of which everybody is told too", async () => {
+    const flags = ["record", `${scratchFolder()}/call.m3u8`, "--height", "360", "--state", guestState];
+    const { child } = await start(t, "tidemesh", flags, /Streaming/);
+    await ada
+      .getByTitle(/streamed live by .*Ben/)
+      .getByText("Live")
+      .waitFor();
+    await stop(child);
+    await ada.locator("#recording").waitFor({ state: "hidden" });
   });
 
   await t.test("records in everybody's sight, through a reload, to a file that plays", async () => {

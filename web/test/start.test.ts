@@ -55,7 +55,9 @@ test("one person starts a meeting on the start page, and another pastes its link
     const tab = await openTab(browser);
     await tab.goto(page);
     await eventually("it shows 500 ms", async () => (await tab.locator("#deadline").inputValue()) === "500");
-    await tab.locator("#deadline option:checked").evaluate((option: HTMLOptionElement) => (option.value = "5"));
+    await tab
+      .locator("#deadline option:checked")
+      .evaluate((option: HTMLOptionElement) => (option.value = "5"));
     await tab.getByLabel("Or start a new meeting").fill("Too hasty");
     await button(tab, "Start").click();
     await tab.getByRole("alert").getByText("from 20 to 2000 ms").waitFor();

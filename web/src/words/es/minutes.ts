@@ -9,6 +9,7 @@ export const minutes = {
   "minutes-{day}.html": "acta-{day}.html",
   "minutes-{day}-incomplete.html": "acta-{day}-incompleta.html",
   "The minutes are being made.": "Se está preparando el acta.",
-  "Those minutes may be incomplete. The file says why.": "El acta puede estar incompleta. El archivo dice por qué.",
+  "Those minutes may be incomplete. The file says why.":
+    "El acta puede estar incompleta. El archivo dice por qué.",
   "The minutes were not fetched": "No se obtuvo el acta",
 } as const;

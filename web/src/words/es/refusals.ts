@@ -135,7 +135,8 @@ export const refusals = {
   "there can be 1 to {count} rooms": "puede haber de 1 a {count} salas",
   "nobody's node has been told its region; start the nodes with --place":
     "ningún nodo tiene indicada su región; inicie los nodos con --place",
-  "that is not your room; ask a chair to assign you to it": "esa no es su sala; pida a un moderador que se la asigne",
+  "that is not your room; ask a chair to assign you to it":
+    "esa no es su sala; pida a un moderador que se la asigne",
   "only a chair can speak to all rooms": "solo un moderador puede hablar a todas las salas",
   "you are in another room now, so that was not sent; send it again if it is meant for this one":
     "ahora está en otra sala, así que no se envió; envíelo de nuevo si es para esta",

@@ -39,7 +39,8 @@ export const stage = {
   unread: "sin leer",
   "There is no link to give": "No hay enlace que compartir",
   "This meeting is being recorded by {names}.": "Esta reunión está siendo grabada por {names}.",
-  "This meeting is being streamed live by {names}.": "Esta reunión está siendo transmitida en vivo por {names}.",
+  "This meeting is being streamed live by {names}.":
+    "Esta reunión está siendo transmitida en vivo por {names}.",
   "Speaking: {names}": "Hablando: {names}",
   "Coming in…": "Entrando…",
   "Waiting for the meeting": "Esperando la reunión",
