@@ -17,15 +17,16 @@ class Hls : public Outlet {
   const char* muxer() const override { return "hls"; }
 
   int open(AVFormatContext& format) override {
-    const std::filesystem::path path = std::filesystem::absolute(playlist_);
-    format.url = av_strdup(path.c_str());
+    folder_ = Fd{::open(std::filesystem::absolute(playlist_).parent_path().c_str(), O_RDONLY | O_CLOEXEC)};
+    if (!folder_) return AVERROR(errno);
+    // By its own name, the muxer would take a % in it for a pattern.
+    const std::string folder = fmt::format("/proc/self/fd/{}/", folder_.get());
+    format.url = av_strdup((folder + playlist_.filename().native()).c_str());
     format.opaque = this;
     format.io_close2 = close_file;
     // A playlist names its segments by address, so those are plain. No other broadcast's, or a cache's, has
     // the same.
-    std::string segments;
-    for (const char letter : path.parent_path().string()) segments.append(letter == '%' ? 2 : 1, letter);
-    segments += fmt::format("/{:08x}-%05d.ts", std::random_device{}());
+    const std::string segments = fmt::format("{}{:08x}-%05d.ts", folder, std::random_device{}());
     Options options{"hls_time=2:hls_playlist_type=event:hls_flags=independent_segments+temp_file"};
     av_dict_set(options.get(), "hls_segment_filename", segments.c_str(), 0);
     return avformat_write_header(&format, options.get());
@@ -35,8 +36,7 @@ class Hls : public Outlet {
 
   int close(AVFormatContext& /*format*/, Duration /*patience*/) override {
     if (trouble_ < 0) return trouble_;
-    const Fd playlist{::open(playlist_.c_str(), O_RDONLY | O_CLOEXEC)};
-    return playlist && syncfs(playlist.get()) == 0 ? 0 : AVERROR(errno);
+    return syncfs(folder_.get()) == 0 ? 0 : AVERROR(errno);
   }
 
  private:
@@ -50,6 +50,7 @@ class Hls : public Outlet {
   }
 
   std::filesystem::path playlist_;
+  Fd folder_;
   int trouble_ = 0;
 };
 

@@ -133,7 +133,7 @@ class CommandLine {
           std::ranges::any_of(std::span{argv, static_cast<size_t>(argc)}, media::names_a_stream);
       // One of them may be the stream's key.
       const std::string why =
-          has_address && error.get_name() == "ExtrasError"
+          has_address && dynamic_cast<const CLI::ExtrasError*>(&error) != nullptr
               ? "a word or flag is not expected; give a stream's address and key as one word, in quotes"
               : media::up_to_stream_address(error.what());
       return complain(fmt::format("{}; see `tidemesh {}--help`", why, words), 2);
