@@ -1,5 +1,7 @@
 #include "recorder/transcoders.h"
 
+#include <cmath>
+
 #include "sound/speech_meter.h"
 
 namespace tidemesh::recorder {
@@ -16,7 +18,9 @@ Box size_within(const AVFrame& picture, int lines) {
   const double height = picture.height;
   const double scale =
       std::min({1.0, lines / std::min(width, height), lines * 16.0 / 9 / std::max(width, height)});
-  const auto even = [&](double side) { return std::max(static_cast<int>(side * scale + 0.5) & ~1, 2); };
+  const auto even = [&](double side) {
+    return std::max(static_cast<int>(std::lround(side * scale)) & ~1, 2);
+  };
   return {0, 0, even(width), even(height)};
 }
 

@@ -36,7 +36,8 @@ class TheMinutes : public testing::Test {
     return texts;
   }
 
-  Rows rows{.title = "Daily call", .asked_at = at(60h), .verdicts = std::vector(4, Json{{"verdict", "whole"}})};
+  Rows rows{
+      .title = "Daily call", .asked_at = at(60h), .verdicts = std::vector(4, Json{{"verdict", "whole"}})};
 };
 
 TEST_F(TheMinutes, AddUpEachPersonsVisitsAndCountAnOverlapOnce) {
