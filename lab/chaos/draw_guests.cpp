@@ -9,6 +9,7 @@ namespace tidemesh::lab {
 namespace {
 
 constexpr uint64_t kGuestDraws = 0x67756500;  // even, so that a harsh seed stays harsh
+constexpr uint64_t kPodDraws = 0x706f6400;
 constexpr double kMostInAGroup = 20;
 
 toml::table draw_group(Dice& dice, const std::string& name, double warmup_s) {
@@ -30,6 +31,12 @@ toml::table draw_group(Dice& dice, const std::string& name, double warmup_s) {
   return group;
 }
 
+void draw_pod(Dice& dice, toml::table& group) {
+  if (*group["udp_blocked"].value<bool>()) return;
+  group.insert("pod", dice.one_of({"relays", "relays", "relays", "receives", "forges", "swallows"}));
+  group.insert("consent", dice.one_of({1.0, 1.0, 0.5}));
+}
+
 // Half of the time the busiest peer, which is likely to be a host, dies at the same moment.
 void add_accident(Dice& dice, const toml::table& group, double at_s, toml::table& scenario) {
   toml::array& events = *scenario.emplace<toml::array>("event").first->second.as_array();
@@ -49,7 +56,7 @@ void add_accident(Dice& dice, const toml::table& group, double at_s, toml::table
 }  // namespace
 
 std::string add_guests(std::string_view scenario, uint64_t seed) {
-  Dice dice{seed ^ kGuestDraws};
+  Dice dice{seed ^ kGuestDraws}, pod_dice{seed ^ kPodDraws};
   toml::table table = toml::parse(scenario);
   const double warmup_s = *table["warmup_s"].value<double>();
   const double duration_s = *table["duration_s"].value<double>();
@@ -58,6 +65,7 @@ std::string add_guests(std::string_view scenario, uint64_t seed) {
   }
   for (size_t left = dice.count(1, 3); left > 0; --left) {
     toml::table group = draw_group(dice, "guests" + std::to_string(left), warmup_s);
+    draw_pod(pod_dice, group);
     if (dice.chance(0.5))
       add_accident(dice, group, std::round(dice.between(warmup_s, duration_s - 10)), table);
     table["group"].as_array()->push_back(std::move(group));

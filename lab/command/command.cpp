@@ -26,12 +26,16 @@ void ScenarioFlags::add_to(CLI::App& parser) {
   parser.add_option("SCENARIO", file, "A scenario file: see docs/scenarios.md")->required();
   parser.add_option("--seed", seed, "Instead of the scenario's own");
   parser.add_option("--duration", duration_s, "Stop early, after this many seconds");
+  parser
+      .add_option("--consent", consent, "The share of guests who agree to pods, instead of each group's own")
+      ->check(CLI::Range(0.0, 1.0));
 }
 
 Result<Record> ScenarioFlags::load() const {
   Result<Scenario> scenario = load_scenario(file);
   if (!scenario) return tl::unexpected{scenario.error()};
   scenario->seed = seed.value_or(scenario->seed);
+  for (Group& group : scenario->groups) group.consent = consent.value_or(group.consent);
   if (duration_s) {
     if (const Result<> done = shorten(*scenario, from_seconds(*duration_s)); !done)
       return tl::unexpected{done.error()};

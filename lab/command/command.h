@@ -28,6 +28,7 @@ struct ScenarioFlags {
   std::filesystem::path file;
   std::optional<uint64_t> seed;
   std::optional<double> duration_s;
+  std::optional<double> consent;
 
   void add_to(CLI::App& parser);
   // The scenario and its cast, in an otherwise empty record.

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "judge/rules.h"
-#include "scenario/pod_parts.h"
 
 namespace tidemesh::lab {
 namespace {
@@ -208,7 +207,8 @@ void Epoch::find_capacity(const Timeline& timeline) {
     const Rate upload = link(peer).bulk_up > 0 || spec.guest ? Rate{} : link(peer).up;
     Budget& all = everyone[*island];
     all.upload = all.upload + upload;
-    all.of_guests = all.of_guests + std::min(offer_of(spec), link(peer).up);
+    // No link leads from behind a symmetric NAT to another guest.
+    if (spec.nat != Nat::symmetric) all.of_guests = all.of_guests + std::min(spec.offer(), link(peer).up);
     all.add_need(spec, video.min);
     Budget& open = open_for_symmetric[*island];
     if (spec.nat == Nat::none) open.upload = open.upload + upload;

@@ -1,21 +1,15 @@
 #include "run/webrtc_connection.h"
 
-#include "base/check.h"
+#include "sim/guest_wire.h"
 #include "webrtc/endpoint.h"
 
 namespace tidemesh::lab {
 namespace {
 
+using guest_wire::fill;
+
 constexpr Duration kHandshakePoll = 20ms;
 constexpr uint16_t kBindingSuccess = 0x0101;
-
-bool fill(Datagram& out, const Address& to, ByteView bytes) {
-  TM_CHECK(bytes.size() <= out.bytes.size());
-  out.to = to;
-  out.size = bytes.size();
-  std::ranges::copy(bytes, out.bytes.begin());
-  return !bytes.empty();
-}
 
 }  // namespace
 

@@ -79,6 +79,7 @@ PeerSpec draw_peer(const Group& group, Random& random) {
 }
 
 void add_peers(const Scenario& scenario, Cast& cast, Random& random) {
+  Random consents{~scenario.seed};  // so that all else is the same with any share
   for (GroupIndex index = 0; index < scenario.groups.size(); ++index) {
     const Group& group = scenario.groups[index];
     uint32_t number = 0;
@@ -86,6 +87,7 @@ void add_peers(const Scenario& scenario, Cast& cast, Random& random) {
       PeerSpec& peer = cast.peers.emplace_back(draw_peer(group, random));
       peer.name = fmt::format("{}-{}", group.name, number++);
       peer.group = index;
+      if (consents.chance(group.consent)) peer.pod = group.pod;
       peer.region = region;
     }
   }

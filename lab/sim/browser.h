@@ -18,7 +18,7 @@ class Browser {
   Browser(PeerConnections& connections, const Seed& identity, uint64_t seed, const Invitation& invitation,
           std::string name, Instant now);
 
-  // Before it has a host. Only `sim` has links between guests.
+  // Before it has a host.
   void consent_to_pods(PodPart part, Rate offer) { std::tie(pod_part_, offer_) = std::pair{part, offer}; }
 
   // Takes what its connections have received.

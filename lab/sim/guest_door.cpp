@@ -16,11 +16,10 @@ GuestDoor::GuestDoor(Node& node, Instant now)
     : node_(node), guests_(node.guests()), chores_(kChoreGap, now) {}
 
 void GuestDoor::handle_datagram(Instant now, Instant arrived, const Address& from, ByteView bytes) {
+  if (const auto bare = webrtc::read_bare_request(bytes)) return reflections_.push_back({*bare, from});
   const std::optional<guest_wire::Packet> packet = guest_wire::read(bytes);
   if (!packet) return;
   const auto* flight = get_if<guest_wire::Flight>(&packet->content);
-  if (flight && flight->target == guest_wire::kReflect)
-    return reflections_.push_back({packet->connection, from});
   if (flight && flight->target != RunTag{} && node_.pass_check(flight->target, from)) return;
   if (!ids_.contains(packet->connection)) {
     if (!flight || flight->number > 0 || !make_room(now, from, packet->connection)) return;
@@ -119,12 +118,9 @@ bool GuestDoor::poll_transmit(Instant now, Datagram& out) {
 bool GuestDoor::poll_datagram(Instant now, Datagram& out) {
   if (const size_t bytes = streams_.take_uncounted_bytes()) guests_.count_sent(now, bytes, false);
   if (!reflections_.empty() && guests_.has_turn(now)) {
-    const auto [name, to] = reflections_.front();
+    const auto [transaction, to] = reflections_.front();
     reflections_.pop_front();
-    Bytes address;
-    Writer writer{address};
-    write_address(writer, to);
-    guest_wire::write({name, address}, to, out);
+    guest_wire::fill(out, to, webrtc::write_bare_answer(transaction, to));
     guests_.count_sent(now, out.packet_bytes(), true);
     return true;
   }

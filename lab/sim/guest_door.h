@@ -10,6 +10,7 @@
 #include "sim/guest_wire.h"
 #include "sim/tcp_stream.h"
 #include "webrtc/openings.h"
+#include "webrtc/stun.h"
 #include "webrtc/turns.h"
 
 namespace tidemesh::lab {
@@ -51,7 +52,7 @@ class GuestDoor {
   std::map<guest::GuestId, Connection> connections_;
   boost::container::flat_map<uint32_t, guest::GuestId> ids_;  // by name
   TcpStreams streams_;
-  std::deque<std::pair<uint32_t, Address>> reflections_;  // owed to guests who are linking up
+  std::deque<std::pair<webrtc::Transaction, Address>> reflections_;  // owed to guests who are linking up
   guest::GuestId next_id_ = 1;
   webrtc::Openings openings_;
   webrtc::Turns turns_;

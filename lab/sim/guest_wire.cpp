@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "base/check.h"
 #include "webrtc/dtls.h"
 #include "wire/fields.h"
 
@@ -26,6 +27,14 @@ std::vector<guest::Door> read_doors(Reader& in) {
 
 }  // namespace
 
+bool fill(Datagram& out, const Address& to, ByteView bytes) {
+  TM_CHECK(bytes.size() <= out.bytes.size());
+  out.to = to;
+  out.size = bytes.size();
+  std::ranges::copy(bytes, out.bytes.begin());
+  return !bytes.empty();
+}
+
 // A check, the connection, the flight's number or kFlights, padding up to DTLS's overhead, and any SCTP.
 void write(const Packet& packet, const Address& to, Datagram& out) {
   const Flight* flight = get_if<Flight>(&packet.content);
@@ -38,9 +47,7 @@ void write(const Packet& packet, const Address& to, Datagram& out) {
   if (!flight) writer.bytes(get<ByteView>(packet.content));
   const uint64_t check = XXH3_64bits(bytes.data() + kCheckBytes, bytes.size() - kCheckBytes);
   std::memcpy(bytes.data(), &check, kCheckBytes);
-  out.to = to;
-  out.size = bytes.size();
-  std::ranges::copy(bytes, out.bytes.begin());
+  fill(out, to, bytes);
 }
 
 std::optional<Packet> read(ByteView bytes) {

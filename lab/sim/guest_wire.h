@@ -13,9 +13,6 @@ namespace tidemesh::lab::guest_wire {
 // STUN's, and DTLS's two. The node sends each flight back as it came.
 inline constexpr uint8_t kFlights = 3;
 
-// In place of a target: an open member is to answer with the address that this came from.
-inline constexpr RunTag kReflect{UINT32_MAX};
-
 struct Flight {
   uint8_t number = 0;
   RunTag target{};  // of a check for a member behind a NAT
@@ -25,6 +22,8 @@ struct Packet {
   std::variant<Flight, ByteView> content;
 };
 
+// False if there are no bytes.
+bool fill(Datagram& out, const Address& to, ByteView bytes);
 void write(const Packet& packet, const Address& to, Datagram& out);
 // Nothing if it was altered on its way.
 std::optional<Packet> read(ByteView bytes);

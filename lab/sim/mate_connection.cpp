@@ -1,6 +1,8 @@
 #include "sim/mate_connection.h"
 
+#include "webrtc/big_endian.h"
 #include "webrtc/sctp_receiver.h"
+#include "webrtc/stun.h"
 #include "wire/fields.h"
 
 namespace tidemesh::lab {
@@ -9,6 +11,21 @@ namespace {
 constexpr Duration kCheckGap = 48ms;
 constexpr Duration kRepeatFlightAfter = 200ms;
 constexpr Duration kConsentGap = 2500ms;
+
+// A binding request (RFC 8489). Its transaction is all zeros, since each link has a port to itself.
+constexpr std::array<uint8_t, 20> kBareRequest{0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42};
+
+// The first attribute of a node's answer, which for IPv4 is masked by the magic number.
+std::optional<Address> read_reflection(ByteView answer) {
+  Reader in{answer};
+  const bool is_success = webrtc::read16(in) == 0x0101;
+  in.bytes(2);
+  const uint32_t magic = webrtc::read32(in);
+  in.bytes(sizeof(webrtc::Transaction) + 6);
+  const auto port = static_cast<uint16_t>(webrtc::read16(in) ^ magic >> 16);
+  const uint32_t ip = webrtc::read32(in) ^ magic;
+  return is_success && in.ok() ? std::optional{Address::v4(ip, port)} : std::nullopt;
+}
 
 }  // namespace
 
@@ -34,16 +51,16 @@ void MateConnection::send(webrtc::Message message) {
 void MateConnection::handle_datagram(Instant now, const Address& from, ByteView bytes) {
   wake_at_ = kLongAgo;
   has_news_ = true;
-  const std::optional<guest_wire::Packet> packet = guest_wire::read(bytes);
-  if (!packet) return;
-  const auto* flight = get_if<guest_wire::Flight>(&packet->content);
-  if (from == reflector_ && !flight && !std::exchange(is_reflected_, true)) {
+  if (const auto seen_at = from == reflector_ ? read_reflection(bytes) : std::nullopt;
+      seen_at && !std::exchange(is_reflected_, true)) {
     Writer out{signal_.emplace()};
     out.u32(name_);
-    out.bytes(get<ByteView>(packet->content));
+    write_address(out, *seen_at);
     flight_at_ = mate_ ? now : kNever;
   }
-  if (from != mate_) return;
+  const std::optional<guest_wire::Packet> packet = from == mate_ ? guest_wire::read(bytes) : std::nullopt;
+  if (!packet) return;
+  const auto* flight = get_if<guest_wire::Flight>(&packet->content);
   if (!flight) {
     answer_opening(get<ByteView>(packet->content));
     sctp_.handle_packet(now, get<ByteView>(packet->content));
@@ -81,7 +98,7 @@ bool MateConnection::poll_packet(Instant now, Datagram& out) {
   using guest_wire::Flight;
   if (now >= flight_at_ && !is_reflected_) {
     flight_at_ = now + kRepeatFlightAfter;
-    guest_wire::write({name_, Flight{0, guest_wire::kReflect}}, reflector_, out);
+    guest_wire::fill(out, reflector_, kBareRequest);
   } else if (now >= flight_at_) {
     const bool is_done = flight_ == guest_wire::kFlights;
     flight_at_ = now + (is_done ? kConsentGap : flight_ == 0 ? kCheckGap : kRepeatFlightAfter);

@@ -6,8 +6,9 @@
 
 namespace tidemesh::lab {
 
-// A simulated RTCPeerConnection to another guest of a pod. It learns its outside address from an open member,
-// and once it has the other end's, both go through ICE, DTLS and SCTP's opening. It has a browser's window.
+// A simulated RTCPeerConnection to another guest of a pod, in `sim` and `run` alike. It learns its outside
+// address from an open member by real STUN, and once it has the other end's, both go through ICE, DTLS and
+// SCTP's opening. It has a browser's window.
 class MateConnection : public PeerConnection {
  public:
   // `host` is the door of the pod's host.

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "judge/judge.h"
-#include "scenario/pod_parts.h"
 #include "sim/simulation.h"
 
 namespace tidemesh::lab {
@@ -57,14 +56,18 @@ trace = "constant"
 talking = 1
 )";
 
-Record record_of(std::string_view more) {
-  const Scenario scenario = parse_scenario(std::string{kShortHost}.append(more)).value();
-  return {scenario, draw_cast(scenario).value()};
+// Each of `parts` is a group's name, and a line more for that group.
+using Parts = std::map<std::string, std::string>;
+
+Result<Scenario> scenario_of(const Parts& parts, std::string_view more = "") {
+  std::string text = std::string{kShortHost}.append(more);
+  for (const auto& [group, line] : parts) text.insert(text.find("name = \"" + group), line + "\n");
+  return parse_scenario(text);
 }
 
-Figures play(std::initializer_list<std::string_view> parts, std::string_view more = "") {
-  Record record = record_of(more);
-  for (const std::string_view part : parts) EXPECT_TRUE(give_pod_parts(record.scenario, record.cast, part));
+Figures play(const Parts& parts, std::string_view more = "") {
+  const Scenario scenario = scenario_of(parts, more).value();
+  Record record{scenario, draw_cast(scenario).value()};
   simulate(record, {});
   const Figures figures = judge(record, 1).figures;
   for (const char* breach : {"wrong_frames", "misordered_frames", "late_frames", "cap_breaches"})
@@ -73,25 +76,26 @@ Figures play(std::initializer_list<std::string_view> parts, std::string_view mor
 }
 
 TEST(SimulatedPods, AreNeededByAHostThatCouldFeedHalfOfItsGuests) {
-  const Figures figures = play({});
+  const Figures figures =
+      play({{"laptop", "consent = 0"}, {"odd", "pod = 'none'"}, {"walled", "consent = 0"}});
   EXPECT_LT(figures["served_pairs"], 0.6);
   EXPECT_EQ(figures["eligible_share"], 0);
 }
 
 TEST(SimulatedPods, ServeEveryGuestOfSuchAHostAndCountAsUpload) {
-  const Figures figures = play({"laptop,walled=relays", "odd=receives"});
+  const Figures figures = play({{"odd", "pod = 'receives'"}});
   EXPECT_EQ(figures["served_pairs"], 1);
   EXPECT_EQ(figures["eligible_share"], 1);
   EXPECT_GE(figures["speech_on_time"], 0.998);
 }
 
 TEST(SimulatedPods, LoseNothingToRelaysThatForgeOrSwallow) {
-  for (const std::string_view part : {"odd=forges", "odd=swallows"})
-    EXPECT_GE(play({"laptop=relays", part})["on_time"], 0.998) << part;
+  for (const char* part : {"pod = 'forges'", "pod = 'swallows'"})
+    EXPECT_GE(play({{"odd", part}, {"walled", "pod = 'none'"}})["on_time"], 0.998) << part;
 }
 
 Figures kill_tabs(int count) {
-  return play({"laptop,odd=relays"},
+  return play({{"walled", "pod = 'none'"}},
               "[[event]]\nat_s = 15\ndo = 'crash'\nwho = { group = 'laptop', count = " +
                   std::to_string(count) + " }");
 }
@@ -106,11 +110,21 @@ TEST(SimulatedPods, LoseNothingToATabThatIsKilled) {
 TEST(SimulatedPods, GoOnWithinASecondOfSeveralTabsBeingKilled) { EXPECT_LT(kill_tabs(4)["freeze_ms"], 1000); }
 
 TEST(SimulatedPods, TakeOnlyGroupsOfGuestsAndKnownParts) {
-  Record record = record_of("");
-  EXPECT_THAT(give_pod_parts(record.scenario, record.cast, "host=relays").error().message,
-              HasSubstr("no group of guests"));
-  EXPECT_THAT(give_pod_parts(record.scenario, record.cast, "laptop").error().message,
-              HasSubstr("GROUP=PART"));
+  EXPECT_THAT(scenario_of({{"host", "pod = 'relays'"}}).error().message, HasSubstr("only for guests"));
+  EXPECT_THAT(scenario_of({{"laptop", "pod = 'yes'"}}).error().message, HasSubstr("swallows"));
+}
+
+TEST(SimulatedPods, NeverHaveAPhoneRelayUnlessTheScenarioSaysSo) {
+  const auto part_of = [](const std::string& name) {
+    return scenario_of({}, "[[group]]\ncount = 1\nguest = true\nup_kbps = 9000\ndown_kbps = 9000\nname = '" +
+                               name + "'")
+        .value()
+        .groups.back()
+        .pod;
+  };
+  EXPECT_EQ(part_of("phone-late"), PodPart::receives);
+  EXPECT_EQ(part_of("cellular"), PodPart::receives);
+  EXPECT_EQ(part_of("agency"), PodPart::relays);
 }
 
 }  // namespace
