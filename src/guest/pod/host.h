@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "guest/pod/relay_line.h"
 #include "receive/pod/words.h"
 #include "wire/keys.h"
 
@@ -88,7 +89,7 @@ class Host {
   struct Guest {
     Seated seat;
     TagKey key;
-    Rate upload;
+    RelayLine line;
     std::optional<PodId> pod;
     size_t place = 0;  // in its pod
     bool consents = true;
@@ -105,7 +106,7 @@ class Host {
     CopyNumber last_number = 0;
     std::vector<Copy> awaited;
 
-    bool relays() const { return upload > Rate{} && !seat.is_sending; }
+    bool relays() const { return line.is_offered() && !seat.is_sending; }
   };
   using Pod = std::array<Guest*, kMostMembers>;
 
@@ -114,6 +115,7 @@ class Host {
   void leave(Guest& guest);
   void send_out(Instant now, Guest& guest);
   void review_links(Instant now, Guest& guest);
+  static bool may_dial(Instant now, const Guest& guest);
   void dial(Instant now, Guest& a, Guest& b);
   void hang_up(Guest& a, Guest& b);
   void note_open(Guest& guest, const OpenLinks& open);

@@ -11,6 +11,8 @@ namespace {
 constexpr double kFarAbove = 0.4;
 // Of 110 links that real browsers opened at once, at 2% loss, the slowest took 1.4 s.
 constexpr Duration kOpensWithin = 2s;
+// Each takes a few milliseconds of the thread that draws a page.
+constexpr int kMostOpening = 12;
 constexpr Duration kStaysOut = 5s;
 constexpr int kMostDoublings = 6;
 constexpr Duration kProvedAfter = 30s;
@@ -34,7 +36,8 @@ bool Host::handle_word(Instant now, GuestId from, ByteView bytes) {
   const auto found = guests_.find(from);
   if (found == guests_.end()) return true;
   Guest& guest = found->second;
-  if (consent) std::tie(guest.consents, guest.upload) = std::pair{true, consent->upload};
+  guest.consents |= consent != nullptr;
+  if (consent) guest.line.set_offer(consent->upload);
   if (const auto* receipt = std::get_if<Receipt>(&*word)) take_receipt(now, guest, *receipt);
   if (const auto* open = std::get_if<OpenLinks>(&*word)) note_open(guest, *open);
   if (const auto* signal = std::get_if<Signal>(&*word)) pass_signal(guest, *signal);
@@ -63,6 +66,7 @@ void Host::review(Instant now, std::span<const Seated> seated, bool is_short) {
       continue;
     }
     guest.seat = *seat;
+    guest.line.note_time(passed);
     guest.missed *= 1 - to_ms(passed) / to_ms(kMissesFadeIn);
     if (is_short && !guest.pod && guest.consents && now >= guest.out_until &&
         seat->rtt < deadline_ * kFarAbove)
@@ -111,10 +115,17 @@ void Host::review_links(Instant now, Guest& guest) {
     failures += way.dials > 0 && now > way.dialled_at + kOpensWithin && other->has_been_linked;
     const bool is_due =
         way.dials == 0 || now > way.dialled_at + kOpensWithin * (1 << std::min(way.dials, kMostDoublings));
-    if (is_due && (guest.relays() || other->relays())) dial(now, guest, *other);
+    if (is_due && (guest.relays() || other->relays()) && may_dial(now, guest) && may_dial(now, *other))
+      dial(now, guest, *other);
   }
   // As behind a symmetric NAT. It would only keep another out.
   if (!guest.has_been_linked && failures >= kFailuresThatTell) send_out(now, guest);
+}
+
+bool Host::may_dial(Instant now, const Guest& guest) {
+  return std::ranges::count_if(guest.ways, [&](const Way& way) {
+           return way.to != nullptr && !way.is_open && now <= way.dialled_at + kOpensWithin;
+         }) < kMostOpening;
 }
 
 void Host::dial(Instant now, Guest& a, Guest& b) {

@@ -69,6 +69,7 @@ void Host::note_fate(Instant now, const Guest& guest, const Copy& copy, bool cam
   if (found == guests_.end() || !guest.pod || found->second.pod != guest.pod) return;
   Guest& relay = found->second;
   relay.missed += ((came ? 0 : 1) - relay.missed) * kBlend;
+  relay.line.note_copy(came);
   Way& way = relay.ways[guest.place];
   // Those that were under way together count as one.
   if (came || now >= way.rests_until) way.misses = came ? 0 : way.misses + 1;

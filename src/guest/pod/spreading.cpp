@@ -11,10 +11,6 @@ namespace {
 // journal/pods.md has the runs that chose these.
 // An order waits for others in its bundle, and its relay takes a turn.
 constexpr Duration kHandling = 3ms;
-// Beyond a viewer's own way from the host: the hop between two guests, and a relay's short queue.
-constexpr Duration kUsualDetour = 22ms;
-// A relay's line is taken to carry this many times what it offers.
-constexpr double kLineOverOffer = 2;
 // Of what a relay itself allows, since orders come to it less evenly than they leave.
 constexpr double kShareOfAllowance = 0.95;
 constexpr Duration kMostSpent = kLongestBurst * 2 / 3;
@@ -26,7 +22,12 @@ constexpr Duration kForEachViewerLeft = 3ms;
 constexpr Duration kForMissingAll = 80ms;
 constexpr Duration kForAnotherSymbolsRelay = 15ms;
 constexpr int kSpentOverDelay = 12;
-constexpr size_t kSymbolsForEachSpare = 6;
+constexpr Duration kForEachViewerHurried = 2ms;
+
+// So that at 2% loss on each of two hops, about one generation in 200 at most is short.
+size_t spares_for(size_t copies) {
+  return copies == 0 ? 0 : copies <= 2 ? 1 : copies <= 7 ? 2 : 2 + copies / 8;
+}
 
 }  // namespace
 
@@ -34,9 +35,13 @@ struct Host::Viewer {
   Guest* guest;
   Instant expires;
   Instant due_by;
-  bool is_hurried;  // it would have no time for repair
+  Instant repairable_by;  // a copy that is due later leaves no time for repair
+  // Of this generation.
   std::shared_ptr<size_t> spares{};
-  bool is_relayed = false;  // any of this generation
+  size_t hurried_copies = 0;
+
+  // Says whether spares protect that copy.
+  bool note_due(const Parcel& parcel, Instant due);
 };
 
 // One symbol's record.
@@ -54,6 +59,11 @@ struct Host::Parcel {
   }
 };
 
+bool Host::Viewer::note_due(const Parcel& parcel, Instant due) {
+  if (!parcel.is_spare && due > repairable_by && hurried_copies++ == 0) spares = std::make_shared<size_t>(0);
+  return parcel.is_spare || due > repairable_by;
+}
+
 void Host::spread(Instant now, const Frame& frame, std::span<const GuestId> ids) {
   const Instant leaves = now + queue_;
   std::vector<Viewer> viewers;
@@ -61,9 +71,7 @@ void Host::spread(Instant now, const Frame& frame, std::span<const GuestId> ids)
     Guest& guest = guests_.at(id);
     const Duration rtt = guest.seat.rtt;
     const Instant expires = frame.play_by + guest.seat.grace, last = expires - rtt / 2 - kDueMargin;
-    const Instant repairable = last - kReceiptGap - rtt;
-    const bool is_hurried = leaves + rtt / 2 + kHandling + kUsualDetour > repairable;
-    viewers.push_back({&guest, expires, is_hurried ? last : repairable, is_hurried});
+    viewers.push_back({&guest, expires, last, last - kReceiptGap - rtt});
   }
   std::ranges::sort(viewers, {}, &Viewer::due_by);
   for (size_t generation = 0; generation < frame.dated.layout().generations; ++generation)
@@ -74,31 +82,21 @@ void Host::spread_generation(Instant leaves, const Frame& frame, size_t generati
                              std::span<Viewer> viewers) {
   const Pod& pod = pods_[*viewers.front().guest->pod];
   const size_t symbols = frame.dated.layout().symbols_in(generation);
-  const size_t spares = 1 + symbols / kSymbolsForEachSpare;
-  // Each symbol would go to the hurried twice or so, which saves nothing unless they are several.
-  const bool are_many_hurried =
-      static_cast<size_t>(std::ranges::count(viewers, true, &Viewer::is_hurried)) * symbols >
-      symbols + spares;
-  std::vector<Viewer*> all, hurried;
+  std::vector<Viewer*> served;
   for (Viewer& viewer : viewers) {
-    if (viewer.is_hurried && !are_many_hurried) {
-      for (size_t place = 0; place < symbols; ++place)
-        output_.push_back(
-            {viewer.guest->seat.id, frame.dated.record(generation, place), viewer.expires, frame.urgent});
-      continue;
-    }
-    viewer.spares = viewer.is_hurried ? std::make_shared<size_t>(0) : nullptr;
-    viewer.is_relayed = false;
-    all.push_back(&viewer);
+    viewer.spares = nullptr;
+    viewer.hurried_copies = 0;
+    served.push_back(&viewer);
   }
   uint64_t relays = 0;
   for (size_t place = 0; place < symbols; ++place)
-    spread_symbol({frame, leaves, pod, frame.dated.record(generation, place), false, relays}, all);
-  // What goes by a guest's own line is protected there.
-  std::ranges::copy_if(all, std::back_inserter(hurried),
-                       [](const Viewer* viewer) { return viewer->is_hurried && viewer->is_relayed; });
-  for (size_t place = symbols; place < symbols + spares && !hurried.empty(); ++place)
-    spread_symbol({frame, leaves, pod, frame.dated.record(generation, place), true, relays}, hurried);
+    spread_symbol({frame, leaves, pod, frame.dated.record(generation, place), false, relays}, served);
+  for (size_t given = 0;; ++given) {
+    std::erase_if(served, [&](const Viewer* viewer) { return given >= spares_for(viewer->hurried_copies); });
+    if (served.empty()) return;
+    spread_symbol({frame, leaves, pod, frame.dated.record(generation, symbols + given), true, relays},
+                  served);
+  }
 }
 
 void Host::spread_symbol(const Parcel& parcel, std::vector<Viewer*> viewers) {
@@ -113,7 +111,7 @@ void Host::spread_symbol(const Parcel& parcel, std::vector<Viewer*> viewers) {
 std::optional<Instant> Host::arrival(const Parcel& parcel, const Guest& relay, const Viewer& viewer) {
   const Way& way = relay.ways[viewer.guest->place];
   if (!way.is_open || parcel.leaves < way.rests_until) return std::nullopt;
-  const Instant at = parcel.at(relay) + (relay.upload * kLineOverOffer).time_for(parcel.bytes());
+  const Instant at = parcel.at(relay) + relay.line.speed().time_for(parcel.bytes());
   const bool has_room = way.clear_at < at + *way.rtt + kAckTakes;
   return has_room && at + *way.rtt / 2 <= viewer.due_by ? std::optional{at + *way.rtt / 2} : std::nullopt;
 }
@@ -131,7 +129,9 @@ Host::Guest* Host::choose_relay(const Parcel& parcel, std::span<Viewer* const> v
     size_t reached = 0, keeps = 0;
     for (const Viewer* viewer : viewers) {
       keeps += viewer->guest == relay;
-      reached += reached < kMostCopiesOfAnOrder && arrival(parcel, *relay, *viewer);
+      const auto due = reached < kMostCopiesOfAnOrder ? arrival(parcel, *relay, *viewer) : std::nullopt;
+      reached += due.has_value();
+      if (due > viewer->repairable_by && !parcel.is_spare) cost += kForEachViewerHurried;
     }
     cost += kForEachViewerLeft *
             static_cast<int64_t>(std::min(viewers.size(), kMostCopiesOfAnOrder + 1) - reached - keeps);
@@ -149,18 +149,18 @@ void Host::give_order(const Parcel& parcel, Guest& relay, std::vector<Viewer*>& 
     Guest& guest = *viewer->guest;
     if (&guest == &relay) {
       expires = std::max(expires, viewer->expires);
-      return viewer->is_relayed = order.keeps = true;
+      viewer->note_due(parcel, parcel.leaves + relay.seat.rtt / 2);
+      return order.keeps = true;
     }
     const auto due =
         order.copies.size() < kMostCopiesOfAnOrder && relay.spent_until <= parcel.leaves + kMostSpent
             ? arrival(parcel, relay, *viewer)
             : std::nullopt;
     if (!due) return false;
-    viewer->is_relayed = true;
     Way& way = relay.ways[guest.place];
     relay.line_clear_at = *due - *way.rtt / 2;
     relay.spent_until = std::max(relay.spent_until, parcel.leaves) +
-                        (relay.upload * (kSteadyShare * kShareOfAllowance)).time_for(parcel.bytes());
+                        (relay.line.allowed() * (kSteadyShare * kShareOfAllowance)).time_for(parcel.bytes());
     way.clear_at = std::max(way.clear_at, relay.line_clear_at) +
                    from_ms(to_ms(*way.rtt + kAckTakes) * parcel.bytes() / kWindowBytes);
     const CopyNumber number = ++guest.last_number;
@@ -168,7 +168,7 @@ void Host::give_order(const Parcel& parcel, Guest& relay, std::vector<Viewer*>& 
         {way.id, static_cast<uint16_t>(number), tag_of(guest.key, number, *parcel.record)});
     if (parcel.is_spare) ++*viewer->spares;
     guest.awaited.push_back({number, parcel.record, *due - queue_, viewer->expires, parcel.frame.urgent,
-                             relay.seat.id, viewer->spares});
+                             relay.seat.id, viewer->note_due(parcel, *due) ? viewer->spares : nullptr});
     repair_at_ = std::min(repair_at_, *due);
     expires = std::max(expires, viewer->expires - guest.seat.rtt / 2 - *way.rtt / 2 + relay.seat.rtt / 2);
     return true;
