@@ -116,6 +116,11 @@ class Guests(Story):
         self.assertGreater(report["figures"]["on_time"], 0)
         self.expect_all_held(report)
 
+    def test_they_relay_for_each_other_where_their_host_is_short(self) -> None:
+        report = self.report_of(self.start(HERE / "pods.toml"))
+        self.assertGreater(report["figures"]["on_time"], 0)
+        self.expect_all_held(report)
+
 
 class SlewedClocks(Story):
     def test_no_slew_makes_a_frame_late(self):

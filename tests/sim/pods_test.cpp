@@ -65,14 +65,17 @@ Result<Scenario> scenario_of(const Parts& parts, std::string_view more = "") {
   return parse_scenario(text);
 }
 
-Figures play(const Parts& parts, std::string_view more = "") {
-  const Scenario scenario = scenario_of(parts, more).value();
+Figures play_out(const Scenario& scenario) {
   Record record{scenario, draw_cast(scenario).value()};
   simulate(record, {});
   const Figures figures = judge(record, 1).figures;
   for (const char* breach : {"wrong_frames", "misordered_frames", "late_frames", "cap_breaches"})
     EXPECT_EQ(figures[breach], 0) << breach;
   return figures;
+}
+
+Figures play(const Parts& parts, std::string_view more = "") {
+  return play_out(scenario_of(parts, more).value());
 }
 
 TEST(SimulatedPods, AreNeededByAHostThatCouldFeedHalfOfItsGuests) {
@@ -92,6 +95,15 @@ TEST(SimulatedPods, ServeEveryGuestOfSuchAHostAndCountAsUpload) {
 TEST(SimulatedPods, LoseNothingToRelaysThatForgeOrSwallow) {
   for (const char* part : {"pod = 'forges'", "pod = 'swallows'"})
     EXPECT_GE(play({{"odd", part}, {"walled", "pod = 'none'"}})["on_time"], 0.998) << part;
+}
+
+// A page offers 4.5 Mbit/s on any line. Taken at their word, these relays cost everybody a tenth of their
+// frames.
+TEST(SimulatedPods, AskNoMoreOfThinLinesThanTheyCarry) {
+  Scenario scenario = scenario_of({{"walled", "pod = 'none'"}}).value();
+  scenario.groups[1].count = 10;
+  scenario.groups[1].up_kbps = scenario.groups[2].up_kbps = {1500, 1500};
+  EXPECT_GE(play_out(scenario)["on_time"], 0.98);
 }
 
 Figures kill_tabs(int count) {

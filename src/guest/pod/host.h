@@ -105,6 +105,7 @@ class Host {
 
     CopyNumber last_number = 0;
     std::vector<Copy> awaited;
+    Instant silent_until = kLongAgo;  // its receipts have stopped, as a closed tab's do
 
     bool relays() const { return line.is_offered() && !seat.is_sending; }
   };

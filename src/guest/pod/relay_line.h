@@ -38,7 +38,7 @@ class RelayLine {
   static constexpr double kFew = 0.12;
   static constexpr double kDeepestCut = 0.3;
   static constexpr double kLeastShare = 0.02;
-  static constexpr double kGrowth = 1.1;
+  static constexpr double kGrowth = 1.03;
   static constexpr double kGrowthPerSecond = 0.02;
 
   Rate offer_;

@@ -36,6 +36,7 @@ void Host::take_receipt(Instant now, Guest& guest, const Receipt& receipt) {
     if (came) note_fate(now, guest, copy, true);
     return came;
   });
+  guest.silent_until = kLongAgo;
   repair(now, guest, 0ms);
 }
 
@@ -54,6 +55,7 @@ void Host::repair(Instant now, Guest& guest, Duration patience) {
   std::erase_if(guest.awaited, [&](const Copy& copy) {
     const bool is_last_chance = !copy.spares && now + kRepairRound + guest.seat.rtt > copy.expires;
     if (copy.due > due_by - (is_last_chance ? 0ms : patience)) return false;
+    if (patience > 0ms && copy.due <= due_by - patience) guest.silent_until = now + kRest;
     note_fate(now, guest, copy, false);
     if (copy.spares && *copy.spares > 0) {
       --*copy.spares;
@@ -69,8 +71,9 @@ void Host::note_fate(Instant now, const Guest& guest, const Copy& copy, bool cam
   if (found == guests_.end() || !guest.pod || found->second.pod != guest.pod) return;
   Guest& relay = found->second;
   relay.missed += ((came ? 0 : 1) - relay.missed) * kBlend;
-  relay.line.note_copy(came);
   Way& way = relay.ways[guest.place];
+  // A link that has hung says nothing of the line, nor does a viewer that has.
+  if (came || (way.misses < kMissesThatRest && now >= guest.silent_until)) relay.line.note_copy(came);
   // Those that were under way together count as one.
   if (came || now >= way.rests_until) way.misses = came ? 0 : way.misses + 1;
   if (way.misses >= kMissesThatRest && now >= way.rests_until) way.rests_until = now + kRest;

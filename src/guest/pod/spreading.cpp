@@ -121,7 +121,9 @@ Host::Guest* Host::choose_relay(const Parcel& parcel, std::span<Viewer* const> v
   Guest* best = nullptr;
   Duration least = Duration::max();
   for (Guest* relay : parcel.pod) {
-    if (relay == nullptr || !relay->relays() || relay->spent_until > parcel.leaves + kMostSpent) continue;
+    if (relay == nullptr || !relay->relays() || parcel.leaves < relay->silent_until ||
+        relay->spent_until > parcel.leaves + kMostSpent)
+      continue;
     Duration cost = parcel.at(*relay) - parcel.leaves + from_ms(to_ms(kForMissingAll) * relay->missed) +
                     (std::max(relay->spent_until, parcel.leaves) - parcel.leaves) / kSpentOverDelay +
                     (parcel.relays >> relay->place & 1 ? kForAnotherSymbolsRelay : 0ms);
