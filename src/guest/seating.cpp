@@ -1,4 +1,5 @@
 #include "guest/guests.h"
+#include "guest/pod/host.h"
 
 // How a host shares its upload among its guests, and which streams each is then sent.
 namespace tidemesh::guest {
@@ -56,6 +57,8 @@ void Guests::report(Instant now, GuestId id, const LineReport& report) {
   }
   guest.last_hop.add(now, report, context_.mesh.wall_leads());
   guest.bundler.note_line(guest.downlink.rtt().value_or(0ms), report);
+  if (report.least_rtt)
+    pods_->note_line(id, *report.least_rtt - guest.downlink.rtt().value_or(*report.least_rtt));
 }
 
 std::vector<std::pair<PeerId, Track>> Guests::shed_for(GuestId id) const {

@@ -67,6 +67,7 @@ class PodRig {
   void review() {
     std::vector<Host::Seated> seated;
     for (GuestId id = 0; id < guests.size(); ++id) {
+      host.note_line(id, 0ms);
       if (guests[id].is_seated) seated.push_back({id, 2 * kOneWay, kOneWay, false});
     }
     host.review(now, seated, is_short);

@@ -54,6 +54,8 @@ class Host {
   // What is handed to a line now waits so long in this node. Call it whenever that has grown. No copy is then
   // taken for lost that may only have been held up here: its repair would lengthen the same queue.
   void note_queue(Instant now, Duration queue);
+  // The same for the least queue that the round trips to a guest have met, several times a second.
+  void note_line(GuestId id, Duration queue);
   // Gets the frame to these guests of one pod.
   void spread(Instant now, const Frame& frame, std::span<const GuestId> viewers);
 
@@ -90,6 +92,7 @@ class Host {
     Seated seat;
     TagKey key;
     RelayLine line;
+    std::optional<Duration> queue;  // since the last review
     std::optional<PodId> pod;
     size_t place = 0;  // in its pod
     bool consents = true;
@@ -101,7 +104,6 @@ class Host {
 
     Instant line_clear_at = kLongAgo;  // of its uplink, as far as orders fill that
     Instant spent_until = kLongAgo;    // of its offer
-    double missed = 0;                 // the share of its latest copies that did not come in time
 
     CopyNumber last_number = 0;
     std::vector<Copy> awaited;
@@ -137,6 +139,7 @@ class Host {
   // Sends what should have been reported that long ago, and has not.
   void repair(Instant now, Guest& guest, Duration patience);
   Duration held_up(Instant now) const;
+  void review_lines(Instant now);
   void note_fate(Instant now, const Guest& guest, const Copy& copy, bool came);
 
   const Duration deadline_;
@@ -144,9 +147,9 @@ class Host {
   std::map<GuestId, Guest> guests_;  // who have consented
   std::vector<Pod> pods_;
   LinkId last_link_ = 0;
-  Instant reviewed_at_ = kLongAgo;
   Instant repair_at_ = kNever;
   Duration queue_{};
+  double early_repairs_ = 0;                          // that may yet be made before their last chance
   std::deque<std::pair<Instant, Duration>> holdups_;  // until when each counts; later ones are shorter
   std::vector<Output> output_;
 };

@@ -20,7 +20,6 @@ constexpr int kMissesOfAHungLink = 8;
 // With fewer, they may be the ones that cannot be reached.
 constexpr int kFailuresThatTell = 3;
 constexpr int kMostSignals = 4;
-constexpr Duration kMissesFadeIn = 500ms;
 
 }  // namespace
 
@@ -58,7 +57,7 @@ std::optional<PodId> Host::pod_of(GuestId id) const {
 }
 
 void Host::review(Instant now, std::span<const Seated> seated, bool is_short) {
-  const Duration passed = now - std::max(std::exchange(reviewed_at_, now), now - kMissesFadeIn);
+  review_lines(now);
   for (auto& [id, guest] : guests_) {
     const auto seat = std::ranges::find(seated, id, &Seated::id);
     if (seat == seated.end()) {
@@ -66,8 +65,6 @@ void Host::review(Instant now, std::span<const Seated> seated, bool is_short) {
       continue;
     }
     guest.seat = *seat;
-    guest.line.note_time(passed);
-    guest.missed *= 1 - to_ms(passed) / to_ms(kMissesFadeIn);
     if (is_short && !guest.pod && guest.consents && now >= guest.out_until &&
         seat->rtt < deadline_ * kFarAbove)
       join(guest);

@@ -13,7 +13,10 @@ constexpr int kMissesThatRest = 3;
 // The way through a relay and back.
 constexpr Duration kHoldupShowsWithin = 50ms;
 constexpr Duration kRest = 300ms;
-constexpr double kBlend = 1.0 / 24;  // at each copy
+// When more than this is overdue, most is only late, as behind this node's own burst. Repair would lengthen
+// that until nothing came, so it then waits for its last chance.
+constexpr double kEarlyRepairsForACopy = 0.1;
+constexpr double kMostEarlyRepairs = 32;
 
 }  // namespace
 
@@ -22,6 +25,23 @@ void Host::note_queue(Instant now, Duration queue) {
   while (!holdups_.empty() && holdups_.back().second <= queue) holdups_.pop_back();
   while (!holdups_.empty() && holdups_.front().first < now) holdups_.pop_front();
   holdups_.emplace_back(now + queue + kHoldupShowsWithin, queue);
+}
+
+void Host::note_line(GuestId id, Duration queue) {
+  if (const auto found = guests_.find(id); found != guests_.end()) found->second.queue = queue;
+}
+
+// What most of them have met is on this node's own line.
+void Host::review_lines(Instant now) {
+  std::vector<Duration> queues;
+  for (const auto& [id, guest] : guests_) {
+    if (guest.queue) queues.push_back(*guest.queue);
+  }
+  std::ranges::sort(queues);
+  for (auto& [id, guest] : guests_) {
+    if (const auto queue = std::exchange(guest.queue, std::nullopt))
+      guest.line.note_queue(now, *queue - queues[queues.size() / 3]);
+  }
 }
 
 Duration Host::held_up(Instant now) const {
@@ -34,6 +54,7 @@ void Host::take_receipt(Instant now, Guest& guest, const Receipt& receipt) {
     const auto back = static_cast<uint16_t>(receipt.newest - copy.number);
     const bool came = back < 64 && (receipt.came >> back & 1) != 0;
     if (came) note_fate(now, guest, copy, true);
+    if (came) early_repairs_ = std::min(early_repairs_ + kEarlyRepairsForACopy, kMostEarlyRepairs);
     return came;
   });
   guest.silent_until = kLongAgo;
@@ -53,9 +74,13 @@ void Host::handle_timeout(Instant now) {
 void Host::repair(Instant now, Guest& guest, Duration patience) {
   const Instant due_by = now - guest.seat.rtt / 2 - kDueMargin - held_up(now);
   std::erase_if(guest.awaited, [&](const Copy& copy) {
-    const bool is_last_chance = !copy.spares && now + kRepairRound + guest.seat.rtt > copy.expires;
-    if (copy.due > due_by - (is_last_chance ? 0ms : patience)) return false;
-    if (patience > 0ms && copy.due <= due_by - patience) guest.silent_until = now + kRest;
+    const bool is_last_chance = now + kRepairRound + guest.seat.rtt > copy.expires;
+    const bool is_unheard = patience > 0ms && copy.due <= due_by - patience;
+    if (copy.due > due_by || (patience > 0ms && !is_unheard && (!is_last_chance || copy.spares)))
+      return false;
+    if (is_unheard) guest.silent_until = now + kRest;
+    if (!is_last_chance && early_repairs_ < 1) return false;
+    early_repairs_ -= !is_last_chance;
     note_fate(now, guest, copy, false);
     if (copy.spares && *copy.spares > 0) {
       --*copy.spares;
@@ -70,10 +95,8 @@ void Host::note_fate(Instant now, const Guest& guest, const Copy& copy, bool cam
   const auto found = guests_.find(copy.relay);
   if (found == guests_.end() || !guest.pod || found->second.pod != guest.pod) return;
   Guest& relay = found->second;
-  relay.missed += ((came ? 0 : 1) - relay.missed) * kBlend;
+  if (now >= guest.silent_until) relay.line.note_copy(came);
   Way& way = relay.ways[guest.place];
-  // A link that has hung says nothing of the line, nor does a viewer that has.
-  if (came || (way.misses < kMissesThatRest && now >= guest.silent_until)) relay.line.note_copy(came);
   // Those that were under way together count as one.
   if (came || now >= way.rests_until) way.misses = came ? 0 : way.misses + 1;
   if (way.misses >= kMissesThatRest && now >= way.rests_until) way.rests_until = now + kRest;

@@ -124,7 +124,8 @@ Host::Guest* Host::choose_relay(const Parcel& parcel, std::span<Viewer* const> v
     if (relay == nullptr || !relay->relays() || parcel.leaves < relay->silent_until ||
         relay->spent_until > parcel.leaves + kMostSpent)
       continue;
-    Duration cost = parcel.at(*relay) - parcel.leaves + from_ms(to_ms(kForMissingAll) * relay->missed) +
+    Duration cost = parcel.at(*relay) - parcel.leaves +
+                    from_ms(to_ms(kForMissingAll) * relay->line.missed()) +
                     (std::max(relay->spent_until, parcel.leaves) - parcel.leaves) / kSpentOverDelay +
                     (parcel.relays >> relay->place & 1 ? kForAnotherSymbolsRelay : 0ms);
     if (cost >= least) continue;
