@@ -1,7 +1,7 @@
 # Pods
 
 **Decision:** a host sends a symbol once to a guest, which passes it to up to 11 others. The host chooses that relay for each symbol, tags each copy, and repairs by receipts.
-[The manual](../docs/pods.md) has the rules. **Only the lab's guests take part, so no figure here is the product's.**
+[The manual](../docs/pods.md) has the rules. **Only the lab's guests took part at the time, so no figure here is the product's.**
 
 ## The problem
 `few-hosts` has 2.25 Gbit/s of members' upload. Its guests would take about 1.6 on the wire, and the members' own overlay about 0.35, in the wrong towns. It served 4% of its pairs before its failure and 28% after.
@@ -56,9 +56,11 @@ Mixes were a further 13% of all that it sent, probes 5%, and packets with only a
 - **Pods ignore towns and lists.** They fill in the order of arrival. Grouping by the large tile would help most.
 - **The lab's browsers have no processor.** A relay sends and receives about 450 packets a second, which real ones did on a third of a core.
 
-## What the page needs
+## What the page needed
+All of this is [built now](pods-in-the-page.md).
+
 1. `pod::Member` in the decoder's WebAssembly, and the media channel in that worker.
 2. An `RTCPeerConnection` for each link, whose signal holds its ICE password, fingerprint and outside address. It must refuse private addresses that a host names.
-3. A node's answer to a check that only asks for its sender's address. The simulator's door has one, and the daemon none.
+3. A node's answer to a check that only asks for its sender's address.
 4. The question in the lobby, a count of the bytes, and no offer from a phone.
 5. Pods in `chaos`, and in `run`.

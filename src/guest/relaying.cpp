@@ -7,6 +7,9 @@ namespace {
 
 // Of the room, were every guest served directly. Below this nobody's upload is used, and no address shown.
 constexpr double kShortAbove = 0.35;
+// For receipts' acknowledgements, and since relays are full at a key frame. With none, hosts of few-hosts ran
+// at 95% of their lines, and lost speech.
+constexpr double kMargin = 1.3;
 constexpr double kLeastCost = 0.1;
 // In a tick. With 0.15 a moment's repair turned every guest's picture off. The queue bears such moments.
 constexpr double kBlend = 0.05;
@@ -46,7 +49,7 @@ void Guests::measure_pods() {
     sent += static_cast<double>(std::exchange(guest.pod_bytes, 0));
   }
   pods_watched_ += (watched - pods_watched_) * kBlend;
-  pods_sent_ += (sent - pods_sent_) * kBlend;
+  pods_sent_ += (sent * kMargin - pods_sent_) * kBlend;
 }
 
 double Guests::cost_factor(const Guest& guest) const {

@@ -1,7 +1,7 @@
 // Real browsers, each behind a NAT of its own at 2% loss, play a guest's 720p camera through a host whose cap
 // could feed half of them. Then the tab that has relayed most is killed. It needs about 16 quiet cores.
 // web/isolated bench/pods.ts consent=0 consent=1,firefox=3 ...
-// Each argument is one trial. See journal/pods.md.
+// Each argument is one trial. See journal/pods-in-the-page.md.
 
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";

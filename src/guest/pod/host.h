@@ -149,7 +149,7 @@ class Host {
   LinkId last_link_ = 0;
   Instant repair_at_ = kNever;
   Duration queue_{};
-  double early_repairs_ = 0;                          // that may yet be made before their last chance
+  double early_repairs_ = 0;                          // that may yet be made though they could wait
   std::deque<std::pair<Instant, Duration>> holdups_;  // until when each counts; later ones are shorter
   std::vector<Output> output_;
 };

@@ -14,8 +14,9 @@ constexpr int kMissesThatRest = 3;
 constexpr Duration kHoldupShowsWithin = 50ms;
 constexpr Duration kRest = 300ms;
 // When more than this is overdue, most is only late, as behind this node's own burst. Repair would lengthen
-// that until nothing came, so it then waits for its last chance.
+// that until nothing came, so it then waits while there is still time to send it twice.
 constexpr double kEarlyRepairsForACopy = 0.1;
+constexpr Duration kLossShowsAfter = 22ms;  // beyond a round trip
 constexpr double kMostEarlyRepairs = 32;
 
 }  // namespace
@@ -79,8 +80,9 @@ void Host::repair(Instant now, Guest& guest, Duration patience) {
     if (copy.due > due_by || (patience > 0ms && !is_unheard && (!is_last_chance || copy.spares)))
       return false;
     if (is_unheard) guest.silent_until = now + kRest;
-    if (!is_last_chance && early_repairs_ < 1) return false;
-    early_repairs_ -= !is_last_chance;
+    const bool may_wait = now + kRepairRound + 2 * guest.seat.rtt + kLossShowsAfter < copy.expires;
+    if (may_wait && early_repairs_ < 1) return false;
+    early_repairs_ -= may_wait;
     note_fate(now, guest, copy, false);
     if (copy.spares && *copy.spares > 0) {
       --*copy.spares;
