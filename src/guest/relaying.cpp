@@ -9,7 +9,7 @@ namespace {
 constexpr double kShortAbove = 0.35;
 // For receipts' acknowledgements, and since relays are full at a key frame. With none, hosts of few-hosts ran
 // at 95% of their lines, and lost speech.
-constexpr double kMargin = 1.3;
+constexpr double kMargin = 1.15;
 constexpr double kLeastCost = 0.1;
 // In a tick. With 0.15 a moment's repair turned every guest's picture off. The queue bears such moments.
 constexpr double kBlend = 0.05;

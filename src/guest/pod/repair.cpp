@@ -14,9 +14,8 @@ constexpr int kMissesThatRest = 3;
 constexpr Duration kHoldupShowsWithin = 50ms;
 constexpr Duration kRest = 300ms;
 // When more than this is overdue, most is only late, as behind this node's own burst. Repair would lengthen
-// that until nothing came, so it then waits while there is still time to send it twice.
-constexpr double kEarlyRepairsForACopy = 0.1;
-constexpr Duration kLossShowsAfter = 22ms;  // beyond a round trip
+// that until nothing came, so it then waits for as long as it safely can.
+constexpr double kEarlyRepairsForACopy = 0.15;
 constexpr double kMostEarlyRepairs = 32;
 
 }  // namespace
@@ -80,7 +79,7 @@ void Host::repair(Instant now, Guest& guest, Duration patience) {
     if (copy.due > due_by || (patience > 0ms && !is_unheard && (!is_last_chance || copy.spares)))
       return false;
     if (is_unheard) guest.silent_until = now + kRest;
-    const bool may_wait = now + kRepairRound + 2 * guest.seat.rtt + kLossShowsAfter < copy.expires;
+    const bool may_wait = now + 2 * kRepairRound + guest.seat.rtt < copy.expires;
     if (may_wait && early_repairs_ < 1) return false;
     early_repairs_ -= may_wait;
     note_fate(now, guest, copy, false);
