@@ -30,7 +30,7 @@ The recorder's encoders became `Movie`, with two ends: the MP4 file, and `Broadc
 | fault | with libavformat alone | now |
 | --- | --- | --- |
 | The server stops reading 0.3 s before Ctrl-C. | Every write succeeds, into the kernel. RTMP confirms nothing. | We keep a copy of the socket, shut our side, and wait for the server's close. One that has bytes unread resets, or never closes. nginx and ffmpeg both close plainly. |
-| The server stops reading for good. | Nothing, until the buffers are full. With our limit of 10 s on the queue, it took 43 s to notice at 0.7 Mbit/s. | The send buffer is 256 kB: STALL s. |
+| The server stops reading for good. | Nothing, until the buffers are full. With our limit of 10 s on the queue, it took 43 s to notice at 0.7 Mbit/s. | The send buffer is 256 kB: 24 s, in one run. |
 | A segment cannot be written. | The HLS muxer drops the error of a file's close. | Our own `io_close2` keeps it. |
 | The machine is busy, and pictures are left out. | Key frames went by count, and a segment took 3.2 s. | They go by time. |
 
