@@ -97,12 +97,8 @@ It now reports every turn's lateness, as the daemon does, and that no longer inc
 
 ## What is next
 
-- **Speech at a stalling host.** Find out how much of its loss is late frames, and how much is doubt of the clock. Speech still takes the same gateways and relays as pictures.
 - **Tiles are the price of speech, and sometimes too high a one.** 24 simulated peers on two hosts that fall to a fifth of their speed play all their speech from the third second, but 64% of their frames over the run. 374181e1 plays 99.7% and 90%.
   Those hosts serve turns in order, so a wait of 1.5 ms is harmless there. Under Linux it means that the gateways are drowning. A signal from the gateways could tell the two apart.
-- **A deep shortage can take 12 s to end,** in that same call, since the strain nears its last overload with care. Dropping the care when room comes that no shedding has made gave 8 s, and the model did not relapse. Dropping it whenever there was room near the edge relapsed up to a quarter of the time.
-- **One chooser of upstreams was not built,** nor were the marks that say "avoid this peer" gathered in `PeerHealth`. `LocalHealth` replaced `CpuLimit`, `ViewerLoad`, the cameras' search and the batch's overrun. `Lateness`, `Lag` and `StallDetector` still stand beside it.
-  The tail could replace the announced `stalls`.
-- **Only shedding has a budget that shrinks while it does not help.** The other remedies' budgets follow the strain, and not their own success.
+- **A deep shortage took 12 s to end,** in that same call, since the strain nears its last overload with care. It now drops the care when room comes that no shedding has made, which gives 8 s, and the model does not relapse. Dropping it whenever there was room near the edge relapsed up to a quarter of the time.
 
-The change that brings full rate back in 8 s, not 12, is not in the product yet, since it shifts the simulator's timings and has not had the full tests: [its patch](patches/quicker-recovery.patch).
+What came next is in [speech first](speech-first.md), which also changed the tail and the network's wait, and in [the table of peers](peer-health.md).

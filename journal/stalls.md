@@ -6,6 +6,8 @@ A line or a process that stops for up to 100 ms loses nothing. It lets everythin
 - A few very old symbols raised a stream's expected age and its deviation, so that there seemed to be no time to ask for repair.
 - Each frame that was missed bid for parity, which is held up with the rest.
 
+The detector and the announcement below have since given way to [a node's tail](peer-health.md).
+
 ## The rule
 
 A node in a call hears something every millisecond or two. So it can tell its own stalls, as a silence of 16 usual gaps (`estimate/stall_detector`).
