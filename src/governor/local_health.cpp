@@ -27,9 +27,6 @@ constexpr double kHarmAt = 0.08;
 constexpr double kUsualMissed = 0.005;
 constexpr double kTilesPayFrom = 0.04;
 constexpr double kTilesPayAt = 0.15;
-// Stalls cost frames too, and no shedding cures those. So a machine that is short by itself keeps its tiles
-// until it waits 3 ms for a core, or 12 in the network.
-constexpr double kMostThatTilesPayAlone = 0.45;
 constexpr double kSevereFrom = 0.05;
 constexpr double kSevereAt = 0.25;
 constexpr double kSeverityOfBacklog = 0.5;
@@ -98,8 +95,8 @@ double LocalHealth::shortage(double missed, double usual_strain) const {
   const double harm = std::max(ramp(missed, kHarmFrom, kHarmAt), proved);
   const double worth = std::max(ramp(missed, kUsualMissed, 3 * kUsualMissed), proved) *
                        ramp(datagrams_per_second_, kTooFewToShed, 2 * kTooFewToShed);
-  const double tiles_pay = std::max(kMostThatTilesPayAlone * ramp(missed, kTilesPayFrom, kTilesPayAt),
-                                    ramp(cameras_slowed_, kCamerasSpentFrom, 1));
+  const double tiles_pay =
+      std::max(ramp(missed, kTilesPayFrom, kTilesPayAt), ramp(cameras_slowed_, kCamerasSpentFrom, 1));
   const double reluctance = strain() > Strain::kTilesFrom ? 1 - tiles_pay : 0;
   const auto over = [&](Duration wait, const Targets& targets) {
     return to_ms(wait) / std::lerp(targets.harmless_ms, targets.harmful_ms, harm) /

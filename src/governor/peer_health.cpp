@@ -24,7 +24,7 @@ constexpr double kStrainedAt = 0.5;
 constexpr double kTailsDiffer = 1.5;
 constexpr double kStallsFrom = 0.005;
 constexpr double kStallsAt = 0.045;
-constexpr double kLateAnywayFrom = 0.05;
+constexpr double kLateAnywayFrom = 0.02;  // with 0.2, slow/stalls served 2 to 6 points fewer
 
 template <typename... Marks>
 constexpr uint32_t set_of(Marks... marks) {
