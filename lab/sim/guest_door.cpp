@@ -100,6 +100,11 @@ void GuestDoor::do_chores(Instant now) {
 void GuestDoor::tend(Instant now) {
   if (connections_.empty()) return;
   if (chores_.due(now)) do_chores(now);
+  take_notices();
+  transfers_.send(now);
+}
+
+void GuestDoor::take_notices() {
   while (const std::optional<guest::Outgoing> outgoing = guests_.poll_notice()) {
     const auto& [to, notice, expires, urgent] = *outgoing;
     const auto found = connections_.find(to);
@@ -107,7 +112,6 @@ void GuestDoor::tend(Instant now) {
     found->second.sctp.send({guests_.channel_of(*outgoing), guest::encode(notice), expires, urgent});
     turns_.touch(to);
   }
-  transfers_.send(now);
 }
 
 bool GuestDoor::poll_transmit(Instant now, Datagram& out) {
@@ -128,6 +132,7 @@ bool GuestDoor::poll_datagram(Instant now, Datagram& out) {
     TcpStream* stream = streams_.find(out.to);
     guests_.count_sent(now, out.packet_bytes() + (stream ? webrtc::kTcpExtraBytes : 0),
                        next_packet_at() <= now);
+    take_notices();
     if (!stream) return true;
     stream->send(out.view());
   }

@@ -40,6 +40,7 @@ class GuestDoor {
   void open(const Address& from, uint32_t name);
   void forget(Instant now, guest::GuestId id);
   void do_chores(Instant now);
+  void take_notices();
   bool poll_datagram(Instant now, Datagram& out);
   bool poll_packet(Instant now, Datagram& out);
   Instant due_at(guest::GuestId id) const;

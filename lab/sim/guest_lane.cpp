@@ -41,6 +41,11 @@ void GuestLane::send(Instant now, std::vector<Bytes> symbols, PeerConnection& ma
   for (Bytes& symbol : symbols) send(now, by, guest::encode(guest::Symbol{std::move(symbol)}));
 }
 
+void GuestLane::load(Instant now, size_t packets) {
+  for (size_t left = rules_.take_load(now, packets); left > 0; --left)
+    send(now, *connection_, guest::encode(guest::Load{}));
+}
+
 void GuestLane::restart(const guest::Door& latest) {
   door_ = latest;
   if (connection_) connection_->restart(door_);

@@ -15,6 +15,7 @@ class GuestLane {
   void tick(Instant now);
   void send(Instant now, const guest::Publish& frame, PeerConnection& main_line, Duration its_silence);
   void make_up(Instant now, const stripe::Shortfall& shortfall, PeerConnection& main_line);
+  void load(Instant now, size_t packets);
   void set_door(guest::Door latest) { door_ = std::move(latest); }
   void restart(const guest::Door& latest);
 

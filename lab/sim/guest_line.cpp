@@ -43,6 +43,7 @@ std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
     answered_at_ = now;
   if (const auto* terms = get_if<guest::LaneTerms>(&*notice)) lane_.terms = *terms;
   if (const auto* lacking = get_if<stripe::Shortfall>(&*notice)) lane_.make_up(now, *lacking, *connection);
+  if (const auto* wanted = get_if<guest::LoadWanted>(&*notice)) lane_.load(now, wanted->packets);
   if (const auto* refer = get_if<guest::Refer>(&*notice)) referrals.push_back(*refer);
   if (const auto* latest = get_if<guest::Company>(&*notice)) company = *latest;
   if (const auto* pong = get_if<guest::Pong>(&*notice)) take_pong(now, *pong);

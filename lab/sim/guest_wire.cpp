@@ -118,6 +118,8 @@ std::optional<guest::Notice> decode_notice(ByteView bytes) {
       return stripe::Shortfall{in.u16(), in.u8(), in.u8()};
     case 18:
       return guest::PodWord{{in.rest().begin(), in.rest().end()}};
+    case 19:
+      return guest::LoadWanted{in.u8()};
     default:
       return std::nullopt;
   }

@@ -1,6 +1,7 @@
 #include "coding/bundler.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/check.h"
@@ -30,6 +31,11 @@ constexpr double kLossesInMix = 0.12;
 // Mixes would lengthen it, and what it drops is no random loss.
 constexpr Duration kStandingQueue = 6ms;
 constexpr double kMostMixShare = 1.0 / 3;
+// The same three where the host's line is nearly full. A key frame's queue hurries every frame behind it, and
+// with a third more for their mixes it never drained: see journal/short-hosts.md.
+constexpr Duration kThriftyResendMargin = 16ms;
+constexpr double kThriftyLossesInMix = 0.18;
+constexpr double kThriftyMixShare = 0.12;
 constexpr size_t kMostCreditBytes = 32 << 10;
 constexpr double kLeastLoss = 0.001;  // that is worth mixes
 constexpr double kLossKept = 0.97;    // at each report, for a memory of three seconds
@@ -44,38 +50,38 @@ void Bundler::note_line(Duration rtt, const LineReport& report) {
   lost_bytes_ = lost_bytes_ * kLossKept + static_cast<double>(report.lost_bytes);
 }
 
-void Bundler::add(Instant now, ByteView record, Instant expires, bool urgent) {
+void Bundler::add(Instant now, ByteView record, Instant expires, bool urgent, bool is_worth_a_mix) {
   TM_CHECK(record.size() <= bundle::kMaxRecordBytes);
   const size_t room = bundle::kRoomBytes - open_.bytes.size();
   if (record.size() > room && room < kLeastPieceBytes) {
     close(now, 0);
   } else if (record.size() > room) {
-    append(now, record.first(room), expires, urgent);
+    append(now, record.first(room), expires, urgent, is_worth_a_mix);
     close(now, room);
     record = record.subspan(room);
     continued_bytes_ = record.size();
   }
-  append(now, record, expires, urgent);
+  append(now, record, expires, urgent, is_worth_a_mix);
 }
 
 void Bundler::add_at_once(Instant now, ByteView record, Instant expires, bool urgent) {
   if (record.size() > bundle::kRoomBytes - open_.bytes.size()) close(now, 0);
-  const Instant others_need_mix_by = open_needs_mix_by_;
-  add(now, record, expires, urgent);
-  open_needs_mix_by_ = others_need_mix_by;
+  add(now, record, expires, urgent, /*is_worth_a_mix=*/false);
   close(now, 0);
 }
 
-void Bundler::append(Instant now, ByteView bytes, Instant expires, bool urgent) {
+void Bundler::append(Instant now, ByteView bytes, Instant expires, bool urgent, bool is_worth_a_mix) {
   open_.bytes.reserve(bundle::kRoomBytes);
   Writer{open_.bytes}.bytes(bytes);
   open_.expires = std::max(open_.expires, expires);
   open_.urgent |= urgent;
 
   const Duration slack = expires - rtt_ - now;
-  const Duration after_resend = slack - rtt_ - kResendMargin;
+  const Duration after_resend =
+      slack - rtt_ - from_ms(std::lerp(to_ms(kResendMargin), to_ms(kThriftyResendMargin), thrift_));
   const bool needs_mix = after_resend < 0ms;
-  if (needs_mix) open_needs_mix_by_ = std::min(open_needs_mix_by_, now + slack - kMixMargin);
+  if (needs_mix && is_worth_a_mix)
+    open_needs_mix_by_ = std::min(open_needs_mix_by_, now + slack - kMixMargin);
   const Duration spare = needs_mix ? slack - kMixMargin : after_resend;
   close_at_ = std::min(close_at_, now + std::min(spare / kSlackForWait, kLongestWait));
 }
@@ -91,7 +97,8 @@ void Bundler::close(Instant now, size_t cut_bytes) {
   out.u16(static_cast<uint16_t>(continued_bytes_));
   out.u16(static_cast<uint16_t>(open_.bytes.size() - continued_bytes_ - cut_bytes));
   out.bytes(open_.bytes);
-  const auto earned = static_cast<size_t>(static_cast<double>(open_.bytes.size()) * kMostMixShare);
+  const auto earned = static_cast<size_t>(static_cast<double>(open_.bytes.size()) *
+                                          std::lerp(kMostMixShare, kThriftyMixShare, thrift_));
   credit_bytes_ = std::min(credit_bytes_ + earned, kMostCreditBytes);
 
   if (open_needs_mix_by_ != kNever && !queued_ && lost_bytes_ > kLeastLoss * sent_bytes_)
@@ -110,7 +117,9 @@ void Bundler::close(Instant now, size_t cut_bytes) {
 void Bundler::expose(Instant now, ByteView body) {
   exposed_.push_back({number_, open_needs_mix_by_ + kMixMargin + rtt_, {body.begin(), body.end()}});
   mix_at_ = std::min(mix_at_, std::max(open_needs_mix_by_, now + kMixGap));
-  if (static_cast<double>(++unmixed_) * lost_bytes_ >= kLossesInMix * sent_bytes_) mix(now);
+  if (static_cast<double>(++unmixed_) * lost_bytes_ >=
+      std::lerp(kLossesInMix, kThriftyLossesInMix, thrift_) * sent_bytes_)
+    mix(now);
 }
 
 void Bundler::mix(Instant now) {

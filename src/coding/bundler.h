@@ -19,9 +19,11 @@ class Bundler {
 
   // Call several times a second.
   void note_line(Duration rtt, const LineReport& report);
+  // From 0 to 1: how dear the sender's upload is.
+  void set_thrift(double thrift) { thrift_ = thrift; }
   // The record shows where it ends, within kMaxRecordBytes. It is of use if it leaves a round trip before it
   // expires: half for the way, and half for the other end's doubt about this clock.
-  void add(Instant now, ByteView record, Instant expires, bool urgent);
+  void add(Instant now, ByteView record, Instant expires, bool urgent, bool is_worth_a_mix = true);
   // The same for a record that is protected otherwise. It waits for no others, and calls for no mix.
   void add_at_once(Instant now, ByteView record, Instant expires, bool urgent);
   std::optional<Message> poll(Instant now);
@@ -34,7 +36,7 @@ class Bundler {
     Bytes body;
   };
 
-  void append(Instant now, ByteView bytes, Instant expires, bool urgent);
+  void append(Instant now, ByteView bytes, Instant expires, bool urgent, bool is_worth_a_mix);
   // Its last `cut_bytes` begin a record that the next one ends.
   void close(Instant now, size_t cut_bytes);
   void expose(Instant now, ByteView body);
@@ -42,6 +44,7 @@ class Bundler {
 
   Duration rtt_{};
   bool queued_ = false;
+  double thrift_ = 0;
   double sent_bytes_ = 0;  // lately, and how many of them were lost
   double lost_bytes_ = 0;
 

@@ -153,6 +153,11 @@ void GuestPort::tend(Instant now) {
   for (auto& [id, chair] : chairs_) {
     if (webrtc::Sctp* association = endpoint_.association(id)) chair.send_answers(now, *association);
   }
+  take_notices();
+  transfers_.send(now);
+}
+
+void GuestPort::take_notices() {
   while (const std::optional<guest::Outgoing> outgoing = node_.guests().poll_notice()) {
     const auto& [to, notice, expires, urgent] = *outgoing;
     if (std::holds_alternative<guest::Greeting>(notice) || std::holds_alternative<guest::Pong>(notice))
@@ -160,7 +165,6 @@ void GuestPort::tend(Instant now) {
     if (webrtc::Sctp* association = endpoint_.association(to))
       association->send({node_.guests().channel_of(*outgoing), guest::encode(notice), expires, urgent});
   }
-  transfers_.send(now);
 }
 
 void GuestPort::do_chores(Instant now) {
@@ -196,6 +200,7 @@ bool GuestPort::poll_transmit(Instant now, Datagram& out) {
     const size_t bytes = packet->to.web ? out.size + https::PacketSocket::kHeaderBytes
                                         : out.packet_bytes() + (packet->to.tcp ? webrtc::kTcpExtraBytes : 0);
     node_.guests().count_sent(now, bytes, endpoint_.next_packet_at(can_take_) <= now);
+    take_notices();
     if (!packet->to.tcp) {
       std::ranges::copy(packet->bytes, out.bytes.begin());
       return true;

@@ -35,6 +35,7 @@ class GuestPort {
   void take_events(Instant now);
   void handle_message(Instant now, guest::GuestId id, const webrtc::Message& message);
   void do_chores(Instant now);
+  void take_notices();
   bool has_room(const webrtc::Path& path) const;
   void sweep_web_sockets();
 

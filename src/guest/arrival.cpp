@@ -79,6 +79,7 @@ void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arriva
   hosting.pass = pass;
   hosting.stage = fits ? Hosting::Stage::here : Hosting::Stage::no_room;
   meeting_.host(now, *(guest.hosting = hosting));
+  demand_.reset();
   ask_for_key(now, id, guest);
   tell(id, Answer{fits ? Answer::Verdict::taken_in : Answer::Verdict::no_room});
 }

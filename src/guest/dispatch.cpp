@@ -3,8 +3,8 @@
 namespace tidemesh::guest {
 namespace {
 
-// As long as the pacer's longest burst, so that a host that wakes late still fills its line.
-constexpr Duration kMostBacklog = 10ms;
+// With 10 ms, key frames shared the line and took 20, of which no mix or resend knew.
+constexpr Duration kMostBacklog = 1ms;
 // The transport drops what has expired, and says nothing of that.
 constexpr Duration kIdleAfter = 15ms;
 // Of a packet with acknowledgements or a pong.
@@ -13,19 +13,25 @@ constexpr size_t kMostBytesWithoutMedia = 160;
 constexpr Duration kLeadOfLargePictures = 15ms;
 // Longer than the key frames of a new speaker take.
 constexpr Duration kStandsAfter = 250ms;
-constexpr Duration kLongestStandingWait = 25ms;
+// A loss breaks a picture until its next key frame, so the same few tiles bear them all.
+constexpr Duration kLongestStandingWait = 40ms;
+constexpr Duration kWaitForEachLesserTile = 6ms;
 constexpr Duration kLeadOfSpeech = 1h;
 
 }  // namespace
 
 void Dispatch::add(Instant now, Instant leave_by, std::shared_ptr<Frame> frame,
-                   std::span<const uint32_t> guests) {
+                   std::span<const uint32_t> guests, size_t lesser_tiles) {
   const Track track = track_of(frame->stream);
   const Duration lead = track == Track::speech  ? kLeadOfSpeech
                         : track == Track::video ? kLeadOfLargePictures
                                                 : 0ms;
   if (jobs_.empty()) waiting_since_ = now;
-  jobs_.push({leave_by - lead, now, std::move(frame), {guests.begin(), guests.end()}});
+  const Instant stale_at =
+      track == Track::thumbnail
+          ? now + kLongestStandingWait + kWaitForEachLesserTile * static_cast<int>(lesser_tiles)
+          : kNever;
+  jobs_.push({leave_by - lead, now, stale_at, std::move(frame), {guests.begin(), guests.end()}});
 }
 
 std::optional<Dispatch::Job> Dispatch::poll(Instant now, Rate pace) {
@@ -33,9 +39,7 @@ std::optional<Dispatch::Job> Dispatch::poll(Instant now, Rate pace) {
   while (next_wake(pace) <= now) {
     Job job = jobs_.top();
     jobs_.pop();
-    if (track_of(job.frame->stream) != Track::thumbnail || now < waiting_since_ + kStandsAfter ||
-        now < job.added_at + kLongestStandingWait)
-      return job;
+    if (now < waiting_since_ + kStandsAfter || now < job.stale_at) return job;
   }
   return std::nullopt;
 }

@@ -11,9 +11,9 @@ namespace tidemesh::guest {
 
 // The frames that wait for a host's uplink. The transport serves its connections in turn, so in a burst every
 // guest's frame would end last, and behind it all speech. It is therefore handed only what it can send in the
-// next few milliseconds. Speech goes first, and then what has the least time left, a large picture sooner
-// than a thumbnail. When the queue stands, thumbnails are dropped early: sent at their last moment, they
-// would all need mixes, and the queue would never end.
+// next millisecond, and more with each packet that leaves. Speech goes first, and then what has the least
+// time left, a large picture sooner than a thumbnail. When the queue stands, thumbnails are dropped early:
+// sent at their last moment, they would all need mixes, and the queue would never end.
 class Dispatch {
  public:
   struct Frame {
@@ -24,13 +24,16 @@ class Dispatch {
   struct Job {
     Instant rank;
     Instant added_at;
+    Instant stale_at;  // in a queue that stands
     std::shared_ptr<Frame> frame;
     boost::container::small_vector<uint32_t, 1> guests;  // several only if they are of one pod
 
     bool operator<(const Job& other) const { return rank > other.rank; }
   };
 
-  void add(Instant now, Instant leave_by, std::shared_ptr<Frame> frame, std::span<const uint32_t> guests);
+  // `lesser_tiles` are those that its guests would rather lose.
+  void add(Instant now, Instant leave_by, std::shared_ptr<Frame> frame, std::span<const uint32_t> guests,
+           size_t lesser_tiles = 0);
   // Nothing while the transport has enough, at that pace.
   std::optional<Job> poll(Instant now, Rate pace);
   Instant next_wake(Rate pace) const;

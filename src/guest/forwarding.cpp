@@ -19,6 +19,10 @@ constexpr Duration kTimeInHost = 10ms;
 constexpr Duration kTimeInPod = 60ms;
 // All that goes to a closed tab would be repaired, and so cost the host several times what it did.
 constexpr Duration kSilentInPod = 200ms;
+// Of frames that left with less, for jitter and the browser's turn, nearly all were missed.
+constexpr Duration kLeastTimeInHand = 3ms;
+// For a thumbnail that has waited so long, a mix would cost those behind it more than it saves.
+constexpr Duration kQueueThatEndsMixes = 12ms;
 constexpr Duration kNamingSpan = 1s;
 
 }  // namespace
@@ -73,6 +77,7 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
   struct PodsPart {
     Instant leave_by = kNever;
     std::vector<GuestId> viewers;
+    size_t lesser = 0;
   };
   std::map<pod::PodId, PodsPart> pods;
   bool is_bridged = false;
@@ -87,10 +92,12 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
     const Instant expires = play_by + guest.least_ways.up;
     const Instant leave_by = expires - guest.downlink.rtt().value_or(0ms);
     const bool is_late = leave_by < now;
-    if (guest.size_changes.awaits_key_frame(id, frame.info.key && !is_late))
+    if (guest.size_changes.awaits_key_frame(id, frame.info.key && !is_late)) {
       ask_for_key_frame(now, guest, id);
+      continue;  // it could not be decoded, and the old size still comes
+    }
     if (is_late) continue;  // it would count against the guest's line
-    auto& [since, named_at, key] = taken->second;
+    auto& [since, named_at, key, lesser] = taken->second;
     give_keys(guest_id, guest, signer, run_of(id), key);
     since = std::min(since, now);
     const bool urgent = track_of(id) == Track::speech;
@@ -107,11 +114,12 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
                    guest.is_in_pod ? pods_->pod_of(guest_id) : std::nullopt) {
       pods[*pod].leave_by = std::min(pods[*pod].leave_by, leave_by - kTimeInPod);
       pods[*pod].viewers.push_back(guest_id);
+      pods[*pod].lesser = std::max(pods[*pod].lesser, lesser);
     } else {
-      dispatch_.add(now, leave_by, outgoing, {&guest_id, 1});
+      dispatch_.add(now, leave_by, outgoing, {&guest_id, 1}, lesser);
     }
   }
-  for (const auto& [pod, part] : pods) dispatch_.add(now, part.leave_by, outgoing, part.viewers);
+  for (const auto& [pod, part] : pods) dispatch_.add(now, part.leave_by, outgoing, part.viewers, part.lesser);
   dispatch(now);
   if (is_bridged)
     hand_to_bridge({signer, id, number, frame.info, frame.sent_at + offset, play_by, frame.data},
@@ -136,7 +144,7 @@ void Guests::dispatch(Instant now) {
       if (guest == nullptr || !guest->taken.contains(stream)) continue;
       const Instant expires = play_by + guest->least_ways.up;
       const Instant leave_by = expires - guest->downlink.rtt().value_or(0ms);
-      if (leave_by < now + dispatch_.backlog(pace) / 2) continue;
+      if (leave_by < now + dispatch_.backlog(pace) / 2 + kLeastTimeInHand) continue;
       context_.uplink.queued_for_guest(leave_by);
       const auto pod = guest->is_in_pod ? pods_->pod_of(id) : std::nullopt;
       if (pod && (in_pod.empty() || pod == pods_->pod_of(in_pod.front()))) {
@@ -144,8 +152,10 @@ void Guests::dispatch(Instant now) {
         in_pod.push_back(id);
         continue;
       }
+      const bool is_worth_a_mix =
+          track_of(stream) != Track::thumbnail || now < job->added_at + kQueueThatEndsMixes;
       for (const SharedBytes& record : records)
-        guest->bundler.add(now, *record, expires, !is_picture(stream));
+        guest->bundler.add(now, *record, expires, !is_picture(stream), is_worth_a_mix);
       send_bundles(now, id, *guest);
     }
     if (in_pod.empty()) continue;

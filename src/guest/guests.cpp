@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kTick = 100ms;
 constexpr double kBlend = 0.1;  // of rates, in a tick
+// With the other, each key frame of the speaker raised every seat's cost, and tiles were shed for seconds.
+constexpr double kBlendOfStreams = 0.03;
 // A guest's entries spread on its host's credit, so it may make about as many as a member's node would.
 constexpr Duration kEntrySpacing = 250ms;
 constexpr int kEntryBurst = 40;
@@ -61,7 +63,7 @@ void Guests::handle(Instant now, GuestId id, Request request) {
                  [&](Arrive& m) { take_in(now, id, guest, m); },
                  [&](Submit& m) { submit(now, id, guest, std::move(m.entry)); },
                  [&](Publish& m) { publish(now, guest, m); },
-                 [&](Symbol& m) { take_symbol(now, id, guest, m); }, [](LanePing) {},
+                 [&](Symbol& m) { take_symbol(now, id, guest, m); }, [](LanePing) {}, [](Load) {},
                  [&](PodWord& m) { take_pod_word(now, id, guest, m.bytes); },
                  [&](Depart) { see_off(now, guest, meeting::End::closed); },
                  [&](Leave) { see_off(now, guest, meeting::End::goodbye); }},
@@ -109,6 +111,7 @@ void Guests::handle_timeout(Instant now) {
   dispatch(now);
   if (now >= bundles_due_) send_bundles(now);
   if (now < next_wake() || !tick_.due(now)) return;
+  demand_.reset();
   for (auto& [id, guest] : guests_) {
     if (!meeting_.may(meeting::Deed::seat_guests) || needs_another_run(now, guest))
       dismiss(now, id, guest, Answer::Verdict::no_room);
@@ -125,15 +128,15 @@ void Guests::handle_timeout(Instant now) {
   make_room(now);
   begin_probes(now);
   forget_rested_cameras(now);
-  const auto follow = [](Rate& rate, size_t& bytes) {
-    rate = rate + (Rate::of(static_cast<double>(std::exchange(bytes, 0)), kTick) - rate) * kBlend;
+  const auto follow = [](Rate& rate, size_t& bytes, double blend = kBlend) {
+    rate = rate + (Rate::of(static_cast<double>(std::exchange(bytes, 0)), kTick) - rate) * blend;
   };
-  for (auto& [id, stream] : streams_) follow(stream.rate, stream.bytes);
+  for (auto& [id, stream] : streams_) follow(stream.rate, stream.bytes, kBlendOfStreams);
   sent_bytes_ -= std::min(std::exchange(probed_bytes_, 0), sent_bytes_);
   if (guests_.empty() && sent_bytes_ == 0) upload_ = {};
   follow(upload_, sent_bytes_);
   context_.uplink.set_aside(upload_);
-  relaying_ = relaying_ + (context_.uplink.upload() - upload_ - relaying_) * kBlend;
+  relaying_ = relaying_ + (context_.uplink.upload() - upload_ - relaying_) * kBlendOfStreams;
   measure_pods();
   watches_in_tick_ = 0;
   stale_ = true;
@@ -142,7 +145,8 @@ void Guests::handle_timeout(Instant now) {
 void Guests::count_sent(Instant now, size_t packet_bytes, bool more_waits) {
   sent_bytes_ += packet_bytes;
   dispatch_.note_sent(now, packet_bytes, more_waits);
-  context_.uplink.sent_to_guest(now, packet_bytes, more_waits);
+  dispatch(now);
+  context_.uplink.sent_to_guest(now, packet_bytes, more_waits || !outbox_.empty());
 }
 
 std::optional<Outgoing> Guests::poll_notice() {

@@ -65,7 +65,8 @@ class Guests {
   void disconnect(Instant now, GuestId id);
   std::optional<Outgoing> poll_notice();
   Channel channel_of(const Outgoing& outgoing) const;
-  // Every packet to a guest needs a turn, and must then be counted with all its headers.
+  // Every packet to a guest needs a turn, and must then be counted with all its headers. That may
+  // bring further notices, which are to be polled before the next packet.
   bool has_turn(Instant now) const { return context_.uplink.is_guests_turn(now); }
   Instant next_turn() const { return context_.uplink.ready_at(); }
   void count_sent(Instant now, size_t packet_bytes, bool more_waits);
@@ -153,6 +154,7 @@ class Guests {
     Instant since = kNever;
     Instant named_at = kLongAgo;  // when a frame last said whose it was
     KeyNumber key = 0;            // the latest of its source's that the guest has been sent
+    size_t lesser = 0;            // how many streams come after it in the guest's list
   };
   struct Guest {
     Key connection;
@@ -189,6 +191,7 @@ class Guests {
     Instant offer_lasts_until = kLongAgo;
     std::optional<Arrive> outrun;  // it came too late for the seat that it had been offered
     Referrals referrals;
+    mutable Demand counted;  // in demand_
 
     std::optional<Seat> seat;  // once it has said what it watches
     Downlink downlink;
@@ -277,13 +280,14 @@ class Guests {
   double fullness_of(const Demand& demand) const;
   size_t most_beside(const Guest& guest) const;
   Rate booking_of(const Guest& guest) const;
+  Demand demand_of(const Guest& guest) const;
   Demand demand_without(const Guest* guest) const;
   // Until it has said who it is, it may be admitted.
   std::optional<Duration> price_for(const Guest& guest,
                                     meeting::Standing standing = meeting::Standing::admitted) const;
   bool is_full_for(const Guest& guest) const;
   std::optional<GuestId> giving_way_to(const Guest& guest, meeting::Standing standing) const;
-  Duration own_delay() const;
+  Duration own_delay(const Guest& guest) const;
   void refer_to_nearer(Instant now, GuestId id, Guest& guest);
   void make_room(Instant now);
 
@@ -314,6 +318,7 @@ class Guests {
 
   // probing.cpp
   void begin_probes(Instant now);
+  void begin_uplink_probe(Instant now, Guest& guest);
   void time_standby(Instant now, GuestId id, Guest& guest);
   void send_probe(Instant now, GuestId id, Guest& guest);
 
@@ -355,7 +360,8 @@ class Guests {
   std::deque<Outgoing> outbox_;
   std::vector<PlayFrame> bridged_;
   Instant bundles_due_ = kNever;
-  Rate relaying_;  // what this node sends to members, smoothed
+  Rate relaying_;                         // what this node sends to members, smoothed
+  mutable std::optional<Demand> demand_;  // nothing once it has changed
   Instant short_at_ = kLongAgo;
   bool stale_ = false;
   size_t guests_cameras_ = 0;  // in the whole meeting

@@ -68,6 +68,7 @@ void Guests::handle_lane(Instant now, GuestId id, Guest& lane, const Request& re
   Guest* owner = find_here(lane.lane_of);
   if (const auto* symbol = get_if<Symbol>(&request); symbol && owner)
     take_symbol(now, lane.lane_of, *owner, *symbol);
+  if (owner && holds_alternative<Load>(request)) owner->last_hop.uplink_probe().note_load(now);
 }
 
 }  // namespace tidemesh::guest

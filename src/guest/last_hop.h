@@ -13,9 +13,10 @@ namespace tidemesh::guest {
 //
 // As between members, the two ways are taken to be alike only once the line has been seen idle, and only as
 // far as the two wall clocks do not say otherwise. See "What the deadline rests on" in docs/promises.md.
-// What a guest plays rests on its downlink, which is probed. What it sends rests on its uplink, which a host
-// cannot load, so there the round trip must have been short and level. Only the wall clocks show a queue that
-// keeps still, so if they are no witnesses, all that the uplink could hold comes off the round trip.
+// What a guest plays rests on its downlink, which is probed. What it sends rests on its uplink, which is
+// probed too if it has a lane and room beside its camera. If not, the round trip must have been short and
+// level. Only the wall clocks show a queue that keeps still, so if they are no witnesses, all that the uplink
+// could hold comes off the round trip.
 //
 // Each node sees that for itself, since its way to the guest may pass a queue that another's does not. The
 // guest's word covers only its own uplink: if that is clear, a long round trip counts as much as a short one.
@@ -37,6 +38,7 @@ class LastHop {
   bool wants_timings(Instant now) const;
 
   LineProbe& probe() { return probe_; }
+  LineProbe& uplink_probe() { return uplink_probe_; }
   // The least round trip, and when it was first about that.
   Duration base() const { return base_; }
   Instant since() const { return since_; }
@@ -47,6 +49,7 @@ class LastHop {
   void hear_witnesses(const WallLeads& own);
 
   LineProbe probe_;
+  LineProbe uplink_probe_{LineProbe::Loader::guest};
   Instant since_ = kLongAgo;
   std::deque<Duration> floors_;  // of the latest calm periods in a row, newest first
   Duration base_ = Duration::max();

@@ -29,6 +29,9 @@ constexpr size_t kMostResults = 8;
 constexpr int kQuickRounds = 10;
 constexpr int kMostDoublings = 6;
 constexpr Duration kRestAfterChoking = 2s;
+// Of what a guest was asked for. Some is lost, and its page answers a little late.
+constexpr double kLeastShareOfLoad = 0.85;
+constexpr Duration kMostLoadsLag = 10ms;
 
 // The mean of the lowest quarter, which neither a stall nor a key frame moves.
 double floor_ms(std::vector<Duration>& timings) {
@@ -70,9 +73,16 @@ void LineProbe::add(const LineReport::Timing& timing) {
   }
 }
 
+void LineProbe::note_load(Instant now) {
+  if (round_ && now < round_->end_of(kLoaded) + round_->rtt + kMostLoadsLag) ++round_->loads;
+}
+
 void LineProbe::review(Instant now) {
   if (!round_ || now < round_->end_of(kAfter) + round_->rtt) return;
   auto timings = std::move(round_->timings);
+  const bool was_loaded =
+      loader_ == Loader::host ||
+      static_cast<double>(round_->loads) >= kLeastShareOfLoad * static_cast<double>(round_->paddings);
   round_.reset();
   rested_at_ =
       rounds_ < kQuickRounds ? now : now + 1s * (1 << std::min(rounds_ - kQuickRounds, kMostDoublings));
@@ -82,7 +92,8 @@ void LineProbe::review(Instant now) {
     return;
   }
   const double before = floor_ms(timings[kBefore]), after = floor_ms(timings[kAfter]);
-  judge({load_, floor_ms(timings[kLoaded]) - (before + after) / 2, after - before});
+  const Result result{load_, floor_ms(timings[kLoaded]) - (before + after) / 2, after - before};
+  if (was_loaded || result.rise_ms >= kPlainRiseMs) judge(result);
 }
 
 void LineProbe::judge(Result result) {

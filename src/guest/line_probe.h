@@ -10,17 +10,22 @@
 
 namespace tidemesh::guest {
 
-// Tells a guest's long path from a queue on its downlink that keeps still, as mesh/load_probe.h does for a
-// member. A standing queue grows in proportion to any load. An idle line delays nothing until it is overrun.
+// Tells a guest's long path from a queue on its line, in one direction, that keeps still, as
+// mesh/load_probe.h does for a member. A standing queue grows in proportion to any load. An idle line delays
+// nothing until it is overrun.
 //
 // Each round times small messages before, under and after a short load. The browser's own acknowledgements
-// answer them, so the page takes no part. The load doubles from round to round, which spares a slow line.
+// answer them. The load doubles from round to round, which spares a slow line.
 // Where noise would hide what the usual load does, it doubles again, and so does the length of a round.
 class LineProbe {
  public:
   static constexpr Rate kUsualLoad = Rate::from_kbps(5600);
   static constexpr Rate kMostLoad = kUsualLoad * 4;
   static constexpr size_t kPaddingBytes = 1160;
+
+  // The load on an uplink is the guest's to send, so a round counts only if that came, and on time.
+  enum class Loader : uint8_t { host, guest };
+  explicit LineProbe(Loader loader = Loader::host) : loader_(loader) {}
 
   // When the next round may begin. Never while one runs, or once the line has been shown idle.
   Instant wanted_at() const { return round_ || is_idle_ ? kNever : rested_at_; }
@@ -35,6 +40,7 @@ class LineProbe {
   std::optional<size_t> poll(Instant now);
   Instant next_wake() const;
   void add(const LineReport::Timing& timing);
+  void note_load(Instant now);
   // Ends a round whose timings have had time to come. Call it after each report.
   void review(Instant now);
 
@@ -50,6 +56,7 @@ class LineProbe {
     Duration lead{};    // from one phase to the next
     Instant next_at;
     size_t paddings = 0;
+    size_t loads = 0;  // that the guest has sent for those
     std::array<std::vector<Duration>, kPhases> timings{};
 
     Instant start_of(int phase) const;
@@ -67,6 +74,7 @@ class LineProbe {
   void weigh_results();
   void outgrow_noise();
 
+  Loader loader_;
   std::optional<Round> round_;
   Instant rested_at_ = kLongAgo;
   int rounds_ = 0;

@@ -1,6 +1,7 @@
 #include "guest/messages.h"
 
 #include "base/overloaded.h"
+#include "coding/generation.h"
 #include "wire/fields.h"
 #include "wire/frame_seal.h"
 
@@ -96,7 +97,7 @@ Bytes encode(const Request& request) {
                  [&](const OwnKey& m) { m.key.write(out); }, [](Depart) {}, [](Leave) {}, [](Challenge) {},
                  [&](const Symbol& m) { out.bytes(m.bytes); }, [&](LanePing m) { out.u64(m.token); },
                  [&](const OwnOrders& m) { out.bytes(m.entries); },
-                 [&](const PodWord& m) { out.bytes(m.bytes); },
+                 [&](const PodWord& m) { out.bytes(m.bytes); }, [&](Load) { bytes.resize(kMaxSymbolBytes); },
                  [&](const Inquire& m) { out.bytes(m.about.key); }},
       request);
   return bytes;
@@ -148,6 +149,10 @@ std::optional<Request> decode_request(ByteView bytes) {
       break;
     case 13:
       Writer{request.emplace<PodWord>().bytes}.bytes(in.bytes(in.rest().size()));
+      break;
+    case 14:
+      if (in.bytes(in.rest().size()).size() + 1 < kMaxSymbolBytes) return std::nullopt;
+      request = Load{};
       break;
     default:
       in.reject();
@@ -222,6 +227,7 @@ Bytes encode(const Notice& notice) {
                           out.u8(m.symbols);
                         },
                         [&](const PodWord& m) { out.bytes(m.bytes); },
+                        [&](LoadWanted m) { out.u8(m.packets); },
                         [&](const Padding& m) {
                           bytes.assign(m.bytes, UINT8_MAX);
                           bytes.at(1) = kVersion;

@@ -103,9 +103,12 @@ struct PodWord {
   Bytes bytes;
 };
 
+// On a lane, and as large as a symbol. It answers a LoadWanted.
+struct Load {};
+
 // A message's type on the wire is its place in its list. Only ever append.
 using Request = std::variant<Hello, Ping, Arrive, Submit, Publish, Depart, Challenge, Inquire, Leave, OwnKey,
-                             Symbol, LanePing, OwnOrders, PodWord>;
+                             Symbol, LanePing, OwnOrders, PodWord, Load>;
 
 // From a host.
 
@@ -205,6 +208,11 @@ struct HoldSpeech {
   bool held = false;
 };
 
+// The guest is to put so many of Load on its lane at once: see line_probe.h.
+struct LoadWanted {
+  uint8_t packets = 0;
+};
+
 // The page passes it over, but can read this node's version from it.
 struct Padding {
   size_t bytes = 2;
@@ -212,7 +220,7 @@ struct Padding {
 
 using Notice = std::variant<Greeting, Pong, Answer, Media, Target, KeyWanted, Receipt, Company, Proof, Word,
                             Ground, DrawKey, SourceKey, Refer, LaneTerms, OwnOrders, HoldSpeech,
-                            stripe::Shortfall, PodWord, Padding>;
+                            stripe::Shortfall, PodWord, LoadWanted, Padding>;
 
 Bytes encode(const Request& request);
 Bytes encode(const Notice& notice);

@@ -1,3 +1,4 @@
+#include "governor/governor.h"
 #include "guest/guests.h"
 #include "mesh/announcement.h"
 
@@ -30,12 +31,21 @@ constexpr Duration kLastResort = 500ms;
 // Of the room. Below this, no other host's price can be enough lower to be worth a move.
 constexpr double kCrowdedAbove = 0.6;
 constexpr double kUsable = 0.85;  // of a line
+// Of the copies of a host's cameras. With all of them, wide hosts seemed full at 60%, and narrow ones
+// overflowed.
+constexpr double kShareOfCameras = 0.35;
+// A machine that cannot keep up is as dear as a line that is short.
+constexpr double kFullnessOfAStrainedHost = 1.2;
 // For a guest in a pod. Elsewhere it would be served directly until its links were open.
 constexpr Duration kWorthStaying = 10ms;
 constexpr Duration kShortageIsNewsAfter = 5s;
 // A node whose nearest peer is further is alone in its town, and need not have a slow line.
 constexpr Duration kLongestLastMile = 12ms;
 constexpr double kKeyFrameBytes = 12'000;
+// Of its camera. With half of that, real-call's speaker stayed at a host of 60 Mbit/s beside one of 220.
+constexpr Duration kKeyFrameCopiesHold = 150ms;
+// In deadlines, for each share of the time that a host stalls. All of a camera's viewers wait with it.
+constexpr double kPriceOfStalls = 2;
 // Fibre has about 7 ms, and a cable line 14.
 constexpr Duration kSlowHostAbove = 10ms;
 
@@ -43,6 +53,9 @@ Rate camera_of(const Intake& intake) {
   const Rate camera = intake.camera ? intake.camera->max : Rate{};
   return camera + std::min(intake.thumbnail, camera);
 }
+
+// By the one figure that every node is told, so that all price a camera alike.
+Rate copies_in(Rate need) { return need > kLargestSeat ? need - kUsualSeat : Rate{}; }
 
 }  // namespace
 
@@ -69,27 +82,37 @@ Rate Guests::booking_of(const Guest& guest) const {
 }
 
 // Those who wait or have been removed are sent no media, so they need none of the room.
-Demand Guests::demand_without(const Guest* guest) const {
-  Demand demand{.booked = (context_.uplink.upload() - upload_) * kRelayingThatStays};
-  if (const Member& self = context_.mesh.self(); self.camera)
-    demand.cameras = self.ceiling * kCopiesOfACamera;
-  for (const auto& [id, other] : guests_) {
-    if (other.seat) demand.speech = std::max(demand.speech, other.seat->speech());
-    if (&other == guest || !other.is_here() || other.is_local ||
-        meeting_.standing(other.hosting->pass.who) != meeting::Standing::admitted)
-      continue;
-    ++demand.seats;
-    demand.booked = demand.booked + booking_of(other);
-    demand.watched = demand.watched + watched_by(other);
-    demand.cameras = demand.cameras + camera_of(other.intake) * kCopiesOfACamera;
-  }
-  return demand;
+Demand Guests::demand_of(const Guest& guest) const {
+  if (!guest.hosting) return {.standing_by = std::min(need_of(guest), kUsualSeat)};
+  if (!guest.is_here() || guest.is_local ||
+      meeting_.standing(guest.hosting->pass.who) != meeting::Standing::admitted)
+    return {};
+  return {.seats = 1,
+          .booked = booking_of(guest),
+          .watched = watched_by(guest),
+          .cameras = camera_of(guest.intake) * kCopiesOfACamera};
 }
 
-// Cameras need their room whether or not they are being watched large just now.
+// Every ping asks for a price, so this is summed up only after a change, and at each tick.
+Demand Guests::demand_without(const Guest* guest) const {
+  if (!demand_) {
+    demand_ = Demand{.booked = (context_.uplink.upload() - upload_) * kRelayingThatStays};
+    if (const Member& self = context_.mesh.self(); self.camera)
+      demand_->cameras = self.ceiling * kCopiesOfACamera;
+    for (const auto& [id, each] : guests_) {
+      if (each.seat) demand_->speech = std::max(demand_->speech, each.seat->speech());
+      demand_->add(each.counted = demand_of(each));
+    }
+  }
+  return guest ? demand_->without(guest->counted) : *demand_;
+}
+
+// Cameras need room whether or not they are being watched large just now, but seldom all at once.
 double Guests::fullness_of(const Demand& demand) const {
-  return std::max(demand.watched / most_for_seats(),
-                  (demand.watched + demand.cameras) / (context_.uplink.capacity_with_guests() * kUsable));
+  const Rate line = context_.uplink.capacity_with_guests() * kUsable;
+  const double of_machine = context_.mesh.governor().health().thrift() * kFullnessOfAStrainedHost;
+  return std::max({of_machine, demand.watched / most_for_seats(),
+                   (demand.watched + demand.cameras * kShareOfCameras) / line});
 }
 
 size_t Guests::most_beside(const Guest& guest) const {
@@ -122,26 +145,32 @@ std::optional<Duration> Guests::price_for(const Guest& guest, meeting::Standing 
   if (guest.is_local) return 0ms;
   Demand demand = demand_without(&guest);
   ++demand.seats;
-  Rate standing_by;
-  for (const auto& [id, other] : guests_) {
-    if (&other != &guest && !other.hosting) standing_by = standing_by + std::min(need_of(other), kUsualSeat);
+  // Those who only watch make way for a camera, since their moves cost nobody else.
+  const Rate copies = copies_in(need_of(guest));
+  if (copies > Rate{}) {
+    demand.booked = demand.booked * kShareOfCameras;
+    demand.watched = {};
   }
-  demand.booked =
-      demand.booked + booking_of(guest) + std::min(standing_by * kStandbysShare, room() * kMostForStandbys);
+  demand.booked = demand.booked + booking_of(guest) +
+                  std::min(demand.standing_by * kStandbysShare, room() * kMostForStandbys);
   std::optional<Duration> price = price_of(demand, room(), context_.deadline);
   if (!price) return std::nullopt;
   if (guest.is_in_pod) price = std::max(*price - kWorthStaying, Duration{});
   const bool is_kept = context_.mesh.self().reach <= Reach::open && !guest.open_only;
-  demand.watched = demand.watched + watched_by(guest);
-  demand.cameras = demand.cameras + camera_of(guest.intake) * kCopiesOfACamera;
-  return *price + price_of_shortage(fullness_of(demand), guest.is_here(), context_.deadline) + own_delay() +
-         (is_kept ? kSurcharge : 0ms) + (meeting_.is_admitted() ? 0ms : kLastResort);
+  if (copies == Rate{}) demand.watched = demand.watched + watched_by(guest);
+  demand.cameras = demand.cameras + copies;
+  return *price + price_of_shortage(fullness_of(demand), guest.is_here(), context_.deadline) +
+         own_delay(guest) + (is_kept ? kSurcharge : 0ms) + (meeting_.is_admitted() ? 0ms : kLastResort);
 }
 
 // What this node's line adds to a frame's way beyond the guest's round trip, even while it is idle.
-Duration Guests::own_delay() const {
+Duration Guests::own_delay(const Guest& guest) const {
+  const Rate copies = copies_in(need_of(guest));
+  const double stalls = copies > Rate{} ? context_.mesh.governor().health().tail() : 0;
   return std::min(context_.mesh.hidden_queue().nearest_rtt() / 2, kLongestLastMile) +
-         context_.uplink.capacity_with_guests().time_for(kKeyFrameBytes);
+         context_.uplink.capacity_with_guests().time_for(kKeyFrameBytes +
+                                                         copies.bytes_in(kKeyFrameCopiesHold)) +
+         from_ms(to_ms(context_.deadline) * kPriceOfStalls * stalls);
 }
 
 void Guests::refer_to_nearer(Instant now, GuestId id, Guest& guest) {
@@ -153,7 +182,7 @@ void Guests::refer_to_nearer(Instant now, GuestId id, Guest& guest) {
   std::vector<Door> doors = guest.referrals.poll_nearer(now, context_.mesh, random_, *rtt, guest.open_only,
                                                         guest.intake.camera.has_value());
   // Once as it comes, and once as its camera starts, while a move still costs little.
-  if (guest.is_here() && own_delay() > kSlowHostAbove &&
+  if (guest.is_here() && own_delay(guest) > kSlowHostAbove &&
       guest.referrals.poll_neighbours(guest.intake.camera.has_value()))
     std::ranges::copy(draw_near_doors(context_.mesh, random_, guest.open_only), std::back_inserter(doors));
   if (!doors.empty()) tell(id, Refer{std::move(doors)});

@@ -1,13 +1,20 @@
 #include "governor/governor.h"
 #include "guest/guests.h"
 
-// Which guests' downlinks are probed, and when: see line_probe.h.
+// Which guests' lines are probed, and when: see line_probe.h.
 namespace tidemesh::guest {
 namespace {
 
 constexpr double kShareOfSpareUpload = 0.5;
 // A load lasts for less of its round than this, so two probes take the room of one.
 constexpr double kShareOfRound = 0.5;
+// A lighter load than the usual seldom decides, and a guest who is left on the proof needs more mixes.
+constexpr double kLeastShareOfLine = 0.12;
+// Of the line. Beyond this, probes of standbys were a twentieth of all that real-call's hosts sent.
+constexpr double kBusiestForStandbys = 0.5;
+// Of a guest's uplink, for its camera and the load together.
+constexpr double kShareOfUplink = 0.7;
+constexpr double kLineBytesOfACamera = 1.7;
 constexpr double kMostLateness = 0.5;
 constexpr Rate kLeastWorthSending = Rate::from_kbps(700);
 // A guest closes the lines that it only compares sooner than this, and all of those together would overrun
@@ -21,8 +28,6 @@ constexpr double kLossThatBlinds = 0.19;
 // Nearly all have passed by then, and half that loss is worth a heavy load. Without one, noise kept one
 // mobile guest in twenty on the proof for a whole call.
 constexpr int kUsualRounds = 6;
-// A guest who books more than this most likely has a camera.
-constexpr Rate kLargestSeat = Rate::from_kbps(5400);
 constexpr Duration kTimingGap = 23ms;  // which keeps in step with no camera
 
 }  // namespace
@@ -30,21 +35,25 @@ constexpr Duration kTimingGap = 23ms;  // which keeps in step with no camera
 // Those who are here come first, and the furthest first, since they gain most.
 void Guests::begin_probes(Instant now) {
   if (context_.proves_deadline || context_.mesh.governor().lateness() > kMostLateness) return;
-  Rate spare = (context_.uplink.capacity_with_guests() - context_.uplink.upload()) * kShareOfSpareUpload;
+  for (auto& [id, guest] : guests_) begin_uplink_probe(now, guest);
+  const Rate capacity = context_.uplink.capacity_with_guests();
+  Rate spare =
+      std::max((capacity - context_.uplink.upload()) * kShareOfSpareUpload, capacity * kLeastShareOfLine);
   const Rate most = spare, each = std::min(spare, LineProbe::kUsualLoad);
   if (each < kLeastWorthSending) return;
   std::vector<std::tuple<bool, Duration, GuestId>> waiting;
   for (auto& [id, guest] : guests_) {
     const LineProbe& probe = guest.last_hop.probe();
-    if (probe.is_running()) spare = spare - std::max(probe.load(), each) * kShareOfRound;
+    if (probe.is_running()) spare = spare - probe.load() * kShareOfRound;
     const bool is_standby = guest.greeted && !guest.hosting && now > guest.last_hop.since() + kStandbyAfter;
-    if (now >= probe.wanted_at() && guest.last_hop.base() / 2 < context_.deadline && !guest.is_bridged &&
+    if (now >= probe.wanted_at() && !guest.last_hop.uplink_probe().is_running() &&
+        guest.last_hop.base() / 2 < context_.deadline && !guest.is_bridged &&
         (is_standby || admitted(guest) != nullptr))
       waiting.emplace_back(is_standby, -guest.last_hop.base(), id);
   }
   std::ranges::sort(waiting);
   for (const auto& [is_standby, nearness, id] : waiting) {
-    if (spare < each) break;
+    if (spare < each || (is_standby && context_.uplink.upload() > capacity * kBusiestForStandbys)) break;
     LastHop& hop = guests_.at(id).last_hop;
     const Duration loss = is_standby ? 0ms : hop.base() / 2;
     const bool is_worth_most =
@@ -55,6 +64,19 @@ void Guests::begin_probes(Instant now) {
     spare = spare - std::max(hop.probe().load(), each) * kShareOfRound;
     bundles_due_ = now;
   }
+}
+
+// It costs this node nothing, and all the camera's viewers gain.
+void Guests::begin_uplink_probe(Instant now, Guest& guest) {
+  LastHop& hop = guest.last_hop;
+  const Intake& intake = guest.intake;
+  if (!intake.rate || intake.uplink.is_opening(now) || now < hop.uplink_probe().wanted_at() ||
+      hop.probe().is_running())
+    return;
+  const Rate room = intake.uplink.capacity() * kShareOfUplink - intake.rate->target() * kLineBytesOfACamera;
+  if (room < LineProbe::kUsualLoad * 0.5) return;
+  hop.uplink_probe().begin(now, hop.base(), room);
+  bundles_due_ = now;
 }
 
 // A standby's five pongs a second meet a camera's own queue too often to show a level floor. After a failover
@@ -79,7 +101,12 @@ void Guests::send_probe(Instant now, GuestId id, Guest& guest) {
     outbox_.insert(outbox_.end(), *paddings, {id, Padding{LineProbe::kPaddingBytes}, expires});
     probed_bytes_ += *paddings * LineProbe::kPaddingBytes;
   }
-  bundles_due_ = std::min(bundles_due_, probe.next_wake());
+  LineProbe& uplink_probe = guest.last_hop.uplink_probe();
+  if (const std::optional<size_t> loads = uplink_probe.poll(now)) {
+    const LoadWanted wanted{static_cast<uint8_t>(std::min<size_t>(*loads, UINT8_MAX))};
+    outbox_.push_back({id, wanted, now + guest.last_hop.base() + kPaddingLasts, true});
+  }
+  bundles_due_ = std::min({bundles_due_, probe.next_wake(), uplink_probe.next_wake()});
 }
 
 }  // namespace tidemesh::guest

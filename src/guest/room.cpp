@@ -13,9 +13,9 @@ constexpr double kPriceWhenFull = 0.2;
 // Of the most that guests may be sent. A price with no limit and one threshold moved each guest of real-call
 // five times, and ten after its failure: see journal/short-hosts.md.
 constexpr double kFullForNewcomers = 0.8;
-constexpr double kFullForTheSeated = 0.93;
-constexpr double kRiseWithin = 0.1;
-constexpr double kPriceOfShortage = 0.27;  // in deadlines
+constexpr double kFullForTheSeated = 0.88;
+constexpr double kRiseWithin = 0.22;       // with 0.1, a host at 1.5 was no dearer than one at 1
+constexpr double kPriceOfShortage = 0.45;  // in deadlines
 
 constexpr double kHeavyLoss = 0.15;
 constexpr int kQueuesInDeadline = 4;
@@ -33,11 +33,25 @@ constexpr Duration kLevelFor = 280ms;
 
 }  // namespace
 
+Rate most_for_guests(Rate capacity, Rate to_members) {
+  return std::clamp((capacity * 0.95 - to_members) * (1 / 1.125), capacity * 0.55, capacity * 0.78);
+}
+
 Rate fair_share(std::vector<Rate> needs, Rate room) {
   std::ranges::sort(needs, std::greater{});
   for (; needs.size() > 1 && needs.back() * static_cast<double>(needs.size()) < room; needs.pop_back())
     room = room - needs.back();
   return room * (1.0 / static_cast<double>(std::max<size_t>(needs.size(), 1)));
+}
+
+void Demand::add(const Demand& part) {
+  *this = {seats + part.seats,     booked + part.booked,   speech,
+           watched + part.watched, cameras + part.cameras, standing_by + part.standing_by};
+}
+
+Demand Demand::without(const Demand& part) const {
+  return {seats - part.seats,     booked - part.booked,   speech,
+          watched - part.watched, cameras - part.cameras, standing_by - part.standing_by};
 }
 
 std::optional<Duration> price_of(const Demand& demand, Rate room, Duration deadline) {

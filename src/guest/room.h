@@ -13,12 +13,13 @@ namespace tidemesh::guest {
 // The part of an uplink that guests may have. The rest keeps their host a member, and lets its camera out.
 inline Rate room_in(Rate capacity) { return capacity * 0.7; }
 
-// What they are sent before any loses a tile. It is less than that where members need much, since a camera
-// that has to slow down costs everybody. A line takes an eighth more than a seat's streams, for mixes and
-// resends.
-inline Rate most_for_guests(Rate capacity, Rate to_members) {
-  return std::clamp((capacity * 0.95 - to_members) * (1 / 1.125), capacity * 0.55, room_in(capacity));
-}
+// What they are sent before any loses a tile. It is a little more than that, but less where members need
+// much, since a camera that has to slow down costs everybody. A line takes an eighth more than a seat's
+// streams, for mixes and resends.
+Rate most_for_guests(Rate capacity, Rate to_members);
+
+// A guest who books more than this most likely has a camera.
+inline constexpr Rate kLargestSeat = Rate::from_kbps(5400);
 
 // The most that any one guest is sent. What the modest leave goes to the others, equally.
 Rate fair_share(std::vector<Rate> needs, Rate room);
@@ -26,10 +27,15 @@ Rate fair_share(std::vector<Rate> needs, Rate room);
 // What a host's guests ask of it.
 struct Demand {
   size_t seats = 0;
-  Rate booked;     // for all that they watch, and for what may yet come
-  Rate speech;     // for each
-  Rate watched{};  // by all, as it is
-  Rate cameras{};  // for the copies of theirs, and of the host's own
+  Rate booked;         // for all that they watch, and for what may yet come
+  Rate speech;         // for each
+  Rate watched{};      // by all, as it is
+  Rate cameras{};      // for the copies of theirs, and of the host's own
+  Rate standing_by{};  // the seats of those who only keep it ready
+
+  // These two leave the speech as it is.
+  void add(const Demand& part);
+  Demand without(const Demand& part) const;
 };
 // Of one of those seats. Nothing if there is no room even for their speech.
 std::optional<Duration> price_of(const Demand& demand, Rate room, Duration deadline);

@@ -1,3 +1,5 @@
+#include <numbers>
+
 #include "guest/guests.h"
 #include "guest/pod/host.h"
 
@@ -8,6 +10,9 @@ namespace {
 // Until measured. Most microphones send nothing.
 constexpr Rate kUsualVideo = Rate::from_kbps(480);
 constexpr Rate kUsualThumbnail = Rate::from_kbps(95);
+constexpr double kLineBytesOfVideo = 1.12;
+// Of the line, for mixes.
+constexpr double kThriftyFrom = 0.6, kThriftyAt = 0.78;
 // Each makes the host share out its upload anew. Further ones wait for the next tick.
 constexpr size_t kMostWatchesAtOnce = 4;
 
@@ -56,6 +61,8 @@ void Guests::report(Instant now, GuestId id, const LineReport& report) {
     guest.downlink.add(now, report, context_.deadline);
   }
   guest.last_hop.add(now, report, context_.mesh.wall_leads());
+  const double load = context_.uplink.upload() / context_.uplink.capacity_with_guests();
+  guest.bundler.set_thrift(std::clamp((load - kThriftyFrom) / (kThriftyAt - kThriftyFrom), 0.0, 1.0));
   guest.bundler.note_line(guest.downlink.rtt().value_or(0ms), report);
   if (report.least_rtt)
     pods_->note_line(id, *report.least_rtt - guest.downlink.rtt().value_or(*report.least_rtt));
@@ -75,7 +82,9 @@ std::vector<std::pair<PeerId, Track>> Guests::shed_for(GuestId id) const {
 Rate Guests::rate_of(StreamId stream) const {
   if (const auto known = streams_.find(stream); known != streams_.end()) return known->second.rate;
   if (!is_picture(stream)) return {};
-  return track_of(stream) == Track::video ? kUsualVideo : kUsualThumbnail;
+  if (track_of(stream) == Track::thumbnail) return kUsualThumbnail;
+  const Member* source = context_.mesh.participant(run_of(stream));
+  return std::max(kUsualVideo, source ? source->ceiling * kLineBytesOfVideo : Rate{});
 }
 
 // Returns all that the guest is now sent: those, and the old sizes of pictures that are changing.
@@ -92,8 +101,9 @@ std::vector<StreamId> Guests::take_streams(Instant now, Guest& guest, std::vecto
     if (dropped) guest.key_frames.forget(each.first);
     return dropped;
   });
+  size_t lesser = streams.size();
   for (const StreamId id : streams) {
-    guest.taken.try_emplace(id);
+    guest.taken[id].lesser = --lesser;
     if (streams_.contains(id)) continue;
     const PeerId& source = context_.mesh.participant(run_of(id))->id;
     streams_.emplace(id, Stream{source, {context_.secret, source, id}, rate_of(id)});
@@ -112,7 +122,9 @@ void Guests::forget_streams_that_changed_hands() {
 }
 
 bool Guests::refresh(Instant now) {
-  if (!std::exchange(stale_, false) || (guests_.empty() && streams_.empty())) return false;
+  if (!std::exchange(stale_, false)) return false;
+  demand_.reset();
+  if (guests_.empty() && streams_.empty()) return false;
   forget_streams_that_changed_hands();
   review_pods(now);
   const CostOf cost_of = std::bind_front(&Guests::rate_of, this);
@@ -126,8 +138,10 @@ bool Guests::refresh(Instant now) {
   std::map<StreamId, size_t> ranks;
   for (auto& [id, guest] : guests_) {
     std::vector<StreamId> fitting;
-    if (is_served(guest))
-      fitting = guest.seat->fit(now, guest.downlink.within_limit(share * (1 / cost_factor(guest))), cost_of);
+    // Were shares alike, a host that lacks one tile would take one from every guest.
+    const Rate own_share =
+        share * (1 / cost_factor(guest)) + kUsualThumbnail * std::fmod(id * std::numbers::phi, 1.0);
+    if (is_served(guest)) fitting = guest.seat->fit(now, guest.downlink.within_limit(own_share), cost_of);
     size_t rank = 0;
     for (const StreamId stream : take_streams(now, guest, std::move(fitting))) {
       size_t& best = ranks.try_emplace(stream, rank).first->second;

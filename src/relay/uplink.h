@@ -65,7 +65,7 @@ class Uplink {
   // Guests' datagrams are queued elsewhere, but share the pace. While both wait, they have two turns in
   // three, or one in six while a parcel has less slack than any of their frames.
   bool is_guests_turn(Instant now) const;
-  void queued_for_guest(Instant leave_by) { guests_leave_by_ = std::min(guests_leave_by_, leave_by); }
+  void queued_for_guest(Instant leave_by) { guests_leave_by_ = leave_by; }
   Instant ready_at() const { return pacer_.ready_at(); }
   void sent_to_guest(Instant now, size_t packet_bytes, bool more_waits);
   // What guests take is offered to nobody else.
@@ -132,7 +132,7 @@ class Uplink {
   Rate for_guests_;
   int guest_turns_ = 0;               // in a row
   int own_turns_ = 0;                 // likewise
-  Instant guests_leave_by_ = kNever;  // the earliest, since nothing last waited for them
+  Instant guests_leave_by_ = kNever;  // of the latest frame, while any waits
   std::optional<Rate> most_offered_;
   Duration downlink_queue_{};
   std::optional<Grant> probe_grant_;  // for the next one

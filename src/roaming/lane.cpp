@@ -39,6 +39,13 @@ size_t Lane::take_padding(Instant now) {
   return std::min(terms_.padding_packets, kMostPaddingPackets);
 }
 
+size_t Lane::take_load(Instant now, size_t packets) {
+  if (!is_usable(now, 0ms)) return 0;
+  packets = std::min({packets, kMostPaddingPackets, kMostLoadPackets - dialled_->loads});
+  dialled_->loads += packets;
+  return packets;
+}
+
 // The first pong after the padding shows that it has passed.
 bool Lane::is_usable(Instant now, Duration silence) const {
   const Duration patience = silence > kMainLineDownAfter ? kDeadAfter : kStalledAfter;

@@ -13,6 +13,9 @@ class Lane {
   // Whatever a host asks for. They open a window for 50 kB.
   static constexpr size_t kMostPaddingPackets = 80;
 
+  // Likewise, for the probes of one lane: 3.4 MB, or thirty usual rounds.
+  static constexpr size_t kMostLoadPackets = 3000;
+
   // What the host has last said.
   struct Terms {
     bool is_wanted = false;
@@ -26,6 +29,9 @@ class Lane {
   // without them the first key frames would each wait a round trip.
   size_t take_padding(Instant now);
 
+  // How many of the full packets that a host's probe asks for are to be sent. See guest/line_probe.h.
+  size_t take_load(Instant now, size_t packets);
+
   // Whether frames go by the lane now, or else by the first connection, whose silence that is.
   bool is_usable(Instant now, Duration silence) const;
   std::vector<Bytes> cut(ByteView message) { return sender_.cut(message, terms_.loss); }
@@ -36,6 +42,7 @@ class Lane {
     Instant at;
     Instant answered_at = kLongAgo;
     Instant padded_at = kNever;
+    size_t loads = 0;
   };
 
   Terms terms_;

@@ -28,7 +28,7 @@ class AGuestsLastHop : public testing::Test {
   // A transfer's queue holds whatever was added within its last round trip. An idle line holds only what it
   // has had no time for.
   void play_probe(Duration rtt) {
-    LineProbe& probe = hop_.probe();
+    LineProbe& probe = guests_share_of_load_ ? hop_.uplink_probe() : hop_.probe();
     if (now_ >= probe.wanted_at()) probe.begin(now_, hop_.base(), LineProbe::kMostLoad);
     const Duration each = line_.time_for(LineProbe::kPaddingBytes);
     for (Instant at = probe.next_wake(); at < now_ + 100ms; at = probe.next_wake()) {
@@ -36,7 +36,9 @@ class AGuestsLastHop : public testing::Test {
       free_at_ = std::max(free_at_, at);
       timings_.push_back({at, rtt + from_ms(random_.unit() * to_ms(jitter_)) +
                                   (is_downloading_ ? each * std::ssize(paddings_) : free_at_ - at)});
-      const size_t count = probe.poll(at).value_or(0);
+      size_t count = probe.poll(at).value_or(0);
+      if (guests_share_of_load_ && !random_.chance(*guests_share_of_load_)) count = 0;
+      for (size_t load = 0; load < count; ++load) probe.note_load(at + rtt + load_lag_);
       paddings_.insert(paddings_.end(), count, at);
       free_at_ += each * count;
     }
@@ -50,6 +52,8 @@ class AGuestsLastHop : public testing::Test {
   Duration jitter_{};
   Random random_{1};
   bool is_downloading_ = false;
+  std::optional<double> guests_share_of_load_;  // if its uplink is probed instead
+  Duration load_lag_{};
   std::vector<LineReport::Timing> timings_;
   std::vector<Instant> paddings_;
   Instant free_at_;
@@ -71,6 +75,28 @@ TEST_F(AGuestsLastHop, IsTakenToBeEvenForPlayingOnceProbedAndForSendingOnceLevel
 TEST_F(AGuestsLastHop, ButNeverForSendingWithoutAWitness) {
   time_for(30s, 20ms, 20ms);
   EXPECT_EQ(ways(), of(19ms, 0ms));
+}
+
+TEST_F(AGuestsLastHop, IsTakenToBeEvenForSendingOnceItsUplinkHasBorneALoad) {
+  guests_share_of_load_ = 1;
+  time_for(4s, 20ms, 20ms);
+  EXPECT_EQ(ways(), of(0ms, 19ms));
+}
+
+TEST_F(AGuestsLastHop, StaysOnTheProofBehindAnUploadThatKeepsStill) {
+  guests_share_of_load_ = 1;
+  is_downloading_ = true;
+  time_for(60s, 35ms, 5ms);
+  EXPECT_FALSE(was_trusted_);
+}
+
+TEST_F(AGuestsLastHop, StaysOnTheProofIfTheLoadComesThinOrLate) {
+  guests_share_of_load_ = 0.4;
+  time_for(30s, 20ms, 20ms);
+  guests_share_of_load_ = 1;
+  load_lag_ = 100ms;
+  time_for(60s, 20ms, 20ms);
+  EXPECT_FALSE(was_trusted_);
 }
 
 TEST_F(AGuestsLastHop, WithoutAWitnessLosesOnlyWhatANearerNodeLeavesInDoubt) {

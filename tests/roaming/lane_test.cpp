@@ -20,6 +20,8 @@ class AGuestsLane : public testing::Test {
     return lane_.is_usable(now_, main_lines_silence);
   }
 
+  size_t take_load(size_t packets) { return lane_.take_load(now_, packets); }
+
   size_t dials = 0;
   size_t padded = 0;
 
@@ -40,6 +42,15 @@ TEST_F(AGuestsLane, CarriesFramesOnlyWhileItAnswers) {
   EXPECT_EQ(dials, 1U);
   pass(100ms, {false}, true);
   EXPECT_FALSE(is_usable());
+}
+
+TEST_F(AGuestsLane, CarriesABoundedLoadForItsHostsProbe) {
+  EXPECT_EQ(take_load(3), 0U);
+  pass(1s, {true}, true);
+  size_t sent = take_load(3);
+  EXPECT_EQ(sent, 3U);
+  for (int asked = 0; asked < 1000; ++asked) sent += take_load(255);
+  EXPECT_EQ(sent, Lane::kMostLoadPackets);
 }
 
 TEST_F(AGuestsLane, KeepsItsFramesWhileTheMainLineIsSilentToo) {

@@ -100,6 +100,10 @@ Lane::Step tick_lane(Lane* lane, double now, bool is_wanted, double loss, size_t
                     std::isfinite(answered_at) ? Instant{from_ms(answered_at)} : kLongAgo);
 }
 
+TM_EXPORT(take_load) size_t take_load(Lane* lane, double now, size_t packets) {
+  return lane->take_load(Instant{from_ms(now)}, packets);
+}
+
 TM_EXPORT(take_padding) size_t take_padding(Lane* lane, double now) {
   return lane->take_padding(Instant{from_ms(now)});
 }

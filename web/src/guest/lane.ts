@@ -78,6 +78,12 @@ export class Lane {
     this.sendSymbols(now, 0);
   }
 
+  /** For the host's probe of this page's uplink. */
+  load(now: number, packets: number): void {
+    for (let left = this.access.roaming.calls.take_load(this.handle, now, packets); left > 0; left--)
+      this.dialled?.send(ask.load(PADDING_BYTES));
+  }
+
   /** Those that the last call has made. */
   private sendSymbols(now: number, mainLinesSilenceMs: number): void {
     const { roaming } = this.access;

@@ -37,6 +37,7 @@ export const ask = {
   lanePing: (token: Uint8Array) => concat([u8(11), token]),
   ownOrders: (entries: Uint8Array) => concat([u8(12), entries]),
   podWord: (word: Uint8Array) => concat([u8(13), word]),
+  load: (bytes: number) => concat([u8(14), new Uint8Array(bytes - 1)]),
   /** It fills a packet, and the node passes it over. */
   padding: (bytes = 1200) => new Uint8Array(bytes).fill(0xff),
 };
@@ -103,6 +104,7 @@ export type Told =
   | { type: "refer"; doors: Door[] }
   | { type: "laneTerms"; terms: LaneTerms }
   | { type: "shortfall"; shortfall: Shortfall }
+  | { type: "loadWanted"; packets: number }
   | { type: "version"; version: number }
   | { type: "answer"; verdict: (typeof VERDICTS)[number] }
   | { type: "media"; message: Bytes }
@@ -204,6 +206,8 @@ export function readTold(bytes: Bytes): Told | null {
       };
     case 18:
       return { type: "podWord", word: from.bytes() as Bytes };
+    case 19:
+      return { type: "loadWanted", packets: from.u8() };
     case 255:
       return { type: "version", version: from.u8() };
     default:

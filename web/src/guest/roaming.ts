@@ -56,6 +56,7 @@ export interface Calls extends ChannelCalls, ParityCalls {
     padding: number,
     answeredAt: number,
   ): number;
+  take_load(lane: number, now: number, packets: number): number;
   take_padding(lane: number, now: number): number;
   is_lane_usable(lane: number, now: number, silenceMs: number): number;
   cut(lane: number): void;
