@@ -92,10 +92,8 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
     const Instant expires = play_by + guest.least_ways.up;
     const Instant leave_by = expires - guest.downlink.rtt().value_or(0ms);
     const bool is_late = leave_by < now;
-    if (guest.size_changes.awaits_key_frame(id, frame.info.key && !is_late)) {
+    if (guest.size_changes.awaits_key_frame(id, frame.info.key && !is_late))
       ask_for_key_frame(now, guest, id);
-      continue;  // it could not be decoded, and the old size still comes
-    }
     if (is_late) continue;  // it would count against the guest's line
     auto& [since, named_at, key, lesser] = taken->second;
     give_keys(guest_id, guest, signer, run_of(id), key);

@@ -166,7 +166,7 @@ std::optional<Duration> Guests::price_for(const Guest& guest, meeting::Standing 
 // What this node's line adds to a frame's way beyond the guest's round trip, even while it is idle.
 Duration Guests::own_delay(const Guest& guest) const {
   const Rate copies = copies_in(need_of(guest));
-  const double stalls = copies > Rate{} ? context_.mesh.governor().health().tail() : 0;
+  const double stalls = copies > Rate{} ? context_.mesh.governor().health().waits().tail() : 0;
   return std::min(context_.mesh.hidden_queue().nearest_rtt() / 2, kLongestLastMile) +
          context_.uplink.capacity_with_guests().time_for(kKeyFrameBytes +
                                                          copies.bytes_in(kKeyFrameCopiesHold)) +

@@ -35,6 +35,9 @@ constexpr Duration kDialTakes = 700ms;
 // Of the deadline. A host that is further brings few frames in time until it has probed the line, which
 // takes seconds.
 constexpr double kNeedsProbingAbove = 0.6;
+// A node prices the seat that the guest's last ping named. Its first names none, and a new camera is not in
+// it yet.
+constexpr Duration kPricesFollowIn = 400ms;
 // Prices swing while a crowd arrives. So each referral that follows another within this must gain more.
 constexpr Duration kSettlesIn = 10s;
 
@@ -110,7 +113,10 @@ bool Choice::is_worth_moving(Instant now, const Line& other) {
   // A far node takes seconds to learn how to date a guest's frames, which no lower price makes up for.
   const bool is_dated_anew =
       interrupts && situation_.is_sending && other.least_rtt > too_far && !seems_nearer && host.price;
-  if (is_cheaper && !is_dated_anew && now < referred_at_ + kReferralLasts &&
+  const bool are_prices_alike =
+      !situation_.is_sending ||
+      now >= std::max({other.alive_since, moved_at_, referred_at_}) + kPricesFollowIn;
+  if (is_cheaper && !is_dated_anew && are_prices_alike && now < referred_at_ + kReferralLasts &&
       (!host.price || other.least_rtt + *other.price + margin < host.least_rtt + *host.price)) {
     referrals_taken_ = now < moved_at_ + kSettlesIn ? referrals_taken_ + 1 : 1;
     return true;
