@@ -35,7 +35,7 @@ void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {
   // Its lanes, and its way back from a new address, are opened through those.
   const Member& self = context_.mesh.self();
   if (guest.referrals.poll_new_anchors(self.anchors) && self.reach == Reach::cone) send_greeting(id, guest);
-  guest.stated_need = ping.need;
+  if (ping.need > Rate{}) guest.stated_need = ping.need;  // the ping that answers a greeting names none
   guest.last_hop.add_queue_bound(now, ping.most_queue);
   Pong pong{ping.number, now, meeting_.next_stamp(now), guest.is_outdated ? 0ms : price_for(guest),
             need_of(guest)};
