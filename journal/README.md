@@ -56,6 +56,7 @@ All the other entries follow, by subject.
 - [narrow-crossings](narrow-crossings.md): two sides that meet only through a few uplinks, and members who report a shortage that is not there.
 - [spreading](spreading.md): a tree of relays for every symbol.
 - [flows](flows.md): steady trees and full datagrams, which were built and lost.
+- [datagrams](datagrams.md): wide datagrams, collectors, and what keeps a node's datagrams, processor time and upload from their goals.
 - [order-and-spares](order-and-spares.md): whom a source sends to first, and what earlier spares would buy.
 - [first-pictures](first-pictures.md): why a camera that comes on takes over a second to be seen far away.
 - [generation-size](generation-size.md): why a generation is one frame.
@@ -106,7 +107,7 @@ All the other entries follow, by subject.
 - [real-lines-days](real-lines-days.md): what 600 people on real lines showed, mostly about sites.
 - [sites](sites.md): many people behind one line, and why one of them fetches for all.
 - [stalls](stalls.md): Wi-Fi and busy laptops, and the three rules that mistook them.
-- [small-mtus](small-mtus.md): why every datagram fits a path of 1,280 bytes, and what that costs.
+- [small-mtus](small-mtus.md): why every datagram was made to fit a path of 1,280 bytes, and what that cost.
 - [versions](versions.md): refusing a program that could not obey the orders.
 - [sealing](sealing.md): handshakes and ciphers that need no clock and no disk.
 - [signed-frames](signed-frames.md): signing every frame at a quarter of the usual cost, and blaming only those who lie.

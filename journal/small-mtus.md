@@ -20,3 +20,5 @@ A typical frame is two symbols either way. The larger ones take more headers, an
 2 to 3 ms for the worst receiver, probably because fewer frames are small enough for mixes. We chose the first, and did not build the second.
 
 `scenarios/lines/mtu.toml` went from 70% of pairs served to 100%, and from 1.91 to 1.18 in upload. A path under 1,280 bytes still does not work for a member; [a guest turns to TCP](guest-dialling.md).
+
+The second way [was built later](datagrams.md), when datagrams had turned out to be what a real host runs short of.
