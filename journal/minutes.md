@@ -19,6 +19,7 @@ The cost is that it reads all days to keep one, as `tidemesh chat` does.
 ## What nearly went wrong
 
 - **The transcript's verdict counts the gaps of every day.** Taken as it comes, one lost line would have made all later minutes exit 1, which is the daily false alarm that the keepers were built to end. So the minutes ask `confirm`, and look for gaps in their own day's lines. A gap before the next day's first line counts against both days.
+- **The time of the question was this computer's.** With its clock two days fast, the minutes claimed proof up to the day after tomorrow. With it a day slow, they found no call. The rows go by the members' date, and now so does the question. Members whose own clocks were so wrong had the right day from the start.
 - **An empty day** is an error only if the record is whole. Otherwise no rows show nothing, and the file comes with its warning.
 - **A message's second line** could have passed for somebody else's message, or for a formula once pasted into a sheet. It is marked, and its tabs are spaces.
 

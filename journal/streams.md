@@ -35,7 +35,7 @@ The recorder's encoders became `Movie`, with two ends: the MP4 file, and `Broadc
 | The machine is busy, and pictures are left out. | Key frames went by count, and a segment took 3.2 s. | They go by time. |
 
 libavformat does not give out its socket, so it is found among the process's descriptors. That is ugly. The other way was to write RTMP's transport ourselves.
-A service that resets the connection after a proper goodbye would get a false alarm. **No real service has been tried.**
+A service that resets the connection after a proper goodbye would get a false alarm. **No real service has been tried,** only ffmpeg and nginx, the latter also through TLS.
 
 A stream that falls behind fails, and does not skip or reconnect: a chair who is told can start it again, and a hole that heals itself would need one more list of losses.
 

@@ -30,7 +30,8 @@ Result<Transcript> ask_for_transcript(Client& client, bool of_all_calls) {
     const auto part = news["transcript"].get<api::TranscriptPart>();
     transcript.lines.resize(part.from);
     transcript.lines.insert(transcript.lines.end(), part.lines.begin(), part.lines.end());
-    if (part.last) return Transcript{std::move(transcript.lines), news["transcript"]};
+    if (part.last)
+      return Transcript{std::move(transcript.lines), news["transcript"], news["now"].get<int64_t>()};
     until = api_now() + kPatience;
   }
   return transcript;

@@ -10,7 +10,8 @@ namespace tidemesh::captions {
 
 struct Transcript {
   std::vector<api::CaptionLine> lines;
-  nlohmann::json verdict;  // as the local API gives it
+  nlohmann::json verdict;         // as the local API gives it
+  std::optional<int64_t> date{};  // the members', as its last part was given
 };
 
 // From a running node.

@@ -69,9 +69,11 @@ Result<Json> read_votes(Client& client, Rows& rows) {
 }
 
 // The transcript's own verdict counts the gaps of every day, so it is taken only if the lines did not come.
-Result<Json> read_captions(Client& client, Rows& rows) {
+// They also bring the members' date, by which all rows go, whatever this computer's clock says.
+Result<Json> read_captions(Client& client, Rows& rows, Instant asked_at) {
   return confirm(client, "transcript").and_then([&](const Json& verdict) {
     return captions::ask_for_transcript(client, true).map([&](captions::Transcript transcript) {
+      if (transcript.date) rows.asked_at = *transcript.date - (api_now() - asked_at) / 1ms;
       rows.captions = std::move(transcript.lines);
       const bool has_gap = std::ranges::any_of(rows.captions, &api::CaptionLine::after_gap);
       return has_gap && transcript.verdict.contains("verdict") ? verdict : transcript.verdict;
@@ -110,7 +112,11 @@ Result<std::vector<Visit>> parse_attendance(std::string_view csv) {
 Result<Rows> read_rows(const std::filesystem::path& api_socket) {
   Rows rows{"", std::chrono::system_clock::now().time_since_epoch() / 1ms};
   std::vector<std::future<Result<Json>>> parts;
-  for (const auto read : {read_visits, read_messages, read_votes, read_captions}) {
+  using Read = std::function<Result<Json>(Client&, Rows&)>;
+  const Read with_date = [asked_at = api_now()](Client& client, Rows& into) {
+    return read_captions(client, into, asked_at);
+  };
+  for (const Read& read : std::initializer_list<Read>{read_visits, read_messages, read_votes, with_date}) {
     parts.push_back(std::async(std::launch::async | std::launch::deferred, [&, read] {
       return Client::connect(api_socket).and_then([&](Client client) { return read(client, rows); });
     }));

@@ -30,7 +30,7 @@ struct Visit {
 // Messages, votes and verdicts are as docs/api.md has them.
 struct Rows {
   std::string title;
-  Date asked_at = 0;
+  Date asked_at = 0;  // by the members' date, as the rows are
   std::vector<Visit> visits{};
   std::vector<Json> messages{};  // in their order
   std::vector<Json> votes{};

@@ -1,10 +1,11 @@
 // The minutes, from a chair's page to a file that a browser opens.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 import { assertAccessible } from "./harness/accessibility";
 import { ADA, browserOf, button } from "./harness/browser";
-import { scratchFolder, startNode, tidemesh } from "./harness/nodes";
+import { program, scratchFolder, startNode, tidemesh } from "./harness/nodes";
 import { assertSpanishAndWhole, spanishPhone } from "./harness/spanish";
 
 const MARKUP = `<img src=x onerror="document.title='run'">${"x".repeat(80)}`;
@@ -46,4 +47,11 @@ void test("a chair downloads the minutes by keyboard, in Spanish, on a phone", a
   assert.equal(await reader.locator("img").count(), 0);
   assert.ok(await reader.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
   await assertAccessible(reader);
+
+  await tidemesh(state, "chair", "captioner", ADA.name);
+  execFileSync(program("tidemesh"), ["caption", "--state", state], { input: "[… 12 s]\n" });
+  const lacking = page.waitForEvent("download");
+  await page.getByRole("button", { name: "Descargar el acta" }).press("Enter");
+  assert.match((await lacking).suggestedFilename(), /-incompleta\.html$/);
+  await page.locator("#notices").getByText("El acta puede estar incompleta").waitFor();
 });

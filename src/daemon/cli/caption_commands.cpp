@@ -51,7 +51,7 @@ Result<captions::Transcript> get_transcript(const NodePaths& paths, bool of_all_
 Result<> print_transcript(const NodePaths& paths, const CaptionFlags& flags) {
   Result<captions::Transcript> transcript = get_transcript(paths, flags.all);
   if (!transcript) return tl::unexpected{transcript.error()};
-  auto& [lines, verdict] = *transcript;
+  auto& [lines, verdict, date] = *transcript;
   std::erase_if(lines, [](const api::CaptionLine& line) { return line.text.empty() && !line.after_gap; });
   if (lines.empty() && verdict.value("verdict", "partial") != "partial" && !verdict.contains("covers"))
     return fail("this node has seen no captions in its meeting; see docs/captions.md");
