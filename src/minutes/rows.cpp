@@ -90,9 +90,10 @@ std::optional<Visit> parse_visit(std::string_view row) {
   const std::string rest{row.substr(name_ends + 2)};
   const boost::tokenizer split{rest, boost::char_separator<char>{",", "", boost::keep_empty_tokens}};
   const std::vector<std::string> cells{split.begin(), split.end()};
-  const std::optional<Date> arrived = cells.size() >= 6 ? parse_utc(cells[2]) : std::nullopt;
-  if (!arrived) return std::nullopt;
-  return Visit{name, cells[0], cells[1] == "yes", *arrived, parse_utc(cells[3]), cells[4], cells[5] == "yes"};
+  if (cells.size() < 6) return std::nullopt;
+  // A wrong clock can give no date, or a year of five digits. That must not cost everybody their minutes.
+  const Date arrived = parse_utc(cells[2]).value_or(cells[2].empty() ? 0 : Date{1} << 48);
+  return Visit{name, cells[0], cells[1] == "yes", arrived, parse_utc(cells[3]), cells[4], cells[5] == "yes"};
 }
 
 }  // namespace

@@ -154,6 +154,16 @@ TEST(TheAttendance, IsReadWithNamesThatLookLikeItsColumns) {
   EXPECT_FALSE(parse_attendance("name\n\"Ada\",0a\n"));
 }
 
+TEST_F(TheMinutes, AreMadeThoughSomeVisitsHaveImpossibleDates) {
+  rows.visits = parse_attendance(
+                    "name\n\"Early\",0a,no,,,unknown,yes\n"
+                    "\"Late\",0b,no,10889-01-01T00:00:00Z,10889-01-01T01:00:00Z,left,yes\n")
+                    .value();
+  rows.visits.push_back(visit("Ada", 9h, 10h));
+  EXPECT_EQ(of({}).day, kMonday);
+  EXPECT_EQ(of({}).totals.size(), 1);
+}
+
 TEST(ADay, MustBeInTheCalendar) {
   for (const char* text : {"2026-02-30", "2026-9-28", "28/09/2026", "", "2026-09-28 "})
     EXPECT_FALSE(parse_day(text)) << text;
