@@ -108,3 +108,7 @@ Seeds 21, 22 and 23, on hosts as they were found, which were much quieter than t
 
 **The mesh's own traffic.** Real nodes sent 60 kB/s of it, so it was counted by kind in the simulator, among 600 with four cameras. It is 140 to 270 kB/s while 600 join in 5 s, mostly announcements, load probes and the meeting's log.
 By 16 s it is 10 kB/s, and 60 datagrams a second of bare timings. So the rest on real hosts probably comes with links that keep being opened, and not with the meeting's size.
+
+## Wide datagrams, and speech first
+
+**The question for many machines:** do datagrams of 1,444 bytes, and speech that goes round stalling nodes, gain at full size what they gain in the simulator?
