@@ -196,6 +196,8 @@ All the other entries follow, by subject.
 - [shared-hosts](shared-hosts.md): hosts that peers share and datagrams in clumps, which made the simulator collapse as real processes did.
 - [unfinished](unfinished.md): designs that are built and not in use, and what each lacks.
 - [real-start](real-start.md): every run of the daily call's start on 600 real processes.
+- [guests-on-many-machines](guests-on-many-machines.md): 2,000 people, and 1,000 on thirty installs, on real processes.
+- [host-cost](host-cost.md): a wide host ran out of its one core; a record layer of our own, and two threads.
 - [where-the-time-goes](where-the-time-goes.md): the daily call on 600 real processes, phase by phase, beside its limit.
 - [simulator](simulator.md): 600 peers on many threads, with the same result on any number.
 - [real-guests-in-the-lab](real-guests-in-the-lab.md): a browser's window in the simulator, real WebRTC guests in `run`, and what chaos finds with guests.
@@ -221,6 +223,7 @@ All the other entries follow, by subject.
 - [two-viewers](two-viewers.md): a relay for one viewer, which saved nothing.
 - [fuzzing](fuzzing.md): fuzzing a whole call from inside it.
 - [eased-tests](eased-tests.md): what became of each test that was eased, and each promise that was narrowed.
+- [lowered-figures](lowered-figures.md): each mean that was lowered in the scoreboard's table, with its cause.
 - [scoreboard](scoreboard.md): a table of figures over several seeds, in place of marks on the wording of reports.
 - [build-time](build-time.md): where a build's time went, and why files are compiled in units.
 - [test-time](test-time.md): where the time of the tests went, and the two lanes that they run in.
