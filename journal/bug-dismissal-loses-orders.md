@@ -6,7 +6,7 @@ and removals lapsed meanwhile. With a fast clock, a dismissal muted again somebo
 **Cause.** A dismissal erased all of the chair's orders. The organiser's node signed copies first, one stamp later, and only of what it held. Copies and dismissal arrived in any order.
 
 **Fix.** A dismissal names the orders that stand by their hashes, and nothing is signed again. It voids the rest in one step, once all of its pages are there. It also names the members who have been in.
-Any of those who had accepted a removal countersigns it, and it then counts everywhere. The organiser's node does not dismiss before it has heard from another member. [The protocol](../docs/protocol.md#dismissals) has the rules.
+Any of those who had accepted a removal countersigns it, and it then counts everywhere. The organiser's node does not dismiss before it has heard from another member. [The protocol](../docs/orders.md) has the rules.
 
 **Tests.** `Dismissing.*`, `Dismissals.*` and `OlderLog.*` in `test_meeting`.
 

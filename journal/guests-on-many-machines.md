@@ -23,8 +23,8 @@ All runs are on shared virtual machines of 8 cores, with plain builds and `--mtu
 Two causes show.
 
 - **Mobile guests' cameras are a tenth of the pairs, and fail in the simulator too.** Their frames are 100 to 110 ms old at a typical member, so any added delay takes them past the deadline.
-- **A lagging machine costs all the guests of its nodes,** and the judge goes only by the machines of a pair's two ends. 8.5% of the peers were on one, but a guest's host is mostly on another machine than the guest.
-  In the two regions with the worst machines, 73 and 82% of frames played, against 97 to 98% in seven others. So "sound pairs" does not yet mean for guests what it means for members.
+- **A lagging machine can cost all the guests of its nodes,** and the judge goes only by the machines of a pair's two ends. 8.5% of the peers were on one, but a guest's host is mostly on another machine than the guest.
+  Seven regions played 97 to 98% of their frames, and the other five 73 to 92%. That the lagging machines explain this is likely, and was not shown. So "sound pairs" does not yet mean for guests what it means for members.
 
 The nodes were not short of processor: the busiest took a third of a core. `surge-call` was not played again, since these two have to be mended first.
 

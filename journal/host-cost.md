@@ -51,7 +51,7 @@ So where one core is enough, nothing is gained, and the third run had a guest th
 | own work counts as a wait | 32% | 57% | 4% |
 | it never does | 55% | 77% | 11% |
 | no shedding at all | 51% | 71% | 10% |
-| as committed, with both threads, on other hosts, of which seven lagged | 53% | 75% | 14% |
+| as committed, with both threads, on other hosts, of which six lagged | 53% | 75% | 14% |
 
 The old code's run on those last hosts was void, since their network had broken. **So the threads have shown no gain at full size yet.**
 
@@ -63,6 +63,6 @@ The old code's run on those last hosts was void, since their network had broken.
 ## What stands in the way
 
 - **A host's room ignores its processor.** It should take only the guests that its core carries, and the simulator should charge it for their packets and handshakes.
-- **The profile that is left is flat,** and a tenth of it is the allocator's misses of the cache. Each packet is copied and allocated four times on its way out.
-- **Two of five packets at a host are acknowledgements.**
+- **The profile that is left is flat,** and a tenth of it is the allocator's misses of the cache. Each packet is copied and allocated at least four times on its way out.
+- **About two of five packets at a host come from its guests,** and most of those only acknowledge.
 - **All of a guest's transport could leave the node's thread,** which would halve it again. Files, chairs and field lines call its association directly, so that needs queues between them first.

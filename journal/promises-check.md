@@ -156,7 +156,7 @@ The *first check* is the list, probes, seeded runs and outside cases as they wer
 | fdcbe96c | 93301 to 93303 | all parts; timing did not count in two stories and six outside cases | `115 held, 24 with no evidence, 9 broken: P3 P5 P6 P8 P12 P16 P17 P20 P55`, and `cold`. [Two crashed visits had wrong ends](bug-ends-of-crashed-visits.md): 147 s late in the audit, and 71 s early in seed 93302. In a rush the worst pair missed 10%. After twelve nodes started with empty folders, one missed 13 of 33 frames. After two relays were capped, two targets averaged 378 of 400 kbit/s. `thin-bursty` drifted by 10%. Its rows are in this file at cea024c3. |
 | 2e3eb6c8 | 92203 to 92205 | all but the outside cases | `108 held, 24 with no evidence, 10 broken: P3 P5 P6 P8 P10 P11 P16 P17 P20 P30`. In a rush the worst pair missed 21%. After phones' guardians were killed, five pairs missed up to 10 frames of 60. After two relays were capped, targets moved from 327 to 400 kbit/s. |
 | 6b502a44 | 91201 to 91203 | all parts | `113 held, 21 with no evidence, 8 broken: P3 P5 P6 P8 P10 P16 P17 P30`, and `cold`. But for P3, all were of timing. The rows of both are in this file at fdcbe96c. |
-| b8c041c0 | 72101 | probes and power cuts, on an overloaded machine | `90 held, 40 with no evidence, 4 broken: P3 P82 P120 P121`. Transcripts lost lines. P109 and P110 held only with [a mend that was taken back](long-handover.md). |
+| b8c041c0 | 72101 | probes and power cuts, on an overloaded machine | `90 held, 40 with no evidence, 4 broken: P3 P82 P120 P121`. Transcripts lost lines. P109 and P110 held only with [a mend that was taken back](bug-long-handover.md). |
 | bb2afc90 | 71101 to 71103 | all parts, on an overloaded machine, so that timing counted in 2 of 21 runs | `94 held, 33 with no evidence, 7 broken: P3 P8 P27 P82 P109 P110 P121`. Transcripts lost lines, `attendance` passed 7,835 of 8,640 rows for the whole, honest nodes [counted bad messages](bug-symbol-taken-for-a-file.md) in four of seven stories, and `office-capped` got 297 kbit/s. The rows of both are in this file at bf8af86d. |
 | a85b432 | 43102 to 43104 | the first check, on cores of its own | `68 held, 16 with no evidence, 7 broken: P5 P6 P8 P16 P17 P20 P25`. The added checks also broke P3. Three misses were not traced: a pair at 97.7% in `thin-bursty`, rates that moved by a fifth after two relays were capped, and 9 frames missed after twelve others restarted. Its rows are in this file at bb2afc90. |
 | c352d88 | 32101 to 32103 | the first check | `68 held, 16 with no evidence, 7 broken: P5 P6 P8 P16 P17 P20 P30`. The added checks, with seed 32104, also broke P3, P13 and P39. It found an attendance that lacked the host's visit, [a short list of members](bug-list-short-after-a-rush.md), a slow recovery from a cut one way, [a rate cut as a cut heals](bug-cut-as-a-cut-heals.md) and [a phone without guardians](bug-phone-without-guardians.md). |
