@@ -25,6 +25,7 @@ void Acceptor::handle(const PeerId& from, const Request& request) {
   const bool is_overtaken =
       awaited_ && awaited_->request.number == request.number && awaited_->request.sequence > request.sequence;
   if (!request.block.empty() && !is_overtaken) awaited_ = asked;
+  offer_ = request.offered.empty() ? std::nullopt : std::optional{asked};
 }
 
 void Acceptor::owe_answer(const Asked& asked) {
@@ -36,13 +37,14 @@ void Acceptor::owe_answer(const Asked& asked) {
 
 void Acceptor::accept_if_due() {
   if (!awaited_) return;
-  const Block& block = *awaited();
+  const Block& block = awaited_->request.block.front();
   // Its chain can be shorter than it was, after damage to its disk.
   const bool is_past = block.number <= chain_.length() ||
                        (!pledge_.block.empty() && block.number < pledge_.block.front().number);
   if (is_past || block.is_root() || pledge_.root != awaited_->request.root || !may_follow(*awaited_))
     return awaited_.reset();
-  if (block.number != chain_.length() + 1 || block.previous != chain_.tip()->digest || !is_on_disk_(block))
+  if (block.number != chain_.length() + 1 || block.previous != chain_.tip()->digest ||
+      !disk_.has_grounds(block))
     return;
   const Asked asked = *std::exchange(awaited_, std::nullopt);
   TM_CHECK(asked.request.number == pledge_.promised);
@@ -57,6 +59,12 @@ std::vector<Acceptor::Answer> Acceptor::take_answers() {
   accept_if_due();
   std::vector<Answer> answers;
   if (!is_saved()) return answers;
+  // It answers each request with what it has, and again once it has all.
+  const bool has_all = offer_ && std::ranges::all_of(offered(), disk_.has_entry);
+  if (has_all) owe_answer(*offer_);
+  if (offer_ && owed_.contains(offer_->from))
+    std::ranges::copy_if(offered(), std::back_inserter(owed_.at(offer_->from).held), disk_.has_entry);
+  if (has_all) offer_.reset();
   for (auto& [to, response] : std::exchange(owed_, {})) {
     response.disk = pledge_.disk;
     response.root = chain_.root();

@@ -7,15 +7,18 @@
 
 namespace tidemesh::keepers {
 
-// Paxos's acceptor. It accepts only the block that follows its chain, and only once that chain and all that
-// the block lists are on its disk. So one accepted block is all that it need remember, and a decided block
-// means that a majority has its entries. It says nothing that is not on its disk.
+// Paxos's acceptor. It accepts only the block that follows its chain, and only once that chain is on its
+// disk. So one accepted block is all that it need remember. It says nothing that is not on its disk.
 class Acceptor {
  public:
-  // Whether the chain, and all that this block lists, are on this node's disk.
-  using IsOnDisk = std::function<bool(const Block&)>;
-  Acceptor(const Chain& chain, Pledge saved, IsOnDisk is_on_disk)
-      : chain_(chain), pledge_(std::move(saved)), is_on_disk_(std::move(is_on_disk)) {}
+  // What is on this node's disk.
+  struct Disk {
+    std::function<bool(Id)> has_entry;
+    // The chain, and that block's orders.
+    std::function<bool(const Block&)> has_grounds;
+  };
+  Acceptor(const Chain& chain, Pledge saved, Disk disk)
+      : chain_(chain), pledge_(std::move(saved)), disk_(std::move(disk)) {}
 
   void handle(const PeerId& from, const Request& request);
   struct Answer {
@@ -25,9 +28,10 @@ class Acceptor {
   // Call whenever the chain or the disk may have changed.
   std::vector<Answer> take_answers();
 
-  // The block that it would accept, were that on its disk. Null if there is none.
-  const Block* awaited() const { return awaited_ ? &awaited_->request.block.front() : nullptr; }
-  const PeerId& awaited_from() const { return awaited_->from; }
+  // An answer waits for something to reach the disk.
+  bool awaits_disk() const { return awaited_ || offer_; }
+  // The entries for which one does.
+  std::span<const Id> offered() const { return offer_ ? offer_->request.offered : std::span<const Id>{}; }
 
   const Pledge& pledge() const { return pledge_; }
   // Goes up with each change to that.
@@ -47,10 +51,11 @@ class Acceptor {
 
   const Chain& chain_;
   Pledge pledge_;
-  IsOnDisk is_on_disk_;
+  Disk disk_;
   uint64_t version_ = 0;
   uint64_t saved_version_ = 0;
-  std::optional<Asked> awaited_;
+  std::optional<Asked> awaited_;  // to accept a block
+  std::optional<Asked> offer_;
   std::map<PeerId, Response> owed_;  // to each proposer's latest request
 };
 

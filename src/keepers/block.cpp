@@ -34,7 +34,8 @@ bool Block::in_range() const {
 Digest Block::digest() const {
   uint64_t sum = 0;
   const auto add = [&](uint64_t word) { sum = scramble(sum + 0x9e3779b97f4a7c15) ^ word; };
-  for (const uint64_t word : {number, previous, era, date, uint64_t{present}, uint64_t{keepers.size()}})
+  for (const uint64_t word :
+       {number, previous, era, date, uint64_t{present}, uint64_t{holders}, uint64_t{keepers.size()}})
     add(word);
   for (const Keeper& keeper : keepers) {
     for (Reader key{keeper.id.key}; !key.empty();) add(key.u64());

@@ -65,6 +65,7 @@ struct Block {
   std::vector<Id> ids{};     // of the history: these are saved
   std::vector<Id> orders{};  // the same for the orders on which votes and captions rest
   std::vector<Id> stops{};   // questions on which no later block's ballots count
+  Mask holders = 0;          // of those who decide this block: each had all of `ids` on its disk
 
   bool is_root() const { return era != 0; }
   bool in_range() const;
@@ -73,7 +74,7 @@ struct Block {
 
   bool operator==(const Block&) const = default;
   static void fields(auto& code, auto& m) {
-    code(m.number, m.previous, m.era, m.date, m.keepers, m.present, m.ids, m.orders, m.stops);
+    code(m.number, m.previous, m.era, m.date, m.keepers, m.present, m.ids, m.orders, m.stops, m.holders);
     code.require(m.in_range());
   }
 };

@@ -1,5 +1,6 @@
 #include "keepers/chain.h"
 
+#include <bit>
 #include <ranges>
 
 #include "base/algorithms.h"
@@ -76,6 +77,7 @@ void Chain::follow(const Link& tip) {
     line_.resize(kept);
     const auto has_left = [&](const auto& each) { return each.second > kept; };
     std::erase_if(saved_in_, has_left);
+    std::erase_if(listed_again_in_, has_left);
     std::erase_if(stopped_in_, has_left);
   }
   for (const Link* link : added | std::views::reverse) {
@@ -86,7 +88,11 @@ void Chain::follow(const Link& tip) {
 }
 
 void Chain::index(const Block& block) {
-  for (const Id id : block.ids) saved_in_.try_emplace(id, block.number);
+  for (const Id id : block.ids) {
+    if (!saved_in_.try_emplace(id, block.number).second &&
+        std::popcount(block.holders) > std::popcount(best_held_in(id)->block.holders))
+      listed_again_in_[id] = block.number;
+  }
   for (const Id id : block.orders) saved_in_.try_emplace(id, block.number);
   for (const Id question : block.stops) stopped_in_.try_emplace(question, block.number);
 }
@@ -101,6 +107,11 @@ std::span<const Keeper> Chain::keepers() const {
 }
 
 std::optional<uint64_t> Chain::saved_in(Id id) const { return number_in(saved_in_, id); }
+
+const Chain::Link* Chain::best_held_in(Id id) const {
+  const std::optional<uint64_t> first = saved_in(id);
+  return first ? line_[number_in(listed_again_in_, id).value_or(*first) - 1] : nullptr;
+}
 
 std::optional<uint64_t> Chain::stopped_in(Id question) const { return number_in(stopped_in_, question); }
 

@@ -46,6 +46,8 @@ class Chain {
 
   // The number of the first block that lists that entry or order.
   std::optional<uint64_t> saved_in(Id id) const;
+  // Of the blocks that do, the one with most holders. Null if there is none.
+  const Link* best_held_in(Id id) const;
   std::optional<uint64_t> stopped_in(Id question) const;
   // How often blocks have left the line.
   uint64_t forks() const { return forks_; }
@@ -68,6 +70,7 @@ class Chain {
   std::vector<const Link*> line_;
   std::vector<PeerId> named_;  // as a keeper by any block, in order
   std::unordered_map<Id, uint64_t> saved_in_;
+  std::map<Id, uint64_t> listed_again_in_;  // with more holders
   std::map<Id, uint64_t> stopped_in_;
   uint64_t forks_ = 0;
 };

@@ -30,10 +30,12 @@ struct Request {
   uint64_t sequence = 0;       // to be given back
   uint64_t length = 0;         // of the proposer's chain
   std::vector<Block> block{};  // at most one
+  std::vector<Id> offered{};   // in its place: fetch these, and say which are on your disk
 
   static void fields(auto& code, auto& m) {
-    code(m.kind, m.root, m.number, m.sequence, m.length, m.block);
-    code.require(m.kind <= Kind::poll && m.block.size() <= (m.kind == Kind::accept ? 1 : 0));
+    code(m.kind, m.root, m.number, m.sequence, m.length, m.block, m.offered);
+    code.require(m.kind <= Kind::poll && m.block.size() <= (m.kind == Kind::accept ? 1 : 0) &&
+                 m.offered.size() <= Block::kMostIds);
   }
 };
 
@@ -59,12 +61,13 @@ struct Response {
   ProposalNumber accepted{};
   uint64_t accepted_place = 0;  // the number of that block
   std::vector<Block> block{};   // that block, for a prepare that may need it
+  std::vector<Id> held{};       // of those that were offered
   Fitness fitness{};
 
   static void fields(auto& code, auto& m) {
     code(m.kind, m.number, m.sequence, m.disk, m.root, m.length, m.promised, m.accepted, m.accepted_place,
-         m.block, m.fitness);
-    code.require(m.kind <= Request::Kind::poll && m.block.size() <= 1);
+         m.block, m.held, m.fitness);
+    code.require(m.kind <= Request::Kind::poll && m.block.size() <= 1 && m.held.size() <= Block::kMostIds);
   }
 };
 

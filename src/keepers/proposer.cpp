@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/algorithms.h"
 #include "base/check.h"
 
 namespace tidemesh::keepers {
@@ -31,6 +32,7 @@ void Proposer::prepare(Instant now, ProposalNumber above) {
   prepared_at_ = now;
   followers_.clear();
   for (const Keeper& keeper : *tip_->keepers) followers_.try_emplace(keeper.id);
+  offered_.clear();
   proposal_.reset();
   recovered_ = {};
   is_told_ = false;
@@ -49,6 +51,9 @@ void Proposer::handle(const PeerId& from, const Response& response) {
   Follower& follower = followers_.at(from);
   if (phase_ == Phase::preparing) return take_promise(follower, response);
   follower.sequence = std::max(follower.sequence, response.sequence);
+  for (const Id id : response.held) {
+    if (contains(offered_, id)) follower.held.insert(id);
+  }
   if (response.accepted == number_)
     follower.accepted_place = std::max(follower.accepted_place, response.accepted_place);
 }
@@ -70,8 +75,26 @@ void Proposer::take_promise(Follower& follower, const Response& response) {
   ++sequence_;
 }
 
+void Proposer::offer(std::vector<Id> ids) {
+  TM_CHECK(can_propose() && ids.size() <= Block::kMostIds);
+  offered_ = std::move(ids);
+  for (auto& [keeper, follower] : followers_)
+    std::erase_if(follower.held, [&](Id id) { return !contains(offered_, id); });
+  sequence_ += offered_.empty() ? 0 : 1;
+}
+
+Mask Proposer::holders_of(std::span<const Id> ids) const {
+  return mask_of(*tip_->keepers, [&](const Keeper& each) {
+    return std::ranges::all_of(ids, [&](Id id) { return followers_.at(each.id).held.contains(id); });
+  });
+}
+
 void Proposer::propose(Block block) {
-  TM_CHECK(can_propose() && tip_ == chain_.tip());
+  TM_CHECK(can_propose() && tip_ == chain_.tip() && block.ids.empty());
+  if (block.keepers.empty())
+    std::ranges::copy_if(offered_, std::back_inserter(block.ids), std::bind_front(&Proposer::can_list, this));
+  block.holders = holders_of(block.ids);
+  offer({});
   block.number = tip_->block.number + 1;
   block.previous = tip_->digest;
   TM_CHECK(block.in_range() && !block.is_root());
@@ -108,8 +131,9 @@ std::vector<Proposer::Ask> Proposer::take_requests(Instant now) {
   const bool is_preparing = phase_ == Phase::preparing;
   for (auto& [id, follower] : followers_) {
     const bool lacks_block = !is_preparing && proposal_ && follower.accepted_place != proposal_->number;
+    const bool lacks_entries = follower.held.size() < offered_.size();
     const bool is_awaited =
-        is_preparing ? !follower.has_promised : lacks_block || follower.sequence < sequence_;
+        is_preparing ? !follower.has_promised : lacks_block || lacks_entries || follower.sequence < sequence_;
     const bool is_news = std::exchange(follower.sent, sequence_) != sequence_;
     if (!is_news && now < follower.sent_at + (is_awaited ? follower.gap : kHeartbeat)) continue;
     follower.gap = is_news ? kFirstGap : std::min(2 * follower.gap, kHeartbeat);
@@ -117,6 +141,9 @@ std::vector<Proposer::Ask> Proposer::take_requests(Instant now) {
     Request request{is_preparing ? Request::Kind::prepare : Request::Kind::accept, tip_->root->digest,
                     number_, sequence_, tip_->block.number};
     if (lacks_block) request.block = {*proposal_};
+    for (const Id entry : offered_) {
+      if (!follower.held.contains(entry)) request.offered.push_back(entry);
+    }
     asks.push_back({id, std::move(request)});
   }
   return asks;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/time.h"
 #include "keepers/chain.h"
 #include "keepers/messages.h"
@@ -8,6 +10,9 @@ namespace tidemesh::keepers {
 
 // Paxos's proposer. One phase 1 serves for all later blocks, until the keepers change, and one block at a
 // time is in phase 2. Any number may run at once: time decides only when a request is sent again.
+//
+// A block lists only entries that a majority has said to be on its disks, in answer to an offer. Were that a
+// condition of accepting it, a block in doubt could never be decided again by keepers who may not read those.
 class Proposer {
  public:
   Proposer(const Chain& chain, RunTag run) : chain_(chain), number_{0, run} {}
@@ -26,8 +31,14 @@ class Proposer {
   void follow_chain();
 
   bool can_propose() const { return is_leading() && !proposal_; }
-  // It fills in the block's number and its predecessor.
+  // Has the keepers fetch those entries, until the next offer or proposal.
+  void offer(std::vector<Id> ids);
+  std::span<const Id> offered() const { return is_leading() ? offered_ : std::span<const Id>{}; }
+  // The keepers who have said that all of those are on their disks.
+  Mask holders_of(std::span<const Id> ids) const;
+  // It fills in the block's number, its predecessor, its holders, and the offered ids that a majority holds.
   void propose(Block block);
+  bool can_list(Id id) const { return is_majority(*tip_->keepers, holders_of({&id, 1})); }
   // In phase 2, or null.
   const Block* proposal() const { return proposal_ && !is_idle() ? &*proposal_ : nullptr; }
   // The host adds it to the chain, and tells everybody.
@@ -53,6 +64,7 @@ class Proposer {
     uint64_t sent = 0;  // the sequence that it was last sent
     Instant sent_at = kLongAgo;
     Duration gap{};
+    std::set<Id> held{};
   };
 
   bool has_majority(const auto& that) const;
@@ -64,6 +76,7 @@ class Proposer {
   Instant prepared_at_ = kLongAgo;
   const Chain::Link* tip_ = nullptr;  // after which it proposes
   std::map<PeerId, Follower> followers_;
+  std::vector<Id> offered_;
   std::optional<Block> proposal_;
   ProposalNumber recovered_;  // under which that was accepted, in phase 1
   bool is_told_ = false;      // that it is decided

@@ -16,7 +16,7 @@ class Replica {
   static constexpr Duration kSilence = 3s;
 
   struct Hooks {
-    Acceptor::IsOnDisk is_on_disk;
+    Acceptor::Disk disk;
     // Whether requests can be expected to reach that other node.
     std::function<bool(const PeerId&)> is_in_touch;
   };
@@ -24,7 +24,7 @@ class Replica {
       : chain_(chain),
         self_(self),
         is_in_touch_(std::move(hooks.is_in_touch)),
-        acceptor_(chain, std::move(saved), std::move(hooks.is_on_disk)),
+        acceptor_(chain, std::move(saved), std::move(hooks.disk)),
         proposer_(chain, run) {}
 
   void handle(Instant now, const PeerId& from, const Request& request);

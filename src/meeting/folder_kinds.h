@@ -27,7 +27,7 @@ struct Damage {
 // What this folder is good for.
 struct Condition {
   enum class State : uint8_t {
-    sound,    // it has founded the meeting, or has had all that a sound one held
+    sound,    // it has founded the meeting, or has had all that was saved
     empty,    // it began with nothing, and has yet to
     damaged,  // it has lost something, and has yet to
     copied,   // it was sound, but its original may have gone on

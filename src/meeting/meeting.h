@@ -120,6 +120,8 @@ class Meeting {
   Result<EntryId> act(Instant now, const Action& action);
   // Returns the number of its line.
   Result<uint64_t> caption(Instant now, CaptionRequest request);
+  // Whether a speech engine listens at this node. The captions say so, while it is the captioner.
+  void set_listening(Instant now, bool listens);
   // Whether a person takes part at this node. Otherwise it only relays, and hosts guests.
   void set_joined(Instant now, bool joined);
   bool is_joined() const { return is_joined_; }
@@ -133,6 +135,7 @@ class Meeting {
   void set_unattended_since(Instant since) { visits_.set_unattended_since(since); }
   // This visit is about to end because the program or its page was stopped, which may be only to restart it.
   void note_stop() { was_stopped_ = true; }
+  bool was_stopped() const { return was_stopped_; }
   // Any kind but a hand, which a chair can lower too and so is an action.
   void set_signal(Instant now, Signal::Kind kind, bool on);
   Result<> import_organiser_key(Instant now, const Seed& key);
@@ -180,6 +183,10 @@ class Meeting {
   bool shows_members_to(const Member& guest) const {
     return mesh_.guest(guest.run, guest.id) && serves_guests();
   }
+  bool is_running(const PeerId& node, RunTag run) const {
+    const Member* member = node == self().id ? &self() : mesh_.participant(node);
+    return member != nullptr && member->run == run;
+  }
   const Member& self() const { return mesh_.self(); }
   // As in the view.
   size_t head_count() const { return roster_.head_count(); }
@@ -191,7 +198,7 @@ class Meeting {
   void set_file_state(EntryId message, ChatState state);
   // Those who have written messages that are not to be shown, in order.
   const std::vector<PeerId>& hidden_authors() const { return hidden_; }
-  // Of a message by this node or one of its guests: this node has saved it, or else the others have.
+  // Of an entry by this node or one of its guests: this node has it on its disk, or else the keepers have.
   bool is_on_a_disk(EntryId message) const;
   std::vector<Attendee> attendance() const;
   // The same with the names that people gave, and none vouched for.
@@ -328,6 +335,7 @@ class Meeting {
   mutable PeopleByRoom by_room_;
   mutable uint64_t by_room_version_ = 0;
   PrivateWords words_{log_, mesh_, outbox_, word_hooks()};
+  EntryId listens_under_ = 0;  // that order, as its last line says
   LineNumbers line_numbers_{history_.captions(), mesh_.self().id};
   std::string title_to_give_;
   bool is_joined_;

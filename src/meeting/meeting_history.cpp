@@ -38,10 +38,6 @@ void Meeting::review_hidden() {
   const auto authors = history_.transcript().authors();
   const uint64_t grounds = log_.hash(Section::orders) + log_.hash(Section::badges) + authors.size();
   if (std::exchange(hidden_reviewed_, grounds) == grounds) return;
-  // Nobody signs a stub, so to hide whoever has made some up drops them all.
-  uint64_t epoch = 0;
-  for (const PeerId& id : log_.hidden()) epoch += Reader{id.key}.u64();
-  history_.archive().begin_epoch(epoch);
   // That takes a pass over all authors, so in a large meeting it waits for the roll call.
   if (mesh_.heads() <= kLargeMeeting) history_.review_accounts();
   if (hidden_.empty() && !log_.hides_anybody()) return;
@@ -153,7 +149,10 @@ void Meeting::add_history_to(View& view, Instant now, bool inside) const {
 ChatState Meeting::state_of(EntryId message, const Member* guest) const {
   const bool is_own = history_.transcript().author_of(message) == (guest ? *guest : mesh_.self()).id;
   if (!is_own) return ChatState::received;
-  const ChatState state = history_.custody().state_of(message);
+  const std::optional<size_t> copies = history_.copies(message);
+  const ChatState state = !copies                      ? ChatState::sending
+                          : *copies < Custody::kCopies ? ChatState::delivered
+                                                       : ChatState::sent;
   if (!history_.transcript().brings_file(message)) return state;
   return file_states_.contains(message) ? std::min(state, file_states_.at(message)) : ChatState::sending;
 }
@@ -164,7 +163,7 @@ void Meeting::set_file_state(EntryId message, ChatState state) {
 }
 
 bool Meeting::is_on_a_disk(EntryId message) const {
-  return history_.archive().is_saved(message) || history_.custody().state_of(message) != ChatState::sending;
+  return history_.archive().is_saved(message) || history_.holdings().is_saved(message);
 }
 
 }  // namespace tidemesh::meeting

@@ -25,8 +25,7 @@ bool Meeting::may_close(const PeerId& node) const {
 bool Meeting::can_count(EntryId question) const {
   const Holdings& holdings = history_.holdings();
   const std::optional<uint64_t> stopped_in = holdings.chain().stopped_in(question);
-  return stopped_in && holdings.held_through() >= *stopped_in &&
-         history_.archive().stubs().count_in_thread(question) == 0;
+  return stopped_in && holdings.held_through() >= *stopped_in && !holdings.withholds_ballots_on(question);
 }
 
 // Every chair finds the same result, so it does no harm if several do this.

@@ -6,23 +6,30 @@ namespace tidemesh::meeting {
 
 Meeting::Finding Meeting::cover(Finding finding, Matter matter, EntryId vote) const {
   using Kind = Verdict::Kind;
-  if (matter == Matter::attendance || matter == Matter::people || finding.verdict.kind == Kind::partial)
-    return finding;
+  if (finding.verdict.kind == Kind::partial) return finding;
+  const Holdings& holdings = history_.holdings();
+  const bool reads_all = history_.readers().reads_all(self().id);
   const Section section = matter == Matter::chat    ? Section::chat
                           : matter == Matter::votes ? Section::visits
                                                     : Section::captions;
-  const Stubs& stubs = history_.archive().stubs();
-  if ((vote != 0 ? stubs.count_in_thread(vote) : stubs.in(section).size()) == 0) return finding;
-
-  const Backfill& backfill = history_.backfill(section);
-  if (backfill.is_busy())
+  // A stub may lie about its section.
+  const auto is_busy = [&](Section each) {
+    const bool matters = reads_all || (each == section && matter != Matter::attendance);
+    return matters && history_.backfill(each).is_busy();
+  };
+  if (std::ranges::any_of(kHistorySections, is_busy))
     return {{Kind::partial, "this node is still fetching earlier calls; try again in a moment"}};
+  const auto lacks_ballots = [&](EntryId question) {
+    return history_.archive().stubs().count_in_thread(question) > 0 &&
+           holdings.withholds_ballots_on(question);
+  };
+  if (matter == Matter::attendance || !(vote != 0 ? lacks_ballots(vote) : holdings.withholds(section)))
+    return finding;
+
   // A close has its chair's counts, which need no ballot.
   const auto lacks_counts = [&](const Poll& poll) {
-    return (vote == 0 || poll.id() == vote) && poll.outcome == nullptr &&
-           stubs.count_in_thread(poll.id()) > 0;
+    return (vote == 0 || poll.id() == vote) && poll.outcome == nullptr && lacks_ballots(poll.id());
   };
-  const bool reads_all = history_.readers().reads_all(self().id);
   if (matter == Matter::votes && std::ranges::any_of(polls_in(log_), lacks_counts)) {
     return {{Kind::partial, reads_all
                                 ? "nobody who is here has the ballots of an earlier call; try again once one "
@@ -32,7 +39,7 @@ Meeting::Finding Meeting::cover(Finding finding, Matter matter, EntryId vote) co
             {}};
   }
   finding.verdict.covers_own_calls = !reads_all;
-  if ((backfill.lacks() || reads_all) && finding.verdict.is_whole()) {
+  if ((history_.backfill(section).lacks() || reads_all) && finding.verdict.is_whole()) {
     finding.verdict.kind = Kind::but_for_silent;
     finding.verdict.as_of.reset();
     finding.verdict.why = "some of an earlier call is held only by members who are not here";

@@ -99,8 +99,14 @@ std::optional<Meeting::Finding> Meeting::find_gap(Matter matter, EntryId vote) c
           {Kind::partial, fmt::format("the vote '{}' is being closed, and a chair has yet to count it",
                                       poll.question().text)}};
   }
-  const std::vector<PeerId> ids =
-      matter == Matter::attendance ? those_without_visits() : std::vector<PeerId>{};
+  if (matter != Matter::attendance) return std::nullopt;
+  if (const std::vector<PeerId> hosts = history_.hosts_with_gaps(); !hosts.empty()) {
+    return Finding{
+        {Kind::partial, fmt::format("it lacks some guests' visits that only {} has; wait until that "
+                                    "host is back, or remove it",
+                                    hosts.front().to_string())}};
+  }
+  const std::vector<PeerId> ids = those_without_visits();
   if (ids.empty()) return std::nullopt;
   return Finding{
       {Kind::partial, fmt::format("it lacks {} of those who are here, such as {}; try again in a moment, "

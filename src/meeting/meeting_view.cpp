@@ -44,6 +44,7 @@ View Meeting::view_without_crowd(Instant now, const Member* guest) const {
   view.all_muted = all_muted(log_);
   view.places = places(log_);
   if (const auto named = captioning(log_); named && is_inside(now, guest)) view.captioner = named->who;
+  if (is_inside(now, guest)) view.spotlit = spotlight(log_);
   view.joined = guest || is_joined();
   view.streaming = roster_.streamers();
   add_history_to(view, now, is_inside(now, guest));
@@ -52,8 +53,12 @@ View Meeting::view_without_crowd(Instant now, const Member* guest) const {
   // Who keeps concerns others only while a majority is lacking.
   if (is_inside(now, guest) && (shown_quorum_.state != Quorum::State::here || log_.is_chair(viewer)))
     view.quorum = shown_quorum_;
-  view.order_copies = history_.custody().fewest_copies(viewer, Custody::Kind::order);
-  view.caption_copies = history_.custody().fewest_copies(viewer, Custody::Kind::caption);
+  view.order_copies = history_.custody().fewest_copies(viewer);
+  if (const EntryId line = history_.last_caption_by(viewer); line != 0) {
+    const std::optional<size_t> copies = history_.copies(line);
+    view.captions_pending = !copies && shown_quorum_.state != Quorum::State::here;
+    if (copies ? *copies < Custody::kCopies : view.captions_pending) view.caption_copies = copies.value_or(0);
+  }
   if (is_inside(now, guest)) view.votes = teller_.shown_to(viewer);
   if (is_inside(now, guest) && !placement_.is_plain()) view.rooms = rooms_for(viewer);
   view.votes_complete =

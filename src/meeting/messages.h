@@ -90,7 +90,7 @@ struct Listing {
   bool is_reply = false;
 };
 
-// Which of these chat messages or orders are on your disk?
+// Which of these orders are on your disk?
 struct AskReceipts {
   std::vector<EntryId> ids;
 };

@@ -15,7 +15,7 @@ void OrderCustody::take_own(Instant now, const PeerId& chair, const std::functio
   std::vector<EntryId>& given = being_given_.emplace();
   const bool has_succeeded = give();
   std::erase_if(given, [&](EntryId id) { return !log_.by_id(Section::orders).contains(id); });
-  for (const EntryId id : given) custody_.add(now, id, Custody::Kind::order, chair);
+  for (const EntryId id : given) custody_.add(now, id, chair);
   if (has_succeeded && chair == mesh_.self().id) {
     ordered_as_chair_ = log_.is_chair(chair);
     dismissals_then_ = own_dismissals();
@@ -111,7 +111,7 @@ std::optional<Result<>> OrderCustody::outcome(Instant now, Wait& wait) {
       now >= std::max(wait.since, linked_at_) + kLongestCut)
     return held;
   for (const EntryId id : wait.others | std::views::reverse | std::views::take(kMostIds))
-    custody_.add(now, id, Custody::Kind::order);
+    custody_.add(now, id);
   return std::nullopt;
 }
 

@@ -20,8 +20,6 @@ class Retention {
   explicit Retention(size_t capacity) : capacity_(capacity) {}
 
   bool is_full() const { return latest_.size() >= capacity_; }
-  // Then even an author who has credit can lose an entry.
-  bool has_spared_all_it_can() const { return spared_count_ >= capacity_; }
   bool would_keep(const Entry& entry, const Spares& spares) const;
   // Returns the entry that has to go in its place, or null. That one is no longer counted.
   const Entry* add(const Entry& entry, const Spares& spares);

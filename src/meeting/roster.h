@@ -24,6 +24,7 @@ class Roster {
   size_t head_count() const {
     return size_t{is_joined_} + joined_.size() + mesh_.guests().size() + quiet_.count();
   }
+  size_t other_nodes() const { return mesh_.members().size(); }
   // Of other nodes, at which nobody has joined.
   size_t relay_count() const { return std::max(mesh_.members().size(), joined_.size()) - joined_.size(); }
   // Goes up when a guest who sends nothing comes or goes. The mesh has no event for that.

@@ -29,7 +29,7 @@ struct Retired {
 };
 
 using Record = std::variant<Entry, WasSent, Mark, Retired<3>, Retired<4>, Retired<5>, Retired<6>, Retired<7>,
-                            StillIn, RanHere, Condition, SavedStub, Pledged>;
+                            StillIn, RanHere, Condition, Stub, Pledged>;
 
 void append_record(Bytes& file, const Key& meeting, const Record& record);
 // Those that are not saved yet, or all that a fresh file needs, in the order in which to write them.

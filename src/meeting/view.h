@@ -84,6 +84,8 @@ struct View : Crowd {
   // How many other members have the worst kept of the user's, if those are fewer than three.
   std::optional<size_t> order_copies;
   std::optional<size_t> caption_copies;
+  bool captions_pending = false;    // the user's last one waits for a majority to come
+  std::optional<PeerId> spotlit{};  // even while they are away
   std::vector<Vote> votes;
   bool votes_complete = false;
   std::optional<RoomsView> rooms;  // only while rooms are open, or somebody interprets

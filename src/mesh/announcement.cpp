@@ -18,7 +18,6 @@ constexpr uint8_t kRelaysOnlyFlag = 0x08;
 constexpr uint8_t kHasGuestsFlag = 0x10;
 constexpr uint8_t kNoGuestsFlag = 0x20;
 constexpr uint8_t kUnconfirmedFlag = 0x04;
-constexpr uint8_t kHistoryFlag = 0x40;
 constexpr uint8_t kCeilingFlag = 0x80;
 constexpr uint8_t kAnchorCountMask = 0x03;
 constexpr uint64_t kUsualCeilingKbps = 400;  // which goes without saying
@@ -55,8 +54,7 @@ void write_signed_part(Writer& out, const Announcement& announcement) {
   out.u8(static_cast<uint8_t>(
       member.anchors.size() | (tells_ceiling ? kCeilingFlag : 0) |
       (member.relays_only ? kRelaysOnlyFlag : 0) | (member.has_guests ? kHasGuestsFlag : 0) |
-      (member.takes_guests ? 0 : kNoGuestsFlag) | (member.reach_unconfirmed ? kUnconfirmedFlag : 0) |
-      (member.brings_history ? kHistoryFlag : 0)));
+      (member.takes_guests ? 0 : kNoGuestsFlag) | (member.reach_unconfirmed ? kUnconfirmedFlag : 0)));
   for (const RunTag anchor : member.anchors) out.u32(static_cast<uint32_t>(anchor));
   out.varint(member.speech_frames);
   if (tells_ceiling) out.varint(ceiling_kbps);
@@ -113,7 +111,6 @@ Announcement Announcement::read(Reader& in) {
   member.has_guests = anchors & kHasGuestsFlag;
   member.takes_guests = !(anchors & kNoGuestsFlag);
   member.reach_unconfirmed = anchors & kUnconfirmedFlag;
-  member.brings_history = anchors & kHistoryFlag;
   member.anchors.resize(anchors & kAnchorCountMask);
   static_assert(kAnchorCountMask == kMaxAnchors);
   for (RunTag& anchor : member.anchors) anchor = RunTag{in.u32()};

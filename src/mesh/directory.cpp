@@ -28,11 +28,6 @@ bool supersedes(Instant now, const Announcement& other, const Directory::Entry& 
              std::pair{count_of(held.version), held.member.run};
 }
 
-// As a cut heals, the other side's suspicions reach this one just ahead of their refutations.
-bool was_away(Instant now, const Directory::Entry& entry) {
-  return entry.given_up || (entry.suspected_at != kNever && now >= entry.suspected_at + 2s);
-}
-
 std::optional<Peer> look_up(const auto& map, const auto& key) {
   const auto found = map.find(key);
   return found == map.end() ? std::nullopt : std::optional{found->second};
@@ -83,11 +78,9 @@ bool Directory::learn(Instant now, Announcement announcement) {
     bury(now, {std::move(announcement)});
     return true;
   }
-  const bool is_back = announcement.member.brings_history && (!peer || was_away(now, entry(*peer)));
-  const uint64_t number = is_back ? ++returns_ : peer ? entry(*peer).return_number : 0;
-  if (!peer) return list(now, {.announcement = std::move(announcement), .return_number = number}).has_value();
+  if (!peer) return list(now, {.announcement = std::move(announcement)}).has_value();
   const Instant refuted_at = entry(*peer).rumour().suspected ? now : entry(*peer).refuted_at;
-  store(*peer, {.announcement = std::move(announcement), .refuted_at = refuted_at, .return_number = number});
+  store(*peer, {.announcement = std::move(announcement), .refuted_at = refuted_at});
   changes_.push_back({MeshEvent::Kind::announced, *peer});
   return true;
 }

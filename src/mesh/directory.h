@@ -38,7 +38,6 @@ class Directory {
     bool stale = false;             // this node has slept for long since it heard this
     Instant refuted_at = kLongAgo;  // the last suspicion of it
     bool given_up = false;          // and listed again, but it has yet to refute that
-    uint64_t return_number = 0;     // returns() when it last came, or came back, with history
     bool is_living() const {
       return announcement.stage == Announcement::Stage::present && suspected_at == kNever;
     }
@@ -75,7 +74,6 @@ class Directory {
   const Member& member(Peer peer) const { return entry(peer).announcement.member; }
   Reach reach(Peer peer) const { return reaches_[index(peer)]; }
   size_t cameras() const { return cameras_; }
-  uint64_t returns() const { return returns_; }
   // How often a run whose microphone was on has given way to the next with no goodbye.
   uint64_t speakers_replaced() const { return speakers_replaced_; }
   std::span<const Peer> members() const { return members_; }
@@ -116,7 +114,6 @@ class Directory {
   std::vector<Rumour> living_;  // by handle, without a run if it is not
   std::vector<Reach> reaches_;  // by handle; compact, as it is read for every datagram
   size_t cameras_ = 0;          // among the listed
-  uint64_t returns_ = 0;
   uint64_t speakers_replaced_ = 0;
   std::array<uint64_t, kDirectoryParts> sums_{};
   boost::container::flat_set<Peer> not_living_;

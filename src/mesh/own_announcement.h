@@ -45,11 +45,6 @@ class OwnAnnouncement {
   void leave(uint32_t speech_frames);
   // Somebody suspects this run at that version.
   void refute(Version suspected);
-  // That is said only with its next refutation, or with any change once it has lost a link: whoever misses it
-  // learns by one of those that it is back.
-  void set_brings_history(Instant until, bool has_lost_a_link);
-  // That is worth an announcement of its own if nobody hears it yet, or to take back a denial. False if not.
-  bool correct_history(Instant now, bool is_alone);
   // Somebody holds an announcement of another run of this identity, and will until this one has named it.
   void succeed(Rumour earlier);
 
@@ -71,9 +66,6 @@ class OwnAnnouncement {
   std::vector<Rumour> earlier_;  // those that the draft names
   Haste haste_ = Haste::none;
   Instant published_at_ = kLongAgo;
-  bool may_be_missed_ = false;
-  bool has_denied_history_ = false;
-  Instant brings_history_until_ = kLongAgo;
   Allowance changes_;
 };
 

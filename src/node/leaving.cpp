@@ -56,8 +56,10 @@ Result<> Node::check_handed_over() const {
   if (!p.orders_held) return p.orders_held;
   // It is told of few members, and none takes anything from it.
   const bool is_out = !p.meeting.is_admitted();
-  if (is_out && history.custody().has_news_that_nobody_holds())
-    return fail("no other member had confirmed the latest messages when this node was shut out");
+  const auto is_pending = [&](meeting::EntryId id) { return !history.copies(id); };
+  if (is_out && (history.keeping().has_pending() ||
+                 std::ranges::any_of(history.transcript().messages_by(p.mesh.self().id), is_pending)))
+    return fail("the keepers had not confirmed the latest messages when this node was shut out");
   const meeting::Quorum& quorum = history.keeping().quorum();
   const bool call_may_go_on = quorum.state == meeting::Quorum::State::elsewhere &&
                               !std::ranges::all_of(quorum.absent, [&](const meeting::Silent& each) {

@@ -358,6 +358,8 @@ static Json rest_of(const View& view) {
   if (view.order_copies) state["order_copies"] = *view.order_copies;
   if (view.caption_copies) state["caption_copies"] = *view.caption_copies;
   if (view.rooms) add_rooms_to(state, *view.rooms);
+  if (view.captions_pending) state["captions_pending"] = true;
+  if (view.spotlit && !view.spotlight) state["spotlight_awaits"] = view.spotlit->to_string();
   if (!view.votes.empty()) {
     state["votes_complete"] = view.votes_complete;
     state["votes"] = votes_to_json(view.votes);

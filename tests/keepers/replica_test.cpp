@@ -48,6 +48,7 @@ class Council {
   }
   size_t blocks() const { return decided_.size(); }
   size_t reads = 0;
+  size_t listed = 0;
 
  private:
   struct Run {
@@ -93,15 +94,14 @@ class Council {
     node.run = std::make_unique<Run>();
     node.run->chain.set_organiser(kOrganiser);
     learn(node, node.blocks_on_disk);
-    const auto is_on_disk = [&node](const Block& block) {
-      return node.blocks_on_disk == node.run->chain.length() &&
-             std::ranges::all_of(block.ids, [&](Id id) { return node.ids_on_disk.contains(id); });
-    };
+    const Acceptor::Disk disk{
+        [&node](Id id) { return node.ids_on_disk.contains(id); },
+        [&node](const Block&) { return node.blocks_on_disk == node.run->chain.length(); }};
     const auto is_in_touch = [this, &node](const PeerId& id) {
       return !has_faults_ || (node.out_of_touch >> id.key[0] & 1) == 0;
     };
     node.run->replica.emplace(node.run->chain, id_of(number), RunTag{static_cast<uint32_t>(random_())},
-                              node.saved, Replica::Hooks{is_on_disk, is_in_touch});
+                              node.saved, Replica::Hooks{disk, is_in_touch});
   }
 
   void do_harm() {
@@ -133,24 +133,29 @@ class Council {
     if (random_.chance(0.02)) held_back_.clear();
   }
 
+  // Some keepers may not read some entries.
   static void write_to_disk(Node& node) {
     Acceptor& acceptor = node.run->replica->acceptor();
     node.saved = acceptor.pledge();
     acceptor.confirm_saved(acceptor.version());
     node.blocks_on_disk = node.run->chain.length();
-    if (const Block* block = acceptor.awaited())
-      node.ids_on_disk.insert(block->ids.begin(), block->ids.end());
+    for (const Id id : acceptor.offered()) {
+      if ((id + node.saved.disk) % 4 != 0) node.ids_on_disk.insert(id);
+    }
   }
 
   void note_decided(const Block& block, std::span<const Keeper> keepers) {
     if (block.number > decided_.size()) {
       decided_.push_back(block);
-      const Mask holders = mask_of(keepers, [&](const Keeper& each) {
-        const Node& node = nodes_[each.id.key[0]];
-        return node.saved.disk != each.disk || block.ids.empty() ||
-               node.ids_on_disk.contains(block.ids.front());
-      });
-      EXPECT_TRUE(is_majority(keepers, holders)) << "block " << block.number << " is on too few disks";
+      for (const Id id : block.ids) {
+        const Mask holders = mask_of(keepers, [&](const Keeper& each) {
+          const Node& node = nodes_[each.id.key[0]];
+          return node.saved.disk != each.disk || node.ids_on_disk.contains(id);
+        });
+        EXPECT_TRUE(is_majority(keepers, holders)) << "block " << block.number << " is on too few disks";
+        EXPECT_EQ(block.holders & ~holders, 0) << "block " << block.number << " names a false holder";
+        ++listed;
+      }
     }
     EXPECT_TRUE(block == decided_.at(block.number - 1)) << "two blocks are decided at " << block.number;
   }
@@ -177,9 +182,10 @@ class Council {
       }
       proposer.follow_chain();
     }
+    if (proposer.can_propose() && proposer.offered().empty()) proposer.offer({++ids_, ++ids_});
     if (proposer.can_propose() && random_.chance(0.3))
       proposer.propose(has_faults_ && random_.chance(0.2) ? Block{.keepers = draw_keepers(), .present = 0xff}
-                                                          : Block{.present = 0xff, .ids = {++ids_}});
+                                                          : Block{.present = 0xff});
     if (!proposer.is_idle() && random_.chance(0.1))
       run.reads.emplace_back(proposer.begin_read(), decided_.size());
     reads += std::erase_if(run.reads, [&](const auto& read) {
@@ -203,12 +209,14 @@ class Council {
 TEST(DrawnKeepers, DecideEachBlockOnceAndReadNoneStaleAndGoOnOnceFaultsEnd) {
   size_t blocks = 0;
   size_t reads = 0;
+  size_t listed = 0;
   for (const uint64_t seed : meeting::drawn_seeds(200)) {
     SCOPED_TRACE(seed);
     Council council{seed};
     council.play(2000, true);
     blocks += council.blocks();
     reads += council.reads;
+    listed += council.listed;
     council.play(200, false);
     const size_t before = council.blocks();
     council.play(100, false);
@@ -217,6 +225,7 @@ TEST(DrawnKeepers, DecideEachBlockOnceAndReadNoneStaleAndGoOnOnceFaultsEnd) {
   }
   EXPECT_GT(blocks, 2000U);
   EXPECT_GT(reads, 2000U);
+  EXPECT_GT(listed, 1000U);
 }
 
 }  // namespace

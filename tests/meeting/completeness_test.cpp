@@ -70,25 +70,25 @@ TEST_F(Completeness, NorDoesOneThatIsKeptWaiting) {
   EXPECT_EQ(bo->log().hash(Section::orders), ada->log().hash(Section::orders));
 }
 
-TEST_F(Completeness, IsNotClaimedWhileWhatWasSaidBeyondACutIsBeingFetched) {
+TEST_F(Completeness, IsNotClaimedWhileWhatWasSavedBeyondACutIsBeingFetched) {
   for (int each = 0; each < 4; ++each) add_strong();
   machines[2].side = machines[3].side = 1;
   run_for(10s);
   for (uint64_t number = 0; number < 600; ++number) {
-    const Entry message = Entry::sign(Identity{Seed{2, 1}}, machines[0]->log().key(), number + 1,
+    const Entry message = Entry::sign(Identity{Seed{2, 1}}, machines[0]->log().key(), today() + number,
                                       Chat{0, "", std::string(100, 'x')});
-    for (const size_t holder : {2, 3}) give(machines[holder], message);
+    for (const size_t holder : {0, 1}) give(machines[holder], message);
   }
-  run_for(1s);
+  run_for(5s);
+  ASSERT_FALSE(machines[0]->history().holdings().has_unlisted());
   machines[2].side = machines[3].side = 0;
   for (const Instant end = now + 60s; now < end; run_for(50ms)) {
-    // The first of them are how it learns that there are more.
-    if (messages(machines[0]) > 100 && messages(machines[0]) < 560) {
-      ASSERT_FALSE(machines[0]->is_complete(Section::chat, now)) << messages(machines[0]);
+    if (messages(machines[2]) > 0 && messages(machines[2]) < 600) {
+      ASSERT_FALSE(machines[2]->is_complete(Section::chat, now)) << messages(machines[2]);
     }
   }
-  EXPECT_EQ(messages(machines[0]), 600u);
-  EXPECT_TRUE(machines[0]->is_complete(Section::chat, now));
+  EXPECT_EQ(messages(machines[2]), 600u);
+  EXPECT_TRUE(machines[2]->is_complete(Section::chat, now));
 }
 
 TEST_F(Completeness, IsNotTakenAwayByAFloodOfNews) {
@@ -133,7 +133,7 @@ class ALiar : public Completeness {
   uint64_t given = 0;
 };
 
-TEST_F(ALiar, DoesNotPutItOffForEverAndIsNamed) {
+TEST_F(ALiar, DoesNotPutItOffAndIsNamedOnceNothingMoreComes) {
   add_strong();
   Machine &bo = add_strong(), &mal = add_strong();
   run_for(3s);
@@ -143,19 +143,17 @@ TEST_F(ALiar, DoesNotPutItOffForEverAndIsNamed) {
   ASSERT_GT(messages(bo), 30u);
   EXPECT_TRUE(bo->is_complete(Section::chat, now));
   EXPECT_TRUE(bo->is_complete(Section::visits, now));
-  EXPECT_EQ(bo->view(now).chat_missed, std::vector{mal.id()});
   EXPECT_EQ(bo->view(now).attendance_missed, std::vector{mal.id()});
+  run_for(31s);
+  EXPECT_EQ(bo->view(now).chat_missed, std::vector{mal.id()});
   ASSERT_TRUE(act(machines[0], {Action::Verb::remove, mal.id().to_string()}));
   EXPECT_THAT(bo->view(now).chat_missed, testing::IsEmpty());
 }
 
-TEST_F(ALiar, WhoGoesOnBackdatingTakesItAwayOnlyForAWhile) {
+TEST_F(ALiar, WhoGoesOnBackdatingNeverTakesItAway) {
   Machine &ada = add_strong(), &mal = add_strong();
   run_for(10s);
-  lie_to(ada, mal, 10s);
-  EXPECT_FALSE(ada->is_complete(Section::chat, now));
-  lie_to(ada, mal, 100s);
-  lie_to(ada, mal, 200s, [&] { ASSERT_TRUE(ada->is_complete(Section::chat, now)); });
+  lie_to(ada, mal, 310s, [&] { ASSERT_TRUE(ada->is_complete(Section::chat, now)); });
 }
 
 TEST_F(Completeness, OfTheListOfPeopleIsNotClaimedJustBecauseNobodyNewHasBeenHeardOf) {

@@ -75,7 +75,8 @@ class Story : public Assembly {
     pass(15s);
     for (const Seat& seat : seats) {
       const Verdict verdict = ask(seat, kMatters[draw(kMatters.size())]);
-      EXPECT_TRUE(verdict.is_whole() || has_lost_a_folder_) << seat.number << ": " << verdict.why;
+      EXPECT_TRUE((verdict.is_whole() && !verdict.as_of) || has_lost_a_folder_)
+          << seat.number << ": " << verdict.why;
     }
   }
 
@@ -103,6 +104,9 @@ class Story : public Assembly {
       note(seat, seat->history().captions().arrivals().back()->id);
     if (matter == Matter::attendance) {
       if (draw(4) == 0) seat_guest(seat);
+      const auto visits = seat->archive().between(Section::visits, {}, kBeyondAll);
+      for (const Archive::Item& item : visits.last(std::min<size_t>(visits.size(), 4)))
+        note(seat, item.position.second);
       return;
     }
     const Result<EntryId> id =
@@ -114,9 +118,10 @@ class Story : public Assembly {
 
   void note_saved() {
     for (Taken& each : taken_) {
-      const Seat& seat = seats[each.seat];
-      if (each.saved_at == kNever && seat.run && seat->history().holdings().is_saved(each.id))
-        each.saved_at = now;
+      const auto knows = [&](const Seat& seat) {
+        return seat.run && seat->history().holdings().is_saved(each.id);
+      };
+      if (each.saved_at == kNever && std::ranges::any_of(seats, knows)) each.saved_at = now;
     }
   }
 
@@ -129,6 +134,9 @@ class Story : public Assembly {
       questions.erase(matter);
       ++verdicts[static_cast<size_t>(verdict->kind)];
       if (!verdict->is_whole()) continue;
+      // It names no earlier moment than it must.
+      const Date last = seat->history().holdings().chain().tip()->block.date;
+      ASSERT_EQ(verdict->as_of.value_or(last), last);
       const Instant named =
           verdict->as_of ? kStart + static_cast<int64_t>(*verdict->as_of - kToday) * 1ms : asked_at;
       for (const Taken& each : taken_) {
@@ -215,6 +223,23 @@ void cut_off(size_t few, size_t some, size_t all) {
 }
 
 TEST(DrawnAnswers, HaveWhatTheSmallestOfThreeSidesTook) { cut_off(2, 9, 26); }
+TEST(DrawnAnswers, ComeWithinTwoSecondsToAHundredWhoAskAtOnce) {
+  Story story{1};
+  story.step = 25ms;
+  story.begin(100);
+  story.loss = 0.01;
+  const Instant asked_at = story.now;
+  std::vector<Assembly::Seat*> asking;
+  for (Assembly::Seat& seat : story.seats) asking.push_back(&seat);
+  for (; !asking.empty() && story.now <= asked_at + 2s; story.pass(50ms)) {
+    std::erase_if(asking, [&](const Assembly::Seat* seat) {
+      const std::optional<Verdict> verdict = (*seat)->verdict(Matter::chat, asked_at, story.now);
+      return verdict && verdict->is_whole() && !verdict->as_of;
+    });
+  }
+  EXPECT_THAT(asking, testing::IsEmpty());
+}
+
 TEST(DrawnAnswers, DISABLED_HaveWhatTenOfSixHundredTook) { cut_off(10, 0, 600); }
 
 // For the figures in docs/history.md.

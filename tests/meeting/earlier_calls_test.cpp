@@ -134,6 +134,8 @@ TEST_F(EarlierCalls, GoToARegularWholeIfSheWasInThemAndNotIfSheWasAway) {
 
 TEST_F(EarlierCalls, ReachAChairWhoMissedOneAndHearsOfItFromSomebodyWhoDidToo) {
   end_call();
+  begin_call({0, 1, 2, 3});  // so that they are regulars, and can save without the chair
+  end_call();
   begin_call({1, 2, 3});
   talk(1, "Tuesday");
   end_call();
@@ -203,15 +205,18 @@ TEST_F(EarlierCalls, AreNotOpenedByVisitsAndBadgesThatStrangersDateBack) {
   EXPECT_THAT(chat(eve), IsEmpty());
 }
 
-TEST_F(EarlierCalls, AreNotAwaitedForAStubWhoseMakerAChairHasHidden) {
+TEST_F(EarlierCalls, AreNotAwaitedForAStubThatIsMadeUp) {
+  order({.verb = Verb::ask, .text = "Move the depot?"});
+  const EntryId question = seats[0]->view(now).votes.at(0).id;
   end_call();
   begin_call({0, 1, 2, 3});
   push(seats[3], Withheld{{Section::chat, today() - kDay, 42}});
+  push(seats[3], Withheld{{Section::visits, today() - kDay, 43, question}});
   pass(10s);
-  EXPECT_FALSE(ask(seats[0], Matter::chat).is_whole());
-
-  order({.verb = Verb::remove, .who = seats[3].id().to_string(), .hide = true});
-  expect_whole(seats[0], Matter::chat, false);
+  ASSERT_TRUE(seats[0]->archive().is_withheld(42));
+  for (const size_t number : {0, 1}) {
+    for (const Matter matter : {Matter::chat, Matter::votes}) expect_whole(seats[number], matter, false);
+  }
   leave(seats[0]);
   begin_call({0}, 1s);
   expect_whole(seats[0], Matter::chat, false);

@@ -115,6 +115,50 @@ TEST_F(Saving, WaitsForTheDisksOfAMajority) {
   EXPECT_TRUE(seats[0]->history().holdings().is_saved(message));
 }
 
+// On the third day the chair is there with one regular, and they are no majority.
+struct WhatAnEarlierCallLeftPending : Series {
+  void SetUp() override {
+    gather_regulars(5);
+    order(kQuestion);
+    end_call();
+    begin_call({0, 1});
+    message = say(seats[1]).value();
+    vote({1}, "No");
+    end_call();
+    begin_call({0, 1, 2, 3, 4});
+    pass(10s);
+  }
+  EntryId message = 0;
+};
+
+TEST_F(WhatAnEarlierCallLeftPending, IsSavedOnlyOnceAMajorityMayReadIt) {
+  EXPECT_EQ(seats[1]->state_of(message), ChatState::sending);
+  EXPECT_FALSE(holds(seats[2].run->meeting, message));
+  const EntryId later = say(seats[1]).value();
+  pass(500ms);
+  EXPECT_EQ(seats[1]->state_of(later), ChatState::sent);
+  EXPECT_FALSE(expect(0, whole, 500ms).as_of);
+  order({Verb::admit, seats[2].id().to_string()});
+  EXPECT_EQ(seats[1]->state_of(message), ChatState::delivered);
+  EXPECT_TRUE(seats[2]->archive().is_saved(message));
+  EXPECT_FALSE(holds(seats[3].run->meeting, message));
+}
+
+TEST_F(WhatAnEarlierCallLeftPending, IsNotLeftOutOfACloseUnasked) {
+  EXPECT_THAT(close_vote().error().message, testing::AllOf(HasSubstr("N2"), HasSubstr("Admit")));
+  order({Verb::admit, seats[2].id().to_string()});
+  ASSERT_TRUE(close_vote());
+  pass(1s);
+  EXPECT_THAT(vote_at(0).counts, ElementsAre(0, 1, 0));
+}
+
+TEST_F(WhatAnEarlierCallLeftPending, IsSavedByAnOrganiserWhoCarriesOn) {
+  ASSERT_TRUE(seats[0]->carry_on(now));
+  pass(3s);
+  EXPECT_EQ(seats[1]->state_of(message), ChatState::delivered);
+  EXPECT_THAT(keepers_at(0), SizeIs(5));
+}
+
 using AClose = Series;
 
 TEST_F(AClose, IsRefusedToAChairWhoLacksWhatFourVotedThroughARelay) {
@@ -158,6 +202,18 @@ TEST_F(AClose, IsFinishedByAnotherChairIfItsOwnCrashesAfterTheStop) {
   pass(12s);
   EXPECT_TRUE(vote_at(3).closed);
   EXPECT_THAT(vote_at(3).counts, ElementsAre(0, 2, 0));
+}
+
+TEST_F(AClose, ConfirmsNoBallotThatIsSavedAfterItsStop) {
+  gather(7);
+  order(kQuestion);
+  cut_off({6});
+  const EntryId ballot = seats[6]->act(now, {.verb = Verb::vote, .text = "No"}).value();
+  ASSERT_TRUE(stop_vote());
+  seats[6].side = 0;
+  while (!seats[6]->history().holdings().is_saved(ballot)) pass(step);
+  EXPECT_FALSE(seats[6]->history().copies(ballot));
+  EXPECT_TRUE(seats[6]->history().holdings().is_too_late(ballot));
 }
 
 TEST_F(AClose, CannotBeForcedByAMemberWhoAsksTheKeepersToStop) {

@@ -8,7 +8,8 @@
 
 namespace tidemesh::meeting {
 
-// Holds the record to its two guarantees, by what users are told and nothing else:
+// Holds the record to its guarantees, by what users are told and nothing else:
+//   what is confirmed as saved has been on the disks of a majority of the keepers;
 //   a whole answer holds everything that was confirmed as saved before the moment that it names;
 //   a closed vote counts every ballot that was confirmed.
 // It does not ask what a node could have known.
@@ -31,7 +32,7 @@ class Oracle {
   // The organiser has carried on, which every answer then shows. It gives up what that node lacks.
   void note_carried_on(const Seat& seat) {
     std::erase_if(confirmed_, [&](const Write& write) {
-      return !seat->archive().contains(write.id) ||
+      return !seat->archive().has_body(write.id) ||
              (write.question != 0 && !poll_on(seat->log(), write.question));
     });
   }
@@ -42,9 +43,15 @@ class Oracle {
 
   // Call after each step.
   void look() {
+    for (const Write& write : awaited_) {
+      for (const Seat& seat : assembly_.seats) {
+        if (seat.run && seat->archive().is_saved(write.id)) had_on_disk_.emplace(write.id, seat->self().id);
+      }
+    }
     std::erase_if(awaited_, [&](Write& write) {
       if (!is_confirmed(write)) return false;
       write.confirmed_at = assembly_.now;
+      check_disks(write);
       confirmed_.push_back(write);
       ++counts.confirmed;
       return true;
@@ -104,10 +111,25 @@ class Oracle {
     if (!seat.run || seat.is_paused || !holds(seat.run->meeting, write.id)) return false;
     if (write.matter == Matter::chat) return seat->state_of(write.id) >= ChatState::delivered;
     if (write.matter == Matter::attendance) return seat->history().holdings().is_saved(write.id);
-    return std::ranges::any_of(seat->teller().shown_to(write.voter), [&](const Vote& vote) {
-      return vote.id == write.question && !vote.closed && vote.own && vote.own->revision == write.revision &&
-             vote.own->state == Vote::Own::State::counted;
-    });
+    // A command is answered by the first, and a page or a caller by the second.
+    return seat->history().copies(write.id) ||
+           std::ranges::any_of(seat->teller().shown_to(write.voter), [&](const Vote& vote) {
+             return vote.id == write.question && !vote.closed && vote.own &&
+                    vote.own->revision == write.revision && vote.own->state == Vote::Own::State::counted;
+           });
+  }
+
+  // A visit is noted only after it has spread, when its first holders may be gone.
+  void check_disks(const Write& write) {
+    if (write.matter == Matter::attendance) return;
+    const keepers::Chain& chain = assembly_.seats[write.seat]->history().holdings().chain();
+    const keepers::Keepers& all = *chain.line()[chain.saved_in(write.id).value() - 1]->parent->keepers;
+    const auto has_had = [&](const keepers::Keeper& each) {
+      return had_on_disk_.contains({write.id, each.id});
+    };
+    if (!is_majority(all, mask_of(all, has_had)))
+      fail(fmt::format("N{} was told at {} that something is saved which no majority has had", write.seat,
+                       time_of(write.confirmed_at)));
   }
 
   static bool shows(const Seat& seat, const Write& write) {
@@ -136,6 +158,7 @@ class Oracle {
   std::vector<Write> awaited_;
   std::vector<Write> confirmed_;
   std::set<EntryId> judged_;
+  std::set<std::pair<EntryId, PeerId>> had_on_disk_;
 };
 
 }  // namespace tidemesh::meeting

@@ -156,6 +156,11 @@ class Room : public testing::Test {
     meeting.notice_absence(now);
     while (const std::optional<MeshEvent> event = mesh.poll_event()) meeting.handle(now, *event);
     meeting.handle_timeout(now);
+    if (disks_work && meeting.has_unsaved()) {
+      const Meeting::Unsaved unsaved = meeting.take_unsaved();
+      Writer{own.disk}.bytes(unsaved.records);
+      meeting.confirm_saved(unsaved.version);
+    }
     for (Datagram out; mesh.poll_transmit(now, out);) {
       const auto to = std::ranges::find(laptops_, out.to, &Laptop::address);
       if (to == laptops_.end() || !to->run || to->side != own.side) continue;
@@ -174,6 +179,7 @@ class Room : public testing::Test {
  protected:
   Instant now = kStart;
   Duration step = 5ms;
+  bool disks_work = false;  // otherwise they are written only at a stop, and the keepers save nothing
   const Key key = Log{kSecret}.key();
   Laptop& ada = laptop("Ada");
   Laptop& bo = laptop("Bo");

@@ -77,6 +77,15 @@ struct Series : testing::Test, Assembly {
     }
     return verdict;
   }
+  // A majority is here, so no earlier moment will do.
+  void expect_whole_now(size_t number, Duration within = Verdict::kLongestWait) {
+    for (const Matter matter : {Matter::chat, Matter::attendance, Matter::votes, Matter::transcript}) {
+      const Instant asked_at = now;
+      const Verdict verdict = ask(seats[number], matter);
+      EXPECT_TRUE(verdict.is_whole() && !verdict.as_of) << number << ": " << verdict.why;
+      EXPECT_LE(now - asked_at, within) << number;
+    }
+  }
   std::vector<std::string> keepers_at(size_t number) {
     std::vector<std::string> names;
     for (const keepers::Keeper& each : seats[number]->history().holdings().chain().keepers())

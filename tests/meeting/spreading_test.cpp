@@ -61,6 +61,7 @@ TEST_F(ThinHost, IsInEveryAttendanceThatIsCalledComplete) {
 
 struct ThinHolders : Room {
   void SetUp() override {
+    disks_work = true;
     gather(ada, bo);
     for (Laptop* holder : {&ada, &bo}) holder->run->mesh.set_strength(now, Rate::from_kbps(500));
     for (int count = 0; count < 8; ++count) others.push_back(&laptop("Member"));
@@ -80,15 +81,22 @@ struct ThinHolders : Room {
     }
     pass(7s);
   }
-  // The first that comes is how a node learns that there are more.
+  // What was pending until now is news, which a display does not wait for.
   void expect_no_part_called_whole() {
     const auto held = [](const Laptop* at) { return messages_at(at->run->meeting); };
-    const size_t before = held(others.front());
+    const History& holder = bo.run->meeting.history();
+    std::vector<EntryId> saved;
+    for (const Transcript::Place& place : holder.transcript().order()) {
+      if (holder.holdings().is_saved(place.id)) saved.push_back(place.id);
+    }
     size_t parts = 0;
     pass(240s, [&] {
-      for (const Laptop* each : others)
-        parts +=
-            held(each) > before && held(each) < said && each->run->meeting.is_complete(Section::chat, now);
+      for (const Laptop* each : others) {
+        const Meeting& meeting = each->run->meeting;
+        if (held(each) == said || !meeting.is_complete(Section::chat, now)) continue;
+        const auto count = std::ranges::count_if(saved, [&](EntryId id) { return holds(meeting, id); });
+        parts += count > 0 && count < std::ssize(saved);
+      }
     });
     EXPECT_EQ(parts, 0u);
     for (const Laptop* each : others) {

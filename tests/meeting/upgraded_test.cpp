@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "meeting/assembly.h"
 #include "meeting/saved.h"
+#include "meeting/series.h"
 
 // Answers in the first call after an upgrade from 0.1.0 or 0.2.0.
 namespace tidemesh::meeting {
@@ -12,9 +12,10 @@ using enum Verdict::Kind;
 constexpr Date kMinute = 60'000;
 
 // Six have held a call on the old release. Their folders have its visits, and no later entry.
-struct AnOldCall : testing::Test, Assembly {
+struct AnOldCall : Series {
   AnOldCall() {
     gather(6);
+    order({.verb = Action::Verb::ask, .text = "Move the depot?"});
     key = seats[0]->log().key();
     for (Seat& seat : seats | std::views::reverse) leave(seat);
     for (Seat& seat : seats) {
@@ -57,9 +58,16 @@ TEST_F(AnOldCall, IsNotWholeUntilTheOrganiserHasNamedKeepers) {
   come({4, 5}, 24h);
   EXPECT_EQ(ask_at(5).kind, but_for_silent);
   EXPECT_THAT(ask_at(5).why, testing::HasSubstr("the organiser and another member must meet"));
+  const EntryId message = say(seats[4]).value();
+  pass(5s);
+  EXPECT_EQ(seats[4]->state_of(message), ChatState::sending);
   come({0}, 0s);
-  EXPECT_EQ(ask_at(0).kind, whole);
-  EXPECT_EQ(seats[0]->attendance().size(), seats[5]->attendance().size());
+  EXPECT_FALSE(expect(0, whole).as_of);
+  EXPECT_EQ(seats[4]->state_of(message), ChatState::delivered);
+  const auto row = [](const Attendee& each) {
+    return std::tuple{each.id, each.arrived, each.left, each.end};
+  };
+  EXPECT_TRUE(std::ranges::equal(seats[0]->attendance(), seats[5]->attendance(), {}, row, row));
 }
 
 TEST_F(AnOldCall, IsCalledUnprovedInTheFirstCallAfterIt) {
@@ -75,8 +83,28 @@ TEST_F(AnOldCall, IsSavedByTheKeepersAsMembersBringIt) {
   leave_in_turn();
   come({0, 1}, 24h);
   come({5}, 0s);
-  for (const Archive::Item& item : seats[5]->archive().between(Section::visits, {}, {began + kHour, 0}))
+  const auto old = seats[5]->archive().between(Section::visits, {}, {began + kHour, 0});
+  EXPECT_EQ(old.size(), 12U);
+  for (const Archive::Item& item : old)
     EXPECT_TRUE(seats[1]->history().holdings().is_saved(item.position.second));
+}
+
+TEST_F(AnOldCall, LeavesAVoteThatIsClosedOnlyOnceAllWhoWereThereAreBack) {
+  leave_in_turn();
+  come({0, 1}, 24h);
+  EXPECT_THAT(close_vote().error().message, testing::HasSubstr("an earlier release"));
+  come({2, 3, 4, 5}, 0s);
+  ASSERT_TRUE(close_vote());
+  pass(1s);
+  EXPECT_EQ(vote_at(0).out_of_reach.nodes, 0U);
+}
+
+TEST_F(AnOldCall, LeavesAVoteWhoseHastyCloseNamesThoseWhoAreNotBack) {
+  leave_in_turn();
+  come({0, 1}, 24h);
+  ASSERT_TRUE(close_vote(0, true));
+  pass(1s);
+  EXPECT_EQ(vote_at(0).out_of_reach.nodes, 4U);
 }
 
 }  // namespace

@@ -25,7 +25,7 @@ struct AnAnswer : Series {
 TEST_F(AnAnswer, IsWholeAtOnceInACallWithNoFault) {
   gather(8);
   talk();
-  for (const Seat& seat : seats) EXPECT_FALSE(expect(seat.number, whole, 500ms).as_of);
+  for (const Seat& seat : seats) expect_whole_now(seat.number, 500ms);
 }
 
 TEST_F(AnAnswer, IsWholeAsTheOthersLeaveDownToTheLast) {
@@ -71,7 +71,7 @@ TEST_F(AnAnswer, NamesOnlyTheEndOfTheirOwnCallToTwoWhoHaveMissedASecond) {
 TEST_F(AnAnswer, IsWholeOnTheNextDayWithoutTheLastToLeave) {
   for (Seat& seat : seats) leave(seat);
   begin_call({0, 1, 2});
-  EXPECT_FALSE(expect(2, whole, 500ms).as_of);
+  expect_whole_now(2, 500ms);
 }
 
 TEST_F(AnAnswer, IsWholeAfterAllHaveLeftAtOnce) {
@@ -93,12 +93,12 @@ TEST_F(AnAnswer, IsWholeWhilePeopleKeepComing) {
 
 TEST_F(AnAnswer, IsWholeFromTheFirstMomentAfterALidHasClosed) {
   seats[3].is_paused = true;
-  for (const size_t number : {0, 4}) expect(number, whole, 500ms);
+  for (const size_t number : {0, 4}) expect_whole_now(number, 500ms);
 }
 
 TEST_F(AnAnswer, IsWholeSoonAfterTheLeaderHasCrashed) {
   seats[0].run.reset();
-  EXPECT_FALSE(expect(4, whole, 5s).as_of);
+  expect_whole_now(4, 5s);
 }
 
 TEST_F(AnAnswer, NamesTheKeepersBeyondACutFromItsFirstMoment) {
@@ -119,7 +119,7 @@ TEST_F(AnAnswer, HasTheLastWordsOfACrashedNodeOnceThatIsBack) {
   seats[3].run.reset();
   seats[3].side = 0;
   begin_call({3}, 0s);
-  expect(0, whole);
+  expect_whole_now(0);
   EXPECT_TRUE(holds(seats[0].run->meeting, last_words));
 }
 
@@ -168,12 +168,13 @@ TEST_F(AnAnswer, IsPartialFromADamagedFolderUntilAMemberWhoWasThereHasRefilledIt
   for (int round = 0; round < 2; ++round, end_call(), begin_call({0, 5})) {
     pass(40s);
     expect(0, partial);
-    EXPECT_FALSE(ask(seats[5], Matter::chat).is_whole());
+    for (const Matter matter : {Matter::chat, Matter::attendance, Matter::votes, Matter::transcript})
+      EXPECT_FALSE(ask(seats[5], matter).is_whole());
   }
 
   begin_call({1, 2}, 0s);
   for (const size_t number : {0, 5}) {
-    expect(number, whole);
+    expect_whole_now(number);
     EXPECT_EQ(messages_at(seats[number].run->meeting), 32U);
   }
 }
@@ -213,7 +214,7 @@ TEST_F(AnAnswer, IsWholeOnceALockHasPutOutTheNodeOfAKeeperWhoHadPressedLeave) {
   pass(3s);
   order({.verb = Action::Verb::door, .door = DoorMode::locked});
   ASSERT_EQ(seats[3]->standing(now), Standing::locked_out);
-  expect(1, whole);
+  expect_whole_now(1);
 }
 
 TEST_F(AnAnswer, IsWholeThoughANewcomerRefusesOrdersForALostPageOfADismissal) {
@@ -233,8 +234,8 @@ TEST_F(AnAnswer, IsWholeThoughANewcomerRefusesOrdersForALostPageOfADismissal) {
   const Seat& newcomer = add();
   pass(20s);
   ASSERT_NE(newcomer->log().hash(Section::orders), seats[2]->log().hash(Section::orders));
-  expect(2, whole);
-  expect(newcomer.number, whole);
+  expect_whole_now(2);
+  expect_whole_now(newcomer.number);
 }
 
 }  // namespace

@@ -584,12 +584,13 @@ TEST_P(AVoteAmidFaults, EndsEverywhereAsItWasClosedAndListsEachLastChoice) {
   heal();
   bo.disk.clear();
   start(bo);
+  // It fetches some 70 blocks and all that they list, at 2 kB/s: 7 to 28 s.
   const Instant started_at = now;
   for (Instant asked_at = now;; run_for(100ms)) {
     const std::optional<Verdict> verdict = bo->verdict(Matter::votes, asked_at, now);
-    if (verdict && verdict->is_whole()) break;
+    if (verdict && verdict->is_whole() && !verdict->as_of) break;
     if (verdict) asked_at = now;
-    ASSERT_LT(now, started_at + 60s) << verdict.value_or(Verdict{}).why;
+    ASSERT_LT(now, started_at + 40s) << verdict.value_or(Verdict{}).why;
   }
   Counts counts(3);
   const Poll poll = polls_in(bo->log()).at(0);
@@ -662,7 +663,7 @@ struct ALargeVote : AVote {
 };
 
 TEST_F(ALargeVote, OfHundredsIsCountedEverywhereInSeconds) {
-  EXPECT_LT(play(10, 10, 400), 430);  // the keepers' blocks take 30 of those
+  EXPECT_LT(play(10, 10, 400), 400);
   EXPECT_LE(took, 5s);
 }
 

@@ -227,9 +227,12 @@ TEST(Sent, CountsTheDiskOfAMemberToWhomThereIsNoLinkAndOnlyItsDisk) {
     call.machines[2].disk_works = false;
     ASSERT_TRUE(call[1].meeting().act(call.now, {.text = "The bridge is down"}));
     call.run_for(3s);
-    EXPECT_EQ(state_of_only_message(call[1]), meeting::ChatState::sending);
+    const meeting::History& history = call[1].meeting().history();
+    const meeting::EntryId message = history.transcript().order().begin()->id;
+    EXPECT_EQ(history.copies(message), members - 2);
     call.machines[2].disk_works = true;
     call.run_for(3s);
+    EXPECT_EQ(history.copies(message), members - 1);
     EXPECT_EQ(state_of_only_message(call[1]), state);
   }
 }
@@ -255,7 +258,7 @@ TEST(Sent, AGuestWhoSendsTooFastLeavesNoGapInItsNumbers) {
   for (uint64_t number = 0; number < 80; ++number, call.run_for(50ms))
     guest.send(call.now, guest.entry(call.now, meeting::Post{.number = number, .text = "Hello"}));
   EXPECT_NE(call.machines[0].receipts.back(), "");
-  EXPECT_FALSE(call[0].meeting().history().transcript().has_gaps());
+  EXPECT_THAT(call[0].meeting().history().transcript().authors_with_gaps(), testing::IsEmpty());
 }
 
 // The host hears nothing until all who have it are leaving.

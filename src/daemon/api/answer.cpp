@@ -9,8 +9,8 @@ namespace {
 
 // A write that takes longer than this has hung.
 constexpr Duration kDiskPatience = 20s;
-// Time for a few rounds of asking for receipts.
-constexpr Duration kReceiptPatience = 3s;
+// Time for the keepers to save what this node's disk has refused, or for more of them to be named.
+constexpr Duration kKeepersPatience = 3s;
 
 }  // namespace
 
@@ -63,22 +63,32 @@ bool ActionReply::may_be_overtaken_by_state() const {
 
 std::optional<Result<>> ActionReply::Write::poll(Instant now, const meeting::Meeting& meeting) const {
   std::optional<Result<>> saved = keeper->outcome_of(number);
-  const meeting::Custody& custody = meeting.history().custody();
   const bool is_on_a_disk =
-      message ? meeting.is_on_a_disk(*message)
-      : entry ? meeting.history().archive().is_saved(*entry) || custody.copies(*entry).has_value()
-              : saved && *saved;
+      message || entry ? meeting.is_on_a_disk(message ? *message : *entry) : saved && *saved;
   if (is_on_a_disk) return Result<>{};
   if (saved && *saved) saved = keeper->history_outcome();
   if (saved && *saved) saved = fail("the disk is nearly full, or failing");  // that write was of orders alone
   if (!saved && now >= since + kDiskPatience) saved = fail("the disk does not answer");
-  if (!saved || ((message || entry) && now < since + kReceiptPatience)) return std::nullopt;
+  if (!saved || ((message || entry) && now < since + kKeepersPatience)) return std::nullopt;
   return fail("{}: {}; the node keeps trying while it runs", unsaved, saved->error().message);
 }
 
-std::optional<size_t> ActionReply::Write::copies(meeting::Meeting& meeting) {
+bool ActionReply::Write::is_pending(const meeting::Meeting& meeting) const {
+  return entry && !meeting.history().copies(*entry);
+}
+
+std::optional<size_t> ActionReply::Write::copies(Instant now, meeting::Meeting& meeting) {
   if (orders) return meeting.order_custody().copies(*orders);
-  return entry ? meeting.history().custody().copies(*entry) : meeting::Custody::kCopies;
+  if (!entry) return meeting::Custody::kCopies;
+  if (const std::optional<size_t> copies = meeting.history().copies(*entry)) {
+    const size_t others = meeting.roster().other_nodes();
+    return *copies >= std::min(meeting::Custody::kCopies, others) || now >= since + kKeepersPatience
+               ? copies
+               : std::nullopt;
+  }
+  const bool may_be_saved = meeting.history().keeping().quorum().state == meeting::Quorum::State::here &&
+                            now < since + meeting::Verdict::kLongestWait;
+  return may_be_saved ? std::nullopt : std::optional<size_t>{0};
 }
 
 std::optional<ActionReply::Outcome> ActionReply::poll(Instant now, meeting::Meeting& meeting) {
@@ -86,8 +96,10 @@ std::optional<ActionReply::Outcome> ActionReply::poll(Instant now, meeting::Meet
   std::optional<Result<>> safe = Result<>{};
   std::optional<size_t> copies = meeting::Custody::kCopies;
   if (auto* write = std::get_if<Write>(&wait_)) {
+    if (write->entry && meeting.history().holdings().is_too_late(*write->entry))
+      return fail("that vote was closed before your ballot was saved, so it is not counted");
     safe = write->poll(now, meeting);
-    if (safe && *safe) copies = write->copies(meeting);
+    if (safe && *safe) copies = write->copies(now, meeting);
     if (safe && *safe && write->orders && meeting.order_custody().has_lost_chair())
       return fail("{}", kDismissedMeanwhile);
   }
@@ -103,10 +115,10 @@ std::optional<ActionReply::Outcome> ActionReply::poll(Instant now, meeting::Meet
   if (!safe || !copies) return std::nullopt;
   std::optional<Outcome> outcome = *safe && sequel_ ? sequel_(now) : safe->and_then([&] { return outcome_; });
   const auto* write = std::get_if<Write>(&wait_);
-  const bool is_pending = write && write->entry && meeting.history().custody().is_pending(*write->entry);
-  if (!outcome || !*outcome || (*copies == meeting::Custody::kCopies && !is_pending)) return outcome;
+  const bool is_pending = write && write->is_pending(meeting);
+  if (!outcome || !*outcome || *copies == meeting::Custody::kCopies) return outcome;
   auto done = nlohmann::ordered_json::parse(**outcome);
-  if (*copies < meeting::Custody::kCopies) done["copies"] = *copies;
+  done["copies"] = *copies;
   if (is_pending) done["pending"] = true;
   return done.dump();
 }

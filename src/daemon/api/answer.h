@@ -19,8 +19,8 @@ class ActionReply {
   // Other members' disks will do as well for a message, so that a full one does not end the chat.
   static ActionReply once_message_is_saved(Instant now, MeetingKeeper& keeper, std::string json,
                                            meeting::EntryId message);
-  // The same for a ballot or a caption, which also waits for the keepers and for three other members' disks.
-  // Failing those it says that it is `pending`, or how many `copies` there are.
+  // The same for a ballot or a caption, which also waits for the keepers. It says if that is `pending`, and
+  // how many `copies` are known if those are fewer than three.
   static ActionReply once_entry_is_kept(Instant now, MeetingKeeper& keeper, std::string json,
                                         meeting::EntryId entry, const char* unsaved);
   // The same for the orders that have been given here, but those need this node's disk too.
@@ -52,7 +52,8 @@ class ActionReply {
     std::optional<meeting::OrderCustody::Wait> orders{};
 
     std::optional<Result<>> poll(Instant now, const meeting::Meeting& meeting) const;
-    std::optional<size_t> copies(meeting::Meeting& meeting);
+    bool is_pending(const meeting::Meeting& meeting) const;
+    std::optional<size_t> copies(Instant now, meeting::Meeting& meeting);
   };
 
   Outcome outcome_;

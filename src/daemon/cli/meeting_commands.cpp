@@ -62,11 +62,15 @@ bool is_kept_out(const Json& state) {
   return state["standing"] != "admitted" && state["standing"] != "catching_up";
 }
 
+size_t count_nodes(const Json& state) {
+  const auto is_member = [](const Json& each) { return !each.contains("guest"); };
+  return state.value("relays", Json::array()).size() +
+         static_cast<size_t>(std::ranges::count_if(state["people"], is_member));
+}
+
 // A node that has long been cut off believes the same.
 bool is_alone(const Json& state) {
-  const auto is_member = [](const Json& each) { return !each.contains("guest"); };
-  return !state.contains("relays") && !state.contains("listed_up_to") &&
-         std::ranges::count_if(state["people"], is_member) <= 1;
+  return !state.contains("relays") && !state.contains("listed_up_to") && count_nodes(state) <= 1;
 }
 
 using Readiness = bool (*)(const Json& state);
@@ -194,12 +198,18 @@ Result<> say(const Path& socket, const std::string& text, std::optional<FileId> 
   if (!said) return tl::unexpected{said.error()};
   std::string state = "sending";
   const Duration patience = file ? kFilePatience + kSlowestFile.time_for(file->size) : kSendPatience;
-  const Result<bool> settled = follow<api::Chat>(following->client, patience, [&](const Json& messages) {
-    for (const Json& message : messages) {
-      if (message["id"] == (*said)["id"]) state = message["state"];
-    }
-    return state != "sending";
-  });
+  const auto follow_past = [&](std::string_view passing, Duration longest) {
+    return follow<api::Chat>(following->client, longest, [&](const Json& messages) {
+      for (const Json& message : messages) {
+        if (message["id"] == (*said)["id"]) state = message["state"];
+      }
+      return state != passing;
+    });
+  };
+  const Result<bool> settled = follow_past("sending", patience);
+  // In a call's first seconds more keepers are still being named.
+  if (settled && state == "delivered" && count_nodes(following->state) > meeting::Custody::kCopies)
+    std::ignore = follow_past("delivered", kSendPatience / 2);
   if (!settled) return fail("{}. It has taken the message, so do not send it again", settled.error().message);
   if (const Json meeting = *settled ? Json::object() : state_at(following->client);
       meeting.contains("must_come"))
@@ -207,7 +217,7 @@ Result<> say(const Path& socket, const std::string& text, std::optional<FileId> 
                 describe_pending(meeting));
   if (!*settled)
     return fail("too few members have the message yet; the node goes on trying, so do not send it again");
-  fmt::print("{}\n", state == "sent" ? "sent" : "delivered to everybody present, who are fewer than three");
+  fmt::print("{}\n", state == "sent" ? "sent" : "delivered, and saved by fewer than three other members");
   return {};
 }
 

@@ -104,6 +104,8 @@ std::string describe_meeting(const Json& state) {
   text += describe_keepers(state) + describe_checks(state);
   if (!state["spotlight"].is_null())
     text += describe_list("Spotlight", Json::array({state["spotlight"]}), names);
+  if (const std::string id = state.value("spotlight_awaits", ""); !id.empty())
+    text += fmt::format("Spotlight {:.8}, who is not here\n", id);
   if (const std::string id = state.value("captioner", ""); !id.empty())
     text += names.contains(id) ? describe_list("Captioner", Json::array({id}), names)
                                : fmt::format("Captioner {:.8}, who is not here\n", id);

@@ -29,7 +29,7 @@ void Archive::load(const Read& read, const std::function<void(const Entry&, size
       if (start > 0 && offset + length <= kOverlapBytes) return;
       has_gap |= std::exchange(end, start + offset + length) != start + offset;
       whole_bytes += length;
-      if (const auto* stub = std::get_if<SavedStub>(&record)) restore(*stub);
+      if (const auto* stub = std::get_if<Stub>(&record)) restore(*stub);
       if (!entry || !is_history(entry->section()) || has_body(entry->id)) return;
       index(*entry, {start + offset, static_cast<uint32_t>(length)}).is_saved = true;
       show(*entry, length);
@@ -75,39 +75,16 @@ Archive::Record& Archive::index(const Entry& entry, Extent extent) {
                                entry.section(), stub.has_value()};
 }
 
-void Archive::restore(const SavedStub& saved) {
-  const Stub& stub = saved.stub;
-  if (is_withheld(stub.id)) forget(stub.id);  // it is of an earlier epoch
+void Archive::restore(const Stub& stub) {
   if (contains(stub.id)) return;
   shelve(stub.section, stub.position());
   records_[stub.id] = {{}, stub.stamp, arrivals_ - 1, stub.thread, stub.section, true, true};
-  stubs_.add(saved);
+  stubs_.add(stub);
 }
 
-bool Archive::add(const Stub& stub) {
-  if (stubs_.size() >= Stubs::kMost) return false;
-  const SavedStub saved{stub, epoch_.value_or(0)};
-  restore(saved);
-  append_record(unsaved_stubs_, key_, saved);
-  return true;
-}
-
-void Archive::begin_epoch(uint64_t epoch) {
-  if (std::exchange(epoch_, epoch) == epoch) return;
-  for (const Section section : kHistorySections) {
-    Shelf& from = shelf(section);
-    std::ignore = size(section);  // sorts it
-    std::erase_if(from.items, [&](const Item& item) {
-      const auto found = stubs_.in(section).find(item.position);
-      if (found == stubs_.in(section).end() || found->second.epoch == epoch) return false;
-      stubs_.remove(section, item.position);
-      records_.erase(item.position.second);
-      from.hash -= item.position.second;
-      ++version_;
-      return true;
-    });
-    from.sorted = from.items.size();
-  }
+void Archive::add(const Stub& stub) {
+  restore(stub);
+  append_record(unsaved_stubs_, key_, stub);
 }
 
 std::optional<Stub> Archive::stub_for(EntryId id) const {
@@ -216,7 +193,7 @@ Bytes Archive::take_all() {
   for (const auto& [id, record] : in_memory_) Writer{records}.bytes(record);
   unsaved_stubs_.clear();
   for (const Section section : kHistorySections) {
-    for (const auto& [position, saved] : stubs_.in(section)) append_record(records, key_, saved);
+    for (const auto& [position, stub] : stubs_.in(section)) append_record(records, key_, stub);
   }
   return records;
 }

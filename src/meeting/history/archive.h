@@ -43,14 +43,10 @@ class Archive {
   void load(const Read& read, const std::function<void(const Entry&, size_t bytes)>& show);
   // Its body must be new. Returns its size on the disk.
   size_t add(const Entry& entry);
-  // Its id must be new. False if there are too many stubs.
-  bool add(const Stub& stub);
+  // Its id must be new.
+  void add(const Stub& stub);
   // For a host that saves the history with the log.
-  void restore(const SavedStub& saved);
-  // Drops the stubs of every other epoch. Those that were true come again, from the members who hold their
-  // bodies.
-  void begin_epoch(uint64_t epoch);
-  uint64_t epoch() const { return epoch_.value_or(0); }
+  void restore(const Stub& stub);
   bool contains(EntryId id) const { return records_.contains(id); }
   bool has_body(EntryId id) const { return contains(id) && !is_withheld(id); }
   // It has only the stub.
@@ -135,7 +131,6 @@ class Archive {
   std::unordered_map<EntryId, Record> records_;
   std::array<Shelf, kHistorySections.size()> shelves_;
   Stubs stubs_;
-  std::optional<uint64_t> epoch_;
   Bytes unsaved_stubs_;  // to lose these costs only their fetching
   // As on the disk, which takes a third of the room.
   std::unordered_map<EntryId, Bytes> in_memory_;

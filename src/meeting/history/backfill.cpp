@@ -32,7 +32,7 @@ const Stub* Backfill::find(Position from) const {
   for (auto span = std::ranges::upper_bound(scope_, from.first, {}, &Calls::Span::until);
        span != scope_.end(); ++span) {
     const auto next = stubs.lower_bound(std::max(from, Position{span->from, 0}));
-    if (next != stubs.end() && next->first.first < span->until) return &next->second.stub;
+    if (next != stubs.end() && next->first.first < span->until) return &next->second;
   }
   return nullptr;
 }
@@ -41,15 +41,16 @@ void Backfill::review(Instant now) {
   const Readers::Scope& scope = readers_.scope_of(mesh_.self().id);
   const bool has_more =
       std::exchange(additions_, archive_.stubs().additions()) != additions_ || scope != scope_;
-  const bool has_changed = std::exchange(stubs_, archive_.stubs().size()) != stubs_;
-  if (!has_more && !has_changed && !wants_) return;
+  const decltype(reviewed_) grounds{archive_.stubs().size(), refused_.size(), holdings_.chain().tip()};
+  if (std::exchange(reviewed_, grounds) == grounds && !has_more) return;
   if (scope != scope_) {
     scope_ = scope;
     refused_.clear();
   }
   const Stub* stub = find({});
   wants_ = stub != nullptr;
-  while (stub != nullptr && refused_.contains(stub->id)) stub = find({stub->stamp, stub->id + 1});
+  while (stub != nullptr && (refused_.contains(stub->id) || !holdings_.is_saved(stub->id)))
+    stub = find({stub->stamp, stub->id + 1});
   lacks_ = stub != nullptr;
   if (!has_more) return;
   asked_at_.clear();

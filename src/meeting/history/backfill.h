@@ -1,7 +1,7 @@
 #pragma once
 
-#include "meeting/history/archive.h"
 #include "meeting/history/readers.h"
+#include "meeting/keeping/holdings.h"
 #include "meeting/outbox.h"
 
 namespace tidemesh::meeting {
@@ -11,8 +11,14 @@ namespace tidemesh::meeting {
 // another.
 class Backfill {
  public:
-  Backfill(Section section, const Archive& archive, const Readers& readers, const Mesh& mesh, Outbox& outbox)
-      : section_(section), archive_(archive), readers_(readers), mesh_(mesh), outbox_(outbox) {}
+  Backfill(Section section, const Holdings& holdings, const Readers& readers, const Mesh& mesh,
+           Outbox& outbox)
+      : section_(section),
+        holdings_(holdings),
+        archive_(holdings.archive()),
+        readers_(readers),
+        mesh_(mesh),
+        outbox_(outbox) {}
 
   // That member has answered with a stub. With `has_body`, it could have sent more.
   void note_withheld(Instant now, Peer from, const Stub& stub, bool has_body);
@@ -20,7 +26,7 @@ class Backfill {
   // Call after anything else.
   void pump(Instant now, const std::function<bool(Peer)>& trusts);
 
-  // There is a body that this node may read, and lacks.
+  // There is a body that is saved, and that this node may read and lacks.
   bool lacks() const { return lacks_; }
   // And some link has yet to be asked for it.
   bool is_busy() const { return lacks_ && !has_asked_all_; }
@@ -43,6 +49,7 @@ class Backfill {
   void ask(Instant now);
 
   Section section_;
+  const Holdings& holdings_;
   const Archive& archive_;
   const Readers& readers_;
   const Mesh& mesh_;
@@ -52,7 +59,7 @@ class Backfill {
   std::optional<Pass> pass_;
   std::map<Peer, Instant> asked_at_;
   uint64_t additions_ = 0;
-  size_t stubs_ = 0;
+  std::tuple<size_t, size_t, const void*> reviewed_;  // how many stubs and refusals, and the last block
   bool wants_ = false;
   bool lacks_ = false;
   bool has_asked_all_ = false;

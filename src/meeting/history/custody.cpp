@@ -10,36 +10,18 @@ constexpr Duration kFirstGap = 100ms;
 constexpr Duration kLongestGap = 2s;
 constexpr Duration kProofEvery = 20ms;  // each takes a key exchange
 constexpr Duration kPumpEvery = 10ms;
-// Questions on ballots, captions or a backlog of messages take an eighth of the pace at most.
-constexpr size_t kAskingBytes = 8 * 56;
-constexpr size_t kBytesForEachId = 8 * sizeof(EntryId);
 // A member who has given no receipt for so long may have a full disk, and holds up each entry only briefly.
 constexpr Duration kAnswersWithin = 5s;
 constexpr Duration kShortestWait = 500ms;
-constexpr Duration kLongestWait = 10s;
-constexpr Duration kLongestWaitForOrders = 50s;  // a roll has hundreds of pages
+constexpr Duration kLongestWait = 50s;  // a roll has hundreds of pages
 
 }  // namespace
 
-void Custody::add(Instant now, EntryId id, Kind kind, const PeerId& author) {
-  if (take_on(now, id, kind, author) && kind != Kind::message) {
-    awaited_.insert(id);
-    is_pressing_ |= kind != Kind::ballot;  // those take longer to spread
-  }
-  if (kind == Kind::order && author != PeerId{}) given_in_this_run_.insert(id);
-  const bool is_written_here = kind == Kind::message || (kind != Kind::order && author != PeerId{});
-  if (is_written_here && items_.contains(id) && items_.at(id).holders.empty()) only_here_.insert(id);
-}
-
-bool Custody::take_on(Instant now, EntryId id, Kind kind, const PeerId& author) {
-  if (is_sent(id) || !items_.try_emplace(id, Item{kind, author, now}).second) return false;
+void Custody::add(Instant now, EntryId id, const PeerId& author) {
+  if (is_sent(id) || !items_.try_emplace(id, Item{author, now}).second) return;
   gap_ = kFirstGap;
-  if (kind != Kind::ballot || items_.size() <= kCopies) ask_at_ = std::min(ask_at_, now + gap_);
-  return true;
-}
-
-void Custody::note(Instant now, const Entry& message) {
-  if (authors_.contains(message.author)) take_on(now, message.id, Kind::message);
+  ask_at_ = std::min(ask_at_, now + gap_);
+  is_pressing_ = awaits_any_ = true;
 }
 
 void Custody::note(const MeshEvent& event) {
@@ -64,13 +46,6 @@ void Custody::handle(Peer from, const AskReceipts& ask) {
   if (!rest.ids.empty()) owed_[from] = std::move(rest);
 }
 
-// The asker waits ever longer between its questions, which on a slow disk doubled the time to be told.
-void Custody::give_owed_receipts() {
-  for (const auto& [peer, ask] : std::exchange(owed_, {})) {
-    if (!mesh_.is_outsider(peer)) handle(peer, ask);
-  }
-}
-
 void Custody::handle(Instant now, Peer from, const Receipts& receipts) {
   if (mesh_.member(from).id == mesh_.self().id) return;
   note({MeshEvent::Kind::announced, from});  // its letter may have overtaken that news
@@ -79,45 +54,17 @@ void Custody::handle(Instant now, Peer from, const Receipts& receipts) {
     if (found == items_.end() || !is_due_from(found->second, from)) continue;
     Item& item = found->second;
     item.holders[mesh_.member(from).id] = arrivals_;
-    only_here_.erase(id);
     // It may be an earlier holder that has lost its disk. So those who answered before it came are asked
     // again.
     std::erase_if(item.holders, [&](const auto& holder) { return holder.second < arrived_as_[from]; });
     unanswered_since_.erase(mesh_.link(from).up ? std::optional{from} : std::nullopt);
     last_receipt_at_ = pump_at_ = now;
     gap_ = kFirstGap;
-    changes_ += item.kind != Kind::message;
-    if (item.holders.size() >= kCopies && !is_pending(id)) note_sent(id, item.kind);
+    ++changes_;
+    if (item.holders.size() < kCopies) continue;
+    items_.erase(found);
+    sent_.insert(id);
   }
-}
-
-bool Custody::is_pending(EntryId id) const {
-  const auto found = items_.find(id);
-  return found != items_.end() && found->second.kind != Kind::order && !holdings_.is_saved(id);
-}
-
-void Custody::follow_chain() {
-  if (std::exchange(tip_, holdings_.chain().tip()) == tip_) return;
-  for (auto next = items_.begin(); next != items_.end();) {
-    const auto& [id, item] = *next++;
-    if (item.kind == Kind::order || is_pending(id)) continue;
-    changes_ += item.kind != Kind::message;
-    if (item.holders.size() >= kCopies) note_sent(EntryId{id}, item.kind);
-  }
-}
-
-void Custody::note_sent(EntryId id, Kind kind) {
-  forget(id);
-  const bool lasts = kind == Kind::message || kind == Kind::ballot;
-  (lasts ? sent_ : sent_in_this_run_).insert(id);
-  if (lasts) newly_sent_.push_back(id);
-  if (kind == Kind::message) transcript_.note_change(id);
-}
-
-void Custody::forget(EntryId id) {
-  items_.erase(id);
-  awaited_.erase(id);
-  delivered_.erase(id);
 }
 
 Mac Custody::proof_of(PassedOn answer, Peer other_end) const {
@@ -147,69 +94,47 @@ void Custody::handle(Instant now, Peer from, PassedOn message) {
   outbox_.send(from, answer, Outbox::Priority::news);
 }
 
-// Takes on what was loaded, or was written at another host.
-void Custody::review(Instant now) {
-  std::set<PeerId> authors{mesh_.self().id};
-  for (const GuestMember& guest : mesh_.guests()) {
-    if (guest.host == mesh_.self().run) authors.insert(guest.id);
-  }
-  for (const PeerId& author : authors) {
-    if (authors_.contains(author)) continue;
-    for (const EntryId message : transcript_.messages_by(author)) {
-      // An earlier run's receipts are not kept unless they were enough.
-      if (take_on(now, message, Kind::message) && author == mesh_.self().id) only_here_.insert(message);
-    }
-  }
-  authors_ = std::move(authors);
-  for (const auto& [id, item] : items_) {
-    if (item.kind != Kind::message) continue;
-    const bool has_changed =
-        state_of(id) == ChatState::delivered ? delivered_.insert(id).second : delivered_.erase(id) > 0;
-    if (has_changed) transcript_.note_change(id);
-  }
-}
-
 void Custody::tick(Instant now) {
-  review(now);
   if (now >= ask_at_) ask(now);
 }
 
 void Custody::pump(Instant now) {
-  follow_chain();
   if (now < pump_at_ && !is_pressing_) return;
   pump_at_ = now + kPumpEvery;
-  if (authors_.empty()) review(now);  // a node that starts shut out never ticks
-  give_owed_receipts();
+  // The asker waits ever longer between its questions, which on a slow disk doubled the time to be told.
+  for (const auto& [peer, ask] : std::exchange(owed_, {})) {
+    if (!mesh_.is_outsider(peer)) handle(peer, ask);
+  }
   // A chair can give some orders while its node is catching up, and so does not tick.
-  const bool is_due = !awaited_.empty() && now >= ask_at_;
+  const bool is_due = awaits_any_ && now >= ask_at_;
   if ((std::exchange(is_pressing_, false) && !outbox_.is_backed_up(Outbox::Priority::news)) || is_due)
     ask(now);
   end_waits(now);
 }
 
 void Custody::end_waits(Instant now) {
-  changes_ +=
-      std::erase_if(awaited_, [&](EntryId id) { return !is_worth_waiting_for(now, id, items_.at(id)); });
-  const uint64_t grounds = changes_ + log_.hash(Section::orders);
-  if (std::exchange(changes_counted_, grounds) == grounds) return;
-  fewest_.clear();
-  std::vector<EntryId> replaced;
-  for (const auto& [id, item] : items_) {
-    if (item.kind == Kind::order && !log_.by_id(Section::orders).contains(id) && !archive_.contains(id)) {
-      replaced.push_back(id);
-    } else if (item.kind != Kind::message && item.holders.size() < kCopies && !awaited_.contains(id)) {
-      size_t& fewest = fewest_.try_emplace({item.author, item.kind}, kCopies).first->second;
-      fewest = std::min(fewest, item.holders.size());
+  if (std::exchange(awaits_any_, false)) {
+    for (Item& item : items_ | std::views::values | std::views::filter(&Item::is_awaited)) {
+      item.is_awaited = is_worth_waiting_for(now, item);
+      awaits_any_ |= item.is_awaited;
+      changes_ += item.is_awaited ? 0 : 1;
     }
   }
-  for (const EntryId id : replaced) forget(id);
+  const uint64_t grounds = changes_ + log_.hash(Section::orders);
+  if (std::exchange(changes_counted_, grounds) == grounds) return;
+  std::erase_if(items_, [&](const auto& each) {
+    return !log_.by_id(Section::orders).contains(each.first) && !archive_.contains(each.first);
+  });
+  fewest_.clear();
+  for (const Item& item : items_ | std::views::values) {
+    if (item.is_awaited) continue;
+    size_t& fewest = fewest_.try_emplace(item.author, kCopies).first->second;
+    fewest = std::min(fewest, item.holders.size());
+  }
 }
 
-bool Custody::is_worth_waiting_for(Instant now, EntryId id, const Item& item) const {
-  if (is_pending(id) && quorum_.state == Quorum::State::here && now < item.since + kLongestWait) return true;
-  if (mesh_.linked().empty() ||
-      now >= item.since + (item.kind == Kind::order ? kLongestWaitForOrders : kLongestWait))
-    return false;
+bool Custody::is_worth_waiting_for(Instant now, const Item& item) const {
+  if (mesh_.linked().empty() || now >= item.since + kLongestWait) return false;
   const auto may_answer = [&](Peer peer) {
     const bool is_linked = mesh_.link(peer).up;
     if (!is_due_from(item, peer) || (!is_linked && mesh_.is_out_of_touch(now, peer))) return false;
@@ -230,8 +155,7 @@ bool Custody::keeps_orders(Peer peer) const {
 }
 
 bool Custody::is_due_from(const Item& item, Peer peer) const {
-  return item.holders.size() < kCopies && !item.holders.contains(mesh_.member(peer).id) &&
-         (item.kind != Kind::order || keeps_orders(peer));
+  return !item.holders.contains(mesh_.member(peer).id) && keeps_orders(peer);
 }
 
 bool Custody::has_too_few_links() const {
@@ -247,31 +171,21 @@ void Custody::ask(Instant now) {
   if (gap_ < kLongestGap)
     std::ranges::stable_partition(candidates, [&](Peer peer) { return contains(partners, peer); });
 
-  const auto is_order = [&](EntryId id) { return items_.at(id).kind == Kind::order; };
   size_t asked = 0;
   size_t ids = 0;
-  const auto is_ballot = [&](EntryId id) { return items_.at(id).kind == Kind::ballot; };
-  const auto is_bulk = [&](EntryId id) {
-    return !is_order(id) && (items_.at(id).kind != Kind::message || items_.size() > kMostIds);
-  };
-  size_t bytes = 0;
   for (const Peer peer : candidates) {
     const AskReceipts ask{unconfirmed_by(peer)};
     if (ask.ids.empty()) continue;
-    // A question on orders waits behind no chat, but must not crowd out orders that are still on their way.
+    // A question waits behind no chat, but must not crowd out orders that are still on their way.
     ids += ask.ids.size();
-    const bool goes_first =
-        std::ranges::any_of(ask.ids, is_order) && ids <= kMostIds && !outbox_.is_backed_up();
+    const bool goes_first = ids <= kMostIds && !outbox_.is_backed_up();
     outbox_.send(peer, ask, goes_first ? Outbox::Priority::order : Outbox::Priority::news);
     unanswered_since_.try_emplace(peer, now);
-    const auto in_bulk = static_cast<size_t>(std::ranges::count_if(ask.ids, is_bulk));
-    if (in_bulk > 0) bytes += kAskingBytes + in_bulk * kBytesForEachId;
-    // While nobody answers, the questions must not fill a thin line. And in a vote every node asks at once.
-    const bool asks_few = gap_ == kLongestGap || std::ranges::all_of(ask.ids, is_ballot);
-    if (++asked >= (asks_few ? kCopies : kAskedAtOnce)) break;
+    // While nobody answers, the questions must not fill a thin line.
+    if (++asked >= (gap_ == kLongestGap ? kCopies : kAskedAtOnce)) break;
   }
   if (has_too_few_links()) ask_beyond_links(now, candidates[random_.below(candidates.size())]);
-  ask_at_ = now + std::max(gap_, outbox_.pace().time_for(static_cast<double>(bytes)));
+  ask_at_ = now + gap_;
   if (asked > 0 || has_too_few_links()) gap_ = std::min(gap_ * 3 / 2, kLongestGap);
 }
 
@@ -283,7 +197,7 @@ std::vector<EntryId> Custody::unconfirmed_by(Peer peer) {
   }
   if (ids.size() <= kMostIds) return ids;
   std::ranges::shuffle(ids, random_);
-  std::ranges::stable_partition(ids, [&](EntryId id) { return awaited_.contains(id); });
+  std::ranges::stable_partition(ids, [&](EntryId id) { return items_.at(id).is_awaited; });
   ids.resize(kMostIds);
   return ids;
 }
@@ -304,14 +218,14 @@ void Custody::ask_beyond_links(Instant now, Peer through) {
 std::optional<size_t> Custody::copies(EntryId id) const {
   if (is_sent(id)) return kCopies;
   const auto found = items_.find(id);
-  if (found == items_.end() || awaited_.contains(id)) return std::nullopt;
+  if (found == items_.end() || found->second.is_awaited) return std::nullopt;
   const size_t holders = found->second.holders.size();
   if (holders == 0 && !archive_.is_saved(id) && !log_.is_saved(Section::orders, id)) return std::nullopt;
   return holders;
 }
 
-std::optional<size_t> Custody::fewest_copies(const PeerId& author, Kind kind) const {
-  const auto found = fewest_.find({author, kind});
+std::optional<size_t> Custody::fewest_copies(const PeerId& author) const {
+  const auto found = fewest_.find(author);
   return found == fewest_.end() ? std::nullopt : std::optional{found->second};
 }
 
@@ -322,22 +236,9 @@ bool Custody::has_receipt(EntryId id, Peer from) const {
 std::vector<EntryId> Custody::own_orders() const {
   std::vector<EntryId> ids;
   for (const auto& [id, item] : items_) {
-    if (item.kind == Kind::order && item.author != PeerId{}) ids.push_back(id);
+    if (item.author != PeerId{}) ids.push_back(id);
   }
   return ids;
-}
-
-ChatState Custody::state_of(EntryId message) const {
-  const auto found = items_.find(message);
-  if (found == items_.end()) return is_sent(message) ? ChatState::sent : ChatState::sending;
-  if (is_pending(message)) return ChatState::sending;
-  const auto has_it = [&](Peer peer) { return has_receipt(message, peer); };
-  // To a guest, its host is another member.
-  const bool has_left_its_author =
-      !found->second.holders.empty() ||
-      (archive_.is_saved(message) && transcript_.author_of(message) != mesh_.self().id);
-  return has_left_its_author && std::ranges::all_of(mesh_.members(), has_it) ? ChatState::delivered
-                                                                             : ChatState::sending;
 }
 
 }  // namespace tidemesh::meeting

@@ -25,29 +25,25 @@ constexpr size_t kMostOnItsWay = 4096;
 constexpr Duration kStubCost = kSignatureCost / 8;
 constexpr size_t kMostQuestions = 8;
 constexpr size_t kMostOwed = 512;  // two walks' worth, and the news
-constexpr ptrdiff_t kLinksInACrowd = 8;
-constexpr Duration kHeardWithin = 1s;
-constexpr Duration kMissedAfter = 8s;  // at the soonest
-constexpr Duration kRefutesWithin = 5s;
 
 }  // namespace
 
-Exchange::Exchange(const Archive& archive, Readers& readers, const Log& log, Soundness& soundness, Mesh& mesh,
-                   Outbox& outbox, Counters& counters, bool founder, Hooks hooks)
-    : archive_(archive),
+Exchange::Exchange(const Holdings& holdings, Readers& readers, const Log& log, Mesh& mesh, Outbox& outbox,
+                   Counters& counters, bool founder, Hooks hooks)
+    : holdings_(holdings),
+      archive_(holdings.archive()),
       readers_(readers),
       log_(log),
-      soundness_(soundness),
       mesh_(mesh),
       outbox_(outbox),
       counters_(counters),
       hooks_(std::move(hooks)),
-      fetchers_{Fetcher{Section::chat, archive, log, mesh, outbox, founder},
-                Fetcher{Section::visits, archive, log, mesh, outbox, founder},
-                Fetcher{Section::captions, archive, log, mesh, outbox, founder}},
-      backfills_{Backfill{Section::chat, archive, readers, mesh, outbox},
-                 Backfill{Section::visits, archive, readers, mesh, outbox},
-                 Backfill{Section::captions, archive, readers, mesh, outbox}} {}
+      fetchers_{Fetcher{Section::chat, holdings, log, mesh, outbox, founder},
+                Fetcher{Section::visits, holdings, log, mesh, outbox, founder},
+                Fetcher{Section::captions, holdings, log, mesh, outbox, founder}},
+      backfills_{Backfill{Section::chat, holdings, readers, mesh, outbox},
+                 Backfill{Section::visits, holdings, readers, mesh, outbox},
+                 Backfill{Section::captions, holdings, readers, mesh, outbox}} {}
 
 std::span<const Section> Exchange::sections() const {
   return std::span{kHistorySections}.first(history_place(Section::captions) +
@@ -119,7 +115,7 @@ void Exchange::receive(Instant now, Peer from, const Entry& entry, bool pushed) 
   if (was_known && !pushed) return;
   on_its_way_.erase(id);
   has_news_for_fetchers_ = true;
-  fetcher(section).note_come(now, from, id, is_taken, is_old);
+  fetcher(section).note_come(now, from, id, is_taken);
   if (!is_taken) return;
   // Whoever names a batch first is asked for it, so a thin line lets the stronger go ahead.
   if (ballots)
@@ -148,7 +144,7 @@ void Exchange::handle(Instant now, Peer from, const AskPart& ask) {
   // The first is how the asker learns that there is more, and must not wait behind all that.
   if (ask.snapshot == 0) {
     if (ask.hash != archive_.hash(ask.part.section))
-      fetcher(ask.part.section).note_difference(from, ask.is_complete);
+      fetcher(ask.part.section).note_difference(from, ask.has_caught_up);
     const auto earlier = std::ranges::find_if(first_questions_, [&](const auto& each) {
       return each.first == from && each.second.part.section == ask.part.section;
     });
@@ -164,8 +160,8 @@ void Exchange::handle(Instant now, Peer from, const AskPart& ask) {
 
 void Exchange::send_answer(Peer to, const AskPart& ask, Priority priority) {
   PartHolds holds = answer(archive_, ask);
-  holds.progress = fetcher(ask.part.section).progress(ask.back);
-  holds.progress.is_sound = soundness_.is_sound();
+  holds.progress = {fetcher(ask.part.section).has_caught_up(), archive_.size(ask.part.section),
+                    holdings_.chain().length()};
   outbox_.send(to, holds, priority);
 }
 
@@ -215,7 +211,7 @@ void Exchange::handle(Instant now, Peer from, const Withheld& withheld) {
     const bool is_taken = hooks_.take_stub(stub);
     on_its_way_.erase(stub.id);
     has_news_for_fetchers_ = true;
-    fetcher(stub.section).note_come(now, from, stub.id, is_taken, true);
+    fetcher(stub.section).note_come(now, from, stub.id, is_taken);
     if (is_taken) announce(fetcher(stub.section).companions(), stub.id, from);
   }
   backfills_[history_place(stub.section)].note_withheld(now, from, stub, withheld.has_body);
@@ -228,17 +224,13 @@ void Exchange::forget(Peer peer) {
   for (Fetcher& each : fetchers_) each.forget(peer);
 }
 
-bool Exchange::seek_all_of(Instant now, Section section, Peer peer, Instant since) {
-  const bool was_fetching = fetcher(section).is_fetching_from(peer);
-  const bool has_all = fetcher(section).seek_all_of(now, peer, since);
-  has_news_for_fetchers_ |= !was_fetching;
-  return has_all;
+void Exchange::seek_all_of(Instant now, Section section, Peer peer, Instant since) {
+  has_news_for_fetchers_ |= !fetcher(section).is_fetching_from(peer);
+  fetcher(section).seek_all_of(now, peer, since);
 }
 
 void Exchange::tick(Instant now, Date date) {
   date_ = date;
-  review_own_history(now);
-  follow_returns(now);
   std::vector<Peer> trusted;
   std::ranges::copy_if(mesh_.linked(), std::back_inserter(trusted), hooks_.trusts);
   for (const Section section : sections()) fetcher(section).tick(now, trusted);
@@ -249,32 +241,7 @@ void Exchange::tick(Instant now, Date date) {
   has_news_for_fetchers_ = true;
 }
 
-// Among thousands, somebody is always just back. Nobody need wait for one who was alone or asleep, and had
-// taken no entry since it was last in a crowd.
-void Exchange::review_own_history(Instant now) {
-  const bool is_alone = mesh_.linked().empty();
-  if (now > std::exchange(reviewed_at_, now) + kMissedAfter || is_alone)
-    brings_nothing_until_ = archive_.arrivals() == arrivals_in_a_crowd_ ? now + kRefutesWithin : kLongAgo;
-  // A link that dozes stays up for seconds into a cut.
-  const auto is_heard = [&](Peer peer) { return now < mesh_.link(peer).heard_at + kHeardWithin; };
-  if (std::ranges::count_if(mesh_.linked(), is_heard) >= kLinksInACrowd)
-    arrivals_in_a_crowd_ = archive_.arrivals();
-  mesh_.set_brings_history(now, now < brings_nothing_until_                   ? kLongAgo
-                                : archive_.arrivals() == arrivals_in_a_crowd_ ? now + kMissedAfter
-                                                                              : kNever);
-}
-
-void Exchange::follow_returns(Instant now) {
-  if (returns_seen_ == mesh_.returns()) return;
-  for (const Peer peer : mesh_.members()) {
-    if (mesh_.return_number(peer) <= returns_seen_) continue;
-    for (const Section section : sections()) fetcher(section).note_back(now, mesh_.member(peer).run);
-  }
-  returns_seen_ = mesh_.returns();
-}
-
 void Exchange::pump(Instant now) {
-  follow_returns(now);
   for (; !first_questions_.empty() && answering_.has(now); first_questions_.pop_front()) {
     const auto& [peer, ask] = first_questions_.front();
     if (hooks_.trusts(peer)) send_answer(peer, ask, Priority::order);

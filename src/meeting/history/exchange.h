@@ -2,7 +2,6 @@
 
 #include "meeting/history/backfill.h"
 #include "meeting/history/fetcher.h"
-#include "meeting/history/soundness.h"
 #include "meeting/spreading.h"
 
 namespace tidemesh::meeting {
@@ -19,11 +18,9 @@ class Exchange {
     std::function<bool(const Entry&)> take;
     std::function<bool(const Stub&)> take_stub;
   };
-  Exchange(const Archive& archive, Readers& readers, const Log& log, Soundness& soundness, Mesh& mesh,
-           Outbox& outbox, Counters& counters, bool founder, Hooks hooks);
+  Exchange(const Holdings& holdings, Readers& readers, const Log& log, Mesh& mesh, Outbox& outbox,
+           Counters& counters, bool founder, Hooks hooks);
 
-  // Whether its date is so recent that it may just have been written.
-  bool is_news(const Entry& entry) const;
   // An entry of this node's own or of its guest's, which is in the archive.
   void publish(Instant now, const Entry& entry);
   // The same for one that those members have been sent already.
@@ -37,7 +34,7 @@ class Exchange {
   void handle(Instant now, Peer from, const Withheld& withheld);
   void forget(Peer peer);
   // As the fetcher's.
-  bool seek_all_of(Instant now, Section section, Peer peer, Instant since);
+  void seek_all_of(Instant now, Section section, Peer peer, Instant since);
 
   // Call about ten times a second.
   void tick(Instant now, Date date);
@@ -58,23 +55,23 @@ class Exchange {
     std::deque<AskPart> questions;
   };
 
+  // Whether its date is so recent that it may just have been written.
+  bool is_news(const Entry& entry) const;
   std::vector<Peer> partners(Instant now) const;
   bool afford(Instant now, Peer from, Duration cost);
   bool take_on(Instant now, EntryId id);
   void push_caption(Instant now, const Entry& entry, Peer from);
   void announce(const std::vector<Peer>& peers, EntryId id, std::optional<Peer> from);
-  void review_own_history(Instant now);
-  void follow_returns(Instant now);
   void tell_news(Instant now);
   void send_answer(Peer to, const AskPart& ask, Outbox::Priority priority);
   std::optional<Withheld> withheld_from(Peer peer, EntryId id) const;
   bool serve(Peer peer, Contact& contact);
   void serve();
 
+  const Holdings& holdings_;
   const Archive& archive_;
   Readers& readers_;
   const Log& log_;
-  const Soundness& soundness_;
   Mesh& mesh_;
   Outbox& outbox_;
   Counters& counters_;
@@ -90,10 +87,6 @@ class Exchange {
   Date date_ = 0;  // the members', at the last tick
   Instant tell_at_ = kLongAgo;
   bool has_news_for_fetchers_ = false;
-  uint64_t returns_seen_ = 0;
-  uint64_t arrivals_in_a_crowd_ = 0;  // the archive's, when it last had many links
-  Instant reviewed_at_ = kLongAgo;
-  Instant brings_nothing_until_ = kLongAgo;
   Peer served_{};  // last
 };
 

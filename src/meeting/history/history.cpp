@@ -11,15 +11,6 @@ constexpr int kSayBurst = 20;
 // A message that its push has missed is found by one of the next few comparisons.
 constexpr Duration kGapsFillWithin = 5s;
 constexpr size_t kComparedAtOnce = 4;  // as many as a fetcher asks
-// News that overtakes more of its author's messages, or an old message that overtakes any, shows a backlog,
-// which a walk then has time to find. Anybody can skip numbers, so that seldom counts.
-constexpr uint64_t kMostOvertaken = 8;
-constexpr Duration kWalkFindsWithin = 10s;
-constexpr Duration kSkipCountsOnceIn = 1min;
-// The same for a smaller gap that outlasts the news, on a line that is too thin for the chat.
-constexpr Duration kOvertakenFor = 4s;
-constexpr Duration kGapsAreAwaitedFor = 1min;
-constexpr Duration kGapsCountOnceIn = 10min;
 
 const Entry* entry_in(const Message& message) {
   if (const auto* pushed = std::get_if<Pushed>(&message)) return &pushed->entry;
@@ -55,16 +46,15 @@ History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
       hooks_(std::move(hooks)),
       archive_(log.key()),
       quotas_(hooks_.account_of),
-      exchange_(archive_, readers_, log, soundness_, mesh, outbox, counters, founder,
+      exchange_(holdings_, readers_, log, mesh, outbox, counters, founder,
                 {hooks_.trusts, [this](const Entry& entry) { return take(entry); },
                  [this](const Stub& stub) { return take_stub(stub); }}),
-      keeping_(log, holdings_, mesh, outbox, exchange_, config,
+      keeping_(log, holdings_, readers_, mesh, outbox, exchange_, config,
                {hooks_.trusts, hooks_.compare_orders_with, hooks_.may_close,
                 [this](Instant, const Entry& entry) {
                   if (!archive_.contains(entry.id)) add(entry);
                 }}),
-      custody_(log, archive_, transcript_, mesh, outbox, holdings_, keeping_.quorum(),
-               [this](EntryId id) { return is_safe_here(id); }),
+      custody_(log, archive_, mesh, outbox, [this](EntryId id) { return is_safe_here(id); }),
       handover_(archive_, mesh, outbox, exchange_),
       notes_(mesh.self().id, mesh.self().run),
       has_own_file_(config.read_history),
@@ -73,16 +63,16 @@ History::History(const Log& log, Mesh& mesh, Outbox& outbox, Counters& counters,
   if (config.read_history)
     archive_.load([&](Extent part) { return config.read_history(part.offset, part.length); }, restore);
   for_each_record(config.saved, log.key(), [&](const Record& record, size_t, size_t) {
-    if (const auto* sent = std::get_if<WasSent>(&record)) custody_.restore(sent->id);
+    if (const auto* sent = std::get_if<WasSent>(&record)) sent_earlier_.insert(sent->id);
     if (const auto* note = std::get_if<StillIn>(&record)) notes_.restore(*note);
-    if (const auto* stub = std::get_if<SavedStub>(&record)) archive_.restore(*stub);
+    if (const auto* stub = std::get_if<Stub>(&record)) archive_.restore(*stub);
     // 0.1.0 and 0.2.0 kept their history in the log.
     const Entry* entry = std::get_if<Entry>(&record);
     if (entry && is_history(entry->section()) && !archive_.has_body(entry->id))
       restore(*entry, archive_.add(*entry));
   });
   for (const Section section : kHistorySections) {
-    for (const auto& [position, saved] : archive_.stubs().in(section)) readers_.add(saved.stub);
+    for (const auto& [position, stub] : archive_.stubs().in(section)) readers_.add(stub);
   }
   was_stored_ = archive_.arrivals() > 0;
   soundness_.restore(config.saved, log.key(), config.is_history_short, founder, config.home);
@@ -102,7 +92,6 @@ void History::show(const Entry& entry, size_t bytes, bool is_stored) {
   keeping_.recruiter().add(entry);
   // A majority has every block on its disks.
   if (!entry.as<Decided>()) handover_.note(entry);
-  if (said_in(entry)) custody_.note(now_, entry);
 }
 
 // What the disk has lost has been shown once, and only the chat's readers need to hear that it is back.
@@ -114,7 +103,9 @@ void History::add(const Entry& entry) {
 
 // What the disk has lost has been shown, so only its body will do.
 bool History::take_stub(const Stub& stub) {
-  if (archive_.has_lost(stub.id) || !archive_.add(stub)) return false;
+  const bool fits = archive_.stubs().size() < Stubs::kMost || holdings_.is_saved(stub.id);
+  if (archive_.has_lost(stub.id) || !fits) return false;
+  archive_.add(stub);
   readers_.add(stub);
   return true;
 }
@@ -128,12 +119,8 @@ uint64_t History::quota_for(const Entry& entry) const {
 
 bool History::take(const Entry& entry) {
   const bool fits = quotas_.takes(entry.author, entry.section(), quota_for(entry)) ||
-                    holdings_.is_saved(entry.id) || keeping_.is_proposed(entry.id);
+                    holdings_.is_saved(entry.id) || keeping_.is_offered(entry.id);
   if (archive_.is_choked() || !fits) return false;
-  const uint64_t by_chance = exchange_.is_news(entry) ? kMostOvertaken : 0;
-  if (transcript_.skipped_by(entry) > by_chance && now_ >= skipped_at_ + kSkipCountsOnceIn &&
-      fetcher(Section::chat).has_caught_up())
-    skipped_at_ = now_;
   if (entry.as<GuestVisits>() && !attendance_.has_gap_of(entry.author))
     batch_gaps_since_[entry.author] = now_;
   add(entry);
@@ -146,6 +133,7 @@ void History::publish(Instant now, const Entry& entry) {
   if (archive_.has_body(entry.id) || !entry.is_in_range()) return;
   add(entry);
   last_written_ = entry.id;
+  if (stub_of(entry)) keeping_.see_through(now, entry.id);
   if (entry.author == mesh_.self().id && (entry.as<Post>() || entry.as<Caption>())) {
     own_dates_.note(now, entry);
     has_spoken_ = true;
@@ -156,8 +144,7 @@ void History::publish(Instant now, const Entry& entry) {
 // Once it has begun to hand over, what it takes may stay with it.
 bool History::is_safe_here(EntryId id) const {
   if (log_.is_saved(Section::orders, id)) return true;
-  return !handover_.has_begun() && archive_.is_saved(id) &&
-         (!transcript_.contains(id) || quotas_.has_room(transcript_.author_of(id), Section::chat));
+  return !handover_.has_begun() && archive_.is_saved(id);
 }
 
 Result<> History::check_room(const PeerId& author) const {
@@ -192,17 +179,14 @@ Result<EntryId> History::say(HistoryMoment at, const std::string& text, const st
     const Entry message = Entry::sign(mesh_.identity(), log_.key(), at.date, std::move(post));
     if (first == 0) first = message.id;
     publish(at.now, message);
-    custody_.add(at.now, message.id, Custody::Kind::message);
   }
   return first;
 }
 
 Result<> History::submit(Instant now, const Entry& message) {
-  const EntryId id = message.id;
-  const Result<> room = archive_.has_body(id) ? Result<>{} : check_room(message.author);
+  const Result<> room = archive_.has_body(message.id) ? Result<>{} : check_room(message.author);
   if (!room) return room;
   publish(now, message);
-  custody_.add(now, id, Custody::Kind::message);
   return {};
 }
 
@@ -213,15 +197,14 @@ Result<> History::submit_caption(Instant now, const Entry& line) {
     return fail("a captioner may write {} MB, and that is used up; ask a chair to name another",
                 quota_for(line) >> 20);
   publish(now, line);
-  custody_.add(now, line.id, Custody::Kind::caption, line.author);
+  last_captions_[line.author] = line.id;
   return {};
 }
 
 EntryId History::write(HistoryMoment at, Body body) {
   const Entry entry = Entry::sign(mesh_.identity(), log_.key(), at.date, std::move(body));
   publish(at.now, entry);
-  if (entry.as<Ballots>()) custody_.add(at.now, entry.id, Custody::Kind::ballot, entry.author);
-  if (entry.as<TallyPage>()) custody_.add(at.now, entry.id, Custody::Kind::order, entry.author);
+  if (entry.as<TallyPage>()) custody_.add(at.now, entry.id, entry.author);
   return entry.id;
 }
 
@@ -244,6 +227,34 @@ void History::tend_keepers(HistoryMoment at, bool is_in, const Seed* organiser_k
   keeping_.tick(at, is_in);
 }
 
+std::optional<size_t> History::copies(EntryId id) const {
+  if (sent_earlier_.contains(id)) return Custody::kCopies;
+  const std::optional<size_t> copies = holdings_.copies(id, mesh_.self().id);
+  return copies ? std::optional{std::min(*copies, Custody::kCopies)} : std::nullopt;
+}
+
+EntryId History::last_caption_by(const PeerId& author) const {
+  return last_captions_.contains(author) ? last_captions_.at(author) : 0;
+}
+
+// The authors of messages are shown how far those have come.
+void History::follow_chain() {
+  const keepers::Chain& chain = holdings_.chain();
+  const auto [forks, length] = std::exchange(followed_, {chain.forks(), chain.length()});
+  if (followed_ == std::pair{forks, length}) return;
+  std::set<PeerId> authors{mesh_.self().id};
+  for (const GuestMember& guest : mesh_.guests()) {
+    if (guest.host == mesh_.self().run) authors.insert(guest.id);
+  }
+  for (const PeerId& author : forks != chain.forks() ? authors : std::set<PeerId>{})
+    std::ranges::for_each(transcript_.messages_by(author), std::bind_front(&History::note_change, this));
+  for (const keepers::Chain::Link* link : chain.line() | std::views::drop(length)) {
+    for (const EntryId id : link->block.ids) {
+      if (transcript_.contains(id) && authors.contains(transcript_.author_of(id))) note_change(id);
+    }
+  }
+}
+
 void History::leave(Instant now) {
   keeping_.leave(now, last_written_);
   handover_.begin(now);
@@ -258,13 +269,7 @@ bool History::correct_dates(const Correction& correction) {
 bool History::handle_receipts(Instant now, Peer from, const Message& message) {
   if (!is_one_of<AskReceipts, Receipts, PassedOn>(message)) return false;
   if (mesh_.is_outsider(from)) return true;
-  if (const auto* ask = std::get_if<AskReceipts>(&message)) {
-    custody_.handle(from, *ask);
-    // Its pushes may have been lost, and the keepers cannot save what stays with its author.
-    Have have{ask->ids};
-    std::erase_if(have.ids, [&](EntryId id) { return archive_.contains(id) || log_.orders().find(id); });
-    if (!have.ids.empty() && hooks_.trusts(from)) exchange_.handle(now, from, have);
-  }
+  if (const auto* ask = std::get_if<AskReceipts>(&message)) custody_.handle(from, *ask);
   if (const auto* receipts = std::get_if<Receipts>(&message)) custody_.handle(now, from, *receipts);
   if (const auto* passed = std::get_if<PassedOn>(&message)) custody_.handle(now, from, *passed);
   return true;
@@ -318,8 +323,8 @@ void History::tick(HistoryMoment at, uint64_t absences) {
     for (const Section section : kHistorySections) exchange_.fetcher(section).resume();
     handover_.forget_leavers();
   }
-  if (std::ranges::any_of(exchange_.sections(),
-                          [&](Section each) { return fetcher(each).lacks_witnesses(); })) {
+  if (!std::ranges::all_of(exchange_.sections(),
+                           [&](Section each) { return fetcher(each).has_caught_up(); })) {
     for (const Peer peer :
          mesh_.linked() | std::views::filter(std::not_fn(hooks_.trusts)) | std::views::take(kComparedAtOnce))
       hooks_.compare_orders_with(now, peer);
@@ -330,26 +335,21 @@ void History::tick(HistoryMoment at, uint64_t absences) {
 }
 
 bool History::is_complete(Section section, uint64_t absences) const {
-  const bool has_seen_skip = now_ < skipped_at_ + kWalkFindsWithin && transcript_.has_gaps();
-  const bool awaits_gap = section == Section::chat && (has_seen_skip || awaits_gap_);
-  return absences_.value_or(absences) == absences && fetcher(section).is_complete() && !awaits_gap &&
-         !backfill(section).is_busy() && !fetcher(section).reunion().is_under_way(now_);
+  return absences_.value_or(absences) == absences && fetcher(section).has_caught_up() &&
+         !fetcher(section).is_behind() && !holdings_.is_far_behind(holdings_.chain().length()) &&
+         !backfill(section).is_busy();
 }
 
 void History::review_gaps(Instant now) {
   std::map<PeerId, Instant> earlier = std::exchange(gaps_since_, {});
   std::vector<PeerId> lasting;
-  bool has_fresh_gap = false;
-  const bool had_caught_up = std::exchange(had_chat_, fetcher(Section::chat).has_caught_up()) && had_chat_;
+  const bool has_all = is_complete(Section::chat, *absences_);
   for (const PeerId& author : transcript_.authors_with_gaps()) {
-    const Instant since = gaps_since_[author] = earlier.try_emplace(author, now).first->second;
-    has_fresh_gap |= now >= since + kOvertakenFor && now < since + kGapsAreAwaitedFor;
     // What is still lacking when it has caught up, nobody has.
-    if (!had_caught_up) gaps_since_[author] = kLongAgo;
-    if (now >= since + kGapsFillWithin && fetcher(Section::chat).is_complete()) lasting.push_back(author);
+    const Instant since = gaps_since_[author] =
+        has_all ? earlier.try_emplace(author, now).first->second : kLongAgo;
+    if (has_all && now >= since + kGapsFillWithin) lasting.push_back(author);
   }
-  if (has_fresh_gap && now >= awaiting_since_ + kGapsCountOnceIn) awaiting_since_ = now;
-  awaits_gap_ = has_fresh_gap && now < awaiting_since_ + kGapsAreAwaitedFor;
   changes_ += lasting != lasting_gaps_;
   lasting_gaps_ = std::move(lasting);
 }
@@ -366,17 +366,16 @@ std::vector<PeerId> History::hosts_with_gaps(Instant now) const {
 
 void History::pump(Instant now) {
   handover_.pump(now, hooks_.trusts);
-  if (std::ranges::all_of(exchange_.sections(), [&](Section each) { return fetcher(each).is_refilled(); }))
-    soundness_.note_refilled();
   keeping_.pump(now);
   if (keeping_.inquiry().proved_as_of() != kLongAgo) soundness_.note_proved();
+  follow_chain();
   exchange_.pump(now);
   custody_.pump(now);
 }
 
 bool History::has_unsaved() const {
   return notes_.has_unsaved() || keeping_.has_unsaved() || soundness_.has_unsaved() ||
-         custody_.has_newly_sent() || (!has_own_file_ && archive_.has_unsaved());
+         (!has_own_file_ && archive_.has_unsaved());
 }
 
 void History::confirm_saved() {
@@ -386,10 +385,9 @@ void History::confirm_saved() {
 
 void History::append_unsaved(Bytes& records, bool everything) {
   if (!has_own_file_) Writer{records}.bytes(everything ? archive_.take_all() : archive_.take_unsaved(false));
-  const std::vector<EntryId> newly_sent = custody_.take_sent();
-  const auto append = [&](EntryId id) { append_record(records, log_.key(), WasSent{id}); };
-  everything ? void(std::ranges::for_each(custody_.sent(), append))
-             : void(std::ranges::for_each(newly_sent, append));
+  if (everything) {
+    for (const EntryId id : sent_earlier_) append_record(records, log_.key(), WasSent{id});
+  }
   for (const StillIn& note : notes_.take_unsaved(everything)) append_record(records, log_.key(), note);
   if (const auto run = soundness_.take_unsaved_run(everything)) append_record(records, log_.key(), *run);
   if (const auto pledge = keeping_.take_unsaved(everything)) append_record(records, log_.key(), *pledge);

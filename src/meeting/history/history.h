@@ -14,6 +14,9 @@
 
 namespace tidemesh::meeting {
 
+// One's own message is pending, or else saved with fewer or with at least three copies at other members.
+enum class ChatState : uint8_t { received, sending, delivered, sent };
+
 // The chat, attendance and captions. Unlike the log they only grow, and nothing is ever dropped from them.
 // This joins the archive, what is read from it, and the parts that spread it.
 class History {
@@ -81,6 +84,10 @@ class History {
   Keeping& keeping() { return keeping_; }
   bool is_copy() const { return soundness_.is_copy(); }
   bool has_loss() const { return soundness_.has_loss(); }
+  // How many other members are known to have it on their disks, up to three. Nothing while it is pending.
+  std::optional<size_t> copies(EntryId id) const;
+  // The last finished caption that this node has taken from that author in this run, or zero.
+  EntryId last_caption_by(const PeerId& author) const;
   // No more is known to be on its way. Nothing is, from the moment that `absences` has changed.
   bool is_complete(Section section, uint64_t absences) const;
   // The authors whose numbering has had a gap for longer than news takes.
@@ -93,8 +100,8 @@ class History {
     return archive_.version() + transcript_.changes().size() + custody_.changes() + changes_;
   }
 
-  // The history keeps a few small things in the log's file: which messages are safe, that its node is in,
-  // whether the folder is sound, and its pledge as a keeper.
+  // The history keeps a few small things in the log's file: that its node is in, whether
+  // the folder is sound, and its pledge as a keeper.
   Notes& notes() { return notes_; }
   // What belongs in the log's file: those, and all the rest if the host has no file for that.
   bool has_unsaved() const;
@@ -105,6 +112,7 @@ class History {
   void show(const Entry& entry, size_t bytes, bool is_stored);
   void add(const Entry& entry);
   bool take_stub(const Stub& stub);
+  void follow_chain();
   void publish(Instant now, const Entry& entry);
   Result<> check_room(const PeerId& author) const;
   uint64_t quota_for(const Entry& entry) const;
@@ -135,10 +143,9 @@ class History {
   EntryId last_written_ = 0;
   Instant now_;
   std::optional<uint64_t> absences_;
-  Instant skipped_at_ = kLongAgo;
-  Instant awaiting_since_ = kLongAgo;
-  bool had_chat_ = false;  // it had caught up with that when it last looked for gaps
-  bool awaits_gap_ = false;
+  std::pair<uint64_t, uint64_t> followed_;  // the chain's forks and length
+  std::set<EntryId> sent_earlier_;          // as an earlier release has noted
+  std::map<PeerId, EntryId> last_captions_;
   std::map<PeerId, Instant> gaps_since_;
   std::vector<PeerId> lasting_gaps_;
   std::map<PeerId, Instant> batch_gaps_since_;  // but for those that were on the disk

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "meeting/history/archive.h"
-#include "meeting/history/returns.h"
 
 // What nodes say to keep their archives the same. The entries themselves go as Pushed or Fetched.
 namespace tidemesh::meeting {
@@ -27,30 +26,18 @@ struct AskPart {
   uint64_t snapshot = 0;  // one more than the count of arrivals
   Part part;
   uint64_t hash = 0;  // of what the sender has there
-  bool is_complete = false;
-  std::vector<RunTag> back{};  // and do you have the entries of these, who are back from beyond a cut?
+  bool has_caught_up = false;
 
-  template <typename M>
-  static void fields(auto& code, M& m) {
-    uint64_t both = 2 * m.back.size() + m.is_complete;
-    code(m.walk, m.snapshot, m.part, Fixed{m.hash}, both);
-    code.require(both / 2 <= Returns::kMostNamed);
-    if constexpr (!std::is_const_v<M>) {
-      m.is_complete = both % 2 == 1;
-      m.back.resize(std::min<uint64_t>(both / 2, Returns::kMostNamed));
-    }
-    for (auto& run : m.back) code(run);
+  static void fields(auto& code, auto& m) {
+    code(m.walk, m.snapshot, m.part, Fixed{m.hash}, m.has_caught_up);
   }
 };
 
 // How far a node has got with one section.
 struct Progress {
-  bool is_complete = false;
-  // Unless it is zero, it will soon have more: it is fetching a backlog, or is so many links from one who is.
-  uint8_t backlog_hops = 0;
+  bool has_caught_up = false;
   uint64_t entries = 0;
-  uint64_t vouches = 0;   // a bit for each of the question's `back` whose entries it has
-  bool is_sound = false;  // its folder can make good another's loss
+  uint64_t blocks = 0;  // of the keepers' chain
 };
 
 // Gives the ids if they are few, and otherwise slices of the same size. It gives neither if the hash was its
@@ -70,15 +57,9 @@ struct PartHolds {
   std::vector<EntryId> ids{};
   std::vector<Slice> slices{};
 
-  template <typename M>
-  static void fields(auto& code, M& m) {
-    uint64_t both = 4 * m.progress.vouches + 2 * m.progress.is_sound + m.progress.is_complete;
-    code(m.walk, m.snapshot, m.part, both, m.progress.backlog_hops, m.progress.entries, m.ids, m.slices);
-    if constexpr (!std::is_const_v<M>) {
-      m.progress.is_complete = both % 2 == 1;
-      m.progress.is_sound = both / 2 % 2 == 1;
-      m.progress.vouches = both / 4;
-    }
+  static void fields(auto& code, auto& m) {
+    code(m.walk, m.snapshot, m.part, m.progress.has_caught_up, m.progress.entries, m.progress.blocks, m.ids,
+         m.slices);
     code.require(m.ids.size() <= kMostIdsOfAPart && m.slices.size() <= kSlices);
   }
 };

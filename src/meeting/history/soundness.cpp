@@ -42,10 +42,6 @@ void Soundness::restore(ByteView log, const Key& meeting, bool is_short, bool fo
     condition_.state = Condition::State::damaged;
 }
 
-void Soundness::note_refilled() {
-  if (!is_copy()) become_sound();
-}
-
 void Soundness::note_run(RunTag run) {
   if (!run_ && archive_.size(Section::visits) > 0) run_ = RanHere{run, archive_.damaged_bytes(), home_};
 }
@@ -54,7 +50,7 @@ std::optional<RanHere> Soundness::take_unsaved_run(bool everything) {
   return run_ && (!std::exchange(is_run_noted_, true) || everything) ? run_ : std::nullopt;
 }
 
-void Soundness::become_sound() {
+void Soundness::note_proved() {
   if (condition_.state == Condition::State::sound) return;
   condition_ = {Condition::State::sound, damage_};
   refilled_by_ = archive_.arrivals();

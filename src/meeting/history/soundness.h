@@ -5,8 +5,8 @@
 
 namespace tidemesh::meeting {
 
-// Whether this node's folder has lost anything, and whether it can make good another's loss. A loss outlasts
-// restarts. It ends once the node has had all that a sound member held, or all that the keepers have saved.
+// Whether this node's folder has lost anything, or is a copy. Either outlasts restarts, and ends once the
+// node has all that the keepers have saved.
 class Soundness {
  public:
   explicit Soundness(const Archive& archive) : archive_(archive) {}
@@ -14,18 +14,15 @@ class Soundness {
   // Once the archive is loaded. `is_short` if its file has less than was written to it. `home` is as in
   // Config.
   void restore(ByteView log, const Key& meeting, bool is_short, bool founder, uint64_t home = 0);
-  // It has had all that a sound member held.
-  void note_refilled();
   // It holds all that was saved before some moment of this run.
-  void note_proved() { become_sound(); }
+  void note_proved();
   // That run has taken part, so this folder should have a history from now on.
   void note_run(RunTag run);
 
   bool has_loss() const { return condition_.state == Condition::State::damaged || archive_.lacks_lost(); }
   // At the start its log told of a run, and its history had nothing of any.
   bool had_only_a_log() const { return had_only_a_log_; }
-  bool is_sound() const { return !has_loss() && condition_.state != Condition::State::empty; }
-  // It is sound, and no copy.
+  // It has founded the meeting, or has had all that was saved, and has lost nothing since.
   bool is_original() const { return !has_loss() && condition_.state == Condition::State::sound; }
   bool is_copy() const { return condition_.state == Condition::State::copied; }
 
@@ -34,7 +31,6 @@ class Soundness {
   std::optional<Condition> take_unsaved(bool everything);
 
  private:
-  void become_sound();
   Condition to_save() const;
 
   const Archive& archive_;

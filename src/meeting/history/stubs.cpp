@@ -13,9 +13,9 @@ std::optional<Stub> stub_of(const Entry& entry) {
   return is_private ? std::optional{stub} : std::nullopt;
 }
 
-void Stubs::add(const SavedStub& saved) {
-  TM_CHECK(shelves_[static_cast<size_t>(saved.stub.section)].emplace(saved.stub.position(), saved).second);
-  ++by_thread_[saved.stub.thread];
+void Stubs::add(const Stub& stub) {
+  TM_CHECK(shelves_[static_cast<size_t>(stub.section)].emplace(stub.position(), stub).second);
+  ++by_thread_[stub.thread];
   ++size_;
   ++additions_;
 }
@@ -23,7 +23,7 @@ void Stubs::add(const SavedStub& saved) {
 void Stubs::remove(Section section, Position position) {
   const auto removed = shelves_[static_cast<size_t>(section)].extract(position);
   TM_CHECK(!removed.empty());
-  const uint64_t thread = removed.mapped().stub.thread;
+  const uint64_t thread = removed.mapped().thread;
   if (--by_thread_.at(thread) == 0) by_thread_.erase(thread);
   --size_;
 }

@@ -11,7 +11,8 @@ namespace tidemesh::meeting {
 using Position = std::pair<Stamp, EntryId>;
 
 // Stands for a message, a batch of ballots or a caption at a node that has not been given its body. With it
-// all nodes hold the same ids, and so compare their archives alike. Nobody signs it.
+// all nodes hold the same ids, and so compare their archives alike. Nobody signs it, so it counts for nothing
+// unless the keepers have saved that id.
 struct Stub {
   Section section = Section::chat;
   Stamp stamp = 0;
@@ -32,22 +33,14 @@ std::optional<Stub> stub_of(const Entry& entry);
 inline uint64_t thread_of_run(RunTag run) { return static_cast<uint32_t>(run); }
 inline uint64_t thread_of_line(EntryId order, uint64_t line) { return order + line; }
 
-// On a node's own disk only. A stub is dropped once its epoch is over: see Archive::begin_epoch().
-struct SavedStub {
-  Stub stub;
-  uint64_t epoch = 0;
-
-  static void fields(auto& code, auto& m) { code(m.stub, Fixed{m.epoch}); }
-};
-
 // The stubs of one archive.
 class Stubs {
  public:
   // Five years of a daily call, for somebody who first comes then.
   static constexpr size_t kMost = 1 << 19;
-  using Shelf = std::map<Position, SavedStub>;
+  using Shelf = std::map<Position, Stub>;
 
-  void add(const SavedStub& saved);
+  void add(const Stub& stub);
   void remove(Section section, Position position);
 
   const Shelf& in(Section section) const { return shelves_[static_cast<size_t>(section)]; }

@@ -97,13 +97,6 @@ std::span<const EntryId> Transcript::messages_by(const PeerId& author) const {
   return found == by_author_.end() ? std::span<const EntryId>{} : found->second;
 }
 
-uint64_t Transcript::skipped_by(const Entry& message) const {
-  const Post* post = message.as<Post>();
-  if (!post) return 0;
-  const auto run = runs_.find({message.author, post->run});
-  return post->number - std::min(post->number, run == runs_.end() ? 0 : run->second.end);
-}
-
 std::vector<PeerId> Transcript::authors_with_gaps() const {
   std::vector<PeerId> ids;
   for (const auto& key : with_gaps_) {

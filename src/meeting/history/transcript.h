@@ -61,9 +61,6 @@ class Transcript {
   auto authors() const { return by_author_ | std::views::keys; }
   // Those of whom a message is here, and an earlier one of the same run is not.
   std::vector<PeerId> authors_with_gaps() const;
-  bool has_gaps() const { return !authors_with_gaps().empty(); }
-  // How many of that run's numbers this message would leave out, beyond those that are already.
-  uint64_t skipped_by(const Entry& message) const;
 
   // Each message as it came, and again whenever something about it has changed.
   const std::vector<EntryId>& changes() const { return changes_; }

@@ -1,6 +1,9 @@
 #include "meeting/keeping/holdings.h"
 
+#include <bit>
 #include <utility>
+
+#include "base/algorithms.h"
 
 namespace tidemesh::meeting {
 
@@ -22,10 +25,17 @@ bool Holdings::is_saved_in_time(EntryId batch, EntryId question) const {
   return saved_in && *saved_in <= chain_.stopped_in(question).value_or(*saved_in);
 }
 
+bool Holdings::is_too_late(EntryId id) const {
+  const std::optional<Stub> stub = archive_.contains(id) ? archive_.stub_for(id) : std::nullopt;
+  return stub && stub->section == Section::visits && chain_.stopped_in(stub->thread) &&
+         !is_saved_in_time(id, stub->thread);
+}
+
 void Holdings::rewind_if_due() const {
-  const uint64_t setbacks = chain_.forks() + archive_.losses() + archive_.epoch();
+  const uint64_t setbacks = chain_.forks() + chain_.era() + archive_.losses();
   if (std::exchange(setbacks_, setbacks) == setbacks) return;
   held_through_ = on_disk_through_ = pressing_.next = others_.next = 0;
+  set_aside_.clear();
 }
 
 // The log keeps only so many of a dismissed chair's void orders.
@@ -42,33 +52,55 @@ uint64_t Holdings::held_through() const {
   return held_through_;
 }
 
-std::vector<EntryId> Holdings::lacking_of(const Block& block) const {
-  std::vector<EntryId> ids = block.ids;
-  std::erase_if(ids, std::bind_front(&Archive::has_body, &archive_));
-  return ids;
+std::optional<size_t> Holdings::copies(EntryId id, const PeerId& but) const {
+  const keepers::Chain::Link* link = chain_.best_held_in(id);
+  if (link == nullptr || is_too_late(id)) return std::nullopt;
+  const keepers::Keepers holders = select(*link->parent->keepers, link->block.holders);
+  return holders.size() - (contains(holders, but, &keepers::Keeper::id) ? 1 : 0);
 }
 
-bool Holdings::is_on_disk(const Block& block, bool takes_stubs) const {
+bool Holdings::withholds(Section section) const {
+  return std::ranges::any_of(archive_.stubs().in(section),
+                             [&](const auto& each) { return is_saved(each.first.second); });
+}
+
+std::optional<uint64_t> Holdings::first_withheld(uint64_t from) const {
+  if (archive_.stubs().size() == 0) return std::nullopt;
+  for (const keepers::Chain::Link* link : chain_.line() | std::views::drop(from - 1)) {
+    if (std::ranges::any_of(link->block.ids, std::bind_front(&Archive::is_withheld, &archive_)))
+      return link->block.number;
+  }
+  return std::nullopt;
+}
+
+// A stub may lie about what it stands for, so any counts that was saved while the vote was open.
+bool Holdings::withholds_ballots_on(EntryId question) const {
+  const std::optional<uint64_t> first =
+      first_withheld(chain_.saved_in(question).value_or(chain_.length() + 1));
+  const auto is_ballot = [&](const Stub& stub) { return stub.thread == question && is_saved(stub.id); };
+  return (first && *first <= chain_.stopped_in(question).value_or(*first)) ||
+         (archive_.stubs().count_in_thread(question) > 0 &&
+          std::ranges::any_of(archive_.stubs().in(Section::visits) | std::views::values, is_ballot));
+}
+
+bool Holdings::has_grounds(const Block& block) const {
   rewind_if_due();
   while (on_disk_through_ < chain_.length() && archive_.is_saved(chain_.line()[on_disk_through_]->source))
     ++on_disk_through_;
-  const auto has_entry = [&](EntryId id) {
-    return archive_.is_saved(id) || (takes_stubs && archive_.is_withheld(id));
-  };
   const auto has_order = [&](EntryId id) {
     return log_.orders().find(id) ? log_.is_saved(Section::orders, id) : holds_order(id);
   };
-  return on_disk_through_ == chain_.length() && std::ranges::all_of(block.ids, has_entry) &&
-         std::ranges::all_of(block.orders, has_order);
+  return on_disk_through_ == chain_.length() && std::ranges::all_of(block.orders, has_order);
 }
 
 std::vector<EntryId> Holdings::unlisted(const Queue& queue, size_t most) const {
   rewind_if_due();
-  while (queue.next < queue.ids.size() && is_saved(queue.ids[queue.next])) ++queue.next;
+  const auto is_done = [&](EntryId id) { return is_saved(id) || set_aside_.contains(id); };
+  while (queue.next < queue.ids.size() && is_done(queue.ids[queue.next])) ++queue.next;
   std::vector<EntryId> ids;
   for (const EntryId id : std::span{queue.ids}.subspan(queue.next)) {
     if (ids.size() == most) break;
-    if (!is_saved(id) && archive_.has_body(id)) ids.push_back(id);
+    if (!is_done(id) && archive_.has_body(id) && !contains(ids, id)) ids.push_back(id);
   }
   return ids;
 }
@@ -94,11 +126,41 @@ bool Holdings::has_pressing() const { return !unlisted(pressing_, 1).empty() || 
 
 bool Holdings::has_unlisted() const { return has_pressing() || !unlisted(others_, 1).empty(); }
 
-void Holdings::fill(Block& block) const {
-  block.ids = unlisted(pressing_, Block::kMostIds);
-  std::ranges::copy(unlisted(others_, Block::kMostIds - block.ids.size()), std::back_inserter(block.ids));
-  block.orders = unlisted_orders();
-  block.orders.resize(std::min(block.orders.size(), Block::kMostOrders));
+std::vector<EntryId> Holdings::take_unlisted(const CanSave& can_save) {
+  std::vector<EntryId> ids = unlisted(pressing_, Block::kMostIds);
+  for (const EntryId id : unlisted(others_, Block::kMostIds - ids.size())) {
+    if (!contains(ids, id)) ids.push_back(id);
+  }
+  std::erase_if(ids, [&](EntryId id) { return !can_save(id) && set_aside_.insert(id).second; });
+  return ids;
+}
+
+std::vector<EntryId> Holdings::held_by_fewer(int holders) const {
+  constexpr size_t kLatestBlocks = 64;
+  const auto is_short = [&](const keepers::Chain::Link* link) {
+    return std::popcount(link->block.holders) < holders;
+  };
+  std::vector<EntryId> ids;
+  for (const keepers::Chain::Link* link :
+       chain_.line() | std::views::reverse | std::views::take(kLatestBlocks)) {
+    for (const EntryId id : is_short(link) ? link->block.ids : std::span<const EntryId>{}) {
+      if (ids.size() < Block::kMostIds && chain_.best_held_in(id) == link && archive_.has_body(id) &&
+          archive_.stub_for(id))
+        ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
+// A block's worth at a time, since there may be years of them.
+void Holdings::review_set_aside(const CanSave& can_save) {
+  auto next = set_aside_.upper_bound(std::exchange(reviewed_, 0));
+  for (size_t seen = 0; seen < Block::kMostIds && next != set_aside_.end(); ++seen) {
+    const EntryId id = reviewed_ = *next++;
+    if (!is_saved(id) && !can_save(id)) continue;
+    set_aside_.erase(id);
+    pressing_.ids.push_back(id);
+  }
 }
 
 }  // namespace tidemesh::meeting

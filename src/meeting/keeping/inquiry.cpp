@@ -118,21 +118,28 @@ void Inquiry::handle(Instant now, std::optional<Peer> from, const Head& head) {
   unproved_.push_back({head, asked_at, from, now + kGossipTakes});
 }
 
-void Inquiry::pass_on(Instant now, const Asked& asked, std::optional<PeerId> leader) {
-  const auto is_open = [&](std::optional<Peer> peer) {
-    return peer && peer != asked.from && mesh_.link(*peer).up && !mesh_.is_link_lost(now, *peer) &&
-           trusts_(*peer);
-  };
-  // A keeper knows who leads now, and any other node only who did.
+bool Inquiry::is_open(Instant now, Peer peer) const {
+  return mesh_.link(peer).up && !mesh_.is_link_lost(now, peer) && trusts_(peer);
+}
+
+// A keeper knows who leads now, and any other node only who did.
+std::optional<Peer> Inquiry::way_to(Instant now, std::optional<PeerId> leader,
+                                    std::optional<Peer> but) const {
   std::vector<std::optional<Peer>> ways{mesh_.find(leader.value_or(last_leader_)), upstream_};
   for (const keepers::Keeper& keeper : holdings_.chain().keepers()) ways.push_back(mesh_.find(keeper.id));
-  const auto way = std::ranges::find_if(ways, is_open);
-  if (way != ways.end()) outbox_.send(**way, asked.ask, Priority::order);
-  const bool is_sure = leader && way == ways.begin();
+  const auto way = std::ranges::find_if(
+      ways, [&](std::optional<Peer> peer) { return peer && peer != but && is_open(now, *peer); });
+  return way == ways.end() ? std::nullopt : *way;
+}
+
+void Inquiry::pass_on(Instant now, const Asked& asked, std::optional<PeerId> leader) {
+  const std::optional<Peer> way = way_to(now, leader, asked.from);
+  if (way) outbox_.send(*way, asked.ask, Priority::order);
+  const bool is_sure = leader && way && way == mesh_.find(*leader);
   if (!asked.ask.is_wide || is_sure || !spreading_.has(now)) return;
   spreading_.spend(now, kSpreadingCost);
   for (const Peer partner : mesh_.partners(now)) {
-    if (is_open(partner) && (way == ways.end() || partner != *way))
+    if (partner != asked.from && partner != way && is_open(now, partner))
       outbox_.send(partner, asked.ask, Priority::news);
   }
 }

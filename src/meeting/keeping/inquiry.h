@@ -29,6 +29,8 @@ class Inquiry {
   Instant proved_as_of() const { return proved_as_of_; }
   // A leader has answered a question of then or later, and what it names has yet to come.
   bool is_fetching(Instant since) const;
+  // The link by which the leader is best reached. `leader` is as for pump().
+  std::optional<Peer> way_to(Instant now, std::optional<PeerId> leader, std::optional<Peer> but = {}) const;
 
   // These must come from members who are trusted.
   void handle(Instant now, Peer from, const AskHead& ask);
@@ -56,6 +58,7 @@ class Inquiry {
 
   void ask_if_due(Instant now);
   void pass_on(Instant now, const Asked& asked, std::optional<PeerId> leader);
+  bool is_open(Instant now, Peer peer) const;
   void review(Instant now);
 
   const Log& log_;

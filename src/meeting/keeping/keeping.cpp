@@ -1,6 +1,5 @@
 #include "meeting/keeping/keeping.h"
 
-#include "base/algorithms.h"
 #include "meeting/saved.h"
 
 namespace tidemesh::meeting {
@@ -16,6 +15,10 @@ constexpr Duration kOthersLeaveWithin = 100ms;
 constexpr Duration kRequestCost = 2ms;
 // A walk that began this long ago may have missed the latest block.
 constexpr Duration kWalkLasts = 500ms;
+// Most entries are saved by then: 1.5 s among 600. It doubles.
+constexpr Duration kFirstReminder = 300ms;
+constexpr Duration kReminderPerNode = 2ms;
+constexpr Duration kRarestReminder = 8s;
 
 bool could_be_entries(std::span<const Block> blocks) {
   return std::ranges::all_of(blocks, [](const Block& block) { return Decided{block}.in_range(); });
@@ -38,10 +41,11 @@ keepers::Pledge restore_pledge(const Config& config, const Key& meeting, Mesh& m
 
 }  // namespace
 
-Keeping::Keeping(const Log& log, const Holdings& holdings, Mesh& mesh, Outbox& outbox, Exchange& exchange,
-                 const Config& config, Hooks hooks)
+Keeping::Keeping(const Log& log, Holdings& holdings, const Readers& readers, Mesh& mesh, Outbox& outbox,
+                 Exchange& exchange, const Config& config, Hooks hooks)
     : log_(log),
       holdings_(holdings),
+      readers_(readers),
       mesh_(mesh),
       outbox_(outbox),
       exchange_(exchange),
@@ -49,14 +53,13 @@ Keeping::Keeping(const Log& log, const Holdings& holdings, Mesh& mesh, Outbox& o
       home_(config.home),
       is_relay_(config.is_relay),
       replica_(holdings.chain(), mesh.self().id, mesh.self().run, restore_pledge(config, log.key(), mesh),
-               {[this](const Block& block) {
-                  const auto is_busy = [&](Section section) { return exchange_.backfill(section).is_busy(); };
-                  return holdings_.is_on_disk(block, std::ranges::none_of(kHistorySections, is_busy));
-                },
+               {{std::bind_front(&Archive::is_saved, &holdings.archive()),
+                 std::bind_front(&Holdings::has_grounds, &holdings)},
                 [this](const PeerId& id) { return peer_in_touch(id).has_value(); }}),
       inquiry_(log, holdings, mesh, outbox, exchange, hooks_.trusts),
       recruiter_(log, mesh),
-      leader_(log, holdings, mesh, replica_, recruiter_, hooks_.may_close) {}
+      leader_(log, holdings, mesh, replica_, recruiter_,
+              {hooks_.may_close, std::bind_front(&Keeping::may_read, this)}) {}
 
 std::optional<Peer> Keeping::peer_in_touch(const PeerId& id) const {
   const std::optional<Peer> peer = mesh_.find(id);
@@ -67,10 +70,8 @@ std::optional<Peer> Keeping::peer_in_touch(const PeerId& id) const {
 
 keepers::Fitness Keeping::fitness() const {
   const keepers::Chain& chain = holdings_.chain();
-  // In a busy meeting the entries of the last block or two are always on their way.
-  constexpr uint64_t kMostBehind = 2;
   const bool is_caught_up = asked_for_.first == chain.root() && holdings_.held_through() > 0 &&
-                            holdings_.held_through() + kMostBehind >= asked_for_.second;
+                            !holdings_.is_far_behind(asked_for_.second);
   return {is_caught_up, leaves_since_ != kNever, is_relay_};
 }
 
@@ -79,12 +80,52 @@ void Keeping::fetch_chain_of(Instant now, Peer from, keepers::Digest root, uint6
     exchange_.seek_all_of(now, Section::visits, from, now - kWalkLasts);
 }
 
-void Keeping::fetch_for(Instant now, const Block& block, Peer from) {
-  const std::vector<EntryId> ids = holdings_.lacking_of(block);
+bool Keeping::may_read(const PeerId& keeper, EntryId id) const {
+  const Archive& archive = holdings_.archive();
+  const std::optional<Stub> stub = archive.contains(id) ? archive.stub_for(id) : std::nullopt;
+  return !stub || keeper == mesh_.self().id || readers_.may_read(keeper, id, stub->stamp);
+}
+
+std::vector<Silent> Keeping::bar_to_saving(EntryId id) const {
+  const std::span<const Keeper> all = holdings_.chain().keepers();
+  const keepers::Mask barred = mask_of(all, [&](const Keeper& each) { return !may_read(each.id, id); });
+  const keepers::Mask here =
+      mask_of(all, [&](const Keeper& each) { return contains(quorum_.here, each.id, &Silent::id); });
+  std::vector<Silent> nodes;
+  if (is_majority(all, here & ~barred)) return nodes;
+  for (const Keeper& each : select(all, here & barred)) nodes.push_back({each.id, each.name});
+  return nodes;
+}
+
+void Keeping::see_through(Instant now, EntryId id) {
+  if (holdings_.is_saved(id) || contains(own_, id)) return;
+  own_.push_back(id);
+  reminder_gap_ = kFirstReminder + std::ssize(mesh_.members()) * kReminderPerNode;
+  remind_at_ = std::min(remind_at_, now + reminder_gap_);
+}
+
+// Its pushes may have been lost, and a walk takes seconds to find it.
+void Keeping::remind(Instant now) {
+  std::erase_if(own_, std::bind_front(&Holdings::is_saved, &holdings_));
+  if (own_.empty()) remind_at_ = kNever;
+  if (now < remind_at_ || outbox_.is_backed_up()) return;
+  reminder_gap_ = std::min(2 * reminder_gap_, kRarestReminder);
+  remind_at_ = now + reminder_gap_;
+  const auto latest = std::span{own_}.last(std::min(own_.size(), kMostIdsOfAPart));
+  if (const std::optional<Peer> way = inquiry_.way_to(now, replica_.leader(now)))
+    outbox_.send(*way, Have{{latest.begin(), latest.end()}}, Outbox::Priority::order);
+}
+
+void Keeping::fetch(std::vector<EntryId> ids, Peer from) {
+  std::erase_if(ids, std::bind_front(&Archive::has_body, &holdings_.archive()));
   for (size_t first = 0; first < ids.size(); first += kMostIdsOfAPart) {
     const auto some = std::span{ids}.subspan(first, std::min(ids.size() - first, kMostIdsOfAPart));
     outbox_.send(from, Want{{some.begin(), some.end()}}, Outbox::Priority::order);
   }
+}
+
+void Keeping::fetch_for(Instant now, const Block& block, Peer from) {
+  fetch(block.ids, from);
   if (!std::ranges::all_of(block.orders, [&](EntryId id) { return log_.orders().find(id) != nullptr; }))
     hooks_.compare_orders_with(now, from);
 }
@@ -96,6 +137,7 @@ void Keeping::handle(Instant now, Peer from, const keepers::Request& request) {
   asked_for_ = {request.root, request.length};
   replica_.handle(now, mesh_.member(from).id, request);
   fetch_chain_of(now, from, request.root, request.length);
+  fetch(request.offered, from);
   if (!request.block.empty()) fetch_for(now, request.block.front(), from);
   advance(now);
 }
@@ -116,11 +158,6 @@ void Keeping::forget(Peer peer) {
   work_.erase(peer);
   inquiry_.forget(peer);
   recruiter_.forget(peer);
-}
-
-bool Keeping::is_proposed(EntryId id) const {
-  const auto lists = [&](const Block* block) { return block != nullptr && contains(block->ids, id); };
-  return lists(replica_.acceptor().awaited()) || lists(replica_.proposer().proposal());
 }
 
 void Keeping::publish(Instant now, const Identity& author, Block block) {
@@ -151,7 +188,9 @@ void Keeping::write_root(HistoryMoment at, const Identity& organiser, uint64_t e
   at_ = at;
   const keepers::Chain& chain = holdings_.chain();
   const keepers::Pledge& pledge = replica_.acceptor().pledge();
-  const uint64_t held = holdings_.held_through();
+  // What it has only as a stub may be on no disk any more.
+  const uint64_t held =
+      std::min(holdings_.held_through(), holdings_.first_withheld().value_or(UINT64_MAX) - 1);
   const Member& self = mesh_.self();
   publish(at.now, organiser,
           {.number = held + 1,
@@ -193,6 +232,7 @@ void Keeping::tick(HistoryMoment at, bool is_in) {
   at_ = at;
   is_in_ = is_in;
   quorum_ = quorum(now);
+  remind(now);
   if (!is_in) return replica_.proposer().stop();
   recruiter_.set_own_fitness(fitness());
   const auto want_link = [&](Peer peer) {
@@ -205,7 +245,7 @@ void Keeping::tick(HistoryMoment at, bool is_in) {
     if (peer && !mesh_.is_outsider(*peer)) want_link(*peer);
   }
   const keepers::Chain& chain = holdings_.chain();
-  for (const Peer peer : leader_.take_prospects(now, at.date)) {
+  for (const Peer peer : leader_.tick(now, at.date)) {
     want_link(peer);
     if (mesh_.link(peer).up && hooks_.trusts(peer))
       outbox_.send(peer, keepers::Request{.root = chain.root(), .length = chain.length()},
@@ -235,7 +275,7 @@ bool Keeping::has_left(Instant now) const {
          (is_noted && (last_own_ == 0 || holdings_.is_saved(last_own_)));
 }
 
-bool Keeping::awaits_disk() const { return has_unsaved() || replica_.acceptor().awaited() != nullptr; }
+bool Keeping::awaits_disk() const { return has_unsaved() || replica_.acceptor().awaits_disk(); }
 
 std::optional<Pledged> Keeping::take_unsaved(bool everything) {
   const keepers::Acceptor& acceptor = replica_.acceptor();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/algorithms.h"
 #include "meeting/config.h"
 #include "meeting/history/moment.h"
 #include "meeting/keeping/inquiry.h"
@@ -20,8 +21,8 @@ class Keeping {
     // Puts an entry of this node's own in the archive.
     std::function<void(Instant, const Entry&)> publish;
   };
-  Keeping(const Log& log, const Holdings& holdings, Mesh& mesh, Outbox& outbox, Exchange& exchange,
-          const Config& config, Hooks hooks);
+  Keeping(const Log& log, Holdings& holdings, const Readers& readers, Mesh& mesh, Outbox& outbox,
+          Exchange& exchange, const Config& config, Hooks hooks);
   Keeping(const Keeping&) = delete;
 
   // These must come from members who are trusted.
@@ -40,6 +41,12 @@ class Keeping {
   // As far as its own disk shows, this node has never accepted a block.
   bool has_never_accepted() const { return replica_.acceptor().pledge().block.empty(); }
 
+  // This node or its guest has written that. Until it is saved, the leader is reminded of it.
+  void see_through(Instant now, EntryId id);
+  bool has_pending() const { return !own_.empty(); }
+  // The keepers who may not read that entry, if the others are no majority.
+  std::vector<Silent> bar_to_saving(EntryId id) const;
+
   // `last` is the last entry that this node has written.
   void leave(Instant now, EntryId last);
   // The keepers have had the time to save what it holds, and to note that it is away.
@@ -47,8 +54,8 @@ class Keeping {
 
   const Quorum& quorum() const { return quorum_; }  // as of the last tick
   Quorum quorum(Instant now) const { return find_quorum(now, holdings_.chain(), replica_, mesh_, log_); }
-  // A block that lists it is being decided, so no quota may keep it out.
-  bool is_proposed(EntryId id) const;
+  // The leader wants to save it, so no quota may keep it out.
+  bool is_offered(EntryId id) const { return contains(replica_.acceptor().offered(), id); }
   Inquiry& inquiry() { return inquiry_; }
   const Inquiry& inquiry() const { return inquiry_; }
   Recruiter& recruiter() { return recruiter_; }
@@ -63,12 +70,16 @@ class Keeping {
   std::optional<Peer> peer_in_touch(const PeerId& id) const;
   keepers::Fitness fitness() const;
   void advance(Instant now);
+  bool may_read(const PeerId& keeper, EntryId id) const;
+  void remind(Instant now);
+  void fetch(std::vector<EntryId> ids, Peer from);
   void fetch_for(Instant now, const keepers::Block& block, Peer from);
   void fetch_chain_of(Instant now, Peer from, keepers::Digest root, uint64_t length);
   void publish(Instant now, const Identity& author, keepers::Block block);
 
   const Log& log_;
   const Holdings& holdings_;
+  const Readers& readers_;
   Mesh& mesh_;
   Outbox& outbox_;
   Exchange& exchange_;
@@ -86,6 +97,9 @@ class Keeping {
   bool is_in_ = false;
   Instant leaves_since_ = kNever;
   EntryId last_own_ = 0;
+  std::vector<EntryId> own_;  // that are pending, the oldest first
+  Instant remind_at_ = kNever;
+  Duration reminder_gap_{};
   std::pair<keepers::Digest, uint64_t>
       asked_for_{};  // the root and length of the last chain that it heard of
   std::map<Peer, Allowance> work_;

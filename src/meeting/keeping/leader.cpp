@@ -1,5 +1,7 @@
 #include "meeting/keeping/leader.h"
 
+#include <bit>
+
 #include "base/algorithms.h"
 
 namespace tidemesh::meeting {
@@ -14,7 +16,12 @@ using keepers::Keeper;
 constexpr int kBlocksInABurst = 3;
 constexpr Duration kPressingGap = 400ms;
 constexpr Duration kPressingGapPerNode = 500us;
-constexpr double kBytesForEachKeeper = 400;  // a request and a block, with their headers
+constexpr double kBytesForEachKeeper = 480;  // an offer, a request and a block, with their headers
+// A majority will do. But for so long it waits for enough that three others than an author have each entry.
+constexpr int kHoldersWanted = 4;
+constexpr Duration kOfferLasts = 1s;
+// While it can list none of them. A new offer would only begin the same fetching again.
+constexpr Duration kLongestOffer = 8s;
 // For visits, which nobody waits for.
 constexpr Duration kLeisurelyGap = 2s;
 constexpr Duration kLeisurelyGapPerNode = 5ms;
@@ -29,7 +36,7 @@ constexpr Duration kReadLasts = 3s;
 void Leader::note_stop(const StopRequest& stop) {
   const Entry* question = log_.orders().find(stop.question);
   if (question != nullptr && question->as<Question>() && !stops_.contains(stop.question) &&
-      may_close_(stop.by) && is_signed_by(stop.by, stop.signed_part(log_.key()), stop.signature))
+      hooks_.may_close(stop.by) && is_signed_by(stop.by, stop.signed_part(log_.key()), stop.signature))
     stops_.insert(stop.question);
 }
 
@@ -40,7 +47,8 @@ bool Leader::take_on(Instant now, std::vector<Inquiry::Asked> asked) {
   if (waiting_.empty() || (!reads_.empty() && now < reads_.back().since + kRoundsApart)) return false;
   for (const Inquiry::Asked& each : waiting_)
     std::ranges::for_each(each.ask.stop, std::bind_front(&Leader::note_stop, this));
-  const uint64_t listed_by = holdings_.chain().length() + (proposer.proposal() != nullptr ? 2 : 1);
+  const uint64_t listed_by =
+      holdings_.chain().length() + (proposer.proposal() != nullptr || (offer_ && !offer_->is_again) ? 2 : 1);
   reads_.push_back({std::exchange(waiting_, {}), now, proposer.begin_read(), listed_by});
   return true;
 }
@@ -51,7 +59,7 @@ std::vector<Inquiry::Asked> Leader::take_answerable(Instant now) {
     const Read& read = reads_.front();
     const bool is_listed =
         holdings_.chain().length() >= read.listed_by || (!holdings_.has_unlisted() && stops_.empty());
-    if (!is_listed && now < read.since + kListedWithin) break;
+    if (is_taking_stock() || (!is_listed && now < read.since + kListedWithin)) break;
     std::ranges::copy(read.asked, std::back_inserter(asked));
   }
   return asked;
@@ -64,8 +72,9 @@ std::vector<Candidate> Leader::candidates(Instant now, Date today) const {
   return all;
 }
 
-std::vector<Peer> Leader::take_prospects(Instant now, Date today) {
+std::vector<Peer> Leader::tick(Instant now, Date today) {
   if (!replica_.proposer().is_leading()) return {};
+  holdings_.review_set_aside(can_save(now));
   return recruiter_.take_due(now, today, candidates(now, today));
 }
 
@@ -89,34 +98,116 @@ Block Leader::draft_keepers(Instant now, Date today) const {
   return block;
 }
 
+keepers::Mask Leader::present(Instant now) const {
+  return mask_of(holdings_.chain().keepers(), [&](const Keeper& each) {
+    return each.id == mesh_.self().id || replica_.is_present(now, each);
+  });
+}
+
+keepers::Mask Leader::barred_from(EntryId id) const {
+  return mask_of(holdings_.chain().keepers(),
+                 [&](const Keeper& each) { return !hooks_.may_read(each.id, id); });
+}
+
+// Keepers who are leaving, or slow, still save what every one may read.
+Holdings::CanSave Leader::can_save(Instant now) const {
+  return [this, here = present(now)](EntryId id) {
+    const keepers::Mask barred = barred_from(id);
+    return barred == 0 || is_majority(holdings_.chain().keepers(), here & ~barred);
+  };
+}
+
+// After a root the organiser keeps alone until it has saved all that it holds. Other keepers might not be
+// given that, and it may have been saved before.
+bool Leader::is_taking_stock() const {
+  const keepers::Chain::Link& tip = *holdings_.chain().tip();
+  const bool may_have_more = &tip == tip.root || tip.block.ids.size() == Block::kMostIds;
+  return tip.keepers == tip.root->keepers && may_have_more && holdings_.has_unlisted();
+}
+
+bool Leader::offer_if_due(Instant now, Rate pace) {
+  const auto nodes = std::ssize(mesh_.members());
+  const auto others = static_cast<double>(holdings_.chain().keepers().size() - 1);
+  const Duration gap =
+      std::max(kPressingGap + nodes * kPressingGapPerNode, pace.time_for(kBytesForEachKeeper * others));
+  const Duration burst = kBlocksInABurst * gap;
+  const bool is_awaited =
+      !reads_.empty() || now >= proposing_.next() + burst + kLeisurelyGap + nodes * kLeisurelyGapPerNode;
+  const bool is_due = proposing_.has(now) &&
+                      (!stops_.empty() || (is_awaited ? holdings_.has_unlisted() : holdings_.has_pressing()));
+  if (!is_due && !is_taking_stock()) return false;
+  // The ballots that this node holds come first.
+  const auto stops = stops_ | std::views::take(holdings_.has_pressing_backlog() ? 0 : Block::kMostStops);
+  Offer offer{now};
+  std::ranges::copy(stops, std::back_inserter(offer.stops));
+  std::vector<EntryId> ids = holdings_.take_unlisted(can_save(now));
+  if (ids.empty() && offer.stops.empty() && holdings_.unlisted_orders().empty()) return false;
+  if (is_due) proposing_.spend(now, gap, burst);
+  offer_ = std::move(offer);
+  replica_.proposer().offer(std::move(ids));
+  return true;
+}
+
+// Authors are told how many have their words, which must rise once more keepers are there.
+bool Leader::offer_again_if_due(Instant now) {
+  if (now < offered_again_at_ + kPressingGap || holdings_.has_pressing()) return false;
+  offered_again_at_ = now;
+  std::vector<EntryId> ids = holdings_.held_by_fewer(holders_wanted(now));
+  std::erase_if(ids, [&](EntryId id) {
+    return std::popcount<keepers::Mask>(present(now) & ~barred_from(id)) < holders_wanted(now);
+  });
+  if (ids.empty()) return false;
+  offer_ = {.since = now, .is_again = true};
+  replica_.proposer().offer(std::move(ids));
+  return true;
+}
+
+int Leader::holders_wanted(Instant now) const {
+  return std::min(kHoldersWanted, std::popcount(present(now)));
+}
+
+bool Leader::has_enough_holders(Instant now) const {
+  const keepers::Mask holders = replica_.proposer().holders_of(replica_.proposer().offered());
+  return is_majority(holdings_.chain().keepers(), holders) && std::popcount(holders) >= holders_wanted(now);
+}
+
 bool Leader::propose_if_due(Instant now, Rate pace, Date today) {
   const keepers::Chain& chain = holdings_.chain();
   keepers::Proposer& proposer = replica_.proposer();
   if (proposer.is_idle()) stops_.clear();
   std::erase_if(stops_, [&](EntryId question) { return chain.stopped_in(question).has_value(); });
-  const auto nodes = std::ssize(mesh_.members());
-  if (!proposer.can_propose()) return false;
-  const Duration gap =
-      std::max(kPressingGap + nodes * kPressingGapPerNode,
-               pace.time_for(kBytesForEachKeeper * static_cast<double>(chain.keepers().size() - 1)));
-  const Duration burst = kBlocksInABurst * gap;
-  const bool is_awaited =
-      !reads_.empty() || now >= proposing_.next() + burst + kLeisurelyGap + nodes * kLeisurelyGapPerNode;
+  if (!proposer.can_propose()) {
+    offer_.reset();
+    return false;
+  }
+  if ((!offer_ || offer_->is_again) && offer_if_due(now, pace)) return true;
+  if (!offer_ && offer_again_if_due(now)) return true;
+  const auto can_list = std::bind_front(&keepers::Proposer::can_list, &proposer);
+  const bool has_waited =
+      offer_ && now >= offer_->since + kOfferLasts &&
+      (now >= offer_->since + kLongestOffer || std::ranges::any_of(proposer.offered(), can_list));
+  const bool is_over = offer_ && (has_waited || has_enough_holders(now));
   // Who has come or gone never waits, since a leaver does not.
-  const bool lists = proposing_.has(now) &&
-                     (!stops_.empty() || (is_awaited ? holdings_.has_unlisted() : holdings_.has_pressing()));
-  if (!lists && now < looked_at_ + kLookEvery) return false;
+  if (!is_over && (now < looked_at_ + kLookEvery || is_taking_stock())) return false;
   looked_at_ = now;
 
   Block block = draft_keepers(now, std::min(today, kLatestDate));
-  if (!lists && block.keepers.empty() && block.present == chain.tip()->block.present) return false;
-  if (block.keepers.empty()) holdings_.fill(block);
-  // The ballots that this node holds come first.
-  if (block.keepers.empty() && !holdings_.has_pressing_backlog()) {
-    for (const EntryId question : stops_ | std::views::take(Block::kMostStops))
-      block.stops.push_back(question);
+  // A block that names keepers lists nothing, so it comes after one that is ready.
+  const bool has_ids = is_over && (!offer_->is_again || has_enough_holders(now)) &&
+                       std::ranges::any_of(proposer.offered(), can_list);
+  if (has_ids && !block.keepers.empty()) block = {.date = block.date, .present = chain.tip()->block.present};
+  if (block.keepers.empty()) {
+    const std::vector<EntryId>& orders = holdings_.unlisted_orders();
+    block.orders.assign(orders.begin(),
+                        orders.begin() + std::min<ptrdiff_t>(std::ssize(orders), Block::kMostOrders));
+    if (is_over && std::ranges::all_of(proposer.offered(), can_list)) block.stops = offer_->stops;
   }
-  if (proposing_.has(now)) proposing_.spend(now, gap, burst);
+  const bool lists = has_ids || !block.stops.empty() || (is_over && !block.orders.empty());
+  if (!lists && block.keepers.empty() && block.present == chain.tip()->block.present) {
+    if (is_over && std::exchange(offer_, std::nullopt)->is_again) proposer.offer({});
+    return false;
+  }
+  offer_.reset();
   proposer.propose(std::move(block));
   return true;
 }

@@ -10,6 +10,33 @@ constexpr Duration kBallotsComeWithin = 500ms;
 constexpr Duration kLongerPerPerson = 1500us;
 constexpr Duration kLongestWaitForBallots = 8s;
 
+std::vector<Silent> bar_to_saving(const Meeting& meeting, EntryId question) {
+  for (const auto& [voter, papers] : meeting.history().ballots().voters_on(question)) {
+    if (meeting.history().holdings().is_saved(papers.front().batch)) continue;
+    std::vector<Silent> barred = meeting.history().keeping().bar_to_saving(papers.front().batch);
+    if (!barred.empty()) return barred;
+  }
+  return {};
+}
+
+// No keepers saved the ballots that an earlier release took. Those who were in then may be their only
+// holders.
+std::vector<Silent> not_back_since_upgrade(const Meeting& meeting, EntryId question) {
+  const keepers::Block& first = meeting.history().holdings().chain().line().front()->block;
+  const Entry* asked = meeting.log().orders().find(question);
+  if (first.era == kEraOfFounding || asked == nullptr || asked->stamp >= first.date) return {};
+  std::map<PeerId, Silent> away;
+  const std::vector<Attendee> visits = meeting.claimed_attendance();
+  for (const Attendee& visit : visits) {
+    if (visit.left == 0 || visit.left >= asked->stamp) away[visit.id] = {visit.id, visit.name};
+  }
+  for (const Attendee& visit : visits) {
+    if (visit.until() >= first.date || meeting.roster().find(visit.id) != nullptr) away.erase(visit.id);
+  }
+  const auto nodes = away | std::views::values;
+  return {nodes.begin(), nodes.end()};
+}
+
 }  // namespace
 
 Result<CloseWait> CloseWait::begin(Instant now, const Meeting& meeting, const PeerId& chair, Action close) {
@@ -36,7 +63,7 @@ Result<Action> CloseWait::close_without_keepers(const Verdict& verdict) const {
         verdict.why);
   }
   Action close = close_;
-  close.out_of_reach.nodes = verdict.silent.size();
+  close.out_of_reach = {verdict.silent.size()};
   for (const Silent& each : verdict.silent | std::views::take(OutOfReach::kMostNamed))
     close.out_of_reach.names.push_back(each.name.empty() ? each.id.to_string().substr(0, 8) : each.name);
   return close;
@@ -49,11 +76,28 @@ std::optional<Result<Action>> CloseWait::poll(Instant now, const Meeting& meetin
   const std::optional<Verdict> verdict =
       meeting.ask_keepers(since, now, stop_asked_at_ == kNever ? 0 : question_);
   if (verdict && !verdict->is_whole()) return close_without_keepers(*verdict);
-  if (verdict && meeting.history().archive().stubs().count_in_thread(question_) > 0) {
-    if (meeting.history().backfill(Section::visits).is_busy() && now < since + Verdict::kLongestWait)
+  if (verdict && meeting.history().holdings().withholds_ballots_on(question_)) {
+    const auto is_busy = [&](Section section) { return meeting.history().backfill(section).is_busy(); };
+    if (std::ranges::any_of(kHistorySections, is_busy) && now < since + Verdict::kLongestWait)
       return std::nullopt;
     return close_without_keepers(
         {Verdict::Kind::partial, "some are of an earlier call, and it has not been given those"});
+  }
+  if (const std::vector<Silent> barred = verdict ? bar_to_saving(meeting, question_) : std::vector<Silent>{};
+      !barred.empty() && !close_.at_once) {
+    return fail(
+        "the vote is not closed, since ballots of an earlier call are pending, and the keepers {} may not "
+        "read them. Admit those, or use `tidemesh chair close-vote --now` to leave the ballots out",
+        names_of(barred));
+  }
+  if (const std::vector<Silent> away =
+          verdict ? not_back_since_upgrade(meeting, question_) : std::vector<Silent>{};
+      !away.empty() && stop_asked_at_ == kNever) {
+    const Result<Action> marked = close_without_keepers(
+        {Verdict::Kind::but_for_silent,
+         "an earlier release took them, and it has not heard since from " + names_of(away), away});
+    if (!marked) return marked;
+    close_ = *marked;
   }
   if (!awaits_ballots(now, meeting) && verdict) stop_asked_at_ = std::min(stop_asked_at_, now);
   return std::nullopt;

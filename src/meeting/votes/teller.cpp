@@ -90,7 +90,7 @@ void Teller::flush(HistoryMoment at) {
       batch.cast.push_back(next.cast);
       names.push_back(next.name);
     }
-    unsaved_.push_back(history_.write(at, std::move(batch)));
+    history_.write(at, std::move(batch));
     writing_.spend(at.now, kBallotsSpacing, kBallotsBurst * kBallotsSpacing);
     ++batches_written_;
   }
@@ -112,7 +112,6 @@ void Teller::tick(HistoryMoment at) {
   const bool has_new_order = std::exchange(orders_counted_, log_.urgent_orders()) != log_.urgent_orders();
   // A guest must not be shown a close without the ballot that was taken before it.
   if ((at.now >= flush_at_ || has_new_order) && writing_.has(at.now)) flush(at);
-  changes_ += std::erase_if(unsaved_, [&](EntryId batch) { return history_.archive().is_saved(batch); });
   cast_again_if_outdone(at);
   if (shown_.empty() && log_.all<Question>().empty()) return;
   const uint64_t grounds = history_.ballots().batches() + history_.ballots().pages() +
@@ -120,22 +119,6 @@ void Teller::tick(HistoryMoment at) {
                            (log_.hides_anybody() ? log_.hash(Section::badges) : 0);
   if ((has_new_order || at.now >= recount_at_) && std::exchange(counted_, grounds) != grounds)
     recount(at.now);
-  look_after_earlier_ballots(at.now);
-}
-
-// Those of an earlier run, or that another host took.
-void Teller::look_after_earlier_ballots(Instant now) {
-  for (const Vote& vote : shown_) {
-    if (vote.closed) continue;
-    const auto look_after = [&](const PeerId& voter) {
-      const auto papers = history_.ballots().papers_of(vote.id, voter);
-      if (!papers.empty()) history_.custody().add(now, papers.front().batch, Custody::Kind::ballot);
-    };
-    look_after(mesh_.self().id);
-    for (const GuestMember& guest : mesh_.guests()) {
-      if (guest.host == mesh_.self().run) look_after(guest.id);
-    }
-  }
 }
 
 Vote Teller::result_of(const Poll& poll) const {
@@ -172,10 +155,7 @@ Vote Teller::with_own(Vote vote, const Poll& poll, const PeerId& viewer) const {
   if (!voter) return vote;
   vote.own = {voter->paper.choice, voter->paper.revision, Vote::Own::State::counted,
               papers.size() >= kMostBallotsOfOne};
-  const Custody& custody = history_.custody();
-  const std::optional<size_t> copies = custody.copies(voter->paper.batch);
-  if (!copies && (!poll.closed || custody.is_open(voter->paper.batch)))
-    vote.own->state = Vote::Own::State::saving;
+  const std::optional<size_t> copies = history_.copies(voter->paper.batch);
   if (!poll.closed && !history_.holdings().is_saved_in_time(voter->paper.batch, vote.id))
     vote.own->state = Vote::Own::State::saving;
   if (copies < Custody::kCopies) vote.own->copies = copies;

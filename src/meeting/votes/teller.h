@@ -44,7 +44,6 @@ class Teller {
   void cast_again_if_outdone(HistoryMoment at);
   Vote result_of(const Poll& poll) const;
   void recount(Instant now);
-  void look_after_earlier_ballots(Instant now);
 
   const Log& log_;
   const Mesh& mesh_;
@@ -53,7 +52,6 @@ class Teller {
   std::map<EntryId, Ballot> last_cast_;                    // by the user in this run, by question
   Instant flush_at_ = kNever;
   Allowance writing_;
-  std::vector<EntryId> unsaved_;
   uint64_t batches_written_ = 0;
   std::vector<Vote> shown_;
   uint64_t counted_ = 0;  // the sum of the versions of all that those rest on
