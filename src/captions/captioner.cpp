@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <csignal>
-#include <fstream>
 #include <iostream>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -47,36 +46,8 @@ void print_now(const std::string& news) {
   std::ignore = std::fflush(stdout);
 }
 
-// A file that is renewed while an engine writes captions, and outlasts it only if it is cut short. The node
-// marks that too, and goes by this file if it has died with it.
-class Trace {
- public:
-  explicit Trace(std::filesystem::path api_socket) : path_(std::move(api_socket += ".captions")) {}
-
-  Duration age() const {
-    std::error_code absent;
-    const auto renewed = std::filesystem::last_write_time(path_, absent);
-    if (absent) return {};
-    return std::chrono::duration_cast<Duration>(decltype(renewed)::clock::now() - renewed);
-  }
-  void follow(Instant now, bool is_writing) {
-    if (is_writing && now < renewed_at_ + kRenewedEvery) return;
-    if (is_writing) std::ofstream{path_} << '\n';
-    if (std::error_code absent; !is_writing && renewed_at_ != kLongAgo)
-      std::filesystem::remove(path_, absent);
-    renewed_at_ = is_writing ? now : kLongAgo;
-  }
-
- private:
-  static constexpr Duration kRenewedEvery = 1s;
-
-  std::filesystem::path path_;
-  Instant renewed_at_ = kLongAgo;
-};
-
-Result<> transcribe(Client& client, Engine::Recognise recognise, Trace trace) {
-  const nlohmann::json begin{{"do", "transcribe"}, {"missed_ms", trace.age() / 1ms}};
-  if (const Result<> sent = client.send(api::Act{begin.dump()}); !sent) return sent;
+Result<> transcribe(Client& client, Engine::Recognise recognise) {
+  if (const Result<> sent = client.send(api::Act{R"({"do":"transcribe"})"}); !sent) return sent;
   Transcriber transcriber{
       api_now(),
       std::move(recognise),
@@ -88,7 +59,6 @@ Result<> transcribe(Client& client, Engine::Recognise recognise, Trace trace) {
     const Result<std::optional<api::Notice>> notice = client.wait(UtteranceCutter::kStep);
     if (!notice) return tl::unexpected{notice.error()};
     transcriber.take_turn(api_now(), *notice);
-    trace.follow(api_now(), transcriber.is_named());
     if (stop_requests > 0 && until == kNever) {
       until = api_now() + kEndsWithin;
       transcriber.stop_listening();
@@ -97,7 +67,6 @@ Result<> transcribe(Client& client, Engine::Recognise recognise, Trace trace) {
     if (stop_requests > 1) transcriber.hurry();
     if (api_now() > until) return fail("the node has not taken the last captions; see whether it is paused");
   }
-  trace.follow(api_now(), false);
   std::ignore = client.ask<api::Done>(api::Act{R"({"do":"transcribe","on":false})"});
   if (!transcriber.is_whole()) return fail("some speech was not captioned, for the reasons above");
   return transcriber.is_in_doubt() ? fail_for_doubts() : Result<>{};
@@ -110,21 +79,19 @@ Result<> caption_from_input(const std::filesystem::path& api_socket) {
   if (const Result<Client> client = Client::connect(api_socket); !client)
     return tl::unexpected{client.error()};
   size_t number = 1;
-  size_t fewest_copies = SIZE_MAX;
+  std::string told;
   for (std::string input; std::getline(std::cin, input); ++number) {
     const TypedLine line = parse_typed_line(input);
     for (const std::string& text : line.captions) {
       const Result<api::Done> sent = send_typed(api_socket, line.speaker, text);
       if (!sent) return fail("stopped at line {}: {}", number, sent.error().message);
-      const size_t copies = nlohmann::json::parse(sent->json).value("copies", SIZE_MAX);
-      if (copies < std::exchange(fewest_copies, copies))
-        print_now(fmt::format("From line {}: {}", number, api::describe_copies(copies)));
+      const std::string saving = api::describe_saving(nlohmann::json::parse(sent->json));
+      if (std::exchange(told, saving) != saving && !saving.empty())
+        print_now(fmt::format("From line {}: {}", number, saving));
     }
   }
   return {};
 }
-
-Duration engine_dead_for(const std::filesystem::path& api_socket) { return Trace{api_socket}.age(); }
 
 Result<> caption_with_engine(const std::filesystem::path& api_socket, const std::string& command) {
   const auto recognise = [&](ByteView wav) {
@@ -138,7 +105,7 @@ Result<> caption_with_engine(const std::filesystem::path& api_socket, const std:
   return client->send(api::Act{R"({"do":"present"})"})
       .and_then([&] { return client->send(api::Browse{R"({"messages":0})"}); })
       .and_then([&] { return client->send(api::FollowMeeting{}); })
-      .and_then([&] { return transcribe(*client, recognise, Trace{api_socket}); });
+      .and_then([&] { return transcribe(*client, recognise); });
 }
 
 }  // namespace tidemesh::captions

@@ -13,7 +13,5 @@ Result<> caption_from_input(const std::filesystem::path& api_socket);
 // Runs that shell command for each utterance while this node is the captioner, until Ctrl-C or the node
 // stops. It fails if any speech was not captioned.
 Result<> caption_with_engine(const std::filesystem::path& api_socket, const std::string& command);
-// How long ago that was cut short at this node, or zero.
-Duration engine_dead_for(const std::filesystem::path& api_socket);
 
 }  // namespace tidemesh::captions

@@ -6,12 +6,12 @@
 #include <sstream>
 
 #include "base/text.h"
+#include "client/captions.h"
 #include "client/messages.h"
 
 namespace tidemesh::captions {
 namespace {
 
-constexpr std::string_view kMarkBegins = "[…";
 constexpr std::string_view kDoubtBegins = "[…?";
 
 // What is not UTF-8 is taken for Windows-1252, which has the letters of Latin-1 too.
@@ -33,11 +33,6 @@ std::string as_utf8(const std::string& bytes) {
   return utf_to_utf<char>(letters);
 }
 
-std::string mark(std::string_view begins, Duration length) {
-  if (length == 0s) return fmt::format("{}]", begins);
-  return fmt::format("{} {} s]", begins, std::chrono::ceil<std::chrono::seconds>(length).count());
-}
-
 bool is_mark(std::string_view begins, std::string_view caption) {
   return caption.starts_with(begins) && caption.ends_with(']') &&
          caption.find_first_not_of(" 0123456789s", begins.size()) == caption.size() - 1;
@@ -45,9 +40,9 @@ bool is_mark(std::string_view begins, std::string_view caption) {
 
 }  // namespace
 
-std::string gap_mark(Duration length) { return mark(kMarkBegins, length); }
-bool is_gap_mark(std::string_view caption) { return is_mark(kMarkBegins, caption); }
-std::string doubt_mark(Duration length) { return mark(kDoubtBegins, length); }
+std::string gap_mark(Duration length) { return api::caption_mark(length); }
+bool is_gap_mark(std::string_view caption) { return is_mark(api::kGapMarkBegins, caption); }
+std::string doubt_mark(Duration length) { return api::caption_mark(length, kDoubtBegins); }
 bool is_doubt_mark(std::string_view caption) { return is_mark(kDoubtBegins, caption); }
 
 std::vector<std::string> cut_into_lines(const std::string& printed) {

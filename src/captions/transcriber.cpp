@@ -78,9 +78,10 @@ void Transcriber::handle(const api::MeetingState& notice) {
 }
 
 void Transcriber::handle(const api::Done& done) {
-  const size_t copies = nlohmann::json::parse(done.json.empty() ? "{}" : done.json).value("copies", SIZE_MAX);
-  if (copies < std::exchange(copies_, copies))
-    out_.report("The latest captions: " + api::describe_copies(copies));
+  const std::string saving =
+      api::describe_saving(nlohmann::json::parse(done.json.empty() ? "{}" : done.json));
+  if (std::exchange(saving_, saving) != saving && !saving.empty())
+    out_.report("The latest captions: " + saving);
   if (!unanswered_.empty()) unanswered_.pop_front();
 }
 

@@ -81,7 +81,7 @@ class Transcriber {
   std::deque<Line> unsent_;
   std::deque<Line> unanswered_;
   Instant sent_at_ = kLongAgo;
-  size_t copies_ = SIZE_MAX;  // of the last line, if they were too few
+  std::string saving_;  // what the user was told of the last line
   bool is_whole_ = true;
   bool is_in_doubt_ = false;
   Instant doubted_until_ = kLongAgo;  // by the marks so far

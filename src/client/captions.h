@@ -1,6 +1,10 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
+
+#include "base/time.h"
 
 // The JSON of a `captions` notice. docs/captions.md says what it means.
 namespace tidemesh::api {
@@ -22,6 +26,13 @@ struct CaptionLine {
   std::string with_speaker() const { return speaker.empty() ? text : speaker + ": " + text; }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CaptionLine, order, line, time, speaker, text, done, after_gap, in_doubt)
+
+// The text of a line that stands for speech which was not written down: "[…]", or "[… 12 s]".
+inline constexpr std::string_view kGapMarkBegins = "[…";
+inline std::string caption_mark(Duration length, std::string_view begins = kGapMarkBegins) {
+  if (length == 0s) return fmt::format("{}]", begins);
+  return fmt::format("{} {} s]", begins, std::chrono::ceil<std::chrono::seconds>(length).count());
+}
 
 struct CaptionNews {
   int64_t now = 0;

@@ -4,7 +4,6 @@
 
 #include <thread>
 
-#include "captions/captioner.h"
 #include "client/messages.h"
 #include "daemon/api/api_server.h"
 #include "daemon/api/http_server.h"
@@ -82,7 +81,6 @@ class Daemon {
                     [this] { asio::post(io_, [this] { loop_.turn_soon(); }); });
     loop_.hub().save_with(*keeper_);
     loop_.hub().read_minutes_at(options_.socket);
-    loop_.hub().engines().inherit(host_now(), captions::engine_dead_for(options_.socket));
     if (!options_.waits_for_join && !options_.is_relay) {
       loop_.hub().presence().expect_commands();
       loop_.node().meeting().stay_until_leave();

@@ -88,6 +88,7 @@ void NodeLoop::run(const std::function<void(Instant)>& after_turn) {
 void NodeLoop::leave() {
   const Instant now = host_now();
   give_up_at_ = give_up_at_ == kNever ? now + kLeavePatience : now;
+  hub().engines().leave(now);
   node_.leave(now);
   if (now < give_up_at_ && !node_.check_orders_held())
     spdlog::info("waiting until another member holds the latest orders; Ctrl-C now stops at once");

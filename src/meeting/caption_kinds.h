@@ -43,10 +43,19 @@ struct Caption : CaptionText {
   static constexpr Section kSection = Section::captions;
 
   uint64_t after = 0;  // the number of the line before it, if any, so that every gap shows
+  // If a speech engine was listening at its author's node. A line with no text marks where it began or ended.
+  struct Engine {
+    RunTag run{};
+    bool goes_on = true;
+
+    auto operator<=>(const Engine&) const = default;
+    static void fields(auto& code, auto& m) { code(m.run, m.goes_on); }
+  };
+  std::optional<Engine> engine{};
 
   static uint64_t slot() { return 0; }
   static void fields(auto& code, auto& m) {
-    code(Fixed{m.order}, m.line, m.time, m.speaker, m.text, m.after);
+    code(Fixed{m.order}, m.line, m.time, m.speaker, m.text, m.after, m.engine);
   }
 };
 

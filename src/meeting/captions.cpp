@@ -61,6 +61,20 @@ Date Meeting::caption_date() const {
                   kLatestDate);
 }
 
+void Meeting::set_listening(Instant now, bool listens) {
+  const std::optional<Captioning> named = listens ? captioning(log_) : std::nullopt;
+  const EntryId order = named && named->who == mesh_.self().id ? named->order : 0;
+  if (order == listens_under_ || !may(now, Deed::take_part)) return;
+  const bool begins = listens_under_ == 0;
+  const Date date = caption_date();
+  CaptionText text{begins ? order : listens_under_, 0, date};
+  text.line = line_numbers_.draw(now, date, text.order, 0);
+  const Caption mark{text, line_numbers_.finish(text.order, text.line), {{mesh_.self().run, begins}}};
+  if (history_.submit_caption(now, Entry::sign(mesh_.identity(), log_.key(), date, mark)))
+    listens_under_ = begins ? order : 0;
+  follow_log(now);
+}
+
 Result<uint64_t> Meeting::caption(Instant now, CaptionRequest request) {
   const Date today = moment(now).today;
   const Date date = caption_date();
@@ -79,7 +93,8 @@ Result<uint64_t> Meeting::caption(Instant now, CaptionRequest request) {
   const bool is_finished = version != nullptr && version->line == text->line;
   if (request.done) {
     const Stamp stamp = is_finished ? std::max(date, version->stamp + 1) : first_stamp(*text, date);
-    const Caption line{*text, is_finished ? version->after : line_numbers_.finish(text->order, text->line)};
+    Caption line{*text, is_finished ? version->after : line_numbers_.finish(text->order, text->line)};
+    if (listens_under_ == text->order) line.engine = {mesh_.self().run};
     const Result<> taken =
         history_.submit_caption(now, Entry::sign(mesh_.identity(), log_.key(), stamp, line));
     if (!taken) return tl::unexpected{taken.error()};

@@ -35,13 +35,18 @@ const CaptionBook::Row* as_news(const CaptionBook& book, const meeting::CaptionT
 
 }  // namespace
 
-api::CaptionLine caption_line(const CaptionBook& book, const meeting::CaptionTerms& terms,
-                              const CaptionBook::Row& row, const meeting::Entry& entry) {
+void add_caption_lines(std::vector<api::CaptionLine>& lines, const CaptionBook& book,
+                       const meeting::CaptionTerms& terms, const CaptionBook::Row& row,
+                       const meeting::Entry& entry, const CutShort& cut_short) {
   api::CaptionLine line = to_line(*entry.as<meeting::Caption>(), true);
   line.time = static_cast<int64_t>(book.time_of(row));
   line.after_gap = book.follows_gap(terms, row);
   line.in_doubt = !terms.at(row.order).covers(book.written(row));
-  return line;
+  const bool is_only_the_engines = row.engine && line.text.empty() && book.is_first_version(row);
+  if (!is_only_the_engines || line.after_gap) lines.push_back(line);
+  if (const auto hole = cut_short.find(&row); hole != cut_short.end())
+    lines.push_back({line.order, line.line + 1, line.time + 1, "",
+                     api::caption_mark(static_cast<int64_t>(hole->second) * 1ms), true});
 }
 
 // True if the captioner has changed.
@@ -75,6 +80,8 @@ std::vector<api::CaptionLine> CaptionFeed::take_some(const meeting::Meeting& mee
   const meeting::Archive& archive = meeting.history().archive();
   const CaptionBook& book = meeting.history().captions();
   for (const CaptionBook::Row* row : rows | std::views::take(2 * kLinesAtOnce)) archive.prefetch(row->id);
+  const CutShort none;
+  const CutShort& cut_short = &rows == &untold_ ? none : copy_->cut_short;
   std::vector<api::CaptionLine> lines;
   for (; !rows.empty() && lines.size() < kLinesAtOnce; rows.pop_front()) {
     const CaptionBook::Row& row = *rows.front();
@@ -82,7 +89,7 @@ std::vector<api::CaptionLine> CaptionFeed::take_some(const meeting::Meeting& mee
         &rows == &untold_ ? as_news(book, terms_, row) : book.find(terms_, row.order, row.line);
     if (version == nullptr || is_withheld(meeting, *version)) continue;
     if (const std::optional<meeting::Entry> entry = archive.find(version->id)) {
-      lines.push_back(caption_line(book, terms_, *version, *entry));
+      add_caption_lines(lines, book, terms_, *version, *entry, cut_short);
     } else if (archive.contains(version->id)) {
       break;
     } else {
@@ -114,6 +121,8 @@ std::optional<nlohmann::json> CaptionFeed::take_part(Instant now, const meeting:
     if (!copy_->verdict) return std::nullopt;
     const CaptionBook::Rows rows = meeting.history().captions().latest(terms_, part);
     copy_->rest = {rows.begin(), rows.end()};
+    copy_->cut_short = meeting.history().captions().cut_short(
+        rows, std::bind_front(&meeting::Meeting::is_running, &meeting));
     if (std::erase_if(copy_->rest, [&](const CaptionBook::Row* row) { return is_withheld(meeting, *row); }) >
         0)
       copy_->verdict->covers_own_calls = true;

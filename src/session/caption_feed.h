@@ -6,9 +6,12 @@
 
 namespace tidemesh {
 
-// `entry` is the one that `row` stands for.
-api::CaptionLine caption_line(const meeting::CaptionBook& book, const meeting::CaptionTerms& terms,
-                              const meeting::CaptionBook::Row& row, const meeting::Entry& entry);
+// Adds the line for that row, which stands for `entry`, and a mark if it is among those that were
+// `cut_short`.
+using CutShort = std::map<const meeting::CaptionBook::Row*, meeting::Date>;
+void add_caption_lines(std::vector<api::CaptionLine>& lines, const meeting::CaptionBook& book,
+                       const meeting::CaptionTerms& terms, const meeting::CaptionBook::Row& row,
+                       const meeting::Entry& entry, const CutShort& cut_short);
 
 // Tells one reader of each line of the captions as it changes, beginning with the last few. On request it
 // gives the transcript too.
@@ -31,6 +34,7 @@ class CaptionFeed {
     std::optional<meeting::Verdict> verdict{};
     uint64_t losses = 0;  // the archive's, at the verdict
     Queue rest{};
+    CutShort cut_short{};
     size_t given = 0;
     bool is_given = false;
   };

@@ -15,7 +15,7 @@ class AnEngine : public testing::Test {
   void start_engine() {
     engine.emplace("exec tidemesh caption --engine true --state " + node->state());
     ASSERT_TRUE(eventually([&] { return engine->out().starts_with("Writing captions"); })) << engine->err();
-    ASSERT_TRUE(eventually([&] { return run("ls " + folder / "node/*.captions").exit_code == 0; }));
+    ASSERT_EQ(at_node("chair show").exit_code, 0);
   }
   Outcome at_node(const std::string& command) const {
     return run(fmt::format("tidemesh {} --state {}", command, folder / "node"));
@@ -46,16 +46,12 @@ TEST_F(AnEngine, ThatDiesWithItsNodeIsMarkedByTheNext) {
   EXPECT_TRUE(transcript_comes_to_have(" s]"));
 }
 
-TEST_F(AnEngine, OrByItsNodeIfThatIsBackInTheCall) {
+TEST_F(AnEngine, IsMarkedByANodeThatIsStoppedWhileAMicrophoneIsOn) {
   const RunningNode other{"tidemesh join " + node->invitation() + kLocal, folder / "other"};
   ASSERT_TRUE(eventually([&] { return node->status().links == 1; }));
   Client speaker = other.connect();
   ASSERT_TRUE(speaker.send(api::SetMicrophone{true}));
-  // The engine has been alive since that visit began.
-  ASSERT_TRUE(eventually([&] { return std::ranges::count(at_node("attendance").out, '\n') == 3; }));
-  for (int renewal = 0; renewal < 2; ++renewal)
-    ASSERT_TRUE(eventually([&] { return run("rm " + folder / "node/*.captions").exit_code == 0; }));
-  ASSERT_TRUE(eventually([&] { return run("ls " + folder / "node/*.captions").exit_code == 0; }));
+  ASSERT_TRUE(eventually([&] { return !node->status().streams.empty(); }));
   node->signal(SIGTERM);
   node->wait();
   engine->wait();
@@ -64,7 +60,7 @@ TEST_F(AnEngine, OrByItsNodeIfThatIsBackInTheCall) {
   EXPECT_EQ(at_node("transcript").exit_code, 1);
 }
 
-TEST_F(AnEngine, DISABLED_AlsoIfAnotherCaptionerIsNamedMeanwhile) {
+TEST_F(AnEngine, ThatDiesWithItsNodeIsMarkedThoughAnotherCaptionerIsNamedMeanwhile) {
   const RunningNode other{"tidemesh join " + node->invitation() + kLocal, folder / "other"};
   const std::string id = other.status().id.to_string(), at_other = " --state " + other.state();
   ASSERT_TRUE(eventually([&] { return at_node("chair appoint " + id).exit_code == 0; }));
@@ -75,6 +71,18 @@ TEST_F(AnEngine, DISABLED_AlsoIfAnotherCaptionerIsNamedMeanwhile) {
   node.emplace("tidemesh join " + other.invitation() + kLocal, folder / "node");
   ASSERT_TRUE(transcript_comes_to_have("Later"));
   EXPECT_NE(at_node("transcript").exit_code, 0);
+}
+
+TEST_F(AnEngine, ThatDiesWithItsNodeIsMarkedThoughThatNeverComesBack) {
+  const RunningNode other{"tidemesh join " + node->invitation() + kLocal, folder / "other"};
+  const std::string transcript = "tidemesh transcript --state " + other.state();
+  ASSERT_EQ(run("echo Hello | tidemesh caption --state " + node->state()).exit_code, 0);
+  ASSERT_TRUE(eventually([&] { return run(transcript).exit_code == 0; }));
+  EXPECT_THAT(run(transcript).out, ContainsRegex("^[^\n]*Hello\n$"));
+  node->signal(SIGKILL);
+  engine->wait();
+  EXPECT_THAT(at_node("transcript").out, ContainsRegex("Hello\n[^\n]*…\\]\n$"));
+  EXPECT_TRUE(eventually([&] { return run(transcript).out.find("[…]") != std::string::npos; }));
 }
 
 TEST_F(AnEngine, ThatEndsWithTheCallLeavesNoMark) {

@@ -11,31 +11,12 @@ constexpr Duration kRetryGap = 250ms;
 
 }  // namespace
 
-void EngineWatch::inherit(Instant now, Duration missed) {
-  if (missed <= 0s) return;
-  gap_ = Gap{.from = now - missed, .may_be_the_end = true};
-  mark_at_ = now;
-}
-
-// Somebody who was in it then is still in, with a microphone on. Nodes idle on after a call, and come back
-// for its record.
-bool EngineWatch::has_call_gone_on(Instant now) const {
-  const meeting::Date today = meeting_.members_date();
-  const meeting::Date then = today - std::min(today, static_cast<meeting::Date>((now - gap_->from) / 1ms));
-  return std::ranges::any_of(meeting_.roster().on_the_mesh(), [&](const Member* person) {
-    if (!person->microphone) return false;
-    const std::vector<meeting::Attendee> visits = meeting_.history().attendance().rows_of(person->id, 0);
-    return !visits.empty() && visits.back().arrived <= then && visits.back().left == 0;
-  });
-}
-
 void EngineWatch::begin(Instant now, const ApiSession& engine, Duration missed) {
   if (!engines_.insert(&engine).second || engines_.size() > 1) return;
   if (gap_ && gap_->length > 0s && mark_at_ == kNever) gap_.reset();
   if (!gap_ && missed > 0s) gap_ = Gap{now - missed};
   if (!gap_ || now >= gap_->from + kCallsAreApart) return gap_.reset();
   gap_->length = now - gap_->from;
-  gap_->may_be_the_end = false;
   mark_at_ = now;
 }
 
@@ -45,14 +26,26 @@ void EngineWatch::disconnect(Instant now, const ApiSession& session) {
   mark_at_ = now;
 }
 
+// A program that is stopped while others have their microphones on may only be restarted.
+void EngineWatch::leave(Instant now) {
+  const auto may_speak = [&](const Member* each) {
+    return each->microphone && each->id != meeting_.self().id;
+  };
+  if (!std::exchange(engines_, {}).empty() && meeting_.was_stopped() &&
+      std::ranges::any_of(meeting_.roster().on_the_mesh(), may_speak)) {
+    gap_ = Gap{now};
+    mark_at_ = now;
+  }
+  tick(now);
+}
+
 void EngineWatch::tick(Instant now) {
+  meeting_.set_listening(now, !engines_.empty() || (gap_ && mark_at_ != kNever));
   if (!gap_ || now < mark_at_) return;
   mark_at_ = now + kRetryGap;
   if (!meeting_.check_caught_up(now)) return;
   const Result<meeting::Captioning> named = check_captioner(meeting_.log(), meeting_.self().id);
   if (!named || (gap_->line != 0 && named->order != gap_->order)) return gap_.reset();
-  if (gap_->may_be_the_end && now >= gap_->from + kCallsAreApart) return gap_.reset();
-  if (gap_->may_be_the_end && !has_call_gone_on(now)) return;
   const Result<uint64_t> line =
       meeting_.caption(now, {.text = captions::gap_mark(gap_->length),
                              .line = static_cast<int64_t>(gap_->line),
@@ -61,6 +54,7 @@ void EngineWatch::tick(Instant now) {
   gap_->order = named->order;
   gap_->line = *line;
   mark_at_ = kNever;
+  meeting_.set_listening(now, !engines_.empty());
 }
 
 }  // namespace tidemesh

@@ -8,17 +8,18 @@ namespace tidemesh {
 
 class ApiSession;
 
-// A speech engine that is killed cannot say what the transcript then lacks, so its node does.
+// A speech engine that is killed cannot say what the transcript then lacks, so its node does. If that dies
+// too, every reader sees that the engine's last line has no end after it.
 class EngineWatch {
  public:
   explicit EngineWatch(meeting::Meeting& meeting) : meeting_(meeting) {}
 
-  // One has ended with this node's last run, so long ago, or zero. That is a gap if the call has gone on.
-  void inherit(Instant now, Duration missed);
   // `missed` is for how long an earlier one has been dead, as far as this one knows.
   void begin(Instant now, const ApiSession& engine, Duration missed);
   void end(const ApiSession& engine) { engines_.erase(&engine); }
   void disconnect(Instant now, const ApiSession& session);
+  // The node is about to.
+  void leave(Instant now);
   void tick(Instant now);
 
  private:
@@ -27,10 +28,7 @@ class EngineWatch {
     Duration length{};  // once it is over
     meeting::EntryId order = 0;
     uint64_t line = 0;  // of its mark under that order
-    bool may_be_the_end = false;
   };
-
-  bool has_call_gone_on(Instant now) const;
 
   meeting::Meeting& meeting_;
   std::set<const ApiSession*> engines_;

@@ -122,9 +122,11 @@ captions::Transcript read_saved_captions(const std::filesystem::path& folder, co
                  holdings.add(entry, true);
                  visits.add(entry);
                });
-  for (const meeting::CaptionBook::Row* row : book.latest(terms, part)) {
+  const meeting::CaptionBook::Rows rows = book.latest(terms, part);
+  const CutShort cut_short = book.cut_short(rows, [](const PeerId&, RunTag) { return false; });
+  for (const meeting::CaptionBook::Row* row : rows) {
     if (const auto entry = read_entry(archive, read, row->id))
-      transcript.lines.push_back(caption_line(book, terms, *row, *entry));
+      add_caption_lines(transcript.lines, book, terms, *row, *entry, cut_short);
   }
   const meeting::Soundness soundness = soundness_of(folder, meeting, archive);
   whole = whole.and_then([&] { return check_for_loss(folder, meeting, soundness); });
@@ -133,7 +135,7 @@ captions::Transcript read_saved_captions(const std::filesystem::path& folder, co
     verdict = {meeting::Verdict::Kind::but_for_silent,
                "this folder is a copy, and its original may have gone on"};
   if (!whole) verdict = {meeting::Verdict::Kind::partial, whole.error().message};
-  verdict.covers_own_calls = !archive.stubs().in(meeting::Section::captions).empty();
+  verdict.covers_own_calls = holdings.withholds(meeting::Section::captions);
   transcript.verdict = verdict_to_json(verdict);
   return transcript;
 }

@@ -71,7 +71,7 @@ void CaptionBook::add(const Entry& entry) {
   if (caption == nullptr) return;
   const auto [row, is_new] =
       rows_.insert({caption->order, entry.author, caption->line, entry.stamp, entry.id, caption->time,
-                    caption->after, std::hash<std::string>{}(caption->text)});
+                    caption->after, std::hash<std::string>{}(caption->text), caption->engine});
   if (!is_new) return;
   arrivals_.push_back(&*row);
   if (&first_version(*row) != &*row) return;
@@ -134,6 +134,21 @@ const CaptionBook::Row* CaptionBook::last_before(EntryId order, const PeerId& au
   if (next == rows_.begin()) return nullptr;
   const Row& row = *std::prev(next);
   return row.order == order && row.author == author ? &row : nullptr;
+}
+
+std::map<const CaptionBook::Row*, Date> CaptionBook::cut_short(const Rows& rows,
+                                                               const IsRunning& is_running) const {
+  std::map<const Row*, Date> holes;
+  std::set<RunTag> seen;
+  std::map<PeerId, Date> next_at;
+  for (const Row* row : rows | std::views::reverse) {
+    const std::optional<Caption::Engine>& engine = first_version(*row).engine;
+    const Date time = time_of(*row);
+    const Date next = std::exchange(next_at[row->author], time);
+    if (engine && seen.insert(engine->run).second && engine->goes_on && !is_running(row->author, engine->run))
+      holes[row] = next > time && are_of_one_call(next, time) ? next - time : 0;
+  }
+  return holes;
 }
 
 // A call begins after a pause of an hour. But lines that a wrong clock has dated are no pause: those before

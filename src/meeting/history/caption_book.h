@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -26,6 +27,7 @@ class CaptionBook {
     Date time = 0;
     uint64_t after = 0;
     size_t words = 0;  // their hash
+    std::optional<Caption::Engine> engine{};
 
     auto operator<=>(const Row&) const = default;
   };
@@ -46,6 +48,7 @@ class CaptionBook {
     return row.after != 0 && find(terms, row.order, row.after) == nullptr &&
            (stubs_ == nullptr || stubs_->count_in_thread(thread_of_line(row.order, row.after)) == 0);
   }
+  bool is_first_version(const Row& row) const { return &first_version(row) == &row; }
   // Never before it began to be said.
   When written(const Row& row) const;
   // When it began to be said. No later version changes that.
@@ -59,6 +62,10 @@ class CaptionBook {
   enum class Part : bool { latest_call, all };
   // So many of the last lines that count, by their terms and then by their numbers.
   Rows latest(const CaptionTerms& terms, Part part, size_t most = SIZE_MAX) const;
+  // Those of these lines after which their engine was cut short: no word of its run follows, and that run is
+  // gone. Each has the time until its node's next line, or zero.
+  using IsRunning = std::function<bool(const PeerId&, RunTag)>;
+  std::map<const Row*, Date> cut_short(const Rows& rows, const IsRunning& is_running) const;
 
  private:
   using Place = std::tuple<EntryId, PeerId, uint64_t, uint64_t>;  // ends with the line's number
