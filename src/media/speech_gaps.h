@@ -16,8 +16,8 @@ class SpeechGaps {
       missed,  // the only kind with a source
       node_silent,
       cut_off,
-      many_voices,    // a quieter one may be held back
-      out_of_touch,   // a loss only if those members talked on, which nobody here can tell
+      many_voices,   // a quieter one may be held back
+      out_of_touch,  // with a microphone that was on, or with the keepers: nobody here can tell what was said
       awaits_others,  // no loss, if this node is the first to come
     };
 
@@ -43,6 +43,8 @@ class SpeechGaps {
   MissedSpeech missed_;
   std::optional<uint64_t> voices_capped_;  // by the last status
   bool were_voices_capped_ = false;
+  std::optional<uint64_t> speakers_lost_;  // by the last status
+  bool lacks_voices_ = false;
 };
 
 }  // namespace tidemesh

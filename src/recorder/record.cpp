@@ -161,7 +161,6 @@ class Listener {
 
 LossReport settle_losses(const Recording& recording, const Silences& silences) {
   LossReport losses = recording.losses();
-  if (losses.doubts().empty()) return losses;
   for (const Silences::Silence& each : silences.all())
     losses.excuse_camera(each.member.id, recording.length(each.from), recording.length(each.to));
   return losses;
@@ -216,8 +215,10 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
     if (const std::string times = losses.times(); !times.empty())
       return options.address ? fail("the stream lacks some of the meeting, at {}", times)
                              : fail("the file lacks some of the meeting, at {}", times);
-    if (!subtitled || losses.doubts().empty()) return subtitled;
     const std::string absent = listener.silences().names_of_the_absent();
+    if (losses.doubts().empty() && !absent.empty())
+      fmt::print("Gone with no goodbye, and with no microphone on: {}.\n", absent);
+    if (!subtitled || losses.doubts().empty()) return subtitled;
     return fail("{}, but members fell silent at {}, and may have talked on beyond a cut{}", kWithinReach,
                 losses.doubts(), absent.empty() ? "" : "; not back by the end: " + absent);
   });

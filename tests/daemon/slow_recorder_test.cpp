@@ -1,3 +1,4 @@
+#include <nlohmann/json.hpp>
 #include <random>
 #include <thread>
 
@@ -98,19 +99,35 @@ class ARecorderAmongThree : public testing::Test {
   std::optional<Process> recorder;
 };
 
-TEST_F(ARecorderAmongThree, NamesAListenerWhoHasCrashedAndCallsThatNoLoss) {
+TEST_F(ARecorderAmongThree, NamesAListenerWhoHasCrashedAndIsWhole) {
   bo.signal(SIGKILL);
-  ASSERT_TRUE(comes_to_say("lost touch"));
-  EXPECT_EQ(stop_recording(), 3) << recorder->err();
-  EXPECT_THAT(recorder->err(), testing::EndsWith("not back by the end: Bo\n"));
+  ASSERT_TRUE(eventually([&] { return host.status().out_of_touch == 1; }));
+  std::this_thread::sleep_for(3s);
+  EXPECT_EQ(stop_recording(), 0) << recorder->err();
+  EXPECT_EQ(recorder->err(), "");
+  EXPECT_THAT(recorder->out(), testing::EndsWith("with no microphone on: Bo.\n"));
 }
 
-// Somebody may have come to it meanwhile, spoken and gone.
-TEST_F(ARecorderAmongThree, IsNotSureEitherIfThatOneComesBack) {
-  bo.signal(SIGSTOP);
+TEST_F(ARecorderAmongThree, IsNotWholeIfSomebodyCrashesWithAMicrophoneOn) {
+  Client page = bo.connect();
+  page.send(api::SetMicrophone{true});
+  ASSERT_TRUE(eventually([&] { return !host.status().streams.empty(); }));
+  bo.signal(SIGKILL);
+  ASSERT_TRUE(comes_to_say("lost touch"));
+  EXPECT_NE(stop_recording(), 0) << recorder->err();
+}
+
+// The call may go on among those, and somebody may come to it, speak and go.
+TEST_F(ARecorderAmongThree, IsNotSureIfAMajorityOfTheKeepersHasBeenOutOfTouch) {
+  const RunningNode cy{"tidemesh join " + host.invitation() + kLocal, folder / "cy"};
+  const RunningNode di{"tidemesh join " + host.invitation() + kLocal, folder / "di"};
+  const std::string show = "tidemesh chair show --json --state " + host.state();
+  ASSERT_TRUE(eventually([&] { return nlohmann::json::parse(run(show).out)["keepers"].size() == 5; }));
+  const RunningNode ed{"tidemesh join " + host.invitation() + kLocal, folder / "ed"};
+  ASSERT_TRUE(eventually([&] { return host.status().links == 5; }));
+  for (const RunningNode* each : {&bo, &cy, &di}) each->signal(SIGSTOP);
   EXPECT_TRUE(comes_to_say("lost touch"));
-  std::this_thread::sleep_for(2s);
-  bo.signal(SIGCONT);
+  for (const RunningNode* each : {&bo, &cy, &di}) each->signal(SIGCONT);
   ASSERT_TRUE(eventually([&] { return host.status().out_of_touch == 0; }));
   std::this_thread::sleep_for(2s);
   EXPECT_EQ(stop_recording(), 3) << recorder->err();
