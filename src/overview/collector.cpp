@@ -22,7 +22,9 @@ constexpr Duration kLongestBurst = 2s;
 
 // In place of the last word of a member who has fallen silent. Those below it have gone elsewhere.
 Digest silence_of(const Member& member, const Digest& last) {
-  Digest digest{.regions = {{short_id(member.id), last.regions.front().place}}, .sender = last.sender};
+  Digest digest{
+      .regions = {{member.relays_only ? ShortId{} : short_id(member.id), last.regions.front().place}},
+      .sender = last.sender};
   if (!member.relays_only) digest.add(Diagnosis{Case{short_id(member.id), Trouble::disconnected, 100, 100}});
   return digest;
 }

@@ -143,6 +143,7 @@ void Digest::add(const Digest& other) {
     if (std::exchange(is_near, false) && (own.place.empty() || region.place.empty())) {
       own.totals += region.totals;
       own.place += region.place;
+      if (own.head == ShortId{}) own.head = region.head;
     } else {
       regions.push_back(region);
     }

@@ -145,7 +145,8 @@ void Overseer::handle_timeout(Instant now) {
     own_.add(now, playback, around);
     streams_ = std::move(reception.streams);
 
-    Digest digest{.regions = {{self, place_, own_supply()}}};
+    // Somebody who has not joined is no landmark, and may go by their login.
+    Digest digest{.regions = {{mesh.self().relays_only ? ShortId{} : self, place_, own_supply()}}};
     if (meeting_.is_joined()) digest.add(own_.diagnosis(self));
     const Offer uplink = context_.uplink.state();
     if (reception.line.busy_up || uplink.queue > long_queue || uplink.utilisation > 1) uplink_full_at_ = now;

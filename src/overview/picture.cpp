@@ -70,8 +70,11 @@ Picture portray(Instant now, Digest whole, const Mesh& mesh, const meeting::Meet
   picture.unreported = heads - std::min<size_t>(heads, picture.totals.people);
   // For a moment, those whose parent has died are counted both there and at their next.
   for (const auto count : {&Totals::people, &Totals::guests, &Totals::receiving, &Totals::troubled,
-                           &Totals::hear_badly, &Totals::see_badly})
+                           &Totals::hear_badly, &Totals::see_badly}) {
     picture.totals.*count = std::min(picture.totals.*count, static_cast<uint32_t>(heads));
+    for (Region& region : whole.regions)
+      region.totals.*count = std::min(region.totals.*count, picture.totals.*count);
+  }
   const size_t nodes = mesh.members().size() + 1;
   picture.unheard_nodes = nodes - std::min<size_t>(nodes, picture.totals.nodes);
   const auto lost =
