@@ -104,6 +104,7 @@ void Dialogue::cast(Instant now, api::GuestVote vote) {
   taken_.reset();
   uncounted_ = vote_to_send_ = vote;
   counted_by_ = now + kCountedWithin;
+  is_told_pending_ = false;
 }
 
 bool Dialogue::looks_after_vote_on(uint64_t question) const {
@@ -122,6 +123,10 @@ void Dialogue::follow_vote(Instant now) {
     say(Prompt::voted);
     say(digit_prompt(state_.counted));
     if (past_ && past_->few_copies == state_.question) say(Prompt::vote_has_few_copies);
+  } else if (now >= counted_by_ && state_.counted == 0 && past_ &&
+             past_->few_copies == uncounted_->question) {
+    if (!std::exchange(is_told_pending_, true)) say(Prompt::vote_pending);
+    return;
   } else if (now >= counted_by_) {
     say(Prompt::vote_failed);
     if (!voted_on_.contains(uncounted_->question)) {

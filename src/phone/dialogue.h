@@ -109,6 +109,7 @@ class Dialogue {
   Instant choosing_until_ = kLongAgo;
   std::optional<api::GuestVote> vote_to_send_;
   std::optional<api::GuestVote> uncounted_;
+  bool is_told_pending_ = false;         // of that one
   std::optional<api::GuestVote> taken_;  // by a node that may lose it with its disk
   Instant counted_by_ = kNever;
   std::set<uint64_t> voted_on_;

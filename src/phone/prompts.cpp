@@ -77,6 +77,8 @@ constexpr Wording kWordings[] = {
      "La votación se ha cerrado sin su última respuesta, que no se ha contado."},
     {Prompt::vote_has_few_copies, "Few computers have saved it so far.",
      "De momento lo han guardado pocos equipos."},
+    {Prompt::vote_pending, "Your vote is pending, and does not count yet. You will be told once it is saved.",
+     "Su voto está pendiente y todavía no cuenta. Se le avisará cuando se haya guardado."},
     {Prompt::voted, "You have voted for number", "Ha votado por la opción número"},
     {digit_prompt(1), "1", "1"},
     {digit_prompt(2), "2", "2"},

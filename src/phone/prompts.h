@@ -47,6 +47,7 @@ enum class Prompt : uint8_t {
   vote_failed,
   vote_uncounted,
   vote_has_few_copies,
+  vote_pending,
   voted,
   digit_one,  // and the other digits after it
 };
@@ -57,8 +58,9 @@ constexpr Prompt digit_prompt(int digit) {
 // Nothing cuts these short, or takes their place.
 constexpr bool must_be_heard(Prompt prompt) {
   return prompt == Prompt::recorded || prompt == Prompt::captioned || prompt == Prompt::vote_changed ||
-         prompt == Prompt::vote_failed || prompt == Prompt::vote_uncounted || prompt == Prompt::in_group ||
-         prompt == Prompt::in_main_room || prompt == Prompt::interpreting;
+         prompt == Prompt::vote_failed || prompt == Prompt::vote_pending ||
+         prompt == Prompt::vote_uncounted || prompt == Prompt::in_group || prompt == Prompt::in_main_room ||
+         prompt == Prompt::interpreting;
 }
 
 // Their sound, at each sample rate that a line may have.

@@ -165,7 +165,9 @@ api::GuestPast LocalGuest::past() const {
       std::ranges::find_if(votes, [](const meeting::Vote& each) { return each.own && each.own->is_lost(); });
   if (uncounted != votes.end()) past.uncounted = uncounted->id;
   const auto open = std::ranges::find_if(votes, [](const meeting::Vote& each) { return !each.closed; });
-  if (open != votes.end() && open->own && open->own->copies) past.few_copies = open->id;
+  if (open != votes.end() && open->own &&
+      (open->own->copies || open->own->state == meeting::Vote::Own::State::saving))
+    past.few_copies = open->id;
   return past;
 }
 

@@ -157,6 +157,17 @@ TEST_F(ACaller, HasTheirVoteCastAgainAtANodeThatHasLostIt) {
   EXPECT_THAT(hears_within(1min), ElementsAre(Prompt::vote_failed));
 }
 
+TEST_F(ACaller, IsToldOnceThatAVoteIsPendingAndThenThatItIsSaved) {
+  comes_in();
+  dialogue.follow(now, {.standing = api::GuestStanding::admitted, .question = 9, .choices = 3});
+  presses("*73");
+  dialogue.follow(api::GuestPast{.mutes = 5, .lowering = 6, .latest_question = 9, .few_copies = 9});
+  EXPECT_THAT(hears_within(2min), ElementsAre(Prompt::vote_pending));
+  dialogue.follow(api::GuestPast{.mutes = 5, .lowering = 6, .latest_question = 9});
+  dialogue.follow(now, {.standing = api::GuestStanding::admitted, .question = 9, .choices = 3, .counted = 3});
+  EXPECT_THAT(hears_within(20s), ElementsAre(Prompt::voted, digit_prompt(3)));
+}
+
 TEST_F(ACaller, IsToldOfAVoteThatWasClosedWhileItsNodeLostIt) {
   comes_in();
   dialogue.follow(now, {.standing = api::GuestStanding::admitted, .question = 9, .choices = 3});
