@@ -65,7 +65,7 @@ const ITEMS: Record<string, Item> = {
     async hand({ page }) {
       await press(page, "Votes");
       await page.getByRole("button", { name: "south" }).click();
-      await page.getByText(/^Taken\..* until the close\.$/).waitFor();
+      await page.getByText(/^Saved\..* until the close\.$/).waitFor();
     },
     isAt: prints(/\[0,1\]/, "vote", "--json"),
   },

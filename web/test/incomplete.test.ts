@@ -1,11 +1,9 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import type { Locator } from "playwright-core";
 import { enter, launch, openTab } from "./harness/browser";
 import { open } from "./harness/chairing";
-import { program, scratchFolder, startNode, tidemesh } from "./harness/nodes";
+import { scratchFolder, startNode, tidemesh } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { jsonMessage, Tap } from "./harness/tap";
 
@@ -95,36 +93,6 @@ test("with no majority the attendance says so in its name, until the organiser c
   await page.getByRole("dialog").getByRole("button", { name: "Carry on" }).click();
   await page.getByText("the organiser carried on without").waitFor();
   assert.match(await save(/^attendance-[-\d]+\.csv$/), /Ada/);
-});
-
-test("so does a download that may lack what a node of an earlier call held", async (t) => {
-  const state = scratchFolder();
-  const node = await startNode(t, state, "host");
-  const page = await openTab(await launch(t));
-  const tap = await Tap.on(page);
-  let lastSign = 1;
-  const whole = '"verdict":"whole"';
-  tap.toPage = (message) => {
-    const noted = `${whole},"silent":[{"name":"Ben","last_sign":${lastSign}}]`;
-    return Buffer.from(message.toString("latin1").replace(whole, noted), "latin1");
-  };
-  await enter(page, node.page, "Ada");
-  const save = async (button: Locator) => {
-    const coming = page.waitForEvent("download");
-    await button.click();
-    return coming;
-  };
-  await open(page, "Chair");
-  const attendance = await save(page.getByRole("button", { name: "Download attendance" }));
-  assert.match(attendance.suggestedFilename(), /-earlier-calls-incomplete\.csv$/);
-  await page.locator("#notices").getByText("a member fell silent then").waitFor();
-
-  await tidemesh(state, "chair", "captioner", "Ada");
-  execFileSync(program("tidemesh"), ["caption", "--state", state], { input: "Go by boat.\n" });
-  const transcript = async () => readFileSync(await (await save(page.locator("#transcript"))).path(), "utf8");
-  assert.doesNotMatch(await transcript(), /incomplete/);
-  lastSign = Date.now();
-  assert.match(await transcript(), /may be incomplete/);
 });
 
 test("the page tells a chair of orders that have crossed", async (t) => {

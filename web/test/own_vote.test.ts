@@ -12,6 +12,12 @@ const closed: Vote = {
   closed: 2,
 };
 
+void test("a ballot that no majority can save is shown as pending", () => {
+  const vote: Vote = { ...closed, closed: undefined, own: { choice: 0, revision: 1, state: "saving" } };
+  assert.match(describeOwn(vote, null, true), /^Sending/);
+  assert.match(describeOwn(vote, null, true, true), /^Pending/);
+});
+
 void test("a ballot that this host lacks is called not taken only if it has all that the close names", () => {
   const refused = { place: 1, isAnswered: true, isTaken: false };
   for (const [lacksLatest, press] of [

@@ -84,7 +84,8 @@ export class Desk {
     setHidden(this.box.form!, !isCaptioner || this.isDisplaced);
     if (this.isDisplaced) return;
     const { joined, status, state } = this.meeting;
-    setText(byId("caption-copies"), describeCopies(state.captionCopies));
+    const pending = state.captionsPending && t("Pending: it is saved once enough members are here.");
+    setText(byId("caption-copies"), pending || describeCopies(state.captionCopies));
     setHidden(byId("caption-copies"), state.captionCopies === undefined);
     if (joined || this.drawer.hasUnsent) setHidden(byId("lobby-captions"), joined);
     if (isCaptioner && !this.typist) this.sitDown();

@@ -22,7 +22,6 @@ export interface TranscriptPart {
   complete: boolean;
   /** With the last. */
   verdict?: Verdict;
-  silent?: { lastSign: number }[];
   lines: CaptionLine[];
 }
 

@@ -7,7 +7,6 @@ import type { CaptionLine, TranscriptPart } from "./model";
 
 // A node may take 10 s over its verdict.
 const PATIENCE_MS = 15_000;
-const CALL_IS_OVER_MS = 6 * 3_600_000;
 const WARNINGS = {
   whole: "",
   but_for_silent: "The transcript may be incomplete: some members cannot be reached.",
@@ -20,11 +19,6 @@ function rowsOf({ time, speaker, text, afterGap, inDoubt }: CaptionLine): string
     ...(afterGap ? [`[${t("Some lines are missing here.")}]\n`] : []),
     ...(text ? [`${timeOfDay(time)}  ${mark}${speaker && `${isolated(speaker)}: `}${text}\n`] : []),
   ];
-}
-
-/** A whole answer still names the nodes that are no longer awaited, and one may have been in this very call. */
-function mayLackLines(lines: CaptionLine[], silent: TranscriptPart["silent"] = []): boolean {
-  return silent.some(({ lastSign }) => lines.some(({ time }) => Math.abs(time - lastSign) < CALL_IS_OVER_MS));
 }
 
 function save(meeting: Meeting, lines: CaptionLine[], verdict: Verdict): void {
@@ -63,11 +57,10 @@ export class TranscriptDownload {
   }
 
   /** A node starts again from the first line if its disk has lost one, and so does a new host. */
-  private take({ from, lines, last, verdict, silent }: TranscriptPart): void {
+  private take({ from, lines, last, verdict }: TranscriptPart): void {
     if (!this.lines || from > this.lines.length) return;
     this.lines.splice(from, Infinity, ...lines);
     if (!last) this.wait();
-    else if (verdict === "whole" && mayLackLines(this.lines, silent)) this.finish("but_for_silent");
     else this.finish(verdict ?? "partial");
   }
 

@@ -228,8 +228,8 @@ export class GuestConnection extends Connection {
   override requestAttendance = (): void =>
     void this.askHost(async ({ chair }) => {
       const pieces = await chair.ask("attendance");
-      const [verdict, silent] = new TextDecoder().decode(pieces.pop()).split(" ") as [Verdict, string?];
-      this.attendance.raise({ csv: new TextDecoder().decode(concat(pieces)), verdict, hasSilent: !!silent });
+      const [verdict] = new TextDecoder().decode(pieces.pop()).split(" ") as [Verdict];
+      this.attendance.raise({ csv: new TextDecoder().decode(concat(pieces)), verdict });
     });
 
   async act(action: Action): Promise<boolean> {

@@ -59,8 +59,8 @@ export class LocalConnection extends Connection {
     if (this.attendanceSoFar) return;
     this.attendanceSoFar = { csv: "", verdict: "partial" };
     const answer = await this.answerTo({ do: "confirm", what: "attendance" });
-    const told = answer ? (JSON.parse(answer) as { verdict: Attendance["verdict"]; silent?: unknown }) : null;
-    this.attendanceSoFar = told && { csv: "", verdict: told.verdict, hasSilent: !!told.silent };
+    const told = answer ? (JSON.parse(answer) as { verdict: Attendance["verdict"] }) : null;
+    this.attendanceSoFar = told && { csv: "", verdict: told.verdict };
     if (answer) this.send(request.getAttendancePart());
   };
 

@@ -92,6 +92,8 @@ export interface MeetingState extends Audiences {
   door: Door;
   allMuted: boolean;
   spotlight: PeerId | null;
+  /** Whom it will show once they come. */
+  spotlightAwaits?: PeerId;
   captioner?: PeerId;
   places: number | null;
   people: Standing[];
@@ -154,6 +156,7 @@ export interface MeetingState extends Audiences {
   /** How many other members have the worst kept of the user's, if those are fewer than three. */
   orderCopies?: number;
   captionCopies?: number;
+  captionsPending?: boolean;
   /** Whether the user is in the meeting, and not only their node. */
   joined?: boolean;
   /** Nodes at which nobody has joined. */
@@ -208,8 +211,6 @@ export interface ChatMessage {
 export interface Attendance {
   csv: string;
   verdict: Verdict;
-  /** Some nodes are silent. If it is whole, they fell so in earlier calls. */
-  hasSilent?: boolean;
 }
 
 export type Action =

@@ -11,7 +11,8 @@ import { plain } from "./search";
 
 const STATES = {
   sending: ["Sending…", "Tidemesh keeps trying, even after a restart."],
-  delivered: ["Delivered", "Everybody here has it, but they are fewer than three."],
+  pending: ["Pending", "Pending: it is saved once enough members are here."],
+  delivered: ["Delivered", "It is saved, by fewer than three others."],
   sent: ["Sent", "At least three others have saved it."],
 } as const;
 
@@ -58,6 +59,7 @@ class Entry {
     files: Files,
     private readonly isRemoved: (id: PeerId) => boolean,
     private readonly isShared: (name: string) => boolean,
+    private readonly lacksMajority: () => boolean,
   ) {
     const head = element(
       "p",
@@ -89,8 +91,9 @@ class Entry {
     setText(this.removed, this.isRemoved(from) ? t("Removed by a chair") : "");
     this.file?.update();
     setHidden(this.vouched, !vouched);
-    setText(this.state, state === "received" ? "" : t(STATES[state][0]));
-    setAttribute(this.state, "title", state === "received" ? "" : t(STATES[state][1]));
+    const shown = state === "sending" && this.lacksMajority() ? "pending" : state;
+    setText(this.state, shown === "received" ? "" : t(STATES[shown][0]));
+    setAttribute(this.state, "title", shown === "received" ? "" : t(STATES[shown][1]));
     setAttribute(this.root, "data-state", state);
   }
 }
@@ -111,6 +114,7 @@ export class ChatPanel {
           meeting.files,
           (id) => this.removed.has(id),
           (name) => this.sharedNames.has(name),
+          () => !!meeting.state.mustCome,
         ),
     );
     this.tray = new FileTray(meeting.files);

@@ -17,8 +17,11 @@ export function describeOwn(
   { own, closed, lacksLatest, unchecked }: Vote,
   press: Press | null,
   hasAllVotes: boolean,
+  lacksMajority = false,
 ): string {
   const isRepeated = lacksLatest && !own?.final && !(closed && hasAllVotes);
+  if (own?.state === "saving" && lacksMajority && !lacksLatest)
+    return t("Pending: it is saved once enough members are here.");
   if (isSending(press) || own?.state === "saving" || isRepeated) return t("Sending…");
   const isMissing = lacksLatest || (press && press.place !== own?.choice);
   // A host that has died since may have passed it on to the chair.
@@ -33,6 +36,6 @@ export function describeOwn(
   const change = t(
     own.final ? "You have changed it as often as one can." : "You can change it until the close.",
   );
-  const taken = t("Taken. Your vote is counted if it reaches the chair by the close.");
+  const taken = t("Saved. Your vote will be counted.");
   return [taken, change, describeCopies(own.copies)].filter(Boolean).join(" ");
 }

@@ -83,7 +83,8 @@ export class VoteCard {
       this.isClosing && !closed && t("Waiting for the votes that are on their way…"),
     ];
     setText(this.sum, sentences.filter(Boolean).join(" "));
-    setText(this.own, describeOwn(vote, this.pressed, !!this.meeting.state.votesComplete));
+    const { votesComplete, mustCome } = this.meeting.state;
+    setText(this.own, describeOwn(vote, this.pressed, !!votesComplete, !!mustCome));
     setHidden(this.close, (!!closed && !vote.void) || !this.meeting.state.chair);
   }
 

@@ -42,9 +42,6 @@ export const chair = {
     "Un miembro no responde, así que pueden faltar votos.",
   "attendance-{day}.csv": "asistencia-{day}.csv",
   "attendance-{day}-incomplete.csv": "asistencia-{day}-incompleta.csv",
-  "attendance-{day}-earlier-calls-incomplete.csv": "asistencia-{day}-llamadas-anteriores-incompletas.csv",
-  "Earlier calls may lack some visits: a member fell silent then.":
-    "Puede que falten visitas de llamadas anteriores: un miembro dejó de responder entonces.",
   "That attendance is incomplete. Try again in a moment.":
     "Esa lista de asistencia está incompleta. Inténtelo de nuevo en un momento.",
   "That attendance may be incomplete: some members cannot be reached.":
@@ -61,6 +58,8 @@ export const chair = {
   "{n} camera is on|{n} cameras are on": "Hay {n} cámara activada|Hay {n} cámaras activadas",
   "{cameras}, and {n} is in the line|{cameras}, and {n} are in the line":
     "{cameras} y {n} espera en la fila|{cameras} y {n} esperan en la fila",
+  "The spotlight is still on somebody who is not here.":
+    "El primer plano sigue asignado a alguien que no está.",
   "Nobody is in the spotlight.": "No hay nadie en primer plano.",
   "Let back in": "Readmitir",
   "This computer may not know of everybody who has come. Some of them may then have to be admitted.":

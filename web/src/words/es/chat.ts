@@ -16,8 +16,10 @@ export const chat = {
   Send: "Enviar",
   "Tidemesh keeps trying, even after a restart.": "Tidemesh sigue intentándolo, incluso tras un reinicio.",
   Delivered: "Entregado",
-  "Everybody here has it, but they are fewer than three.":
-    "Todos los presentes lo tienen, pero son menos de tres.",
+  "It is saved, by fewer than three others.": "Está guardado, pero por menos de otras tres personas.",
+  Pending: "Pendiente",
+  "Pending: it is saved once enough members are here.":
+    "Pendiente: se guardará cuando haya suficientes miembros.",
   Sent: "Enviado",
   "At least three others have saved it.": "Al menos otras tres personas lo han guardado.",
   "Removed by a chair": "Persona expulsada por un moderador",

@@ -27,8 +27,7 @@ export const votes = {
   "{n} vote is left out because of a removal.|{n} votes are left out because of a removal.":
     "{n} voto no cuenta por una expulsión.|{n} votos no cuentan por una expulsión.",
   "Your vote is counted.": "Su voto ya se contó.",
-  "Taken. Your vote is counted if it reaches the chair by the close.":
-    "Recibido. Su voto se cuenta si llega al moderador antes del cierre.",
+  "Saved. Your vote will be counted.": "Guardado. Su voto se contará.",
   "You have changed it as often as one can.": "Ya lo cambió tantas veces como se permite.",
   "You can change it until the close.": "Puede cambiarlo hasta el cierre.",
   "Your vote came too late. It is not counted.": "Su voto llegó demasiado tarde. No se contó.",
