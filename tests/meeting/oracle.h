@@ -123,7 +123,11 @@ class Oracle {
   void check_disks(const Write& write) {
     if (write.matter == Matter::attendance) return;
     const keepers::Chain& chain = assembly_.seats[write.seat]->history().holdings().chain();
-    const keepers::Keepers& all = *chain.line()[chain.saved_in(write.id).value() - 1]->parent->keepers;
+    // A close that counts a ballot can come before the block that lists it.
+    const std::optional<uint64_t> number = chain.saved_in(write.id);
+    if (!number && write.question != 0 && poll_on(assembly_.seats[write.seat]->log(), write.question)->closed)
+      return;
+    const keepers::Keepers& all = *chain.line()[number.value() - 1]->parent->keepers;
     const auto has_had = [&](const keepers::Keeper& each) {
       return had_on_disk_.contains({write.id, each.id});
     };
