@@ -234,6 +234,12 @@ class Weeks : public Assembly {
   std::map<uint32_t, Questions> questions_;
 };
 
+TEST(DrawnWeeks, ConfirmNoLateBallotOnceTheOrganiserHasCarriedOnFromBeforeItsClose) {
+  Weeks weeks{20075};
+  weeks.hold_calls(4);
+  EXPECT_EQ(weeks.oracle.failure, "") << weeks.story;
+}
+
 TEST(DrawnWeeks, NoWholeAnswerOrClosedVoteLacksWhatWasSaved) {
   Oracle::Counts sum;
   size_t carried_on = 0;

@@ -129,7 +129,17 @@ class Oracle {
       return;
     const keepers::Keepers& all = *chain.line()[number.value() - 1]->parent->keepers;
     const auto has_had = [&](const keepers::Keeper& each) {
-      return had_on_disk_.contains({write.id, each.id});
+      bool is_there = had_on_disk_.contains({write.id, each.id});
+      // It may have stopped since the last look.
+      for (const Seat& seat : assembly_.seats) {
+        if (is_there || seat.id() != each.id) continue;
+        for_each_record(seat.folder.history, assembly_.seats[write.seat]->log().key(),
+                        [&](const Record& record, size_t, size_t) {
+                          is_there |=
+                              std::holds_alternative<Entry>(record) && std::get<Entry>(record).id == write.id;
+                        });
+      }
+      return is_there;
     };
     if (!is_majority(all, mask_of(all, has_had)))
       fail(fmt::format("N{} was told at {} that something is saved which no majority has had", write.seat,

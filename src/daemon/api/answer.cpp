@@ -97,7 +97,8 @@ std::optional<ActionReply::Outcome> ActionReply::poll(Instant now, meeting::Meet
   std::optional<size_t> copies = meeting::Custody::kCopies;
   if (auto* write = std::get_if<Write>(&wait_)) {
     if (write->entry && meeting.history().holdings().is_too_late(*write->entry))
-      return fail("that vote was closed before your ballot was saved, so it is not counted");
+      return fail(
+          "that vote was closed before your ballot was saved; `tidemesh vote` says whether it is counted");
     safe = write->poll(now, meeting);
     if (safe && *safe) copies = write->copies(now, meeting);
     if (safe && *safe && write->orders && meeting.order_custody().has_lost_chair())

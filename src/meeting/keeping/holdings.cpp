@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/algorithms.h"
+#include "meeting/votes/polls.h"
 
 namespace tidemesh::meeting {
 
@@ -25,10 +26,13 @@ bool Holdings::is_saved_in_time(EntryId batch, EntryId question) const {
   return saved_in && *saved_in <= chain_.stopped_in(question).value_or(*saved_in);
 }
 
+// A close has no stop if it was given without the keepers, or the organiser has carried on from before it.
 bool Holdings::is_too_late(EntryId id) const {
   const std::optional<Stub> stub = archive_.contains(id) ? archive_.stub_for(id) : std::nullopt;
-  return stub && stub->section == Section::visits && chain_.stopped_in(stub->thread) &&
-         !is_saved_in_time(id, stub->thread);
+  if (!stub || stub->section != Section::visits) return false;
+  if (chain_.stopped_in(stub->thread)) return !is_saved_in_time(id, stub->thread);
+  const std::optional<Poll> poll = poll_on(log_, stub->thread);
+  return poll && poll->closed;
 }
 
 void Holdings::rewind_if_due() const {
