@@ -31,7 +31,7 @@ Counted are all of `governor/`, the 22 parts named above wherever they now are, 
 
 | | 374181e1 | with shedding | now |
 | --- | --- | --- | --- |
-| peers, the node and the chooser | 5,446 | 5,791 | 5,723 |
+| peers, the node and the chooser | 5,446 | 5,791 | 5,725 |
 
 The same change also added speech's rules and the budgets. Shedding's controller, `Strain`, is 156 of these lines, and did not exist at first.
 

@@ -39,7 +39,7 @@ Simulated, seed 1, one run each.
 | and the network's wait is the mean of that same least | 96.6% | 86% | 100 |
 | and speech has a budget of its own, and goes round stragglers | **98.3%** | 87% | 154 |
 
-The last row also has a target of 5 ms, not 6, and a change to new links' clocks. No pair is served at such rates, where 2 to 4% were.
+The last row also has a target of 5 ms, not 6, and a change to new links' clocks. The final code plays 98.5% of speech and 85% of frames, at 100 kbit/s. No pair is served at such rates, where 2 to 4% were.
 
 Real, old and new. The machine had other work, and a cast's luck matters as much as the code.
 
@@ -53,27 +53,47 @@ So on real processes the first rules showed no gain until speech could move. Wit
 
 ## The issue's scenarios
 
-Simulated. The new runs also have wider datagrams, so the gain is not all from here.
+Simulated. The new runs also have wider datagrams, so the gain is not all from here. The last two rows are from before the last two changes below.
 
 | | before, on other seeds | now: seeds 11, 12, 13 | goal |
 | --- | --- | --- | --- |
-| `steal`: all pairs; speech | 76, 78%; 98.4, 99.0% | 81, 83, 83%; 99.4, 99.0, 99.6% | 78%; 99% |
-| `stalls`: all pairs | 74% | 80, 83, 87% | 88% |
-| `busy`: all pairs; sound pairs | 37 to 51% | 58, 63, 69%; 68, 81, 86% | 85%; 99% |
+| `steal`: all pairs; speech | 76, 78%; 98.4, 99.0% | 81, 84, 85%; 99.3, 99.5, 99.6% | 78%; 99% |
+| `stalls`: all pairs | 74% | 81, 84, 90% | 88% |
+| `busy`: all pairs; sound pairs | 37 to 51% | 53, 62, 67%; 61, 76, 80% | 85%; 99% |
 | `busy-large`, seed 1 | 76% | 85% | no worse |
 | `all-a-little-late`, seed 1 | 82.9% | 82.5% | no worse |
 
-On `busy`, seed 2, before the wider datagrams, these rules were within the noise: 32 to 39%, against 37%. There, far pairs still play 97% where 98% is asked, and one camera is slow to regain its rate after the start.
+On `busy`, seed 2, before the wider datagrams, these rules were within the noise: 32 to 39%, against 37%. Far pairs there still play 97% where 98% is asked. On seed 13 of `steal` one camera's mean is 263 kbit/s, which was not traced.
+
+| the tail from which pictures buy no spares and do not flee | `stalls`, % | `busy`, % |
+| --- | --- | --- |
+| 20 points | 77, 82, 84 | 44, 60, 66 |
+| 5, on a build with other timings | 80, 83, 87 | 58, 63, 69 |
+| **2** | 81, 84, 90 | 53, 62, 67 |
+
+## On 600 real processes
+
+`daily-call` on 48 virtual machines, one run each, at c76c97af. That was with 5 points above, and with tiles kept as below.
+
+| hosts | speech | pairs served | sound pairs | slow viewers: served; played | parity, kB/s a node |
+| --- | --- | --- | --- | --- | --- |
+| as found, 08790707, with 16% of nodes lagging | 99.2% | 75% | 88% | 24%; 78% | 184 |
+| as found, with 25% lagging | 99.4% | **56%** | **78%** | 10%; 91% | 257 |
+| a quarter slowed | 97.3% | 34% | 66% | 5%; 78% | 287 |
+| two thirds slowed, and some cut off, so that fewer nodes played | 95.0% | 3% | 6% | 0.5%; 57% | 269 |
+
+**These show no gain in pairs, and may show a loss.** The hosts were later in the second run, so the first two do not settle it. The last row cannot be compared with the earlier 62%. The final code was not played at this size.
 
 ## Two other questions
 
-**Why do sound pairs lose 30% with a quarter of the hosts slowed?** On neither rig do they. With a quarter of the simulated hosts stalling, 98.3% of sound pairs were served, and now 99.6%. With a fifth of 36 real nodes under `lab/steal.py 30`, they played 99.9% of their frames, old and new.
-The likelier cause is the label. That run marked 24% of the nodes as lagging, though 25% were slowed and 8 to 15% lag by themselves. A tenth unmarked puts a slow end in a quarter of the "sound" pairs. This is inferred, and not traced on 600.
+**Why do sound pairs lose 30% with a quarter of the hosts slowed?** That is still open, since on neither rig do they. With a quarter of the simulated hosts stalling, 98.3% of sound pairs were served, and then 99.6%. With a fifth of 36 real nodes under `lab/steal.py 30`, they played 99.9% of their frames, old and new.
+Part of it may be the label. The earlier run marked 24% of the nodes as lagging, though 25% were slowed and 8 to 15% lag by themselves. But the run above marked about a third, and its sound pairs still played only 97.4% of their frames. Unmarked hosts that are a little late, and slow relays, remain the suspects.
 
 **Why is a slow viewer served so seldom?** Mostly not for shedding. Simulated viewers that shed next to nothing played 93% of their frames, and had 11% of their pairs served, since a pair needs 98%.
-But a wait of 0.5 ms was enough to shed tiles once 15% was missed, for whatever reason. A machine that is short by itself now keeps them until it waits 3 ms. Only a unit test shows that: the real rig's lone slow core never shed.
 
 ## Wrong guesses
 
+- **That a machine which is short by itself should keep its tiles** until it waits 3 ms for a core, and not 0.5. On 600 real processes slow viewers then played more frames and had fewer pairs served, so it was taken back.
+  It stays for the network's wait. Without it there, rates came back 1.5 s later after a shock, and `overload/shock-75` failed on 3 of 7 timings.
 - **That a gateway should not hand over for stalls.** That was measured with a tail which counted slow senders.
 - **That frames which are held for an earlier one are let go too late** on a host that stalls. The tracer and the judge agreed to 0.3 points, so little is lost there.
