@@ -122,6 +122,34 @@ await test("a caller comes in by the door, is chaired, and outlasts restarts", {
   assert.equal(bridge.child.exitCode, 0);
 });
 
+await test("a caller in a working group hears it and is heard there, and nowhere else", { skip }, async (t) => {
+  const chair = await startMember(t, BEN.name, "host", "--deadline-ms", "2000");
+  const office = await startMember(t, "Office", "join", await invitationOf(chair), "--guests", "0");
+  startProvider(t);
+  const bridge = startBridge(t, office.state, BY_UDP);
+  const ben = await browserOf(t, BEN);
+  await enter(ben, chair.page, BEN.name);
+  await button(ben, "Unmute").click();
+  await bridge.says(REGISTERED);
+  const caller = new Telephone(t, { ...CALLER, codec: "PCMU" });
+  await caller.callIn();
+  await caller.press((await tidemesh(chair.state, "pin")).trim());
+  await hears(ben, CALLER);
+
+  await tidemesh(chair.state, "chair", "open-rooms", "1", "--by", "hand");
+  await tidemesh(chair.state, "chair", "assign", CALLER.name, "1");
+  await hearsNobody(ben);
+  const moved = caller.heard(BEN.hertz).length;
+  await caller.press("*6");
+  await eventually("the caller has been there a while", () => caller.heard(BEN.hertz).length > moved + 6);
+  await hearsNobody(ben);
+  assert.deepEqual(caller.heard(BEN.hertz).slice(moved).filter(isNote), []);
+
+  await tidemesh(chair.state, "room", "1");
+  await button(ben, "Unmute").click();
+  await Promise.all([hears(ben, CALLER), comesToHear(caller, BEN)]);
+});
+
 await test("unless told otherwise the bridge encrypts, and checks its provider", { skip }, async (t) => {
   const authority = await Authority.found();
   const trust = { SSL_CERT_FILE: authority.certificate };
