@@ -66,12 +66,24 @@ A private word is sealed in the same way, but is no part of the record. Sent str
 
 ## Figures
 
-All are from the simulator. In `working-groups`, 600 people divide into 12 rooms and come back.
+All are from the simulator. In `working-groups`, 600 people divide into 12 rooms and come back. The 3 s after each move are not scored.
 
-We guessed that six pages of lists would spread as fast as one order does. They did not: a chair with a crowd of partners gave each the first page before any had the second, and 2.6% of frames were still missed in the fourth second. The lists now spread as a roll's pages do.
+| seed | pairs served | frames on time | played in another room after 2 s | worst pair |
+| --- | --- | --- | --- | --- |
+| 1 | 99.996% | 99.966% | 0 | 97.8%, **which breaks the promise of 98%** |
+| 2 | 100% | 99.977% | 0 | 98.0% |
+
+That pair shares no room, so it is judged on 502 frames, and its misses began before the division. We have not traced it. In rooms the meeting uses 7% of its upload, where together it uses 59%.
+With 100 people, most of them guests, whose hosts crash while they are in four rooms, every pair was served.
+
+The plain call pays nothing: `quick/daily-call` gave the same figures to the last digit before and after, in 37.8 and 37.7 s of a core.
+
+We guessed that six pages of lists would spread as fast as one order does. They did not: a chair with a crowd of partners gave each the first page before any had the second, and 2.6% of frames were still missed in the fourth second. The lists now spread as a roll's pages do, within about a second.
+While one of a pair has moved and the other has not, what is sent is for another audience. So the judge asks for no report of a miss in those 3 s.
 
 ## What is left
 
 - A guest takes its host's word for who is in its room.
 - Two chairs who open rooms at once: one opening wins, and the other's people are moved again.
 - An interpreter cannot work inside a room, or for callers.
+- No division has been played on more than three real nodes at once: `tidemesh-lab run` does not play `[rooms]`.
