@@ -74,7 +74,7 @@ TEST_F(ALeaver, SucceedsOnceAMajorityHasItsMessageThoughARelayIsAway) {
   EXPECT_TRUE(leave(1));
 }
 
-TEST_F(ALeaver, DISABLED_SucceedsWhenShutOutIfItsLastRunHandedAllOver) {
+TEST_F(ALeaver, SucceedsWhenShutOutIfItsLastRunHandedAllOver) {
   say(2);
   call.run_for(1s);
   ASSERT_TRUE(leave(2));
