@@ -240,6 +240,12 @@ TEST(DrawnWeeks, ConfirmNoLateBallotOnceTheOrganiserHasCarriedOnFromBeforeItsClo
   EXPECT_EQ(weeks.oracle.failure, "") << weeks.story;
 }
 
+TEST(DrawnWeeks, ConfirmNoBallotAtANodeWhoseDamagedLogHasLostItsClose) {
+  Weeks weeks{30161};
+  weeks.hold_calls(12);
+  EXPECT_EQ(weeks.oracle.failure, "") << weeks.story;
+}
+
 TEST(DrawnWeeks, NoWholeAnswerOrClosedVoteLacksWhatWasSaved) {
   Oracle::Counts sum;
   size_t carried_on = 0;

@@ -229,6 +229,8 @@ void History::tend_keepers(HistoryMoment at, bool is_in, const Seed* organiser_k
 
 std::optional<size_t> History::copies(EntryId id) const {
   if (sent_earlier_.contains(id)) return Custody::kCopies;
+  // A damaged folder may have lost the close that leaves it out.
+  if (has_loss() && ballots_.has_batch(id)) return std::nullopt;
   const std::optional<size_t> copies = holdings_.copies(id, mesh_.self().id);
   return copies ? std::optional{std::min(*copies, Custody::kCopies)} : std::nullopt;
 }

@@ -156,7 +156,7 @@ Vote Teller::with_own(Vote vote, const Poll& poll, const PeerId& viewer) const {
   vote.own = {voter->paper.choice, voter->paper.revision, Vote::Own::State::counted,
               papers.size() >= kMostBallotsOfOne};
   const std::optional<size_t> copies = history_.copies(voter->paper.batch);
-  if (!poll.closed && !history_.holdings().is_saved_in_time(voter->paper.batch, vote.id))
+  if (!poll.closed && (!copies || !history_.holdings().is_saved(voter->paper.batch)))
     vote.own->state = Vote::Own::State::saving;
   if (copies < Custody::kCopies) vote.own->copies = copies;
   if (voter->fate == Voter::Fate::late) vote.own->state = Vote::Own::State::late;
