@@ -113,7 +113,7 @@ All the other entries follow, by subject.
 - [signed-frames](signed-frames.md): signing every frame at a quarter of the usual cost, and blaming only those who lie.
 - [earlier-calls](earlier-calls.md): withholding a call from those who were not in it, while all nodes still hold the same ids.
 - [socket-buffers](socket-buffers.md): a dead neighbour fills the node's one socket at Linux's usual limits.
-- [speech-at-its-source](speech-at-its-source.md): a design, not built, by which a recording would have every span or mark it.
+- [speech-at-its-source](speech-at-its-source.md): a design by which a recording would have every span or mark it, and the part that is built.
 - [link-keys](link-keys.md): renewing a link's keys by its counter, with no message.
 - [media-keys](media-keys.md): frames that a removed member cannot read, under keys that relays do not need.
 - [time](time.md): never late, with no common clock.
@@ -133,6 +133,7 @@ All the other entries follow, by subject.
 - [orders-by-name](orders-by-name.md): orders that name what they replace, so that no date ranks them, and the move of old state folders.
 - [state-of-thousands](state-of-thousands.md): outlines for pages, and a head count that runs ahead of the names.
 - [badges](badges.md): who was in when the door closed, and why doubt lets nobody in.
+- [keepers-offers](keepers-offers.md): a block lists only what a majority holds, and stands in for receipts.
 - [keepers](keepers.md): a few named nodes decide by majority what is saved. It replaces [whole-by-evidence](whole-by-evidence.md), in which an answer was whole only on the word of every known run.
 - [record-review](record-review.md): a second reader tries the new record on real nodes, and checks which tests cover it.
 

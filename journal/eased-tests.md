@@ -154,6 +154,27 @@ Their author changed these, and nobody else has read the changes.
 | `Leaving.HandsOverTheMessagesAndVisitsOfOthersToo` | The deaf member is the last, and not the chair. | Without the chair nothing is saved there. |
 | `EachDiskOperation`, `saving_test`, `store_test` | The reason may go on to say who must come. | The exit code is the same. |
 
+### With offers
+
+Their author changed these too. The second reader of the table above asked for the last four rows.
+
+| test | what changed | why |
+| --- | --- | --- |
+| `ALargeVote` | Restored: 400 bytes. | It measures 376. |
+| `AVoteAmidFaults` | 40 s, from 60, and the answer must be as of now. Not restored to 10 s. | Its wiped node fetches some 70 blocks at 2 kB/s, in 7 to 28 s. |
+| `reunion_test`, and the page's test of `-earlier-calls-incomplete.csv` | Deleted. | They tested the deleted waits, and words that no node sends. |
+| `ThinHolders`, `Completeness.IsNotClaimedWhile…` | Eased: a complete display must hold what was saved, and no longer what was pending beyond a cut. Their disks now work. | That is the keepers' promise. All must still come in the end. |
+| `ALiar` | A liar never takes *complete* away, and is named 30 s after its trickle ends, and not during it. | The wait that it prolonged is gone. |
+| `EarlierCalls.ReachAChairWhoMissedOne…` | The members are regulars first. | Otherwise the missed call was never saved, and only its stub failed the answer. |
+| `EarlierCalls.AreNotAwaitedForAStub…` | Stricter: no removal is needed. | |
+| `Sent.CountsTheDiskOfAMemberToWhomThereIsNoLink…` | It counts copies, where it expected `sending`. | `delivered` now means saved. |
+| `ARecorderAmongThree.NamesAListener…`, `IsNotSureEither…` | Eased: a muted listener's crash exits 0. New tests have a speaker, and a majority. | [The call is where the keepers are](speech-at-its-source.md#what-is-built). |
+| `AnEngine` | It no longer looks for the engine's file. | That is gone. |
+| the oracle | Stricter: it checks the keepers' disks, and ballots as commands confirm them. On carrying on it also forgets what the organiser has only as a stub. | |
+| `DrawnAnswers`, `AnAnswer`, `AnOldCall` | Stricter: visits are judged, any node's word of *saved* counts, and a present majority allows no `as_of`. A hundred ask at once. | |
+| `own_crash_test`, `visits_test`, `votes_test`, `assembly.h` | Missing from the table above: the first rolls back only the last write; `StaysNamedIfItBringsAnOldFolder` is deleted; `NorByAChairWhoLeftLast…` is inverted; leavers go in another order. | They follow the keepers' promise. |
+| `DrawnAnswers` | Missing from the table above: it no longer plays snapshots of whole disks. | `known.disk-snapshot` |
+
 ## The long loop's settling
 
 **This one is eased.** `frames.quick/long-loop` held `settle_s` to 6 s, and took 6.2. That figure is now an open bug, `known.floors/quick/long-loop`, and the scenario's other floors hold as before.

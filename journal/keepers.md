@@ -57,13 +57,11 @@ Only the chain was built. The others were weighed on paper.
 
 ## What is next
 
-1. Nobody but its author has checked this on real processes, and nothing has been measured among 600 of them. `check/probes*.py`, and the cases of `check/cases` that the tests do not run, still expect "no word from" and a vote that succeeds beyond a cut.
-2. `history/reunion`, `history/returns`, the mesh's `brings_history` and most of `fetcher`'s waiting now serve only the displays' `*_complete`. `Holdings::holds_all` can say that. `Soundness` can shrink to "has a loss" and "is a copy".
-3. `Custody` still asks three members for receipts beside the keepers. For messages, ballots and captions a block could stand in for those, which would win back the 30 bytes a voter.
-4. The page still has its words for "earlier calls may lack", which no node sends. A pending ballot shows as *Sending…* beside the note on who must come, and a caller is not told that a vote is pending.
-5. A changed node that was ever a keeper can fork the chain with a longer line. A majority's signatures on the blocks that change keepers, and ranking lines by those changes, would confine that to present keepers.
-6. Only the organiser's key writes roots. A chair could, were a root an order that a dismissal can void.
-7. Keepers need direct links to the leader. Two behind strict NATs could pass requests through a third, as receipts do.
-8. A snapshot of a keeper's whole disk is still not noticed (`known.disk-snapshot`).
-9. Every block stays for good, at about 145 bytes and 8 for each id, and a newcomer fetches them all.
-10. A keeper accepts a block with only a stub of an earlier call's entry (`Holdings::is_on_disk`). Keepers should be given the bodies, or count only if they have them. Carrying on should drop stubs, but a new `Archive::begin_epoch()` is not enough: a member who was away would bring them back.
+The stubs, the receipts and the old waits have [an entry of their own](keepers-offers.md).
+
+1. Nothing has been measured among 600 real processes. [Smaller meetings have been checked](keepers-on-real-processes.md).
+2. A changed node that was ever a keeper can fork the chain with a longer line. A majority's signatures on the blocks that change keepers, and ranking lines by those changes, would confine that to present keepers.
+3. Only the organiser's key writes roots. A chair could, were a root an order that a dismissal can void.
+4. Keepers need direct links to the leader. Two behind strict NATs could pass requests through a third, as receipts do.
+5. A snapshot of a keeper's whole disk is still not noticed (`known.disk-snapshot`).
+6. Every block stays for good, at about 145 bytes and 8 for each id, and a newcomer fetches them all.

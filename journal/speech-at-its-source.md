@@ -1,6 +1,6 @@
 # Counting speech at its source
 
-**This is a design, and is not built.** The five known issues on lost speech all stand.
+**Only the part for speech engines is built:** see [the end](#what-is-built). The known issues on feeds, frozen pages and callers all stand.
 
 **The problem.** A recording should have every span of every voice, or mark it as unknown. Today a listener decides that by the absence of bad news, and [each mend](bug-speech-lost-untold.md) has added a guess.
 
@@ -39,3 +39,25 @@ With the flag, the count and the end are exact. Without it an end and a crash ar
 **A caller's line that sends nothing in pauses** has no count either, since the bridge has no RTCP. Its pauses would all be unknown, so it needs RTCP first.
 
 **Order of work.** Spans in `media/speech_gaps` first, with tallies from members' pages. Then guests, which sign their own. Then RTCP for feeds and callers, from one parser. Delete each guess with the step that replaces it.
+
+## What is built
+
+**An engine's word is in the captions.** Each line says at which run an engine was listening, and a line with no text marks its start and its end. Wherever a run's last word is that it goes on, and that run is gone, every reader puts `[…]`.
+That needs no word from the dead node, so it ends `known.engine-replaced-while-down`. It deleted the file that the engine renewed each second, and the guess at whether the call had gone on.
+A kind of entry for it would have had no place among the lines. A mark written ahead, and hidden while its node lives, would stand at the start of the hole's call and not at the hole.
+
+**The call is where the keepers are.** `record` exited 3 for anybody who fell silent, so on two of two days with closed lids. A member with no microphone on now only gets named, unless a majority of the keepers is out of touch too.
+That gives something up: people who unmute beyond a cut, on the side with no majority, are not in a recording that exits 0. Their chat is not in a whole answer either. If they come back, their count of frames still fails it.
+
+**Feeds were left alone.** We looked for a rule in which the node's RTP input is the source that counts, so that today's ffmpeg commands need no flag.
+
+| rule | what it breaks |
+| --- | --- |
+| The end of the packets is the end of the speech. | A program that hangs exits 0, where it now exits 1. |
+| Any jump in timestamps is a hole. | A sender that leaves pauses out fails every recording. Its numbers run on, just like those of a live capture that has stalled. |
+| No goodbye, no whole. | Every command in the docs. |
+
+Each is a guess too, and a worse one than `media/cadence`. The way out is for `publish` to read the file or the address itself, since it then knows an end from an error.
+
+**A cheaper tally than the one above** needs no new message, and is not built. A recorder's signal goes off at its end. Each source could answer that with one frame of silence, once its page has next shown life, and the recorder would wait for that frame from each open microphone.
+That costs nothing during the call, where one a second from 16 microphones would take half of a field line. Guests' pages must learn it too, or every recording with a guest would exit 3.
