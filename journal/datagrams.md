@@ -68,6 +68,10 @@ A frame of 1,300 bytes had spares of 650, and now has spares of 1,300. These are
 We had guessed that key frames were the cause, and the fifth row says not. So the source chooses the cut, and signs it: otherwise a relay could cut a true frame the other way, and have honest ones blamed.
 Its own uplink is only a stand-in for its relays'. The meeting's mean upload would be a better one, and a source on a narrow line should cut narrow too. Neither is built.
 
+A shortage is a thin line too. In `quick/rate-swing`, a mobile viewer fell just under 98% after the shortage at 75 s in three of seven timings with wide symbols (of several commits), and in none of four at 08790707.
+So a camera that is cut while no viewer is strained also cuts narrow. Two timings that had failed then held, played to 80 s. That is little evidence, and the cause was not traced.
+[The least upload](#the-least-upload) was measured before either rule.
+
 ## Collectors
 
 Half of all frames end within 680 bytes of a whole number of symbols. Cut as full symbols and a short **tail**, those tails and speech are 750 pieces a second, and would fit in about 200 datagrams.
