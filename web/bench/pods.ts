@@ -84,6 +84,9 @@ async function play(owner: Owner, trial: Trial): Promise<void> {
   const homes: Home[] = [];
   for (const [place] of kinds.entries()) homes.push(await Home.build(owner, "cone", 5 + (place % 5)));
   const pages = await Promise.all(kinds.map((kind, place) => homes[place]!.openBrowser(kind)));
+  // They decode all 720 lines, but with no graphics card it is drawing them that takes the cores.
+  for (const page of pages)
+    await (page.setViewportSize ?? Reflect.get(page, "setViewport")).call(page, { width: 400, height: 400 });
   await Promise.all(
     pages.map((page, place) => joinPod(page, `Guest ${place}`, guestLink(link), trial.consent > 0)),
   );
