@@ -10,6 +10,7 @@ constexpr size_t kMostWaiting = 2048;
 constexpr size_t kMostInFlight = 4096;
 // A browser acknowledges every second packet, and a lone one after 200 ms unless it is asked to hurry.
 constexpr Duration kAskSpacing = 5ms;
+constexpr Duration kPause = 3 * kAskSpacing;
 constexpr Duration kUnhurriedAck = 200ms;
 constexpr size_t kMostTimedBytes = 4;
 constexpr int kMostDoublings = 4;
@@ -101,6 +102,8 @@ void SctpSender::handle_ack(Instant now, Reader body) {
     flight_bytes_ -= fragment.bytes.size();
     if (fragment.message->expires == kNever) reliable_bytes_ -= fragment.bytes.size();
   }
+  while (!lone_.empty() && (lone_.front().second < first_ || at(lone_.front().second).acked))
+    lone_.pop_front();
   if (rtt) measure(*rtt);
   if (was_only_overtaken) reordering_ = std::min(reordering_ + kReorderingStep, rtt_ / 4);
   probe_at_ = first_ == next_ ? kNever : std::min(probe_at_, now + patience());
@@ -159,6 +162,16 @@ void SctpSender::write_skip(Instant now, Bytes& packet) {
   forward_at_ = now + patience();
 }
 
+// The last before a pause would have had its own probe, which this one now puts off. On a line that carries
+// little, its loss would show only a round trip from here, and too late.
+void SctpSender::note_gap_before(Instant now, Tsn tsn) {
+  if (tsn == first_ || thrifty_ || probes_ > 0) return;
+  const Fragment& last = at(tsn - 1);
+  if (last.asked && !last.acked && last.sends == 1 && last.message->expires != kNever &&
+      now > last.sent_at + kPause)
+    lone_.emplace_back(last.sent_at + patience(), tsn - 1);
+}
+
 // False if it has to wait for the next packet.
 bool SctpSender::write_fragment(Instant now, Tsn tsn, Bytes& packet) {
   Fragment& fragment = at(tsn);
@@ -168,6 +181,8 @@ bool SctpSender::write_fragment(Instant now, Tsn tsn, Bytes& packet) {
   const bool ask = fragment.sends > 0 || fragment.message->bytes.size() <= kMostTimedBytes ||
                    ((fragment.flags & kEnds) && now >= asked_at_ + kAskSpacing);
   if (ask) asked_at_ = now;
+  fragment.asked = ask;
+  if (fragment.sends == 0) note_gap_before(now, tsn);
   write_chunk(packet, Chunk::data, fragment.flags | (ask && !thrifty_ ? kAckAtOnce : 0), [&] {
     write32(packet, tsn);
     write16(packet, fragment.message->channel);
@@ -184,6 +199,10 @@ bool SctpSender::write_fragment(Instant now, Tsn tsn, Bytes& packet) {
 
 void SctpSender::write(Instant now, Bytes& packet, size_t room) {
   if (now >= review_at_) find_losses(now);
+  for (; !lone_.empty() && lone_.front().first <= now; lone_.pop_front()) {
+    const Tsn tsn = lone_.front().second;
+    if (tsn >= first_ && !at(tsn).acked && at(tsn).sends == 1) lost_.insert(tsn);
+  }
   // Nothing has followed the last fragment to show whether it came, and the answer to a copy of it tells all.
   // The first goes too, since an answer lists only so many gaps.
   if (now >= probe_at_) {
@@ -208,7 +227,9 @@ void SctpSender::write(Instant now, Bytes& packet, size_t room) {
 }
 
 Instant SctpSender::next_wake() const {
-  return !lost_.empty() || next_ < end() || may_begin() ? kLongAgo : std::min(review_at_, probe_at_);
+  return !lost_.empty() || next_ < end() || may_begin()
+             ? kLongAgo
+             : std::min({review_at_, probe_at_, lone_.empty() ? kNever : lone_.front().first});
 }
 
 }  // namespace tidemesh::webrtc

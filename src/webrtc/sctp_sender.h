@@ -48,6 +48,7 @@ class SctpSender {
     int sends = 0;
     uint64_t turn = 0;  // counts every sending of any fragment
     Instant sent_at;
+    bool asked = false;  // to be acknowledged at once
   };
 
   Fragment& at(Tsn tsn) { return flight_[static_cast<size_t>(tsn - first_)]; }
@@ -59,6 +60,7 @@ class SctpSender {
   void find_losses(Instant now);
   void write_forward(Instant now, Bytes& packet);
   void write_skip(Instant now, Bytes& packet);
+  void note_gap_before(Instant now, Tsn tsn);
   bool write_fragment(Instant now, Tsn tsn, Bytes& packet);
 
   std::deque<Message> expiring_;
@@ -73,6 +75,7 @@ class SctpSender {
   Tsn first_;
   Tsn next_;  // the first that has never been sent
   std::set<Tsn> lost_;
+  std::deque<std::pair<Instant, Tsn>> lone_;  // each was the last before a pause, and is sent again then
   size_t flight_bytes_ = 0;
   size_t window_ = 0;
 

@@ -93,6 +93,24 @@ TEST(Sctp, ALoneFrameThatIsLostIsSentAgain) {
   EXPECT_EQ(wire.came.size(), 2u);
 }
 
+TEST(Sctp, OnASparseLineALostFrameIsSentAgainBeforeTheNextIsAcknowledged) {
+  Wire wire{0};
+  constexpr uint32_t kLost = 50;
+  Instant lost_at;
+  for (uint32_t number = 0; number < 2 * kLost; ++number) {
+    wire.cut = number == kLost;
+    if (wire.cut) lost_at = wire.now;
+    wire.host.send({1, numbered(number, 800), wire.now + 150ms});
+    wire.run_for(1ms);
+    wire.cut = false;
+    wire.run_for(32ms);
+  }
+  const auto lost = std::ranges::find(wire.came, numbered(kLost, 800), &std::pair<Instant, Bytes>::second);
+  ASSERT_NE(lost, wire.came.end());
+  EXPECT_LT(lost->first, lost_at + 70ms);
+  EXPECT_LT(wire.sent_bytes, 2 * kLost * 850);
+}
+
 TEST(Sctp, ReliableMessagesComeInOrderAmongFramesThatAreGivenUp) {
   Wire wire{0.25};
   constexpr uint32_t kMessages = 500;
