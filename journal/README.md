@@ -207,6 +207,7 @@ All the other entries follow, by subject.
 - [surge](surge.md): what failed only at 5,000 people, and why guests' cameras were dark.
 - [seats](seats.md): what a seat costs, how a guest finds a near host, and what else the browser call lacked.
 - [short-hosts](short-hosts.md): why real-call misses, a price that moved everybody, and the least that a useful byte can cost.
+- [large-tiles](large-tiles.md): eight reasons why guests missed the speaker, and a probe of their uplinks.
 - [pods](pods.md): guests who relay, as first built in the lab.
 - [pods-in-the-page](pods-in-the-page.md): the same in real browsers: consent, links with no server, thin lines, and what few-hosts still lacks.
 - [guests-clocks](guests-clocks.md): why guests no longer always prove their last hop, and a plateau that passed for an idle line.

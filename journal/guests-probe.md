@@ -13,7 +13,7 @@ And it never believed a round trip over 75 ms, so far guests stayed on the proof
 | Take the guest's own media for the load | Only a few pongs time the line before the media begin, and a standby has none. Not built. |
 | **Time SCTP's acknowledgements before, under and after padding** | The page needs no part in it. The load doubles from 1.4 to 5.6 Mbit/s, since each host and standby probes, and the full load would freeze a slow line each time. |
 
-A browser's window is too small under loss to load its uplink, so what a guest sends keeps the old rule and its weakness. Since the two ways are now credited apart, a guest ignores both whenever a ping comes back in under twice the larger.
+A browser's window is too small under loss to load its uplink, so what a guest sends kept the old rule and its weakness, until [its lane was used](large-tiles.md#the-uplinks-probe). Since the two ways are now credited apart, a guest ignores both whenever a ping comes back in under twice the larger.
 
 ## Measured
 | | |

@@ -31,7 +31,7 @@ So it gains while there is room somewhere, and **is no better, and in frames wor
 - **After its failure `real-call` has too little upload for any placing.** Guests take 2.6 Gbit/s on the wire, and the overlay 0.7. The 25 members who are left have 3.1, of which 1.0 is in London, Seattle and Los Angeles.
   Before the failure the eastern hosts send at 75 to 86% of their lines.
 - **The overlay is a fifth of the load,** because every host needs most cameras large: each viewer's large tile is drawn from its own list. A host on cable fetches about as much as it serves.
-- **Large tiles miss on their own.** On seed 102 only 5% were served even before the failure, and 47% in `real-small`, whose hosts have room. That was not traced. On seed 1 one guest's camera lost half of its large pairs.
+- **Large tiles miss on their own.** On seed 102 only 5% were served even before the failure, and 47% in `real-small`, whose hosts have room. That was [traced later](large-tiles.md). On seed 1 one guest's camera lost half of its large pairs.
 - **Members who stall** cost their guests 2 to 4% of their frames. No price shows a stall yet.
 
 ## Where the bytes of `browser-200` go
