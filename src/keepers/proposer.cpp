@@ -1,5 +1,6 @@
 #include "keepers/proposer.h"
 
+#include <functional>
 #include <utility>
 
 #include "base/algorithms.h"
