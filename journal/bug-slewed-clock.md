@@ -23,3 +23,8 @@ A slew that begins just after a frame was given to a client stretches the time t
 **Cost.** Each reading of the time is four of the kernel's clocks instead of one. One new mesh message.
 
 **Found by** the review of b8965d0, in its part on late frames.
+
+## A failure of its test that was the lab's
+`run.SlewedClocks` failed in CI, and then in 20 of 21 runs beside a build. No frame was late: none was played, because the two slewed nodes never joined. They start at 0.5 s, with a fresh invitation from the founder.
+On a busy machine nobody has reached the founder by then. So it knows only its inside address, which the lab's network does not let others reach. The lab now passes on the first invitation in that case, and 30 of 30 runs played.
+We first suspected the slew, and then the machine's short uptime. With the lab itself 35 ms behind, nothing is playable, slewed or not, and the test still fails.

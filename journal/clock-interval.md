@@ -108,7 +108,7 @@ So a small, calm call gains nothing. The 0.6 ms went into larger allowances, and
 - **A path that is shorter for a moment** is now always caught by some stamp, and passed for a runaway, again and again. A second proof must now lie lower than the first.
 - **A false calm of one second.** In `chaos --late-queues --seed 183`, on one timing of twelve, a frame could have been 2.5 ms late. A link was vouched for on five timings, behind 12 ms of a download's queue that its last mile had missed just then, and took that for a longer path.
   The old, wider allowance would have hidden some of that. Such a spell now takes the proof for as long as a queue is told of. 58 other drawn meetings and eight scenarios played exactly as before.
-  That is a narrow mend. The false calm is `LastMile`'s, and a link's first spell has no shorter path to compare with. Counting only calm timings towards the allowance would cover both, and was not tried.
+  That is a narrow mend. The false calm is `LastMile`'s, and a link's first spell has no shorter path to compare with. Counting only calm timings towards the allowance [did not do](first-pictures.md#a-false-calm).
 - **Taking what two spells share,** in place of the surer, cost more after a path had shortened (2.5 ms for 2.2), since it narrows what is carried until the next spell contradicts it. Left out.
 
 ## Thought through, and not built
@@ -119,14 +119,15 @@ So a small, calm call gains nothing. The 0.6 ms went into larger allowances, and
 
 ## Size
 The fifteen parts had 2,518 lines, and `ClockOffset` 54 more. What does their work now has 2,513, stamps' filter and interval included. That is fewer, but not by much: `DelayFloors`, `FloorHistory`, `HiddenQueue`, the wall clocks and `LastHop` are as they were, and make up half of it.
-`Spell`, `ClearWay` and `UnseenRunaway` still each have their own idea of a level floor.
+`Spell`, `ClearWay` and `UnseenRunaway` still each have their own idea of a level floor. They are not one rule written three times. `Spell`'s slopes with the measured drift. `ClearWay`'s may fall at any rate, and outlasts a burst of 1.5 s.
+`UnseenRunaway`'s must end at any fall, since a fall is what it looks for. One class for them would need a flag for each of those, and was not built. Vouching for new links has since added 19 lines.
 
 ## What stands in the way
 **At 20 ms the rest is mostly not the clock.** With no doubt at all the smaller copy served 54%. On seed 7101 of the full one, pairs whose floor is 10 to 20 ms take 70 ms longer than their shortest path, and only 59% of them are served. Key frames are played 81% of the time, against 96% for the rest.
 A frame waits for the slowest of its symbols, each of which meets the jitter on three hops or more, and routes still change three times a node and second. We guess that routes of fewer hops for jittery viewers would win most.
 
 **In the clock,** in this order:
-1. **Repair plans without `unseen_fall`** (`Receiver::accept`), and so believes in about 2 ms that it does not have. That is one line, and was not tried.
+1. **Repair plans without `unseen_fall`** (`Receiver::accept`), and so believes in about 2 ms that it does not have. That is one line, which [halves a calm call's misses for 1% more upload](lone-trunks.md#tried-against-jitter-and-left-out), and is left out.
 2. **Under heavy jitter a last mile takes long to be shown idle,** since the load probe goes by a few dozen timings. A tenth of frames then lose over 9 ms. The stamps could feed `FloorHistory` too, whose votes would then need fewer periods.
-3. **A new link takes half a second or more to be vouched for,** because each burst of a starting camera restarts its 250 ms of calm. [Far pairs' first pictures wait for that](first-pictures.md). Older links that know both last miles to be calm could vouch for it.
+3. **A new link takes half a second or more to be vouched for,** because each burst of a starting camera restarts its 250 ms of calm. [Far pairs' first pictures wait for that](first-pictures.md). Older links [now vouch for it](first-pictures.md#older-links-vouch-for-a-new-one), if they have been calm.
 4. **A guest's camera with no witness** still takes the proof. [Three ways round that](bug-guest-behind-still-upload.md) have failed. Only a probe of its uplink would be sound.
