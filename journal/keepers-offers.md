@@ -50,6 +50,12 @@ Now each answer in a walk says how long that member's chain is, which costs a by
 
 Changed timings also turned up an old fault, at seed 36200022 of `Drawn`: a node that waited for a lost page of a roll took itself to be in for ever, while all others kept it at the door. A chair's *turned away* now ends that wait.
 
+## What it was held to
+
+With the last change the oracle has played only 200 fresh seeds, between 40001 and 40220, and none failed: 99,680 confirmed writes and 2,961 closes. Of 280 from 30001, before that change, only 30161 failed. The 1,000 are still owed.
+
+Saving a message among 100 takes 0.33 s, against 0.25 s before the offer. Among 600 it has not been measured again. It took 0.35 s, a ballot 0.6 s and a whole answer 0.2 s, or 1.2 s if all asked at once.
+
 ## Lines
 
 We had hoped to get `src/meeting` and `src/keepers` from 24,377 lines to under the 22,435 of 374181e1. This work deleted 1,007 and added 912, and working groups came meanwhile, so they have 25,243.
