@@ -126,6 +126,7 @@ void Transcriber::follow_losses() {
       case out_of_touch:
         note_doubt(from);
         break;
+      case lacks_listeners:
       case awaits_others:
         break;
     }

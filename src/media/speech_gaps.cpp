@@ -20,11 +20,11 @@ std::vector<SpeechGaps::Gap> SpeechGaps::take(Instant now) {
   for (const auto& [source, length] : missed_.take()) gaps.push_back({missed, source, now - length});
   if (std::exchange(were_voices_capped_, false)) gaps.push_back({many_voices, {}, now - 1s});
   // The node keeps the speech while this program is held up, so that kind of break is no gap.
-  for (const auto& [cause, kind] : {std::pair{Break::Kind::node_silent, node_silent},
-                                    {Break::Kind::cut_off, breaks_.awaits_others() ? awaits_others : cut_off},
-                                    {Break::Kind::out_of_touch, out_of_touch}}) {
-    const std::optional<Instant> since = breaks_.since(cause);
-    if (since && (kind != out_of_touch || lacks_voices_)) gaps.push_back({kind, {}, *since});
+  for (const auto& [cause, kind] :
+       {std::pair{Break::Kind::node_silent, node_silent},
+        {Break::Kind::cut_off, breaks_.awaits_others() ? awaits_others : cut_off},
+        {Break::Kind::out_of_touch, lacks_voices_ ? out_of_touch : lacks_listeners}}) {
+    if (const std::optional<Instant> since = breaks_.since(cause)) gaps.push_back({kind, {}, *since});
   }
   while (breaks_.poll()) {
   }

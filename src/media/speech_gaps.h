@@ -18,7 +18,8 @@ class SpeechGaps {
       cut_off,
       many_voices,   // a quieter one may be held back
       out_of_touch,  // with a microphone that was on, or with the keepers: nobody here can tell what was said
-      awaits_others,  // no loss, if this node is the first to come
+      lacks_listeners,  // no loss, since none of those who have fallen silent had a microphone on
+      awaits_others,    // no loss, if this node is the first to come
     };
 
     Kind kind;

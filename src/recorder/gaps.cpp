@@ -23,6 +23,8 @@ Loss loss_of(SpeechGaps::Gap::Kind kind) {
       return Loss::many_voices;
     case out_of_touch:
       return Loss::out_of_touch;
+    case lacks_listeners:
+      return Loss::lacks_listeners;
     case cut_off:
     case awaits_others:
       break;

@@ -40,6 +40,8 @@ const char* words_for(Loss loss) {
       return "this node has lost touch with some members: if they are still there, what they say meanwhile "
              "is "
              "not recorded";
+    case Loss::lacks_listeners:
+      return "this node has lost touch with some members, whose microphones were off";
     case Loss::out_of_meeting:
       return "this node is cut off or out of the meeting, and nobody else is recorded meanwhile";
     case Loss::node_silent:
@@ -106,7 +108,7 @@ std::optional<std::string> LossReport::note(const PeerId& source, const std::str
     return std::nullopt;
   }
   Entry& entry = entries_[{source, loss}];
-  entry.spans.add(from, to);
+  if (loss != Loss::lacks_listeners) entry.spans.add(from, to);
   if (!entry.words.empty()) return std::nullopt;
   return entry.words =
              is_nobodys ? words_for(loss)

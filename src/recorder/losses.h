@@ -22,6 +22,7 @@ enum class Loss : uint8_t {
   missed_video,
   // From here on they are nobody's in particular.
   out_of_touch,
+  lacks_listeners,  // only told of: it has no place in the file
   out_of_meeting,
   node_silent,
   many_voices,

@@ -101,10 +101,9 @@ class ARecorderAmongThree : public testing::Test {
 
 TEST_F(ARecorderAmongThree, NamesAListenerWhoHasCrashedAndIsWhole) {
   bo.signal(SIGKILL);
-  ASSERT_TRUE(eventually([&] { return host.status().out_of_touch == 1; }));
-  std::this_thread::sleep_for(3s);
+  ASSERT_TRUE(comes_to_say("lost touch"));
   EXPECT_EQ(stop_recording(), 0) << recorder->err();
-  EXPECT_EQ(recorder->err(), "");
+  EXPECT_EQ(std::ranges::count(recorder->err(), '\n'), 1) << recorder->err();
   EXPECT_THAT(recorder->out(), testing::EndsWith("with no microphone on: Bo.\n"));
 }
 
