@@ -40,6 +40,15 @@ Orders arrive at different times, and across a cut not at all. So no rule at the
 - The page is one step further from the orders than its node. It names the audience that it shows, and the node refuses frames and messages for any other.
 - The reverse matters as much: a recall must not put a sentence that was meant for five before 600. So a move turns the microphone off.
 
+A test on real nodes found four ways round this rule, all above the keys:
+
+| leak | mend | not chosen |
+| --- | --- | --- |
+| An engine's queue held a room's speech over a recall. | The node gives an engine no closed audience's frames. | A label on each utterance: a client's frames have none, and its state may come before or after them. |
+| The page offers a caption until it shows, so also after a recall. | It has no box in a room. | Dropping refused lines: one may first be offered after the recall. |
+| A client that had left was unlisted, and still played the room. | Closed frames need a user who has joined. | |
+| `tidemesh chat` went to whichever room the node was in when it woke. | `--room N` says what is meant, and no flag means everybody. | The first state that the command sees, or a file with the last room: after a pause or a restart neither is what the user believes. |
+
 ## Who is where
 
 A signal from each person would be 66 kB for each node at a division. The chair's lists, with 8 bytes for a name, are 5.4 kB. Only those who choose for themselves send an entry. The lists go when their rooms do, so a daily division does not grow the log.

@@ -126,7 +126,7 @@ class Listener {
   void choose_scene() {
     const Instant now = api_now();
     const auto read = [&](bool grid) {
-      return scene_of(meeting_, grid).value_or(Scene{.title = "Not in the meeting"});
+      return scene_of(meeting_, grid, self_).value_or(Scene{.title = "Not in the meeting"});
     };
     Scene scene = read(grid_);
     screen_.follow(now, scene);

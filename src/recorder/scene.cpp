@@ -4,6 +4,8 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "base/audience.h"
+
 namespace tidemesh::recorder {
 namespace {
 
@@ -14,7 +16,19 @@ constexpr Duration kStalledAfter = 3s;
 // Longer than that, so that a screen which only trickles in does not come and go.
 constexpr Duration kBackAfter = 4s;
 
-Scene read_scene(const nlohmann::json& meeting, bool grid) {
+// They are in another room, or interpret into a language that this node has not chosen.
+bool sends_elsewhere(const nlohmann::json& meeting, const nlohmann::json& person) {
+  const RoomNumber room = person.value("room", kMainRoom);
+  if (room == kAllRooms) return false;
+  const RoomNumber own = meeting.contains("rooms") ? meeting["rooms"].value("own", kMainRoom) : kMainRoom;
+  if (is_working_group(room) || is_working_group(own)) return room != own;
+  const nlohmann::json interpreters = meeting.value("interpreters", nlohmann::json::array());
+  return std::ranges::any_of(interpreters, [&](const nlohmann::json& each) {
+    return each.at("id") == person.at("id") && each.at("language") != meeting.value("language", "");
+  });
+}
+
+Scene read_scene(const nlohmann::json& meeting, bool grid, const PeerId& self) {
   Scene scene{.title = meeting.value("title", "")};
   scene.hidden = meeting.value("hidden", std::set<std::string>{});
   std::vector<Scene::Subject> screens, cameras;
@@ -23,7 +37,7 @@ Scene read_scene(const nlohmann::json& meeting, bool grid) {
     const PeerId id = PeerId::parse(person.value("id", "")).value_or(PeerId{});
     scene.names[id] = person.value("name", "");
     const bool lit = person.at("id") == meeting.at("spotlight");
-    if (!person.value("camera", false)) continue;
+    if (!person.value("camera", false) || (id != self && sends_elsewhere(meeting, person))) continue;
     if (person.value("screen", false)) screens.insert(lit ? screens.begin() : screens.end(), {id, true});
     if (person.value("screen_only", false)) continue;
     cameras.push_back({id, false});
@@ -43,11 +57,11 @@ Scene read_scene(const nlohmann::json& meeting, bool grid) {
 
 }  // namespace
 
-std::optional<Scene> scene_of(std::string_view meeting_json, bool grid) {
+std::optional<Scene> scene_of(std::string_view meeting_json, bool grid, const PeerId& self) {
   try {
     const nlohmann::json meeting = nlohmann::json::parse(meeting_json);
     if (meeting.at("standing") != "admitted") return std::nullopt;
-    return read_scene(meeting, grid);
+    return read_scene(meeting, grid, self);
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }

@@ -28,8 +28,9 @@ struct Scene {
 };
 
 // From the local API's `meeting` notice: a shared screen, or else the spotlight, or else all cameras.
-// With `grid`, all of them at once. Nothing if this node is not admitted, or the notice makes no sense.
-std::optional<Scene> scene_of(std::string_view meeting_json, bool grid);
+// Only of those whom the node `self` sees. With `grid`, all of them at once. Nothing if this node is not
+// admitted, or the notice makes no sense.
+std::optional<Scene> scene_of(std::string_view meeting_json, bool grid, const PeerId& self = {});
 
 // Notices when a screen that fills the picture has stopped coming, as when its sharer's node has died.
 class ScreenWatch {

@@ -629,6 +629,25 @@ TEST(ScreenWatch, AScreenThatStopsComingIsStalledUntilItHasComeSteadilyAgain) {
   EXPECT_FALSE(watch.is_stalled(now + 1min));
 }
 
+TEST(Scene, HasOnlyThoseWhoSendToTheRecordersRoom) {
+  const auto subjects = [](int own, int adas, int bos, const std::string& more = "") {
+    const std::string json =
+        fmt::format(R"({{"standing":"admitted","spotlight":null,"rooms":{{"own":{}}}{},"people":[)"
+                    R"({{"id":"{}","camera":true,"room":{}}},{{"id":"{}","camera":true,"room":{}}}]}})",
+                    own, more, kAda.to_string(), adas, kBo.to_string(), bos);
+    return scene_of(json, true).value().subjects;
+  };
+  using All = std::vector<Scene::Subject>;
+  EXPECT_EQ(subjects(0, 0, 1), (All{{kAda}}));
+  EXPECT_EQ(subjects(1, 0, 1), (All{{kBo}}));
+  EXPECT_EQ(subjects(1, 255, 2), (All{{kAda}}));
+  EXPECT_EQ(subjects(255, 0, 1), (All{{kAda}}));
+  const std::string french =
+      fmt::format(R"(,"interpreters":[{{"id":"{}","language":"fr"}}])", kBo.to_string());
+  EXPECT_EQ(subjects(0, 0, 0, french), (All{{kAda}}));
+  EXPECT_EQ(subjects(0, 0, 0, french + R"(,"language":"fr")"), (All{{kAda}, {kBo}}));
+}
+
 TEST(Scene, IsAScreenOrElseTheSpotlightOrElseAllCameras) {
   const auto subjects = [](const std::string& spotlight, const char* more, bool grid) {
     const std::string json = fmt::format(

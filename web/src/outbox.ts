@@ -13,14 +13,20 @@ export class Outbox {
   ) {}
 
   add(text: string): Letter {
-    const letter: Letter = { id: crypto.randomUUID(), text, audience: this.meeting.rooms.company, state: "waiting" };
+    const letter: Letter = {
+      id: crypto.randomUUID(),
+      text,
+      audience: this.meeting.rooms.company,
+      state: "waiting",
+    };
     this.letters.push(letter);
     void this.sendNext();
     return letter;
   }
 
-  retry(letter: Letter): void {
-    if (letter.state === "failed") Object.assign(letter, { state: "waiting", audience: this.meeting.rooms.company });
+  /** It stays bound to its room, unless the user has confirmed another. */
+  retry(letter: Letter, audience = letter.audience): void {
+    if (letter.state === "failed") Object.assign(letter, { state: "waiting", audience });
     void this.sendNext();
   }
 

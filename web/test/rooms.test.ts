@@ -75,7 +75,8 @@ test("a meeting divides, writes in private, comes back and is interpreted", asyn
     async () => {
       await open(ben, "Chat");
       await write(ben, "#chat-text", "the well is dry");
-      await tidemesh(dee.state, "chat", "the pump");
+      await assert.rejects(tidemesh(dee.state, "chat", "the pump"), /not sent to everybody/);
+      assert.match(await tidemesh(dee.state, "chat", "--room", "1", "the pump"), / to room 1/);
       for (const text of ["the well is dry", "the pump"])
         await ben.locator("#chat-list").getByText(text).waitFor();
       assert.match(await tidemesh(dee.state, "chat"), /the well is dry/);
@@ -119,9 +120,14 @@ test("a meeting divides, writes in private, comes back and is interpreted", asyn
   });
 
   await t.test("after a recall, an interpreter is heard by those who choose that language", async () => {
+    await tidemesh(chair.state, "chair", "captioner", BEN.name);
+    await ben.getByText("You are writing the captions.").first().waitFor();
+    assert.ok(await ben.locator("#caption-text").isHidden(), "a caption can be typed in a room");
     await button(ada, "Recall everybody").click();
     await button(ada, "Recall").click();
     await ben.locator("#room-chip").waitFor({ state: "hidden" });
+    await ben.locator("#caption-text").waitFor();
+    await tidemesh(chair.state, "chair", "captioner");
     await button(ben, "Unmute").waitFor();
     await tidemesh(chair.state, "chair", "interpreter", BEN.name, "Kreyòl");
     await isIn(ben, "Interpreting");

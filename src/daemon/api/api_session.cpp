@@ -406,8 +406,12 @@ void ApiSession::go_on_with_files() {
 
 // The node also plays what its callers hear.
 bool ApiSession::is_meant(const PeerId& source, AudienceId audience) const {
+  if (guests_->is_a_bridge()) return true;
+  const meeting::Meeting& meeting = hub_.node().meeting();
+  // A working group is only for those whom it lists, and what an engine hears goes to the whole meeting.
+  if (is_closed(audience) && (!meeting.is_joined() || hub_.transcribes(*this))) return false;
   const PeerId self = hub_.node().id();
-  return guests_->is_a_bridge() || source == self || hub_.node().meeting().placement().hears(self, audience);
+  return source == self || meeting.placement().hears(self, audience);
 }
 
 void ApiSession::pass_on(const PlayFrame& frame) {

@@ -39,7 +39,21 @@ void EngineWatch::leave(Instant now) {
   tick(now);
 }
 
+// An engine in a working group does not hear the main room.
+void EngineWatch::follow_room(Instant now) {
+  if (!engines_.empty() && is_closed(meeting_.placement().company_of(meeting_.self().id))) {
+    in_group_since_ = std::min(in_group_since_, now);
+    return;
+  }
+  const Instant from = std::exchange(in_group_since_, kNever);
+  if (from == kNever) return;
+  gap_ = Gap{gap_ && mark_at_ != kNever ? std::min(gap_->from, from) : from};
+  if (!engines_.empty()) gap_->length = now - gap_->from;
+  mark_at_ = now;
+}
+
 void EngineWatch::tick(Instant now) {
+  follow_room(now);
   meeting_.set_listening(now, !engines_.empty() || (gap_ && mark_at_ != kNever));
   if (!gap_ || now < mark_at_) return;
   mark_at_ = now + kRetryGap;

@@ -17,6 +17,7 @@ class EngineWatch {
   // `missed` is for how long an earlier one has been dead, as far as this one knows.
   void begin(Instant now, const ApiSession& engine, Duration missed);
   void end(const ApiSession& engine) { engines_.erase(&engine); }
+  bool has(const ApiSession& session) const { return engines_.contains(&session); }
   void disconnect(Instant now, const ApiSession& session);
   // The node is about to.
   void leave(Instant now);
@@ -30,10 +31,13 @@ class EngineWatch {
     uint64_t line = 0;  // of its mark under that order
   };
 
+  void follow_room(Instant now);
+
   meeting::Meeting& meeting_;
   std::set<const ApiSession*> engines_;
   std::optional<Gap> gap_;
   Instant mark_at_ = kNever;
+  Instant in_group_since_ = kNever;
 };
 
 }  // namespace tidemesh

@@ -92,6 +92,7 @@ class Hub {
     api_clock_.read(host_.now(), host_.api_lead());
     return api_clock_;
   }
+  bool transcribes(const ApiSession& session) const { return engines_.has(session); }
   Status status() const { return node_.status(host_.now()); }
   Status status_for(const ApiSession& session) const;
   bool check_web_doors();                  // false until they have been tried

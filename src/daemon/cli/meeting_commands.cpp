@@ -53,6 +53,7 @@ Result<bool> follow(Client& client, Duration patience, const std::function<bool(
 struct Following {
   Client client;
   Json state;
+  uint64_t first_audience = 0;  // before the node had caught up
 };
 
 // It has run on through an upgrade. It says "done" before it has saved, and cannot say what it lacks.
@@ -87,7 +88,9 @@ Result<Following> follow_meeting(const Path& socket, Readiness is_ready = nullpt
   if (!is_ready) client->send(api::Browse{R"({"messages": 0})"});
   client->send(api::FollowMeeting{});
   Json state;
+  uint64_t first_audience = 0;
   const Result<bool> waited = follow<api::MeetingState>(*client, kCatchUpPatience, [&](const Json& latest) {
+    if (state.is_null()) first_audience = latest.value("audience", first_audience);
     state = latest;
     return !waits || is_of_older_version(state) || is_kept_out(state) ||
            (state["standing"] == "admitted" && (!is_ready || is_ready(state)));
@@ -96,7 +99,7 @@ Result<Following> follow_meeting(const Path& socket, Readiness is_ready = nullpt
   if (state.is_null()) return fail("the node does not answer; see whether it is paused");
   if (is_of_older_version(state))
     return fail("the running node is of an older version; stop it and start it again, then repeat this");
-  return Following{std::move(*client), std::move(state)};
+  return Following{std::move(*client), std::move(state), first_audience};
 }
 
 Result<Following> look_at_meeting(const Path& socket) { return follow_meeting(socket, nullptr, false); }
@@ -181,14 +184,31 @@ Result<> export_key(const Path& socket) {
   });
 }
 
+// A command shows no room, so only its user can say where they believe they are.
+Result<uint64_t> audience_for(const Following& meeting, RoomNumber meant) {
+  const auto audience = meeting.state.value("audience", uint64_t{0});
+  if (is_closed(AudienceId{meeting.first_audience}) && meeting.first_audience != audience)
+    return fail("you are in another room now, so that was not sent; see `tidemesh rooms`");
+  const RoomNumber own = room_in(AudienceId{audience});
+  if (own == meant) return own == kMainRoom ? 0 : audience;
+  if (meant != kMainRoom)
+    return fail("you are not in room {}, so that was not sent; see `tidemesh rooms`", meant);
+  return fail(
+      "you are in a working group, so that was not sent to everybody; `tidemesh chat --room {} TEXT` writes "
+      "to the group",
+      own);
+}
+
 }  // namespace
 
-Result<> say(const Path& socket, const std::string& text, std::optional<FileId> file) {
+Result<> say(const Path& socket, const std::string& text, std::optional<FileId> file, RoomNumber room) {
   Result<Following> following = follow_meeting(socket);
   const Result<Json> said = following.and_then([&](Following& f) {
-    Json action{{"do", "say"}, {"text", text}};
-    if (file) action["file"] = file->to_string();
-    return act(f.client, action);
+    return audience_for(f, room).and_then([&](uint64_t audience) {
+      Json action{{"do", "say"}, {"text", text}, {"audience", audience}};
+      if (file) action["file"] = file->to_string();
+      return act(f.client, action);
+    });
   });
   // Only a node that still answers has refused it.
   if (!said && following && !following->client.ask<Status>(api::GetStatus{})) {
@@ -217,7 +237,9 @@ Result<> say(const Path& socket, const std::string& text, std::optional<FileId> 
                 describe_pending(meeting));
   if (!*settled)
     return fail("too few members have the message yet; the node goes on trying, so do not send it again");
-  fmt::print("{}\n", state == "sent" ? "sent" : "delivered, and saved by fewer than three other members");
+  const std::string to = room == kMainRoom ? "" : fmt::format(" to room {}", room);
+  fmt::print("{}\n", state == "sent" ? "sent" + to
+                                     : "delivered" + to + ", and saved by fewer than three other members");
   return {};
 }
 
@@ -451,6 +473,7 @@ void add_chair(const AddCommand& add, NodePaths paths) {
 void add_chat(const AddCommand& add, NodePaths paths) {
   struct Flags {
     std::vector<std::string> words;
+    unsigned room = kMainRoom;
     bool follow = false;
     bool json = false;
     // --saved needs no running node, and prints hidden messages too; no gain was measured. Off, because the
@@ -464,9 +487,15 @@ void add_chat(const AddCommand& add, NodePaths paths) {
         if (flags->saved) return print_saved_chat(paths.state, flags->json);
         for (std::string& word : flags->words) std::erase(word, kLiteralMark);
         return flags->words.empty() ? print_chat(paths, flags->follow, flags->json)
-                                    : say(paths.socket, CLI::detail::join(flags->words, " "));
+                                    : say(paths.socket, CLI::detail::join(flags->words, " "), {},
+                                          static_cast<RoomNumber>(flags->room));
       });
   CLI::Option* text = chat.add_option("text", flags->words, "The message");
+  chat.add_option("--room", flags->room,
+                  "Write to this working group, in which you must be, and not to everybody")
+      ->transform(whole_number())
+      ->check(CLI::Range(1U, unsigned{kMostRooms}))
+      ->needs(text);
   CLI::Option* follows =
       chat.add_flag("--follow", flags->follow, "Go on printing messages as they come")->excludes(text);
   chat.add_flag("--saved", flags->saved, "Print every message on this node's disk, hidden ones too")

@@ -4,6 +4,7 @@
 #include <functional>
 #include <nlohmann/json_fwd.hpp>
 
+#include "base/audience.h"
 #include "base/file_id.h"
 #include "base/result.h"
 
@@ -28,8 +29,10 @@ inline constexpr char kLiteralMark = '\0';
 using AddCommand = std::function<CLI::App&(CLI::App* parent, const std::string& name,
                                            const std::string& purpose, std::function<Result<>()> action)>;
 
-// Sends a message, waits until it is safe, and prints how far it has come.
-Result<> say(const std::filesystem::path& socket, const std::string& text, std::optional<FileId> file = {});
+// Sends a message, waits until it is safe, and prints how far it has come. It goes to that working group, or
+// else to everybody, and is refused while the user is anywhere else.
+Result<> say(const std::filesystem::path& socket, const std::string& text, std::optional<FileId> file = {},
+             RoomNumber room = kMainRoom);
 // Gives each message once, in order. Fails afterwards if there may be more.
 Result<> read_chat(NodePaths paths, bool keep_following,
                    const std::function<void(const nlohmann::json&)>& show);

@@ -1,3 +1,4 @@
+import { MAIN_ROOM } from "../audience/model";
 import type { Meeting } from "../meeting";
 import { isolated } from "../text";
 import { describeCopies } from "../ui/copies";
@@ -81,18 +82,20 @@ export class Desk {
   }
 
   update(now: number, isCaptioner: boolean): void {
-    setHidden(this.box.form!, !isCaptioner || this.isDisplaced);
+    // Captions go to the whole meeting, and a line is offered until it shows. So none is begun in a working group.
+    const mayWrite = isCaptioner && this.meeting.rooms.company === MAIN_ROOM;
+    setHidden(this.box.form!, !mayWrite || this.isDisplaced);
     if (this.isDisplaced) return;
     const { joined, status, state } = this.meeting;
     const pending = state.captionsPending && t("Pending: it is saved once enough members are here.");
     setText(byId("caption-copies"), pending || describeCopies(state.captionCopies));
     setHidden(byId("caption-copies"), state.captionCopies === undefined);
     if (joined || this.drawer.hasUnsent) setHidden(byId("lobby-captions"), joined);
-    if (isCaptioner && !this.typist) this.sitDown();
-    if (!isCaptioner && this.typist) this.standUp();
+    if (mayWrite && !this.typist) this.sitDown();
+    if (!mayWrite && this.typist) this.standUp();
     this.takeOver();
-    if (isCaptioner) this.followSpeakers(now);
-    else if (joined && status && state.standing === "admitted") this.tellOfReplacement();
+    if (mayWrite) this.followSpeakers(now);
+    else if (!isCaptioner && joined && status && state.standing === "admitted") this.tellOfReplacement();
   }
 
   private sitDown(): void {

@@ -1,3 +1,4 @@
+import { MAIN_ROOM } from "../audience/model";
 import { MOST_KEPT } from "../chat";
 import type { Files } from "../files/files";
 import { FileCard, FileTray } from "../files/view";
@@ -68,7 +69,13 @@ class Entry {
       this.vouched,
       this.mark,
       this.removed,
-      room ? element("span", "room-mark", live(() => t("Room {room}", { room }))) : "",
+      room
+        ? element(
+            "span",
+            "room-mark",
+            live(() => t("Room {room}", { room })),
+          )
+        : "",
       element(
         "time",
         "",
@@ -135,7 +142,8 @@ export class ChatPanel {
     const hasEarlier = state.chatTrimmed || chat.hasDropped || chat.messages.length > chat.wanted;
     const canFetch = chat.wanted < MOST_KEPT && (chat.messages.length >= chat.wanted || !chat.isComplete);
     setHidden(byId("chat-earlier"), !hasEarlier || !canFetch);
-    setHidden(byId("chat-empty"), chat.messages.length > 0 || !chat.isComplete);
+    const isInGroup = this.meeting.rooms.company !== MAIN_ROOM;
+    setHidden(byId("chat-empty"), chat.messages.length > 0 || !chat.isComplete || isInGroup);
     setHidden(byId("chat-incomplete"), chat.isComplete);
     setHidden(byId("chat-trimmed"), !hasEarlier || canFetch);
     setHidden(byId("chat-own-calls"), !state.chatOfOwnCalls);

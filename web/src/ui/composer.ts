@@ -85,8 +85,12 @@ export class Composer {
     if (!meeting.node.connected) return meeting.tellNotDone("Your message was not sent");
     const typedIn = this.typedIn ?? meeting.rooms.company;
     if (typedIn !== (this.typedIn = meeting.rooms.company))
-      return meeting.news.tell("room", "warn", "You are in another room now. Press Send again if that is meant for this one.");
-    if (heldLetter?.text === text) return outbox.retry(heldLetter);
+      return meeting.news.tell(
+        "room",
+        "warn",
+        "You are in another room now. Press Send again if that is meant for this one.",
+      );
+    if (heldLetter?.text === text) return outbox.retry(heldLetter, meeting.rooms.company);
     if (heldLetter) outbox.drop(heldLetter);
     this.held = { id: outbox.add(text).id, typed };
   }
@@ -110,7 +114,13 @@ export class Composer {
     }
     this.checkLength();
     addEventListener("pagehide", () =>
-      remember("draft", { meeting, text: this.box.value, audience: this.typedIn, held: this.held, letters: this.outbox.letters }),
+      remember("draft", {
+        meeting,
+        text: this.box.value,
+        audience: this.typedIn,
+        held: this.held,
+        letters: this.outbox.letters,
+      }),
     );
   }
 }
