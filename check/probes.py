@@ -30,6 +30,8 @@ import probes_visits  # noqa: F401
 import probes_calls  # noqa: F401
 import probes_doors  # noqa: F401
 import probes_browsers  # noqa: F401
+import probes_rooms  # noqa: F401
+import probes_outputs  # noqa: F401
 from room import PROBES, PROGRAM, Broken, Room, isolate
 
 
