@@ -11,6 +11,7 @@ For text we wrote a marked phrase, and looked for it in `chat`, `chat --saved`, 
 ## What broke
 
 Each has a case in the group `rooms` of [check/cases](../check/cases/README.md), which failed with its trigger and passed without it.
+All six are mended, and each case and its control has since passed once. The probes of rooms passed again, with a fifth storm.
 
 | case | what happened |
 | --- | --- |
@@ -23,7 +24,7 @@ Each has a case in the group `rooms` of [check/cases](../check/cases/README.md),
 
 We had expected leaks in the keys, across cuts and restarts, and found none. **The first three are one mistake:** the audience was looked up when text was written to the record, and not when it was spoken or typed. Whatever queues text has to carry its audience along, as frames do.
 
-Smaller things, with no case:
+Smaller things, with no case, and not tried again:
 
 - The empty chat of a room says that everybody in the meeting can read it.
 - A room's draft, or its message that a recall has caused to be refused, stays in the box, which now writes to everybody. It takes one more Enter.
