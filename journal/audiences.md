@@ -47,7 +47,7 @@ A test on real nodes found four ways round this rule, all above the keys:
 | An engine's queue held a room's speech over a recall. | The node gives an engine no closed audience's frames. | A label on each utterance: a client's frames have none, and its state may come before or after them. |
 | The page offers a caption until it shows, so also after a recall. | It has no box in a room. | Dropping refused lines: one may first be offered after the recall. |
 | A client that had left was unlisted, and still played the room. | Closed frames need a user who has joined. | |
-| `tidemesh chat` went to whichever room the node was in when it woke. | `--room N` says what is meant, and no flag means everybody. | The first state that the command sees, or a file with the last room: after a pause or a restart neither is what the user believes. |
+| `tidemesh chat` went to whichever room the node was in when it woke. | `--room N` says what is meant, and no flag means everybody. | The first state that the command sees, or a file with the last room: after a pause or a restart neither is what the user believes. We tried the first, and a paused node's message still went to everybody. So it does today if its user leaves out `--room`. |
 
 ## Who is where
 

@@ -11,7 +11,7 @@ For text we wrote a marked phrase, and looked for it in `chat`, `chat --saved`, 
 ## What broke
 
 Each has a case in the group `rooms` of [check/cases](../check/cases/README.md), which failed with its trigger and passed without it.
-All six are mended, and each case and its control has since passed once. The probes of rooms passed again, with a fifth storm.
+Each case and its control has since passed once, that of `chat` with the new `--room`: [without it the leak remains](audiences.md#why-nobody-is-heard-in-a-room-that-they-have-left). The probes of rooms passed again, with a fifth storm.
 
 | case | what happened |
 | --- | --- |

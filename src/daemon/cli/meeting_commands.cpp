@@ -53,7 +53,6 @@ Result<bool> follow(Client& client, Duration patience, const std::function<bool(
 struct Following {
   Client client;
   Json state;
-  uint64_t first_audience = 0;  // before the node had caught up
 };
 
 // It has run on through an upgrade. It says "done" before it has saved, and cannot say what it lacks.
@@ -88,9 +87,7 @@ Result<Following> follow_meeting(const Path& socket, Readiness is_ready = nullpt
   if (!is_ready) client->send(api::Browse{R"({"messages": 0})"});
   client->send(api::FollowMeeting{});
   Json state;
-  uint64_t first_audience = 0;
   const Result<bool> waited = follow<api::MeetingState>(*client, kCatchUpPatience, [&](const Json& latest) {
-    if (state.is_null()) first_audience = latest.value("audience", first_audience);
     state = latest;
     return !waits || is_of_older_version(state) || is_kept_out(state) ||
            (state["standing"] == "admitted" && (!is_ready || is_ready(state)));
@@ -99,7 +96,7 @@ Result<Following> follow_meeting(const Path& socket, Readiness is_ready = nullpt
   if (state.is_null()) return fail("the node does not answer; see whether it is paused");
   if (is_of_older_version(state))
     return fail("the running node is of an older version; stop it and start it again, then repeat this");
-  return Following{std::move(*client), std::move(state), first_audience};
+  return Following{std::move(*client), std::move(state)};
 }
 
 Result<Following> look_at_meeting(const Path& socket) { return follow_meeting(socket, nullptr, false); }
@@ -185,10 +182,8 @@ Result<> export_key(const Path& socket) {
 }
 
 // A command shows no room, so only its user can say where they believe they are.
-Result<uint64_t> audience_for(const Following& meeting, RoomNumber meant) {
-  const auto audience = meeting.state.value("audience", uint64_t{0});
-  if (is_closed(AudienceId{meeting.first_audience}) && meeting.first_audience != audience)
-    return fail("you are in another room now, so that was not sent; see `tidemesh rooms`");
+Result<uint64_t> audience_for(const Json& state, RoomNumber meant) {
+  const auto audience = state.value("audience", uint64_t{0});
   const RoomNumber own = room_in(AudienceId{audience});
   if (own == meant) return own == kMainRoom ? 0 : audience;
   if (meant != kMainRoom)
@@ -204,7 +199,7 @@ Result<uint64_t> audience_for(const Following& meeting, RoomNumber meant) {
 Result<> say(const Path& socket, const std::string& text, std::optional<FileId> file, RoomNumber room) {
   Result<Following> following = follow_meeting(socket);
   const Result<Json> said = following.and_then([&](Following& f) {
-    return audience_for(f, room).and_then([&](uint64_t audience) {
+    return audience_for(f.state, room).and_then([&](uint64_t audience) {
       Json action{{"do", "say"}, {"text", text}, {"audience", audience}};
       if (file) action["file"] = file->to_string();
       return act(f.client, action);
