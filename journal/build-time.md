@@ -29,3 +29,13 @@ because a local name of theirs is also in some header, which they may never meet
 units and would bring out new clashes in code that nobody had touched. So the script compiles such files alone.
 
 The linters read each file alone (`-DTIDEMESH_UNITY=OFF`), so a new file that lacks an include still fails. Windows builds use no units.
+
+## A wider rule, and a compiler's wrong code
+
+A rule that knew namespaces took the program from 179 compilations to 122. **It was taken back within twenty minutes: every camera then stayed at its floor,** in the simulator and on 600 real processes.
+
+No name had clashed. `control/target.cpp` had joined the unit of `camera_rate.cpp`, `recent_limits.cpp`, `fair_rate.cpp` and `slowdown.cpp`. Those five alone show the fault under GCC 12.2 at `-O2`, and `target.cpp` with any one of the others does not.
+`-fno-ipa-modref` ends it. `-fno-strict-aliasing`, `-fno-ipa-sra`, `-fno-ivopts` and `-fno-tree-vectorize` do not, and GCC warns of nothing. We found no undefined behaviour by reading, so we take it for the compiler's fault. It has not been reduced further.
+
+The build that users get inlines across all files, and the arm64 build has units that the usual tests do not play. So both now have that flag. What it costs them has not been measured.
+The wider rule can come back once every build has the flag, and the linters have been taught to pass over it.
