@@ -84,8 +84,8 @@ TEST(Chaos, TheMarginIsThatOfTheMostLopsidedLastMileWhateverTheRealOne) {
 
 class ChaosSeed : public testing::TestWithParam<uint64_t> {};
 
-// These break promise 3 or 4. ./dev scoreboard plays them for that.
-const std::set<uint64_t> kKnownBugs{2, 25, 60335, 70109};
+// These break promise 3 or 4. ./dev scoreboard plays them for that, and known.chaos-9 the second.
+const std::set<uint64_t> kKnownBugs{2, 9, 25, 60335, 70109};
 
 TEST_P(ChaosSeed, KeepsThePromises) {
   const Trial trial = try_scenario(draw_scenario(GetParam()));

@@ -79,8 +79,15 @@ TEST_F(AGuestsLastHop, ButNeverForSendingWithoutAWitness) {
 
 TEST_F(AGuestsLastHop, IsTakenToBeEvenForSendingOnceItsUplinkHasBorneALoad) {
   guests_share_of_load_ = 1;
+  most_queue_ = {};
   time_for(4s, 20ms, 20ms);
   EXPECT_EQ(ways(), of(0ms, 19ms));
+}
+
+TEST_F(AGuestsLastHop, StaysOnTheProofAfterALoadWhileNothingBoundsItsQueue) {
+  guests_share_of_load_ = 1;
+  time_for(4s, 20ms, 20ms);
+  EXPECT_EQ(ways(), of(0ms, 0ms));
 }
 
 TEST_F(AGuestsLastHop, StaysOnTheProofBehindAnUploadThatKeepsStill) {

@@ -29,3 +29,18 @@ endfunction()
 known_unlucky_call(half-lost limits/half-lost "MISSED rate_kbps from 10 to 26 s was 3")
 known_unlucky_call(one-near-anchor nasty/one-near-anchor "MISSED served_pairs from 15 to 30 s was 0[.]9[5-7]")
 known_unlucky_call(bucket-relapse outages/bucket-relapse "MISSED rate_kbps from 36 to 61 s was 1[5-9]")
+
+# These fail on about one timing in six, each by one narrow miss: see journal/bug-seven-unlucky-timings.md.
+function(known_near_miss name miss)
+  known_bug(${name} sometimes "(?s)^(?!.*(promise [12]|over cap|MISSED|promise [34](?!${miss}))).*promise [34]${miss}" ${ARGN})
+endfunction()
+set(simulate $<TARGET_FILE:tidemesh-lab> sim --threads 1)
+known_near_miss(lopsided ", slow recovery[^%]*only 97" ${simulate} scenarios/nasty/lopsided.toml)
+known_near_miss(cameras-together ", starved pair[^%]*only 97" ${simulate} scenarios/quick/cameras-together.toml)
+known_near_miss(mostly-walled ", unsteady rate[^%]*, 1?[0-9][.][0-9]% off" ${simulate} scenarios/nasty/mostly-walled.toml)
+known_near_miss(chaos-9 ", unsteady rate"
+  $<TARGET_FILE:tidemesh-lab> chaos --seed 9 --count 1 --out ${CMAKE_CURRENT_BINARY_DIR}/chaos-9)
+set(disabled_chaos $<TARGET_FILE:test_chaos> --gtest_also_run_disabled_tests)
+known_near_miss(whole-after-a-dip ", unsteady rate" ${disabled_chaos} --gtest_filter=Blackouts.DISABLED_ACameraThatADip*)
+known_bug(gateways-freeze sometimes "actual: 3[3-4][0-9][.0-9]* vs 333"
+  ${disabled_chaos} --gtest_filter=Findings.DISABLED_TheDeathOfAGatewayFreezes*)
