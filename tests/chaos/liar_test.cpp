@@ -99,6 +99,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ARelayThatCorruptsSymbols, testing::Values(1, 2,
 TEST(ARelayThatCorruptsOnlySpeech, IsDroppedToo) {
   std::string call{kCall};
   call.replace(call.find("talking = 1"), 11, "talking = 4");
+  // Among fewer, gateways send nearly all speech themselves, and the liar has next to none to spoil.
+  call.replace(call.find("count = 44"), 10, "count = 90");
   const Scenario scenario = parse_scenario(call).value();
   Record record{scenario, draw_cast(scenario).value()};
   simulate(record, {.design = honest_or_liar<Track::speech>});
