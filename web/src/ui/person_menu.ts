@@ -34,8 +34,8 @@ export class PersonMenu {
       button(t(label), () => (this.dialog.close(), run()), className);
     const choices = [
       choice(this.meeting.pinned === id ? "Unpin" : "Pin for me", () => this.meeting.togglePin(id)),
-      ...(this.meeting.isSelf(id) ? [] : [choice("Write in private", () => this.writeTo(person))]),
       ...this.orders(person).map(([label, action]) => choice(label, () => this.give(action))),
+      ...(this.meeting.isSelf(id) ? [] : [choice("Write in private", () => this.writeTo(person))]),
     ];
     // A chair has to be dismissed first.
     if (this.meeting.state.chair && !person.chair)
