@@ -200,3 +200,7 @@ With nothing else running, both browsers then played 100%.
 
 No test changed, but **their conditions are kinder.** They used to run beside the linters and the sanitized build, which were in the idle class. There `page.guest_nats` played 95.0 to 99.5% of frames against its 98, and `page.guest_camera` 97.8%,
 while other builds ran too and the machine's host took up to a tenth of its time. With nothing else running, the same programs passed `guest_nats`' share, and played 100% in `guest_camera`. Whether 374181e1 would have passed under that load was not tried.
+
+## Seven unlucky timings
+
+**These are eased.** [Their entry](bug-seven-unlucky-timings.md) names each, with its figures.

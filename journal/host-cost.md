@@ -55,6 +55,9 @@ So where one core is enough, nothing is gained, and the third run had a guest th
 
 The old code's run on those last hosts was void, since their network had broken. **So the threads have shown no gain at full size yet.**
 
+With the rest of that day's work, at c5b42f8d, seed 33 served 24% of pairs before its failure and 5% after, with 68% of frames on time, on 49 hosts. The busiest node took 0.94 of a core, in all its threads.
+08790707 had served 13 and 4% on that seed, with 44% on time, but on other hosts.
+
 ## What we guessed wrong
 
 - **That the cap on a strained node's offer had cut the hosts' room.** It binds only what they offer to members.

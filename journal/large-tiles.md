@@ -48,6 +48,9 @@ On seeds that nothing was tuned on, at 0ceb0ab5, with pods. Cells are before the
 It is [the downlink's](guests-probe.md), with the load sent by the guest on its lane, whose window stays open. Each timed message asks for the next few packets. A round counts only if 85% of them came, and on time, so a page that is late or sends nothing stays on the proof.
 33 of the 34 guests' cameras had passed by 22 s. One on 5 Mbit/s can be overrun once, by 23 ms, since its frames had seemed to prove more. Voices, and cameras on slower lines, keep the old rule.
 
+**As first built it played frames late** behind an upload on a very fast line. [It now proves less](bug-seven-unlucky-timings.md#one-that-was-no-luck), and the figures above are from before that.
+With that mend and the same day's other changes, `real-small` serves 89.4, 99.1 and 97.7% of its pairs over the whole of seeds 201 to 203, and 66, 97 and 93% of large tiles.
+
 ## A loss on a sparse line
 `quick/door-rush` fell to 97.6% on its own timing, against a floor of 98. Its misses were mobile guests with 76 ms in hand and a round trip of 46.
 Each new packet put off the probe for the one before, so a loss showed only a round trip after the next frame. A fragment that was followed by a pause now keeps its own timer, and the test serves 99.5%. More mixes [had not helped](short-hosts.md#what-failed), probably because a newcomer has seen no loss, and so gets none.

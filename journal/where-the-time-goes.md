@@ -112,3 +112,34 @@ By 16 s it is 10 kB/s, and 60 datagrams a second of bare timings. So the rest on
 ## Wide datagrams, and speech first
 
 **The question for many machines:** do datagrams of 1,444 bytes, and speech that goes round stalling nodes, gain at full size what they gain in the simulator?
+
+Each row is a pair of runs on the same 48 hosts, as **08790707 → new.** No run played a wrong or late frame.
+
+| new | hosts, seed | nodes on hosts that lag, % | pairs served, % | sound pairs, % | speech, % | datagrams a node and second |
+| --- | --- | --- | --- | --- | --- | --- |
+| c76c97af | as found, 41 | 16 → 25 | **75 → 56** | **88 → 78** | 99.2 → 99.4 | 3,390 → 3,230 |
+| c5b42f8d | as found, 45 | 6 → 4 | 88 → 87 | 96.9 → 94.8 | 99.7 → 99.6 | 3,400 → 3,040 |
+| | as found, 46 | 4 → 13 | **90 → 79** | 94.9 → 94.4 | 99.7 → 99.6 | 3,390 → 3,120 |
+| | two thirds slowed, 47 | 6 → 11 | 3 → 8 | 4 → 10 | **87.4 → 96.2** | 3,700 → 3,370 |
+
+**Speech gains where most hosts are slow, and datagrams fall by a tenth. Pairs gain nothing,** and may have lost a point or two among the sound. A node takes 0.13 of a core, as before.
+Two more pairs on seed 41, with slowed hosts, were void: some hosts' network had broken. In the one whole run of those, with a quarter slowed, c76c97af served 34% of pairs and 97.3% of speech.
+Three pairs with 0b461da8 served no pair at all, since [the compiler had kept every camera at its floor](build-time.md#a-wider-rule-and-a-compilers-wrong-code). Beside them 08790707 served 44 and 52% on hosts as found, of which 27 to 31% lagged.
+
+| c5b42f8d | the limit | seed 45 | 46 |
+| --- | --- | --- | --- |
+| a frame at a viewer, ms: typical / slowest 1% | 33 / 79 | 73 / missed | 75 / missed |
+| half of its viewers have played it |  | 71 / 107 | 73 / 109 |
+| 90% have |  | 97 / missed | 101 / missed |
+| the last has | 86 / 100 | missed / missed | missed / missed |
+| phase 1: another region's first viewer has |  | 43 / 87 | 44 / 86 |
+| phase 2, from then: half of that region |  | 30 / 56 | 31 / 57 |
+| phase 2: 90% of it |  | 40 / missed | 43 / missed |
+| phase 2: its last |  | 73 / missed | 75 / missed |
+| the start: s until half, 90% and all nodes have every picture | 0.3 | 2.1, 3.7, 34.9 | 2.3, 2.9, 46.3 |
+| a node computes, % of its time: typical; 90th percentile | | 8.9; 13.6 | 9.2; 13.4 |
+| is in the kernel | | 3.3; 6.6 | 3.3; 6.8 |
+| waits for a core | | 3.3; 7.8 | 3.8; 10.6 |
+| waits for the disk, if the kernel counts that | | 0.0; 0.0 | 0.0; 0.0 |
+| sleeps until its next turn | | 84.3; 88.7 | 82.8; 88.0 |
+| who was last: on a host that lags, % of frames; of nodes | | 62; 4 | 62; 13 |
