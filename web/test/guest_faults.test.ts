@@ -138,6 +138,11 @@ test("a removed guest stays out at a host that has missed the order", async (t) 
   const host = await hostAmong(ben, offices);
   const other = offices.find((office) => office !== host)!;
   await eventually("the chair lists it", async () => /Ben/.test(await tidemesh(chair.state, "attendance")));
+  // So that the two beyond the cut are a majority.
+  await eventually(
+    "all three keep the record",
+    async () => JSON.parse(await tidemesh(chair.state, "chair", "show", "--json")).keepers?.length === 3,
+  );
   await t.test("it is given the order", async (meanwhile) => {
     await spoilNetwork(meanwhile, `ip saddr ${BROWSERS} ip daddr ${other.address} drop`);
     await cutOff(t, [other]);
