@@ -67,3 +67,8 @@ What could still go:
 - The receipts for orders, about 500 with `OrderCustody`, if blocks listed all orders. A chair on the small side of a cut would then never hear that an order is safe.
 
 Neither is a guess that the keepers replace, and both together would not be enough.
+
+## How long an answer waits for three copies
+
+It waited 3 s. On a busy machine, among four members with slow disks who had just met, a ballot was then answered with "fewer than three". We take it that the fourth had yet to become a keeper; that was not traced.
+It now waits up to the 10 s that the changelog names.

@@ -82,7 +82,9 @@ std::optional<size_t> ActionReply::Write::copies(Instant now, meeting::Meeting& 
   if (!entry) return meeting::Custody::kCopies;
   if (const std::optional<size_t> copies = meeting.history().copies(*entry)) {
     const size_t others = meeting.roster().other_nodes();
-    return *copies >= std::min(meeting::Custody::kCopies, others) || now >= since + kKeepersPatience
+    // A newcomer with a slow disk takes some seconds to become a keeper.
+    return *copies >= std::min(meeting::Custody::kCopies, others) ||
+                   now >= since + meeting::Verdict::kLongestWait
                ? copies
                : std::nullopt;
   }
