@@ -204,3 +204,8 @@ while other builds ran too and the machine's host took up to a tenth of its time
 ## Seven unlucky timings
 
 **These are eased.** [Their entry](bug-seven-unlucky-timings.md) names each, with its figures.
+
+## A caller's ballot
+
+**This one is eased, and has had no second reader.** `Confirmed.SoIsTheBallotOfACaller` asked that a ballot has three copies as soon as it is counted. With the keepers' offers it is counted once a majority has it, and a caller is rightly told if the copies are then few.
+That happened once under the sanitizers. The test now waits until the node no longer says so, and checks each disk as before. The mend would be to wait for the copies, as `vote` does.
