@@ -71,7 +71,7 @@ void Guests::begin_uplink_probe(Instant now, Guest& guest) {
   LastHop& hop = guest.last_hop;
   const Intake& intake = guest.intake;
   if (!intake.rate || intake.uplink.is_opening(now) || now < hop.uplink_probe().wanted_at() ||
-      hop.probe().is_running())
+      hop.probe().is_running() || hop.base() / 2 >= context_.deadline)
     return;
   const Rate room = intake.uplink.capacity() * kShareOfUplink - intake.rate->target() * kLineBytesOfACamera;
   if (room < LineProbe::kUsualLoad * 0.5) return;
