@@ -495,7 +495,9 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     Room::deliver(from, to, arrived, datagram);
     // A letter can also prompt a node to write an entry of its own.
     const auto has_come = [&](const Archive::Item& item) {
-      return item.arrival >= before && archive.find(item.position.second)->author != to.id;
+      if (item.arrival < before) return false;
+      const std::optional<Entry> entry = archive.find(item.position.second);
+      return !entry || entry->author != to.id;  // a stub is never a node's own
     };
     for (const Section section : kHistorySections) {
       if (archive.arrivals() != before && arrived == now &&

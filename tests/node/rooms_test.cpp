@@ -221,8 +221,9 @@ TEST_F(Audiences, ARestartKeepsAnAssignmentAndAChoiceAndCatchesUpWithAMove) {
   divide();
   ASSERT_TRUE(act(2, {.verb = Do::room, .text = "main"}));
   talk_for(200ms);
+  const std::string absent = id(4);
   call.machines[4].node.reset();
-  assign(4, "1");
+  ASSERT_TRUE(act(kChair, {.verb = Do::assign, .who = absent, .text = "1"}));
   for (const size_t each : {1, 2, 4}) restart(each);
   talk_for(6s);
   EXPECT_THAT(who_hears_whom(), ElementsAre("25", "4", "05", "", "1", "02"));
