@@ -143,3 +143,7 @@ Three pairs with 0b461da8 served no pair at all, since [the compiler had kept ev
 | waits for the disk, if the kernel counts that | | 0.0; 0.0 | 0.0; 0.0 |
 | sleeps until its next turn | | 84.3; 88.7 | 82.8; 88.0 |
 | who was last: on a host that lags, % of frames; of nodes | | 62; 4 | 62; 13 |
+
+## Where sound pairs are lost
+
+**The question for many machines:** one pair in twenty is unserved though both its ends are on hosts that keep time. Which frames does it miss, and why? One machine cannot hold 600 nodes, and its late nodes are all late together.
