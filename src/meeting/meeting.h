@@ -310,6 +310,7 @@ class Meeting {
   PeerId node_of(const Member& person) const;
   Result<> choose(Instant now, const Action& action);
   Result<> check_may_caption(const PeerId& author) const;
+  bool may_be_thought_in_a_room(Instant now);
   Result<EntryId> say(Instant now, const Action& action);
   Result<EntryId> whisper(Instant now, const Action& action);
   PrivateWords::Hooks word_hooks();
@@ -332,6 +333,8 @@ class Meeting {
   Amender amender_;
   Allowance captioning_;
   audience::Placement placement_;
+  Instant rooms_open_at_ = kLongAgo;
+  EntryId recall_known_ = 0;  // the order on rooms under which the user last wrote
   mutable PeopleByRoom by_room_;
   mutable uint64_t by_room_version_ = 0;
   PrivateWords words_{log_, mesh_, outbox_, word_hooks()};

@@ -6,8 +6,15 @@
 #include "meeting/room_orders.h"
 
 namespace tidemesh::meeting {
+namespace {
+
+// Longer than any call, and over before the next day's.
+constexpr auto kRoomsLinger = 12h;
+
+}  // namespace
 
 void Meeting::review_placement(Instant now, bool has_new_orders, const std::set<PeerId>& choosers) {
+  if (!placement_.plan().rooms.empty()) rooms_open_at_ = now;
   bool has_changed = false;
   if (has_new_orders) has_changed = placement_.set_plan(now, plan_in(log_), wishes_in(log_));
   for (const PeerId& id : choosers) has_changed |= placement_.set_wish(now, id, wish_of(log_, id));
@@ -109,12 +116,27 @@ Result<> Meeting::check_may_caption(const PeerId& author) const {
   return {};
 }
 
+// A node that slept through a recall has seen it late, and one that was started since has only its date.
+bool Meeting::may_be_thought_in_a_room(Instant now) {
+  const Entry* order = log_.find({kTopic<Rooms>});
+  if (order == nullptr) return false;
+  if (!order->as<Rooms>()->names.empty()) return true;
+  return order->name() != recall_known_ &&
+         (now < rooms_open_at_ + kRoomsLinger || moment(now).today < order->stamp + kRoomsLinger / 1ms);
+}
+
+// Words go only to the audience that their writer names. None need be named where there can be no doubt.
 Result<EntryId> Meeting::say(Instant now, const Action& action) {
   const PeerId& self = mesh_.self().id;
   const AudienceId company = placement_.company_of(self);
+  if (!action.audience && may_be_thought_in_a_room(now))
+    return fail(
+        "this call has had working groups, so say whom that is for: --room main for everybody, or --room "
+        "NUMBER (in the API, 'audience'). It was not sent");
   if (action.audience.value_or(company) != company)
     return fail(
         "you are in another room now, so that was not sent; send it again if it is meant for this one");
+  if (const Entry* order = log_.find({kTopic<Rooms>})) recall_known_ = order->name();
   if (!is_closed(company)) return history_.say(history_moment(now), action.text, action.file);
   if (action.file) return fail("files go to the whole meeting, so they can be sent only from the main room");
   if (action.text.size() > Enclosure::kMostTextBytes)

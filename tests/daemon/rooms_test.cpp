@@ -64,7 +64,9 @@ TEST_F(AWorkingGroup, IsWrittenToOnlyByItsNumberAndNeverReplacedByEverybody) {
   EXPECT_THAT(tell(ben, "chat --room 1 early").out, HasSubstr(" to room 1"));
   recall();
   EXPECT_EQ(tell(ben, "chat --room 1 unmeant").exit_code, 1);
-  EXPECT_EQ(tell(ben, "chat late").exit_code, 0);
+  EXPECT_THAT(tell(ben, "chat unmeant").err, HasSubstr("--room main"));
+  EXPECT_EQ(tell(ben, "chat --room main late").exit_code, 0);
+  EXPECT_EQ(tell(ben, "chat later").exit_code, 0);
   EXPECT_THAT(tell(ben, "chat").out, Not(HasSubstr("unmeant")));
 }
 

@@ -74,6 +74,10 @@ class Audiences : public testing::Test {
       }
     }
   }
+  meeting::Action message(size_t writer, const std::string& text) {
+    return {.verb = Do::say, .text = text, .audience = placement(writer).company_of(call[writer].id())};
+  }
+
   // Whom each listener hears in the next second. It must be all that they say, or nothing.
   std::vector<std::string> who_hears_whom() {
     heard.clear();
@@ -243,15 +247,15 @@ TEST_F(Audiences, RoomsGoOnAndPeopleChooseWithNoChairThere) {
 
 TEST_F(Audiences, ARoomsChatIsSavedByAllAndReadOnlyByThoseWhoWereInIt) {
   divide();
-  const auto said = act(1, {.verb = Do::say, .text = "the well is dry"});
+  const auto said = act(1, message(1, "the well is dry"));
   ASSERT_TRUE(said);
   talk_for(2s);
   EXPECT_EQ(call[1].meeting().state_of_parts(*said, 1), meeting::ChatState::sent);
   assign(2, "2");
   assign(5, "1");
   talk_for(1s);
-  ASSERT_TRUE(act(1, {.verb = Do::say, .text = "and the pump"}));
-  ASSERT_TRUE(act(kChair, {.verb = Do::say, .text = "five minutes"}));
+  ASSERT_TRUE(act(1, message(1, "and the pump")));
+  ASSERT_TRUE(act(kChair, message(kChair, "five minutes")));
   talk_for(2s);
   restart(2);
   talk_for(3s);
@@ -270,11 +274,32 @@ TEST_F(Audiences, NothingThatGoesToEverybodyCanBeSentFromARoomByMistake) {
   divide();
   const AudienceId room = placement(1).company_of(call[1].id());
   EXPECT_FALSE(call[1].meeting().caption(call.now, {.text = "overheard"}));
-  EXPECT_THAT(refusal(1, {.verb = Do::say, .text = "map.png", .file = FileId{}}), HasSubstr("main room"));
+  EXPECT_THAT(refusal(1, {.verb = Do::say, .text = "map.png", .file = FileId{}, .audience = room}),
+              HasSubstr("main room"));
   ASSERT_TRUE(act(kChair, {Do::recall}));
   talk_for(1s);
   EXPECT_THAT(refusal(1, {.verb = Do::say, .text = "between us", .audience = room}),
               HasSubstr("another room"));
+}
+
+TEST_F(Audiences, AMessageThatNamesNoAudienceIsRefusedUntilItsWriterShowsThatTheyKnowOfTheRecall) {
+  const meeting::Action plain{.verb = Do::say, .text = "plain"};
+  EXPECT_TRUE(act(1, plain));
+  divide();
+  EXPECT_THAT(refusal(1, plain), HasSubstr("--room"));
+  assign(1, "main");
+  talk_for(1s);
+  EXPECT_TRUE(act(1, message(1, "named")));
+  EXPECT_THAT(refusal(1, plain), HasSubstr("--room"));
+  ASSERT_TRUE(act(kChair, {Do::recall}));
+  talk_for(1s);
+  restart(2);
+  talk_for(3s);
+  for (const size_t writer : {1, 2}) {
+    EXPECT_THAT(refusal(writer, plain), HasSubstr("--room"));
+    EXPECT_TRUE(act(writer, message(writer, "named")));
+    EXPECT_TRUE(act(writer, plain));
+  }
 }
 
 TEST_F(Audiences, BadOrdersAreRefusedWithAReason) {
@@ -440,13 +465,13 @@ TEST_F(CrowdedAudiences, ALongMessageGoesInPartsOfWhichEachPersonReadsOne) {
   talk_for(1s);
   const std::string text(meeting::Enclosure::kMostTextBytes, 'x');
   call[1].set_name(call.now, std::string(meeting::kMaxLabelBytes, 'n'));
-  const auto said = act(1, {.verb = Do::say, .text = text});
+  const auto said = act(1, message(1, text));
   talk_for(3s);
   EXPECT_EQ(call[kChair].meeting().history().transcript().order().size(), 2);
   EXPECT_EQ(call[1].meeting().state_of_parts(said.value(), 2), meeting::ChatState::sent);
   for (size_t reader = 1; reader < call.machines.size(); ++reader)
     EXPECT_THAT(readable_at(reader), ElementsAre(text));
-  EXPECT_THAT(refusal(1, {.verb = Do::say, .text = text + "x"}), HasSubstr("600 bytes"));
+  EXPECT_THAT(refusal(1, message(1, text + "x")), HasSubstr("600 bytes"));
 }
 
 }  // namespace

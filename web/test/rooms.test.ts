@@ -123,9 +123,16 @@ test("a meeting divides, writes in private, comes back and is interpreted", asyn
     await tidemesh(chair.state, "chair", "captioner", BEN.name);
     await ben.getByText("You are writing the captions.").first().waitFor();
     assert.ok(await ben.locator("#caption-text").isHidden(), "a caption can be typed in a room");
+    await ben.locator("#chat-text").fill("between us");
     await button(ada, "Recall everybody").click();
     await button(ada, "Recall").click();
     await ben.locator("#room-chip").waitFor({ state: "hidden" });
+    for (let again = 0; again < 3; again++) await ben.locator("#chat-text").press("Enter");
+    await ben.getByText("You began that in another room").first().waitFor();
+    await ben.locator("#chat-text").fill("we are back");
+    await button(ben, "Send it to everybody").click();
+    await ben.locator("#chat-list").getByText("we are back").waitFor();
+    assert.doesNotMatch(await ben.locator("#chat-list").innerText(), /between us/);
     await ben.locator("#caption-text").waitFor();
     await tidemesh(chair.state, "chair", "captioner");
     await button(ben, "Unmute").waitFor();

@@ -34,14 +34,14 @@ Result<Bytes> read_file_to_send(const Path& path) {
   });
 }
 
-Result<> send_file(const Path& socket, const Path& path, std::string name) {
+Result<> send_file(const Path& socket, const Path& path, std::string name, std::optional<RoomNumber> room) {
   if (name.empty()) name = path.filename().string();
   return read_file_to_send(path).and_then([&](const Bytes& bytes) -> Result<> {
     if (!meeting::is_file_name(as_typed(name)))
       return fail("a name must be plain text, of up to {} bytes; give one with --name", kMaxFileNameBytes);
     return Client::connect(socket)
         .and_then([&](Client client) { return put_file(client, bytes); })
-        .and_then([&](const FileId& file) { return say(socket, name, file); });
+        .and_then([&](const FileId& file) { return say(socket, name, file, room); });
   });
 }
 
@@ -139,8 +139,10 @@ void add_file_commands(const AddCommand& add, NodePaths paths) {
 
   const auto subject = std::make_shared<std::string>();
   const auto name = std::make_shared<std::string>();
+  const auto room = std::make_shared<std::optional<RoomNumber>>();
   CLI::App& send = add(&file, "send", "Send a file of up to 25 MB, and wait until others have it",
-                       [=] { return send_file(paths.socket, *subject, *name); });
+                       [=] { return send_file(paths.socket, *subject, *name, *room); });
+  add_room_option(send, *room);
   send.add_option("path", *subject, "Such as report.pdf")->required();
   send.add_option("--name", *name, "What the chat calls it (default: its own name)");
 

@@ -182,12 +182,13 @@ Result<> export_key(const Path& socket) {
 }
 
 // A command shows no room, so only its user can say where they believe they are.
-Result<uint64_t> audience_for(const Json& state, RoomNumber meant) {
+Result<Json> audience_for(const Json& state, std::optional<RoomNumber> meant) {
   const auto audience = state.value("audience", uint64_t{0});
   const RoomNumber own = room_in(AudienceId{audience});
-  if (own == meant) return own == kMainRoom ? 0 : audience;
-  if (meant != kMainRoom)
-    return fail("you are not in room {}, so that was not sent; see `tidemesh rooms`", meant);
+  if (own == meant) return Json{{"audience", own == kMainRoom ? 0 : audience}};
+  if (own == kMainRoom && !meant) return Json::object();
+  if (meant > kMainRoom)
+    return fail("you are not in room {}, so that was not sent; see `tidemesh rooms`", *meant);
   return fail(
       "you are in a working group, so that was not sent to everybody; `tidemesh chat --room {} TEXT` writes "
       "to the group",
@@ -196,11 +197,23 @@ Result<uint64_t> audience_for(const Json& state, RoomNumber meant) {
 
 }  // namespace
 
-Result<> say(const Path& socket, const std::string& text, std::optional<FileId> file, RoomNumber room) {
+CLI::Option* add_room_option(CLI::App& command, std::optional<RoomNumber>& room) {
+  const auto from_name = [](const std::string& word) { return word == "main" ? "0" : word; };
+  return command
+      .add_option_function<unsigned>(
+          "--room", [&room](unsigned number) { room = static_cast<RoomNumber>(number); },
+          "Whom it is for, in a call that has had working groups: main for everybody, or your room's number")
+      ->transform(whole_number())
+      ->transform(from_name)
+      ->check(CLI::Range(0U, unsigned{kMostRooms}));
+}
+
+Result<> say(const Path& socket, const std::string& text, std::optional<FileId> file,
+             std::optional<RoomNumber> room) {
   Result<Following> following = follow_meeting(socket);
   const Result<Json> said = following.and_then([&](Following& f) {
-    return audience_for(f.state, room).and_then([&](uint64_t audience) {
-      Json action{{"do", "say"}, {"text", text}, {"audience", audience}};
+    return audience_for(f.state, room).and_then([&](Json action) {
+      action.update({{"do", "say"}, {"text", text}});
       if (file) action["file"] = file->to_string();
       return act(f.client, action);
     });
@@ -232,7 +245,7 @@ Result<> say(const Path& socket, const std::string& text, std::optional<FileId> 
                 describe_pending(meeting));
   if (!*settled)
     return fail("too few members have the message yet; the node goes on trying, so do not send it again");
-  const std::string to = room == kMainRoom ? "" : fmt::format(" to room {}", room);
+  const std::string to = room > kMainRoom ? fmt::format(" to room {}", *room) : "";
   fmt::print("{}\n", state == "sent" ? "sent" + to
                                      : "delivered" + to + ", and saved by fewer than three other members");
   return {};
@@ -468,7 +481,7 @@ void add_chair(const AddCommand& add, NodePaths paths) {
 void add_chat(const AddCommand& add, NodePaths paths) {
   struct Flags {
     std::vector<std::string> words;
-    unsigned room = kMainRoom;
+    std::optional<RoomNumber> room;
     bool follow = false;
     bool json = false;
     // --saved needs no running node, and prints hidden messages too; no gain was measured. Off, because the
@@ -481,16 +494,12 @@ void add_chat(const AddCommand& add, NodePaths paths) {
       add(nullptr, "chat", "Send a message and wait until others have it, or print the chat", [flags, paths] {
         if (flags->saved) return print_saved_chat(paths.state, flags->json);
         for (std::string& word : flags->words) std::erase(word, kLiteralMark);
-        return flags->words.empty() ? print_chat(paths, flags->follow, flags->json)
-                                    : say(paths.socket, CLI::detail::join(flags->words, " "), {},
-                                          static_cast<RoomNumber>(flags->room));
+        return flags->words.empty()
+                   ? print_chat(paths, flags->follow, flags->json)
+                   : say(paths.socket, CLI::detail::join(flags->words, " "), {}, flags->room);
       });
   CLI::Option* text = chat.add_option("text", flags->words, "The message");
-  chat.add_option("--room", flags->room,
-                  "Write to this working group, in which you must be, and not to everybody")
-      ->transform(whole_number())
-      ->check(CLI::Range(1U, unsigned{kMostRooms}))
-      ->needs(text);
+  add_room_option(chat, flags->room)->needs(text);
   CLI::Option* follows =
       chat.add_flag("--follow", flags->follow, "Go on printing messages as they come")->excludes(text);
   chat.add_flag("--saved", flags->saved, "Print every message on this node's disk, hidden ones too")

@@ -10,7 +10,8 @@
 
 namespace CLI {
 class App;
-}
+class Option;
+}  // namespace CLI
 
 // `tidemesh chair`, `chat`, `hand`, `attendance` and `meetings`.
 namespace tidemesh {
@@ -29,10 +30,11 @@ inline constexpr char kLiteralMark = '\0';
 using AddCommand = std::function<CLI::App&(CLI::App* parent, const std::string& name,
                                            const std::string& purpose, std::function<Result<>()> action)>;
 
-// Sends a message, waits until it is safe, and prints how far it has come. It goes to that working group, or
-// else to everybody, and is refused while the user is anywhere else.
-Result<> say(const std::filesystem::path& socket, const std::string& text, std::optional<FileId> file = {},
-             RoomNumber room = kMainRoom);
+CLI::Option* add_room_option(CLI::App& command, std::optional<RoomNumber>& room);
+// Sends a message, waits until it is safe, and prints how far it has come. It is refused unless the user is
+// in that room. With none, it is for everybody, and is refused if the user may believe otherwise.
+Result<> say(const std::filesystem::path& socket, const std::string& text, std::optional<FileId> file,
+             std::optional<RoomNumber> room);
 // Gives each message once, in order. Fails afterwards if there may be more.
 Result<> read_chat(NodePaths paths, bool keep_following,
                    const std::function<void(const nlohmann::json&)>& show);

@@ -1,3 +1,4 @@
+import { MAIN_ROOM } from "../audience/model";
 import type { Connection } from "../node/connection";
 import type { ChatMessage } from "../node/model";
 import { utf8, write } from "../node/bytes";
@@ -171,7 +172,8 @@ export class Files {
     signal.throwIfAborted();
     if (this.node.isGuest) this.keepUnsent(task);
     task.isPosted = true;
-    if (await this.node.insist({ do: "say", text: task.name, file: id }, () => !signal.aborted)) return;
+    const message = { do: "say", text: task.name, file: id, audience: MAIN_ROOM } as const;
+    if (await this.node.insist(message, () => !signal.aborted)) return;
     throw new Error(UNCONFIRMED);
   }
 

@@ -33,6 +33,8 @@ export class Composer {
 
   /** The room in which what is in the box was begun. */
   private typedIn: number | undefined;
+  /** Only this gives it another audience: Enter and Send are pressed without looking. */
+  private readonly redirect = byId("chat-redirect");
 
   constructor(private readonly meeting: Meeting) {
     this.outbox = new Outbox(meeting, ({ id }) => {
@@ -54,6 +56,11 @@ export class Composer {
     this.box.addEventListener("input", () => {
       this.typedIn = this.box.value ? (this.typedIn ?? meeting.rooms.company) : undefined;
     });
+    this.redirect.addEventListener("click", () => {
+      this.typedIn = meeting.rooms.company;
+      this.send();
+      this.box.focus();
+    });
     void meeting.node.meetingId.then((id) => this.keepDraft(id));
   }
 
@@ -63,9 +70,15 @@ export class Composer {
     for (const name of ["placeholder", "aria-label"])
       setAttribute(this.box, name, t(isInGroup ? "Write to this room" : "Write to everybody"));
     setHidden(byId("chat-attach"), isInGroup);
+    setHidden(this.redirect, !this.isForAnotherRoom);
+    setText(this.redirect, t(isInGroup ? "Send it to this room" : "Send it to everybody"));
     if (this.heldLetter && this.box.value === "") this.outbox.drop(this.heldLetter);
     this.rows.show(this.outbox.letters.filter(({ id }) => id !== this.held?.id));
     setText(byId("chat-send"), t(this.isSending ? "Sending…" : "Send"));
+  }
+
+  private get isForAnotherRoom(): boolean {
+    return this.typedIn !== undefined && this.typedIn !== this.meeting.rooms.company;
   }
 
   private get heldLetter(): Letter | undefined {
@@ -83,13 +96,8 @@ export class Composer {
     meeting.files.acceptQuickOffers();
     if (!text || this.isSending) return;
     if (!meeting.node.connected) return meeting.tellNotDone("Your message was not sent");
-    const typedIn = this.typedIn ?? meeting.rooms.company;
-    if (typedIn !== (this.typedIn = meeting.rooms.company))
-      return meeting.news.tell(
-        "room",
-        "warn",
-        "You are in another room now. Press Send again if that is meant for this one.",
-      );
+    if (this.isForAnotherRoom)
+      return meeting.news.tell("room", "warn", "You began that in another room, so it was not sent.");
     if (heldLetter?.text === text) return outbox.retry(heldLetter, meeting.rooms.company);
     if (heldLetter) outbox.drop(heldLetter);
     this.held = { id: outbox.add(text).id, typed };

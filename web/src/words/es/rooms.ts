@@ -32,8 +32,10 @@ export const rooms = {
   "You are now in: {room}. A move turns your microphone off.":
     "Ahora está en: {room}. Al cambiar de sala se apaga su micrófono.",
   "Write to this room": "Escriba a esta sala",
-  "You are in another room now. Press Send again if that is meant for this one.":
-    "Ahora está en otra sala. Pulse Enviar de nuevo si el mensaje es para esta.",
+  "You began that in another room, so it was not sent.":
+    "Empezó ese mensaje en otra sala, así que no se envió.",
+  "Send it to this room": "Enviarlo a esta sala",
+  "Send it to everybody": "Enviarlo a todos",
   "Their room": "Su sala asignada",
   "Move them": "Mover",
   "See more in Rooms": "Ver más en Salas",
