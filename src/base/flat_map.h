@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/prefetch.h"
+#include "base/search.h"
 
 namespace tidemesh {
 
@@ -61,14 +62,7 @@ class FlatMap {
   Iterator end() const { return {values_.data() + values_.size()}; }
 
  private:
-  // As std::lower_bound, whose branches the processor would guess wrong half of the time.
-  size_t position(Key key) const {
-    size_t first = 0;
-    for (size_t left = keys_.size(); left > 0; left /= 2) {
-      first += (keys_[first + left / 2] < key) * (left - left / 2);
-    }
-    return first;
-  }
+  size_t position(Key key) const { return count_below(keys_, key); }
 
   // A stream's frames in flight fit in the table itself, which saves two waits for memory.
   static constexpr size_t kInPlace = 8;

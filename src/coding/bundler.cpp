@@ -17,7 +17,10 @@ constexpr int kSlackForWait = 4;
 // A record that is cut is lost with either datagram. Speech is shorter than this.
 constexpr size_t kLeastPieceBytes = 200;
 static_assert(bundle::kMaxRecordBytes <= kLeastPieceBytes + bundle::kRoomBytes);
-constexpr size_t kMaxMessageBytes = bundle::kFullBytes + 5;
+// With a byte that the transport puts in front.
+constexpr size_t kMaxMessageBytes = bundle::kFullBytes + 6;
+// Of a plain bundle: where its body begins, and its records.
+constexpr size_t kBodyAt = 3, kRecordsAt = 7;
 // Beyond the least round trip, a loss shows only when the next datagram is acknowledged, through jitter and
 // both ends' batches. 12 ms missed over twice as many frames; 30 ms a third fewer, for 3% more bytes.
 constexpr Duration kResendMargin = 22ms;
@@ -50,9 +53,13 @@ void Bundler::note_line(Duration rtt, const LineReport& report) {
   lost_bytes_ = lost_bytes_ * kLossKept + static_cast<double>(report.lost_bytes);
 }
 
+size_t Bundler::room() const {
+  return bundle::kRoomBytes + kRecordsAt - std::max(open_.bytes.size(), kRecordsAt);
+}
+
 void Bundler::add(Instant now, ByteView record, Instant expires, bool urgent, bool is_worth_a_mix) {
   TM_CHECK(record.size() <= bundle::kMaxRecordBytes);
-  const size_t room = bundle::kRoomBytes - open_.bytes.size();
+  const size_t room = this->room();
   if (record.size() > room && room < kLeastPieceBytes) {
     close(now, 0);
   } else if (record.size() > room) {
@@ -65,13 +72,16 @@ void Bundler::add(Instant now, ByteView record, Instant expires, bool urgent, bo
 }
 
 void Bundler::add_at_once(Instant now, ByteView record, Instant expires, bool urgent) {
-  if (record.size() > bundle::kRoomBytes - open_.bytes.size()) close(now, 0);
+  if (record.size() > room()) close(now, 0);
   add(now, record, expires, urgent, /*is_worth_a_mix=*/false);
   close(now, 0);
 }
 
 void Bundler::append(Instant now, ByteView bytes, Instant expires, bool urgent, bool is_worth_a_mix) {
-  open_.bytes.reserve(bundle::kRoomBytes);
+  if (open_.bytes.empty()) {
+    open_.bytes.reserve(kMaxMessageBytes);
+    open_.bytes.resize(kRecordsAt);
+  }
   Writer{open_.bytes}.bytes(bytes);
   open_.expires = std::max(open_.expires, expires);
   open_.urgent |= urgent;
@@ -88,22 +98,18 @@ void Bundler::append(Instant now, ByteView bytes, Instant expires, bool urgent, 
 
 void Bundler::close(Instant now, size_t cut_bytes) {
   if (open_.bytes.empty()) return;
-  Message& closed = ready_.emplace_back(Message{{}, open_.expires, open_.urgent});
-  closed.bytes.reserve(kMaxMessageBytes);
-  Writer out{closed.bytes};
-  out.u8(bundle::kPlain);
-  out.u16(number_);
-  const size_t body_at = out.size();
-  out.u16(static_cast<uint16_t>(continued_bytes_));
-  out.u16(static_cast<uint16_t>(open_.bytes.size() - continued_bytes_ - cut_bytes));
-  out.bytes(open_.bytes);
-  const auto earned = static_cast<size_t>(static_cast<double>(open_.bytes.size()) *
+  const size_t record_bytes = open_.bytes.size() - kRecordsAt;
+  const std::array<uint16_t, 3> header{number_, static_cast<uint16_t>(continued_bytes_),
+                                       static_cast<uint16_t>(record_bytes - continued_bytes_ - cut_bytes)};
+  open_.bytes.front() = bundle::kPlain;
+  std::memcpy(&open_.bytes[1], header.data(), sizeof header);
+  const ByteView body = ByteView{open_.bytes}.subspan(kBodyAt);
+  ready_.push_back(std::exchange(open_, {}));
+  const auto earned = static_cast<size_t>(static_cast<double>(record_bytes) *
                                           std::lerp(kMostMixShare, kThriftyMixShare, thrift_));
   credit_bytes_ = std::min(credit_bytes_ + earned, kMostCreditBytes);
 
-  if (open_needs_mix_by_ != kNever && !queued_ && lost_bytes_ > kLeastLoss * sent_bytes_)
-    expose(now, ByteView{closed.bytes}.subspan(body_at));
-  open_ = {};
+  if (open_needs_mix_by_ != kNever && !queued_ && lost_bytes_ > kLeastLoss * sent_bytes_) expose(now, body);
   continued_bytes_ = 0;
   close_at_ = open_needs_mix_by_ = kNever;
   ++number_;
@@ -158,9 +164,7 @@ std::optional<Bundler::Message> Bundler::poll(Instant now) {
   if (now >= close_at_) close(now, 0);
   if (now >= mix_at_) mix(now);
   if (ready_.empty()) return std::nullopt;
-  Message message = std::move(ready_.front());
-  ready_.pop_front();
-  return message;
+  return ready_.pop_front();
 }
 
 }  // namespace tidemesh

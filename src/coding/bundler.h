@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/line_report.h"
+#include "base/ring.h"
 #include "coding/bundle.h"
 
 namespace tidemesh {
@@ -36,6 +37,7 @@ class Bundler {
     Bytes body;
   };
 
+  size_t room() const;
   void append(Instant now, ByteView bytes, Instant expires, bool urgent, bool is_worth_a_mix);
   // Its last `cut_bytes` begin a record that the next one ends.
   void close(Instant now, size_t cut_bytes);
@@ -48,7 +50,7 @@ class Bundler {
   double sent_bytes_ = 0;  // lately, and how many of them were lost
   double lost_bytes_ = 0;
 
-  Message open_;                // its records so far
+  Message open_;                // room for its header, and its records so far; or nothing
   size_t continued_bytes_ = 0;  // of those, the end of the last bundle's record
   Instant close_at_ = kNever;
   Instant open_needs_mix_by_ = kNever;
@@ -59,7 +61,7 @@ class Bundler {
   Instant mix_at_ = kNever;
   uint8_t seed_ = bundle::kFirstSeed;
   size_t credit_bytes_ = 0;  // for mixes
-  std::deque<Message> ready_;
+  Ring<Message> ready_;
 };
 
 }  // namespace tidemesh

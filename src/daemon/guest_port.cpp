@@ -158,12 +158,16 @@ void GuestPort::tend(Instant now) {
 }
 
 void GuestPort::take_notices() {
-  while (const std::optional<guest::Outgoing> outgoing = node_.guests().poll_notice()) {
-    const auto& [to, notice, expires, urgent] = *outgoing;
+  while (std::optional<guest::Outgoing> outgoing = node_.guests().poll_notice()) {
+    auto& [to, notice, expires, urgent] = *outgoing;
     if (std::holds_alternative<guest::Greeting>(notice) || std::holds_alternative<guest::Pong>(notice))
       endpoint_.note_proof(to);
-    if (webrtc::Sctp* association = endpoint_.association(to))
-      association->send({node_.guests().channel_of(*outgoing), guest::encode(notice), expires, urgent});
+    webrtc::Sctp* association = endpoint_.association(to);
+    if (association == nullptr) continue;
+    prefetch(*association);
+    const guest::Channel channel = node_.guests().channel_of(*outgoing);
+    association->send({channel, guest::encode(std::move(notice)), expires, urgent});
+    association->expect_poll();
   }
 }
 
@@ -193,13 +197,13 @@ void GuestPort::do_chores(Instant now) {
 bool GuestPort::poll_transmit(Instant now, Datagram& out) {
   if (const size_t bytes = tcp_.take_uncounted_bytes()) node_.guests().count_sent(now, bytes, false);
   while (!endpoint_.is_idle() && node_.guests().has_turn(now)) {
-    const std::optional<webrtc::Endpoint::Packet> packet = endpoint_.poll_packet(now, can_take_);
+    const webrtc::Endpoint::Packet* packet = endpoint_.poll_packet(now, can_take_);
     if (!packet) break;
     out.to = packet->to.address;
     out.size = packet->bytes.size();
     const size_t bytes = packet->to.web ? out.size + https::PacketSocket::kHeaderBytes
                                         : out.packet_bytes() + (packet->to.tcp ? webrtc::kTcpExtraBytes : 0);
-    node_.guests().count_sent(now, bytes, endpoint_.next_packet_at(can_take_) <= now);
+    node_.guests().count_sent(now, bytes, endpoint_.has_packet(now, can_take_));
     take_notices();
     if (!packet->to.tcp) {
       std::ranges::copy(packet->bytes, out.bytes.begin());

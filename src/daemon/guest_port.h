@@ -22,6 +22,8 @@ class GuestPort {
 
   // A guest who has come by the web door. The socket's packets are those of SCTP.
   void take(const Address& from, const Key& connection, const std::shared_ptr<https::PacketSocket>& socket);
+  // A hint, for before a batch is handled.
+  void expect_datagrams(std::span<const Address> from) const { endpoint_.expect_packets(from); }
   // False if it is the mesh's.
   bool handle_datagram(Instant now, Instant arrived, const Address& from, ByteView bytes);
   // Passes on what the guests and the node have for each other.

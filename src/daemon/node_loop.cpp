@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/container/static_vector.hpp>
+
 #include "files/files.h"
 #include "mesh/mesh.h"
 #include "platform/clock.h"
@@ -144,9 +146,12 @@ size_t NodeLoop::receive() {
     const Instant now = host_now();
     // Only a browser sends more.
     const auto may_be_members = [](ByteView bytes) { return bytes.size() <= kWideDatagramBytes; };
+    boost::container::static_vector<Address, UdpSocket::kBatch> senders;
     for (const UdpSocket::Arrival& arrival : arrivals) {
       if (may_be_members(arrival.bytes)) node_.expect_datagram(arrival.bytes);
+      senders.push_back(arrival.from);
     }
+    guests_.expect_datagrams({senders.data(), senders.size()});
     for (const auto& [from, at, bytes] : arrivals) {
       if ((tunnel_ && tunnel_->handle_datagram(now, from, bytes)) ||
           (web_door_ && web_door_->handle_datagram(from, bytes)))

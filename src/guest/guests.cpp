@@ -42,7 +42,7 @@ Guests::Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meet
 Guests::~Guests() = default;
 
 void Guests::connect(GuestId id, const Key& connection) {
-  guests_.emplace(id, Guest{connection, draw_run()});
+  guests_.try_emplace(id, Guest{connection, draw_run()});
 }
 
 void Guests::handle(Instant now, GuestId id, Request request) {
@@ -77,7 +77,7 @@ size_t Guests::count() const {
 
 void Guests::disconnect(Instant now, GuestId id) {
   pods_->forget(id);
-  if (auto gone = guests_.extract(id)) see_off(now, gone.mapped(), meeting::End::unheard);
+  if (auto gone = guests_.extract(id)) see_off(now, gone->second, meeting::End::unheard);
 }
 
 Guests::Guest* Guests::find_here(GuestId id) {
@@ -151,8 +151,7 @@ void Guests::count_sent(Instant now, size_t packet_bytes, bool more_waits) {
 
 std::optional<Outgoing> Guests::poll_notice() {
   while (!outbox_.empty()) {
-    Outgoing outgoing = std::move(outbox_.front());
-    outbox_.pop_front();
+    Outgoing outgoing = outbox_.pop_front();
     if (outgoing.to < last_local_) return outgoing;
     if (const auto local = guests_.find(outgoing.to); local != guests_.end())
       local->second.local_notices.push_back(std::move(outgoing.notice));

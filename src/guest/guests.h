@@ -1,8 +1,10 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <deque>
 
 #include "base/algorithms.h"
+#include "base/id_map.h"
 #include "base/periodic.h"
 #include "base/playback.h"
 #include "coding/bundler.h"
@@ -204,7 +206,7 @@ class Guests {
     size_t pod_bytes = 0;
     bool is_in_pod = false;
     Instant heard_at = kLongAgo;  // anything, if only an acknowledgement
-    std::map<StreamId, Taken> taken;
+    boost::container::flat_map<StreamId, Taken> taken;
     KeyFrameAllowance key_frames;
     std::vector<StreamId> fitting;  // those of `taken` that are not the old size of a picture
     SizeChanges size_changes;
@@ -347,7 +349,7 @@ class Guests {
   Company company_;
   Instant company_measured_at_ = kLongAgo;
 
-  std::map<GuestId, Guest> guests_;
+  IdMap<GuestId, Guest> guests_;
   // By key, so that neither turning a camera off and on nor coming again earns a new allowance.
   std::map<PeerId, Policer> cameras_;
   std::map<StreamId, Stream> streams_;
@@ -357,7 +359,7 @@ class Guests {
   // Bytes in a tick, smoothed: what the guests in pods watch, and what that takes of this node.
   double pods_watched_ = 0;
   double pods_sent_ = 0;
-  std::deque<Outgoing> outbox_;
+  Ring<Outgoing> outbox_;
   std::vector<PlayFrame> bridged_;
   Instant bundles_due_ = kNever;
   Rate relaying_;                         // what this node sends to members, smoothed

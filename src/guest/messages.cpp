@@ -160,8 +160,10 @@ std::optional<Request> decode_request(ByteView bytes) {
   return in.ok() && in.empty() ? std::optional{std::move(request)} : std::nullopt;
 }
 
-Bytes encode(const Notice& notice) {
-  Bytes bytes{static_cast<uint8_t>(notice.index())};
+Bytes encode(Notice notice) {
+  Media* media = std::get_if<Media>(&notice);
+  Bytes bytes = media ? std::move(media->bytes) : Bytes{};
+  bytes.insert(bytes.begin(), static_cast<uint8_t>(notice.index()));
   Writer out{bytes};
   std::visit(Overloaded{[&](const Greeting& m) {
                           out.bytes(m.host.key);
@@ -183,7 +185,7 @@ Bytes encode(const Notice& notice) {
                           write_us(out, m.took.most);
                         },
                         [&](const Answer& m) { out.u8(static_cast<uint8_t>(m.verdict)); },
-                        [&](const Media& m) { out.bytes(m.bytes); },
+                        [](const Media&) {},
                         [&](const Target& m) {
                           out.u32(static_cast<uint32_t>(m.rate.kbps()));
                           out.u8(m.frames.per_second);

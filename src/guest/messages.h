@@ -223,7 +223,7 @@ using Notice = std::variant<Greeting, Pong, Answer, Media, Target, KeyWanted, Re
                             stripe::Shortfall, PodWord, LoadWanted, Padding>;
 
 Bytes encode(const Request& request);
-Bytes encode(const Notice& notice);
+Bytes encode(Notice notice);
 std::optional<Request> decode_request(ByteView bytes);
 
 // `connection` is the fingerprint of the guest's own DTLS certificate.

@@ -98,7 +98,8 @@ void Guests::send_probe(Instant now, GuestId id, Guest& guest) {
   if (const std::optional<size_t> paddings = probe.poll(now)) {
     const Instant expires = now + guest.last_hop.base() + kPaddingLasts;
     outbox_.push_back({id, Padding{}, expires + context_.deadline});
-    outbox_.insert(outbox_.end(), *paddings, {id, Padding{LineProbe::kPaddingBytes}, expires});
+    for (size_t i = 0; i < *paddings; ++i)
+      outbox_.push_back({id, Padding{LineProbe::kPaddingBytes}, expires});
     probed_bytes_ += *paddings * LineProbe::kPaddingBytes;
   }
   LineProbe& uplink_probe = guest.last_hop.uplink_probe();

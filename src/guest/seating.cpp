@@ -96,11 +96,11 @@ std::vector<StreamId> Guests::take_streams(Instant now, Guest& guest, std::vecto
 
   std::vector<StreamId> sorted = streams;
   std::ranges::sort(sorted);
-  std::erase_if(guest.taken, [&](const auto& each) {
-    const bool dropped = !std::ranges::binary_search(sorted, each.first);
-    if (dropped) guest.key_frames.forget(each.first);
-    return dropped;
-  });
+  for (auto at = guest.taken.begin(); at != guest.taken.end();) {
+    const bool dropped = !std::ranges::binary_search(sorted, at->first);
+    if (dropped) guest.key_frames.forget(at->first);
+    at = dropped ? guest.taken.erase(at) : at + 1;
+  }
   size_t lesser = streams.size();
   for (const StreamId id : streams) {
     guest.taken[id].lesser = --lesser;

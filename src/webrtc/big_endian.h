@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 
 #include "base/bytes.h"
 
@@ -12,8 +13,10 @@ inline uint32_t read32(Reader& in) { return __builtin_bswap32(in.u32()); }
 inline void write16(Bytes& out, size_t value) {
   Writer{out}.u16(__builtin_bswap16(static_cast<uint16_t>(value)));
 }
-inline void write32(Bytes& out, uint64_t value) {
-  Writer{out}.u32(__builtin_bswap32(static_cast<uint32_t>(value)));
+// The low half of each.
+void write32(Bytes& out, auto... values) {
+  const std::array words{__builtin_bswap32(static_cast<uint32_t>(values))...};
+  Writer{out}.bytes({reinterpret_cast<const uint8_t*>(words.data()), sizeof words});
 }
 
 inline void overwrite16(Bytes& out, size_t at, size_t value) {

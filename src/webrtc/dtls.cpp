@@ -153,8 +153,9 @@ std::vector<Bytes> Dtls::open(ByteView datagram) {
       early_.assign(datagram.begin(), datagram.end());
     return texts;
   }
-  open_records(std::exchange(early_, {}), texts);
-  open_records(datagram, texts);
+  for (Bytes copy : {std::exchange(early_, {}), Bytes(datagram.begin(), datagram.end())}) {
+    for (const ByteView text : open_in_place(copy)) texts.emplace_back(text.begin(), text.end());
+  }
   return texts;
 }
 
@@ -178,20 +179,25 @@ void Dtls::shake_hands(ByteView datagram) {
 }
 
 // A browser's alerts all end the connection.
-void Dtls::open_records(ByteView datagram, std::vector<Bytes>& texts) {
+Dtls::Texts Dtls::open_in_place(MutableBytes datagram) {
+  Texts texts;
+  if (datagram.size() > kLongestText) return texts;
   for (Reader in{datagram}; !in.empty() && !failed_;) {
     const Record record = read_record(in);
-    if (record.content != Record::application_data && record.content != Record::alert) continue;
-    std::optional<Bytes> text = in.ok() ? records_->open(record) : std::nullopt;
+    if (!in.ok() || (record.content != Record::application_data && record.content != Record::alert)) continue;
+    const MutableBytes body = datagram.first(datagram.size() - in.rest().size()).last(record.body.size());
+    const std::optional<ByteView> text = records_->open(record, body);
     if (!text) continue;
     ssl_.reset();
     failed_ = record.content == Record::alert;
-    if (!failed_ && !text->empty()) texts.push_back(std::move(*text));
+    if (!failed_ && !text->empty()) texts.push_back(*text);
   }
+  return texts;
 }
 
-Bytes Dtls::seal(ByteView text) {
-  return is_established() && !text.empty() ? records_->seal(Record::application_data, text) : Bytes{};
+Bytes Dtls::seal(ByteView text, Bytes record) {
+  if (!is_established() || text.empty()) return {};
+  return records_->seal(Record::application_data, text, std::move(record));
 }
 
 Bytes Dtls::close() {

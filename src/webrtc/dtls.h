@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <memory>
 #include <optional>
 
@@ -28,7 +29,8 @@ class Certificate {
 };
 
 // One end of DTLS 1.2, with no socket. OpenSSL shakes hands, timed by its own clock, and is let go once the
-// other end has shown that it is done with that. One that has been moved from is not established, and is idle.
+// other end has shown that it is done with that. One that has been moved from is not established, and is
+// idle.
 class Dtls {
  public:
   static constexpr size_t kOverheadBytes = 37;
@@ -39,21 +41,27 @@ class Dtls {
 
   // Returns what the datagram's authentic records hold.
   std::vector<Bytes> open(ByteView datagram);
-  // Only once established.
-  Bytes seal(ByteView text);
+  // The same with no copy, once it is settled. They lie in the datagram, which is overwritten.
+  using Texts = boost::container::small_vector<ByteView, 2>;
+  Texts open_in_place(MutableBytes datagram);
+  // Only once established. It is written in the memory of `record`.
+  Bytes seal(ByteView text, Bytes record = {});
   // The alert that ends it (RFC 5246, 7.2.1).
   Bytes close();
   // The next of the handshake's datagrams, or none. Call it every few tens of milliseconds until established.
   Bytes poll_handshake();
 
   bool is_established() const { return records_ != nullptr; }
+  // The other end has shown that it needs no more of the handshake.
+  bool is_settled() const { return records_ && !ssl_; }
+  // Null until established.
+  const RecordLayer* records() const { return records_.get(); }
   bool has_failed() const { return failed_; }
   // Of the certificate that the other end has shown.
   Key peer_fingerprint() const { return peer_fingerprint_; }
 
  private:
   void shake_hands(ByteView datagram);
-  void open_records(ByteView datagram, std::vector<Bytes>& texts);
   Bytes take_output();
   bool may_read(ByteView datagram) const;
 

@@ -66,12 +66,12 @@ bool Endpoint::handle_packet(Instant now, const Path& from, ByteView packet) {
 bool Endpoint::open_on_web(Instant now, const Path& path, const Key& name) {
   close(path);
   if (!make_room(now)) return false;
-  connections_.emplace(next_id_, Connection{.name = Reader{name}.u64(),
-                                            .sctp = Sctp{static_cast<uint32_t>(random_())},
-                                            .path = path,
-                                            .heard_at = now,
-                                            .proven = true,
-                                            .web_name = name});
+  connections_.try_emplace(next_id_, Connection{.name = Reader{name}.u64(),
+                                                .sctp = Sctp{static_cast<uint32_t>(random_())},
+                                                .path = path,
+                                                .heard_at = now,
+                                                .proven = true,
+                                                .web_name = name});
   add_path(next_id_++, path);
   return true;
 }
@@ -146,7 +146,7 @@ std::optional<Endpoint::Id> Endpoint::open(Instant now, const Path& from, size_t
                    from,
                    {},
                    now};
-  return connections_.emplace(next_id_++, std::move(fresh)).first->first;
+  return connections_.try_emplace(next_id_++, std::move(fresh)).first->first;
 }
 
 // Until there are keys, any path of a connection can spoil its handshake. So a copy of a check adds none.
@@ -189,6 +189,10 @@ bool Endpoint::make_room(Instant now) {
 
 void Endpoint::handle_records(Instant now, Id id, const Path& from, ByteView packet) {
   Connection& connection = connections_.at(id);
+  if (connection.dtls->is_settled()) {
+    received_.assign(packet.begin(), packet.end());
+    return handle_opened(now, id, from, connection.dtls->open_in_place(received_));
+  }
   if (!connection.dtls->is_established()) {
     connection.path = from;
     if (offload_) return offload_step(id, from, packet);
@@ -223,10 +227,10 @@ void Endpoint::offload_step(Id id, const Path& from, ByteView packet) {
            });
 }
 
-void Endpoint::handle_opened(Instant now, Id id, const Path& from, const std::vector<Bytes>& texts) {
+void Endpoint::handle_opened(Instant now, Id id, const Path& from, const auto& texts) {
   Connection& connection = connections_.at(id);
   turns_.touch(id);
-  for (const Bytes& text : texts) {
+  for (const ByteView text : texts) {
     connection.path = from;
     connection.heard_at = now;
     if (!connection.proven && (connection.unproven_bytes += text.size()) > kMostUnprovenBytes)
@@ -282,29 +286,35 @@ void Endpoint::handle_timeout(Instant now) {
   for (const Id id : silent) forget(id);  // it no longer consents even to an alert
 }
 
-std::optional<Endpoint::Packet> Endpoint::poll_packet(Instant now, const CanTake& can_take) {
+const Endpoint::Packet* Endpoint::poll_packet(Instant now, const CanTake& can_take) {
   // Answers have every second turn at most, so that copies of a check cannot crowd media out.
   answered_last_ = !answered_last_ && !answers_.empty();
-  std::optional<Packet> packet;
   const auto has_room = [&](Id id) {
     if (can_take(connections_.at(id).path)) return true;
     if (Sctp* sctp = association(id)) sctp->hold_back();
     return false;
   };
-  const auto send = [&](Id id) { return (packet = poll_packet(now, connections_.at(id))).has_value(); };
+  const auto send = [&](Id id) { return write_packet(now, connections_.at(id)); };
   if (!answered_last_ && turns_.take(now, std::bind_front(&Endpoint::due_at, this), has_room, send))
-    return packet;
-  if (answers_.empty()) return std::nullopt;
-  Packet answer = std::move(answers_.front());
+    return &sent_;
+  if (answers_.empty()) return nullptr;
+  sent_ = std::move(answers_.front());
   answers_.pop_front();
-  return answer;
+  return &sent_;
 }
 
-std::optional<Endpoint::Packet> Endpoint::poll_packet(Instant now, Connection& connection) {
-  if (!connection.handshake.empty()) return Packet{connection.path, std::exchange(connection.handshake, {})};
-  Bytes text = connection.sctp.poll_packet(now);
-  if (text.empty()) return std::nullopt;
-  return Packet{connection.path, connection.dtls ? connection.dtls->seal(text) : std::move(text)};
+bool Endpoint::write_packet(Instant now, Connection& connection) {
+  sent_.to = connection.path;
+  if (!connection.handshake.empty()) {
+    sent_.bytes = std::exchange(connection.handshake, {});
+    return true;
+  }
+  if (const RecordLayer* records = connection.dtls ? connection.dtls->records() : nullptr)
+    records->expect_seal();
+  text_ = connection.sctp.poll_packet(now, std::move(text_));
+  if (text_.empty()) return false;
+  sent_.bytes = connection.dtls ? connection.dtls->seal(text_, std::move(sent_.bytes)) : text_;
+  return true;
 }
 
 Instant Endpoint::due_at(Id id) const {
@@ -317,11 +327,30 @@ Instant Endpoint::next_packet_at(const CanTake& can_take) const {
   return answers_.empty() ? turns_.next(std::bind_front(&Endpoint::due_at, this), has_room) : kLongAgo;
 }
 
+bool Endpoint::has_packet(Instant now, const CanTake& can_take) const {
+  const auto has_room = [&](Id id) { return can_take(connections_.at(id).path); };
+  return !answers_.empty() || turns_.is_any_due(now, std::bind_front(&Endpoint::due_at, this), has_room);
+}
+
+// Each pass asks for what the one before has brought the way to.
+void Endpoint::expect_packets(std::span<const Address> from) const {
+  boost::container::small_vector<const Connection*, 32> senders;
+  for (const Address& address : from) {
+    const auto known = paths_.find({address});
+    if (known != paths_.end()) prefetch(*senders.emplace_back(&connections_.at(known->second)));
+  }
+  for (const Connection* sender : senders) {
+    sender->sctp.expect_packet();
+    if (const RecordLayer* records = sender->dtls->records()) prefetch(*records);
+  }
+  for (const Connection* sender : senders) {
+    if (const RecordLayer* records = sender->dtls->records()) records->expect_open();
+  }
+}
+
 std::optional<Endpoint::Event> Endpoint::poll_event() {
   if (events_.empty()) return std::nullopt;
-  Event event = std::move(events_.front());
-  events_.pop_front();
-  return event;
+  return events_.pop_front();
 }
 
 Sctp* Endpoint::association(Id id) {

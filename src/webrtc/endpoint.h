@@ -1,8 +1,10 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "base/datagram.h"
+#include "base/id_map.h"
 #include "base/random.h"
 #include "mesh/allowance.h"
 #include "webrtc/acquaintances.h"
@@ -71,10 +73,15 @@ class Endpoint {
     Path to;
     Bytes bytes;
   };
-  // The connections take turns. `can_take` says whether a path has room for a packet.
+  // The connections take turns. `can_take` says whether a path has room for a packet. Null if none
+  // has one, and otherwise it lasts until the next call.
   using CanTake = std::function<bool(const Path&)>;
-  std::optional<Packet> poll_packet(Instant now, const CanTake& can_take);
+  const Packet* poll_packet(Instant now, const CanTake& can_take);
   Instant next_packet_at(const CanTake& can_take) const;
+  // As `next_packet_at() <= now`, which would ask every connection.
+  bool has_packet(Instant now, const CanTake& can_take) const;
+  // A hint, for before a batch of datagrams is handled.
+  void expect_packets(std::span<const Address> from) const;
 
   // Null once it has closed. Ask again after each poll, or what is sent on it may wait.
   Sctp* association(Id id);
@@ -105,6 +112,17 @@ class Endpoint {
     bool has_keys() const { return !dtls || dtls->is_established(); }
   };
 
+  // Any order would do, and this one seldom has to compare whole addresses.
+  struct ByTail {
+    static uint64_t tail_of(const Address& address) {
+      return Reader{ByteView{address.ip}.last(8)}.u64() + address.port;
+    }
+    bool operator()(const Path& a, const Path& b) const {
+      const uint64_t first = tail_of(a.address), second = tail_of(b.address);
+      return first != second ? first < second : a != b && a < b;
+    }
+  };
+
   void handle_check(Instant now, const Path& from, ByteView packet);
   bool handle_in_lobby(Instant now, const Address& from, ByteView packet);
   std::optional<Id> find(size_t name) const;
@@ -114,10 +132,10 @@ class Endpoint {
   void add_path(Id id, const Path& path);
   void handle_records(Instant now, Id id, const Path& from, ByteView packet);
   void offload_step(Id id, const Path& from, ByteView packet);
-  void handle_opened(Instant now, Id id, const Path& from, const std::vector<Bytes>& texts);
+  void handle_opened(Instant now, Id id, const Path& from, const auto& texts);
   void handle_text(Instant now, Connection& connection, Id id, ByteView text);
   bool make_room(Instant now);
-  static std::optional<Packet> poll_packet(Instant now, Connection& connection);
+  bool write_packet(Instant now, Connection& connection);
   Instant due_at(Id id) const;
   void forget(Id id);
 
@@ -127,14 +145,18 @@ class Endpoint {
   Random random_;
   PassOn pass_on_;
   Offload offload_;
-  std::map<Id, Connection> connections_;
-  std::map<Path, Id> paths_;
+  IdMap<Id, Connection> connections_;
+  boost::container::flat_map<Path, Id, ByTail> paths_;
   Openings openings_;
   Lobby lobby_;
   Acquaintances acquaintances_;
   Allowance common_work_;
   std::deque<Packet> answers_;
-  std::deque<Event> events_;
+  Ring<Event> events_;
+  // Their memory stays in the cache.
+  Bytes received_;
+  Bytes text_;
+  Packet sent_;
   Id next_id_ = 1;
   Turns turns_;
   bool answered_last_ = false;

@@ -46,11 +46,11 @@ Gcm::Iv RecordLayer::Way::iv_of(ByteView nonce) const {
 RecordLayer::RecordLayer(const KeyBlock& keys, bool is_server)
     : out_(keys, is_server), in_(keys, !is_server), next_(kEpoch << kSequenceBits | kFirstSequence) {}
 
-Bytes RecordLayer::seal(uint8_t content, ByteView text) {
+Bytes RecordLayer::seal(uint8_t content, ByteView text, Bytes record) {
   TM_CHECK(next_ >> kSequenceBits == kEpoch);
   const auto numbering = std::bit_cast<std::array<uint8_t, kNonceBytes>>(__builtin_bswap64(next_++));
   const size_t body_bytes = kNonceBytes + text.size() + kGcmTagBytes;
-  Bytes record;
+  record.clear();
   record.reserve(kRecordHeaderBytes + body_bytes);
   Writer out{record};
   out.u8(content);
@@ -66,20 +66,18 @@ Bytes RecordLayer::seal(uint8_t content, ByteView text) {
   return record;
 }
 
-std::optional<Bytes> RecordLayer::open(const Record& record) {
+std::optional<ByteView> RecordLayer::open(const Record& record, MutableBytes body) {
   const uint64_t number = __builtin_bswap64(Reader{record.numbering}.u64());
   const uint64_t sequence = number & ((uint64_t{1} << kSequenceBits) - 1);
   if (record.version != kDtls12 || number >> kSequenceBits != kEpoch ||
       record.body.size() < kNonceBytes + kGcmTagBytes || received_.seen(sequence))
     return std::nullopt;
-  Bytes text(record.body.begin() + kNonceBytes, record.body.end());
-  const size_t text_bytes = text.size() - kGcmTagBytes;
-  if (!in_.gcm->decrypt(in_.iv_of(record.body.first(kNonceBytes)),
-                        associated_with(record.content, record.numbering, text_bytes),
-                        MutableBytes{text}.first(text_bytes), MutableBytes{text}.last<kGcmTagBytes>()))
+  const MutableBytes text = body.subspan(kNonceBytes, body.size() - kNonceBytes - kGcmTagBytes);
+  if (!in_.gcm->decrypt(in_.iv_of(body.first(kNonceBytes)),
+                        associated_with(record.content, record.numbering, text.size()), text,
+                        body.last<kGcmTagBytes>()))
     return std::nullopt;
   received_.insert(sequence);
-  text.resize(text_bytes);
   return text;
 }
 

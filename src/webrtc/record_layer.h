@@ -17,9 +17,13 @@ class RecordLayer {
   using KeyBlock = std::array<uint8_t, 40>;
   RecordLayer(const KeyBlock& keys, bool is_server);
 
-  Bytes seal(uint8_t content, ByteView text);
-  // Nothing if the record is forged, replayed or of another epoch.
-  std::optional<Bytes> open(const Record& record);
+  // It is written in the memory of `record`.
+  Bytes seal(uint8_t content, ByteView text, Bytes record = {});
+  // In place: `body` is the record's own. Nothing if it is forged, replayed or of another epoch.
+  std::optional<ByteView> open(const Record& record, MutableBytes body);
+  // Hints, for a little before those.
+  void expect_seal() const { out_.gcm->prefetch_keys(); }
+  void expect_open() const { in_.gcm->prefetch_keys(); }
 
  private:
   struct Way {

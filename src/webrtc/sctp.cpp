@@ -123,15 +123,13 @@ size_t Sctp::room_at(Instant now) {
   return kOuterHeaderBytes + static_cast<size_t>(limit_->rate.bytes_in(now - limit_->spent_until));
 }
 
-Bytes Sctp::poll_packet(Instant now) {
-  if (now < next_wake()) return {};
+Bytes Sctp::poll_packet(Instant now, Bytes packet) {
+  packet.clear();
+  if (now < next_wake()) return packet;
   const size_t room = room_at(now);
-  Bytes packet;
   packet.reserve(kMaxPacketBytes);
-  write16(packet, kPort);
-  write16(packet, kPort);
-  write32(packet, !reply_.empty() && Chunk{reply_[0]} == Chunk::init ? 0 : their_tag_);
-  write32(packet, 0);
+  const bool is_init = !reply_.empty() && Chunk{reply_[0]} == Chunk::init;
+  write32(packet, uint32_t{kPort} << 16 | kPort, is_init ? 0 : their_tag_, 0);
   if (!reply_.empty()) {
     Writer{packet}.bytes(std::exchange(reply_, {}));
   } else {

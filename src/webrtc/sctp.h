@@ -29,8 +29,8 @@ class Sctp {
   void connect();
   // Returns how many fragments it may have gone through, beyond those that an honest packet may.
   size_t handle_packet(Instant now, ByteView packet);
-  // Empty if there is nothing to send.
-  Bytes poll_packet(Instant now);
+  // Empty if there is nothing to send. It is written in the memory of `packet`.
+  Bytes poll_packet(Instant now, Bytes packet = {});
   Instant next_wake() const;
   // For a thin line, from now on. What expires is sent at once, and only once. Acknowledgements and all else
   // wait to go with it, and for room within that rate, which counts every header.
@@ -46,6 +46,9 @@ class Sctp {
   size_t reliable_waiting() const { return sender_.reliable_waiting(); }
   void hold_back() { sender_.hold_back(); }
   LineReport take_report() { return sender_.take_report(); }
+  // Hints, for a little before handle_packet() and poll_packet().
+  void expect_packet() const { sender_.expect_ack(); }
+  void expect_poll() const { sender_.expect_write(); }
 
   bool is_open() const { return open_; }
   bool has_ended() const { return ended_; }

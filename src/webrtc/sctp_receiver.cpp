@@ -12,8 +12,9 @@ constexpr Tsn kLongestOvertaking = 64;
 // An acknowledgement widens a window by one packet at most. So this many more are sent, one for each
 // fragment.
 constexpr int kSingleAcks = 256;
+constexpr uint8_t kStandsAlone = kBegins | kEnds | kUnordered;
 
-std::vector<std::pair<Tsn, Tsn>> runs_of(const std::set<Tsn>& tsns) {
+std::vector<std::pair<Tsn, Tsn>> runs_of(const std::vector<Tsn>& tsns) {
   std::vector<std::pair<Tsn, Tsn>> runs;
   for (const Tsn tsn : tsns) {
     if (!runs.empty() && runs.back().second + 1 == tsn) {
@@ -32,15 +33,25 @@ bool SctpReceiver::handle_data(uint8_t flags, Reader body) {
   const uint16_t channel = read16(body);
   body.bytes(6);  // its number in the channel, which the TSN implies, and whether it is text
   owes_ack_ = true;
-  if (body.empty() || tsn <= through_ || tsn > through_ + kMostFragments || !beyond_.insert(tsn).second)
-    return true;
-  held_bytes_ += body.rest().size();
-  const auto added =
-      fragments_.emplace(tsn, Fragment{flags, channel, {body.rest().begin(), body.rest().end()}});
-  if (flags & kUnordered) assemble_around(added.first);
+  if (body.empty() || tsn <= through_ || tsn > through_ + kMostFragments || !note_arrival(tsn)) return true;
+  Bytes bytes(body.rest().begin(), body.rest().end());
+  if ((flags & kStandsAlone) == kStandsAlone) {
+    messages_.push_back({.channel = channel, .bytes = std::move(bytes), .came_as = tsn});
+  } else {
+    held_bytes_ += bytes.size();
+    const auto added = fragments_.emplace(tsn, Fragment{flags, channel, std::move(bytes)});
+    if (flags & kUnordered) assemble_around(added.first);
+  }
   advance();
   if (forgiven_) give_up_through(newest() - kLongestOvertaking);
   return held_bytes_ <= 2 * kWindowBytes && std::ssize(fragments_) <= 2 * kMostFragments;
+}
+
+bool SctpReceiver::note_arrival(Tsn tsn) {
+  const auto place = std::ranges::lower_bound(beyond_, tsn);
+  if (place != beyond_.end() && *place == tsn) return false;
+  beyond_.insert(place, tsn);
+  return true;
 }
 
 void SctpReceiver::handle_forward(Reader body) {
@@ -52,7 +63,7 @@ void SctpReceiver::handle_forward(Reader body) {
 void SctpReceiver::give_up_through(Tsn tsn) {
   if (tsn <= through_) return;
   through_ = forwarded_ = tsn;
-  beyond_.erase(beyond_.begin(), beyond_.upper_bound(tsn));
+  beyond_.erase(beyond_.begin(), std::ranges::upper_bound(beyond_, tsn));
   for (auto at = fragments_.begin(); at != fragments_.end() && at->first <= tsn;) {
     const auto one = at++;
     if (one->second.flags & kUnordered) erase(one, at);
@@ -63,17 +74,18 @@ void SctpReceiver::give_up_through(Tsn tsn) {
 void SctpReceiver::excuse(Tsn after, Tsn before, size_t lost) {
   std::vector<Tsn> missing;
   for (Tsn tsn = std::max(after, through_) + 1; tsn < before; ++tsn) {
-    if (!beyond_.contains(tsn)) missing.push_back(tsn);
+    if (!std::ranges::binary_search(beyond_, tsn)) missing.push_back(tsn);
   }
   if (missing.size() != lost || forwarded_ > after) return;
-  beyond_.insert(missing.begin(), missing.end());
+  for (const Tsn tsn : missing) note_arrival(tsn);
   advance();
 }
 
 // An ordered message is handed over once nothing before it is missing, on any channel.
 void SctpReceiver::advance() {
-  while (!beyond_.empty() && *beyond_.begin() == through_ + 1)
-    through_ = beyond_.extract(beyond_.begin()).value();
+  auto gap = beyond_.begin();
+  while (gap != beyond_.end() && *gap == through_ + 1) through_ = *gap++;
+  beyond_.erase(beyond_.begin(), gap);
   for (auto at = fragments_.begin(); at != fragments_.end() && at->first <= through_;) {
     const auto one = at++;
     if (!(one->second.flags & kEnds)) continue;
@@ -92,10 +104,10 @@ void SctpReceiver::assemble_around(Fragments::iterator one) {
   for (; !(first->second.flags & kBegins); --first) {
     if (first == fragments_.begin() || std::prev(first)->first != first->first - 1) return;
   }
-  Message& message = messages_.emplace_back(Message{first->second.channel});
-  message.came_as = last->first;
+  Message message{.channel = first->second.channel, .bytes = {}, .came_as = last->first};
   const auto end = std::next(last);
   for (auto at = first; at != end; ++at) Writer{message.bytes}.bytes(at->second.bytes);
+  messages_.push_back(std::move(message));
   erase(first, end);
 }
 
@@ -127,9 +139,7 @@ void SctpReceiver::write_ack(Bytes& packet) {
 
 std::optional<Message> SctpReceiver::poll_message() {
   if (messages_.empty()) return std::nullopt;
-  Message message = std::move(messages_.front());
-  messages_.pop_front();
-  return message;
+  return messages_.pop_front();
 }
 
 }  // namespace tidemesh::webrtc

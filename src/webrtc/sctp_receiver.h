@@ -1,10 +1,9 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <optional>
-#include <set>
 
+#include "base/ring.h"
 #include "webrtc/sctp_chunk.h"
 
 namespace tidemesh::webrtc {
@@ -39,7 +38,9 @@ class SctpReceiver {
   };
   using Fragments = std::map<Tsn, Fragment>;
 
-  Tsn newest() const { return beyond_.empty() ? through_ : *beyond_.rbegin(); }
+  Tsn newest() const { return beyond_.empty() ? through_ : beyond_.back(); }
+  // False if it had come before.
+  bool note_arrival(Tsn tsn);
   void give_up_through(Tsn tsn);
   void advance();
   void assemble_around(Fragments::iterator one);
@@ -47,10 +48,10 @@ class SctpReceiver {
 
   Tsn through_;               // all up to here has come, or has been given up
   Tsn forwarded_ = through_;  // the last that the other end gave up
-  std::set<Tsn> beyond_;      // what has come after a gap
+  std::vector<Tsn> beyond_;   // what has come after a gap, in order
   Fragments fragments_;
   size_t held_bytes_ = 0;
-  std::deque<Message> messages_;
+  Ring<Message> messages_;
   bool owes_ack_ = false;
   int single_acks_ = 0;
   std::optional<Tsn> forgiven_;  // all up to here has been acknowledged; nothing unless losses are forgiven

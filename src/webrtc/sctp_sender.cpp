@@ -26,9 +26,9 @@ void SctpSender::send(Message message) {
     reliable_bytes_ += message.bytes.size();
     reliable_.push_back(std::move(message));
   } else if (expiring_.size() < kMostWaiting) {
-    const auto place =
-        message.urgent ? std::ranges::partition_point(expiring_, &Message::urgent) : expiring_.end();
-    expiring_.insert(place, std::move(message));
+    size_t place = 0;
+    while (message.urgent && place < expiring_.size() && expiring_[place].urgent) ++place;
+    message.urgent ? expiring_.insert(place, std::move(message)) : expiring_.push_back(std::move(message));
   }
 }
 
@@ -46,19 +46,23 @@ bool SctpSender::begin_message(Instant now, bool has_room) {
   is_held_back_ &= expiring_.size() > 1;
   if (!may_begin() || (expiring_.empty() && !has_room)) return false;
   reliable_went_last_ = expiring_.empty() || (!reliable_.empty() && !reliable_went_last_ && !thrifty_);
-  std::deque<Message>& queue = reliable_went_last_ ? reliable_ : expiring_;
-  const auto message = std::make_shared<const Message>(std::move(queue.front()));
-  queue.pop_front();
-
-  const uint16_t number = reliable_went_last_ ? numbers_[message->channel]++ : 0;
-  for (ByteView rest = message->bytes; !rest.empty();) {
-    const ByteView bytes = rest.first(std::min(rest.size(), kMaxFragmentBytes));
-    const int flags = (rest.size() == message->bytes.size() ? kBegins : 0) |
-                      (rest.size() == bytes.size() ? kEnds : 0) | (reliable_went_last_ ? 0 : kUnordered);
-    flight_.push_back({message, bytes, static_cast<uint8_t>(flags), number});
-    rest = rest.subspan(bytes.size());
+  Message message = (reliable_went_last_ ? reliable_ : expiring_).pop_front();
+  const uint16_t number = reliable_went_last_ ? numbers_[message.channel]++ : 0;
+  const size_t size = message.bytes.size();
+  for (size_t done = 0; done < size; done += kMaxFragmentBytes) {
+    const ByteView piece = ByteView{message.bytes}.subspan(done, std::min(size - done, kMaxFragmentBytes));
+    const int flags = (done == 0 ? kBegins : 0) | (done + piece.size() == size ? kEnds : 0) |
+                      (reliable_went_last_ ? 0 : kUnordered);
+    flight_.push_back(
+        {.bytes = piece.size() == size ? std::move(message.bytes) : Bytes(piece.begin(), piece.end()),
+         .expires = message.expires,
+         .size = static_cast<uint16_t>(piece.size()),
+         .channel = message.channel,
+         .number = number,
+         .flags = static_cast<uint8_t>(flags),
+         .is_timed = size <= kMostTimedBytes});
   }
-  flight_bytes_ += message->bytes.size();
+  flight_bytes_ += size;
   return true;
 }
 
@@ -77,12 +81,12 @@ void SctpSender::handle_ack(Instant now, Reader body) {
       Fragment& fragment = at(tsn);
       if (std::exchange(fragment.acked, true)) continue;
       probes_ = 0;
+      fragment.bytes = Bytes{};
       // One that was given up may never have come.
-      if (fragment.sends == 0 || (fragment.message->expires < now && tsn <= through && forward_at_ > now))
-        continue;
-      report_.delivered_bytes += fragment.bytes.size();
+      if (fragment.sends == 0 || (fragment.expires < now && tsn <= through && forward_at_ > now)) continue;
+      report_.delivered_bytes += fragment.size;
       if (fragment.sends == 1) rtt = now - fragment.sent_at;
-      if (fragment.sends == 1 && fragment.message->bytes.size() <= kMostTimedBytes)
+      if (fragment.sends == 1 && fragment.is_timed)
         report_.timings.push_back({fragment.sent_at, now - fragment.sent_at});
       if (fragment.sends == 1 || now - fragment.sent_at >= rtt_ / 2) {
         acked_turn_ = std::max(acked_turn_, fragment.turn);
@@ -99,8 +103,8 @@ void SctpSender::handle_ack(Instant now, Reader body) {
   }
   for (; first_ <= through; ++first_, flight_.pop_front()) {
     const Fragment& fragment = flight_.front();
-    flight_bytes_ -= fragment.bytes.size();
-    if (fragment.message->expires == kNever) reliable_bytes_ -= fragment.bytes.size();
+    flight_bytes_ -= fragment.size;
+    if (fragment.expires == kNever) reliable_bytes_ -= fragment.size;
   }
   while (!lone_.empty() && (lone_.front().second < first_ || at(lone_.front().second).acked))
     lone_.pop_front();
@@ -127,13 +131,13 @@ void SctpSender::find_losses(Instant now) {
   review_at_ = kNever;
   for (Tsn tsn = first_; tsn < next_; ++tsn) {
     const Fragment& fragment = at(tsn);
-    if (fragment.acked || fragment.message->expires < now) continue;
+    if (fragment.acked || fragment.expires < now) continue;
     if (fragment.turn >= acked_turn_ && fragment.sends == 1) break;
     if (fragment.turn >= acked_turn_) continue;
     const Instant overdue_at = fragment.sent_at + rtt_ + deviation_ + reordering_;
     if (overdue_at > now) review_at_ = std::min(review_at_, overdue_at);
     if (overdue_at > now || !lost_.insert(tsn).second) continue;
-    report_.lost_bytes += fragment.bytes.size();
+    report_.lost_bytes += fragment.size;
     reordering_ -= reordering_ / kLossesThatForgetReordering;
   }
 }
@@ -142,8 +146,8 @@ void SctpSender::find_losses(Instant now) {
 void SctpSender::write_forward(Instant now, Bytes& packet) {
   if (now < forward_at_) return;
   Tsn through = first_ - 1;
-  for (Tsn tsn = first_; tsn < next_ && (at(tsn).acked || at(tsn).message->expires < now); ++tsn) {
-    if (at(tsn).message->expires < now && (at(tsn).flags & kEnds)) through = tsn;
+  for (Tsn tsn = first_; tsn < next_ && (at(tsn).acked || at(tsn).expires < now); ++tsn) {
+    if (at(tsn).expires < now && (at(tsn).flags & kEnds)) through = tsn;
   }
   if (through < first_) return;
   write_chunk(packet, Chunk::forward_tsn, 0, [&] { write32(packet, through); });
@@ -154,10 +158,11 @@ void SctpSender::write_forward(Instant now, Bytes& packet) {
 // is given up as the next sets out. One number is left unused, since giving up what has come is answered at
 // once too.
 void SctpSender::write_skip(Instant now, Bytes& packet) {
-  const auto is_done = [](const Fragment& each) { return each.acked || each.message->expires != kNever; };
-  if (expiring_.empty() || next_ < end() || !may_begin() || !std::ranges::all_of(flight_, is_done)) return;
-  flight_.push_back(
-      {.message = std::make_shared<const Message>(), .bytes = {}, .acked = true, .sent_at = {}});
+  if (expiring_.empty() || next_ < end() || !may_begin()) return;
+  for (Tsn tsn = first_; tsn < end(); ++tsn) {
+    if (!at(tsn).acked && at(tsn).expires == kNever) return;
+  }
+  flight_.push_back({.bytes = {}, .acked = true});
   write_chunk(packet, Chunk::forward_tsn, 0, [&] { write32(packet, next_++); });
   forward_at_ = now + patience();
 }
@@ -167,27 +172,23 @@ void SctpSender::write_skip(Instant now, Bytes& packet) {
 void SctpSender::note_gap_before(Instant now, Tsn tsn) {
   if (tsn == first_ || thrifty_ || probes_ > 0) return;
   const Fragment& last = at(tsn - 1);
-  if (last.asked && !last.acked && last.sends == 1 && last.message->expires != kNever &&
-      now > last.sent_at + kPause)
-    lone_.emplace_back(last.sent_at + patience(), tsn - 1);
+  if (last.asked && !last.acked && last.sends == 1 && last.expires != kNever && now > last.sent_at + kPause)
+    lone_.push_back({last.sent_at + patience(), tsn - 1});
 }
 
 // False if it has to wait for the next packet.
 bool SctpSender::write_fragment(Instant now, Tsn tsn, Bytes& packet) {
   Fragment& fragment = at(tsn);
-  if (fragment.acked || fragment.message->expires < now) return true;
-  if (thrifty_ && fragment.sends > 0 && fragment.message->expires != kNever) return true;
-  if (packet.size() + kDataHeaderBytes + fragment.bytes.size() > kMaxPacketBytes) return false;
-  const bool ask = fragment.sends > 0 || fragment.message->bytes.size() <= kMostTimedBytes ||
-                   ((fragment.flags & kEnds) && now >= asked_at_ + kAskSpacing);
+  if (fragment.acked || fragment.expires < now) return true;
+  if (thrifty_ && fragment.sends > 0 && fragment.expires != kNever) return true;
+  if (packet.size() + kDataHeaderBytes + fragment.size > kMaxPacketBytes) return false;
+  const bool ask =
+      fragment.sends > 0 || fragment.is_timed || ((fragment.flags & kEnds) && now >= asked_at_ + kAskSpacing);
   if (ask) asked_at_ = now;
   fragment.asked = ask;
   if (fragment.sends == 0) note_gap_before(now, tsn);
   write_chunk(packet, Chunk::data, fragment.flags | (ask && !thrifty_ ? kAckAtOnce : 0), [&] {
-    write32(packet, tsn);
-    write16(packet, fragment.message->channel);
-    write16(packet, fragment.number);
-    write32(packet, kBinaryMessage);
+    write32(packet, tsn, uint32_t{fragment.channel} << 16 | fragment.number, kBinaryMessage);
     Writer{packet}.bytes(fragment.bytes);
   });
   ++fragment.sends;
@@ -208,7 +209,7 @@ void SctpSender::write(Instant now, Bytes& packet, size_t room) {
   if (now >= probe_at_) {
     std::optional<Tsn> last;
     for (Tsn tsn = first_; tsn < next_; ++tsn) {
-      if (at(tsn).acked || at(tsn).message->expires < now) continue;
+      if (at(tsn).acked || at(tsn).expires < now) continue;
       if (!std::exchange(last, tsn)) lost_.insert(tsn);
     }
     if (last) lost_.insert(*last);

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <deque>
 #include <map>
-#include <memory>
 #include <set>
 #include <utility>
 
 #include "base/line_report.h"
+#include "base/ring.h"
 #include "webrtc/sctp_chunk.h"
 
 namespace tidemesh::webrtc {
@@ -37,22 +36,31 @@ class SctpSender {
   size_t in_flight() const { return flight_.size(); }
   // Covers the time since the last call.
   LineReport take_report() { return std::exchange(report_, {}); }
+  // Hints, for a little before handle_ack() and write().
+  void expect_ack() const { flight_.prefetch_from(0, std::min(flight_.size(), kFragmentsFetched)); }
+  void expect_write() const { flight_.prefetch_from(flight_.size() - 1, 3); }
 
  private:
-  struct Fragment {
-    std::shared_ptr<const Message> message;
-    ByteView bytes;
-    uint8_t flags = 0;
-    uint16_t number = 0;  // of its message in an ordered channel
-    bool acked = false;
-    int sends = 0;
+  static constexpr size_t kFragmentsFetched = 24;
+
+  // It fills one line of the cache.
+  struct alignas(64) Fragment {
+    Bytes bytes;  // until it is acknowledged
+    Instant expires = kNever;
+    Instant sent_at{};
     uint64_t turn = 0;  // counts every sending of any fragment
-    Instant sent_at;
+    int sends = 0;
+    uint16_t size = 0;
+    uint16_t channel = 0;
+    uint16_t number = 0;  // of its message in an ordered channel
+    uint8_t flags = 0;
+    bool is_timed = false;
+    bool acked = false;
     bool asked = false;  // to be acknowledged at once
   };
 
   Fragment& at(Tsn tsn) { return flight_[static_cast<size_t>(tsn - first_)]; }
-  Tsn end() const { return first_ + std::ssize(flight_); }
+  Tsn end() const { return first_ + static_cast<Tsn>(flight_.size()); }
   bool may_begin() const;
   bool begin_message(Instant now, bool has_room);
   void measure(Duration rtt);
@@ -63,19 +71,19 @@ class SctpSender {
   void note_gap_before(Instant now, Tsn tsn);
   bool write_fragment(Instant now, Tsn tsn, Bytes& packet);
 
-  std::deque<Message> expiring_;
-  std::deque<Message> reliable_;
+  Ring<Message> expiring_;
+  Ring<Message> reliable_;
   bool reliable_went_last_ = false;
   bool thrifty_ = false;
   bool is_held_back_ = false;
   size_t reliable_bytes_ = 0;
   std::map<uint16_t, uint16_t> numbers_;  // by channel
 
-  std::deque<Fragment> flight_;  // from the first that the other end is not yet past
+  Ring<Fragment> flight_;  // from the first that the other end is not yet past
   Tsn first_;
   Tsn next_;  // the first that has never been sent
   std::set<Tsn> lost_;
-  std::deque<std::pair<Instant, Tsn>> lone_;  // each was the last before a pause, and is sent again then
+  Ring<std::pair<Instant, Tsn>> lone_;  // each was the last before a pause, and is sent again then
   size_t flight_bytes_ = 0;
   size_t window_ = 0;
 

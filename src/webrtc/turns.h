@@ -21,14 +21,21 @@ class Turns {
 
   // Offers the turn to each that is due, until `send(id)` says that it has sent. False if none has.
   bool take(Instant now, const auto& due_at, const auto& has_room, const auto& send) {
+    return is_any_due(now, due_at, [&](Id id) {
+      if (!has_room(id) || !send(id)) return false;
+      served_last_ = id;
+      return true;
+    });
+  }
+
+  // Asks each that is due, in turn, until one `qualifies`.
+  bool is_any_due(Instant now, const auto& due_at, const auto& qualifies) const {
     auto at = not_before_.upper_bound(served_last_);
     for (size_t tried = 0; tried < not_before_.size(); ++tried, ++at) {
       if (at == not_before_.end()) at = not_before_.begin();
       auto& [id, due] = *at;
       if (due <= now) due = due_at(id);
-      if (due > now || !has_room(id) || !send(id)) continue;
-      served_last_ = id;
-      return true;
+      if (due <= now && qualifies(id)) return true;
     }
     return false;
   }

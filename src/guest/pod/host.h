@@ -1,10 +1,10 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <memory>
 #include <utility>
 
+#include "base/id_map.h"
 #include "guest/pod/relay_line.h"
 #include "receive/pod/words.h"
 #include "wire/keys.h"
@@ -144,7 +144,7 @@ class Host {
 
   const Duration deadline_;
   SecretSource keys_;
-  std::map<GuestId, Guest> guests_;  // who have consented
+  IdMap<GuestId, Guest> guests_;  // who have consented
   std::vector<Pod> pods_;
   LinkId last_link_ = 0;
   Instant repair_at_ = kNever;

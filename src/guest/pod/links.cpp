@@ -28,7 +28,7 @@ bool Host::handle_word(Instant now, GuestId from, ByteView bytes) {
   if (!word) return false;
   const auto* consent = std::get_if<Consent>(&*word);
   if (consent && !guests_.contains(from)) {
-    Guest& guest = guests_[from];
+    Guest& guest = guests_.try_emplace(from).first->second;
     guest.seat.id = from;
     std::copy_n(keys_.next().begin(), guest.key.size(), guest.key.begin());
   }
@@ -48,7 +48,7 @@ bool Host::handle_word(Instant now, GuestId from, ByteView bytes) {
 }
 
 void Host::forget(GuestId id) {
-  if (auto gone = guests_.extract(id)) leave(gone.mapped());
+  if (auto gone = guests_.extract(id)) leave(gone->second);
 }
 
 std::optional<PodId> Host::pod_of(GuestId id) const {
