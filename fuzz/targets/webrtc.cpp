@@ -58,7 +58,8 @@ void in_a_handshake(ByteView input) {
   RecordLayer after_it{{}, true};
   for (Reader in{input}; !in.empty();) {
     const Record record = read_record(in);
-    TM_CHECK(!in.ok() || !after_it.open(record));
+    Bytes body(record.body.begin(), record.body.end());
+    TM_CHECK(!in.ok() || !after_it.open(record, body));
   }
 }
 

@@ -1,11 +1,13 @@
 #include "webrtc/stun.h"
 
 #include <fmt/format.h>
-#include <openssl/hmac.h>
+#include <openssl/evp.h>
 
 #include <boost/crc.hpp>
 #include <charconv>
+#include <memory>
 
+#include "base/check.h"
 #include "webrtc/big_endian.h"
 #include "wire/keys.h"
 
@@ -21,13 +23,28 @@ enum Type : uint16_t { request = 0x0001, success = 0x0101 };
 enum Attribute : uint16_t { username = 0x0006, integrity = 0x0008, mapped = 0x0020, fingerprint = 0x8028 };
 
 using Digest = std::array<uint8_t, 20>;
+using HmacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
+
+// It is kept, since finding the algorithms by name takes several times as long as a check's digest.
+HmacContext make_hmac() {
+  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> mac{EVP_MAC_fetch(nullptr, "HMAC", nullptr),
+                                                              EVP_MAC_free};
+  HmacContext context{EVP_MAC_CTX_new(mac.get()), EVP_MAC_CTX_free};
+  char sha1[] = "SHA1";
+  const std::array params{OSSL_PARAM_construct_utf8_string("digest", sha1, 0), OSSL_PARAM_construct_end()};
+  TM_CHECK(context && EVP_MAC_CTX_set_params(context.get(), params.data()));
+  return context;
+}
 
 // Of all that comes before the attribute that carries it, with a length that counts that attribute.
 Digest integrity_of(Bytes& message, std::string_view password) {
   Digest digest{};
   overwrite16(message, 2, message.size() - kHeaderBytes + 4 + digest.size());
-  HMAC(EVP_sha1(), password.data(), static_cast<int>(password.size()), message.data(), message.size(),
-       digest.data(), nullptr);
+  thread_local const HmacContext hmac = make_hmac();
+  const auto* key = reinterpret_cast<const uint8_t*>(password.data());
+  TM_CHECK(EVP_MAC_init(hmac.get(), key, password.size(), nullptr) &&
+           EVP_MAC_update(hmac.get(), message.data(), message.size()) &&
+           EVP_MAC_final(hmac.get(), digest.data(), nullptr, digest.size()));
   return digest;
 }
 

@@ -132,7 +132,8 @@ class Host {
   void spread_symbol(const Parcel& parcel, std::vector<Viewer*> viewers);
   Guest* choose_relay(const Parcel& parcel, std::span<Viewer* const> viewers) const;
   void give_order(const Parcel& parcel, Guest& relay, std::vector<Viewer*>& viewers);
-  static std::optional<Instant> arrival(const Parcel& parcel, const Guest& relay, const Viewer& viewer);
+  static std::optional<Instant> arrival(const Parcel& parcel, const Guest& relay, Instant at,
+                                        const Viewer& viewer);
 
   // repair.cpp
   void take_receipt(Instant now, Guest& guest, const Receipt& receipt);

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 
 #include "base/algorithms.h"
 #include "guest/pod/host.h"
@@ -57,6 +58,7 @@ struct Host::Parcel {
   Instant at(const Guest& relay) const {
     return std::max(leaves + relay.seat.rtt / 2 + kHandling, relay.line_clear_at);
   }
+  Instant copied_by(const Guest& relay) const { return at(relay) + relay.line.speed().time_for(bytes()); }
 };
 
 bool Host::Viewer::note_due(const Parcel& parcel, Instant due) {
@@ -107,38 +109,48 @@ void Host::spread_symbol(const Parcel& parcel, std::vector<Viewer*> viewers) {
                        parcel.is_spare ? Output::Kind::spare : Output::Kind::own});
 }
 
-// Nothing if that way is shut, full or too slow.
-std::optional<Instant> Host::arrival(const Parcel& parcel, const Guest& relay, const Viewer& viewer) {
+// Of a copy that leaves the relay `at` that time. Nothing if that way is shut, full or too slow.
+std::optional<Instant> Host::arrival(const Parcel& parcel, const Guest& relay, Instant at,
+                                     const Viewer& viewer) {
   const Way& way = relay.ways[viewer.guest->place];
   if (!way.is_open || parcel.leaves < way.rests_until) return std::nullopt;
-  const Instant at = parcel.at(relay) + relay.line.speed().time_for(parcel.bytes());
   const bool has_room = way.clear_at < at + *way.rtt + kAckTakes;
   return has_room && at + *way.rtt / 2 <= viewer.due_by ? std::optional{at + *way.rtt / 2} : std::nullopt;
 }
 
-// Null if none would serve two of them.
+// Null if none would serve two of them. The viewers only add to a relay's cost, so few relays need be tried.
 Host::Guest* Host::choose_relay(const Parcel& parcel, std::span<Viewer* const> viewers) const {
-  Guest* best = nullptr;
-  Duration least = Duration::max();
-  for (Guest* relay : parcel.pod) {
+  using Rank = std::pair<Duration, size_t>;  // a cost, and the relay's place
+  boost::container::static_vector<Rank, kMostMembers> untried;
+  for (const Guest* relay : parcel.pod) {
     if (relay == nullptr || !relay->relays() || parcel.leaves < relay->silent_until ||
         relay->spent_until > parcel.leaves + kMostSpent)
       continue;
-    Duration cost = parcel.at(*relay) - parcel.leaves +
-                    from_ms(to_ms(kForMissingAll) * relay->line.missed()) +
-                    (std::max(relay->spent_until, parcel.leaves) - parcel.leaves) / kSpentOverDelay +
-                    (parcel.relays >> relay->place & 1 ? kForAnotherSymbolsRelay : 0ms);
-    if (cost >= least) continue;
+    untried.emplace_back(parcel.at(*relay) - parcel.leaves +
+                             from_ms(to_ms(kForMissingAll) * relay->line.missed()) +
+                             (std::max(relay->spent_until, parcel.leaves) - parcel.leaves) / kSpentOverDelay +
+                             (parcel.relays >> relay->place & 1 ? kForAnotherSymbolsRelay : 0ms),
+                         relay->place);
+  }
+  Guest* best = nullptr;
+  for (Rank least{Duration::max(), 0}; !untried.empty(); untried.pop_back()) {
+    std::iter_swap(std::ranges::min_element(untried), untried.end() - 1);
+    Rank rank = untried.back();
+    if (rank >= least) break;
+    auto& [cost, place] = rank;
+    Guest& relay = *parcel.pod[place];
+    const Instant at = parcel.copied_by(relay);
     size_t reached = 0, keeps = 0;
     for (const Viewer* viewer : viewers) {
-      keeps += viewer->guest == relay;
-      const auto due = reached < kMostCopiesOfAnOrder ? arrival(parcel, *relay, *viewer) : std::nullopt;
+      keeps += viewer->guest == &relay;
+      const auto due = reached < kMostCopiesOfAnOrder ? arrival(parcel, relay, at, *viewer) : std::nullopt;
       reached += due.has_value();
       if (due > viewer->repairable_by && !parcel.is_spare) cost += kForEachViewerHurried;
+      if (rank >= least) break;
     }
     cost += kForEachViewerLeft *
             static_cast<int64_t>(std::min(viewers.size(), kMostCopiesOfAnOrder + 1) - reached - keeps);
-    if (reached + keeps > 1 && cost < least) std::tie(best, least) = std::pair{relay, cost};
+    if (reached + keeps > 1 && rank < least) std::tie(best, least) = std::pair{&relay, rank};
   }
   return best;
 }
@@ -157,7 +169,7 @@ void Host::give_order(const Parcel& parcel, Guest& relay, std::vector<Viewer*>& 
     }
     const auto due =
         order.copies.size() < kMostCopiesOfAnOrder && relay.spent_until <= parcel.leaves + kMostSpent
-            ? arrival(parcel, relay, *viewer)
+            ? arrival(parcel, relay, parcel.copied_by(relay), *viewer)
             : std::nullopt;
     if (!due) return false;
     Way& way = relay.ways[guest.place];
