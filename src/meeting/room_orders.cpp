@@ -183,6 +183,18 @@ Result<std::vector<Draft>> draft_assignment(const Situation& at, const Named& pe
   });
 }
 
+std::optional<Draft> draft_end_of_visit(const Situation& at, const Named& person) {
+  const auto room_as = [&](bool is_chair) {
+    audience::Wish wish = wish_of(at.log, person.id);
+    wish.is_chair = is_chair;
+    audience::Placement placement;
+    placement.set_plan({}, plan_in(at.log), {{person.id, wish}});
+    return placement.room_of(person.id);
+  };
+  if (room_as(true) == room_as(false)) return std::nullopt;
+  return draft_assignment(at, person, {.verb = Action::Verb::assign, .text = "main"}).value().front();
+}
+
 Result<std::vector<Draft>> draft_interpreter(const Situation& at, const Named& person, const Action& action) {
   audience::Plan plan = plan_in(at.log);
   const bool was_one = plan.interpreters.erase(person.id) > 0;

@@ -18,6 +18,9 @@ std::optional<std::string> find_language(const audience::Plan& plan, const std::
 Result<std::vector<Draft>> draft_opening(const Situation& at, const Action& action);
 Result<std::vector<Draft>> draft_recall(const Situation& at);
 Result<std::vector<Draft>> draft_assignment(const Situation& at, const Named& person, const Action& action);
+// For an appointment or a dismissal. A choice that only a chair may make would otherwise count in the next
+// term.
+std::optional<Draft> draft_end_of_visit(const Situation& at, const Named& person);
 Result<std::vector<Draft>> draft_interpreter(const Situation& at, const Named& person, const Action& action);
 
 }  // namespace tidemesh::meeting

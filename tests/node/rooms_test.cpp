@@ -188,6 +188,25 @@ TEST_F(Audiences, OneWhoIsNotAssignedGetsNoKeyByClaimingToBeInTheRoom) {
   EXPECT_FALSE(holds_key_of(3, 1));
 }
 
+TEST_F(Audiences, AVisitThatADismissalHasEndedDoesNotBeginAgainWithTheNextAppointment) {
+  divide();
+  for (const char* room : {"1", "all"}) {
+    for (const bool is_heard_of : {true, false}) {
+      ASSERT_TRUE(act(kChair, {.verb = Do::appoint, .who = id(5)}));
+      talk_for(1s);
+      ASSERT_EQ(placement(5).room_of(call[5].id()), kMainRoom);
+      ASSERT_TRUE(act(5, {.verb = Do::room, .text = room}));
+      if (is_heard_of) talk_for(1s);
+      ASSERT_NE(placement(5).room_of(call[5].id()), kMainRoom);
+      ASSERT_TRUE(act(kChair, {.verb = Do::dismiss, .who = id(5)}));
+      talk_for(1s);
+    }
+  }
+  ASSERT_TRUE(act(kChair, {.verb = Do::appoint, .who = id(5)}));
+  talk_for(2s);
+  EXPECT_THAT(who_hears_whom(), ElementsAre("5", "2", "1", "4", "3", "0"));
+}
+
 TEST_F(Audiences, AChairWhoSpeaksToAllIsHeardEverywhereAndHearsOnlyTheMainRoom) {
   divide();
   EXPECT_THAT(refusal(1, {.verb = Do::room, .text = "all"}), HasSubstr("only a chair"));
