@@ -110,6 +110,7 @@ Certificate::Certificate(const Seed& meeting_secret, Name name)
   TM_CHECK(SSL_CTX_use_PrivateKey(context, key.get()) == 1);
   TM_CHECK(SSL_CTX_set_cipher_list(context, "ECDHE-ECDSA-AES128-GCM-SHA256") == 1);
   SSL_CTX_set_min_proto_version(context, DTLS1_2_VERSION);
+  SSL_CTX_set_max_proto_version(context, DTLS1_2_VERSION);  // RecordLayer knows no other
   SSL_CTX_set_options(context, SSL_OP_NO_QUERY_MTU | SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_max_cert_list(context, 4096);
