@@ -118,7 +118,8 @@ std::vector<Total> add_up(Rows& rows, Span period) {
     total.vouched = visit.vouched;
     total.visits += visit.end != "admitted";  // another row has the rest of that one
     total.is_still_in |= visit.goes_on() && to <= period.second;
-    total.is_rough |= visit.end == "last heard" || visit.end == "roughly";
+    // Whoever seems to be still in may have crashed in the last half minute.
+    total.is_rough |= visit.end == "last heard" || visit.end == "roughly" || total.is_still_in;
     total.may_be_longer |= visit.end == "or later" || visit.end == "unknown";
     total.was_kept_out |= !visit.admitted;
   }

@@ -65,7 +65,7 @@ TEST_F(TheMinutes, MarkATotalThatIsNotExact) {
   rows.visits = {visit("Ada", 9h, 10h, "last heard"), visit("Ben", 9h, 9h + 30min, "or later"),
                  visit("Cy", 9h, {}, "unknown"), visit("Dee", 9h, {}, "")};
   const std::string html = render(of({}), Language::en);
-  for (const char* cells : {"<td>≈ 1:00:00", "<td>≥ 0:30:00", "<td>≥ 0:00:00", "still in<td>1<td>2:00:00"})
+  for (const char* cells : {"<td>≈ 1:00:00", "<td>≥ 0:30:00", "<td>≥ 0:00:00", "still in<td>1<td>≈ 2:00:00"})
     EXPECT_THAT(html, HasSubstr(cells));
 }
 
