@@ -15,6 +15,11 @@ constexpr Duration kPatience = 15s;  // for the next part. The node may take 10 
 
 }  // namespace
 
+bool is_in_meeting(const api::MeetingState& state) {
+  const std::string standing = Json::parse(state.json).value("standing", "");
+  return standing == "admitted" || standing == "catching_up";
+}
+
 Result<Transcript> ask_for_transcript(Client& client, bool of_all_calls) {
   const Json browse{{"messages", 0}, {"transcript", of_all_calls ? "all" : "call"}};
   const Result<> asked =
@@ -24,6 +29,11 @@ Result<Transcript> ask_for_transcript(Client& client, bool of_all_calls) {
   for (Instant until = api_now() + kPatience; api_now() < until;) {
     const Result<std::optional<api::Notice>> notice = client.wait(until - api_now());
     if (!notice) return tl::unexpected{notice.error()};
+    const auto* state = *notice ? std::get_if<api::MeetingState>(&**notice) : nullptr;
+    if (state != nullptr && !is_in_meeting(*state)) {
+      transcript.verdict = {{"why", "this node is not in the meeting, so it is given no transcript"}};
+      break;
+    }
     const auto* told = *notice ? std::get_if<api::Captions>(&**notice) : nullptr;
     const Json news = told != nullptr ? Json::parse(told->json) : Json::object();
     if (!news.contains("transcript")) continue;

@@ -14,6 +14,8 @@ struct Transcript {
   std::optional<int64_t> date{};  // the members', as its last part was given
 };
 
+// A node that is not in the meeting tells its clients nothing of it.
+bool is_in_meeting(const api::MeetingState& state);
 // From a running node.
 Result<Transcript> ask_for_transcript(Client& client, bool of_all_calls);
 

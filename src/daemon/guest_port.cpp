@@ -21,11 +21,13 @@ bool is_padding(const webrtc::Message& message) {
 
 }  // namespace
 
-GuestPort::GuestPort(asio::io_context& io, const Address& bound, Node& node, std::function<void()> on_work)
+GuestPort::GuestPort(asio::io_context& io, const Address& bound, Node& node, std::function<void()> on_work,
+                     GuestChair::MakeMinutes make_minutes)
     : node_(node),
       endpoint_(node.invitation(0).secret, SecretSource{fresh_seed()}.next_u64(),
                 std::bind_front(&Node::pass_check, &node)),
       on_work_(on_work),
+      make_minutes_(std::move(make_minutes)),
       tcp_(io, bound,
            {.on_packet =
                 [this, on_work](const Address& from, ByteView bytes) {
@@ -134,7 +136,8 @@ void GuestPort::handle_message(Instant now, guest::GuestId id, const webrtc::Mes
     transfers_.handle(now, id, message.bytes);
   } else if (message.channel == guest::chair_channel) {
     if (const std::optional<Member> guest = guests.member(id))
-      chairs_.try_emplace(id, node_.meeting()).first->second.handle(now, guest->id, message.bytes);
+      chairs_.try_emplace(id, node_.meeting(), make_minutes_)
+          .first->second.handle(now, guest->id, message.bytes);
   } else if (message.channel == guest::api_channel) {
     sessions_.at(id).handle(now, message.bytes);
   } else if (std::optional<guest::Request> request = guest::decode_request(message.bytes)) {

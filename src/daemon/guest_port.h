@@ -16,7 +16,8 @@ namespace tidemesh {
 class GuestPort {
  public:
   // `on_work` asks for a turn of the node.
-  GuestPort(asio::io_context& io, const Address& bound, Node& node, std::function<void()> on_work);
+  GuestPort(asio::io_context& io, const Address& bound, Node& node, std::function<void()> on_work,
+            GuestChair::MakeMinutes make_minutes);
   GuestPort(const GuestPort&) = delete;
   ~GuestPort();
 
@@ -44,6 +45,7 @@ class GuestPort {
   Node& node_;
   webrtc::Endpoint endpoint_;
   std::function<void()> on_work_;
+  GuestChair::MakeMinutes make_minutes_;
   GuestTcp tcp_;
   std::map<webrtc::Path, std::shared_ptr<https::PacketSocket>> web_sockets_;
   webrtc::Endpoint::CanTake can_take_;

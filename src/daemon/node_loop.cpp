@@ -36,7 +36,9 @@ NodeLoop::NodeLoop(asio::io_context& io, UdpSocket socket, NodeConfig config, Du
                    .leave = [this] { leave(); },
                    .api_lead = api_lead,
                    .read_date = [this] { read_wall_clock(); }}),
-      guests_(io, socket_.bound(), node_, [this] { turn_soon(); }),
+      guests_(
+          io, socket_.bound(), node_, [this] { turn_soon(); },
+          [this](const MinutesRequest& request) { return hub_.make_minutes(request, minutes::For::guest); }),
       batch_(batch),
       metronome_(io, [this](Duration late) { on_beat(late); }),
       wake_rule_(host_now()) {}

@@ -5,10 +5,12 @@
 namespace tidemesh::minutes {
 
 Result<Json> take(const std::filesystem::path& api_socket, const std::string& day,
-                  const std::string& language) {
+                  const std::string& language, For whom) {
   if (!day.empty() && !parse_day(day)) return fail("that is no day; write it as 2026-09-30");
   if (language != "en" && language != "es") return fail("the minutes come in the languages en and es");
   return read_rows(api_socket).and_then([&](Rows rows) -> Result<Json> {
+    if (whom == For::guest)
+      std::erase_if(rows.messages, [](const Json& each) { return each.contains("room"); });
     const Sitting sitting = choose_sitting(std::move(rows), parse_day(day));
     Json answer = verdict_on(sitting);
     // Without proof, no rows do not show that nothing happened.

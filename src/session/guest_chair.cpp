@@ -3,7 +3,6 @@
 #include <nlohmann/json.hpp>
 
 #include "guest/messages.h"
-#include "session/meeting_json.h"
 #include "session/verdict_json.h"
 
 namespace tidemesh {
@@ -25,6 +24,8 @@ ByteView bytes_of(std::string_view text) {
   return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
 }
 
+tl::unexpected<Error> only_for_chairs() { return fail("only a chair can do that; ask the organiser"); }
+
 }  // namespace
 
 void GuestChair::handle(Instant now, const PeerId& guest, ByteView request) {
@@ -32,10 +33,11 @@ void GuestChair::handle(Instant now, const PeerId& guest, ByteView request) {
   Reader in{request};
   const uint32_t number = in.u32();
   const Request kind{in.u8()};
-  const Result<> taken = !meeting_.log().is_chair(guest) ? fail("only a chair can do that; ask the organiser")
+  const Result<> taken = !meeting_.log().is_chair(guest) ? only_for_chairs()
                          : kind == Request::draft        ? draft(now, number, guest, in)
                          : kind == Request::signatures   ? take_signatures(now, number, guest, in)
                          : kind == Request::attendance   ? ask_for_attendance(now, number)
+                         : kind == Request::minutes      ? ask_for_minutes(now, number, guest, in)
                                                          : fail("there is no such request");
   if (!taken) conclude(number, taken);
 }
@@ -112,11 +114,32 @@ void GuestChair::give_attendance(Instant now) {
       meeting_.verdict(meeting::Matter::attendance, asked_at, now);
   if (!verdict) return;
   attendance_asked_.pop_front();
-  const std::string csv = attendance_to_csv(meeting_.attendance());
-  for (size_t from = 0; from < csv.size(); from += kPieceBytes)
-    answer(number, Answer::piece, bytes_of(std::string_view{csv}.substr(from, kPieceBytes)));
+  answer_in_pieces(number, attendance_to_csv(meeting_.attendance()));
   const std::string words = verdict_to_json(*verdict)["verdict"];
   answer(number, Answer::done, bytes_of(words));
+}
+
+Result<> GuestChair::ask_for_minutes(Instant now, uint32_t number, const PeerId& guest, Reader in) {
+  const Result<ActRequest> act = parse_act(std::string{in.rest().begin(), in.rest().end()});
+  if (!act) return tl::unexpected{act.error()};
+  const auto* request = std::get_if<MinutesRequest>(&*act);
+  if (!request) return fail("there is no such request");
+  if (minutes_) return fail("you are giving orders too fast; wait a moment");
+  return afford(now, 4 * kListsSpacing).map([&] { minutes_ = {number, guest, make_minutes_(*request)}; });
+}
+
+void GuestChair::give_minutes_if_made(Instant now) {
+  const std::optional<Result<std::string>> json = minutes_ ? minutes_->poll(now) : std::nullopt;
+  if (!minutes_ || !json) return;
+  const Minutes made = std::move(*minutes_);
+  minutes_.reset();
+  if (!meeting_.log().is_chair(made.by)) return conclude(made.number, only_for_chairs());
+  conclude(made.number, json->map([&](const std::string& text) { answer_in_pieces(made.number, text); }));
+}
+
+void GuestChair::answer_in_pieces(uint32_t number, std::string_view text) {
+  for (size_t from = 0; from < text.size(); from += kPieceBytes)
+    answer(number, Answer::piece, bytes_of(text.substr(from, kPieceBytes)));
 }
 
 void GuestChair::answer(uint32_t number, Answer kind, ByteView body) {
@@ -133,6 +156,7 @@ void GuestChair::conclude(uint32_t number, const Result<>& outcome) {
 std::optional<Bytes> GuestChair::poll_answer(Instant now) {
   draft_close_if_due(now);
   if (answers_.empty() && !attendance_asked_.empty()) give_attendance(now);
+  if (answers_.empty()) give_minutes_if_made(now);
   // A page keeps nothing, so its order is done only once it would outlast this node.
   while (answers_.empty() && !given_.empty()) {
     Given& given = given_.front();

@@ -51,8 +51,10 @@ class AGuestWhoChairs : public Guests {
 
   Guest& deputy = add(1);
   Guest& other = add(2);
-  GuestChair desk{
-      nodes[1].value().meeting()};  // NOLINT(bugprone-unchecked-optional-access): all have started
+  std::optional<Result<std::string>> minutes;
+  // NOLINTNEXTLINE(bugprone-unchecked-optional-access): all have started
+  GuestChair desk{nodes[1].value().meeting(),
+                  [this](const MinutesRequest&) { return [this](Instant) { return minutes; }; }};
 };
 
 TEST_F(AGuestWhoChairs, LocksTheDoorWithEverybodyInsideAndHearsOfItOnlyOnceOthersHoldTheOrder) {
@@ -88,6 +90,26 @@ TEST_F(AGuestWhoChairs, HasNoPowerBeforeItsAppointmentOrAfterItsDismissal) {
   EXPECT_EQ(sign(drafted, deputy.identity).refusal, refusal);
   run_for(1s);
   EXPECT_FALSE(chair().meeting().view(now).all_muted);
+}
+
+TEST_F(AGuestWhoChairs, GetsTheMinutesOnlyIfItStillChairsWhenTheyAreMade) {
+  constexpr std::string_view kAction = R"({"do":"minutes"})";
+  const Bytes action{kAction.begin(), kAction.end()};
+  order(Verb::appoint, deputy);
+  EXPECT_NE(ask(Request::minutes, ByteView{action}.first(5)).refusal.value_or(""), "");
+  EXPECT_EQ(ask(Request::minutes, action).refusal, std::nullopt);
+  minutes = std::string(3000, 'x');
+  const Reply reply = take_reply();
+  EXPECT_EQ(reply.refusal, "");
+  EXPECT_EQ(std::ranges::count(reply.pieces | std::views::join, 'x'), 3000);
+
+  minutes.reset();
+  EXPECT_EQ(ask(Request::minutes, action).refusal, std::nullopt);
+  order(Verb::dismiss, deputy);
+  minutes = "secret";
+  const Reply late = take_reply();
+  EXPECT_EQ(late.refusal, "only a chair can do that; ask the organiser");
+  EXPECT_TRUE(late.pieces.empty());
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/process.h"
+#include "minutes/minutes.h"
 
 // The commands that print the record exit 0 only if it is whole, 3 if no majority of the keepers is here, and
 // otherwise 1.
@@ -96,6 +97,25 @@ TEST_F(TheRecord, IsAllInTheMinutesButForWhatAChairHasHidden) {
   const std::string rest = nlohmann::json::parse(done.value().json)["html"];
   EXPECT_THAT(rest, testing::AllOf(HasSubstr("Asistencia"), HasSubstr("Thanks")));
   EXPECT_THAT(rest, testing::Not(testing::AnyOf(HasSubstr("xxx"), HasSubstr("The bridge is open."))));
+}
+
+TEST_F(TheRecord, SaysWhyTheMinutesOfSomebodyWhoIsOutAreIncomplete) {
+  ASSERT_EQ(tell("amara", "chair remove Ben").exit_code, 0);
+  ASSERT_TRUE(eventually([&] { return tell("ben", "chat").exit_code != 0; }));
+  const Outcome outcome = tell("ben", "minutes");
+  EXPECT_EQ(outcome.exit_code, 1);
+  EXPECT_THAT(outcome.err, HasSubstr("is not in the meeting"));
+}
+
+TEST_F(TheRecord, HasNoChatOfTheHostsRoomInAGuestsMinutes) {
+  for (const char* words : {"chair open-rooms 1 --by hand", "room 1", "chat --room 1 'The well is dry.'"})
+    ASSERT_EQ(tell("amara", words).exit_code, 0);
+  const auto html_for = [&](minutes::For whom) -> std::string {
+    return minutes::take(folder / "amara/api.sock", "", "en", whom).value()["html"];
+  };
+  EXPECT_THAT(html_for(minutes::For::own_user), HasSubstr("The well is dry."));
+  EXPECT_THAT(html_for(minutes::For::guest),
+              testing::AllOf(HasSubstr("11xxx"), testing::Not(HasSubstr("The well is dry."))));
 }
 
 TEST_F(TheRecord, NamesWhoMustComeAtOneWhoLeftEarlyAndIsBackAlone) {

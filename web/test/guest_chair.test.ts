@@ -38,6 +38,7 @@ void test("a guest on a phone", async (t) => {
   const phone = (await context.newPage()).on("pageerror", assert.ifError);
   await enter(ben, member.page, BEN.name);
   await enter(phone, link, "Dee");
+  await tidemesh(member.state, "chat", "the well is dry");
 
   let hasKilled = false;
   const show = () => (hasKilled ? wholeMeetingAt(member.state) : tidemesh(member.state, "chair", "show", "--json"));
@@ -122,6 +123,18 @@ void test("a guest on a phone", async (t) => {
     await late.close();
     relays.push(await startMember(t, "Invited", "join", fresh));
     await reaches("it lets a node in", ({ people }) => people.some(({ name }) => name === "Invited"));
+  });
+
+  await t.test("takes the minutes, in which no script of its host's could run", async () => {
+    await open(phone, "Chair");
+    const coming = phone.waitForEvent("download");
+    await phone.getByRole("button", { name: "Download the minutes" }).tap();
+    const html = readFileSync(await (await coming).path(), "utf8");
+    const reader = await openTab(browser);
+    await reader.setContent(html.replace("<html", "<script>document.title = 'run'</script><html"));
+    assert.match(await reader.title(), /^Minutes of/);
+    assert.match(await reader.locator("main").innerText(), /Dee.*the well is dry/s);
+    await reader.close();
   });
 
   await t.test("goes on at another host, locks the door and takes the attendance", async () => {

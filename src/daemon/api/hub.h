@@ -9,6 +9,7 @@
 #include "daemon/api/api_clock.h"
 #include "daemon/api/engine_watch.h"
 #include "daemon/api/presence.h"
+#include "minutes/minutes.h"
 #include "node/node.h"
 #include "session/meeting_json.h"
 
@@ -41,6 +42,7 @@ class Hub {
   // disk.
   void save_with(MeetingKeeper& keeper) { keeper_ = &keeper; }
   void read_minutes_at(std::filesystem::path own_socket) { own_socket_ = std::move(own_socket); }
+  ActionReply::Poll make_minutes(const MinutesRequest& request, minutes::For whom) const;
   struct WebDoors {
     std::function<bool(Instant)> check;  // false until it has tried them
     std::function<std::vector<DoorName>()> for_links;

@@ -6,13 +6,13 @@
 
 #include "client/codec.h"
 #include "daemon/api/hub.h"
-#include "minutes/minutes.h"
 
 namespace tidemesh {
 namespace {
 
-ActionReply::Outcome minutes_as_json(const std::filesystem::path& socket, const MinutesRequest& request) {
-  return minutes::take(socket, request.day, request.language)
+ActionReply::Outcome minutes_as_json(const std::filesystem::path& socket, const MinutesRequest& request,
+                                     minutes::For whom) {
+  return minutes::take(socket, request.day, request.language, whom)
       .and_then([](const nlohmann::json& answer) -> ActionReply::Outcome {
         std::string json = answer.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
         if (json.size() < api::kMaxNoticeBytes) return json;
@@ -22,15 +22,15 @@ ActionReply::Outcome minutes_as_json(const std::filesystem::path& socket, const 
 
 }  // namespace
 
-// They are made on a thread that is one more client of this node, and so hold up no frame. It starts only in
-// its turn among the session's actions, and ends by itself if the session or the node does.
-ActionReply Hub::act(ApiSession& /*session*/, const MinutesRequest& request) {
-  if (own_socket_.empty()) return ActionReply{fail("this node has no socket to read the minutes from")};
+// They are made on a thread that is one more client of this node, and so hold up no frame. It starts at the
+// first poll, and ends by itself if whoever asked goes, or the node does.
+ActionReply::Poll Hub::make_minutes(const MinutesRequest& request, minutes::For whom) const {
   using Outcome = ActionReply::Outcome;
-  return ActionReply::once_known([socket = own_socket_, request, made = std::shared_future<Outcome>{}](
-                                     Instant) mutable -> std::optional<Outcome> {
+  return [socket = own_socket_, request, whom,
+          made = std::shared_future<Outcome>{}](Instant) mutable -> std::optional<Outcome> {
+    if (socket.empty()) return fail("this node has no socket to read the minutes from");
     if (!made.valid()) {
-      std::packaged_task<Outcome()> task{[=] { return minutes_as_json(socket, request); }};
+      std::packaged_task<Outcome()> task{[=] { return minutes_as_json(socket, request, whom); }};
       made = task.get_future();
       try {
         std::thread{std::move(task)}.detach();
@@ -39,7 +39,11 @@ ActionReply Hub::act(ApiSession& /*session*/, const MinutesRequest& request) {
       }
     }
     return made.wait_for(0s) == std::future_status::ready ? std::optional{made.get()} : std::nullopt;
-  });
+  };
+}
+
+ActionReply Hub::act(ApiSession& /*session*/, const MinutesRequest& request) {
+  return ActionReply::once_known(make_minutes(request, minutes::For::own_user));
 }
 
 }  // namespace tidemesh

@@ -18,13 +18,12 @@ struct CaptionFlags {
   bool json = false;
 };
 
-// A node that is not in the meeting tells its clients nothing of it, but its user may have been in earlier.
+// If it is not, its user may have been in earlier.
 bool is_in_meeting(Client& client) {
   const Result<api::MeetingState> told = client.send(api::Browse{R"({"messages":0})"}).and_then([&] {
     return client.ask<api::MeetingState>(api::FollowMeeting{});
   });
-  const std::string standing = told ? nlohmann::json::parse(told->json).value("standing", "") : "";
-  return standing == "admitted" || standing == "catching_up";
+  return told && captions::is_in_meeting(*told);
 }
 
 Result<captions::Transcript> get_transcript(const NodePaths& paths, bool of_all_calls) {

@@ -4,7 +4,7 @@ import { concat, Reader, write } from "../node/bytes";
 import type { Carrier, Channel } from "./association";
 import type { Bytes } from "./keys";
 
-const REQUESTS = ["draft", "signatures", "attendance"] as const;
+const REQUESTS = ["draft", "signatures", "attendance", "minutes"] as const;
 const [PIECE, DONE] = [0, 1];
 // A host gives up on passing an order on after 50 s.
 const PATIENCE_MS = 60_000;

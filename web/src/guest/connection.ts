@@ -9,6 +9,7 @@ import type {
   Action,
   MeetingState,
   Member,
+  Minutes,
   OwnFrame,
   RateRange,
   Status,
@@ -32,6 +33,7 @@ import { keepDoors } from "./known_doors";
 import { Line } from "./line";
 import { OwnKeys } from "./media_keys";
 import { ask, type Door, type Told } from "./messages";
+import { askForMinutes } from "./minutes";
 import { Relaying } from "./pod/relaying";
 import { RoomChat } from "./room_chat";
 import { FrameSeal } from "./seal";
@@ -231,6 +233,12 @@ export class GuestConnection extends Connection {
       const [verdict] = new TextDecoder().decode(pieces.pop()).split(" ") as [Verdict];
       this.attendance.raise({ csv: new TextDecoder().decode(concat(pieces)), verdict });
     });
+
+  async fetchMinutes(action: Action): Promise<Minutes | null> {
+    let minutes: Minutes | null = null;
+    await this.askHost(async ({ chair }) => void (minutes = await askForMinutes(chair, action)));
+    return minutes;
+  }
 
   async act(action: Action): Promise<boolean> {
     if (action.do === "join") return this.join();

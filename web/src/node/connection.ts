@@ -9,6 +9,7 @@ import { fromNode, t } from "../words";
 import { type Notice, request, RequestType, type TransferNotice } from "./messages";
 import type {
   Attendance,
+  Minutes,
   Action,
   Browsing,
   ChatMessage,
@@ -186,8 +187,8 @@ export abstract class Connection {
   abstract act(action: Action): Promise<boolean>;
   /** What is to end the captioner's open line if the page closes, for a page that could not `act` by then. */
   keepSpareCaption?(action: CaptionAction | null): void;
-  /** As `act`, with the JSON of what it gave, or null. Only a node of one's own answers so. */
-  answerTo?(action: Action): Promise<string | null>;
+  /** Null if they are refused. */
+  abstract fetchMinutes(action: Extract<Action, { do: "minutes" }>): Promise<Minutes | null>;
   abstract requestAttendance: () => void;
   abstract publish(frame: OwnFrame): void;
   protected abstract send(message: Uint8Array<ArrayBuffer>): void;

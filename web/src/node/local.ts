@@ -6,7 +6,7 @@ import { NodeClock, readClocks, type Reading } from "./clock";
 import { Connection } from "./connection";
 import { sessionAddress } from "./keys";
 import { type Notice, readNotices, request, RequestType } from "./messages";
-import type { Action, Attendance, Frame, OwnFrame } from "./model";
+import type { Action, Attendance, Frame, Minutes, OwnFrame } from "./model";
 import { NodeProof } from "./proof";
 
 const RECONNECT_MS = 500;
@@ -73,7 +73,12 @@ export class LocalConnection extends Connection {
     this.attendance.raise(soFar);
   }
 
-  override answerTo(action: Action): Promise<string | null> {
+  async fetchMinutes(action: Action): Promise<Minutes | null> {
+    return JSON.parse((await this.answerTo(action)) ?? "null") as Minutes | null;
+  }
+
+  /** As `act`, with the JSON of what it gave, or null. */
+  private answerTo(action: Action): Promise<string | null> {
     if (!this.connected) return Promise.resolve(null);
     this.send(request.act(action));
     return new Promise((answer) => this.acting.push(answer));

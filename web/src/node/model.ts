@@ -208,6 +208,12 @@ export interface ChatMessage {
   state: "received" | "sending" | "delivered" | "sent";
 }
 
+export interface Minutes {
+  day: string;
+  html: string;
+  verdict: Verdict;
+}
+
 export interface Attendance {
   csv: string;
   verdict: Verdict;
