@@ -121,14 +121,23 @@ TEST(LargestRecords, OfUsualSymbolsFitAWideDatagram) {
   EXPECT_LE(longest_symbol_record(15, false), kWidePayloadBytes);
 }
 
-TEST(LargestRecords, OfMediaFitTwoNarrowDatagrams) {
-  const Bytes sum(kLabelBytes + kWideSymbolBytes);
+Bytes fullest_mix(size_t symbol_bytes) {
+  const Bytes sum(kLabelBytes + symbol_bytes);
   Mix mix{.sum = sum};
   mix.parts.resize(kMaxMixParts, {0, 1, 0});
   Bytes record;
   Writer out{record};
   write_mix(out, mix);
-  for (const Bytes& longest : {record, Bytes(longest_symbol_record(kMaxGroupSize, true))}) {
+  return record;
+}
+
+TEST(LargestRecords, OfNarrowMixesFitANarrowDatagram) {
+  EXPECT_LE(fullest_mix(kMaxSymbolBytes).size(), kMaxPayloadBytes);
+}
+
+TEST(LargestRecords, OfMediaFitTwoNarrowDatagrams) {
+  for (const Bytes& longest :
+       {fullest_mix(kWideSymbolBytes), Bytes(longest_symbol_record(kMaxGroupSize, true))}) {
     for (const Bytes& half : fragments_of(longest, 0, kMaxPayloadBytes))
       EXPECT_LE(half.size(), kMaxPayloadBytes);
   }
