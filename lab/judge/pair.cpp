@@ -36,7 +36,7 @@ Pair::Pair(const Evidence& evidence, uint32_t feed, PeerIndex receiver, std::spa
 // After a change of size the old one is due until the new one plays, and for no longer than a new watch has.
 Spans Pair::thumbnail_due() const {
   const PeerLog& log = evidence_.record.peers[receiver_];
-  const Duration deadline = evidence_.record.scenario.deadline;
+  const Duration deadline = deadline_between(evidence_.record, source().source, receiver_);
   const auto takes_over = [&](uint32_t index, Duration change) {
     const Span wait{change - deadline, change + rules::kAfterWatching};
     for (const SentFrame& sent : during(feed(index).frames, wait)) {
@@ -129,7 +129,8 @@ void Pair::add_freezes(WindowScore& score, Span window) const {
   };
   for (const Span& stretch : intersection(eligible_, {window})) {
     Duration since = stretch.from;
-    const Span captured{stretch.from - evidence_.record.scenario.deadline, stretch.to};
+    const Span captured{stretch.from - deadline_between(evidence_.record, source().source, receiver_),
+                        stretch.to};
     std::vector<Duration> times;
     for (const uint32_t index : feeds_) {
       for (const SentFrame& sent : during(feed(index).frames, captured)) {
@@ -179,7 +180,7 @@ void Pair::add_switches(WindowScore& score, Span window) const {
   for (const Span& large : watched_spans(log, source().source, Track::video)) {
     const Span* scored = span_at(eligible_, large.from + rules::kAfterWatching);
     if (!scored || !window.contains(large.from) || !span_at(small, large.from - 1us)) continue;
-    const Duration deadline = evidence_.record.scenario.deadline;
+    const Duration deadline = deadline_between(evidence_.record, source().source, receiver_);
     Duration shown_at = std::min(scored->to, large.to - deadline);
     if (shown_at <= large.from + rules::kAfterWatching) continue;
     for (const SentFrame& sent : during(source().frames, {large.from - deadline, shown_at})) {

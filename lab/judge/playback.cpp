@@ -43,7 +43,7 @@ class Follower {
         record_.peers[feed_.source].room != record_.peers[receiver_].room)
       blame(Breach::wrong_frame, frame.at, 0, place, [] { return "from another room"; });
 
-    const Duration over = frame.at - sent.at - record_.scenario.deadline;
+    const Duration over = frame.at - sent.at - deadline_between(record_, feed_.source, receiver_);
     if (over > 0s) {
       blame(Breach::late_frame, frame.at, to_ms(over), place,
             [&] { return fmt::format("{:.3f} ms after its deadline", to_ms(over)); });

@@ -24,11 +24,18 @@ void extend(std::vector<Standing>& standings, const Standing& next) {
 
 Duration longest_hold(const PeerSpec& peer) { return peer.stall + peer.hiccup; }
 
+// A far partner's frames pass through the middle of the meeting, which is taken to be where its founder is.
+// So a member who is far from there gains nothing by being near the partner.
+bool meets_in_the_middle(const Record& record, const Epoch& epoch, PeerIndex source, PeerIndex receiver) {
+  const auto is_far = [&](PeerIndex peer) { return record.cast.peers[peer].extension > 0ms; };
+  if (is_far(source) == is_far(receiver)) return true;
+  const PeerIndex other = is_far(source) ? receiver : source;
+  const auto path = epoch.paths_from(0)[other];
+  return other == 0 || (path && path->delay <= record.scenario.deadline * rules::kFloorShareOfDeadline);
+}
+
 std::vector<std::vector<Standing>> standings_of(const Camera& camera, const Record& record,
                                                 const std::vector<std::optional<Epoch>>& epochs) {
-  const Scenario& scenario = record.scenario;
-  const auto highest_floor = std::chrono::round<Duration>(scenario.deadline * rules::kFloorShareOfDeadline) -
-                             scenario.network.jitter;
   const double largest_frame = camera.trace->largest_frame_bytes(camera.rates.max);
 
   std::vector<std::vector<Standing>> by_receiver(record.peers.size());
@@ -44,8 +51,13 @@ std::vector<std::vector<Standing>> standings_of(const Camera& camera, const Reco
                                                    in.down.time_for(largest_frame) + queue_down(in);
       const Duration floor = path->delay + on_lines + longest_hold(record.cast.peers[camera.peer]) +
                              longest_hold(record.cast.peers[receiver]);
+      const auto highest_floor =
+          std::chrono::round<Duration>(deadline_between(record, camera.peer, receiver) *
+                                       rules::kFloorShareOfDeadline) -
+          record.scenario.network.jitter;
       const bool eligible = floor <= highest_floor && epoch->has_capacity(receiver) &&
-                            path->worst_hop_loss <= rules::kMostHopLoss + kRounding;
+                            path->worst_hop_loss <= rules::kMostHopLoss + kRounding &&
+                            meets_in_the_middle(record, *epoch, camera.peer, receiver);
       extend(by_receiver[receiver], {epoch->span(), path->delay, floor, eligible});
     }
   }
@@ -67,7 +79,7 @@ Standings::Standings(const Record& record, const Timeline& timeline, unsigned th
 
 Spans Standings::scored(CameraIndex camera, PeerIndex receiver, Track track) const {
   const PeerIndex source = record_.cast.cameras[camera].peer;
-  const Duration deadline = record_.scenario.deadline;
+  const Duration deadline = deadline_between(record_, source, receiver);
   std::vector<Span> joined;
   for (const Standing& standing : of(camera, receiver)) joined.push_back(standing.span);
 

@@ -27,4 +27,10 @@ Spans together(const Record& record, PeerIndex a, PeerIndex b);
 
 const LinkSpec& link_at(const Record& record, PeerIndex peer, Duration at);
 
+// As that pair is labelled: the meeting's, and the extension of each who is a far partner.
+inline Duration deadline_between(const Record& record, PeerIndex source, PeerIndex receiver) {
+  return record.scenario.deadline + record.cast.peers[source].extension +
+         record.cast.peers[receiver].extension;
+}
+
 }  // namespace tidemesh::lab

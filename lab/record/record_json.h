@@ -91,7 +91,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkSpec, up, down, access, asymmetry, buffer
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClockSpec, offset, drift_ppm)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PeerSpec, name, group, region, link, nat, clock, door, camera,
                                                 cap, fixed_cap, site, stall, stall_every, hiccup, guest,
-                                                udp_blocked, pod, jitter)
+                                                udp_blocked, pod, extension, jitter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TraceFrame, bytes, key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trace, name, frames)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Camera, peer, rates, fps, trace, talking, thumbnail)

@@ -32,6 +32,7 @@ void GuestUser::open_page(Disk disk, std::string_view invitation) {
   connections_.emplace(connect, spec_.udp_blocked);
   browser_.emplace(*connections_, identity_, random_(), invitation_, spec_.name, clock_.reading(awake_from_));
   browser_->consent_to_pods(spec_.pod, spec_.offer());
+  browser_->extend(spec_.extension);
   desk_.news.push_back(fact::Identity{peer_, browser_->id()});
   renew_watch();
   if (filming_) application_.set_camera(awake_from_, true);

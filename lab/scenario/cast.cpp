@@ -70,6 +70,7 @@ PeerSpec draw_peer(const Group& group, Random& random) {
       .rewatch = from_seconds(draw(group.rewatch_s, random))};
   peer.guest = group.guest;
   peer.udp_blocked = group.udp_blocked;
+  peer.extension = group.extension;
   peer.large = group.large;
   peer.pins = group.pins;
   peer.start = std::max(peer.start, from_seconds(kUsualStartSeconds.low));

@@ -16,6 +16,12 @@ Browser::Browser(PeerConnections& connections, const Seed& identity, uint64_t se
       decoder_(events_, invitation.secret, invitation.deadline, now),
       secrets_(derive_key(identity, std::to_string(seed))) {}
 
+void Browser::extend(Duration extension) {
+  extension_ = extension;
+  hosts_.set_deadline(invitation_.deadline, extension);
+  decoder_.set_deadline(invitation_.deadline, extension);
+}
+
 void Browser::read(Instant now) {
   for (GuestLine& line : hosts_.lines()) {
     read(now, line);
@@ -140,7 +146,9 @@ Result<FrameNumber> Browser::publish(Instant now, Instant handed_at, Track track
   auto& [own, seal] = sending_.at(track);
   own.on = true;
   GuestLine& host = *hosts_.host();
-  return own.accept(host.hosts_now(now) - (now - handed_at), info, data)
+  FrameInfo dated = info;
+  dated.capture_lead += extension_;
+  return own.accept(host.hosts_now(now) - (now - handed_at) + extension_, dated, data)
       .map([&](OwnTrack::Numbered accepted) {
         own_keys_.encrypt(now, track, accepted.number, accepted.frame);
         host.publish(

@@ -20,6 +20,7 @@ class Browser {
 
   // Before it has a host.
   void consent_to_pods(PodPart part, Rate offer) { std::tie(pod_part_, offer_) = std::pair{part, offer}; }
+  void extend(Duration extension);
 
   // Takes what its connections have received.
   void read(Instant now);
@@ -67,6 +68,7 @@ class Browser {
   PeerConnections& connections_;
   PodPart pod_part_ = PodPart::none;
   Rate offer_;
+  Duration extension_{};
   GuestHosts hosts_;
   Periodic tick_;
   RunTag run_{};  // each host gives it another

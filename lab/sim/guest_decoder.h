@@ -11,6 +11,11 @@ class GuestDecoder {
   GuestDecoder(std::deque<Event>& events, const Seed& secret, Duration deadline, Instant now)
       : secret_(secret), deadline_(deadline), inbox_(events, deadline, now), keys_(secret, deadline) {}
 
+  void set_deadline(Duration deadline, Duration extension) {
+    deadline_ = deadline + extension;
+    inbox_.set_deadline(deadline, extension);
+  }
+
   std::vector<RelayOrder> take(Instant now, GuestInbox::LineId line, Duration ahead, ByteView message);
   void take_copy(Instant now, Duration ahead, ByteView record);
   void add_key(Instant now, const PeerId& source, const MediaKey& key);
@@ -22,7 +27,7 @@ class GuestDecoder {
   void check(Instant now, GuestInbox::Sealed sealed);
 
   const Seed secret_;
-  const Duration deadline_;
+  Duration deadline_;
   GuestInbox inbox_;
   std::map<std::pair<StreamId, PeerId>, FrameSeal> seals_;
   KeyRing keys_;

@@ -9,6 +9,12 @@ GuestHosts::GuestHosts(PeerConnections& connections, const Invitation& invitatio
   for (const roaming::Door& door : keep(doors)) choice_.add_links_door(door);
 }
 
+void GuestHosts::set_deadline(Duration deadline, Duration extension) {
+  deadline_ = deadline + extension;
+  extension_ = extension;
+  choice_.set_deadline(deadline_);
+}
+
 bool GuestHosts::tick(Instant now, bool is_sending) {
   std::vector<roaming::Reading> readings;
   for (const auto& [id, line] : lines_) readings.push_back(line.reading(id));
@@ -56,10 +62,9 @@ void GuestHosts::obey(Instant now, roaming::Command command) {
   switch (kind) {
     case Kind::dial:
       ++dials_;
-      lines_
-          .try_emplace(id, invitation_.secret, invitation_.deadline, doors_.at(id), connections_, wall_lead,
-                       now)
+      lines_.try_emplace(id, invitation_.secret, deadline_, doors_.at(id), connections_, wall_lead, now)
           .first->second.open_only = choice_.is_open_only();
+      lines_.at(id).extend(extension_);
       return;
     case Kind::close:
       lines_.erase(id);

@@ -18,6 +18,9 @@ class GuestHosts {
 
   GuestHosts(PeerConnections& connections, const Invitation& invitation, uint64_t seed);
 
+  // For the lines that it dials from now on.
+  void set_deadline(Duration deadline, Duration extension);
+
   // Returns whether the host has changed.
   bool tick(Instant now, bool is_sending);
   GuestLine* host() { return host_ && lines_.contains(*host_) ? &lines_.at(*host_) : nullptr; }
@@ -33,6 +36,8 @@ class GuestHosts {
 
   PeerConnections& connections_;
   const Invitation invitation_;
+  Duration deadline_ = invitation_.deadline;
+  Duration extension_{};
   roaming::Choice choice_;
   std::map<Address, roaming::DoorId> ids_;
   std::map<roaming::DoorId, guest::Door> doors_;

@@ -16,6 +16,7 @@ class GuestLane {
   void send(Instant now, const guest::Publish& frame, PeerConnection& main_line, Duration its_silence);
   void make_up(Instant now, const stripe::Shortfall& shortfall, PeerConnection& main_line);
   void load(Instant now, size_t packets);
+  void extend(Duration extension) { rules_ = roaming::Lane{extension}; }
   void set_door(guest::Door latest) { door_ = std::move(latest); }
   void restart(const guest::Door& latest);
 

@@ -65,6 +65,7 @@ void GuestLine::restart(const guest::Door& latest) {
 void GuestLine::greet(bool needs_open_host) {
   guest::Hello hello = guest::hello_for(secret_, connection->fingerprint());
   hello.open_only = needs_open_host;
+  hello.extension = extension_;
   send(hello);
 }
 

@@ -36,6 +36,9 @@ class GuestLine {
   bool answers() const { return !closed && rtt_.has_value(); }
   Duration rtt() const { return *rtt_; }
   roaming::Reading reading(roaming::DoorId id) const;
+  // Before it opens.
+  void extend(Duration extension) { lane_.extend(extension_ = extension); }
+
   // Each errs on the early side, so that no deadline is stretched.
   Duration most_ahead(Instant now) const { return most_ahead_.at(now, 1); }
   Instant hosts_now(Instant now) const { return now + least_ahead_.at(now, -1); }
@@ -65,6 +68,7 @@ class GuestLine {
 
   const Seed secret_;
   const Duration deadline_;
+  Duration extension_{};
   const Duration& wall_lead_;
   GuestLane lane_;
   Instant answered_at_;

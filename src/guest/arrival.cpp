@@ -77,6 +77,7 @@ void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arriva
   }
   Hosting hosting = guest.hosting.value_or(Hosting{});
   hosting.pass = pass;
+  if (guest.is_far()) hosting.set_extension(guest.extension);
   hosting.stage = fits ? Hosting::Stage::here : Hosting::Stage::no_room;
   meeting_.host(now, *(guest.hosting = hosting));
   demand_.reset();

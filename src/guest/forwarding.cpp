@@ -47,7 +47,7 @@ void Guests::tell_delivery() {
     Duration lead{};
     for (const auto& [id, guest] : guests_) {
       const std::optional<Duration> rtt = guest.downlink.rtt();
-      if (!guest.taken.contains(stream) || !rtt || guest.is_bridged) continue;
+      if (!guest.taken.contains(stream) || !rtt || guest.is_bridged || guest.is_far()) continue;
       const Duration needs = *rtt - guest.least_ways.up + kTimeInHost;
       if (needs > context_.deadline * kMostLead) continue;
       ++count;
@@ -89,7 +89,7 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
     is_bridged |= guest.is_bridged;
     if (guest.is_bridged || (guest.is_in_pod && is_picture(id) && now > guest.heard_at + kSilentInPod))
       continue;
-    const Instant expires = play_by + guest.least_ways.up;
+    const Instant expires = play_by + guest.least_ways.up + guest.extension;
     const Instant leave_by = expires - guest.downlink.rtt().value_or(0ms);
     const bool is_late = leave_by < now;
     if (guest.size_changes.awaits_key_frame(id, frame.info.key && !is_late))
@@ -140,7 +140,7 @@ void Guests::dispatch(Instant now) {
     for (const GuestId id : job->guests) {
       Guest* guest = find_here(id);
       if (guest == nullptr || !guest->taken.contains(stream)) continue;
-      const Instant expires = play_by + guest->least_ways.up;
+      const Instant expires = play_by + guest->least_ways.up + guest->extension;
       const Instant leave_by = expires - guest->downlink.rtt().value_or(0ms);
       if (leave_by < now + dispatch_.backlog(pace) / 2 + kLeastTimeInHand) continue;
       context_.uplink.queued_for_guest(leave_by);

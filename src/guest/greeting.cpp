@@ -22,6 +22,7 @@ void Guests::greet(GuestId id, Guest& guest, const Hello& hello) {
   guest.is_outdated = hello.version != kVersion;
   guest.greeted = true;
   guest.open_only = hello.open_only;
+  if (!guest.hosting) guest.extension = hello.extension;
   send_greeting(id, guest);
 }
 
@@ -35,6 +36,7 @@ void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {
   // Its lanes, and its way back from a new address, are opened through those.
   const Member& self = context_.mesh.self();
   if (guest.referrals.poll_new_anchors(self.anchors) && self.reach == Reach::cone) send_greeting(id, guest);
+  if (guest.is_far()) measure_remoteness(now);
   if (ping.need > Rate{}) guest.stated_need = ping.need;  // the ping that answers a greeting names none
   guest.last_hop.add_queue_bound(now, ping.most_queue);
   Pong pong{ping.number, now, meeting_.next_stamp(now), guest.is_outdated ? 0ms : price_for(guest),
@@ -49,7 +51,7 @@ void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {
 }
 
 Ways Guests::least_ways_of(const Guest& guest) const {
-  if (context_.proves_deadline) return {};
+  if (context_.proves_deadline || guest.is_far()) return {};
   const HiddenQueue& hidden = context_.mesh.hidden_queue();
   Duration queue{};
   for (const auto direction : {DelaySample::Direction::in, DelaySample::Direction::out})

@@ -104,10 +104,11 @@ std::optional<Member> Guests::member(GuestId id) const {
 Instant Guests::next_wake() const {
   if (!context_.delivered.empty() || (stale_ && !guests_.empty())) return kLongAgo;
   if (guests_.empty() && upload_ == Rate{} && sent_bytes_ == 0) return kNever;
-  return std::min({tick_.next(), bundles_due_, dispatch_.next_wake(pace_for_guests())});
+  return std::min({tick_.next(), bundles_due_, release_at_, dispatch_.next_wake(pace_for_guests())});
 }
 
 void Guests::handle_timeout(Instant now) {
+  release_held(now);
   dispatch(now);
   if (now >= bundles_due_) send_bundles(now);
   if (now < next_wake() || !tick_.due(now)) return;
@@ -123,6 +124,7 @@ void Guests::handle_timeout(Instant now) {
     follow_voice(id, guest);
     if (guest.intake.rate) steer_camera(now, id, guest);
     refer_to_nearer(now, id, guest);
+    refer_if_too_remote(now, id, guest);
     time_standby(now, id, guest);
   }
   make_room(now);

@@ -165,6 +165,9 @@ class Guests {
     bool is_outdated = false;
     bool is_bridged = false;
     bool is_local = false;
+    Duration extension{};      // as its hello said, and fixed once it has arrived
+    Instant lane_at = kNever;  // when it first had one
+    bool awaits_lane = false;
     std::vector<Notice> local_notices{};
     GuestId lane_of = kNoGuest;
     Allowance work;
@@ -213,6 +216,7 @@ class Guests {
 
     // Spends from its allowance of work.
     bool afford(Instant now);
+    bool is_far() const { return extension > 0ms; }
     bool is_here() const { return hosting && hosting->stage == meeting::Hosting::Stage::here; }
   };
   // One that some guest wants.
@@ -262,8 +266,17 @@ class Guests {
   void follow_tracks(Instant now, GuestId id, Guest& guest);
   void steer_camera(Instant now, GuestId id, Guest& guest);
   void publish(Instant now, Guest& guest, const Publish& published);
+  void pass_on(Instant now, Guest& guest, Track track, FrameNumber number, PlainFrame frame);
   void publish_early(Instant now, Guest& guest, const stripe::Piece& piece);
   void forget_rested_cameras(Instant now);
+
+  // far.cpp
+  Duration deadline_of(const Guest& guest) const { return context_.deadline + guest.extension; }
+  void measure_remoteness(Instant now);
+  Duration price_of_remoteness(const Guest& guest) const;
+  void refer_if_too_remote(Instant now, GuestId id, Guest& guest);
+  void release_held(Instant now);
+  void follow_far_lane(Instant now, Guest& guest);
 
   // voices.cpp
   void follow_voice(GuestId id, Guest& guest);
@@ -348,6 +361,9 @@ class Guests {
   CompanyMeter company_meter_;
   Company company_;
   Instant company_measured_at_ = kLongAgo;
+  double remoteness_ = 0;  // the share of the meeting that is out of this node's reach
+  Instant remoteness_measured_at_ = kLongAgo;
+  Instant release_at_ = kNever;  // the next held frame
 
   IdMap<GuestId, Guest> guests_;
   // By key, so that neither turning a camera off and on nor coming again earns a new allowance.

@@ -12,7 +12,7 @@ constexpr int kRequestsAtOnce = 10;
 }  // namespace
 
 std::optional<PlainFrame> Intake::open(Instant now, const Seed& secret, const meeting::Pass& pass,
-                                       Duration deadline, const Publish& published) {
+                                       Duration deadline, Duration extension, const Publish& published) {
   const auto& [track, number, sealed] = published;
   auto found = tracks_.find(track);
   if (found == tracks_.end())
@@ -25,14 +25,14 @@ std::optional<PlainFrame> Intake::open(Instant now, const Seed& secret, const me
   std::optional<PlainFrame> frame = allowed ? incoming.seal.open(number, sealed) : std::nullopt;
   // A guest's guess at this clock errs on the early side, so a frame from the future is a lie. Only the one
   // way of writing a header can be passed on, and another would bring this node the blame.
-  if (!frame || frame->sent_at > now || number == UINT32_MAX ||
+  if (!frame || frame->sent_at > now + extension || number == UINT32_MAX ||
       incoming.seal.reseal(number, *frame) != sealed)
     return std::nullopt;
   const Duration age = now - frame->sent_at;
   if (track != Track::speech) {
     const uint64_t next = incoming.numbers.end();
-    uplink.add(now, {.first_age = age - symbols.time_to_whole(),
-                     .age = age,
+    uplink.add(now, {.first_age = age + extension - symbols.time_to_whole(),
+                     .age = age + extension,
                      .bytes = sealed.size(),
                      .lost_before = next > 0 && number > next ? number - next : 0,
                      .is_video = track == Track::video});

@@ -6,6 +6,7 @@
 #include "control/camera_rate.h"
 #include "control/key_frames.h"
 #include "guest/head_start.h"
+#include "guest/held_frames.h"
 #include "guest/messages.h"
 #include "guest/uplink_control.h"
 #include "mesh/allowance.h"
@@ -17,8 +18,9 @@ namespace tidemesh::guest {
 // What one guest sends. No frame of it goes on whole unless it is signed, new, in time and within its target.
 class Intake {
  public:
+  // A frame may be dated up to `extension` ahead.
   std::optional<PlainFrame> open(Instant now, const Seed& secret, const meeting::Pass& pass,
-                                 Duration deadline, const Publish& published);
+                                 Duration deadline, Duration extension, const Publish& published);
 
   // Vets a frame for `head_start`. It must be new and in time, and not its track's first.
   std::optional<PlainFrame> peek(Instant now, Duration deadline, const Publish& begun,
@@ -33,6 +35,9 @@ class Intake {
   // explains.
   bool may_ask_again(Instant now);
 
+  // The last words before a mute may still be held.
+  bool is_speaking() const { return microphone || held.has_speech(); }
+
   std::optional<RateRange> camera;  // as its user has them
   Rate thumbnail;
   bool microphone = false;
@@ -43,6 +48,7 @@ class Intake {
   stripe::Receiver symbols;
   UplinkControl uplink;
   HeadStart head_start;
+  HeldFrames held;
   std::optional<LaneTerms> terms;  // as the guest has been told
 
  private:

@@ -11,12 +11,12 @@ constexpr Duration kSlack = 450ms;
 }  // namespace
 
 std::optional<DrawKey> KeyDuties::poll(Instant now, const meeting::BarrierNames& in_force, bool may_send,
-                                       size_t lapsed, Listeners listeners) {
+                                       size_t lapsed, Listeners listeners, Duration extension) {
   advance(now);
   const std::optional<Duration> lead = schedule_.poll(now, in_force, may_send, lapsed, listeners);
   if (!lead) return std::nullopt;
   if (*lead == 0s) due_.clear();
-  due_.emplace_back(*lead == 0s ? now : now + *lead + kSlack, ++asked_);
+  due_.emplace_back(*lead == 0s ? now : now + *lead + kSlack + extension, ++asked_);
   ++owed_;
   return DrawKey{asked_, *lead, in_force, listeners.audience};
 }
@@ -44,7 +44,7 @@ void Guests::ask_for_key(Instant now, GuestId id, Guest& guest) {
   const bool may_send = guest.is_here() && meeting_.serves_guests();
   const Listeners listeners =
       may_send ? Listeners::of(meeting_.placement(), guest.hosting->pass.who) : Listeners{};
-  if (auto draw = guest.keys.poll(now, *in_force, may_send, meeting_.lapsed(), listeners))
+  if (auto draw = guest.keys.poll(now, *in_force, may_send, meeting_.lapsed(), listeners, guest.extension))
     outbox_.push_back({id, std::move(*draw), kNever, true});
 }
 

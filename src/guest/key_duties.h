@@ -11,7 +11,7 @@ namespace tidemesh::guest {
 class KeyDuties {
  public:
   std::optional<DrawKey> poll(Instant now, const meeting::BarrierNames& in_force, bool may_send,
-                              size_t lapsed = 0, Listeners listeners = {});
+                              size_t lapsed = 0, Listeners listeners = {}, Duration extension = {});
   // False if it has not been asked for another. Each costs every viewer a signature.
   bool note_drawn(KeyNumber number);
   // Whether a frame under that key may still be passed on.

@@ -10,16 +10,20 @@ namespace {
 constexpr double kLossStep = 0.3;
 constexpr double kLeastLossStep = 0.001;
 constexpr int kPaddingStep = 8;
+// A far partner has a lane from the start, as even speech overruns the first connection. This opens it for a
+// usual camera.
+constexpr uint8_t kFarPadding = 60;
 
 }  // namespace
 
 void Guests::offer_lane(GuestId id, Guest& guest) {
   Intake& intake = guest.intake;
-  if (!intake.terms && !intake.rate && !intake.microphone) return;
-  const uint8_t padding = intake.rate ? intake.uplink.padding_packets(intake.rate->range().max,
-                                                                      guest.downlink.rtt().value_or(0ms))
-                                      : 0;
-  const LaneTerms terms{intake.terms ? intake.terms->token : runs_.next_u64(), intake.rate.has_value(),
+  if (!intake.terms && !intake.rate && !intake.microphone && !guest.is_far()) return;
+  const uint8_t padding = guest.is_far() ? kFarPadding
+                          : intake.rate  ? intake.uplink.padding_packets(intake.rate->range().max,
+                                                                         guest.downlink.rtt().value_or(0ms))
+                                         : 0;
+  const LaneTerms terms{intake.terms ? intake.terms->token : runs_.next_u64(), intake.rate || guest.is_far(),
                         intake.symbols.loss() * intake.uplink.repair_factor(), padding};
   if (intake.terms && intake.terms->is_wanted == terms.is_wanted &&
       std::abs(padding - intake.terms->padding_packets) < kPaddingStep &&
@@ -35,7 +39,7 @@ void Guests::answer_lane(Instant now, GuestId id, Guest& lane, LanePing ping) {
   if (lane.lane_of == kNoGuest) {
     const auto owner = std::ranges::find_if(guests_, [&](const auto& each) {
       const Intake& intake = each.second.intake;
-      return intake.rate && intake.terms && intake.terms->token == ping.token;
+      return (intake.rate || each.second.is_far()) && intake.terms && intake.terms->token == ping.token;
     });
     if (owner == guests_.end()) return;
     for (auto& [other_id, other] : guests_) {
@@ -44,10 +48,12 @@ void Guests::answer_lane(Instant now, GuestId id, Guest& lane, LanePing ping) {
       other.lane_of = kNoGuest;
     }
     lane.lane_of = owner->first;
+    owner->second.lane_at = std::min(owner->second.lane_at, now);
     owner->second.intake.uplink.note_lane(now);
     owner->second.intake.symbols.forget_loss();  // most of it was to a closed window
   }
-  if (is_here(lane.lane_of)) outbox_.push_back({id, Pong{}, now + context_.deadline, true});
+  if (is_here(lane.lane_of))
+    outbox_.push_back({id, Pong{}, now + deadline_of(guests_.at(lane.lane_of)), true});
 }
 
 void Guests::take_symbol(Instant now, GuestId id, Guest& guest, const Symbol& symbol) {
@@ -55,7 +61,7 @@ void Guests::take_symbol(Instant now, GuestId id, Guest& guest, const Symbol& sy
   stripe::Receiver& symbols = guest.intake.symbols;
   const std::optional<Bytes> whole = symbols.add(now, symbol.bytes);
   for (const stripe::Shortfall& lacking : symbols.shortfalls()) {
-    if (guest.intake.may_ask_again(now)) outbox_.push_back({id, lacking, now + context_.deadline / 2, true});
+    if (guest.intake.may_ask_again(now)) outbox_.push_back({id, lacking, now + deadline_of(guest) / 2, true});
   }
   if (symbols.piece()) publish_early(now, guest, *symbols.piece());
   const std::optional<Request> request = whole ? decode_request(*whole) : std::nullopt;

@@ -33,6 +33,8 @@ Hello read_hello(Reader& in) {
   in.fill(hello.proof);
   hello.version = in.empty() ? 0 : in.u8();
   if (hello.version == kVersion) hello.open_only = in.u8() != 0;
+  if (hello.version == kVersion && !in.empty()) hello.extension = in.u8() * kExtensionStep;
+  if (hello.extension > kLongestExtension) in.reject();
   if (hello.version != kVersion) in.bytes(in.rest().size());
   return hello;
 }
@@ -76,6 +78,7 @@ Bytes encode(const Request& request) {
                    out.bytes(m.proof);
                    out.u8(m.version);
                    out.u8(m.open_only);
+                   if (m.extension > 0ms) out.u8(static_cast<uint8_t>(m.extension / kExtensionStep));
                  },
                  [&](const Ping& m) {
                    out.u32(m.number);

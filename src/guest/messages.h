@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "base/address.h"
+#include "base/extension.h"
 #include "base/frame.h"
 #include "coding/stripe.h"
 #include "keys/media_key.h"
@@ -32,6 +33,7 @@ struct Hello {
   Mac proof{};
   uint8_t version = kVersion;
   bool open_only = false;  // it has found that it cannot reach members behind NATs
+  Duration extension{};
 };
 struct Ways {
   Duration up{};  // from the guest to its host

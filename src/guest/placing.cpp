@@ -160,7 +160,8 @@ std::optional<Duration> Guests::price_for(const Guest& guest, meeting::Standing 
   if (copies == Rate{}) demand.watched = demand.watched + watched_by(guest);
   demand.cameras = demand.cameras + copies;
   return *price + price_of_shortage(fullness_of(demand), guest.is_here(), context_.deadline) +
-         own_delay(guest) + (is_kept ? kSurcharge : 0ms) + (meeting_.is_admitted() ? 0ms : kLastResort);
+         own_delay(guest) + price_of_remoteness(guest) + (is_kept ? kSurcharge : 0ms) +
+         (meeting_.is_admitted() ? 0ms : kLastResort);
 }
 
 // What this node's line adds to a frame's way beyond the guest's round trip, even while it is idle.

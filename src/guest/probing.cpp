@@ -47,7 +47,7 @@ void Guests::begin_probes(Instant now) {
     if (probe.is_running()) spare = spare - probe.load() * kShareOfRound;
     const bool is_standby = guest.greeted && !guest.hosting && now > guest.last_hop.since() + kStandbyAfter;
     if (now >= probe.wanted_at() && !guest.last_hop.uplink_probe().is_running() &&
-        guest.last_hop.base() / 2 < context_.deadline && !guest.is_bridged &&
+        guest.last_hop.base() / 2 < context_.deadline && !guest.is_bridged && !guest.is_far() &&
         (is_standby || admitted(guest) != nullptr))
       waiting.emplace_back(is_standby, -guest.last_hop.base(), id);
   }
@@ -70,8 +70,8 @@ void Guests::begin_probes(Instant now) {
 void Guests::begin_uplink_probe(Instant now, Guest& guest) {
   LastHop& hop = guest.last_hop;
   const Intake& intake = guest.intake;
-  if (!intake.rate || intake.uplink.is_opening(now) || now < hop.uplink_probe().wanted_at() ||
-      hop.probe().is_running() || hop.base() / 2 >= context_.deadline)
+  if (!intake.rate || guest.is_far() || intake.uplink.is_opening(now) ||
+      now < hop.uplink_probe().wanted_at() || hop.probe().is_running() || hop.base() / 2 >= context_.deadline)
     return;
   const Rate room = intake.uplink.capacity() * kShareOfUplink - intake.rate->target() * kLineBytesOfACamera;
   if (room < LineProbe::kUsualLoad * 0.5) return;
@@ -83,7 +83,8 @@ void Guests::begin_uplink_probe(Instant now, Guest& guest) {
 // that camera would be on the proof for 8 s or more.
 void Guests::time_standby(Instant now, GuestId id, Guest& guest) {
   if (!guest.greeted || guest.hosting || guest.stated_need <= kLargestSeat || context_.proves_deadline ||
-      now < guest.last_hop.since() + kStandbyAfter / 3 || !guest.last_hop.wants_timings(now))
+      guest.is_far() || now < guest.last_hop.since() + kStandbyAfter / 3 ||
+      !guest.last_hop.wants_timings(now))
     return;
   if (now >= guest.timed_at + kTimingGap) {
     guest.timed_at = now;

@@ -44,13 +44,14 @@ void Guests::set_microphone(Instant now, GuestId id, bool on) {
 bool Guests::may_send(const Guest& guest, Track track) const {
   const GuestMember* member = admitted(guest);
   return member && meeting_.may_send(*member, track) &&
-         (track == Track::speech ? guest.intake.microphone : guest.intake.camera.has_value()) &&
+         (track == Track::speech ? guest.intake.is_speaking() : guest.intake.camera && !guest.awaits_lane) &&
          (track != Track::thumbnail || guest.intake.thumbnail > Rate{});
 }
 
 // The meeting is told of the tracks that the guest has on and the chairs allow.
 void Guests::follow_tracks(Instant now, GuestId id, Guest& guest) {
   Intake& intake = guest.intake;
+  follow_far_lane(now, guest);
   const bool camera = may_send(guest, Track::video);
   const bool microphone = may_send(guest, Track::speech);
   if (camera && !intake.rate) {
@@ -83,7 +84,7 @@ void Guests::steer_camera(Instant now, GuestId id, Guest& guest) {
   const StreamId stream = stream_of(guest.run, Track::video);
   const RateLimit limit = delivery_.steer_guests_camera(stream, rate.following(), rate.range());
   if (intake.uplink.is_opening(now)) intake.symbols.forget_loss();
-  rate.hold_to(intake.uplink.update(now, intake.symbols.loss(), context_.deadline, rate.target()));
+  rate.hold_to(intake.uplink.update(now, intake.symbols.loss(), deadline_of(guest), rate.target()));
   const Mesh& mesh = context_.mesh;
   rate.count_heads(now, mesh.heads(), mesh.cameras());
   rate.update(now, limit, context_.uplink.spare());
@@ -120,13 +121,20 @@ void Guests::publish(Instant now, Guest& guest, const Publish& published) {
   if (published.track == Track::video &&
       !cameras_[guest.hosting->pass.who].admit(now, published.sealed.size(), kPolicedCamera))
     return;
-  std::optional<PlainFrame> frame =
-      guest.intake.open(now, context_.secret, guest.hosting->pass, context_.deadline, published);
-  if (!frame || !guest.keys.allows(now, frame->key_number)) return;
-  const StreamId stream = stream_of(guest.run, published.track);
-  delivery_.publish_for_guest(now, stream, published.number, *frame);
+  std::optional<PlainFrame> frame = guest.intake.open(now, context_.secret, guest.hosting->pass,
+                                                      context_.deadline, guest.extension, published);
+  if (!frame) return;
+  if (frame->sent_at <= now) return pass_on(now, guest, published.track, published.number, std::move(*frame));
+  release_at_ = std::min(release_at_, frame->sent_at);
+  guest.intake.held.add({published.track, published.number, std::move(*frame)});
+}
+
+void Guests::pass_on(Instant now, Guest& guest, Track track, FrameNumber number, PlainFrame frame) {
+  if (!guest.keys.allows(now, frame.key_number)) return;
+  const StreamId stream = stream_of(guest.run, track);
+  delivery_.publish_for_guest(now, stream, number, frame);
   context_.delivered.push_back(
-      {{}, stream, published.number, std::move(*frame), {.fall_rate = {}}, guest.hosting->pass.who});
+      {{}, stream, number, std::move(frame), {.fall_rate = {}}, guest.hosting->pass.who});
 }
 
 void Guests::publish_early(Instant now, Guest& guest, const stripe::Piece& piece) {

@@ -22,12 +22,12 @@ std::optional<Reading> Guests::reading(Instant now, GuestId id) const {
   Reading reading{id, short_id(guest.hosting->pass.who), guest.open_only};
   Circumstances& around = reading.around;
   around.is_silent = now > guest.spoke_at + kSilentAfter * (guest.is_bridged ? 3 : 1);
-  around.is_far = guest.downlink.rtt().value_or(0ms) > context_.deadline * kFarAbove;
+  around.is_far = guest.downlink.rtt().value_or(0ms) > deadline_of(guest) * kFarAbove;
   if (!guest.seat || guest.is_bridged) return reading;
 
   const std::optional<Rate> limit = guest.downlink.limit();
   around.has_short_downlink = limit && *limit < std::max(guest.seat->need() * kLimitTellsWithin, kThinLine);
-  const bool is_in_time = guest.downlink.rtt().value_or(0ms) < context_.deadline;
+  const bool is_in_time = guest.downlink.rtt().value_or(0ms) < deadline_of(guest);
   for (const StreamId stream : guest.seat->wishes()) {
     const Member* source = is_picture(stream) ? context_.mesh.participant(run_of(stream)) : nullptr;
     if (!source) continue;

@@ -35,7 +35,8 @@ void Guests::review_pods(Instant now) {
     const std::optional<Duration> rtt = guest.downlink.rtt();
     if (!is_served(guest) || guest.is_bridged || !rtt) continue;
     need = need + guest.seat->need();
-    if (!guest.open_only) seated.push_back({id, *rtt, guest.least_ways.up, guest.intake.camera.has_value()});
+    if (!guest.open_only && !guest.is_far())
+      seated.push_back({id, *rtt, guest.least_ways.up, guest.intake.camera.has_value()});
   }
   pods_->review(now, seated, need > room() * kShortAbove);
   send_pods_output(now);

@@ -58,7 +58,7 @@ void Guests::report(Instant now, GuestId id, const LineReport& report) {
   if (guest.taken.empty()) {
     guest.downlink.rest(now, report.least_rtt);
   } else {
-    guest.downlink.add(now, report, context_.deadline);
+    guest.downlink.add(now, report, deadline_of(guest));
   }
   guest.last_hop.add(now, report, context_.mesh.wall_leads());
   const double load = context_.uplink.upload() / context_.uplink.capacity_with_guests();
@@ -90,7 +90,7 @@ Rate Guests::rate_of(StreamId stream) const {
 // Returns all that the guest is now sent: those, and the old sizes of pictures that are changing.
 std::vector<StreamId> Guests::take_streams(Instant now, Guest& guest, std::vector<StreamId> streams) {
   guest.size_changes.expire(now);
-  guest.size_changes.follow(now, guest.fitting, streams, context_.deadline);
+  guest.size_changes.follow(now, guest.fitting, streams, deadline_of(guest));
   guest.fitting = streams;
   std::ranges::copy(guest.size_changes.old_sizes(), std::back_inserter(streams));
 

@@ -85,7 +85,8 @@ GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting*
                         .thumbnail = hosting.thumbnail,
                         .speech_frames = static_cast<uint32_t>(hosting.speech_frames),
                         .ceiling = Rate::from_kbps(static_cast<uint32_t>(hosting.ceiling_kbps.value_or(0)))};
-    (admits(id) ? list.admitted : list.outside).push_back({member, pass.host});
+    (admits(id) ? list.admitted : list.outside)
+        .push_back({member, pass.host, 1ms * static_cast<int64_t>(hosting.extension_ms.value_or(0))});
   }
   return list;
 }
@@ -98,7 +99,7 @@ bool may_depend_on(const GuestList& list, const Log& log, const Member& member) 
 bool is_same_guest(const GuestMember& a, const GuestMember& b) {
   const auto fields = [](const GuestMember& m) {
     return std::tie(m.id, m.run, m.host, m.name, m.camera, m.microphone, m.thumbnail, m.speech_frames,
-                    m.ceiling);
+                    m.ceiling, m.extension);
   };
   return fields(a) == fields(b);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/extension.h"
 #include "base/file_id.h"
 #include "meeting/audience_kinds.h"
 #include "meeting/fields.h"
@@ -299,11 +300,20 @@ struct Hosting {
   bool thumbnail = false;
   uint64_t speech_frames = 0;              // the number of its next, when its microphone last went on or off
   std::optional<uint64_t> ceiling_kbps{};  // of its camera, once that has been above the usual
+  std::optional<uint64_t> extension_ms{};  // of a far partner, for the whole run
 
+  void set_extension(Duration extension) {
+    ceiling_kbps = ceiling_kbps.value_or(0);  // it comes first on the wire
+    extension_ms = extension / 1ms;
+  }
   uint64_t slot() const { return static_cast<uint32_t>(pass.run); }
-  bool in_range() const { return pass.in_range() && stage <= Stage::gone && ceiling_kbps <= UINT32_MAX; }
+  bool in_range() const {
+    return pass.in_range() && stage <= Stage::gone && ceiling_kbps <= UINT32_MAX &&
+           extension_ms <= uint64_t{kLongestExtension / 1ms};
+  }
   static void fields(auto& code, auto& m) {
-    code(m.pass, m.stage, m.camera, m.microphone, m.thumbnail, m.speech_frames, m.ceiling_kbps);
+    code(m.pass, m.stage, m.camera, m.microphone, m.thumbnail, m.speech_frames, m.ceiling_kbps,
+         m.extension_ms);
   }
 };
 

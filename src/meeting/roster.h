@@ -35,6 +35,10 @@ class Roster {
     return is_guest(id) ? find(id) : mesh_.participant(id);
   }
   bool is_guest(const PeerId& id) const { return !mesh_.find(id) && id != mesh_.self().id; }
+  Duration extension_of(const Member& person) const {
+    const GuestMember* guest = mesh_.guest(person.run, person.id);
+    return guest != nullptr ? guest->extension : 0ms;
+  }
 
   // Those with a camera or a microphone on, whether or not they may send.
   Present senders() const;

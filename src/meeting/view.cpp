@@ -29,8 +29,10 @@ Crowd crowd_of(const Log& log, const Roster& roster, const Present& present, Dat
               .recording = roster.recorders(),
               .spotlight = spotlight(log)};
   if (crowd.spotlight && !contains(present, *crowd.spotlight, &Member::id)) crowd.spotlight.reset();
-  for (const Member* member : present)
+  for (const Member* member : present) {
     crowd.people.push_back(person_of(log, *member, roster.is_guest(member->id), cameras.placed, today));
+    crowd.people.back().extension = roster.extension_of(*member);
+  }
   for (const PeerId& id : log.removed())
     crowd.removed.push_back({id, log.find({kTopic<Certificate>, id})->as<Removal>()->name});
   return crowd;

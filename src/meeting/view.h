@@ -24,6 +24,7 @@ struct Person {
   Doubt doubt = Doubt::none;          // why it waits
   std::optional<PeerId> let_in_by{};  // only for a chair, if it is in by a late badge
   RoomNumber room = kMainRoom;
+  Duration extension{};  // of a far partner
 
   bool has(Signal::Kind kind) const { return signals[static_cast<size_t>(kind)]; }
   bool operator==(const Person&) const = default;

@@ -16,6 +16,8 @@ class Playout {
   // which an earlier run of this node could have played.
   Playout(std::deque<Event>& events, Duration deadline, Instant now);
 
+  void set_deadline(Duration deadline) { deadline_ = deadline; }
+
   // A watch begins with the first frame offered and lasts until stop(). A later run of the same source
   // and track takes over from an earlier one for good. Frames may come in any order, late, or twice.
   // `since_previous` tells when the frame before this one falls due.

@@ -14,6 +14,12 @@ constexpr Duration kShortestPause = 1500ms;
 
 }  // namespace
 
+void GuestInbox::set_deadline(Duration deadline, Duration extension) {
+  deadline_ = deadline;
+  extension_ = extension;
+  playout_.set_deadline(deadline + extension);
+}
+
 std::vector<RelayOrder> GuestInbox::take(Instant now, LineId line, Duration ahead, ByteView message) {
   std::vector<RelayOrder> orders;
   for (const Bytes& records : unbundler_of(now, line).add(message)) {
@@ -49,7 +55,7 @@ void GuestInbox::absorb(Instant now, Duration ahead, const DatedSymbol& dated) {
   const Symbol& symbol = dated.symbol;
   // Whatever the clocks say, it was sent before it arrived.
   const Lifetime lifetime{std::min(dated.lifetime.sent_at - ahead, now),
-                          std::min(dated.lifetime.lasts, deadline_)};
+                          std::min(dated.lifetime.lasts, deadline_) + extension_};
   const FrameHeader& header = symbol.frame;
   const Name name{header.stream, header.number, header.sealed_bytes};
   auto found = slots_.find(name);
@@ -90,7 +96,7 @@ void GuestInbox::tidy(Instant now) {
   tidy_at_ = now + kTidyInterval;
   std::erase_if(slots_, [&](const auto& each) {
     const auto& [name, slot] = each;
-    const bool is_over = now - slot.begun_at > deadline_;
+    const bool is_over = now - slot.begun_at > deadline_ + extension_;
     if (is_over && slot.assembly) held_bytes_ -= name.sealed_bytes;
     return is_over;
   });

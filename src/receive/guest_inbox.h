@@ -30,6 +30,9 @@ class GuestInbox {
   GuestInbox(std::deque<Event>& events, Duration deadline, Instant now)
       : deadline_(deadline), playout_(events, deadline, now) {}
 
+  // The meeting's, and what a far partner has chosen to add to it.
+  void set_deadline(Duration deadline, Duration extension);
+
   // That host's clock is at most `ahead` of this one.
   // Returns its orders to relay, which are nothing to a guest that is in no pod.
   std::vector<RelayOrder> take(Instant now, LineId line, Duration ahead, ByteView message);
@@ -72,7 +75,8 @@ class GuestInbox {
   void hand_out(Slot& slot);
   void tidy(Instant now);
 
-  const Duration deadline_;
+  Duration deadline_;
+  Duration extension_{};
   std::map<LineId, Line> lines_;
   std::map<StreamId, PeerId> signers_;
   std::map<Name, Slot> slots_;

@@ -25,12 +25,13 @@ constexpr double kStrandedBelow = 0.7;
 
 }  // namespace
 
+Choice::Choice(Duration deadline, uint64_t seed) : random_(seed) { set_deadline(deadline); }
+
 // A silence that is shorter than the deadline may yet cost no frame.
-Choice::Choice(Duration deadline, uint64_t seed)
-    : deadline_(deadline),
-      random_(seed),
-      least_patience_(std::clamp<Duration>(deadline - kTick, 125ms, 500ms)),
-      patience_(least_patience_) {}
+void Choice::set_deadline(Duration deadline) {
+  deadline_ = deadline;
+  patience_ = least_patience_ = std::clamp<Duration>(deadline - kTick, 125ms, 500ms);
+}
 
 void Choice::learn(DoorId from, std::span<const Door> doors) {
   const Known* teller = doors_.find(from);

@@ -23,6 +23,8 @@ class Choice {
   };
 
   Choice(Duration deadline, uint64_t seed);
+  // With a far partner's extension.
+  void set_deadline(Duration deadline);
 
   void add_links_door(const Door& door) { doors_.learn(door, {}).of_link = true; }
   // These two are what has come on a line. Call them after the tick at which it answers.
@@ -89,7 +91,7 @@ class Choice {
   bool may_dial(Instant now) const;
   void ping_thinly(Instant now);
 
-  const Duration deadline_;
+  Duration deadline_{};
   Random random_;
   DoorBook doors_;
   std::set<DoorId> just_forgotten_;  // the caller may name them until it has obeyed this tick's commands
@@ -105,8 +107,8 @@ class Choice {
   Instant first_hosted_at_ = kNever;
   Instant moved_at_ = kLongAgo;
   bool left_for_silence_ = false;
-  const Duration least_patience_;
-  Duration patience_;  // with a silent host
+  Duration least_patience_{};
+  Duration patience_{};  // with a silent host
 
   std::set<uint32_t> refusals_;  // by run
   bool refused_ = false;

@@ -16,6 +16,9 @@ class Lane {
   // Likewise, for the probes of one lane: 3.4 MB, or thirty usual rounds.
   static constexpr size_t kMostLoadPackets = 3000;
 
+  // A far partner's extension, which is more than its round trip.
+  explicit Lane(Duration extension = {}) : extension_(extension) {}
+
   // What the host has last said.
   struct Terms {
     bool is_wanted = false;
@@ -45,6 +48,9 @@ class Lane {
     size_t loads = 0;
   };
 
+  Duration dead_after() const;
+
+  Duration extension_;
   Terms terms_;
   std::optional<Dialled> dialled_;
   int failures_ = 0;  // in a row

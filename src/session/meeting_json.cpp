@@ -227,6 +227,7 @@ Json list_of(std::span<const Person> people) {
     if (person.doubt != meeting::Doubt::none) json["doubt"] = word_for(person.doubt, kDoubts);
     if (person.let_in_by) json["let_in_by"] = person.let_in_by->to_string();
     if (person.room != kMainRoom) json["room"] = person.room;
+    if (person.extension > 0ms) json["extension_ms"] = person.extension / 1ms;
     flag("muted", person.muted);
     flag("camera", person.camera);
     flag("presenter", person.place == Place::presenter);

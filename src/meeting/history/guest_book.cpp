@@ -41,7 +41,9 @@ void GuestBook::note(HistoryMoment at, const Hosting& hosting, End end) {
   Guest& guest = found->second;
   const bool has_new_pass = std::exchange(guest.hosting, hosting).pass.signature != hosting.pass.signature;
   if (guest.is_known) hostings_.push_back(hosting);
-  if (hosting.stage == Hosting::Stage::no_room || hosting.camera || hosting.microphone) make_known(guest);
+  if (hosting.stage == Hosting::Stage::no_room || hosting.camera || hosting.microphone ||
+      hosting.extension_ms)
+    make_known(guest);
   if (hosting.stage != Hosting::Stage::here) unseat(at, guest, end);
   if (has_new_pass && guest.seat) {
     guest.seat->pass = hosting.pass;
