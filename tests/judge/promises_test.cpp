@@ -86,6 +86,16 @@ TEST_F(Promises, AFrameAtItsDeadlineIsOnTimeAndOneMillisecondLaterIsNot) {
   EXPECT_EQ(expect_only("late", "1.000 ms after its deadline").figures["late_frames"], 1);
 }
 
+TEST_F(Promises, AFarPartnersFrameIsHeldToTheDeadlineWithWhichItsPairIsLabelled) {
+  record.cast.peers[5].extension = 10ms;
+  record.cast.peers[1].extension = 20ms;
+  miss(5, 1, {20s + 1ms, 21s - 800ms});
+  played(5, 1, 20s)->at = 20s + 180ms;
+  expect_kept();
+  played(5, 1, 20s)->at += 1ms;
+  expect_only("late", "1.000 ms after its deadline");
+}
+
 TEST_F(Promises, NoLopsidedLastMileExcusesALateFrame) {
   record.cast.peers[5].link.asymmetry = 40ms;
   miss(5, 1, {20s + 1ms, 21s - 800ms});

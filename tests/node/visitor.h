@@ -14,7 +14,9 @@ struct Visitor {
   guest::Arrive greet(Instant now, Node& node) {
     host = &node;
     node.guests().connect(id += 256, connection);
-    send(now, guest::hello_for(secret, connection));
+    guest::Hello hello = guest::hello_for(secret, connection);
+    hello.extension = extension;
+    send(now, hello);
     const auto greeting = std::get<guest::Greeting>(node.guests().poll_notice().value().notice);
     doors = greeting.doors;
     pass = {identity.id(), greeting.run, greeting.host_run, pass.since + 1, "Visitor"};
@@ -41,6 +43,7 @@ struct Visitor {
   guest::GuestId id;
   Key connection;
   Node* host = nullptr;
+  Duration extension{};
   meeting::Pass pass;
   std::vector<guest::Door> doors;  // in its last greeting
 };
