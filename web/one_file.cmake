@@ -1,7 +1,7 @@
 # cmake -DBUILT=folder -DOUTPUT=guest.html -P one_file.cmake: the guests' page, with all that it needs inside it.
 file(READ static/index.html page)
 file(READ static/logo.svg logo)
-foreach(name page.css guest.js sound.js screen.js decoder.js)
+foreach(name page.css guest.js sound.js speech.js screen.js decoder.js)
   file(READ ${BUILT}/${name} ${name})
 endforeach()
 string(REPLACE "\"" "'" logo "${logo}")
@@ -14,6 +14,7 @@ string(REPLACE "<title>" "<meta http-equiv=\"Content-Security-Policy\" content=\
     <meta name=\"referrer\" content=\"no-referrer\" />\n    <title>" page "${page}")
 string(REPLACE "<script type=\"module\" src=\"page.js\"></script>" "<script type=\"text/plain\" id=\"sound.js\">
 ${sound.js}</script>\n<script type=\"text/plain\" id=\"screen.js\">\n${screen.js}</script>
+<script type=\"text/plain\" id=\"speech.js\">\n${speech.js}</script>
 <script type=\"text/plain\" id=\"decoder.js\">\n${decoder.js}</script>
 <script type=\"module\">\n${guest.js}</script>" page "${page}")
 file(WRITE ${OUTPUT} "${page}")

@@ -35,7 +35,7 @@ std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
   if (!message) return std::nullopt;
   received_at_ = now;
   if (message->channel == guest::file_channel) file_notices.push_back(message->bytes);
-  if (message->channel >= guest::api_channel && message->channel != guest::pod_channel)
+  if (message->channel >= guest::api_channel && message->channel != guest::media_channel)
     return poll_notice(now);
   std::optional<guest::Notice> notice = guest_wire::decode_notice(message->bytes);
   if (!notice) return poll_notice(now);

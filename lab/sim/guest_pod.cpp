@@ -43,7 +43,7 @@ void GuestPod::obey(Instant now, PeerConnection& line, pod::Member::Command comm
       return line.send({guest::reliable_channel, guest::encode(guest::Request{guest::PodWord{bytes}})});
     case Kind::receipt:
       return line.send(
-          {guest::pod_channel, guest::encode(guest::Request{guest::PodWord{bytes}}), now + kLifetime});
+          {guest::media_channel, guest::encode(guest::Request{guest::PodWord{bytes}}), now + kLifetime});
   }
 }
 

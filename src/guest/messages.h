@@ -12,7 +12,7 @@
 // What a guest and its host say to each other, beside the local API. docs/protocol.md gives the bytes.
 namespace tidemesh::guest {
 
-// The data channels. The local API has one to itself. The media of a guest in a pod has another, which its
+// The data channels. The local API has one to itself. Bundles and mixes have another, which a guest's
 // page reads on a thread that nothing holds up.
 enum Channel : uint16_t {
   reliable_channel,
@@ -20,7 +20,7 @@ enum Channel : uint16_t {
   api_channel,
   chair_channel,
   file_channel,
-  pod_channel
+  media_channel
 };
 
 // Of these messages. Up to 0.2.0 a hello had none.

@@ -18,8 +18,7 @@ constexpr double kBlend = 0.05;
 
 Channel Guests::channel_of(const Outgoing& outgoing) const {
   if (outgoing.expires == kNever) return reliable_channel;
-  return holds_alternative<Media>(outgoing.notice) && pods_->pod_of(outgoing.to) ? pod_channel
-                                                                                 : timely_channel;
+  return holds_alternative<Media>(outgoing.notice) ? media_channel : timely_channel;
 }
 
 void Guests::take_pod_word(Instant now, GuestId id, const Guest& guest, ByteView word) {

@@ -17,5 +17,5 @@ export function addressOfScript(name: string, text?: string | null): string {
 }
 
 /** The same for one that a page of one file has inside it. */
-export const scriptAt = (name: "sound.js" | "screen.js" | "decoder.js"): string =>
+export const scriptAt = (name: "sound.js" | "speech.js" | "screen.js" | "decoder.js"): string =>
   addressOfScript(name, document.getElementById(name)?.textContent);

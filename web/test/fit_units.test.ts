@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { SizeChoice } from "../src/capture/size_choice";
 import { Cadence, PIXELS } from "../src/capture/video_plan";
 import { Backlog } from "../src/play/backlog";
-import { Decoding, opusMs } from "../src/play/opus";
+import { Decoding, opusMs } from "../src/speech/opus";
 import { OutputClock } from "../src/play/output_clock";
 import { type Allowance, type Demand, Shedder, UNLIMITED } from "../src/play/shedder";
 import { ClipSense } from "../src/screen/clip_sense";

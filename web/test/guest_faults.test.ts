@@ -19,6 +19,8 @@ declare global {
   interface Window {
     /** What the page has sent on its first two channels, by type. */
     asked: number[];
+    /** The channel of pings to the node from which it has last asked for media. */
+    lastHostsPings?: RTCDataChannel;
   }
 }
 const [PING, ARRIVE] = [1, 2];
@@ -26,6 +28,14 @@ const [PING, ARRIVE] = [1, 2];
 /** Runs in the page, before its own script. */
 function countRequests(): void {
   window.asked = [];
+  const { createDataChannel } = RTCPeerConnection.prototype;
+  const pings = new WeakMap<RTCPeerConnection, RTCDataChannel>();
+  RTCPeerConnection.prototype.createDataChannel = function (label, options) {
+    const channel = createDataChannel.call(this, label, options);
+    if (options?.id === 1) pings.set(this, channel);
+    if (options?.id === 5) window.lastHostsPings = pings.get(this);
+    return channel;
+  };
   const { send } = RTCDataChannel.prototype;
   RTCDataChannel.prototype.send = function (bytes: unknown) {
     const type = (bytes as Uint8Array)[0]!;
@@ -86,18 +96,9 @@ test("a guest whose host still answers", async (t) => {
     const host = await hostAmong(ben, offices);
     await ben.evaluate((PING) => {
       const { send } = RTCDataChannel.prototype;
-      const deaf = new Set<RTCDataChannel>();
-      const data = Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data")!.get!;
-      Object.defineProperty(MessageEvent.prototype, "data", {
-        get() {
-          const message = data.call(this);
-          if (deaf.size === 0 && this.target.id === 1 && new Uint8Array(message)[0] === 3)
-            deaf.add(this.target);
-          return message;
-        },
-      });
+      const deaf = window.lastHostsPings;
       RTCDataChannel.prototype.send = function (bytes: unknown) {
-        if (!deaf.has(this) || (bytes as Uint8Array)[0] !== PING) Reflect.apply(send, this, [bytes]);
+        if (this !== deaf || (bytes as Uint8Array)[0] !== PING) Reflect.apply(send, this, [bytes]);
       };
     }, PING);
     await hostAmong(ben, others(host));

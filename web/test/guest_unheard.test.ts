@@ -9,16 +9,17 @@ import { hears } from "./harness/senses";
 
 /** Runs in the page: bundles and mixes lose all that they hold, and all else still comes. */
 function loseMedia(): void {
-  const [TIMELY_CHANNEL, MEDIA] = [1, 3];
-  const original = Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data");
-  Object.defineProperty(MessageEvent.prototype, "data", {
-    get(this: MessageEvent): unknown {
-      const message: unknown = original?.get?.call(this);
-      const isTimely = this.target instanceof RTCDataChannel && this.target.id === TIMELY_CHANNEL;
-      const isMedia = isTimely && new Uint8Array(message as ArrayBuffer)[0] === MEDIA;
-      return isMedia ? Uint8Array.of(MEDIA).buffer : message;
-    },
-  });
+  const inWorker = (): void => {
+    const [MEDIA_CHANNEL, MEDIA] = [5, 3];
+    const original = Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data");
+    Object.defineProperty(MessageEvent.prototype, "data", {
+      get(this: MessageEvent): unknown {
+        const isMedia = this.target instanceof RTCDataChannel && this.target.id === MEDIA_CHANNEL;
+        return isMedia ? Uint8Array.of(MEDIA).buffer : original?.get?.call(this);
+      },
+    });
+  };
+  addEventListener("readystatechange", () => document.getElementById("decoder.js")?.append(`;(${inWorker})();`), { once: true, capture: true });
 }
 
 for (const speakerHosts of [true, false])

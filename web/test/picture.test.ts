@@ -14,9 +14,9 @@ const [PUBLISH, REQUEST_KEY_FRAME, TARGET] = [4, 6, 6];
 const PLAY_BY_OFFSET = 62;
 const pass = (message: Buffer) => message;
 
-/** Runs in the page. Counts what its decoders are given, and notes how its encoder is set. */
+/** Runs in the page, and on its speech's thread. Counts what its decoders are given, and notes how its encoder is set. */
 function spyOnCodecs(): void {
-  const spy = Object.assign(window, { decoded: 0, bitrate: 0 });
+  const spy = Object.assign(globalThis, { decoded: 0, bitrate: 0 });
   for (const { prototype } of [VideoDecoder, AudioDecoder]) {
     const decode = prototype.decode as (chunk: unknown) => void;
     prototype.decode = function (chunk: unknown) {
@@ -37,6 +37,10 @@ test("pictures", async (t) => {
   const [fromAda, adasAddress] = await Tap.before(t, host.page);
   const [toBen, bensAddress] = await Tap.before(t, guest.page);
   await Promise.all([ada, ben].map((page) => page.addInitScript(spyOnCodecs)));
+  await ben.route("**/speech.js", async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, body: `(${spyOnCodecs})();${await response.text()}` });
+  });
   await Promise.all([joinAs(ada, adasAddress, ADA.name), enter(ben, bensAddress, BEN.name)]);
   await button(ben, "Unmute").click();
   await sees(ben, ADA);
@@ -101,9 +105,11 @@ test("pictures", async (t) => {
     };
     await ben.reload();
     await eventually("many late frames have come", () => late > 200);
-    assert.equal(await ben.evaluate("decoded"), 0);
+    const speech = await eventually("speech has its thread", () => ben.workers().find((each) => each.url().endsWith("speech.js")));
+    assert.deepEqual([await ben.evaluate("decoded"), await speech.evaluate("decoded")], [0, 0]);
     toBen.toPage = pass;
     await sees(ben, ADA);
+    await eventually("speech is decoded", () => speech.evaluate<boolean>("decoded > 0"));
   });
 
   await t.test("are encoded at the node's target, and not at all while that is zero", async () => {

@@ -12,7 +12,7 @@ import { eventually, PATIENCE_MS } from "./harness/patience";
 import { installEar, pitch } from "./harness/senses";
 import { assertSpanishAndWhole, spanishPhone } from "./harness/spanish";
 import { Tap } from "./harness/tap";
-import { addVoice, recordNote } from "./harness/voices";
+import { addVoice, installNoteMeter, recordNote } from "./harness/voices";
 
 const CAMERAS = 14;
 const HERTZ = 500;
@@ -63,6 +63,16 @@ function noteEncodedLines(): void {
   };
 }
 
+/** For how long the note sounds while the page's thread is kept busy. */
+const heardWhileHeldUp = (page: Page, ms: number) =>
+  page.evaluate(async (ms) => {
+    const before = window.noteHeardMs;
+    for (const until = performance.now() + ms; performance.now() < until; );
+    // What the meter has posted meanwhile is taken first.
+    await new Promise((go) => setTimeout(go, 100));
+    return window.noteHeardMs - before;
+  }, ms);
+
 const largeName = (page: Page) => page.locator("#large .name").textContent();
 
 test("among fourteen cameras", async (t) => {
@@ -72,10 +82,11 @@ test("among fourteen cameras", async (t) => {
   const [ninth, twelfth] = [await addVoice(t, sources[8]!, note), await addVoice(t, sources[11]!, note)];
   const browser = await launch(t);
   const page = (
-    await browser.newPage({ viewport: { width: 1280, height: 720 }, permissions: ["camera"] })
+    await browser.newPage({ viewport: { width: 1280, height: 720 }, permissions: ["camera"], bypassCSP: true })
   ).on("pageerror", assert.ifError);
   page.setDefaultTimeout(PATIENCE_MS);
   await page.addInitScript(installEar);
+  await page.addInitScript(installNoteMeter);
   await page.addInitScript(installSlowComputer, PROBE_MS);
   const [tap, address] = await Tap.before(t, offices[0]!.page);
   await enter(page, address, "Zoe");
@@ -103,6 +114,18 @@ test("among fourteen cameras", async (t) => {
     assert.equal(tap.watched.filter(({ small }) => !small).length, 1);
     assert.ok(tap.watched.length < CAMERAS);
     await assertAccessible(page);
+  });
+
+  await t.test("speech goes on while the page's thread is held up, for a member and for a guest", async () => {
+    const guest = await openTab(browser);
+    await guest.addInitScript(installNoteMeter);
+    await enter(guest, link, "Gus");
+    twelfth.talks = true;
+    // A page that needed its thread could play only what it had in hand, which is under a second.
+    for (const listener of [page, guest])
+      await eventually("most of three seconds is heard", async () => (await heardWhileHeldUp(listener, 3000)) > 2000);
+    twelfth.talks = false;
+    await guest.close();
   });
 
   await t.test("the user's own camera is on the first page", async () => {
@@ -186,11 +209,11 @@ test("among fourteen cameras", async (t) => {
       await phone.keyboard.press("Enter");
       await phone.locator('#large [data-picture="live"]').waitFor();
       await button(phone, "Más").click();
-      await assertSpanishAndWhole(phone, "Ada Zoe Gil Camera Office");
+      await assertSpanishAndWhole(phone, "Ada Zoe Gil Gus Camera Office");
       await button(phone, "Galería").click();
       await phone.evaluate(() => (window.mostTiles = 6));
       await phone.getByText("Este equipo está ocupado: la página muestra menos cámaras").waitFor();
-      await assertSpanishAndWhole(phone, "Ada Zoe Gil Camera Office");
+      await assertSpanishAndWhole(phone, "Ada Zoe Gil Gus Camera Office");
       await button(phone, "Chat").click();
       await watches(0, 0);
     },

@@ -15,6 +15,7 @@ import type { ChatMessage, MeetingState } from "../src/node/model";
 import { codecName } from "../src/play/codec_name";
 import { References } from "../src/play/references";
 import { Timeline } from "../src/play/timeline";
+import { SpeechTimeline } from "../src/speech/timeline";
 import { readScreenFrame, writeScreenFrame } from "../src/screen/format";
 import { Signal } from "../src/signal";
 import { Mixer } from "../src/sound/mixer";
@@ -90,11 +91,14 @@ test("a frame that names no reference and is no key frame is not decoded", () =>
 /** Plays packets that take `delayOf(number)` to arrive, and says when each was captured and heard. */
 function speak(timeline: Timeline, count: number, delayOf: (number: number) => number) {
   let now = 0;
+  const speech = new SpeechTimeline();
   return range(count).flatMap((number) => {
     const capturedAt = number * 20;
     now = Math.max(now, capturedAt + delayOf(number));
-    const durationMs = timeline.wantsShorter(now) ? 14 : 20;
-    const start = timeline.placeSpeech({ number, capturedAt, durationMs }, now + 30, now);
+    speech.neededByPictures = timeline.neededByPictures(now);
+    const durationMs = speech.wantsShorter(now) ? 14 : 20;
+    const start = speech.placeSpeech({ number, capturedAt, durationMs }, now + 30, now);
+    timeline.speech = speech.speech;
     return start === null
       ? []
       : [{ capturedAt, start, durationMs, pictureDelay: timeline.pictureDelay(now) }];

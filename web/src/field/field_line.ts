@@ -1,12 +1,11 @@
 import { recall, remember } from "../memory";
 import type { Frame, PeerId, StreamStatus } from "../node/model";
 import { Signal } from "../signal";
+import { BRIDGED } from "../speech/messages";
 import type { Mixed } from "./channels";
 import { Pace } from "./pace";
-import { FRAME_MS, REPAIR_MS } from "./terms";
+import { FRAME_MS } from "./terms";
 
-/** From when a frame of the mix is due until it is heard: time for repair, and for jitter and the loudspeaker. */
-export const RESERVE_MS = REPAIR_MS + 100;
 // What comes later than this was held up by an outage, and would set the delay of all that follows.
 const MOST_LATE_MS = 1000;
 const SPEAKERS_KEPT = 64;
@@ -47,7 +46,7 @@ export class FieldLine {
     for (const speaker of speakers) this.spokeAt.set(speaker, dueAt);
     const info = { track: "speech", codec: "opus", key: true, layer: 0, refersBack: 0 } as const;
     const times = { capturedAt: dueAt, playBy: dueAt + MOST_LATE_MS };
-    this.voice.raise({ source: "bridged", stream: 0, number, data: sound, ...info, ...times });
+    this.voice.raise({ source: BRIDGED, stream: 0, number, data: sound, ...info, ...times });
   }
 
   lastSpokeAt(id: PeerId): number {

@@ -9,3 +9,5 @@ export const VOICE_BITRATE = 7000;
 export const REPAIR_MS = 2 * FRAME_MS;
 /** A bridge sends no speech on a line with such a round trip. */
 export const TOO_LONG_MS = 2000;
+/** From when a frame of the mix is due until it is heard: time for repair, and for jitter and the loudspeaker. */
+export const RESERVE_MS = REPAIR_MS + 100;

@@ -2,7 +2,7 @@
 
 import type { Meeting } from "../meeting";
 import { number, t } from "../words";
-import { RESERVE_MS } from "./field_line";
+import { RESERVE_MS } from "./terms";
 
 /** From a speaker's mouth to the user's ear. */
 export function secondsBehind({ node, status, players }: Meeting): string {

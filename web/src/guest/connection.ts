@@ -26,6 +26,7 @@ import { Refusal } from "./chair_channel";
 import { Deputy, reasonOf } from "./deputy";
 import { Dialling } from "./dialling";
 import type { AtTheDoor } from "./drafts";
+import { Feeds } from "./feeds";
 import { Hosts, TICK_MS } from "./hosts";
 import { Inbox } from "./inbox";
 import { type Bytes, deriveKey, Identity, sha256 } from "./keys";
@@ -73,6 +74,7 @@ export class GuestConnection extends Connection {
   private readonly author: Author;
   private readonly deputy: Deputy;
   private readonly inbox: Inbox;
+  private readonly feeds: Feeds;
   private readonly seat: Seat;
   /** Since it began, or last had a host. */
   private seekingSince = performance.now();
@@ -135,7 +137,8 @@ export class GuestConnection extends Connection {
     this.field = new FieldLine(invitation.deadlineMs);
     this.field.turned.listen(() => this.followFieldLine());
     this.relaying = new Relaying(meeting, this.inbox, () => this.hosts.answering);
-    this.relaying.heard.listen(() => this.connected && this.heard.raise());
+    this.feeds = new Feeds(this.inbox, (line) => this.isFedBy(line));
+    this.feeds.heard.listen(() => this.connected && this.heard.raise());
     this.dialling = new Dialling(invitation.doors);
     this.hosts = new Hosts(
       access.roaming,
@@ -207,6 +210,10 @@ export class GuestConnection extends Connection {
     this.publish(silence);
   }
 
+  override openSpeechPort(): MessagePort {
+    return this.inbox.openSpeechPort();
+  }
+
   override watch(cameras: Watched[]): void {
     this.watched = cameras;
     super.watch(cameras);
@@ -217,7 +224,7 @@ export class GuestConnection extends Connection {
     if (name === this.author.name) return;
     remember("guestName", (this.author.name = name));
     const line = this.hosts.host ?? this.refusedBy;
-    if (line && this.joined && line !== this.left) this.author.arrive(line);
+    if (line && this.joined && line !== this.left) this.arriveAt(line);
   }
 
   /** Only the link that it came with or has made, unless that has been replaced. */
@@ -384,6 +391,7 @@ export class GuestConnection extends Connection {
       this.connected && !field.on ? hosts.host : null,
       [hosts.host, hosts.former].filter(isFed),
     );
+    this.feeds.review();
     if (this.seat.isLost) return;
     for (const line of field.on ? hosts.answering : []) line.field.tick(now);
     hosts.tick(now, field.on ? hosts.host?.field.isSpeaking : this.tracks.size > 0, field.on);
@@ -436,8 +444,8 @@ export class GuestConnection extends Connection {
 
   private listenTo(line: Line): Line {
     const isHost = () => line === this.hosts.host && line !== this.left;
-    const isMedia = ({ type }: Told): boolean => type === "media" || type === "sourceKey";
-    line.told.listen((told) => (isHost() || (this.isFedBy(line) && isMedia(told))) && this.take(line, told));
+    const isKey = ({ type }: Told): boolean => type === "sourceKey";
+    line.told.listen((told) => (isHost() || (this.isFedBy(line) && isKey(told))) && this.take(line, told));
     line.notice.listen((notice) => isHost() && this.handle(notice));
     line.field.heard.listen(() => isHost() && this.connected && this.heard.raise());
     line.field.mixed.listen((mixed) => isHost() && this.field.take(mixed));
@@ -449,8 +457,6 @@ export class GuestConnection extends Connection {
     if (this.connected) this.heard.raise();
     if (told.type === "pong" && this.tracks.has("speech")) this.unconfirmedSpeech = 0;
     switch (told.type) {
-      case "media":
-        return this.inbox.take(told.message, line.clock);
       case "drawKey":
         return void this.ownKeys
           .draw(performance.now(), line.greeting!.run, told.draw)
@@ -506,13 +512,18 @@ export class GuestConnection extends Connection {
     this.closed.raise();
     if (!line) return;
     if (this.joined) {
-      this.author.arrive(line);
+      this.arriveAt(line);
       // It saves a round trip not to wait for the answer.
       return this.author.inTurn(async () => line.request(request.watch(this.watched)));
     }
     this.author.repeatGoodbye(line);
     // It is told what a lobby shows.
     line.request(request.followMeeting());
+  }
+
+  private arriveAt(line: Line): void {
+    this.feeds.open(line);
+    this.author.arrive(line);
   }
 
   private join(): boolean {
@@ -525,7 +536,7 @@ export class GuestConnection extends Connection {
       this.unsent.restore(stamp, signed, () => this.author.handIn(fromHex(signed)));
     this.ballots.restore(ballots);
     const line = this.hosts.host;
-    if (line && line !== this.left) this.author.arrive(line);
+    if (line && line !== this.left) this.arriveAt(line);
     return true;
   }
 
@@ -558,7 +569,7 @@ export class GuestConnection extends Connection {
   private beRefusedBy(line: Line): void {
     this.trouble = this.joined ? PROBLEMS.full : PROBLEMS.fullForLobby;
     if (this.joined && line !== this.refusedBy && line !== this.left)
-      this.author.arrive((this.refusedBy = line));
+      this.arriveAt((this.refusedBy = line));
   }
 
   private settleIn(): void {

@@ -40,6 +40,8 @@ export interface Arrival {
   /** The most by which that line's host's clock is ahead. */
   aheadMs: number;
   message: Bytes;
+  /** This guest's part in that host's pod. */
+  member?: number;
 }
 
 /** Of the latest run of one track of one source. */
@@ -104,8 +106,8 @@ export class Decoder {
   }
 
   /** Settles when every frame that it completed has been checked. */
-  take({ at, line, aheadMs, message }: Arrival): Promise<void> {
-    this.wasm.give(message).take(at, line, aheadMs, 0);
+  take({ at, line, aheadMs, message, member = 0 }: Arrival): Promise<void> {
+    this.wasm.give(message).take(at, line, aheadMs, member);
     return this.checkWhole();
   }
 

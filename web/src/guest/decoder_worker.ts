@@ -1,9 +1,12 @@
 // The decoder on a thread of its own. inbox.ts is the page's side.
 
 import type { Frame, PeerId } from "../node/model";
-import { type Arrival, Decoder, type Tally, type Terms } from "./decoder";
+import { ThreadClock } from "../thread_clock";
+import { Decoder, type Tally, type Terms } from "./decoder";
+import { Feed, type ToFeed } from "./feed";
 import type { Bytes } from "./keys";
 import { type FromMember, Member, type ToMember } from "./pod/member";
+import { SleepWatch } from "./sleep_watch";
 
 const TALLY_MS = 100;
 // Each message wakes the page's thread, and that a decoder's. So thumbnails go together, unless one is short of time.
@@ -12,7 +15,8 @@ const HURRIES_WITHIN_MS = 3 * GATHERS_MS;
 
 export type ToDecoder =
   | { type: "start"; at: number; terms: Terms }
-  | ({ type: "media" } & Arrival)
+  | { type: "speech"; port: MessagePort }
+  | { type: "feed"; at: number; line: number; told: ToFeed }
   | { type: "key"; source: PeerId; key: Bytes }
   | { type: "expect"; tracks: Set<string> }
   | { type: "pod"; at: number; line: number; told: ToMember };
@@ -20,15 +24,15 @@ export type ToDecoder =
 export type FromDecoder =
   | { type: "frames"; frames: Frame[] }
   | { type: "tallies"; tallies: Map<string, Tally>; forged: number; takesChannels: boolean }
+  | { type: "received"; line: number; at: number; relayedBytes: number }
   | { type: "pod"; line: number; told: FromMember };
 
 const takesChannels = "RTCDataChannel" in globalThis;
 
 const tell = (message: FromDecoder): void => postMessage(message);
 
-/** The page's clock is this thread's, from another start. No message comes before it was sent. */
-let pageAheadMs = -Infinity;
-const pageNow = (): number => performance.now() + pageAheadMs;
+const clock = new ThreadClock();
+let speech: MessagePort | undefined;
 
 const gathered: Frame[] = [];
 let gathering: ReturnType<typeof setTimeout> | undefined;
@@ -38,16 +42,17 @@ function passGathered(): void {
   tell({ type: "frames", frames: gathered.splice(0) });
 }
 
-function pass(frame: Frame): void {
-  // Speech goes ahead of what waits.
-  if (frame.track === "speech") return tell({ type: "frames", frames: [frame] });
+function pass(frame: Frame, sleep: SleepWatch): void {
+  sleep.note(clock.read());
+  if (frame.track === "speech") return sleep.isStale(frame) ? undefined : speech?.postMessage(frame);
   gathered.push(frame);
-  if (frame.track === "video" || frame.playBy - pageNow() < HURRIES_WITHIN_MS) passGathered();
+  if (frame.track === "video" || frame.playBy - clock.now() < HURRIES_WITHIN_MS) passGathered();
   else if (gathered.length === 1) gathering = setTimeout(passGathered, GATHERS_MS);
 }
 
 async function start(terms: Terms): Promise<Decoder> {
-  const decoder = await Decoder.start(terms, pageNow, pass);
+  const sleep = new SleepWatch(terms.deadlineMs, clock.read());
+  const decoder = await Decoder.start(terms, clock.now, (frame) => pass(frame, sleep));
   setInterval(
     () => tell({ type: "tallies", tallies: decoder.takeTallies(), forged: decoder.forged, takesChannels }),
     TALLY_MS,
@@ -57,20 +62,30 @@ async function start(terms: Terms): Promise<Decoder> {
 
 let started: Promise<Decoder>;
 /** By line. */
-const members = new Map<number, Member>();
+const feeds = new Map<number, Feed>();
+
+function tellFeed(decoder: Decoder, line: number, message: ToFeed): void {
+  const received = (at: number, relayedBytes: number): void => tell({ type: "received", line, at, relayedBytes });
+  if (!feeds.has(line)) feeds.set(line, new Feed(decoder, line, clock, received));
+  feeds.get(line)!.handle(message);
+  if (message.type === "end") feeds.delete(line);
+}
 
 function tellMember(decoder: Decoder, line: number, message: ToMember): void {
+  const feed = feeds.get(line);
+  if (!feed) return;
   const answer = (told: FromMember): void => tell({ type: "pod", line, told });
-  if (message.type === "begin") members.set(line, new Member(decoder, line, pageNow, answer, message));
-  members.get(line)?.handle(message);
-  if (message.type === "end") members.delete(line);
+  if (message.type === "begin") feed.member = new Member(decoder, feed, answer, message.kbps);
+  feed.member?.handle(message);
+  if (message.type === "end") feed.member = null;
 }
 
 async function handle(message: ToDecoder): Promise<void> {
-  if ("at" in message) pageAheadMs = Math.max(pageAheadMs, message.at - performance.now());
+  if ("at" in message) clock.learn(message.at);
   if (message.type === "start") started = start(message.terms);
   const decoder = await started;
-  if (message.type === "media") await decoder.take(message);
+  if (message.type === "speech") speech = message.port;
+  if (message.type === "feed") tellFeed(decoder, message.line, message.told);
   if (message.type === "key") await decoder.keys.add(message.source, message.key);
   if (message.type === "expect") decoder.expectOnly(message.tracks);
   if (message.type === "pod") tellMember(decoder, message.line, message.told);

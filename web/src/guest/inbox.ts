@@ -1,60 +1,74 @@
-import { hasSlept, type NodeClock, readClocks, type Reading } from "../node/clock";
+import { readClocks } from "../node/clock";
 import type { Frame, PeerId, StreamStatus, Track } from "../node/model";
 import { scriptAt } from "../scripts";
+import { Signal } from "../signal";
 import type { Tally } from "./decoder";
 import type { FromDecoder, ToDecoder } from "./decoder_worker";
+import type { ToFeed } from "./feed";
 import type { Invitation } from "./invitation";
 import type { Bytes } from "./keys";
+import type { Line } from "./line";
 import { trackName } from "./messages";
 import type { FromMember, ToMember } from "./pod/member";
+import { SleepWatch } from "./sleep_watch";
 import { Unheard } from "./unheard";
 
 const RECENT_MS = 1500;
 // Within this, a frame that has come shows in the tallies.
 const COUNTED_MS = 300;
 
-/** Hands what hosts send to the decoder's thread, and plays what comes back. It outlasts a change of host. */
+/** The page's side of the decoder's thread, from which pictures come back. It outlasts a change of host. */
 export class Inbox {
   /** Frames that failed their signatures. */
   forged = 0;
   /** Whether a data channel can be handed to that thread. In Firefox before 144 it soon says no. */
   takesChannels = true;
+  /** A host has sent media. By now this guest has passed so much on in its pod. */
+  readonly received = new Signal<{ line: Line; at: number; relayedBytes: number }>();
   private readonly worker = new Worker(scriptAt("decoder.js"), { type: "module" });
   private readonly tallies = new Map<string, Tally>();
   private readonly unheard = new Unheard();
-  /** Each line has a clock of its own. */
-  private readonly lines = new WeakMap<NodeClock, number>();
+  private readonly numbers = new WeakMap<Line, number>();
+  private readonly feeding = new Map<number, Line>();
   private lineCount = 0;
   private readonly pods = new Map<number, (told: FromMember) => void>();
-  private lastReading = readClocks();
-  /** The page's clock stands still in a sleep, so a frame that was dated before one may only seem in time. */
-  private staleUntil = -Infinity;
   private readonly deadlineMs: number;
 
   constructor({ secret, deadlineMs }: Invitation, play: (frame: Frame) => void) {
     this.deadlineMs = deadlineMs;
     this.tell({ type: "start", at: performance.now(), terms: { secret, deadlineMs } });
+    const sleep = new SleepWatch(deadlineMs, readClocks());
     this.worker.onmessage = ({ data }: MessageEvent<FromDecoder>) => {
-      this.read();
+      sleep.note(readClocks());
       if (data.type === "frames")
-        return data.frames.forEach((each) => each.playBy > this.staleUntil && play(each));
+        return data.frames.forEach((each) => !sleep.isStale(each) && play(each));
+      if (data.type === "received") {
+        const line = this.feeding.get(data.line);
+        return line && this.received.raise({ ...data, line });
+      }
       if (data.type === "pod") return this.pods.get(data.line)?.(data.told);
       [this.forged, this.takesChannels] = [data.forged, data.takesChannels];
       for (const [track, tally] of data.tallies) this.tallies.set(track, tally);
     };
   }
 
-  /** A bundle or a mix, from the host that has this clock. Several hosts may send at once. */
-  take(message: Bytes, clock: NodeClock): void {
-    const now = this.read();
-    const aheadMs = clock.aheadAtMost(now);
-    const line = this.numberOf(clock);
-    if (aheadMs < Infinity) this.tell({ type: "media", at: now.page, line, aheadMs, message });
+  openSpeechPort(): MessagePort {
+    const { port1, port2 } = new MessageChannel();
+    this.tell({ type: "speech", port: port1 }, [port1]);
+    return port2;
+  }
+
+  /** Several hosts may send at once. */
+  tellFeed(host: Line, told: ToFeed): void {
+    const line = this.numberOf(host);
+    if (told.type === "end") this.feeding.delete(line);
+    else this.feeding.set(line, host);
+    this.tell({ type: "feed", at: performance.now(), line, told }, "channel" in told ? [told.channel] : []);
   }
 
   /** Gives the way to this guest's part in that host's pod, which is on the decoder's thread. */
-  reachMember(clock: NodeClock, take: (told: FromMember) => void): (told: ToMember) => void {
-    const line = this.numberOf(clock);
+  reachMember(host: Line, take: (told: FromMember) => void): (told: ToMember) => void {
+    const line = this.numberOf(host);
     this.pods.set(line, take);
     return (told) => {
       if (told.type === "end") this.pods.delete(line);
@@ -97,15 +111,9 @@ export class Inbox {
     return cameAt("thumbnail") > cameAt("video") ? "thumbnail" : "video";
   }
 
-  private numberOf(clock: NodeClock): number {
-    if (!this.lines.has(clock)) this.lines.set(clock, this.lineCount++);
-    return this.lines.get(clock)!;
-  }
-
-  private read(): Reading {
-    const now = readClocks();
-    if (hasSlept(this.lastReading, now)) this.staleUntil = this.lastReading.page + this.deadlineMs;
-    return (this.lastReading = now);
+  private numberOf(line: Line): number {
+    if (!this.numbers.has(line)) this.numbers.set(line, this.lineCount++);
+    return this.numbers.get(line)!;
   }
 
   private tell(message: ToDecoder, transfer: Transferable[] = []): void {

@@ -70,6 +70,13 @@ export class NodeClock {
     return nodeMs - this.aheadAtMost(now);
   }
 
+  /** Puts a frame's times on the page's clock. */
+  date<Dated extends { capturedAt: number; playBy: number }>(frame: Dated, now: Reading): Dated {
+    frame.capturedAt = this.toPage(frame.capturedAt, now);
+    frame.playBy = this.toPage(frame.playBy, now);
+    return frame;
+  }
+
   /** Never later than the node's true time. */
   nodeNow(now: number): number {
     return now + this.aheadAtLeast(now);

@@ -5,6 +5,7 @@ import type { RelayingChoice } from "../guest/pod/choice";
 import { recall, remember } from "../memory";
 import type { Overview } from "../overview/model";
 import { Signal } from "../signal";
+import type { Terms } from "../speech/messages";
 import { fromNode, t } from "../words";
 import { type Notice, request, RequestType, type TransferNotice } from "./messages";
 import type {
@@ -42,6 +43,7 @@ export abstract class Connection {
   readonly displaced = new Signal();
   /** The node is still there. It comes before what the node has said. */
   readonly heard = new Signal();
+  /** For pictures. Speech goes to its own thread, by `speechNode` or `openSpeechPort`. */
   readonly frame = new Signal<Frame>();
   readonly target = new Signal<number>();
   /** The most frames a second that the camera should send. Zero: no limit. */
@@ -104,6 +106,14 @@ export abstract class Connection {
   get hasFoundMeeting(): boolean {
     return this.inTouch;
   }
+
+  /** Where the speech's thread finds the page's own node. */
+  get speechNode(): Terms["node"] {
+    return undefined;
+  }
+
+  /** A guest's speech comes by this from now on. */
+  openSpeechPort?(): MessagePort;
 
   /** Why the meeting cannot be reached, for the user; empty if it can. */
   abstract get problem(): string;

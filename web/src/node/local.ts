@@ -1,12 +1,13 @@
 import { remember } from "../memory";
 import { withholdScripts } from "../scripts";
 import { contain } from "../signal";
+import type { Terms } from "../speech/messages";
 import { type Label, t } from "../words";
 import { NodeClock, readClocks, type Reading } from "./clock";
 import { Connection } from "./connection";
 import { sessionAddress } from "./keys";
 import { type Notice, readNotices, request, RequestType } from "./messages";
-import type { Action, Attendance, Frame, Minutes, OwnFrame } from "./model";
+import type { Action, Attendance, Minutes, OwnFrame } from "./model";
 import { NodeProof } from "./proof";
 
 const RECONNECT_MS = 500;
@@ -21,6 +22,8 @@ const PROBLEMS = {
   stranger:
     "This address no longer opens the meeting. Use the one that Tidemesh printed when it last started.",
 } as const;
+
+const socketAddress = (): string => sessionAddress("api").replace(/^http/, "ws");
 
 /** The line to the node on this computer. It reconnects for as long as that is in the same meeting. */
 export class LocalConnection extends Connection {
@@ -48,6 +51,10 @@ export class LocalConnection extends Connection {
 
   get problem(): string {
     return this.clockAsked.length >= MAX_UNANSWERED ? t(PROBLEMS.frozen) : this.lost && t(this.lost);
+  }
+
+  override get speechNode(): Terms["node"] {
+    return { address: socketAddress(), clock: this.clock };
   }
 
   async act(action: Action): Promise<boolean> {
@@ -104,7 +111,7 @@ export class LocalConnection extends Connection {
 
   private connect(): void {
     withholdScripts(false);
-    this.socket = new WebSocket(sessionAddress("api").replace(/^http/, "ws"));
+    this.socket = new WebSocket(socketAddress());
     this.socket.binaryType = "arraybuffer";
     this.socket.onopen = () => {
       this.socket.send(request.hello());
@@ -147,7 +154,7 @@ export class LocalConnection extends Connection {
   }
 
   protected override handle(notice: Notice): void {
-    if (notice.type === "frame") return this.frame.raise(this.onPageClock(notice.frame));
+    if (notice.type === "frame") return this.frame.raise(this.clock.date(notice.frame, readClocks()));
     if (notice.type === "clock") return this.readClock(notice.now);
     if (notice.type === "status") {
       const { meeting = "" } = notice.status;
@@ -166,13 +173,6 @@ export class LocalConnection extends Connection {
     this.socket.close();
     remember("joined", false);
     location.reload();
-  }
-
-  private onPageClock(frame: Frame): Frame {
-    const now = readClocks();
-    frame.capturedAt = this.clock.toPage(frame.capturedAt, now);
-    frame.playBy = this.clock.toPage(frame.playBy, now);
-    return frame;
   }
 
   private readClock(nodeMs: number): void {

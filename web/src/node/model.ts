@@ -299,3 +299,10 @@ export interface RateRange {
   minKbps: number;
   maxKbps: number;
 }
+
+/**
+ * Without a reading of the node's clock, as after sleep, no frame can be known to be in time. And a decoder's chunk
+ * throws on a timestamp that is too large.
+ */
+export const isDated = ({ playBy, capturedAt }: Frame): boolean =>
+  playBy !== -Infinity && Math.abs(capturedAt * 1000) <= Number.MAX_SAFE_INTEGER;

@@ -1,5 +1,6 @@
 import { recall, remember } from "../memory";
-import { SAMPLE_RATE } from "../sound/pitch";
+import { SAMPLE_RATE, sampleAt } from "../sound/pitch";
+import type { MixerClock } from "../speech/messages";
 import { Output } from "./output";
 
 // The smallest output buffer saves 27 ms, and takes a twentieth of a core. A computer that lets it run dry for this
@@ -48,21 +49,13 @@ export class Loudspeaker {
     this.sendTo(device);
   }
 
-  /** The page's time at which the mixer's time zero is heard; null until the device has begun to play. */
-  origin(): number | null {
-    return this.output.origin();
+  get mixer(): AudioWorkletNode | null {
+    return this.output.mixer;
   }
 
-  /** The soonest that a new sound can be heard, in the mixer's milliseconds. */
-  earliest(): number {
-    return this.output.earliest();
-  }
-
-  /** Starts on a whole sample, so that sounds which follow each other join without a click. */
-  play(source: string, samples: Float32Array<ArrayBuffer>, mixerMs: number): void {
-    const gain = this.gainOf(source);
-    if (gain !== 1) samples.forEach((sample, at) => (samples[at] = sample * gain));
-    this.output.play({ source, samples, start: Math.round((mixerMs * SAMPLE_RATE) / 1000) });
+  /** Call it about ten times a second. Null until the device has begun to play. */
+  clock(): MixerClock | null {
+    return this.output.clock();
   }
 
   /** Two notes, for trying the device. */
@@ -72,7 +65,8 @@ export class Loudspeaker {
     [660, 880].forEach((hertz, place) => {
       const wave = (i: number) => 0.3 * (1 - i / length) * Math.sin((2 * Math.PI * hertz * i) / SAMPLE_RATE);
       const samples = Float32Array.from({ length }, (_, i) => wave(i));
-      this.play(`chime ${place}`, samples, this.earliest() + 50 + 200 * place);
+      const start = sampleAt(1000 * this.output.context.currentTime + 100 + 200 * place);
+      this.output.play({ source: `chime ${place}`, samples, start });
     });
   }
 
@@ -108,7 +102,7 @@ export class Loudspeaker {
     const timer = setInterval(() => {
       if (!this.hasSmallBuffer) return clearInterval(timer);
       const dryMs = (this.output.context.playbackStats?.underrunDuration ?? 0) * 1000;
-      const origin = this.origin();
+      const origin = this.output.origin();
       const slippedMs = origin !== null && before.origin !== null ? origin - before.origin : 0;
       if (Math.max(dryMs - before.dryMs, slippedMs / 2) > MAX_DRY_SHARE * REVIEW_MS) this.takeUsualBuffer();
       before = { dryMs, origin };

@@ -1,19 +1,23 @@
 import { FETCH_AGAIN_MS, scriptAt } from "../scripts";
 import type { Sound } from "../sound/mixer";
 import { SAMPLE_RATE } from "../sound/pitch";
+import type { MixerClock } from "../speech/messages";
 import { OutputClock } from "./output_clock";
 
-// For a sound to get from the page's thread to the mixer's.
+// For a sound to get from the speech's thread to the mixer's.
 const HANDOVER_MS = 3;
 // Firefox waits for the sound server when asked for the output's time, and with PulseAudio that froze the page.
 const MAY_ASK_DEVICE = !navigator.userAgent.includes("Firefox");
 const USUAL_OUTPUT_MS = 40;
+// Two seconds of them.
+const LEADS_KEPT = 20;
 
 /** An audio context with a buffer of one size, and the mixer in it. */
 export class Output {
+  mixer: AudioWorkletNode | null = null;
   private current: AudioContext;
-  private mixer: AudioWorkletNode | null = null;
-  private readonly clock = new OutputClock();
+  private leadsMs: number[] = [];
+  private readonly tie = new OutputClock();
   /** Carries the mix to a chosen device, in a browser whose contexts cannot be sent to one. */
   private readonly detour = new Audio();
   private device = "";
@@ -33,14 +37,22 @@ export class Output {
     const { context } = this;
     if (context.state !== "running" || !this.mixer) return null;
     if (!MAY_ASK_DEVICE)
-      return this.clock.origin(context.currentTime * 1000, performance.now()) + USUAL_OUTPUT_MS;
+      return this.tie.origin(context.currentTime * 1000, performance.now()) + USUAL_OUTPUT_MS;
     const { contextTime = 0, performanceTime = 0 } = context.getOutputTimestamp();
     return contextTime > 0 && performanceTime > 0 ? performanceTime - contextTime * 1000 : null;
   }
 
-  /** The soonest that a new sound can be heard, in the mixer's milliseconds. */
-  earliest(): number {
-    return (this.context.currentTime + this.context.baseLatency) * 1000 + HANDOVER_MS;
+  /** The mixer runs ahead of what is heard, by one buffer more just after it has filled one than just before. */
+  clock(): MixerClock | null {
+    const origin = this.origin();
+    if (origin === null) return null;
+    const { currentTime, baseLatency } = this.context;
+    this.leadsMs = [...this.leadsMs, origin + 1000 * currentTime - performance.now()].slice(-LEADS_KEPT);
+    const sorted = Float64Array.from(this.leadsMs).sort();
+    // One reading may be torn, or be of a device that has just slipped.
+    const most = sorted[Math.floor(0.9 * (sorted.length - 1))]!;
+    const usual = sorted[sorted.length >> 1]!;
+    return { origin, leadMs: Math.max(most, usual + 500 * baseLatency) + HANDOVER_MS };
   }
 
   play(sound: Sound): void {

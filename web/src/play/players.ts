@@ -1,15 +1,15 @@
-import { RESERVE_MS } from "../field/field_line";
 import type { Connection } from "../node/connection";
-import type { Frame, PeerId, Standing, Watched } from "../node/model";
+import { type Frame, isDated, type PeerId, type Standing, type Watched } from "../node/model";
 import { PlaybackReporter } from "../overview/playback";
 import { isScreen } from "../screen/format";
 import { ScreenPlayer } from "../screen/player";
 import { Signal } from "../signal";
+import { BRIDGED, type Heard } from "../speech/messages";
+import { SpeechThread } from "../speech/thread";
 import { Lag } from "./lag";
 import { Loudspeaker } from "./loudspeaker";
 import type { Manner } from "./picture_queue";
 import { Reception } from "./reception";
-import { SpeechPlayer } from "./speech_player";
 import { Timeline } from "./timeline";
 import { VideoPlayer } from "./video_player";
 
@@ -19,7 +19,7 @@ const UNCROWDED = 4;
 
 export interface SourcePlayer {
   readonly timeline: Timeline;
-  readonly speech: SpeechPlayer;
+  spokeAt: number;
   /** Null while its tile is not watched. */
   video: VideoPlayer | null;
   screen: ScreenPlayer | null;
@@ -34,11 +34,12 @@ export class Players {
   readonly manner: Manner = { crowded: false, smooth: true };
   readonly reception = new Reception();
   /** Of a field line's mix. */
-  readonly bridgedTimeline = new Timeline(RESERVE_MS);
+  readonly bridgedTimeline = new Timeline();
   /** Its one listener takes the picture over. */
   readonly pictureDue = new Signal<{ source: PeerId; picture: VideoFrame }>();
   private readonly sources = new Map<PeerId, SourcePlayer>();
   private readonly reporter: PlaybackReporter;
+  private readonly speech: SpeechThread;
   private watched: Watched[] = [];
   private sharers: PeerId[] = [];
   private listening = false;
@@ -51,8 +52,10 @@ export class Players {
     node.members.listen((members) => this.keepOnly(new Set(members.map(({ id }) => id))));
     node.meeting.listen(({ people }) => this.followScreens(people));
     node.field?.turned.listen(() => this.reception.forget());
-    const bridged = new SpeechPlayer(this.bridgedTimeline, this.loudspeaker);
-    node.field?.voice.listen((frame) => this.listening && bridged.take(frame));
+    this.speech = new SpeechThread(node, this.loudspeaker, (source) =>
+      source === BRIDGED ? this.bridgedTimeline : this.sourceOf(source).timeline,
+    );
+    this.speech.heard.listen((heard) => this.noteHeard(heard));
     // Until the next bridge says otherwise.
     node.closed.listen(() => this.sources.forEach(({ screen }) => screen?.loseBridge()));
     node.field?.still.listen(({ sharer, data }) => this.takeStill(sharer, data));
@@ -60,7 +63,7 @@ export class Players {
 
   lastSpokeAt(id: PeerId): number {
     return Math.max(
-      this.of(id)?.speech.lastSpokeAt ?? -Infinity,
+      this.of(id)?.spokeAt ?? -Infinity,
       this.node.field?.lastSpokeAt(id) ?? -Infinity,
     );
   }
@@ -75,6 +78,7 @@ export class Players {
 
   listen(listening: boolean): void {
     this.listening = listening;
+    this.speech.listen(listening);
     if (listening) this.loudspeaker.unblock();
   }
 
@@ -96,22 +100,27 @@ export class Players {
   }
 
   private take(frame: Frame): void {
-    // Without a reading of the node's clock, as after sleep, no frame can be known to be in time.
-    if (!this.listening || frame.playBy === -Infinity) return;
-    // A decoder's chunk throws on any other timestamp.
-    if (!(Math.abs(frame.capturedAt * 1000) <= Number.MAX_SAFE_INTEGER)) return;
-    const source = this.sources.get(frame.source) ?? this.add(frame.source);
-    const [player, now] = [this.playerFor(frame, source), performance.now()];
-    if (player?.take(frame) === false) {
-      this.reception.noteDrop(frame.source, now);
-      this.reporter.noteDrop();
-    } else if (player instanceof VideoPlayer && player.state(now) === "held")
+    if (!this.listening || frame.track === "speech" || !isDated(frame)) return;
+    const [player, now] = [this.playerFor(frame, this.sourceOf(frame.source)), performance.now()];
+    if (player?.take(frame) === false) this.noteDrop(frame.source);
+    else if (player instanceof VideoPlayer && player.state(now) === "held")
       this.reception.noteHeld(frame.source, now);
+  }
+
+  private noteHeard({ source, spokeAt, dropped }: Heard): void {
+    if (source === BRIDGED) return;
+    this.sourceOf(source).spokeAt = spokeAt;
+    for (let each = 0; each < dropped; each++) this.noteDrop(source);
+  }
+
+  private noteDrop(source: PeerId): void {
+    this.reception.noteDrop(source, performance.now());
+    this.reporter.noteDrop();
   }
 
   private takeStill(sharer: string, data: Uint8Array): void {
     const id = this.watched.find(({ source }) => source.startsWith(sharer))?.source;
-    if (id) this.screenOf(id, this.sources.get(id) ?? this.add(id)).takeStill(data);
+    if (id) this.screenOf(id, this.sourceOf(id)).takeStill(data);
   }
 
   private screenOf(id: PeerId, source: SourcePlayer): ScreenPlayer {
@@ -122,7 +131,6 @@ export class Players {
   }
 
   private playerFor(frame: Frame, source: SourcePlayer) {
-    if (frame.track === "speech") return source.speech;
     if (!this.isWatched(frame.source)) return null;
     if (isScreen(frame)) return this.screenOf(frame.source, source);
     return (source.video ??= this.openVideo(frame.source, source.timeline));
@@ -137,16 +145,10 @@ export class Players {
     );
   }
 
-  private add(id: PeerId): SourcePlayer {
-    const timeline = new Timeline();
-    const source = {
-      timeline,
-      speech: new SpeechPlayer(timeline, this.loudspeaker),
-      video: null,
-      screen: null,
-    };
-    this.sources.set(id, source);
-    return source;
+  private sourceOf(id: PeerId): SourcePlayer {
+    if (!this.sources.has(id))
+      this.sources.set(id, { timeline: new Timeline(), spokeAt: -Infinity, video: null, screen: null });
+    return this.sources.get(id)!;
   }
 
   /** What somebody has stopped sharing must not show again when they next share. */
@@ -166,7 +168,7 @@ export class Players {
     for (const [id, source] of this.sources) {
       if (members.has(id)) continue;
       source.video?.close();
-      source.speech.close();
+      this.speech.forget(id);
       this.sources.delete(id);
     }
   }

@@ -6,6 +6,9 @@ const LONGEST_PERIOD = SAMPLE_RATE / 100;
 // Pitch lies far below the sample rate, so every fourth sample is enough to find it.
 const STRIDE = 4;
 
+/** Sounds start on whole samples, so that those which follow each other join without a click. */
+export const sampleAt = (ms: number): number => Math.round((ms * SAMPLE_RATE) / 1000);
+
 /** The period, in samples, with which the end of a sound best repeats what came just before. */
 export function periodOf(samples: Float32Array): number {
   const longest = Math.min(LONGEST_PERIOD, samples.length >> 1);

@@ -9,13 +9,17 @@ declare class AudioWorkletProcessor {
 }
 declare function registerProcessor(name: string, processor: new () => AudioWorkletProcessor): void;
 
-/** Plays the sounds that are posted to it. */
+/** Plays the sounds that are posted to it, or to a port that is. */
 class Playing extends AudioWorkletProcessor {
   private readonly mixer = new Mixer();
 
   constructor() {
     super();
-    this.port.onmessage = ({ data }: MessageEvent<Sound>) => this.mixer.add(data);
+    const take = ({ data, ports: [port] }: MessageEvent<Sound>): void => {
+      if (port) port.onmessage = take;
+      else this.mixer.add(data);
+    };
+    this.port.onmessage = take;
   }
 
   process(_inputs: unknown, outputs: Float32Array[][]): boolean {

@@ -5,7 +5,7 @@ import type { Watched } from "../../src/node/model";
 import { type End, forward } from "./forwarder";
 import type { Owner } from "./patience";
 
-const WATCH_TILES = 17;
+const [GET_STATUS, WATCH_TILES] = [10, 17];
 
 /** Stands between a page and its node, to see and to spoil what passes. Messages here begin at their type. */
 export class Tap {
@@ -17,7 +17,8 @@ export class Tap {
 
   /**
    * Each message goes through the browser's debugging line, several times over. That cannot keep up with video on
-   * a busy machine, and what waits in it is late for good. Use `before` where pictures must be seen.
+   * a busy machine, and what waits in it is late for good. Use `before` where pictures must be seen, or
+   * speech, which goes past this tap.
    */
   static async on(page: Page): Promise<Tap> {
     const tap = new Tap();
@@ -46,19 +47,25 @@ export class Tap {
     return tiles.map((tile) => ({ source: tile.slice(0, 64), small: tile.endsWith("01") }));
   }
 
+  /** The speech's thread has a line of its own, on which it never asks for the status. Each frame is seen once. */
   private connect(page: End, node: End): void {
-    this.page = page;
+    const opening: Buffer[] = [];
+    let isPage = false;
     page.onMessage((bytes) => {
       const message = (bytes as Buffer).subarray(4);
-      this.requests.push(message);
-      const passed = this.toNode(message);
+      opening.push(message);
+      if (message[0] === GET_STATUS) [isPage, this.page] = [true, page];
+      if (isPage) this.requests.push(...opening.splice(0));
+      const passed = isPage ? this.toNode(message) : message;
       if (passed) node.send(framed(passed));
     });
     node.onMessage((bytes) => {
       for (const all = new Reader(bytes as Buffer); !all.empty; ) {
         const message = Buffer.from(all.bytes(all.u32()));
-        const passed = this.toPage(message, [...readNotices(framed(message))][0]);
-        if (passed) this.tell(passed);
+        const [notice] = readNotices(framed(message));
+        const isSpeech = notice?.type === "frame" && notice.frame.track === "speech";
+        const passed = isPage === isSpeech ? message : this.toPage(message, notice);
+        if (passed) page.send(framed(passed));
       }
     });
   }

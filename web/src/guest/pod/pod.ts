@@ -3,11 +3,8 @@ import type { Inbox } from "../inbox";
 import type { Address } from "../invitation";
 import type { Line } from "../line";
 import { ask, type Told } from "../messages";
-import { Link, SENT_ONCE } from "./link";
+import { Link } from "./link";
 import type { FromMember, ToMember } from "./member";
-
-// src/guest/messages.h has it too.
-const POD_CHANNEL = 5;
 
 /** The page's side of a guest's part in one host's pod: it makes and closes the links that member.ts asks for. */
 export class Pod {
@@ -21,12 +18,9 @@ export class Pod {
     inbox: Inbox,
     private kbps: number | null,
     private readonly reflectors: () => Address[],
-    private readonly received: () => void,
   ) {
-    this.tell = inbox.reachMember(line.clock, (told) => this.obey(told));
-    const channel = line.association.openForWorker!({ ...SENT_ONCE, id: POD_CHANNEL });
-    this.tell({ type: "begin", channel, kbps: kbps ?? 0 });
-    this.tell({ type: "clock", clock: line.clock });
+    this.tell = inbox.reachMember(line, (told) => this.obey(told));
+    this.tell({ type: "begin", kbps: kbps ?? 0 });
     line.told.listen((told) => this.take(told));
   }
 
@@ -49,16 +43,10 @@ export class Pod {
   }
 
   private take(told: Told): void {
-    if (told.type === "pong") this.tell({ type: "clock", clock: this.line.clock });
     if (told.type === "podWord") this.tell({ type: "word", bytes: told.word });
   }
 
   private obey(told: FromMember): void {
-    if (told.type === "received") {
-      this.line.receivedAt = Math.max(this.line.receivedAt, told.at);
-      this.relayedBytes = told.relayedBytes;
-      return this.received();
-    }
     const link = this.links.get(told.link);
     switch (told.type) {
       case "word":

@@ -1,4 +1,3 @@
-import { Signal } from "../../signal";
 import type { Inbox } from "../inbox";
 import type { Address } from "../invitation";
 import type { Line } from "../line";
@@ -11,8 +10,6 @@ const MOST_REFLECTORS = 3;
 
 /** Keeps a guest in its host's pod for as long as its person consents. It outlasts a change of host. */
 export class Relaying extends RelayingChoice {
-  /** A host has sent something that only the decoder's thread has seen. */
-  readonly heard = new Signal();
   private readonly pods = new Map<Line, Pod>();
   private earlierBytes = 0;
 
@@ -22,6 +19,10 @@ export class Relaying extends RelayingChoice {
     private readonly answering: () => Line[],
   ) {
     super(meeting);
+    inbox.received.listen(({ line, relayedBytes }) => {
+      const pod = this.pods.get(line);
+      if (pod) pod.relayedBytes = relayedBytes;
+    });
   }
 
   get isOffered(): boolean {
@@ -56,7 +57,6 @@ export class Relaying extends RelayingChoice {
         this.inbox,
         kbps,
         () => this.reflectors(host),
-        () => this.heard.raise(),
       ),
     );
   }

@@ -1,9 +1,10 @@
 import { levelOf } from "../capture/voice_gate";
-import type { Frame } from "../node/model";
-import { SAMPLE_RATE, shorten } from "../sound/pitch";
-import type { Loudspeaker } from "./loudspeaker";
+import { type Frame, isDated } from "../node/model";
+import type { Sound } from "../sound/mixer";
+import { SAMPLE_RATE, sampleAt, shorten } from "../sound/pitch";
+import type { MixerClock } from "./messages";
 import { Decoding, opusMs } from "./opus";
-import type { Timeline } from "./timeline";
+import type { SpeechTimeline } from "./timeline";
 
 const MAX_DECODE_QUEUE = 25;
 const DECODE_MS = 20;
@@ -11,6 +12,13 @@ const AUDIBLE_DB = -45;
 // The loudspeaker's reading of its own clock wobbles. Following every wobble would put seams in the speech.
 const ORIGIN_TOLERANCE_MS = 15;
 const LONGEST_SLIP_MS = 60;
+
+/** The way to the mixer. */
+export interface Outlet {
+  now(): number;
+  clock(): MixerClock | null;
+  play(sound: Sound & { samples: Float32Array<ArrayBuffer> }): void;
+}
 
 /** Decodes one source's speech and plays it where its timeline says. */
 export class SpeechPlayer {
@@ -20,20 +28,20 @@ export class SpeechPlayer {
   private origin = -Infinity;
 
   constructor(
-    private readonly timeline: Timeline,
-    private readonly loudspeaker: Loudspeaker,
+    readonly timeline: SpeechTimeline,
+    private readonly outlet: Outlet,
   ) {}
 
   /** Returns false if the frame had to be dropped. */
   take(frame: Frame): boolean {
-    if (frame.codec !== "opus" || opusMs(frame.data) === 0) return true;
+    if (!isDated(frame) || frame.codec !== "opus" || opusMs(frame.data) === 0) return true;
     if (this.decoder?.state !== "configured") this.decoder = this.openDecoder();
     const chunk = new EncodedAudioChunk({
       type: "key",
       timestamp: frame.capturedAt * 1000,
       data: frame.data,
     });
-    if (this.decoding.size >= MAX_DECODE_QUEUE || performance.now() > frame.playBy) return false;
+    if (this.decoding.size >= MAX_DECODE_QUEUE || this.outlet.now() > frame.playBy) return false;
     this.decoder.decode(chunk);
     this.decoding.put(frame);
     return true;
@@ -63,20 +71,20 @@ export class SpeechPlayer {
     sound.copyTo(samples, { planeIndex: 0, format: "f32-planar" });
     sound.close();
     const part = this.decoding.take((1000 * samples.length) / SAMPLE_RATE);
-    const now = performance.now();
+    const now = this.outlet.now();
     if (levelOf(samples) > AUDIBLE_DB) this.lastSpokeAt = now;
-    const origin = this.loudspeaker.origin();
+    const clock = this.outlet.clock();
     // What a stalled decoder held up must not set the delay of all that follows.
-    if (!part || origin === null || now > part.playBy + DECODE_MS) return;
+    if (!part || !clock || now > part.playBy + DECODE_MS) return;
 
-    this.follow(origin);
+    this.follow(clock.origin);
     if (this.timeline.wantsShorter(now)) samples = shorten(samples);
     const durationMs = (1000 * samples.length) / SAMPLE_RATE;
     const start = this.timeline.placeSpeech(
       { ...part, durationMs },
-      this.origin + this.loudspeaker.earliest(),
+      now + clock.leadMs + this.origin - clock.origin,
       now,
     );
-    if (start !== null) this.loudspeaker.play(part.source, samples, start - this.origin);
+    if (start !== null) this.outlet.play({ source: part.source, samples, start: sampleAt(start - this.origin) });
   }
 }
